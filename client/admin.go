@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 // SetLimit changes the pool's limit. It needs an administrator, as does the rest of this file.
@@ -29,11 +30,22 @@ func (c *Client) Revoke(ctx context.Context, r Revocation) error {
 // RevokeAndCheck is Revoke, and also reports whether any running node has been shown such a credential
 // since it started. If none has, the name or ID may be mistyped.
 func (c *Client) RevokeAndCheck(ctx context.Context, r Revocation) (seen bool, err error) {
-	var answer struct {
-		Seen bool `json:"seen"`
-	}
-	err = c.call(ctx, request{method: http.MethodPost, path: "/v1/admin/revocations", body: r}, &answer)
-	return answer.Seen, err
+	revoked, err := c.RevokeAndDescribe(ctx, r)
+	return revoked.Seen, err
+}
+
+// Revoked describes a revocation that has been confirmed.
+type Revoked struct {
+	// At is by the node's clock. A name's credentials that are dated later, and that no node had been shown, are not covered.
+	At time.Time `json:"at"`
+	// Seen is what RevokeAndCheck reports.
+	Seen bool `json:"seen"`
+}
+
+// RevokeAndDescribe is Revoke, and returns the node's answer.
+func (c *Client) RevokeAndDescribe(ctx context.Context, r Revocation) (revoked Revoked, err error) {
+	err = c.call(ctx, request{method: http.MethodPost, path: "/v1/admin/revocations", body: r}, &revoked)
+	return revoked, err
 }
 
 // Backup writes a zip archive of every text, named version and ledger. After an error, discard what was written.

@@ -1,6 +1,6 @@
 # The audit log
 
-**Problem.** In 0.1 a read, a refusal, both full backups, a new limit and a revocation wrote no line anywhere. The log must be at every site, but a read must not wait for it, a site that is cut off must go on recording, and strangers must not be able to fill a disk.
+**Problem.** In 0.1 a read, a refusal, both full backups, a new limit and a revocation wrote no line anywhere. The log must be at every site, but a read must not wait for another site, a site that is cut off must go on recording, and strangers must not be able to fill a disk.
 
 ## Options
 
@@ -24,6 +24,6 @@ The price is that a stranger's flood leaves only a count of other strangers' att
 ## When a record is made
 
 The router does it, from a column that every route must fill in. A stream is recorded before its first byte. We first recorded it before its handler ran, but then a watch of any made-up name was an "opening", and escaped the once-an-hour rule.
-A change that ends in a 5xx is recorded as of unknown outcome, since a revocation that gets 503 still stands. An administrator's act waits for the local disk, but not for a second site; a crash between the act and its record loses the record.
+A change that ends in a 5xx is recorded as of unknown outcome, since a revocation that gets 503 still stands. A call [waits for the local disk](bugs/known-38.md), but not for a second site.
 
 The list of credentials is an index of this log: a node records each credential that it issues, or is shown for the first time.

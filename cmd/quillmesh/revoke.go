@@ -3,21 +3,29 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
 func init() {
 	var r client.Revocation
 	command := &cobra.Command{Use: "revoke", Short: "Have every site refuse a credential, or all of a name's", Args: cobra.NoArgs}
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
-		seen, err := c.RevokeAndCheck(ctx, r)
+		revoked, err := c.RevokeAndDescribe(ctx, r)
 		if err != nil {
 			return err
 		}
-		if seen {
+		if ca := command.Flag("ca").Value.String(); ca != "" && r.Name != "" {
+			if err := revokeIssuedAhead(ctx, c, filepath.Dir(ca), r.Name, revoked.At); err != nil {
+				return err
+			}
+		}
+		if revoked.Seen {
 			fmt.Println("Revoked. A site that is cut off will hear of it when it heals.")
 		} else {
 			fmt.Printf("Revoked, but no running node has seen a credential of %q. If you expected that it had been used, check the spelling.\n", r.ID+r.Name)
@@ -25,7 +33,18 @@ func init() {
 		return nil
 	}).Flags()
 	flags.StringVar(&r.ID, "id", "", "the ID of one credential")
-	flags.StringVar(&r.Name, "name", "", "revoke all that were issued to this name until now")
+	flags.StringVar(&r.Name, "name", "", "revoke all that were issued to this name until now; an "+auth.RegisterFile+" beside --ca is read too")
 	command.MarkFlagsOneRequired("id", "name")
 	command.MarkFlagsMutuallyExclusive("id", "name")
+}
+
+// revokeIssuedAhead revokes by ID the credentials that a fast clock dated after their name's revocation. Only the register knows of unused ones.
+func revokeIssuedAhead(ctx context.Context, c *client.Client, keys, name string, at time.Time) error {
+	ids, err := auth.IssuedAfter(keys, name, at)
+	for _, id := range ids {
+		if err := c.Revoke(ctx, client.Revocation{ID: id}); err != nil {
+			return fmt.Errorf("the name is revoked, but not its credential %s, which is dated in the future: %w", id, err)
+		}
+	}
+	return err
 }

@@ -102,7 +102,7 @@ func (n *Node) SetBudget(ctx context.Context, doc string, limits Limits) error {
 func (n *Node) setBudgetHere(ctx context.Context, change budgetChange) (struct{}, error) {
 	for _, kind := range []pool.RequestKind{pool.SetBudget, pool.AwaitBudget} {
 		request := pool.Request{Kind: kind, Spender: pool.SpenderOf(change.Doc, ""), Limits: change.Limits}
-		if _, err := n.ask(ctx, mesh.ShardOf(change.Doc), &replica.PoolRequest{Request: request, Doc: change.Doc}); err != nil {
+		if _, err := n.askToChange(ctx, change.Doc, &replica.PoolRequest{Request: request, Doc: change.Doc}); err != nil {
 			return struct{}{}, err
 		}
 	}

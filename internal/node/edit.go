@@ -55,17 +55,17 @@ func (n *Node) Create(ctx context.Context, doc string) (Created, error) {
 }
 
 func (n *Node) createHere(ctx context.Context, create replica.Create) (Created, error) {
-	a, err := n.ask(ctx, mesh.ShardOf(create.Doc), &create)
+	a, err := n.askToChange(ctx, create.Doc, &create)
 	return Created{a.Version, !a.Duplicate}, err
 }
 
 // Edit returns once the edit is charged, applied and on two sites' disks.
 // A client that hangs up does not cut that short, which spares every edit a channel.
-func (n *Node) Edit(_ context.Context, edit Edit) (ack Ack, err error) {
+func (n *Node) Edit(ctx context.Context, edit Edit) (ack Ack, err error) {
 	if err := edit.resolveHold(); err != nil {
 		return Ack{}, err
 	}
-	ack, twice, err := methodEdit.byAnyWay(context.Background(), n, mesh.ShardOf(edit.Doc), edit)
+	ack, twice, err := methodEdit.byAnyWay(context.WithoutCancel(ctx), n, mesh.ShardOf(edit.Doc), edit)
 	if twice {
 		return ofSecondCopy(ack, err)
 	}
@@ -91,8 +91,8 @@ func (e *Edit) resolveHold() (err error) {
 	return err
 }
 
-func (n *Node) editHere(_ context.Context, edit Edit) (Ack, error) {
-	a, err := n.ask(context.Background(), mesh.ShardOf(edit.Doc), (*replica.Edit)(&edit))
+func (n *Node) editHere(ctx context.Context, edit Edit) (Ack, error) {
+	a, err := n.askToChange(context.WithoutCancel(ctx), edit.Doc, (*replica.Edit)(&edit))
 	return n.ackOf(&a), err
 }
 

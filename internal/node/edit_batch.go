@@ -19,7 +19,7 @@ type Outcome struct {
 
 // Edits makes many edits at once, and returns their outcomes in the same order. Each stands or falls alone.
 // The edits of one shard travel together, to the node that hosts it and into that node's loop.
-func (n *Node) Edits(edits []Edit) []Outcome {
+func (n *Node) Edits(ctx context.Context, edits []Edit) []Outcome {
 	outcomes := make([]Outcome, len(edits))
 	byShard := map[mesh.Shard][]int{}
 	for i := range edits {
@@ -34,9 +34,9 @@ func (n *Node) Edits(edits []Edit) []Outcome {
 	for shard, indexes := range byShard {
 		left--
 		if left == 0 {
-			n.editShard(shard, indexes, edits, outcomes)
+			n.editShard(ctx, shard, indexes, edits, outcomes)
 		} else {
-			others.Go(func() { n.editShard(shard, indexes, edits, outcomes) })
+			others.Go(func() { n.editShard(ctx, shard, indexes, edits, outcomes) })
 		}
 	}
 	others.Wait()
@@ -44,12 +44,12 @@ func (n *Node) Edits(edits []Edit) []Outcome {
 }
 
 // editShard makes the edits with the given indexes, and fills in their outcomes.
-func (n *Node) editShard(shard mesh.Shard, indexes []int, edits []Edit, outcomes []Outcome) {
+func (n *Node) editShard(ctx context.Context, shard mesh.Shard, indexes []int, edits []Edit, outcomes []Outcome) {
 	question := shardEdits{shard: shard, edits: make([]*Edit, len(indexes))}
 	for k, i := range indexes {
 		question.edits[k] = &edits[i]
 	}
-	answer, twice, err := methodEdits.byAnyWay(context.Background(), n, shard, question)
+	answer, twice, err := methodEdits.byAnyWay(context.WithoutCancel(ctx), n, shard, question)
 	if err == nil && len(answer) != len(indexes) {
 		err = errGarbled
 	}
@@ -74,14 +74,14 @@ type (
 	shardOutcomes []Outcome
 )
 
-func (n *Node) editsHere(_ context.Context, q shardEdits) (shardOutcomes, error) {
+func (n *Node) editsHere(ctx context.Context, q shardEdits) (shardOutcomes, error) {
 	h, err := n.host(q.shard)
 	if err != nil {
 		return nil, err
 	}
 	requests := make([]replica.Request, len(q.edits))
 	for i, edit := range q.edits {
-		requests[i] = (*replica.Edit)(edit)
+		requests[i] = n.guarded(ctx, edit.Doc, (*replica.Edit)(edit))
 	}
 	answers := h.CallAll(requests)
 	outcomes := make(shardOutcomes, len(answers))

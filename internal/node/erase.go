@@ -21,7 +21,7 @@ func (n *Node) Erase(ctx context.Context, doc string) error {
 		return err
 	}
 	select {
-	case <-time.After(StaleAfter): // By then this site also knows of the holds that others granted meanwhile.
+	case <-time.After(replica.Standard.ErasureWait): // By then this site also knows of the holds that others granted meanwhile.
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -30,7 +30,7 @@ func (n *Node) Erase(ctx context.Context, doc string) error {
 }
 
 func (n *Node) eraseHere(ctx context.Context, doc string) (struct{}, error) {
-	_, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Erase{Doc: doc})
+	_, err := n.askToChange(ctx, doc, &replica.Erase{Doc: doc})
 	return struct{}{}, err
 }
 
@@ -56,7 +56,7 @@ func (n *Node) LegalHold(ctx context.Context, doc string, change LegalHoldChange
 }
 
 func (n *Node) legalHoldHere(ctx context.Context, request replica.LegalHold) (bool, error) {
-	a, err := n.ask(ctx, mesh.ShardOf(request.Doc), &request)
+	a, err := n.askToChange(ctx, request.Doc, &request)
 	return a.OnLegalHold, err
 }
 

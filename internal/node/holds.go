@@ -71,7 +71,7 @@ func (n *Node) holdWithin(ctx context.Context, bound *HoldBound, doc string, req
 		}
 		request.RepeatOnly = refusal != nil // Only the replica can tell a retry, which adds nothing, from a new hold.
 	}
-	answer, err := n.ask(ctx, mesh.ShardOf(doc), &replica.PoolRequest{Request: request, Doc: doc})
+	answer, err := n.askToChange(ctx, doc, &replica.PoolRequest{Request: request, Doc: doc})
 	if p, ok := errors.AsType[*problem.Error](err); ok && p.Code == problem.HoldLimit {
 		return answer, refusal
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/peer"
@@ -12,10 +13,11 @@ func (n *Node) Policy() *policy.List { return n.policy }
 
 func (n *Node) openPolicy(disk kv.Disk) (err error) {
 	n.policy, err = policy.Open(policy.Config{
-		Site:    n.site,
-		Disk:    disk,
-		Send:    func(to string, message []byte) { n.links.Send(to, topicPolicy, message) },
-		Cluster: n.clusterForPolicy,
+		Site:       n.site,
+		Disk:       disk,
+		Send:       func(to string, message []byte) { n.links.Send(to, topicPolicy, message) },
+		Cluster:    n.clusterForPolicy,
+		DropSilent: n.dropSilent,
 	})
 	return err
 }
@@ -38,9 +40,31 @@ func (n *Node) clusterForPolicy() (cluster policy.Cluster) {
 			for site := range n.partnersFor(shard).All() {
 				cluster.Standing[site] = cluster.Standing[site].With(shard)
 			}
+			for site := range (mesh.Everyone &^ n.silentMembers(shard)).All() {
+				cluster.Clear[site] = cluster.Clear[site].With(shard)
+			}
 		}
 	}
 	return cluster
+}
+
+// silentMembers is the other sites in a shard's view whose hosts do not answer.
+func (n *Node) silentMembers(shard mesh.Shard) (silent mesh.SiteSet) {
+	layout, now := n.directory.Layout(), n.clock.Now()
+	for site := range n.directory.OwnStatus(shard).Members.Without(n.site).All() {
+		if host := layout.Hosts[site][shard]; host == nil || !host.Up(now) {
+			silent = silent.With(site)
+		}
+	}
+	return silent
+}
+
+func (n *Node) dropSilent() {
+	for shard := range n.directory.Layout().Mine.Each() {
+		if h := n.replicas.Current(shard); h != nil && n.silentMembers(shard) != 0 {
+			h.Do((*replica.Replica).DropSilent)
+		}
+	}
 }
 
 // partnersFor is the sites with which this node's replica of a shard may commit.
@@ -58,7 +82,7 @@ func (n *Node) partnersFor(shard mesh.Shard) mesh.SiteSet {
 // topicBits is what a stamp leaves of a peer.Topic.
 const topicBits = 64 - policy.StampBits
 
-// stamped is for the topic of any message from which a node may learn of an edit, or of its commit.
+// stamped is for the topic of any message from which a node may learn of an edit, of its commit, or of anything else that people have done.
 // The receiver then takes no notice of it until it has all the revocations, walls and shares that this node has now.
 func (n *Node) stamped(topic peer.Topic) peer.Topic {
 	return topic | peer.Topic(n.policy.Stamp())<<topicBits

@@ -85,6 +85,10 @@ func (n *Node) askPool(ctx context.Context, shard mesh.Shard, request pool.Reque
 func (n *Node) poolHere(ctx context.Context, q poolRequest) (struct{}, error) {
 	request := &replica.PoolRequest{Request: q.Request}
 	request.Hold, _, request.OfCall = service.SplitReceipt(q.Hold)
+	if q.Kind == pool.SetLimit { // The rest end holds, which must happen whoever is shut out.
+		_, err := n.ask(ctx, q.Shard, n.guarded(ctx, "", request))
+		return struct{}{}, err
+	}
 	_, err := n.ask(ctx, q.Shard, request)
 	return struct{}{}, err
 }

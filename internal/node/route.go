@@ -126,6 +126,7 @@ func (m method[Q, A]) forward(ctx context.Context, n *Node, c *directory.Peer, q
 	sent := time.Now()
 	r, err := n.calls.Call(ctx, c.ID, func(w *wire.Writer) {
 		w.Byte(m.number)
+		writeCaller(ctx, w)
 		pack(w, &question, sent)
 	})
 	if err != nil {
@@ -155,6 +156,7 @@ func (m method[Q, A]) serve(n *Node, ctx context.Context, r *wire.Reader, w *wir
 
 func (n *Node) serve(ctx context.Context, r *wire.Reader, w *wire.Writer) error {
 	number := r.Byte()
+	ctx = readCaller(ctx, r)
 	for _, m := range methods {
 		if m.is(number) {
 			return m.serve(n, ctx, r, w)

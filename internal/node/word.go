@@ -69,7 +69,7 @@ func (n *Node) readWord(ctx context.Context, file []byte, markNames bool, reserv
 type importing service.Import
 
 func (n *Node) importHere(ctx context.Context, im importing) (string, error) {
-	a, err := n.ask(ctx, mesh.ShardOf(im.Doc), (*service.Import)(&im))
+	a, err := n.askToChange(ctx, im.Doc, (*service.Import)(&im))
 	return a.Version, err
 }
 
@@ -316,7 +316,7 @@ func (n *Node) editStructureHere(ctx context.Context, q StructureEdit) (Ack, err
 	}
 	edit := q.Edit
 	edit.Patches, edit.Pins, edit.Unpins, edit.Digest = planned.Patches, planned.Pins, planned.Unpins, hex.EncodeToString(digest[:16])
-	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), (*replica.Edit)(&edit))
+	a, err := n.askToChange(ctx, edit.Doc, (*replica.Edit)(&edit))
 	return n.ackOf(&a), err
 }
 

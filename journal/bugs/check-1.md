@@ -1,4 +1,4 @@
-# check-1: a site that missed an erasure acknowledges and charges edits that were sent after it (open)
+# check-1: a site that missed an erasure acknowledges and charges edits that were sent after it
 
 ## How it showed
 The black-box rule `erased-edited`, in 2 of 8 runs. A site that had just healed or resumed answered 200 to an edit that was sent seconds after the erasure's 204, and the ledger kept its charge.
@@ -8,10 +8,11 @@ Only an edit that races with the erasure is meant to fare so. The site is stale 
 An erasure waits a second, so that every site has heard of it or is stale. But a stale site logs edits as soon as it hears another, a round trip before it has what it missed.
 
 ## Fix
-None yet. An edit could wait while its site is over a second behind the moment at which it arrived. That is on every edit's path, and makes a lagging site slower to acknowledge, so it must be held against promise 6 first.
+An edit, a reservation or a model call waits until its site has all that was acknowledged a second before it arrived. A site that is not stale never waits, and promise 6 says that two which reach each other are not.
 
 ## Tests
-`TestBugSiteThatMissedAnErasureChargesEditsAfterIt`.
+`TestSiteThatMissedAnErasureChargesNoEditAfterIt` is the reproduction. `TestStaleSiteLogsNoEditOrHoldForADocumentThatMayBeErased`.
 
 ## Cost
-None.
+A stale site acknowledges later, by up to as much as it is behind, and answers 503 `behind` if that is over 3 s. Retries of applied edits do not wait.
+Two scenarios need a stale site to log an edit. They now ask for that, with `erasure-wait=1h`, and expect what they did before.

@@ -18,4 +18,4 @@ Unless its list is current, a node takes `retire` and `override` only with a cre
 Most overrides now need a new credential, which the refusal explains. A credential that was both made and revoked while the node was out of touch still passes for 15 minutes: the node has no way to know.
 
 ## Independent check
-The replacement test is stricter than the reproduction. The case under Cost is real, and open as security-new-3 (`TestBugCredentialMadeAndRevokedDuringACutOverrides`).
+The replacement test is stricter than the reproduction. The case under Cost was real: see [security-new-3](security-new-3.md).

@@ -25,4 +25,4 @@ Also security-19 and known-37.
 A revocation by name reads the list of credentials, while it spreads. A credential from a fast clock that no node has yet been shown is still missed.
 
 ## Independent check
-The test of the commands fails without the fix. The case under Cost is real, and open as security-new-2 (`TestBugRevocationByNameMissesAnUnusedCredentialFromAFastClock`): such a credential is the same, byte for byte, as one that is rightly made an hour later.
+The test of the commands fails without the fix. The case under Cost was real: see [security-new-2](security-new-2.md).

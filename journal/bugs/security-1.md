@@ -20,4 +20,4 @@ Two more checks for each edit, in memory; not measured. A replica does not check
 ## Found by an independent check
 A revocation that came between the check of a watch's event and its last write left a gzip stream without its end, which `TestStreamsAreBoundedAndEndWithTheirCredential` met about once in 300 runs.
 Events of up to 64 KB are now checked once, and written whole: `TestRevocationDuringAnEventEndsACompressedWatchProperly`.
-Still open, as security-new-1: an edit that a site logs just after it is cut off is committed at the heal, though its author was revoked in between (`TestBugEditThatWaitsInItsReplicaOutlivesARevocation`). It was sent before the confirmation.
+It also found [security-new-1](security-new-1.md).

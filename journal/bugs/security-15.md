@@ -17,7 +17,7 @@ If such an act is then refused, or its outcome is unknown, a record with the act
 
 ## Cost
 Those acts wait for the disk before, and not after; a share now waits too. They go ahead if the disk takes over half a second, so that nothing keeps a revocation back.
-Still open from known-38: reads and editors' acts in a node's last 100 ms, what a cut-off site had not sent if its disk is lost, model calls, and refusals that quote text.
+[known-38](known-38.md) has the rest.
 
 ## Found by an independent check
 A replace that finds no match is now recorded as an opening: `TestReplaceThatFindsNothingIsRecordedAsAnOpening`. What a cut-off site had not sent has `TestBugAuditLogLosesAReadAtACutOffSiteWithItsDisk`.

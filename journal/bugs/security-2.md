@@ -35,6 +35,13 @@ With 9,000 shares in the list and more coming at all three sites, no edit was ac
 The same load then reached 20,000 shares, with a site cut off and healed on the way, and edits went on, at 165 ms at most once it had healed.
 `TestStreamOfRecordsDoesNotHaveALongListSentOverAndOver`, `TestWaitingRequestsDoNotFloodTheOtherNodes` and `TestMessageWithAForgottenStampOnlyWaits` each failed before.
 
-Still open, as security-new-4: a cut-off site takes revocations and walls from an administrator whose own revocation it has missed, and they spread at the heal (`TestBugRevokedAdministratorRevokesOthersAtACutOffSite`).
+It also found [security-new-4](security-new-4.md).
 
 With shares coming at every node, single nodes and groups of two, Northmoor was cut off, paused, killed and started on empty disks. No edit at the other two sites failed, and none took over 155 ms.
+
+## Found by a second independent check
+Cursors travelled without a stamp. For a round trip after a heal, an open watch gave someone behind a wall the names and places of those who were working in the matter since.
+Cursors now have one (`TestHealedSiteHasTheWallBeforeTheNewCursors`, which failed in two runs of two). So has the audit log, though 15 heals did not show a leak there. Reports of the pool's figures have none.
+
+The gate and `covered` held, by reading, against stamps that recur when sign-outs are forgotten, a peer on an old disk, news that is lost and answers that are held back.
+The black-box `policy` and `erase` loads, which also ask through MCP, passed on new seeds with single nodes and groups, long absences, empty, old and damaged disks, and a wrong clock.

@@ -121,6 +121,7 @@ func scenarioSetup(c command) Setup {
 	t.Patience = 3500 * time.Millisecond // The scenarios hold messages back for nearly that long.
 	t.DropAfter, t.WindowTime = c.duration("drop-after", t.DropAfter), c.duration("window", t.WindowTime)
 	t.WindowEdits, t.CandidateEdits = uint64(c.number("window-edits", int64(t.WindowEdits))), 2
+	t.ErasureWait = c.duration("erasure-wait", t.ErasureWait)
 	t.History.Keep = c.duration("keep", t.History.Keep)
 	if slices.Contains(c.words, "forgetful") {
 		t.TailBytes, t.CheckpointBytes, t.ArchiveRecords = 16, 1, 4

@@ -1380,7 +1380,9 @@ type PolicyMessage_Difference struct {
 	// For each site, the shards that the sender could commit with it.
 	Standing []uint64 `protobuf:"fixed64,5,rep,packed,name=standing,proto3" json:"standing,omitempty"`
 	// Of the sender's whole list.
-	Stamp         uint64 `protobuf:"varint,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"varint,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// How long the sender's process has run.
+	Running       int64 `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1446,6 +1448,13 @@ func (x *PolicyMessage_Difference) GetStanding() []uint64 {
 func (x *PolicyMessage_Difference) GetStamp() uint64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *PolicyMessage_Difference) GetRunning() int64 {
+	if x != nil {
+		return x.Running
 	}
 	return 0
 }
@@ -1563,7 +1572,9 @@ type PolicyMessage_Saved struct {
 	Seen     bool     `protobuf:"varint,2,opt,name=seen,proto3" json:"seen,omitempty"`
 	Standing []uint64 `protobuf:"fixed64,3,rep,packed,name=standing,proto3" json:"standing,omitempty"`
 	// The nodes that may still take their lists for current, on the word of its sender.
-	VouchedFor    []string `protobuf:"bytes,4,rep,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
+	VouchedFor []string `protobuf:"bytes,4,rep,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
+	// For each site, the shards in which the sender knows that site to answer, or to have been dropped.
+	Clear         []uint64 `protobuf:"fixed64,5,rep,packed,name=clear,proto3" json:"clear,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1633,13 @@ func (x *PolicyMessage_Saved) GetStanding() []uint64 {
 func (x *PolicyMessage_Saved) GetVouchedFor() []string {
 	if x != nil {
 		return x.VouchedFor
+	}
+	return nil
+}
+
+func (x *PolicyMessage_Saved) GetClear() []uint64 {
+	if x != nil {
+		return x.Clear
 	}
 	return nil
 }
@@ -1735,7 +1753,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\x9a\x06\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xcb\x06\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -1748,26 +1766,28 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x18\n" +
-	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\x86\x01\n" +
+	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\xa0\x01\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x1a\n" +
 	"\bstanding\x18\x05 \x03(\x06R\bstanding\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\x04R\x05stampJ\x04\b\x02\x10\x03\x1aN\n" +
+	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\x12\x18\n" +
+	"\arunning\x18\a \x01(\x03R\arunningJ\x04\b\x02\x10\x03\x1aN\n" +
 	"\x04News\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x1a\x1f\n" +
 	"\x05Offer\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\x1ap\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x1a\x86\x01\n" +
 	"\x05Saved\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\bR\x04seen\x12\x1a\n" +
 	"\bstanding\x18\x03 \x03(\x06R\bstanding\x12\x1f\n" +
 	"\vvouched_for\x18\x04 \x03(\tR\n" +
-	"vouchedForB\x06\n" +
+	"vouchedFor\x12\x14\n" +
+	"\x05clear\x18\x05 \x03(\x06R\x05clearB\x06\n" +
 	"\x04kindB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (

@@ -143,7 +143,7 @@ func (r *Replica) assembleState() (err error) {
 		Site: config.Site, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
 		Start: r.startJob, Random: r.random, Fail: r.fail,
 		Patience: tuning.Patience, Retry: tuning.Retry, PayloadWait: tuning.PayloadWait, PayloadBytes: tuning.PayloadBytes, MaxWaiting: tuning.MaxUnapplied,
-		MaxOutdated: tuning.MaxOutdated, History: tuning.History, LoggedPayloads: r.loggedPayloads,
+		ErasureWait: tuning.ErasureWait, MaxOutdated: tuning.MaxOutdated, History: tuning.History, LoggedPayloads: r.loggedPayloads,
 	})
 	return err
 }

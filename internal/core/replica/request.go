@@ -15,6 +15,7 @@ import (
 // The requests that a replica takes, and what it gives back. Package service describes them.
 type (
 	Request     = service.Request
+	Guarded     = service.Guarded
 	Edit        = service.Edit
 	Verdict     = service.Verdict
 	Create      = service.Create

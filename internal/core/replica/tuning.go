@@ -22,6 +22,7 @@ type Tuning struct {
 	Retry             time.Duration // of a message that had no answer
 	BulkRetry         time.Duration
 	PayloadWait       time.Duration // after which a large edit is logged, though its payload is not everywhere yet
+	ErasureWait       time.Duration // from an erasure's commit to its answer; a site that is staler than that logs no edit
 	ViewChangeTimeout time.Duration // after which a first view change is given up
 	DropAfter         time.Duration // of absence, unless a site's tokens are wanted sooner
 	RetireAfter       time.Duration
@@ -46,7 +47,7 @@ var Standard = Tuning{
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, ViewChangeTimeout: 900 * time.Millisecond,
-	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second,
+	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second, ErasureWait: time.Second,
 
 	Tuning: document.Tuning{
 		WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,

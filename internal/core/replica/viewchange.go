@@ -131,6 +131,9 @@ func (r *Replica) commit() {
 // Retire drops and retires a site that is silent now, if there is one. Condition says when it is done.
 func (r *Replica) Retire() { r.view.Retire() }
 
+// DropSilent drops a site that is silent now, or falls so in a moment, without waiting for DropAfter. What only it has logged is then never committed.
+func (r *Replica) DropSilent() { r.inputs = append(r.inputs, r.view.DropSilent) }
+
 // ProcessEnded reports that another site's process has ended. Its next incarnation needs both other sites in any case,
 // so retiring that site at once costs nothing. A wrong report can cost time, but never an edit.
 func (r *Replica) ProcessEnded(site mesh.Site) {

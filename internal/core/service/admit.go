@@ -92,6 +92,9 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if why, wait := log.Unwritable(); why != nil && !speculates {
 		return s.awaitWritable(c, why, wait)
 	}
+	if s.mayMissErasure(c) {
+		return s.awaitNews(c, errUnsure)
+	}
 	// A request follows all that was acknowledged before it, so the deciding site, which applies it, will compare its words with those too.
 	if edit.asks() && !s.sureFor(c) {
 		return s.awaitNews(c, errUnconfirmed)

@@ -34,6 +34,15 @@ var (
 		"which takes ten seconds: send the same request again, to any site")
 )
 
+// mayMissErasure reports whether this site could still lack an erasure that had been answered when a call arrived.
+func (s *Service) mayMissErasure(c *call) bool {
+	if c.arrived.Sub(s.config.Log.FreshAt()) <= s.config.ErasureWait {
+		return false
+	}
+	s.probeFor(c)
+	return true
+}
+
 // refuseMissing is the try of a call whose document is not here.
 func (s *Service) refuseMissing(c *call, doc string) *problem.Error {
 	if s.state.Docs.Erased(doc) {

@@ -20,6 +20,12 @@ type Request interface {
 	try(s *Service, c *call) *problem.Error
 }
 
+// Guarded is a request whose sender may lose the right to it while it waits. Nothing is logged for it once Lapsed, which must be quick, says so.
+type Guarded struct {
+	Request
+	Lapsed func() bool
+}
+
 // Edit changes a document. The caller has checked its form: ID, UTF-8, and the order of its patches.
 type Edit struct {
 	Doc, ID string

@@ -77,6 +77,7 @@ type Config struct {
 
 	Patience     time.Duration // of a request
 	Retry        time.Duration // after which a request stops waiting for other sites, if none is heard
+	ErasureWait  time.Duration // from an erasure's commit to its answer
 	PayloadWait  time.Duration // after which a large edit is logged, though its payload is not everywhere yet
 	PayloadBytes int           // of patches, from which an edit is large
 	MaxWaiting   int
@@ -126,6 +127,7 @@ type Service struct {
 type call struct {
 	request  Request
 	tag      any
+	lapsed   func() bool // if it was Guarded
 	arrived  mesh.Instant
 	probed   bool // a probe was sent for its sake
 	logged   bool // an entry stands for it
@@ -146,6 +148,9 @@ var (
 	// ErrRejoining and ErrOverloaded are also reasons that a Log may give.
 	ErrRejoining  = problem.New(problem.Behind, "this site is catching up to rejoin the others: send the same request again, to any site")
 	ErrOverloaded = problem.New(problem.Overloaded, "too many requests are waiting: try again in a moment")
+
+	// ErrLapsed is no 4xx, which would promise that nothing was done.
+	ErrLapsed = problem.New(problem.Behind, "your right to this ended while it was under way, so the node will not say how it ended: ask an administrator")
 
 	errUncommitted = problem.New(problem.CutOff, "no second site has confirmed this yet, and it may still be applied: "+
 		"send the same request again, to any site")
@@ -179,7 +184,11 @@ func (s *Service) Watch(watched func(doc string) bool) { s.watched = watched }
 
 // Submit hands over a request, which the Service keeps. Its Answer will carry tag.
 func (s *Service) Submit(request Request, tag any) {
-	s.submitted = append(s.submitted, &call{request: request, tag: tag})
+	c := &call{request: request, tag: tag}
+	if guarded, ok := request.(*Guarded); ok {
+		c.request, c.lapsed = guarded.Request, guarded.Lapsed
+	}
+	s.submitted = append(s.submitted, c)
 }
 
 // BeginTurn takes the clocks, as the pool sees them; the time by the slowest site's, or zero if that is not known; and the time that edits are given.
@@ -273,6 +282,10 @@ func (s *Service) try(c *call) {
 		s.refuse(c, why)
 		return
 	}
+	if c.lapsed != nil && c.lapsed() {
+		s.refuse(c, ErrLapsed)
+		return
+	}
 	why := c.request.try(s, c)
 	if why != nil && s.outOfPatience(c) {
 		s.refuse(c, why)
@@ -360,10 +373,14 @@ func (s *Service) sureFor(c *call) bool {
 	if s.config.Log.SureAfter(c.arrived) {
 		return true
 	}
+	s.probeFor(c)
+	return false
+}
+
+func (s *Service) probeFor(c *call) {
 	if !c.probed {
 		c.probed, s.out.Probe = true, true
 	}
-	return false
 }
 
 // awaitNews waits for the other sites, unless none can be heard.

@@ -27,6 +27,7 @@ type rig struct {
 	t        *testing.T
 	jobs     jobtest.Queue
 	clock    mesh.Instant
+	lag      time.Duration // of FreshAt
 	serving  bool
 	replaced bool // it follows a view that it has not installed
 	changing bool // its view may yet change
@@ -48,7 +49,7 @@ func (r *rig) Crowded() bool                         { return false }
 func (r *rig) Heard() mesh.SiteSet                   { return mesh.SiteSetOf(1, 2) }
 func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }
-func (r *rig) FreshAt() mesh.Instant                 { return r.clock }
+func (r *rig) FreshAt() mesh.Instant                 { return r.clock.Add(-r.lag) }
 func (r *rig) MayAcknowledge(mesh.Site, uint64) bool { return true }
 func (r *rig) MayChangeView() bool                   { return r.changing }
 
@@ -59,7 +60,7 @@ func (r *rig) AwaitsOwn(kind entry.Kind) bool {
 func newRig(t *testing.T, memory int) *rig {
 	r := &rig{t: t, serving: true, answers: map[any]Answer{}}
 	disk, resources := kvtest.NewDisk(), document.NewResources(memory, func() time.Duration { return 0 })
-	r.Service = New(Config{Log: r, Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
+	r.Service = New(Config{Log: r, Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, ErasureWait: time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
 	machine, err := state.Open(state.Config{
 		Account: pool.NewAccount(0, 0, 1000),
 		Docs: document.Config{
@@ -292,5 +293,38 @@ func TestAnErasureWaitsForALegalHoldThatItsSiteHasLogged(t *testing.T) {
 	got := codeOf(r.ask(&Erase{Doc: "lease"}))
 	if got != "legal_hold" || r.state.Docs.Erased("lease") {
 		t.Errorf("the erasure gets %s", got)
+	}
+}
+
+func TestNothingIsLoggedForARequestWhoseRightEndsWhileItWaits(t *testing.T) {
+	r := newRig(t, 1<<30)
+	base, lapsed := r.insert("w:1", "a").Version, false
+	r.lag = 2 * time.Second
+	edit := &Edit{Doc: "lease", ID: "mallory:1", Base: base, Patches: []text.Patch{{Delete: 1}}}
+	r.Submit(&Guarded{edit, func() bool { return lapsed }}, "edit")
+	r.turn(true)
+	r.lag, lapsed = 0, true
+	r.turn(true)
+	if len(r.appended) > 0 || r.answers["edit"].Err != ErrLapsed {
+		t.Errorf("%d entries were logged, and the answer is %+v", len(r.appended), r.answers["edit"])
+	}
+}
+
+func TestStaleSiteLogsNoEditOrHoldForADocumentThatMayBeErased(t *testing.T) {
+	r := newRig(t, 1<<30)
+	base := r.insert("w:1", "a").Version
+	r.lag = 2 * time.Second
+	r.Submit(&Edit{Doc: "lease", ID: "w:2", Base: base, Patches: []text.Patch{{Insert: "b"}}}, "edit")
+	r.Submit(&PoolRequest{Doc: "lease", Request: pool.Request{Kind: pool.Reserve, Hold: "h", Tokens: 1}}, "hold")
+	if r.turn(true); len(r.appended) > 0 {
+		t.Fatal("a stale site logged an entry")
+	}
+	r.apply(1, &entry.Entry{Kind: entry.Erase, Doc: "lease"})
+	r.lag = 0
+	r.turn(true)
+	for _, tag := range []string{"edit", "hold"} {
+		if got := r.answers[tag]; got.Err != errErased {
+			t.Errorf("the %s got %+v", tag, got)
+		}
 	}
 }

@@ -137,6 +137,9 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	if request.Doc != "" && s.state.Docs.Get(request.Doc) == nil {
 		return s.refuseMissing(c, request.Doc)
 	}
+	if request.Doc != "" && s.mayMissErasure(c) {
+		return s.awaitNews(c, errUnsure)
+	}
 	if request.Kind == pool.Owe && !s.config.Resources.Disk.HasRoom(0) {
 		return s.refuse(c, errDiskFull) // The edit that the call is for would be refused.
 	}

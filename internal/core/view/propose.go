@@ -30,6 +30,7 @@ type proposer struct {
 	backoff     time.Duration // from wantedSince
 	enteredAt   mesh.Moment   // when this replica entered its current view
 	obstacle    error         // why the last proposal could not be made
+	dropAsked   mesh.Moment   // see DropSilent
 
 	excluded   mesh.SiteSet
 	excludedAt mesh.Moment
@@ -133,8 +134,11 @@ func (m *Machine) withoutAbsentMember() mesh.SiteSet {
 	return 0
 }
 
+// DropSilent has a silent member dropped at once. It lapses, so that it cannot act on a later fault.
+func (m *Machine) DropSilent() { m.proposer.dropAsked = m.now() }
+
 // shouldDrop reports whether to drop an absent member, which frees its tokens and lets old entries be forgotten.
-// Writes go on without that, so there is no hurry unless its tokens or its decisions are wanted, or it is to be retired.
+// Writes go on without that, so there is no hurry unless its tokens or its decisions are wanted, it is to be retired, or DropSilent was called.
 func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	absence := m.Absence(site)
 	if m.config.Health.Heard().Has(site) {
@@ -151,7 +155,8 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	case absence < m.config.Silence:
 		return false
 	}
-	return absence >= m.config.DropAfter || m.retirement.asked || m.config.WaitsFor(site)
+	asked := m.retirement.asked || m.since(m.proposer.dropAsked) < m.config.Silence
+	return absence >= m.config.DropAfter || asked || m.config.WaitsFor(site)
 }
 
 // updateExcluded excludes a site that has been waited for in vain, and readmits it after a while.

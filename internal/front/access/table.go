@@ -16,6 +16,21 @@ type Table struct {
 	walls    map[subject][]*Rule // that stand
 	sharesBy map[string]int      // lifted ones too, since they are kept for ever
 	shares   int
+	proposed *Table // or nil; it never changes
+}
+
+// SetProposed replaces the walls, and the ends of shares, that are enforced though they may yet be withdrawn. They are not listed.
+func (t *Table) SetProposed(changes []Change) {
+	var proposed *Table
+	if len(changes) > 0 {
+		proposed = new(Table)
+	}
+	for _, c := range changes {
+		proposed.Apply(c)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.proposed = proposed
 }
 
 // Apply takes changes in any order.
@@ -59,9 +74,16 @@ func (t *Table) indexWall(wall Change) {
 }
 
 // WalledOff returns the documents' names, and the prefixes, that a credential is kept out of.
-func (t *Table) WalledOff(g *auth.Grant) (scopes auth.Scopes) {
+func (t *Table) WalledOff(g *auth.Grant) auth.Scopes {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	if t.proposed == nil {
+		return t.walledOff(g)
+	}
+	return append(t.walledOff(g), t.proposed.walledOff(g)...)
+}
+
+func (t *Table) walledOff(g *auth.Grant) (scopes auth.Scopes) {
 	if len(t.walls) == 0 {
 		return nil
 	}
@@ -85,11 +107,15 @@ func (t *Table) SharedAs(g *auth.Grant, doc string) auth.Role {
 
 func (t *Table) sharedAs(g *auth.Grant, doc string) (role auth.Role) {
 	for _, share := range t.rules[doc] {
-		if role != auth.Editor && !share.Lifts && share.isFor(g) {
+		if role != auth.Editor && !share.Lifts && share.isFor(g) && !t.proposesToEnd(share.Rule) {
 			role = share.Role
 		}
 	}
 	return role
+}
+
+func (t *Table) proposesToEnd(share Rule) bool {
+	return t.proposed != nil && slices.ContainsFunc(t.proposed.rules[share.Doc], func(c Change) bool { return c.Equal(share) })
 }
 
 // Shared returns the documents that are shared with a credential. It takes no account of walls.

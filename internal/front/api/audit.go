@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +19,7 @@ import (
 // AuditLog is what the API needs of an *audit.Log.
 type AuditLog interface {
 	Add(audit.Record)
-	Flush(context.Context)
+	Save(r audit.Record, patience time.Duration) error
 	AwaitCaughtUp(context.Context) error
 	Lines(after string, limit int) ([]audit.Line, error)
 	Credentials(after string, limit int) (found []audit.Credential, next string, err error)
@@ -39,8 +38,11 @@ const (
 // anonymous is who did what was done with no credential, or with one that this cluster did not sign.
 const anonymous = "(anonymous)"
 
-// flushWithin is how long an administrator's act waits for its record to reach the disk.
-const flushWithin = 500 * time.Millisecond
+// How long a call waits for its record to reach the disk. One that is essential then goes on, and any other is refused.
+const (
+	essentialWait = 500 * time.Millisecond
+	actWait       = 2 * time.Second
+)
 
 // outcomeAction is the action of a record that follows an act's own, if that act was refused or may not have been done.
 const outcomeAction action = "outcome"
@@ -51,7 +53,7 @@ func (s *server) serveAudited(route route, c *call) error {
 	if route.audit == unaudited {
 		return route.serve(c)
 	}
-	c.announce = func() { s.record(c, route.audit) }
+	c.announce = func(patience time.Duration) error { return s.audit.Save(c.record(route.audit), patience) }
 	err := route.serve(c)
 	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || route.audit == opens
 	switch recorded := c.announce == nil; {
@@ -60,7 +62,7 @@ func (s *server) serveAudited(route route, c *call) error {
 	case reads || route.needs.open():
 	case recorded:
 		c.detail = strings.TrimSpace(string(route.audit)+" "+c.detail) + ": " + outcomeOf(err)
-		s.record(c, outcomeAction)
+		_ = s.audit.Save(c.record(outcomeAction), essentialWait)
 	case answerFor(err).Status >= 500:
 		c.detail = strings.TrimSpace(c.detail + " (outcome unknown)")
 		c.announceOnce()
@@ -75,34 +77,33 @@ func outcomeOf(err error) string {
 	return "unknown"
 }
 
-// record waits for the disk if the call is an administrator's act, or changes who may do what.
-func (s *server) record(c *call, what action) {
-	s.audit.Add(c.record(what))
-	if slices.Equal(c.needs.roles, administrators) || c.needs.ownScope {
-		ctx, cancel := context.WithTimeout(s.life, flushWithin)
-		defer cancel()
-		s.audit.Flush(ctx)
-	}
-}
-
 // beginAct puts a call in the audit log before it takes effect. It is for an act that leaves no trace in a document's history.
-func (c *call) beginAct(detail string) {
+// A node whose disk fails must still shut people out and be repaired, so only other acts are refused for want of a record.
+func (c *call) beginAct(detail string) error {
 	c.detail = detail
-	c.announceOnce()
+	if c.needs.shutsOut || c.needs.early {
+		c.announceOnce()
+		return nil
+	}
+	return c.announceWithin(actWait)
 }
 
-func (c *call) announceOnce() {
-	if announce := c.announce; announce != nil {
-		c.announce = nil
-		announce()
+// announceOnce is for a call that goes on whether or not the disk takes its record in time.
+func (c *call) announceOnce() { _ = c.announceWithin(essentialWait) }
+
+func (c *call) announceWithin(patience time.Duration) error {
+	announce := c.announce
+	if c.announce = nil; announce == nil {
+		return nil
 	}
+	return announce(patience)
 }
 
 // recordQuoting is for an answer to an edit that shows some of a document's words.
 func (s *server) recordQuoting(c *call, doc string) {
 	r := c.record(opens)
 	r.Doc = doc
-	s.audit.Add(r)
+	_ = s.audit.Save(r, essentialWait)
 }
 
 func (c *call) record(what action) audit.Record {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
@@ -21,6 +22,7 @@ import (
 type fakeAudit struct {
 	mu    sync.Mutex
 	lines []audit.Line
+	fault error // of its disk
 }
 
 func (n *fakeNode) Audit() AuditLog { return &n.audit }
@@ -38,7 +40,11 @@ func (l *fakeAudit) Lines(after string, _ int) ([]audit.Line, error) {
 	return slices.Clone(l.lines[from:]), nil
 }
 
-func (*fakeAudit) Flush(context.Context)                                       {}
+func (l *fakeAudit) Save(r audit.Record, _ time.Duration) error {
+	l.Add(r)
+	return l.fault
+}
+
 func (*fakeAudit) AwaitCaughtUp(context.Context) error                         { return nil }
 func (*fakeAudit) Credentials(string, int) ([]audit.Credential, string, error) { return nil, "", nil }
 
@@ -123,6 +129,33 @@ func TestActIsRecordedBeforeItIsDoneAndItsRefusalAfter(t *testing.T) {
 	want("after", "erase evidence", "outcome evidence erase: refused with legal_hold")
 }
 
+func TestActThatCannotBeRecordedIsNotDoneUnlessItShutsSomeoneOut(t *testing.T) {
+	fake := newFakeNode()
+	fake.audit.fault = problem.New(problem.Overloaded, "the disk hangs")
+	s := newServer(t.Context(), erasingNode{fake, func() error {
+		t.Error("the document was erased with no record")
+		return nil
+	}}, Options{})
+	serveDirectly(s, "", "DELETE /v1/docs/evidence", nil)
+	serveDirectly(s, "", "POST /v1/admin/revocations", strings.NewReader(`{"name":"mallory"}`))
+	if len(fake.Policy().Revocations()) != 1 {
+		t.Error("a node whose disk hangs takes no revocation")
+	}
+}
+
+func TestReadOutlivesAKillInTheAuditLog(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	n := f.Nodes[0]
+	f.write(n, "acme", secret)
+	time.Sleep(200 * time.Millisecond) // No write of earlier records is to come, which would take this one along.
+	f.definitely(n, f.as("mallory", auth.Reader, "*"), "GET /v1/docs/acme", "", 200)
+	f.must(n.Restart())
+	if f.definitely(n, f.admin, "GET /v1/admin/audit?who=mallory&action=open", "", 200).body == "" {
+		t.Error("mallory read the document just before the kill, and the audit log has no opening")
+	}
+}
+
 func TestActsOutliveAKillInTheAuditLog(t *testing.T) {
 	t.Parallel()
 	killAndAsk := func(f *firm, query string) (log string) {
@@ -168,4 +201,23 @@ func TestReplaceThatFindsNothingIsRecordedAsAnOpening(t *testing.T) {
 	f.eventually("recorded", func() bool {
 		return f.definitely(n, f.admin, "GET /v1/admin/audit?who=mallory&action=open", "", 200).body != ""
 	})
+}
+
+// Promise 6 has the site serve the read, and it can reach no second disk.
+func TestBugAuditLogLosesAReadAtACutOffSiteWithItsDisk(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "known-38", "has no opening")
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	near, far := f.Nodes[0], f.Nodes[2]
+	f.definitely(far, f.admin, "GET /v1/docs/acme?after="+f.write(near, "acme", secret), "", 200)
+	f.Isolate(f.Site(lab.Northmoor), lab.Reset)
+	f.definitely(far, f.as("mallory", auth.Reader, "*"), "GET /v1/docs/acme", "", 200)
+	far.Kill()
+	f.must(far.Wipe())
+	f.must(far.Start())
+	f.Heal()
+	labtest.WaitReady(t, f.Nodes)
+	if f.definitely(near, f.admin, "GET /v1/admin/audit?who=mallory&action=open", "", 200).body == "" {
+		t.Error("mallory read the document, and the audit log has no opening")
+	}
 }

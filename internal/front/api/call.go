@@ -33,8 +33,8 @@ type call struct {
 	charged int // bytes counted against the credential
 	// detail is what a handler adds to the audit record of its call, such as a new limit. It is never text of a document.
 	detail string
-	// announce makes that record. It is nil once it has, and for a route that has none.
-	announce func()
+	// announce saves that record. It is nil once it has, and for a route that has none.
+	announce func(patience time.Duration) error
 	// issued is the credential that the call has made, for the same record.
 	issued *auth.Credential
 }

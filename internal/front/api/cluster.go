@@ -163,7 +163,9 @@ func (s *server) aboutSite(command func(ctx context.Context, site string) error)
 		if request.Site == "" {
 			return problem.New(problem.BadRequest, "site is required: name the one that is away")
 		}
-		c.beginAct(fmt.Sprintf("%.100q", request.Site))
+		if err := c.beginAct(fmt.Sprintf("%.100q", request.Site)); err != nil {
+			return err
+		}
 		if err := command(c.r.Context(), request.Site); err != nil {
 			return err
 		}
@@ -182,7 +184,9 @@ func (s *server) drainNode(c *call) error {
 			return err
 		}
 	}
-	c.beginAct(fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain))
+	if err := c.beginAct(fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain)); err != nil {
+		return err
+	}
 	if err := s.node.Drain(c.r.Context(), request.Drain); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -84,9 +85,9 @@ func (s *server) editBatch(c *call) error {
 	b.recycle()
 
 	results := newResults(len(items))
-	for _, o := range batch.finish(s.node) {
+	for _, o := range batch.finish(c.r.Context(), s.node) {
 		if o.doc != "" && c.who.permit(toEdit, o.doc) != nil {
-			o = outcome{err: errLapsedMeanwhile}
+			o = outcome{err: service.ErrLapsed}
 		}
 		if o.Current != nil {
 			s.recordQuoting(c, o.doc)
@@ -135,8 +136,8 @@ func (b *batch) add(ctx context.Context, n reviewNode, place int, edit node.Edit
 	})
 }
 
-func (b *batch) finish(n documentNode) []outcome {
-	for i, result := range n.Edits(b.plain) {
+func (b *batch) finish(ctx context.Context, n documentNode) []outcome {
+	for i, result := range n.Edits(ctx, b.plain) {
 		o := &b.outcomes[b.places[i]]
 		o.Ack, o.State, o.err = result.Ack, node.Applied, result.Err
 	}

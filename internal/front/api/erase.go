@@ -10,7 +10,9 @@ import (
 func (s *server) erase(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
-	c.beginAct("")
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	if err := s.node.Erase(ctx, c.doc); err != nil {
 		return err
 	}
@@ -29,7 +31,9 @@ func (s *server) deleteVersion(c *call) error {
 	if _, err := s.node.LegalHold(ctx, c.doc, node.KeepLegalHold); err != nil { // only to find the document, without loading its text
 		return err
 	}
-	c.beginAct(name)
+	if err := c.beginAct(name); err != nil {
+		return err
+	}
 	err := s.node.Erase(ctx, c.doc+versionMark+name)
 	if problem.Has(err, problem.NoSuchDocument) {
 		return noSuchVersion(c.doc, name)
@@ -48,7 +52,9 @@ func (s *server) legalHold(change node.LegalHoldChange) func(*call) error {
 	return func(c *call) error {
 		ctx, cancel := c.deadline()
 		defer cancel()
-		c.beginAct("")
+		if err := c.beginAct(""); err != nil {
+			return err
+		}
 		held, err := s.node.LegalHold(ctx, c.doc, change)
 		if err != nil {
 			return err

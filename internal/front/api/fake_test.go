@@ -145,7 +145,7 @@ func (n *fakeNode) Edit(_ context.Context, e node.Edit) (node.Ack, error) {
 	return node.Ack{Version: d.newest(), Tokens: e.Tokens, Day: fakeDay, Overlap: e.Base != "v"+strconv.Itoa(len(d.texts)-2)}, nil
 }
 
-func (n *fakeNode) Edits(edits []node.Edit) []node.Outcome {
+func (n *fakeNode) Edits(_ context.Context, edits []node.Edit) []node.Outcome {
 	outcomes := make([]node.Outcome, len(edits))
 	for i, e := range edits {
 		outcomes[i].Ack, outcomes[i].Err = n.Edit(context.Background(), e)
@@ -356,6 +356,7 @@ func (l fakePolicy) Current() bool                      { return l.Complete() }
 func (l fakePolicy) AwaitCurrent(context.Context) error { return nil }
 func (l fakePolicy) AwaitFresh(context.Context) error   { return nil }
 func (l fakePolicy) AsOf() time.Time                    { return time.Time{} }
+func (l fakePolicy) DoubtfulUntil() (time.Time, error)  { return time.Time{}, nil }
 
 func (l fakePolicy) Enforce(e policy.Enforcer) {
 	l.with(func() { l.enforcers = append(l.enforcers, e) })

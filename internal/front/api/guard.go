@@ -53,6 +53,9 @@ var (
 
 func (r right) open() bool { return r.roles == nil }
 
+// shutsOthersOut leaves out signing out, which needs no right that could have ended.
+func (r right) shutsOthersOut() bool { return r.shutsOut && !slices.Contains(r.roles, auth.Reader) }
+
 // changes reports whether a request with this right and method may change something, and so needs a current list of revocations.
 // What a reader may do changes nothing, and a repair must work without such a list.
 func (r right) changes(method string) bool {
@@ -63,8 +66,8 @@ func (r right) changes(method string) bool {
 // newFor is how long a credential shows that its holder has just had the signing key.
 const newFor = 15 * time.Minute
 
-var errNotNew = problem.New(problem.Forbidden, "this node cannot tell which credentials have been revoked since it started, or last heard enough other sites, "+
-	"so it takes this command only with one made since then, and in the last %.0f minutes: "+
+var errNotNew = problem.New(problem.Forbidden, "this node cannot tell which credentials have been revoked while it was out of touch, "+
+	"so it takes this command only with one made since then, and since the last start of any node that it hears, and in the last %.0f minutes: "+
 	`run "quillmesh credential NAME --role administrator --docs '*' --expires 15m"`, newFor.Minutes())
 
 // caller is who sent a request. Without security it holds no credential, and may do anything.
@@ -87,13 +90,24 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	if !listed && !needs.early {
 		return caller{}, errPolicyUnknown
 	}
-	if doubtful && (time.Since(credential.Issued) > newFor || credential.Issued.Before(s.policy.AsOf())) {
-		return caller{}, errNotNew
+	if doubtful {
+		if err := s.checkNew(credential); err != nil {
+			return caller{}, err
+		}
 	}
 	if credential.FirstUse() {
 		s.audit.Add((&call{r: r, issued: credential}).record("first_use"))
 	}
 	return caller{credential, s.policy.Access()}, credential.Enter()
+}
+
+// checkNew refuses a credential whose revocation this node may have missed.
+func (s *server) checkNew(credential *auth.Credential) error {
+	until, err := s.policy.DoubtfulUntil()
+	if time.Since(credential.Issued) > newFor || credential.Issued.Before(until) {
+		return errNotNew
+	}
+	return err
 }
 
 func tokenOf(r *http.Request, inURL bool) string {

@@ -6,15 +6,13 @@ import (
 	"net/http"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/core/service"
 )
 
 // A caller's right is checked when the headers arrive, again after the body, and before every piece of the answer.
 // The last is what keeps new text from someone who has been shut out: a node has a wall or a revocation before
 // it has anything that was written after it (see package policy), so a check that follows the reading is never too old.
-
-// errLapsedMeanwhile is no 4xx, which would promise that nothing was done.
-var errLapsedMeanwhile = problem.New(problem.Behind, "your right to this ended while it was under way, so the node will not say how it ended: ask an administrator")
+// A change also carries its caller, and is checked once more where it takes effect: in the replica, or in the list of walls.
 
 // lapse says why the caller no longer has the right to the call, or returns nil.
 func (c *call) lapse() error {
@@ -130,7 +128,7 @@ func (w *guardedWriter) finish(err error) error {
 			w.Header().Del(name)
 		}
 		if c.changes {
-			return errLapsedMeanwhile
+			return service.ErrLapsed
 		}
 		return w.lapse
 	case err == nil || c.needs.shutsOut:

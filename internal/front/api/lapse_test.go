@@ -74,9 +74,9 @@ func (n waitingNode) Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
 	return n.fakeNode.Edit(ctx, edit)
 }
 
-func (n waitingNode) Edits(edits []node.Edit) []node.Outcome {
+func (n waitingNode) Edits(ctx context.Context, edits []node.Edit) []node.Outcome {
 	n.meanwhile()
-	return n.fakeNode.Edits(edits)
+	return n.fakeNode.Edits(ctx, edits)
 }
 
 func (n waitingNode) Summaries(ctx context.Context, docs []string) ([]node.Summary, error) {

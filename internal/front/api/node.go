@@ -42,7 +42,7 @@ type documentNode interface {
 	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
 
 	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
-	Edits(edits []node.Edit) []node.Outcome
+	Edits(ctx context.Context, edits []node.Edit) []node.Outcome
 
 	Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error)
 	Read(ctx context.Context, read node.Read) (node.Text, error)

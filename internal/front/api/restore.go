@@ -43,7 +43,9 @@ func (s *server) restoreEdit(c *call) error {
 		return err
 	}
 	edit.Author, edit.Patches = node.Author{Name: request.Author, Agent: request.Agent}, request.Patches
-	c.beginAct("")
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	ack, err := s.node.Edit(c.r.Context(), edit)
 	if err != nil {
 		return err
@@ -79,7 +81,9 @@ func (s *server) restoreVersion(c *call) error {
 	}
 	sum := sha256.Sum256(text)
 	wanted := label{c.r.PathValue("name"), fmt.Sprintf("restored-%x", sum[:12]), author}
-	c.beginAct("")
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	return s.takeName(c, wanted, func(ctx context.Context) error {
 		if _, err := s.node.Read(ctx, node.Read{Doc: c.doc, Fresh: true, Range: &node.Range{}}); err != nil {
 			return err

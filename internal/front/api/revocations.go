@@ -26,6 +26,7 @@ type Policy interface {
 	AwaitCurrent(context.Context) error
 	AwaitFresh(context.Context) error
 	AsOf() time.Time
+	DoubtfulUntil() (time.Time, error)
 	Enforce(policy.Enforcer)
 }
 
@@ -55,7 +56,9 @@ func (s *server) revoke(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	c.beginAct(revoked.ID + revoked.Name)
+	if err := c.beginAct(revoked.ID + revoked.Name); err != nil {
+		return err
+	}
 	var offers errgroup.Group
 	var seen bool
 	offers.Go(func() (err error) {
@@ -63,9 +66,13 @@ func (s *server) revoke(c *call) error {
 		return err
 	})
 	ahead, err := s.issuedAhead(revoked)
+	byID := ctx
+	if strings.EqualFold(revoked.Name, c.who.name()) {
+		byID = access.WithCaller(ctx, nil) // The caller has just ended its own right.
+	}
 	for _, id := range ahead {
 		offers.Go(func() error {
-			_, err := s.policy.Revoke(ctx, auth.Revocation{ID: id, At: revoked.At})
+			_, err := s.policy.Revoke(byID, auth.Revocation{ID: id, At: revoked.At})
 			return err
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/front/signon"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -176,6 +177,9 @@ func (s *server) handler(route route) http.HandlerFunc {
 			if !route.needs.shutsOut {
 				defer c.endAtRevocation()()
 			}
+		}
+		if c.who.credential != nil && (c.changes || route.needs.shutsOthersOut()) {
+			c.r = c.r.WithContext(access.WithCaller(c.r.Context(), access.CallerOf(c.who.credential)))
 		}
 		c.out = guardedWriter{ResponseWriter: c.w, call: c, harmless: route.needs.shutsOut} // A caller may shut out itself.
 		c.w = &c.out

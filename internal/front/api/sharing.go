@@ -147,7 +147,9 @@ func (s *server) changeRules(c *call, changes ...access.Change) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	for _, change := range changes {
-		c.beginAct(describeRule(change.Rule))
+		if err := c.beginAct(describeRule(change.Rule)); err != nil {
+			return err
+		}
 		if err := s.policy.Change(ctx, change); err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
@@ -95,8 +96,8 @@ func (f *firm) get(n *lab.Node, who, path string) *http.Request {
 }
 
 // watchFor says, at any later time, whether a watch has delivered the secret.
-func (f *firm) watchFor(n *lab.Node, who, doc string) *atomic.Bool {
-	watch, err := f.client.Do(f.get(n, who, "/v1/docs/"+doc+"/watch"))
+func (f *firm) watchFor(n *lab.Node, who, path string) *atomic.Bool {
+	watch, err := f.client.Do(f.get(n, who, path))
 	f.must(err)
 	var delivered atomic.Bool
 	go func() {
@@ -129,7 +130,7 @@ func TestHealedSiteHasTheWallBeforeTheNewText(t *testing.T) {
 		mallory := f.as(name, auth.Editor, "*")
 		version := f.write(near, doc, "The parties agree. ")
 		f.definitely(far, mallory, "GET /v1/docs/"+doc+"?after="+version, "", 200)
-		watched := f.watchFor(far, mallory, doc)
+		watched := f.watchFor(far, mallory, "/v1/docs/"+doc+"/watch")
 
 		f.Isolate(f.Site(lab.Northmoor), lab.Silent)
 		time.Sleep(time.Second)
@@ -150,6 +151,29 @@ func TestHealedSiteHasTheWallBeforeTheNewText(t *testing.T) {
 		time.Sleep(time.Second)
 		if watched.Load() {
 			t.Errorf("round %d: the open watch of someone behind a wall delivered words that were written after it was confirmed", round)
+		}
+	}
+}
+
+func TestHealedSiteHasTheWallBeforeTheNewCursors(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Standard})
+	near, far := f.Nodes[0], f.Nodes[2]
+	for round := range 3 {
+		doc, name := fmt.Sprint("acme-", round), fmt.Sprint("mallory", round)
+		mallory, version := f.as(name, auth.Reader, "*"), f.write(near, doc, "The parties agree. ")
+		f.definitely(far, mallory, "GET /v1/docs/"+doc+"?after="+version, "", 200)
+		watched := f.watchFor(far, mallory, "/v1/docs/"+doc+"/watch?cursors=true")
+
+		f.Isolate(f.Site(lab.Northmoor), lab.Reset)
+		f.raiseWall(near, doc, name)
+		f.Heal()
+		f.eventually("refused", func() bool {
+			f.definitely(near, f.admin, "POST /v1/docs/"+doc+"/cursors", fmt.Sprintf(`{"id":"root:%s","version":%q,"anchor":0,"head":3}`, secret, version), 204)
+			return f.once(far, mallory, "GET /v1/docs/"+doc, "").StatusCode == 403
+		})
+		if watched.Load() {
+			t.Errorf("round %d: someone behind a wall was shown a cursor from after it was confirmed", round)
 		}
 	}
 }
@@ -375,11 +399,13 @@ func TestRevokedAdministratorCannotOverride(t *testing.T) {
 }
 
 // fromFastClock signs a credential again, as "quillmesh credential" would on a machine whose clock is an hour fast.
-func (f *firm) fromFastClock(who string) string {
+func (f *firm) fromFastClock(who string) string { return f.datedAt(who, time.Now().Add(time.Hour)) }
+
+func (f *firm) datedAt(who string, issued time.Time) string {
 	claims := jwt.MapClaims{}
 	_, _, err := jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(strings.TrimPrefix(who, bearer), claims)
 	f.must(err)
-	claims["issued_ms"] = time.Now().Add(time.Hour).UnixMilli()
+	claims["issued_ms"] = issued.UnixMilli()
 	file, err := os.ReadFile(filepath.Join(filepath.Dir(f.Nodes[0].Data), "keys", "signing.key"))
 	f.must(err)
 	block, _ := pem.Decode(file)
@@ -403,4 +429,105 @@ func TestRevocationByNameEndsACredentialFromAFastClock(t *testing.T) {
 	f.definitely(f.Nodes[0], leaver, "GET /v1/docs/lease", "", 401)
 	time.Sleep(2 * time.Millisecond) // A credential's time is in milliseconds.
 	f.definitely(f.Nodes[0], f.as("leaver", auth.Editor, "*"), "GET /v1/docs/lease", "", 200)
+}
+
+// The site that is cut off logs the edit at once.
+func TestEditThatACutOffSiteLoggedIsNotCommittedAfterARevocation(t *testing.T) {
+	t.Parallel()
+	const text = "The parties agree."
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	near, far := f.Nodes[0], f.Nodes[2]
+	mallory, version := f.as("mallory", auth.Editor, "*"), f.write(near, "acme", text)
+	f.insert(far, "acme", version, 0, ".")
+	f.Isolate(f.Site(lab.Northmoor), lab.Silent)
+	go f.once(far, mallory, "POST /v1/docs/acme/edits", editBy("mallory", version, 0, len(text), ""))
+	f.revoke(near, "mallory")
+	before := f.freshText(near, "acme")
+	f.Heal()
+	f.insert(far, "acme", version, 0, ".")
+	if after := f.freshText(near, "acme"); strings.Contains(before, text) && !strings.Contains(after, text) {
+		t.Errorf("the text was deleted after the revocation had been confirmed: %q", after)
+	}
+}
+
+func TestCredentialMadeAndRevokedDuringACutCannotOverride(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	v, k, n := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	f.write(n, "lease", "Draft.")
+	f.Isolate(lab.Group{n}, lab.Reset)
+	time.Sleep(time.Second)
+	mallory := f.as("mallory", auth.Administrator, "*")
+	f.revoke(v, "mallory")
+	v.Kill()
+	f.must(k.Wipe())
+	f.must(k.Start())
+	f.Heal()
+	time.Sleep(4 * time.Second)
+	f.definitely(n, mallory, "POST /v1/admin/override", `{"site":"varnholm"}`, 403)
+}
+
+// A site that is cut off must take a revocation from an administrator, and cannot know that this one is none any more.
+func TestRevocationByARevokedAdministratorEndsAtTheHeal(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	near, far := f.Nodes[0], f.Nodes[2]
+	mallory, ann := f.as("mallory", auth.Administrator, "*"), f.as("ann", auth.Editor, "*")
+	f.Isolate(f.Site(lab.Northmoor), lab.Silent)
+	f.revoke(near, "mallory")
+	f.once(far, mallory, "POST /v1/admin/revocations", `{"name":"ann"}`)
+	f.Heal()
+	f.definitely(far, f.admin, "POST /v1/admin/revocations", `{"name":"nobody"}`, 200)
+	f.definitely(near, f.admin, "GET /v1/admin/revocations?fresh=true", "", 200)
+	time.Sleep(2 * time.Second)
+	f.definitely(near, ann, "GET /v1/me", "", 200)
+}
+
+func TestWhatARevokedAdministratorDidAtACutOffSiteIsUndoneThereToo(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	near, far := f.Nodes[0], f.Nodes[2]
+	mallory, revoked := f.as("mallory", auth.Administrator, "*"), f.as("revoked", auth.Reader, "*")
+	walled, guest := f.as("walled", auth.Reader, "*"), f.as("guest", auth.Reader, "nothing")
+	f.definitely(far, revoked, "GET /v1/docs/acme?after="+f.write(near, "acme", secret), "", 200)
+	f.definitely(far, f.admin, "PUT /v1/docs/acme/shares/s", `{"name":"guest","role":"reader"}`, 204)
+	f.Isolate(f.Site(lab.Northmoor), lab.Silent)
+	f.revoke(near, "mallory")
+	var acts sync.WaitGroup
+	acts.Go(func() { f.once(far, mallory, "POST /v1/admin/revocations", `{"name":"revoked"}`) })
+	acts.Go(func() { f.once(far, mallory, "PUT /v1/admin/walls/w", `{"docs":["acme"],"names":["walled"]}`) })
+	acts.Go(func() { f.once(far, mallory, "DELETE /v1/docs/acme/shares/s", "") })
+	acts.Wait()
+	for who, status := range map[string]int{revoked: 401, walled: 403, guest: 403} {
+		f.definitely(far, who, "GET /v1/docs/acme", "", status)
+	}
+
+	f.Heal()
+	f.eventually("the lists have met", func() bool { return f.once(far, mallory, "GET /v1/me", "").StatusCode == 401 })
+	for _, n := range f.Nodes {
+		for _, who := range []string{revoked, walled, guest} {
+			f.definitely(n, who, "GET /v1/docs/acme?fresh=true", "", 200)
+		}
+	}
+}
+
+func TestRevocationByNameRefusesAnUnusedCredentialFromAFastClock(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	leaver := f.fromFastClock(f.as("leaver", auth.Editor, "*"))
+	f.revoke(f.Nodes[0], "leaver")
+	time.Sleep(10 * time.Millisecond)
+	f.definitely(f.Nodes[0], leaver, "GET /v1/me", "", 401)
+}
+
+// Once its date has come, it is the same as one that was rightly made then. "quillmesh revoke" finds it in the register, which no node has.
+func TestBugUnusedCredentialFromAFastClockWorksOnceItsDateHasCome(t *testing.T) {
+	t.Parallel()
+	known.RacyBug(t, "security-new-2", "status 200, want 401")
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	date := time.Now().Add(3 * time.Second)
+	leaver := f.datedAt(f.as("leaver", auth.Editor, "*"), date)
+	f.revoke(f.Nodes[0], "leaver")
+	time.Sleep(time.Until(date))
+	f.definitely(f.Nodes[0], leaver, "GET /v1/me", "", 401)
 }

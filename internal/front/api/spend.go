@@ -165,7 +165,9 @@ func (s *server) setBudget(c *call) (err error) {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	c.beginAct("")
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	if err := s.node.SetBudget(ctx, c.doc, limits); err != nil {
 		return err
 	}

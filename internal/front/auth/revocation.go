@@ -35,14 +35,15 @@ func (r Revocation) Check() error {
 	return nil
 }
 
-// revoked is keyed in lower case.
-type revoked struct {
-	ids   map[string]bool
+// RevocationSet is safe for concurrent use, since it never changes.
+type RevocationSet struct {
+	ids   map[string]bool // both in lower case
 	names map[string]time.Time
 }
 
-func newRevoked(all ...Revocation) *revoked {
-	set := &revoked{map[string]bool{}, map[string]time.Time{}}
+// NewRevocationSet indexes revocations.
+func NewRevocationSet(all ...Revocation) *RevocationSet {
+	set := &RevocationSet{map[string]bool{}, map[string]time.Time{}}
 	for _, r := range all {
 		if r.ID != "" {
 			set.ids[strings.ToLower(r.ID)] = true
@@ -55,25 +56,39 @@ func newRevoked(all ...Revocation) *revoked {
 	return set
 }
 
-func (set *revoked) has(c *Credential) bool {
+// Has reports whether the credential with an ID, which was issued to a name at some time, is revoked.
+func (set *RevocationSet) Has(id, name string, issued time.Time) bool {
+	return set.has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued})
+}
+
+func (set *RevocationSet) has(c *Credential) bool {
 	until, named := set.names[c.lowerName]
 	return set.ids[c.lowerID] || named && !c.existedBy.After(until)
 }
 
+// mayHave reports whether a credential's name has been revoked, and its date is plainly wrong, so that it cannot show which came first.
+// One from single sign-on has been shown to the node that issued it, and so was revoked by its ID if need be.
+func (set *RevocationSet) mayHave(c *Credential) bool {
+	_, named := set.names[c.lowerName]
+	return named && !c.SignOn && time.Now().Before(c.Issued)
+}
+
 // SetRevocations replaces the whole list.
 func (v *Verifier) SetRevocations(all []Revocation) {
-	set := newRevoked(all...)
+	set := NewRevocationSet(all...)
 	v.revoked.Store(set)
-	for _, known := range v.known.Range {
+	for token, known := range v.known.Range {
 		if c := known.(*Credential); set.has(c) {
 			c.end()
+		} else if c.life.Err() != nil {
+			v.known.Delete(token) // Its revocation was only proposed, so it needs a new life.
 		}
 	}
 }
 
 // HasSeen reports whether this verifier has been shown a credential that r revokes. It forgets expired ones.
 func (v *Verifier) HasSeen(r Revocation) bool {
-	set := newRevoked(r)
+	set := NewRevocationSet(r)
 	for _, c := range v.known.Range {
 		if set.has(c.(*Credential)) {
 			return true

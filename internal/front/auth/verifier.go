@@ -22,7 +22,7 @@ type Verifier struct {
 	key       ed25519.PublicKey
 	signOnKey ed25519.PublicKey
 	known     sync.Map // token -> *Credential; only what is genuine, so strangers cannot fill it
-	revoked   atomic.Pointer[revoked]
+	revoked   atomic.Pointer[RevocationSet]
 	sweptAt   atomic.Int64
 }
 
@@ -38,6 +38,8 @@ var (
 	errForged  = problem.New(problem.Unauthenticated, "this is not a credential of this cluster: ask an administrator for one")
 	errExpired = problem.New(problem.Unauthenticated, "the credential has expired: ask an administrator for a new one")
 	errRevoked = problem.New(problem.Unauthenticated, "the credential was revoked: ask an administrator for a new one")
+	errAhead   = problem.New(problem.Unauthenticated, "this name has been revoked before, and the credential is dated in the future, so it may be older than that: "+
+		"have an administrator check the clocks, and make a new one")
 )
 
 // Verify returns the credential that a token spells, if it is genuine, current and not revoked.
@@ -54,6 +56,9 @@ func (v *Verifier) Verify(token string) (*Credential, error) {
 	c := found.(*Credential)
 	if err := c.Valid(); err != nil {
 		return nil, err
+	}
+	if v.revoked.Load().mayHave(c) {
+		return nil, errAhead
 	}
 	return c, nil
 }
@@ -101,7 +106,7 @@ func (v *Verifier) NameOf(token string) string {
 
 // Revoked reports whether the credential with an ID, which was issued to a name at some time, has been revoked.
 func (v *Verifier) Revoked(id, name string, issued time.Time) bool {
-	return v.revoked.Load().has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued})
+	return v.revoked.Load().Has(id, name, issued)
 }
 
 // Credential is a verified token. All requests with that token share it, and must not change it.
@@ -123,6 +128,9 @@ type Credential struct {
 	open        atomic.Int64
 	answerBytes atomic.Int64
 }
+
+// ExistedBy is the time by which a revocation of its name is judged.
+func (c *Credential) ExistedBy() time.Time { return c.existedBy }
 
 // FirstUse is true once for each credential, in each process.
 func (c *Credential) FirstUse() bool { return !c.used.Load() && !c.used.Swap(true) }

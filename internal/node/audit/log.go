@@ -10,10 +10,12 @@ import (
 	"encoding/json"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Record is one line of the log. It never holds text of a document.
@@ -84,6 +86,7 @@ type Log struct {
 	mu      sync.Mutex
 	limiter *limiter
 	unsaved []Record
+	saved   int // of this process's records
 
 	// Only Run uses these.
 	store   *store
@@ -116,6 +119,39 @@ func (l *Log) Add(r Record) {
 	case l.added <- struct{}{}:
 	default:
 	}
+}
+
+var errUnsaved = problem.New(problem.Overloaded, "this node's disk does not take the audit log's records, so nothing was done: try another site, and tell the operator")
+
+// Save is Add, and waits until the record, or the earlier opening that stands for it, is on this node's disk and has been sent
+// to the others. Patience counts from when that was added, so a disk that hangs does not delay every read of a document.
+func (l *Log) Save(r Record, patience time.Duration) error {
+	l.Add(r)
+	number, added, waits := l.findUnsaved(r)
+	if !waits {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), added.Add(patience))
+	defer cancel()
+	l.Flush(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.saved <= number {
+		return errUnsaved
+	}
+	return nil
+}
+
+// findUnsaved finds the last record like r that waits for the disk. If there was no room for r, the last of all stands for it.
+func (l *Log) findUnsaved(r Record) (number int, added time.Time, found bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, u := range slices.Backward(l.unsaved) {
+		if u.Who == r.Who && u.Action == r.Action && u.Doc == r.Doc || i+1 >= maxUnsaved {
+			return l.saved + i, u.Time, true
+		}
+	}
+	return 0, time.Time{}, false
 }
 
 // Flush waits until what was added has been written to this node's disk and sent to the others, or ctx ends.
@@ -187,7 +223,7 @@ func (l *Log) save() {
 		return
 	}
 	l.mu.Lock()
-	l.unsaved = append([]Record(nil), l.unsaved[len(records):]...)
+	l.unsaved, l.saved = append([]Record(nil), l.unsaved[len(records):]...), l.saved+len(records)
 	l.mu.Unlock()
 	l.offer(run)
 }

@@ -255,3 +255,22 @@ func TestCredentialsAreListedOnceEach(t *testing.T) {
 		}
 	})
 }
+
+func TestSaveSaysWhetherTheRecordIsOnDisk(t *testing.T) {
+	run(t, func(n *network) {
+		opening := Record{Who: "ann", Action: Opened, Doc: "lease"}
+		n.disks["a"].setBroken(true)
+		for range 2 { // The second is a repeat, for which the first stands.
+			if n.logs["a"].Save(opening, time.Second) == nil {
+				n.Fatal("saved on a disk that takes nothing")
+			}
+		}
+		n.disks["a"].setBroken(false)
+		if err := n.logs["a"].Save(opening, time.Second); err != nil {
+			n.Fatal(err)
+		}
+		if lines, _ := n.logs["a"].Lines("", 10); len(lines) != 1 {
+			n.Errorf("the disk has %v", lines)
+		}
+	})
+}

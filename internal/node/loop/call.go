@@ -50,6 +50,9 @@ func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error
 
 // admit refuses a request that should not reach the loop.
 func (h *Host) admit(request replica.Request) *problem.Error {
+	if guarded, ok := request.(*replica.Guarded); ok {
+		request = guarded.Request
+	}
 	if _, edit := request.(*replica.Edit); edit && h.overloaded.Load() {
 		return errBusy // Clients that retry at once must not take the time that would end the backlog.
 	}

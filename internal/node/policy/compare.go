@@ -25,6 +25,7 @@ var (
 type answer struct {
 	asked    time.Duration // since the list was opened
 	standing Standing
+	started  time.Time // its process, at the latest
 }
 
 // Complete reports whether the list has every record that was confirmed before this node started.
@@ -38,6 +39,29 @@ func (l *List) AsOf() time.Time { return l.opened.Add(time.Duration(l.asOf.Load(
 func (l *List) Current() bool { return l.currentAt(time.Now()) }
 
 func (l *List) currentAt(t time.Time) bool { return l.Complete() && t.Sub(l.AsOf()) < currentFor }
+
+// DoubtfulUntil is for a list that is not current, since a site is missing. A revocation that the list lacks can only have been
+// confirmed by that site and another, which would have passed it on unless it has restarted since. So it was confirmed before this time.
+// With no other site to ask, there is no such time.
+func (l *List) DoubtfulUntil() (time.Time, error) {
+	peers := l.config.Cluster().Peers
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	until, err := l.AsOf(), error(errAlone)
+	for _, peer := range peers {
+		a, answered := l.answers[peer.Name]
+		if !answered || time.Since(l.opened.Add(a.asked)) >= currentFor {
+			continue
+		}
+		if a.started.After(until) {
+			until = a.started
+		}
+		if peer.Site != l.config.Site {
+			err = nil
+		}
+	}
+	return until, err
+}
 
 // AwaitCurrent waits briefly, for a list that would have been current when it was called.
 func (l *List) AwaitCurrent(ctx context.Context) error {
@@ -108,7 +132,7 @@ func (l *List) hearCompare(from string, asked round, theirs summary, covered Sta
 		l.answeredAtLength[from] = time.Now()
 	}
 	l.answered[from] = time.Now()
-	l.config.Send(from, differenceMessage(asked, l.config.Cluster().Standing, l.Stamp(), records))
+	l.config.Send(from, differenceMessage(asked, time.Since(l.opened), l.config.Cluster().Standing, l.Stamp(), records))
 }
 
 // longAnswer is the records from which an answer to a comparison takes a link some time.
@@ -133,7 +157,7 @@ func (l *List) vouchedFor() (peers []string) {
 	return peers
 }
 
-func (l *List) hearDifference(from string, asked round, standing Standing, theirs Stamp, records []record) {
+func (l *List) hearDifference(from string, asked round, running time.Duration, standing Standing, theirs Stamp, records []record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.add(records...)
@@ -142,7 +166,7 @@ func (l *List) hearDifference(from string, asked round, standing Standing, their
 	}
 	l.gate.learn(from, theirs)
 	if asked.asked > l.answers[from].asked {
-		l.answers[from] = answer{asked.asked, standing}
+		l.answers[from] = answer{asked.asked, standing, time.Now().Add(-running)}
 		l.advanceTo(asked.asked)
 	}
 }
@@ -152,6 +176,7 @@ func (l *List) advanceTo(asked time.Duration) {
 	answered := func(peer string) (Standing, bool) { return l.answers[peer].standing, l.answers[peer].asked >= asked }
 	if int64(asked) > l.asOf.Load() && newQuorum(l.config.Site, l.config.Cluster(), answered).vouches() {
 		l.asOf.Store(int64(asked))
+		l.decide()
 		l.gate.setWhole(l.AsOf())
 		close(l.advanced)
 		l.advanced = make(chan struct{})

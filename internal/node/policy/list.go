@@ -11,6 +11,7 @@
 //     is committed by a node that has the record, so the record reaches each node before the edit does.
 //   - A node knows up to when its list is whole, from comparisons with such a pair of any one shard (compare.go).
 //     It honours no credential until that is after its start, and allows no change unless it is recent.
+//     Until then, what shuts someone out is only proposed (proposal.go).
 package policy
 
 import (
@@ -56,14 +57,19 @@ type Cluster struct {
 	Placed mesh.SiteSet
 	// Standing is this node's own.
 	Standing Standing
+	// Clear has, for each site, those of this node's shards in which that site answers, or has been dropped.
+	// In any other, the site may have logged changes that nobody has heard of, and that would be committed at its return.
+	Clear Standing
 }
 
-// Config connects a list to its node. Send and Cluster must not block, nor call the list. Send may lose a message.
+// Config connects a list to its node. Its functions must not block, nor call the list. Send may lose a message.
 type Config struct {
 	Site    mesh.Site
 	Disk    kv.Disk
 	Send    func(to string, message []byte)
 	Cluster func() Cluster
+	// DropSilent asks this node's replicas to drop the sites that are not clear. It lasts for a moment.
+	DropSilent func()
 }
 
 // Enforcer refuses revoked credentials. An [*auth.Verifier] is one.
@@ -81,18 +87,20 @@ type List struct {
 	toSave    chan struct{}
 	toCompare chan struct{}
 	access    access.Table
+	revoked   atomic.Pointer[auth.RevocationSet] // without what is only proposed
 	gate      gate
 
-	mu       sync.Mutex
-	records  set
-	growth   growth
-	unsaved  map[digest]record
-	enforcer Enforcer
-	answers  map[string]answer
-	answered map[string]time.Time       // when this node last answered each peer's comparison
-	advanced chan struct{}              // closed when asOf moves
-	offers   map[*offer]digest          // a retry may offer a record while the first attempt still does
-	owed     map[digest]map[string]bool // the peers to tell once a record is on disk
+	mu        sync.Mutex
+	records   set
+	growth    growth
+	undecided map[digest]time.Time // proposals, and when each was first heard
+	unsaved   map[digest]record
+	enforcer  Enforcer
+	answers   map[string]answer
+	answered  map[string]time.Time       // when this node last answered each peer's comparison
+	advanced  chan struct{}              // closed when asOf moves
+	offers    map[*offer]digest          // a retry may offer a record while the first attempt still does
+	owed      map[digest]map[string]bool // the peers to tell once a record is on disk
 
 	answeredAtLength map[string]time.Time
 }
@@ -119,7 +127,7 @@ func Open(config Config) (*List, error) {
 	l := &List{
 		config: config, run: rand.Uint64(), opened: time.Now(),
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), advanced: make(chan struct{}),
-		unsaved: map[digest]record{}, answers: map[string]answer{}, answered: map[string]time.Time{},
+		unsaved: map[digest]record{}, undecided: map[digest]time.Time{}, answers: map[string]answer{}, answered: map[string]time.Time{},
 		offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
 	}
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
@@ -134,6 +142,8 @@ func Open(config Config) (*List, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
+	l.revoked.Store(auth.NewRevocationSet(l.records.revocations()...))
+	l.enforce()
 	l.gate.setOwn(l.records.summary.stamp())
 	l.growth.note(l.Stamp(), nil)
 	return l, nil
@@ -178,7 +188,21 @@ func (l *List) Enforce(e Enforcer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.enforcer = e
-	e.SetRevocations(l.records.revocations())
+	l.enforce()
+}
+
+// Bars reports whether a caller has lost the right to change a document or, for "", any. It never waits.
+func (l *List) Bars(c *access.Caller, doc string) bool {
+	return l.revoked.Load().Has(c.ID, c.Name, c.Issued) || l.access.Bars(c, doc)
+}
+
+// enforce passes on the revocations, and what is proposed. The caller holds the lock.
+func (l *List) enforce() {
+	revocations, changes := l.proposed()
+	l.access.SetProposed(changes)
+	if l.enforcer != nil {
+		l.enforcer.SetRevocations(append(revocations, l.records.revocations()...))
+	}
 }
 
 // add enforces records at once, and has them saved. The caller holds the lock.
@@ -192,12 +216,17 @@ func (l *List) add(records ...record) {
 			signal(l.toSave)
 		}
 	}
-	if revoked && l.enforcer != nil {
-		l.enforcer.SetRevocations(l.records.revocations())
+	if len(added) == 0 {
+		return
 	}
-	if len(added) > 0 {
-		l.announce(added)
+	if revoked {
+		l.revoked.Store(auth.NewRevocationSet(l.records.revocations()...))
 	}
+	if revoked || len(l.undecided) > 0 {
+		l.enforce()
+	}
+	l.announce(added)
+	l.decide()
 }
 
 // take reports whether the record is new.
@@ -207,6 +236,9 @@ func (l *List) take(r record) bool {
 	}
 	if change := r.change(); change != nil {
 		l.access.Apply(*change)
+	}
+	if r.proposal != nil {
+		l.undecided[r.digest] = time.Now()
 	}
 	return true
 }

@@ -70,6 +70,8 @@ type network struct {
 	apart   map[string]bool // these reach only each other
 	drained map[string]bool
 	pair    mesh.SiteSet // that has retired the third site
+
+	undropped mesh.SiteSet // silent, and still in the views
 }
 
 func run(t *testing.T, names []string, scenario func(*network)) {
@@ -113,7 +115,7 @@ func (n *network) start(names ...string) {
 				}
 			})
 		}
-		l, err := Open(Config{Site: siteOf(name), Disk: n.disks[name], Send: send, Cluster: func() Cluster { return n.seenFrom(name) }})
+		l, err := Open(Config{Site: siteOf(name), Disk: n.disks[name], Send: send, DropSilent: func() {}, Cluster: func() Cluster { return n.seenFrom(name) }})
 		if err != nil {
 			n.Fatal(err)
 		}
@@ -153,7 +155,12 @@ func (n *network) standing(name string) (s Standing) {
 
 func (n *network) seenFrom(self string) Cluster {
 	c := Cluster{Placed: mesh.Everyone}
-	n.with(func() { c.Standing = n.standing(self) })
+	n.with(func() {
+		c.Standing = n.standing(self)
+		for site := range (mesh.Everyone &^ n.undropped).All() {
+			c.Clear[site] = placement.All
+		}
+	})
 	for name := range n.disks {
 		if name != self {
 			peer := Peer{Name: name, Site: siteOf(name), Answering: n.reach(self, name) != nil}
@@ -312,11 +319,22 @@ func TestStartingNodesSpeakForTheirSiteOnlyAllTogether(t *testing.T) {
 
 func TestAnswerToAnEarlierProcessCountsForNothing(t *testing.T) {
 	run(t, three, func(n *network) {
-		late := differenceMessage(round{n.lists["a1"].run, time.Second}, Standing{placement.All, placement.All, placement.All}, 0, nil)
+		late := differenceMessage(round{n.lists["a1"].run, time.Second}, 0, Standing{placement.All, placement.All, placement.All}, 0, nil)
 		n.with(func() { n.cut["a1"] = true })
 		n.restartEmpty("a1")
 		n.lists["a1"].Hear("b1", late)
 		n.lists["a1"].Hear("c1", late)
 		n.wantComplete(false, "a1")
+	})
+}
+
+func TestRevocationIsNotConfirmedUntilASilentSiteIsDropped(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.with(func() { n.cut["c1"], n.undropped = true, mesh.SiteSetOf(siteOf("c1")) })
+		if err := n.revoke("a1", "mallory"); err != errNotDropped {
+			n.Fatalf("beside a site that may yet have an edit committed: %v", err)
+		}
+		n.with(func() { n.undropped = 0 })
+		n.mustRevoke("a1", "mallory")
 	})
 }

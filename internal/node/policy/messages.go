@@ -26,7 +26,7 @@ func (l *List) Hear(from string, message []byte) {
 		d := kind.Difference
 		records, err := decodeRecords(d.Records)
 		if err == nil {
-			l.hearDifference(from, round{d.Run, time.Duration(d.Asked)}, decodeStanding(d.Standing), Stamp(d.Stamp), records)
+			l.hearDifference(from, round{d.Run, time.Duration(d.Asked)}, time.Duration(d.Running), decodeStanding(d.Standing), Stamp(d.Stamp), records)
 		}
 	case *pb.PolicyMessage_News_:
 		records, err := decodeRecords(kind.News.Records)
@@ -41,7 +41,7 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Saved_:
 		saved, err := decodeRecord(kind.Saved.Record)
 		if err == nil {
-			l.hearSaved(from, saved, receipt{kind.Saved.Seen, decodeStanding(kind.Saved.Standing), kind.Saved.VouchedFor})
+			l.hearSaved(from, saved, receipt{kind.Saved.Seen, decodeStanding(kind.Saved.Standing), decodeStanding(kind.Saved.Clear), kind.Saved.VouchedFor})
 		}
 	}
 }
@@ -51,9 +51,9 @@ func compareMessage(r round, ours summary, covered Stamp) []byte {
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 
-func differenceMessage(r round, standing Standing, stamp Stamp, records []record) []byte {
+func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, records []record) []byte {
 	difference := &pb.PolicyMessage_Difference{
-		Run: r.run, Asked: int64(r.asked), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
+		Run: r.run, Asked: int64(r.asked), Running: int64(running), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
 	}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Difference_{Difference: difference}})
 }
@@ -69,7 +69,9 @@ func offerMessage(r record) []byte {
 }
 
 func savedMessage(r record, given receipt) []byte {
-	saved := &pb.PolicyMessage_Saved{Record: r.encoded, Seen: given.seen, Standing: given.standing.encode(), VouchedFor: given.vouchedFor}
+	saved := &pb.PolicyMessage_Saved{
+		Record: r.encoded, Seen: given.seen, Standing: given.standing.encode(), Clear: given.clear.encode(), VouchedFor: given.vouchedFor,
+	}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Saved_{Saved: saved}})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -15,6 +16,9 @@ const awaitDurableFor = 3 * time.Second
 
 var errNotDurable = problem.New(problem.CutOff, "this node enforces the change and will pass it on, "+
 	"but it is not yet on disk at two sites that can write every document: send it again, to another site")
+
+var errNotDropped = problem.New(problem.CutOff, "this node enforces the change and has passed it on, "+
+	"but a site that is silent may hold edits from before it, and has yet to be dropped: send it again")
 
 // offer is a record that this node took, and is waiting to acknowledge.
 type offer struct {
@@ -27,12 +31,14 @@ type offer struct {
 type receipt struct {
 	seen       bool
 	standing   Standing
+	clear      Standing // see Cluster
 	vouchedFor []string
 }
 
 // Revoke enforces a revocation here and offers it to every other node. It returns once that is confirmed, and every node
-// either has it or no longer takes its list for current. Seen says whether any node that has it has been
-// shown a credential that it revokes. After an error the revocation still stands, and still spreads.
+// either has it, or no longer takes its list for current and can have nothing committed that it logged meanwhile.
+// Seen says whether any node that has it has been shown a credential that it revokes.
+// After an error the revocation still stands, and still spreads, unless the context's caller has been shut out.
 func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
 	return l.offer(ctx, content{Revocation: revocation})
 }
@@ -46,6 +52,10 @@ func (l *List) Change(ctx context.Context, change access.Change) error {
 func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 	r, err := encodeRecord(c)
 	if err != nil {
+		return false, err
+	}
+	start := time.Now()
+	if err := l.admit(ctx, r); err != nil {
 		return false, err
 	}
 	o := &offer{savedBy: map[string]receipt{}, changed: make(chan struct{}, 1)}
@@ -63,16 +73,18 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 	retry := time.NewTicker(retryEvery)
 	defer retry.Stop()
 	var durableSince time.Time
-	for start, send := time.Now(), true; ; {
+	for send := true; ; {
 		p := l.progressOf(r, o)
 		if p.durable && durableSince.IsZero() {
 			durableSince = time.Now()
 		}
-		switch {
-		case p.durable && (!p.awaiting || time.Since(durableSince) >= currentFor):
+		switch late := time.Since(start) >= awaitDurableFor; {
+		case p.durable && !p.stranded && (!p.awaiting || time.Since(durableSince) >= currentFor):
 			return p.seen, nil
-		case !p.durable && time.Since(start) >= awaitDurableFor:
+		case late && !p.durable:
 			return p.seen, errNotDurable
+		case late && p.stranded:
+			return p.seen, errNotDropped
 		case send:
 			l.sendOffer(r)
 		}
@@ -89,6 +101,7 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 
 // sendOffer also asks the nodes that have saved the record, since their receipts may have changed.
 func (l *List) sendOffer(r record) {
+	l.dropSilentFor(r)
 	message := offerMessage(r)
 	for _, peer := range l.config.Cluster().Peers {
 		if peer.Answering {
@@ -97,9 +110,17 @@ func (l *List) sendOffer(r record) {
 	}
 }
 
+// dropSilentFor sees to it that no change which a silent site has logged, by a right that the record ends, is committed later.
+func (l *List) dropSilentFor(r record) {
+	if r.shutsOut() {
+		l.config.DropSilent()
+	}
+}
+
 type progress struct {
 	durable, seen bool
 	awaiting      bool // a node has not saved it, and may still allow changes by its old list
+	stranded      bool // such a node may have logged changes that the record forbids, and they could still be committed
 }
 
 func (l *List) progressOf(r record, o *offer) progress {
@@ -124,10 +145,25 @@ func (l *List) progressOf(r record, o *offer) progress {
 		return receipt.standing, saved
 	})
 	p.durable = savers.confirms()
+	p.stranded = !savers.allHosts && r.shutsOut() && !o.allClear(cluster.Clear)
 	return p
 }
 
+// allClear reports whether each site is clear in every shard, on the word of this node or of one that has saved the record.
+func (o *offer) allClear(own Standing) bool {
+	for site, shards := range own {
+		for _, receipt := range o.savedBy {
+			shards |= receipt.clear[site]
+		}
+		if shards != placement.All {
+			return false
+		}
+	}
+	return true
+}
+
 func (l *List) hearOffer(from string, r record) {
+	l.dropSilentFor(r)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.add(r)
@@ -143,7 +179,8 @@ func (l *List) hearOffer(from string, r record) {
 // confirmSaved tells whoever waits for a record that it is on this node's disk. The caller holds the lock.
 func (l *List) confirmSaved(r record) {
 	for name := range l.owed[r.digest] {
-		l.config.Send(name, savedMessage(r, receipt{l.hasSeen(r), l.config.Cluster().Standing, l.vouchedFor()}))
+		cluster := l.config.Cluster()
+		l.config.Send(name, savedMessage(r, receipt{l.hasSeen(r), cluster.Standing, cluster.Clear, l.vouchedFor()}))
 	}
 	delete(l.owed, r.digest)
 	for o, offered := range l.offers {

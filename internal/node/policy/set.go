@@ -13,16 +13,19 @@ import (
 
 type digest [sha256.Size]byte
 
-// content is a change of a wall or share, or else a revocation.
+// content is a revocation, unless it has one of the other fields.
 type content struct {
 	auth.Revocation
-	Change *access.Change `json:"change,omitempty"`
+	Change    *access.Change `json:"change,omitempty"`
+	Proposal  *proposal      `json:"proposal,omitempty"`
+	Withdraws []byte         `json:"withdraws,omitempty"` // the digest of a proposal
 }
 
 // record is a content as it is stored and sent. Its bytes are passed on unchanged,
 // so a field that a later build adds survives a trip through this one.
 type record struct {
 	revocation *auth.Revocation // or nil
+	proposal   *proposal        // or nil
 	encoded    []byte
 	digest     digest
 }
@@ -42,6 +45,7 @@ func decodeRecord(encoded []byte) (record, error) {
 	if c.ID != "" || c.Name != "" {
 		r.revocation = &c.Revocation
 	}
+	r.proposal = c.Proposal
 	return r, err
 }
 
@@ -50,6 +54,23 @@ func (r record) change() *access.Change {
 	var c content
 	json.Unmarshal(r.encoded, &c) // decodeRecord has checked it.
 	return c.Change
+}
+
+// doc is the document that a share is about. All other records are about "", which stands for every one.
+func (r record) doc() string {
+	if c := r.change(); c != nil {
+		return c.Doc
+	}
+	return ""
+}
+
+// shutsOut reports whether the record takes a right from someone who did not ask for that, as those who sign out do.
+func (r record) shutsOut() bool {
+	if c := r.change(); c != nil {
+		isShare := c.Doc != ""
+		return c.Lifts == isShare
+	}
+	return r.revocation != nil && r.revocation.Until.IsZero()
 }
 
 // spent reports whether the record revokes a credential that has expired anyway, by the same clock.
@@ -88,6 +109,16 @@ func (s *set) add(r record) bool {
 	s.buckets[i][r.digest] = r
 	s.summary[i] ^= r.checksum()
 	return true
+}
+
+func (s *set) get(d digest) (r record, found bool) {
+	r, found = s.buckets[d[0]%buckets][d]
+	return r, found
+}
+
+func (s *set) has(r record) bool {
+	_, found := s.get(r.digest)
+	return found
 }
 
 // removeSpent returns what it removed.

@@ -1,0 +1,96 @@
+package policy
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/access"
+	"quillmesh.dev/quillmesh/internal/front/auth"
+)
+
+func (n *network) as(name string) context.Context {
+	return access.WithCaller(n.Context(), &access.Caller{ID: name, Name: name, Docs: []string{"*"}})
+}
+
+func wallAround(name string) access.Change {
+	return access.Change{Rule: access.Rule{ID: name, Docs: []string{"acme"}, Names: []string{name}}}
+}
+
+func (n *network) wantKeptOut(want bool, name string, nodes ...string) {
+	n.Helper()
+	for _, node := range nodes {
+		if got := n.lists[node].Access().WalledOff(&auth.Grant{Name: name}).Cover("acme"); got != want {
+			n.Fatalf("%s is behind a wall at %s: %v, want %v", name, node, got, want)
+		}
+	}
+}
+
+func (n *network) partFromTheRest(names ...string) {
+	n.with(func() {
+		n.apart = map[string]bool{}
+		for _, name := range names {
+			n.apart[name] = true
+		}
+	})
+	time.Sleep(2 * time.Second)
+}
+
+func TestProposalHoldsAtItsSiteAndStandsOnlyIfItsProposerDoes(t *testing.T) {
+	run(t, six, func(n *network) {
+		n.partFromTheRest("c1", "c2")
+		n.mustRevoke("a1", "mallory")
+		for by, name := range map[string]string{"mallory": "ann", "root": "trudy"} {
+			if err := n.lists["c1"].Change(n.as(by), wallAround(name)); err != errOnlyProposed {
+				n.Fatal(err)
+			}
+		}
+		n.stop("c1", "c2")
+		n.start("c1", "c2")
+		n.wantKeptOut(true, "ann", "c1", "c2")
+		n.wantKeptOut(true, "trudy", "c1", "c2")
+
+		n.partFromTheRest()
+		n.mustRevoke("a1", "root")
+		n.wantKeptOut(false, "ann", six...)
+		n.wantKeptOut(true, "trudy", six...)
+	})
+}
+
+func TestWithdrawnProposalDoesNotComeBackWithItsProposersRight(t *testing.T) {
+	run(t, three, func(n *network) {
+		change := func(at, by string, c access.Change, want error) {
+			if err := n.lists[at].Change(n.as(by), c); err != want {
+				n.Fatalf("%s at %s: %v, want %v", by, at, err, want)
+			}
+		}
+		n.partFromTheRest("c1")
+		wall := wallAround("mallory")
+		change("a1", "root", wall, nil)
+		change("a1", "mallory", wallAround("ann"), errBarred)
+		change("c1", "mallory", wallAround("ann"), errOnlyProposed)
+		n.partFromTheRest()
+		wall.Lifts = true
+		change("a1", "root", wall, nil)
+		n.stop(three...)
+		n.start(three...)
+		n.wantComplete(true, three...)
+		n.wantKeptOut(false, "ann", three...)
+	})
+}
+
+func TestListIsInDoubtUntilTheLastStartOfANodeThatItHears(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.partFromTheRest("c1")
+		if _, err := n.lists["c1"].DoubtfulUntil(); err == nil {
+			n.Fatal("a node that hears nobody has no doubt")
+		}
+		n.stop("a1")
+		lost := time.Now()
+		n.restartEmpty("b1")
+		n.partFromTheRest()
+		if until, err := n.lists["c1"].DoubtfulUntil(); err != nil || until.Before(lost) || until.After(lost.Add(100*time.Millisecond)) {
+			n.Fatalf("in doubt until %v after the disk was lost: %v", until.Sub(lost), err)
+		}
+	})
+}
