@@ -114,18 +114,21 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	defer borrowed.repay()
 	pins, names, err := n.revertPins(r, patches, a.Reading, &borrowed)
 	a.Reading.Text.Release()
-	if err != nil {
+	send := n.editHere
+	if refusal := err; problem.Has(refusal, problem.TooLarge) { // An earlier attempt may have had less to undo, or more room.
+		send = func(ctx context.Context, edit Edit) (Ack, error) { return AckIfApplied(ctx, edit, refusal, n.editHere) }
+	} else if err != nil {
 		return Reverted{}, err
 	}
 
-	claim, err := n.editHere(ctx, Edit{
+	claim, err := send(ctx, Edit{
 		Doc: r.Doc, ID: r.ID, Author: r.By, Base: base, Names: names, Digest: Digest(review.Reverted, r.Author, r.Since.UnixMilli()),
 	})
 	if err != nil {
 		return Reverted{}, err
 	}
 	// Two sites can come to different patches on one base, if more of the history has expired at one.
-	ack, err := n.editHere(ctx, Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: pins, Digest: Digest(base, patches)})
+	ack, err := send(ctx, Edit{Doc: r.Doc, ID: review.VerdictID(review.Reverted, r.ID), Author: r.By, Base: base, Pins: pins, Digest: Digest(base, patches)})
 	if err != nil && !problem.Has(err, problem.IDReused) {
 		return Reverted{}, err
 	}
