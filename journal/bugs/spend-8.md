@@ -29,3 +29,6 @@ If more than the new limit was spent on a date before it came back, `GET /v1/poo
 
 ## Independent check
 The original reproductions pass. The simulator's check that no tokens are stranded failed on a date that came back past a lowered limit. The refusal is right, since the new limit binds, so the check now demands it, where it had only excused it.
+
+The checker still excused a date that two clocks had opened from a later change of the limit, and took 90% of the pool for all of it. It now holds such a date to the change, and wants every refused edit to cost more than its day had left, less the holds and second copies of that moment.
+`TestDoctoredRecordsOfTheExtendedFaults` has a case for each, which the old rules passed.

@@ -123,19 +123,38 @@ func TestDoctoredRecordsOfTheExtendedFaults(t *testing.T) {
 		})
 	}
 
-	t.Run("a lowered limit binds today, whatever days two fast clocks opened", func(t *testing.T) {
-		verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event {
+	for name, c := range map[string]struct{ jumped, lowered time.Duration }{
+		"a lowered limit binds today, whatever days two fast clocks opened": {-time.Minute, 0},
+		"a limit that was lowered yesterday binds a date that they opened":  {-2*day - time.Minute, -day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			verdict := mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event {
+				if e.Header != nil {
+					e.Header.Began = began.Add(hour)
+				}
+				if e.End == nil {
+					return nil
+				}
+				over := c.jumped + 30*time.Second
+				earlier := &record.Fault{Kind: "two-clocks", Ahead: 2 * day, From: c.jumped, To: over, Over: over}
+				return events{{Fault: earlier}, {Limit: &record.Limit{Call: record.Call{Sent: c.lowered, Done: c.lowered, Status: 200}, Limit: 1}}}
+			}))
+			if !strings.Contains(printed(verdict), "while the limit was 1,") {
+				t.Error(printed(verdict))
+			}
+		})
+	}
+
+	t.Run("an edit is refused that the last of the pool would cover", func(t *testing.T) {
+		const dearest = 302
+		mustFind(t, mustJudge(t, doctor(t, dir, func(_ int, e *record.Event) []record.Event {
 			if e.Header != nil {
-				e.Header.Began = began.Add(hour)
+				e.Header.Began, e.Header.Limit = began.Add(hour), e.Header.Limit+dearest
 			}
-			if e.End == nil {
-				return nil
+			if e.Edit != nil && slices.ContainsFunc(e.Edit.Attempts, func(a record.Attempt) bool { return a.Status == 429 }) {
+				delay(e, time.Minute) // until every hold has ended
 			}
-			earlier := &record.Fault{Kind: "two-clocks", Ahead: 2 * day, From: -time.Minute, To: -30 * time.Second, Over: -30 * time.Second}
-			return events{{Fault: earlier}, {Limit: &record.Limit{Call: record.Call{Status: 200}, Limit: 1}}}
-		}))
-		if !strings.Contains(printed(verdict), "while the limit was 1,") {
-			t.Error(printed(verdict))
-		}
+			return nil
+		})), "stranded")
 	})
 }

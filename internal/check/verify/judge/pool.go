@@ -121,13 +121,14 @@ func (t *trial) checkPool(all days) {
 	for i := range t.limits {
 		t.checkLowering(i, all)
 	}
+	out := t.findOutings()
 	for _, e := range t.edits {
 		for _, a := range e.Attempts {
 			switch {
 			case a.OK() && a.Day != "" && header.Local && t.early(a.Day, e.sent.at, a.Done):
 				t.report(earlyDay, a.Done, "%v was charged to %s, which had not begun", e, a.Day)
 			case a.Status == http.StatusTooManyRequests && header.Local:
-				t.checkNoHeadroom(e, a, all)
+				t.checkNoHeadroom(e, a, all, out)
 			}
 		}
 	}
@@ -142,9 +143,9 @@ func (t *trial) early(day string, from, to record.Time) bool {
 	return dayKey(day) > t.headers[0].Began.Add(to+ahead+time.Second).UnixNano()
 }
 
-// keepsOwnLimit says that two fast clocks had opened or ended the day before a change of the limit, so that the
-// change need not reach it. The day that the change was made on, once the clocks were right again, is not such a day.
-func (t *trial) keepsOwnLimit(d *day, change *record.Limit) bool {
+// outOfTurn says that two fast clocks had opened or ended the day before a change of the limit, so that its place among
+// the days says nothing of what was open then. The day that the change was made on, once the clocks were right again, is not such a day.
+func (t *trial) outOfTurn(d *day, change *record.Limit) bool {
 	header := t.headers[0]
 	start := d.start.Sub(header.Began)
 	touches := func(from, to record.Time) bool { return start <= to && from < start+header.Period }
@@ -156,6 +157,12 @@ func (t *trial) keepsOwnLimit(d *day, change *record.Limit) bool {
 		endedEarly := touches(f.From, f.Over) && change.Sent <= f.Over+grace
 		return f.Ahead > 0 && f.From < change.Done && (openedEarly || endedEarly)
 	})
+}
+
+// cameBack says that an edit was charged to a day that the clocks had truly come to, and that did not end before the change.
+func (t *trial) cameBack(d *day, e *edit, change *record.Limit) bool {
+	header := t.headers[0]
+	return t.clocksRight(e.sent.at, e.ack.Done) && change.Done+time.Second < d.start.Sub(header.Began)+header.Period
 }
 
 // checkLowering holds the charges to a lower limit, from its acknowledgement until the next change was sent.
@@ -173,21 +180,19 @@ func (t *trial) checkLowering(i int, all days) {
 	// Earlier days may have closed under a higher limit. Start from the latest that can have been open at the change.
 	for j := len(keys) - 1; j >= 0; j-- {
 		d := all[keys[j]]
-		if t.keepsOwnLimit(d, change) {
-			continue
-		}
+		outOfTurn := t.outOfTurn(d, change)
 		spent, inForce, openBefore := d.ledger.Others.Tokens, false, false
 		for _, c := range d.charges {
 			openBefore = openBefore || !t.clocks.before(from, c.edit.sent) && len(c.edit.Attempts) == 1 && c.edit.ack != nil
 			if c.edit.ack != nil && t.clocks.before(c.edit.acked(), until) {
 				spent += c.edit.Request.Tokens
-				inForce = inForce || t.clocks.before(from, c.edit.sent)
+				inForce = inForce || t.clocks.before(from, c.edit.sent) && (!outOfTurn || t.cameBack(d, c.edit, change))
 			}
 		}
 		if inForce && spent > change.Limit {
 			t.report(overLimit, from.at, "day %s: %d tokens acknowledged while the limit was %d, as set at %.3fs", d.ledger.Day, spent, change.Limit, from.at.Seconds())
 		}
-		if openBefore {
+		if openBefore && !outOfTurn {
 			return
 		}
 	}
@@ -204,7 +209,7 @@ func (t *trial) doubtful(at record.Time) bool {
 }
 
 // checkNoHeadroom looks for a 429 that had no reason. It needs the nodes' clock and the list of faults.
-func (t *trial) checkNoHeadroom(e *edit, a record.Attempt, all days) {
+func (t *trial) checkNoHeadroom(e *edit, a record.Attempt, all days, out outings) {
 	header := t.headers[0]
 	sent := header.Began.Add(a.Sent).UnixNano()
 	key := sent - sent%int64(header.Period)
@@ -218,10 +223,71 @@ func (t *trial) checkNoHeadroom(e *edit, a record.Attempt, all days) {
 		h.Tokens >= e.Request.Tokens && a.Done < h.Sent+h.TTL && dayKey(h.Day) == key {
 		t.report(brokenHold, a.Done, "%v was refused, though it held %d tokens", e, h.Tokens)
 	}
-	lowered := len(t.limits) > 0 && t.limits[0].Sent < a.Done
-	if !lowered && d.ledger.All.Tokens < header.Limit/10*9 && t.calm(a.Sent-2*time.Second, a.Done) {
-		t.report(stranded, a.Done, "%v was refused, and the day ended at %d of %d", e, d.ledger.All.Tokens, header.Limit)
+	if !t.calm(a.Sent-2*time.Second, a.Done) {
+		return
 	}
+	left := t.lowestLimit(a.Done) - d.ledger.All.Tokens
+	if left > header.Limit/10 || e.Request.Tokens <= left && e.Request.Tokens <= left-out.during(a) {
+		t.report(stranded, a.Done, "%v was refused, and the day ended at %d with %d left", e, d.ledger.All.Tokens, left)
+	}
+}
+
+// lowestLimit is the least that the limit can have been, up to some time.
+func (t *trial) lowestLimit(until record.Time) int64 {
+	lowest := t.headers[0].Limit
+	for _, l := range t.limits {
+		if l.Sent < until && !l.Refused() {
+			lowest = min(lowest, l.Limit)
+		}
+	}
+	return lowest
+}
+
+// An outing is tokens that may have been out of the pool for a while, and that are in no ledger.
+type outing struct {
+	from, to record.Time
+	tokens   int64
+}
+
+// returnsWithin is how long tokens take to be of use at every site, once they are freed.
+const returnsWithin = time.Second
+
+// findOutings lists the holds, and the second copies of edits.
+func (t *trial) findOutings() (all outings) {
+	settledAt := map[string]record.Time{}
+	for _, e := range t.edits {
+		if e.Reservation != "" && e.ack != nil && !e.Rival {
+			settledAt[e.Reservation] = e.ack.Done
+		}
+		copies := slices.DeleteFunc(slices.Clone(e.Attempts), func(a record.Attempt) bool { return a.Refused() || a.Duplicate })
+		if !e.Rival && len(copies) > 0 {
+			copies = copies[1:]
+		}
+		for range copies {
+			all = append(all, outing{e.sent.at, e.lastAnswer() + returnsWithin, e.Request.Tokens})
+		}
+	}
+	for _, h := range t.reservations {
+		end := h.Done + h.TTL + time.Second // An expired hold is not discarded at once.
+		if at, settled := settledAt[h.Reservation]; settled {
+			end = min(end, at)
+		}
+		if !h.Refused() {
+			all = append(all, outing{h.Sent, end + returnsWithin, h.Tokens})
+		}
+	}
+	return all
+}
+
+type outings []outing
+
+func (all outings) during(a record.Attempt) (tokens int64) {
+	for _, o := range all {
+		if o.from < a.Done && a.Sent < o.to {
+			tokens += o.tokens
+		}
+	}
+	return tokens
 }
 
 func (t *trial) clocksRight(from, to record.Time) bool {

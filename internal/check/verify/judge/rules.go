@@ -86,7 +86,7 @@ var (
 	unread     = timed(available, "unread", "A site that is cut off still serves reads.")
 	slowStart  = timed(available, "slow-start", "A node is ready within 3 s when the other sites are up.")
 	stuckStart = timed(available, "stuck-start", "A node that crashes beside a retired site or a dead node is ready again without them.")
-	stranded   = timed(available, "stranded", "With all links up, no 429 while the pool has a tenth left.")
+	stranded   = timed(available, "stranded", "With all links up, no 429 for an edit that the pool could cover.")
 
 	slowRevocation = timed(contained, "slow-revocation", "A credential is revoked at every healthy site within 2 s, whatever it is doing.")
 	unrevoked      = rule(contained, "unrevoked", "A node that has known of a revocation never serves that credential again, and in the end no node does.")
