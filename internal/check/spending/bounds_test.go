@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/standin"
@@ -23,25 +24,25 @@ func TestRefusedModelCallsHoldNoMoreThanTheirCredentialsBound(t *testing.T) {
 	v := f.Nodes[0]
 	f.create("own")
 	base := f.create("contract")
-	hostile := f.issue(auth.Grant{Name: "hostile", Role: auth.Agent, Docs: []string{"own"}, GatewayOnly: true, HoldPercent: 1, Holds: 1})
+	hostile := f.Issue(auth.Grant{Name: "hostile", Role: auth.Agent, Docs: []string{"own"}, GatewayOnly: true, HoldPercent: 1, Holds: 1})
 	honest := f.agent("honest")
 
 	until := time.Now().Add(20 * time.Second)
 	var running sync.WaitGroup
 	running.Go(func() {
 		for time.Now().Before(until) {
-			pool := f.do(v, hostile, "GET /v1/pool", "")
-			f.once(v, hostile, callTo("own"), asking("hello", pool.Limit-pool.Spent-100))
+			pool := f.Do(v, hostile, "GET /v1/pool", "")
+			f.Once(v, hostile, callTo("own"), asking("hello", pool.Limit-pool.Spent-100))
 		}
 	})
 	var mostHeld int64
 	sent, refused := 0, 0
 	for ; time.Now().Before(until); time.Sleep(100 * ms) {
-		for _, hold := range f.do(v, f.admin, "GET /v1/pool/holds?holder=hostile", "").Holds {
+		for _, hold := range f.Do(v, f.Admin, "GET /v1/pool/holds?holder=hostile", "").Holds {
 			mostHeld = max(mostHeld, hold.Tokens)
 		}
 		sent++
-		if f.do(v, honest, edits("contract"), editing(fmt.Sprint("honest:", sent), base, 180, "", "x")).status == 429 {
+		if f.Do(v, honest, edits("contract"), editing(fmt.Sprint("honest:", sent), base, 180, "", "x")).Status == 429 {
 			refused++
 		}
 	}
@@ -60,9 +61,9 @@ func TestHoldsOnMissingDocumentsDoNotSwitchOffTheAgentLimit(t *testing.T) {
 	v := f.Nodes[0]
 	const doc, agentLimit = "merger-contract", 1000
 	base := f.create(doc)
-	agent := f.issue(auth.Grant{Name: "a", Role: auth.Agent, Docs: []string{"merger-*"}})
+	agent := f.Issue(auth.Grant{Name: "a", Role: auth.Agent, Docs: []string{"merger-*"}})
 
-	if r := f.do(v, agent, reservations("merger-missing"), reserving("a:0", 1, ms)); r.status != 404 {
+	if r := f.Do(v, agent, reservations("merger-missing"), reserving("a:0", 1, ms)); r.Status != 404 {
 		t.Errorf("reserving on a document that does not exist gives %v", r)
 	}
 	var filling sync.WaitGroup
@@ -70,7 +71,7 @@ func TestHoldsOnMissingDocumentsDoNotSwitchOffTheAgentLimit(t *testing.T) {
 	for worker := range 8 {
 		filling.Go(func() {
 			for i := worker; i < len(names); i += 8 {
-				for f.do(v, agent, reservations(names[i]), reserving("a:1", 1, ms)).Code == "hold_limit" {
+				for f.Do(v, agent, reservations(names[i]), reserving("a:1", 1, ms)).Code == "hold_limit" {
 					time.Sleep(50 * ms)
 				}
 			}
@@ -78,13 +79,13 @@ func TestHoldsOnMissingDocumentsDoNotSwitchOffTheAgentLimit(t *testing.T) {
 	}
 	filling.Wait()
 	time.Sleep(time.Second)
-	hold := f.want(200, f.do(v, agent, reservations(doc), reserving("a:2", 1, 10*time.Minute)))
+	hold := f.Want(200, f.Do(v, agent, reservations(doc), reserving("a:2", 1, 10*time.Minute)))
 
-	f.want(200, f.do(v, f.admin, "PUT /v1/docs/"+doc+"/budget", fmt.Sprintf(`{"agent_limit":%d}`, agentLimit)))
-	f.want(429, f.do(v, agent, edits(doc), editing("a:3", base, agentLimit+1, "", "x")))
-	if r := f.do(v, agent, edits(doc), editing("a:4", base, 900*agentLimit, hold.Reservation, "x")); r.status != 429 {
+	f.Want(200, f.Do(v, f.Admin, "PUT /v1/docs/"+doc+"/budget", fmt.Sprintf(`{"agent_limit":%d}`, agentLimit)))
+	f.Want(429, f.Do(v, agent, edits(doc), editing("a:3", base, agentLimit+1, "", "x")))
+	if r := f.Do(v, agent, edits(doc), editing("a:4", base, 900*agentLimit, hold.Reservation, "x")); r.Status != 429 {
 		t.Errorf("after agent_limit was set to %d, an edit that names a hold of one token gets %v. The spend is %v",
-			agentLimit, r, f.do(v, f.admin, "GET /v1/docs/"+doc+"/spend", ""))
+			agentLimit, r, f.Do(v, f.Admin, "GET /v1/docs/"+doc+"/spend", ""))
 	}
 }
 
@@ -92,24 +93,24 @@ func TestHoldsOnMissingDocumentsDoNotSwitchOffTheAgentLimit(t *testing.T) {
 func TestAStreamedCallHoldsNoMoreThanItsCredentialsBound(t *testing.T) {
 	config, _ := withStandIn(t, lab.Config{Secure: true, Delays: &lab.Delays{}}, nil)
 	f := startFirm(t, config)
-	mallory := f.issue(auth.Grant{Name: "mallory", Role: auth.Agent, Docs: []string{"scratch"}, Holds: 1, HoldPercent: 1, GatewayOnly: true})
+	mallory := f.Issue(auth.Grant{Name: "mallory", Role: auth.Agent, Docs: []string{"scratch"}, Holds: 1, HoldPercent: 1, GatewayOnly: true})
 	f.create("scratch")
 	base := f.create("contract")
-	call := func(maxTokens int) reply {
-		return f.do(f.Nodes[0], mallory, "POST /v1/docs/scratch/anthropic/v1/messages",
+	call := func(maxTokens int) labtest.Reply {
+		return f.Do(f.Nodes[0], mallory, "POST /v1/docs/scratch/anthropic/v1/messages",
 			fmt.Sprintf(`{"model":"m","stream":true,"max_tokens":%d,"messages":[{"role":"user","content":%q}]}`, maxTokens, standin.Paced(10, time.Second)))
 	}
 
-	called := make(chan reply, 1)
+	called := make(chan labtest.Reply, 1)
 	go func() { called <- call(poolLimit - 200) }()
 	time.Sleep(4 * time.Second)
-	if edit := f.do(f.Nodes[1], f.agent("drafter"), edits("contract"), editing("drafter:1", base, 180, "", "x")); edit.status != 200 {
+	if edit := f.Do(f.Nodes[1], f.agent("drafter"), edits("contract"), editing("drafter:1", base, 180, "", "x")); edit.Status != 200 {
 		t.Errorf("another agent's edit of another document got %v", edit)
 	}
 	if r := <-called; r.Code != "hold_limit" {
 		t.Errorf("a credential that may hold 1%% of the pool asked for all of it, and got %v", r)
 	}
-	if r := call(2 * poolLimit); r.status != 429 {
+	if r := call(2 * poolLimit); r.Status != 429 {
 		t.Errorf("a call for more than the pool got %v", r)
 	}
 }
@@ -118,18 +119,18 @@ func TestAStreamedCallHoldsNoMoreThanItsCredentialsBound(t *testing.T) {
 func TestThreeSitesAtOnceKeepToTheBoundOnHolds(t *testing.T) {
 	f := startFirm(t, lab.Config{Secure: true})
 	f.create("d")
-	agent := f.issue(auth.Grant{Name: "a", Role: auth.Agent, Docs: []string{"d"}, HoldPercent: 33})
+	agent := f.Issue(auth.Grant{Name: "a", Role: auth.Agent, Docs: []string{"d"}, HoldPercent: 33})
 	const bound = poolLimit * 33 / 100
 	var asking sync.WaitGroup
 	for _, n := range f.Nodes {
-		f.do(n, agent, "GET /v1/pool", "")
+		f.Do(n, agent, "GET /v1/pool", "")
 	}
 	for _, n := range f.Nodes {
-		asking.Go(func() { f.once(n, agent, reservations("d"), reserving("a/"+n.Name+":1", bound, 10*time.Minute)) })
+		asking.Go(func() { f.Once(n, agent, reservations("d"), reserving("a/"+n.Name+":1", bound, 10*time.Minute)) })
 	}
 	asking.Wait()
 	time.Sleep(time.Second)
-	if pool := f.do(f.Nodes[0], f.admin, "GET /v1/pool", ""); pool.Held > bound {
+	if pool := f.Do(f.Nodes[0], f.Admin, "GET /v1/pool", ""); pool.Held > bound {
 		t.Errorf("a credential whose bound is %d tokens holds %d", bound, pool.Held)
 	}
 }

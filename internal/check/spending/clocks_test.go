@@ -35,7 +35,7 @@ func (f firm) setClocks(nodes lab.Group, offset time.Duration) {
 
 func (f firm) awaitDay(is func(time.Time) bool) {
 	for _, n := range f.Nodes {
-		f.eventually("the day to change", func() bool { return is(f.do(n, f.admin, "GET /v1/pool", "").Day) })
+		f.Eventually("the day to change", func() bool { return is(f.Do(n, f.Admin, "GET /v1/pool", "").Day) })
 	}
 }
 
@@ -48,25 +48,25 @@ func TestBudgetsAndHoldsOutlastTwoWrongClocks(t *testing.T) {
 	f := startFirm(t, lab.Config{PoolPeriod: period})
 	v := f.Nodes[0]
 	base, other := f.create("d"), f.create("e")
-	f.want(200, f.do(v, "", "PUT /v1/docs/d/budget", fmt.Sprintf(`{"limit":%d,"agent_limit":%d}`, budget, budget)))
-	today := f.want(200, f.do(v, "", edits("d"), editing("a:1", base, budget, "", "x"))).Day
-	f.want(429, f.do(v, "", edits("d"), editing("a:2", base, 1, "", "x")))
-	hold := f.want(200, f.do(v, "", reservations("e"), reserving("b:1", held, 10*time.Minute)))
+	f.Want(200, f.Do(v, "", "PUT /v1/docs/d/budget", fmt.Sprintf(`{"limit":%d,"agent_limit":%d}`, budget, budget)))
+	today := f.Want(200, f.Do(v, "", edits("d"), editing("a:1", base, budget, "", "x"))).Day
+	f.Want(429, f.Do(v, "", edits("d"), editing("a:2", base, 1, "", "x")))
+	hold := f.Want(200, f.Do(v, "", reservations("e"), reserving("b:1", held, 10*time.Minute)))
 
 	f.setClocks(f.Nodes[1:], 3*period)
 	f.awaitDay(today.Before)
 	f.setClocks(f.Nodes[1:], 0)
 	f.awaitDay(today.Equal)
 
-	ack := f.do(v, "", edits("d"), editing("a:3", base, budget, "", "x"))
+	ack := f.Do(v, "", edits("d"), editing("a:3", base, budget, "", "x"))
 	if charged := f.ledger(v, today, "d"); charged > budget {
 		t.Errorf("the document's budget is %d, and today's ledger has %d for it. The second edit got %v, and the budget shows %v",
-			budget, charged, ack, f.do(v, "", "GET /v1/docs/d/budget", ""))
+			budget, charged, ack, f.Do(v, "", "GET /v1/docs/d/budget", ""))
 	}
-	f.want(204, f.do(v, "", "DELETE /v1/docs/e/reservations/"+hold.Reservation, ""))
+	f.Want(204, f.Do(v, "", "DELETE /v1/docs/e/reservations/"+hold.Reservation, ""))
 	f.spendTheRest(v, "", "b", "e", other)
-	if pool := f.do(v, "", "GET /v1/pool", ""); pool.Spent < poolLimit*99/100 {
-		t.Errorf("with all links up, all clocks right and %d holds listed, no more can be spent: %v", len(f.do(v, "", "GET /v1/pool/holds", "").Holds), pool)
+	if pool := f.Do(v, "", "GET /v1/pool", ""); pool.Spent < poolLimit*99/100 {
+		t.Errorf("with all links up, all clocks right and %d holds listed, no more can be spent: %v", len(f.Do(v, "", "GET /v1/pool/holds", "").Holds), pool)
 	}
 }
 
@@ -84,20 +84,20 @@ func TestOneSlowClockEndsNoHoldEarly(t *testing.T) {
 	n.Pause()
 	time.Sleep(3 * time.Second)
 	var calling sync.WaitGroup
-	var call reply
-	calling.Go(func() { call = f.do(v, "a", callTo("d"), asking("hello", 100_000)) })
+	var call labtest.Reply
+	calling.Go(func() { call = f.Do(v, "a", callTo("d"), asking("hello", 100_000)) })
 	reserved := time.Now()
-	f.want(200, f.do(v, "", reservations("e"), reserving("b:1", 1000, time.Minute)))
-	f.eventually("the provider to hear the call", func() bool { return len(provider.Bill()) > 0 })
+	f.Want(200, f.Do(v, "", reservations("e"), reserving("b:1", 1000, time.Minute)))
+	f.Eventually("the provider to hear the call", func() bool { return len(provider.Bill()) > 0 })
 	n.Resume()
 	calling.Wait()
-	f.want(200, call)
+	f.Want(200, call)
 
-	ack := f.want(200, f.do(v, "", edits("d"), editing("a:1", base, 0, call.receipt, "x")))
+	ack := f.Want(200, f.Do(v, "", edits("d"), editing("a:1", base, 0, call.Receipt, "x")))
 	if bill, charged := provider.Bill()[0].Tokens, f.ledger(v, time.Time{}, "d"); ack.Tokens != bill || charged != bill {
 		t.Errorf("the provider reported %d tokens. The edit was charged %d, and the ledger has %d", bill, ack.Tokens, charged)
 	}
-	if holds := f.do(v, "", "GET /v1/pool/holds?holder=b", "").Holds; len(holds) == 0 {
+	if holds := f.Do(v, "", "GET /v1/pool/holds?holder=b", "").Holds; len(holds) == 0 {
 		t.Errorf("a hold for a minute is gone after %v", time.Since(reserved).Round(time.Second))
 	}
 }

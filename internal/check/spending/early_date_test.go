@@ -20,16 +20,16 @@ func TestALoweredLimitBindsOnADateThatWasOpenedEarly(t *testing.T) {
 
 	f.setClocks(f.Nodes[1:], 2*period)
 	f.awaitDay(time.Now().Before)
-	early := f.want(200, f.do(v, "", edits("d"), editing("a:1", base, 1, "", "x"))).Day
+	early := f.Want(200, f.Do(v, "", edits("d"), editing("a:1", base, 1, "", "x"))).Day
 	f.setClocks(f.Nodes[1:], 0)
 	f.awaitDay(func(day time.Time) bool { return day.Before(time.Now()) })
-	f.want(200, f.do(v, "", "PUT /v1/pool/limit", fmt.Sprintf(`{"limit":%d}`, lowered)))
+	f.Want(200, f.Do(v, "", "PUT /v1/pool/limit", fmt.Sprintf(`{"limit":%d}`, lowered)))
 	if time.Now().After(early) {
 		t.Fatal("setting up took too long")
 	}
 
 	sleepUntil(early.Add(time.Second))
-	if ack := f.do(v, "", edits("d"), editing("a:2", base, 500*lowered, "", "x")); ack.status != 429 {
-		t.Errorf("the limit was set to %d, and an edit gets %v. The pool is %v", lowered, ack, f.do(v, "", "GET /v1/pool", ""))
+	if ack := f.Do(v, "", edits("d"), editing("a:2", base, 500*lowered, "", "x")); ack.Status != 429 {
+		t.Errorf("the limit was set to %d, and an edit gets %v. The pool is %v", lowered, ack, f.Do(v, "", "GET /v1/pool", ""))
 	}
 }

@@ -45,7 +45,7 @@ func TestReleasesOfMadeUpHoldsKeepToTheMemoryBudget(t *testing.T) {
 					<-pace
 					doc := docs[int(time.Since(began)/(10*time.Second))%len(docs)]
 					handle := base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, "a\n%0510d", sent.Add(1)))
-					if f.once(n, agent, "DELETE /v1/docs/"+doc+"/reservations/"+handle, "").status == 204 {
+					if f.Once(n, agent, "DELETE /v1/docs/"+doc+"/reservations/"+handle, "").Status == 204 {
 						released.Add(1)
 					}
 				}
@@ -55,7 +55,7 @@ func TestReleasesOfMadeUpHoldsKeepToTheMemoryBudget(t *testing.T) {
 	var peak int64
 	for peak < int64(budget)*12/10 && time.Since(began) < 7*time.Minute {
 		time.Sleep(time.Second)
-		peak = residentBytes(f.Nodes[0], "VmHWM")
+		peak = f.usage(f.Nodes[0]).Peak
 	}
 	stop.Store(true)
 	flood.Wait()
@@ -64,7 +64,7 @@ func TestReleasesOfMadeUpHoldsKeepToTheMemoryBudget(t *testing.T) {
 	}
 	t.Errorf("after %d releases in %v, a node with a budget of %d MB has had %d MB resident", released.Load(), time.Since(began).Round(time.Second), budget/1e6, peak/1e6)
 
-	f.want(200, f.do(f.Nodes[0], f.admin, "POST /v1/admin/revocations", `{"name":"a"}`))
+	f.Want(200, f.Do(f.Nodes[0], f.Admin, "POST /v1/admin/revocations", `{"name":"a"}`))
 	if err := f.Nodes[0].Restart(); err != nil {
 		t.Fatal(err)
 	}
@@ -72,7 +72,7 @@ func TestReleasesOfMadeUpHoldsKeepToTheMemoryBudget(t *testing.T) {
 	labtest.WaitReady(t, f.Nodes[:1])
 	ready := time.Since(restarted)
 	time.Sleep(5 * time.Second)
-	t.Logf("revoked and restarted, it was ready after %v, has had %d MB, and has %d MB", ready, residentBytes(f.Nodes[0], "VmHWM")/1e6, residentBytes(f.Nodes[0], "VmRSS")/1e6)
+	t.Logf("revoked and restarted, it was ready after %v, has had %d MB, and has %d MB", ready, f.usage(f.Nodes[0]).Peak/1e6, f.usage(f.Nodes[0]).Resident/1e6)
 }
 
 // The gateway tries for 84 seconds to cancel the hold of a call that got 503, in the share of memory from which texts are read.
@@ -81,15 +81,15 @@ func TestACutOffSiteServesReadsBesideRefusedModelCalls(t *testing.T) {
 	f := startFirm(t, config)
 	v, n := f.Nodes[0], f.Nodes[2]
 	contract := strings.Repeat("The Supplier shall deliver the Goods to the Buyer. ", 60_000)
-	reader := f.issue(auth.Grant{Name: "partner", Role: auth.Reader, Docs: []string{"*"}})
+	reader := f.Issue(auth.Grant{Name: "partner", Role: auth.Reader, Docs: []string{"*"}})
 	for _, doc := range []string{"contract", "control"} {
-		version := f.want(200, f.do(v, f.admin, edits(doc), editing("root:1", f.create(doc), 0, "", contract))).Version
-		f.want(200, f.do(n, reader, "GET /v1/docs/"+doc+"?to=10&after="+version, ""))
+		version := f.Want(200, f.Do(v, f.Admin, edits(doc), editing("root:1", f.create(doc), 0, "", contract))).Version
+		f.Want(200, f.Do(n, reader, "GET /v1/docs/"+doc+"?to=10&after="+version, ""))
 	}
 
 	f.Isolate(lab.Group{n}, lab.Reset)
 	time.Sleep(2 * time.Second)
-	f.want(200, f.once(n, reader, "GET /v1/docs/control", ""))
+	f.Want(200, f.Once(n, reader, "GET /v1/docs/control", ""))
 	var agents sync.WaitGroup
 	var stop atomic.Bool
 	var sent atomic.Int64
@@ -97,7 +97,7 @@ func TestACutOffSiteServesReadsBesideRefusedModelCalls(t *testing.T) {
 		agent := f.agent(fmt.Sprint("agent-", i))
 		agents.Go(func() {
 			for ; !stop.Load(); time.Sleep(500 * ms) {
-				f.once(n, agent, callTo("contract"), asking(contract[:20_000], 1000))
+				f.Once(n, agent, callTo("contract"), asking(contract[:20_000], 1000))
 				sent.Add(1)
 			}
 		})
@@ -105,9 +105,9 @@ func TestACutOffSiteServesReadsBesideRefusedModelCalls(t *testing.T) {
 	defer agents.Wait()
 	defer stop.Store(true)
 	time.Sleep(30 * time.Second)
-	refused, last := 0, reply{}
+	refused, last := 0, labtest.Reply{}
 	for range 5 {
-		if r := f.once(n, reader, "GET /v1/docs/contract", ""); r.status != 200 {
+		if r := f.Once(n, reader, "GET /v1/docs/contract", ""); r.Status != 200 {
 			refused, last = refused+1, r
 		}
 	}
@@ -133,12 +133,12 @@ func TestCheckingAModelCallKeepsToTheMemoryBudget(t *testing.T) {
 	for range 3 {
 		flood.Go(func() {
 			for began := time.Now(); time.Since(began) < 60*time.Second; {
-				f.once(v, agent, callTo("d"), body)
+				f.Once(v, agent, callTo("d"), body)
 			}
 		})
 	}
 	flood.Wait()
-	peak := residentBytes(v, "VmHWM")
+	peak := f.usage(v).Peak
 	t.Logf("the node has had %d MB resident", peak/1e6)
 	if peak > int64(budget) {
 		t.Errorf("its budget is %d MB", budget/1e6)
@@ -170,7 +170,7 @@ func TestModelAnswersKeepToTheMemoryBudget(t *testing.T) {
 		calls.Go(func() {
 			request, _ := http.NewRequest(http.MethodPost, v.URL+"/v1/docs/d"+gateway.OpenAI.Route, strings.NewReader(body))
 			request.Header.Set("Authorization", "Bearer "+agent)
-			if response, err := f.http.Do(request); err == nil {
+			if response, err := f.HTTP.Do(request); err == nil {
 				if response.StatusCode == 200 {
 					answered.Add(1)
 				}
@@ -180,7 +180,7 @@ func TestModelAnswersKeepToTheMemoryBudget(t *testing.T) {
 		})
 	}
 	calls.Wait()
-	peak := residentBytes(v, "VmHWM")
+	peak := f.usage(v).Peak
 	t.Logf("%d calls were answered, and the node has had %d MB resident", answered.Load(), peak/1e6)
 	if peak > int64(budget) {
 		t.Errorf("its budget is %d MB", budget/1e6)

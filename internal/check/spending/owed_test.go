@@ -33,20 +33,20 @@ func TestOneAgentsTinyCallsKeepToItsBoundAndTheMemoryBudget(t *testing.T) {
 	for i := range 150 {
 		calling.Go(func() {
 			for time.Now().Before(end) {
-				if f.once(f.Nodes[i%3], mallory, "POST /v1/docs/"+doc+"/anthropic/v1/messages", call).status != 200 {
+				if f.Once(f.Nodes[i%3], mallory, "POST /v1/docs/"+doc+"/anthropic/v1/messages", call).Status != 200 {
 					time.Sleep(10 * ms)
 				}
 			}
 		})
 	}
 	calling.Wait()
-	if holds := f.countHolds(); holds > 3*auth.DefaultHolds {
+	if holds := f.countHolds(); holds > auth.DefaultHolds {
 		t.Errorf("a credential that may have %d holds open has %d", auth.DefaultHolds, holds)
 	}
-	f.want(200, f.do(f.Nodes[0], f.admin, "POST /v1/admin/revocations", fmt.Sprintf(`{"name":%q}`, name)))
+	f.Want(200, f.Do(f.Nodes[0], f.Admin, "POST /v1/admin/revocations", fmt.Sprintf(`{"name":%q}`, name)))
 	time.Sleep(8 * time.Second)
 	for _, n := range f.Nodes {
-		if peak := residentBytes(n, "VmHWM"); peak > int64(n.Memory) {
+		if peak := f.usage(n).Peak; peak > int64(n.Memory) {
 			t.Errorf("%s has a budget of %d bytes, and has had %d", n, n.Memory, peak)
 		}
 	}
@@ -54,13 +54,13 @@ func TestOneAgentsTinyCallsKeepToItsBoundAndTheMemoryBudget(t *testing.T) {
 
 // keepTyping has a bystander edit a document at every node until it is stopped. Each edit must be acknowledged.
 func (f firm) keepTyping(doc string) (stop func()) {
-	base, typist := f.create(doc), f.issue(auth.Grant{Name: "bystander", Role: auth.Editor, Docs: []string{"*"}})
+	base, typist := f.create(doc), f.Issue(auth.Grant{Name: "bystander", Role: auth.Editor, Docs: []string{"*"}})
 	var stopped atomic.Bool
 	var typing sync.WaitGroup
 	for _, n := range f.Nodes {
 		typing.Go(func() {
 			for i := 0; !stopped.Load(); i++ {
-				if r := f.do(n, typist, edits(doc), editing(fmt.Sprint("bystander/", n.Name, ":", i), base, 0, "", "x")); r.status != 200 {
+				if r := f.Do(n, typist, edits(doc), editing(fmt.Sprint("bystander/", n.Name, ":", i), base, 0, "", "x")); r.Status != 200 {
 					f.Errorf("a bystander's edit at %s got %v", n, r)
 					return
 				}
@@ -80,8 +80,8 @@ func (f firm) countHolds() (count int) {
 			Holds []struct{}
 			Next  string
 		}
-		listed := f.want(200, f.do(f.Nodes[0], f.admin, "GET /v1/pool/holds?limit=1000&after="+url.QueryEscape(after), ""))
-		if err := json.Unmarshal([]byte(listed.body), &page); err != nil {
+		listed := f.Want(200, f.Do(f.Nodes[0], f.Admin, "GET /v1/pool/holds?limit=1000&after="+url.QueryEscape(after), ""))
+		if err := json.Unmarshal([]byte(listed.Body), &page); err != nil {
 			f.Fatal(err)
 		}
 		if count, after = count+len(page.Holds), page.Next; after == "" {
