@@ -218,6 +218,8 @@ var mutants = []mutant{
 	one("bug-one-archive", "core/dedup/archive.go", "mirrored.Meet(a.archived)", "a.archived"),
 	one("bug-write-after-install", "core/replica/checkpoint.go", " && r.logs.Written() == r.logs.Held()", ""),
 	one("bug-pass-of-a-hold-moves-a-debt", "core/pool/book.go", "op.kind == opPass && b.debts", "b.debts"),
+	one("bug-timeline-is-not-doubted", "core/state/state.go", "m.Account.Doubt()", ""),
+	one("bug-any-report-begins-a-day", "core/pool/standing.go", "case r.limitDay < day:", "case r.Day < day:"),
 	one("bug-lapsed-hold-is-forgotten", "core/pool/book.go", "b.lapsed.addAll(b.day, &b.holds)", ""),
 	one("bug-unclaimed-advance", "core/pool/steer.go", "\ta.claimAdvance(t)\n", ""),
 	one("bug-committed-without-causes", "core/shardlog/votes.go", "committed.Meet(l.advanceClosed())", "committed.Meet(l.Held())"),

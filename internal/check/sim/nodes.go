@@ -323,8 +323,8 @@ func (m *member) Send(e replica.Envelope) {
 
 func (m *member) Publish(ready *replica.Ready) {
 	n := m.node
+	m.auditPool()
 	if slices.Contains(n.w.shards, m.shard) { // Clients use no other.
-		m.auditPool()
 		m.show(ready)
 	}
 	for _, ask := range ready.Asks {

@@ -300,7 +300,7 @@ func (h *hosted) Publish(ready *replica.Ready) {
 func (h *hosted) auditPool() {
 	if applied := h.Condition().Applied; applied != h.audited {
 		h.audited = applied
-		if err := h.AuditPool(); err != nil {
+		if err := h.AuditPool(&h.process.w.auditor); err != nil {
 			h.process.w.failf("tokens: %v", err)
 		}
 	}

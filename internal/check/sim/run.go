@@ -127,6 +127,7 @@ func drawSetup(seed uint64) Setup {
 
 		Calls:     callSeeds <= seed && seed < callSeeds+1e9,
 		Hostile:   hostileSeeds <= seed && seed < callSeeds+1e9,
+		SharedIDs: sharedIDSeeds <= seed && seed < callSeeds+1e9,
 		SlowTexts: slowTextSeeds <= seed && seed < exitSeeds,
 	}
 	if drySeeds <= seed && seed < payloadSeeds {

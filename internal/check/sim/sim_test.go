@@ -177,6 +177,11 @@ func TestHoldsUnderTheIDsOfCalls(t *testing.T) {
 	someSeeds(t, hostileSeeds)
 }
 
+func TestHoldsCallsAndEditsUnderOneID(t *testing.T) {
+	t.Parallel()
+	someSeeds(t, sharedIDSeeds)
+}
+
 func TestTwoWrongClocks(t *testing.T) {
 	t.Parallel()
 	someSeeds(t, clockSeeds)

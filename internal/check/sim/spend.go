@@ -17,6 +17,9 @@ const callSeeds = 30_000_000_000
 // hostileSeeds is the first of the later half of those, in which agents also reserve and release under their calls' IDs.
 const hostileSeeds = callSeeds + 500_000_000
 
+// sharedIDSeeds is the first of the later half of those again, in which edits take the IDs of calls too.
+const sharedIDSeeds = hostileSeeds + 250_000_000
+
 // spending is what the oracle knows of model calls and budgets.
 type spending struct {
 	calls   map[string]*modelCall
@@ -107,6 +110,13 @@ func (w *World) misuseID(id string, call *modelCall) {
 	call.disturbed = true
 	reserve := pool.Request{Kind: pool.Reserve, Hold: id, Tokens: w.dearest, TTL: 4 * time.Second, Spender: pool.SpenderOf(call.doc, "w")}
 	w.askPool(call.doc, reserve, new(int))
+	if w.setup.SharedIDs {
+		w.afterInChaos(w.upTo(4*time.Second), func() {
+			e := w.compose(call.doc, id, 1+w.rand.Int64N(w.dearest))
+			e.request.Hold = pick(w, "", id, "never made")
+			w.sendEdit(e)
+		})
+	}
 	for range w.rand.IntN(5) {
 		w.afterInChaos(w.upTo(400*time.Millisecond), func() {
 			if w.chance(0.5) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -32,6 +33,7 @@ type World struct {
 	onStop    func(*process, error) // what the operator does about a replica that stops itself
 	intercept func(message) bool    // lets a scenario take messages off the network
 	tamper    func([]byte) []byte   // lets a test change what replicas send each other
+	auditor   pool.Auditor
 	network
 	oracle
 	erasing
@@ -50,6 +52,7 @@ type Setup struct {
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls     bool     // agents call models, and documents have budgets
 	Hostile   bool     // agents misuse the IDs of their calls
+	SharedIDs bool     // they give those IDs to edits too
 	Authors   bool     // edits have several authors, and every reading's conflicts are checked
 	Reviews   bool     // clients also propose, decide and comment
 	History   bool     // clients also read the history

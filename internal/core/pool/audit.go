@@ -1,15 +1,89 @@
 package pool
 
 import (
+	"cmp"
 	"fmt"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Audit is for simulations. It checks that the applied entries have made and destroyed no token, and left no count negative.
-// Every op moves as many tokens out of a quota as it adds to the totals or the counters. So tokens
-// can be made only by freeing what is not held, or by spending what is not in the quota.
-func (a *Account) Audit() error {
+// An Auditor is for simulations. It checks that applied entries have made and destroyed no token, and left no count negative.
+// One Auditor must see all the accounts, each before it reports.
+type Auditor struct {
+	given map[givenOn]*[accounts]int64 // The most that any replica has applied, on any timeline.
+}
+
+// givenOn names one shard's counters: those of a day, or with the zero Day, those for later dates.
+type givenOn struct {
+	shard mesh.Shard
+	day   Day
+}
+
+// Audit checks one account.
+func (u *Auditor) Audit(a *Account) error {
+	b := a.applied
+	err := cmp.Or(a.auditCounts(), a.auditSum(), u.auditMoves(a.self, 0, &b.moved[later]))
+	if b.moved[today].used {
+		err = cmp.Or(err, u.auditMoves(a.self, b.day, &b.moved[today]))
+	}
+	for i := range b.ended {
+		err = cmp.Or(err, u.auditMoves(a.self, b.ended[i].day, &b.ended[i].moved))
+	}
+	return err
+}
+
+// auditMoves notes an account's gives, and wants one for each of its takes.
+func (u *Auditor) auditMoves(self Address, day Day, m *moved) error {
+	given := u.counters(self.Shard, day)
+	for i, total := range &m.given {
+		given[i] = max(given[i], total)
+	}
+	for i, total := range &m.taken {
+		if from := addressAt(i); total > 0 && total > u.counters(from.Shard, day)[Address{self.Shard, from.Site}.index()] {
+			return fmt.Errorf("%v: day %d: %d tokens are taken from %v, and fewer were given", self, day, total, from)
+		}
+	}
+	return nil
+}
+
+func (u *Auditor) counters(shard mesh.Shard, day Day) *[accounts]int64 {
+	key := givenOn{shard, day}
+	if u.given == nil {
+		u.given = map[givenOn]*[accounts]int64{}
+	}
+	if u.given[key] == nil {
+		u.given[key] = new([accounts]int64)
+	}
+	return u.given[key]
+}
+
+// auditSum finds each token of the shard's part of the open date's limit: in a quota, a charge or a hold, or given away.
+func (a *Account) auditSum() error {
+	b, date := a.applied, a.applied.day.Date()
+	advance, known := b.calendar.advanceOn(date)
+	if !known || b.day.Rewinds() > 0 && b.ended.forgottenBefore() > 0 {
+		return nil
+	}
+	t := b.history.totals(date)
+	found := sum(b.calendar.runs[b.calendar.find(date)].quota) + t.Spent + t.Held + netGiven(&advance.given, &advance.taken)
+	for _, m := range b.openingsBefore(dayOf(b.day.Rewinds()+1, date)) {
+		found += netGiven(&m.given, &m.taken)
+	}
+	if part := a.partOfLimit(b, date, b.history.founding); found != part {
+		return fmt.Errorf("%v: date %d has %d tokens, and began with %d", a.self, date, found, part)
+	}
+	return nil
+}
+
+func netGiven(given, taken *[accounts]int64) (tokens int64) {
+	for i := range accounts {
+		tokens += given[i] - taken[i]
+	}
+	return tokens
+}
+
+// auditCounts wants no count negative, and all that is held to be in a hold or a debt, or withheld.
+func (a *Account) auditCounts() error {
 	b := a.applied
 	for _, r := range b.calendar.runs {
 		if min(r.quota[0], r.quota[1], r.quota[2]) < 0 {

@@ -276,12 +276,5 @@ func (h *hostile) check() error {
 			return fmt.Errorf("date %d: %d tokens are charged to a budget of %d", date, tokens, hostileBudget)
 		}
 	}
-	for i := range h.shards {
-		for _, a := range h.shards[i].accounts {
-			if err := a.Audit(); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return h.books.err
 }

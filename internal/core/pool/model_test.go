@@ -4,6 +4,7 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -119,6 +120,7 @@ type model struct {
 	shards  [modelShards]modelShard
 	reports []Report
 
+	books   bookAudit
 	used    map[Date]int64 // Charged or held, counted without the books.
 	limits  [modelDates + 2]int64
 	sets    []dayLimit // As the administrators asked.
@@ -129,7 +131,16 @@ type modelShard struct {
 	accounts [mesh.Sites]*Account
 	applied  [mesh.Sites]mesh.Vector
 	logs     logs
+	books    *bookAudit
 }
+
+// A bookAudit sees each account whenever its applied book has changed, and keeps the first fault.
+type bookAudit struct {
+	Auditor
+	err error
+}
+
+func (b *bookAudit) see(a *Account) { b.err = cmp.Or(b.err, b.Audit(a)) }
 
 func newModel(t *testing.T, seed uint64, weaken weakening) *model {
 	m := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0)), weaken: weaken, used: map[Date]int64{}, sets: []dayLimit{{limit: modelLimit}}}
@@ -140,6 +151,7 @@ func newModel(t *testing.T, seed uint64, weaken weakening) *model {
 		m.today[site], m.boards[site] = 1, NewBoard(site, modelLimit)
 		for shard := range m.shards {
 			m.shards[shard].accounts[site] = NewAccount(mesh.Shard(shard), site, modelLimit)
+			m.shards[shard].books = &m.books
 		}
 	}
 	return m
@@ -149,7 +161,7 @@ func runModel(t *testing.T, seed uint64, weaken weakening) error {
 	m := newModel(t, seed, weaken)
 	for range modelSteps {
 		m.step()
-		if err := m.checkLimits(); err != nil {
+		if err := cmp.Or(m.checkLimits(), m.books.err); err != nil {
 			return err
 		}
 	}
@@ -283,6 +295,7 @@ func (s *modelShard) applyNext(at, of mesh.Site) {
 	if next < uint64(len(s.logs[of])) && s.applied[at].Includes(s.logs[of][next].seen) {
 		s.accounts[at].Apply(of, s.logs[of][next].op)
 		s.applied[at][of]++
+		s.books.see(s.accounts[at])
 	}
 }
 
@@ -294,6 +307,7 @@ func (m *model) beginView(shard mesh.Shard, members mesh.SiteSet) {
 			s.applyNext(site, mesh.Site(m.rand.IntN(mesh.Sites)))
 		}
 		s.accounts[site].Begin(m.views, members)
+		m.books.see(s.accounts[site])
 		if m.weaken == nil && !bytes.Equal(bytesOf(s.accounts[0]), bytesOf(s.accounts[site])) {
 			m.t.Fatalf("shard %d: the books differ:\n%+v\n%+v", shard, *s.accounts[0].applied, *s.accounts[site].applied)
 		}
@@ -307,6 +321,7 @@ func (m *model) restart(a *Account) {
 		m.t.Fatal(err)
 	}
 	m.shards[a.self.Shard].accounts[site] = again
+	m.books.see(again)
 	if m.rand.IntN(4) == 0 {
 		m.boards[site], m.today[site] = NewBoard(site, modelLimit), Day(m.today[site].Date())
 	}

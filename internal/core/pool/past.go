@@ -21,11 +21,16 @@ func (b balance) compareDate(date Date) int { return cmp.Compare(b.date, date) }
 
 func (a *Account) balanceOn(b *book, date Date, founding int64) int64 {
 	totals := b.history.totals(date)
+	return totals.Spent + totals.Owed - a.partOfLimit(b, date, founding)
+}
+
+// partOfLimit is what the shard had of a date's limit, before any tokens moved.
+func (a *Account) partOfLimit(b *book, date Date, founding int64) int64 {
 	part := share(founding, int(a.self.Shard), mesh.Shards)
 	if a.self.Shard == LimitShard {
 		part += b.history.limit(b.day.On(date)) - founding
 	}
-	return totals.Spent + totals.Owed - part
+	return part
 }
 
 // doubtedDates lists the dates other than today's on which this shard has debts that may have been reported.

@@ -6,6 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/checkpoint"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -68,7 +69,7 @@ type Condition struct {
 func (r *Replica) AppliedTo(doc string) mesh.Vector { return r.state.Docs.Peek(doc) }
 
 // AuditPool is for the simulator. It fails if the applied entries have made or destroyed a token.
-func (r *Replica) AuditPool() error { return r.state.Account.Audit() }
+func (r *Replica) AuditPool(by *pool.Auditor) error { return by.Audit(r.state.Account) }
 
 // Counters count from the replica's opening.
 type Counters struct {
