@@ -20,10 +20,13 @@ In `pool`: `TestADateWhoseTakesAreForgottenIsRefusedAfterARestore` and `TestAGiv
 ## Cost
 Such a date loses its unspent tokens: requests for them get 503 until the next day. Any restart of two sites begins a timeline, so that can happen where nothing was lost, but only on a date that two wrong clocks have visited.
 A book has a byte more for each run of dates, and a report has a field less.
-A book of format 8 is taken to have forgotten every earlier date that it may have. Its open date is trusted, so a restore of such books, saved on the very day on which a forgotten date came back, is checked only as before.
+A book of format 8 is taken to have forgotten every earlier date that it may have. So it is of its open date, if that has more tokens than its counters explain.
 
 ## Tried and failed
 The date could be saved by adding up all shards' tokens for it. But shards forget at different moments, so a give can be counted as forgotten by one and as checked by another. That was not built.
 
-## Independent check
-A reading of the fix found no way past it. Nor did drawing lowerings of the limit among restores and wrong clocks (`TestLoweringsAmidRestoresAndWrongClocksOverspendNoDate`).
+## Found by an independent check
+The open date of a book of format 8 was trusted. So a restore of such books, saved on the day on which a forgotten date came back, still charged 46 of 36 (`TestAnOldBookDoesNotVouchForAnOpenDateThatItCannotExplain`).
+Such a book now adds up that date's tokens, and a surplus shows that it has forgotten a take.
+
+A reading of the rest found no way past it. Nor did drawing lowerings of the limit among restores and wrong clocks (`TestLoweringsAmidRestoresAndWrongClocksOverspendNoDate`).

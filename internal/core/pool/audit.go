@@ -57,29 +57,12 @@ func (u *Auditor) counters(shard mesh.Shard, day Day) *[accounts]int64 {
 	return u.given[key]
 }
 
-// auditSum finds each token of the shard's part of the open date's limit: in a quota, a charge or a hold, or given away.
+// auditSum wants the open date's tokens to add up, unless some of its counters may have been dropped.
 func (a *Account) auditSum() error {
-	b, date := a.applied, a.applied.day.Date()
-	advance, known := b.calendar.advanceOn(date)
-	if !known || b.day.Rewinds() > 0 && b.ended.forgottenBefore() > 0 {
-		return nil
-	}
-	t := b.history.totals(date)
-	found := sum(b.calendar.runs[b.calendar.find(date)].quota) + t.Spent + t.Held + netGiven(&advance.given, &advance.taken)
-	for _, m := range b.openingsBefore(dayOf(b.day.Rewinds()+1, date)) {
-		found += netGiven(&m.given, &m.taken)
-	}
-	if part := a.partOfLimit(b, date, b.history.founding); found != part {
-		return fmt.Errorf("%v: date %d has %d tokens, and began with %d", a.self, date, found, part)
+	if b := a.applied; !b.mayHaveForgottenToday() && b.unexplained() != 0 {
+		return fmt.Errorf("%v: date %d has %d tokens more than it began with", a.self, b.day.Date(), b.unexplained())
 	}
 	return nil
-}
-
-func netGiven(given, taken *[accounts]int64) (tokens int64) {
-	for i := range accounts {
-		tokens += given[i] - taken[i]
-	}
-	return tokens
 }
 
 // auditCounts wants no count negative, and all that is held to be in a hold or a debt, or withheld.

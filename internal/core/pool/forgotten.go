@@ -47,7 +47,11 @@ func (b *book) decodeFirstTakes(r *wire.Reader) {
 
 // assumeFirstTakes is for a book that was written without them. It assumes the worst of every date but
 // the open one, which would otherwise be refused after an upgrade wherever the clocks had ever gone back.
+// That one has forgotten takes if it has more tokens than its counters explain. Any that it has passed on are another shard's to explain.
 func (b *book) assumeFirstTakes() {
+	if b.mayHaveForgottenToday() && b.unexplained() > 0 {
+		b.calendar.noteTake(dayOf(0, b.day.Date()))
+	}
 	for i := range b.calendar.runs {
 		if run := &b.calendar.runs[i]; run.opened && run.from != b.day.Date() {
 			run.firstTake = dayOf(0, run.from)
@@ -56,4 +60,31 @@ func (b *book) assumeFirstTakes() {
 	for day := range b.openingsBefore(dayOf(b.day.Rewinds()+1, b.day.Date())) {
 		b.calendar.noteTake(day)
 	}
+}
+
+// mayHaveForgottenToday reports whether the open date may have been open on a day whose counters are gone.
+func (b *book) mayHaveForgottenToday() bool {
+	return b.day.Rewinds() > 0 && b.ended.forgottenBefore() > 0
+}
+
+// unexplained is how many more of the open date's tokens are in quotas, charges and holds, or are given away, than the shard began with or has taken.
+func (b *book) unexplained() int64 {
+	date := b.day.Date()
+	i := b.calendar.find(date)
+	if i < 0 {
+		return 0
+	}
+	run, t := b.calendar.runs[i], b.history.totals(date)
+	found := sum(run.quota) + t.Spent + t.Held + netGiven(&run.advance.given, &run.advance.taken)
+	for _, m := range b.openingsBefore(dayOf(b.day.Rewinds()+1, date)) {
+		found += netGiven(&m.given, &m.taken)
+	}
+	return found - b.partOfLimit(date, b.history.founding)
+}
+
+func netGiven(given, taken *[accounts]int64) (tokens int64) {
+	for i := range accounts {
+		tokens += given[i] - taken[i]
+	}
+	return tokens
 }

@@ -19,15 +19,15 @@ type balance struct {
 
 func (b balance) compareDate(date Date) int { return cmp.Compare(b.date, date) }
 
-func (a *Account) balanceOn(b *book, date Date, founding int64) int64 {
+func (b *book) balanceOn(date Date, founding int64) int64 {
 	totals := b.history.totals(date)
-	return totals.Spent + totals.Owed - a.partOfLimit(b, date, founding)
+	return totals.Spent + totals.Owed - b.partOfLimit(date, founding)
 }
 
 // partOfLimit is what the shard had of a date's limit, before any tokens moved.
-func (a *Account) partOfLimit(b *book, date Date, founding int64) int64 {
-	part := share(founding, int(a.self.Shard), mesh.Shards)
-	if a.self.Shard == LimitShard {
+func (b *book) partOfLimit(date Date, founding int64) int64 {
+	part := share(founding, int(b.shard), mesh.Shards)
+	if b.shard == LimitShard {
 		part += b.history.limit(b.day.On(date)) - founding
 	}
 	return part
@@ -53,7 +53,7 @@ func (a *Account) updateBalances(t *turn) {
 	a.balances = nil
 	for _, date := range slices.Compact(dates) {
 		if date != t.day.Date() { // More may yet be spent here on that one.
-			a.balances = append(a.balances, balance{date, a.balanceOn(a.ahead, date, t.Board.founding)})
+			a.balances = append(a.balances, balance{date, a.ahead.balanceOn(date, t.Board.founding)})
 		}
 	}
 }
@@ -65,11 +65,11 @@ func (a *Account) fitPastDebts(t *turn) bool {
 		if !known {
 			return false
 		}
-		if others+a.balanceOn(a.applied, date, t.Board.founding) <= 0 {
+		if others+a.applied.balanceOn(date, t.Board.founding) <= 0 {
 			continue
 		}
 		if d := a.keptDebtOn(date); d != nil {
-			t.shrink(d, others+a.balanceOn(a.ahead, date, t.Board.founding))
+			t.shrink(d, others+a.ahead.balanceOn(date, t.Board.founding))
 		}
 		return false
 	}

@@ -222,15 +222,40 @@ func TestABookWithoutFirstTakesVouchesOnlyForWhatItStillHas(t *testing.T) {
 	h.moveTokensForDays(2, 2)
 	h.settle()
 	old := h.account(2, 0).applied.clone()
-	for i := range old.calendar.runs {
-		old.calendar.runs[i].firstTake = 0
-	}
-	old.decodeFirstTakes(wire.NewReader(nil))
+	old.forgetFirstTakes()
 	for date, want := range map[Date]bool{1: false, old.day.Date(): true, old.day.Date() + 1: true} {
 		if got := old.remembersTakes(date); got != want {
 			t.Errorf("date %d: its takes are remembered: %v", date, got)
 		}
 	}
+}
+
+// As when the taker has forgotten a date's transfers, but its book is of format 8, and was saved on the day on which that date came back.
+func TestAnOldBookDoesNotVouchForAnOpenDateThatItCannotExplain(t *testing.T) {
+	h := newRestoring(t)
+	h.saveOrRestore(1)
+	h.openDay(30)
+	h.mustPay(2, charge(modelPool-2))
+	h.moveTokensForDays(2, 2)
+	h.openDay(dayOf(1, 30))
+	h.mustPay(2, charge(0))
+	h.settle()
+	for _, a := range h.shards[2].accounts {
+		a.applied.forgetFirstTakes()
+		a.ForgetLogged()
+	}
+	h.saveOrRestore(1)
+	h.settle()
+	h.spendQuotas()
+	h.wantCharged(30, modelPool-2)
+}
+
+// forgetFirstTakes makes a book what it would be if it had been read from format 8.
+func (b *book) forgetFirstTakes() {
+	for i := range b.calendar.runs {
+		b.calendar.runs[i].firstTake = 0
+	}
+	b.decodeFirstTakes(wire.NewReader(nil))
 }
 
 // Days end, and dates are opened again, between the backups and the restores.
