@@ -33,6 +33,7 @@ func RunWithOldDisks(seed uint64, trace io.Writer) (reached OldDiskCoverage, err
 	if err != nil {
 		return reached, err
 	}
+	w.auditor = other.auditor // A disk of that world has takes of its gives.
 	err = w.play(seed, func() { monday(w) }, func() { w.restoreAll(other.now) },
 		func() { w.chaos(4*time.Second, false) }, w.heal,
 		func() { w.returnFromGivenUpTimeline(other, &reached) }, w.heal,
