@@ -45,7 +45,7 @@ func (n *Node) commentHere(ctx context.Context, c Comment) (ack Ack, err error) 
 	if c.ReplyTo == "" {
 		return n.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
 			comment := review.Comment{Remark: remark, Range: c.Range, Quote: review.FrozenTextOf(view.Text, view.At).Quote(c.Range)}
-			return comment.Pins(), nil
+			return append(comment.Pins(), comment.Witnesses()...), nil
 		})
 	}
 	var thread review.Thread

@@ -79,7 +79,7 @@ func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	if p.Mode == review.Settle {
 		return n.settleHere(ctx, p)
 	}
-	began, edit := time.Now(), p.Edit
+	began, edit := n.clock.Now(), p.Edit
 	var span *review.Range // at the base
 	borrowed := loan{pool: n.budget.answers, owner: history.LoginOf(edit.Author.Name)}
 	defer borrowed.repay()
@@ -96,13 +96,13 @@ func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 
 	result := Proposed{Ack: ack, State: Pending}
-	if ack.Duplicate {
-		if err := n.recallState(ctx, edit, &result); err != nil {
+	if ack.Duplicate || p.Mode == review.Suggest { // Any other was logged by a site that was up to date.
+		if err := n.recallState(ctx, edit, &result, began); err != nil {
 			return Proposed{}, err
 		}
 	}
 	if p.Mode != review.Suggest && result.State == Pending {
-		n.awaitState(ctx, edit, &result, verdictWithin-time.Since(began))
+		_ = n.awaitState(ctx, edit, &result, verdictWithin-n.clock.Now().Sub(began)) // The decision follows by itself.
 	}
 	if span != nil && (result.State == Outdated || result.State == Pending && p.Mode == review.Suggest) {
 		n.compareWords(ctx, edit, *span, &result)
@@ -166,36 +166,36 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (
 	return s, nil
 }
 
-// recallState is for a retry. Another site may have given the verdict already, so only a site that is sure to have all that was
-// acknowledged may say that there is none.
-func (n *Node) recallState(ctx context.Context, edit Edit, result *Proposed) error {
-	if n.awaitState(ctx, edit, result, 0); result.State != Pending {
+// recallState is for what may be a retry, as it may even if this site has only now heard of it. Another may have given the verdict already.
+// So only a site that has all that was acknowledged before the request began may say that there is none.
+func (n *Node) recallState(ctx context.Context, edit Edit, result *Proposed, began mesh.Instant) error {
+	if result.Ack.Duplicate && n.awaitState(ctx, edit, result, 0) == nil && result.State != Pending {
 		return nil
 	}
-	if _, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true}); err != nil {
+	if _, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
 		return err
 	}
-	n.awaitState(ctx, edit, result, 0)
-	return nil
+	return n.awaitState(ctx, edit, result, 0)
 }
 
 // awaitState leaves the suggestion pending if no verdict can be had in time.
-func (n *Node) awaitState(ctx context.Context, edit Edit, result *Proposed, wait time.Duration) {
+func (n *Node) awaitState(ctx context.Context, edit Edit, result *Proposed, wait time.Duration) error {
 	verdicts, version, err := n.verdicts(ctx, replica.Verdict{
 		Doc: edit.Doc, ID: edit.ID, Author: edit.Author, Digest: edit.Digest,
 		Wait: wait, Awaited: []review.Act{review.Accepted, review.Outdated, review.Rejected},
 	})
 	switch {
 	case err != nil || len(verdicts) == 0:
-		return
+		return err
 	case slices.Contains(verdicts, review.Accepted):
 		result.State = Applied
-	case slices.Contains(verdicts, review.Outdated):
-		result.State = Outdated
-	default:
+	case slices.Contains(verdicts, review.Rejected): // It may follow Outdated.
 		result.State = Rejected
+	default:
+		result.State = Outdated
 	}
 	result.Ack.Version = version
+	return nil
 }
 
 // verdicts says how a suggestion has been decided, once it has one of the awaited verdicts or the wait is over.

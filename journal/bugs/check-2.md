@@ -15,6 +15,10 @@ A retry that finds no verdict waits until the site has all that was acknowledged
 ## Cost
 The retry of an undecided suggestion or rewrite takes a round trip more, and is 503 at a site that is cut off. First attempts, and retries whose verdict is known, do not wait.
 
-## Found by an independent check
-One case is still open. A site that missed the suggestion too logs the retry as a first attempt as soon as it is back, and answers 202 `pending` with `duplicate` false (`TestBugRetryAtASiteThatMissedAnAcceptedSuggestionIsPending`; three rounds of four).
-It cannot tell the two apart, so a fix must have every suggestion wait until its site is up to date, as `if_unchanged` does. That has not been tried: it must first be held against promise 6.
+## The rest, found by an independent check
+A site that had missed the suggestion too logged the retry as a first attempt as soon as it was back, and answered 202 `pending` with `duplicate` false.
+It cannot tell the two apart. So every suggestion, once it is recorded, now waits until its site has all that was acknowledged before the request began, and then looks for a verdict.
+That is the bound which a read reports as its staleness, so the wait ends wherever promise 6 has a site fresh: entries that are stuck do not hold it up. A failure to look up the verdict is now a 503 too, and no longer `pending`.
+
+`TestRetryAtASiteThatMissedAnAcceptedSuggestionIsNeverPending` failed in three rounds of four before.
+The cost is up to a round trip more for each suggestion, unless a probe has come back while it was being committed.

@@ -188,3 +188,31 @@ func TestRetryOfAnAcceptedSuggestionIsNeverPending(t *testing.T) {
 	c.Heal()
 	want(t, n, edits, suggestion, "200")
 }
+
+// A site that is coming back, and has yet to hear of a suggestion at all, takes its retry for a first attempt.
+func TestRetryAtASiteThatMissedAnAcceptedSuggestionIsNeverPending(t *testing.T) {
+	t.Parallel()
+	c, v, _, n := replStart(t, lab.Config{Delays: &lab.Standard})
+	base := knownWrite(t, v, "Pay within 30 days.")
+	for round := range 4 {
+		id := fmt.Sprint("bot:", round)
+		suggestion := knownProposal(id, base, "suggest", knownPatch(4*round+1, 1, "60"))
+		replAwaitWhole(t, c)
+		c.Isolate(lab.Group{n}, lab.Reset)
+		want(t, v, edits, suggestion, "202")
+		want(t, v, "POST /v1/docs/d/suggestions/"+id+"/accept", "", "200")
+		c.Heal()
+		var sending sync.WaitGroup
+		for range 50 {
+			sending.Go(func() {
+				if got := ask(t, n, edits, suggestion); got.status == 202 {
+					t.Errorf("the site that missed the acceptance answers %s", got.body)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if sending.Wait(); t.Failed() {
+			return
+		}
+	}
+}

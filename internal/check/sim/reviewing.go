@@ -226,7 +226,7 @@ func (w *World) comment(doc string) {
 	for range 1 + w.rand.IntN(2) {
 		w.afterInChaos(w.spread(time.Second), func() {
 			sent := review.Comment{Remark: review.Remark{ID: c.id, UnixMS: w.now.Milliseconds()}, Range: words, Quote: string(c.words)}
-			w.sendRemark(w.anyProcess(), &c.remark, replica.Edit{Doc: doc, Base: base.version, Pins: sent.Pins()})
+			w.sendRemark(w.anyProcess(), &c.remark, replica.Edit{Doc: doc, Base: base.version, Pins: append(sent.Pins(), sent.Witnesses()...)})
 		})
 	}
 }

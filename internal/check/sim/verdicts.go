@@ -208,6 +208,9 @@ func (w *World) checkComment(r *reading, sent *comment, listed *review.Comment, 
 	if slices.ContainsFunc(sent.replies, missing) || len(slices.Compact(replies)) != len(listed.Replies) {
 		w.failf("reply lost or repeated: %s at %v", sent.id, r.at)
 	}
+	if listed.From != listed.To && !slices.ContainsFunc(sent.words, func(c rune) bool { return slices.Contains(r.text, c) }) {
+		w.failf("comment outlives its words: %s is at %v of %v", sent.id, listed.Range, r.at)
+	}
 	// Its range has what is left of its words, and nothing that lies beside them.
 	for i, c := range sent.words {
 		at := slices.Index(r.text, c)

@@ -113,6 +113,7 @@ func commentOf(pin text.PlacedPin) string {
 // Comments lists a page of the comments, in the order of the text.
 func (t Text) Comments(page *Page) (list []*Comment) {
 	byEnd, byID := map[text.PinID]*Comment{}, map[string]*Comment{}
+	lostFirst := map[*Comment]bool{}
 	replyBytes := map[string]int{}
 	for pin := range t.replies() {
 		replyBytes[strings.Clone(commentOf(pin))] += len(pin.Data)
@@ -129,10 +130,19 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 		c.Remark, c.Quote = decodeRemark(start.Data)
 		page.Bytes += replyBytes[c.ID]
 		list, byEnd[start.ID+1], byID[c.ID] = append(list, c), c, c
+		lostFirst[c] = start.Dead
 	}
+	var frayed []*Comment
 	for end := range t.pinsFrom(page.Within.From, commentEnd) {
-		if c := byEnd[end.ID]; c != nil {
-			c.To = max(c.From, end.At)
+		if c := byEnd[end.ID]; c != nil && end.At > c.From {
+			if c.To = end.At; lostFirst[c] && end.Dead {
+				frayed = append(frayed, c)
+			}
+		}
+	}
+	for _, c := range frayed {
+		if !t.hasWordsLeft(c) {
+			c.To = c.From
 		}
 	}
 	t.addReplies(byID)

@@ -10,7 +10,7 @@
 // A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
 // That site answers each request with one edit, a decision, which removes the request (decision.go).
 //
-// A comment is a pair of pins. Replies, and the marks that resolve a comment, are pins at the start of the text.
+// A comment is a pair of pins, with witnesses between them (gone.go). Replies, and the marks that resolve a comment, are pins at the start of the text.
 package review
 
 import (

@@ -109,3 +109,41 @@ func TestASettlementAwaitsItsDecision(t *testing.T) {
 		t.Errorf("it awaits one: %v before it, and %v after", before, after)
 	}
 }
+
+func TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft(t *testing.T) {
+	const short, long = "thirty days", "thirty days after the date on which the invoice was received"
+	for _, c := range []struct {
+		words, inserted string
+		witnessed       bool
+		kept            Range // of the words
+		want            string
+	}{
+		{short, "days ", true, Range{}, ""},
+		{short, "working ", true, Range{5, 6}, "yworking "},
+		{short, "working ", false, Range{}, ""},
+		{short, "working ", false, Range{1, 7}, "hirty working "},
+		{long, "working ", true, Range{}, ""},
+		{long, "working ", true, Range{7, 11}, "working days"},
+		{"收到发票之日起三十天内", "工作", false, Range{}, ""},
+		{"收到发票之日起三十天内", "工作", false, Range{7, 9}, "工作三十"},
+	} {
+		s, length := newSheet(c.words), len([]rune(c.words))
+		comment := Comment{Range: Range{0, length}, Quote: c.words}
+		pins := comment.Pins()
+		if c.witnessed {
+			pins = append(pins, comment.Witnesses()...)
+		}
+		s.edit(text.Edit{Pins: pins})
+		base := s.Version()
+		s.edit(text.Edit{Patches: []text.Patch{{At: 7, Insert: c.inserted}}})
+		s.Apply(&text.Edit{Base: base, Patches: []text.Patch{{Delete: c.kept.From}, {At: c.kept.To, Delete: length - c.kept.To}}})
+		for range 2 {
+			listed := s.newest().Comments(Whole())[0]
+			if got := s.newest().Quote(listed.Range); got != c.want {
+				t.Errorf("%+v: the comment is on %q", c, got)
+			}
+			for s.Settle(s.Version()); s.Tidy(); {
+			}
+		}
+	}
+}

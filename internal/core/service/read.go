@@ -85,7 +85,8 @@ func (s *Service) parseInto(v *mesh.Vector, d *document.Document, spelt string) 
 }
 
 func (q *Staleness) try(s *Service, c *call) *problem.Error {
-	if q.Fresh && !s.sureFor(c) {
+	isFreshEnough := q.Since != 0 && s.config.Log.FreshAt() > q.Since
+	if q.Fresh && !isFreshEnough && !s.sureFor(c) {
 		return s.awaitNews(c, errUnsure)
 	}
 	return s.answer(c, Answer{})

@@ -72,7 +72,11 @@ type Read struct {
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.
-type Staleness struct{ Fresh bool }
+type Staleness struct {
+	Fresh bool
+	// Since, if it is set, ends that wait as soon as this site has all that was acknowledged by then.
+	Since mesh.Instant
+}
 
 // List asks for up to Limit of this shard's documents that begin with Prefix and sort beyond After.
 type List struct {

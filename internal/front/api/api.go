@@ -101,6 +101,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	insistOnTLS(w, r)
 	if s.admitBrowser(w, r) {
+		shieldID(r.URL)
 		s.mux.ServeHTTP(w, r)
 	}
 }

@@ -117,7 +117,7 @@ func (s *server) restoreEarlier(c *call) error {
 }
 
 type revertRequest struct {
-	ID     string    `json:"id" jsonschema:"chosen as an edit's is, and of at most 120 characters"`
+	ID     string    `json:"id" jsonschema:"chosen as an edit's is"`
 	Author string    `json:"author" jsonschema:"whose work is to be undone"`
 	Since  time.Time `json:"since"`
 	By     string    `json:"by,omitzero" jsonschema:"who suggests this; with security on, only the credential's name"`
@@ -130,9 +130,6 @@ type revertAnswer struct {
 	Suggestions []string `json:"suggestions" jsonschema:"the IDs of those that are undecided, in the order of the text"`
 }
 
-// maxRevertID leaves room in each suggestion's ID for its number.
-const maxRevertID = 120
-
 func (s *server) revert(c *call) error {
 	var request revertRequest
 	if err := s.decode(c, &request); err != nil {
@@ -143,8 +140,8 @@ func (s *server) revert(c *call) error {
 	if err := cmp.Or(checkID(request.ID), err, c.who.checkOwns(request.ID)); err != nil {
 		return err
 	}
-	if request.Author == "" || request.Since.IsZero() || len(request.ID) > maxRevertID {
-		return problem.New(problem.BadRequest, "a revert needs author and since, and an id of at most %d characters", maxRevertID)
+	if request.Author == "" || request.Since.IsZero() {
+		return problem.New(problem.BadRequest, "a revert needs author and since")
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -198,10 +200,26 @@ func (s *server) decide(verdict review.Act) func(*call) error {
 	}
 }
 
+// revertsNumber follows a revert's ID in those of its suggestions, which may thus be longer than a client's.
+var revertsNumber = regexp.MustCompile(`(.)` + review.RevertInfix + `[0-9]{1,4}$`)
+
+// pathlikeID finds the IDs that a ServeMux would take for part of the path, however a client encodes them.
+var pathlikeID = regexp.MustCompile(`^(/v1/docs/[^/]+/(?:suggestions|comments)/)(\.\.?|%2[Ff])(/(?:accept|reject|resolve))$`)
+
+// idShield is put before those. It is in no ID.
+const idShield = "\x00"
+
+func shieldID(u *url.URL) {
+	if parts := pathlikeID.FindStringSubmatch(u.EscapedPath()); parts != nil {
+		u.RawPath = parts[1] + url.PathEscape(idShield) + parts[2] + parts[3]
+		u.Path, _ = url.PathUnescape(u.RawPath) // It was escaped properly before.
+	}
+}
+
 // subjectAndActor is for a route that acts on the {id} in its path, and has no body.
 func (c *call) subjectAndActor() (id string, actor node.Author, err error) {
-	id = c.r.PathValue("id")
-	if err := checkID(id); err != nil {
+	id = strings.TrimPrefix(c.r.PathValue("id"), idShield)
+	if err := checkID(revertsNumber.ReplaceAllString(id, "$1")); err != nil {
 		return "", actor, err
 	}
 	actor, err = c.who.actor(c.r.URL.Query().Get("author"))

@@ -1,0 +1,29 @@
+# known-18: a comment outlived its words, a rejected rewrite's retry said `outdated`, and a few legal IDs could not be used
+
+The order of history is in [operator-9](operator-9.md), and the spreading of bold in [known-43](known-43.md).
+
+## How it showed
+- A comment on "thirty days" ended up on "working ", which someone else had put between the two words before they were deleted.
+- An outdated rewrite was rejected and left the list, but its retry still said `outdated`.
+- A suggestion named `/`, `.` or `..` could not be decided, and a revert's ID of over 120 characters got 400.
+
+## Cause
+- A comment had pins only at its two ends, and the text forgets when each character came. So nothing told its own words from others between those.
+- The verdicts were tested in the wrong order.
+- Go's router cleans such a path, or takes `%2F` for its end. A revert kept room for its suggestions' numbers.
+
+## Fix
+- A comment has up to 32 more pins, on characters inside it (`review/gone.go`). Its words are gone once all its pins' characters are. If it has characters without a pin, its range must also have none of the words of its quote.
+- `rejected` goes before `outdated`, and `docs/review.md` says so again.
+- Those three IDs are shielded from the router. A path may have a revert's ID with a number after it, though that is longer than a client's ID.
+
+## Tests
+`TestACommentWhoseWordsAreGoneHasNoRange`, `TestTheRetryOfARejectedRewriteSaysSo` and `TestIDsThatLookLikePathsOrAreLongCanBeUsed` failed before.
+`TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft` and `TestTheSuggestionsOfARevertWithTheLongestIDCanBeDecided` are new, and the simulator now requires an empty range of every comment whose characters are all gone.
+
+## Cost
+About half a kilobyte of memory more for each comment. The new pins have the kind of a comment's end, with data; old comments are read as before.
+
+## What is left
+For a comment of over 34 characters, one from a Word file, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own.
+A browser takes `.` and `..` out of a path itself, so the editor cannot decide a suggestion with such an ID. Only a cluster without security can have one.
