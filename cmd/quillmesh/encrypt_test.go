@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/check/prose"
 )
 
 // newKey writes a secret key, and returns the public one.
@@ -66,4 +67,36 @@ func TestEncryptedBackups(test *testing.T) {
 	t.refuses("cannot be decrypted", "restore", "plain.zip", "--identity", "second.key")
 	t.says("Restored 1 documents", "restore", "firm.zip.age", "--identity", "second.key")
 	t.says(agreement, "read", "contract")
+}
+
+// A file is decrypted 64 KiB at a time, so damage in its middle is met only once the restore is under way.
+func TestAnEncryptedBackupWithAFlippedByteIsRefused(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[0])
+	public, text := t.newKey("backup.key"), prose.New(1).Contract(1<<20)
+	t.write("sale.txt", text)
+	t.says("", "import", "contract", "sale.txt")
+	t.says("", "backup", "zip.age", "--encrypt-to", public)
+	t.says("", "disk", "save", "disk.age", "--encrypt-to", public)
+	t.check(nodes.Wipe())
+	t.check(nodes.Start())
+	labtest.WaitReady(test, nodes)
+
+	for file, restore := range map[string][]string{"zip.age": {"restore", "damaged.age"}, "disk.age": {"disk", "restore", "damaged.age", "data"}} {
+		saved, err := os.ReadFile(filepath.Join(t.dir, file))
+		t.check(err)
+		for _, at := range []int{100, len(saved) / 3, len(saved) / 2, len(saved) - 1} {
+			saved[at] ^= 1
+			t.write("damaged.age", string(saved))
+			saved[at] ^= 1
+			t.refuses("", append(restore, "--identity", "backup.key")...)
+		}
+	}
+	if left, _ := os.ReadDir(filepath.Join(t.dir, "data")); len(left) > 0 {
+		t.Errorf("the refused restores left %v", left)
+	}
+	t.says("", "disk", "restore", "disk.age", "data", "--identity", "backup.key")
+	t.says("Restored 1 documents", "restore", "zip.age", "--identity", "backup.key")
+	t.says(text, "read", "contract")
 }

@@ -34,7 +34,7 @@ func (s *Set) TextIsLost(name string) {
 }
 
 func (s *Set) wantRemake(d *Document, from remakeFrom) {
-	if len(d.manifest.Image) > 0 && s.now.Instant >= d.remaking.notBefore {
+	if len(d.manifest.Image) > 0 && s.now.Instant >= d.remaking.notBefore && s.node.HasDiskForCopy(d.weight) {
 		d.remaking = remaking{from, s.now.Instant.Add(s.tuning.IdleAfter)}
 		s.remakeIfDue(d)
 	}
@@ -49,6 +49,7 @@ func (s *Set) remakeIfDue(d *Document) {
 	past.Stopped = s.stopped
 	d.remaking.due, d.imaging = 0, true
 	s.countJob(bytes)
+	s.node.Disk.Spend(d.weight)
 	s.startJob(job.Heavy, func() job.Result {
 		refs, err := s.remakeImage(past, from)
 		return job.Result{Then: func() { // If it failed, the document goes on waiting or failing as it did.
