@@ -11,7 +11,7 @@ A right was checked only before a request went to its replica. There it could wa
 - Whatever takes a right away has the replicas drop a silent site at once, and is confirmed only when every shard has done so. The new view has none of the entries that only that site held.
 
 ## Tests
-`TestEditThatACutOffSiteLoggedIsNotCommittedAfterARevocation` is the reproduction. `TestNothingIsLoggedForARequestWhoseRightEndsWhileItWaits`, `TestRevocationIsNotConfirmedUntilASilentSiteIsDropped`.
+`TestEditThatACutOffSiteLoggedIsNotCommittedAfterARevocation` is the reproduction. `TestEditThatWaitsInItsReplicaEndsWithItsRight`, `TestNothingIsLoggedForARequestWhoseRightEndsWhileItWaits`, `TestRevocationIsNotConfirmedUntilASilentSiteIsDropped`.
 
 ## Cost
 - On the standard links, a revocation that is sent just as a site is cut off took 1.4 to 1.6 s, and one that is sent 2 s later 0.1 to 0.3 s. If the site has not been dropped in 3 s it gets 503, and holds all the same.

@@ -23,6 +23,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 const secret = "Our client will settle for 4 million."
@@ -305,6 +306,44 @@ func TestRequestBegunEarlierEndsWithItsRight(t *testing.T) {
 	}
 }
 
+// An edit that names a model call waits in its replica for the call's end. One of the two nodes passes it to the other.
+func TestEditThatWaitsInItsReplicaEndsWithItsRight(t *testing.T) {
+	t.Parallel()
+	const words, gap = 20, 100 * time.Millisecond
+	provider, err := standin.Start(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer provider.Close()
+	f := startPlainFirm(t, lab.Config{Sizes: [3]int{2, 1, 1}, Delays: &lab.Delays{}, Flags: provider.Flags(), Env: provider.Env()})
+	site, bot := f.Site(f.Nodes[0].Site), f.as("bot", auth.Agent, "*")
+	base := f.write(site[0], "acme", secret)
+	var (
+		began time.Time
+		call  *http.Response
+	)
+	f.eventually("the model is called", func() bool {
+		request := f.get(site[0], bot, "/v1/docs/acme/openai/v1/chat/completions")
+		request.Method, began = http.MethodPost, time.Now()
+		request.Body = io.NopCloser(strings.NewReader(fmt.Sprintf(`{"model":"m","max_tokens":100,"stream":true,"messages":[{"role":"user","content":%q}]}`, standin.Paced(words, gap))))
+		call, err = f.client.Do(request)
+		return err == nil && (call.StatusCode == 200 || call.Body.Close() != nil)
+	})
+	defer call.Body.Close()
+	var editing sync.WaitGroup
+	for i, n := range site {
+		edit := fmt.Sprintf(`{"id":"bot:%d","base":%q,"reservation":%q,"patches":[{"at":0,"insert":"x"}]}`, i, base, call.Header.Get("Quillmesh-Reservation"))
+		editing.Go(func() { f.once(n, bot, "POST /v1/docs/acme/edits", edit) })
+	}
+	time.Sleep(3 * gap)
+	f.raiseWall(site[0], "acme", "bot")
+	inTime := time.Since(began) < (words-2)*gap
+	editing.Wait()
+	if text := f.freshText(site[0], "acme"); inTime && text != secret {
+		t.Errorf("the document reads %q", text)
+	}
+}
+
 func TestWallConfirmedBesideARetiredSiteOutlivesADisk(t *testing.T) {
 	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
@@ -391,6 +430,9 @@ func TestRevokedAdministratorCannotOverride(t *testing.T) {
 			f.must(k.Wipe())
 			f.must(starting.Start())
 			f.Heal()
+			for _, started := range starting { // The good credential must be newer than these processes.
+				f.definitely(started, "", "GET /healthz", "", 200)
+			}
 			time.Sleep(4 * time.Second)
 			f.definitely(n, mallory, "POST /v1/admin/override", `{"site":"varnholm"}`, 403)
 			f.definitely(n, f.as("root", auth.Administrator, "*"), "POST /v1/admin/override", `{"site":"varnholm"}`, 204)
