@@ -1,4 +1,4 @@
-# given-up-disk: a node on a disk from a history that was given up needed an operator
+# given-up-1: a node on a disk from a history that was given up needed an operator
 
 ## How it showed
 After a restore or an override, a node that started on a disk from the time that was given up exited, until somebody moved that disk aside. The contract says that no operator step is needed on an old copy of a disk.
@@ -15,3 +15,4 @@ If the other two have only restarted, theirs may be the disks that were given up
 
 ## Cost
 The copy takes room, and the node is ready only after it has been made. Nothing but an operator deletes it, so a later erasure does not reach it, just as it does not reach a backup.
+That breaks the promise about erased text, and is open: `TestBugShardsThatWereGivenUpKeepErasedText`. The erased words lie in the same log records as other documents' edits, of which this is the last copy. Taking out only those was not tried.
