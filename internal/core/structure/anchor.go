@@ -71,7 +71,7 @@ func (d *Document) anchors(from, to int, kinds text.PinKinds) (anchors []anchor)
 			// Paragraphs that were inserted between the two pins do not take the anchor with them.
 			a.at = max(a.pins.fallback.At, d.paragraphAt(a.at).From)
 		}
-		if at, found := d.allStandIns()[pin.ID]; found {
+		if at, found := d.allStandIns()[nameOf(pin)]; found {
 			a.at = at
 		}
 		anchors = append(anchors, a)

@@ -92,7 +92,7 @@ func (d *Document) baseBoundaries(from, to int) []anchor {
 			break
 		}
 	}
-	return d.anchors(start, d.paragraphAt(d.reachOfStandIns(to)).To, text.KindsOf(kindBase))
+	return d.anchors(start, d.paragraphAt(d.reachOfStandIns(to, text.KindsOf(kindBase))).To, text.KindsOf(kindBase))
 }
 
 func (d *Document) layers() []anchor { return d.anchors(0, d.text.Len(), text.KindsOf(kindLayer)) }

@@ -82,7 +82,7 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	// The items of a deleted paragraph lie at the start of the next.
 	inserted := d.readInsertions()
 	from, to = inserted.widen(all[first].From, min(all[last].To+1, d.text.Len()))
-	anchors := d.anchors(from, to, kinds)
+	anchors := d.anchors(from, d.reachOfStandIns(to, kinds), kinds)
 	items = make([]Item, 0, len(anchors))
 	for _, a := range anchors {
 		def, source := Def(a.data.int()), a.data.int()

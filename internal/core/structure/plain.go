@@ -33,6 +33,7 @@ func Complete(d *text.Doc, base mesh.Vector, e *text.Edit) bool {
 			k.holdAnchors(r)
 			if !own.Has(kindMark) {
 				k.lendMarks(r)
+				k.handOnItems(r)
 			}
 			if !own.Has(kindLayer) {
 				k.noteIfHidden(r)
@@ -109,6 +110,7 @@ type line struct {
 func (k *keeper) rewriteOf(p text.Patch, at int, touches bool) *rewrite {
 	r := &rewrite{from: p.At, to: p.At + p.Delete, atStart: p.At == 0 || k.text.Text(p.At-1, p.At) == "\n", touches: touches}
 	r.near = slices.Collect(k.text.Pins(r.from, r.to, text.KindsOf(kindBase, kindLayer, kindStandIn)))
+	r.near = slices.DeleteFunc(r.near, standsForItems)
 	r.new = []line{{from: at, to: at + utf8.RuneCountInString(p.Insert), words: p.Insert}}
 	if p.Delete == 0 || !strings.Contains(p.Insert, "\n") {
 		return r

@@ -1,6 +1,7 @@
 package structure
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -11,6 +12,31 @@ import (
 // Once the words on both sides of an anchor have been replaced, its pins lie behind all the new ones. So a replacement that
 // begins at some anchors leaves a stand-in for them: one pin at the start of its words, whose data is their IDs.
 // It stays with the character after it, or at a paragraph's start with the \n before. The next such replacement removes it.
+
+// The items of a rewritten paragraph have one too, at the end of its new words: see heir.go. That has their Orders, and no IDs.
+
+// nameOf is what a stand-in knows an anchor by, given its own pin. An ID is as small as an Order by a chance of one in 2^33.
+func nameOf(pin text.PlacedPin) text.PinID {
+	if !itemKinds.Has(pin.Kind) {
+		return pin.ID
+	}
+	data := fields(pin.Data)
+	_, order := data.uint(), data.int()
+	return text.PinID(order)
+}
+
+func standsForItems(pin text.PlacedPin) bool {
+	data := fields(pin.Data)
+	return pin.Kind == kindStandIn && data.uint() <= math.MaxInt32
+}
+
+func standInPin(at int, side text.Side, names []text.PinID) text.Pin {
+	var data wire.Writer
+	for _, name := range names {
+		data.Uint(uint64(name))
+	}
+	return text.Pin{At: at, Side: side, Kind: kindStandIn, Data: string(data)}
+}
 
 // mostStoodFor bounds a stand-in. More anchors lie in one place only where a great deal has been deleted.
 const mostStoodFor = 1000
@@ -41,14 +67,14 @@ func (d *Document) allStandIns() map[text.PinID]int {
 	return d.standIns
 }
 
-// reachOfStandIns is how far the pins lie of the base layer's anchors that are at or before an offset.
-func (d *Document) reachOfStandIns(to int) int {
+// reachOfStandIns is how far the pins lie of some kinds of anchor that are at or before an offset.
+func (d *Document) reachOfStandIns(to int, kinds text.PinKinds) int {
 	standIns, reach := d.allStandIns(), to
 	if len(standIns) == 0 {
 		return to
 	}
-	for pin := range d.text.Pins(to, d.text.Len(), text.KindsOf(kindBase)) {
-		if at, found := standIns[pin.ID]; found && at <= to {
+	for pin := range d.text.Pins(to, d.text.Len(), kinds) {
+		if at, found := standIns[nameOf(pin)]; found && at <= to {
 			reach = pin.At
 		}
 	}
@@ -141,12 +167,10 @@ func (k *keeper) addStandIn(s seat) {
 	if len(ids) == 0 || len(ids) > mostStoodFor {
 		return
 	}
-	var data wire.Writer
 	for _, id := range ids {
-		data.Uint(uint64(id))
 		k.settled[id] = true
 	}
-	pin := text.Pin{At: s.at, Side: text.Right, Kind: kindStandIn, Data: string(data)}
+	pin := standInPin(s.at, text.Right, ids)
 	if s.atStart {
 		pin.Side = text.Left
 	}

@@ -45,7 +45,20 @@ func strike(d *text.Doc, base mesh.Vector, e *text.Edit) (pins []text.Pin) {
 type striker struct {
 	*text.Doc
 	base  mesh.Vector
-	packs pinPacks // nil until they are needed
+	packs pinPacks  // nil until they are needed
+	doc   *Document // likewise
+}
+
+func (s *striker) standIns() map[text.PinID]int {
+	if s.doc == nil {
+		s.doc = &Document{text: live{s.Doc, s.base}}
+	}
+	return s.doc.allStandIns()
+}
+
+func (s *striker) hasStandIn(order int) bool {
+	_, found := s.standIns()[text.PinID(order)]
+	return found
 }
 
 func (s *striker) dataOf(pin text.PlacedPin) fields {
@@ -85,34 +98,43 @@ func (s *striker) sourcesEndedIn(from, to int) (ended span) {
 }
 
 // itemsCutWith gives the Orders of those that go with a range, if it has a \n: those within it, and those at
-// either end if it has all their paragraph's words. The items of a rewritten paragraph lie just after its \n, with dead pins.
+// either end if it has all their paragraph's words. The items of a rewritten paragraph lie at their stand-in, or else just after its \n, with dead pins.
 func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
 	isEnd := func(at int) bool { return at < 0 || s.Slice(s.base, at, at+1) == "\n" }
 	hasEnd := sync.OnceValue(func() bool { return strings.Contains(s.Slice(s.base, from, to), "\n") })
-	for pin := range s.Pins(s.base, from, to, itemKinds) {
+	goes := func(at int, dead bool, source int) bool {
+		switch {
+		case at == from:
+			return !dead && isEnd(from-1)
+		case at == from+1 && dead && isEnd(from):
+			return false
+		case at == to && isEnd(to-1):
+			return dead && source <= ended.last && to-from > 1
+		}
+		return at < to || isEnd(to)
+	}
+	for pin := range s.Pins(s.base, from, to, itemKinds|text.KindsOf(kindStandIn)) {
 		if !hasEnd() {
 			return nil
 		}
-		data, goes := s.dataOf(pin), true
-		_, order, _, source := data.uint(), data.int(), data.int(), data.int()
-		switch {
-		case pin.Data == "": // An anchor's fallback.
-			goes = false
-		case pin.At == from:
-			goes = !pin.Dead && isEnd(from-1)
-		case pin.At == from+1 && pin.Dead && isEnd(from):
-			goes = false
-		case pin.At == to && isEnd(to-1):
-			goes = pin.Dead && source <= ended.last && to-from > 1
-		case pin.At == to:
-			goes = isEnd(to)
+		if standsForItems(pin) && goes(pin.At, false, 0) {
+			for _, order := range idsOf(pin) {
+				if s.standIns()[order] == pin.At {
+					orders = append(orders, int(order))
+				}
+			}
 		}
-		if goes {
+		if pin.Kind == kindStandIn || pin.Data == "" { // The last is an anchor's fallback.
+			continue
+		}
+		data := s.dataOf(pin)
+		_, order, _, source := data.uint(), data.int(), data.int(), data.int()
+		if goes(pin.At, pin.Dead, source) && !(pin.Dead && s.hasStandIn(order)) {
 			orders = append(orders, order)
 		}
 	}
 	slices.Sort(orders)
-	return orders
+	return slices.Compact(orders)
 }
 
 // appendCut writes the first and the last of each stretch of consecutive Orders.

@@ -1,9 +1,14 @@
 package docx
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 func TestRewrittenParagraphsKeepTheirOwnProperties(t *testing.T) {
@@ -65,6 +70,12 @@ func TestANoteStaysWithItsClauseWhenSeveralAreRewritten(t *testing.T) {
 	for _, edits := range [][][2]string{
 		{{"One.\nTwo.\n", "First.\nSecond.\n"}},
 		{{"One.\n", "First.\n"}, {"Two.\n", "Second.\n"}},
+		{{"Two.\nThree.\n", "Second.\nThird.\n"}},
+		{{"Two.\n", "Second.\n"}, {"Three.\n", "Third.\n"}},
+		{{"Two.\n", "Second.\n"}, {"Three", "Third"}},
+		{{"Two.\n", "Second.\n"}, {"Three", "Third"}, {"Third.\n", ""}},
+		{{"Two.\n", "2nd.\n"}, {"Three.\n", "Third.\n"}, {"2nd.\nThird.\n", "Second.\n3rd.\n"}},
+		{{"Two", "Second"}, {"One.\nSecond.\nThree.\n", "One.\nAdded.\nSecond.\nAdded too.\nThree.\n"}},
 	} {
 		o := open(t, file)
 		for _, edit := range edits {
@@ -73,5 +84,47 @@ func TestANoteStaysWithItsClauseWhenSeveralAreRewritten(t *testing.T) {
 		if p := o.paragraph("Second"); len(p.Objects) != 1 || p.Format["align"] != "right" {
 			t.Errorf("after %q the clause is %+v", edits, p)
 		}
+		o.Age(0, 0)
+		o.wantInExport(true, map[string]bool{"Net of tax": true})
+		o.replace("Second.\n", "")
+		o.wantInExport(true, map[string]bool{"Net of tax": false})
+	}
+	o := open(t, file)
+	o.replace("One.\nTwo.\nThree.\n", "One.\nThree.\n")
+	o.wantInExport(true, map[string]bool{"Net of tax": false})
+}
+
+func TestRivalRewritesOfAClauseLeaveOneNote(t *testing.T) {
+	o := open(t, bodyFile(para(plain("Two."), `<w:r><w:footnoteReference w:id="1"/></w:r>`)+para(plain("End."))))
+	o.Patch(0, 0, len("Two.\n"), "Ours.\n")
+	o.Patch(1, 0, len("Two.\n"), "Theirs.\n")
+	o.Sync()
+	o.want("its notes", len(o.paragraph("Ours").Objects)+len(o.paragraph("Theirs").Objects), 1)
+	o.Patch(0, 0, len("Ours.\nTheirs.\n"), "Agreed.\n")
+	o.want("its notes", len(o.paragraph("Agreed").Objects), 1)
+}
+
+// Sites have the same structure, and a paragraph that is read alone has what it has among the others.
+func TestRandomRewritesLeaveEachParagraphOneStructure(t *testing.T) {
+	_, file := newMarkedFile(t, 8)
+	for seed := range uint64(20) {
+		o, r := open(t, file), rand.New(rand.NewPCG(seed, 4))
+		for step := range 30 {
+			site := mesh.Site(r.IntN(mesh.Sites))
+			all := o.Open(site).Paragraphs()
+			first := r.IntN(len(all) - 1)
+			from, last := all[first].From, all[min(len(all)-2, first+r.IntN(2))]
+			o.Patch(site, from, last.To+1-from, strings.Repeat(fmt.Sprint("Clause ", step, ".\n"), 1+r.IntN(2)))
+			if r.IntN(4) == 0 {
+				o.Storm(r, 2)
+			}
+		}
+		o.Age(0, 1)
+		for _, p := range o.Open(0).View(0, 1<<30, 5000).Paragraphs {
+			if alone := o.Open(1).View(p.From, p.To, 1).Paragraphs[0]; !reflect.DeepEqual(alone.Objects, p.Objects) || !reflect.DeepEqual(alone.Runs, p.Runs) {
+				t.Fatalf("seed %d: read alone a paragraph is\n%+v\nand with the rest\n%+v", seed, alone, p)
+			}
+		}
+		o.export(false)
 	}
 }
