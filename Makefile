@@ -119,11 +119,15 @@ disks:
 	.bin/quillmesh-disks verify --faults rot,kill,isolate --docs 12 --duration 2m
 	go run ./internal/check/blackbox -binary .bin/quillmesh-disks -nodes 2 -faults drain,kill,corrupt -duration 90s
 
-# Promise 11: each attack for 20 s on real processes, at two budgets. About a quarter of an hour, on a quiet machine. Pass more flags as ATTACKS="--duration 1m refill".
+# The tests that first showed a breach of promise 11, each with its own budget and limits.
+BREACHES = WithinTheBudget|ToTheMemoryBudget|TheirCredentialsBound|ItsCredentialsBound|AreContained|ASlowImport|ASlowExport|LeavesRoomOnTheDisks|CannotFillAShard|TakesEveryConnection|NamedEdits|ReadersSearch
+
+# Promise 11: each attack for 20 s on real processes, at two budgets. About 45 minutes, on a quiet machine. Pass more flags as ATTACKS="--duration 1m refill".
 attacks:
 	go build -o .bin/quillmesh-attacks ./cmd/quillmesh
 	.bin/quillmesh-attacks attack --memory 512MB $(ATTACKS)
 	.bin/quillmesh-attacks attack --memory 1GB $(ATTACKS)
+	go test -tags long -count 1 -timeout 40m -p 1 -parallel 1 -run '$(BREACHES)' ./internal/check/attack ./internal/check/spending ./internal/front/api ./internal/node
 
 # The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".
 sim:

@@ -29,6 +29,7 @@ or the attacker cannot be revoked. See docs/containment.md.
 	}
 	flags := cmd.Flags()
 	flags.Var(&o.Memory, "memory", "each node's budget (default: the node's own, which is not checked)")
+	flags.IntVar(&o.Nodes, "nodes", 1, "nodes at each site")
 	flags.DurationVar(&o.Duration, "duration", 20*time.Second, "how long each attack lasts")
 	flags.StringVar(&o.Binary, "binary", "", "the `program` that the nodes run (default: this one)")
 	flags.StringVar(&o.Dir, "data", "", "keep each attack's disks, logs and profiles in this `folder`")

@@ -57,6 +57,9 @@ func (n *Node) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
 		answer.SplitDiff = view.Text.DiffAround(view.Since, view.At, keys)
 		return answer.pieces()
 	})
+	if err == nil {
+		err = n.checkEscaped(escapedInserts(answer.Others) + escapedInserts(answer.Own))
+	}
 	return answer, err
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -71,10 +73,12 @@ func (n *Node) askOnce(ctx context.Context, d Decision, began time.Time) (_ Deci
 
 func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (Decided, error) {
 	var listed []*review.Suggestion
+	var noTurn error
 	version, err := n.find(ctx, d.Doc, errNoSuggestion, func(t review.Text) bool {
-		listed = t.Named(d.Suggestion)
-		return len(listed) > 0
+		listed, noTurn = n.namedInTurn(ctx, t, d)
+		return len(listed) > 0 || noTurn != nil
 	})
+	err = cmp.Or(noTurn, err)
 	if err == errNoSuggestion { // It may have been decided just now.
 		decided, err := n.outcomeOf(ctx, d, 0)
 		if err == errUndecided {
@@ -89,6 +93,18 @@ func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (
 		return Decided{}, err
 	}
 	return n.outcomeOf(ctx, d, verdictWithin-time.Since(began))
+}
+
+// namedInTurn is heavy work of the reviewer's, since it copies the words of each suggestion that it finds. Those with no name take no turns.
+func (n *Node) namedInTurn(ctx context.Context, t review.Text, d Decision) ([]*review.Suggestion, error) {
+	if name := history.LoginOf(d.Reviewer.Name); name != "" {
+		endTurn, err := n.takeTurn(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		defer endTurn()
+	}
+	return t.Named(d.Suggestion), nil
 }
 
 // request logs a person's wish about the suggestions that a version lists under its ID.

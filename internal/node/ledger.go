@@ -26,6 +26,8 @@ type Charge struct {
 
 const (
 	pageRows = 4096
+	// LedgerRowsHeld is how many rows are in memory for each reader of a ledger: its page, and the next.
+	LedgerRowsHeld = 2 * pageRows
 	// ledgerPatience is how long a ledger stays open between pages.
 	ledgerPatience = 30 * time.Second
 	maxLedgers     = 256

@@ -11,9 +11,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 const (
@@ -23,28 +25,26 @@ const (
 	readWithin = 3400 * time.Millisecond
 )
 
-// cores is the turns at some kind of long work.
-type cores chan struct{}
+// cores is the turns at some kind of long work, which the owners of requests share fairly.
+type cores struct{ queue *turns.FairQueue }
 
 // Large reads keep to a quarter of the cores, and leave the rest to edits. An old version can take minutes, so those have a quarter of their own.
 var renderers, replayers = quarterOfCores(), quarterOfCores()
 
-func quarterOfCores() cores { return make(cores, max(1, runtime.GOMAXPROCS(0)/4)) }
+func quarterOfCores() cores { return cores{turns.NewFairQueue(max(1, runtime.GOMAXPROCS(0)/4))} }
 
 var errReadsQueued = problem.New(problem.Overloaded, "too many large reads are queued here: read a range, or try again shortly")
 
 // inTurn does work that goes through so many code points of a text.
 func (c cores) inTurn(ctx context.Context, length int, work func()) error {
-	if length > smallText {
-		select {
-		case c <- struct{}{}:
-			defer func() { <-c }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if length <= smallText {
+		work()
+		return nil
 	}
-	work()
-	return nil
+	return c.queue.Run(ctx, memory.Owner(ctx), func() error {
+		work()
+		return nil
+	})
 }
 
 var errNoRoomToRead = problem.New(problem.Overloaded, "this node's memory for large answers is in use: finish reading earlier answers, read a range, or try again shortly")
@@ -96,6 +96,21 @@ func (n *Node) renderingOn(ctx context.Context, c cores, length, mostBytes int, 
 // textBytes is about the most that so many code points of a text take.
 func textBytes(t *text.Frozen, length int) int {
 	return min(utf8.UTFMax*length, max(length, t.Weight()))
+}
+
+// checkEscaped is for an answer whose text is encoded as JSON all at once. It is given the bytes that this would take.
+func (n *Node) checkEscaped(bytes int) error {
+	if most := n.budget.answers.Largest(); bytes > most {
+		return problem.New(problem.TooLarge, "this node has the memory to send %d bytes of JSON at once: ask for a range of the text, or have the operator raise --memory", most)
+	}
+	return nil
+}
+
+func escapedInserts(patches []Patch) (bytes int) {
+	for _, p := range patches {
+		bytes += feed.EscapedLength(p.Insert)
+	}
+	return bytes
 }
 
 func patchesPiece(patches []Patch) memory.Piece {

@@ -177,15 +177,27 @@ func (n *Node) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
 	view := a.Reading
 	defer view.Text.Release()
 	length := view.Text.Len(view.At)
+	var tooLong error
 	err = n.rendering(ctx, length, textBytes(view.Text, length), func() []memory.Piece {
-		if b.Since == "" {
-			e = feed.ResetEvent(b.To, view.Text.Text(view.At, 0, length))
-		} else {
-			e = feed.ChangeEvent(b.To, []feed.Edit{{Change: text.Change{Patches: view.Text.Diff(view.Since, view.At)}}})
-		}
+		e, tooLong = n.eventFor(b, view)
 		return e.pieces()
 	})
-	return e, err
+	return e, cmp.Or(err, tooLong)
+}
+
+func (n *Node) eventFor(b bridge, view *replica.Reading) (event, error) {
+	if b.Since == "" {
+		content := view.Text.Text(view.At, 0, view.Text.Len(view.At))
+		if err := n.checkEscaped(feed.EscapedLength(content)); err != nil {
+			return nil, err
+		}
+		return feed.ResetEvent(b.To, content), nil
+	}
+	patches := view.Text.Diff(view.Since, view.At)
+	if err := n.checkEscaped(escapedInserts(patches)); err != nil {
+		return nil, err
+	}
+	return feed.ChangeEvent(b.To, []feed.Edit{{Change: text.Change{Patches: patches}}}), nil
 }
 
 func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, err error) {
@@ -205,6 +217,9 @@ func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, er
 			e.Text = view.Text.Text(view.At, e.From, e.To)
 			return []memory.Piece{memory.String(e.Text)}
 		})
+	}
+	if err == nil {
+		err = n.checkEscaped(feed.EscapedLength(e.Text))
 	}
 	return e, err
 }

@@ -19,6 +19,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -259,7 +260,11 @@ func (n *Node) structureHere(ctx context.Context, q StructureQuery) (answer Stru
 			return nil
 		})
 	})
-	return answer, err
+	escaped := 0 // One paragraph may be of any length.
+	for _, p := range answer.View.Paragraphs {
+		escaped += feed.EscapedLength(p.Text)
+	}
+	return answer, cmp.Or(err, n.checkEscaped(escaped))
 }
 
 func (s *Structure) write(w *wire.Writer, origin time.Time) {

@@ -14,3 +14,8 @@ Copies of one decision by one person share one request at a node, and its outcom
 
 ## Cost
 If the first copy's client goes away, the others get 503. Different people's requests are still each worked out by themselves, and not counted.
+
+## Found by an independent check
+Copies of one decision held. Both verdicts on sixteen large suggestions at once (the attack `decisions`) are different requests. The decider read the words again for each of them in every step, and a bystander waited 4.4 s on a crowded machine.
+It now puts off a request by its subject, without reading them, and stops after a million characters in a step. A handler reads them in its reviewer's turn. The longest wait on eight cores was then 0.36 s.
+The test is `TestLargeSuggestionsAreDecidedOneAtATimeAndEachIsReadOnce`.

@@ -14,3 +14,6 @@ Admission leaves them out. They still count against the node's memory for texts.
 
 ## Cost
 None known.
+
+## Independent check
+It held, by reading. A saved record's weight still includes the summaries, but admission loads the text first, which weighs it anew.

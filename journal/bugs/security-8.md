@@ -14,3 +14,7 @@ Each item is cut to 8,000 characters and 20 parts as it arrives, and a list ends
 
 ## Cost
 An agent reads longer words through the API. A page is still fetched whole before it is cut, and many such calls at once were not tried.
+
+## Found by an independent check
+One call held. The attack `tools`, with 120 calls at each node and their answers unread, reached 328 MB on three cores, but nothing bounded how many pages were being fetched, or how many answers were kept.
+A credential now has two calls of `review` and `history` at a time, and a tool's answer counts as unread once the library's copies are gone. With that the attack peaked at 447 MB of 512 on eight cores.

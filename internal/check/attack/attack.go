@@ -20,6 +20,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 const (
@@ -46,6 +47,7 @@ type Attack struct {
 type Options struct {
 	Binary, Dir string
 	Memory      memory.Size // zero for a program that has no budget
+	Nodes       int         // at each site; clients use only the first, which passes on what the others host
 	Duration    time.Duration
 	Profiles    bool // write a profile of the first node's CPU, and one of the fullest heap, to Dir
 }
@@ -102,7 +104,15 @@ type run struct {
 
 // Run makes one attack. Its error means that nothing was found out.
 func Run(ctx context.Context, attack Attack, options Options) (Result, error) {
-	cluster, err := lab.Start(ctx, lab.Config{Binary: options.Binary, Dir: options.Dir, Memory: options.Memory, Secure: true, Delays: &lab.Delays{}})
+	provider, err := standin.Start(nil)
+	if err != nil {
+		return Result{}, err
+	}
+	defer provider.Close()
+	cluster, err := lab.Start(ctx, lab.Config{
+		Binary: options.Binary, Dir: options.Dir, Nodes: options.Nodes, Memory: options.Memory,
+		Secure: true, Delays: &lab.Delays{}, Flags: provider.Flags(), Env: provider.Env(),
+	})
 	if err != nil {
 		return Result{}, err
 	}

@@ -44,6 +44,18 @@ var All = []Attack{
 	{"word-files", "small Word files that take gigabytes to import or to show", auth.Editor, importHostileFiles, nil},
 	{"going-back", "restores and reverts that each bring back 4 MB, and the history", auth.Editor, goBack, nil},
 	{"conflicts", "edits that each conflict at 20,000 places, and lists of them", auth.Editor, makeConflicts, nil},
+	{"range-watches", "watches of ranges of a text that JSON makes six times as long, never read", auth.Editor, watchRanges, nil},
+	{"range-changes", "pastes into a range whose watchers never read", auth.Editor, pasteIntoRanges, nil},
+	{"escapes", "lists and old versions that JSON makes six times as long, never read", auth.Editor, listEscapes, nil},
+	{"tools", "MCP calls about large suggestions, whose answers are never read", auth.Editor, callTools, nil},
+	{"decisions", "both verdicts at once on many suggestions of 4 MB", auth.Editor, decideAtOnce, nil},
+	{"exports", "Word files of suggestions with up to 4,000,000 lines", auth.Editor, exportLines, nil},
+	{"version-lists", "thousands of names for a version, and lists of them that are never read", auth.Editor, listVersions, nil},
+	{"cursors", "2,000 cursors in the bystander's document, and hundreds of watches of them", auth.Reader, moveCursors, nil},
+	{"releases", "releases of holds that were never made", auth.Agent, releaseMadeUpHolds, nil},
+	{"ledgers", "charges with long names, and ledgers of them that are never read", auth.Agent, readLedgers, nil},
+	{"model-calls", "tiny model calls that lead to no edit, and some of 2 MB", auth.Agent, callModels, nil},
+	{"shares", "shares that are made, listed and ended", auth.Editor, shareAndUnshare, nil},
 }
 
 const (

@@ -25,7 +25,8 @@ type client struct {
 	cluster     *lab.Cluster
 	name, token string
 	http        *http.Client
-	helper      *client // creates documents for a role that may not
+	stingy      *http.Client // takes no more of an answer than is read
+	helper      *client      // creates documents for a role that may not
 	edits       atomic.Int64
 
 	mu       sync.Mutex
@@ -39,7 +40,11 @@ func newClient(cluster *lab.Cluster, name string, role auth.Role) *client {
 		panic(err) // The names and roles are this package's own.
 	}
 	transport := &http.Transport{TLSClientConfig: cluster.TLS.Clone(), MaxIdleConnsPerHost: auth.DefaultConnections}
-	return &client{cluster: cluster, name: name, token: token, http: &http.Client{Transport: transport}, statuses: map[int]int{}, refusals: map[string]int{}}
+	stingy := &http.Transport{TLSClientConfig: cluster.TLS.Clone(), ForceAttemptHTTP2: true, DisableCompression: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+	return &client{
+		cluster: cluster, name: name, token: token, http: &http.Client{Transport: transport}, stingy: &http.Client{Transport: stingy},
+		statuses: map[int]int{}, refusals: map[string]int{},
+	}
 }
 
 // answer has the fields that any caller needs, if the body was short.
@@ -59,6 +64,10 @@ func (a answer) final() bool { return a.status != 0 && a.status < 500 }
 
 // open takes a route such as "GET /v1/me".
 func (c *client) open(ctx context.Context, site int, route string, body []byte) (*http.Response, error) {
+	return c.openBy(ctx, c.http, site, route, body)
+}
+
+func (c *client) openBy(ctx context.Context, by *http.Client, site int, route string, body []byte) (*http.Response, error) {
 	method, path, _ := strings.Cut(route, " ")
 	request, err := http.NewRequestWithContext(ctx, method, c.cluster.Nodes[site].URL+path, bytes.NewReader(body))
 	if err != nil {
@@ -66,7 +75,22 @@ func (c *client) open(ctx context.Context, site int, route string, body []byte) 
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", "application/json")
-	return c.http.Do(request)
+	request.Header.Set("Accept", "application/json, text/event-stream")
+	return by.Do(request)
+}
+
+// ignore leaves a good answer unread for a while. Unlike those of stall, no socket's buffer takes it off the node.
+func (c *client) ignore(ctx context.Context, site int, route string, body []byte, d time.Duration) {
+	response, err := c.openBy(ctx, c.stingy, site, route, body)
+	if err != nil {
+		pause(ctx, 50*time.Millisecond)
+		return
+	}
+	defer response.Body.Close()
+	if c.count(response.StatusCode); response.StatusCode != http.StatusOK {
+		d = 250 * time.Millisecond
+	}
+	pause(ctx, d)
 }
 
 // send pauses after a refusal, since the clients share the nodes' cores.

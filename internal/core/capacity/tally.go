@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// Tally adds up what each name has used of something that outlasts a revocation. It is for one goroutine, and its zero value is ready.
+// Tally adds up what each name has used of something. It is for one goroutine, and its zero value is ready.
 // However many names there are, it stays small, by forgetting those that have used least.
 type Tally struct{ used map[string]*int64 }
 

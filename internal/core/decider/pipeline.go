@@ -20,6 +20,7 @@ type Pipeline struct {
 	barred    map[text.PinID]bool   // requests whose suggestions must not be accepted
 	early     []earlyDecision
 	putOff    bool // a request waits for a decision in flight
+	cutShort  bool // the last Decide left some requests for the next
 }
 
 // effect is what a decision will do once it reaches the text.
@@ -46,24 +47,25 @@ func NewPipeline(applied, inherited mesh.Vector) *Pipeline {
 // Since is the least version of the text that Decide may be given.
 func (p *Pipeline) Since() mesh.Vector { return p.since }
 
+// wordsAtOnce is the code points of suggestions after which Decide stops, since it copies and compares them on the node's loop.
+const wordsAtOnce = 1 << 20
+
 // Decide answers up to limit of the requests in the newest text, and returns how many requests that holds, answered or not.
 // The caller must log each decision in this term, or else Withdraw it.
 func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit int) (decisions []review.Decision, requests int) {
 	all := review.TextOf(d, d.Version()).Requests()
 	busy := p.forgetMerged(d, all)
-	p.putOff = false
+	p.putOff, p.cutShort = false, false
 	if p.lapsed == nil {
 		p.lapsed = review.RequestsMadeBy(d, p.inherited)
 	}
+	words := 0
 	for _, r := range all {
-		if len(decisions) == limit {
-			break
-		}
 		_, answered := p.inFlight[r.ID]
 		if answered || busy.requests[r.ID] {
 			continue
 		}
-		if slices.ContainsFunc(busy.words, r.Span.Touches) {
+		if slices.ContainsFunc(busy.words, r.Span.Touches) || busy.subjects[r.Subject()] {
 			p.putOff = true
 			continue
 		}
@@ -77,9 +79,17 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 		p.inFlight[r.ID] = f
 		busy.add(r, f)
 		decisions = append(decisions, decision)
+		words += r.Span.To - r.Span.From
+		if len(decisions) == limit || words > wordsAtOnce {
+			p.cutShort = true
+			break
+		}
 	}
 	return decisions, len(all) + len(p.early)
 }
+
+// CutShort reports whether Decide may have more to answer at once.
+func (p *Pipeline) CutShort() bool { return p.cutShort }
 
 // DecideEarly answers the request of an edit that this site has just logged, unless a decision in flight could change the answer.
 // The text must have all that is applied. The caller must log the decision next, at the given place in the log.

@@ -3,6 +3,7 @@ package decider
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -254,5 +255,29 @@ func TestNeitherOfTwoSuggestionsUnderOneIDIsAccepted(t *testing.T) {
 	h.finish()
 	if words := h.words(h.doc.Version()); words != "one two" || len(h.newest().Named("s")) > 0 {
 		t.Errorf("the text is %q, and the verdicts are %v", words, h.verdicts)
+	}
+}
+
+func TestLargeSuggestionsAreDecidedOneAtATimeAndEachIsReadOnce(t *testing.T) {
+	const length = 2 * wordsAtOnce
+	h := newHarness(t, strings.Repeat("a", length))
+	base := h.doc.Version()
+	for _, id := range []string{"first", "second"} {
+		h.propose(id, review.Suggest, base, text.Patch{Delete: length})
+		for range 20 {
+			h.ask(id, review.Rejected)
+		}
+	}
+	for decided := 1; decided <= 2; decided++ {
+		if h.decide(true); len(h.inFlight) != decided || !h.pipeline.CutShort() {
+			t.Fatalf("after %d turns, %d are decided", decided, len(h.inFlight))
+		}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	h.decide(true)
+	runtime.ReadMemStats(&after)
+	if copied := after.TotalAlloc - before.TotalAlloc; copied > length || h.pipeline.CutShort() {
+		t.Errorf("the requests that wait for those decisions took %d bytes to put off", copied)
 	}
 }

@@ -38,7 +38,7 @@ func (r *rig) offer(here, afar, seconds int) []int {
 			apply(1)
 		}
 		for range here / steps {
-			if d.weight < r.node.MaxWeight(Size{}) && r.TakeInflow(d) {
+			if d.weight < r.node.MaxWeight(Size{}) && r.TakeInflow(d, "flood") {
 				apply(0)
 				taken[step/steps]++
 			}
@@ -69,7 +69,31 @@ func TestAFloodAtAnotherSiteLeavesThisOneItsShare(t *testing.T) {
 	}
 }
 
-// All three tests above passed with this much memory before every patch had to be kept for its rivals.
+func TestATypistGoesOnBesideAFlood(t *testing.T) {
+	r := newFloodRig(t)
+	r.offer(600, 0, 15)
+	d, limited := r.Get("lease"), 0
+	for range 20 {
+		r.offer(600, 0, 1)
+		taken := 0
+		for taken < 600 && r.TakeInflow(d, "flood") {
+			taken++
+		}
+		if taken < 600 {
+			limited++
+		}
+		for range 5 {
+			if !r.TakeInflow(d, "ann") {
+				t.Fatal("a keystroke is refused")
+			}
+		}
+	}
+	if limited < 10 {
+		t.Errorf("the flood was limited in only %d seconds", limited)
+	}
+}
+
+// The first three tests passed with this much memory before every patch had to be kept for its rivals.
 func TestBugAFloodNeedsTwiceTheMemory(t *testing.T) {
 	known.Bug(t, "flood-1", "the edits taken in each second")
 	if taken := newFloodRigWith(t, 3<<20).offer(600, 0, 200); taken[5] != 600 || slices.Min(taken) < 75 {

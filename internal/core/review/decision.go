@@ -43,6 +43,15 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	return pins[:]
 }
 
+// Subject is the ID of the suggestion that a person's request is about. It is empty for a suggestion's own.
+func (r Request) Subject() string {
+	if r.data == "" {
+		return ""
+	}
+	_, id, _ := decodeRequest(r.data)
+	return id
+}
+
 // Requests lists those that no merged decision has answered.
 func (t Text) Requests() []Request {
 	var requests []Request

@@ -244,7 +244,7 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		}
 		return false, s.refuseOnceFresh(c, errTooHeavy)
 	}
-	if !c.admitted && !s.state.Docs.TakeInflow(d) {
+	if !c.admitted && !s.state.Docs.TakeInflow(d, edit.payer()) {
 		return false, s.refuse(c, errTooFast)
 	}
 	c.admitted = true

@@ -141,7 +141,7 @@ func (s *Service) decideFor(doc string) {
 		return
 	}
 	p.busyAt = s.now()
-	if len(decisions) == decisionsPerTurn {
+	if p.CutShort() {
 		s.noteRequests(doc)
 	}
 	for _, r := range decisions {

@@ -48,16 +48,17 @@ type server struct {
 	audit        AuditLog
 	metricsPages *metricsPages
 
-	bodies      *memory.Pool
-	largestBody int // that one caller can find room for
-	members     *recent[[]member]
-	agents      *agentTotals
-	redlines    *turns.FairQueue
-	ledgerSums  *turns.FairQueue
-	gateway     *gateway.Gateway
-	cursors     *rooms
-	huge        *pacer
-	shed        *pacer
+	bodies       *memory.Pool
+	largestBody  int // that one caller can find room for
+	members      *recent[[]member]
+	agents       *agentTotals
+	redlines     *turns.FairQueue
+	ledgerSums   *turns.FairQueue
+	versionLists *turns.PerCaller
+	gateway      *gateway.Gateway
+	cursors      *rooms
+	huge         *pacer
+	shed         *pacer
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
@@ -80,6 +81,7 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.redlines = newRedlineQueue()
 	s.policy = n.Policy()
 	s.ledgerSums = turns.NewFairQueue(1)
+	s.versionLists = turns.NewPerCaller(1)
 	s.gateway = gateway.New(ctx, n, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)

@@ -13,7 +13,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-const ledgerDays = 400
+const (
+	ledgerDays = 400
+	// copyBytes is what a backup or a copy of the disk counts as, for its pages and its compressor. It lets a credential take two at once.
+	copyBytes = 32 << 20
+)
 
 // manifest ends a backup.
 type manifest struct {
@@ -26,6 +30,9 @@ type manifest struct {
 // backup holds everything that was acknowledged before it began. Each document is at one version,
 // but different documents and the ledger are read at different moments.
 func (s *server) backup(c *call) error {
+	if err := c.chargeAnswer(copyBytes); err != nil {
+		return err
+	}
 	ctx := c.r.Context()
 	pool, err := s.node.Pool(ctx, time.Time{})
 	if err != nil {
@@ -44,6 +51,9 @@ func (s *server) backup(c *call) error {
 
 // copyDisk gives this site's part of a full backup.
 func (s *server) copyDisk(c *call) error {
+	if err := c.chargeAnswer(copyBytes); err != nil {
+		return err
+	}
 	c.beginFile("application/zstd")
 	w := &patientWriter{w: c.w}
 	err := s.node.CopyDisk(c.r.Context(), w)

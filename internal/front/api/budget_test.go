@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 )
@@ -102,4 +104,42 @@ func TestReadersSearchMakesNoDocumentRefuseComments(t *testing.T) {
 	}
 	f.insert(n, "large", version, 0, "x") // The next merge weighs the document again.
 	comment("root/after")
+}
+
+// JSON makes each of these characters six bytes.
+func TestUnreadAnswersOfControlCharactersStayWithinTheBudget(t *testing.T) {
+	const piece = 2_000_000
+	f := startPlainFirm(t, lab.Config{Memory: nodeBudget, Delays: &lab.Delays{}})
+	n, mallory, stingy := f.Nodes[0], f.as("mallory", auth.Editor, "*"), f.stingyTransport()
+	version := f.write(n, "lease", " ")
+	for i := range 5 {
+		edit := fmt.Sprintf(`{"id":"mallory:%d","base":%q,"patches":[{"at":0,"insert":"%s"}]}`, i, version, strings.Repeat(`\u0001`, piece))
+		version = f.definitely(n, mallory, "POST /v1/docs/lease/edits", edit, 200).version()
+	}
+	f.definitely(n, mallory, "POST /v1/docs/lease/edits", suggestionToDelete("mallory:100", version, 2*piece), 202)
+	f.definitely(n, mallory, "PUT /v1/docs/lease/versions/a", fmt.Sprintf(`{"version":%q}`, version), 200)
+	for _, path := range []string{"/watch", "/watch?from=0", "/structure"} {
+		f.definitely(n, mallory, "GET /v1/docs/lease"+path, "", 413)
+	}
+	for _, path := range []string{"/versions/a", "/suggestions"} {
+		ctx, hangUp := context.WithTimeout(t.Context(), 30*time.Second)
+		f.wantWithinBudget("unread answers to "+path, func() {
+			for range 20 {
+				stingy.RoundTrip(f.get(n, mallory, "/v1/docs/lease"+path).WithContext(ctx))
+			}
+		})
+		hangUp()
+	}
+}
+
+func TestBugASuggestionOfManyPatchesIsRefused(t *testing.T) {
+	known.Bug(t, "known-42", "up to 2000 patches")
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	var patches []string
+	for i := range 2001 {
+		patches = append(patches, fmt.Sprintf(`{"at":%d,"delete":1,"insert":"b"}`, 2*i))
+	}
+	base := f.write(f.Nodes[0], "lease", strings.Repeat("a ", len(patches)))
+	suggestion := fmt.Sprintf(`{"id":"root/1","base":%q,"mode":"suggest","patches":[%s]}`, base, strings.Join(patches, ","))
+	f.definitely(f.Nodes[0], f.admin, "POST /v1/docs/lease/edits", suggestion, 202)
 }

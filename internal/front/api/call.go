@@ -1,11 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -59,6 +61,12 @@ func (c *call) chargeAnswer(bytes int) error {
 	return err
 }
 
+// jsonGrowth is what a byte of text can cost in reply: itself, and six more in a string that is encoded whole.
+const jsonGrowth = 7
+
+// chargePage is chargeAnswer for words that reply is to write.
+func (c *call) chargePage(bytes int) error { return c.chargeAnswer(jsonGrowth * bytes) }
+
 // leave ends a call that enter admitted.
 func (c *call) leave() {
 	if credential := c.who.credential; credential != nil {
@@ -92,6 +100,27 @@ func (c *call) beginFile(contentType string) {
 func (c *call) reply(answer any) error {
 	c.begin()
 	writeJSON(c.w, answer)
+	return nil
+}
+
+// replyWithText is reply for an answer whose first field called text has been left empty. It writes the text there, in pieces.
+func (c *call) replyWithText(answer any, text string) error {
+	const field = `"text":"`
+	encoded, err := json.Marshal(answer)
+	if err != nil {
+		return err
+	}
+	before, after, _ := bytes.Cut(encoded, []byte(field))
+	c.begin()
+	b := append(slices.Clip(before), field...)
+	for text != "" {
+		b, text = appendPiece(b, text)
+		if _, err := c.w.Write(b); err != nil {
+			return nil
+		}
+		b = b[:0]
+	}
+	c.w.Write(append(append(b, after...), '\n'))
 	return nil
 }
 

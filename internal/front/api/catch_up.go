@@ -62,7 +62,7 @@ func (s *server) catchUp(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.chargeAnswer(sizeOfPatches(answer.Others) + sizeOfPatches(answer.Own) + sizeOfPatches(answer.OwnDeleted)); err != nil {
+	if err := c.chargePage(sizeOfPatches(answer.Others) + sizeOfPatches(answer.Own) + sizeOfPatches(answer.OwnDeleted)); err != nil {
 		return err
 	}
 	c.restsOn(answer.Staleness)

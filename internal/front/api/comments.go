@@ -92,7 +92,7 @@ func (s *server) comments(c *call) error {
 	}
 	found, err := s.node.Comments(c.r.Context(), listing)
 	if err == nil {
-		err = c.chargeAnswer(found.Bytes)
+		err = c.chargePage(found.Bytes)
 	}
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func (s *server) conflicts(c *call) error {
 	listing.Range.From = max(listing.Range.From, listing.Skip)
 	found, err := s.node.Conflicts(c.r.Context(), listing)
 	if err == nil {
-		err = c.chargeAnswer(found.Bytes)
+		err = c.chargePage(found.Bytes)
 	}
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ const (
 	cursorsEvery = 100 * time.Millisecond
 	cursorLife   = 15 * time.Second
 	maxCursors   = 1000 // in one document
+	// maxOwnCursors is how many of those one name may have.
+	maxOwnCursors = maxCursors / 4
 )
 
 type cursorRequest struct {
@@ -31,7 +33,7 @@ type cursorRequest struct {
 	Gone    bool   `json:"gone,omitzero"`
 }
 
-// showCursor broadcasts three lines: the document, the cursor's ID, and its event's data.
+// showCursor broadcasts four lines: the document, the credential's name, the cursor's ID, and its event's data.
 func (s *server) showCursor(c *call) error {
 	var cursor cursorRequest
 	if err := s.decode(c, &cursor); err != nil {
@@ -54,7 +56,7 @@ func (s *server) showCursor(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.node.Broadcast(fmt.Appendf(nil, "%s\n%s\n%s", c.doc, cursor.ID, data))
+	s.node.Broadcast(fmt.Appendf(nil, "%s\n%s\n%s\n%s", c.doc, c.who.name(), cursor.ID, data))
 	return c.replyNothing()
 }
 
@@ -71,6 +73,7 @@ type room struct {
 }
 
 type cursor struct {
+	owner string
 	event []byte
 	move  uint64
 	heard time.Time
@@ -78,19 +81,30 @@ type cursor struct {
 
 func (r *rooms) hear(message []byte) {
 	lines := bytes.Split(message, []byte{'\n'})
-	if len(lines) != 3 {
+	if len(lines) != 4 {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	room, id := r.byDoc[string(lines[0])], string(lines[1])
+	room, owner, id := r.byDoc[string(lines[0])], string(lines[1]), string(lines[2])
 	if room == nil {
 		return
 	}
-	if _, known := room.cursors[id]; known || len(room.cursors) < maxCursors {
+	if _, known := room.cursors[id]; known || room.hasPlaceFor(owner) {
 		room.moves++
-		room.cursors[id] = cursor{fmt.Appendf(nil, "event: cursor\ndata: %s\n\n", lines[2]), room.moves, time.Now()}
+		room.cursors[id] = cursor{owner, fmt.Appendf(nil, "event: cursor\ndata: %s\n\n", lines[3]), room.moves, time.Now()}
 	}
+}
+
+// hasPlaceFor lets the owner with no name, who stands for everybody without security, have every place.
+func (r *room) hasPlaceFor(owner string) bool {
+	own, expired := 0, time.Now().Add(-cursorLife)
+	for _, c := range r.cursors {
+		if c.owner == owner && !c.heard.Before(expired) {
+			own++
+		}
+	}
+	return len(r.cursors) < maxCursors && (owner == "" || own < maxOwnCursors)
 }
 
 // relay sends a document's cursors to one watcher until ctx ends.
@@ -100,9 +114,9 @@ func (r *rooms) relay(ctx context.Context, doc string, out *stream) {
 	tick := time.NewTicker(cursorsEvery)
 	defer tick.Stop()
 	for sent := uint64(0); ; {
-		var events []feed.Chunk
+		var events []byte
 		events, sent = r.since(room, sent)
-		if len(events) > 0 && out.send(events...) != nil {
+		if len(events) > 0 && out.send(feed.Chunk{Bytes: events}) != nil {
 			return
 		}
 		select {
@@ -132,7 +146,7 @@ func (r *rooms) leave(doc string) {
 }
 
 // since returns the cursors that moved after the given move, and the newest move.
-func (r *rooms) since(room *room, move uint64) (events []feed.Chunk, newest uint64) {
+func (r *rooms) since(room *room, move uint64) (events []byte, newest uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if room.moves == move && len(room.cursors) < maxCursors {
@@ -142,7 +156,7 @@ func (r *rooms) since(room *room, move uint64) (events []feed.Chunk, newest uint
 	maps.DeleteFunc(room.cursors, func(_ string, c cursor) bool { return c.heard.Before(expired) })
 	for _, c := range room.cursors {
 		if c.move > move {
-			events = append(events, feed.Chunk{Bytes: c.event})
+			events = append(events, c.event...)
 		}
 	}
 	return events, room.moves

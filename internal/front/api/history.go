@@ -44,7 +44,7 @@ func (s *server) history(c *call) error {
 	}
 	found, err := s.node.History(c.r.Context(), query)
 	if err == nil {
-		err = c.chargeAnswer(found.Bytes)
+		err = c.chargePage(found.Bytes)
 	}
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (s *server) pastText(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(pastTextAnswer{t.Version, t.Text, t.Length, c.stale()})
+	return c.replyWithText(pastTextAnswer{Version: t.Version, Length: t.Length, Stale: c.stale()}, t.Text)
 }
 
 type restorationRequest struct {

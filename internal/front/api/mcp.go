@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"io"
+	"net/http"
 
 	"quillmesh.dev/quillmesh/internal/front/mcp"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -32,7 +33,23 @@ func (s *server) serveMCP() func(*call) error {
 		}
 		request := *c.r
 		request.Body = io.NopCloser(bytes.NewReader(b.bytes))
-		handler.ServeHTTP(c.w, &request)
+		answer := heldAnswer{header: c.w.Header(), status: http.StatusOK}
+		handler.ServeHTTP(&answer, &request)
+		if err := c.chargeAnswer(answer.Len()); err != nil {
+			return err
+		}
+		c.w.WriteHeader(answer.status)
+		answer.WriteTo(c.w)
 		return nil
 	}
 }
+
+// heldAnswer lets the library end, and its several copies of an answer go, before a client that may never read is sent one.
+type heldAnswer struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (a *heldAnswer) Header() http.Header    { return a.header }
+func (a *heldAnswer) WriteHeader(status int) { a.status = status }

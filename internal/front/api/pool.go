@@ -73,6 +73,9 @@ func (s *server) charges(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := c.chargeAnswer(node.LedgerRowsHeld * rowBytes); err != nil {
+		return err
+	}
 	c.beginFile(string(ledgerMedia))
 	out := &patientWriter{w: c.w}
 	if err = s.writeLedger(c.r.Context(), day, out); err != nil && !out.extended.IsZero() {

@@ -29,7 +29,10 @@ func (s *server) restoreEdit(c *call) error {
 	var b body
 	defer s.release(&b)
 	var request restoreEditRequest
-	if err := s.decodeLarge(c, &b, maxEditBody, &request); err != nil {
+	if err := s.readPatches(c, &b, maxEditBody); err != nil {
+		return err
+	}
+	if err := unmarshal(b.bytes, &request); err != nil {
 		return err
 	}
 	edit, err := c.who.newEdit(c.doc, editTerms{ID: request.ID, Base: request.Base})

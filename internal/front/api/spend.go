@@ -14,6 +14,8 @@ const (
 	keptDays = 400
 	// csvPage is how many rows are added up in one pass over a ledger.
 	csvPage = 20_000
+	// rowBytes is about the most that a row takes in memory, of a ledger or of its sums.
+	rowBytes = 512
 )
 
 var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
@@ -102,6 +104,9 @@ func (s *server) agentOf(charge node.Charge) string {
 }
 
 func (c *call) writeSpendCSV(query spend.Query, ledger spend.Ledger) error {
+	if err := c.chargeAnswer(csvPage * rowBytes); err != nil {
+		return err
+	}
 	query.Limit = csvPage
 	rows, next, err := query.Page(ledger)
 	if err != nil {

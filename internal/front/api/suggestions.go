@@ -169,7 +169,7 @@ func (s *server) suggestions(c *call) error {
 	}
 	found, err := s.node.Suggestions(c.r.Context(), listing)
 	if err == nil {
-		err = c.chargeAnswer(found.Bytes)
+		err = c.chargePage(found.Bytes)
 	}
 	if err != nil {
 		return err

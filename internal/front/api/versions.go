@@ -103,7 +103,9 @@ func (s *server) version(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(namedVersionAnswer{version, c.stale()})
+	text := version.Text
+	version.Text = ""
+	return c.replyWithText(namedVersionAnswer{version, c.stale()}, text)
 }
 
 type nameRequest struct {
@@ -220,32 +222,52 @@ type versionsAnswer struct {
 	Stale    bool    `json:"stale"`
 }
 
+// labelBytes is about what a label takes in memory.
+const labelBytes = 512
+
+// versions has no pages, and a document may have tens of thousands. So each name's lists are made one at a time.
 func (s *server) versions(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	if _, err := s.node.Read(ctx, node.Read{Doc: c.doc, Range: &node.Range{}}); err != nil {
 		return err
 	}
-	var answer versionsAnswer
-	indexed := sync.OnceValue(func() map[string]label { return s.indexedLabels(ctx, c.doc) })
-	for hidden, err := range s.eachDoc(ctx, c.doc+versionMark, "", usualPage) {
+	labels, err := s.labelsInTurn(ctx, c.who.name(), c.doc)
+	if err == nil {
+		err = c.chargeAnswer(len(labels) * labelBytes)
+	}
+	if err != nil {
+		return err
+	}
+	return c.reply(versionsAnswer{labels, c.stale()})
+}
+
+func (s *server) labelsInTurn(ctx context.Context, caller, doc string) (labels []label, err error) {
+	if caller != "" {
+		endTurn, err := s.versionLists.Take(ctx, caller)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		name := strings.TrimPrefix(hidden, c.doc+versionMark)
+		defer endTurn()
+	}
+	indexed := sync.OnceValue(func() map[string]label { return s.indexedLabels(ctx, doc) })
+	for hidden, err := range s.eachDoc(ctx, doc+versionMark, "", usualPage) {
+		if err != nil {
+			return nil, err
+		}
+		name := strings.TrimPrefix(hidden, doc+versionMark)
 		if l, known := indexed()[name]; known {
-			answer.Versions = append(answer.Versions, l)
+			labels = append(labels, l)
 			continue
 		}
-		version, err := s.readVersion(ctx, c.doc, name, false)
+		version, err := s.readVersion(ctx, doc, name, false)
 		if err == nil {
-			answer.Versions = append(answer.Versions, version.label)
+			labels = append(labels, version.label)
 		} else if !problem.Has(err, problem.NoSuchVersion) {
-			return err
+			return nil, err
 		}
 	}
-	answer.Stale = c.stale()
-	return c.reply(answer)
+	return labels, nil
 }
 
 // eachVersion yields a document's named versions, with their texts.

@@ -104,7 +104,7 @@ func (s *server) structure(c *call) error {
 	}
 	answer, err := s.node.Structure(c.r.Context(), query)
 	if paragraphs := answer.View.Paragraphs; err == nil && len(paragraphs) > 0 {
-		err = c.chargeAnswer(len(paragraphs)*paragraphBytes + paragraphs[len(paragraphs)-1].To - paragraphs[0].From)
+		err = c.chargeAnswer(len(paragraphs)*paragraphBytes + jsonGrowth*(paragraphs[len(paragraphs)-1].To-paragraphs[0].From))
 	}
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 const instructions = `Quillmesh holds long documents that many people and agents edit at once. Never read a whole document.
@@ -36,8 +37,7 @@ func ServeStdio(ctx context.Context, c *client.Client, patience time.Duration) e
 func Handler(api http.Handler, patience time.Duration) http.Handler {
 	inProcess := &http.Client{Transport: transport{api}}
 	server := newServer(func(r *sdk.CallToolRequest) (*client.Client, error) {
-		_, credential, _ := strings.Cut(r.Extra.Header.Get("Authorization"), " ")
-		return client.New(client.Config{URLs: []string{"http://node"}, Credential: credential, HTTP: inProcess})
+		return client.New(client.Config{URLs: []string{"http://node"}, Credential: credentialOf(r), HTTP: inProcess})
 	}, patience)
 	return sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server.Server }, &sdk.StreamableHTTPOptions{
 		Stateless: true, JSONResponse: true,
@@ -45,10 +45,20 @@ func Handler(api http.Handler, patience time.Duration) http.Handler {
 	})
 }
 
+// credentialOf is empty without security, and on standard input.
+func credentialOf(r *sdk.CallToolRequest) string {
+	if r.Extra == nil {
+		return ""
+	}
+	_, credential, _ := strings.Cut(r.Extra.Header.Get("Authorization"), " ")
+	return credential
+}
+
 type server struct {
 	*sdk.Server
 	connect  func(*sdk.CallToolRequest) (*client.Client, error)
 	patience time.Duration
+	lists    *turns.PerCaller
 }
 
 func newServer(connect func(*sdk.CallToolRequest) (*client.Client, error), patience time.Duration) server {
@@ -58,17 +68,29 @@ func newServer(connect func(*sdk.CallToolRequest) (*client.Client, error), patie
 			// The tools never change. A stream that waited for that would outlive its credential.
 			Capabilities: &sdk.ServerCapabilities{Tools: &sdk.ToolCapabilities{ListChanged: false}},
 		}),
-		connect, patience,
+		connect, patience, turns.NewPerCaller(listsAtOnce),
 	}
 	s.addTools()
 	return s
 }
+
+// listsAtOnce is for one credential's calls of the tools that fetch whole pages, of which one may have megabytes, in order to cut them.
+const listsAtOnce = 2
+
+var fetchesPages = map[string]bool{"review": true, "history": true}
 
 func add[In, Out any](s server, tool *sdk.Tool, run func(context.Context, *client.Client, In) (Out, error)) {
 	sdk.AddTool(s.Server, tool, func(ctx context.Context, r *sdk.CallToolRequest, in In) (_ *sdk.CallToolResult, out Out, err error) {
 		ctx, cancel := context.WithTimeout(ctx, s.patience)
 		defer cancel()
 		defer survive(tool.Name, &err)
+		if credential := credentialOf(r); credential != "" && fetchesPages[tool.Name] {
+			endTurn, err := s.lists.Take(ctx, credential)
+			if err != nil {
+				return nil, out, errors.New("overloaded: this credential has too many such calls under way, so make this one again shortly")
+			}
+			defer endTurn()
+		}
 		c, err := s.connect(r)
 		if err == nil {
 			out, err = run(ctx, c, in)

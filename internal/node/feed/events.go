@@ -20,9 +20,12 @@ type Edit struct {
 	text.Change
 }
 
+// These are about what an edit and a patch take in an event, beside the text.
+const editBytes, patchBytes = 80, 48
+
 // ResetEvent tells a watcher to start over from a text.
 func ResetEvent(version, content string) []byte {
-	b := make([]byte, 0, len(content)+len(content)/32+len(version)+64)
+	b := make([]byte, 0, EscapedLength(content)+len(version)+64)
 	b = appendHead(b, "reset", version)
 	b = appendString(append(b, `,"text":`...), content)
 	return append(b, "}\n\n"...)
@@ -32,9 +35,9 @@ func ResetEvent(version, content string) []byte {
 func ChangeEvent(version string, edits []Edit) []byte {
 	size := 128
 	for i := range edits {
-		size += 80
+		size += editBytes
 		for _, p := range edits[i].Patches {
-			size += 48 + len(p.Insert) + len(p.Insert)/32
+			size += patchBytes + EscapedLength(p.Insert)
 		}
 	}
 	b := appendHead(make([]byte, 0, size), "change", version)
@@ -49,7 +52,7 @@ func ChangeEvent(version string, edits []Edit) []byte {
 }
 
 func rangeResetEvent(version string, e Excerpt) []byte {
-	b := appendHead(make([]byte, 0, len(e.Text)+len(e.Text)/32+len(version)+96), "reset", version)
+	b := appendHead(make([]byte, 0, EscapedLength(e.Text)+len(version)+96), "reset", version)
 	b = appendString(append(appendFrom(b, e.From), `,"text":`...), e.Text)
 	return append(b, "}\n\n"...)
 }
@@ -144,6 +147,20 @@ func appendEdit(b []byte, e *Edit) []byte {
 		b = append(b, '}')
 	}
 	return append(b, "]}"...)
+}
+
+// EscapedLength is how many bytes a text takes in an event. It can be six times its own length.
+func EscapedLength(s string) int {
+	length := len(s)
+	for i := range len(s) {
+		switch c := s[i]; {
+		case c == '"', c == '\\', c == '\n':
+			length++
+		case c < ' ':
+			length += len(`\u0000`) - 1
+		}
+	}
+	return length
 }
 
 // appendString quotes valid UTF-8 as JSON.

@@ -40,7 +40,10 @@ type view struct {
 	dueAt   time.Time // of the next change event
 
 	delivered place
-	unread    *unread
+
+	owner   string
+	unread  *unread
+	uncount func() // set while pending is counted as unread
 }
 
 // place is what a status says of a range.
@@ -66,7 +69,7 @@ func (h *Hub) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Wa
 		return nil, first.err
 	}
 	w := h.newWatcher(ctx, f, &f.ranges)
-	w.view = &view{every: watch.Every, unread: &h.unread}
+	w.view = &view{every: watch.Every, owner: memory.Owner(ctx), unread: &h.unread}
 	w.begin(w.uncountAtClose(first), "")
 	return w, nil
 }
@@ -93,7 +96,7 @@ func (f *Feed) excerpt(ctx context.Context, since string, r Range, unread *unrea
 		if err != nil {
 			return err
 		}
-		b.written = unread.take(memory.Owner(ctx), len(excerpt.Text))
+		b.written = unread.take(memory.Owner(ctx), EscapedLength(excerpt.Text))
 		if b.written == nil {
 			return errUnread
 		}
@@ -105,14 +108,19 @@ func (f *Feed) excerpt(ctx context.Context, since string, r Range, unread *unrea
 
 // uncountAtClose sees to it that a reset which is never written does not stay counted.
 func (w *Watcher) uncountAtClose(b bridge) bridge {
-	if give := b.written; give != nil {
-		forget := context.AfterFunc(w.life, give)
-		b.written = func() {
-			forget()
-			give()
-		}
+	if b.written != nil {
+		b.written = w.orAtClose(b.written)
 	}
 	return b
+}
+
+// orAtClose returns a function that calls give. If the watcher is closed first, that calls it.
+func (w *Watcher) orAtClose(give func()) func() {
+	forget := context.AfterFunc(w.life, give)
+	return func() {
+		forget()
+		give()
+	}
 }
 
 func (f *Feed) askForExcerpt(ctx context.Context, ask func() error) error {
@@ -137,11 +145,42 @@ func (w *Watcher) moveRange(g *glance) {
 			g.gap = true // A reset does not need these events.
 			return
 		}
+		if !w.makeRoomFor(g.batches[0], step) {
+			break
+		}
 		v.Range, v.pending = step.follow(v.Range, v.pending)
 		w.at, g.batches = g.batches[0].to, g.batches[1:]
 	}
 	if len(g.batches) == 0 {
 		w.asOf = later(w.asOf, g.asOf)
+	}
+}
+
+// makeRoomFor counts the next change event as unread, if a batch would make that large.
+// While the watcher's owner has no room, the batch stays in the backlog.
+func (w *Watcher) makeRoomFor(b *batch, step *step) bool {
+	const copies = 2 // what is pending, and the event
+	v := w.view
+	if copies*(len(v.pending)+len(b.events.Bytes)) < largeCatchUp {
+		return true
+	}
+	bytes := copies * (len(v.pending) + step.bytesWithin(v.Range))
+	if bytes < largeCatchUp {
+		return true
+	}
+	give := v.unread.take(v.owner, bytes)
+	if give == nil {
+		return false
+	}
+	v.stopCounting()
+	v.uncount = w.orAtClose(give)
+	return true
+}
+
+func (v *view) stopCounting() {
+	if v.uncount != nil {
+		v.uncount()
+		v.uncount = nil
 	}
 }
 
@@ -153,6 +192,7 @@ func (w *Watcher) takeRange(g *glance) []Chunk {
 	if len(v.pending) > 0 && !v.held() {
 		events = appendRangeChange(events, w.at.Version, v.From, v.pending)
 		v.pending, v.dueAt = keepIfSmall(v.pending), time.Now().Add(v.every)
+		w.written, v.uncount = v.uncount, nil
 	}
 	if len(v.pending) == 0 { // The range has the text that was delivered, wherever it now lies.
 		v.delivered = place{w.at.Version, v.From, w.asOf}

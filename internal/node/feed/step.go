@@ -22,6 +22,7 @@ type step struct {
 type stepEdit struct {
 	Edit
 	growth []int // growth[i] is what the patches before the ith add to the text's length
+	bytes  []int // and bytes[i] is about what they take in an event
 }
 
 // A region is a stretch of the text before some edits, ends included, outside which they changed nothing.
@@ -68,11 +69,12 @@ func parseStep(events []byte) (*step, error) {
 }
 
 func (s *step) add(e Edit) {
-	growth := make([]int, len(e.Patches)+1)
+	growth, bytes := make([]int, len(e.Patches)+1), make([]int, len(e.Patches)+1)
 	for i, p := range e.Patches {
 		growth[i+1] = growth[i] + utf8.RuneCountInString(p.Insert) - p.Delete
+		bytes[i+1] = bytes[i] + patchBytes + EscapedLength(p.Insert)
 	}
-	s.edits = append(s.edits, stepEdit{e, growth})
+	s.edits = append(s.edits, stepEdit{e, growth, bytes})
 }
 
 // regionsOf returns sorted regions that do not overlap.
@@ -117,32 +119,54 @@ func compose(first, second []region) []region {
 	return joined
 }
 
+// pass moves a range over the step, unless some edit touches it.
+func (s *step) pass(r Range) (moved Range, untouched bool) {
+	i, _ := slices.BinarySearchFunc(s.regions, r.From, func(g region, from int) int { return cmp.Compare(g.to, from) })
+	if i < len(s.regions) && s.regions[i].from <= r.To {
+		return r, false
+	}
+	shift := growthBefore(s.regions, i)
+	return Range{r.From + shift, r.To + shift}, true
+}
+
 // follow moves a range over the step, and appends to a JSON list the edits that changed its text.
 func (s *step) follow(r Range, list []byte) (Range, []byte) {
-	i, _ := slices.BinarySearchFunc(s.regions, r.From, func(g region, from int) int { return cmp.Compare(g.to, from) })
-	if i == len(s.regions) || s.regions[i].from > r.To {
-		shift := growthBefore(s.regions, i)
-		return Range{r.From + shift, r.To + shift}, list
+	if moved, untouched := s.pass(r); untouched {
+		return moved, list
 	}
 	for k := range s.edits {
-		var inside []text.Patch
-		r, inside = s.edits[k].clip(r)
-		if len(inside) == 0 {
+		clipped := s.edits[k].Edit
+		clipped.Patches = nil
+		r = s.edits[k].clip(r, func(_ int, local text.Patch) { clipped.Patches = append(clipped.Patches, local) })
+		if len(clipped.Patches) == 0 {
 			continue
 		}
 		if len(list) > 0 {
 			list = append(list, ',')
 		}
-		clipped := s.edits[k].Edit
-		clipped.Patches = inside
 		list = appendEdit(list, &clipped)
 	}
 	return r, list
 }
 
-// clip moves a range over one edit, and returns what the edit did inside it, with offsets from the range's start.
+// bytesWithin is about how much follow would append.
+func (s *step) bytesWithin(r Range) (bytes int) {
+	if _, untouched := s.pass(r); untouched {
+		return 0
+	}
+	for k := range s.edits {
+		e, inside := &s.edits[k], 0
+		r = e.clip(r, func(i int, _ text.Patch) { inside += e.bytes[i+1] - e.bytes[i] })
+		if inside > 0 {
+			bytes += editBytes + inside
+		}
+	}
+	return bytes
+}
+
+// clip moves a range over one edit. It visits what each patch did inside the range, with offsets from the range's start.
 // An insert is inside if its offset is in the range or at either end.
-func (e *stepEdit) clip(r Range) (moved Range, inside []text.Patch) {
+func (e *stepEdit) clip(r Range, visit func(index int, local text.Patch)) (moved Range) {
 	i := sort.Search(len(e.Patches), func(i int) bool { return e.Patches[i].At+e.Patches[i].Delete >= r.From })
 	moved = Range{r.From + e.growth[i], r.To + e.growth[i]}
 	for ; i < len(e.Patches) && e.Patches[i].At <= r.To; i++ {
@@ -156,8 +180,8 @@ func (e *stepEdit) clip(r Range) (moved Range, inside []text.Patch) {
 		}
 		moved.To += inserted - (end - p.At)
 		if local.Delete > 0 || local.Insert != "" {
-			inside = append(inside, local)
+			visit(i, local)
 		}
 	}
-	return moved, inside
+	return moved
 }

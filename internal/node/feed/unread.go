@@ -6,12 +6,12 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// maxUnread is the bytes of one name's large resets after which it gets no more, until it has read some.
+// maxUnread is the bytes of one name's large resets and changes after which it gets no more, until it has read some.
 const maxUnread = 32 << 20
 
 var errUnread = problem.New(problem.Overloaded, "your other watches have too much text on its way: read that first, or watch shorter ranges")
 
-// unread counts the large resets of ranges that have been made and not yet written. Unlike other events, each is one watcher's own.
+// unread counts the large resets and changes of ranges that have been made and not yet written. Unlike other events, each is one watcher's own.
 type unread struct {
 	mu    sync.Mutex
 	bytes map[string]int // by owner

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -30,7 +29,7 @@ type Watcher struct {
 	statusDue bool
 	catching  chan bridge // set while a catch-up is being made
 	freeSlot  func()      // set while a large one is being written
-	written   func()      // set while the reset of a range is being written
+	written   func()      // set while a large event of a range is being written
 	batches   []*batch
 	chunks    []Chunk
 	own       []byte // for the events that are this watcher's alone
@@ -102,10 +101,10 @@ func (w *Watcher) Next(ctx context.Context) ([]Chunk, error) {
 	}
 }
 
-// caughtUp moves the watcher to the end of a catch-up. One that failed is tried again, unless a range's place is lost.
+// caughtUp moves the watcher to the end of a catch-up. One that failed is tried again, unless a range's place is lost, or it can never fit.
 func (w *Watcher) caughtUp(b bridge) ([]Chunk, error) {
 	w.catching = nil
-	if p, ok := errors.AsType[*problem.Error](b.err); ok && p.Code == problem.VersionTooOld && w.view != nil {
+	if problem.Has(b.err, problem.VersionTooOld) && w.view != nil || problem.Has(b.err, problem.TooLarge) {
 		return nil, b.err
 	}
 	if b.err != nil {
@@ -114,6 +113,7 @@ func (w *Watcher) caughtUp(b bridge) ([]Chunk, error) {
 	w.at, w.freeSlot, w.written = b.to, b.freeSlot, b.written
 	if w.view != nil {
 		w.view.Range, w.view.pending = b.moved, nil
+		w.view.stopCounting()
 		w.view.delivered = place{b.to.Version, b.moved.From, w.asOf}
 	}
 	if len(b.event.Bytes) == 0 {

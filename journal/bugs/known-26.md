@@ -1,0 +1,18 @@
+# known-26: one credential could fill what all share
+
+## How it showed
+A large read waited behind all 256 of another name's. One name's 1,000 cursors kept everyone else's out of a document.
+
+## Cause
+Both were first come, first served.
+
+## Fix
+Large reads wait in a fair queue, as redlines do. A name has 250 of a document's cursors, and a watcher gets all that have moved in one write.
+Connections were [bounded before](security-6.md). Nobody waits over 3 s for a turn at a large catch-up.
+
+## Tests
+`TestALargeReadDoesNotWaitBehindAllOfAnotherNames`, `TestOneNameCannotCrowdOutOthersCursors`, and the attack `cursors`.
+
+## Cost
+The message that spreads a cursor has a fourth line. Reads that a neighbour has passed on mostly queue as one caller's.
+On a crowded machine a bystander's gaps still pass 500 ms. A document that two interruptions make seem heavy was not looked at.
