@@ -3,8 +3,11 @@ package api
 import (
 	"context"
 	"math"
+	"slices"
+	"time"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -120,7 +123,7 @@ func (s *server) replace(c *call) error {
 		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
 		ack, err = s.editInTime(ctx, edit)
 	case isBaseGone(err):
-		ack, err = s.recall(ctx, edit, err)
+		ack, err = s.recall(ctx, c, edit, history.Patch{Deleted: request.Old, Inserted: *request.New}, err)
 	}
 	if err != nil {
 		return err
@@ -147,10 +150,10 @@ func isBaseGone(err error) bool {
 }
 
 // recall answers a replace whose base is gone: with its acknowledgement if it was applied, and otherwise with that refusal.
-func (s *server) recall(ctx context.Context, edit node.Edit, refusal error) (node.Ack, error) {
+func (s *server) recall(ctx context.Context, c *call, edit node.Edit, words history.Patch, refusal error) (node.Ack, error) {
 	edit.Tokens, edit.Hold = 0, ""
 	ack, err := node.AckIfApplied(ctx, edit, refusal, s.editInTime)
-	if problem.Has(err, problem.IDReused) { // The ID is taken, by content that can no longer be compared.
+	if problem.Has(err, problem.IDReused) && !s.hadOtherWords(ctx, c, edit, words) { // Its offsets can no longer be compared.
 		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
 		if problem.Has(err, problem.NoSuchDocument) { // It has been erased, and has no later version.
 			return node.Ack{Version: edit.Base, Duplicate: true}, nil
@@ -158,4 +161,15 @@ func (s *server) recall(ctx context.Context, edit node.Edit, refusal error) (nod
 		return node.Ack{Version: text.Version, Duplicate: true}, err
 	}
 	return ack, err
+}
+
+// hadOtherWords is true only if the author's latest history shows that an edit's ID was used for something else.
+func (s *server) hadOtherWords(ctx context.Context, c *call, edit node.Edit, words history.Patch) bool {
+	const mostEntries, patience = 1000, 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	page, err := s.node.History(ctx, node.HistoryQuery{Choice: node.Choice{Doc: edit.Doc, Caller: c.who.name()}, Author: edit.Author.Name, Limit: mostEntries})
+	named := slices.DeleteFunc(page.Entries, func(e node.HistoryEntry) bool { return e.ID != edit.ID })
+	mayBeOurs := func(e node.HistoryEntry) bool { return e.Truncated || slices.Equal(e.Patches, []history.Patch{words}) }
+	return err == nil && len(named) > 0 && !slices.ContainsFunc(named, mayBeOurs)
 }
