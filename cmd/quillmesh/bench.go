@@ -88,6 +88,7 @@ func (o *benchOptions) addFlags(cmd *cobra.Command) {
 
 	flags.IntVar(&o.Lab.Nodes, "nodes", 0, "nodes a site in the local cluster (default: the scenario's)")
 	flags.Int64Var(&o.Lab.PoolLimit, "pool-limit", 0, "its pool (default: ample, unless the scenario is about the limit)")
+	flags.IntVar(&o.Lab.Bandwidth, "bandwidth", 0, "the `bytes` a second that each of its sites can receive (default: no limit)")
 	flags.BoolVar(&o.Lab.Secure, "secure", false, "run it with TLS and credentials")
 	flags.StringVar(&o.Lab.Dir, "data", "", "keep its disks and logs in this `folder` (default: a temporary one)")
 	flags.IntVar(&o.Lab.Port, "port", 0, "its first client port (default: free ones)")

@@ -2,6 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
@@ -13,7 +16,11 @@ func catchUp() *Scenario {
 	name := s.Flags.String("fault", "kill", "kill: it returns on its stale disk; wipe: on an empty one; cut or pause: it never stopped")
 	victim := s.Flags.String("victim", lab.Northmoor, "the `site` that is away")
 	retire := s.Flags.Bool("retire", false, "have the other two retire it")
+	again := s.Flags.Int("again", 0, "so many more returns of each kind: on the stale disk or wiped, and with or without a reset in the first 2 s")
 	s.play = func(ctx context.Context, r *run) error {
+		if *again > 0 && (r.lab == nil || *name != "kill") {
+			return errors.New("--again needs a local cluster, and the fault kill")
+		}
 		o, err := r.newOutage(*name, *victim)
 		if err != nil {
 			return err
@@ -26,15 +33,69 @@ func catchUp() *Scenario {
 		if _, err = o.begin(ctx); err == nil && *retire {
 			err = o.retire(ctx)
 		}
+		if err == nil && *again > 0 {
+			err = o.saveDisks()
+		}
 		if err == nil {
 			err = r.age(ctx, *behind)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			err = o.playReturn(ctx, p, idle)
 		}
-		return o.playReturn(ctx, p, idle)
+		for n := 0; n < *again*len(comebacks) && err == nil; n++ {
+			err = o.returnAgain(ctx, comebacks[n%len(comebacks)], 1+n/len(comebacks))
+		}
+		return err
 	}
 	return s
+}
+
+// A comeback is one way for a site to return.
+type comeback struct {
+	name        string
+	wipe, reset bool
+}
+
+var comebacks = []comeback{{"stale", false, false}, {"wiped", true, false}, {"stale_reset", false, true}, {"wiped_reset", true, true}}
+
+const (
+	staleDisk = "stale"
+	// betweenReturns is long enough for the others to drop what they were sending to the last process.
+	betweenReturns = 7 * time.Second
+)
+
+func (o outage) saveDisks() (err error) {
+	for _, n := range o.run.lab.Site(o.site.name) {
+		err = errors.Join(err, n.SaveDisk(staleDisk))
+	}
+	return err
+}
+
+// returnAgain times one more return. One with a reset is counted from that heal, and as nothing if it had ended by then.
+func (o outage) returnAgain(ctx context.Context, c comeback, n int) (err error) {
+	r, nodes := o.run, o.run.lab.Site(o.site.name)
+	if c.wipe {
+		err = nodes.Wipe()
+	} else {
+		err = nodes.RestoreDisk(staleDisk)
+	}
+	if err = errors.Join(err, sleep(ctx, betweenReturns)); err != nil {
+		return err
+	}
+	healed := make(chan time.Duration, 1)
+	if c.reset {
+		time.AfterFunc(rand.N(2*time.Second), func() {
+			r.lab.Isolate(nodes, lab.Reset)
+			time.Sleep(20 * time.Millisecond)
+			r.lab.Heal()
+			healed <- r.now()
+		})
+	} else {
+		healed <- 0
+	}
+	mended, well, err := o.end(ctx)
+	r.figure(fmt.Sprintf("%s_%d_ms", c.name, n), millis(max(0, well-max(mended, <-healed))))
+	return err
 }
 
 func (o outage) playReturn(ctx context.Context, p pace, idle reading) error {

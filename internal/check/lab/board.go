@@ -29,6 +29,7 @@ type pair struct{ From, To string }
 type order struct {
 	Wires []pair
 	Lay   *time.Duration // Make them, with this delay.
+	Share int            // Give them so many bytes a second in all, before they carry anything.
 	Proxy string         // Carry connections along the one wire, to this address.
 	Cut   *Cut
 	Extra *time.Duration
@@ -44,11 +45,15 @@ type reading struct {
 }
 
 func (b *board) obey(o order) (r reading) {
+	shared := &bottleneck{bytesPerSecond: o.Share}
 	for _, p := range o.Wires {
 		if o.Lay != nil {
 			b.wires[p] = newWire(*o.Lay)
 		}
 		w := b.wires[p]
+		if o.Share > 0 {
+			w.narrow = shared
+		}
 		if o.Proxy != "" {
 			l, err := net.Listen("tcp", loopback(0))
 			if err != nil {

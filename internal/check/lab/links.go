@@ -33,6 +33,9 @@ func (c *Cluster) addLinks() error {
 			c.board.obey(order{Wires: wires(Group{from}, Group{to}), Lay: &c.Delays[from.site][to.site]})
 		}
 	}
+	for _, site := range Sites {
+		c.board.obey(order{Wires: wires(c.Except(c.Site(site)), c.Site(site)), Share: c.config.Bandwidth})
+	}
 	for _, from := range c.Nodes {
 		for _, to := range c.Except(Group{from}) {
 			address := to.PeerListen

@@ -80,8 +80,7 @@ func (s *session) pump(from, to *net.TCPConn, w *wire, opens time.Time) {
 		lost = lost || !w.passes(s.ended)
 		due, last := line.takeDue()
 		if !lost {
-			_, err := due.WriteTo(to)
-			lost = err != nil
+			lost = w.narrow.write(to, due) != nil
 			if lost { // The receiver is gone, and its reset takes a while to come back.
 				time.AfterFunc(w.delay(), s.reset)
 			}

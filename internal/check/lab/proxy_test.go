@@ -115,3 +115,21 @@ func BenchmarkProxyLateness(b *testing.B) {
 	b.ReportMetric(float64(late[len(late)/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(late[len(late)*99/100].Microseconds()), "p99-µs")
 }
+
+func TestConnectionsShareTheirBottleneck(t *testing.T) {
+	link, began := newEchoLink(t, 0), time.Now()
+	link.out.narrow = &bottleneck{bytesPerSecond: 10 << 20}
+	conns := []*net.TCPConn{link.dial(t), link.dial(t)}
+	for _, conn := range conns {
+		conn.SetDeadline(began.Add(time.Minute))
+		go conn.Write(make([]byte, 1<<20))
+	}
+	for _, conn := range conns {
+		if _, err := io.CopyN(io.Discard, conn, 1<<20); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if took := time.Since(began); took < 200*time.Millisecond-catchUp {
+		t.Errorf("2 MB passed in %v", took)
+	}
+}

@@ -9,6 +9,7 @@ import (
 // A wire is one direction of the link between two nodes. All their connections share its fate.
 type wire struct {
 	base    time.Duration
+	narrow  *bottleneck // nil if there is no limit
 	extra   atomic.Int64
 	carried atomic.Int64
 

@@ -85,7 +85,7 @@ var (
 	stalePool  = timed(available, "stale-pool", "A healthy site's answers about the pool are not stale.")
 	unread     = timed(available, "unread", "A site that is cut off still serves reads.")
 	slowStart  = timed(available, "slow-start", "A node is ready within 3 s when the other sites are up.")
-	stuckStart = timed(available, "stuck-start", "A node that crashes beside a retired site or a dead node is ready again without them.")
+	stuckStart = timed(available, "stuck-start", "A node that crashes beside a retired site or a dead node is ready again without them, as is one whose links are reset.")
 	stranded   = timed(available, "stranded", "With all links up, no 429 for an edit that the pool could cover.")
 
 	slowRevocation = timed(contained, "slow-revocation", "A credential is revoked at every healthy site within 2 s, whatever it is doing.")

@@ -272,7 +272,7 @@ type Fault struct {
 	Exited Time `json:",omitempty"`
 	// Ready is how long restarted nodes took to say that they were ready.
 	Ready Time `json:",omitempty"`
-	// ReadyWithin, if set, is how long they may take although an earlier fault goes on.
+	// ReadyWithin, if set, is how long they may take although another fault overlaps.
 	ReadyWithin Time `json:",omitempty"`
 	// Ahead, if set, is how far two sites' clocks were ahead.
 	Ahead Time `json:",omitempty"`

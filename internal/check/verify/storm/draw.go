@@ -48,6 +48,7 @@ var kinds = map[string]kind{
 	"handover":     {weight: 12, groups: true, named: true, plan: (*Maker).handover},
 	"hung-disk":    {weight: 3, disks: true, named: true, alone: true, plan: func(m *Maker) []*fault { return m.stallAndCrash("hung") }},
 	"short-disk":   {weight: 3, disks: true, named: true, alone: true, plan: func(m *Maker) []*fault { return m.stallAndCrash("short") }},
+	"reset-return": {weight: 6, named: true, alone: true, plan: (*Maker).resetReturn},
 	"rot":          {weight: 6, named: true, plan: one((*Maker).rot)},
 	"amnesia":      {weight: 2, plan: (*Maker).amnesia},
 	"usual":        {}, // Stands for all that are drawn when none is named.

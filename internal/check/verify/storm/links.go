@@ -106,6 +106,35 @@ func (m *Maker) flap() *fault {
 	return f
 }
 
+// resetReturn takes a site away for long enough that it has much to copy, and resets its connections as it catches up.
+func (m *Maker) resetReturn() []*fault {
+	site := m.sites()[0]
+	nodes := m.Cluster.Site(site)
+	away := []*fault{m.kill(nodes), m.emptyDisk(nodes)}[m.random.IntN(2)]
+	away.lasts = m.Longest + m.upTo(m.Longest)
+	reset := m.onLinks(nodes, m.Cluster.Except(nodes), "reset the connections of %s as it catches up", site)
+	reset.Sites, reset.lasts = []string{site}, 20*time.Millisecond
+	delay := m.upTo(2 * time.Second)
+	reset.after, reset.cue = away.lasts, func(ctx context.Context) { awaitStart(ctx, nodes[0]); sleep(ctx, delay) }
+	reset.do = func(ctx context.Context, f *fault) error {
+		m.Cluster.Isolate(nodes, lab.Reset)
+		return f.wait(ctx)
+	}
+	away.ReadyWithin = delay + reset.lasts + readyAfterReset
+	return []*fault{away, reset}
+}
+
+// readyAfterReset is the contract's time for a start, counted from the heal.
+const readyAfterReset = 3 * time.Second
+
+// awaitStart returns when a node runs, or after 10 s.
+func awaitStart(ctx context.Context, n *lab.Node) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for n.State() != lab.Running && sleep(ctx, 10*time.Millisecond) {
+	}
+}
+
 func (m *Maker) slowLink() *fault {
 	site, extra := m.sites()[0], m.upTo(1500*time.Millisecond)
 	nodes := m.Cluster.Site(site)

@@ -78,3 +78,12 @@ func TestExtendedDrawsTheNewKindsAndTheUsualOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAResetIsDrawnAsASiteReturns(t *testing.T) {
+	m := planner(1, "reset-return")
+	m.random = rand.New(rand.NewPCG(1, 1))
+	storm := m.draw()
+	if len(storm) != 2 || storm[1].after != storm[0].lasts || storm[1].Sites[0] != storm[0].Sites[0] || storm[0].ReadyWithin == 0 {
+		t.Errorf("the storms are:\n%s", schedule(m, 1, 1))
+	}
+}
