@@ -69,6 +69,13 @@ func (s *Set) TakeGaps() (found, wanted []string) {
 	return found, wanted
 }
 
+// Hurry has a document's text copied as one that a client waits for, if this disk lacks it.
+func (s *Set) Hurry(name string) {
+	if s.gaps.text[name] {
+		s.gaps.want(name)
+	}
+}
+
 // GapOf returns what a document lacks, or nil, and its manifest.
 func (s *Set) GapOf(name string) (*Gap, Manifest) {
 	if d := s.Get(name); d != nil {

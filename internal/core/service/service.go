@@ -278,8 +278,7 @@ func (s *Service) try(c *call) {
 		return
 	}
 	if !s.config.Log.Serving() {
-		why, _ := s.config.Log.Unwritable()
-		s.refuse(c, why)
+		s.refuseForNow(c)
 		return
 	}
 	if c.lapsed != nil && c.lapsed() {
@@ -292,6 +291,18 @@ func (s *Service) try(c *call) {
 	} else if why != nil {
 		s.waiting = append(s.waiting, c)
 	}
+}
+
+// refuseForNow answers for a replica that does not serve yet. The client will be back, so its text need not wait until then to be hurried.
+func (s *Service) refuseForNow(c *call) {
+	switch request := c.request.(type) {
+	case *Read:
+		s.state.Docs.Hurry(request.Doc)
+	case *Edit:
+		s.state.Docs.Hurry(request.Doc)
+	}
+	why, _ := s.config.Log.Unwritable()
+	s.refuse(c, why)
 }
 
 func (s *Service) outOfPatience(c *call) bool {

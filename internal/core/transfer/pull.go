@@ -19,7 +19,9 @@ type Puller struct {
 	fetches        []*Fetch
 	requests       []*request
 	numbered       uint64
+	checking       int // jobs that look for fetches' chunks on the disk
 	awaitsSnapshot bool
+	awaited        bool            // the window counts it so: also afterwards, until the snapshot's fetches could lead
 	reachable      mesh.SiteSet    // in the last turn that had work
 	givenUp        [mesh.Sites]int // how often each site was, for sending nothing, since it last answered promptly
 	// Pulled counts the bytes that have been written.
@@ -35,8 +37,8 @@ type Fetch struct {
 	rank       uint64 // the highest goes first, among those that are as urgent
 	from       mesh.SiteSet
 	todo       []chunk.ID // not yet asked for
-	inFlight   int        // bytes
-	size       int        // of all that this disk lacked
+	inFlight   flight
+	size       int // in bytes, of all that this disk lacked
 	done       func(ok bool)
 }
 
@@ -106,7 +108,9 @@ func (f *Fetch) end(ok bool) {
 }
 
 // Busy reports whether Advance has timers to check.
-func (p *Puller) Busy() bool { return len(p.unchecked)+len(p.fetches)+len(p.requests) > 0 }
+func (p *Puller) Busy() bool {
+	return len(p.unchecked)+len(p.fetches)+len(p.requests) > 0 || p.awaited && !p.awaitsSnapshot
+}
 
 // Silent is the sites that are heard, but have lately been given up because they sent nothing.
 func (p *Puller) Silent() (sites mesh.SiteSet) {
@@ -120,12 +124,17 @@ func (p *Puller) Silent() (sites mesh.SiteSet) {
 
 // AwaitSnapshot says whether this replica has asked for a snapshot, and has yet to install it.
 func (p *Puller) AwaitSnapshot(awaits bool) {
-	if awaits && !p.awaitsSnapshot {
+	p.awaitsSnapshot = awaits
+	p.setAwaited(p.awaited || awaits)
+}
+
+func (p *Puller) setAwaited(awaited bool) {
+	if awaited && !p.awaited {
 		p.config.Window.awaited++
-	} else if !awaits && p.awaitsSnapshot {
+	} else if !awaited && p.awaited {
 		p.config.Window.awaited--
 	}
-	p.awaitsSnapshot = awaits
+	p.awaited = awaited
 }
 
 // Close gives back the Puller's share of the window.
@@ -137,7 +146,7 @@ func (p *Puller) Close() {
 		f.Cancel()
 	}
 	p.requests = nil
-	p.AwaitSnapshot(false)
+	p.setAwaited(false)
 	p.config.Window.chooseLeader(nil, p.windowBytes())
 }
 
@@ -168,6 +177,7 @@ func (p *Puller) Advance() {
 	}
 	p.fetches = slices.DeleteFunc(p.fetches, (*Fetch).ended)
 	p.config.Window.chooseLeader(p.fetches, p.windowBytes())
+	p.setAwaited(p.awaitsSnapshot || p.awaited && p.checking > 0)
 	for _, urgent := range []bool{true, false} {
 		for site := range reachable.All() {
 			for p.config.Window.hasRoom(urgent, p.windowBytes()) && p.ask(site, urgent) {
@@ -194,7 +204,7 @@ func (p *Puller) checkDisk() {
 	if len(fetches) == 0 {
 		return
 	}
-	p.unchecked = nil
+	p.unchecked, p.checking = nil, p.checking+1
 	wanted := make([][]chunk.ID, len(fetches))
 	for i, f := range fetches {
 		wanted[i] = f.todo
@@ -212,6 +222,7 @@ func (p *Puller) checkDisk() {
 			}
 		}
 		return job.Result{Then: func() {
+			p.checking--
 			for i, f := range fetches {
 				if len(missing[i]) == 0 {
 					f.end(true)
@@ -234,12 +245,13 @@ func sizeOf(ids []chunk.ID) (bytes int) {
 func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 	r := &request{site: site, urgent: urgent, wait: NewWait(p.config.Now())}
 	for _, f := range p.fetches {
-		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
+		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight.total() < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
 			id := f.todo[0]
 			if !p.hasRoomFor(f, r.bytes+id.Size) {
 				break
 			}
-			f.todo, f.inFlight = f.todo[1:], f.inFlight+max(1, id.Size)
+			f.todo = f.todo[1:]
+			f.inFlight.add(urgent, max(1, id.Size))
 			r.chunks, r.fetches, r.bytes = append(r.chunks, id), append(r.fetches, f), r.bytes+id.Size
 		}
 	}
@@ -361,8 +373,8 @@ func (p *Puller) written(r *request, good []bool) {
 			continue
 		}
 		p.Pulled += r.chunks[i].Size
-		f.inFlight -= max(1, r.chunks[i].Size)
-		if f.inFlight == 0 && len(f.todo) == 0 {
+		f.inFlight.add(r.urgent, -max(1, r.chunks[i].Size))
+		if f.inFlight.total() == 0 && len(f.todo) == 0 {
 			f.end(true)
 		}
 	}

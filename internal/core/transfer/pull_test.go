@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -165,6 +166,22 @@ func TestTheMostEditedDocumentGetsMostOfTheLink(t *testing.T) {
 	}
 }
 
+// Its requests stay in the background's count, so they must not be taken from the urgent ones'.
+func TestALeaderThatIsWantedOnlyLaterStillHoldsTheOthersBack(t *testing.T) {
+	r := newRig(t)
+	r.lose = loseAll
+	r.edited("contract", 100, 1000)
+	r.runUntil(func() bool { return len(r.asked) == windowRequests })
+	r.edited("matter", 100, 10)
+	r.wanted = []string{"contract", "matter"}
+	for range 5 {
+		r.step()
+	}
+	if others := len(r.asked) - windowRequests; others > 1 {
+		t.Errorf("%d other chunks were asked for ahead of the rest of the contract", others)
+	}
+}
+
 func TestASmallWantedDocumentDoesNotOpenTheWindowToTheRest(t *testing.T) {
 	r := newRig(t)
 	r.edited("contract", 100, 1000)
@@ -186,6 +203,35 @@ func TestLittleIsAskedForWhileAnotherShardAwaitsItsSnapshot(t *testing.T) {
 		t.Errorf("%d chunks would be in front of whatever that snapshot brings", len(r.asked))
 	}
 	r.sites[1].Close()
+	r.finish()
+}
+
+func TestWantedDocumentsDoNotFillTheLinkWhileASnapshotIsAwaited(t *testing.T) {
+	for name, chunks := range map[string]int{"small": 3, "each busier than the last": 10} {
+		r := newRig(t)
+		r.lose = loseAll
+		r.sites[1].Puller.AwaitSnapshot(true)
+		for i := range uint64(6) {
+			r.edited(fmt.Sprint("matter", i), chunks, 1+i)
+			r.wanted = []string{fmt.Sprint("matter", i)}
+			r.step()
+			r.step()
+		}
+		if len(r.asked) > windowRequests/2 {
+			t.Errorf("%s: %d chunks would be in front of whatever that snapshot brings", name, len(r.asked))
+		}
+	}
+}
+
+func TestASnapshotIsAwaitedUntilItsTextsCanLead(t *testing.T) {
+	r := newRig(t)
+	r.sites[0].Puller.AwaitSnapshot(true)
+	r.edited("contract", 100, 1000)
+	r.sites[0].Puller.AwaitSnapshot(false)
+	r.runUntil(func() bool { return r.window.awaited == 0 })
+	if r.window.leader == nil {
+		t.Error("other shards would fill the window first")
+	}
 	r.finish()
 }
 

@@ -6,7 +6,7 @@ import "time"
 // that transfers take at both ends, and how much can be in front of a document that a client is waiting for.
 // It belongs to the goroutine that runs the node's replicas.
 type Window struct {
-	urgent, background int
+	flight
 	// Of all the node's large fetches, the leader should end first, and the busiest is of the most edited document. They may be nil.
 	leader, busiest *Fetch
 	awaited         int // snapshots, any of which may bring a new leader
@@ -19,13 +19,25 @@ const (
 	urgentWindows = 4
 )
 
-func (w *Window) add(urgent bool, bytes int) {
+// flight is bytes that have been asked for and not yet written. They stay of the kind that they were when they were asked for.
+type flight struct{ urgent, background int }
+
+func (f *flight) add(urgent bool, bytes int) {
 	if urgent {
-		w.urgent += bytes
+		f.urgent += bytes
 	} else {
-		w.background += bytes
+		f.background += bytes
 	}
 }
+
+func (f *flight) of(urgent bool) int {
+	if urgent {
+		return f.urgent
+	}
+	return f.background
+}
+
+func (f *flight) total() int { return f.urgent + f.background }
 
 func (w *Window) hasRoom(urgent bool, size int) bool {
 	if urgent {
@@ -57,19 +69,21 @@ func (w *Window) chooseLeader(fetches []*Fetch, size int) {
 
 // letsPass reports whether a fetch may ask for more. All that is asked for shares the link, and cannot be taken back.
 // So until the leader has its last byte, the others have room for one request, which keeps a huge document from stopping them.
-// And while snapshots are awaited, little is asked for ahead of what they may bring, or of the busiest, which may be about to be wanted.
 func (w *Window) letsPass(f *Fetch, size int) bool {
-	asked := w.background
-	if f.Urgent {
-		asked = w.urgent
+	if w.leader != nil && w.leader.outranks(f) && w.of(f.Urgent)-w.leader.inFlight.of(f.Urgent) >= size/windowRequests {
+		return false
 	}
-	switch {
-	case w.leader != nil && w.leader.outranks(f):
-		return asked-w.leader.inFlight < size/windowRequests
-	case w.awaited > 0 && (!f.Urgent || w.busiest != nil && w.busiest.rank > f.rank):
-		return asked < size/4
+	return w.awaited == 0 || f.rank == firstRank || w.letsPassWhileAwaiting(f, size)
+}
+
+// letsPassWhileAwaiting asks for little ahead of what the awaited snapshots may bring. The busiest so far gets more if it is wanted:
+// enough to fill a link of 25 MB/s.
+func (w *Window) letsPassWhileAwaiting(f *Fetch, size int) bool {
+	room := size / 4
+	if f.Urgent && f == w.busiest {
+		room = size / 2
 	}
-	return true
+	return w.total() < room || f.Urgent && w.urgent == 0
 }
 
 // Urgent reports whether any of the node's replicas is copying something that is waited for, or a text that soon may be.
@@ -80,5 +94,5 @@ func (w *Window) Urgent() bool {
 // travelTime is a pessimistic guess at how long everything in the window takes to arrive.
 func (w *Window) travelTime() time.Duration {
 	const bytesPerSecond = 4 << 20
-	return time.Duration(w.urgent+w.background) * time.Second / bytesPerSecond
+	return time.Duration(w.total()) * time.Second / bytesPerSecond
 }
