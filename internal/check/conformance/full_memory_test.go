@@ -64,6 +64,8 @@ func TestTheContractIsNeverShutOutOfMemory(t *testing.T) {
 
 func TestPeakDoesNotFillTheContractAt400MB(t *testing.T) { keepsUpWithPeak(t, 400_000_000) }
 
+func TestPeakDoesNotFillTheContractOnTheLeastBudget(t *testing.T) { keepsUpWithPeak(t, 256_000_000) }
+
 // keepsUpWithPeak checks promise 6 under the brief's own load, on nodes with a small budget.
 // A version expires only when it is 250,000 edits or 7 days behind. So once edits are refused, waiting frees no memory.
 func keepsUpWithPeak(t *testing.T, budget memory.Size) {

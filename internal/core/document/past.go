@@ -20,8 +20,9 @@ type Past struct {
 	// Stopped, if it is set, ends a replay with the error that it gives. See text.Doc.Unless.
 	Stopped func() error
 
-	forks    forks
-	manifest Manifest
+	maxWeight int // of a replayed text
+	forks     forks
+	manifest  Manifest
 	// The recent segments come first. Most replays need no others, so those are listed only when one does.
 	segments []openSegment
 	listed   bool
@@ -37,6 +38,9 @@ type Image struct {
 // ErrNotHeld means that the history does not lead to a version. That part has expired, or was lost.
 var ErrNotHeld = errors.New("the history does not reach that version")
 
+// ErrTooHeavy means that a text of the history does not fit in this node's memory.
+var ErrTooHeavy = errors.New("replaying it takes more memory than this node has: raise --memory")
+
 // Past returns nil while some of the document's history has yet to be copied from another site.
 func (s *Set) Past(d *Document) *Past {
 	if d.gap != nil || s.gaps.has(d.name) {
@@ -47,7 +51,7 @@ func (s *Set) Past(d *Document) *Past {
 
 func (s *Set) pastOf(d *Document) *Past {
 	return &Past{
-		Tables: s.tables, Name: d.name, Version: d.version, Weight: d.weight,
+		Tables: s.tables, Name: d.name, Version: d.version, Weight: d.weight, maxWeight: s.node.maxReplay(d),
 		forks: slices.Clone(d.forks), manifest: d.manifest, segments: slices.Concat(onDisk(d.manifest.Tail), d.unsaved),
 	}
 }
@@ -148,8 +152,19 @@ func (p *Past) AfterHole(version mesh.Vector) (*text.Doc, error) {
 	return nil, ErrNotHeld
 }
 
-// eachSegment visits segments that take a text nearer to a version, until it is there. Purging would take longer than the merging,
-// so it waits until the text has doubled.
+// PurgeIfDue is for a text that is being replayed, and that weighed so much after its last purge. It returns that weight anew.
+// Purging would take longer than the merging, so it waits until the text has doubled, or has no more room.
+func (p *Past) PurgeIfDue(t *text.Doc, tidyWeight int) (int, error) {
+	if t.Weight() <= min(2*tidyWeight, p.maxWeight) {
+		return tidyWeight, nil
+	}
+	if Tidy(t); t.Weight() > p.maxWeight {
+		return 0, ErrTooHeavy
+	}
+	return t.Weight(), nil
+}
+
+// eachSegment visits segments that take a text nearer to a version, until it is there.
 func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh.Vector, raw []byte) error) error {
 	for tidyWeight := t.Weight(); t.Version() != target; {
 		before := t.Version()
@@ -167,9 +182,8 @@ func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh
 		} else if t.Version() == before {
 			return ErrNotHeld // The segment is malformed.
 		}
-		if t.Weight() > 2*tidyWeight {
-			Tidy(t)
-			tidyWeight = t.Weight()
+		if tidyWeight, err = p.PurgeIfDue(t, tidyWeight); err != nil {
+			return err
 		}
 	}
 	return nil

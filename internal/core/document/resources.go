@@ -24,8 +24,8 @@ type Resources struct {
 	limit                int
 	texts, records, jobs *capacity.Share
 	replays              int  // the part of texts that is replaying history
-	large                int  // and the part that large texts take
-	huge                 int  // and that of the one, if any, that has over half of the share
+	taken                int  // the room that the others take: see roomFor
+	large                int  // and the part of that which large texts take
 	loads, largeLoads    line // A large one that needs other large texts to leave waits in the second, before it joins the first.
 	residents            map[*Document]resident
 	serial               uint64
@@ -151,11 +151,15 @@ func (r *Resources) Overdrawn(payer string, now mesh.Instant) bool {
 func (r *Resources) RoomToReplay(from, to int, wanted bool) bool {
 	more := to - from
 	if wanted {
-		alone := r.replays == from // It then has room for the heaviest text, and for its job's work.
-		return r.replays+more <= r.limit*3/4 || alone && to <= r.limit+r.limit/8
+		alone := r.replays == from // To wait would then be for ever. It ends with an error if it does outgrow maxReplay.
+		return r.replays+more <= r.limit*3/4 || alone
 	}
 	return r.replays+more <= r.limit/4 && r.Used()+more <= r.limit*3/4
 }
+
+// maxReplay is what a text that is made from a document's history may weigh. The node's heap, of which the share is three tenths,
+// must hold the loaded texts and two of these: one for the index, and one for an old version.
+func (r *Resources) maxReplay(d *Document) int { return (r.limit/3*10 - max(r.limit, d.weight)) / 2 }
 
 // CountReplay adds to the weight of those texts, or takes from it.
 func (r *Resources) CountReplay(weight int, now mesh.Instant) {

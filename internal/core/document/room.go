@@ -69,22 +69,16 @@ const inUseFor = time.Second
 
 func (r *Resources) isLarge(weight int) bool { return weight > r.limit/16 }
 
-// largePart leaves room for one text of half the share, and a little more. One that its usable versions make heavier takes turns with the small ones.
+// largePart leaves room for one text of half the share, and a little more.
 func (r *Resources) largePart() int { return r.limit / 8 * 5 }
 
-// counted is the weight that leaves no room for loads.
-func (r *Resources) counted() int { return r.Used() - r.replays + r.replaysBeside(r.huge) }
+// roomFor is how much of the share a text of some weight takes. The versions that it must keep can make it heavier than the whole share.
+// What it weighs beyond the large part is taken from the collector's room, which only one text at a time can be heavy enough to do.
+func (r *Resources) roomFor(weight int) int { return min(weight, r.largePart()) }
 
-// replaysBeside is what the texts that are replaying history count for, beside a text of some weight. They cannot be made to leave,
-// so that is a quarter of the share at most, and leaves room for that text and a few small ones. Otherwise one reader of a history could keep its document out.
-func (r *Resources) replaysBeside(weight int) int {
-	return min(r.replays, r.limit/4, max(0, r.limit-r.limit/16-weight))
-}
-
-// roomFor is what a load adds to the counted weight.
-func (r *Resources) roomFor(d *Document) int {
-	return d.weight + r.replaysBeside(d.weight) - r.replaysBeside(0)
-}
+// counted is the weight that leaves no room for loads. A text that is replaying history cannot be made to leave,
+// so those count for a quarter of the share at most. Otherwise one reader of a history could keep its document out.
+func (r *Resources) counted() int { return r.taken + min(r.replays, r.limit/4) }
 
 func (r *Resources) fits(bytes int) bool { return r.counted()+bytes <= r.limit }
 
@@ -107,21 +101,14 @@ func (r *Resources) hold(d *Document, weight int, now mesh.Instant) {
 func (r *Resources) weigh(d *Document, held resident, weight int) {
 	r.texts.Add(weight - held.weight)
 	r.large += r.ifLarge(weight) - r.ifLarge(held.weight)
-	r.huge += r.ifHuge(weight) - r.ifHuge(held.weight)
+	r.taken += r.roomFor(weight) - r.roomFor(held.weight)
 	held.weight = weight
 	r.residents[d] = held
 }
 
 func (r *Resources) ifLarge(weight int) int {
 	if r.isLarge(weight) {
-		return weight
-	}
-	return 0
-}
-
-func (r *Resources) ifHuge(weight int) int {
-	if weight > r.limit/2 {
-		return weight
+		return r.roomFor(weight)
 	}
 	return 0
 }
@@ -134,7 +121,7 @@ func (r *Resources) reserve(d *Document, wanted bool, now mesh.Instant) bool {
 		fits = r.takeTurn(d, now)
 	} else {
 		r.loads.dropStale(now)
-		fits = len(r.loads.waiting) == 0 && (r.unloadIdle(d.weight, d, now) || len(r.residents) == 0)
+		fits = len(r.loads.waiting) == 0 && (r.unloadIdle(r.roomFor(d.weight), d, now) || len(r.residents) == 0)
 	}
 	if fits {
 		r.stopWaiting(d)
@@ -150,9 +137,9 @@ func (r *Resources) takeTurn(d *Document, now mesh.Instant) bool {
 		return false
 	}
 	ahead, atFront := r.loads.join(d, now)
-	bytes := r.roomFor(d)
+	bytes := r.roomFor(d.weight)
 	for _, other := range ahead {
-		bytes += r.roomFor(other)
+		bytes += r.roomFor(other.weight)
 	}
 	if atFront && (r.unloadIdle(bytes, d, now) || r.unloadInUse(bytes, d, now) || len(ahead)+len(r.residents) == 0) {
 		return true
@@ -172,12 +159,11 @@ func (r *Resources) stopWaiting(d *Document) {
 }
 
 // makeRoomAmongLarge reports whether a large text needs no more room, or may take it from the small ones.
-// It may if the large ones would still be within their part, or if it would be the only one. Until then it takes turns with them.
+// It may if the large ones would still be within their part, as it alone always is. Until then it takes turns with them.
 func (r *Resources) makeRoomAmongLarge(d *Document, now mesh.Instant) bool {
-	enoughWithout := func(leaving int) bool {
-		return r.fits(d.weight-leaving) || r.large == leaving || r.large-leaving+d.weight <= r.largePart()
-	}
-	if r.unloadIdle(d.weight, d, now) || enoughWithout(0) {
+	room := r.roomFor(d.weight)
+	enoughWithout := func(leaving int) bool { return r.fits(room-leaving) || r.large-leaving+room <= r.largePart() }
+	if r.unloadIdle(room, d, now) || enoughWithout(0) {
 		return true
 	}
 	if ahead, atFront := r.largeLoads.join(d, now); !atFront || len(ahead) > 0 {
@@ -186,7 +172,7 @@ func (r *Resources) makeRoomAmongLarge(d *Document, now mesh.Instant) bool {
 	// Some may have work under way. The others must not leave in vain.
 	large, leaving := r.unloadableLarge(d, now), 0
 	for _, other := range large {
-		leaving += r.residents[other].weight
+		leaving += r.roomFor(r.residents[other].weight)
 	}
 	if enoughWithout(leaving) {
 		r.unloadUntil(large, func() bool { return enoughWithout(0) })
@@ -197,7 +183,7 @@ func (r *Resources) makeRoomAmongLarge(d *Document, now mesh.Instant) bool {
 // grow sets aside the memory for a large merge, and reports whether there is enough.
 func (r *Resources) grow(d *Document, bytes int, now mesh.Instant) bool {
 	weight := d.text.Weight() + bytes
-	more := weight - r.residents[d].weight
+	more := r.roomFor(weight) - r.roomFor(r.residents[d].weight)
 	if !r.unloadIdle(more, d, now) && !r.unloadInUse(more, d, now) && weight > r.limit/64 {
 		return false
 	}

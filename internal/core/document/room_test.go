@@ -128,3 +128,44 @@ func TestTheHistoryOfTheHeaviestTextCanBeReplayed(t *testing.T) {
 		t.Error("a client would wait for ever")
 	}
 }
+
+func TestTheOnlyReplayNeverWaitsForRoom(t *testing.T) {
+	const share, job = 52_000_000, 16 << 20 // of the least budget
+	if !NewResources(share, nil).RoomToReplay(0, share/8*7+job, true) {
+		t.Error("a client would wait for ever")
+	}
+}
+
+func TestATextThatOutweighsTheShareLeavesRoomForSmallOnes(t *testing.T) {
+	r := crowd{rig: newRig(t, crowdBudget)}
+	r.add("small", 5, crowdBudget/40)
+	r.add("contract", 1, crowdBudget*3/2)
+	for doc, wait := range r.longestWaits() {
+		if wait > 100*time.Millisecond {
+			t.Errorf("%s was out for %v", doc, wait)
+		}
+	}
+}
+
+func TestTextsThatOutweighTheShareAreInItOneAtATime(t *testing.T) {
+	r := crowd{rig: newRig(t, crowdBudget)}
+	r.add("contract", 3, crowdBudget*3/2)
+	for doc, wait := range r.longestWaits() { // Two at once would be counted as more than it allows.
+		if wait > 3*time.Second {
+			t.Errorf("%s was out for %v", doc, wait)
+		}
+	}
+}
+
+// The heap is 10/3 of the share, and the index and an old version may each be replayed beside the text.
+func TestAReplayEndsBeforeItOutgrowsTheHeap(t *testing.T) {
+	for size, want := range map[int]error{crowdBudget * 7 / 8: nil, crowdBudget * 3 / 2: ErrTooHeavy} {
+		r := crowd{rig: newRig(t, crowdBudget)}
+		r.add("contract", 1, size)
+		past := r.Past(r.Get("contract0"))
+		past.manifest = Manifest{} // It must start from the first edit.
+		if _, err := past.TextAt(past.Version, nil); err != want {
+			t.Errorf("a text of %d characters: %v", size, err)
+		}
+	}
+}

@@ -53,7 +53,7 @@ const versionBytes = 320
 // Only further edits make those expire. So without it, a document that they had filled would stay full for the whole WindowLimit.
 func (s *Set) WindowAllowance(d *Document) int {
 	kept := min(d.version.Sum()-d.window.watermark.Sum(), s.tuning.WindowEdits)
-	return min(int(kept)*versionBytes, s.node.limit/8*3)
+	return min(int(kept)*versionBytes, s.node.limit/3*4) // On the least budget, a text may so have a little over half of the heap.
 }
 
 // PromiseLogged notes a promise of this site's that is in its log. It binds from that moment.

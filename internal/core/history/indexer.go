@@ -148,10 +148,9 @@ func (x *indexer) crossHole() (err error) {
 }
 
 // replay adds edits until there are none left, or the job has done enough. Loose edits that are so dear become firm.
-// Purging would take longer than the merging, so it waits until the text has doubled.
-func (x *indexer) replay() error {
+func (x *indexer) replay() (err error) {
 	order, tidyWeight := x.past.InOrder(x.text.Version(), x.past.Version), x.text.Weight()
-	for x.text.Version() != x.past.Version {
+	for err == nil && x.text.Version() != x.past.Version {
 		if err := x.addNext(order); err != nil {
 			return err
 		}
@@ -159,12 +158,11 @@ func (x *indexer) replay() error {
 			x.firm = nil
 			break
 		}
-		if x.firm == nil && x.text.Weight() > 2*tidyWeight {
-			document.Tidy(x.text)
-			tidyWeight = x.text.Weight()
+		if x.firm == nil {
+			tidyWeight, err = x.past.PurgeIfDue(x.text, tidyWeight)
 		}
 	}
-	return nil
+	return err
 }
 
 func (x *indexer) addNext(order *document.Order) error {

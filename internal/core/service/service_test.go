@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/state"
@@ -61,6 +62,11 @@ func newRig(t *testing.T, memory int) *rig {
 	r := &rig{t: t, serving: true, answers: map[any]Answer{}}
 	disk, resources := kvtest.NewDisk(), document.NewResources(memory, func() time.Duration { return 0 })
 	r.Service = New(Config{Log: r, Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, ErasureWait: time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
+	r.open(disk, resources)
+	return r
+}
+
+func (r *rig) open(disk kv.Disk, resources *document.Resources) {
 	machine, err := state.Open(state.Config{
 		Account: pool.NewAccount(0, 0, 1000),
 		Docs: document.Config{
@@ -71,10 +77,24 @@ func newRig(t *testing.T, memory int) *rig {
 		Archive: dedup.Config{Tables: dedup.Tables{Disk: disk, Archived: kv.Table("a")}},
 	})
 	if err != nil {
-		t.Fatal(err)
+		r.t.Fatal(err)
 	}
 	r.SetState(machine)
-	return r
+}
+
+// adopt starts again from a snapshot's records, which come without their texts.
+func (r *rig) adopt(docs ...*pb.NamedDocument) {
+	var batch kv.Batch
+	tables := r.state.Docs.Tables()
+	adoption, err := tables.Adopt(docs)
+	if err == nil {
+		adoption.AddTo(&batch)
+		err = tables.Disk.Commit(batch)
+	}
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.open(tables.Disk, r.config.Resources)
 }
 
 func (r *rig) apply(site mesh.Site, e *entry.Entry) {
@@ -202,6 +222,29 @@ func TestTheVersionsThatADocumentMustKeepDoNotFillIt(t *testing.T) {
 	for i := range 350 {
 		if got := codeOf(r.insert(fmt.Sprint("typist:", i), "twenty more letters ")); got != "ok" {
 			t.Fatalf("edit %d got %s", i, got)
+		}
+	}
+}
+
+// At Peak they weigh half as much again as the share of the least budget.
+func TestVersionsThatOutweighTheShareDoNotFillADocument(t *testing.T) {
+	const share = 100 << 10
+	r := newRig(t, share)
+	for i := 0; i == 0 || r.state.Docs.Get("lease").Weight() < share*3/2; i++ {
+		if got := codeOf(r.insert(fmt.Sprint("typist:", i), strings.Repeat("x", 60))); got != "ok" {
+			t.Fatalf("edit %d got %s, at a weight of %d", i, got, r.state.Docs.Get("lease").Weight())
+		}
+	}
+}
+
+func TestARequestThatComesBeforeTheReplicaServesHurriesItsText(t *testing.T) {
+	for _, request := range []Request{&Read{Doc: "lease"}, &Edit{Doc: "lease"}} {
+		r := newRig(t, 1<<30)
+		r.adopt(&pb.NamedDocument{Name: "lease", Document: &pb.Document{Version: []uint64{1}}})
+		r.serving = false
+		r.ask(request)
+		if _, wanted := r.state.Docs.TakeGaps(); !slices.Equal(wanted, []string{"lease"}) {
+			t.Errorf("after %T, the texts that are wanted are %v", request, wanted)
 		}
 	}
 }

@@ -14,8 +14,7 @@ import (
 type Size int64
 
 const (
-	// Least is the smallest budget in which a node has room for the 3 MB contract, and for the collector.
-	// It has none for 250,000 usable versions of it, which need 400 MB: see docs/operations.md.
+	// Least is the smallest budget in which a node has room for the 3 MB contract with its 250,000 usable versions, and for the collector.
 	Least Size = 256_000_000
 	// mostByDefault leaves a large machine to other programs, and keeps nodes on unlike machines alike.
 	mostByDefault Size = 8 << 30
