@@ -6,6 +6,7 @@ import (
 	"time"
 	"weak"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/kv"
 )
@@ -64,6 +65,28 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 		if indexed := r.head().version.Vector; indexed != r.doc.Version() {
 			t.Errorf("%s: the index has %v of %v", name, indexed, r.doc.Version())
 		}
+	}
+}
+
+// A request can wait for some six jobs, of half a second each. After a flood or a refill, the index needs one for every JobEdits of the whole history.
+func TestBugHistoryWaitsForItsWholeIndex(t *testing.T) {
+	known.Bug(t, "known-31", "the first query had to wait for")
+	r := newRig(t, 0)
+	r.setLoad(document.Busy)
+	r.editSteadily(20 * r.keeper.config.Tuning.JobEdits)
+	jobs := 0
+	for ; jobs < 1000; jobs++ {
+		has, err := r.keeper.Has(r.doc, r.doc.Version())
+		if r.must(err); has {
+			break
+		}
+		r.keeper.Advance(r.docs, r.clock, true)
+		run := r.jobs[0]
+		r.jobs = r.jobs[1:]
+		run().Then()
+	}
+	if jobs > 6 {
+		t.Errorf("the first query had to wait for %d jobs", jobs)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -30,6 +31,7 @@ type rig struct {
 	clock    mesh.Instant
 	lag      time.Duration // of FreshAt
 	serving  bool
+	cutOff   bool
 	replaced bool // it follows a view that it has not installed
 	changing bool // its view may yet change
 	appended []*entry.Entry
@@ -47,12 +49,18 @@ func (r *rig) MuchNearer(_, _ mesh.Site) bool        { return false }
 func (r *rig) MayAcknowledgeDecisions() bool         { return !r.replaced }
 func (r *rig) Overloaded() bool                      { return false }
 func (r *rig) Crowded() bool                         { return false }
-func (r *rig) Heard() mesh.SiteSet                   { return mesh.SiteSetOf(1, 2) }
 func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }
 func (r *rig) FreshAt() mesh.Instant                 { return r.clock.Add(-r.lag) }
 func (r *rig) MayAcknowledge(mesh.Site, uint64) bool { return true }
 func (r *rig) MayChangeView() bool                   { return r.changing }
+
+func (r *rig) Heard() mesh.SiteSet {
+	if r.cutOff {
+		return 0
+	}
+	return mesh.SiteSetOf(1, 2)
+}
 
 func (r *rig) AwaitsOwn(kind entry.Kind) bool {
 	return slices.ContainsFunc(r.appended, func(e *entry.Entry) bool { return e.Kind == kind })
@@ -246,6 +254,17 @@ func TestARequestThatComesBeforeTheReplicaServesHurriesItsText(t *testing.T) {
 		if _, wanted := r.state.Docs.TakeGaps(); !slices.Equal(wanted, []string{"lease"}) {
 			t.Errorf("after %T, the texts that are wanted are %v", request, wanted)
 		}
+	}
+}
+
+// Promise 6: a site that is cut off "still serves reads, marked stale". But it is ready before it has copied the texts of its snapshot.
+func TestBugASiteThatIsCutOffDuringARefillServesNoRead(t *testing.T) {
+	known.Bug(t, "known-32", "a plain read got behind")
+	r := newRig(t, 1<<30)
+	r.adopt(&pb.NamedDocument{Name: "lease", Document: &pb.Document{Version: []uint64{1}}})
+	r.cutOff = true
+	if got := codeOf(r.ask(&Read{Doc: "lease"})); got != "ok" {
+		t.Errorf("a plain read got %s", got)
 	}
 }
 
