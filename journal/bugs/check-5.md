@@ -25,3 +25,7 @@ A patch that reaches over a large swept paste still lengthens the search of each
 
 ## Tried and failed
 Looking only for the patches of the log's pages whose base is that old. That passed the first test, which has one such patch, but the seed still had 977 stalls, and 184 in a second run: the search still read the claims of every leaf.
+
+## Independent check
+The bound held. A build that repeated every search with no bound found the same patches in over 40,000 searches of the model's random histories (from seed 100000), 1,700 of them with a reach above zero.
+By reading, the measure stays an upper bound through later edits, copies, joined leaves and a cold history.
