@@ -132,12 +132,18 @@ func TestWhatALostGiveBroughtToALaterDateIsPutBack(t *testing.T) {
 	h.wantCharged(2, modelPool)
 }
 
-// Two fast clocks opened date 3, on which shard 1 gave all its tokens away. The backup is from before that.
-func TestADateThatWasOpenedEarlyIsCheckedAfterARestore(t *testing.T) {
+// spendEarlyAfterABackup saves shard 1, and then has shard 2 spend all but two tokens of a date that two fast clocks open.
+func spendEarlyAfterABackup(t *testing.T, day Day) *hostile {
 	h := newRestoring(t)
 	h.saveOrRestore(1)
-	h.openDay(3)
+	h.openDay(day)
 	h.mustPay(2, charge(modelPool-2))
+	return h
+}
+
+// Two fast clocks opened date 3, on which shard 1 gave all its tokens away. The backup is from before that.
+func TestADateThatWasOpenedEarlyIsCheckedAfterARestore(t *testing.T) {
+	h := spendEarlyAfterABackup(t, 3)
 	h.openDay(dayOf(1, 1))
 	h.mustPay(2, charge(1))
 	h.saveOrRestore(1)
@@ -159,10 +165,7 @@ func (h *hostile) moveTokensForDays(shard mesh.Shard, from Date) {
 
 // As above, but the taker has forgotten that day's transfers. What was left of the date is lost, and no other date suffers.
 func TestADateWhoseTakesAreForgottenIsRefusedAfterARestore(t *testing.T) {
-	h := newRestoring(t)
-	h.saveOrRestore(1)
-	h.openDay(30)
-	h.mustPay(2, charge(modelPool-2))
+	h := spendEarlyAfterABackup(t, 30)
 	h.moveTokensForDays(2, 2)
 	h.saveOrRestore(1)
 	h.settle()
@@ -178,10 +181,7 @@ func TestADateWhoseTakesAreForgottenIsRefusedAfterARestore(t *testing.T) {
 
 // Here the restored shard goes on until it can no longer tell a lost give from one that it has forgotten.
 func TestAGiveThatMayBeLostOrForgottenIsPutBack(t *testing.T) {
-	h := newRestoring(t)
-	h.saveOrRestore(1)
-	h.openDay(30)
-	h.mustPay(2, charge(modelPool-2))
+	h := spendEarlyAfterABackup(t, 30)
 	h.openDay(dayOf(1, 1))
 	h.mustPay(2, charge(1))
 	h.saveOrRestore(1)
@@ -232,10 +232,7 @@ func TestABookWithoutFirstTakesVouchesOnlyForWhatItStillHas(t *testing.T) {
 
 // As when the taker has forgotten a date's transfers, but its book is of format 8, and was saved on the day on which that date came back.
 func TestAnOldBookDoesNotVouchForAnOpenDateThatItCannotExplain(t *testing.T) {
-	h := newRestoring(t)
-	h.saveOrRestore(1)
-	h.openDay(30)
-	h.mustPay(2, charge(modelPool-2))
+	h := spendEarlyAfterABackup(t, 30)
 	h.moveTokensForDays(2, 2)
 	h.openDay(dayOf(1, 30))
 	h.mustPay(2, charge(0))
