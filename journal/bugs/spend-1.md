@@ -21,3 +21,5 @@ Two new kinds of op, and a field in an ask. Books that had already come to diffe
 
 ## Independent check
 The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.
+
+Since [spend-13](spend-13.md), a hold of a fifth of the pool under a default credential first asks the other sites, and misses the window. So the test's agent now has no bound on its tokens.
