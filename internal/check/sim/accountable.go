@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -114,6 +115,7 @@ func (w *World) mayHaveExpired(e *edit) bool {
 
 // auditAccountable holds each site's history against the edits that were applied, and against the texts that readers were shown.
 func (w *World) auditAccountable(doc string, applied []*edit) {
+	told := map[mesh.Vector]string{}
 	for _, s := range w.sites {
 		a := w.call(s.process, doc, &pendingRequest{request: &replica.History{Doc: doc, Fresh: true}})
 		for tries := 0; a.Err != nil && tries < 3; tries++ { // Indexing in tiny jobs can outlast a request.
@@ -134,6 +136,11 @@ func (w *World) auditAccountable(doc string, applied []*edit) {
 			w.wantListed(listed, applied)
 			w.wantListed(w.listHistory(r, index.Query{Range: &review.Everywhere}), applied)
 			w.auditOldVersions(r, doc)
+			story, first := tell(r), told[r.Version()]
+			if first != "" && story != first && !w.expires() {
+				w.failf("two histories: of %s at %v, %s has\n%sand another site\n%s", doc, r.Version(), siteName(s.id), story, first)
+			}
+			told[r.Version()] = story
 		})
 		if !checked {
 			w.failf("unaccounted: %s cannot read its index of %s", siteName(s.id), doc)
@@ -146,6 +153,19 @@ func (w *World) auditAccountable(doc string, applied []*edit) {
 			w.Traced.AcceptedSuggestions++
 		}
 	}
+}
+
+// tell gives the whole history and those of some ranges, which must be the same at every site.
+func tell(r *index.Reader) string {
+	var story strings.Builder
+	for _, place := range []*review.Range{nil, {From: 0, To: 2}, {From: 5, To: 5}, {From: 8, To: 14}} {
+		page, err := r.List(index.Query{Refusals: true, Within: r.Version(), Range: place, RangeAt: r.Version(), Limit: math.MaxInt, MaxBytes: math.MaxInt})
+		fmt.Fprintln(&story, place, err)
+		for _, e := range page.Entries {
+			fmt.Fprintln(&story, *e)
+		}
+	}
+	return story.String()
 }
 
 func (w *World) auditOldVersions(r *index.Reader, doc string) {

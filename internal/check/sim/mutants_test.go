@@ -270,6 +270,7 @@ var mutants = []mutant{
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),
+	one("history-keeps-its-first-order", "core/history/rewind.go", "b.latestMS >= e.UnixMS && ", "false && "),
 	one("history-reads-the-newest-words", "core/history/indexer.go", "x.text.Slice(e.Base, p.At,", "x.text.Slice(before, p.At,"),
 	one("history-before-it-is-indexed", "core/service/history.go", "s.history.Has(d, *c.atLeast)\n", "s.history.Has(d, mesh.Vector{})\nc.atLeast = new(mesh.Vector{})\n"),
 	one("history-expires-logged-payloads", "core/document/expire.go", "return c.Logged[", "return false && c.Logged["),
