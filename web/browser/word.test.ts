@@ -221,17 +221,22 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       const ada = await arrive(t, "Ada", 0, doc);
       await ada.page.evaluate(() => {
         const send = fetch;
-        const isFormatting = (url: unknown) => String(url).endsWith("/structure");
-        window.fetch = (url, init) => send(url, init).then((answer) => (isFormatting(url) ? new Promise(() => {}) : answer));
+        let hasFormatted = false; // From then on it hears of the text, but gets no answer about structure.
+        window.fetch = (url, init) => {
+          hasFormatted ||= String(url).endsWith("/structure");
+          const isLost = hasFormatted && String(url).includes("/structure");
+          return send(url, init).then((answer) => (isLost ? new Promise(() => {}) : answer));
+        };
       });
       await ada.select("", "One two three");
       await ada.press("Control+b");
       await holds(doc, "*One two three*", "");
-      await ada.select("One two ", "three");
-      await ada.press("Control+b");
       const { version: base } = await client.read(doc, { fresh: true });
       const operations = [{ op: "format", from: 2, to: 6, set: { bold: false } }];
       await client.write(doc, "structure", { body: { id: "bo:1", base, patches: [{ at: 0, insert: "A " }], operations } });
+      await ada.page.waitForSelector(".sheet p:has-text('A One')");
+      await ada.select("One two ", "three");
+      await ada.press("Control+b");
       await ada.reload();
       await holds(doc, "*A *One *two *three", "");
       await ada.indicates("saved");
