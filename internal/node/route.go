@@ -9,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
@@ -47,7 +46,7 @@ var (
 	methodCatchUp     = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
 	methodInspect     = method[Inspection, Inspected]{40, (*Node).inspectHere}
 	methodEdits       = method[shardEdits, shardOutcomes]{30, (*Node).editsHere}
-	methodExcerpt     = method[excerptOf, feed.Excerpt]{31, (*Node).excerptHere}
+	methodExcerpt     = method[excerptOf, excerpt]{31, (*Node).excerptHere}
 	methodPropose     = method[Proposal, Proposed]{70, (*Node).proposeHere}
 	methodDecide      = method[Decision, Decided]{71, (*Node).decideHere}
 	methodSuggestions = method[ReviewListing, Suggestions]{72, (*Node).suggestionsHere}
@@ -127,13 +126,14 @@ func (m method[Q, A]) forward(ctx context.Context, n *Node, c *directory.Peer, q
 	r, err := n.calls.Call(ctx, c.ID, func(w *wire.Writer) {
 		w.Byte(m.number)
 		writeCaller(ctx, w)
+		w.Text(memory.Owner(ctx))
 		pack(w, &question, sent)
 	})
 	if err != nil {
 		return answer, err
 	}
 	err = unpack(r, &answer, sent)
-	if large, ok := any(&answer).(interface{ pieces() []memory.Piece }); ok && err == nil {
+	if large, ok := any(&answer).(inPieces); ok && err == nil {
 		err = n.keepForwarded(ctx, large.pieces())
 	}
 	return answer, err
@@ -143,15 +143,16 @@ func (m method[Q, A]) is(number byte) bool { return m.number == number }
 
 func (m method[Q, A]) serve(n *Node, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
 	received := time.Now()
+	ctx = memory.WithOwner(ctx, r.Text())
 	var question Q
 	if err := unpack(r, &question, received); err != nil {
 		return err
 	}
 	answer, err := m.run(n, ctx, question)
-	if err == nil {
-		pack(w, &answer, received)
+	if err != nil {
+		return err
 	}
-	return err
+	return n.packWhenRoom(ctx, w, &answer, received)
 }
 
 func (n *Node) serve(ctx context.Context, r *wire.Reader, w *wire.Writer) error {

@@ -129,7 +129,8 @@ func (s *source) Bridge(ctx context.Context, since string, to feed.Mark) ([]byte
 }
 
 func (s *source) Excerpt(ctx context.Context, since string, r feed.Range, to feed.Mark) (feed.Excerpt, error) {
-	return methodExcerpt.on(ctx, s.node, mesh.ShardOf(s.doc), excerptOf{s.doc, cmp.Or(since, to.Version), to.Version, r})
+	e, err := methodExcerpt.on(ctx, s.node, mesh.ShardOf(s.doc), excerptOf{s.doc, cmp.Or(since, to.Version), to.Version, r})
+	return feed.Excerpt(e), err
 }
 
 // The questions and answers of a feed whose replica is at another node.
@@ -144,6 +145,7 @@ type (
 	bridge struct{ Doc, Since, To string }
 	event  []byte
 
+	excerpt   feed.Excerpt
 	excerptOf struct {
 		Doc, Since, To string
 		Range          feed.Range // at Since
@@ -200,7 +202,7 @@ func (n *Node) eventFor(b bridge, view *replica.Reading) (event, error) {
 	return feed.ChangeEvent(b.To, []feed.Edit{{Change: text.Change{Patches: patches}}}), nil
 }
 
-func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, err error) {
+func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e excerpt, err error) {
 	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.To, Since: q.Since})
 	if err != nil {
 		return e, err
@@ -215,7 +217,7 @@ func (n *Node) excerptHere(ctx context.Context, q excerptOf) (e feed.Excerpt, er
 	if err == nil {
 		err = n.rendering(ctx, e.To-e.From, textBytes(view.Text, e.To-e.From), func() []memory.Piece {
 			e.Text = view.Text.Text(view.At, e.From, e.To)
-			return []memory.Piece{memory.String(e.Text)}
+			return e.pieces()
 		})
 	}
 	if err == nil {
@@ -244,3 +246,15 @@ func (e *event) pieces() []memory.Piece { return []memory.Piece{memory.Slice(*e,
 
 func (e *event) write(w *wire.Writer, _ time.Time) { w.Bytes(*e) }
 func (e *event) read(r *wire.Reader, _ time.Time)  { *e = r.Bytes() }
+
+func (e *excerpt) pieces() []memory.Piece { return []memory.Piece{memory.String(e.Text)} }
+
+func (e *excerpt) write(w *wire.Writer, _ time.Time) {
+	w.Count(e.From)
+	w.Count(e.To)
+	w.Text(e.Text)
+}
+
+func (e *excerpt) read(r *wire.Reader, _ time.Time) {
+	e.From, e.To, e.Text = readOffset(r), readOffset(r), r.Text()
+}

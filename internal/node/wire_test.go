@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -23,6 +24,7 @@ func samples() []packed {
 		&Inspection{Doc: "d", At: "v", Caller: "ada", Question: clause.Question{To: 9, Search: &clause.SearchQuery{Words: "é"}, Quotation: "<é>"}},
 		&Inspected{Text{Length: 9, Version: "v", asOf: origin}, clause.Answer{Places: clause.Places{{From: 1, To: 2, Text: "é"}}}},
 		&event{1},
+		&excerpt{Range: feed.Range{From: 1, To: 2}, Text: "é"},
 		&handoffState{1},
 		&page{{Doc: "d", ID: "w:1", Tokens: 5}},
 		&CatchUp{Doc: "d", Since: "s", After: "a", Own: []Edit{{Doc: "d", ID: "w:1", Base: "b", Author: author, Patches: []Patch{{At: 1}}}}},

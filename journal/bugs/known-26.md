@@ -14,5 +14,5 @@ Connections were [bounded before](security-6.md). Nobody waits over 3 s for a tu
 `TestALargeReadDoesNotWaitBehindAllOfAnotherNames`, `TestOneNameCannotCrowdOutOthersCursors`, and the attack `cursors`.
 
 ## Cost
-The message that spreads a cursor has a fourth line. Reads that a neighbour has passed on mostly queue as one caller's.
+The message that spreads a cursor has a fourth line.
 On a crowded machine a bystander's gaps still pass 500 ms. A document that two interruptions make seem heavy was not looked at.

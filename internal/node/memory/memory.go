@@ -80,6 +80,7 @@ type Shares struct {
 	Documents int // the texts that are loaded, with their deleted text
 	Bodies    int // of requests, and the patches parsed from them
 	Answers   int // texts that have been rendered, for as long as a reader or a cache holds them
+	Forwards  int // large answers on their way to the neighbour that asked for them
 	Feeds     int // changes on their way to watchers
 	Logs      int // entries, of all shards
 	Inboxes   int // entries that cannot join their logs yet
@@ -92,7 +93,7 @@ type Shares struct {
 func (s Size) Shares() Shares {
 	heap := s.Heap()
 	return Shares{
-		Documents: heap * 3 / 10, Bodies: heap / 12, Answers: heap / 6, Feeds: heap / 20,
+		Documents: heap * 3 / 10, Bodies: heap / 12, Answers: heap / 6, Forwards: heap / 12, Feeds: heap / 20,
 		Logs: heap / 20, Inboxes: heap / 40, Pulls: heap / 30, Pushes: heap / 8, Messages: heap / 8,
 	}
 }

@@ -70,6 +70,8 @@ type Piece struct {
 	bytes int
 }
 
+func (p Piece) Bytes() int { return p.bytes }
+
 // String must be given the whole of a string that was made on the heap.
 func String(s string) Piece { return Piece{unsafe.StringData(s), len(s)} }
 
