@@ -19,6 +19,7 @@ That made three things needless, and they are gone: the wait for a slow member (
 `TestOneOfTwoContentsUnderAnIDIsAppliedBesideASlowSite` (the reproduction, unchanged; long). The scenarios `conflict-beside-a-slow-site`, `conflict-lost-site`, `conflict-across-restarts` and `successor-knows-what-it-counted`.
 `model/conflicts` searches every state of the rule, and has a counterexample for each part of it.
 The liveness runs now fail if two contents are acknowledged, and `verify` excuses that only with faults at two sites. Before, any fault but a drain did.
+1,250 new seeds of `TestSeeds` and as many of `TestHealthySitesStayFresh` broke no promise.
 
 ## Cost
 An acknowledgement is no later. But another site shows an edit only after the round trip of its commit and one more trip, or when the third site's vote reaches it, if that is sooner.

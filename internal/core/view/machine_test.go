@@ -297,6 +297,21 @@ func TestAPromiseIsNeitherSentNorShownUntilItIsSynced(t *testing.T) {
 	k.expectView(time.Second, mesh.Everyone)
 }
 
+func TestAPromiseAllowsForTheVotesThatFollowIt(t *testing.T) {
+	s, pair := founded(t).sites[a], mesh.SiteSetOf(a, b)
+	p, err := s.plan(pair)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.promise(p)
+	s.Save(1 << 40)
+	s.Synced(1 << 40)
+	next := shardlog.Dot{Site: b, Seq: s.Current().Start[b] + 1}
+	if s.MayVote() != pair || !s.change.promises.voteMayCount(a, s.Current(), next) {
+		t.Errorf("it may vote in the logs %03b, and has promised %+v", s.MayVote(), s.change.promises.Of[a])
+	}
+}
+
 func TestASuccessorIsAQuorumWithOneOtherSite(t *testing.T) {
 	k := founded(t)
 	handoff := k.sites[a].Leave(false)
