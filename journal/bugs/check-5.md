@@ -29,3 +29,4 @@ Looking only for the patches of the log's pages whose base is that old. That pas
 ## Independent check
 The bound held. A build that repeated every search with no bound found the same patches in over 40,000 searches of the model's random histories (from seed 100000), 1,700 of them with a reach above zero.
 By reading, the measure stays an upper bound through later edits, copies, joined leaves and a cold history.
+But a stretch with no old character is common at Peak, and [makes returns late](stalls-new-1.md).

@@ -12,16 +12,33 @@ On a link of 25 MB/s, which carries the contract in 0.7 s, it was identical afte
 - Cores go in turn to the load of the most edited document, and to the oldest job.
 - A node keeps 6 MB of logs in all for an absent site, beyond the 128 KB that each log always keeps. A fetch waits twice as long while large messages are arriving from its donor.
 
-**It is better, but still open.** The reproduction passed once on eight cores. After the last change it failed, at 3.4 s, on a machine so busy that its edits took over twice as long.
-When clients ask for all 201 documents at once, the contract took 2.9 to 6.3 s, on a busy machine. The last change to the order was measured only on three crowded cores, where the contract's chunks were here after 2.4 to 2.6 s, and its load took seconds more.
-With only the contract wanted, six returns on eight cores took 2.3 to 3.7 s before that change, so the margin is thin there too.
+Traces on eight cores then showed four more causes. With all documents wanted, 20 to 46 MB of others were asked for ahead of the contract, or beside it.
+- The leader's bytes were taken from the urgent count, though they had been asked for before it was urgent. That let 15 MB of others pass. A fetch now counts the two kinds apart.
+- A request marked its text as wanted only once its replica served, half a second after the snapshot. One that is refused before then now does too.
+- While snapshots were awaited, each busiest text so far had a window of its own, and small ones had no limit. Now all have 4 MB together, or 8 for the busiest if it is wanted.
+- A snapshot stopped counting as awaited before its fetches could lead, and the other shards filled the window in between.
+
+| seconds, on eight cores of a busy machine | only the contract is wanted | all 201 are |
+| --- | --- | --- |
+| before these four | 2.2, 3.0; wiped 2.8 | 3.5, 3.6, 3.9 |
+| after, with a full window for the busiest | 2.0; wiped 2.2 | 2.6, 2.8, 2.4; wiped 2.2 |
+| after, as it is now | | 2.0, 2.0, 2.0; wiped 2.0 |
+
+Those are repeated returns from one outage of the reproduction. In the first row, a return may have found chunks still queued for the process before it.
+
+**It is better, but still open.** The two tests, which time the first return, then ran once each. The one that wants only the contract passed. The one that wants all failed, and was not traced.
+A first return also fetches the logs that were kept for it, and may have more edits to replay, which [can be slow](stalls-new-1.md).
+
+    QUILLMESH_SHOW_BUGS=1 go test -tags long ./internal/check/conformance -run TestBugStallsContractComesLate
 
 ## Tests
 `TestBugStallsContractComesLateAmongOtherDocuments` (the reproduction) and `TestBugStallsContractComesLateWhenAllDocumentsAreWanted` are for what is open (tag `long`). Either may pass.
+`TestALeaderThatIsWantedOnlyLaterStillHoldsTheOthersBack`, `TestARequestThatComesBeforeTheReplicaServesHurriesItsText`, `TestWantedDocumentsDoNotFillTheLinkWhileASnapshotIsAwaited`, `TestASnapshotIsAwaitedUntilItsTextsCanLead`,
 `TestADocumentThatNobodyWaitsForIsNotUrgent`, `TestTheMostEditedDocumentGetsMostOfTheLink`, `TestASmallWantedDocumentDoesNotOpenTheWindowToTheRest`, `TestLittleIsAskedForWhileAnotherShardAwaitsItsSnapshot`, `TestCoresGoInTurnByRankAndByAge`, `TestANodeKeepsOnlySoMuchLogForASiteThatIsAway` and `TestAFetchIsRepeatedOnANewLinkAndWaitsLongerOnAFullOne`.
 
 ## Cost
 After a long absence more shards need a snapshot, so their quiet documents and ledgers are whole later. A wanted text that is less edited than a large one which is being copied gets 1 MB for each round trip meanwhile.
+While any shard awaits a snapshot, a text gets at most 8 MB for each round trip, which slows a faster link.
 
 ## Tried and failed
 The order of the texts alone gave 4.5 s, and with the bound on the logs 3.2 s. Letting the other texts' window start small changed little, since each new leader had filled it before the contract's snapshot came.

@@ -20,6 +20,7 @@ On eight cores, `quillmesh bench peak --duration 200s --watchers 3 --node-flag=-
 ## Cost
 At 256 MB one document may take over half of the heap. The history of a text that weighed more than a replay may (40 to 60 MB there, without its conflicts) answers 503 until the budget is raised.
 That budget has little left for a storm of connections. The same run on three cores, which a compiler shared, fell behind at 150 s. It then acknowledged nothing while 100,000 requests were retried, and one node reached 460 MB.
+Alone on three cores it passed its checks, but a node reached 276 MB while the contract's history was being indexed for a client, who got only 503 in the 45 s that were left. That was not run on more cores.
 
 ## Found by an independent check
 These were found while the allowance was three eighths of the share. The history of the heaviest document got 503 for ever: 108 MB and 17 MB for a job's work are more than the share of 124 MB at 512 MB. At 400 MB that began at 76 MB, which Peak comes close to.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -84,5 +85,34 @@ func TestPatchesOnPurgedBasesAllThroughTheLogSlowOtherEditsLittle(t *testing.T) 
 	}
 	if usual, slowed := merge(false), merge(true); slowed > 10*usual {
 		t.Errorf("%d edits take %v, and %v beside patches on purged bases", late, usual, slowed)
+	}
+}
+
+// A busy clause is like this paste: none of its characters is as old as the oldest base in use, so nothing in it ends a search.
+func TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase(t *testing.T) {
+	known.RacyBug(t, "stalls-new-1", "beside a patch on a base from before the paste")
+	const length, others, late = 1_000_000, 20_000, 500
+	merge := func(hasOldPatch bool) time.Duration {
+		r, places := newRivalry("Clause "), rand.New(rand.NewPCG(1, 1)).Perm(length/10-1)
+		r.edit("ann", firstVersion, Patch{At: 5, Insert: strings.Repeat("word ", length/5)}, nil)
+		for _, place := range places[:others] {
+			r.edit("ann", r.Version(), Patch{At: 10*place + 15, Delete: 4, Insert: "text"}, nil)
+		}
+		base := r.Version()
+		for _, place := range places[:others] {
+			r.edit("bob", r.Version(), Patch{At: 10*place + 10, Delete: 4, Insert: "text"}, nil)
+		}
+		if hasOldPatch {
+			r.edit("cat", firstVersion, Patch{At: 1, Insert: "x"}, nil)
+		}
+		began := processorTime()
+		for i, place := range places[:late] {
+			seen, author := base.Join(mesh.Vector{1: uint64(i)}), fmt.Sprint("bot", i)
+			r.Apply(&Edit{Site: 1, Base: base, Seen: seen, Key: 1<<32 + uint64(i), ID: author, Author: Author{Name: author}, Patches: []Patch{{At: 10*place + 14, Insert: "s"}}})
+		}
+		return processorTime() - began
+	}
+	if usual, slowed := merge(false), merge(true); slowed > 10*usual {
+		t.Errorf("%d edits take %v, and %v beside a patch on a base from before the paste", late, usual, slowed)
 	}
 }
