@@ -10,7 +10,7 @@ The node that hosts a document packed any number of large answers at once, some 
 A call carries its caller's name. A message of over 256 KB waits for room in a new share, `forwards`, and counts there until it has been sent and collected. An excerpt no longer travels as JSON.
 
 ## Tests
-`TestMessagesThatAreStillOnTheirWayKeepANameFromPackingMore`. The attacks then peaked at 262, 363 and 357 MB, but on three cores, where the bystander's gaps were up to 1.5 s.
+`TestMessagesThatAreStillOnTheirWayKeepANameFromPackingMore`. The attacks then passed on eight cores, with peaks of 201, 446 and 414 MB.
 
 ## Cost
 A call within a site has one more field. On a small budget, many large reads through a neighbour wait for collections, and get 503 after 3.4 s.
