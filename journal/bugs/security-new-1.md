@@ -14,7 +14,7 @@ A right was checked only before a request went to its replica. There it could wa
 `TestEditThatACutOffSiteLoggedIsNotCommittedAfterARevocation` is the reproduction. `TestEditThatWaitsInItsReplicaEndsWithItsRight`, `TestNothingIsLoggedForARequestWhoseRightEndsWhileItWaits`, `TestRevocationIsNotConfirmedUntilASilentSiteIsDropped`.
 
 ## Cost
-- On the standard links, a revocation that is sent just as a site is cut off took 1.4 to 1.6 s, and one that is sent 2 s later 0.1 to 0.3 s. If the site has not been dropped in 3 s it gets 503, and holds all the same.
+- On the standard links, a revocation that is sent just as a site is cut off took 1.4 to 1.6 s, and one that is sent 2 s later 0.1 to 0.3 s. A wall under load, on links of up to 120 ms, once took 2.1 s. If the site has not been dropped in 3 s it gets 503, and holds all the same.
 - That site needs a view change to return, as after any absence of 10 s.
 - A secure change costs a few allocations, and its credential's ID, name, scopes and groups in a call to a neighbour. Not measured.
 - An entry that is on its way between working sites when the revocation comes is still committed, which can be just after the confirmation.

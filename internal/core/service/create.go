@@ -19,6 +19,9 @@ var (
 
 func (create *Create) try(s *Service, c *call) *problem.Error {
 	if d := s.state.Docs.Get(create.Doc); d != nil {
+		if s.mayMissErasure(c) {
+			return s.awaitNews(c, errUnsure)
+		}
 		return s.answer(c, Answer{Version: s.versionOf(d, d.Show()), Duplicate: true})
 	}
 	if s.state.Docs.Erased(create.Doc) {

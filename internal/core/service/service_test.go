@@ -378,13 +378,14 @@ func TestStaleSiteLogsNoEditOrHoldForADocumentThatMayBeErased(t *testing.T) {
 	r.lag = 2 * time.Second
 	r.Submit(&Edit{Doc: "lease", ID: "w:2", Base: base, Patches: []text.Patch{{Insert: "b"}}}, "edit")
 	r.Submit(&PoolRequest{Doc: "lease", Request: pool.Request{Kind: pool.Reserve, Hold: "h", Tokens: 1}}, "hold")
+	r.Submit(&Create{Doc: "lease"}, "creation")
 	if r.turn(true); len(r.appended) > 0 {
 		t.Fatal("a stale site logged an entry")
 	}
 	r.apply(1, &entry.Entry{Kind: entry.Erase, Doc: "lease"})
 	r.lag = 0
 	r.turn(true)
-	for _, tag := range []string{"edit", "hold"} {
+	for _, tag := range []string{"edit", "hold", "creation"} {
 		if got := r.answers[tag]; got.Err != errErased {
 			t.Errorf("the %s got %+v", tag, got)
 		}
