@@ -89,3 +89,12 @@ The first two met again 0.9 s after the cut had healed, and 63 shards had a view
 At 85be5ce a healthy site was stale for 1.1 s. The check stops at the first breach, which is why it had seemed to miss by 1 ms.
 B restarted just as an ID conflict began a view change. The first proposal named B's old incarnation, the next two crossed and were refused, and B paused for 0.3 s before the fourth succeeded. No replica was asleep.
 That is the [stated limit](../docs/architecture.md#limits) of a conflict beside a site that fails again and again. The seed passes since 0785792 or earlier, but only because its run has changed. Nothing was mended.
+
+## Pauses, and resets during a catch-up
+
+[Three answers of up to 5.7 s](check-of-the-fixes.md) had been seen just after a paused node resumed. One run on eight cores, with six nodes and that seed's load, had 11 faults of these two kinds and no late answer or start. They are still not traced.
+
+    quillmesh verify --seed 727490 --faults pause,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 80s
+
+Two of the known delays are real on any machine, and now have marked tests: `TestBugHistoryWaitsForItsWholeIndex` (known-31) and `TestBugASiteThatIsCutOffDuringARefillServesNoRead` (known-32). No fix of either was tried.
+The first needs an index that is copied, or made from the newest edits backwards. The second would have a site wait for all its texts before it is ready, which the 3 s of a start do not allow.
