@@ -18,3 +18,6 @@ A name's first opening of a document in each hour waits for a sync, or for half 
 ## Tried and failed
 A cut-off site's records are still lost with its disk (`TestBugAuditLogLosesAReadAtACutOffSiteWithItsDisk`). No fix is possible: promise 6 has it serve reads while it can reach no other disk.
 Model calls stay out of the log, which never expires. Each is held on two sites' disks before it is made, and is in the ledger.
+
+## Found by an independent check
+A node whose disk took no records refused `drain`, which is just what its operator would want then. It now goes on, as `retire` and `override` do. `TestNodeWhoseDiskFailsCanBeDrainedAndRepaired`.

@@ -18,3 +18,6 @@ A right was checked only before a request went to its replica. There it could wa
 - That site needs a view change to return, as after any absence of 10 s.
 - A secure change costs a few allocations, and its credential's ID, name, scopes and groups in a call to a neighbour. Not measured.
 - An entry that is on its way between working sites when the revocation comes is still committed, which can be just after the confirmation.
+
+## Independent check
+24 revocations were sent just as another site fell silent, at each site, on the standard links and on links of 120 ms, with no edits but on a crowded machine. All got 200, after 1.4 to 1.7 s.

@@ -78,14 +78,20 @@ func outcomeOf(err error) string {
 }
 
 // beginAct puts a call in the audit log before it takes effect. It is for an act that leaves no trace in a document's history.
-// A node whose disk fails must still shut people out and be repaired, so only other acts are refused for want of a record.
+// Unless that shuts someone out, it is refused for want of a record.
 func (c *call) beginAct(detail string) error {
-	c.detail = detail
-	if c.needs.shutsOut || c.needs.early {
-		c.announceOnce()
+	if c.needs.shutsOut {
+		c.beginEssentialAct(detail)
 		return nil
 	}
+	c.detail = detail
 	return c.announceWithin(actWait)
+}
+
+// beginEssentialAct is for what a node must do though its disk fails: to shut people out, to be drained, and to repair the cluster.
+func (c *call) beginEssentialAct(detail string) {
+	c.detail = detail
+	c.announceOnce()
 }
 
 // announceOnce is for a call that goes on whether or not the disk takes its record in time.

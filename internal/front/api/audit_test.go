@@ -143,6 +143,17 @@ func TestActThatCannotBeRecordedIsNotDoneUnlessItShutsSomeoneOut(t *testing.T) {
 	}
 }
 
+func TestNodeWhoseDiskFailsCanBeDrainedAndRepaired(t *testing.T) {
+	fake := newFakeNode()
+	fake.audit.fault = problem.New(problem.Overloaded, "the disk hangs")
+	s := newServer(t.Context(), fake, Options{})
+	for command, body := range map[string]string{"drain": `{"drain":true}`, "retire": `{"site":"northmoor"}`, "override": `{"site":"northmoor"}`} {
+		if got := serveDirectly(s, "", "POST /v1/admin/"+command, strings.NewReader(body)); got.Code != 204 {
+			t.Errorf("%s: %d %s", command, got.Code, got.Body)
+		}
+	}
+}
+
 func TestReadOutlivesAKillInTheAuditLog(t *testing.T) {
 	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})

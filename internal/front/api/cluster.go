@@ -163,9 +163,7 @@ func (s *server) aboutSite(command func(ctx context.Context, site string) error)
 		if request.Site == "" {
 			return problem.New(problem.BadRequest, "site is required: name the one that is away")
 		}
-		if err := c.beginAct(fmt.Sprintf("%.100q", request.Site)); err != nil {
-			return err
-		}
+		c.beginEssentialAct(fmt.Sprintf("%.100q", request.Site))
 		if err := command(c.r.Context(), request.Site); err != nil {
 			return err
 		}
@@ -184,9 +182,7 @@ func (s *server) drainNode(c *call) error {
 			return err
 		}
 	}
-	if err := c.beginAct(fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain)); err != nil {
-		return err
-	}
+	c.beginEssentialAct(fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain))
 	if err := s.node.Drain(c.r.Context(), request.Drain); err != nil {
 		return err
 	}

@@ -56,9 +56,7 @@ func (s *server) revoke(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	if err := c.beginAct(revoked.ID + revoked.Name); err != nil {
-		return err
-	}
+	c.beginEssentialAct(revoked.ID + revoked.Name)
 	var offers errgroup.Group
 	var seen bool
 	offers.Go(func() (err error) {

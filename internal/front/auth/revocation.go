@@ -37,16 +37,19 @@ func (r Revocation) Check() error {
 
 // RevocationSet is safe for concurrent use, since it never changes.
 type RevocationSet struct {
-	ids   map[string]bool // both in lower case
-	names map[string]time.Time
+	ids       map[string]bool // all in lower case
+	signedOut map[string]time.Time
+	names     map[string]time.Time
 }
 
 // NewRevocationSet indexes revocations.
 func NewRevocationSet(all ...Revocation) *RevocationSet {
-	set := &RevocationSet{map[string]bool{}, map[string]time.Time{}}
+	set := &RevocationSet{map[string]bool{}, map[string]time.Time{}, map[string]time.Time{}}
 	for _, r := range all {
-		if r.ID != "" {
-			set.ids[strings.ToLower(r.ID)] = true
+		if id := strings.ToLower(r.ID); id != "" && r.Until.IsZero() {
+			set.ids[id] = true
+		} else if first, again := set.signedOut[id]; id != "" && (!again || r.At.Before(first)) {
+			set.signedOut[id] = r.At
 		}
 		name := strings.ToLower(r.Name)
 		if name != "" && r.At.After(set.names[name]) {
@@ -61,7 +64,19 @@ func (set *RevocationSet) Has(id, name string, issued time.Time) bool {
 	return set.has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued})
 }
 
+// HasForActAt is Has, but takes no notice of a signing out that came after an act.
+func (set *RevocationSet) HasForActAt(id, name string, issued, act time.Time) bool {
+	c := &Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued}
+	at, signedOut := set.signedOut[c.lowerID]
+	return signedOut && at.Before(act) || set.shutsOut(c)
+}
+
 func (set *RevocationSet) has(c *Credential) bool {
+	_, signedOut := set.signedOut[c.lowerID]
+	return signedOut || set.shutsOut(c)
+}
+
+func (set *RevocationSet) shutsOut(c *Credential) bool {
 	until, named := set.names[c.lowerName]
 	return set.ids[c.lowerID] || named && !c.existedBy.After(until)
 }

@@ -93,7 +93,7 @@ type List struct {
 	mu        sync.Mutex
 	records   set
 	growth    growth
-	undecided map[digest]time.Time // proposals, and when each was first heard
+	undecided map[digest]*pending
 	unsaved   map[digest]record
 	enforcer  Enforcer
 	answers   map[string]answer
@@ -127,7 +127,7 @@ func Open(config Config) (*List, error) {
 	l := &List{
 		config: config, run: rand.Uint64(), opened: time.Now(),
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), advanced: make(chan struct{}),
-		unsaved: map[digest]record{}, undecided: map[digest]time.Time{}, answers: map[string]answer{}, answered: map[string]time.Time{},
+		unsaved: map[digest]record{}, undecided: map[digest]*pending{}, answers: map[string]answer{}, answered: map[string]time.Time{},
 		offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
 	}
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
@@ -238,7 +238,7 @@ func (l *List) take(r record) bool {
 		l.access.Apply(*change)
 	}
 	if r.proposal != nil {
-		l.undecided[r.digest] = time.Now()
+		l.undecided[r.digest] = newPending(r)
 	}
 	return true
 }

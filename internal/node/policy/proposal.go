@@ -21,14 +21,27 @@ type proposal struct {
 	Record []byte        `json:"record"`
 }
 
-func (p *proposal) record() record {
-	r, _ := decodeRecord(p.Record) // One that cannot be read does nothing.
-	return r
+// pending is a proposal that has yet to be decided, read once, since each is looked at whenever the list grows.
+type pending struct {
+	by         *access.Caller
+	record     record
+	change     *access.Change // of the record, or nil
+	withdrawal record
+	heard      time.Time
 }
 
-func withdrawalOf(proposed digest) record {
-	r, _ := encodeRecord(content{Withdraws: proposed[:]})
-	return r
+func newPending(proposed record) *pending {
+	r, _ := decodeRecord(proposed.proposal.Record) // One that cannot be read does nothing.
+	withdrawal, _ := encodeRecord(content{Withdraws: proposed.digest[:]})
+	return &pending{&proposed.proposal.By, r, r.change(), withdrawal, time.Now()}
+}
+
+// void reports whether the proposer has been shut out. Signing out afterwards is no sign that the proposal was wrong.
+func (l *List) void(p *pending) bool {
+	if p.change == nil {
+		return l.Bars(p.by, "")
+	}
+	return l.revoked.Load().HasForActAt(p.by.ID, p.by.Name, p.by.Issued, p.change.At) || l.access.Bars(p.by, p.change.Doc)
 }
 
 var (
@@ -58,16 +71,15 @@ func (l *List) admit(ctx context.Context, r record) error {
 	return nil
 }
 
-// propose returns nil once the record itself is in the list.
+// propose returns nil once the record itself, or one with the same effect, is in the list.
 func (l *List) propose(ctx context.Context, by *access.Caller, r record) error {
-	proposed, err := encodeRecord(content{Proposal: &proposal{*by, r.encoded}})
+	p, err := l.addProposal(by, r)
 	if err != nil {
 		return err
 	}
 	for giveUp := time.After(awaitDurableFor); ; {
 		l.mu.Lock()
-		l.add(proposed)
-		accepted, withdrawn, advanced := l.records.has(r), l.records.has(withdrawalOf(proposed.digest)), l.advanced
+		accepted, withdrawn, advanced := l.records.has(p.record), l.records.has(p.withdrawal), l.advanced
 		l.mu.Unlock()
 		switch {
 		case accepted:
@@ -85,18 +97,36 @@ func (l *List) propose(ctx context.Context, by *access.Caller, r record) error {
 	}
 }
 
+// addProposal lets the first of a caller's equal changes, which differ only in their dates, stand for them all.
+// Otherwise any editor could grow the list without bound.
+func (l *List) addProposal(by *access.Caller, r record) (*pending, error) {
+	change := r.change()
+	proposed, err := encodeRecord(content{Proposal: &proposal{*by, r.encoded}})
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.undecided {
+		if p.by.ID == by.ID && p.change != nil && change != nil && p.change.ID == change.ID && p.change.Equal(change.Rule) {
+			return p, nil
+		}
+	}
+	l.add(proposed)
+	return newPending(proposed), nil
+}
+
 // proposed forgets the proposals that have been decided, and returns what the others are to have enforced. The caller holds the lock.
 func (l *List) proposed() (revocations []auth.Revocation, changes []access.Change) {
-	for d := range l.undecided {
-		held, _ := l.records.get(d)
-		switch r := held.proposal.record(); {
-		case l.records.has(r) || l.records.has(withdrawalOf(d)):
+	for d, p := range l.undecided {
+		switch {
+		case l.records.has(p.record) || l.records.has(p.withdrawal):
 			delete(l.undecided, d)
-		case l.Bars(&held.proposal.By, r.doc()):
-		case r.revocation != nil:
-			revocations = append(revocations, *r.revocation)
-		case r.change() != nil:
-			changes = append(changes, *r.change())
+		case l.void(p):
+		case p.record.revocation != nil:
+			revocations = append(revocations, *p.record.revocation)
+		case p.change != nil:
+			changes = append(changes, *p.change)
 		}
 	}
 	return revocations, changes
@@ -105,14 +135,13 @@ func (l *List) proposed() (revocations []auth.Revocation, changes []access.Chang
 // decide adds the record or the withdrawal of each proposal, if it can. The caller holds the lock.
 func (l *List) decide() {
 	var decisions []record
-	for d, heard := range l.undecided {
-		held, _ := l.records.get(d)
-		switch r := held.proposal.record(); {
-		case l.Bars(&held.proposal.By, r.doc()):
-			slog.Warn("withdrawing what a site that was cut off took from someone who has been shut out", "by", held.proposal.By.Name, "record", string(r.encoded))
-			decisions = append(decisions, withdrawalOf(d))
-		case l.Complete() && l.AsOf().After(heard):
-			decisions = append(decisions, r)
+	for _, p := range l.undecided {
+		switch {
+		case l.void(p):
+			slog.Warn("withdrawing what a site that was cut off took from someone who has been shut out", "by", p.by.Name, "record", string(p.record.encoded))
+			decisions = append(decisions, p.withdrawal)
+		case l.Complete() && l.AsOf().After(p.heard):
+			decisions = append(decisions, p.record)
 		}
 	}
 	l.add(decisions...)

@@ -94,3 +94,68 @@ func TestListIsInDoubtUntilTheLastStartOfANodeThatItHears(t *testing.T) {
 		}
 	})
 }
+
+var guestShare = access.Rule{ID: "s", Doc: "acme", Role: auth.Reader, Names: []string{"guest"}}
+
+// endShare is dated now, as each request to end a share is.
+func (n *network) endShare(at, by string, want error) {
+	n.Helper()
+	if err := n.lists[at].Change(n.as(by), access.Change{Rule: guestShare, Lifts: true, By: by, At: time.Now()}); err != want {
+		n.Fatalf("%s at %s: %v, want %v", by, at, err, want)
+	}
+}
+
+func (n *network) mustShare(at string) {
+	n.Helper()
+	if err := n.lists[at].Change(n.Context(), access.Change{Rule: guestShare}); err != nil {
+		n.Fatal(err)
+	}
+}
+
+func (n *network) wantShared(want bool, nodes ...string) {
+	n.Helper()
+	for _, node := range nodes {
+		if got := n.lists[node].Access().SharedAs(&auth.Grant{Name: "guest"}, "acme") != ""; got != want {
+			n.Fatalf("the share holds at %s: %v, want %v", node, got, want)
+		}
+	}
+}
+
+func TestRepeatedProposalDoesNotGrowTheList(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.mustShare("a1")
+		n.partFromTheRest("c1")
+		n.endShare("c1", "ann", errOnlyProposed)
+		once := n.lists["c1"].Stamp()
+		n.endShare("c1", "ann", errOnlyProposed)
+		if n.lists["c1"].Stamp() != once {
+			n.Fatal("an editor can add a record, which every node keeps for ever, with each request")
+		}
+		n.partFromTheRest()
+		n.wantShared(false, three...)
+	})
+}
+
+func TestSigningOutWithdrawsOnlyWhatIsProposedAfterIt(t *testing.T) {
+	signOut := func(n *network, at string) {
+		n.lists[at].Revoke(n.Context(), auth.Revocation{ID: "ann", At: time.Now(), Until: time.Now().Add(time.Hour)})
+	}
+	run(t, three, func(n *network) {
+		n.mustShare("a1")
+		n.partFromTheRest("c1")
+		n.endShare("c1", "ann", errOnlyProposed)
+		signOut(n, "c1")
+		n.wantShared(false, "c1")
+		n.partFromTheRest()
+		n.wantShared(false, three...)
+	})
+	run(t, three, func(n *network) {
+		n.mustShare("a1")
+		n.partFromTheRest("c1")
+		signOut(n, "a1")
+		time.Sleep(time.Second)
+		n.endShare("c1", "ann", errOnlyProposed)
+		n.partFromTheRest()
+		n.wantShared(true, three...)
+	})
+}

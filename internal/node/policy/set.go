@@ -111,13 +111,8 @@ func (s *set) add(r record) bool {
 	return true
 }
 
-func (s *set) get(d digest) (r record, found bool) {
-	r, found = s.buckets[d[0]%buckets][d]
-	return r, found
-}
-
 func (s *set) has(r record) bool {
-	_, found := s.get(r.digest)
+	_, found := s.buckets[r.digest[0]%buckets][r.digest]
 	return found
 }
 
