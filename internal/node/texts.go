@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -149,10 +150,11 @@ type texts struct {
 }
 
 type rendered struct {
-	turn   chan struct{} // held for the rest
-	vector mesh.Vector
-	text   Text
-	expiry *time.Timer
+	turn     chan struct{} // held for the rest
+	timeline document.Timeline
+	vector   mesh.Vector
+	text     Text
+	expiry   *time.Timer
 }
 
 // whole returns a document's text, at the version of an answer or a later one.
@@ -161,13 +163,13 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 	select {
 	case r.turn <- struct{}{}:
 	default:
-		wanted, freshAt := a.Reading.At, a.FreshAt
+		freshAt := a.FreshAt
 		select {
 		case r.turn <- struct{}{}:
 		case <-ctx.Done():
 			return Text{}, ctx.Err()
 		}
-		if !r.includes(wanted) {
+		if !r.includes(a.Reading) {
 			// Others wait too, and only the newest version is sure to suit them all.
 			a, err = n.ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, After: a.Version})
 			a.FreshAt = max(a.FreshAt, freshAt)
@@ -180,12 +182,12 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 	if err != nil {
 		return Text{}, err
 	}
-	if !r.includes(a.Reading.At) {
+	if !r.includes(a.Reading) {
 		r.text = Text{} // There may be no room for both.
 		if t, err = n.render(ctx, a, 0, a.Reading.Text.Len(a.Reading.At), false); err != nil {
 			return Text{}, err
 		}
-		r.vector, r.text = a.Reading.At, t
+		r.timeline, r.vector, r.text = a.Reading.Timeline, a.Reading.At, t
 	}
 	if asOf := n.clock.timeOf(a.FreshAt); asOf.After(r.text.asOf) {
 		r.text.asOf = asOf
@@ -193,7 +195,10 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 	return r.text, nil
 }
 
-func (r *rendered) includes(v mesh.Vector) bool { return r.text.Version != "" && r.vector.Includes(v) }
+// includes is false across timelines, since this node may have set aside the history that it rendered.
+func (r *rendered) includes(reading *replica.Reading) bool {
+	return r.text.Version != "" && r.timeline == reading.Timeline && r.vector.Includes(reading.At)
+}
 
 func (ts *texts) of(doc string) *rendered {
 	ts.mu.Lock()

@@ -16,3 +16,10 @@ If the other two have only restarted, theirs may be the disks that were given up
 ## Cost
 The copy takes room, and the node is ready only after it has been made. Nothing but an operator deletes it, so a later erasure does not reach it, just as it does not reach a backup.
 That breaks the promise about erased text, and is open: `TestBugShardsThatWereGivenUpKeepErasedText`. The erased words lie in the same log records as other documents' edits, of which this is the last copy. Taking out only those was not tried.
+
+## Found by an independent check
+A node need not restart to hold such a history: a site that an override left out may only have been cut off. It used to exit, and now ran on with what it kept for its clients.
+- The text of a large document, which is rendered once for all readers, was taken for current as long as its counts of edits included the new history's. So a read with `fresh=true` gave the words that were given up, for as long as somebody kept reading. It is now used only on the timeline that it was rendered on.
+- A watcher that had been sent those words was never sent anything again. It now gets a reset.
+
+`TestARunningNodeDropsTheTextThatAnOverrideGaveUp` failed in both ways before.

@@ -1,7 +1,9 @@
 package conformance
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
@@ -35,6 +38,64 @@ func TestVersionsThatAnOverrideGaveUp(t *testing.T) {
 	must(t, lost[1].Start())
 	s.outgrow(s.Nodes)
 	s.refill()
+}
+
+// The site that an override gave up was only cut off. It runs on, with a reader of a large text and a watcher, and comes back.
+func TestARunningNodeDropsTheTextThatAnOverrideGaveUp(t *testing.T) {
+	t.Parallel()
+	c, v, k, n := replStart(t, lab.Config{})
+	kept := replLetters(1, 100_000)
+	want(t, k, "GET /v1/docs/d?after="+replAppend(t, v, "d", kept), "", "200")
+	replAwaitWhole(t, c)
+	c.Isolate(lab.Group{k}, lab.Reset)
+	for range 5 {
+		replAppend(t, v, "d", "doomed ")
+		replAppend(t, n, "d", "doomed ")
+	}
+	var clients sync.WaitGroup
+	t.Cleanup(clients.Wait)
+	clients.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			replAsk(n, "GET /v1/docs/d", "")
+		}
+	})
+	var watched atomic.Value
+	watched.Store("")
+	clients.Go(func() { watchVersions(t.Context(), n, &watched) })
+	eventually(t, "the watch begin", func() bool { return watched.Load() != "" })
+
+	c.Isolate(lab.Group{n}, lab.Reset)
+	must(t, v.Wipe())
+	c.HealBetween(lab.Group{v}, lab.Group{k})
+	must(t, v.Start())
+	eventually(t, "the override end the wait", func() bool {
+		ask(t, k, "POST /v1/admin/override", fmt.Sprintf(`{"site":%q}`, n.Site))
+		return v.Ready(t.Context())
+	})
+	version := replAppend(t, v, "d", "new")
+	c.Heal()
+	replAwaitWhole(t, c)
+
+	if got := want(t, n, "GET /v1/docs/d?fresh=true", "", "200"); got.Text != kept+"new" {
+		t.Errorf("a fresh read at %s ends with %q", n, strings.TrimPrefix(got.Text, kept))
+	}
+	if !replWithin(20*time.Second, func() bool { return watched.Load() == version }) {
+		t.Errorf("the watcher at %s is left at %v, and not %s", n, watched.Load(), version)
+	}
+}
+
+// watchVersions stores the version of each event of one stream.
+func watchVersions(ctx context.Context, n *lab.Node, version *atomic.Value) {
+	request, _ := http.NewRequestWithContext(ctx, "GET", n.URL+"/v1/docs/d/watch", nil)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	next := events(response)
+	for _, a, err := next(); err == nil; _, a, err = next() {
+		version.Store(a.Version)
+	}
 }
 
 func TestVersionsThatARestoreGaveUp(t *testing.T) {
@@ -162,7 +223,7 @@ func (s *scenario) useOld(clients *sync.WaitGroup, nodes lab.Group) {
 				"GET " + path + "?after=" + v:           "",
 				"GET " + path + "/passages?at=" + v:     "",
 				"GET " + path + "/search?q=new&at=" + v: "",
-				"GET " + path + "/redline?from=" + v:    "",
+				"GET " + path + "/redline" + v:    "",
 				"PUT " + path + "/versions/v" + id:      fmt.Sprintf(`{"version":%q}`, v),
 				"POST " + path + "/replace":             fmt.Sprintf(`{"id":"quoter:%s","base":%q,"old":"d","new":"astray","to":7}`, id, v),
 			} {

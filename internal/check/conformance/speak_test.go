@@ -111,6 +111,7 @@ func watch(t *testing.T, n *lab.Node, query string) func() (string, answer) {
 // events is watch for a stream that is already open, and may be used from any goroutine.
 func events(response *http.Response) func() (string, answer, error) {
 	lines := bufio.NewScanner(response.Body)
+	lines.Buffer(nil, 1<<20)
 	return func() (event string, a answer, err error) {
 		for lines.Scan() {
 			switch field, value, _ := strings.Cut(lines.Text(), ": "); field {

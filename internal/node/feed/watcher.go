@@ -216,7 +216,9 @@ func (w *Watcher) await(catchUp func() bridge) {
 // catchUp leads from since to a place in the backlog, whose head is then no older than the source is now.
 func (f *Feed) catchUp(ctx context.Context, since string) (b bridge) {
 	newest, err := f.source.Newest(ctx, since)
-	if err != nil {
+	if since != "" && problem.Has(err, problem.VersionTooOld) {
+		return f.catchUp(ctx, "") // That version has been given up since it was sent.
+	} else if err != nil {
 		return bridge{err: err}
 	}
 	if since == "" {
