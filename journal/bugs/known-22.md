@@ -13,6 +13,7 @@ They do wait if both disks are empty, if C has kept running and knows of a commi
 2. **C has kept running, and at least one of the two disks is no older than what C last heard of it.** Say that it is A's. Take the run in which A stops when its copy is taken and later starts on its own disk, so that x is never sent, and B alone has a bad disk.
    C has had the same messages, and A and B start on the same bytes. So every site does the same in both runs. In that one there is one bad disk, and the contract says that no operator step is needed, and that a node is ready in 3 s.
    This takes in an empty disk beside such a copy: the empty one knows that it is empty, but its neighbour cannot know that it is a copy.
+   It does not take in a copy that `disk restore` has marked: if the other bad disk is marked too, or empty, that is case 3.
 3. **C has kept running, and can see that both disks have gone back**, one of them perhaps to nothing. Take the run in which A and B stop just after C last heard them. Again no site can tell the two apart, and in that one C has every edit.
 
 In 1 and 2 a wait would break the contract, so no fix exists. In 3 there is a choice, since that run has two bad disks as well: always wait, or never.
@@ -23,3 +24,7 @@ The reproduction of replication-4 is that very run, and requires the three to ca
 
 ## Cost
 None.
+
+## Independent check
+Cases 1 and 2 hold: the double faults in which the contract lets writes wait do not include two restarts with one bad disk. Case 2 claimed too much, since a restored disk does know that it is a copy.
+So for restored disks, as in all of case 3, the loss is chosen and not forced. To wait there would prevent it, at the price of an override whenever two sites are put back on copies.

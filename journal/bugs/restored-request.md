@@ -19,3 +19,6 @@ A timeline also begins when two sites restart together. An accept, a reject or a
 
 ## Tried and failed
 Sixty races on real processes did not show it, so that test was not kept.
+
+## Independent check
+By reading only. A lapsed accept or reject is logged again under a new ID. Two retries of a lapsed settlement may both be logged, but the first is applied, and an acceptance outranks the second's rejection in the answer.

@@ -15,3 +15,6 @@ A real node fetches 4 MB at a time and logs no large patches, so it never met th
 
 ## Cost
 None.
+
+## Independent check
+No real node reaches the new rule, since five logged entries are far less than its 4 MB. So this changes only what the simulator does, much as the larger fetch did: none of its fetches now ends after fewer than five entries. It mends a setting that no node has, and no bug.

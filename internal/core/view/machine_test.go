@@ -342,6 +342,20 @@ func TestAConflictKeepsEveryCopyThatNobodyCanAccountFor(t *testing.T) {
 	}
 }
 
+// C's process has installed a view, but another spoke for C after that, and B has counted that one's vote.
+func TestAProcessThatIsRegisteredAgainCannotAccountForItsSitesVotes(t *testing.T) {
+	m := founded(t).sites[a].Machine
+	view, earlier, ofB := m.current.Ballot, Ballot{Round: 1}, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
+	promises := &Promises{Proposal: &Proposal{Members: mesh.Everyone}}
+	promises.Proposal.Fingerprints[c].Installed, promises.Proposal.Registrations[c].Since = earlier, Ballot{Round: view.Round + 1}
+	promises.add(a, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{1, 0}}})
+	promises.add(b, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{0, 1}, Counted: 1}})
+	promises.add(c, Promise{View: earlier, Votes: Votes{View: earlier}})
+	if !promises.mayBeCommitted(&m.current, ofB.Dot, []Copy{{shardlog.Dot{Site: a, Seq: 1}, 1}}) {
+		t.Error("B's copy is free to become a no-op")
+	}
+}
+
 func TestAConflictKeepsTheCopyThatMayHaveBeenShown(t *testing.T) {
 	ofA, ofB := Copy{shardlog.Dot{Site: a, Seq: 1}, 1}, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
 	both := []Copy{ofA, ofB}
