@@ -26,4 +26,9 @@ About half a kilobyte of memory more for each comment. The new pins have the kin
 
 ## What is left
 For a comment of over 34 characters, one from a Word file, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own.
-A browser takes `.` and `..` out of a path itself, so the editor cannot decide a suggestion with such an ID. Only a cluster without security can have one.
+`TestBugALongCommentTakesAnothersWordForItsOwn` shows the first. To be exact would take a pin for every character, or a text that remembers when each came, and neither was tried.
+
+## Found by an independent check
+- The search took a comment for gone while a whole word of it was left, if somebody had typed into that word or right up to it ("Tenant" in "Tenants"), or if what was left were signs. Before the search, such a comment had kept its range.
+  Now a word counts wherever its letters stand in order (together, if it has up to three), and so does each sign. The cost is that a long comment keeps a range more often when its words are gone. `TestACommentWithoutWitnessesKeepsAWordThatIsLeft` failed before.
+- A browser takes `.` and `..` out of a path itself, so the editor could not decide a suggestion with such an ID. The TypeScript client now sends the NUL that shields them. `web/test/review.test.ts` tests the path, and `TestIDsThatLookLikePathsOrAreLongCanBeUsed` that a node takes it.

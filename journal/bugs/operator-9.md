@@ -25,5 +25,8 @@ The simulator, `verify reviews` and the black-box checker compare histories, ran
 - One run of `bench history` after 150,000 edits, at 1,000 a second, with all three nodes and the load on three busy cores: a clause's page took 144 ms at the median and 484 ms at most, and a range at a recent version 0.2 to 2 s. The old build was not run beside it.
 
 ## What is left
-Sites let old history expire at different moments, so they may differ about the edits at its very beginning, as they may beside a hole.
-The words of an entry are read once. So `truncated` can depend on a rival that the listed version lacks.
+[history-new-2](history-new-2.md) and [history-new-3](history-new-3.md).
+
+## Independent check
+The order held in 120 random runs of three sites with partitions, jumping clocks, old bases, copies, and restarts and late edits between the jobs of an index: lists, ranges, times, texts and reverts agreed.
+The replay for a range kept too much in memory: [history-new-1](history-new-1.md).

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { idInPath } from "../src/client/path";
 import { differingParagraphs } from "../src/review/compare";
 import { stack } from "../src/review/margin";
 import { acceptedAt, disturbs, extend, remainder, shorten } from "../src/review/proposal";
@@ -51,4 +52,9 @@ test("a comparison pairs changed paragraphs, and shows one of two equal ones goi
     (d) => `${d.before}[${d.old}|${d.now}]${d.after}`,
   );
   assert.deepEqual(shown, ["[|New]", "Pay in [30 |60 ]days", "[B|]"]);
+});
+
+test("an ID that looks like a step of a path stays in the path", () => {
+  const sent = (id: string) => new URL(`http://node/suggestions/${idInPath(id)}/accept`).pathname.split("/")[2];
+  assert.deepEqual([".", "..", "...", "a/b"].map(sent), ["%00.", "%00..", "...", "a%2Fb"]);
 });

@@ -132,6 +132,7 @@ func TestIDsThatLookLikePathsOrAreLongCanBeUsed(t *testing.T) {
 	for i, id := range []string{"/", ".", ".."} {
 		want(t, a, edits, knownProposal(id, base, "suggest", knownPatch(4*i, 3, "new")), "202")
 		want(t, a, "POST /v1/docs/d/suggestions/"+url.PathEscape(id)+"/accept", "", "200")
+		want(t, a, "POST /v1/docs/d/suggestions/%00"+url.PathEscape(id)+"/reject", "", "409 already_decided") // as a browser must spell it
 	}
 	want(t, a, "POST /v1/docs/d/revert", fmt.Sprintf(`{"id":%q,"author":"w","since":"2001-01-01T00:00:00Z"}`, strings.Repeat("r", 128)), "200")
 }

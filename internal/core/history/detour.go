@@ -106,17 +106,25 @@ func (r *Reader) detourByReplay(version mesh.Vector, leaves departure, place rev
 	}
 	x := &indexer{
 		past: r.past, text: t, head: r.head, rows: r.rows, tokens: costs{r.rows, map[string]int64{}}, blocks: []*block{newBlock(leaves.block)},
-		tuning: Tuning{BlockEdits: math.MaxUint64}, stopwatch: func() time.Duration { return 0 },
+		tuning: Tuning{BlockEdits: math.MaxUint64}, stopwatch: func() time.Duration { return 0 }, wordless: true,
 	}
-	for order := r.past.InOrder(leaves.block, version); err == nil && x.text.Version() != version; {
-		err = document.Contain(func() error { return x.addNext(order) })
-	}
+	err = document.Contain(func() error { return x.addAll(r.past.InOrder(leaves.block, version), version) })
 	d := &detour{makers: map[dot]bool{}, reached: version, place: place}
 	for i := len(x.blocks) - 1; i >= 0 && err == nil; i-- {
 		r.steps.decode(x.blocks[i].trace)
 		err = d.goBack(&r.steps, version, leaves.point)
 	}
 	return d, err
+}
+
+// addAll is for an indexer that writes nothing, and has no loose edits.
+func (x *indexer) addAll(order *document.Order, version mesh.Vector) (err error) {
+	for tidyWeight := x.text.Weight(); err == nil && x.text.Version() != version; {
+		if err = x.addNext(order); err == nil {
+			tidyWeight, err = x.past.PurgeIfDue(x.text, tidyWeight)
+		}
+	}
+	return err
 }
 
 // goBack undoes the edits of a block at whose end it is, but goes no further than a point.
@@ -130,7 +138,10 @@ func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
 		if name.number > version[name.site] && slices.ContainsFunc(s.effectsOf(edit), touches) {
 			return errDisturbed
 		}
-		d.place, d.makers[name] = undo(s.effectsOf(edit), d.place)
+		earlier, made := undo(s.effectsOf(edit), d.place)
+		if d.place = earlier; made {
+			d.makers[name] = true
+		}
 		d.reached[edit.site]--
 	}
 	return nil

@@ -31,6 +31,8 @@ type indexer struct {
 	mayCatchUp bool
 	// afresh deletes the index that there is.
 	afresh bool
+	// wordless keeps only the headings of entries, which are enough to tell an edit's copies.
+	wordless bool
 
 	rows    rows
 	batch   kv.Batch
@@ -189,6 +191,9 @@ func (x *indexer) add(e *document.Edit) (err error) {
 	var entry *Entry
 	if !change.Rejected && !e.Converted {
 		entry, err = x.entryOf(e, before, change)
+	}
+	if entry != nil && x.wordless {
+		entry.Patches, entry.removed, entry.Reason = nil, "", ""
 	}
 	x.lastBlock().add(e, x.effects, entry)
 	// Some edits cost far more than their size suggests, such as a pin among thousands. The stopwatch also counts waiting, so it is half believed.

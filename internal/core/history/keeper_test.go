@@ -198,3 +198,15 @@ func TestAThinnedImageLeavesTheDisk(t *testing.T) {
 	}
 	r.wantVersions(r.reader(), r.versions)
 }
+
+func TestBugSitesDifferWhereHistoryHasJustExpired(t *testing.T) {
+	known.Bug(t, "history-new-3", "one site lists")
+	early, late := newRig(t, 0), newRig(t, 0)
+	early.age()
+	late.age()
+	early.clock.WallConfirmed = true
+	early.pass(0)
+	if one, other := early.list(early.reader(), Query{}), late.list(late.reader(), Query{}); len(one) != len(other) {
+		t.Errorf("at one version, one site lists %d changes and another %d", len(one), len(other))
+	}
+}

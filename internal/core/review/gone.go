@@ -1,6 +1,7 @@
 package review
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -52,29 +53,34 @@ func (t Text) hasWordsLeft(c *Comment) bool {
 	return length == MaxQuote || c.To-c.From > MaxQuote || sharesWords(c.Quote, t.Quote(c.Range))
 }
 
-// sharesWords reports whether a text has a word of a quote, or what is left of the one at either end.
+// sharesWords reports whether a text may have a word of a quote, or what is left of the one at either end.
 func sharesWords(quote, now string) bool {
 	quoted, present := wordsOf(quote), wordsOf(now)
 	if len(quoted) == 0 || len(present) == 0 {
-		return strings.Contains(quote, now)
+		return strings.ContainsAny(quote, now)
 	}
-	isQuoted := map[string]bool{}
-	for _, word := range quoted {
-		isQuoted[word] = true
-	}
-	for _, word := range present {
-		if isQuoted[word] {
-			return true
-		}
-	}
-	return strings.Contains(quote, present[0]) || strings.Contains(quote, present[len(present)-1])
+	isLeft := func(word string) bool { return mayHave(now, word) }
+	return slices.ContainsFunc(quoted, isLeft) || strings.Contains(quote, present[0]) || strings.Contains(quote, present[len(present)-1])
 }
 
-// wordsOf takes each letter for a word in the scripts that have no capitals, since many of those have no spaces either.
+// mayHave allows for what others have typed right up to a word, or into it. The letters of a very short one are in almost any text.
+func mayHave(s, word string) (found bool) {
+	if utf8.RuneCountInString(word) <= 3 {
+		return strings.Contains(s, word)
+	}
+	for _, letter := range word {
+		if _, s, found = strings.Cut(s, string(letter)); !found {
+			break
+		}
+	}
+	return found
+}
+
+// wordsOf takes each sign for a word, and each letter in the scripts that have no capitals, since many of those have no spaces either.
 func wordsOf(s string) (words []string) {
 	hasCase := func(r rune) bool { return unicode.IsLower(r) || unicode.IsUpper(r) || unicode.IsDigit(r) }
 	for _, r := range s {
-		if unicode.IsLetter(r) && !hasCase(r) {
+		if !hasCase(r) && !unicode.IsSpace(r) {
 			words = append(words, string(r))
 		}
 	}

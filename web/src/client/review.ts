@@ -2,6 +2,7 @@
 
 import type { Client } from "./client";
 import type { Query } from "./link";
+import { idInPath } from "./path";
 import type { Ack, Snapshot } from "./protocol";
 
 export interface Page<T> {
@@ -100,11 +101,11 @@ export class Review {
 
   /** It throws `outdated` if the words have changed, and `already_decided` if it has been rejected. */
   accept(id: string, signal?: AbortSignal): Promise<Decided> {
-    return this.act(`suggestions/${encodeURIComponent(id)}/accept`, signal);
+    return this.act(`suggestions/${idInPath(id)}/accept`, signal);
   }
 
   reject(id: string, signal?: AbortSignal): Promise<Decided> {
-    return this.act(`suggestions/${encodeURIComponent(id)}/reject`, signal);
+    return this.act(`suggestions/${idInPath(id)}/reject`, signal);
   }
 
   conflicts(options: ListOptions = {}): AsyncGenerator<AtVersion<Conflict>> {
@@ -129,7 +130,7 @@ export class Review {
   }
 
   resolve(comment: string): Promise<{ version: string }> {
-    return this.act(`comments/${encodeURIComponent(comment)}/resolve`);
+    return this.act(`comments/${idInPath(comment)}/resolve`);
   }
 
   /** Changes, newest first. `suggestions` adds those that were rejected or outdated. */

@@ -1,4 +1,5 @@
 import { isFinal, type Reply } from "../client";
+import { idInPath } from "../client/path";
 import { type Child, h } from "../pages/dom";
 import { authorName, plural } from "../pages/words";
 import type { FlatText } from "../view/flat-text";
@@ -49,7 +50,7 @@ export class Cards {
     const decide = (verdict: "accept" | "reject") => async () => {
       try {
         const about = clip(item.patches.map((patch) => `${patch.old} → ${patch.new}`).join(" … "), 400);
-        await actions.decide({ path: `suggestions/${encodeURIComponent(item.id)}/${verdict}`, about, typed: `to ${verdict} it` });
+        await actions.decide({ path: `suggestions/${idInPath(item.id)}/${verdict}`, about, typed: `to ${verdict} it` });
         actions.done(mark);
       } catch (error) {
         throw isFinal(error) && refusals[error.code] ? new Error(refusals[error.code]) : error;
@@ -95,7 +96,7 @@ export class Cards {
     const replies = item.replies ?? [];
     const resolve = async () => {
       await actions.decide({
-        path: `comments/${encodeURIComponent(item.id)}/resolve`,
+        path: `comments/${idInPath(item.id)}/resolve`,
         about: clip(item.text, 400),
         typed: "to resolve it",
       });

@@ -1,0 +1,70 @@
+package history
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// patchAt applies an edit of a site that had only its base, and gives the version that this site then had.
+func (r *rig) patchAt(site mesh.Site, unixMS int64, base mesh.Vector, p text.Patch) mesh.Vector {
+	id := fmt.Sprint(site, ":", base[site]+1)
+	e := document.Edit{UnixMS: unixMS, Edit: text.Edit{ID: id, Site: site, Base: base, Seen: base, Key: r.rand.Uint64(), Patches: []text.Patch{p}}}
+	r.docs.Apply(r.doc, &e, nil, r)
+	base[site]++
+	return base
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// A query pays for one text, which here has all that was deleted. It must not also keep the entries of the edits on its way.
+func TestADetourTakesTheMemoryOfOneText(t *testing.T) {
+	const length, rewrites = 100_000, 100
+	r := newRig(t, 0)
+	version := r.patchAt(0, 1, mesh.Vector{}, text.Patch{Insert: strings.Repeat("a", length)})
+	first := version
+	for range rewrites {
+		version = r.patchAt(0, 3, version, text.Patch{Delete: length, Insert: strings.Repeat("b", length)})
+	}
+	r.patchAt(1, 2, first, text.Patch{Insert: "late"})
+	reader := r.reader()
+	before, most, calls := liveHeap(), 0, 0
+	reader.past.Stopped = func() error {
+		if calls++; calls%20 == 0 {
+			most = max(most, liveHeap()-before)
+		}
+		return nil
+	}
+	page, err := reader.List(Query{Within: version, RangeAt: version, Range: &review.Range{To: 5}, Limit: 1, MaxBytes: 1 << 20})
+	r.must(err)
+	if len(page.Entries) != 1 || page.Entries[0].Version != version || calls < rewrites {
+		t.Fatalf("it gave %d entries, after %d steps", len(page.Entries), calls)
+	}
+	if most > rewrites*length*3/2 {
+		t.Errorf("a text of %d bytes took %d", rewrites*length, most)
+	}
+}
+
+func TestBugAnEntryIsCutForARivalThatItsVersionLacks(t *testing.T) {
+	known.Bug(t, "history-new-2", "of the words that it deleted")
+	const length = 2 * maxSeenAgain
+	r := newRig(t, 0)
+	base := r.patchAt(0, 1, mesh.Vector{}, text.Patch{Insert: strings.Repeat("a", length)})
+	r.patchAt(1, 2, base, text.Patch{Delete: length})
+	version := r.patchAt(0, 3, base, text.Patch{Delete: length})
+	if newest := listAcross(Query{Within: version, Limit: 10}, r)[0]; newest.Truncated {
+		t.Errorf("the version's only deletion has %d of the words that it deleted, and not %d", len(newest.Patches[0].Deleted), length)
+	}
+}
