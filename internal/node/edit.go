@@ -92,8 +92,18 @@ func (e *Edit) resolveHold() (err error) {
 }
 
 func (n *Node) editHere(ctx context.Context, edit Edit) (Ack, error) {
-	a, err := n.askToChange(context.WithoutCancel(ctx), edit.Doc, (*replica.Edit)(&edit))
+	ctx, cancel := onlyDeadline(ctx)
+	defer cancel()
+	a, err := n.askToChange(ctx, edit.Doc, (*replica.Edit)(&edit))
 	return n.ackOf(&a), err
+}
+
+// onlyDeadline outlasts a client that hangs up, but not its deadline: the request may have waited for something else first.
+func onlyDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if due, ok := ctx.Deadline(); ok {
+		return context.WithDeadline(context.WithoutCancel(ctx), due)
+	}
+	return context.WithoutCancel(ctx), func() {}
 }
 
 func (n *Node) ackOf(a *loop.Answer) Ack {

@@ -134,6 +134,15 @@ func (n stuckNode) Edit(context.Context, node.Edit) (node.Ack, error) {
 	return node.Ack{}, context.Canceled
 }
 
+func (n stuckNode) Propose(ctx context.Context, _ node.Proposal) (node.Proposed, error) {
+	select {
+	case <-ctx.Done():
+		return node.Proposed{}, ctx.Err()
+	case <-time.After(20 * time.Second):
+		return node.Proposed{State: node.Pending}, nil
+	}
+}
+
 func (n stuckNode) Policy() Policy { return stuckPolicy{n.fakeNode.Policy()} }
 
 type stuckPolicy struct{ Policy }
@@ -155,6 +164,7 @@ func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
 			r.want(request, `{"id":"AAAAAAAAAAAAAAAAAAAAAAAAAA","base":"v1","version":"v1","old":"Sale","new":""}`, 503)
 		})
 	}
+	r.want("POST /v1/docs/contract/edits", `{"id":"a:1","base":"v1","mode":"suggest","patches":[{"at":0,"insert":"x"}]}`, 503)
 	requests.Wait()
 }
 

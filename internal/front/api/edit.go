@@ -58,7 +58,9 @@ func (s *server) edit(c *call) error {
 		return err
 	}
 	if request.mode() != review.Merge {
-		return s.propose(c.r.Context(), c, proposalOf(edit, request.mode()))
+		ctx, cancel := c.deadline()
+		defer cancel()
+		return s.propose(ctx, c, proposalOf(edit, request.mode()))
 	}
 	ack, err := s.node.Edit(c.r.Context(), edit)
 	if err != nil {

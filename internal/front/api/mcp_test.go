@@ -76,3 +76,20 @@ func TestPanicUnderAnMCPToolEndsOnlyThatCall(t *testing.T) {
 		t.Errorf("got %s", a.body)
 	}
 }
+
+func TestAnMCPToolEndsInTimeThoughItsRequestGoesOn(t *testing.T) {
+	answered := make(chan struct{})
+	server := httptest.NewServer(mcp.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		select {
+		case <-answered:
+		case <-time.After(20 * time.Second):
+			t.Error("the tool waited for its request")
+		}
+	}), 50*time.Millisecond))
+	defer server.Close()
+	defer close(answered)
+	r := &rig{T: t, url: server.URL}
+	if a := r.do("POST /mcp", toolCall("reserve", `{"doc":"deed","tokens":1}`), mcpHeaders...); !strings.Contains(a.body, "the outcome is unknown") {
+		t.Errorf("got %s", a.body)
+	}
+}

@@ -17,6 +17,7 @@ import (
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/turns"
 )
 
@@ -128,10 +129,25 @@ func explain(err error) error {
 // transport answers a client's requests by calling a handler.
 type transport struct{ handler http.Handler }
 
+// RoundTrip leaves the handler behind when the tool's time is up, as a network would. Some give a request its full wait, whatever its context says.
 func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := &response{header: http.Header{}, status: http.StatusOK}
-	t.handler.ServeHTTP(w, r.Clone(r.Context()))
-	return &http.Response{StatusCode: w.status, Header: w.header, Body: io.NopCloser(&w.Buffer), Request: r}, nil
+	served := make(chan error, 1)
+	go func() {
+		served <- problem.Surviving(func() error {
+			t.handler.ServeHTTP(w, r.Clone(r.Context()))
+			return nil
+		})
+	}()
+	select {
+	case err := <-served:
+		if err != nil {
+			panic(err) // It ends the tool, which would otherwise try again.
+		}
+		return &http.Response{StatusCode: w.status, Header: w.header, Body: io.NopCloser(&w.Buffer), Request: r}, nil
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
 }
 
 type response struct {
