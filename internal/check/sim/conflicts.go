@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -99,7 +100,7 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 			if a == b || slices.Contains(a.base.text, y) || slices.Contains(b.base.text, x) {
 				continue
 			}
-			if !a.meets(b) {
+			if !a.meets(b) || w.isKeptApart(a, b) || w.isKeptApart(b, a) {
 				w.checkSideBySide(r, k, i)
 				continue
 			}
@@ -116,6 +117,22 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 			}
 		}
 	}
+}
+
+// isKeptApart is for a suggestion that may have been accepted on the newest text, since its base was too old. Words that its own author
+// has put beside it are then its neighbours. An edit that saw those, and lies beyond them, shares only a former neighbour with it, and does not touch it.
+func (w *World) isKeptApart(suggested, other *edit) bool {
+	if suggested.proposal == nil || suggested.proposal.mode == review.Settle || !suggested.shownLate || len(suggested.deletes) == 0 {
+		return false
+	}
+	seen := other.base.text
+	first, last := slices.Index(seen, suggested.deletes[0]), slices.Index(seen, suggested.deletes[len(suggested.deletes)-1])
+	from := slices.Index(seen, other.left) + 1
+	to := from + len(other.deletes)
+	isOwn := func(c rune) bool {
+		return w.byRune[c].request.Author.Name == suggested.request.Author.Name && !slices.Contains(suggested.base.text, c)
+	}
+	return last >= 0 && last < from && slices.ContainsFunc(seen[last+1:from], isOwn) || to <= first && slices.ContainsFunc(seen[to:first], isOwn)
 }
 
 // checkSideBySide is for two characters whose authors had not seen each other's, and had no neighbour in common.

@@ -140,12 +140,17 @@ func (w *World) checkTooOld(doc string, r *reading, why *problem.Error) {
 	if strings.Contains(why.Detail, "given up") {
 		w.failf("dishonest: version %v of %s is said to have been given up", r.at, doc)
 	}
-	d, version, tuning := w.docs[doc], r.at, &w.setup.Tuning
-	var age time.Duration
+	if age, behind, mayExpire := w.ageOf(doc, r.at); !mayExpire {
+		w.failf("window: version %v of %s was refused %v after there was a newer one, and %d edits behind", r.at, doc, age, behind)
+	}
+}
+
+// ageOf says for how long there has been a newer version, how many edits this one is behind, and whether it may therefore have left the window.
+func (w *World) ageOf(doc string, version mesh.Vector) (age time.Duration, behind uint64, mayExpire bool) {
+	d, tuning := w.docs[doc], &w.setup.Tuning
 	if i := slices.IndexFunc(d.news, func(n news) bool { return !version.Includes(n.edits) }); i >= 0 {
 		age = w.now - d.news[i].at
 	}
-	if behind := d.newest().Sum() - version.Sum(); age < tuning.WindowTime || behind < tuning.WindowEdits {
-		w.failf("window: version %v of %s was refused %v after there was a newer one, and %d edits behind", version, doc, age, behind)
-	}
+	behind = d.newest().Sum() - version.Sum()
+	return age, behind, age >= tuning.WindowTime && behind >= tuning.WindowEdits
 }
