@@ -119,9 +119,11 @@ func (n *Node) request(ctx context.Context, d Decision, listed []*review.Suggest
 		act = review.AskedToAccept
 	}
 	if d.Verdict == review.Accepted && !listed[0].Outdated && len(listed[0].Surroundings()) > 0 {
-		if err := n.checkNeighbours(ctx, d); err != nil {
+		checkedAt, err := n.checkNeighbours(ctx, d)
+		if err != nil {
 			return err
 		}
+		listed[0].CheckedAt = checkedAt
 	}
 	_, err := n.editHere(ctx, Edit{
 		Doc: d.Doc, ID: review.UniqueID(act, d.Suggestion, rand.Uint64()), Author: d.Reviewer, Base: version,

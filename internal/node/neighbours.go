@@ -20,7 +20,8 @@ import (
 const latestChanges = 100
 
 // checkNeighbours gives errWordsChanged if accepting such a suggestion would mix it with another author's edit, and list no conflict.
-func (n *Node) checkNeighbours(ctx context.Context, d Decision) error {
+// Otherwise it gives the version of which that is known. The deciding site looks for any later edit.
+func (n *Node) checkNeighbours(ctx context.Context, d Decision) (checkedAt mesh.Vector, _ error) {
 	request := replica.History{Doc: d.Doc, Fresh: true}
 	_, err := n.withHistory(ctx, d.Reviewer.Name, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
 		a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(r.Version()), Brief: true})
@@ -29,12 +30,14 @@ func (n *Node) checkNeighbours(ctx context.Context, d Decision) error {
 		}
 		s := review.FrozenTextOf(a.Reading.Text, a.Reading.At).Find(d.Suggestion, review.Everywhere)
 		a.Reading.Text.Release()
+		checkedAt = r.Version()
 		if s == nil || s.Outdated {
 			return nil // The deciding site answers these.
 		}
 		if s.Base != (mesh.Vector{}) {
 			_, err = n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(s.Base), Brief: true, Bare: true})
 			if !problem.Has(err, problem.VersionTooOld) {
+				checkedAt = s.Base // It may yet expire before the decision.
 				return err
 			}
 		}
@@ -45,7 +48,7 @@ func (n *Node) checkNeighbours(ctx context.Context, d Decision) error {
 		}
 		return nil
 	})
-	return err
+	return checkedAt, err
 }
 
 // checkPlace looks for another author's edit that a suggestion's own had not seen:

@@ -38,10 +38,16 @@ Three cases were left, and are now closed.
 - A tracked deletion or replacement that touched another was applied unchecked. Each now has a rank, and margins around its group: `TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords`.
   An insertion also took another group's words for its neighbour once all between them was deleted: `TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour`.
 - A suggestion of format 8 has no margins. If it has no usable base, the history is asked what lies beside it before an accept is logged: `TestASuggestionOfFormat8IsNotAcceptedBesideUnseenWords`.
-  That accept is 503 while the index is made, and takes up to eight searches for each range. An edit that arrives between that check and the decision is still not seen.
+  That accept is 503 while the index is made, and takes up to eight searches for each range.
+  An edit that arrived between that check and the decision was not seen. The request now says which version was checked, and lapses if anything has come beside the suggestion since, so its person gets 503 and sends it again:
+  `TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck`. So of such suggestions that touch, and are accepted at the same moment, all but one may need sending again.
 
 The margins also outdated a suggestion for its own author's words, which never conflict with it. They no longer do if those words lie between a margin and the patch: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt`.
 The author's own deletion of a neighbour, or replacement of the one before, still does: a purged text does not say who deleted.
+`TestBugAnOldSuggestionIsOutdatedByItsOwnAuthorsDeletionBesideIt` shows that. On paper only: the history could be asked, as for format 8, but it expires, and would then vouch for another author's deletion.
+
+The simulator took every accepted suggestion for an edit on its author's base. So it wanted a conflict between an old suggestion for the text's last word and an append, although four characters of the suggestion's own author lay between the two, and the appender had seen them
+(`TestHistoryUnderFaults`, seed 84, at d04cd35). Those patches do not touch. `isKeptApart` excuses a pair only if the suggestion's base may have expired before it was first shown, and the other's base has such words between the two.
 
 The simulator's `checkRival` had come to excuse a listed edit if any stranger's neighbour, anywhere, was missing from its base. That neighbour must now lie between the edit's own, and be deleted or straddle its words.
 

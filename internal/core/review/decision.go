@@ -32,6 +32,9 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	w.Text(s.ID)
 	w.Text(reviewer.Name)
 	w.Bool(reviewer.Agent)
+	if s.CheckedAt != (mesh.Vector{}) {
+		w.Vector(s.CheckedAt)
+	}
 	pins := around(s.Span(), requestStart, requestEnd)
 	pins[0].Data = string(w)
 	if s.isOldInsertion() {
@@ -48,8 +51,7 @@ func (r Request) Subject() string {
 	if r.data == "" {
 		return ""
 	}
-	_, id, _ := decodeRequest(r.data)
-	return id
+	return decodeWish(r.data).suggestion
 }
 
 // Requests lists those that no merged decision has answered.
@@ -96,7 +98,8 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 	if r.data == "" {
 		return t.decideUnasked(d, r, usable)
 	}
-	wanted, id, reviewer := decodeRequest(r.data)
+	asked := decodeWish(r.data)
+	wanted, id, reviewer := asked.verdict, asked.suggestion, asked.reviewer
 	named := t.Named(id)
 	for _, s := range named {
 		t.placeMargins(s)
@@ -112,6 +115,8 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 		return decision.answering(r, t.at)
 	case len(named) > 1: // Nothing says which of them the reviewer has read.
 		return named[0].outdate().answering(r, t.at)
+	case t.needsCheckingAgain(d, named[0], asked.checkedAt, usable):
+		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	}
 	return t.acceptIfUnchanged(d, r, named[0], usable)
 }
@@ -300,14 +305,25 @@ func (t Text) ReviewerOf(decision *text.Edit) (name string, asked bool) {
 	}
 	for pin := range t.pinsFrom(0, requestStart) {
 		if pin.ID == request.ID && pin.Data != "" {
-			_, _, reviewer := decodeRequest(pin.Data)
-			return reviewer.Name, true
+			return decodeWish(pin.Data).reviewer.Name, true
 		}
 	}
 	return "", false
 }
 
-func decodeRequest(data string) (wanted Act, suggestion string, reviewer text.Author) {
+// wish is the data of a person's request.
+type wish struct {
+	verdict    Act
+	suggestion string
+	reviewer   text.Author
+	checkedAt  mesh.Vector // see Suggestion.CheckedAt
+}
+
+func decodeWish(data string) wish {
 	r := wire.NewReader([]byte(data))
-	return Act(r.Text()), r.Text(), text.Author{Name: r.Text(), Agent: r.Bool()}
+	w := wish{verdict: Act(r.Text()), suggestion: r.Text(), reviewer: text.Author{Name: r.Text(), Agent: r.Bool()}}
+	if len(r.Rest()) > 0 {
+		w.checkedAt = r.Vector()
+	}
+	return w
 }

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // A suggestion is accepted on its author's base, and so conflicts with whatever it touches that its author had not seen.
@@ -90,6 +91,29 @@ func (s *Suggestion) Surroundings() (places []Range) {
 		}
 	}
 	return places
+}
+
+// needsCheckingAgain reports whether an edit may have come into a suggestion's Surroundings since the version at which they were checked.
+// Only the history knows whose it is, so the request lapses, and its person is told to send it again.
+func (t Text) needsCheckingAgain(d *text.Doc, s *Suggestion, checkedAt mesh.Vector, usable func(base mesh.Vector) bool) bool {
+	if checkedAt == (mesh.Vector{}) || s.Outdated || s.hasBase() && usable(s.Base) {
+		return false
+	}
+	if !t.at.Includes(checkedAt) || !usable(checkedAt) {
+		return true
+	}
+	checked := TextOf(d, checkedAt).Find(s.ID, Everywhere)
+	if checked == nil || checked.head.ID != s.head.ID {
+		return true
+	}
+	for i, was := range checked.Guards {
+		now, length := s.Guards[i], d.Len(checkedAt)
+		hasNewEnd := was.From == 0 && now.From > 0 || was.To == length && now.To < t.length(t.at)
+		if hasNewEnd || !d.Unchanged(checkedAt, was.From-1, was.To+1) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g Guard) changesStart() bool { return len(g.Patches) > 0 && g.Patches[0].At == 0 }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -144,6 +145,51 @@ func TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft(t *testing.T) {
 			}
 			for s.Settle(s.Version()); s.Tidy(); {
 			}
+		}
+	}
+}
+
+// A suggestion with no margins has its surroundings checked before the request is logged. Bob's edit comes between that and the decision.
+func TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck(t *testing.T) {
+	middle, whole := text.Patch{At: 4, Delete: 2, Insert: "45"}, text.Patch{Delete: 11, Insert: "free"}
+	for _, c := range []struct {
+		suggested, racing text.Patch
+		want              Act
+	}{
+		{middle, text.Patch{At: 6, Insert: "0"}, Cleared},
+		{middle, text.Patch{At: 4, Insert: "1"}, Cleared},
+		{middle, text.Patch{At: 6, Delete: 1}, Cleared},
+		{middle, text.Patch{At: 3, Delete: 1}, Cleared},
+		{whole, text.Patch{Insert: "Do not "}, Cleared},
+		{whole, text.Patch{At: 11, Insert: " late"}, Cleared},
+		{middle, text.Patch{At: 5, Insert: "0"}, Outdated},
+		{middle, text.Patch{At: 7, Insert: "working "}, Accepted},
+		{middle, text.Patch{Delete: 3, Insert: "owe"}, Accepted},
+	} {
+		s := newSheet("påy 30 days")
+		s.suggest("a:1", c.suggested)
+		checked := s.newest().Find("a:1", Everywhere)
+		checked.CheckedAt = s.Version()
+		s.edit(text.Edit{Pins: checked.RequestPins(Accepted, text.Author{Name: "cat"})})
+		s.edit(text.Edit{Author: text.Author{Name: "bob"}, Patches: []text.Patch{c.racing}})
+		if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return true }).Verdict; got != c.want {
+			t.Errorf("%+v: it is %s", c, got)
+		}
+	}
+}
+
+// Its words have not changed, and edits of one author never conflict.
+func TestBugAnOldSuggestionIsOutdatedByItsOwnAuthorsDeletionBesideIt(t *testing.T) {
+	known.Bug(t, "known-2", "it is outdated")
+	for _, beside := range []text.Patch{{At: 6, Delete: 5}, {At: 3, Delete: 1}} {
+		s, author := newSheet("påy 30 days"), text.Author{Name: "Åsa"}
+		old := Suggestion{ID: "a:1", Mode: Suggest, Author: author, Base: s.Version()}
+		old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
+		s.edit(text.Edit{Pins: old.Pins()})
+		s.edit(text.Edit{Author: author, Patches: []text.Patch{beside}})
+		s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
+		if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != Accepted {
+			t.Errorf("after %+v by its own author it is %s", beside, got)
 		}
 	}
 }

@@ -41,6 +41,9 @@ type Suggestion struct {
 	Base     mesh.Vector
 	Conflict text.ConflictID
 
+	// CheckedAt is for a request to accept a suggestion that has Surroundings. It is a version in which no unseen edit lies there.
+	CheckedAt mesh.Vector
+
 	head       text.PlacedPin
 	hasMargins bool
 	margins    []text.PlacedPin // once the deciding site has placed them
