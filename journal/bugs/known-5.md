@@ -34,3 +34,15 @@ A new field. A long deletion keeps a second copy of its words for as long as it 
 - **Keeping every base.** After 1,000,000 edits of `BenchmarkPeak` the text took 94 MB for 73, which is some gigabytes a day. The run of 3,000,000 was given up after eleven minutes.
   Under the brief's load, with nobody settling, the contract would fill its share of memory within hours, and then refuse all edits.
 - On paper: the text's own tombstones are purged at different times at each site. The history has the words, but expires, and is 503 for minutes after a refill, so one version would not have one list.
+
+## Found by an independent check
+
+The fix made two new bugs, both shown on real nodes at `--memory 512MB`.
+
+- **A document that was full of pastes refused any deletion of over 5,000 characters**, with 413, since its quote made it a large edit. Such an edit may now take a document half of the way from the limit for pastes to that for typing.
+  `TestADocumentThatIsFullOfPastesTakesALongDeletion`. Repeated deletions still stop short of everybody's typing.
+- **A listing passed the budget.** With 17 deletions of the whole contract, each on its own base, one conflict was 102 MB of JSON, and six listings took a node to 496 MiB. `original` now ends after 8 MiB, and so do the rivals' `deleted` together, and the conflict says that it is cut.
+  The same attack then gives 17 MB and 268 MiB. `TestAConflictOfManyLongDeletionsIsListedWithinABound`.
+
+A text of control characters is six times as long in JSON. Six such listings at once still took a node to 569 MiB under `--insecure`, which counts no answer against a credential. That was not tried with security on.
+The deletions alone, compressible or not, kept every node under 170 MiB, and a wiped site was refilled. A settlement gets 413 once they have filled the document.

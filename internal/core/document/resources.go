@@ -75,9 +75,13 @@ const (
 
 // MaxWeight is the weight to which an edit of the given size may take its document.
 // Large edits stop short of the limit, so that one client's pastes cannot end everybody's typing.
+// One that is large only for the words that it deletes may go half of the rest of the way, so that those pastes can be taken out again.
 func (r *Resources) MaxWeight(size Size) int {
-	if size.Weight() <= smallEdit {
-		return r.limit / 2
+	switch typing := r.limit / 2; {
+	case size.Weight() <= smallEdit:
+		return typing
+	case size.Weight()-size.quoted() <= smallEdit:
+		return (typing + r.MaxWeightBesideTyping()) / 2
 	}
 	return r.MaxWeightBesideTyping()
 }

@@ -220,6 +220,23 @@ func TestPastesStopShortOfTheWeightAtWhichTypingDoes(t *testing.T) {
 	}
 }
 
+// A long deletion weighs what it quotes, and is what somebody does next when a paste has been refused.
+func TestADocumentThatIsFullOfPastesTakesALongDeletion(t *testing.T) {
+	r := newRig(t, 16<<20)
+	for i := 0; i < 100 && codeOf(r.insert(fmt.Sprint("paste:", i), strings.Repeat("x", 100_000))) == "ok"; i++ {
+	}
+	deletion := Edit{Doc: "lease", Base: r.ask(&Create{Doc: "lease"}).Version, Patches: []text.Patch{{Delete: 100_000}}}
+	taken, refused := -1, "ok"
+	for ; refused == "ok" && taken < 100; taken++ {
+		again := deletion
+		again.ID = fmt.Sprint("cut:", taken+1)
+		refused = codeOf(r.ask(&again))
+	}
+	if typed := codeOf(r.insert("typist:1", "a")); taken == 0 || refused != "too_large" || typed != "ok" {
+		t.Errorf("%d deletions were taken, the next got %s, and a keystroke then got %s", taken, refused, typed)
+	}
+}
+
 // Only further edits make those versions expire, so a refusal would last for a week.
 func TestTheVersionsThatADocumentMustKeepDoNotFillIt(t *testing.T) {
 	r := newRig(t, 512<<10)

@@ -310,6 +310,29 @@ func TestAConflictQuotesTheWholeContract(t *testing.T) {
 	}
 }
 
+// Each rival deletes the whole contract, on a base of its own.
+func TestAConflictOfManyLongDeletionsIsListedWithinABound(t *testing.T) {
+	const rivals = 6
+	contract := strings.Repeat("Pay now. ", 350_000)
+	r := newRivalry(contract)
+	bases := []mesh.Vector{firstVersion}
+	for i := range rivals - 1 {
+		r.edit("typist", r.Version(), Patch{At: 100 + 9*i, Insert: "é"}, nil)
+		bases = append(bases, r.Version())
+	}
+	for i, base := range bases {
+		r.edit(fmt.Sprint("rival", i), base, Patch{Delete: r.Len(base)}, nil)
+	}
+	c := r.conflicts()[0]
+	bytes := len(c.Original)
+	for _, rival := range c.Rivals {
+		bytes += len(rival.Deleted)
+	}
+	if bytes > 2*maxListedDeletions+100 || !c.Cut || !strings.HasPrefix(c.Original, contract) {
+		t.Errorf("it has %d bytes, of which %d are its original, and cut is %v", bytes, len(c.Original), c.Cut)
+	}
+}
+
 // An image packs such quotes into almost nothing, and a sweep then opens them all.
 func TestQuotesCountInTheWeightHoweverWellTheyCompress(t *testing.T) {
 	const length, times = 60_000, 200

@@ -37,15 +37,36 @@ func (e *Edit) quoteDeletion(p Patch, deleted []byte) string {
 }
 
 // quoteShort cuts words that are too long to keep, and marks the cut.
-func quoteShort(words string) string {
-	if len(words) <= cutQuote {
+func quoteShort(words string) string { return cutTo(cutQuote, words) }
+
+func cutTo(bytes int, words string) string {
+	if len(words) <= bytes {
 		return words
 	}
-	n := cutQuote
-	for !utf8.RuneStart(words[n]) {
-		n--
+	for !utf8.RuneStart(words[bytes]) {
+		bytes--
 	}
-	return words[:n] + cutMark
+	return words[:bytes] + cutMark
+}
+
+// maxListedDeletions bounds the bytes of a conflict's original, and those of what its rivals deleted, all together.
+// Each of many rivals may have deleted the whole document, and a listing copies all their words.
+const maxListedDeletions = 2 * MaxQuotedDeletion
+
+// allowance is what is left of that.
+type allowance int
+
+// take gives as much of some pieces as it allows.
+func (a *allowance) take(pieces []string) []string {
+	for i, piece := range pieces {
+		if len(piece) > int(*a) {
+			last := cutTo(int(*a), piece)
+			*a = 0
+			return append(pieces[:i:i], last)
+		}
+		*a -= allowance(len(piece))
+	}
+	return pieces
 }
 
 // mayBeCut is true of every quote that was cut, even after it has been joined with others.

@@ -318,7 +318,8 @@ func (s *rivalSet) original() string {
 			pieces, seen[q.text] = append(pieces, q.text), true
 		}
 	}
-	return strings.Clone(strings.Join(withoutContained(pieces), ellipsis))
+	left := allowance(maxListedDeletions)
+	return strings.Clone(strings.Join(left.take(withoutContained(pieces)), ellipsis))
 }
 
 // maxCompared bounds the bytes that withoutContained reads.
@@ -344,17 +345,22 @@ func withoutContained(pieces []string) (kept []string) {
 
 // mayBeCut reports whether a trimmed set has reached any bound on its words.
 func (s *rivalSet) mayBeCut() bool {
-	bases := 0
+	bases, deleted := 0, 0
 	for i, q := range s.quotes {
 		bases += bit(i == 0 || q.base != s.quotes[i-1].base)
+		deleted += len(q.text)
 		if bases == maxBases || mayBeCut(q.text) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.latest, func(r rival) bool {
+	for _, r := range s.latest {
 		words := r.wording()
-		return mayBeCut(words.deleted) || mayBeCut(words.inserted)
-	})
+		deleted += len(words.deleted)
+		if mayBeCut(words.deleted) || mayBeCut(words.inserted) {
+			return true
+		}
+	}
+	return deleted > maxListedDeletions
 }
 
 const ellipsis = " … "
@@ -362,6 +368,7 @@ const ellipsis = " … "
 // rivals lists a trimmed set's edits, earliest first.
 func (s *rivalSet) rivals() (rivals []Rival) {
 	var inserted, deleted []string
+	left := allowance(maxListedDeletions)
 	joined := func(pieces []string) string {
 		return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
 	}
@@ -369,7 +376,7 @@ func (s *rivalSet) rivals() (rivals []Rival) {
 		words := r.wording()
 		inserted, deleted = append(inserted, words.inserted), append(deleted, words.deleted)
 		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {
-			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), joined(inserted), joined(deleted)})
+			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), joined(inserted), joined(left.take(deleted))})
 			inserted, deleted = inserted[:0], deleted[:0]
 		}
 	}
