@@ -23,3 +23,4 @@ A node need not restart to hold such a history: a site that an override left out
 - A watcher that had been sent those words was never sent anything again. It now gets a reset.
 
 `TestARunningNodeDropsTheTextThatAnOverrideGaveUp` failed in both ways before.
+The pool, its limit, a budget, an erasure and the list of documents all went back at that node as they should.

@@ -61,7 +61,11 @@ func TestARunningNodeDropsTheTextThatAnOverrideGaveUp(t *testing.T) {
 	})
 	var watched atomic.Value
 	watched.Store("")
-	clients.Go(func() { watchVersions(t.Context(), n, &watched) })
+	clients.Go(func() {
+		for ; watched.Load() == "" && t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) { // It may be refused at first.
+			watchVersions(t.Context(), n, &watched)
+		}
+	})
 	eventually(t, "the watch begin", func() bool { return watched.Load() != "" })
 
 	c.Isolate(lab.Group{n}, lab.Reset)
