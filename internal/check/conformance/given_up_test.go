@@ -227,7 +227,7 @@ func (s *scenario) useOld(clients *sync.WaitGroup, nodes lab.Group) {
 				"GET " + path + "?after=" + v:           "",
 				"GET " + path + "/passages?at=" + v:     "",
 				"GET " + path + "/search?q=new&at=" + v: "",
-				"GET " + path + "/redline" + v:    "",
+				"GET " + path + "/redline?from=" + v:    "",
 				"PUT " + path + "/versions/v" + id:      fmt.Sprintf(`{"version":%q}`, v),
 				"POST " + path + "/replace":             fmt.Sprintf(`{"id":"quoter:%s","base":%q,"old":"d","new":"astray","to":7}`, id, v),
 			} {
