@@ -37,6 +37,7 @@ var commands = map[string]func(*scenario, command){
 
 	"reserve":   (*scenario).reserve,
 	"unreserve": (*scenario).unreserve,
+	"owe":       (*scenario).owe,
 	"limit":     (*scenario).setLimit,
 
 	"drop":    (*scenario).addRule,
@@ -191,6 +192,10 @@ func (s *scenario) reserve(c command) {
 
 func (s *scenario) unreserve(c command) {
 	s.callPool(c, pool.Request{Kind: pool.Release, Hold: c.words[1]})
+}
+
+func (s *scenario) owe(c command) {
+	s.callPool(c, pool.Request{Kind: pool.Owe, Hold: c.words[1], Tokens: c.number("cost", 1), TTL: time.Hour, Model: "m"})
 }
 
 // setLimit counts in the scenario's shard's tokens, as begin does.
