@@ -23,3 +23,6 @@ Two new kinds of op, and a field in an ask. Books that had already come to diffe
 The original reproductions pass, and the tests that replace them differ only in names and comments. A reading of the fix found no way past it.
 
 Since [spend-13](spend-13.md), a hold of a fifth of the pool under a default credential first asks the other sites, and misses the window. So the test's agent now has no bound on its tokens.
+
+Since [replication-9](replication-9.md), the nearest site shows an entry a round trip later, and the test passed even without the fix. It now uses links of 5, 25 and 170 ms and later moments, and without the fix the ledgers again came to 1,200,000.
+Its other case, on the standard links with one slow for a second, is now the simulator's scenario `bug-pass-of-a-hold-moves-a-debt`. That holds messages back to fix the order, and fails every time without the fix.
