@@ -53,8 +53,13 @@ func startFirm(t *testing.T) firm {
 
 func (f firm) node(i int) *lab.Node { return f.Nodes[i%len(f.Nodes)] }
 
-func (f firm) do(node int, credential, request, body string) labtest.Reply {
-	return f.Do(f.node(node), credential, request, body)
+// do repeats a request while the answer is 503. No node fails here, so one that gets no answer is not repeated.
+func (f firm) do(node int, credential, request, body string) (r labtest.Reply) {
+	f.Eventually(request+" to be answered", func() bool {
+		r = f.Once(f.node(node), credential, request, body)
+		return r.Status != http.StatusServiceUnavailable
+	})
+	return r
 }
 
 func (f firm) open(node int, credential, request, body string) *http.Response {
