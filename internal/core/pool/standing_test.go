@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -96,8 +97,8 @@ func TestAChangeOfTheLimitSkipsNoComingDateBeforeARewind(t *testing.T) {
 	}
 }
 
-// The site whose log begins each day is lost just before midnight. The other two wait for one view change, and no longer.
-func TestTwoSitesBeginADayWithoutTheLimitsOwner(t *testing.T) {
+// rewoundEvening returns a world whose day has gone back, just before a midnight.
+func rewoundEvening(t *testing.T) *world {
 	const period = 8 * time.Second
 	w := newWorld(t, 0, 1_000_000, period)
 	w.twoClocksErr = true
@@ -105,15 +106,36 @@ func TestTwoSitesBeginADayWithoutTheLimitsOwner(t *testing.T) {
 		w.sites[1].skew, w.sites[2].skew = skew, skew
 		w.run(3700 * ms)
 	}
-	yesterday := w.today()
-	if yesterday.Rewinds() == 0 {
+	if w.today().Rewinds() == 0 {
 		t.Fatal("the day did not go back")
 	}
+	return w
+}
+
+func (w *world) wantPromptEditAfter(yesterday Day) {
+	if c := w.call(17, 1, charge(1)); c.outcome != acknowledged || c.day <= yesterday || c.waited > 1500*ms {
+		w.t.Errorf("an edit just after midnight %s after %v, on day %d", c.outcome, c.waited, c.day)
+	}
+}
+
+// The site whose log begins each day is lost just before midnight. The other two wait for one view change, and no longer.
+func TestTwoSitesBeginADayWithoutTheLimitsOwner(t *testing.T) {
+	w := rewoundEvening(t)
+	yesterday := w.today()
 	w.isolate(0)
 	w.run(200 * ms)
-	if c := w.call(17, 1, charge(1)); c.outcome != acknowledged || c.day <= yesterday || c.waited > 1500*ms {
-		t.Errorf("an edit just after midnight %s after %v, on day %d", c.outcome, c.waited, c.day)
-	}
+	w.wantPromptEditAfter(yesterday)
+}
+
+// That site is slow, but heard, so no view leaves it out.
+func TestBugTwoSitesWaitAtMidnightForASlowOwnerOfTheLimit(t *testing.T) {
+	known.Bug(t, "spend-new-4", "an edit just after midnight acknowledged after")
+	w := rewoundEvening(t)
+	w.slow[0] = 900 * ms
+	w.run(w.period)
+	yesterday := w.today()
+	w.run(200 * ms)
+	w.wantPromptEditAfter(yesterday)
 }
 
 // Lowerings move tokens for later dates, and destroy them, so a lost give has nothing left to be put back from.

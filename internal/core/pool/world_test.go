@@ -33,9 +33,10 @@ type world struct {
 	sites        [mesh.Sites]*site
 	replicas     [accounts]*replica
 	cut          [mesh.Sites][mesh.Sites]bool
-	loss         float64       // Of every message. As many again are repeated.
-	jitter       time.Duration // Reorders them.
-	twoClocksErr bool          // Otherwise a change of the limit must reach every later date.
+	slow         [mesh.Sites]time.Duration // Added to both ways of each of its links.
+	loss         float64                   // Of every message. As many again are repeated.
+	jitter       time.Duration             // Reorders them.
+	twoClocksErr bool                      // Otherwise a change of the limit must reach every later date.
 	views        uint64
 	audit        audit
 	asks         int
@@ -89,6 +90,7 @@ func (w *world) send(from, to mesh.Site, deliver func()) {
 		}
 		delay = delays[from][third] + delays[third][to]
 	}
+	delay += w.slow[from] + w.slow[to]
 	copies := 1
 	if chance := w.rand.Float64(); chance < w.loss {
 		copies = 0
