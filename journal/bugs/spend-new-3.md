@@ -27,3 +27,6 @@ A page of spend may be short, or empty, and still have a `next`. One day's ledge
 
 ## Left as they are
 A clean stop breaks off running calls, which are then charged in full, as the contract allows. Reported debts are in no share of the memory, but they count against their credential's bound on holds ([spend-3](spend-3.md)).
+
+## Independent check
+By reading only. Edits, reservations and model calls now name the same agent, and a credential's name cannot have a slash, so nothing changes with security on.

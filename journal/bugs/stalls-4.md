@@ -42,3 +42,6 @@ While any shard awaits a snapshot, a text gets at most 8 MB for each round trip,
 
 ## Tried and failed
 The order of the texts alone gave 4.5 s, and with the bound on the logs 3.2 s. Letting the other texts' window start small changed little, since each new leader had filled it before the contract's snapshot came.
+
+## Independent check of the order of texts
+The four quick tests of the latest change fail without it, and a reading found no way for a fetch to wait for ever. No times were measured.

@@ -29,3 +29,5 @@ With both changes, texts and a replay can be counted at just over twice the shar
 The budget held on real processes, while one client read the heaviest document and its history in several ways at once: at most 339 of 400 MB with a text of 81 MB, and 445 of 512 MB with one of 96 MB, of which an expired version was replayed too.
 
 A second check found that nine eighths were too little at 256 MB: 45 MB and 17 for the job are more than 58. No test bounded the sum, and a replay of an old version was not bounded at all. The rules under "Fix" replace those.
+
+A third check saw the five quick tests of those rules fail without them. By reading only: the bound on a replay also ends the remaking of a lost image and the expiry of old history, and neither then says why. Both are tried again, and succeed on a larger budget.
