@@ -26,4 +26,4 @@ A site that asks only because it has lost its third did not take the others' awa
 ## Independent check
 On real processes with a bound of 250,000, one site reserved 50,000 to 240,000 while the third was killed, paused, unable to hear or to send, slow, or cut from that site alone. Two sites that raced across a cut link did not pass the bound.
 Every hold within the bound was granted, mostly within 0.4 s, unless the third site was slow. With 0.4 s more on its links, holds above a third took 0.8 s, and those in the last third got 503 for as long as that lasted, which is the cost above.
-`verify calls` found nothing, with one node a site and with two.
+`verify calls` found nothing in five runs, with one to three nodes a site. It has no security, so it does not reach these bounds.
