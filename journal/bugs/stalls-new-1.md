@@ -1,6 +1,6 @@
 # stalls-new-1: a busy contract's last edits replay ten times slower than is expected, so a return is late
 
-**This is open.** The fix of [known-2](known-2.md) brought it in. It is the cost that [check-5](check-5.md) names: a stretch in which no old character is left.
+**Fixed for one author. Open where one author makes nearly all the edits, and another a few.** The fix of [known-2](known-2.md) brought it in. It is the cost that [check-5](check-5.md) names: a stretch in which no old character is left.
 
 ## How it showed
 On eight cores of a busy machine, with TLS, 25 MB/s and Peak going on throughout:
@@ -28,10 +28,25 @@ Those bases are up to two minutes old, and a busy clause has no such character. 
 Twice the donor also went unheard for 1.2 s while its chunks filled the link, and the fetch began again, which cost 0.2 to 0.3 s. Its control connection probably gets only the share of one bulk connection.
 
 ## Fix
-None was tried. Three directions:
-- Leave out of `unseenBetween` each edit of one patch whose claim opens at or after the left neighbour. It cannot be open from before, and if none is left there is nothing to search for.
-- End the search by the bases of those few edits, and not of all unseen ones.
-- Count in `Manifest.Replay` all the time that merges took. That brings more images.
+With security on, that load has one credential, and so one author. No edit is then born in conflict, which is what spares most edits the search. A document with one author is spared it too, but an image did not keep that fact.
+It is now worked out when the image is read. And a search no longer looks up the patches that both open and close within a leaf that it passes.
+
+The edits of such a run were replayed after an image of the first 340,000, once each, on a busy machine:
+
+| µs an edit, in three stretches | before | after |
+| --- | --- | --- |
+| one author | 77, 104, 61 | 19, 23, 23 |
+| each writer its own author, as in the brief | 21, 22, 29 | 20, 22, 24 |
+| one author, and another for one edit in 5,000 | 71, 108, 128 | 50, 71, 78 |
+
+The conflicts were the same before and after. In the last case, an edit of the first minutes took 100 to 220 µs.
 
 ## Tests
-`TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase`: such a search makes an edit 50 times slower.
+`TestAnImageKeepsThatItsLastPatchesHaveOneAuthor`. `TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase` shows what is left: such a search makes an edit tens of times slower.
+
+## Cost
+Reading an image looks at the records of its last author's patches once more.
+
+## Tried and failed
+Finding the straddled patches from the leaves between an edit's ends, with no search. It was exact, but the same edits have deleted neighbours, and made the same search for those: 105 µs for 99.
+Not tried: counting all the time of merges in `Manifest.Replay`, which brings more images.

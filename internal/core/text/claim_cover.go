@@ -189,7 +189,7 @@ func (s *coverSearch) advance(to address) {
 	for a := to; a != s.leaf && passed <= s.reach; {
 		a = s.preceding(a)
 		l := s.leafAt(a)
-		s.gather(open, l, endSlot)
+		s.gatherCrossing(open, l)
 		passed = s.passed(passed, l, len(l.segments))
 	}
 	if passed <= s.reach {
@@ -211,6 +211,24 @@ func (s *coverSearch) gather(found reaching, l *leaf, before slot) {
 			found[c.patch()] |= c.claimant
 		}
 	}
+}
+
+// gatherCrossing is gather for a whole leaf. It passes over the patches that both open and close there, as most do, since a look at a record is a cache miss.
+func (s *coverSearch) gatherCrossing(found reaching, l *leaf) {
+	var run claimant // the last claims, which are of one patch
+	flush := func() {
+		if run&(opens|closes) != opens|closes && run.is(opens|closes|solid) && s.mayBeRival(s.own, run) {
+			found[run.patch()] |= run
+		}
+	}
+	for c := range l.claims.since(s.oldest, startSlot-1, endSlot) {
+		if c.patch() != run.patch() {
+			flush()
+			run = 0
+		}
+		run |= c.claimant
+	}
+	flush()
 }
 
 func (s *coverSearch) baseOf(id patchID) mesh.Vector {

@@ -116,3 +116,18 @@ func TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase(t *testing.T) {
 		t.Errorf("%d edits take %v, and %v beside a patch on a base from before the paste", late, usual, slowed)
 	}
 }
+
+// Otherwise a site that has just loaded a document would search for rivals with each edit, though one credential has made them all.
+func TestAnImageKeepsThatItsLastPatchesHaveOneAuthor(t *testing.T) {
+	r := newRivalry("within 30 days")
+	r.edit("bob", firstVersion, Patch{Insert: "Pay "}, nil)
+	var bases []mesh.Vector
+	for range 20_000 {
+		bases = append(bases, r.Version())
+		r.edit("ann", r.Version(), Patch{Insert: "x"}, nil)
+	}
+	log := &must(Decode(r.Freeze().Encode())).patches.log
+	if !log.hasOnlyAuthorOutside(bases[10_000]) || log.hasOnlyAuthorOutside(firstVersion) {
+		t.Errorf("only Ann is known to have written since %v", log.streak.after)
+	}
+}

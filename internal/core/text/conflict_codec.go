@@ -322,6 +322,9 @@ func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
 		r.fail(wire.ErrMalformed)
 	}
 	r.decodeParts(uint64(len(groups)), claimColumns, func(i int, p part) error { return t.decodeClaims(p, groups[i], t.log.page(0).first) })
+	if r.err == nil {
+		t.restoreStreak()
+	}
 }
 
 func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {

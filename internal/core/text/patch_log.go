@@ -19,7 +19,7 @@ type patchLog struct {
 	streak streak
 }
 
-// streak is the last patches, which have one author. Images leave it out.
+// streak is the last patches, which have one author. Images leave it out: see restoreStreak.
 type streak struct {
 	hasBegun bool
 	author   authorCode

@@ -92,6 +92,21 @@ func (t *patchTable) index(id patchID) uint32 {
 
 func (t *patchTable) record(id patchID) patchRecord { return t.records.get(t.index(id)) }
 
+// restoreStreak is for a table that came in an image. Without its streak, each edit of a document's only author would search for others' patches.
+func (t *patchTable) restoreStreak() {
+	logged := t.log.page(0).first
+	if logged == t.end() || t.records.count == 0 {
+		return
+	}
+	t.log.streak = streak{hasBegun: true, author: t.record(t.end().plus(-1)).author}
+	for id := t.end().plus(-1); !id.before(logged) && !id.before(t.first()); id = id.plus(-1) {
+		if t.record(id).author != t.log.streak.author {
+			t.log.streak.after = t.log.page(t.log.pageOf(id)).upTo
+			return
+		}
+	}
+}
+
 func (t *patchTable) notesOf(id patchID) patchNotes {
 	if notes, ok := t.notes[id]; ok {
 		return notes
