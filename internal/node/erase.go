@@ -14,7 +14,7 @@ import (
 )
 
 // Erase removes a document with its companions, or one companion alone, and ends the document's holds.
-// When it returns, any site that has not heard of that says that it is stale. It takes up to a second longer than other calls.
+// When it returns, any site that has not heard of that says that it is stale. It takes ErasureWait longer than other calls.
 func (n *Node) Erase(ctx context.Context, doc string) error {
 	shard := mesh.ShardOf(doc)
 	if _, err := methodErase.on(ctx, n, shard, doc); err != nil {

@@ -47,7 +47,7 @@ var Standard = Tuning{
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, ViewChangeTimeout: 900 * time.Millisecond,
-	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second, ErasureWait: time.Second,
+	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second, ErasureWait: 2 * time.Second,
 
 	Tuning: document.Tuning{
 		WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,
