@@ -28,3 +28,11 @@ Sites send each other a few more small updates. A promise has a new field, and h
 
 ## Tried and failed
 Each longer wait for the third site broke promise 6, as the simulator judges it: without a limit 4 of 1,500 seeds stalled, and at 1.8 s 1 of 2,000.
+
+## Independent check
+The rule held. It was read against handoffs, late and continued votes, speculation, restarts and disks of format 8. 1,000 new seeds each of `TestSeeds` and the liveness runs passed, as did 200 of the latter with 120 ms on every link.
+
+Its tests had become weaker. Scenarios that let a site show an edit on its own vote no longer reached what they were written for, so six mutants that they had killed survived:
+`acknowledge-unvouched`, `any-registration-vouches`, `zombie-acknowledges`, `successor-votes`, `votes-after-promise-unreported` and `bug-reregistered-voter`.
+Five are killed again, by `vouch`, `vouch-by-a-successor`, `vouch-at-a-zombie`, `successor-does-not-vote` and `vote-after-promise-conflict`, and the last by `TestAProcessThatIsRegisteredAgainCannotAccountForItsSitesVotes`. `bug-stale-409` again shows the wrong 409 without its rule.
+`speculation-other-base` had stopped killing its two mutants for another reason: a stale site now logs nothing, in case it has missed an erasure. It now turns that wait off.
