@@ -11,6 +11,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
@@ -149,7 +150,7 @@ func (n *Node) openCopyHere(_ context.Context, q copyOf) (uint64, error) {
 
 // fullView fails unless this node has all of each shard, both before and after the instant that is viewed: every text, all history and the whole ledger.
 func (n *Node) fullView(shards placement.Set) (kv.View, error) {
-	hosts, _ := eachHere(n, shards, func(h *loop.Host) (*loop.Host, error) { return h, nil })
+	hosts, _ := eachHere(n, shards, func(_ mesh.Shard, h *loop.Host) (*loop.Host, error) { return h, nil })
 	check := func() error {
 		incomplete := shards.Len()
 		for _, h := range hosts {

@@ -8,15 +8,17 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// An answer that may be large is of one of these two kinds.
+// An answer that may be large is of one of these two kinds, or of both.
 type (
-	// inPieces takes as many bytes between nodes as it does in memory.
+	// inPieces takes as many bytes between nodes as it does in memory, unless it is also inJSON.
 	inPieces interface{ pieces() []memory.Piece }
 	// inJSON can take six bytes for each of its words'.
 	inJSON interface{ wordBytes() int }
 )
 
 func (p *ReviewPage) wordBytes() int { return p.Bytes }
+
+func (i *Inspected) wordBytes() int { return i.Answer.Bytes() }
 
 func (s *Structure) wordBytes() (bytes int) {
 	for _, p := range s.View.Paragraphs {
@@ -28,13 +30,13 @@ func (s *Structure) wordBytes() (bytes int) {
 // packedBytes is about the most that an answer's message takes, if that can be much.
 func packedBytes(answer any) (bytes int) {
 	switch a := answer.(type) {
+	case inJSON:
+		const copies = 2 // the JSON, and the message
+		bytes = copies * len(`\u0000`) * a.wordBytes()
 	case inPieces:
 		for _, piece := range a.pieces() {
 			bytes += piece.Bytes()
 		}
-	case inJSON:
-		const copies = 2 // the JSON, and the message
-		bytes = copies * len(`\u0000`) * a.wordBytes()
 	}
 	return bytes
 }

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -26,4 +28,14 @@ func TestMessagesThatAreStillOnTheirWayKeepANameFromPackingMore(t *testing.T) {
 		cancel()
 	}
 	runtime.KeepAlive(&messages)
+}
+
+func TestMatchesCountAsLongAsTheyMayBeInJSON(t *testing.T) {
+	matches := slices.Repeat([]clause.Match{{Before: strings.Repeat("\x01", 1000)}}, 100)
+	answer := &Inspected{Answer: clause.Answer{Found: clause.Found{Matches: matches}}}
+	var message wire.Writer
+	pack(&message, answer, time.Now())
+	if counted := packedBytes(answer); counted < len(message) {
+		t.Errorf("a message of %d bytes counts as %d", len(message), counted)
+	}
 }

@@ -171,7 +171,7 @@ func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPag
 		return err
 	})
 	if err == nil && page.Bytes > 2*pageBytes {
-		err = n.keepForwarded(memory.WithOwner(ctx, q.Caller), []memory.Piece{memory.Slice(page.Entries, page.Bytes)})
+		err = n.keepIfRoom(memory.WithOwner(ctx, q.Caller), []memory.Piece{memory.Slice(page.Entries, page.Bytes)})
 	}
 	page.Staleness = time.Since(asOf)
 	return page, err

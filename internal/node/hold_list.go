@@ -86,7 +86,7 @@ func (n *Node) Holds(ctx context.Context, q HoldQuery) (HoldPage, error) {
 
 func (n *Node) holdsHere(ctx context.Context, l holdListing) (all holdsFound, err error) {
 	inScope := func(doc string) bool { return auth.Scopes(l.Docs).Cover(doc) && !auth.Scopes(l.Except).Cover(doc) }
-	byShard, err := eachHere(n, l.Shards, func(h *loop.Host) (found holdsFound, err error) {
+	byShard, err := eachHere(n, l.Shards, func(_ mesh.Shard, h *loop.Host) (found holdsFound, err error) {
 		answer, err := h.Call(ctx, &replica.Holds{})
 		if err != nil {
 			return found, err

@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/turns"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -67,7 +68,17 @@ func (n *Node) inspectHere(ctx context.Context, q Inspection) (Inspected, error)
 		endTurn, err = n.takeTurn(ctx, q.Caller)
 		return err
 	})
+	if err == nil {
+		err = n.keepIfRoom(ctx, result.pieces())
+	}
 	return result, err
+}
+
+func (i *Inspected) pieces() []memory.Piece {
+	if headings := i.Answer.Outline.Headings; len(headings) > 0 {
+		return []memory.Piece{memory.Slice(headings, i.Answer.Bytes())}
+	}
+	return []memory.Piece{memory.Slice(i.Answer.Found.Matches, i.Answer.Bytes())}
 }
 
 // newHeavyWork keeps each caller's heavy work to a quarter of the cores.

@@ -117,7 +117,7 @@ type shardLedger struct {
 }
 
 func (n *Node) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
-	shards, err := eachHere(n, q.Shards, func(h *loop.Host) (shardLedger, error) {
+	shards, err := eachHere(n, q.Shards, func(_ mesh.Shard, h *loop.Host) (shardLedger, error) {
 		a, err := h.Call(ctx, &replica.Ledger{Day: q.Day})
 		return shardLedger{a.Charges, h}, err
 	})

@@ -39,7 +39,7 @@ func (n *Node) List(ctx context.Context, prefix, after string, limit int) ([]str
 }
 
 func (n *Node) listHere(ctx context.Context, l listing) ([]string, error) {
-	lists, err := eachHere(n, l.Shards, func(h *loop.Host) ([]string, error) {
+	lists, err := eachHere(n, l.Shards, func(_ mesh.Shard, h *loop.Host) ([]string, error) {
 		a, err := h.Call(ctx, new(l.List))
 		return a.Docs, err
 	})

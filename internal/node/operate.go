@@ -139,7 +139,7 @@ func (n *Node) callRoll() {
 func (n *Node) retire(ctx context.Context, shards placement.Set) {
 	ctx, cancel := context.WithTimeout(ctx, retireWithin)
 	defer cancel()
-	eachHere(n, shards, func(h *loop.Host) (retiring bool, err error) {
+	eachHere(n, shards, func(_ mesh.Shard, h *loop.Host) (retiring bool, err error) {
 		h.Do((*replica.Replica).Retire)
 		for retiring = true; retiring && err == nil; {
 			time.Sleep(reconciler.StepEvery)

@@ -134,7 +134,7 @@ func (m method[Q, A]) forward(ctx context.Context, n *Node, c *directory.Peer, q
 	}
 	err = unpack(r, &answer, sent)
 	if large, ok := any(&answer).(inPieces); ok && err == nil {
-		err = n.keepForwarded(ctx, large.pieces())
+		err = n.keepIfRoom(ctx, large.pieces())
 	}
 	return answer, err
 }
@@ -254,7 +254,7 @@ func atEachHostOf[A any](n *Node, site mesh.Site, ask func(*directory.Peer, plac
 }
 
 // eachHere calls f for several of this node's replicas at once. With an error, it still returns the other answers.
-func eachHere[A any](n *Node, shards placement.Set, f func(*loop.Host) (A, error)) (answers []A, err error) {
+func eachHere[A any](n *Node, shards placement.Set, f func(mesh.Shard, *loop.Host) (A, error)) (answers []A, err error) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for shard := range shards.Each() {
@@ -263,7 +263,7 @@ func eachHere[A any](n *Node, shards placement.Set, f func(*loop.Host) (A, error
 			h, failure := n.host(shard)
 			if failure == nil {
 				failure = problem.Surviving(func() (err error) {
-					answer, err = f(h)
+					answer, err = f(shard, h)
 					return err
 				})
 			}

@@ -45,7 +45,7 @@ func (n *Node) Staleness(ctx context.Context, doc string, fresh bool) (time.Dura
 // stalenessHere counts back from when the question came, so that it needs no common clock.
 func (n *Node) stalenessHere(ctx context.Context, q stalenessOf) (time.Duration, error) {
 	asked := n.clock.Now()
-	freshAt, err := eachHere(n, q.Shards, func(h *loop.Host) (mesh.Instant, error) {
+	freshAt, err := eachHere(n, q.Shards, func(_ mesh.Shard, h *loop.Host) (mesh.Instant, error) {
 		a, err := h.Call(ctx, &replica.Staleness{Fresh: q.Fresh})
 		return a.FreshAt, err
 	})

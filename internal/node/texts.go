@@ -122,8 +122,8 @@ func patchesPiece(patches []Patch) memory.Piece {
 	return memory.Slice(patches, inserted)
 }
 
-// keepForwarded counts an answer that another node has rendered, and refuses it if there is no room.
-func (n *Node) keepForwarded(ctx context.Context, pieces []memory.Piece) error {
+// keepIfRoom counts an answer that has been made already, as by another node, and refuses it if there is no room.
+func (n *Node) keepIfRoom(ctx context.Context, pieces []memory.Piece) error {
 	for _, piece := range pieces {
 		if n.budget.answers.Keep(memory.Owner(ctx), piece) {
 			continue

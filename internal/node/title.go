@@ -61,11 +61,13 @@ func (n *Node) Summaries(ctx context.Context, docs []string) ([]Summary, error) 
 
 func (n *Node) summariesHere(ctx context.Context, docs []string) ([]Summary, error) {
 	var shards placement.Set
+	var byShard [mesh.Shards][]string
 	for _, doc := range docs {
-		shards = shards.With(mesh.ShardOf(doc))
+		shard := mesh.ShardOf(doc)
+		shards, byShard[shard] = shards.With(shard), append(byShard[shard], doc)
 	}
-	lists, err := eachHere(n, shards, func(h *loop.Host) ([]Summary, error) {
-		a, err := h.Call(ctx, &replica.Summaries{Docs: docs})
+	lists, err := eachHere(n, shards, func(shard mesh.Shard, h *loop.Host) ([]Summary, error) {
+		a, err := h.Call(ctx, &replica.Summaries{Docs: byShard[shard]})
 		return a.Summaries, err
 	})
 	return slices.Concat(lists...), err

@@ -20,4 +20,8 @@ and `TestEveryRouteAndToolIsListedWithItsBounds`.
 
 ## Cost
 At each node a credential with the default bounds can have about nine full pages, sixteen ledgers or two backups on their way, and then gets 503.
-An administrator's walls and revocations are still bounded only by its rate.
+An administrator's revocations are still [bounded only by its rate](bounds-6.md).
+
+## Independent check
+The tests of ledgers and of control characters fail without their fixes. Floods of replaces, batches and lists of holds stayed within 512 MB.
+[Searches and lists of documents](bounds-3.md), [walls and ends of shares](bounds-4.md) and [streams](bounds-5.md) were not bounded.

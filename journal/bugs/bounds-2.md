@@ -14,3 +14,6 @@ A call carries its caller's name. A message of over 256 KB waits for room in a n
 
 ## Cost
 A call within a site has one more field. On a small budget, many large reads through a neighbour wait for collections, and get 503 after 3.4 s.
+
+## Independent check
+The test fails without the fix. [Searches had been left out](bounds-3.md). With the default budget and no security, 150 whole reads of 3 MB at once were all answered in node groups, as were 550 reads and watches of ranges.

@@ -16,3 +16,6 @@ Connections were [bounded before](security-6.md). Nobody waits over 3 s for a tu
 ## Cost
 The message that spreads a cursor has a fourth line.
 On a crowded machine a bystander's gaps still pass 500 ms. A document that two interruptions make seem heavy was not looked at.
+
+## Independent check
+Both tests fail without their fixes. Under one credential, or none, 400 searches, 150 watches and 550 reads of ranges at once got no refusal. Of 150 whole reads at once under one credential, up to 63 got 503.

@@ -16,3 +16,6 @@ since a snapshot lists it.
 ## Cost
 One credential can create only three quarters of a shard's documents. A checkpoint has a new field, and a forwarded creation names its creator.
 Documents that were erased in format 8 still count, as may one that is erased just before a crash.
+
+## Independent check
+Under `--insecure`, one client made 6,400 documents in one shard, and none was refused.

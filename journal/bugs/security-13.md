@@ -21,3 +21,6 @@ The audit log is still bounded only in its rate, at a record a second for each n
 
 ## Tried and failed
 Bounding only the edits. The index of the pasted document's history came 15 s later, and took all that had been left.
+
+## Independent check
+On disks of 256 MB, three floods with a restart of every node after each, and requests for the flooded document's history, left 104 MB. Another editor was never refused.

@@ -174,3 +174,27 @@ func moveCursors(ctx context.Context, c *client) error {
 	})
 	return nil
 }
+
+func searchEscapes(ctx context.Context, c *client) error {
+	doc := neighbour("searched", 0)
+	_, err := c.fill(ctx, doc, controls(1_000_000), 1)
+	if err == nil {
+		c.ignoreAll(ctx, doc, "/search?q=%01&limit=1000&context=1000")
+	}
+	return err
+}
+
+func listDocuments(ctx context.Context, c *client) error {
+	const documents = 2200
+	title := fmt.Appendf(nil, `{"title":%q}`, strings.Repeat("t", 240))
+	flood(ctx, manyConnections, func(site, n int) {
+		if n >= documents {
+			c.ignore(ctx, site, "GET /v1/docs?limit=1000&q=0", nil, 8*time.Second)
+			return
+		}
+		doc := fmt.Sprintf("%0128d", n)
+		c.create(ctx, site, doc)
+		c.send(ctx, site, "PUT /v1/docs/"+doc+"/title", title)
+	})
+	return nil
+}

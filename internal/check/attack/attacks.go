@@ -56,6 +56,9 @@ var All = []Attack{
 	{"ledgers", "charges with long names, and ledgers of them that are never read", auth.Agent, readLedgers, nil},
 	{"model-calls", "tiny model calls that lead to no edit, and some of 2 MB", auth.Agent, callModels, nil},
 	{"shares", "shares that are made, listed and ended", auth.Editor, shareAndUnshare, nil},
+	{"searches", "searches whose matches JSON makes six times as long, never read", auth.Editor, searchEscapes, nil},
+	{"document-lists", "thousands of documents with long names, and searches of their list", auth.Editor, listDocuments, nil},
+	{"walls", "walls that each name 1,000 people and 1,000 documents", auth.Administrator, raiseWalls, nil},
 }
 
 const (

@@ -61,3 +61,18 @@ func shareAndUnshare(ctx context.Context, c *client) error {
 	})
 	return nil
 }
+
+func raiseWalls(ctx context.Context, c *client) error {
+	thousandFrom := func(first int) string {
+		var names strings.Builder
+		for i := range 1000 {
+			fmt.Fprintf(&names, `,"%x"`, first+i)
+		}
+		return names.String()[1:]
+	}
+	docs := thousandFrom(0)
+	flood(ctx, 32, func(site, n int) {
+		c.send(ctx, site, fmt.Sprint("PUT /v1/admin/walls/w", n), fmt.Appendf(nil, `{"docs":[%s],"names":[%s]}`, docs, thousandFrom(1000*n)))
+	})
+	return nil
+}

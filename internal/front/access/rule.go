@@ -67,6 +67,16 @@ func (r Rule) Check() error {
 	return errors.Join(auth.CheckScopes(r.Docs), auth.CheckGroups(r.Groups))
 }
 
+// Weight is about the bytes that every node keeps for a wall.
+func (r Rule) Weight() int {
+	const ruleBytes, itemBytes, copies = 1 << 10, 128, 3
+	weight := ruleBytes + copies*len(r.Reason)
+	for _, item := range slices.Concat(r.Docs, r.Names, r.Groups) {
+		weight += itemBytes + copies*len(item)
+	}
+	return weight
+}
+
 // Equal compares everything.
 func (r Rule) Equal(other Rule) bool { return r.compare(other) == 0 }
 

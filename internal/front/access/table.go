@@ -16,7 +16,8 @@ type Table struct {
 	walls    map[subject][]*Rule // that stand
 	sharesBy map[string]int      // lifted ones too, since they are kept for ever
 	shares   int
-	proposed *Table // or nil; it never changes
+	wallsBy  map[string]int // their weight, likewise
+	proposed *Table         // or nil; it never changes
 }
 
 // SetProposed replaces the walls, and the ends of shares, that are enforced though they may yet be withdrawn. They are not listed.
@@ -38,7 +39,8 @@ func (t *Table) Apply(c Change) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.rules == nil {
-		t.rules, t.walls, t.sharesBy = map[string][]Change{}, map[subject][]*Rule{}, map[string]int{}
+		t.rules, t.walls = map[string][]Change{}, map[subject][]*Rule{}
+		t.sharesBy, t.wallsBy = map[string]int{}, map[string]int{}
 	}
 	rules := t.rules[c.Doc]
 	i, known := slices.BinarySearchFunc(rules, c, func(a, b Change) int { return a.compare(b.Rule) })
@@ -50,7 +52,12 @@ func (t *Table) Apply(c Change) {
 	}
 	if c.Doc == "" {
 		t.indexWall(t.rules[""][i])
-	} else if !c.Lifts {
+	}
+	switch {
+	case c.Lifts:
+	case c.Doc == "":
+		t.wallsBy[c.By] += c.Weight()
+	default:
 		t.sharesBy[c.By]++
 		t.shares++
 	}
@@ -164,4 +171,14 @@ func (t *Table) CountShares(name string) (own, all int) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.sharesBy[name], t.shares
+}
+
+// WeighWalls adds up the walls that a name has ever raised, and those that it has proposed.
+func (t *Table) WeighWalls(name string) int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.proposed == nil {
+		return t.wallsBy[name]
+	}
+	return t.wallsBy[name] + t.proposed.wallsBy[name]
 }

@@ -48,17 +48,20 @@ type server struct {
 	audit        AuditLog
 	metricsPages *metricsPages
 
-	bodies       *memory.Pool
-	largestBody  int // that one caller can find room for
-	members      *recent[[]member]
-	agents       *agentTotals
-	redlines     *turns.FairQueue
-	ledgerSums   *turns.FairQueue
-	versionLists *turns.PerCaller
-	gateway      *gateway.Gateway
-	cursors      *rooms
-	huge         *pacer
-	shed         *pacer
+	bodies        *memory.Pool
+	wallsUnderWay *memory.Pool
+	largestBody   int // that one caller can find room for
+	members       *recent[[]member]
+	agents        *agentTotals
+	redlines      *turns.FairQueue
+	ledgerSums    *turns.FairQueue
+	docLists      *turns.PerCaller
+	lifts         *turns.PerCaller
+	versionLists  *turns.PerCaller
+	gateway       *gateway.Gateway
+	cursors       *rooms
+	huge          *pacer
+	shed          *pacer
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
@@ -81,7 +84,8 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.redlines = newRedlineQueue()
 	s.policy = n.Policy()
 	s.ledgerSums = turns.NewFairQueue(1)
-	s.versionLists = turns.NewPerCaller(1)
+	s.wallsUnderWay, s.lifts = memory.NewPool(wallBytesUnderWay), turns.NewPerCaller(1)
+	s.docLists, s.versionLists = turns.NewPerCaller(1), turns.NewPerCaller(1)
 	s.gateway = gateway.New(ctx, n, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)

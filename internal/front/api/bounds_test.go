@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
@@ -128,4 +130,84 @@ func TestUnreadLedgersCountAgainstTheirReader(t *testing.T) {
 			t.Errorf("got %d, want %d", response.StatusCode, want)
 		}
 	}
+}
+
+// slowListNode notes whether two lists of documents were ever under way at once.
+type slowListNode struct {
+	*fakeNode
+	listing    atomic.Int64
+	overlapped atomic.Bool
+}
+
+func (n *slowListNode) List(ctx context.Context, prefix, after string, limit int) ([]string, error) {
+	if n.listing.Add(1) > 1 {
+		n.overlapped.Store(true)
+	}
+	defer n.listing.Add(-1)
+	time.Sleep(20 * time.Millisecond)
+	return n.fakeNode.List(ctx, prefix, after, limit)
+}
+
+func TestOneNamesListsOfDocumentsAreMadeOneAtATime(t *testing.T) {
+	r := newSecureRig(t)
+	slow, reader := &slowListNode{fakeNode: r.node}, r.as("mallory", auth.Reader, "*")
+	r.serveFrom(slow)
+	var lists sync.WaitGroup
+	for range 8 {
+		lists.Go(func() { r.wantAs(reader, "GET /v1/docs", "", 200) })
+	}
+	lists.Wait()
+	if slow.overlapped.Load() {
+		t.Error("two were made at once")
+	}
+}
+
+// slowPolicyNode takes a while over each change, and keeps the times of the lifts that it is offered.
+type slowPolicyNode struct {
+	*fakeNode
+	liftedAt map[time.Time]bool
+}
+
+type slowPolicy struct {
+	fakePolicy
+	liftedAt map[time.Time]bool
+}
+
+func (n slowPolicyNode) Policy() Policy { return slowPolicy{fakePolicy{n.fakeNode}, n.liftedAt} }
+
+func (l slowPolicy) Change(ctx context.Context, c access.Change) error {
+	time.Sleep(20 * time.Millisecond)
+	if c.Lifts {
+		l.with(func() { l.liftedAt[c.At] = true })
+	}
+	return l.fakePolicy.Change(ctx, c)
+}
+
+func TestCopiesOfARequestToEndAShareLeaveOneRecord(t *testing.T) {
+	r := newSecureRig(t)
+	slow, mallory := slowPolicyNode{r.node, map[time.Time]bool{}}, r.as("mallory", auth.Editor, "*")
+	r.serveFrom(slow)
+	r.wantAs(mallory, "PUT /v1/docs/contract/shares/s", `{"name":"ann","role":"reader"}`, 204)
+	var copies sync.WaitGroup
+	for range 8 {
+		copies.Go(func() { r.wantAs(mallory, "DELETE /v1/docs/contract/shares/s", "", 204) })
+	}
+	copies.Wait()
+	if len(slow.liftedAt) != 1 {
+		t.Errorf("there are %d records", len(slow.liftedAt))
+	}
+}
+
+func TestOneAdministratorsWallsAreBounded(t *testing.T) {
+	r := newSecureRig(t)
+	mallory := r.as("mallory", auth.Administrator, "*")
+	large := `{"docs":["a"` + strings.Repeat(`,"a"`, 999) + `],"names":["ann"]}`
+	const fit = 254
+	for i := range fit {
+		r.wantAs(mallory, fmt.Sprint("PUT /v1/admin/walls/w", i), large, 204)
+	}
+	r.wantAs(mallory, "PUT /v1/admin/walls/w0", large, 204)
+	r.wantAs(mallory, "DELETE /v1/admin/walls/w0", "", 204)
+	r.wantAs(mallory, "PUT /v1/admin/walls/more", large, 403)
+	r.wantAs(r.admin, "PUT /v1/admin/walls/more", large, 204)
 }

@@ -5,6 +5,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type listAnswer struct {
@@ -13,8 +16,14 @@ type listAnswer struct {
 	Stale bool     `json:"stale"`
 }
 
-// mostSearched is how many documents one request looks at. A search goes on in its next page.
-const mostSearched = 2000
+const (
+	// mostSearched is how many documents one request looks at. A search goes on in its next page.
+	mostSearched = 2000
+	// summaryBytes is about the most that a listed document takes in memory.
+	summaryBytes = 512
+)
+
+var errListsQueued = problem.New(problem.Overloaded, "you have too many lists of documents under way: try again shortly")
 
 var documentsParameters = append(slices.Clone(listParameters), parameter{"q", "string", "words that must all be in the name or the title, in any case"}, freshParameter)
 
@@ -27,21 +36,18 @@ func (s *server) list(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
 	candidates := limit
 	if len(words) > 0 {
 		candidates = mostSearched
 	}
-	names, more, err := s.visibleDocs(ctx, c.who, after, candidates)
+	summaries, next, err := s.summariesInTurn(c, after, candidates)
+	if err == nil {
+		err = c.chargeAnswer(len(summaries) * summaryBytes)
+	}
 	if err != nil {
 		return err
 	}
-	summaries, err := s.node.Summaries(ctx, names)
-	if err != nil {
-		return err
-	}
-	var answer listAnswer
+	answer := listAnswer{Next: next}
 	for _, summary := range summaries {
 		if doc := listedOf(summary); doc.matches(words) && c.who.sees(doc.Name) { // A wall may have come meanwhile.
 			answer.Docs = append(answer.Docs, doc)
@@ -49,11 +55,29 @@ func (s *server) list(c *call) error {
 	}
 	if len(answer.Docs) > limit {
 		answer.Docs, answer.Next = answer.Docs[:limit], answer.Docs[limit-1].Name
-	} else if more {
-		answer.Next = names[len(names)-1]
 	}
 	answer.Stale = c.stale()
 	return c.reply(answer)
+}
+
+// summariesInTurn makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
+func (s *server) summariesInTurn(c *call, after string, limit int) (summaries []node.Summary, next string, err error) {
+	ctx, cancel := c.deadline()
+	defer cancel()
+	endTurn, err := s.docLists.Take(ctx, c.who.name())
+	if err != nil {
+		return nil, "", errListsQueued
+	}
+	defer endTurn()
+	names, more, err := s.visibleDocs(ctx, c.who, after, limit)
+	if err != nil {
+		return nil, "", err
+	}
+	if more {
+		next = names[len(names)-1]
+	}
+	summaries, err = s.node.Summaries(ctx, names)
+	return summaries, next, err
 }
 
 // visibleDocs gives, in order, up to limit of the caller's documents that sort beyond after.

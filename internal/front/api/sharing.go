@@ -19,6 +19,15 @@ const (
 	sharesInAll   = 20_000
 )
 
+const (
+	// Walls are kept for ever too. They have no bound in all, so that no administrator can keep another from raising one.
+	wallBytesPerName = 32 << 20
+	// wallBytesUnderWay is for those that have been let in, and may not yet count.
+	wallBytesUnderWay = 4 << 20
+)
+
+var errWallsUnderWay = problem.New(problem.Overloaded, "too many walls are being raised at once: send this one again in a moment")
+
 type shareRequest struct {
 	Name  string    `json:"name,omitzero" jsonschema:"a person or an agent"`
 	Group string    `json:"group,omitzero" jsonschema:"or a group"`
@@ -81,7 +90,12 @@ func (s *server) raiseWall(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	return s.makeRule(c, access.Rule{Docs: request.Docs, Names: request.Names, Groups: request.Groups, Reason: request.Reason})
+	rule := access.Rule{Docs: request.Docs, Names: request.Names, Groups: request.Groups, Reason: request.Reason}
+	if !s.wallsUnderWay.Take(c.who.name(), rule.Weight()) {
+		return errWallsUnderWay
+	}
+	defer s.wallsUnderWay.Give(c.who.name(), rule.Weight())
+	return s.makeRule(c, rule)
 }
 
 func describeRule(r access.Rule) string {
@@ -108,12 +122,22 @@ func (s *server) makeRule(c *call, rule access.Rule) error {
 		return problem.New(problem.IDReused, "%s was made with other terms, or has been lifted: choose a new ID", rule.ID)
 	case !c.who.isAdministrator() && (own >= sharesPerName || all >= sharesInAll):
 		return problem.New(problem.Forbidden, "a name may make %d shares, and all together %d: ask an administrator to make this one", sharesPerName, sharesInAll)
+	case rule.Doc == "" && change.By != "" && s.policy.Access().WeighWalls(change.By) >= wallBytesPerName:
+		return problem.New(problem.Forbidden, "this name's walls, with those that were lifted, have all the memory that one name's may: raise this one under another administrator's name")
 	}
 	return s.changeRules(c, change)
 }
 
 // liftRule ends a document's share, or a wall if the route has no document.
+// Copies of a request take turns, so that the later ones offer the first's record again, and add none of their own.
 func (s *server) liftRule(c *call) error {
+	ctx, cancel := c.deadline()
+	defer cancel()
+	endTurn, err := s.lifts.Take(ctx, c.who.name()+"\n"+c.doc+"\n"+c.r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	defer endTurn()
 	changes, err := s.findRule(c)
 	if err != nil {
 		return err

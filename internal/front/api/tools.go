@@ -18,7 +18,6 @@ const (
 	maxWords     = 1000 // bytes of a search
 	maxContext   = 1000
 	usualContext = 60
-	headingBytes = 128
 )
 
 // inspect puts a question about the range and the version that a read asks for.
@@ -30,6 +29,9 @@ func (s *server) inspect(c *call, read node.Read, question clause.Question) (sta
 	ctx, cancel := c.deadline()
 	defer cancel()
 	result, err := s.node.Inspect(ctx, node.Inspection{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(), Question: question})
+	if err == nil {
+		err = c.chargeAnswer(result.Answer.Bytes())
+	}
 	return stateOf(result.Of, 0), result.Answer, err
 }
 
@@ -46,9 +48,6 @@ func (s *server) outline(c *call) error {
 		return q.err
 	}
 	seen, answer, err := s.inspect(c, read, clause.Question{Outline: &query})
-	if err == nil {
-		err = c.chargeAnswer(len(answer.Outline.Headings) * headingBytes)
-	}
 	if err != nil {
 		return err
 	}
@@ -74,9 +73,6 @@ func (s *server) search(c *call) error {
 		return q.err
 	}
 	seen, answer, err := s.inspect(c, read, clause.Question{Search: &query})
-	if err == nil {
-		err = c.chargeAnswer(len(answer.Found.Matches) * (2*query.Context + len(query.Words)))
-	}
 	if err != nil {
 		return err
 	}

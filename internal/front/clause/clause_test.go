@@ -142,3 +142,11 @@ func TestOnlyHeavyQuestionsWaitAndARefusalEndsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortTextWithAMatchAtEveryCharacterIsHeavy(t *testing.T) {
+	v, refused := written(strings.Repeat("a", 100_000)), errors.New("refused")
+	question := Question{To: math.MaxInt, Search: &SearchQuery{Words: "a", Limit: 1}}
+	if _, err := Ask(v.doc.Freeze().Reader(v.at), nil, question, func() error { return refused }); err != refused {
+		t.Errorf("it took no turn: %v", err)
+	}
+}

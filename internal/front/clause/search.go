@@ -114,6 +114,9 @@ func (w *window) slide() {
 	w.at, w.counted = 0, 0
 }
 
+// occurrenceWork is about what it costs to stop at an occurrence, in bytes gone through. A text may have one at every byte.
+const occurrenceWork = 64
+
 // occurrences yields a window at each place where some words occur. After each, it goes on step bytes further.
 func (t *scan) occurrences(words string, matchCase bool, step, from, to int) iter.Seq[*window] {
 	wanted := []byte(words)
@@ -132,7 +135,7 @@ func (t *scan) occurrences(words string, matchCase bool, step, from, to int) ite
 					return true
 				}
 				w.at += i
-				if !yield(w) {
+				if !t.spend(occurrenceWork) || !yield(w) {
 					return false
 				}
 				w.at += step

@@ -26,6 +26,18 @@ type Answer struct {
 	Places  Places  `json:",omitempty"`
 }
 
+// Bytes is about what the headings and the matches take in memory. There are only a few places.
+func (a Answer) Bytes() (bytes int) {
+	const itemBytes = 96
+	for _, h := range a.Outline.Headings {
+		bytes += itemBytes + len(h.Label) + len(h.Title)
+	}
+	for _, m := range a.Found.Matches {
+		bytes += itemBytes + len(m.Before) + len(m.Text) + len(m.After) + len(m.Heading) + len(m.Label)
+	}
+	return bytes
+}
+
 // maxLength is in code points: ten times the 3 MB contract.
 const maxLength = 32 << 20
 

@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"io"
+	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,4 +46,33 @@ func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnceAndAgainLater(t *testing.T) {
 			t.Errorf("%v: %d cancellations at once and %d in all, and %d bytes are kept", err, atOnce, pool.cancellations.Load(), share.Used())
 		}
 	})
+}
+
+// willingPool grants every hold.
+type willingPool struct{ Pool }
+
+func (willingPool) OweCall(context.Context, node.ModelCall, int64, time.Duration) (string, error) {
+	return "reservation", nil
+}
+
+func (willingPool) ReportCall(context.Context, node.ModelCall, int64, time.Duration) error {
+	return nil
+}
+
+func TestAStreamEndsAtAnEventForWhichThereIsNoMemory(t *testing.T) {
+	event := `data: {"choices":[{"delta":{"content":"` + strings.Repeat("a", 1<<20) + `"}}]}` + "\n\n"
+	model := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		io.WriteString(w, event+"data: [DONE]\n\n")
+	}))
+	defer model.Close()
+	provider, _ := NewProvider(model.URL, "key")
+	for room, wantWhole := range map[int]bool{2 << 20: false, 8 << 20: true} {
+		g, w := New(t.Context(), willingPool{}, memory.NewPool(room), Providers{"openai": provider}), httptest.NewRecorder()
+		err := g.Serve(w, Request{Dialect: OpenAI, Body: []byte(`{"model":"m","stream":true}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
+		got := w.Body.String()
+		if err != nil || strings.HasPrefix(got, event) != wantWhole || strings.Contains(got, "event: error") == wantWhole {
+			t.Errorf("with %d bytes of room: %v, %.100q", room, err, got)
+		}
+	}
 }

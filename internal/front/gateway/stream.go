@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"io"
 	"net/http"
 	"time"
@@ -56,7 +57,7 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	defer s.silence.Stop()
 	m, events := c.Dialect.newMeter(c.bounded), bufio.NewScanner(s)
 	events.Buffer(make([]byte, 4096), maxAnswer)
-	events.Split(scanEvent)
+	events.Split(c.scanIfRoom)
 	var lastEvent []byte
 	for lastEvent == nil && events.Scan() {
 		s.events++
@@ -78,6 +79,23 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	s.silence.Reset(time.Second)
 	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
 	return a.finish()
+}
+
+const (
+	// shortEvent fits in callBytes.
+	shortEvent = 8 << 10
+	// eventCopies are the scanner's buffer, which doubles, the event's data, and the queue.
+	eventCopies = 4
+)
+
+// scanIfRoom is scanEvent, but ends the stream at an event for which there is no memory.
+func (c *call) scanIfRoom(data []byte, atEOF bool) (advance int, event []byte, err error) {
+	advance, event, err = scanEvent(data, atEOF)
+	length := cmp.Or(advance, len(data))
+	if length > shortEvent && !c.countAtLeast(c.memoryBytes()+eventCopies*length) {
+		return 0, nil, errAnswerTooLong
+	}
+	return advance, event, err
 }
 
 // scanEvent splits a stream after each empty line. What follows the last is an event that was cut short, and is dropped.
