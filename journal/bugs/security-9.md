@@ -25,3 +25,6 @@ It was broken in two ways, with a budget of 512 MB.
 - Each watcher also has its own copy of a change. One paste of 4 MB into a range with 240 watchers reached 1.0 GB (`range-changes`). A large change now counts like a reset, and stays in the backlog while its reader has no room.
 
 The attacks then peaked at 349 and 340 MB. The tests are `TestAResetCountsAsLongAsItIsInJSON` and `TestAPasteWaitsForWatchersOfARangeWhoseNameHasTooMuchUnread`. A watcher that must wait tries again within half a second.
+
+## Independent check
+`TestARangeAlwaysEqualsTheOracles` was run with a bound of 400 bytes, so that changes had to wait 400,000 times. Watchers got more resets, and every one reached the last version with no wrong text.
