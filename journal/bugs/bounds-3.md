@@ -16,6 +16,8 @@ Matches and headings count as they are: in answers, in forwards, and as unread. 
 
 ## Tests
 The attacks `searches` and `document-lists`. `TestMatchesCountAsLongAsTheyMayBeInJSON`, `TestAShortTextWithAMatchAtEveryCharacterIsHeavy` and `TestOneNamesListsOfDocumentsAreMadeOneAtATime`.
+On eight cores of a busy machine, in node groups, the attacks then peaked at 241 and 301 MB, with gaps of 309 and **518** ms. On single nodes the second had a gap of 359 ms.
+With six nodes on three cores the gaps were still 2.5 and 1.7 s.
 
 ## Cost
 A large search or outline can get 503 when the memory for answers is in use. Under `--insecure` all lists of documents take turns.

@@ -13,6 +13,7 @@ At each node, a name's copies of a request to end a rule take turns.
 
 ## Tests
 The attack `walls`. `TestOneAdministratorsWallsAreBounded` and `TestCopiesOfARequestToEndAShareLeaveOneRecord`.
+On eight cores the attack then peaked at 141 MB, with a gap of 228 ms. On three cores the gap was 2.6 s.
 
 ## Cost
 After about 20,000 small walls, or 200 of 1,000 names, an administrator gets 403, and must use another name.
