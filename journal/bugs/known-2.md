@@ -58,3 +58,8 @@ A later insert beside it may then lie at the edge of that conflict without being
 
 ## What all of it costs
 On an idle machine, `BenchmarkPeak -age 400000` takes 6.8 s (6.6 to 6.8 in three runs), where f9f5be0 took 5.0 s (4.8 to 5.8). Once the window is full it merges 55,000 to 61,000 edits a second, against 56,000 to 66,000.
+
+## Independent check
+
+300,000 random histories of up to eight edits by two authors, on any bases at three sites, gave the same list in two orders of arrival. With inserts alone, all 53,114 pairs that lay side by side unseen were listed.
+With deletions, 5 histories had such a pair unlisted. Two were read: in each a character had lain between the two, and a third edit had deleted it, so their patches did not touch.

@@ -17,3 +17,7 @@ and `TestTheLogKeepsAppliedTakesThatAnotherSiteMayLack`, which replaces a test t
 
 ## Cost
 One more kind of op in format 9.
+
+## Independent check
+
+The package's tests that run version 0.1 pass, with disks saved under load and with node groups.

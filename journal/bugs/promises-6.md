@@ -19,3 +19,7 @@ Both are now looked up there too, in the records that an erasure keeps.
 ## Cost
 
 A `replace` in the mode `merge` cannot be compared with an erased text, so any under a used ID is a `duplicate`, whose version is its base. A rewrite that was undecided at the erasure stays `pending`.
+
+## Independent check
+
+Rewrites that were applied, outdated, pending, accepted and rejected were sent again after an erasure: to every node, one of a node group among them, and to a node that had been wiped since. Each got the state that it had had, and an unused ID got 404.
