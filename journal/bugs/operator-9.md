@@ -30,3 +30,5 @@ The simulator, `verify reviews` and the black-box checker compare histories, ran
 ## Independent check
 The order held in 120 random runs of three sites with partitions, jumping clocks, old bases, copies, and restarts and late edits between the jobs of an index: lists, ranges, times, texts and reverts agreed.
 The replay for a range kept too much in memory: [history-new-1](history-new-1.md).
+On real processes, disks of format 8 whose sites had disagreed gave one complete history after the upgrade, and again after a pause and a crash under load. `bench history` at 2,000 edits a second, after 150,000, gave a clause's page in 149 ms at the median and 299 at most.
+The version of `TestAnOldVersionBlocksNoOtherRead` read rightly. It took 43 s on three cores of a busy machine, where a build from before this fix took 27 s. Each was run once, so it is not known whether that is noise.
