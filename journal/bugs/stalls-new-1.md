@@ -41,6 +41,9 @@ The edits of such a run were replayed after an image of the first 340,000, once 
 
 The conflicts were the same before and after. In the last case, an edit of the first minutes took 100 to 220 µs.
 
+The first command was then run once more, on a contract of about 450,000 edits, with the other cores busy. The site was identical after 2.9 and 3.3 s when it was behind, and 3.0 s when wiped.
+Counted from a reset it took 3.3 s, and 5.5 s when wiped. So on a link of 25 MB/s, while Peak goes on, the 3 s are still missed: see [stalls-4](stalls-4.md).
+
 ## Tests
 `TestAnImageKeepsThatItsLastPatchesHaveOneAuthor`. `TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase` shows what is left: such a search makes an edit tens of times slower.
 
