@@ -103,19 +103,15 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 		patches, err = index.Undo(r.Author, r.Since.UnixMilli())
 		return err
 	})
-	if err != nil {
-		return Reverted{}, err
-	}
-	a, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.Read{Doc: r.Doc, At: base})
-	if err != nil {
-		return Reverted{}, err
-	}
 	borrowed := loan{pool: n.budget.answers, owner: r.Caller}
 	defer borrowed.repay()
-	pins, names, err := n.revertPins(r, patches, a.Reading, &borrowed)
-	a.Reading.Text.Release()
+	var pins []text.Pin
+	var names []string
+	if err == nil {
+		pins, names, err = n.revertPins(ctx, r, base, patches, &borrowed)
+	}
 	send := n.editHere
-	if refusal := err; problem.Has(refusal, problem.TooLarge) { // An earlier attempt may have had less to undo, or more room.
+	if refusal := err; base != "" && problem.Has(refusal, problem.TooLarge) { // An earlier attempt may have had less to undo, or more room.
 		send = func(ctx context.Context, edit Edit) (Ack, error) { return AckIfApplied(ctx, edit, refusal, n.editHere) }
 	} else if err != nil {
 		return Reverted{}, err
@@ -145,7 +141,13 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 }
 
 // revertPins also gives the IDs of the suggestions.
-func (n *Node) revertPins(r Reversion, patches []Patch, view *replica.Reading, borrowed *loan) (pins []text.Pin, names []string, err error) {
+func (n *Node) revertPins(ctx context.Context, r Reversion, base string, patches []Patch, borrowed *loan) (pins []text.Pin, names []string, err error) {
+	a, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.Read{Doc: r.Doc, At: base})
+	if err != nil {
+		return nil, nil, err
+	}
+	view := a.Reading
+	defer view.Text.Release()
 	bytes := 0
 	for _, p := range patches {
 		bytes += p.Delete + len(p.Insert)

@@ -19,3 +19,7 @@ A revert that is too large asks whether it has been applied before it is refused
 ## Cost
 
 None.
+
+## Found by an independent check
+
+The retry still got 413 if the author had since written in too many places, since the history refuses that before any suggestion is made. That refusal now asks too, and the test has both cases.
