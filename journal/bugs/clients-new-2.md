@@ -15,3 +15,7 @@ The draft holds each request under its own ID. The next page sends them in turn,
 
 ## Cost
 Two more requests for formatting that an earlier page left behind. If its base has expired, it is sent as it is.
+
+## Independent check
+
+The change was read, and the tests of `web` passed, in both browsers too.

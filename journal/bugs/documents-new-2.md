@@ -19,3 +19,8 @@ The last lines of `TestAReplaceOnAnOldBaseIsAnsweredAtTheNodeThatPassesItOn` (co
 ## Cost
 
 Such a retry reads one page of its author's history. If the entry is not there within two seconds, the content counts as forgotten, and the answer is `duplicate` as before.
+
+## Independent check
+
+The test fails without the fix. But an ID that was used for a suggestion, a comment or another author's edit is not in that page, and so still gets `duplicate` (`TestBugAReplaceOnAnOldBasePassesForTheRetryOfASuggestion`).
+To refuse whatever is not in the history would refuse a true retry whose entry has expired.

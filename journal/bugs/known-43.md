@@ -34,3 +34,19 @@ In a generated Word contract of 3 million characters, on a busy machine, finding
 An export could cut it again at the dead mark, but would then no longer read as the agreed text, nor as the reviewer saw it. No words are lost, and a revert brings the cell back.
 
 **Labels** in other scripts would be a further feature of Word's. In the three cases where they differ from LibreOffice's, they follow the file's own properties, which it ignores.
+
+## Found by an independent check
+
+**The pins were found on the shard's loop, and nobody was charged.** In a Word contract of 3 million characters, on a busy machine, that took 7 s for an edit of 300,000 patches, and 0.15 s for a patch of 13 bytes that replaces everything.
+A client could repeat the latter at will, by asking for more tokens than the pool has. And an edit of 16 KB could put 1 MB of pins in a log's entry.
+
+They are now found once for each request, in a job if that should take over 5 ms, and the time counts against the payer (`service/complete.go`). An edit that its pins make large travels as a large one.
+Patches that lie close together share one reading of the text, so the 300,000 take 1.5 s. A decision waits for its text, where it went without the pins if that was busy.
+In a document with structure, an `if_unchanged` request of over 8 KB is no longer decided as it is logged, and takes a round trip more.
+
+Tests: `service/complete_test.go`, `TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite` (conformance), and `TestEverySiteGivesAnEditTheSamePins` (docx).
+
+**Still open.** Of two rival rewrites of several paragraphs, the second in the text has the right marks, but all its words can look like the last paragraph's, since an anchor has one place (`TestBugTheSecondOfTwoRivalRewritesLooksLikeTheLastParagraph`). The place is listed as a conflict.
+The edit that deletes a cell's end cannot be refused either: the contract says that plain edits work on every document.
+
+Format 8 used no pin kind above 25, and its pins of kind 24 have no data, so they read as before.

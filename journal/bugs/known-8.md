@@ -18,7 +18,7 @@ With security on, they end with ` [Word]`, which no credential's signature can. 
 
 ## Cost
 
-With security on, clients see the mark. Names that a build of format 8 imported have none.
+With security on, clients see the mark. Names that a build of format 8 imported have none, which is still open (`TestBugTheAuthorOfAnOldImportHasNoMark`): they are in pins and entries that never change, so every reader would have to add it.
 
 ## Found by an independent check
 

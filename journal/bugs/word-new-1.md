@@ -24,3 +24,8 @@ Once, 400 generated files were imported by the build of format 8, and then accep
 
 A reference that a build of format 8 had updated no longer follows its clause. What that build accepted left no edges, so an earlier insertion that is still pending goes after those words, where the list of suggestions shows it.
 The authors of an old import still have no mark ([known-8](known-8.md)).
+
+## Independent check
+
+The changed tests were read. The note's words were never shown to a reviewer, so the refusal is right. What is left has a test that is expected to fail: `TestBugAnInsertionOfAnOldImportFollowsOneThatWasAcceptedBeforeTheUpgrade`.
+The pins keep no trace of where those words begin, so only the history could tell.

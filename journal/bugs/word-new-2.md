@@ -20,4 +20,9 @@ Words in the midst of hidden text stay hidden, so that an amended note does not 
 ## Cost
 
 An edit of a document with structure, if it touches a change of format or a paragraph's start or end, reads some thousands of characters around it. See [known-43](known-43.md) for the time.
-It does not see a hidden stretch that began over 32,000 characters before it, nor a layer that began over 2,000 before. Words that an earlier build logged stay as they were.
+Words that an earlier build logged stay as they were.
+
+## Found by an independent check
+
+A hidden stretch that began over 32,000 characters before the edit was not seen, nor a layer that began over 2,000 before. The edit now looks back as far as the boundary that decides (`TestNewWordsAreNotHiddenAtTheEndOfALongHiddenStretch`).
+A paragraph that is rewritten in the midst of a hidden layer, thousands of characters from both its ends, stays hidden.

@@ -312,3 +312,21 @@ func TestARevertBringsBackDeletedCellsAsCells(t *testing.T) {
 		}
 	}
 }
+
+// The request is small, but the marks of its paragraphs are too many for a log's entry.
+func TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite(t *testing.T) {
+	const count = 12_000
+	var body strings.Builder
+	for i := range count {
+		body.WriteString(documentsP(fmt.Sprintf(`<w:pPr><w:ind w:left="%d"/></w:pPr>`, i+1), documentsR("An old clause.")))
+	}
+	c, file := documentsCluster(t), documentsWordFile(body.String(), "")
+	rewrite := []documentsObject{{"at": 0, "delete": count * len("An old clause.\n"), "insert": strings.Repeat("New.\n", count)}}
+	d := documentsImport(t, c.Nodes[0], file)
+	d.post("ann", "/edits", documentsObject{"patches": rewrite}, "200")
+	for _, d.node = range c.Nodes {
+		if main := d.export(true)[documentsMain]; !strings.Contains(main, `w:left="11999"`) || strings.Count(main, "New.") != count {
+			t.Errorf("at %s the export lacks a paragraph, or its indent", d.node)
+		}
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -102,8 +101,11 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if fits, why := s.checkFit(c, d, edit, base); !fits {
 		return why
 	}
+	if !s.complete(c, d, edit, base.Vector) {
+		return errTravelling
+	}
 	if c.large != nil && !c.large.pushed() {
-		return s.completeAndPush(c, d, edit, base.Vector)
+		return s.push(c, edit)
 	}
 	if strings.Contains(edit.Doc, mesh.VersionMark) && !s.mayDecide() {
 		return s.awaitTerm(c) // A version's name is given once, as a document is imported once: see Import.
@@ -216,7 +218,7 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, errBehind
 	case !d.Admits(base.Vector):
 		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
-	case !c.large.pushed() && s.config.Resources.Overdrawn(edit.payer(), s.now()):
+	case !c.large.pushed() && !c.completion.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
 	case s.state.Docs.Backlogged(d):
 		return false, s.refuse(c, errBacklogged)
@@ -301,26 +303,17 @@ func (edit *Edit) payer() string { return document.PayerOf(edit.Author.Name, edi
 // entryOf makes an edit's entry, which is free until it is given an Op.
 func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.Vector) *entry.Entry {
 	e := &entry.Entry{Kind: entry.Edit, Doc: d.Name(), Edit: document.Edit{Reason: edit.Reason, UnixMS: s.stampMS, Asks: edit.asks()}}
-	if c.large != nil {
+	switch {
+	case c.large != nil:
 		e.Edit.Payload = c.large.payload
-	} else {
-		body, _ := s.completed(c, d, edit, base)
-		e.Edit.Edit = *body
+	case c.completion.body != nil:
+		e.Edit.Edit = *c.completion.body
+	default:
+		e.Edit.Edit = *edit.body()
 	}
 	e.Edit.ID = edit.ID
 	e.Edit.Site, e.Edit.Base, e.Edit.Seen, e.Edit.Key, e.Edit.Author = s.config.Site, base, d.Version(), c.key, edit.Author
 	return e
-}
-
-// completed returns an edit's body with the pins that only its base can tell, and whether there are any: see structure.Complete.
-func (s *Service) completed(c *call, d *document.Document, edit *Edit, base mesh.Vector) (body *text.Edit, hasMore bool) {
-	body = edit.body()
-	if len(body.Patches) == 0 {
-		return body, false
-	}
-	t, _ := s.state.Docs.TextForBase(d, base) // The patches have just been held against it.
-	body.Key = c.key
-	return body, t != nil && structure.Complete(t, base, body)
 }
 
 func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.Vector) (why *problem.Error) {

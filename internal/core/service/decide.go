@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -24,6 +25,8 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// The outdated suggestions are counted after one in this many of them, or more often if fewer are to be kept.
 	expireEvery = 256
+	// mostBytesCompletedEarly is the largest request that is decided as it is logged, in a document with structure.
+	mostBytesCompletedEarly = 8 << 10
 )
 
 // termState is what this site remembers while it is the decider. It is forgotten when the term ends.
@@ -43,7 +46,7 @@ type pipeline struct {
 	lookedAt mesh.Moment
 }
 
-// unloggedDecision is a decision on its way to the log. It waits only to look up its ID, or for its payload if it is large.
+// unloggedDecision is a decision on its way to the log. It waits only to look up its ID, for its pins, or for its payload if it is large.
 type unloggedDecision struct {
 	review.Decision
 	pipeline *pipeline
@@ -153,12 +156,12 @@ func (s *Service) decideFor(doc string) {
 // decideEarly is called when this site has just logged a request. If it can, it logs the decision right behind, so that one round trip commits both.
 // Should the request become a no-op, so does its decision: see Entry.Decides.
 func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entry) {
-	// A decision is at most about as large as its request, and must not wait for a payload.
+	// A decision is at most about as large as its request, and must not wait for a payload, nor for its pins.
 	if !s.mayDecide() || 2*c.size.Bytes() >= s.config.PayloadBytes || request.Record == nil {
 		return
 	}
 	t, _ := s.state.Docs.Text(d, d.Version())
-	if t == nil {
+	if t == nil || t.MayHavePins(structure.Kinds) && c.size.Bytes() > mostBytesCompletedEarly {
 		return
 	}
 	if logged, sure := s.hasVerdict(d.Name(), request.Edit.ID); logged || !sure {
@@ -171,7 +174,11 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 		return
 	}
 	edit := s.editOf(d.Name(), r)
-	s.config.Log.AppendDecision(s.entryOf(&call{key: s.signer.key(&edit, r.Base)}, d, &edit, r.Base))
+	decision := &call{key: s.signer.key(&edit, r.Base)}
+	if t.MayHavePins(structure.Kinds) && len(edit.Patches) > 0 {
+		s.completeAtOnce(decision, t, &edit, r.Base)
+	}
+	s.config.Log.AppendDecision(s.entryOf(decision, d, &edit, r.Base))
 	s.expireSometimes(d.Name(), p, t, r.Verdict)
 }
 
@@ -253,11 +260,11 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 			c.key = s.signer.key(edit, r.Base)
 		}
 	}
-	if s.travelling(c) {
+	if s.travelling(c) || !s.complete(c, d, edit, r.Base) {
 		return false
 	}
 	if c.large != nil && !c.large.pushed() {
-		s.completeAndPush(c, d, edit, r.Base)
+		s.push(c, edit)
 		return false
 	}
 	s.config.Log.AppendDecision(s.entryOf(c, d, edit, r.Base))

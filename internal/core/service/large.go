@@ -15,7 +15,6 @@ type large struct {
 	payload  *document.Payload // nil until it has been packed
 	id       chunk.ID
 	data     []byte // until it has been pushed
-	complete bool   // it has the pins of Service.completed, if there are any
 	pushedAt mesh.Moment
 	pushedTo mesh.SiteSet
 }
@@ -51,23 +50,6 @@ func (s *Service) pack(c *call, edit *Edit, base mesh.Vector) *problem.Error {
 	return errTravelling
 }
 
-// completeAndPush first packs an edit again, if it needs pins that only its base can tell. Its key stays that of what the client sent.
-func (s *Service) completeAndPush(c *call, d *document.Document, edit *Edit, base mesh.Vector) *problem.Error {
-	if c.large.complete {
-		return s.push(c, edit)
-	}
-	body, hasMore := s.completed(c, d, edit, base)
-	if !hasMore {
-		return s.push(c, edit)
-	}
-	whole := *edit
-	whole.setBody(body)
-	c.size = document.SizeOf(whole.body())
-	why := s.pack(c, &whole, base)
-	c.large.complete = true
-	return why
-}
-
 func (s *Service) push(c *call, edit *Edit) *problem.Error {
 	l := c.large
 	s.config.Resources.Charge(edit.payer(), c.size.Time(), s.now())
@@ -77,12 +59,12 @@ func (s *Service) push(c *call, edit *Edit) *problem.Error {
 	return errTravelling
 }
 
-// travelling reports whether an edit must still wait for its payload. That must be on this disk. It is only better
+// travelling reports whether an edit must still wait for its pins, or for its payload. That must be on this disk. It is only better
 // if it is on the others too, since a site that lacks it takes no more of this site's log until it has fetched it.
 func (s *Service) travelling(c *call) bool {
 	l := c.large
 	if !l.pushed() {
-		return l != nil && l.payload == nil
+		return c.completion.isUnderWay() || l != nil && l.payload == nil
 	}
 	here, elsewhere := s.config.Payloads.Saved(l.id)
 	awaited := l.pushedTo & s.config.Log.Heard() &^ elsewhere

@@ -142,6 +142,8 @@ type call struct {
 	size    document.Size // likewise
 	large   *large        // if the edit is one
 	atLeast *mesh.Vector  // the version that a read must include, once it waits only for the text
+
+	completion completion // of an edit
 }
 
 var (
@@ -347,7 +349,7 @@ func callOf(e *entry.Entry) *call {
 func (s *Service) Recall(e *entry.Entry) {
 	if c := callOf(e); c != nil {
 		e.Request, c.logged, c.recalled = nil, false, true
-		c.key, c.large = 0, nil // A payload belongs to one entry.
+		c.key, c.large, c.completion = 0, nil, completion{} // A payload belongs to one entry.
 		s.waiting, s.changed = append(s.waiting, c), true
 	}
 }

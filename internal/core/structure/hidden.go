@@ -59,6 +59,10 @@ type hiddenText struct {
 	to       int   // where that part ends
 	runs     []Run // in order
 	topLayer stamp // of all the parts that have been read
+
+	searchedTo int // baseBefore's last question, and its answer
+	lastBase   []text.PlacedPin
+	boundaries map[stamp][]text.PlacedPin // by layer; nil until they are needed
 }
 
 func (h *hiddenText) hasAny(from, to int) bool {
@@ -66,16 +70,14 @@ func (h *hiddenText) hasAny(from, to int) bool {
 	return i < len(h.runs) && h.runs[i].From < to
 }
 
-// readHidden reads the part around a patch, from the change of format before it to the mark after.
-// It takes in at least shortestPart on each side, which may do for the next patch too, and at most longestPart.
+// readHidden reads the part around a patch, as far as the mark after it.
+// It takes in shortestPart on each side, which may do for the next patch too, and at most longestPart after it.
 func (k *keeper) readHidden(from, to int) {
 	const shortestPart, longestPart = 2 << 10, 32 << 10
 	start := max(0, from-shortestPart)
-	if !hasPins(k.text, start, from-1, kindBase) {
-		start = max(0, from-longestPart)
-	}
 	end := min(k.text.Len(), to+longestPart, k.markFrom(min(to+shortestPart, k.text.Len())).At+1)
-	part := &Document{text: window{k.opened().text, start, end}, defs: k.opened().defs}
+	earlier := append(k.layersEndingIn(start, end), k.baseBefore(start)...)
+	part := &Document{text: window{k.opened().text, start, end, earlier}, defs: k.opened().defs}
 	k.hidden.to, k.hidden.runs = end, nil
 	if layers := part.layers(); len(layers) > 0 {
 		k.hidden.topLayer = max(k.hidden.topLayer, layers[len(layers)-1].group)
@@ -83,6 +85,51 @@ func (k *keeper) readHidden(from, to int) {
 	for run := range part.hiddenRuns(max(0, from-1-start)) {
 		k.hidden.runs = append(k.hidden.runs, Run{From: start + run.From, To: start + run.To})
 	}
+}
+
+// baseBefore gives the base layer's last boundary before an offset, if any. It looks back in ever longer stretches, but nowhere twice.
+func (k *keeper) baseBefore(at int) []text.PlacedPin {
+	h, found := &k.hidden, false
+	for end, stretch := at, 1024; end > h.searchedTo && !found; end, stretch = end-stretch, 4*stretch {
+		for pin := range k.opened().text.Pins(max(h.searchedTo, end-stretch), end-1, text.KindsOf(kindBase)) {
+			if pin.Data != "" {
+				h.lastBase, found = append(h.lastBase[:0], pin), true
+			}
+		}
+	}
+	h.searchedTo = at
+	return h.lastBase
+}
+
+// layersEndingIn gives the last boundary before a range, of each layer that goes on to one within it.
+func (k *keeper) layersEndingIn(from, to int) (earlier []text.PlacedPin) {
+	seen := map[stamp]bool{}
+	for pin := range k.opened().text.Pins(from, to, text.KindsOf(kindLayer)) {
+		data := fields(pin.Data)
+		group, index := stamp(data.uint()), data.int()
+		if pin.Data != "" && !seen[group] && index > 0 {
+			all := k.boundariesOf(group)
+			if i := sort.Search(len(all), func(i int) bool { return all[i].At >= from }); i > 0 {
+				earlier = append(earlier, all[i-1])
+			}
+		}
+		seen[group] = true
+	}
+	return earlier
+}
+
+// boundariesOf goes through the whole text, once for all layers.
+func (k *keeper) boundariesOf(layer stamp) []text.PlacedPin {
+	if k.hidden.boundaries == nil {
+		k.hidden.boundaries = map[stamp][]text.PlacedPin{}
+		for pin := range k.opened().text.Pins(0, k.text.Len(), text.KindsOf(kindLayer)) {
+			if data := fields(pin.Data); data != "" {
+				group := stamp(data.uint())
+				k.hidden.boundaries[group] = append(k.hidden.boundaries[group], pin)
+			}
+		}
+	}
+	return k.hidden.boundaries[layer]
 }
 
 func hasPins(t Text, from, to int, kind text.PinKind) bool {
@@ -113,6 +160,7 @@ func (d *Document) hiddenRuns(from int) iter.Seq[Run] {
 type window struct {
 	whole    Text
 	from, to int
+	earlier  []text.PlacedPin // boundaries before it, which count as lying at its start
 }
 
 func (w window) Len() int                       { return w.to - w.from }
@@ -121,6 +169,12 @@ func (w window) Pieces(to int) iter.Seq[[]byte] { return onePiece(w, to) }
 
 func (w window) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
 	return func(yield func(text.PlacedPin) bool) {
+		for _, pin := range w.earlier {
+			pin.At, pin.Side, pin.Dead = 0, text.Left, false
+			if from <= 0 && kinds.Has(pin.Kind) && !yield(pin) {
+				return
+			}
+		}
 		for pin := range w.whole.Pins(w.from+from, min(w.from+to, w.to), kinds) {
 			pin.At -= w.from
 			if !yield(pin) {

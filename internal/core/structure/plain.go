@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -17,11 +18,11 @@ import (
 // Complete adds the pins by which an edit keeps the structure around it, and takes with it what it deletes.
 // They depend only on the edit and the text at base, so every copy of the edit gets the same. It reports whether there are any.
 // The edit's first Unpin stays its first, and the others its last, since a decision is known by those.
-func Complete(d *text.Doc, base mesh.Vector, e *text.Edit) bool {
-	if !d.MayHavePins(Kinds) {
-		return false
+func Complete(base Text, e *text.Edit) bool {
+	if n := len(e.Patches); n > 1 && (e.Patches[n-1].At-e.Patches[0].At)/n < pageLength/8 {
+		base = &paged{source: base}
 	}
-	k := keeper{text: live{d, base}, searchedFrom: math.MaxInt, settled: map[text.PinID]bool{}}
+	k := keeper{text: base, searchedFrom: math.MaxInt, settled: map[text.PinID]bool{}}
 	var own text.PinKinds
 	for _, pin := range e.Pins {
 		own |= text.KindsOf(pin.Kind)
@@ -41,13 +42,26 @@ func Complete(d *text.Doc, base mesh.Vector, e *text.Edit) bool {
 		}
 		growth, end = growth+utf8.RuneCountInString(p.Insert)-p.Delete, p.At+p.Delete
 	}
-	added := slices.Concat(strike(d, base, e), k.pins, k.reveal(e.Key))
+	added := slices.Concat(strike(base, e), k.pins, k.reveal(e.Key))
 	if len(added) == 0 {
 		return false
 	}
 	first := min(1, len(e.Unpins))
 	e.Pins, e.Unpins = slices.Concat(e.Pins, added), slices.Concat(e.Unpins[:first], k.unpins, e.Unpins[first:])
 	return true
+}
+
+// EffortOf is about how long Complete takes for some patches. Those that lie close together share much of the work.
+func EffortOf(patches []text.Patch) (effort time.Duration) {
+	const perPatch, perDeleted, perInserted = 5 * time.Microsecond, 50 * time.Nanosecond, 5 * time.Nanosecond
+	const perPassed, mostPassed = 200 * time.Nanosecond, 500
+	for i, p := range patches {
+		effort += perPatch + time.Duration(p.Delete)*perDeleted + time.Duration(len(p.Insert))*perInserted
+		if i > 0 {
+			effort += time.Duration(min(p.At-patches[i-1].At, mostPassed)) * perPassed
+		}
+	}
+	return effort
 }
 
 // byOffset makes one patch of those that begin at one offset.
@@ -249,7 +263,9 @@ func (k *keeper) hasMark(at int) bool {
 	return false
 }
 
-// live is a version of a document that is not frozen, and that nobody edits meanwhile.
+// Live returns a version of a document that is not frozen, and that nobody edits meanwhile.
+func Live(d *text.Doc, version mesh.Vector) Text { return live{d, version} }
+
 type live struct {
 	doc     *text.Doc
 	version mesh.Vector

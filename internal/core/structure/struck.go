@@ -8,7 +8,6 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -17,11 +16,11 @@ import (
 // Nor must a deletion that begins or ends in the middle of a paragraph hand the objects within it to the words that are left.
 
 // strike returns the pins to add to an edit that deletes imported paragraphs and writes none in their place.
-func strike(d *text.Doc, base mesh.Vector, e *text.Edit) (pins []text.Pin) {
-	if !d.MayHavePins(text.KindsOf(kindPack)) {
+func strike(base Text, e *text.Edit) (pins []text.Pin) {
+	if !hasPins(base, 0, 0, kindPack) {
 		return nil
 	}
-	s := striker{Doc: d, base: base}
+	s := striker{source: base}
 	namesItsOwn := slices.ContainsFunc(e.Pins, func(pin text.Pin) bool { return pin.Kind == kindCut })
 	for growth, patches := 0, e.Patches; len(patches) > 0; {
 		from, to, inserted, rewrites := patches[0].At, patches[0].At, 0, false
@@ -43,15 +42,14 @@ func strike(d *text.Doc, base mesh.Vector, e *text.Edit) (pins []text.Pin) {
 
 // A striker reads the pins of an edit's base.
 type striker struct {
-	*text.Doc
-	base  mesh.Vector
+	source
 	packs pinPacks  // nil until they are needed
 	doc   *Document // likewise
 }
 
 func (s *striker) standIns() map[text.PinID]int {
 	if s.doc == nil {
-		s.doc = &Document{text: live{s.Doc, s.base}}
+		s.doc = &Document{text: s.source}
 	}
 	return s.doc.allStandIns()
 }
@@ -66,7 +64,7 @@ func (s *striker) dataOf(pin text.PlacedPin) fields {
 		return fields(pin.Data)
 	}
 	if s.packs == nil {
-		s.packs = packsOf(s.Pins(s.base, 0, 0, text.KindsOf(kindPack)))
+		s.packs = packsOf(s.Pins(0, 0, text.KindsOf(kindPack)))
 	}
 	return fields(s.packs.dataOf(pin.ID))
 }
@@ -86,7 +84,7 @@ func appendStruck(pins []text.Pin, at int, struck span) []text.Pin {
 
 // sourcesEndedIn looks at the marks of the \n in a range. That of a paragraph which has been rewritten lies just after the new one's.
 func (s *striker) sourcesEndedIn(from, to int) (ended span) {
-	for pin := range s.Pins(s.base, from, to, text.KindsOf(kindMark)) {
+	for pin := range s.Pins(from, to, text.KindsOf(kindMark)) {
 		if pin.Dead && pin.At == from || !pin.Dead && pin.At == to {
 			continue
 		}
@@ -100,8 +98,8 @@ func (s *striker) sourcesEndedIn(from, to int) (ended span) {
 // itemsCutWith gives the Orders of those that go with a range, if it has a \n: those within it, and those at
 // either end if it has all their paragraph's words. The items of a rewritten paragraph lie at their stand-in, or else just after its \n, with dead pins.
 func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
-	isEnd := func(at int) bool { return at < 0 || s.Slice(s.base, at, at+1) == "\n" }
-	hasEnd := sync.OnceValue(func() bool { return strings.Contains(s.Slice(s.base, from, to), "\n") })
+	isEnd := func(at int) bool { return at < 0 || s.Text(at, at+1) == "\n" }
+	hasEnd := sync.OnceValue(func() bool { return strings.Contains(s.Text(from, to), "\n") })
 	goes := func(at int, dead bool, source int) bool {
 		switch {
 		case at == from:
@@ -113,7 +111,7 @@ func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
 		}
 		return at < to || isEnd(to)
 	}
-	for pin := range s.Pins(s.base, from, to, itemKinds|text.KindsOf(kindStandIn)) {
+	for pin := range s.Pins(from, to, itemKinds|text.KindsOf(kindStandIn)) {
 		if !hasEnd() {
 			return nil
 		}

@@ -4,12 +4,16 @@ import (
 	"encoding/gob"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -94,4 +98,25 @@ func TestACorrectedReferenceOfAnOldImportIsKept(t *testing.T) {
 	o.Patch(0, to, 1, "7")
 	o.Patch(0, o.paragraph("Fees").From, 0, "A new clause.\n")
 	o.wantInExport(true, map[string]bool{">7<": true})
+}
+
+func TestBugAnInsertionOfAnOldImportFollowsOneThatWasAcceptedBeforeTheUpgrade(t *testing.T) {
+	known.Bug(t, "word-new-1", `"within 15 days" is not in "Pay within 51 days`)
+	o := openOldImport(t)
+	o.decide("word-change:1", review.Accepted)
+	o.Apply(0, structure.Edit{Pins: o.suggestion("word-change:3").RequestPins(review.Accepted, text.Author{Name: "partner"})})
+	d := o.Docs[0]
+	accepted := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true }).Edit
+	// A build of format 8 left no edges.
+	accepted.Pins = slices.DeleteFunc(accepted.Pins, func(pin text.Pin) bool { return !structure.Kinds.Has(pin.Kind) })
+	o.Merge(0, accepted)
+	o.decide("word-change:2", review.Accepted)
+	o.find("within 15 days")
+}
+
+// With security on, it could pass for the colleague whose credential has that name.
+func TestBugTheAuthorOfAnOldImportHasNoMark(t *testing.T) {
+	known.Bug(t, "known-8", `the author: got "alice"`)
+	o := openOldImport(t)
+	o.want("the author", o.suggestion("word-change:1").Author.Name, "alice"+fromFile)
 }

@@ -46,7 +46,7 @@ func (s *Sites) Merge(site mesh.Site, e text.Edit) {
 	s.edits++
 	d, edit := s.Docs[site], &e
 	e.Site, e.Seen, e.Key, e.Author = site, d.Version(), uint64(text.PinIDOf(uint64(s.edits), 0)), text.Author{Name: fmt.Sprint("author", site)}
-	structure.Complete(d, e.Base, edit)
+	structure.Complete(structure.Live(d, e.Base), edit)
 	if d.Apply(edit).Rejected {
 		panic(fmt.Sprintf("an edit does not fit: %+v", e))
 	}
