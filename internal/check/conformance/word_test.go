@@ -322,11 +322,16 @@ func TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite(t *testi
 	}
 	c, file := documentsCluster(t), documentsWordFile(body.String(), "")
 	rewrite := []documentsObject{{"at": 0, "delete": count * len("An old clause.\n"), "insert": strings.Repeat("New.\n", count)}}
-	d := documentsImport(t, c.Nodes[0], file)
-	d.post("ann", "/edits", documentsObject{"patches": rewrite}, "200")
-	for _, d.node = range c.Nodes {
-		if main := d.export(true)[documentsMain]; !strings.Contains(main, `w:left="11999"`) || strings.Count(main, "New.") != count {
-			t.Errorf("at %s the export lacks a paragraph, or its indent", d.node)
+	for mode, outcome := range map[string]string{"merge": "200", "suggest": "202"} {
+		d := documentsImport(t, c.Nodes[0], file)
+		d.post("ann", "/edits", documentsObject{"mode": mode, "patches": rewrite}, outcome)
+		for _, s := range d.list("suggestions") {
+			want(t, d.node, "POST "+d.path+"/suggestions/"+s.ID+"/accept", "", "200")
+		}
+		for _, d.node = range c.Nodes {
+			if main := d.export(true)[documentsMain]; !strings.Contains(main, `w:left="11999"`) || strings.Count(main, "New.") != count {
+				t.Errorf("%s, at %s: the export lacks a paragraph, or its indent", mode, d.node)
+			}
 		}
 	}
 }
