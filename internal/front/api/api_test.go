@@ -143,6 +143,14 @@ func (n stuckNode) Propose(ctx context.Context, _ node.Proposal) (node.Proposed,
 	}
 }
 
+func (n stuckNode) Reserve(context.Context, node.Reservation) (node.Hold, error) {
+	select {
+	case <-n.until:
+	case <-time.After(20 * time.Second):
+	}
+	return node.Hold{}, nil
+}
+
 func (n stuckNode) Policy() Policy { return stuckPolicy{n.fakeNode.Policy()} }
 
 type stuckPolicy struct{ Policy }
@@ -164,6 +172,7 @@ func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
 			r.want(request, `{"id":"AAAAAAAAAAAAAAAAAAAAAAAAAA","base":"v1","version":"v1","old":"Sale","new":""}`, 503)
 		})
 	}
+	requests.Go(func() { r.want("POST /v1/docs/contract/reservations", `{"id":"a:2","tokens":1,"ttl_ms":1000}`, 503) })
 	r.want("POST /v1/docs/contract/edits", `{"id":"a:1","base":"v1","mode":"suggest","patches":[{"at":0,"insert":"x"}]}`, 503)
 	requests.Wait()
 }

@@ -75,21 +75,26 @@ func (s *server) edit(c *call) error {
 // editInTime is for a handler that has already spent some of its time: the node
 // gives every edit its full wait, whatever the context says.
 func (s *server) editInTime(ctx context.Context, edit node.Edit) (node.Ack, error) {
+	return byDeadline(ctx, func() (node.Ack, error) { return s.node.Edit(ctx, edit) })
+}
+
+// byDeadline stops waiting for work when ctx ends. The work goes on.
+func byDeadline[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
 	var (
-		ack  node.Ack
-		done = make(chan error, 1)
+		result T
+		done   = make(chan error, 1)
 	)
 	go func() {
 		done <- problem.Surviving(func() (err error) {
-			ack, err = s.node.Edit(ctx, edit)
+			result, err = work()
 			return err
 		})
 	}()
 	select {
 	case err := <-done:
-		return ack, err
+		return result, err
 	case <-ctx.Done():
-		return node.Ack{}, ctx.Err()
+		return none, ctx.Err()
 	}
 }
 

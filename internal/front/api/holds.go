@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -56,7 +57,10 @@ func (s *server) reserve(c *call) error {
 		}
 		reservation.Owner, reservation.Holder = credential.Name, holderOf(credential)
 	}
-	hold, err := s.node.Reserve(c.r.Context(), reservation)
+	// The node counts the holder's other holds and then gives this one its full wait. A client that hangs up stays counted meanwhile.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.r.Context()), answerWithin)
+	defer cancel()
+	hold, err := byDeadline(ctx, func() (node.Hold, error) { return s.node.Reserve(ctx, reservation) })
 	if err != nil {
 		return err
 	}
