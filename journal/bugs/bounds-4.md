@@ -17,4 +17,4 @@ On eight cores the attack then peaked at 141 MB, with a gap of 228 ms. On three 
 
 ## Cost
 After about 20,000 small walls, or 200 of 1,000 names, an administrator gets 403, and must use another name.
-At a node that is cut off, each request to end a share is still a new proposal: see [bounds-6](bounds-6.md).
+At a node that is cut off, a credential's copies are [one proposal](security-new-4.md).

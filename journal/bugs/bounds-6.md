@@ -7,10 +7,9 @@ In an independent check, one administrator made 2,884 revocations in 15 s, and a
 
 ## Cause
 Revocations are kept for ever, with no bound. For each new one, a node builds both of its indexes again from the whole list, on the goroutine that reads the link.
-By reading, the same goes for proposals: a node that is cut off keeps one for each request to end a share, and decodes them all for each new one.
 
 ## Fix
-None yet. The indexes should grow in place, and a proposal should be known again by its rule and its proposer.
+None yet. The indexes should grow in place.
 A bound needs care: a revocation does not say who made it, and a bound on all would let one administrator prevent its own.
 
 ## Tests

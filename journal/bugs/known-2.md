@@ -48,6 +48,7 @@ The author's own deletion of a neighbour, or replacement of the one before, stil
 
 The simulator took every accepted suggestion for an edit on its author's base. So it wanted a conflict between an old suggestion for the text's last word and an append, although four characters of the suggestion's own author lay between the two, and the appender had seen them
 (`TestHistoryUnderFaults`, seed 84, at d04cd35). Those patches do not touch. `isKeptApart` excuses a pair only if the suggestion's base may have expired before it was first shown, and the other's base has such words between the two.
+That is wider than it need be, since the simulator does not know on which text an accept was made: most such pairs are listed, and that is no longer required. An independent check took out the check of the margins, and the simulator still reported the garble in 18 runs.
 
 The simulator's `checkRival` had come to excuse a listed edit if any stranger's neighbour, anywhere, was missing from its base. That neighbour must now lie between the edit's own, and be deleted or straddle its words.
 

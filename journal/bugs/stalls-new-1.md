@@ -53,3 +53,6 @@ Reading an image looks at the records of its last author's patches once more.
 ## Tried and failed
 Finding the straddled patches from the leaves between an edit's ends, with no search. It was exact, but the same edits have deleted neighbours, and made the same search for those: 105 µs for 99.
 Not tried: counting all the time of merges in `Manifest.Replay`, which brings more images.
+
+## Independent check
+The text's random histories and its tests of conflicts were run with the old search beside the new, and with a look at the unseen patches whenever a search was spared. No rival was missed.

@@ -214,6 +214,7 @@ func (s *coverSearch) gather(found reaching, l *leaf, before slot) {
 }
 
 // gatherCrossing is gather for a whole leaf. It passes over the patches that both open and close there, as most do, since a look at a record is a cache miss.
+// It also passes over claims that have neither end, unless they are solid: a search goes far enough left to find where those patches open.
 func (s *coverSearch) gatherCrossing(found reaching, l *leaf) {
 	var run claimant // the last claims, which are of one patch
 	flush := func() {

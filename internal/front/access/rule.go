@@ -32,7 +32,7 @@ type Rule struct {
 type Change struct {
 	Rule
 	Lifts bool `json:"lifts,omitempty"`
-	// By and At are for people to read. They decide nothing.
+	// By and At do not decide which change wins. By is whose bounds it counts against, and At says whether it came before a signing out.
 	By string    `json:"by"`
 	At time.Time `json:"at"`
 }
