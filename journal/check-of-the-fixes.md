@@ -85,3 +85,50 @@ The same checkers ran again on f1f94fe, with new seeds, beside the long tests. S
 | `verify calls --duration 60s` | 39408 | 16 | 8,378 calls | held |
 
 `restored-unasked` is as above: an accept and a reject raced while the last copy was taken. The accept got 409, and the restored cluster has it applied. That is close to [promises-5](bugs/promises-5.md), so the README now lists it.
+
+## The second check
+
+After the changes to the commit rule, the order of history, holds, revocations, salvage and refills, the same checkers made 29 runs with 428 faults. `verify` had 1,223,122 edits acknowledged, and the black-box checker made 285,134 records.
+**No run lost or doubled an edit, overspent, or gave a wrong answer.** It found two late answers, [check-6](bugs/check-6.md) and [check-7](bugs/check-7.md), and both are fixed.
+
+The whole machine was overloaded for most of the time. Two clusters shared the three cores, so time limits cannot be judged there. A seed appears twice only at a later commit.
+
+| commit | command | seed | cores | faults | load | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| d1a87d5 | `blackbox -duration 60s` | 811935 | 3 | 13 | 37,338 records | **check-6** |
+| d1a87d5 | `verify LIGHT --duration 70s --faults extended,hung-disk,short-disk,rot,reset-return,two-clocks,holds --clashes 4 --tools --secure --batches` | 492060 | 3 | 12 | 12,656 edits | held |
+| d1a87d5 | `verify --faults extended,two-clocks,holds,rot,reset-return,hung-disk,short-disk --secure --tools --batches --range-watchers 4 --clashes 3 --pool-period 3s --duration 100s` | 190614 | 8 | 16 | 165,861 edits | 1 late start (below) |
+| d1a87d5 | `verify reviews --agents 30 --duration 45s` | 122898 | 3 | 11 | 1,866 rewrites | held |
+| d1a87d5 | `verify calls --agents 40 --duration 45s --nodes 2` | 687760 | 3 | 8 | 2,317 calls | held |
+| d1a87d5 | `blackbox -nodes 2 -duration 60s -faults corrupt,kill,isolate,wipe,drain,pause,old-disk` | 663134 | 3 | 16 | 27,947 records | held |
+| d1a87d5 | `verify LIGHT --duration 70s --faults two-clocks,holds,rot,drain,handover,amnesia,isolate,kill,old-disk --nodes 2 --docs 12 --clashes 4 --pool-period 3s` | 565219 | 3 | 7 | 12,098 edits | 1 late |
+| d1a87d5 | `verify --faults extended,drain,handover,hung-disk,short-disk,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 505391 | 8 | 9 | 168,941 edits | 992 late (below) |
+| d1a87d5 | `blackbox -duration 60s -paste -faults corrupt,wipe,kill,old-disk,pause,cut` | 531702 | 3 | 15 | 35,432 records | held |
+| 9f0a15a | `blackbox -duration 60s` | 811935 | 3 | 13 | 40,322 records | held |
+| 9f0a15a | `verify LIGHT --duration 90s --faults kill,kill-all,pause,one-way,flap,isolate,amnesia,old-disk,empty-disk,corrupt,slow-link --clashes 10` | 768109 | 3 | 24 | 12,121 edits | held |
+| 9f0a15a | `verify reviews --nodes 2 --agents 30 --duration 45s` | 669889 | 3 | 12 | 1,995 rewrites | held |
+| 9f0a15a | `verify calls --agents 64 --duration 60s` | 455894 | 3 | 15 | 10,079 calls | held |
+| 9f0a15a | `blackbox -nodes 2 -duration 75s -loads mix,budget,calls,erase,policy,revert,restore` | 112279 | 3 | 24 | 36,740 records | held |
+| 9f0a15a | `verify LIGHT --duration 90s --faults two-clocks,holds,clock,kill-all,old-disk,isolate --secure --pool-period 3s --clashes 4` | 179687 | 3 | 13 | 13,086 edits | 1 late |
+| 9f0a15a | `blackbox -duration 75s -faults corrupt,kill,kill-all,isolate,wipe,one-way` | 540827 | 3 | 18 | 43,045 records | held |
+| 9f0a15a | `verify LIGHT --duration 90s --faults rot,kill,isolate,reset-return --docs 12` | 31169 | 3 | 20 | 14,748 edits | held |
+| 55612bc | `verify --faults extended,two-clocks,holds,rot,reset-return,hung-disk,short-disk --secure --tools --batches --range-watchers 4 --clashes 3 --pool-period 3s --duration 100s` | 31406 | 8 | 18 | 148,255 edits | held |
+| 55612bc | `verify --faults extended,drain,handover,hung-disk,short-disk,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 173768 | 8 | 17 | 168,508 edits | 1,734 late: **stalls-new-1** |
+| 55612bc | `blackbox -nodes 2 -duration 60s -paste -clocks=false` | 780891 | 3 | 18 | 33,168 records | held |
+| 55612bc | `verify LIGHT --nodes 3 --docs 20 --faults usual,drain,handover --clashes 6 --duration 70s` | 348139 | 3 | 14 | 11,940 edits | 4 late |
+| 55612bc | `verify --faults extended,drain,handover,hung-disk,short-disk,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 505391 | 8 | 13 | 165,730 edits | held |
+| 55612bc | `verify reviews --agents 60 --duration 60s --faults kill-all,stop-all,kill,old-disk,amnesia,one-way,flap` | 899179 | 3 | 15 | 3,895 rewrites | held |
+| 55612bc | `verify LIGHT --pasters 1 --secure --mixed-connections --faults extended --duration 60s` | 602524 | 3 | 15 | 10,523 edits | held |
+| 1ca5678 | `blackbox -duration 60s` | 704399 | 3 | 12 | 31,142 records | held |
+| 1ca5678 | `verify --faults extended,drain,handover,hung-disk,short-disk,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 173768 | 8 | 17 | 161,621 edits | **check-7** |
+| 1ca5678 | `verify reviews --duration 45s` | 513223 | 8 | 14 | 15,117 rewrites | held |
+| 1ca5678 | `verify calls --nodes 2 --duration 45s` | 896920 | 8 | 12 | 5,243 calls | held |
+| 9df80e2 | `verify --faults extended,drain,handover,hung-disk,short-disk,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 100s` | 173768 | 8 | 17 | 157,034 edits | held |
+
+- **Seed 173768 at 55612bc.** Two sites restarted together at Peak. For 8 s after they were ready, both refused most edits of the 3 MB text, and were up to 3 s stale. No profile was taken. It fits [stalls-new-1](bugs/stalls-new-1.md), and the stall was gone after that fix (ba70e38).
+- **Seed 190614.** After a stop of all sites, the checker saw them ready at 3.28 s. Their logs say 1.77 s. The machine hiccuped just then, and a test was running on the same cores.
+- **Seed 505391 at d1a87d5.** Answers were late from the first seconds, before any fault, and the checker noted 18 hiccups of the machine. No other cause was looked for.
+- **Late on three cores.** Two starts took 3.6 and 3.7 s, and four reads were just over a second stale. They were not traced.
+- **Documented limits that the runs met.** A site that was cut off served reads by the walls and shares that it had. Twice the audit log lacked an import that had got no answer.
+
+Not run: `blackbox -flood`, `-zip` and `-doctor`, and any round long enough for versions to expire.

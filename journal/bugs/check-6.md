@@ -12,7 +12,7 @@ Next door, suggestions, comments, decisions, titles and restores could add that 
 Those requests still ignore a hang-up, but keep their deadline, and the two modes have one. An MCP tool stops waiting when its time is up. The request that it leaves behind still counts against its credential.
 
 ## Tests
-`TestAnMCPToolEndsInTimeThoughItsRequestGoesOn` and a new case in `TestRequestsOfSeveralStepsShareOneDeadline`, which both fail without the fix. `TestAnEditOutlastsItsClientButNotItsDeadline` tests only the new helper.
+`TestAnMCPToolEndsInTimeThoughItsRequestGoesOn` and a new case in `TestRequestsOfSeveralStepsShareOneDeadline`, which both fail without the fix. `TestAnEditOutlastsItsClientButNotItsDeadline` tests only the new helper. The seed then held.
 
 ## Cost
 A goroutine for each request of an MCP tool, and a timer for each of those requests. One that would have succeeded after more than 4 s now gets 503, and must be sent again.

@@ -12,7 +12,7 @@ Only then does the replica's own wait of 3 s begin, and nothing bounded their su
 The handler answers 503 after 4 s. The node goes on, so the claim on the credential's bound lasts for as long as the hold may still be made.
 
 ## Tests
-A new case in `TestRequestsOfSeveralStepsShareOneDeadline`, which fails without the fix.
+A new case in `TestRequestsOfSeveralStepsShareOneDeadline`, which fails without the fix. The seed then held.
 
 ## Cost
 A goroutine and a timer for each reservation. One that would have succeeded after more than 4 s must be sent again.
