@@ -36,10 +36,19 @@ func (n *Node) conflictsHere(ctx context.Context, q ReviewListing) (result Confl
 		weight := min(f.ListingWeight(), n.budget.answers.Largest())
 		noRoom = n.rendering(memory.WithOwner(ctx, q.Caller), weight, weight, func() []memory.Piece {
 			result.List = listConflicts(f, at, q, page)
-			return nil
+			return result.longPieces(page.Bytes)
 		})
 	})
 	return result, cmp.Or(err, noRoom)
+}
+
+// longPieces counts a list that one conflict has made far longer than a page, for as long as it is being sent.
+// Each of its strings is encoded whole, and JSON can make a byte six.
+func (c *Conflicts) longPieces(bytes int) []memory.Piece {
+	if bytes <= 2*pageBytes {
+		return nil
+	}
+	return []memory.Piece{memory.Slice(c.List, bytes+min(bytes, text.MaxListedDeletions)*len(`\u0000`))}
 }
 
 func listConflicts(f *text.Frozen, at mesh.Vector, q ReviewListing, page *ReviewPage) (list []Conflict) {

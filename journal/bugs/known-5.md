@@ -44,5 +44,7 @@ The fix made two new bugs, both shown on real nodes at `--memory 512MB`.
 - **A listing passed the budget.** With 17 deletions of the whole contract, each on its own base, one conflict was 102 MB of JSON, and six listings took a node to 496 MiB. `original` now ends after 8 MiB, and so do the rivals' `deleted` together, and the conflict says that it is cut.
   The same attack then gives 17 MB and 268 MiB. `TestAConflictOfManyLongDeletionsIsListedWithinABound`.
 
-A text of control characters is six times as long in JSON. Six such listings at once still took a node to 569 MiB under `--insecure`, which counts no answer against a credential. That was not tried with security on.
+A text of control characters is six times as long in JSON. Six such listings at once still took a node to 569 MiB under `--insecure`, which counts no answer against a credential. Twelve readers, with a credential each, took one to 526 MB.
+A list that is far longer than a page now counts in the node's memory for answers until it has been sent, and those readers reach 271 MB: `TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget`, which fails without that.
+On so small a budget, other large answers can get 503 while such a list is unread.
 The deletions alone, compressible or not, kept every node under 170 MiB, and a wiped site was refilled. A settlement gets 413 once they have filled the document.

@@ -318,7 +318,7 @@ func (s *rivalSet) original() string {
 			pieces, seen[q.text] = append(pieces, q.text), true
 		}
 	}
-	left := allowance(maxListedDeletions)
+	left := allowance(MaxListedDeletions)
 	return strings.Clone(strings.Join(left.take(withoutContained(pieces)), ellipsis))
 }
 
@@ -360,7 +360,7 @@ func (s *rivalSet) mayBeCut() bool {
 			return true
 		}
 	}
-	return deleted > maxListedDeletions
+	return deleted > MaxListedDeletions
 }
 
 const ellipsis = " … "
@@ -368,7 +368,7 @@ const ellipsis = " … "
 // rivals lists a trimmed set's edits, earliest first.
 func (s *rivalSet) rivals() (rivals []Rival) {
 	var inserted, deleted []string
-	left := allowance(maxListedDeletions)
+	left := allowance(MaxListedDeletions)
 	joined := func(pieces []string) string {
 		return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
 	}

@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,4 +99,37 @@ func TestUnreadRangeWatchesOfOneReaderStayWithinTheBudget(t *testing.T) {
 	}
 	hangUp()
 	f.eventually("served again", func() bool { return opens(mallory) })
+}
+
+// JSON makes each of these characters six bytes, and no reader asks twice.
+func TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget(t *testing.T) {
+	const piece, deletions, readers = 1_500_000, 8, 12
+	f := startPlainFirm(t, lab.Config{Memory: nodeBudget, Delays: &lab.Delays{}})
+	n, stingy := f.Nodes[0], f.stingyTransport()
+	bases := []string{f.write(n, "lease", " ")}
+	for i := range 2 {
+		edit := fmt.Sprintf(`{"id":"root/%d","base":%q,"patches":[{"at":0,"insert":"%s"}]}`, i, bases[0], strings.Repeat(`\u0001`, piece))
+		bases[0] = f.definitely(n, f.admin, "POST /v1/docs/lease/edits", edit, 200).version()
+	}
+	for i := range deletions {
+		bases = append(bases, f.insert(n, "lease", bases[i], piece, fmt.Sprint(i)))
+	}
+	for i, base := range bases[1:] {
+		name := fmt.Sprint("rival", i)
+		f.definitely(n, f.as(name, auth.Editor, "*"), "POST /v1/docs/lease/edits", editBy(name, base, 0, 2*piece, ""), 200)
+	}
+	ctx, hangUp := context.WithTimeout(t.Context(), 45*time.Second)
+	defer hangUp()
+	var listed, asked atomic.Int64
+	f.wantWithinBudget("unread listings of one conflict", func() {
+		staggered(readers, 200*time.Millisecond, func() {
+			reader := f.as(fmt.Sprint("reader", asked.Add(1)), auth.Reader, "*")
+			if response, err := stingy.RoundTrip(f.get(n, reader, "/v1/docs/lease/conflicts").WithContext(ctx)); err == nil && response.StatusCode == 200 {
+				listed.Add(1)
+			}
+		})
+	})
+	if listed.Load() == 0 {
+		t.Error("nobody was given the list")
+	}
 }
