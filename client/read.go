@@ -16,7 +16,9 @@ type ReadOptions struct {
 	Range *Range // only this part; &Range{} asks for the version and length alone
 	At    string // exactly this version
 	After string // a version that includes this one
-	Fresh bool   // a version that includes every edit acknowledged anywhere so far
+	// Fresh rules out a text that lacks an acknowledged edit. It is off because it waits for another site, and fails at one that is cut off; turn
+	// it on before acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
+	Fresh bool // a version that includes every edit acknowledged anywhere so far
 }
 
 // Document is a text at one version.

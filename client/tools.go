@@ -62,6 +62,8 @@ type Found struct {
 // SearchOptions narrows a search. A field left at zero takes the node's default.
 type SearchOptions struct {
 	ReadOptions
+	// MatchCase tells "Term" from "term". It is off so that a search misses nothing; turn it on to find a defined term. Not measured;
+	// journal/search-in-place.md is about searching.
 	MatchCase      bool
 	Limit, Context int
 }

@@ -76,6 +76,8 @@ func addWallCommand() {
 	flags.StringSliceVar(&wall.Names, "name", nil, "a person or agent to keep out; may be repeated")
 	flags.StringArrayVar(&wall.Groups, "group", nil, "a group to keep out; may be repeated")
 	flags.StringVar(&wall.Reason, "reason", "", "for other administrators to read")
+	// --lift lets someone back in. Off so that a slip shuts out and never lets in; turn it on when the wall has ended. Not measured; see
+	// journal/walls.md.
 	flags.BoolVar(&lift, "lift", false, "lift the wall")
 	command.MarkFlagsMutuallyExclusive("docs", "lift")
 }

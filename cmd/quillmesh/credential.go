@@ -51,12 +51,16 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	flags.StringSliceVar(&grant.Docs, "docs", nil, `the documents in scope: names, prefixes that end in "*", or "*" (required)`)
 	flags.StringVar(&grant.RealName, "real-name", "", `shown beside NAME, such as "Åsa Berg"`)
 	flags.StringArrayVar(&grant.Groups, "group", nil, "a group for shares and walls; may be repeated")
+	// --suggest-only keeps the holder's changes out of the text until a person accepts them. Off because editors and agents are there to edit;
+	// turn it on for an outsider or an untried agent. Not measured; see journal/security-review-2.md.
 	flags.BoolVar(&grant.SuggestOnly, "suggest-only", false, "let an editor or an agent suggest and comment, but change no text")
 	flags.DurationVar(&life, "expires", 30*24*time.Hour, "how long it lasts")
 	flags.IntVar(&grant.Rate, "rate", auth.DefaultRate, "requests a second, at each node")
 	flags.IntVar(&grant.Connections, "connections", auth.DefaultConnections, "requests and watches open at once, at each node")
 	flags.IntVar(&grant.Holds, "holds", auth.DefaultHolds, "reservations open at once, in the whole cluster")
 	flags.Float64Var(&grant.HoldPercent, "hold-percent", auth.DefaultHoldPercent, "the share of the pool's limit that they may hold together")
+	// --gateway-only makes the pool count what the models really use, not what the agent says. Off because it needs nodes with --provider; turn it
+	// on for every agent once they have that. Its gain was not measured; see journal/true-spend.md.
 	flags.BoolVar(&grant.GatewayOnly, "gateway-only", false, "for an agent: it may not declare tokens, so each of its edits must name a model call")
 	root.AddCommand(cmd)
 }

@@ -36,6 +36,7 @@ with a generated document named "contract". Ctrl-C stops them all.`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	cmd.PersistentFlags().IntVar(&o.Port, "port", 7401, "the first client port; the one before it is for control; 0 picks free ones")
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	cmd.PersistentFlags().BoolVar(&o.json, "json", false, "print the cluster's state as one line of JSON")
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "data", "", "keep disks and logs in this `folder` (default: a temporary one)")

@@ -30,6 +30,7 @@ func init() {
 		return printHolds(holds, asJSON)
 	}).Flags()
 	flags.StringVar(&holder, "holder", "", "only this name's holds")
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each")
 }
 

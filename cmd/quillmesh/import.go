@@ -41,6 +41,8 @@ func init() {
 		}
 		return importText(ctx, c, args[0], text, base)
 	}).Flags()
+	// --replace lets a file that was edited elsewhere change a document that has text. Off because that deletes words; turn it on, with the --base
+	// of the export, to bring such a file back. Not measured; see journal/editor-identity.md.
 	flags.BoolVar(&replace, "replace", false, "edit the words in which the file differs from the text at --base")
 	flags.StringVar(&base, "base", "", "the version that the file was exported from")
 }

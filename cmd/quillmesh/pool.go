@@ -23,7 +23,10 @@ func init() {
 		return printPool(ctx, c, day, asJSON)
 	}).Flags()
 	flags.StringVar(&day, "day", "", "the start of a pool day, in RFC 3339 (default: today)")
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	// --ledger shows what the sum is made of. Off because a day has a line for each paid edit; turn it on to check a bill. Not measured; no
+	// journal entry.
 	flags.BoolVar(&ledger, "ledger", false, "print every charge instead, a line of JSON each")
 }
 

@@ -39,7 +39,10 @@ func init() {
 	flags.IntVar(&options.Range.From, "from", 0, "start at this character")
 	flags.IntVar(&options.Range.To, "to", 0, "stop before this character")
 	flags.StringVar(&options.At, "at", "", "read exactly this version")
+	// --fresh rules out a text that lacks an acknowledged edit. Off because it waits for another site, and fails at one that is cut off; turn it
+	// on before acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
 	flags.BoolVar(&options.Fresh, "fresh", false, "include every edit acknowledged anywhere so far")
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print the version and staleness too, as JSON")
 }
 
@@ -74,6 +77,8 @@ func init() {
 		return nil
 	}).Flags()
 	flags.StringVar(&name, "named", "", "export this named version instead")
+	// --clean keeps the firm's suggestions and comments from the other side. Off because colleagues need them; turn it on for whatever leaves the
+	// firm. Not measured; see journal/bugs/documents-4.md.
 	flags.BoolVar(&clean, "clean", false, "leave tracked changes and comments out of a .docx, to send it to the other side")
 }
 

@@ -34,6 +34,7 @@ func init() {
 		})
 	}).Flags()
 	flags.StringVar(&author, "author", "", "only this author's")
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each")
 
 	addDecision("accept", "Accept suggestions, which changes the text", (*client.Client).Accept)
@@ -85,6 +86,7 @@ func addDecision(verb, short string, decide func(*client.Client, context.Context
 
 func init() {
 	var asJSON bool
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	addClientCommand(&cobra.Command{
 		Use: "comments DOC", Short: "List the comments, with their replies", Args: cobra.ExactArgs(1),
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
@@ -121,6 +123,7 @@ func init() {
 
 func init() {
 	var asJSON bool
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	addClientCommand(&cobra.Command{
 		Use: "conflicts DOC", Short: "List the places where rival edits met", Args: cobra.ExactArgs(1),
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {

@@ -49,8 +49,12 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
 	flags.StringArrayVar(&f.providers, "provider", nil, "openai=URL or anthropic=URL: where model calls go, as the base URL that the provider's SDK takes")
 	flags.StringArrayVar(&f.providerKeys, "provider-key", nil, "openai=FILE or anthropic=FILE (default: $QUILLMESH_OPENAI_KEY, $QUILLMESH_ANTHROPIC_KEY)")
+	// --insecure needs no keys, and saves little else: 0.6 ms of an 84.7 ms acknowledgement, and 0.2 to 0.3 s of a restart. Off because anyone who
+	// reaches the node could then read, edit and spend; turn it on only for trials on one machine. See journal/security.md.
 	flags.BoolVar(&f.insecure, "insecure", false, "turn off authentication and TLS")
 	flags.DurationVar(&f.clockOffset, "clock-offset", 0, "shift this node's wall clock, to test skew")
+	// --log-json gives logs that a program can read. Off because text is easier on a terminal; turn it on for a log collector. Not measured; no
+	// journal entry.
 	flags.BoolVar(&f.logJSON, "log-json", false, "log in JSON")
 }
 

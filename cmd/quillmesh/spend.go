@@ -41,6 +41,8 @@ func init() {
 	flags.StringVar(&query.By, "by", "doc,agent,model", "what tells a day's rows apart: some of these, or just day")
 	flags.StringVar(&query.Agent, "agent", "", "only this agent's tokens")
 	flags.StringVar(&query.Model, "model", "", "only this model's tokens")
+	// --csv gives output that a spreadsheet can read. Off because people read this; turn it on for the accounts. Not measured; see
+	// journal/bugs/spend-15.md.
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 }
 

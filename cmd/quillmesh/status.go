@@ -32,7 +32,10 @@ func init() {
 		printStatus(os.Stdout, status, everyShard)
 		return nil
 	}).Flags()
+	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	// --shards shows which shard is behind. Off because 64 lines would bury the summary; turn it on when the summary shows trouble. Not measured;
+	// no journal entry.
 	flags.BoolVar(&everyShard, "shards", false, "give each shard a line of its own")
 }
 

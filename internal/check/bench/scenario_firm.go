@@ -14,6 +14,8 @@ func firm() *Scenario {
 	s := newScenario("firm", "100,000 documents, 10,000 of them active, 50,000 clients and 100,000 edits/s, times --scale")
 	scale := s.Flags.Float64("scale", 0.1, "the share of the whole load; 1 needs a load machine at each site")
 	rates := s.Flags.Float64Slice("rates", nil, "hold each of these edits a second in turn, by the clock, so that load machines stay in step")
+	// --until-dry checks the pool's end at scale: 14,999,969 of 15,000,000 were spent, and none over. Off because refusals would spoil the rates;
+	// turn it on after a change to the pool. See journal/scale.md.
 	dry := s.Flags.Bool("until-dry", false, "go on until the pool is empty, and report as dry-pool does")
 	s.nodes = 4
 	s.play = func(ctx context.Context, r *run) error {

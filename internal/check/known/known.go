@@ -15,6 +15,8 @@ import (
 	"time"
 )
 
+// showBugs names the variable that lets an open bug's test fail in the open. It is off so that CI passes; set it while you work on the bug.
+// Not measured; each bug has its entry in journal/bugs.
 const showBugs = "QUILLMESH_SHOW_BUGS"
 
 // Bug comes first in a test, or just after t.Parallel. The test's output must match the regular expression symptom.

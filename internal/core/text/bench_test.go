@@ -15,6 +15,8 @@ import (
 
 var (
 	age = flag.Int("age", 3_600_000, "how many edits BenchmarkPeak applies")
+	// -hot measures the merge at Hot: 10.2 µs an edit in journal/text-speed.md. Off because it takes minutes and 8 GB; turn it on after a change
+	// to the merge.
 	hot = flag.Bool("hot", false, "run BenchmarkHot, which takes minutes and 8 GB")
 )
 

@@ -37,6 +37,8 @@ func (s *server) history(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
 	query := node.HistoryQuery{
+		// suggestions adds what was proposed and never applied. Off because that did not change the text; turn it on to see all that an author tried.
+		// Not measured; journal/history-index.md is about the history.
 		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.pageSize(),
 	}
 	if q.err != nil {

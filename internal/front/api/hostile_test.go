@@ -19,6 +19,9 @@ import (
 // These print figures, on real processes with four cores each:
 //
 //	go test ./internal/front/api -run Hostile -hostile -v
+//
+// -hostile gives the figures of journal/api-hostile-readers.md. Off because it measures, and needs a quiet machine; turn it on after a change
+// to what bounds a read.
 var hostile = flag.Bool("hostile", false, "measure what a hostile reader costs a node")
 
 func startHostile(t *testing.T) *firm {

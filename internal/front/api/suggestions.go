@@ -133,6 +133,8 @@ func (c *call) reviewListing() (node.ReviewListing, error) {
 	read := q.read(c.doc)
 	listing := node.ReviewListing{
 		Doc: c.doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(),
+		// open leaves out the outdated ones. Off because the contract lists all that are undecided; turn it on to list what can be accepted. Not
+		// measured; no journal entry.
 		Limit: q.pageSize(), Range: review.Everywhere, Author: q.Get("author"), OnlyOpen: q.flag("open"),
 	}
 	if read.Range != nil {

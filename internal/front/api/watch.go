@@ -26,6 +26,8 @@ const (
 
 func (s *server) watch(c *call) error {
 	q := c.query()
+	// cursors adds where other people are. Off because only a page draws them; the editor turns it on. Its gain was not measured; see
+	// journal/editor-speed.md.
 	ofRange, withCursors := q.rangeWatch(), q.flag("cursors")
 	if q.err != nil {
 		return q.err

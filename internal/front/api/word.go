@@ -59,6 +59,8 @@ func (c *call) choice(read node.Read) node.Choice {
 // exportWord gives a version that was named, or else a fresh one, since a file cannot say that it is stale.
 func (s *server) exportWord(c *call) error {
 	q := c.query()
+	// clean keeps the firm's suggestions and comments from the other side. Off because colleagues need them; turn it on for whatever leaves the
+	// firm. Not measured; see journal/bugs/documents-4.md.
 	export := node.WordExport{Choice: c.choice(q.read(c.doc)), Clean: q.flag("clean")}
 	if q.err != nil {
 		return q.err

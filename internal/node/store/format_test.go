@@ -19,6 +19,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
+// -keep-sample keeps disks for later builds to be tested against. Off because it overwrites testdata; turn it on after raising wire.Format.
+// Not measured; see journal/formats-that-grow.md.
 var keepSample = flag.Bool("keep-sample", false, "after raising wire.Format, keep disks of the new format in testdata")
 
 // The sample's clocks are set, so that it never ages.

@@ -14,6 +14,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 )
 
+// -plant shows that the check can fail: it caught all nine planted bugs. Off because it builds a program for each; turn it on after a change
+// to the check. See journal/review-check.md.
 var plant = flag.Bool("plant", false, "build programs with planted bugs, and check each: a few minutes")
 
 func recordOf(t *testing.T, binary string, check Check) *Record {
