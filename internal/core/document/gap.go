@@ -69,10 +69,15 @@ func (s *Set) TakeGaps() (found, wanted []string) {
 	return found, wanted
 }
 
-// Hurry has a document's text copied as one that a client waits for, if this disk lacks it.
+// Hurry has a text that a snapshot has changed copied and loaded, as one that a client waits for.
+// It leaves any other alone, since a snapshot may be about to replace it.
 func (s *Set) Hurry(name string) {
-	if s.gaps.text[name] {
-		s.gaps.want(name)
+	if !s.gaps.has(name) {
+		return
+	}
+	if d := s.Get(name); d != nil && !d.isResident() {
+		d.wanted = true
+		s.activate(d)
 	}
 }
 

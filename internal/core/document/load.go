@@ -20,21 +20,29 @@ const maxTail = 32
 // imageTime is about how long a new image of the document would take to decode.
 func (d *Document) imageTime() time.Duration { return time.Duration(d.weight) * timePerByte }
 
-// imageIsDue weighs the replay against the image that would replace it, so that a load and the writing of images both cost
+// longestReplay weighs the replay against the image that would replace it, so that a load and the writing of images both cost
 // a constant share of the merging. Writing an image takes a few times as long as decoding one, so a replay may be longer
 // than that for as long as it is short in itself. An image of a text that is not loaded costs a load as well.
-func (s *Set) imageIsDue(d *Document) bool {
+func (s *Set) longestReplay(d *Document) time.Duration {
 	decode, short := d.imageTime(), 30*s.tuning.MinReplay
-	worthwhile := s.tuning.MinReplay + max(decode*5/4, min(8*decode, short))
+	longest := s.tuning.MinReplay + max(decode*5/4, min(8*decode, short))
 	if d.text == nil {
-		worthwhile += 10*s.tuning.MinReplay + decode
+		longest += 10*s.tuning.MinReplay + decode
 	}
-	if s.now.Instant < d.settlesAt {
-		// At a start, the images of the first texts to be loaded would hold up the loading of the rest.
-		// And a hot document would get a new image every second or two.
-		worthwhile *= 4
-	}
-	due := d.needsImage || d.manifest.Replay > worthwhile || len(d.manifest.Tail) > maxTail
+	return longest
+}
+
+// imageIsPutOff is true for a while after a load, since at a start the images of the first texts would hold up the loading of the rest.
+// It is true for a moment after an image too, or a hot document would get one every second. That moment must be short:
+// a site that returns has to replay all that the last image lacks, within its 3 seconds.
+func (s *Set) imageIsPutOff(d *Document) bool {
+	longest := s.longestReplay(d)
+	return s.now.Instant < d.settlesAt && d.manifest.Replay > longest && d.manifest.Replay <= 4*longest
+}
+
+func (s *Set) imageIsDue(d *Document) bool {
+	longReplay := d.manifest.Replay > s.longestReplay(d) && !s.imageIsPutOff(d)
+	due := d.needsImage || longReplay || len(d.manifest.Tail) > maxTail
 	return due && !d.imaging && s.node.HasDiskForCopy(d.weight)
 }
 
@@ -228,7 +236,7 @@ func (s *Set) imageIfDue(d *Document) {
 		refs, err := s.writeImage(frozen, w)
 		return job.Result{Err: diskError(err), Then: func() {
 			d.imaging, d.oldImages, d.untidy = false, true, d.text != nil
-			d.settlesAt = s.now.Instant.Add(s.tuning.IdleAfter / 4)
+			d.settlesAt = s.now.Instant.Add(s.tuning.IdleAfter / 20)
 			s.activate(d)
 			if err != nil {
 				d.wrongText = err

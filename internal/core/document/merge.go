@@ -250,7 +250,7 @@ func (s *Set) advance(d *Document) bool {
 		s.startMerge(d)
 		return true
 	}
-	return d.untidy
+	return d.untidy || s.imageIsPutOff(d) // No further edit may come to bring it back.
 }
 
 // unload gives up a document's text and its queue. Nothing is lost, since the history has every edit.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -272,6 +273,48 @@ func TestARequestThatComesBeforeTheReplicaServesHurriesItsText(t *testing.T) {
 			t.Errorf("after %T, the texts that are wanted are %v", request, wanted)
 		}
 	}
+}
+
+// A returning replica serves only after its view changes, which take about as long as the load.
+func TestATextThatIsAskedForIsLoadedBeforeTheReplicaServes(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "30 days")
+	docs, batch := r.state.Docs, kv.Batch{}
+	if err := docs.BeginSave(true).AddTo(&batch); err != nil {
+		t.Fatal(err)
+	}
+	docs.Tables().Disk.Commit(batch)
+	snapshot, err := docs.Tables().ChangedSince(mesh.Vector{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	back := newRig(t, 1<<30)
+	back.adopt(snapshot...)
+	back.serving = false
+	back.ask(&Read{Doc: "lease"})
+	_, manifest := back.state.Docs.GapOf("lease")
+	back.copyChunks(docs.Tables(), "lease", manifest)
+	back.state.Docs.TextArrived("lease", manifest)
+	back.turn(true)
+	back.turn(true)
+	if d := back.state.Docs.Get("lease"); back.state.Docs.InMemory() != 1 {
+		t.Errorf("the text, of version %v, is not loaded", d.Version())
+	}
+}
+
+func (r *rig) copyChunks(from document.Tables, doc string, manifest document.Manifest) {
+	var batch kv.Batch
+	to := r.state.Docs.Tables()
+	for _, ref := range manifest.Chunks() {
+		id := chunk.ID{Doc: doc, Ref: ref}
+		data, err := from.Chunks().Get(id)
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		to.Chunks().Put(&batch, id, data)
+	}
+	to.Disk.Commit(batch)
 }
 
 // Promise 6: a site that is cut off "still serves reads, marked stale". But it is ready before it has copied the texts of its snapshot.

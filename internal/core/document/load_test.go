@@ -1,0 +1,35 @@
+package document
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// editUntil adds edits, with no time between them, until a condition holds.
+func (r *rig) editUntil(doc string, enough func(*Document) bool) {
+	for done := false; !done; done = enough(r.Get(doc)) {
+		r.apply(doc, fmt.Sprint("w:", r.applied[0]), text.Patch{Insert: "x"})
+		r.settle()
+	}
+}
+
+// A site that returns must replay all that the donor's image lacks, and has 3 seconds for everything.
+func TestALongReplayGetsItsImageSoonThoughEditsHavePaused(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.Create("lease", r)
+	r.read("lease")
+	r.editUntil("lease", func(d *Document) bool { return len(d.manifest.Image) > 0 })
+	r.editUntil("lease", func(d *Document) bool { return d.manifest.Replay > 2*r.longestReplay(d) })
+	r.save()
+	r.settle()
+
+	r.clock.Instant = r.clock.Instant.Add(3 * time.Second)
+	r.SetTime(r.clock)
+	r.settle()
+	if d := r.Get("lease"); d.manifest.ImageVersion != d.version {
+		t.Errorf("the image is of version %v, and the text of %v", d.manifest.ImageVersion, d.version)
+	}
+}
