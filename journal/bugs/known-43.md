@@ -6,7 +6,7 @@ This includes the part of known-18 in which a plain edit spread bold.
 
 - A bold word was replaced, and then the words after it. Those became bold.
 - Several paragraphs were replaced with several, or one after the other. All got the first one's properties, and a table's row became one cell.
-- A cell's last `\n` was deleted, and its words joined the next cell. **This is still so.**
+- A cell's last `\n` was deleted, and its words joined the next cell. That is [as the contract has it](#a-cells-end-is-no-bug).
 
 ## Cause
 
@@ -21,7 +21,7 @@ Edits that were logged without these pins read as before.
 ## Tests
 
 `TestAPlainEditDoesNotSpreadFormatting` (conformance) and `TestRewrittenParagraphsKeepTheirOwnProperties` (docx) are the reproductions, unchanged.
-`structure/plain_test.go` has the cases, and holds random replacements against a model. `TestBugDeletingTheEndOfACellMovesItsWordsToTheNext` is expected to fail.
+`structure/plain_test.go` has the cases, and holds random replacements against a model.
 
 ## Cost
 
@@ -29,9 +29,6 @@ Pin kind 28 is now the stand-in, and what it held in format 9 is in kind 24. A s
 In a generated Word contract of 3 million characters, on a busy machine, finding the pins took 56 µs for a random edit, 0.2 s for one that rewrites it all, and 0.9 s for one of 50,000 patches. A document without structure pays nothing.
 
 ## Tried and failed
-
-**A cell's end.** The edit must be applied, its text then has one line where there were two, and the contract ends each paragraph of a cell with `\n`. So that line is one paragraph, which can lie in only one cell.
-An export could cut it again at the dead mark, but would then no longer read as the agreed text, nor as the reviewer saw it. No words are lost, and a revert brings the cell back.
 
 **Labels** in other scripts would be a further feature of Word's. In the three cases where they differ from LibreOffice's, they follow the file's own properties, which it ignores.
 
@@ -48,7 +45,25 @@ On three real nodes, during an edit of 200,000 patches or a batch of 200 such sm
 
 Tests: `service/complete_test.go`, `TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite` (conformance), and `TestEverySiteGivesAnEditTheSamePins` (docx).
 
-**Still open.** Of two rival rewrites of several paragraphs, the second in the text has the right marks, but all its words can look like the last paragraph's, since an anchor has one place (`TestBugTheSecondOfTwoRivalRewritesLooksLikeTheLastParagraph`). The place is listed as a conflict.
-The edit that deletes a cell's end cannot be refused either: the contract says that plain edits work on every document.
+Of two rival rewrites of several paragraphs, the second in the text had the right marks, but all its words could look like the last paragraph's. See below.
 
 Format 8 used no pin kind above 25, and its pins of kind 24 have no data, so they read as before.
+
+## Rival rewrites
+
+An independent check found it. A rewrite's stand-ins bring its anchors forward, and an anchor held from its first stand-in on. So all of them held over the words of any rival that came next, also after a settlement had kept those.
+
+A rewrite now leaves one more pin after its words, an end, from which those anchors are paused until their next stand-in or their own pin (`structure/pause.go`). Without a rival nothing lies in that stretch, and whoever writes there next removes the end.
+Texts without such pins, and so all of format 8, read as before.
+
+`TestTheSecondOfTwoRivalRewritesKeepsItsLooks` is the reproduction, and `pause_test.go` has random rivals, their settlements, and smaller edits that meet a rewrite.
+`TestNothingIsPausedWithoutARival` reads random histories with and without the ends. It found two mistakes in the first version of the fix.
+
+It costs about as many bytes again as the rewrite's stand-ins. A rewrite has no end if its edit has another patch right behind it, or once somebody has written right behind it who had not yet seen the rival. The rival's words then look like the words before them.
+
+## A cell's end is no bug
+
+The contract says: "The edit deletes exactly the characters that its author saw there", "Plain edits work on every document", and a plain read has "each paragraph (in a table's cell too) ended by `\n`".
+So the edit cannot be refused, and `Licence\n100\n` without its first `\n` is the one paragraph `Licence100`, which can lie in only one cell. An export that kept two cells would read as `Licence\n100\n`, which is not the agreed text.
+
+The old test wanted just that, and so could pass only by breaking the contract. `TestDeletingTheEndOfACellJoinsItToTheNextUntilThatIsTypedAgain` takes its place: the export reads as the text, the words keep their look, and typing the `\n` again brings the cell back.

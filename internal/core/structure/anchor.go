@@ -21,8 +21,10 @@ type anchor struct {
 	// a text stores equal data once, so its many boundaries then take little memory.
 	index int
 	at    int
-	data  fields
-	pins  anchorPins
+	// paused is where it does not hold, although that is after at: see pause.go.
+	paused stretches
+	data   fields
+	pins   anchorPins
 }
 
 // anchorPins has an anchor's own pin, and its fallback if it has one.
@@ -67,12 +69,14 @@ func (d *Document) anchors(from, to int, kinds text.PinKinds) (anchors []anchor)
 			a.pins.fallback.At, a.pins.isSoft = fallbacks[pin.ID-1]
 			delete(fallbacks, pin.ID-1)
 		}
+		resumes := a.at
 		if pin.Side == text.Right && pin.Dead {
+			resumes = a.pins.fallback.At
 			// Paragraphs that were inserted between the two pins do not take the anchor with them.
 			a.at = max(a.pins.fallback.At, d.paragraphAt(a.at).From)
 		}
 		if at, found := d.allStandIns()[nameOf(pin)]; found {
-			a.at = at
+			a.at, a.paused = at, d.pauses[pin.ID].within(at, resumes)
 		}
 		anchors = append(anchors, a)
 	}
@@ -83,6 +87,7 @@ func (d *Document) anchors(from, to int, kinds text.PinKinds) (anchors []anchor)
 	for i := 1; i < len(anchors); i++ {
 		if anchors[i-1].group == anchors[i].group {
 			anchors[i].at = max(anchors[i].at, anchors[i-1].at)
+			anchors[i].paused = anchors[i].paused.with(anchors[i-1].paused).within(anchors[i].at, endless)
 		}
 	}
 	return anchors

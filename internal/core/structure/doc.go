@@ -33,7 +33,7 @@ const (
 	kindPack
 	kindStruck   // names imported paragraphs that were deleted, and not rewritten
 	kindJoined   // names one whose items belong to the next, since an accepted suggestion deleted only its end
-	kindStandIn  // takes the place of anchors whose words have been replaced
+	kindStandIn  // takes the place of anchors whose words have been replaced, or ends that
 	kindInserted // is at either end of the words of an accepted insertion
 	kindCut      // names items that went with the words around them. With no data, it says that its edit takes none so
 	kindFormer   // has the marks of cells that were deleted where it is
@@ -62,6 +62,7 @@ type Document struct {
 	landmarks  []Item
 	notes      map[int]string
 	standIns   map[text.PinID]int
+	pauses     map[text.PinID]stretches
 	lines      int // 0 until they have been counted
 }
 

@@ -58,13 +58,15 @@ type stroke struct {
 // strokesOf cuts what some layers' boundaries paint to a range. The lowest layer comes first.
 func strokesOf(boundaries []anchor, from, to int) (strokes []stroke) {
 	for i, b := range boundaries {
-		end := to
+		next := anchor{at: endless}
 		if i+1 < len(boundaries) && boundaries[i+1].group == b.group {
-			end = min(to, boundaries[i+1].at)
+			next = boundaries[i+1]
 		}
-		if start := max(from, b.at); start < end {
-			if p := decodePaint(b.data); !p.isEmpty() {
-				strokes = append(strokes, stroke{start, end, b.group, p})
+		for s := range b.holdsUpTo(next) {
+			if start, end := max(from, s.from), min(to, s.to); start < end {
+				if p := decodePaint(b.data); !p.isEmpty() {
+					strokes = append(strokes, stroke{start, end, b.group, p})
+				}
 			}
 		}
 	}

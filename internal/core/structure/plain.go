@@ -22,15 +22,16 @@ func Complete(base Text, e *text.Edit) bool {
 	if n := len(e.Patches); n > 1 && (e.Patches[n-1].At-e.Patches[0].At)/n < pageLength/8 {
 		base = &paged{source: base}
 	}
-	k := keeper{text: base, searchedFrom: math.MaxInt, settled: map[text.PinID]bool{}}
+	k := keeper{text: base, searchedFrom: math.MaxInt, settled: map[text.PinID]bool{}, idle: map[text.PinID]bool{}}
 	var own text.PinKinds
 	for _, pin := range e.Pins {
 		own |= text.KindsOf(pin.Kind)
 	}
 	growth, end := 0, -1
-	for p := range byOffset(e.Patches) {
+	for p, isTouched := range byOffset(e.Patches) {
 		if p.Insert != "" {
 			r := k.rewriteOf(p, p.At+growth, p.At == end)
+			r.isTouched = isTouched
 			k.holdAnchors(r)
 			if !own.Has(kindMark) {
 				k.lendMarks(r)
@@ -43,7 +44,7 @@ func Complete(base Text, e *text.Edit) bool {
 		growth, end = growth+utf8.RuneCountInString(p.Insert)-p.Delete, p.At+p.Delete
 	}
 	added := slices.Concat(strike(base, e), k.pins, k.reveal(e.Key))
-	if len(added) == 0 {
+	if len(added) == 0 && len(k.unpins) == 0 {
 		return false
 	}
 	first := min(1, len(e.Unpins))
@@ -64,15 +65,16 @@ func EffortOf(patches []text.Patch) (effort time.Duration) {
 	return effort
 }
 
-// byOffset makes one patch of those that begin at one offset.
-func byOffset(patches []text.Patch) iter.Seq[text.Patch] {
-	return func(yield func(text.Patch) bool) {
+// byOffset makes one patch of those that begin at one offset, and says whether the next begins at its end.
+func byOffset(patches []text.Patch) iter.Seq2[text.Patch, bool] {
+	return func(yield func(text.Patch, bool) bool) {
 		var inserts []string
 		for i, p := range patches {
 			if inserts = append(inserts, p.Insert); i+1 < len(patches) && patches[i+1].At == p.At {
 				continue
 			}
-			if p.Insert, inserts = strings.Join(inserts, ""), inserts[:0]; !yield(p) {
+			p.Insert, inserts = strings.Join(inserts, ""), inserts[:0]
+			if !yield(p, i+1 < len(patches) && patches[i+1].At == p.At+p.Delete) {
 				return
 			}
 		}
@@ -91,6 +93,7 @@ type keeper struct {
 
 	settled   map[text.PinID]bool // the anchors that have a stand-in before the present patch
 	settledTo int
+	idle      map[text.PinID]bool // the ends that it removes
 
 	hidden   hiddenText
 	revealed []edge
@@ -106,12 +109,13 @@ func (k *keeper) opened() *Document {
 
 // A rewrite is a patch that inserts something.
 type rewrite struct {
-	from, to int              // what it deletes
-	atStart  bool             // of a paragraph
-	touches  bool             // the patch before it
-	near     []text.PlacedPin // the pins of formats in that range
-	old      []line           // only if it both deletes and writes a \n. The last has no \n in the patch.
-	new      []line           // likewise, or else one line for all its words
+	from, to  int              // what it deletes
+	atStart   bool             // of a paragraph
+	touches   bool             // the patch before it
+	isTouched bool             // by the patch after it
+	near      []text.PlacedPin // the pins of formats in that range
+	old       []line           // only if it both deletes and writes a \n. The last has no \n in the patch.
+	new       []line           // likewise, or else one line for all its words
 }
 
 // A line is the part of a paragraph that a patch deletes or writes. A new one has offsets in the text as the edit leaves it.

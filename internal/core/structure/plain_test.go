@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -132,18 +131,5 @@ func TestStandInsDoNotPileUp(t *testing.T) {
 	}
 	if added := count() - imported; added > 4 {
 		t.Errorf("2,000 replacements among four formats left %d pins", added)
-	}
-}
-
-// An anchor has one place, which is among the lines of the rival that comes first.
-func TestBugTheSecondOfTwoRivalRewritesLooksLikeTheLastParagraph(t *testing.T) {
-	known.Bug(t, "known-43", `the fonts are \[0 1 1 1\]`)
-	s := importOf([][]string{{"A"}, {"B"}, {"End"}})
-	s.Patch(0, 0, 4, "W\nX\n")
-	s.Patch(1, 0, 4, "Y\nZ\n")
-	s.Sync()
-	looks := looksOf(s)
-	if fonts := fmt.Sprint([]any{looks[0], looks[2], looks[4], looks[6]}); fonts != "[0 1 0 1]" {
-		t.Errorf("the fonts are %s", fonts)
 	}
 }

@@ -1,9 +1,11 @@
 package structure
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sort"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -45,21 +47,26 @@ const mostStoodFor = 1000
 const lookBack = 4096
 
 func idsOf(standIn text.PlacedPin) (ids []text.PinID) {
-	for data := fields(standIn.Data); data != ""; {
+	for data := fields(strings.TrimPrefix(standIn.Data, endPrefix)); data != ""; {
 		ids = append(ids, text.PinID(data.uint()))
 	}
 	return ids
 }
 
-// allStandIns gives their offsets, by the ID of each anchor. Of an anchor's several, the first counts.
+// allStandIns gives their offsets, by the ID of each anchor. Of an anchor's several, the first counts. It also finds the pauses.
 func (d *Document) allStandIns() map[text.PinID]int {
 	if d.standIns != nil {
 		return d.standIns
 	}
-	d.standIns = map[text.PinID]int{}
+	d.standIns, d.pauses = map[text.PinID]int{}, map[text.PinID]stretches{}
 	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStandIn)) {
 		for _, id := range idsOf(pin) {
-			if _, found := d.standIns[id]; !found {
+			switch _, found := d.standIns[id]; {
+			case found && isEnd(pin):
+				d.pauses[id] = d.pauses[id].openedAt(pin.At)
+			case found:
+				d.pauses[id].closeAt(pin.At)
+			case !isEnd(pin):
 				d.standIns[id] = pin.At
 			}
 		}
@@ -99,19 +106,28 @@ func (d *Document) standInsOf(pins []text.Unpin) (standIns []text.Unpin) {
 type seat struct {
 	upTo, at int
 	atStart  bool
-	ids      []text.PinID
-	former   []text.Unpin // the stand-ins that they had
+	ended    map[text.PinID]bool // its anchors, and for each whether the last of its pins here is an end
+	former   []text.Unpin        // the stand-ins and ends that they had
+}
+
+func (s *seat) add(ids []text.PinID, ended bool) {
+	if s.ended == nil {
+		s.ended = map[text.PinID]bool{}
+	}
+	for _, id := range ids {
+		s.ended[id] = ended
+	}
 }
 
 // seats has one for the start of each new line that is the first with its model.
 func (r *rewrite) seats() []seat {
 	seats := []seat{{upTo: r.from, at: r.new[0].from, atStart: r.atStart}}
 	for i, l := range r.new {
-		isEnd := i == len(r.new)-1 && l.words == ""
+		isLast := i == len(r.new)-1 && l.words == ""
 		switch {
 		case i == 0 && l.model > 0:
-			seats[0].upTo = r.old[l.model].from
-		case i > 0 && l.model > r.new[i-1].model && !isEnd:
+			seats[0].upTo, seats[0].atStart = r.old[l.model].from, false // A rival's words may come first.
+		case i > 0 && l.model > r.new[i-1].model && !isLast:
 			seats = append(seats, seat{upTo: r.old[l.model].from, at: l.from, atStart: true})
 		}
 	}
@@ -120,59 +136,108 @@ func (r *rewrite) seats() []seat {
 
 // holdAnchors keeps those that belong before a patch's words, or among its lines, from falling behind them.
 func (k *keeper) holdAnchors(r *rewrite) {
-	if len(r.near) == 0 || r.from == r.to && !r.atStart {
+	k.dropIdleEnds(r)
+	if r.from == r.to && !r.atStart {
+		k.carryEnds(r)
 		return
 	}
-	seats, fallbacks := r.seats(), map[text.PinID]int{}
+	seats, inside := r.seatAnchors()
+	if len(seats) == 0 {
+		return
+	}
+	k.settleBefore(r.from)
+	var brought []text.PinID
+	amongEnds := slices.ContainsFunc(r.near, isEnd)
+	for _, s := range seats {
+		for _, id := range k.addStandIn(s, amongEnds) {
+			if inside[id] {
+				brought = append(brought, id)
+			}
+		}
+	}
+	k.addEnd(r, brought)
+}
+
+// seatAnchors gives the seats that have any, and says which anchors lie wholly within what the patch deletes.
+func (r *rewrite) seatAnchors() (seats []seat, inside map[text.PinID]bool) {
+	if len(r.near) == 0 {
+		return nil, nil
+	}
+	seats, inside = r.seats(), map[text.PinID]bool{}
+	fallbacks, atStart := map[text.PinID]int{}, map[text.PinID]bool{}
 	for _, pin := range r.near {
 		at, hasFallback := fallbacks[pin.ID-1]
 		if !hasFallback || !pin.Dead || pin.Kind == kindStandIn {
 			at = pin.At
 		}
+		if pin.Data == "" {
+			fallbacks[pin.ID] = pin.At
+			continue
+		}
+		ids := []text.PinID{pin.ID}
+		if isEnd(pin) {
+			ids = r.pausedBy(pin)
+		} else if pin.Kind == kindStandIn {
+			ids = idsOf(pin)
+		}
+		for _, id := range ids {
+			if at == r.from {
+				atStart[id] = !isEnd(pin)
+			}
+		}
+		inside[pin.ID] = !atStart[pin.ID]
 		i := sort.Search(len(seats), func(i int) bool { return seats[i].upTo >= at })
 		switch {
-		case pin.Data == "":
-			fallbacks[pin.ID] = pin.At
 		case i == len(seats), pin.At == r.from && pin.Side == text.Left && !pin.Dead: // It lies where it should.
 		case pin.Kind == kindStandIn:
-			seats[i].ids, seats[i].former = append(seats[i].ids, idsOf(pin)...), append(seats[i].former, text.Unpin{ID: pin.ID, At: pin.At})
+			seats[i].add(ids, isEnd(pin))
+			seats[i].former = append(seats[i].former, text.Unpin{ID: pin.ID, At: pin.At})
 		case pin.Side == text.Left || !pin.Dead || hasFallback: // Any other is at a fallback before the patch.
-			seats[i].ids = append(seats[i].ids, pin.ID)
+			seats[i].add(ids, false)
 		}
 	}
-	if seats = slices.DeleteFunc(seats, func(s seat) bool { return len(s.ids) == 0 }); len(seats) > 0 {
-		k.settleBefore(r.from)
-	}
-	for _, s := range seats {
-		k.addStandIn(s)
-	}
+	return slices.DeleteFunc(seats, func(s seat) bool { return len(s.ended) == 0 }), inside
 }
 
 // settleBefore finds the stand-ins that lie shortly before whatever is inserted at an offset.
 func (k *keeper) settleBefore(at int) {
 	for pin := range k.text.Pins(max(k.settledTo, at-lookBack), at, text.KindsOf(kindStandIn)) {
-		if pin.At == at && (pin.Side == text.Right || pin.Dead) {
+		if pin.At == at && (pin.Side == text.Right || pin.Dead) || k.idle[pin.ID] {
 			continue
 		}
 		for _, id := range idsOf(pin) {
-			k.settled[id] = true
+			k.settled[id] = !isEnd(pin)
 		}
 	}
 	k.settledTo = at
 }
 
-func (k *keeper) addStandIn(s seat) {
-	slices.Sort(s.ids)
-	ids := slices.DeleteFunc(slices.Compact(s.ids), func(id text.PinID) bool { return k.settled[id] })
-	if len(ids) == 0 || len(ids) > mostStoodFor {
-		return
+// addStandIn returns the anchors that it stands for. Among ends the order of the pins matters, and that is sure only on the edit's own characters.
+func (k *keeper) addStandIn(s seat, amongEnds bool) (ids []text.PinID) {
+	var ended []text.PinID
+	for _, id := range slices.Sorted(maps.Keys(s.ended)) {
+		if s.ended[id] {
+			ended = append(ended, id)
+		} else if !k.settled[id] {
+			ids = append(ids, id)
+		}
 	}
-	for _, id := range ids {
-		k.settled[id] = true
+	if len(ids) == 0 && !amongEnds || len(ids) > mostStoodFor {
+		return nil
 	}
-	pin := standInPin(s.at, text.Right, ids)
-	if s.atStart {
-		pin.Side = text.Left
+	for id, ended := range s.ended {
+		k.settled[id] = !ended
 	}
-	k.pins, k.unpins = append(k.pins, pin), append(k.unpins, s.former...)
+	side := text.Right
+	if s.atStart && !amongEnds {
+		side = text.Left
+	}
+	if len(ids) > 0 {
+		k.pins = append(k.pins, standInPin(s.at, side, ids))
+	}
+	if len(ended) > 0 {
+		k.pins = append(k.pins, endPin(s.at, side, ended))
+	}
+	k.unpins = append(k.unpins, s.former...)
+	return ids
 }

@@ -98,18 +98,18 @@ func (s *striker) sourcesEndedIn(from, to int) (ended span) {
 // itemsCutWith gives the Orders of those that go with a range, if it has a \n: those within it, and those at
 // either end if it has all their paragraph's words. The items of a rewritten paragraph lie at their stand-in, or else just after its \n, with dead pins.
 func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
-	isEnd := func(at int) bool { return at < 0 || s.Text(at, at+1) == "\n" }
+	endsLine := func(at int) bool { return at < 0 || s.Text(at, at+1) == "\n" }
 	hasEnd := sync.OnceValue(func() bool { return strings.Contains(s.Text(from, to), "\n") })
 	goes := func(at int, dead bool, source int) bool {
 		switch {
 		case at == from:
-			return !dead && isEnd(from-1)
-		case at == from+1 && dead && isEnd(from):
+			return !dead && endsLine(from-1)
+		case at == from+1 && dead && endsLine(from):
 			return false
-		case at == to && isEnd(to-1):
+		case at == to && endsLine(to-1):
 			return dead && source <= ended.last && to-from > 1
 		}
-		return at < to || isEnd(to)
+		return at < to || endsLine(to)
 	}
 	for pin := range s.Pins(from, to, itemKinds|text.KindsOf(kindStandIn)) {
 		if !hasEnd() {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -20,11 +19,19 @@ func TestRewrittenParagraphsKeepTheirOwnProperties(t *testing.T) {
 	o.wantInExport(true, map[string]bool{`w:val="center"`: true, `w:val="right"`: true})
 }
 
-func TestBugDeletingTheEndOfACellMovesItsWordsToTheNext(t *testing.T) {
-	known.Bug(t, "known-43", "has Licence100: got true")
-	o := open(t, bodyFile("<w:tbl><w:tr><w:tc>"+para(plain("Licence"))+"</w:tc><w:tc>"+para(plain("100"))+"</w:tc></w:tr></w:tbl>"+para(plain("End."))))
+// The text then has one line, which is one paragraph, and an export must read as the text does.
+func TestDeletingTheEndOfACellJoinsItToTheNextUntilThatIsTypedAgain(t *testing.T) {
+	cell := func(words string) string { return "<w:tc>" + para(words) + "</w:tc>" }
+	o := open(t, bodyFile("<w:tbl><w:tr>"+cell("<w:r><w:rPr><w:b/></w:rPr><w:t>Licence</w:t></w:r>")+cell(plain("100"))+"</w:tr></w:tbl>"+para(plain("End."))))
+	before := o.summary()
 	o.replace("\n", "")
-	o.wantInExport(true, map[string]bool{"Licence100": false})
+	exported := open(t, o.export(true))
+	o.want("the export's text", exported.Text(0), "Licence100\nEnd.\n")
+	joined := exported.paragraph("Licence100")
+	o.want("the cells that hold it", len(joined.Cells), 1)
+	o.want("the bold words", [2]int{joined.Runs[0].From, joined.Runs[0].To}, [2]int{0, 7})
+	o.Patch(0, 7, 0, "\n")
+	o.want("the paragraphs", o.summary(), before)
 }
 
 func TestWordsWrittenOverHiddenTextAreInTheCleanExport(t *testing.T) {

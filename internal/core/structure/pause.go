@@ -1,0 +1,134 @@
+package structure
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// A rewrite of several paragraphs brings their anchors forward, among its own lines. The words of a rival come after all of those,
+// where they would look like the last. So the rewrite leaves an end after its words: a pin that names those anchors.
+// From there each is paused, until its next stand-in or its own pin.
+//
+// Without a rival, its own pin lies right at the end, and nothing is paused. That must stay so,
+// and whoever writes there and has seen the end removes it.
+
+// endPrefix begins the data of an end, which is otherwise a stand-in's.
+var endPrefix = string(binary.AppendUvarint(nil, math.MaxUint64))
+
+func isEnd(pin text.PlacedPin) bool {
+	data := fields(pin.Data)
+	return pin.Kind == kindStandIn && data.uint() == math.MaxUint64
+}
+
+func endPin(at int, side text.Side, anchors []text.PinID) text.Pin {
+	pin := standInPin(at, side, anchors)
+	pin.Data = endPrefix + pin.Data
+	return pin
+}
+
+// addEnd leaves none where the edit's own next words would come after it.
+func (k *keeper) addEnd(r *rewrite, anchors []text.PinID) {
+	if len(anchors) == 0 || r.isTouched {
+		return
+	}
+	k.pins = append(k.pins, endPin(r.new[len(r.new)-1].to, text.Left, anchors))
+	for _, id := range anchors {
+		k.settled[id] = false
+	}
+}
+
+// pausedBy returns the anchors of an end whose own pins lie further on.
+func (r *rewrite) pausedBy(end text.PlacedPin) []text.PinID {
+	beside := map[text.PinID]bool{}
+	first, _ := slices.BinarySearchFunc(r.near, end.At, func(pin text.PlacedPin, at int) int { return pin.At - at })
+	for i := first; i < len(r.near) && r.near[i].At == end.At; i++ {
+		beside[r.near[i].ID] = true
+	}
+	return slices.DeleteFunc(idsOf(end), func(id text.PinID) bool { return beside[id] })
+}
+
+// dropIdleEnds removes those that pause nothing.
+func (k *keeper) dropIdleEnds(r *rewrite) {
+	for _, pin := range r.near {
+		if isEnd(pin) && len(r.pausedBy(pin)) == 0 {
+			k.idle[pin.ID], k.unpins = true, append(k.unpins, text.Unpin{ID: pin.ID, At: pin.At})
+		}
+	}
+	r.near = slices.DeleteFunc(r.near, func(pin text.PlacedPin) bool { return k.idle[pin.ID] })
+}
+
+// carryEnds is for words that are to look like the character before them.
+func (k *keeper) carryEnds(r *rewrite) {
+	for _, pin := range r.near {
+		if isEnd(pin) && pin.Side == text.Left && !pin.Dead {
+			k.unpins = append(k.unpins, text.Unpin{ID: pin.ID, At: pin.At})
+			k.pins = append(k.pins, endPin(r.new[0].to, text.Left, r.pausedBy(pin)))
+		}
+	}
+}
+
+// A stretch is the characters in [from, to).
+type stretch struct{ from, to int }
+
+const endless = math.MaxInt
+
+// stretches are in order, and do not overlap.
+type stretches []stretch
+
+func (all stretches) isOpen() bool { return len(all) > 0 && all[len(all)-1].to == endless }
+
+func (all stretches) openedAt(at int) stretches {
+	if all.isOpen() {
+		return all
+	}
+	return append(all, stretch{at, endless})
+}
+
+func (all stretches) closeAt(at int) {
+	if all.isOpen() {
+		all[len(all)-1].to = at
+	}
+}
+
+func (all stretches) within(from, to int) (cut stretches) {
+	for _, s := range all {
+		if s = (stretch{max(s.from, from), min(s.to, to)}); s.from < s.to {
+			cut = append(cut, s)
+		}
+	}
+	return cut
+}
+
+func (all stretches) with(others stretches) (joined stretches) {
+	both := slices.Concat(all, others)
+	slices.SortFunc(both, func(a, b stretch) int { return a.from - b.from })
+	for _, s := range both {
+		if last := len(joined) - 1; last >= 0 && s.from <= joined[last].to {
+			joined[last].to = max(joined[last].to, s.to)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
+// holdsUpTo yields the stretches in which an anchor holds, and the next of its group does not. Some may be empty.
+func (a anchor) holdsUpTo(next anchor) iter.Seq[stretch] {
+	return func(yield func(stretch) bool) {
+		for _, s := range append(stretches{{a.at, next.at}}, next.paused...) {
+			for _, pause := range a.paused.within(s.from, s.to) {
+				if !yield(stretch{s.from, pause.from}) {
+					return
+				}
+				s.from = pause.to
+			}
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}

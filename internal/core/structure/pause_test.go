@@ -1,0 +1,138 @@
+package structure_test
+
+import (
+	"iter"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// fontsOf gives the font of each character but the \n.
+func fontsOf(s *structuretest.Sites) map[rune]any {
+	fonts, looks := map[rune]any{}, looksOf(s)
+	for i, r := range []rune(s.Text(0)) {
+		if r != '\n' {
+			fonts[r] = looks[i]
+		}
+	}
+	return fonts
+}
+
+func TestTheSecondOfTwoRivalRewritesKeepsItsLooks(t *testing.T) {
+	s := story{t, importOf([][]string{{"A"}, {"B"}, {"End"}})}
+	s.Patch(0, 0, 4, "W\nX\n")
+	s.Patch(1, 0, 4, "Y\nZ\n")
+	s.Sync()
+	if f := fontsOf(s.Sites); f['W'] != "0" || f['X'] != "1" || f['Y'] != "0" || f['Z'] != "1" || f['E'] != "2" {
+		t.Errorf("the fonts are %c", f)
+	}
+}
+
+// Each rival's words look as they did at its own site, and still do once a person has kept only some of the paragraphs.
+func TestRivalRewritesLookAsTheirAuthorsSawThem(t *testing.T) {
+	for seed := range uint64(20 * *seeds) {
+		r := rand.New(rand.NewPCG(seed, 5))
+		s, letter := importOf([][]string{{"aa"}, {"bb"}, {"cc"}, {"dd"}, {"ee"}, {"ff"}}), '一'
+		_ = s.Request(0, nil, op{Op: "format", From: 6, To: 11, Set: look{"font": "layer"}})
+		lines := func(n int) (words string) {
+			for range n {
+				letter++
+				words += strings.Repeat(string(letter), 2) + "\n"
+			}
+			return words
+		}
+		first, count := r.IntN(3), 2+r.IntN(2)
+		if r.IntN(2) == 0 {
+			s.Patch(0, 3*first, 3*count, lines(count)) // The rivals then replace what was rewritten before.
+		}
+		s.Sync()
+		base, want := fontsOf(s), map[rune]any{}
+		old := []rune(s.Text(0))
+		for site := range mesh.Site(2 + r.IntN(2)) {
+			words := lines(count)
+			for i := range count {
+				want[[]rune(words)[3*i]] = base[old[3*(first+i)]]
+			}
+			s.Patch(site, 3*first, 3*count, words)
+		}
+		check := func(when string) {
+			t.Helper()
+			for letter, font := range fontsOf(s) {
+				if wanted, isNew := want[letter]; isNew && font != wanted || !isNew && font != base[letter] {
+					t.Fatalf("seed %d, %s: in %q, %c has the font %v", seed, when, s.Text(0), letter, font)
+				}
+			}
+		}
+		s.Age(0, 1)
+		check("in conflict")
+		rivals := (len([]rune(s.Text(0))) - len(old)) / (3 * count)
+		kept := 3*first + 3*count*r.IntN(rivals+1)
+		if r.IntN(2) == 0 {
+			s.Patch(0, 3*first, 3*count*(rivals+1), string([]rune(s.Text(0))[kept:kept+3*count]))
+		} else {
+			s.Patch(0, 3*first, kept-3*first, "")
+		}
+		check("settled")
+	}
+}
+
+func TestWordsThatMeetARewriteOfSeveralParagraphsKeepTheirLook(t *testing.T) {
+	for _, rival := range []text.Patch{{At: 3, Delete: 2, Insert: "Y"}, {At: 4, Insert: "Y"}, {At: 3, Delete: 5, Insert: "Y\nZ"}} {
+		s := importOf([][]string{{"aa"}, {"bb"}, {"cc"}, {"End"}})
+		s.Patch(0, 0, 8, "V\nW\nX")
+		s.Patch(1, rival.At, rival.Delete, rival.Insert)
+		s.Sync()
+		s.Patch(0, 5, 0, "x")
+		if f := fontsOf(s); f['V'] != "0" || f['W'] != "1" || f['X'] != "2" || f['x'] != "2" || f['Y'] != "1" || f['E'] != "3" {
+			t.Errorf("after %+v the fonts are %c", rival, f)
+		}
+	}
+}
+
+// withoutEnds hides the pins that pause anchors.
+type withoutEnds struct{ source }
+
+type source = structure.Text
+
+func (w withoutEnds) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	return func(yield func(text.PlacedPin) bool) {
+		for pin := range w.source.Pins(from, to, kinds) {
+			if !strings.HasPrefix(pin.Data, strings.Repeat("\xff", 9)) && !yield(pin) {
+				return
+			}
+		}
+	}
+}
+
+func TestNothingIsPausedWithoutARival(t *testing.T) {
+	for seed := range uint64(5 * *seeds) {
+		r := rand.New(rand.NewPCG(seed, 6))
+		s := importOf(slices.Repeat([][]string{{"a", "bb"}}, 8))
+		for range 60 {
+			var patches []text.Patch
+			length := len(s.Text(0))
+			for at := r.IntN(length + 1); at <= length && len(patches) < 1+r.IntN(3); {
+				deleted := min(r.IntN(2)*r.IntN(12), length-at)
+				patches = append(patches, text.Patch{At: at, Delete: deleted, Insert: []string{"", "x", "x\nyy", "xx\ny\n", "\nx\nyy\nz"}[r.IntN(5)]})
+				at += deleted + r.IntN(2)
+			}
+			if r.IntN(10) == 0 {
+				_ = s.Request(0, nil, op{Op: "format", From: patches[0].At, To: min(length, patches[0].At+r.IntN(15)), Set: look{"bold": r.IntN(2) == 0}})
+			} else {
+				s.Apply(0, structure.Edit{Patches: patches})
+			}
+			whole := structure.Live(s.Docs[0], s.Docs[0].Version())
+			with, without := structure.Open(whole).Runs(0, whole.Len()), structure.Open(withoutEnds{whole}).Runs(0, whole.Len())
+			if !reflect.DeepEqual(with, without) {
+				t.Fatalf("seed %d: after %+v, %q has\n%v, not\n%v", seed, patches, s.Text(0), with, without)
+			}
+		}
+	}
+}
