@@ -20,7 +20,7 @@ and `TestEveryRouteAndToolIsListedWithItsBounds`.
 
 ## Cost
 At each node a credential with the default bounds can have about nine full pages, sixteen ledgers or two backups on their way, and then gets 503.
-An administrator's revocations are still [bounded only by its rate](bounds-6.md).
+An administrator's revocations were [bounded later](bounds-6.md).
 
 ## Independent check
 The tests of ledgers and of control characters fail without their fixes. Floods of replaces, batches and lists of holds stayed within 512 MB.

@@ -364,7 +364,7 @@ func (l fakePolicy) Enforce(e policy.Enforcer) {
 
 func (l fakePolicy) tellEnforcers() {
 	for _, e := range l.enforcers {
-		e.SetRevocations(l.revocations)
+		e.SetRevocations(auth.NewRevocationSet(l.revocations...))
 	}
 }
 

@@ -106,14 +106,14 @@ func TestRememberedCredentialsStillExpireAndCanBeRevoked(t *testing.T) {
 		}
 		first, second := issue(a, alice, time.Hour), issue(a, alice, time.Hour)
 		streaming := must(v.Verify(first))
-		v.SetRevocations([]Revocation{{ID: streaming.ID}})
+		v.SetRevocations(NewRevocationSet(Revocation{ID: streaming.ID}))
 		expect(first, errRevoked)
 		expect(second, nil)
 		if streaming.Valid() == nil {
 			t.Error("an open stream outlives its revocation")
 		}
 
-		v.SetRevocations([]Revocation{{Name: "alice", At: time.Now()}, {Name: "alice", At: time.Now().Add(-time.Hour)}})
+		v.SetRevocations(NewRevocationSet(Revocation{Name: "alice", At: time.Now()}, Revocation{Name: "alice", At: time.Now().Add(-time.Hour)}))
 		time.Sleep(time.Millisecond)
 		third := issue(a, alice, time.Hour)
 		expect(second, errRevoked)

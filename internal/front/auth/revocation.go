@@ -3,7 +3,9 @@ package auth
 import (
 	"errors"
 	"regexp"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -35,65 +37,106 @@ func (r Revocation) Check() error {
 	return nil
 }
 
-// RevocationSet is safe for concurrent use, since it never changes.
+// RevocationSet indexes revocations. It only grows, and is safe for concurrent use. Its zero value is empty.
 type RevocationSet struct {
-	ids       map[string]bool // all in lower case
-	signedOut map[string]time.Time
-	names     map[string]time.Time
+	ids       sync.Map // all in lower case
+	signedOut times
+	names     times
+}
+
+// times can be read without a lock, as every request does.
+type times struct {
+	mu sync.Mutex
+	of sync.Map
+}
+
+func (t *times) get(key string) (time.Time, bool) {
+	found, _ := t.of.Load(key)
+	at, ok := found.(time.Time)
+	return at, ok
+}
+
+func (t *times) keep(key string, at time.Time, beats func(at, old time.Time) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old, known := t.get(key); !known || beats(at, old) {
+		t.of.Store(key, at)
+	}
 }
 
 // NewRevocationSet indexes revocations.
 func NewRevocationSet(all ...Revocation) *RevocationSet {
-	set := &RevocationSet{map[string]bool{}, map[string]time.Time{}, map[string]time.Time{}}
+	set := new(RevocationSet)
 	for _, r := range all {
-		if id := strings.ToLower(r.ID); id != "" && r.Until.IsZero() {
-			set.ids[id] = true
-		} else if first, again := set.signedOut[id]; id != "" && (!again || r.At.Before(first)) {
-			set.signedOut[id] = r.At
-		}
-		name := strings.ToLower(r.Name)
-		if name != "" && r.At.After(set.names[name]) {
-			set.names[name] = r.At
-		}
+		set.Add(r)
 	}
 	return set
 }
 
+// Add takes the same time however many the set has.
+func (set *RevocationSet) Add(r Revocation) {
+	if id := strings.ToLower(r.ID); id != "" && r.Until.IsZero() {
+		set.ids.Store(id, true)
+	} else if id != "" {
+		set.signedOut.keep(id, r.At, time.Time.Before)
+	}
+	if r.Name != "" {
+		set.names.keep(strings.ToLower(r.Name), r.At, time.Time.After)
+	}
+}
+
 // Has reports whether the credential with an ID, which was issued to a name at some time, is revoked.
 func (set *RevocationSet) Has(id, name string, issued time.Time) bool {
-	return set.has(&Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued})
+	return set.has(described(id, name, issued))
+}
+
+// described has all of a credential that a revocation bears on.
+func described(id, name string, issued time.Time) *Credential {
+	return &Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued}
 }
 
 // HasForActAt is Has, but takes no notice of a signing out that came after an act.
 func (set *RevocationSet) HasForActAt(id, name string, issued, act time.Time) bool {
-	c := &Credential{lowerID: strings.ToLower(id), lowerName: strings.ToLower(name), existedBy: issued}
-	at, signedOut := set.signedOut[c.lowerID]
+	c := described(id, name, issued)
+	at, signedOut := set.signedOut.get(c.lowerID)
 	return signedOut && at.Before(act) || set.shutsOut(c)
 }
 
 func (set *RevocationSet) has(c *Credential) bool {
-	_, signedOut := set.signedOut[c.lowerID]
+	_, signedOut := set.signedOut.get(c.lowerID)
 	return signedOut || set.shutsOut(c)
 }
 
 func (set *RevocationSet) shutsOut(c *Credential) bool {
-	until, named := set.names[c.lowerName]
-	return set.ids[c.lowerID] || named && !c.existedBy.After(until)
+	until, named := set.names.get(c.lowerName)
+	_, byID := set.ids.Load(c.lowerID)
+	return byID || named && !c.existedBy.After(until)
 }
 
 // mayHave reports whether a credential's name has been revoked, and its date is plainly wrong, so that it cannot show which came first.
 // One from single sign-on has been shown to the node that issued it, and so was revoked by its ID if need be.
 func (set *RevocationSet) mayHave(c *Credential) bool {
-	_, named := set.names[c.lowerName]
+	_, named := set.names.get(c.lowerName)
 	return named && !c.SignOn && time.Now().Before(c.Issued)
 }
 
-// SetRevocations replaces the whole list.
-func (v *Verifier) SetRevocations(all []Revocation) {
-	set := NewRevocationSet(all...)
-	v.revoked.Store(set)
+// revocationSets are enforced together.
+type revocationSets []*RevocationSet
+
+func (sets revocationSets) has(c *Credential) bool {
+	return slices.ContainsFunc(sets, func(set *RevocationSet) bool { return set.has(c) })
+}
+
+func (sets revocationSets) mayHave(c *Credential) bool {
+	return slices.ContainsFunc(sets, func(set *RevocationSet) bool { return set.mayHave(c) })
+}
+
+// SetRevocations replaces the sets that are enforced. Call it again when one has grown, to end the lives of those credentials.
+func (v *Verifier) SetRevocations(all ...*RevocationSet) {
+	sets := revocationSets(all)
+	v.revoked.Store(&sets)
 	for token, known := range v.known.Range {
-		if c := known.(*Credential); set.has(c) {
+		if c := known.(*Credential); sets.has(c) {
 			c.end()
 		} else if c.life.Err() != nil {
 			v.known.Delete(token) // Its revocation was only proposed, so it needs a new life.

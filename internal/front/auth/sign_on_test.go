@@ -83,7 +83,7 @@ func TestRevocationByNameEndsALoginStampedAhead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	verifier.SetRevocations([]Revocation{{Name: "leaver", At: time.Now().UTC()}})
+	verifier.SetRevocations(NewRevocationSet(Revocation{Name: "leaver", At: time.Now().UTC()}))
 	if _, err := verifier.Verify(token); err == nil {
 		t.Error("a credential that was in use before its name was revoked still works")
 	}

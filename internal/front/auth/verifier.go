@@ -22,14 +22,14 @@ type Verifier struct {
 	key       ed25519.PublicKey
 	signOnKey ed25519.PublicKey
 	known     sync.Map // token -> *Credential; only what is genuine, so strangers cannot fill it
-	revoked   atomic.Pointer[RevocationSet]
+	revoked   atomic.Pointer[revocationSets]
 	sweptAt   atomic.Int64
 }
 
 // NewVerifier trusts what was signed with the private half of key.
 func NewVerifier(key ed25519.PublicKey) *Verifier {
 	v := &Verifier{key: key}
-	v.SetRevocations(nil)
+	v.SetRevocations()
 	return v
 }
 
@@ -106,7 +106,7 @@ func (v *Verifier) NameOf(token string) string {
 
 // Revoked reports whether the credential with an ID, which was issued to a name at some time, has been revoked.
 func (v *Verifier) Revoked(id, name string, issued time.Time) bool {
-	return v.revoked.Load().Has(id, name, issued)
+	return v.revoked.Load().has(described(id, name, issued))
 }
 
 // Credential is a verified token. All requests with that token share it, and must not change it.

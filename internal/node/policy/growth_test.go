@@ -5,13 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Nothing bounds an administrator's revocations, and a node takes them on the link that brings it edits.
-func TestBugEachRevocationCopiesAllTheOthers(t *testing.T) {
-	known.Bug(t, "bounds-6", "one more revocation took")
+// A node takes revocations on the link that brings it edits.
+func TestARevocationCopiesNoneOfTheOthers(t *testing.T) {
 	const many = 10_000
 	revocation := func(i int) auth.Revocation { return auth.Revocation{Name: fmt.Sprint("Agent-", i), At: time.Now()} }
 	var all []auth.Revocation
@@ -26,6 +25,7 @@ func TestBugEachRevocationCopiesAllTheOthers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	l.Enforce(auth.NewVerifier(nil))
 	next := many
 	allocations := testing.AllocsPerRun(1, func() {
 		r, _ := encodeRecord(content{Revocation: revocation(next)})
@@ -35,4 +35,31 @@ func TestBugEachRevocationCopiesAllTheOthers(t *testing.T) {
 	if allocations > many/10 {
 		t.Errorf("after %d, one more revocation took %.0f allocations", many, allocations)
 	}
+}
+
+func TestOneNamesRevocationsAreBoundedAtEveryNodeAndAnotherCanStillRevokeIt(t *testing.T) {
+	run(t, []string{"a1", "b1", "c1"}, func(n *network) {
+		var flood []record
+		for i := range maxRevocations - 1 {
+			r, _ := encodeRecord(content{Revocation: auth.Revocation{Name: fmt.Sprint("agent-", i), At: time.Now()}, By: "mallory"})
+			flood = append(flood, r)
+		}
+		for _, l := range n.lists {
+			l.hearNews("", 0, 0, flood)
+		}
+		time.Sleep(2 * time.Second)
+		revoke := func(node, by, name string) error {
+			_, err := n.lists[node].Revoke(n.as(by), auth.Revocation{Name: name, At: time.Now()})
+			return err
+		}
+		if err := revoke("a1", "mallory", "ann"); err != nil {
+			n.Fatal(err)
+		}
+		if err := revoke("b1", "mallory", "bob"); !problem.Has(err, problem.Forbidden) {
+			n.Errorf("one more than the bound: %v", err)
+		}
+		if err := revoke("b1", "root", "mallory"); err != nil {
+			n.Errorf("revoking the flooder: %v", err)
+		}
+	})
 }

@@ -74,7 +74,7 @@ type Config struct {
 
 // Enforcer refuses revoked credentials. An [*auth.Verifier] is one.
 type Enforcer interface {
-	SetRevocations(all []auth.Revocation)
+	SetRevocations(...*auth.RevocationSet)
 	HasSeen(auth.Revocation) bool
 }
 
@@ -92,6 +92,7 @@ type List struct {
 
 	mu        sync.Mutex
 	records   set
+	revokedBy map[string]int // how many revocations each name has made or proposed
 	growth    growth
 	undecided map[digest]*pending
 	unsaved   map[digest]record
@@ -128,8 +129,9 @@ func Open(config Config) (*List, error) {
 		config: config, run: rand.Uint64(), opened: time.Now(),
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), advanced: make(chan struct{}),
 		unsaved: map[digest]record{}, undecided: map[digest]*pending{}, answers: map[string]answer{}, answered: map[string]time.Time{},
-		offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
+		revokedBy: map[string]int{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
 	}
+	l.revoked.Store(new(auth.RevocationSet))
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)
 		if err != nil {
@@ -142,7 +144,6 @@ func Open(config Config) (*List, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
-	l.revoked.Store(auth.NewRevocationSet(l.records.revocations()...))
 	l.enforce()
 	l.gate.setOwn(l.records.summary.stamp())
 	l.growth.note(l.Stamp(), nil)
@@ -201,7 +202,7 @@ func (l *List) enforce() {
 	revocations, changes := l.proposed()
 	l.access.SetProposed(changes)
 	if l.enforcer != nil {
-		l.enforcer.SetRevocations(append(revocations, l.records.revocations()...))
+		l.enforcer.SetRevocations(l.revoked.Load(), auth.NewRevocationSet(revocations...))
 	}
 }
 
@@ -219,9 +220,6 @@ func (l *List) add(records ...record) {
 	if len(added) == 0 {
 		return
 	}
-	if revoked {
-		l.revoked.Store(auth.NewRevocationSet(l.records.revocations()...))
-	}
 	if revoked || len(l.undecided) > 0 {
 		l.enforce()
 	}
@@ -237,8 +235,16 @@ func (l *List) take(r record) bool {
 	if change := r.change(); change != nil {
 		l.access.Apply(*change)
 	}
+	if r.revocation != nil {
+		l.revoked.Load().Add(*r.revocation)
+		l.revokedBy[r.by]++
+	}
 	if r.proposal != nil {
-		l.undecided[r.digest] = newPending(r)
+		p := newPending(r)
+		l.undecided[r.digest] = p
+		if p.record.revocation != nil {
+			l.revokedBy[p.by.Name]++
+		}
 	}
 	return true
 }
@@ -252,6 +258,8 @@ func (l *List) forgetSpent() error {
 		batch.Delete(r.key())
 	}
 	if len(batch) > 0 {
+		l.revoked.Store(auth.NewRevocationSet(l.records.revocations()...))
+		l.enforce()
 		l.announce(nil)
 	}
 	l.mu.Unlock()

@@ -40,7 +40,23 @@ type receipt struct {
 // Seen says whether any node that has it has been shown a credential that it revokes.
 // After an error the revocation still stands, and still spreads, unless the context's caller has been shut out.
 func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
-	return l.offer(ctx, content{Revocation: revocation})
+	c := content{Revocation: revocation}
+	if by := access.CallerIn(ctx); by != nil {
+		c.By = by.Name
+		if l.revocationsBy(by.Name) >= maxRevocations {
+			return false, problem.New(problem.Forbidden, "%s has made %d revocations, which every node keeps for ever: use an administrator's credential in another name", by.Name, maxRevocations)
+		}
+	}
+	return l.offer(ctx, c)
+}
+
+// maxRevocations take about 30 MB. The bound is on each name, since one on all would let an administrator prevent its own.
+const maxRevocations = 50_000
+
+func (l *List) revocationsBy(name string) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.revokedBy[name]
 }
 
 // Change makes or lifts a wall or a share, in just the way that Revoke revokes.

@@ -16,6 +16,7 @@ type digest [sha256.Size]byte
 // content is a revocation, unless it has one of the other fields.
 type content struct {
 	auth.Revocation
+	By        string         `json:"by,omitempty"` // whose bound a revocation counts against
 	Change    *access.Change `json:"change,omitempty"`
 	Proposal  *proposal      `json:"proposal,omitempty"`
 	Withdraws []byte         `json:"withdraws,omitempty"` // the digest of a proposal
@@ -26,6 +27,7 @@ type content struct {
 type record struct {
 	revocation *auth.Revocation // or nil
 	proposal   *proposal        // or nil
+	by         string
 	encoded    []byte
 	digest     digest
 }
@@ -45,7 +47,7 @@ func decodeRecord(encoded []byte) (record, error) {
 	if c.ID != "" || c.Name != "" {
 		r.revocation = &c.Revocation
 	}
-	r.proposal = c.Proposal
+	r.proposal, r.by = c.Proposal, c.By
 	return r, err
 }
 
