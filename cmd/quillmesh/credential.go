@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,6 +36,14 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 				return fmt.Errorf(`--keys must be the directory that "quillmesh init" made: %w`, err)
 			}
 			grant.Name = args[0]
+			if !grant.After.IsZero() {
+				err = auth.NoteRevocation(dir, grant.Name, grant.After)
+			} else {
+				grant.After, err = auth.NotedRevocation(dir, grant.Name)
+			}
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 			expires := time.Now().Add(life)
 			token, id, err := authority.Issue(grant, expires)
 			if err != nil {
@@ -62,5 +71,6 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	// --gateway-only makes the pool count what the models really use, not what the agent says. Off because it needs nodes with --provider; turn it
 	// on for every agent once they have that. Its gain was not measured; see journal/true-spend.md.
 	flags.BoolVar(&grant.GatewayOnly, "gateway-only", false, "for an agent: it may not declare tokens, so each of its edits must name a model call")
+	flags.TimeVar(&grant.After, "after", time.Time{}, []string{time.RFC3339}, "for a name that was revoked away from --keys: exactly the time of that, as a node's refusal gives it")
 	root.AddCommand(cmd)
 }

@@ -20,7 +20,9 @@ func init() {
 		if err != nil {
 			return err
 		}
+		noted := false
 		if ca := command.Flag("ca").Value.String(); ca != "" && r.Name != "" {
+			noted = auth.NoteRevocation(filepath.Dir(ca), r.Name, revoked.At) == nil
 			if err := revokeIssuedAhead(ctx, c, filepath.Dir(ca), r.Name, revoked.At); err != nil {
 				return err
 			}
@@ -30,6 +32,9 @@ func init() {
 		} else {
 			fmt.Printf("Revoked, but no running node has seen a credential of %q. If you expected that it had been used, check the spelling.\n", r.ID+r.Name)
 		}
+		if r.Name != "" && !noted {
+			fmt.Printf("A new credential for that name must be made with --after %s\n", auth.FormatAfter(revoked.At))
+		}
 		return nil
 	}).Flags()
 	flags.StringVar(&r.ID, "id", "", "the ID of one credential")
@@ -38,7 +43,7 @@ func init() {
 	command.MarkFlagsMutuallyExclusive("id", "name")
 }
 
-// revokeIssuedAhead revokes by ID the credentials that a fast clock dated after their name's revocation. Only the register knows of unused ones.
+// revokeIssuedAhead revokes by ID the credentials that a fast clock dated after their name's revocation. Those of earlier builds go by their dates.
 func revokeIssuedAhead(ctx context.Context, c *client.Client, keys, name string, at time.Time) error {
 	ids, err := auth.IssuedAfter(keys, name, at)
 	for _, id := range ids {

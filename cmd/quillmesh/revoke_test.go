@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,4 +26,29 @@ func TestRevokeFindsInTheRegisterWhatAFastClockDatedLater(test *testing.T) {
 	t.write(auth.RegisterFile, fmt.Sprintf(`{"id":%q,"name":"Leaver","issued":%q}`+"\n", id, time.Now().Add(time.Hour).Format(time.RFC3339)))
 	t.with("QUILLMESH_CREDENTIAL="+cluster.Credential("root", auth.Administrator)).says("Revoked", "revoke", "--name", "leaver")
 	t.with("QUILLMESH_CREDENTIAL="+token).refuses("revoked", "list")
+}
+
+func TestARevokedNameIsGivenANewCredential(test *testing.T) {
+	test.Parallel()
+	t := terminal{T: test, dir: test.TempDir()}
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
+	keys := filepath.Join(filepath.Dir(cluster.Nodes[0].Data), "keys")
+	t.write(auth.CAFile, string(cluster.CA))
+	t = t.at(cluster.Nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
+	admin := t.with("QUILLMESH_CREDENTIAL=" + cluster.Credential("root", auth.Administrator))
+	ann := func(flags ...string) terminal {
+		out, err := t.try(append([]string{"credential", "ann", "--keys", keys, "--docs", "*"}, flags...)...)
+		t.check(err)
+		return t.with("QUILLMESH_CREDENTIAL=" + regexp.MustCompile(`eyJ\S+`).FindString(out))
+	}
+
+	out, err := admin.try("revoke", "--name", "ann")
+	t.check(err)
+	_, after, _ := strings.Cut(out, "--after ")
+	ann().refuses("--after "+strings.TrimSpace(after), "list")
+	ann("--after", strings.TrimSpace(after)).says("", "list")
+	ann().says("", "list")
+
+	admin.says("Revoked", "revoke", "--name", "Ann", "--ca", filepath.Join(keys, auth.CAFile))
+	ann().says("", "list")
 }

@@ -1,21 +1,25 @@
-# security-new-2: `revoke --name` missed an unused credential from a fast clock (open in part)
+# security-new-2: `revoke --name` missed an unused credential from a fast clock
 
 ## How it showed
-A credential was dated an hour ahead, and no node had been shown it. It worked after its name was revoked.
+A credential was dated an hour ahead, and no node had been shown it. It worked after its name was revoked. An independent check of the fix of [operator-13](operator-13.md) found it.
 
 ## Cause
 A name is revoked up to a time, and only the credential says when it was made.
 
 ## Fix
-- A node refuses a credential of a revoked name for as long as it is dated in the future. Those from single sign-on are left out, since a node has seen each of them.
-- `quillmesh revoke --name` reads the register beside `--ca`, and revokes by ID whatever that dates after the revocation.
+The authority's clock no longer counts. A credential says which revocation of its name it follows (`after_ms`), and any later one ends it. One that was made before a revocation cannot know of it.
+- `quillmesh revoke --name` notes the time beside the register, and `quillmesh credential` reads it there. If the name was revoked elsewhere, the operator gives `--after` once. The 401 says with what.
+- A revocation that a slower clock dates before an earlier one is made again, later than that, before it is confirmed.
 
 ## Tests
-`TestRevocationByNameRefusesAnUnusedCredentialFromAFastClock` is the reproduction. `TestRevokeFindsInTheRegisterWhatAFastClockDatedLater`.
+`TestUnusedCredentialFromAFastClockStaysRevokedOnceItsDateHasCome` is the reproduction. `TestNameThatWasRevokedWorksAgainByACredentialThatFollowsThat`, `TestARevokedNameIsGivenANewCredential`.
 
 ## Cost
-A new credential for a revoked name does not work until the node's clock reaches its date.
+A new credential for a name that was revoked by the API, from another machine, or before the upgrade, is refused unless it was made with `--after`.
+That cannot be avoided: without it the new credential is, byte for byte, what a fast clock would have made before the revocation.
 
-## Tried and failed
-Without the register, such a credential works once its date has come (`TestBugUnusedCredentialFromAFastClockWorksOnceItsDateHasCome`). It is then the same, byte for byte, as one that was rightly made at that moment.
-No node can refuse the one and take the other, unless a name is revoked for ever, or issuing needs the cluster.
+A credential from an earlier build has no such claim, and goes by its date. To escape, it must be unused, and dated after a revocation that is made after the upgrade.
+
+## The first attempt
+A node refused a credential of a revoked name while it was dated in the future, and `revoke --name` revoked by ID what the register dated later. Away from the register, the credential worked once its date had come.
+Both rules stay, for the credentials of earlier builds.

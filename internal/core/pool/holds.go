@@ -27,7 +27,7 @@ type Hold struct {
 type Holder struct {
 	Name       string
 	Credential string // The credential's ID.
-	IssuedMS   int64  // When the credential was issued, which decides whether a revocation of its name covers it.
+	IssuedMS   int64  // A revocation of its name covers the credential unless it is earlier than this.
 }
 
 // holderRef is a Holder in one word, since every op has room for one. The zero value is the zero Holder.

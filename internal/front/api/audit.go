@@ -117,7 +117,7 @@ func (c *call) record(what action) audit.Record {
 	if g := c.issued; g != nil {
 		r.Who, r.Credential = g.Name, &audit.Credential{
 			ID: g.ID, Name: g.Name, RealName: g.RealName, Role: string(g.Role), Docs: g.Docs, Reads: g.Reads, Groups: g.Groups,
-			SignOn: g.SignOn, Issued: g.Issued.UTC(), Expires: g.Expires.UTC(),
+			SignOn: g.SignOn, Issued: g.Issued.UTC(), Expires: g.Expires.UTC(), After: g.After,
 		}
 	}
 	return r
@@ -230,7 +230,7 @@ func (s *server) listCredentials(c *call) error {
 	}
 	answer := credentialsAnswer{Next: next}
 	for _, credential := range found {
-		revoked := s.Verifier != nil && s.Verifier.Revoked(credential.ID, credential.Name, credential.Issued)
+		revoked := s.Verifier != nil && s.Verifier.Revoked(credential.ID, credential.Name, credential.Latest())
 		answer.Credentials = append(answer.Credentials, listedCredential{credential, revoked})
 	}
 	return c.reply(answer)

@@ -76,7 +76,7 @@ func (who caller) holdBound() *node.HoldBound {
 }
 
 func holderOf(credential *auth.Credential) node.Holder {
-	return node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Issued.UnixMilli()}
+	return node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Since.UnixMilli()}
 }
 
 // releaseHold takes a hold's handle, or its ID if that has a ':' or a '/', which no handle has.

@@ -77,7 +77,25 @@ func (s *server) revoke(c *call) error {
 	if err := cmp.Or(offers.Wait(), err); err != nil {
 		return err
 	}
+	if revoked, err = s.makeLatest(byID, revoked); err != nil {
+		return err
+	}
 	return c.reply(revokeAnswer{revoked, seen || len(ahead) > 0})
+}
+
+// makeLatest revokes a name again if a faster clock dated an earlier revocation after this one, since credentials may have been made to follow that.
+// Call it once r is confirmed: the list then has every earlier one.
+func (s *server) makeLatest(ctx context.Context, r auth.Revocation) (auth.Revocation, error) {
+	if s.Verifier == nil || r.Name == "" {
+		return r, nil
+	}
+	last := s.Verifier.LastRevocation(r.Name)
+	if !last.After(r.At) {
+		return r, nil
+	}
+	r.At = last.Add(time.Millisecond)
+	_, err := s.policy.Revoke(ctx, r)
+	return r, err
 }
 
 // issuedAhead returns the IDs of a name's credentials that some node has been shown already, and that say they
@@ -87,7 +105,7 @@ func (s *server) issuedAhead(r auth.Revocation) (ids []string, err error) {
 		var page []audit.Credential
 		page, after, err = s.audit.Credentials(after, usualPage)
 		for _, c := range page {
-			if strings.EqualFold(c.Name, r.Name) && c.Issued.After(r.At) {
+			if strings.EqualFold(c.Name, r.Name) && c.Latest().After(r.At) {
 				ids = append(ids, c.ID)
 			}
 		}

@@ -19,7 +19,6 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
@@ -464,13 +463,15 @@ func TestRevocationByNameEndsACredentialFromAFastClock(t *testing.T) {
 	leaver := f.fromFastClock(f.as("leaver", auth.Editor, "*"))
 	f.write(f.Nodes[0], "lease", secret)
 	f.definitely(f.Nodes[0], leaver, "GET /v1/docs/lease", "", 200)
-	f.revoke(f.Nodes[0], "leaver")
+	var revoked auth.Revocation
+	f.must(json.Unmarshal([]byte(f.definitely(f.Nodes[0], f.admin, "POST /v1/admin/revocations", `{"name":"leaver"}`, 200).body), &revoked))
 	for _, n := range f.Nodes {
 		f.eventually("refused at "+n.String(), func() bool { return f.once(n, leaver, "GET /v1/me", "").StatusCode == 401 })
 	}
 	f.definitely(f.Nodes[0], leaver, "GET /v1/docs/lease", "", 401)
-	time.Sleep(2 * time.Millisecond) // A credential's time is in milliseconds.
-	f.definitely(f.Nodes[0], f.as("leaver", auth.Editor, "*"), "GET /v1/docs/lease", "", 200)
+	token, _, err := f.Authority.Issue(auth.Grant{Name: "leaver", Role: auth.Editor, Docs: []string{"*"}, After: revoked.At}, time.Now().Add(time.Hour))
+	f.must(err)
+	f.definitely(f.Nodes[0], bearer+token, "GET /v1/docs/lease", "", 200)
 }
 
 // The site that is cut off logs the edit at once.
@@ -562,14 +563,31 @@ func TestRevocationByNameRefusesAnUnusedCredentialFromAFastClock(t *testing.T) {
 	f.definitely(f.Nodes[0], leaver, "GET /v1/me", "", 401)
 }
 
-// Once its date has come, it is the same as one that was rightly made then. "quillmesh revoke" finds it in the register, which no node has.
-func TestBugUnusedCredentialFromAFastClockWorksOnceItsDateHasCome(t *testing.T) {
+func TestUnusedCredentialFromAFastClockStaysRevokedOnceItsDateHasCome(t *testing.T) {
 	t.Parallel()
-	known.RacyBug(t, "security-new-2", "status 200, want 401")
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	date := time.Now().Add(3 * time.Second)
 	leaver := f.datedAt(f.as("leaver", auth.Editor, "*"), date)
 	f.revoke(f.Nodes[0], "leaver")
 	time.Sleep(time.Until(date))
 	f.definitely(f.Nodes[0], leaver, "GET /v1/me", "", 401)
+}
+
+func TestNameThatWasRevokedWorksAgainByACredentialThatFollowsThat(t *testing.T) {
+	r := newSecureRig(t)
+	following := func(revoked time.Time) string {
+		header, _ := r.issue(r.authority, auth.Grant{Name: "ann", Role: auth.Reader, Docs: []string{"*"}, After: revoked}, time.Hour)
+		return header
+	}
+	byFastNode := time.Now().Add(time.Hour)
+	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "Ann", At: byFastNode})
+	if a := r.wantAs(following(time.Time{}), "GET /v1/me", "", 401); !strings.Contains(a.body, "--after "+auth.FormatAfter(byFastNode)) {
+		t.Errorf("the refusal does not say what to do: %s", a.body)
+	}
+	used, unused := following(byFastNode), following(byFastNode)
+	r.wantAs(used, "GET /v1/me", "", 200)
+
+	r.wantAs(r.admin, "POST /v1/admin/revocations", `{"name":"ann"}`, 200)
+	r.wantAs(used, "GET /v1/me", "", 401)
+	r.wantAs(unused, "GET /v1/me", "", 401)
 }

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 func must[T any](value T, err error) T {
@@ -113,15 +115,19 @@ func TestRememberedCredentialsStillExpireAndCanBeRevoked(t *testing.T) {
 			t.Error("an open stream outlives its revocation")
 		}
 
-		v.SetRevocations(NewRevocationSet(Revocation{Name: "alice", At: time.Now()}, Revocation{Name: "alice", At: time.Now().Add(-time.Hour)}))
+		again := alice
+		again.After = time.Now()
+		v.SetRevocations(NewRevocationSet(Revocation{Name: "alice", At: again.After}, Revocation{Name: "alice", At: time.Now().Add(-time.Hour)}))
 		time.Sleep(time.Millisecond)
-		third := issue(a, alice, time.Hour)
-		expect(second, errRevoked)
+		third := issue(a, again, time.Hour)
+		if _, err := v.Verify(second); !problem.Has(err, problem.Unauthenticated) {
+			t.Errorf("a credential of a revoked name: %v", err)
+		}
 		expect(third, nil)
 
 		time.Sleep(time.Hour)
 		expect(third, errExpired)
-		expect(issue(a, alice, time.Hour), nil)
+		expect(issue(a, again, time.Hour), nil)
 		if _, kept := v.known.Load(third); kept {
 			t.Error("an expired credential is remembered for ever")
 		}

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 )
 
@@ -61,6 +62,8 @@ type Grant struct {
 	HoldPercent float64 `json:"hold_percent,omitempty"`
 	// GatewayOnly keeps an agent from declaring tokens. Each of its edits must name a model call.
 	GatewayOnly bool `json:"gateway_only,omitempty"`
+	// After is the At of the name's last revocation, if the issuer knows of one. Any later one, or any at all if this is zero, ends the credential.
+	After time.Time `json:"-"`
 }
 
 // Lengths are checked apart: a counted repeat compiles to a copy of its class for each count.

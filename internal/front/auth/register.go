@@ -29,25 +29,60 @@ func (a *Authority) register(c *claims) error {
 	if a.dir == "" {
 		return nil
 	}
-	file, err := os.OpenFile(filepath.Join(a.dir, RegisterFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	line := registered{c.ID, c.Name, c.Role, c.Docs, c.Groups, time.UnixMilli(c.IssuedMS).UTC(), c.Expires.UTC()}
+	return appendLine(filepath.Join(a.dir, RegisterFile), line)
+}
+
+func appendLine(path string, line any) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	line := registered{c.ID, c.Name, c.Role, c.Docs, c.Groups, time.UnixMilli(c.IssuedMS).UTC(), c.Expires.UTC()}
 	return errors.Join(json.NewEncoder(file).Encode(line), file.Sync(), file.Close())
+}
+
+// readLines passes over a line that a crash cut short. A file that is absent has none.
+func readLines[T any](path string, visit func(T)) error {
+	lines, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for line := range bytes.Lines(lines) {
+		var row T
+		if json.Unmarshal(line, &row) == nil {
+			visit(row)
+		}
+	}
+	return err
 }
 
 // IssuedAfter returns the IDs of a name's credentials that the register in dir, if there is one, dates after some time.
 func IssuedAfter(dir, name string, t time.Time) (ids []string, err error) {
-	register, err := os.ReadFile(filepath.Join(dir, RegisterFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for line := range bytes.Lines(register) {
-		var r registered // A line that a crash cut short was never handed out.
-		if json.Unmarshal(line, &r) == nil && strings.EqualFold(r.Name, name) && r.Issued.After(t) {
+	err = readLines(filepath.Join(dir, RegisterFile), func(r registered) {
+		if strings.EqualFold(r.Name, name) && r.Issued.After(t) {
 			ids = append(ids, r.ID)
 		}
-	}
+	})
 	return ids, err
+}
+
+// revokedNamesFile, beside the register, has a line for each revocation of a name that the authority was told of.
+const revokedNamesFile = "revoked-names.ndjson"
+
+// NoteRevocation tells the authority in dir that a name was revoked. It fails if dir has no register.
+func NoteRevocation(dir, name string, at time.Time) error {
+	if _, err := os.Stat(filepath.Join(dir, RegisterFile)); err != nil {
+		return err
+	}
+	return appendLine(filepath.Join(dir, revokedNamesFile), Revocation{Name: name, At: at.UTC()})
+}
+
+// NotedRevocation returns what was last noted for a name, or zero. That is the After for its next credential.
+func NotedRevocation(dir, name string) (at time.Time, err error) {
+	err = readLines(filepath.Join(dir, revokedNamesFile), func(r Revocation) {
+		if strings.EqualFold(r.Name, name) {
+			at = r.At
+		}
+	})
+	return at, err
 }

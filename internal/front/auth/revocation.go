@@ -114,10 +114,10 @@ func (set *RevocationSet) shutsOut(c *Credential) bool {
 }
 
 // mayHave reports whether a credential's name has been revoked, and its date is plainly wrong, so that it cannot show which came first.
-// One from single sign-on has been shown to the node that issued it, and so was revoked by its ID if need be.
+// That is only asked of one that an earlier build issued.
 func (set *RevocationSet) mayHave(c *Credential) bool {
 	_, named := set.names.get(c.lowerName)
-	return named && !c.SignOn && time.Now().Before(c.Issued)
+	return named && c.byClock && !c.SignOn && time.Now().Before(c.Issued)
 }
 
 // revocationSets are enforced together.
@@ -143,6 +143,19 @@ func (v *Verifier) SetRevocations(all ...*RevocationSet) {
 		}
 	}
 }
+
+// LastRevocation returns the latest At among a name's revocations, or zero.
+func (v *Verifier) LastRevocation(name string) (last time.Time) {
+	for _, set := range *v.revoked.Load() {
+		if at, _ := set.names.get(strings.ToLower(name)); at.After(last) {
+			last = at
+		}
+	}
+	return last
+}
+
+// FormatAfter spells a revocation's At as "quillmesh credential --after" takes it.
+func FormatAfter(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05.000Z") }
 
 // HasSeen reports whether this verifier has been shown a credential that r revokes. It forgets expired ones.
 func (v *Verifier) HasSeen(r Revocation) bool {

@@ -23,8 +23,10 @@ type claims struct {
 	ID       string           `json:"jti"`
 	Audience jwt.ClaimStrings `json:"aud"`
 	Expires  *jwt.NumericDate `json:"exp"`
-	// IssuedMS is finer than "iat", so that a name can be revoked and given a new credential at once.
+	// IssuedMS is finer than "iat", so that a name can be revoked and sign in again at once.
 	IssuedMS int64 `json:"issued_ms"`
+	// AfterMS is the grant's After, or 0. Earlier builds left it out, as single sign-on does.
+	AfterMS *int64 `json:"after_ms,omitempty"`
 	// SignOn says that the sign-on key signed it, and not the authority.
 	SignOn bool `json:"sign_on,omitempty"`
 }
@@ -45,6 +47,7 @@ func (a *Authority) Issue(g Grant, expires time.Time) (token, id string, err err
 		return "", "", fmt.Errorf(`name the documents that %s may use, or "*" for all`, g.Name)
 	}
 	c := &claims{Grant: g, ID: rand.Text(), Audience: jwt.ClaimStrings{audience}, Expires: jwt.NewNumericDate(expires), IssuedMS: time.Now().UnixMilli()}
+	c.AfterMS = new(max(g.After.UnixMilli(), 0))
 	token, err = c.sign(a.signingKey)
 	if err != nil {
 		return "", "", err

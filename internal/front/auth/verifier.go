@@ -76,11 +76,13 @@ func (v *Verifier) read(token string) (*Credential, error) {
 	c.Rate, c.Connections = cmp.Or(c.Rate, DefaultRate), cmp.Or(c.Connections, DefaultConnections)
 	c.Holds, c.HoldPercent = cmp.Or(c.Holds, DefaultHolds), cmp.Or(c.HoldPercent, DefaultHoldPercent)
 	life, end := context.WithCancel(context.Background())
-	return &Credential{
+	credential := &Credential{
 		Grant: c.Grant, ID: c.ID, SignOn: c.SignOn, Issued: time.UnixMilli(c.IssuedMS), Expires: c.Expires.Time,
-		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name), existedBy: time.UnixMilli(min(c.IssuedMS, time.Now().UnixMilli())),
+		lowerID: strings.ToLower(c.ID), lowerName: strings.ToLower(c.Name),
 		verifier: v, life: life, end: end, requests: rate.NewLimiter(rate.Limit(c.Rate), c.Rate),
-	}, nil
+	}
+	credential.place(c)
+	return credential, nil
 }
 
 // forgetExpired runs once a minute at most.
@@ -115,9 +117,12 @@ type Credential struct {
 	ID              string
 	Issued, Expires time.Time
 	SignOn          bool // issued by a node
+	// Since places it among its name's revocations: it outlives those that are earlier.
+	Since time.Time
 
 	lowerID, lowerName string // as revocations are keyed
-	// existedBy is Issued, or when this node was first shown it, if its issuer's clock is that far ahead.
+	byClock            bool   // it does not say which revocation it follows
+	// existedBy is Since, or when this node was first shown it, if it goes by a clock that is so far ahead.
 	existedBy time.Time
 
 	verifier    *Verifier
@@ -127,6 +132,20 @@ type Credential struct {
 	used        atomic.Bool
 	open        atomic.Int64
 	answerBytes atomic.Int64
+}
+
+// place takes no date from the authority, whose clock may be wrong with no node to see it.
+// A node has seen each credential of single sign-on, and so can revoke it by its ID.
+func (c *Credential) place(said *claims) {
+	if c.byClock = said.AfterMS == nil || said.SignOn; c.byClock {
+		c.Since, c.existedBy = c.Issued, time.UnixMilli(min(said.IssuedMS, time.Now().UnixMilli()))
+		return
+	}
+	if *said.AfterMS > 0 {
+		c.After = time.UnixMilli(*said.AfterMS).UTC()
+	}
+	c.Since = time.UnixMilli(*said.AfterMS + 1)
+	c.existedBy = c.Since
 }
 
 // ExistedBy is the time by which a revocation of its name is judged.
@@ -140,10 +159,14 @@ func (c *Credential) Valid() error {
 	if !time.Now().Before(c.Expires) {
 		return errExpired
 	}
-	if c.verifier.revoked.Load().has(c) {
-		return errRevoked
+	if !c.verifier.revoked.Load().has(c) {
+		return nil
 	}
-	return nil
+	if last := c.verifier.LastRevocation(c.Name); !c.SignOn && !last.Before(c.existedBy) {
+		return problem.New(problem.Unauthenticated, `the credentials of this name were revoked: an administrator can make a new one with "quillmesh credential %s --after %s"`,
+			c.Name, FormatAfter(last))
+	}
+	return errRevoked
 }
 
 // Life ends when the credential is revoked, if it was valid before.

@@ -43,6 +43,15 @@ type Credential struct {
 	SignOn   bool      `json:"sign_on,omitempty" jsonschema:"issued by a node, through single sign-on"`
 	Issued   time.Time `json:"issued"`
 	Expires  time.Time `json:"expires"`
+	After    time.Time `json:"after,omitzero" jsonschema:"the revocation of its name that it was made to follow"`
+}
+
+// Latest is a time from which on every revocation of the name covers the credential, whatever the clocks said.
+func (c Credential) Latest() time.Time {
+	if follows := c.After.Add(time.Millisecond); follows.After(c.Issued) {
+		return follows
+	}
+	return c.Issued
 }
 
 // Two actions have bounds of their own.
