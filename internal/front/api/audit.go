@@ -77,7 +77,7 @@ func outcomeOf(err error) string {
 	return "unknown"
 }
 
-// beginAct puts a call in the audit log before it takes effect. It is for an act that leaves no trace in a document's history.
+// beginAct puts a call in the audit log before it takes effect. Every audited route that changes something must call it.
 // Unless that shuts someone out, it is refused for want of a record.
 func (c *call) beginAct(detail string) error {
 	if c.needs.shutsOut {

@@ -143,6 +143,25 @@ func TestActThatCannotBeRecordedIsNotDoneUnlessItShutsSomeoneOut(t *testing.T) {
 	}
 }
 
+// An act that was recorded only with its answer would be missing if the node died, or the client left, in between.
+func TestNoActIsDoneBeforeItsRecordIsOnDisk(t *testing.T) {
+	r := newSecureRig(t)
+	r.wantAs(r.admin, "PUT /v1/admin/walls/contract", `{"docs":["contract"],"names":["nobody"]}`, 204)
+	r.node.audit.fault = problem.New(problem.Overloaded, "the disk hangs")
+	essential := []action{"retire", "override", "drain"}
+	for _, route := range r.server.routes() {
+		method, _, _ := strings.Cut(route.pattern, " ")
+		if route.audit == unaudited || !route.needs.changes(method) || slices.Contains(essential, route.audit) {
+			continue
+		}
+		e := endpoints[slices.IndexFunc(endpoints, func(e endpoint) bool { return e.pattern == route.pattern })]
+		request, body := fill(e.pattern, e.body, "root", "0")
+		if got := serveDirectly(r.server, r.admin, request+e.query, strings.NewReader(body)); !strings.Contains(got.Body.String(), "the disk hangs") {
+			t.Errorf("%s went on without its record: %d %s", route.pattern, got.Code, got.Body)
+		}
+	}
+}
+
 func TestNodeWhoseDiskFailsCanBeDrainedAndRepaired(t *testing.T) {
 	fake := newFakeNode()
 	fake.audit.fault = problem.New(problem.Overloaded, "the disk hangs")

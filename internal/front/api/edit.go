@@ -168,7 +168,12 @@ type createAnswer struct {
 }
 
 func (s *server) create(c *call) error {
-	created, err := s.node.Create(c.r.Context(), c.doc)
+	ctx, cancel := c.deadline()
+	defer cancel()
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
+	created, err := s.node.Create(ctx, c.doc)
 	if err != nil {
 		return err
 	}

@@ -108,6 +108,9 @@ func (s *server) restoreEarlier(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	ack, err := s.node.Restore(ctx, node.Restoration{
 		Doc: c.doc, ID: edit.ID, Author: edit.Author, Caller: c.who.name(), Base: edit.Base, Version: request.Version,
 		Reason: cmp.Or(edit.Reason, "Restores an earlier version"),
@@ -147,6 +150,9 @@ func (s *server) revert(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	done, err := s.node.Revert(ctx, node.Reversion{Doc: c.doc, ID: request.ID, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since})
 	if err != nil {
 		return err

@@ -84,9 +84,6 @@ func (s *server) restoreVersion(c *call) error {
 	}
 	sum := sha256.Sum256(text)
 	wanted := label{c.r.PathValue("name"), fmt.Sprintf("restored-%x", sum[:12]), author}
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
 	return s.takeName(c, wanted, func(ctx context.Context) error {
 		if _, err := s.node.Read(ctx, node.Read{Doc: c.doc, Fresh: true, Range: &node.Range{}}); err != nil {
 			return err

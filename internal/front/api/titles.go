@@ -86,6 +86,9 @@ func (s *server) setTitle(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	ack, err := s.node.SetTitle(ctx, node.Titling{Doc: c.doc, Title: request.Title, Author: author})
 	if err != nil {
 		return err

@@ -132,6 +132,9 @@ func (s *server) nameVersion(c *call) error {
 func (s *server) takeName(c *call, wanted label, write func(context.Context) error) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	// Look first, so that a retry succeeds even when its version has grown too old to read.
 	named, err := s.readVersion(ctx, c.doc, wanted.Name, false)
 	if problem.Has(err, problem.NoSuchVersion) {

@@ -42,6 +42,9 @@ func (s *server) importWord(c *call) error {
 	if err := s.readBody(c, &b, maxWordFile); err != nil {
 		return err
 	}
+	if err := c.beginAct(""); err != nil {
+		return err
+	}
 	imported, err := s.node.ImportWord(c.r.Context(), c.doc, author, b.bytes, c.who.credential != nil)
 	if err != nil {
 		return err
