@@ -11,10 +11,11 @@ func (n *Node) Audit() *audit.Log { return n.audit }
 // openOwnRecords reads what every node keeps apart from the shards.
 func (n *Node) openOwnRecords(disk kv.Disk) (err error) {
 	n.audit, err = audit.Open(audit.Config{
-		Site:  n.Site(),
-		Disk:  disk,
-		Send:  func(to string, message []byte) { n.links.Send(to, n.stamped(topicAudit), message) },
-		Peers: n.peersForAudit,
+		Site:    n.Site(),
+		Disk:    disk,
+		Send:    func(to string, message []byte) { n.links.Send(to, n.stamped(topicAudit), message) },
+		Peers:   n.peersForAudit,
+		HasRoom: func(bytes int64) bool { return n.budget.replicas.Disk.HasRoomBeside(bytes, 0) },
 	})
 	if err != nil {
 		return err

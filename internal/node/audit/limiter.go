@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 )
 
 const (
@@ -18,26 +20,41 @@ const (
 	// What each name may add of each action, at once and from then on.
 	actBurst, actEvery         = 10_000, time.Second
 	refusalBurst, refusalEvery = 1000, time.Minute
+
+	// Beyond alwaysKept bytes, a name's records must leave as much room on the disk as they have taken. Else they are counted, by the hour.
+	alwaysKept        = 1 << 20
+	heavySummaryEvery = time.Hour
+	// keyBytes is what a record takes on disk beside its JSON.
+	keyBytes = 80
 )
 
-// limiter bounds how fast the log can grow. Each name and action has its own allowance,
-// so one flood hides nothing else, and what is over the allowance is still counted.
+// limiter bounds how fast, and how far, each name can make the log grow.
+// Each name and action has its own allowance, so one flood hides nothing else, and what is over the allowance is still counted.
 type limiter struct {
 	allowances  map[allowanceKey]*allowance
 	seed        maphash.Seed
 	opened      map[uint64]struct{}
 	openedSince time.Time
+	taken       capacity.Tally // of the disk, by each name
+	hasRoom     func(bytes int64) bool
 }
 
 type allowanceKey struct{ who, action string }
 
 type allowance struct {
-	rate    *rate.Limiter
-	skipped int
+	rate       *rate.Limiter
+	skipped    int
+	summarised time.Time
 }
 
-func newLimiter() *limiter {
-	return &limiter{allowances: map[allowanceKey]*allowance{}, seed: maphash.MakeSeed(), opened: map[uint64]struct{}{}}
+func newLimiter(hasRoom func(bytes int64) bool) *limiter {
+	return &limiter{hasRoom: hasRoom, allowances: map[allowanceKey]*allowance{}, seed: maphash.MakeSeed(), opened: map[uint64]struct{}{}}
+}
+
+// heavy reports whether a name has taken its part of the disk.
+func (l *limiter) heavy(who string) bool {
+	taken := l.taken.Of(who)
+	return taken > alwaysKept && !l.hasRoom(taken)
 }
 
 // admit reports whether to keep a record. Without room for it, it is only counted.
@@ -68,7 +85,7 @@ func (l *limiter) charge(r Record, room bool) bool {
 		}
 		l.allowances[key] = a
 	}
-	if room && a.rate.AllowN(r.Time, 1) {
+	if room && !l.heavy(r.Who) && a.rate.AllowN(r.Time, 1) {
 		return true
 	}
 	a.skipped++
@@ -76,11 +93,15 @@ func (l *limiter) charge(r Record, room bool) bool {
 }
 
 // summaries returns one record for each allowance that was passed since the last call, and forgets those that are whole again.
-func (l *limiter) summaries(now time.Time, site string) (records []Record) {
+// A heavy name's wait, unless this call is the last.
+func (l *limiter) summaries(now time.Time, site string, last bool) (records []Record) {
 	for key, a := range l.allowances {
+		if !last && l.heavy(key.who) && now.Sub(a.summarised) < heavySummaryEvery {
+			continue
+		}
 		if a.skipped > 0 {
 			records = append(records, Record{Time: now, Who: key.who, Action: key.action, Site: site, Count: a.skipped})
-			a.skipped = 0
+			a.skipped, a.summarised = 0, now
 		} else if a.rate.TokensAt(now) >= float64(a.rate.Burst()) {
 			delete(l.allowances, key)
 		}

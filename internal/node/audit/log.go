@@ -75,6 +75,8 @@ type Config struct {
 	Send func(to string, message []byte)
 	// Peers lists the other nodes that answer.
 	Peers func() []Peer
+	// HasRoom reports whether the disk has so many bytes free, above its reserve. It must not block.
+	HasRoom func(bytes int64) bool
 }
 
 // Peer is another node.
@@ -110,32 +112,41 @@ func Open(config Config) (*Log, error) {
 		return nil, err
 	}
 	return &Log{
-		config: config, stream: rand.Uint64() | 1, store: s, limiter: newLimiter(), drained: map[string]bool{},
+		config: config, stream: rand.Uint64() | 1, store: s, limiter: newLimiter(config.HasRoom), drained: map[string]bool{},
 		added: make(chan struct{}, 1), flushes: make(chan chan struct{}), inbox: make(chan received, 32), caughtUp: make(chan struct{}),
 	}, nil
 }
 
 // Add gives a record its time and site, and has it saved soon. It never waits for a disk or another node.
-func (l *Log) Add(r Record) {
+func (l *Log) Add(r Record) { l.add(r) }
+
+// add reports whether the record was left out because its name has taken too much of the disk.
+func (l *Log) add(r Record) (heavy bool) {
 	r.Time, r.Site = time.Now().UTC(), l.config.Site
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.limiter.admit(r, len(l.unsaved) < maxUnsaved) {
-		return
+		return l.limiter.heavy(r.Who)
 	}
 	l.unsaved = append(l.unsaved, r)
 	select {
 	case l.added <- struct{}{}:
 	default:
 	}
+	return false
 }
 
 var errUnsaved = problem.New(problem.Overloaded, "this node's disk does not take the audit log's records, so nothing was done: try another site, and tell the operator")
 
+var errHeavy = problem.New(problem.Overloaded, "this name's records in the audit log have taken their part of this node's disk, so nothing was done: "+
+	"ask the operator for more room, or for a credential in another name")
+
 // Save is Add, and waits until the record, or the earlier opening that stands for it, is on this node's disk and has been sent
 // to the others. Patience counts from when that was added, so a disk that hangs does not delay every read of a document.
 func (l *Log) Save(r Record, patience time.Duration) error {
-	l.Add(r)
+	if heavy := l.add(r); heavy {
+		return errHeavy
+	}
 	number, added, waits := l.findUnsaved(r)
 	if !waits {
 		return nil
@@ -197,18 +208,18 @@ func (l *Log) Run(ctx context.Context) {
 		case <-asking:
 			l.askNext()
 		case <-summing:
-			l.summarise()
+			l.summarise(false)
 		case <-ctx.Done():
-			l.summarise()
+			l.summarise(true)
 			return
 		}
 	}
 }
 
-func (l *Log) summarise() {
+func (l *Log) summarise(last bool) {
 	l.mu.Lock()
 	if len(l.unsaved) <= maxUnsaved {
-		l.unsaved = append(l.unsaved, l.limiter.summaries(time.Now().UTC(), l.config.Site)...)
+		l.unsaved = append(l.unsaved, l.limiter.summaries(time.Now().UTC(), l.config.Site, last)...)
 	}
 	l.mu.Unlock()
 	l.save()
@@ -232,6 +243,9 @@ func (l *Log) save() {
 		return
 	}
 	l.mu.Lock()
+	for i, r := range records {
+		l.limiter.taken.Add(r.Who, int64(len(run.Records[i])+keyBytes))
+	}
 	l.unsaved, l.saved = append([]Record(nil), l.unsaved[len(records):]...), l.saved+len(records)
 	l.mu.Unlock()
 	l.offer(run)

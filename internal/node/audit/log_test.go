@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -39,6 +40,15 @@ func (d *disk) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.Disk.Scan(from, to, visit)
+}
+
+// diskBytes is the room above a disk's reserve.
+const diskBytes = 8 << 20
+
+func (d *disk) hasRoom(bytes int64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return diskBytes-int64(d.bytes) >= bytes
 }
 
 func (d *disk) setBroken(broken bool) {
@@ -90,7 +100,7 @@ func (n *network) start(site string, contents *kvtest.Disk) {
 		}
 		return peers
 	}
-	l, err := Open(Config{Site: site, Disk: n.disks[site], Send: send, Peers: peers})
+	l, err := Open(Config{Site: site, Disk: n.disks[site], Send: send, Peers: peers, HasRoom: n.disks[site].hasRoom})
 	if err != nil {
 		n.Fatal(err)
 	}
@@ -224,6 +234,38 @@ func TestFloodOfRefusalsIsCountedAndHidesNothingElse(t *testing.T) {
 			n.Fatalf("%d lines count %v", len(lines), counted)
 		}
 		n.Logf("%d refusals made %d lines, and %d bytes of keys and values", perMinute*minutes, len(lines), n.disks["b"].bytes)
+	})
+}
+
+func TestOneNameCannotFillTheDisksAndWhatItDoesIsStillCounted(t *testing.T) {
+	run(t, func(n *network) {
+		const minutes, perMinute = 100, 60
+		flood := Record{Who: "mallory", Action: "share", Detail: strings.Repeat("x", 1000)}
+		for range minutes {
+			for _, l := range n.logs {
+				for range perMinute {
+					l.Add(flood)
+				}
+			}
+			time.Sleep(time.Minute)
+		}
+		if !n.disks["a"].hasRoom(diskBytes / 8) {
+			n.Fatal("the log has taken the disk")
+		}
+		if err := n.logs["a"].Save(flood, time.Second); err != errHeavy {
+			n.Errorf("an act that is only counted may go on: %v", err)
+		}
+		if err := n.logs["a"].Save(Record{Who: "ann", Action: "share"}, time.Second); err != nil {
+			n.Errorf("somebody else's act: %v", err)
+		}
+		time.Sleep(heavySummaryEvery + summariseEvery)
+		counted, summaries := 0, 0
+		for _, l := range n.lines("b") {
+			counted, summaries = counted+max(l.Count, 1), summaries+min(l.Count, 1)
+		}
+		if counted != 3*minutes*perMinute+2 || summaries > 3*3 {
+			n.Errorf("the log counts %d acts, with %d summaries", counted, summaries)
+		}
 	})
 }
 
