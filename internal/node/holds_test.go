@@ -92,7 +92,7 @@ type reply struct {
 	Code, Reservation, Next, Version, Day string
 	Doc, ID, Holder, Credential           string
 	Tokens, Held, Spent                   int64
-	Name                                  string
+	Name, At                              string
 	Holds, Agents                         []reply
 }
 
@@ -231,9 +231,8 @@ func TestRevocationFreesHoldsWhereverTheyWereMade(t *testing.T) {
 	s.awaitHeld(t, s.Nodes, 3_011)
 
 	// A revoked name's new credential keeps its holds.
-	expect(t, 200, s.admin.call(away[0], "POST", "/v1/admin/revocations", map[string]string{"name": "rogue"}))
-	time.Sleep(2 * time.Millisecond) // Credentials are dated in whole milliseconds.
-	expect(t, 200, s.agent("rogue").reserve(s.Nodes[1], "deed-0", 200, 5))
+	revoked := expect(t, 200, s.admin.call(away[0], "POST", "/v1/admin/revocations", map[string]string{"name": "rogue"}))
+	expect(t, 200, s.agent("rogue", "--after", revoked.At).reserve(s.Nodes[1], "deed-0", 200, 5))
 	s.awaitHeld(t, s.Nodes, 16)
 }
 
