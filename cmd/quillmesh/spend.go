@@ -87,6 +87,9 @@ It counts what has been spent today already. A cap that is not given stays as it
 		if err == nil {
 			fmt.Printf("day         %s\nlimit       %12s\nagent limit %12s\nused        %12d\n", budget.Day, capText(budget.Limit), capText(budget.AgentLimit), budget.Used)
 		}
+		if budget.Stale {
+			fmt.Fprintln(os.Stderr, "This site is stale: the caps may have changed elsewhere, and more may have been used.")
+		}
 		return err
 	}).Flags()
 	flags.StringVar(&limit, "limit", "", `the document's tokens a day, or "none"`)

@@ -45,6 +45,8 @@ func TestCommandsAtACutOffSiteMoveOnOrSayThatItIsStale(test *testing.T) {
 	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}})
 	nodes := cluster.Nodes
 	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
+	t.write("old.txt", "Draft.")
+	t.at(nodes[0]).says("", "import", "old", "old.txt")
 	time.Sleep(time.Second)
 	cluster.Isolate(nodes[:1], lab.Silent)
 	time.Sleep(3 * time.Second)
@@ -60,6 +62,9 @@ func TestCommandsAtACutOffSiteMoveOnOrSayThatItIsStale(test *testing.T) {
 	defer archive.Close()
 	if _, missing := archive.Open("docs/lease"); missing != nil && !strings.Contains(out, "stale") {
 		t.Errorf("the backup no longer has the acknowledged document, and the command's error is %v", err)
+	}
+	if out, err := near.try("budget", "old"); err == nil && !strings.Contains(out, "stale") {
+		t.Errorf("the budget does not say that the site is stale: %q", out)
 	}
 	for _, args := range [][]string{{"list"}, {"pool", "--ledger"}, {"spend"}} {
 		if out, err := near.try(args...); err == nil && !strings.Contains(out, "lease") && !strings.Contains(out, "stale") {

@@ -16,6 +16,8 @@ type historyInput struct {
 }
 
 type historyOutput struct {
+	Version string                `json:"version"`
+	Stale   bool                  `json:"stale"`
 	Entries []client.HistoryEntry `json:"entries"`
 	More    bool                  `json:"more,omitempty" jsonschema:"older ones are left out"`
 }
@@ -27,7 +29,7 @@ func history(ctx context.Context, c *client.Client, in historyInput) (historyOut
 	}
 	var list reviewOutput
 	entries, err := firstOf(c.History(ctx, in.Doc, client.HistoryFilter{Author: in.Author}, options), &list, shorten)
-	return historyOutput{entries, list.More}, err
+	return historyOutput{list.Version, list.Stale, entries, list.More}, err
 }
 
 func shorten(e *client.HistoryEntry) (bytes int) {

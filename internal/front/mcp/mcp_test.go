@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
@@ -82,5 +84,39 @@ func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestEveryToolThatReadsSaysWhenItsSiteIsStale(t *testing.T) {
+	cluster := labtest.Start(t, lab.Config{Delays: &lab.Delays{}})
+	here := cluster.Nodes[0]
+	c, err := client.New(client.Config{URLs: []string{here.URL}})
+	check(t, err)
+	empty, err := c.Create(t.Context(), "lease")
+	check(t, err)
+	_, err = c.Edit(t.Context(), "lease", client.Edit{Base: empty, Patches: []client.Patch{{Insert: "Pay in 30 days."}}})
+	check(t, err)
+	cluster.Isolate(lab.Group{here}, lab.Silent)
+	time.Sleep(2 * time.Second)
+
+	session, err := sdk.NewClient(&sdk.Implementation{Name: "test"}, nil).Connect(t.Context(), &sdk.StreamableClientTransport{Endpoint: here.URL + "/mcp"}, nil)
+	check(t, err)
+	defer session.Close()
+	values := map[string]any{"doc": "lease", "q": "Pay", "from": 0, "to": 3}
+	for tool, err := range session.Tools(t.Context(), nil) {
+		check(t, err)
+		if !tool.Annotations.ReadOnlyHint {
+			continue
+		}
+		arguments := map[string]any{}
+		required, _ := tool.InputSchema.(map[string]any)["required"].([]any)
+		for _, name := range required {
+			arguments[name.(string)] = values[name.(string)]
+		}
+		result, err := session.CallTool(t.Context(), &sdk.CallToolParams{Name: tool.Name, Arguments: arguments})
+		check(t, err)
+		if answer, _ := result.StructuredContent.(map[string]any); answer["stale"] != true {
+			t.Errorf("%s gives %v", tool.Name, answer)
+		}
 	}
 }

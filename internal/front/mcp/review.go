@@ -23,6 +23,7 @@ const (
 
 type reviewOutput struct {
 	Version     string              `json:"version"`
+	Stale       bool                `json:"stale"`
 	Suggestions []client.Suggestion `json:"suggestions"`
 	Conflicts   []client.Conflict   `json:"conflicts"`
 	Comments    []client.Comment    `json:"comments"`
@@ -45,14 +46,14 @@ func review(ctx context.Context, c *client.Client, in place) (out reviewOutput, 
 	return out, err
 }
 
-// firstOf takes the start of a list, and notes its version and whether it goes on. Shorten returns the bytes of words that an item had.
+// firstOf takes the start of a list, and notes its version, whether it is stale and whether it goes on. Shorten returns the bytes of words that an item had.
 func firstOf[T any](list iter.Seq2[client.Page[T], error], out *reviewOutput, shorten func(*T) int) (items []T, err error) {
 	fetched := 0
 	for page, err := range list {
 		if err != nil {
 			return nil, err
 		}
-		out.Version = page.Version
+		out.Version, out.Stale = page.Version, out.Stale || page.Stale
 		for _, item := range page.Items {
 			if len(items) == mostReviewed || fetched > mostFetched {
 				out.More = true
