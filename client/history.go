@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
@@ -69,11 +72,14 @@ func (c *Client) readPast(ctx context.Context, doc string, query url.Values) (pa
 }
 
 // GoBack makes the text at base read as it did at an earlier version, by one edit. It returns a version that has that edit.
+// The edit's ID comes from the two versions, so repeating the call changes nothing more.
 func (c *Client) GoBack(ctx context.Context, doc, base, earlier string) (version string, err error) {
-	id, err := c.NextID(ctx)
+	name, err := c.Name(ctx)
 	if err != nil {
 		return "", err
 	}
+	sum := sha256.Sum256([]byte(base + " " + earlier))
+	id := fmt.Sprintf("%s/%x:1", cmp.Or(name, "go"), sum[:12])
 	return c.act(ctx, doc, "/restore", map[string]string{"id": id, "base": base, "version": earlier})
 }
 

@@ -61,12 +61,12 @@ func editDoc(ctx context.Context, c *client.Client, doc string, r client.Replace
 	} else {
 		ack, err = c.Edit(ctx, doc, client.Edit{ID: r.ID, Base: r.Base, Tokens: r.Tokens, Mode: r.Mode, Reason: r.Reason, Patches: []client.Patch{patch}})
 	}
-	switch refusal, refused := errors.AsType[*client.Error](err); {
+	switch refusal, _ := errors.AsType[*client.Error](err); {
 	case err == nil && ack.State == client.StateOutdated:
 		return errors.Join(printJSONLine(ack), errors.New("the words have changed since the base, so the edit was not applied: it stays as an outdated suggestion"))
 	case err == nil:
 		return printJSONLine(ack)
-	case !refused || refusal.Status >= 500 || refusal.Uncertain:
+	case isInDoubt(err):
 		return fmt.Errorf("%w\nThe edit may have been applied. To find out, repeat the command with --id %s --base %s", err, ack.ID, r.Base)
 	case refusal.Code == client.Ambiguous:
 		var places strings.Builder
@@ -76,4 +76,10 @@ func editDoc(ctx context.Context, c *client.Client, doc string, r client.Replace
 		return fmt.Errorf("the old words occur more than once: quote more of them, or choose a place, with --base %s%s", r.Base, &places)
 	}
 	return err
+}
+
+// isInDoubt reports whether a request that failed may have taken effect all the same.
+func isInDoubt(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return err != nil && (!refused || refusal.Status >= 500 || refusal.Uncertain)
 }

@@ -1,11 +1,18 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -99,4 +106,75 @@ func TestAnEditThatIsOutdatedFails(test *testing.T) {
 	base := t.base("conflicts", "lease")
 	t.says("", "edit", "lease", "--old", "30", "--new", "45")
 	t.refuses("not applied", "edit", "lease", "--base", base, "--mode", "if_unchanged", "--old", "30", "--new", "60")
+}
+
+// holdBack passes requests on to a node, but for the nth whose path has this ending. It keeps that one, as a paused node would, until deliver is called.
+func (t terminal) holdBack(n *lab.Node, ending string, nth int32) (url string, deliver func()) {
+	node := &httputil.ReverseProxy{Director: func(r *http.Request) { r.URL.Scheme, r.URL.Host = "http", strings.TrimPrefix(n.URL, "http://") }}
+	var count atomic.Int32
+	held := make(chan *http.Request, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ending) && count.Add(1) == nth {
+			body, _ := io.ReadAll(r.Body)
+			late := r.Clone(context.Background())
+			late.Body = io.NopCloser(bytes.NewReader(body))
+			held <- late
+		}
+		if count.Load() >= nth {
+			w.WriteHeader(http.StatusBadRequest) // so that the command gives up at once
+			return
+		}
+		node.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL, func() { node.ServeHTTP(httptest.NewRecorder(), <-held) }
+}
+
+func TestAnImportThatIsRunAgainAddsNothingTwice(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
+	text := strings.Repeat("a", editRoom) + "The end.\n"
+	t.write("lease.txt", text)
+	// The second time, the same file goes into a document that has had it before.
+	for range 2 {
+		paused, wake := t.holdBack(nodes[0], "/edits", 2)
+		t.refuses("400", "import", "lease", "lease.txt", "--url", paused)
+		t.says("characters", "import", "lease", "lease.txt")
+		wake()
+		if got := t.text("lease"); got != text {
+			t.Fatalf("the text has %d characters, and the file %d", len(got), len(text))
+		}
+		t.says("", "edit", "lease", "--at", "0", "--delete", strconv.Itoa(len(text)), "--base", t.base("conflicts", "lease"))
+	}
+}
+
+func TestGoingBackAgainAfterNoAnswerChangesTheTextOnce(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
+	t.write("lease.txt", "The fee is 150.")
+	t.says("", "import", "lease", "lease.txt")
+	earlier := t.base("conflicts", "lease")
+	t.says("", "edit", "lease", "--old", "150", "--new", "99")
+	goBack := []string{"earlier", "lease", earlier, "--restore", "--base", t.base("conflicts", "lease")}
+
+	paused, wake := t.holdBack(nodes[0], "/restore", 1)
+	t.refuses("400", append(goBack, "--url", paused)...)
+	t.says("", goBack...)
+	wake()
+	if got := t.text("lease"); got != "The fee is 150." {
+		t.Errorf("the text is %q", got)
+	}
+}
+
+func TestACommandSaysWhenItMayHaveTakenEffect(test *testing.T) {
+	test.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	t := terminal{T: test, dir: test.TempDir()}
+	t.check(err)
+	defer silent.Close()
+	for _, args := range [][]string{{"comment", "lease", "Why?", "--reply-to", "ann:1"}, {"revert", "lease", "bot", "--since", "1h"}} {
+		t.refuses("may have been made", append(args, "--url", "http://"+silent.Addr().String(), "--timeout", "1s")...)
+	}
 }

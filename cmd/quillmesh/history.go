@@ -132,6 +132,9 @@ func init() {
 			return err
 		}
 		ids, err := c.Revert(ctx, args[0], args[1], moment)
+		if isInDoubt(err) {
+			return fmt.Errorf("%w\nThe suggestions may have been made. Before you repeat this, look at: quillmesh suggestions %s", err, args[0])
+		}
 		for _, id := range ids {
 			fmt.Println(id)
 		}

@@ -39,7 +39,10 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return importText(ctx, c, args[0], text, base)
+		if replace {
+			return replaceText(ctx, c, args[0], text, base)
+		}
+		return importText(ctx, c, args[0], text)
 	}).Flags()
 	// --replace lets a file that was edited elsewhere change a document that has text. Off because that deletes words; turn it on, with the --base
 	// of the export, to bring such a file back. Not measured; see journal/editor-identity.md.
@@ -76,53 +79,101 @@ func readStandardInput(ctx context.Context) ([]byte, error) {
 	}
 }
 
-// importText without a base only adds to the end, and so goes on from wherever an earlier run stopped.
-func importText(ctx context.Context, c *client.Client, doc, text, base string) error {
-	if base == "" {
-		if _, err := c.Create(ctx, doc); err != nil {
-			return err
-		}
-	}
-	seen, err := c.Read(ctx, doc, client.ReadOptions{At: base, Fresh: base == ""})
-	if err != nil {
+func importText(ctx context.Context, c *client.Client, doc, text string) error {
+	if _, err := c.Create(ctx, doc); err != nil {
 		return err
 	}
-	if base == "" && !strings.HasPrefix(text, seen.Text) {
+	version, err := completeText(ctx, c, doc, text)
+	if errors.Is(err, errOtherText) {
 		return fmt.Errorf("%s already has other text: choose another name, or give --replace and --base", doc)
 	}
-	version, err := rewrite(ctx, c, doc, seen, text)
+	if err == nil {
+		fmt.Printf("%s has %d characters at version %s\n", doc, utf8.RuneCountInString(text), version)
+	}
+	return err
+}
+
+// completeText adds what a document lacks at the end of a text. So it goes on from wherever an earlier run stopped,
+// and it inserts nothing twice, since it uses the IDs of that run.
+func completeText(ctx context.Context, c *client.Client, doc, text string) (version string, err error) {
+	writer, err := importWriter(ctx, c, text)
+	if err != nil {
+		return "", err
+	}
+	// A piece is named by its place in the file, and not by what this run has seen. If its ID is taken and its words
+	// are not there, an earlier import's were deleted, and the piece takes its next ID.
+	tries := map[int]int{}
+	w := rewriter{client: c, doc: doc, onlyNew: true, nextID: func(rest string) string {
+		tries[len(rest)]++
+		return fmt.Sprintf("%s-%d:%d", writer, len(rest), tries[len(rest)])
+	}}
+	for {
+		seen, err := c.Read(ctx, doc, client.ReadOptions{Fresh: true})
+		if err != nil {
+			return "", err
+		}
+		if !strings.HasPrefix(text, seen.Text) {
+			return "", errOtherText
+		}
+		if err := w.rewrite(ctx, seen, text); !errors.Is(err, errIDTaken) {
+			return w.version, err
+		}
+	}
+}
+
+// replaceText inserts nothing twice if it is run again, since it then uses the same IDs.
+func replaceText(ctx context.Context, c *client.Client, doc, text, base string) error {
+	seen, err := c.Read(ctx, doc, client.ReadOptions{At: base})
 	if err != nil {
 		return err
 	}
-	if base == "" {
-		fmt.Printf("%s has %d characters at version %s\n", doc, utf8.RuneCountInString(text), version)
-	} else {
-		fmt.Printf("%s has your changes at version %s. It may have others' too, so export it before you change it again.\n", doc, version)
+	writer, err := importWriter(ctx, c, seen.Version+" "+text)
+	if err != nil {
+		return err
 	}
+	count := 0
+	w := rewriter{client: c, doc: doc, nextID: func(string) string {
+		count++
+		return fmt.Sprintf("%s:%d", writer, count)
+	}}
+	if err := w.rewrite(ctx, seen, text); err != nil {
+		return err
+	}
+	fmt.Printf("%s has your changes at version %s. It may have others' too, so export it before you change it again.\n", doc, w.version)
 	return nil
+}
+
+func importWriter(ctx context.Context, c *client.Client, content string) (string, error) {
+	name, err := c.Name(ctx)
+	sum := sha256.Sum256([]byte(content))
+	return fmt.Sprintf("%s/%x", cmp.Or(name, "import"), sum[:12]), err
 }
 
 // editRoom is how much to put in one edit, so that it stays under 16 MiB however JSON escapes it.
 const editRoom = 2 << 20
 
-// rewrite makes the edits that turn a text that the user has seen into another, and returns a version with the last of them.
-// Every deletion is based on seen, so it cannot touch what others have written since.
-func rewrite(ctx context.Context, c *client.Client, doc string, seen client.Document, text string) (version string, err error) {
-	name, err := c.Name(ctx)
-	if err != nil {
-		return "", err
-	}
-	// A second run of the same command uses the same IDs, so it inserts nothing twice.
-	sum := sha256.Sum256([]byte(seen.Version + " " + text))
-	w := rewriter{client: c, doc: doc, writer: fmt.Sprintf("%s/%x", cmp.Or(name, "import"), sum[:12]), version: seen.Version}
+// rewriter turns a text that the user has seen into another.
+type rewriter struct {
+	client  *client.Client
+	doc     string
+	nextID  func(rest string) string // for the edit that leaves this much of an insert
+	onlyNew bool                     // stop with errIDTaken at an ID that the cluster knows
+	version string                   // has the edits so far
+}
+
+var errIDTaken = errors.New("the edit's ID is taken")
+
+// rewrite bases every deletion on seen, so it cannot touch what others have written since.
+func (w *rewriter) rewrite(ctx context.Context, seen client.Document, text string) error {
+	w.version = seen.Version
 	for changes := differences(seen, text); len(changes) > 0; {
 		patches, rest := fitPatches(changes)
 		if err := w.send(ctx, seen.Version, patches, rest); err != nil {
-			return "", err
+			return err
 		}
 		changes = changes[len(patches):]
 	}
-	return w.version, nil
+	return nil
 }
 
 func differences(seen client.Document, text string) []redline.Change {
@@ -151,20 +202,14 @@ func fitPatches(changes []redline.Change) (patches []client.Patch, rest string) 
 	return patches, ""
 }
 
-// rewriter numbers the edits of one rewrite.
-type rewriter struct {
-	client      *client.Client
-	doc, writer string
-	count       int
-	version     string // of the last acknowledgement
-}
-
 // send makes an edit, and then as many more as it takes to put rest directly after its last insert.
 func (w *rewriter) send(ctx context.Context, base string, patches []client.Patch, rest string) error {
 	for {
-		w.count++
-		edit := client.Edit{ID: fmt.Sprintf("%s:%d", w.writer, w.count), Base: base, Patches: patches}
+		edit := client.Edit{ID: w.nextID(rest), Base: base, Patches: patches}
 		ack, err := w.client.Edit(ctx, w.doc, edit)
+		if refusal, refused := errors.AsType[*client.Error](err); w.onlyNew && (ack.Duplicate || refused && refusal.Code == client.IDReused) {
+			return errIDTaken
+		}
 		if err != nil {
 			return err
 		}

@@ -143,14 +143,14 @@ func (r *restorer) restoreText(ctx context.Context, passages []client.Passage) e
 	case done > 0 || len(steps) > 0 && now.Text == "":
 		return r.restoreByAuthor(ctx, now, steps[done:])
 	case len(steps) == 0 && strings.HasPrefix(text, now.Text):
-		return r.restoreRest(ctx, now, text)
+		return r.restoreRest(ctx, text)
 	}
 	return errOtherText
 }
 
 // restoreRest adds what the text lacks at its end, in the caller's own name.
-func (r *restorer) restoreRest(ctx context.Context, now client.Document, text string) error {
-	if _, err := rewrite(ctx, r.client, r.doc, now, text); err != nil {
+func (r *restorer) restoreRest(ctx context.Context, text string) error {
+	if _, err := completeText(ctx, r.client, r.doc, text); err != nil {
 		return err
 	}
 	now, err := r.client.Read(ctx, r.doc, client.ReadOptions{Fresh: true})

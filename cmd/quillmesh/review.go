@@ -165,6 +165,9 @@ func addComment(ctx context.Context, c *client.Client, doc, on string, comment c
 		comment.Base, comment.From, comment.To = found.Version, found.Matches[0].From, found.Matches[0].To
 	}
 	id, err := c.Comment(ctx, doc, comment)
+	if isInDoubt(err) {
+		return fmt.Errorf("%w\nThe comment may have been made. Before you repeat it, look at: quillmesh comments %s", err, doc)
+	}
 	if err == nil {
 		fmt.Println(id)
 	}
