@@ -35,7 +35,9 @@ func (n *Node) readPastHere(ctx context.Context, read PastRead) (t Text, err err
 	if read.Version == "" {
 		_, err = n.withHistory(ctx, read.Caller, replica.History{Doc: read.Doc, Fresh: true}, func(_ context.Context, past *service.Past, r *history.Reader) error {
 			version, err := r.VersionAt(read.Time.UnixMilli())
-			read.Version = past.NameOf(version)
+			if err == nil {
+				read.Version = past.NameOf(version)
+			}
 			return err
 		})
 	}

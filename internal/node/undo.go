@@ -98,9 +98,15 @@ func (n *Node) Revert(ctx context.Context, r Reversion) (Reverted, error) {
 func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	var patches []Patch
 	var base string
-	_, err := n.withHistory(ctx, r.Caller, replica.History{Doc: r.Doc, Fresh: true}, func(_ context.Context, past *service.Past, index *history.Reader) (err error) {
+	_, err := n.withHistory(ctx, r.Caller, replica.History{Doc: r.Doc, Fresh: true}, func(ctx context.Context, past *service.Past, index *history.Reader) error {
 		base = past.NameOf(index.Version())
-		patches, err = index.Undo(r.Author, r.Since.UnixMilli())
+		a, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.Read{Doc: r.Doc, At: base})
+		if err != nil {
+			return err
+		}
+		view := a.Reading
+		defer view.Text.Release()
+		patches, err = index.Undo(r.Author, r.Since.UnixMilli(), func(from, to int) string { return view.Text.Text(view.At, from, to) })
 		return err
 	})
 	borrowed := loan{pool: n.budget.answers, owner: r.Caller}

@@ -18,4 +18,4 @@ A deletion is forgotten once another's edit inserts exactly its words at its pla
 
 ## Cost
 
-A revert looks up the place of each of the others' inserts twice. Words that were typed back in pieces are still proposed again.
+A revert looks up the place of each of the others' inserts twice. Words that came back in another way are [history-new-4](history-new-4.md).

@@ -299,7 +299,7 @@ func TestAnyVersionCanBeRead(t *testing.T) {
 }
 
 func (r *rig) undone(author string, sinceMS int64) string {
-	patches, err := r.reader().Undo(author, sinceMS)
+	patches, err := r.reader().Undo(author, sinceMS, func(from, to int) string { return r.text.Slice(r.text.Version(), from, to) })
 	r.must(err)
 	present := []rune(r.textAt(r.text.Version()))
 	for _, p := range slices.Backward(patches) {
@@ -427,5 +427,67 @@ func TestAReplicaThatHasJustStartedIndexesOnlyForAQuery(t *testing.T) {
 		if !isIndexed() {
 			t.Errorf("asked: %v; it is still not indexed", asked)
 		}
+	}
+}
+
+// write makes an edit on a version.
+func (r *rig) write(author string, base mesh.Vector, patches ...text.Patch) {
+	r.pass(time.Second)
+	r.apply(document.Edit{UnixMS: r.clock.Wall.UnixMilli(), Edit: text.Edit{
+		ID: fmt.Sprint(author, ":", len(r.versions)), Author: text.Author{Name: author}, Key: r.rand.Uint64(), Base: base, Seen: r.text.Version(), Patches: patches,
+	}})
+}
+
+func TestARangeHasItsAuthorBesideADeletionThatARivalHadMade(t *testing.T) {
+	for seed := range uint64(8) { // The order of the rivals' words differs.
+		r := newRig(t, seed)
+		r.write("ann", r.text.Version(), text.Patch{Insert: "abcxy"})
+		base := r.text.Version()
+		r.write("bob", base, text.Patch{At: 3, Delete: 2, Insert: "P"}, text.Patch{At: 5, Insert: "QRS"})
+		r.write("carol", base, text.Patch{At: 3, Delete: 2}, text.Patch{At: 5, Insert: "234"})
+		at := strings.Index(r.textAt(r.text.Version()), "P")
+		if !slices.ContainsFunc(r.list(r.reader(), Query{Range: &review.Range{From: at, To: at + 1}}), func(e *Entry) bool { return e.Author.Name == "bob" }) {
+			t.Errorf("in %q, the history of P lacks its author", r.textAt(r.text.Version()))
+		}
+	}
+}
+
+func TestUndoingPutsBackOnlyWordsThatAreNotBackAlready(t *testing.T) {
+	for name, c := range map[string]struct {
+		was     string
+		bot     text.Patch
+		another []text.Patch // each is an edit
+	}{
+		"on the other side of a space": {"You shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 10, Insert: "not "}}},
+		"after words that recur":       {"The fee is due. The end.", text.Patch{Delete: 16}, []text.Patch{{At: 4, Insert: "fee is due. The "}}},
+		"in pieces, with a slip":       {"Zoë shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 9, Insert: " nop"}, {At: 12, Delete: 1}, {At: 12, Insert: "t"}}},
+		"as part of a new word":        {"It is unpaid.", text.Patch{At: 6, Delete: 2}, []text.Patch{{At: 6, Delete: 4, Insert: "unpaid"}}},
+		"beside their replacement":     {"In 30 days.", text.Patch{At: 3, Delete: 2, Insert: "45"}, []text.Patch{{At: 5, Insert: "30"}}},
+		"never: they were there twice": {"Pay 1000.", text.Patch{At: 6, Delete: 1}, nil},
+	} {
+		r := newRig(t, 0)
+		r.write("ann", r.text.Version(), text.Patch{Insert: c.was})
+		r.write("bot", r.text.Version(), c.bot)
+		for _, p := range c.another {
+			r.write("ann", r.text.Version(), p)
+		}
+		if got := r.undone("bot", 0); got != c.was {
+			t.Errorf("put back %s: undoing gives %q", name, got)
+		}
+	}
+}
+
+func TestATimeBeforeTheFirstEntryOfAConvertedDocumentIsNotHeld(t *testing.T) {
+	r := newRig(t, 0)
+	r.apply(document.Edit{Edit: text.Edit{ID: "old", Key: 1, Converted: true, Patches: []text.Patch{{Insert: "The lease."}}}})
+	upgraded := r.clock.Wall.UnixMilli()
+	for range 2 {
+		if version, err := r.reader().VersionAt(upgraded); !errors.Is(err, document.ErrNotHeld) {
+			t.Errorf("the time picks %v, whose text is %q: %v", version, r.textAt(version), err)
+		}
+		r.write("ann", r.text.Version(), text.Patch{Insert: "Oops. "})
+	}
+	if version, err := r.reader().VersionAt(r.clock.Wall.UnixMilli()); version != r.text.Version() || err != nil {
+		t.Errorf("the present picks %v: %v", version, err)
 	}
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"bytes"
 	"slices"
 
@@ -196,7 +197,7 @@ func (s *search) take(words *block, index int) bool {
 // It did if it inserted any of the range, or deleted without inserting inside it or at either end. The earlier range has what that deleted.
 func undo(effects []effect, r review.Range) (earlier review.Range, touched bool) {
 	earlier = r
-	growth := 0
+	growth, marked := 0, false
 	for _, f := range effects {
 		if f.at > r.To {
 			break
@@ -204,6 +205,8 @@ func undo(effects []effect, r review.Range) (earlier review.Range, touched bool)
 		end, wasAt := f.at+f.inserted, f.at-growth
 		growth += f.inserted - f.deleted
 		switch {
+		case f.inserted == 0 && f.deleted == 0: // A mark moves nothing, and may lie inside the insert before it.
+			marked = marked || f.at >= r.From
 		case f.inserted == 0 && f.at >= r.From, f.at < r.To && end > r.From:
 			touched = true
 			earlier.From, earlier.To = min(earlier.From, wasAt), max(r.To-growth, wasAt+f.deleted)
@@ -211,7 +214,7 @@ func undo(effects []effect, r review.Range) (earlier review.Range, touched bool)
 			earlier = review.Range{From: r.From - growth, To: r.To - growth}
 		}
 	}
-	return earlier, touched
+	return earlier, touched || marked
 }
 
 // Passed reports whether the index goes through exactly this version, as it does unless that lacks an edit which comes before some of its own.
@@ -233,7 +236,7 @@ func (r *Reader) Passed(version mesh.Vector) (passed bool, err error) {
 }
 
 // VersionAt is the version just after the last change that is stamped no later than a time.
-// Before the first change, that is the empty text, unless the history no longer begins there.
+// Before the first change, that is the empty text, unless the history does not begin there.
 func (r *Reader) VersionAt(unixMS int64) (version mesh.Vector, err error) {
 	err = r.rows.backwards(summaryRows, r.head.first, r.Version().Sum(), func(s span, _ []byte) (bool, error) {
 		if s.earliestMS > unixMS {
@@ -259,7 +262,30 @@ func (r *Reader) VersionAt(unixMS int64) (version mesh.Vector, err error) {
 	if err == nil && !version.Includes(r.head.expired) {
 		err = document.ErrNotHeld
 	}
+	if err == nil && version == (mesh.Vector{}) {
+		err = r.checkBeginsEmpty()
+	}
 	return version, err
+}
+
+// checkBeginsEmpty gives ErrNotHeld if there was text before the first entry. The edits of version 0.1 have none, and no time.
+func (r *Reader) checkBeginsEmpty() (err error) {
+	traces := r.rows.of(traceRows)
+	scanErr := r.rows.disk.Scan(traces.Key(r.head.first), traces.End(), func(_, row []byte) bool {
+		_, trace := cutSpan(row)
+		r.steps.decode(trace)
+		for _, edit := range r.steps.list {
+			if edit.entry != noEntry {
+				return false
+			}
+			if slices.ContainsFunc(r.steps.effectsOf(edit), func(f effect) bool { return f.inserted > 0 }) {
+				err = document.ErrNotHeld
+				return false
+			}
+		}
+		return true
+	})
+	return cmp.Or(scanErr, err)
 }
 
 // Weight is about the most memory that TextAt takes for a version.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -20,8 +22,9 @@ const (
 
 // Undo returns patches for the text at the Reader's version, which take out what an author has inserted since a time,
 // and put back what they have deleted. What others have written stays, also inside the author's words.
-// Where others have since deleted all that took the place of some words, those are not put back.
-func (r *Reader) Undo(author string, sinceMS int64) ([]text.Patch, error) {
+// Where others have since deleted all that took the place of some words, those are not put back. Nor are any that others have put back.
+// present gives part of that text, clamped to its length.
+func (r *Reader) Undo(author string, sinceMS int64, present func(from, to int) string) ([]text.Patch, error) {
 	hash, own := authorHash(author), map[uint64]bool{}
 	first := r.Version().Sum()
 	err := r.rows.backwards(summaryRows, r.head.first, r.Version().Sum(), func(s span, authors []byte) (bool, error) {
@@ -47,7 +50,60 @@ func (r *Reader) Undo(author string, sinceMS int64) ([]text.Patch, error) {
 	if reached != r.Version().Sum() {
 		u.marks = newMarks()
 	}
-	return u.marks.patches(), errors.Join(err, scanErr)
+	if err = errors.Join(err, scanErr); err != nil {
+		return nil, err
+	}
+	patches := u.marks.patches()
+	for i, p := range patches {
+		back, err := u.isBack(p, present)
+		if err != nil {
+			return nil, err
+		}
+		if back {
+			patches[i].Insert = ""
+		}
+	}
+	return slices.DeleteFunc(patches, func(p text.Patch) bool { return p.Delete == 0 && p.Insert == "" }), nil
+}
+
+// isBack reports whether the words that a patch would put back stand at its place already, and somebody else has written there since
+// the author did. They may have come in pieces, or a little to one side, as "not " does for " not".
+func (u *undoing) isBack(p text.Patch, present func(from, to int) string) (bool, error) {
+	length, end := utf8.RuneCountInString(p.Insert), p.At+p.Delete
+	from := max(p.At-length, 0)
+	around := present(from, p.At) + present(end, end+length)
+	first := strings.Index(around, p.Insert)
+	if length == 0 || first < 0 {
+		return false, nil
+	}
+	place := review.Range{
+		From: from + utf8.RuneCountInString(around[:first]),
+		To:   from + utf8.RuneCountInString(around[:strings.LastIndex(around, p.Insert)]) + length + p.Delete,
+	}
+	for q := (Query{Within: u.Version(), RangeAt: u.Version(), Range: &place, Limit: 1}); ; {
+		page, err := u.List(q)
+		if err == nil {
+			err = u.stopped()
+		}
+		if err != nil || len(page.Entries) == 0 {
+			return false, err
+		}
+		e := page.Entries[0]
+		if e.UnixMS >= u.sinceMS && (e.Author.Name == u.author || LoginOf(e.Author.Name) == u.author) {
+			return false, nil
+		}
+		if inserts := slices.ContainsFunc(e.Patches, func(p Patch) bool { return p.Inserted != "" }); inserts || !page.More {
+			return inserts, nil
+		}
+		q.Within, q.RangeAt, q.Range = page.Next, page.Reached, &page.Range
+	}
+}
+
+func (u *undoing) stopped() error {
+	if u.past.Stopped == nil {
+		return nil
+	}
+	return u.past.Stopped()
 }
 
 // undoing goes forwards through the edits, and keeps track of the author's places in the text.
@@ -64,8 +120,8 @@ func (u *undoing) visit(s span, trace []byte, mayHaveAuthor bool) (err error) {
 	if mayHaveAuthor {
 		words, err = u.rows.words(s)
 	}
-	if err == nil && u.past.Stopped != nil {
-		err = u.past.Stopped()
+	if err == nil {
+		err = u.stopped()
 	}
 	if err != nil {
 		return err
