@@ -14,10 +14,11 @@ One return replayed 41,000 edits, and took 2.4 s. Another replayed 38,000 on bus
 ## Fix
 - A request that is refused because its replica does not serve yet has the text loaded as well as copied, if a snapshot has changed it.
 - An image is put off for 3 s after the last, not 15. A document whose image is put off is looked at until it has it.
+- Those two left up to 27,000 edits to replay. On a crowded machine that took 2 to 3 s, and two returns missed the limit. So a pause of 3 s in a loaded text's edits now brings an image, if the replay is over 0.1 s.
 
 ## Tests
-`TestATextThatIsAskedForIsLoadedBeforeTheReplicaServes` and `TestALongReplayGetsItsImageSoonThoughEditsHavePaused`.
+`TestATextThatIsAskedForIsLoadedBeforeTheReplicaServes`, `TestALongReplayGetsItsImageSoonThoughEditsHavePaused` and `TestAPauseBringsAnImageThatSteadyEditsWouldNotYetBeWorth`.
 The scenario `bug-history-dated-by-a-slow-clock` counted on the image that never came, to keep six old edits. They now expire, and a new step shows that an edit which the image lacks is kept.
 
 ## Cost
-More images of busy documents. At 2,000 edits a second the contract gets one in 12 s, for one in 15. At 5,000 it gets three times as many, and each takes a quarter of a second of one core.
+More images of busy documents. At 2,000 edits a second the contract gets one in 12 s, for one in 15. At 5,000 it gets three times as many, and each takes a quarter of a second of one core. Edits that come in bursts of 6,000 or more get one for each burst.

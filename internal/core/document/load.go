@@ -32,18 +32,30 @@ func (s *Set) longestReplay(d *Document) time.Duration {
 	return longest
 }
 
-// imageIsPutOff is true for a while after a load, since at a start the images of the first texts would hold up the loading of the rest.
-// It is true for a moment after an image too, or a hot document would get one every second. That moment must be short:
-// a site that returns has to replay all that the last image lacks, within its 3 seconds.
-func (s *Set) imageIsPutOff(d *Document) bool {
-	longest := s.longestReplay(d)
-	return s.now.Instant < d.settlesAt && d.manifest.Replay > longest && d.manifest.Replay <= 4*longest
+// longestReplayAtRest is for a loaded text whose edits have paused. It needs just one more image, however short the replay that this saves.
+func (s *Set) longestReplayAtRest(d *Document) time.Duration {
+	return min(s.longestReplay(d), max(10*s.tuning.MinReplay, d.imageTime()/4))
 }
 
+// moment is how long an image may be put off. It must be short: a site that returns has to replay all that the last image lacks, within its 3 seconds.
+func (s *Set) moment() time.Duration { return s.tuning.IdleAfter / 20 }
+
 func (s *Set) imageIsDue(d *Document) bool {
-	longReplay := d.manifest.Replay > s.longestReplay(d) && !s.imageIsPutOff(d)
-	due := d.needsImage || longReplay || len(d.manifest.Tail) > maxTail
+	longest := s.longestReplay(d)
+	if s.now.Instant < d.settlesAt {
+		// At a start, the images of the first texts to be loaded would hold up the loading of the rest.
+		// And a hot document would get a new image every second.
+		longest *= 4
+	} else if d.text != nil && s.now.Instant >= d.restsAt {
+		longest = s.longestReplayAtRest(d)
+	}
+	due := d.needsImage || d.manifest.Replay > longest || len(d.manifest.Tail) > maxTail
 	return due && !d.imaging && s.node.HasDiskForCopy(d.weight)
+}
+
+// imageWillBeDue reports whether time alone will make it so.
+func (s *Set) imageWillBeDue(d *Document) bool {
+	return s.now.Instant < max(d.settlesAt, d.restsAt) && d.manifest.Replay > s.longestReplayAtRest(d)
 }
 
 // loadIfNeeded starts a load if somebody wants the text, or if it is time for a new image.
@@ -236,7 +248,7 @@ func (s *Set) imageIfDue(d *Document) {
 		refs, err := s.writeImage(frozen, w)
 		return job.Result{Err: diskError(err), Then: func() {
 			d.imaging, d.oldImages, d.untidy = false, true, d.text != nil
-			d.settlesAt = s.now.Instant.Add(s.tuning.IdleAfter / 20)
+			d.settlesAt = s.now.Instant.Add(s.moment())
 			s.activate(d)
 			if err != nil {
 				d.wrongText = err

@@ -2,6 +2,7 @@ package document
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,23 @@ func TestALongReplayGetsItsImageSoonThoughEditsHavePaused(t *testing.T) {
 	r.SetTime(r.clock)
 	r.settle()
 	if d := r.Get("lease"); d.manifest.ImageVersion != d.version {
+		t.Errorf("the image is of version %v, and the text of %v", d.manifest.ImageVersion, d.version)
+	}
+}
+
+func TestAPauseBringsAnImageThatSteadyEditsWouldNotYetBeWorth(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "draft", text.Patch{Insert: strings.Repeat("words ", 200_000)})
+	r.read("lease")
+	r.pass(time.Minute / 2)
+	r.editUntil("lease", func(d *Document) bool { return len(d.manifest.Image) > 0 })
+	r.pass(5 * time.Second)
+	r.editUntil("lease", func(d *Document) bool { return d.manifest.Replay > r.longestReplay(d)/2 })
+	d := r.Get("lease")
+	if r.pass(time.Second); d.manifest.ImageVersion == d.version {
+		t.Error("it has a new image after a second")
+	}
+	if r.pass(2 * time.Second); d.manifest.ImageVersion != d.version {
 		t.Errorf("the image is of version %v, and the text of %v", d.manifest.ImageVersion, d.version)
 	}
 }

@@ -25,6 +25,7 @@ type residence struct {
 
 	failedAt  mesh.Instant
 	settlesAt mesh.Instant // until when it counts as just loaded for a client, or as just imaged
+	restsAt   mesh.Instant // from when its edits count as paused
 
 	queue  []Queued
 	merged mesh.Vector   // the version before the queue, if there is one
@@ -250,7 +251,7 @@ func (s *Set) advance(d *Document) bool {
 		s.startMerge(d)
 		return true
 	}
-	return d.untidy || s.imageIsPutOff(d) // No further edit may come to bring it back.
+	return d.untidy || s.imageWillBeDue(d)
 }
 
 // unload gives up a document's text and its queue. Nothing is lost, since the history has every edit.

@@ -270,6 +270,7 @@ func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 	d.summarise(e)
 	d.weight += size.Weight()
 	d.manifest.Replay += size.worstTime()
+	d.restsAt = s.now.Instant.Add(s.moment())
 	s.noteGrowth(d, e)
 	s.noteCandidate(d, at)
 	s.touch(d, at)
