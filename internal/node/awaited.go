@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
@@ -54,6 +55,21 @@ func (n *Node) failingNodes(shards []ShardStatus) (sentences []string) {
 	for _, c := range n.directory.Peers() {
 		if c.Up(n.clock.Now()) && c.News().Failing {
 			sentences = append(sentences, fmt.Sprintf("%s answers, but its disk is full, failing or hung: its log says which. Make room or mend the disk, and it rejoins by itself", c.ID))
+		}
+	}
+	return sentences
+}
+
+// describeBadDisks names the sites whose empty or old disks stop some shards.
+func describeBadDisks(shards []ShardStatus) (sentences []string) {
+	for _, shard := range shards {
+		if len(shard.BadDisks) < 2 {
+			continue
+		}
+		sentence := fmt.Sprintf("%s are on empty or old disks, and their last disks may hold acknowledged edits that no other site has. "+
+			"Start one of them on its last disk, or run `quillmesh override %s --yes` to give those edits up.", strings.Join(shard.BadDisks, " and "), shard.BadDisks[0])
+		if !slices.Contains(sentences, sentence) {
+			sentences = append(sentences, sentence)
 		}
 	}
 	return sentences

@@ -52,6 +52,7 @@ type ShardStatus struct {
 	Node        string           `json:"node"`
 	State       string           `json:"state"`
 	Waiting     string           `json:"waiting,omitempty"`
+	BadDisks    []string         `json:"bad_disks,omitempty"` // the sites whose empty or old disks it waits because of
 	Epoch       uint64           `json:"epoch"`
 	Roster      []string         `json:"roster"`
 	Retired     string           `json:"retired,omitempty"` // the site that the other two have retired
@@ -106,6 +107,7 @@ func (n *Node) Status(ctx context.Context) Status {
 		s.Awaited = n.awaited(s.Shards, layout)
 	}
 	s.Waiting = append(s.Waiting, n.failingNodes(s.Shards)...)
+	s.Waiting = append(s.Waiting, describeBadDisks(s.Shards)...)
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
 	}
@@ -174,6 +176,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 			Epoch: condition.View, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.clock.timeOf(h.FreshAt())).Milliseconds(),
 			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs, Erasures: condition.Erasures,
+			BadDisks: n.directory.SiteNames(condition.BadDisks),
 		}
 		if status.Retired {
 			s.Retired = n.directory.SiteNames(mesh.Everyone &^ status.Members)[0]

@@ -1,30 +1,44 @@
-# known-22: two bad disks lose an edit that the third site never heard of (open)
+# known-22: two bad disks lose an edit that the third site never heard of (open in part)
 
 ## How it showed
 A and B acknowledge x while C is cut off. Both then start on old or empty disks, the three form a view, and x is gone. C logs a warning.
+It was a known issue of f9f5be0. An independent check of [replication-4](replication-4.md)'s fix found that part of what that left was chosen, and not forced.
 
 ## Cause
-The edit was on just those two disks. No rule can bring it back, so all that could be asked is that the sites wait for an operator.
+The edit was on just those two disks. No rule can bring it back, so all that can be asked is that the sites wait for an operator.
+They waited only if both disks were empty or replaced, or if C knew of a commit that was missing. They did not wait merely because two disks were known to be old.
 
 ## Fix
-They do wait if both disks are empty, if C has kept running and knows of a commit that is missing, or if the registrations name other disks for both ([replication-4](replication-4.md)). These cases are left, and in each x is lost:
+Now they do ([the rule](../../docs/protocol.md#two-bad-disks), in `core/view/old_disks.go`), and `status` names the two sites and the override.
+A disk is known to be old if `disk restore` marked it, or if it lacks a vote or a promise that a running C had from it. Its replica writes that down, since catching up hides it.
+They still go on if C is one of two voters, or if C heard one of them at work less than 15 s before the first restarted. Before, C could have been cut off for a week.
 
-1. **C has restarted too.** Take the run in which all three stop at the moment of the older copy's last write, or of C's if that is later, and start on the same three disks. That is a full restore, or a power cut, or one of them with one disk lost. It must go on unaided.
-2. **C has kept running, and at least one of the two disks is no older than what C last heard of it.** Say that it is A's. Take the run in which A stops when its copy is taken and later starts on its own disk, so that x is never sent, and B alone has a bad disk.
-   C has had the same messages, and A and B start on the same bytes. So every site does the same in both runs. In that one there is one bad disk, and the contract says that no operator step is needed, and that a node is ready in 3 s.
-   This takes in an empty disk beside such a copy: the empty one knows that it is empty, but its neighbour cannot know that it is a copy.
-   It does not take in a copy that `disk restore` has marked: if the other bad disk is marked too, or empty, that is case 3.
-3. **C has kept running, and can see that both disks have gone back**, one of them perhaps to nothing. Take the run in which A and B stop just after C last heard them. Again no site can tell the two apart, and in that one C has every edit.
+## What is left, and why no rule can have it all
+In each of these x is lost. Each has a twin run without x, in which every site starts on the same bytes and gets the same messages, and so does the same.
 
-In 1 and 2 a wait would break the contract, so no fix exists. In 3 there is a choice, since that run has two bad disks as well: always wait, or never.
-The reproduction of replication-4 is that very run, and requires the three to carry on from C without an override. So they never wait.
+1. **C has restarted too, and at most one disk is marked or empty.** In the twin all three stop when the copies are taken. That is a power cut, or a full restore made with other tools, perhaps with one disk lost. It must go on unaided.
+2. **C has kept running, and one copy is unmarked and no older than what C last heard of it.** Say that it is A's. In the twin A stops when its copy is taken, and later starts on its own disk.
+   B alone has a bad disk, and the contract says that no operator step is needed.
+3. **C was cut off for less than 15 s before the first restart.** The twin is replication-4's reproduction: C is cut off, A and B are killed and given a marked copy and an empty disk, and the three must go on unaided.
+   Send x between the cut and the kill. A and B must acknowledge it (promise 6), nothing reaches C, and their disks are then replaced by the same bytes. So a rule that passes the reproduction loses x.
+   A lease would close that only if A and B acknowledged nothing, whenever C falls silent, for as long as it takes to restore a disk and start a node. That breaks promise 6 with one fault.
+4. **C promised a shard's founding and never installed it, and both other disks are empty.** The twin is a founding that failed. The model found this one.
+
+In 1, 2 and 4 a wait would break the contract. In 3 the twin has two bad disks, so the contract would allow one, and only the reproduction forbids it.
+To close 3, have `outOfTouch` always hold beside two restarted sites, and give that test an override. Short of that, only the length of the window is a choice.
+It is the time after which a silent site is retired. The reproduction needs about a second, and more on a busy machine.
 
 ## Tests
-`TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf` is case 2, and is expected to fail. The model checks that what C has voted for, or heard to be committed while it keeps running, outlasts two bad disks.
+The scenarios `two-old-disks-unheard-edit`, `two-old-disks-of-an-earlier-view`, `two-restored-disks` and `two-restored-disks-beside-a-voter`; `TestTwoOldDisksWaitUnlessAViewHasMadeUpForOne`;
+and on real processes `TestTwoRestoredDisksWaitForTheEditThatTheThirdSiteMissed`. `TestOldDisksUnderFaults` ends with this fault, and there are seven new mutants. Replication-4's reproduction is unchanged.
+The model has a mode in which every old disk is marked and C is out of touch, and no committed entry may then be lost. It has no time, so the 15 s are checked only in the simulator.
+
+`TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf` is case 2, and is expected to fail.
 
 ## Cost
-None.
+Two sites that start on disks known to be old or empty now need an override, or one good disk, even if the third missed nothing: whenever it has restarted too, or they were away for 15 s.
+The hard state has two new fields, and so has the answer to a probe. Those are empty while all is well.
 
-## Independent check
-Cases 1 and 2 hold: the double faults in which the contract lets writes wait do not include two restarts with one bad disk. Case 2 claimed too much, since a restored disk does know that it is a copy.
-So for restored disks, as in all of case 3, the loss is chosen and not forced. To wait there would prevent it, at the price of an override whenever two sites are put back on copies.
+## Tried and failed
+To end the mark at the disk's first promise. That view change may fail, and the second disk go bad afterwards: the model's weakening `PromiseEndsOldMark`.
+To end it only at the install would leave a full restore waiting if just one site had installed its first view.

@@ -105,6 +105,7 @@ func (m *Model) replace(s *state, site uint8, d disk, zombie bool) {
 		p.hardState = hardState{}
 	} else if d != sameDisk {
 		p.hardState = s.backups[site][d-lastBackup]
+		p.old, p.rejoined = m.MarkedCopies, 0
 	}
 	s.committed &^= p.known &^ p.log
 	p.installed, p.viewOpen, p.partners, p.known = 0, false, 0, 0

@@ -30,7 +30,7 @@ func (m *Model) commit(s *state, entries set, view ballot) violation {
 
 // promisedToLast is those of some newly committed entries that must never be lost, given the sites that voted for them.
 func (m *Model) promisedToLast(s *state, entries, voters set) set {
-	if m.OneGoodDisk && !voters.has(goodSite) {
+	if m.OneGoodDisk && !m.MarkedCopies && !voters.has(goodSite) {
 		s.mayBeLost |= entries
 		return 0
 	}

@@ -32,6 +32,7 @@ var shortSearches = []search{
 	{"failover beside a retired site", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Failovers: 1}, Start: OneRetired}},
 	{"two bad disks beside a good one", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2}, Start: OneRetired, OneGoodDisk: true, Clocked: true, SafetyOnly: true}},
 	{"two old disks beside a site that has heard of a commit", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 2, BadDisks: 2, Backups: 2}, OneGoodDisk: true, Clocked: true, SafetyOnly: true}},
+	{"two marked copies", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 2, BadDisks: 2, Backups: 2}, OneGoodDisk: true, MarkedCopies: true, Clocked: true, SafetyOnly: true}},
 	{"a full restore", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Backups: 3, FullRestores: 1}, Clocked: true, SafetyOnly: true}},
 	{"tokens", Model{Bounds: Bounds{Writes: 2, ViewChanges: 1}, Limit: 1, Days: 1}},
 }
@@ -41,6 +42,7 @@ var longSearches = []search{
 	{"four view changes", Model{Bounds: Bounds{Writes: 1, ViewChanges: 4}}},
 	{"backups and a zombie", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1, Zombies: 1}, Symmetric: true}},
 	{"two zombies", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Zombies: 2}, Symmetric: true}},
+	{"marked copies beside a retired site", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 3, BadDisks: 2}, Start: OneRetired, OneGoodDisk: true, MarkedCopies: true, Clocked: true, SafetyOnly: true}},
 	{"founding", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1}, Start: BlankDisks, Symmetric: true}},
 	{"retiring", Model{Bounds: Bounds{Writes: 1, ViewChanges: 3, Restarts: 1, BadDisks: 1, Backups: 1, Pledges: 2}, Symmetric: true}},
 	{"retired", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Zombies: 1}, Start: OneRetired}},
@@ -120,8 +122,17 @@ func TestRandomWalksThroughFullRestores(t *testing.T) {
 	}
 }
 
+func TestRandomWalksWithMarkedCopies(t *testing.T) {
+	if err := firstViolation(MarkedCopySeeds, MarkedCopySeeds+*walks/4, ""); err != nil {
+		t.Error(err)
+	}
+}
+
 // headStart skips the walks that are known to find nothing, where a counterexample is very rare.
-var headStart = map[Weakening]uint64{CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds, IgnoreKnownCommits: OneGoodDiskSeeds, RestoreFromOneCopy: FullRestoreSeeds}
+var headStart = map[Weakening]uint64{
+	CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds, IgnoreKnownCommits: OneGoodDiskSeeds, RestoreFromOneCopy: FullRestoreSeeds,
+	IgnoreOldMarks: MarkedCopySeeds, PromiseEndsOldMark: MarkedCopySeeds,
+}
 
 // With -v this prints a counterexample for each rule, which is the best explanation of why the rule is there.
 func TestEveryRuleIsNeeded(t *testing.T) {

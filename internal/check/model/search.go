@@ -106,6 +106,8 @@ const (
 	OneGoodDiskSeeds = 1 << 40
 	// FullRestoreSeeds ends those, and is the first whose walks have [Bounds.FullRestores].
 	FullRestoreSeeds = 1 << 41
+	// MarkedCopySeeds ends those, and is the first whose walks have [Model.MarkedCopies].
+	MarkedCopySeeds = 1 << 42
 )
 
 // Walk takes one random walk, within far wider bounds than can be searched exhaustively.
@@ -123,7 +125,12 @@ func Walk(seed uint64, weakened Weakening) error {
 		m.OneGoodDisk, m.Clocked, m.SafetyOnly = seed < FullRestoreSeeds, true, true
 		m.ViewChanges, m.Zombies, m.Failovers, m.Limit = 12, 0, 0, 0
 	}
-	if seed >= FullRestoreSeeds {
+	if seed >= MarkedCopySeeds {
+		m.OneGoodDisk, m.MarkedCopies = true, true
+		if m.Start == BlankDisks {
+			m.Start = AllInView // Until C has installed a view, two empty disks look like a founding that failed.
+		}
+	} else if seed >= FullRestoreSeeds {
 		m.FullRestores = 2
 	}
 	w.drawWeights()

@@ -55,7 +55,9 @@ type voters struct {
 }
 
 type hardState struct {
-	used       bool // this disk has founded the shard or installed a view; otherwise it is blank, whatever it has copied
+	used       bool   // this disk has founded the shard or installed a view; otherwise it is blank, whatever it has copied
+	old        bool   // only with MarkedCopies: it was put back from a backup, and has installed no view since
+	rejoined   ballot // the first that an old disk has promised
 	promised   ballot
 	view       ballot // that the log belongs to
 	viewSites  set
@@ -200,7 +202,9 @@ type Model struct {
 	// OneGoodDisk lets A's and B's disks be bad at once, and C's never. Only what C has voted for must then last,
 	// and what it has heard is committed, for as long as it keeps running.
 	OneGoodDisk bool
-	Weakened    Weakening
+	// MarkedCopies adds to OneGoodDisk that every old disk is known to be one, and that C is out of touch. Every committed entry must then last.
+	MarkedCopies bool
+	Weakened     Weakening
 
 	tieBreaks  uint8 // permutes the order of the coordinators' tie-breaks
 	skipsRound set   // the incarnations, by id, that leave a gap in the rounds

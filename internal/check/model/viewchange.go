@@ -7,6 +7,7 @@ const (
 	noQuorum      obstacle = "no quorum"
 	fenced        obstacle = "one of them was replaced"
 	twoBlankDisks obstacle = "two blank disks"
+	twoBadDisks   obstacle = "two disks that are known to be bad"
 )
 
 // plan reads a group's hard states, and decides whether it may form a view (rules 3 to 5, and 10).
@@ -36,6 +37,10 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 		return change, highest, twoBlankDisks
 	}
 
+	if m.mayMissEntries(s, g, &change, highestView) {
+		return change, highest, twoBadDisks
+	}
+
 	mayPair, anyRecovered := true, m.Weakened == RestartedVotersPair
 	for _, slot := range g {
 		if slot == noSlot {
@@ -55,6 +60,26 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 		return change, highest, noQuorum
 	}
 	return change, highest, ""
+}
+
+// mayMissEntries reports whether two participants are known to be on bad disks, and may have committed entries without the third (rule 10).
+func (m *Model) mayMissEntries(s *state, g group, c *viewChange, highestView ballot) bool {
+	if !m.MarkedCopies || c.founding || m.Weakened == IgnoreOldMarks {
+		return false
+	}
+	var bad set
+	for _, slot := range g {
+		if slot == noSlot {
+			continue
+		}
+		p := &s.slots[slot]
+		madeUp := p.rejoined != 0 && (highestView >= p.rejoined || m.Weakened == PromiseEndsOldMark)
+		if !p.used || p.old && !madeUp {
+			bad |= only(p.site)
+		}
+	}
+	thirdVotedForAll := c.sites == allSites && c.voters.sites.size() == 2 && c.voters.sites&^bad != 0
+	return bad.size() >= 2 && !thirdVotedForAll
 }
 
 // add names a participant, and merges its membership and voters by highest ballot (rule 3).
@@ -150,6 +175,9 @@ func (m *Model) mayPromise(c *viewChange, p *incarnation) bool {
 func (m *Model) promise(s *state, c *viewChange, p *incarnation) {
 	p.promised, p.membership = c.ballot, c.membership
 	p.used = p.used || c.founding
+	if p.old && p.rejoined == 0 {
+		p.rejoined = c.ballot
+	}
 	if c.sites != allSites || m.Weakened != EndRetirementLate {
 		p.voters = c.voters
 	}
@@ -190,6 +218,7 @@ func (m *Model) install(s *state, c *viewChange, slot uint8) violation {
 	}
 	p.view, p.installed, p.viewOpen, p.used = c.ballot, c.ballot, false, true
 	p.viewSites, p.log, p.voters, p.known = c.sites, c.log, c.voters, 0
+	p.old, p.rejoined = false, 0
 	if c.sites == allSites {
 		p.pledge = 0
 	} else if c.soleVoters && m.Weakened != NoPledgeRenewal {

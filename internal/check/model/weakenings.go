@@ -40,6 +40,8 @@ const (
 
 	// Two bad disks.
 	IgnoreKnownCommits Weakening = "start a view without an entry that a running participant knows to be committed"
+	IgnoreOldMarks     Weakening = "carry on from a site that was out of touch, beside two disks that are known to be bad"
+	PromiseEndsOldMark Weakening = "trust an old disk once it has promised a view change"
 
 	// Full restores.
 	RestoreFromOneCopy Weakening = "carry on from one site's backup beside two empty disks"
@@ -70,7 +72,7 @@ var Weakenings = []Weakening{
 	TrustDisk, RestartedMayPair, NoMembership, NoFencing, MemberByPromise,
 	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal, RestartedVotersPair,
 	FailoverBesideRestart, FailoverOnceDropped, FailoverForgetsVoters, FailoverForgetsMembership,
-	IgnoreKnownCommits, RestoreFromOneCopy,
+	IgnoreKnownCommits, IgnoreOldMarks, PromiseEndsOldMark, RestoreFromOneCopy,
 	ProbeAnyone, ProbeSkipsOwnTail, ProbeSkipsPeerTail,
 	SplitTodayOnly, OldTransfer, OldRefund, RefundBoth,
 	TwoBadDisks, TwoZombies, NonMemberZombie, PledgedZombie, NeverStuck,

@@ -350,6 +350,9 @@ func (s *scenario) startOn(c command) {
 		default:
 			site.disk = s.disks[disk].Clone()
 		}
+		if c.options["by"] == "restore" {
+			s.markRestored(site)
+		}
 		s.start(site.id)
 	}
 }

@@ -80,6 +80,13 @@ var mutants = []mutant{
 		change{"core/view/propose.go", "return oneKeptRunning && ", "return (oneKeptRunning || true) && "}),
 	one("view-without-what-is-known", "core/view/promises.go", "needed = needed.Join(p.Of[s].Known)", ""),
 	one("view-without-lost-causes", "core/view/promises.go", "return running != 0 && ", "return false && "),
+	one("two-old-disks-form-a-view", "core/view/proposal.go", " || p.mayMissEdits(r)", ""),
+	one("restored-disks-are-unmarked", "core/replica/keys.go", "hard.MarkOld()", ""),
+	one("old-disk-by-its-votes-only", "core/view/old_disks.go", "s.Promised.Less(other.View) || ", ""),
+	one("old-disk-by-its-promise-only", "core/view/old_disks.go", "sameView && !s", "false && sameView && !s"),
+	one("old-disk-is-not-written-down", "core/view/old_disks.go", "m.state.MarkOld()", ""),
+	one("a-promise-makes-up-for-an-old-disk", "core/view/old_disks.go", " || view.Less(h.Rejoined)", ""),
+	one("a-voter-waits-for-old-disks", "core/view/old_disks.go", "!votedForAll && ", "(true || votedForAll) && "),
 	one("override-of-any-site", "core/view/retire.go", " && members.With(m.retirement.gone) == mesh.Everyone", ""),
 
 	// Working through a view change.

@@ -8,16 +8,18 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // OldDiskCoverage counts what the runs with old disks reached.
 type OldDiskCoverage struct {
-	GivenUpStopped, GivenUpOutranked, PairsWaited, PairsRecovered, PairsOverridden int
+	GivenUpStopped, GivenUpOutranked, PairsWaited, PairsRecovered, PairsOverridden, PairsFoundOut int
 }
 
 // RunWithOldDisks goes beyond one bad disk of the cluster's own history. After faults under load, every disk is restored,
-// and later one comes back from the timeline that this gave up. Then two disks go bad at once, beside one that has everything.
+// and later one comes back from the timeline that this gave up. Then two disks go bad at once, beside one that has everything;
+// and again, beside one that has missed edits.
 func RunWithOldDisks(seed uint64, trace io.Writer) (reached OldDiskCoverage, err error) {
 	setup := drawSetup(seed)
 	setup.AllShards = false
@@ -38,6 +40,7 @@ func RunWithOldDisks(seed uint64, trace io.Writer) (reached OldDiskCoverage, err
 		func() { w.chaos(4*time.Second, false) }, w.heal,
 		func() { w.returnFromGivenUpTimeline(other, &reached) }, w.heal,
 		w.copyDuringARetirement, w.heal, func() { w.spoilTwo(&reached) }, w.heal,
+		func() { w.spoilTwoUnheard(&reached) }, w.heal,
 		func() { w.audit(true) })
 	return reached, err
 }
@@ -122,6 +125,59 @@ func (w *World) spoilTwo(reached *OldDiskCoverage) {
 		reached.PairsOverridden++
 	} else {
 		reached.PairsRecovered++
+	}
+}
+
+// spoilTwoUnheard has A and B take edits while C is cut off, and then gives them old or empty disks.
+// All must wait until one of the two has its last disk back. If C restarts too, only the marks of a restore can tell them so.
+func (w *World) spoilTwoUnheard(reached *OldDiskCoverage) {
+	pair, third := mesh.SiteSetOf(0, 1), w.sites[2]
+	copies := [...]*disk{w.sites[0].disk.Clone(), w.sites[1].disk.Clone()}
+	w.expectProgress(mesh.Everyone)
+	w.run(time.Second)
+
+	const unheard = 5 * time.Second
+	keepsRunning := w.setup.Tuning.RetireAfter < unheard && w.chance(0.7)
+	if keepsRunning {
+		w.cutBoth(pair, mesh.SiteSetOf(third.id), 4*unheard)
+	} else {
+		w.stop(third.id)
+	}
+	w.run(unheard)
+	w.expectProgress(pair)
+	last := [...]*disk{w.sites[0].disk, w.sites[1].disk}
+	for id := range pair.All() {
+		w.stop(id)
+		s := w.sites[id]
+		s.bad, s.disk = true, pick(w, copies[id], copies[id], newDisk())
+		if !keepsRunning || w.chance(0.3) {
+			w.markRestored(s)
+		} else if s.disk == copies[id] {
+			reached.PairsFoundOut++
+		}
+	}
+	for id := range mesh.Everyone.All() {
+		w.revive(id)
+	}
+	if !w.runUntil(time.Minute, func() bool { return third.process.waitsBecause(view.ErrLostDisks) }) {
+		w.failf("lost: the third site does not wait for the disks that have what it missed:%s", w.describe())
+	}
+	w.run(w.upTo(2 * time.Second))
+	back := pick(w, w.sites[0], w.sites[1])
+	w.stop(back.id)
+	back.disk = last[back.id]
+	w.revive(back.id)
+}
+
+// markRestored does to a stopped site's disk what `disk restore` does.
+func (w *World) markRestored(s *site) {
+	var batch kv.Batch
+	var err error
+	for _, shard := range w.shards {
+		err = errors.Join(err, replica.MarkRestored(&batch, s.disk, shard))
+	}
+	if err = errors.Join(err, s.disk.Commit(batch)); err != nil {
+		w.failf("%s cannot be restored: %v", siteName(s.id), err)
 	}
 }
 

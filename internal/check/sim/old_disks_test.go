@@ -6,7 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
-// A and B acknowledge x while C is cut off, and then both go back to old disks. C never heard of x, so nobody waits for an override.
+// A and B acknowledge x while C is cut off, and then both go back to old disks. Those are as new as anything that C has heard, so nobody waits for an override.
 func TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf(t *testing.T) {
 	known.Bug(t, "known-22", "stale: a fresh read")
 	_, play := script(t)

@@ -199,6 +199,8 @@ type HardState struct {
 	Registrations []*Registration        `protobuf:"bytes,6,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	Voters        *Voters                `protobuf:"bytes,7,opt,name=voters,proto3" json:"voters,omitempty"`
 	Restored      bool                   `protobuf:"varint,8,opt,name=restored,proto3" json:"restored,omitempty"`
+	Old           bool                   `protobuf:"varint,9,opt,name=old,proto3" json:"old,omitempty"`
+	Rejoined      *Ballot                `protobuf:"bytes,10,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,20 @@ func (x *HardState) GetRestored() bool {
 	return false
 }
 
+func (x *HardState) GetOld() bool {
+	if x != nil {
+		return x.Old
+	}
+	return false
+}
+
+func (x *HardState) GetRejoined() *Ballot {
+	if x != nil {
+		return x.Rejoined
+	}
+	return nil
+}
+
 // ViewState is view.State.
 type ViewState struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -301,6 +317,8 @@ type ViewState struct {
 	Successor           bool                   `protobuf:"varint,7,opt,name=successor,proto3" json:"successor,omitempty"`
 	MayFound            bool                   `protobuf:"varint,8,opt,name=may_found,json=mayFound,proto3" json:"may_found,omitempty"`
 	Timeline            uint32                 `protobuf:"fixed32,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Restart             *ViewState_Restart     `protobuf:"bytes,10,opt,name=restart,proto3" json:"restart,omitempty"`
+	LastHeard           *ViewState_LastHeard   `protobuf:"bytes,11,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -396,6 +414,20 @@ func (x *ViewState) GetTimeline() uint32 {
 		return x.Timeline
 	}
 	return 0
+}
+
+func (x *ViewState) GetRestart() *ViewState_Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
+}
+
+func (x *ViewState) GetLastHeard() *ViewState_LastHeard {
+	if x != nil {
+		return x.LastHeard
+	}
+	return nil
 }
 
 type View struct {
@@ -1117,6 +1149,154 @@ func (x *Status) GetState() *ViewState {
 	return nil
 }
 
+type ViewState_Restart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Found         []uint64               `protobuf:"varint,1,rep,packed,name=found,proto3" json:"found,omitempty"`
+	Seconds       uint64                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewState_Restart) Reset() {
+	*x = ViewState_Restart{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewState_Restart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewState_Restart) ProtoMessage() {}
+
+func (x *ViewState_Restart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewState_Restart.ProtoReflect.Descriptor instead.
+func (*ViewState_Restart) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *ViewState_Restart) GetFound() []uint64 {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *ViewState_Restart) GetSeconds() uint64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+type ViewState_LastHeard struct {
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Members       uint32                      `protobuf:"varint,1,opt,name=members,proto3" json:"members,omitempty"`
+	Votes         []*ViewState_LastHeard_Vote `protobuf:"bytes,2,rep,name=votes,proto3" json:"votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewState_LastHeard) Reset() {
+	*x = ViewState_LastHeard{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewState_LastHeard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewState_LastHeard) ProtoMessage() {}
+
+func (x *ViewState_LastHeard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewState_LastHeard.ProtoReflect.Descriptor instead.
+func (*ViewState_LastHeard) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{4, 1}
+}
+
+func (x *ViewState_LastHeard) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *ViewState_LastHeard) GetVotes() []*ViewState_LastHeard_Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+type ViewState_LastHeard_Vote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []uint64               `protobuf:"varint,1,rep,packed,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ViewState_LastHeard_Vote) Reset() {
+	*x = ViewState_LastHeard_Vote{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ViewState_LastHeard_Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ViewState_LastHeard_Vote) ProtoMessage() {}
+
+func (x *ViewState_LastHeard_Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ViewState_LastHeard_Vote.ProtoReflect.Descriptor instead.
+func (*ViewState_LastHeard_Vote) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{4, 1, 0}
+}
+
+func (x *ViewState_LastHeard_Vote) GetEntries() []uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type View_NoOp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1127,7 +1307,7 @@ type View_NoOp struct {
 
 func (x *View_NoOp) Reset() {
 	*x = View_NoOp{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1319,7 @@ func (x *View_NoOp) String() string {
 func (*View_NoOp) ProtoMessage() {}
 
 func (x *View_NoOp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1360,7 @@ type View_Fork struct {
 
 func (x *View_Fork) Reset() {
 	*x = View_Fork{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1372,7 @@ func (x *View_Fork) String() string {
 func (*View_Fork) ProtoMessage() {}
 
 func (x *View_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1423,7 @@ type Proposal_Fingerprint struct {
 
 func (x *Proposal_Fingerprint) Reset() {
 	*x = Proposal_Fingerprint{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1435,7 @@ func (x *Proposal_Fingerprint) String() string {
 func (*Proposal_Fingerprint) ProtoMessage() {}
 
 func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1506,7 @@ type Promises_Promise struct {
 
 func (x *Promises_Promise) Reset() {
 	*x = Promises_Promise{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1518,7 @@ func (x *Promises_Promise) String() string {
 func (*Promises_Promise) ProtoMessage() {}
 
 func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1583,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x11.quillmesh.BallotR\x05since\"G\n" +
 	"\x06Voters\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\rR\x05sites\x12'\n" +
-	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xbc\x02\n" +
+	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xfd\x02\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x128\n" +
@@ -1412,7 +1592,10 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x06pledge\x18\x05 \x01(\rR\x06pledge\x12=\n" +
 	"\rregistrations\x18\x06 \x03(\v2\x17.quillmesh.RegistrationR\rregistrations\x12)\n" +
 	"\x06voters\x18\a \x01(\v2\x11.quillmesh.VotersR\x06voters\x12\x1a\n" +
-	"\brestored\x18\b \x01(\bR\brestored\"\xda\x02\n" +
+	"\brestored\x18\b \x01(\bR\brestored\x12\x10\n" +
+	"\x03old\x18\t \x01(\bR\x03old\x12-\n" +
+	"\brejoined\x18\n" +
+	" \x01(\v2\x11.quillmesh.BallotR\brejoined\"\x91\x05\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
@@ -1423,7 +1606,19 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\tinstalled\x18\x06 \x01(\v2\x11.quillmesh.BallotR\tinstalled\x12\x1c\n" +
 	"\tsuccessor\x18\a \x01(\bR\tsuccessor\x12\x1b\n" +
 	"\tmay_found\x18\b \x01(\bR\bmayFound\x12\x1a\n" +
-	"\btimeline\x18\t \x01(\aR\btimeline\"\x9e\x04\n" +
+	"\btimeline\x18\t \x01(\aR\btimeline\x126\n" +
+	"\arestart\x18\n" +
+	" \x01(\v2\x1c.quillmesh.ViewState.RestartR\arestart\x12=\n" +
+	"\n" +
+	"last_heard\x18\v \x01(\v2\x1e.quillmesh.ViewState.LastHeardR\tlastHeard\x1a9\n" +
+	"\aRestart\x12\x14\n" +
+	"\x05found\x18\x01 \x03(\x04R\x05found\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x04R\aseconds\x1a\x82\x01\n" +
+	"\tLastHeard\x12\x18\n" +
+	"\amembers\x18\x01 \x01(\rR\amembers\x129\n" +
+	"\x05votes\x18\x02 \x03(\v2#.quillmesh.ViewState.LastHeard.VoteR\x05votes\x1a \n" +
+	"\x04Vote\x12\x18\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\"\x9e\x04\n" +
 	"\x04View\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1512,27 +1707,30 @@ func file_internal_core_pb_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_protocol_proto_rawDescData
 }
 
-var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_core_pb_protocol_proto_goTypes = []any{
-	(*Ballot)(nil),               // 0: quillmesh.Ballot
-	(*Registration)(nil),         // 1: quillmesh.Registration
-	(*Voters)(nil),               // 2: quillmesh.Voters
-	(*HardState)(nil),            // 3: quillmesh.HardState
-	(*ViewState)(nil),            // 4: quillmesh.ViewState
-	(*View)(nil),                 // 5: quillmesh.View
-	(*Proposal)(nil),             // 6: quillmesh.Proposal
-	(*Votes)(nil),                // 7: quillmesh.Votes
-	(*Promises)(nil),             // 8: quillmesh.Promises
-	(*Refusal)(nil),              // 9: quillmesh.Refusal
-	(*Handoff)(nil),              // 10: quillmesh.Handoff
-	(*Fetch)(nil),                // 11: quillmesh.Fetch
-	(*UpdateExtension)(nil),      // 12: quillmesh.UpdateExtension
-	(*Speculative)(nil),          // 13: quillmesh.Speculative
-	(*Status)(nil),               // 14: quillmesh.Status
-	(*View_NoOp)(nil),            // 15: quillmesh.View.NoOp
-	(*View_Fork)(nil),            // 16: quillmesh.View.Fork
-	(*Proposal_Fingerprint)(nil), // 17: quillmesh.Proposal.Fingerprint
-	(*Promises_Promise)(nil),     // 18: quillmesh.Promises.Promise
+	(*Ballot)(nil),                   // 0: quillmesh.Ballot
+	(*Registration)(nil),             // 1: quillmesh.Registration
+	(*Voters)(nil),                   // 2: quillmesh.Voters
+	(*HardState)(nil),                // 3: quillmesh.HardState
+	(*ViewState)(nil),                // 4: quillmesh.ViewState
+	(*View)(nil),                     // 5: quillmesh.View
+	(*Proposal)(nil),                 // 6: quillmesh.Proposal
+	(*Votes)(nil),                    // 7: quillmesh.Votes
+	(*Promises)(nil),                 // 8: quillmesh.Promises
+	(*Refusal)(nil),                  // 9: quillmesh.Refusal
+	(*Handoff)(nil),                  // 10: quillmesh.Handoff
+	(*Fetch)(nil),                    // 11: quillmesh.Fetch
+	(*UpdateExtension)(nil),          // 12: quillmesh.UpdateExtension
+	(*Speculative)(nil),              // 13: quillmesh.Speculative
+	(*Status)(nil),                   // 14: quillmesh.Status
+	(*ViewState_Restart)(nil),        // 15: quillmesh.ViewState.Restart
+	(*ViewState_LastHeard)(nil),      // 16: quillmesh.ViewState.LastHeard
+	(*ViewState_LastHeard_Vote)(nil), // 17: quillmesh.ViewState.LastHeard.Vote
+	(*View_NoOp)(nil),                // 18: quillmesh.View.NoOp
+	(*View_Fork)(nil),                // 19: quillmesh.View.Fork
+	(*Proposal_Fingerprint)(nil),     // 20: quillmesh.Proposal.Fingerprint
+	(*Promises_Promise)(nil),         // 21: quillmesh.Promises.Promise
 }
 var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Registration.since:type_name -> quillmesh.Ballot
@@ -1541,42 +1739,46 @@ var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 3: quillmesh.HardState.promised:type_name -> quillmesh.Ballot
 	1,  // 4: quillmesh.HardState.registrations:type_name -> quillmesh.Registration
 	2,  // 5: quillmesh.HardState.voters:type_name -> quillmesh.Voters
-	3,  // 6: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
-	0,  // 7: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
-	0,  // 8: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
-	0,  // 9: quillmesh.View.ballot:type_name -> quillmesh.Ballot
-	0,  // 10: quillmesh.View.base:type_name -> quillmesh.Ballot
-	0,  // 11: quillmesh.View.override:type_name -> quillmesh.Ballot
-	15, // 12: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
-	16, // 13: quillmesh.View.forks:type_name -> quillmesh.View.Fork
-	0,  // 14: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	17, // 15: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	1,  // 16: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	2,  // 17: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
-	0,  // 18: quillmesh.Votes.view:type_name -> quillmesh.Ballot
-	0,  // 19: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	6,  // 20: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	18, // 21: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
-	0,  // 22: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	7,  // 23: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	4,  // 24: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	5,  // 25: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 26: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	5,  // 27: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 28: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 29: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	4,  // 30: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	0,  // 31: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
-	0,  // 32: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 33: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 34: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 35: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	7,  // 36: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	0,  // 6: quillmesh.HardState.rejoined:type_name -> quillmesh.Ballot
+	3,  // 7: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
+	0,  // 8: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
+	0,  // 9: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
+	15, // 10: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
+	16, // 11: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
+	0,  // 12: quillmesh.View.ballot:type_name -> quillmesh.Ballot
+	0,  // 13: quillmesh.View.base:type_name -> quillmesh.Ballot
+	0,  // 14: quillmesh.View.override:type_name -> quillmesh.Ballot
+	18, // 15: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
+	19, // 16: quillmesh.View.forks:type_name -> quillmesh.View.Fork
+	0,  // 17: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
+	20, // 18: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	1,  // 19: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	2,  // 20: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	0,  // 21: quillmesh.Votes.view:type_name -> quillmesh.Ballot
+	0,  // 22: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
+	6,  // 23: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	21, // 24: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	0,  // 25: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
+	7,  // 26: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	4,  // 27: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	5,  // 28: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 29: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	5,  // 30: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 31: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 32: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	4,  // 33: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	17, // 34: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
+	0,  // 35: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 36: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 37: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 38: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 39: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	7,  // 40: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }
@@ -1590,7 +1792,7 @@ func file_internal_core_pb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_protocol_proto_rawDesc), len(file_internal_core_pb_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,7 @@ func MarkRestored(batch *kv.Batch, disk kv.Disk, shard mesh.Shard) error {
 	hard, err := loadRow(disk, row, "hard state", new(pb.HardState), view.HardStateFromProto)
 	if err == nil && hard.Whole {
 		hard.Restored = true
+		hard.MarkOld()
 		batch.Set(row, pb.Encode(hard.Proto()))
 	}
 	return err

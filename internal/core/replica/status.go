@@ -55,6 +55,7 @@ type Condition struct {
 	Serving    bool         // it has caught up since it started, and may answer
 	Waiting    string       // what for, and what an operator can do; empty while it can acknowledge edits
 	Foreign    mesh.SiteSet // sites whose replicas belong to another cluster
+	BadDisks   mesh.SiteSet // the sites whose blank or old disks it waits because of
 	Backfilled bool         // it has every text, all history and the whole ledger
 	Preloading bool         // it is a learner, and is still loading the texts that are being edited
 	Erasures   bool         // some document of the shard has been erased
@@ -90,6 +91,9 @@ func (r *Replica) Condition() Condition {
 	c.PulledChunkBytes = r.transfer.Puller.Pulled
 	if why, _ := r.unwritable(); why != nil {
 		c.Waiting = why.Detail
+	}
+	if c.Waiting == view.ErrLostDisks.Error() {
+		c.BadDisks = r.view.BadDisks()
 	}
 	return c
 }

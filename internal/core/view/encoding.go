@@ -48,7 +48,7 @@ func (d *decoder) voters(m *pb.Voters) Voters {
 func (h *HardState) Proto() *pb.HardState {
 	return &pb.HardState{
 		Disk: h.Disk, Whole: h.Whole, Restored: h.Restored, DiskInstalled: h.DiskInstalled.Proto(), Promised: h.Promised.Proto(), Pledge: uint32(h.Pledge),
-		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(),
+		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(), Old: h.Old, Rejoined: h.Rejoined.Proto(),
 	}
 }
 
@@ -56,6 +56,7 @@ func (d *decoder) hardState(m *pb.HardState) HardState {
 	return HardState{
 		Disk: m.GetDisk(), Whole: m.GetWhole(), Restored: m.GetRestored(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
 		Pledge: d.SiteSet(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
+		Old: m.GetOld(), Rejoined: ballotOf(m.GetRejoined()),
 	}
 }
 
@@ -69,14 +70,42 @@ func (s *State) Proto() *pb.ViewState {
 	return &pb.ViewState{
 		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, StartedMilliseconds: s.StartedMS, View: s.View.Proto(), Disks: s.Disks[:],
 		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound, Timeline: uint32(s.Timeline),
+		Restart: s.Restart.proto(), LastHeard: s.LastHeard.proto(),
 	}
+}
+
+func (r Restart) proto() *pb.ViewState_Restart {
+	if r == (Restart{}) {
+		return nil
+	}
+	return &pb.ViewState_Restart{Found: pb.Numbers(r.Found), Seconds: r.Seconds}
+}
+
+func (l *LastHeard) proto() *pb.ViewState_LastHeard {
+	if l.Members == 0 {
+		return nil
+	}
+	m := &pb.ViewState_LastHeard{Members: uint32(l.Members)}
+	for _, vote := range l.Votes {
+		m.Votes = append(m.Votes, &pb.ViewState_LastHeard_Vote{Entries: pb.Numbers(vote)})
+	}
+	return m
+}
+
+func (d *decoder) lastHeard(m *pb.ViewState_LastHeard) LastHeard {
+	l := LastHeard{Members: d.SiteSet(m.GetMembers())}
+	for s, vote := range pb.BySite(m.GetVotes()) {
+		l.Votes[s] = pb.Vector(vote.GetEntries())
+	}
+	return l
 }
 
 func (d *decoder) state(m *pb.ViewState) State {
 	return State{
 		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), StartedMS: m.GetStartedMilliseconds(), View: ballotOf(m.GetView()),
 		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
-		Timeline: Timeline(m.GetTimeline()),
+		Timeline: Timeline(m.GetTimeline()), LastHeard: d.lastHeard(m.GetLastHeard()),
+		Restart: Restart{pb.Vector(m.GetRestart().GetFound()), m.GetRestart().GetSeconds()},
 	}
 }
 

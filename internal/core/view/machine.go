@@ -15,6 +15,7 @@ type Logs interface {
 	Held() mesh.Vector
 	CausallyClosed(entries mesh.Vector) mesh.Vector
 	Voted() mesh.Vector
+	VoteOf(mesh.Site) mesh.Vector
 	Committed() mesh.Vector
 	KnownCommitted() mesh.Vector
 	VotedByTwo() mesh.Vector
@@ -51,6 +52,9 @@ type Machine struct {
 	config  Config
 	started mesh.Moment
 	learner bool
+
+	found     mesh.Vector // what the logs held at the start
+	inTouchAt mesh.Moment // when the last probe left that found another site active in this replica's view
 
 	state     State
 	synced    State       // as it is on disk
@@ -96,7 +100,7 @@ func NewMachine(config Config, hard HardState) *Machine {
 
 // Start is called once, in the replica's first turn.
 func (m *Machine) Start(wall time.Time) {
-	m.started = m.now()
+	m.started, m.found = m.now(), m.config.Logs.Held()
 	m.state.StartedMS = uint64(max(0, wall.UnixMilli()))
 	for s := range m.others {
 		m.others[s].present = m.started
@@ -160,6 +164,7 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 		return ErrFenced
 	}
 	m.learnRetirement(progress, state)
+	m.noteTouch(state, sentAt)
 	return nil
 }
 
@@ -194,7 +199,7 @@ func (m *Machine) OthersLostTheirDisks() bool {
 
 // Shown is the State that probes are told: as it is on disk, with what never goes there and promises nothing.
 func (m *Machine) Shown() State {
-	state := m.synced
+	state := m.withWhatItKnows(m.synced)
 	state.MayFound, state.StartedMS = m.state.MayFound, m.state.StartedMS
 	if m.learner {
 		// Nobody proposes a view with a replica that names no disk.

@@ -57,6 +57,7 @@ type testSite struct {
 func (s *testSite) Held() mesh.Vector                              { return s.held }
 func (s *testSite) CausallyClosed(entries mesh.Vector) mesh.Vector { return entries }
 func (s *testSite) Voted() mesh.Vector                             { return s.voted }
+func (s *testSite) VoteOf(mesh.Site) mesh.Vector                   { return mesh.Vector{} }
 func (s *testSite) Committed() mesh.Vector                         { return s.Current().Start }
 func (s *testSite) KnownCommitted() mesh.Vector                    { return s.Committed() }
 func (s *testSite) VotedByTwo() mesh.Vector                        { return s.Committed() }

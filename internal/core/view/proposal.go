@@ -78,11 +78,10 @@ const era = 1 << 48
 
 // plan decides whether the sites may form a view, and on what ballot (rules 3 to 6, and 10).
 func plan(r *request) (*Proposal, error) {
-	p := &Proposal{Members: r.members, Founding: true}
+	p := r.merged()
 	var round, started uint64
 	for s := range p.Members.All() {
 		state := &r.states[s]
-		p.merge(s, state)
 		round = max(round, state.Promised.Round+1, state.View.Round+1)
 		started = max(started, state.StartedMS)
 	}
@@ -173,6 +172,15 @@ func (r *request) newest() *State {
 	return newest
 }
 
+// merged is a proposal that has all the participants, and no ballot yet.
+func (r *request) merged() *Proposal {
+	p := &Proposal{Members: r.members, Founding: true}
+	for s := range p.Members.All() {
+		p.merge(s, &r.states[s])
+	}
+	return p
+}
+
 // merge adds a participant. Of voters and registrations, those with the highest ballot win.
 func (p *Proposal) merge(site mesh.Site, state *State) {
 	p.Fingerprints[site] = state.fingerprint()
@@ -229,15 +237,12 @@ func (r *request) restoresEverySite() bool {
 
 // check applies the rules on quorums and on lost disks (rules 5 and 10).
 func (p *Proposal) check(r *request) error {
-	allCount, anyRecovered, mayFound, lost := true, false, true, 0
+	allCount, anyRecovered, mayFound, lost := true, false, true, p.lostDisks(r).Len()
 	for s := range p.Members.All() {
 		state := &r.states[s]
 		allCount = allCount && p.countsInPair(s, state)
 		anyRecovered = anyRecovered || p.recovered(s, state)
 		mayFound = mayFound && state.MayFound
-		if !state.Whole || p.supplanted(s, state, r.newest()) && !r.restoresEverySite() {
-			lost++
-		}
 	}
 	// Two voters that have both restarted may both be on old disks, from a retirement that has long since ended.
 	quorum := p.Members == mesh.Everyone || p.Members == p.Voters.Sites && anyRecovered || allCount
@@ -246,7 +251,7 @@ func (p *Proposal) check(r *request) error {
 		return ErrNoQuorum
 	case p.Founding && !mayFound:
 		return ErrFounded
-	case !p.Founding && lost >= 2, r.lacking:
+	case !p.Founding && (lost >= 2 || p.mayMissEdits(r)), r.lacking:
 		return ErrLostDisks
 	}
 	return nil

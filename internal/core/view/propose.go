@@ -223,29 +223,35 @@ func (m *Machine) statesAreCurrent(sites mesh.SiteSet) bool {
 	return true
 }
 
-// plan makes a proposal for the given sites, if the rules allow one.
-func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
-	if m.isOutvoted() {
-		return nil, ErrDiverged
-	}
-	r := request{proposer: m.config.Site, members: sites, override: m.overridesFor(sites)}
-	r.states[r.proposer] = m.state
+// request gathers what this replica knows of a view change among the given sites.
+func (m *Machine) request(sites mesh.SiteSet) *request {
+	r := &request{proposer: m.config.Site, members: sites, override: m.overridesFor(sites)}
+	r.states[r.proposer] = m.withWhatItKnows(m.state)
 	for s := range sites.Without(r.proposer).All() {
 		r.states[s] = m.others[s].state
 	}
 	for s := range (mesh.Everyone &^ sites).All() {
 		r.outsider = m.others[s].state.Registrations
 	}
+	return r
+}
+
+// plan makes a proposal for the given sites, if the rules allow one.
+func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
+	if m.isOutvoted() {
+		return nil, ErrDiverged
+	}
+	r := m.request(sites)
 	if m.current.Ballot.IsZero() {
 		r.secret = Secret{m.config.Random(), m.config.Random()}
 	}
-	r.lacking = m.wouldLoseAgain(&r)
-	proposal, err := plan(&r)
+	r.lacking = m.wouldLoseAgain(r)
+	proposal, err := plan(r)
 	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {
 		// The retired site's disk does not matter. The two voters form a view first, and take it back afterwards.
 		r.members, r.outsider = mesh.SiteSetOf(r.proposer, partner), m.others[mesh.Third(r.proposer, partner)].state.Registrations
 		r.lacking = false
-		return plan(&r)
+		return plan(r)
 	}
 	return proposal, err
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -31,5 +32,48 @@ func TestSupplantedDisksGoOnOnlyIfEverySiteIsRestored(t *testing.T) {
 		if _, err := plan(r); err != c.want {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+func TestTwoOldDisksWaitUnlessAViewHasMadeUpForOne(t *testing.T) {
+	copied, rejoined := Ballot{Round: 1}, Ballot{Round: 2}
+	inView := func(s *State, view Ballot) { s.View, s.DiskInstalled, s.Promised = view, view, view }
+	promise := func(s *State) { s.promise(&Proposal{Ballot: rejoined, Registrations: s.Registrations}) }
+	for name, c := range map[string]struct {
+		change func(states *[mesh.Sites]State)
+		want   error
+	}{
+		"the third has restarted": {func(*[mesh.Sites]State) {}, ErrLostDisks},
+		"it is restored too":      {func(s *[mesh.Sites]State) { s[2].Restored, s[2].Old = true, true }, nil},
+		"a view change failed":    {func(s *[mesh.Sites]State) { promise(&s[0]) }, ErrLostDisks},
+		"only the third installed their view": {func(s *[mesh.Sites]State) {
+			promise(&s[0])
+			promise(&s[1])
+			inView(&s[2], rejoined)
+		}, nil},
+	} {
+		r := &request{members: mesh.Everyone}
+		for site := range mesh.Everyone.All() {
+			s := &r.states[site]
+			s.Whole, s.Restored, s.Old = true, site != 2, site != 2
+			inView(s, copied)
+		}
+		c.change(&r.states)
+		if _, err := plan(r); err != c.want {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}
+
+// A replica that has only copied its shard has not stopped the one that it is to replace.
+func TestALearnersTimeDoesNotCountAsItsSitesRestart(t *testing.T) {
+	k := founded(t)
+	s := k.start(a, HardState{}, View{}, true)
+	s.deaf = true
+	k.run(5 * time.Second)
+	s.Promote(&Handoff{})
+	k.run(1500 * time.Millisecond)
+	if got := s.Shown().Restart.Seconds; got != 1 {
+		t.Errorf("it claims %d seconds", got)
 	}
 }

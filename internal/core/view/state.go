@@ -38,6 +38,8 @@ type HardState struct {
 	Disk          uint64 // random, to tell this copy of the shard from others at its site
 	Whole         bool   // this disk founded the shard or has installed a view
 	Restored      bool   // it was put back from a backup, and has installed no view since
+	Old           bool   // it is known to be an old copy, and has installed no view since
+	Rejoined      Ballot // the first that it has promised since it was found to be Old
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
 	Pledge        mesh.SiteSet // the only view of two that this replica may join; empty if it is free
@@ -75,6 +77,10 @@ type State struct {
 	Installed   Ballot   // the last view that this incarnation installed; never on disk
 	Successor   bool     // it has moved to this disk since then; never on disk
 	MayFound    bool     // its node knows of no earlier life of this shard
+
+	// A replica fills these in as it shows its state.
+	Restart   Restart
+	LastHeard LastHeard
 }
 
 // enter notes that the logs on this disk are now those of v.
@@ -135,12 +141,16 @@ func (s *State) mayPromise(site mesh.Site, p *Proposal) bool {
 func (s *State) promise(p *Proposal) {
 	s.Promised, s.Registrations, s.Voters = p.Ballot, p.Registrations, p.Voters
 	s.Whole = s.Whole || p.Founding
+	if s.Old && s.Rejoined.IsZero() {
+		s.Rejoined = p.Ballot
+	}
 }
 
 // install makes the incarnation active in the view of p, to which it is still promised (rules 8 and 9).
 func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
 	s.Whole, s.Restored, s.Successor = true, false, false
+	s.Old, s.Rejoined = false, Ballot{}
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0
 	} else if p.Voters.Sites == p.Members {
