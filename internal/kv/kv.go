@@ -26,6 +26,13 @@ type Reader interface {
 	Keys(from, to []byte, visit func(key []byte) bool) error
 }
 
+// Damageable is a Reader that can reach the end of a span without passing through the damage in it.
+type Damageable interface {
+	Reader
+	// Last returns the value of the last key in [from, to), or nil if there is none.
+	Last(from, to []byte) ([]byte, error)
+}
+
 // View is a Reader that later commits do not change.
 type View interface {
 	Reader

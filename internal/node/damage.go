@@ -32,8 +32,8 @@ func spansOf(shards placement.Set) (spans []store.Span) {
 func openDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, error) {
 	d, found, err := loadDisk(config, readMore)
 	// If the first salvage is not enough, one of the node's own records is unsound, and every node has those.
-	shards := spansOf(placement.All)
-	for _, parts := range [][]store.Span{append(shards, ownRecords), shards} {
+	shards := shardParts()
+	for _, parts := range [][]store.Part{append(shards, store.Part{Span: ownRecords}), shards} {
 		if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, kv.ErrDamaged) {
 			break
 		}
@@ -44,6 +44,14 @@ func openDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, err
 		found.salvaged = true
 	}
 	return d, found, err
+}
+
+func shardParts() (parts []store.Part) {
+	for shard := range placement.All.Each() {
+		remains := func(damaged kv.Damageable) kv.Batch { return replica.Remains(damaged, shard) }
+		parts = append(parts, store.Part{Span: spanOf(replica.Prefix(shard)), Remains: remains})
+	}
+	return parts
 }
 
 // replaceable is most of what the shards have on a disk: the indexes of their histories, which are made again, and their chunks, which any site has.
@@ -61,7 +69,7 @@ func replaceable() (spans []store.Replaceable) {
 }
 
 // salvage takes parts that begin with the shards, in order.
-func salvage(dir string, parts []store.Span, damage error) error {
+func salvage(dir string, parts []store.Part, damage error) error {
 	aside, lost, err := store.Salvage(dir, parts, replaceable()...)
 	if err != nil {
 		return fmt.Errorf("%v; and what can still be read could not be copied: %w", damage, err)

@@ -36,8 +36,15 @@ Any damage to a table cost its shard, and a shard that two sites have lost waits
 A salvage now keeps the shard if the damage is among those. It carries over each chunk that the other rows name, and one that it cannot read becomes a damaged large value, which is mended as above.
 `TestDamagedChunksInTheTablesOfTwoSitesStopNoShard`, `TestDamageToReplaceableRowsCostsOnlyThem`. After a salvage the node reads its whole disk at once.
 
-**Still open:** damage to the log, the records or the ledger of one shard at two sites, or to a chunk's block that borders on those. `TestBugDamagedTablesAtTwoSitesStopTheirShard` damages both logs, and still fails.
+## Damaged logs at two sites
+That left damage to the log, the records or the ledger of one shard at two sites. Both copies were blank after the salvage, so the shard waited for an override, though the third site had everything.
+
+A salvage now keeps one row of such a shard: its hard state, with its view and the end of its logs (`core/replica/remains.go`). That takes only the last record of the log, the checkpoint and the view, so it need not read through the damage.
+The replica counts as lost until it has fetched as much again, beside a site that holds a full copy (`core/view/damage.go`). From then on it is an ordinary restarted disk, so the view change and its model are as they were.
+
+`TestDamagedLogsAtTwoSitesAreMendedFromTheThird` is the reproduction, unchanged but for its mark. The scenarios `two-damaged-logs` and `two-damaged-logs-lost-edit`, and the end of `TestOldDisksUnderFaults`, check that the sites go on only if nothing is lost.
+
+It costs a field of the hard state. The shard still waits for an override if the third site has restarted too, if it lacks the end of both logs, or if at both sites the damage is in one of those four rows, the write-ahead log or the manifest.
 
 ## Tried and failed
-The fix above was meant for that reproduction too, but its newest tables hold the log. To keep the log up to the damage would turn both disks into old ones, and an edit that only they held would then be lost in silence, where now the shard waits.
-A cure must carry how far each damaged log reached into the view change, and go on only if the third site has that much. That changes the protocol and its model, and was not built.
+To keep the log up to the damage would turn both disks into old ones, and an edit that only they held would then be lost in silence.

@@ -343,6 +343,8 @@ func (s *scenario) startOn(c command) {
 		case "":
 		case "empty":
 			site.disk = newDisk()
+		case "damaged":
+			s.damageLogs(site)
 		case "foreign":
 			other := NewWorld(2, s.setup, nil)
 			other.found()

@@ -87,6 +87,9 @@ var mutants = []mutant{
 	one("old-disk-is-not-written-down", "core/view/old_disks.go", "m.state.MarkOld()", ""),
 	one("a-promise-makes-up-for-an-old-disk", "core/view/old_disks.go", " || view.Less(h.Rejoined)", ""),
 	one("a-voter-waits-for-old-disks", "core/view/old_disks.go", "!votedForAll && ", "(true || votedForAll) && "),
+	one("damage-is-made-good-by-any-log", "core/view/damage.go", " && m.config.Logs.Held().Includes(owed.Held)", ""),
+	one("damage-is-made-good-by-a-refill", "core/view/damage.go", " || !m.hearsAFullCopy()", ""),
+	one("damage-is-never-made-good", "core/view/change.go", "m.regainWhatIsOwed()", ""),
 	one("override-of-any-site", "core/view/retire.go", " && members.With(m.retirement.gone) == mesh.Everyone", ""),
 
 	// Working through a view change.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -14,12 +15,12 @@ import (
 
 // OldDiskCoverage counts what the runs with old disks reached.
 type OldDiskCoverage struct {
-	GivenUpStopped, GivenUpOutranked, PairsWaited, PairsRecovered, PairsOverridden, PairsFoundOut int
+	GivenUpStopped, GivenUpOutranked, PairsWaited, PairsRecovered, PairsOverridden, PairsFoundOut, DamagedWentOn, DamagedWaited int
 }
 
 // RunWithOldDisks goes beyond one bad disk of the cluster's own history. After faults under load, every disk is restored,
 // and later one comes back from the timeline that this gave up. Then two disks go bad at once, beside one that has everything;
-// and again, beside one that has missed edits.
+// and again, beside one that has missed edits. At last two sites' logs are damaged.
 func RunWithOldDisks(seed uint64, trace io.Writer) (reached OldDiskCoverage, err error) {
 	setup := drawSetup(seed)
 	setup.AllShards = false
@@ -40,7 +41,7 @@ func RunWithOldDisks(seed uint64, trace io.Writer) (reached OldDiskCoverage, err
 		func() { w.chaos(4*time.Second, false) }, w.heal,
 		func() { w.returnFromGivenUpTimeline(other, &reached) }, w.heal,
 		w.copyDuringARetirement, w.heal, func() { w.spoilTwo(&reached) }, w.heal,
-		func() { w.spoilTwoUnheard(&reached) }, w.heal,
+		func() { w.spoilTwoUnheard(&reached) }, w.heal, func() { w.damageTwo(&reached) }, w.heal,
 		func() { w.audit(true) })
 	return reached, err
 }
@@ -167,6 +168,54 @@ func (w *World) spoilTwoUnheard(reached *OldDiskCoverage) {
 	w.stop(back.id)
 	back.disk = last[back.id]
 	w.revive(back.id)
+}
+
+// damageTwo has a salvage leave out A's and B's logs, just after they have taken edits that C may have missed.
+// The three may go on only if nothing is lost by that. If they wait, one of the two gets its disk back.
+func (w *World) damageTwo(reached *OldDiskCoverage) {
+	pair := mesh.SiteSetOf(0, 1)
+	if w.chance(0.5) {
+		w.cutBoth(pair, mesh.SiteSetOf(2), w.upTo(2*time.Second))
+	}
+	w.expectProgress(pair)
+	w.run(w.spread(time.Second))
+	for _, s := range w.sites[:2] {
+		w.stop(s.id)
+	}
+	last := w.sites[0].disk
+	for _, s := range w.sites[:2] {
+		w.damageLogs(s)
+		w.revive(s.id)
+	}
+	if w.runUntil(20*time.Second, w.allSound) {
+		reached.DamagedWentOn++
+		return
+	}
+	reached.DamagedWaited++
+	w.stop(0)
+	w.sites[0].disk = last
+	w.revive(0)
+}
+
+// damageLogs gives a stopped site what a salvage keeps of its shards, if their logs cannot be read whole.
+func (w *World) damageLogs(s *site) {
+	damaged := damagedDisk{s.disk}
+	s.bad, s.disk = true, newDisk()
+	for _, shard := range w.shards {
+		if err := s.disk.Commit(replica.Remains(damaged, shard)); err != nil {
+			w.failf("%s cannot be salvaged: %v", siteName(s.id), err)
+		}
+	}
+}
+
+type damagedDisk struct{ *disk }
+
+func (d damagedDisk) Last(from, to []byte) (last []byte, err error) {
+	err = d.Scan(from, to, func(_, value []byte) bool {
+		last = slices.Clone(value)
+		return true
+	})
+	return last, err
 }
 
 // markRestored does to a stopped site's disk what `disk restore` does.

@@ -201,6 +201,7 @@ type HardState struct {
 	Restored      bool                   `protobuf:"varint,8,opt,name=restored,proto3" json:"restored,omitempty"`
 	Old           bool                   `protobuf:"varint,9,opt,name=old,proto3" json:"old,omitempty"`
 	Rejoined      *Ballot                `protobuf:"bytes,10,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
+	Owed          *HardState_Owed        `protobuf:"bytes,11,opt,name=owed,proto3" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +302,13 @@ func (x *HardState) GetOld() bool {
 func (x *HardState) GetRejoined() *Ballot {
 	if x != nil {
 		return x.Rejoined
+	}
+	return nil
+}
+
+func (x *HardState) GetOwed() *HardState_Owed {
+	if x != nil {
+		return x.Owed
 	}
 	return nil
 }
@@ -1149,6 +1157,66 @@ func (x *Status) GetState() *ViewState {
 	return nil
 }
 
+type HardState_Owed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	View          *Ballot                `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	Timeline      uint32                 `protobuf:"fixed32,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Held          []uint64               `protobuf:"varint,3,rep,packed,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HardState_Owed) Reset() {
+	*x = HardState_Owed{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HardState_Owed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HardState_Owed) ProtoMessage() {}
+
+func (x *HardState_Owed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HardState_Owed.ProtoReflect.Descriptor instead.
+func (*HardState_Owed) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *HardState_Owed) GetView() *Ballot {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *HardState_Owed) GetTimeline() uint32 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *HardState_Owed) GetHeld() []uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 type ViewState_Restart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Found         []uint64               `protobuf:"varint,1,rep,packed,name=found,proto3" json:"found,omitempty"`
@@ -1159,7 +1227,7 @@ type ViewState_Restart struct {
 
 func (x *ViewState_Restart) Reset() {
 	*x = ViewState_Restart{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1239,7 @@ func (x *ViewState_Restart) String() string {
 func (*ViewState_Restart) ProtoMessage() {}
 
 func (x *ViewState_Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[15]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1279,7 @@ type ViewState_LastHeard struct {
 
 func (x *ViewState_LastHeard) Reset() {
 	*x = ViewState_LastHeard{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1291,7 @@ func (x *ViewState_LastHeard) String() string {
 func (*ViewState_LastHeard) ProtoMessage() {}
 
 func (x *ViewState_LastHeard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1330,7 @@ type ViewState_LastHeard_Vote struct {
 
 func (x *ViewState_LastHeard_Vote) Reset() {
 	*x = ViewState_LastHeard_Vote{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1342,7 @@ func (x *ViewState_LastHeard_Vote) String() string {
 func (*ViewState_LastHeard_Vote) ProtoMessage() {}
 
 func (x *ViewState_LastHeard_Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1375,7 @@ type View_NoOp struct {
 
 func (x *View_NoOp) Reset() {
 	*x = View_NoOp{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1387,7 @@ func (x *View_NoOp) String() string {
 func (*View_NoOp) ProtoMessage() {}
 
 func (x *View_NoOp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1428,7 @@ type View_Fork struct {
 
 func (x *View_Fork) Reset() {
 	*x = View_Fork{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1440,7 @@ func (x *View_Fork) String() string {
 func (*View_Fork) ProtoMessage() {}
 
 func (x *View_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1491,7 @@ type Proposal_Fingerprint struct {
 
 func (x *Proposal_Fingerprint) Reset() {
 	*x = Proposal_Fingerprint{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1503,7 @@ func (x *Proposal_Fingerprint) String() string {
 func (*Proposal_Fingerprint) ProtoMessage() {}
 
 func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1574,7 @@ type Promises_Promise struct {
 
 func (x *Promises_Promise) Reset() {
 	*x = Promises_Promise{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1586,7 @@ func (x *Promises_Promise) String() string {
 func (*Promises_Promise) ProtoMessage() {}
 
 func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1651,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x11.quillmesh.BallotR\x05since\"G\n" +
 	"\x06Voters\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\rR\x05sites\x12'\n" +
-	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xfd\x02\n" +
+	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\x8b\x04\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x128\n" +
@@ -1595,7 +1663,12 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\brestored\x18\b \x01(\bR\brestored\x12\x10\n" +
 	"\x03old\x18\t \x01(\bR\x03old\x12-\n" +
 	"\brejoined\x18\n" +
-	" \x01(\v2\x11.quillmesh.BallotR\brejoined\"\x91\x05\n" +
+	" \x01(\v2\x11.quillmesh.BallotR\brejoined\x12-\n" +
+	"\x04owed\x18\v \x01(\v2\x19.quillmesh.HardState.OwedR\x04owed\x1a]\n" +
+	"\x04Owed\x12%\n" +
+	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\aR\btimeline\x12\x12\n" +
+	"\x04held\x18\x03 \x03(\x04R\x04held\"\x91\x05\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
@@ -1707,7 +1780,7 @@ func file_internal_core_pb_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_protocol_proto_rawDescData
 }
 
-var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Ballot)(nil),                   // 0: quillmesh.Ballot
 	(*Registration)(nil),             // 1: quillmesh.Registration
@@ -1724,13 +1797,14 @@ var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*UpdateExtension)(nil),          // 12: quillmesh.UpdateExtension
 	(*Speculative)(nil),              // 13: quillmesh.Speculative
 	(*Status)(nil),                   // 14: quillmesh.Status
-	(*ViewState_Restart)(nil),        // 15: quillmesh.ViewState.Restart
-	(*ViewState_LastHeard)(nil),      // 16: quillmesh.ViewState.LastHeard
-	(*ViewState_LastHeard_Vote)(nil), // 17: quillmesh.ViewState.LastHeard.Vote
-	(*View_NoOp)(nil),                // 18: quillmesh.View.NoOp
-	(*View_Fork)(nil),                // 19: quillmesh.View.Fork
-	(*Proposal_Fingerprint)(nil),     // 20: quillmesh.Proposal.Fingerprint
-	(*Promises_Promise)(nil),         // 21: quillmesh.Promises.Promise
+	(*HardState_Owed)(nil),           // 15: quillmesh.HardState.Owed
+	(*ViewState_Restart)(nil),        // 16: quillmesh.ViewState.Restart
+	(*ViewState_LastHeard)(nil),      // 17: quillmesh.ViewState.LastHeard
+	(*ViewState_LastHeard_Vote)(nil), // 18: quillmesh.ViewState.LastHeard.Vote
+	(*View_NoOp)(nil),                // 19: quillmesh.View.NoOp
+	(*View_Fork)(nil),                // 20: quillmesh.View.Fork
+	(*Proposal_Fingerprint)(nil),     // 21: quillmesh.Proposal.Fingerprint
+	(*Promises_Promise)(nil),         // 22: quillmesh.Promises.Promise
 }
 var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Registration.since:type_name -> quillmesh.Ballot
@@ -1740,45 +1814,47 @@ var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	1,  // 4: quillmesh.HardState.registrations:type_name -> quillmesh.Registration
 	2,  // 5: quillmesh.HardState.voters:type_name -> quillmesh.Voters
 	0,  // 6: quillmesh.HardState.rejoined:type_name -> quillmesh.Ballot
-	3,  // 7: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
-	0,  // 8: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
-	0,  // 9: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
-	15, // 10: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
-	16, // 11: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
-	0,  // 12: quillmesh.View.ballot:type_name -> quillmesh.Ballot
-	0,  // 13: quillmesh.View.base:type_name -> quillmesh.Ballot
-	0,  // 14: quillmesh.View.override:type_name -> quillmesh.Ballot
-	18, // 15: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
-	19, // 16: quillmesh.View.forks:type_name -> quillmesh.View.Fork
-	0,  // 17: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	20, // 18: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	1,  // 19: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	2,  // 20: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
-	0,  // 21: quillmesh.Votes.view:type_name -> quillmesh.Ballot
-	0,  // 22: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	6,  // 23: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	21, // 24: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
-	0,  // 25: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	7,  // 26: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	4,  // 27: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	5,  // 28: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 29: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	5,  // 30: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 31: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 32: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	4,  // 33: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	17, // 34: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
-	0,  // 35: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
-	0,  // 36: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 37: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 38: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 39: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	7,  // 40: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	15, // 7: quillmesh.HardState.owed:type_name -> quillmesh.HardState.Owed
+	3,  // 8: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
+	0,  // 9: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
+	0,  // 10: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
+	16, // 11: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
+	17, // 12: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
+	0,  // 13: quillmesh.View.ballot:type_name -> quillmesh.Ballot
+	0,  // 14: quillmesh.View.base:type_name -> quillmesh.Ballot
+	0,  // 15: quillmesh.View.override:type_name -> quillmesh.Ballot
+	19, // 16: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
+	20, // 17: quillmesh.View.forks:type_name -> quillmesh.View.Fork
+	0,  // 18: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
+	21, // 19: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	1,  // 20: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	2,  // 21: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	0,  // 22: quillmesh.Votes.view:type_name -> quillmesh.Ballot
+	0,  // 23: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
+	6,  // 24: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	22, // 25: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	0,  // 26: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
+	7,  // 27: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	4,  // 28: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	5,  // 29: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 30: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	5,  // 31: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 32: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 33: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	4,  // 34: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	0,  // 35: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
+	18, // 36: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
+	0,  // 37: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 38: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 39: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 40: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 41: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	7,  // 42: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }
@@ -1792,7 +1868,7 @@ func file_internal_core_pb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_protocol_proto_rawDesc), len(file_internal_core_pb_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -118,7 +118,7 @@ func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, erro
 }
 
 // loadRow reads a table of one row. A row that is absent gives the zero value.
-func loadRow[M proto.Message, T any](disk kv.Disk, t kv.Table, name string, m M, convert func(M) (T, error)) (value T, err error) {
+func loadRow[M proto.Message, T any](disk kv.Reader, t kv.Table, name string, m M, convert func(M) (T, error)) (value T, err error) {
 	data, err := disk.Get(t)
 	if data == nil {
 		return value, err

@@ -38,6 +38,15 @@ func (rec *Record) Encode() []byte {
 	return w
 }
 
+// End is where the logs end after the record.
+func (rec *Record) End() mesh.Vector {
+	end := rec.From
+	for _, run := range rec.Runs {
+		end[run.Site] = run.End()
+	}
+	return end
+}
+
 // DecodeRecord returns a record that refers to data.
 func DecodeRecord(data []byte) (Record, error) {
 	r := wire.NewReader(data)
@@ -112,13 +121,11 @@ func (p *Replay) Add(n uint64, rec Record) error {
 		}
 		p.entries[s] = p.entries[s][:keep]
 	}
-	held := rec.From
 	for _, run := range rec.Runs {
 		belowFloor := min(max(run.After, p.floor[run.Site])-run.After, uint64(len(run.Entries)))
 		p.entries[run.Site] = append(p.entries[run.Site], run.Entries[belowFloor:]...)
-		held[run.Site] = run.End()
 	}
-	p.records = append(p.records, recordEnd{n, held})
+	p.records = append(p.records, recordEnd{n, rec.End()})
 	p.committed = p.committed.Join(rec.Committed)
 	return nil
 }

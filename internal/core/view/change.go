@@ -130,8 +130,9 @@ func (m *Machine) Bypasses(view Ballot) bool {
 	return base.Less(view)
 }
 
-// Advance sends the promises that are due. Call it in every turn, unless a snapshot is being installed.
+// Advance sends the promises that are due, and notes when damage has been made good. Call it in every turn, unless a snapshot is being installed.
 func (m *Machine) Advance() {
+	m.regainWhatIsOwed()
 	c := &m.change
 	if c.attempts > 0 && m.Active() && m.config.Logs.Open() {
 		c.attempts = 0

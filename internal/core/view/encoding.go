@@ -48,15 +48,26 @@ func (d *decoder) voters(m *pb.Voters) Voters {
 func (h *HardState) Proto() *pb.HardState {
 	return &pb.HardState{
 		Disk: h.Disk, Whole: h.Whole, Restored: h.Restored, DiskInstalled: h.DiskInstalled.Proto(), Promised: h.Promised.Proto(), Pledge: uint32(h.Pledge),
-		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(), Old: h.Old, Rejoined: h.Rejoined.Proto(),
+		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(), Old: h.Old, Rejoined: h.Rejoined.Proto(), Owed: h.Owed.proto(),
 	}
+}
+
+func (o *Owed) proto() *pb.HardState_Owed {
+	if o.View.IsZero() {
+		return nil
+	}
+	return &pb.HardState_Owed{View: o.View.Proto(), Timeline: uint32(o.Timeline), Held: pb.Numbers(o.Held)}
+}
+
+func owedOf(m *pb.HardState_Owed) Owed {
+	return Owed{ballotOf(m.GetView()), Timeline(m.GetTimeline()), pb.Vector(m.GetHeld())}
 }
 
 func (d *decoder) hardState(m *pb.HardState) HardState {
 	return HardState{
 		Disk: m.GetDisk(), Whole: m.GetWhole(), Restored: m.GetRestored(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
 		Pledge: d.SiteSet(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
-		Old: m.GetOld(), Rejoined: ballotOf(m.GetRejoined()),
+		Old: m.GetOld(), Rejoined: ballotOf(m.GetRejoined()), Owed: owedOf(m.GetOwed()),
 	}
 }
 

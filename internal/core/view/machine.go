@@ -53,7 +53,7 @@ type Machine struct {
 	started mesh.Moment
 	learner bool
 
-	found     mesh.Vector // what the logs held at the start
+	found     mesh.Vector // what the logs held at the start, or before they were damaged
 	inTouchAt mesh.Moment // when the last probe left that found another site active in this replica's view
 
 	state     State
@@ -101,6 +101,9 @@ func NewMachine(config Config, hard HardState) *Machine {
 // Start is called once, in the replica's first turn.
 func (m *Machine) Start(wall time.Time) {
 	m.started, m.found = m.now(), m.config.Logs.Held()
+	if !m.state.Owed.View.IsZero() {
+		m.found = m.state.Owed.Held
+	}
 	m.state.StartedMS = uint64(max(0, wall.UnixMilli()))
 	for s := range m.others {
 		m.others[s].present = m.started

@@ -36,7 +36,7 @@ type Voters struct {
 // HardState is the part of a replica's State that is kept on disk.
 type HardState struct {
 	Disk          uint64 // random, to tell this copy of the shard from others at its site
-	Whole         bool   // this disk founded the shard or has installed a view
+	Whole         bool   // this disk founded the shard or has installed a view, and is owed nothing
 	Restored      bool   // it was put back from a backup, and has installed no view since
 	Old           bool   // it is known to be an old copy, and has installed no view since
 	Rejoined      Ballot // the first that it has promised since it was found to be Old
@@ -45,6 +45,7 @@ type HardState struct {
 	Pledge        mesh.SiteSet // the only view of two that this replica may join; empty if it is free
 	Voters        Voters
 	Registrations [mesh.Sites]Registration
+	Owed          Owed // what damage took from this disk, until it is Whole again
 }
 
 // Knows reports whether these voters and registrations are all at least as new as another's.
@@ -150,7 +151,7 @@ func (s *State) promise(p *Proposal) {
 func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
 	s.Whole, s.Restored, s.Successor = true, false, false
-	s.Old, s.Rejoined = false, Ballot{}
+	s.Old, s.Rejoined, s.Owed = false, Ballot{}, Owed{}
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0
 	} else if p.Voters.Sites == p.Members {

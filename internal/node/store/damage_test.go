@@ -120,9 +120,9 @@ func TestADamagedLargeValueCostsOnlyItself(t *testing.T) {
 
 func TestSalvageKeepsEachPartThatCanBeReadWhole(t *testing.T) {
 	t.Parallel()
-	var parts []Span
+	var parts []Part
 	for _, prefix := range []string{"key0", "key1", "key2", "key3", "key4", "key5", "key6", "key7", "key8", "key9", "large"} {
-		parts = append(parts, Span{[]byte(prefix), kv.After([]byte(prefix))})
+		parts = append(parts, Part{Span: Span{[]byte(prefix), kv.After([]byte(prefix))}})
 	}
 	for files, mostLost := range map[string]int{"db/*.sst": 2, "db/*.log": len(parts)} {
 		dir, want := fill(t)

@@ -40,6 +40,26 @@ func (s *Store) Keys(from, to []byte, visit func(key []byte) bool) error {
 	return s.keys(s.db, from, to, visit)
 }
 
+// Last returns the value of the last key in [from, to), or nil if there is none.
+func (s *Store) Last(from, to []byte) (value []byte, err error) {
+	era, err := s.users.enter()
+	if err != nil {
+		return nil, err
+	}
+	defer s.users.leave(era)
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: dataKey(from), UpperBound: dataKey(to)})
+	if err != nil {
+		return nil, s.health.judge(err)
+	}
+	if it.Last() {
+		var stored []byte
+		if stored, err = it.ValueAndErr(); err == nil {
+			value, err = s.expand([]byte{}, it.Key()[1:], stored)
+		}
+	}
+	return value, s.health.judge(errors.Join(err, it.Close()))
+}
+
 func (s *Store) keys(r pebble.Reader, from, to []byte, visit func(key []byte) bool) error {
 	return s.iterate(r, from, to, func(it *pebble.Iterator) (bool, error) { return visit(it.Key()[1:]), nil })
 }

@@ -22,12 +22,19 @@ type Replaceable struct {
 	Needed func(others kv.Disk, visit func(key []byte, size int)) error
 }
 
+// Part is a span that Salvage keeps whole, or not at all.
+type Part struct {
+	Span
+	// Remains, unless it is nil, returns the rows to put in the place of a part that is left out.
+	Remains func(damaged kv.Damageable) kv.Batch
+}
+
 // Salvage sets the closed store in dir aside, and puts in its place one with each of the parts that can be read whole.
 // It returns where the old store is, and the indexes of the parts that were left out. Nothing is deleted.
 //
 // Damage in a replaceable span does not cost its part. Only the rows that are needed are then kept of that span,
 // and each of those that cannot be read becomes a damaged large value. The spans must be in order.
-func Salvage(dir string, parts []Span, replaceable ...Replaceable) (aside string, lost []int, err error) {
+func Salvage(dir string, parts []Part, replaceable ...Replaceable) (aside string, lost []int, err error) {
 	return salvageOn(vfs.Default, dir, parts, replaceable)
 }
 
@@ -36,7 +43,7 @@ func stagingIn(dir string) string { return filepath.Join(dir, "restoring-salvage
 // salvagedIn is where a new store waits, once it is whole, for the old one to make way.
 func salvagedIn(dir string) string { return filepath.Join(stagingIn(dir), "whole") }
 
-func salvageOn(disk vfs.FS, dir string, parts []Span, replaceable []Replaceable) (aside string, lost []int, err error) {
+func salvageOn(disk vfs.FS, dir string, parts []Part, replaceable []Replaceable) (aside string, lost []int, err error) {
 	staging := stagingIn(dir)
 	if err := disk.RemoveAll(staging); err != nil {
 		return "", nil, err
@@ -69,7 +76,7 @@ func finishSalvage(disk vfs.FS, dir string) error {
 	return disk.RemoveAll(stagingIn(dir))
 }
 
-func salvageInto(disk vfs.FS, dir string, parts []Span, replaceable []Replaceable) (lost []int, err error) {
+func salvageInto(disk vfs.FS, dir string, parts []Part, replaceable []Replaceable) (lost []int, err error) {
 	fresh, err := openFormat(disk, stagingIn(dir), wire.Format, exit)
 	if err != nil {
 		return nil, err
@@ -83,8 +90,13 @@ func salvageInto(disk vfs.FS, dir string, parts []Span, replaceable []Replaceabl
 	}
 	c := &carrier{from: old, to: fresh, batch: fresh.db.NewBatch()}
 	for i, part := range parts {
-		if unreadable != nil || !c.carryPart(part, replaceable) {
-			lost = append(lost, i)
+		if unreadable == nil && c.carryPart(part.Span, replaceable) {
+			continue
+		}
+		lost = append(lost, i)
+		if unreadable == nil && part.Remains != nil {
+			c.commit()
+			c.failure = errors.Join(c.failure, fresh.Commit(part.Remains(old)))
 		}
 	}
 	c.commit()

@@ -24,10 +24,10 @@ func TestSalvageDoesNotLingerOverDamagedBlocks(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	s := must(Open(dir))
-	var parts []Span
+	var parts []Part
 	for n, key := range []string{"a", "b", "c", "d", "e", "f"} {
 		must(0, s.Commit(set(key, noise(uint64(n), largeValue))))
-		parts = append(parts, Span{[]byte(key), kv.After([]byte(key))})
+		parts = append(parts, Part{Span: Span{[]byte(key), kv.After([]byte(key))}})
 	}
 	must(0, s.db.Flush())
 	must(0, s.Close())
@@ -64,7 +64,7 @@ func TestACrashDuringASalvageLeavesTheOldStoreOrTheNew(t *testing.T) {
 			crashes[fmt.Sprint(len(crashes), ", a kill at ", op.Path)] = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 		}
 		return nil
-	})), filepath.Dir(s.root), []Span{Everything}, nil)
+	})), filepath.Dir(s.root), []Part{{Span: Everything}}, nil)
 	must(0, err)
 	for when, crashed := range crashes {
 		after := openOn(crashed)
@@ -79,7 +79,7 @@ func TestDamageToReplaceableRowsCostsOnlyThem(t *testing.T) {
 	t.Parallel()
 	dir, want := fill(t) // Its table has key0 to key39, and the damage falls among key10 to key29.
 	must(0, flipMiddle(slices.Max(must(filepath.Glob(rootIn(dir)+"/db/*.sst")))))
-	_, lost, err := Salvage(dir, []Span{Everything}, Replaceable{Span{[]byte("key1"), []byte("key3")}, func(_ kv.Disk, visit func([]byte, int)) error {
+	_, lost, err := Salvage(dir, []Part{{Span: Everything}}, Replaceable{Span{[]byte("key1"), []byte("key3")}, func(_ kv.Disk, visit func([]byte, int)) error {
 		for n := 10; n < 30; n++ {
 			visit(fmt.Append(nil, "key", n), 8000)
 		}

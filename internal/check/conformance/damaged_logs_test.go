@@ -9,14 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Damage to a log costs its whole shard at that site. Here two sites have some in every table of one shard, the newest of which hold its log, and the third is sound and up to date.
-func TestBugDamagedTablesAtTwoSitesStopTheirShard(t *testing.T) {
-	known.RacyBug(t, "replication-2", "an undamaged document of that shard: 503")
+// So they can fetch all that they held, and need no override.
+func TestDamagedLogsAtTwoSitesAreMendedFromTheThird(t *testing.T) {
 	c, v, k, n := replStart(t, lab.Config{})
 	var archive []string // Their texts are too short for files of their own, and are more than a log keeps.
 	for i := uint64(0); len(archive) < 100; i++ {
