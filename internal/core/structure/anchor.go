@@ -54,7 +54,19 @@ func appendAnchor(pins []text.Pin, kind text.PinKind, a anchor, soft bool) []tex
 }
 
 // anchors returns those in some whole paragraphs, by group and index. Within a group their offsets never go back.
-func (d *Document) anchors(from, to int, kinds text.PinKinds) (anchors []anchor) {
+func (d *Document) anchors(from, to int, kinds text.PinKinds) []anchor {
+	anchors := d.readAnchors(from, to, kinds)
+	for i := 1; i < len(anchors); i++ {
+		if anchors[i-1].group == anchors[i].group {
+			anchors[i].at = max(anchors[i].at, anchors[i-1].at)
+			anchors[i].paused = anchors[i].paused.with(anchors[i-1].paused).within(anchors[i].at, endless)
+		}
+	}
+	return anchors
+}
+
+// readAnchors gives each the offset that its own pins and its stand-in say.
+func (d *Document) readAnchors(from, to int, kinds text.PinKinds) (anchors []anchor) {
 	fallbacks := map[text.PinID]int{} // whose anchors have yet to come
 	for pin := range d.text.Pins(from, to, kinds) {
 		if pin.Data == "" {
@@ -83,12 +95,6 @@ func (d *Document) anchors(from, to int, kinds text.PinKinds) (anchors []anchor)
 	byName := func(a, b anchor) int { return cmp.Or(cmp.Compare(a.group, b.group), a.index-b.index) }
 	if !slices.IsSortedFunc(anchors, byName) {
 		slices.SortStableFunc(anchors, byName)
-	}
-	for i := 1; i < len(anchors); i++ {
-		if anchors[i-1].group == anchors[i].group {
-			anchors[i].at = max(anchors[i].at, anchors[i-1].at)
-			anchors[i].paused = anchors[i].paused.with(anchors[i-1].paused).within(anchors[i].at, endless)
-		}
 	}
 	return anchors
 }

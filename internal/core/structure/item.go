@@ -37,6 +37,9 @@ var objectTypes = []string{Footnote, Endnote, "page_break", "picture", "text_box
 // IsObject reports whether an item of this type is shown as an object.
 func IsObject(itemType string) bool { return slices.Contains(objectTypes, itemType) }
 
+// canBeCut is false of the parts of something that may reach beyond the words which went.
+func canBeCut(itemType string) bool { return IsObject(itemType) || itemType == Bookmark }
+
 // OpensWrapper reports whether an item of this type is ended by a WrapperEnd.
 func OpensWrapper(itemType string) bool {
 	return itemType == Link || itemType == Control || itemType == SimpleField || itemType == Wrapper
@@ -82,14 +85,16 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	// The items of a deleted paragraph lie at the start of the next.
 	inserted := d.readInsertions()
 	from, to = inserted.widen(all[first].From, min(all[last].To+1, d.text.Len()))
-	anchors := d.anchors(from, d.reachOfStandIns(to, kinds), kinds)
+	anchors := d.readAnchors(from, d.reachOfStandIns(to, kinds), kinds)
 	items = make([]Item, 0, len(anchors))
+	least := 0 // Items keep their order. But those whose words are gone lie behind all that has been written there, and say nothing of the rest.
 	for _, a := range anchors {
 		def, source := Def(a.data.int()), a.data.int()
-		if fates.cut.has(a.index) && IsObject(d.defs.value(def, ItemType)) {
+		isCut := fates.cut.has(a.index)
+		if removed[a.index] || isCut && canBeCut(d.defs.value(def, ItemType)) {
 			continue
 		}
-		a.at = inserted.place(a.index, a.at)
+		a.at = max(least, inserted.place(a.index, a.at))
 		i := indexAt(all, a.at)
 		if deleted, struck := fates.of(source, &all[i]); deleted && a.at == all[i].From {
 			if struck || i == 0 || !all[i-1].mayBeRewritten() {
@@ -98,7 +103,10 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 			i--
 			a.at = all[i].To
 		}
-		if i <= last && i >= first && !removed[a.index] {
+		if !isCut {
+			least = a.at
+		}
+		if i <= last && i >= first {
 			items = append(items, Item{At: a.at, Order: a.index, def: def, pins: a.pins})
 		}
 	}

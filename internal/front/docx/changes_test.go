@@ -219,3 +219,22 @@ func TestUntrackedWordsInAnInsertedRowAreSuggestedWithIt(t *testing.T) {
 	o.decideAll(review.Accepted)
 	o.wantInExport(true, map[string]bool{"untracked words": true, "old ": false})
 }
+
+func TestAnAcceptedInsertionKeepsItsItemsWhateverLayBeforeIt(t *testing.T) {
+	note := func(id string) string { return `<w:r><w:footnoteReference w:id="` + id + `"/></w:r>` }
+	deleted := func(runs string) string { return del(1, strings.ReplaceAll(runs, "instrText", "delInstrText")) }
+	ended := func(how, runs string) string { return para("<w:pPr><w:rPr><w:"+how+by(1)+"/></w:rPr></w:pPr>", runs) }
+	words, end := plain("New.")+note("1")+plain(" See ")+field("REF a", plain("5.1"))+plain(" too."), para(plain("End."))
+	bodies := map[string]string{ // with tracked changes, and with those accepted
+		para(`<w:bookmarkStart w:id="1" w:name="b"/>`, ins(1, words), plain(" Rest."), `<w:bookmarkEnd w:id="1"/>`): para(words, plain(" Rest.")),
+	}
+	for _, old := range []string{plain("Old.") + note("2"), field("REF a", plain("4.2"))} {
+		bodies[para(plain("One. "), deleted(old), ins(1, words), plain(" Rest."))] = para(plain("One. "), words, plain(" Rest."))
+		bodies[ended("del", deleted(old))+ended("ins", ins(1, words))] = para(words)
+	}
+	for tracked, accepted := range bodies {
+		o := open(t, bodyFile(tracked+end))
+		o.decideAll(review.Accepted)
+		o.want(tracked, o.summary(), open(t, bodyFile(accepted+end)).summary())
+	}
+}
