@@ -60,6 +60,7 @@ type Document struct {
 	paragraphs []Paragraph // nil until they are needed
 	labels     []label
 	landmarks  []Item
+	hidden     runList
 	notes      map[int]string
 	standIns   map[text.PinID]int
 	pauses     map[text.PinID]stretches

@@ -2,6 +2,8 @@ package structure
 
 import (
 	"iter"
+	"maps"
+	"slices"
 	"sort"
 	"strings"
 
@@ -20,15 +22,7 @@ func (k *keeper) noteIfHidden(r *rewrite) {
 	if r.to >= k.hidden.to {
 		k.readHidden(r.from, r.to)
 	}
-	from, to := r.from, r.to // the characters whose looks the new words may take
-	switch {
-	case from == to && r.atStart:
-		to++
-	case from == to:
-		from--
-	}
-	inMidst := !r.atStart && !atEnd && k.hidden.hasAny(r.from-1, r.from) && k.hidden.hasAny(r.to, r.to+1)
-	if !inMidst && k.hidden.hasAny(from, to) {
+	if k.hidden.runs.mustReveal(r.from, r.to, r.atStart, atEnd) {
 		last := r.new[len(r.new)-1]
 		endsLine := last.words == "" || strings.HasSuffix(last.words, "\n")
 		k.revealed = append(k.revealed, edge{r.new[0].from, r.atStart}, edge{last.to, endsLine})
@@ -56,8 +50,8 @@ func (k *keeper) reveal(key uint64) (pins []text.Pin) {
 
 // hiddenText is what is hidden in a part of the text.
 type hiddenText struct {
-	to       int   // where that part ends
-	runs     []Run // in order
+	to       int // where that part ends
+	runs     runList
 	topLayer stamp // of all the parts that have been read
 
 	searchedTo int // baseBefore's last question, and its answer
@@ -65,9 +59,37 @@ type hiddenText struct {
 	boundaries map[stamp][]text.PlacedPin // by layer; nil until they are needed
 }
 
-func (h *hiddenText) hasAny(from, to int) bool {
-	i := sort.Search(len(h.runs), func(i int) bool { return h.runs[i].To > from })
-	return i < len(h.runs) && h.runs[i].From < to
+// runList is in order.
+type runList []Run
+
+func (runs runList) hasAny(from, to int) bool {
+	i := sort.Search(len(runs), func(i int) bool { return runs[i].To > from })
+	return i < len(runs) && runs[i].From < to
+}
+
+// mustReveal is for hidden runs, and for words that replace a range which may begin or end a paragraph.
+func (runs runList) mustReveal(from, to int, atStart, atEnd bool) bool {
+	inMidst := !atStart && !atEnd && runs.hasAny(from-1, from) && runs.hasAny(to, to+1)
+	switch { // Take in the character whose look an insertion gets.
+	case from == to && atStart:
+		to++
+	case from == to:
+		from--
+	}
+	return !inMidst && runs.hasAny(from, to)
+}
+
+// Revealed gives the format of words that would replace a range, from that of the characters whose look they take.
+func (d *Document) Revealed(like Format, from, to int) Format {
+	if d.hidden == nil {
+		d.hidden = slices.AppendSeq(runList{}, d.hiddenRuns(0))
+	}
+	if d.hidden.mustReveal(from, to, d.paragraphAt(from).From == from, d.paragraphAt(to).To == to) {
+		changes := Props{}
+		maps.Copy(changes, like.Changes) // With would drop those that clear a property.
+		changes["hidden"], like.Changes = "false", changes
+	}
+	return like
 }
 
 // readHidden reads the part around a patch, as far as the mark after it.

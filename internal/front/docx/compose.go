@@ -329,6 +329,10 @@ func (c *composer) endLine(p structure.Paragraph, mark tracking) {
 
 func (c *composer) insertNew(a *alteration, format *structure.Format, within *structure.Paragraph) {
 	t := tracking{inserted: a.by}
+	if a.by != nil {
+		revealed := c.doc.Revealed(*format, a.from, a.to)
+		format = &revealed
+	}
 	for words := range strings.Lines(a.inserted.Text) {
 		words, ends := strings.CutSuffix(words, "\n")
 		if words != "" {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -69,6 +70,20 @@ func TestNewWordsAreHiddenOnlyInTheMidstOfHiddenText(t *testing.T) {
 			o.Patch(0, end, 0, "ER")
 			o.replace("NEW", "LAT")
 			o.wantInExport(true, map[string]bool{"LATER": c.goesOut, "ask": false, "first": false})
+		}
+	}
+}
+
+func TestASuggestionIsExportedAsHiddenOnlyIfItWouldBeOnceAccepted(t *testing.T) {
+	for _, c := range []struct {
+		at, deleted int
+		isHidden    bool
+	}{{13, 0, false}, {7, 6, false}, {7, 10, false}, {7, 0, false}, {9, 0, true}} {
+		o := open(t, bodyFile(para(plain("Pay 100"), "<w:r><w:rPr><w:vanish/></w:rPr><w:t>[note]</w:t></w:r>", plain(" now."))))
+		o.suggest("ann", text.Patch{At: c.at, Delete: c.deleted, Insert: "NEW"})
+		for _, accepter := range []opened{open(t, o.export(false)), o} {
+			accepter.decideAll(review.Accepted)
+			accepter.wantInExport(true, map[string]bool{"NEW": !c.isHidden})
 		}
 	}
 }
