@@ -238,12 +238,23 @@ func (r resolver) resolve(f *Field) {
 	if f.targetLabel == r.imported[f.targetKey] || f.Edited {
 		return
 	}
-	present := r.text.Text(f.From, f.To)
-	f.Value = rewritten(present, forms)
+	present, position := cutPosition(r.text.Text(f.From, f.To), words)
+	if f.Value = rewritten(present, forms); f.Value != "" {
+		f.Value += position
+	}
 	// An import of format 8 has no fingerprints. Any number but the one that the clause had then may be a person's.
 	if f.Value != "" && len(r.fingerprintsOf(f)) == 0 && !isFormOf(present, r.labelsAtImport()[f.targetKey]) {
 		f.Value, f.Edited = "", true
 	}
+}
+
+// cutPosition takes off the "above" or "below", in whatever language, that a code's \p puts after the number.
+func cutPosition(reference string, code []string) (number, position string) {
+	if !slices.Contains(code, `\p`) && !slices.Contains(code, `\P`) {
+		return reference, ""
+	}
+	position = trailingWords.FindString(reference)
+	return reference[:len(reference)-len(position)], position
 }
 
 // isFormOf reports whether a reference reads as a label, or as its last parts in brackets.
@@ -274,7 +285,8 @@ var (
 	token  = regexp.MustCompile(`[\pL\pN]+`)
 	number = regexp.MustCompile(`^(\d+|[ivxlc]+|[IVXLC]+|[a-z]{1,2}|[A-Z]{1,2})$`)
 	// leadingWords is what Word puts before a number, or a reference leaves out: marks of direction, and "Section ".
-	leadingWords = regexp.MustCompile(`^[\x{200e}\x{200f}]*(\pL{3,}[ \x{a0}]+)?`)
+	leadingWords  = regexp.MustCompile(`^[\x{200e}\x{200f}]*(\pL{3,}[ \x{a0}]+)?`)
+	trailingWords = regexp.MustCompile(`([ \x{a0}]\pL[\pL-]+)+$`)
 )
 
 // shapeOf puts # for each number in a label.

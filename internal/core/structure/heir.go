@@ -2,70 +2,152 @@ package structure
 
 import (
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // The pins of a rewritten paragraph's items fall behind all that the patch writes, and then behind whatever replaces the next words.
 // So they get a stand-in, at the end of the line that takes their paragraph's place: its heir.
+//
+// A bookmark at a paragraph's start is how references name that clause. Its stand-in stays with the first of the words that
+// replace its own, wherever the paragraph is split later. It has no heir but its own clause, and is cut when that goes.
 
-// handOnItems also cuts the objects of a paragraph that a patch leaves out from among others which it does not change.
-func (k *keeper) handOnItems(r *rewrite) {
-	if r.old == nil {
+// A handover gathers where the items go that one patch disturbs.
+type handover struct {
+	*keeper
+	succession
+	inserts    bool
+	movesAll   bool           // and not only bookmarks
+	starts     [][]text.PinID // the Orders for each new line's start
+	ends       [][]text.PinID // and for its end
+	cut        []int
+	deadSource map[int]int // by offset, the greatest among the dead marks there
+}
+
+// handOnItems is given the offset at which the patch's words will lie, and whether its edit has marks of its own.
+func (k *keeper) handOnItems(p text.Patch, at int, hasMarks bool) {
+	kinds, writesEnd := text.KindsOf(kindLandmark, kindStandIn), strings.Contains(p.Insert, "\n")
+	if writesEnd {
+		kinds |= itemKinds
+	}
+	from, to := p.At, p.At+p.Delete
+	if !hasItems(k.text, from, to, kinds) {
 		return
 	}
-	heirs, handed, cut := r.heirs(), make([][]text.PinID, len(r.new)), []int(nil)
+	s, found := successionOf(k.text, p, at)
+	if !found {
+		return
+	}
+	h := handover{keeper: k, succession: s, inserts: p.Insert != "", movesAll: writesEnd && (!hasMarks || len(s.old) == 1), deadSource: map[int]int{}}
+	h.starts, h.ends = make([][]text.PinID, len(s.new)), make([][]text.PinID, len(s.new))
+	for pin := range k.opened().text.Pins(from, to, text.KindsOf(kindMark)) {
+		if pin.Dead {
+			h.deadSource[pin.At] = max(h.deadSource[pin.At], decodeMark(fields(pin.Data)).source)
+		}
+	}
 	i := 0
-	for pin := range k.opened().text.Pins(r.from, r.old[len(r.old)-1].from-1, itemKinds|text.KindsOf(kindStandIn)) {
-		for r.old[i].to < pin.At {
+	for pin := range k.opened().text.Pins(from, to, kinds) {
+		for s.old[i].to < pin.At {
 			i++
 		}
-		orders := k.ordersToHandOn(pin, r, r.old[i])
-		if heir := r.new[heirs[i]]; heir.model == i || !r.isUnchanged(heir) {
-			handed[heirs[i]] = append(handed[heirs[i]], orders...)
-			continue
-		}
-		for _, order := range orders {
-			if at, found := k.opened().allStandIns()[order]; !found || at == pin.At {
-				cut = append(cut, int(order))
-			}
+		if holdsItems(pin) && h.isOfLine(pin, i) {
+			h.handOn(pin, i)
 		}
 	}
-	for i, orders := range handed {
-		if slices.Sort(orders); len(orders) > 0 {
-			k.pins = append(k.pins, standInPin(r.new[i].to, text.Left, slices.Compact(orders)))
-		}
+	for i, l := range s.new {
+		k.standFor(h.starts[i], l.from, text.Right)
+		k.standFor(h.ends[i], l.to, text.Left)
 	}
-	slices.Sort(cut)
-	k.pins = appendCut(k.pins, r.new[0].from, slices.Compact(cut))
+	slices.Sort(h.cut)
+	k.pins = appendCut(k.pins, at, slices.Compact(h.cut))
 }
 
-// ordersToHandOn gives those of the items that a pin holds within an old line. It removes the pin if that is a stand-in.
-func (k *keeper) ordersToHandOn(pin text.PlacedPin, r *rewrite, old line) []text.PinID {
+// holdsItems is false of a fallback, and of a stand-in for formats.
+func holdsItems(pin text.PlacedPin) bool {
+	return standsForItems(pin) || itemKinds.Has(pin.Kind) && pin.Data != ""
+}
+
+func hasItems(t Text, from, to int, kinds text.PinKinds) bool {
+	for pin := range t.Pins(from, to, kinds) {
+		if holdsItems(pin) {
+			return true
+		}
+	}
+	return false
+}
+
+// holdsBookmarks is for a pin that holdsItems.
+func (d *Document) holdsBookmarks(pin text.PlacedPin) bool {
+	if pin.Kind == kindStandIn {
+		return pin.Side == text.Right
+	}
+	def, _ := itemOf(pin)
+	return pin.Kind == kindLandmark && d.defs.value(def, ItemType) == Bookmark
+}
+
+// itemOf reads an item's own pin.
+func itemOf(pin text.PlacedPin) (def Def, source int) {
+	data := fields(pin.Data)
+	_, _ = data.uint(), data.int()
+	return Def(data.int()), data.int()
+}
+
+// isOfLine is false of a pin that stays before the patch, or that is of a paragraph which was deleted before an old line.
+func (h *handover) isOfLine(pin text.PlacedPin, i int) bool {
 	switch {
-	case pin.At == r.from && pin.Side == text.Left && !pin.Dead: // It stays before the patch.
-	case pin.At == old.from && pin.Dead: // It is of what was deleted before the line.
-	case standsForItems(pin):
-		k.unpins = append(k.unpins, text.Unpin{ID: pin.ID, At: pin.At})
-		return idsOf(pin)
-	case pin.Kind != kindStandIn && pin.Data != "":
+	case !pin.Dead:
+		return pin.Side == text.Right || pin.At > h.old[0].from
+	case !h.isAtStart(pin.At, i):
+		return true
+	case pin.Kind == kindStandIn:
+		return pin.Side == text.Right
+	}
+	_, source := itemOf(pin)
+	return source > h.deadSource[pin.At]
+}
+
+// handOn is for a pin in an old line.
+func (h *handover) handOn(pin text.PlacedPin, i int) {
+	successor, isLast := h.successors[i], i == len(h.old)-1
+	isBookmark, staysAfter := h.opened().holdsBookmarks(pin), pin.At == h.old[len(h.old)-1].to && pin.Side == text.Right && !pin.Dead
+	switch {
+	case isBookmark && successor == none:
+		h.cutItems(pin)
+	case !h.inserts:
+	case isBookmark && (pin.Kind == kindStandIn || h.isAtStart(pin.At, i)):
+		if !staysAfter || successor < len(h.new)-1 {
+			h.starts[successor] = append(h.starts[successor], h.take(pin)...)
+		}
+	case !h.movesAll, isLast && successor == len(h.new)-1:
+	case isLast && h.goesOn && (staysAfter || pin.Side == text.Right && !isBookmark): // It opens something that may end after the patch.
+	case h.heirs[i] == none:
+		h.cutItems(pin)
+	default:
+		h.ends[h.heirs[i]] = append(h.ends[h.heirs[i]], h.take(pin)...)
+	}
+}
+
+// take gives the Orders of a pin's items. It removes the pin if that is a stand-in.
+func (k *keeper) take(pin text.PlacedPin) []text.PinID {
+	if pin.Kind != kindStandIn {
 		return []text.PinID{nameOf(pin)}
 	}
-	return nil
+	k.unpins = append(k.unpins, text.Unpin{ID: pin.ID, At: pin.At})
+	return idsOf(pin)
 }
 
-func (r *rewrite) isUnchanged(l line) bool { return l.words != "" && l.words == r.old[l.model].words }
-
-// heirs gives a new line for each old one that has a \n: the one with its words, or else the last whose model is no later.
-func (r *rewrite) heirs() []int {
-	heirs, heir, next := make([]int, len(r.old)-1), 0, 0
-	for i := range heirs {
-		for ; next < len(r.new)-1 && r.new[next].model <= i; next++ {
-			if r.new[heir].model != i || !r.isUnchanged(r.new[heir]) {
-				heir = next
-			}
+// cutItems spares those that have a stand-in elsewhere.
+func (h *handover) cutItems(pin text.PlacedPin) {
+	for _, order := range h.take(pin) {
+		if at, found := h.opened().allStandIns()[order]; !found || at == pin.At {
+			h.cut = append(h.cut, int(order))
 		}
-		heirs[i] = heir
 	}
-	return heirs
+}
+
+func (k *keeper) standFor(orders []text.PinID, at int, side text.Side) {
+	if slices.Sort(orders); len(orders) > 0 {
+		k.pins = append(k.pins, standInPin(at, side, slices.Compact(orders)))
+	}
 }

@@ -35,13 +35,17 @@ func Complete(base Text, e *text.Edit) bool {
 			k.holdAnchors(r)
 			if !own.Has(kindMark) {
 				k.lendMarks(r)
-				k.handOnItems(r)
 			}
 			if !own.Has(kindLayer) {
 				k.noteIfHidden(r)
 			}
 		}
 		growth, end = growth+utf8.RuneCountInString(p.Insert)-p.Delete, p.At+p.Delete
+	}
+	if !own.Has(kindInserted) { // An accepted insertion of an import says itself where the items belong.
+		for p, at := range joined(e.Patches) {
+			k.handOnItems(p, at, own.Has(kindMark))
+		}
 	}
 	added := slices.Concat(strike(base, e), k.pins, k.reveal(e.Key))
 	if len(added) == 0 && len(k.unpins) == 0 {
@@ -77,6 +81,23 @@ func byOffset(patches []text.Patch) iter.Seq2[text.Patch, bool] {
 			if !yield(p, i+1 < len(patches) && patches[i+1].At == p.At+p.Delete) {
 				return
 			}
+		}
+	}
+}
+
+// joined makes one patch of those that touch, and gives the offset at which its words will lie.
+func joined(patches []text.Patch) iter.Seq2[text.Patch, int] {
+	return func(yield func(text.Patch, int) bool) {
+		var inserts []string
+		for i, growth := 0, 0; i < len(patches); {
+			whole := text.Patch{At: patches[i].At}
+			for inserts = inserts[:0]; i < len(patches) && patches[i].At == whole.At+whole.Delete; i++ {
+				whole.Delete, inserts = whole.Delete+patches[i].Delete, append(inserts, patches[i].Insert)
+			}
+			if whole.Insert = strings.Join(inserts, ""); !yield(whole, whole.At+growth) {
+				return
+			}
+			growth += utf8.RuneCountInString(whole.Insert) - whole.Delete
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 // begins at some anchors leaves a stand-in for them: one pin at the start of its words, whose data is their IDs.
 // It stays with the character after it, or at a paragraph's start with the \n before. The next such replacement removes it.
 
-// The items of a rewritten paragraph have one too, at the end of its new words: see heir.go. That has their Orders, and no IDs.
+// The items of a rewritten paragraph have one too, at the end of its new words, and its bookmarks at their start: see heir.go. That has their Orders, and no IDs.
 
 // nameOf is what a stand-in knows an anchor by, given its own pin. An ID is as small as an Order by a chance of one in 2^33.
 func nameOf(pin text.PlacedPin) text.PinID {

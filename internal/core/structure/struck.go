@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -22,20 +21,14 @@ func strike(base Text, e *text.Edit) (pins []text.Pin) {
 	}
 	s := striker{source: base}
 	namesItsOwn := slices.ContainsFunc(e.Pins, func(pin text.Pin) bool { return pin.Kind == kindCut })
-	for growth, patches := 0, e.Patches; len(patches) > 0; {
-		from, to, inserted, rewrites := patches[0].At, patches[0].At, 0, false
-		for ; len(patches) > 0 && patches[0].At == to; patches = patches[1:] { // Patches that touch are one change.
-			p := patches[0]
-			to, inserted, rewrites = to+p.Delete, inserted+utf8.RuneCountInString(p.Insert), rewrites || strings.Contains(p.Insert, "\n")
-		}
-		if to > from && !rewrites {
-			ended := s.sourcesEndedIn(from, to)
-			pins = appendStruck(pins, from+growth, ended)
+	for p, at := range joined(e.Patches) {
+		if p.Delete > 0 && !strings.Contains(p.Insert, "\n") {
+			ended := s.sourcesEndedIn(p.At, p.At+p.Delete)
+			pins = appendStruck(pins, at, ended)
 			if !namesItsOwn {
-				pins = appendCut(pins, from+growth, s.itemsCutWith(from, to, ended))
+				pins = appendCut(pins, at, s.itemsCutWith(p.At, p.At+p.Delete, ended))
 			}
 		}
-		growth += inserted - (to - from)
 	}
 	return pins
 }
@@ -47,12 +40,14 @@ type striker struct {
 	doc   *Document // likewise
 }
 
-func (s *striker) standIns() map[text.PinID]int {
+func (s *striker) opened() *Document {
 	if s.doc == nil {
-		s.doc = &Document{text: s.source}
+		s.doc = Open(s.source)
 	}
-	return s.doc.allStandIns()
+	return s.doc
 }
+
+func (s *striker) standIns() map[text.PinID]int { return s.opened().allStandIns() }
 
 func (s *striker) hasStandIn(order int) bool {
 	_, found := s.standIns()[text.PinID(order)]
@@ -97,6 +92,7 @@ func (s *striker) sourcesEndedIn(from, to int) (ended span) {
 
 // itemsCutWith gives the Orders of those that go with a range, if it has a \n: those within it, and those at
 // either end if it has all their paragraph's words. The items of a rewritten paragraph lie at their stand-in, or else just after its \n, with dead pins.
+// Bookmarks have a rule of their own: see heir.go.
 func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
 	endsLine := func(at int) bool { return at < 0 || s.Text(at, at+1) == "\n" }
 	hasEnd := sync.OnceValue(func() bool { return strings.Contains(s.Text(from, to), "\n") })
@@ -115,19 +111,21 @@ func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
 		if !hasEnd() {
 			return nil
 		}
-		if standsForItems(pin) && goes(pin.At, false, 0) {
+		if pin.Data = string(s.dataOf(pin)); !holdsItems(pin) || s.opened().holdsBookmarks(pin) {
+			continue
+		}
+		if pin.Kind == kindStandIn && goes(pin.At, false, 0) {
 			for _, order := range idsOf(pin) {
 				if s.standIns()[order] == pin.At {
 					orders = append(orders, int(order))
 				}
 			}
 		}
-		if pin.Kind == kindStandIn || pin.Data == "" { // The last is an anchor's fallback.
+		if pin.Kind == kindStandIn {
 			continue
 		}
-		data := s.dataOf(pin)
-		_, order, _, source := data.uint(), data.int(), data.int(), data.int()
-		if goes(pin.At, pin.Dead, source) && !(pin.Dead && s.hasStandIn(order)) {
+		_, source := itemOf(pin)
+		if order := int(nameOf(pin)); goes(pin.At, pin.Dead, source) && !s.hasStandIn(order) {
 			orders = append(orders, order)
 		}
 	}

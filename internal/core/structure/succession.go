@@ -1,0 +1,135 @@
+package structure
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// A succession says which of the lines that a patch writes is the new wording of each that it deletes.
+type succession struct {
+	old, new   []line
+	atStart    bool  // the patch begins a paragraph
+	goesOn     bool  // its last lines are the start of a paragraph that it leaves in the text
+	successors []int // by old line. They never go back
+	heirs      []int // likewise: the lines that get their notes and pictures
+}
+
+// none is the number of no line.
+const none = -1
+
+// successionOf finds none for a patch of too many lines. The patch's words will lie at the offset given.
+func successionOf(t Text, p text.Patch, at int) (s succession, found bool) {
+	to := p.At + p.Delete
+	deleted := t.Text(p.At, to)
+	if max(strings.Count(deleted, "\n"), strings.Count(p.Insert, "\n")) > maxWork {
+		return s, false
+	}
+	s.old, s.new = cutLines(deleted, p.At), cutLines(p.Insert, at)
+	s.atStart = p.At == 0 || t.Text(p.At-1, p.At) == "\n"
+	s.goesOn = to < t.Len() && t.Text(to, to+1) != "\n" || s.endsAtStart(s.old) && s.endsAtStart(s.new)
+	s.successors = slices.Repeat([]int{none}, len(s.old))
+
+	// The words that are left on either side of the patch say whose lines those are.
+	old, new := stretch{0, len(s.old)}, stretch{0, len(s.new)}
+	if s.goesOn {
+		old.to, new.to = old.to-1, new.to-1
+		s.successors[old.to] = new.to
+	}
+	if !s.atStart {
+		s.successors[0], old.from, new.from = 0, 1, 1
+	}
+	s.matchSame(old, new)
+	s.findHeirs()
+	return s, true
+}
+
+func (s *succession) isAtStart(offset, i int) bool {
+	return offset == s.old[i].from && (i > 0 || s.atStart)
+}
+
+func (s *succession) endsAtStart(lines []line) bool {
+	return lines[len(lines)-1].words == "" && (len(lines) > 1 || s.atStart)
+}
+
+// matchSame begins with the lines whose words have not changed.
+func (s *succession) matchSame(old, new stretch) {
+	inOld := indexLines(s.old)
+	for j := new.from; j < new.to; j++ {
+		if i, found := inOld[s.new[j].words]; found && old.from <= i && i < old.to {
+			s.matchLikeliest(stretch{old.from, i}, stretch{new.from, j})
+			s.successors[i], old.from, new.from = j, i+1, j+1
+		}
+	}
+	s.matchLikeliest(old, new)
+}
+
+// These bound the work of comparing lines by their words.
+const mostPairs, longestCompared = 100, 500
+
+// matchLikeliest takes lines in turn, unless some have been added or left out. Then those that share the most words go together.
+func (s *succession) matchLikeliest(old, new stretch) {
+	olds, news := old.to-old.from, new.to-new.from
+	if olds <= 0 || news <= 0 {
+		return
+	}
+	if olds == news || olds*news > mostPairs {
+		for i := range min(olds, news) {
+			s.successors[old.from+i] = new.from + i
+		}
+		return
+	}
+	most, bestOld, bestNew := 0, old.from, new.from
+	for i := old.from; i < old.to; i++ {
+		words := wordsOf(s.old[i])
+		for j := new.from; j < new.to; j++ {
+			if shared := countShared(words, wordsOf(s.new[j])); shared > most {
+				most, bestOld, bestNew = shared, i, j
+			}
+		}
+	}
+	s.successors[bestOld] = bestNew
+	s.matchLikeliest(stretch{old.from, bestOld}, stretch{new.from, bestNew})
+	s.matchLikeliest(stretch{bestOld + 1, old.to}, stretch{bestNew + 1, new.to})
+}
+
+// wordsOf gives those at a line's start, sorted.
+func wordsOf(l line) []string {
+	words := strings.Fields(l.words[:min(len(l.words), longestCompared)])
+	slices.Sort(words)
+	return slices.Compact(words)
+}
+
+// countShared counts bytes, so that short and common words weigh little.
+func countShared(some, sorted []string) (shared int) {
+	for _, word := range some {
+		if _, found := slices.BinarySearch(sorted, word); found {
+			shared += len(word)
+		}
+	}
+	return shared
+}
+
+// findHeirs gives a line that was left out to a neighbour which has changed, since that may have taken in its words.
+func (s *succession) findHeirs() {
+	s.heirs = slices.Clone(s.successors)
+	heir := none
+	inherit := func(i, successor int) {
+		switch {
+		case successor != none && s.old[i].words == s.new[successor].words:
+			heir = none
+		case successor != none:
+			heir = successor
+		case s.heirs[i] == none:
+			s.heirs[i] = heir
+		}
+	}
+	for i, successor := range s.successors {
+		inherit(i, successor)
+	}
+	heir = none
+	for i, successor := range slices.Backward(s.successors) {
+		inherit(i, successor)
+	}
+}
