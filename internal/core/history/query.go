@@ -1,8 +1,8 @@
 package history
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
