@@ -71,6 +71,7 @@ var (
 	methodReadPast = method[PastRead, Text]{101, (*Node).readPastHere}
 	methodRestore  = method[Restoration, Ack]{102, (*Node).restoreHere}
 	methodRevert   = method[Reversion, Reverted]{103, (*Node).revertHere}
+	methodIsReused = method[OldReplace, bool]{104, (*Node).isReusedHere}
 
 	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
 	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
@@ -94,7 +95,7 @@ var methods = []servable{
 	methodPropose, methodDecide, methodSuggestions, methodComment, methodResolve, methodComments, methodConflicts,
 	methodReserve, methodUsage, methodHolds,
 	methodImport, methodExport, methodStructure, methodEditStructure,
-	methodHistory, methodReadPast, methodRestore, methodRevert,
+	methodHistory, methodReadPast, methodRestore, methodRevert, methodIsReused,
 	methodErase, methodLegalHold, methodReleaseAll,
 	methodOpenCopy, methodCopyPage, methodCloseCopy,
 }

@@ -10,17 +10,21 @@ Its offsets come from its base, so once that is gone its content cannot be compa
 
 ## Fix
 
-Its old and new words are compared with those of the ID's entry in the history. If they differ, it gets 409.
+The ID is looked for among the document's logged edits since its oldest usable version (`node/reused.go`). Those are of every kind and every author, and each has its base.
+If it is there with another base, author or words, the answer is 409. If it is not there, its base is not usable either, and the contract lets its content be forgotten.
+
+The first fix read one page of the author's history. An independent check found that an ID which was used for a suggestion, a comment or another author's edit is not in that page, and so still got `duplicate`.
+Nor could that tell two bases apart, and it said `duplicate` whenever the history was slow.
 
 ## Tests
 
-The last lines of `TestAReplaceOnAnOldBaseIsAnsweredAtTheNodeThatPassesItOn` (conformance).
+`TestAReplaceOnAnOldBaseDoesNotPassForTheRetryOfAnotherRequest`, and the last lines of `TestAReplaceOnAnOldBaseIsAnsweredAtTheNodeThatPassesItOn` (conformance).
 
 ## Cost
 
-Such a retry reads one page of its author's history. If the entry is not there within two seconds, the content counts as forgotten, and the answer is `duplicate` as before.
+Such a retry unpacks the segments of the usable versions, as heavy work of its caller's. It needs no index, but gets 503 at a site that is still copying the document's history. The nodes of a site have one more method.
+With a `--history` that is shorter than a version stays usable, the content is forgotten with the history.
 
-## Independent check
+## Not tried
 
-The test fails without the fix. But an ID that was used for a suggestion, a comment or another author's edit is not in that page, and so still gets `duplicate` (`TestBugAReplaceOnAnOldBasePassesForTheRetryOfASuggestion`).
-To refuse whatever is not in the history would refuse a true retry whose entry has expired.
+A digest of the request, as a suggestion has, would be exact for ever. But the retry of a `replace` that a build of format 8 had applied would then get 409.

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Past is a document's whole history at one moment, saved or not. One goroutine at a time may use it, and that may be a job's.
@@ -21,6 +23,7 @@ type Past struct {
 	Stopped func() error
 
 	maxWeight int // of a replayed text
+	watermark mesh.Vector
 	forks     forks
 	manifest  Manifest
 	// The recent segments come first. Most replays need no others, so those are listed only when one does.
@@ -52,7 +55,7 @@ func (s *Set) Past(d *Document) *Past {
 func (s *Set) pastOf(d *Document) *Past {
 	return &Past{
 		Tables: s.tables, Name: d.name, Version: d.version, Weight: d.weight, maxWeight: s.node.maxReplay(d),
-		forks: slices.Clone(d.forks), manifest: d.manifest, segments: slices.Concat(onDisk(d.manifest.Tail), d.unsaved),
+		watermark: d.Watermark(), forks: slices.Clone(d.forks), manifest: d.manifest, segments: slices.Concat(onDisk(d.manifest.Tail), d.unsaved),
 	}
 }
 
@@ -202,10 +205,42 @@ func (p *Past) openSegment(wanted func(openSegment) bool) (s openSegment, err er
 	} else if find() < 0 {
 		return s, ErrNotHeld
 	}
-	if s = p.segments[find()]; s.edits == nil {
-		s.edits, err = p.Tables.Chunks().GetRaw(chunk.ID{Doc: p.Name, Ref: s.Chunk})
-	}
+	s = p.segments[find()]
+	s.edits, err = p.rawEdits(s)
 	return s, err
+}
+
+func (p *Past) rawEdits(s openSegment) ([]byte, error) {
+	if s.edits != nil {
+		return s.edits, nil
+	}
+	return p.Tables.Chunks().GetRaw(chunk.ID{Doc: p.Name, Ref: s.Chunk})
+}
+
+// RecentEdits gives the edits with an ID, of any kind, among which are all that the history holds and whose bases are still usable.
+// One may be there twice, and a large one has no body.
+func (p *Past) RecentEdits(id string) (found []*Edit, err error) {
+	if err := p.listAll(); err != nil {
+		return nil, err
+	}
+	for _, s := range p.segments {
+		if s.Origin || p.watermark.Includes(s.To) {
+			continue
+		}
+		raw, err := p.rawEdits(s)
+		if err = cmp.Or(errorOf(p.Stopped), holeIfMissing(err)); err != nil && err != ErrNotHeld {
+			return nil, err
+		}
+		if !bytes.Contains(raw, []byte(id)) {
+			continue
+		}
+		for _, e := range editsOf(wire.NewReader(raw), s.From) {
+			if e.ID == id {
+				found = append(found, e)
+			}
+		}
+	}
+	return found, nil
 }
 
 // Contain runs some work on a text. It returns a panic of the merge engine as an error that is about one document alone.

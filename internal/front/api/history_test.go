@@ -13,6 +13,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 )
 
+func (*fakeNode) IsReused(context.Context, node.OldReplace) (bool, error) { return false, nil }
+
 func (*fakeNode) History(context.Context, node.HistoryQuery) (node.HistoryPage, error) {
 	return node.HistoryPage{}, nil
 }

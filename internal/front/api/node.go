@@ -65,6 +65,7 @@ type reviewNode interface {
 
 // historyNode says who changed what, and undoes changes.
 type historyNode interface {
+	IsReused(ctx context.Context, r node.OldReplace) (bool, error)
 	History(ctx context.Context, q node.HistoryQuery) (node.HistoryPage, error)
 	ReadPast(ctx context.Context, read node.PastRead) (node.Text, error)
 	Restore(ctx context.Context, r node.Restoration) (node.Ack, error)

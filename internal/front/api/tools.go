@@ -3,11 +3,8 @@ package api
 import (
 	"context"
 	"math"
-	"slices"
-	"time"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/front/clause"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -121,7 +118,7 @@ func (s *server) replace(c *call) error {
 		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
 		ack, err = s.editInTime(ctx, edit)
 	case isBaseGone(err):
-		ack, err = s.recall(ctx, c, edit, history.Patch{Deleted: request.Old, Inserted: *request.New}, err)
+		ack, err = s.recall(ctx, c, edit, request, err)
 	}
 	if err != nil {
 		return err
@@ -148,26 +145,23 @@ func isBaseGone(err error) bool {
 }
 
 // recall answers a replace whose base is gone: with its acknowledgement if it was applied, and otherwise with that refusal.
-func (s *server) recall(ctx context.Context, c *call, edit node.Edit, words history.Patch, refusal error) (node.Ack, error) {
+func (s *server) recall(ctx context.Context, c *call, edit node.Edit, request replaceRequest, refusal error) (node.Ack, error) {
 	edit.Tokens, edit.Hold = 0, ""
-	ack, err := node.AckIfApplied(ctx, edit, refusal, s.editInTime)
-	if problem.Has(err, problem.IDReused) && !s.hadOtherWords(ctx, c, edit, words) { // Its offsets can no longer be compared.
-		text, err := s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
-		if problem.Has(err, problem.NoSuchDocument) { // It has been erased, and has no later version.
-			return node.Ack{Version: edit.Base, Duplicate: true}, nil
-		}
-		return node.Ack{Version: text.Version, Duplicate: true}, err
+	ack, answer := node.AckIfApplied(ctx, edit, refusal, s.editInTime)
+	if !problem.Has(answer, problem.IDReused) {
+		return ack, answer
 	}
-	return ack, err
-}
-
-// hadOtherWords is true only if the author's latest history shows that an edit's ID was used for something else.
-func (s *server) hadOtherWords(ctx context.Context, c *call, edit node.Edit, words history.Patch) bool {
-	const mostEntries, patience = 1000, 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	page, err := s.node.History(ctx, node.HistoryQuery{Choice: node.Choice{Doc: edit.Doc, Caller: c.who.name()}, Author: edit.Author.Name, Limit: mostEntries})
-	named := slices.DeleteFunc(page.Entries, func(e node.HistoryEntry) bool { return e.ID != edit.ID })
-	mayBeOurs := func(e node.HistoryEntry) bool { return e.Truncated || slices.Equal(e.Patches, []history.Patch{words}) }
-	return err == nil && len(named) > 0 && !slices.ContainsFunc(named, mayBeOurs)
+	// Its offsets can no longer be compared, so its own retry gets that answer too.
+	reused, err := s.node.IsReused(ctx, node.OldReplaceOf(edit, c.who.name(), request.Old, *request.New))
+	if reused {
+		return ack, answer
+	}
+	var text node.Text
+	if err == nil {
+		text, err = s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
+	}
+	if problem.Has(err, problem.NoSuchDocument) { // It has been erased, and has no later version.
+		return node.Ack{Version: edit.Base, Duplicate: true}, nil
+	}
+	return node.Ack{Version: text.Version, Duplicate: true}, err
 }
