@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -95,12 +96,7 @@ func (r *Reader) detourByIndex(version mesh.Vector, leaves departure, rejoins me
 }
 
 func (r *Reader) detourByReplay(version mesh.Vector, leaves departure, place review.Range) (*detour, error) {
-	if r.rows.afford != nil {
-		if err := r.rows.afford(r.Weight(version)); err != nil {
-			return nil, err
-		}
-	}
-	t, err := r.TextAt(leaves.block)
+	t, err := r.textToReplay(leaves.block, version)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +111,43 @@ func (r *Reader) detourByReplay(version mesh.Vector, leaves departure, place rev
 		err = d.goBack(&r.steps, version, leaves.point)
 	}
 	return d, err
+}
+
+// textToReplay makes the text at one version, if there is memory to take it on to another.
+func (r *Reader) textToReplay(from, to mesh.Vector) (*text.Doc, error) {
+	if r.rows.afford != nil {
+		if err := r.rows.afford(r.Weight(to)); err != nil {
+			return nil, err
+		}
+	}
+	return r.TextAt(from)
+}
+
+// readWordsAgain is for an entry whose words the index has cut, perhaps for a rival that its Version lacks. It is the last of a site's edits there.
+// It stays as it is if the history no longer leads to that version.
+func (r *Reader) readWordsAgain(entry *Entry, site mesh.Site) error {
+	before := entry.Version
+	before[site]--
+	err := document.Contain(func() error {
+		t, err := r.textToReplay(before, entry.Version)
+		if err != nil {
+			return err
+		}
+		e, err := r.past.InOrder(before, entry.Version).Next()
+		if err != nil {
+			return err
+		}
+		x := &indexer{text: t}
+		return t.Unless(r.past.Stopped, func() {
+			x.effects = appendEffects(nil, t.Apply(&e.Edit).Patches)
+			entry.Patches, entry.Truncated = nil, false
+			x.addWords(entry, e, before)
+		})
+	})
+	if errors.Is(err, document.ErrNotHeld) {
+		return nil
+	}
+	return err
 }
 
 // addAll is for an indexer that writes nothing, and has no loose edits.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -57,14 +56,25 @@ func TestADetourTakesTheMemoryOfOneText(t *testing.T) {
 	}
 }
 
-func TestBugAnEntryIsCutForARivalThatItsVersionLacks(t *testing.T) {
-	known.Bug(t, "history-new-2", "of the words that it deleted")
-	const length = 2 * maxSeenAgain
-	r := newRig(t, 0)
-	base := r.patchAt(0, 1, mesh.Vector{}, text.Patch{Insert: strings.Repeat("a", length)})
-	r.patchAt(1, 2, base, text.Patch{Delete: length})
-	version := r.patchAt(0, 3, base, text.Patch{Delete: length})
-	if newest := listAcross(Query{Within: version, Limit: 10}, r)[0]; newest.Truncated {
-		t.Errorf("the version's only deletion has %d of the words that it deleted, and not %d", len(newest.Patches[0].Deleted), length)
+func TestAnEntryIsCutOnlyForTheRivalsThatItsVersionHas(t *testing.T) {
+	const length = 4 * maxSeenAgain
+	for _, first := range []int{0, maxSeenAgain, 2 * maxSeenAgain} { // that a rival in the version deletes
+		behind, ahead := newRig(t, 0), newRig(t, 0)
+		var version mesh.Vector
+		for _, r := range []*rig{behind, ahead} {
+			base := r.patchAt(0, 1, mesh.Vector{}, text.Patch{Insert: strings.Repeat("a", length)})
+			r.patchAt(2, 2, base, text.Patch{Delete: first, Insert: "b"})
+			if r == ahead {
+				r.patchAt(1, 3, base, text.Patch{Delete: length})
+			}
+			version = r.patchAt(0, 4, base, text.Patch{Delete: length}).Join(mesh.Vector{2: 1})
+		}
+		want := min(length, length-first+maxSeenAgain)
+		for _, r := range []*rig{behind, ahead} {
+			e := listAcross(Query{Within: version, Limit: 10}, r)[0]
+			if got := len(e.Patches[0].Deleted); got != want || e.Truncated != (want < length) {
+				t.Errorf("the deletion has %d of the words that it deleted, and not %d. Truncated is %v", got, want, e.Truncated)
+			}
+		}
 	}
 }

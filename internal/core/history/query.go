@@ -162,7 +162,10 @@ func (s *search) visit(b span) error {
 			if words == nil {
 				words, err = s.rows.words(b)
 			}
-			if err != nil || !s.take(words, edit.entry) {
+			if err == nil {
+				err = s.take(words, edit)
+			}
+			if err != nil || s.More {
 				return err
 			}
 		}
@@ -177,20 +180,26 @@ func (s *search) shows(site mesh.Site) bool {
 	return s.head.expired[site] < s.Reached[site] && s.Reached[site] <= s.Within[site]
 }
 
-// take adds an entry to the page if it is wanted. It reports false if the page is full.
-func (s *search) take(words *block, index int) bool {
-	h := words.heading(index)
+// take adds an edit's entry to the page if it is wanted. It sets More if the page is full.
+func (s *search) take(words *block, edit *step) (err error) {
+	h := words.heading(edit.entry)
 	byAnother, hidden := s.Author != "" && !h.isBy(s.Author), h.state() >= Rejected && !s.Refusals
 	if byAnother || hidden || h.repeats(s.Within) {
-		return true
+		return nil
 	}
-	s.More = len(s.Entries) == s.Limit || len(s.Entries) > 0 && s.Bytes+len(words.encoded(index)) > s.MaxBytes
-	if !s.More {
-		e := words.entry(index)
-		e.Version = s.Reached.Meet(s.Within)
-		s.Entries, s.Bytes = append(s.Entries, e), s.Bytes+e.Bytes()
+	version := s.Reached.Meet(s.Within)
+	mayBeCutForOthers := h.flags&truncated != 0 && h.flags&hadRivals != 0 && version != s.Reached
+	isFull := s.Bytes+len(words.encoded(edit.entry)) > s.MaxBytes || mayBeCutForOthers && s.Tired != nil && s.Tired()
+	if s.More = len(s.Entries) == s.Limit || len(s.Entries) > 0 && isFull; s.More {
+		return nil
 	}
-	return !s.More
+	e := words.entry(edit.entry)
+	e.Version = version
+	if mayBeCutForOthers {
+		err = s.readWordsAgain(e, edit.site)
+	}
+	s.Entries, s.Bytes = append(s.Entries, e), s.Bytes+e.Bytes()
+	return err
 }
 
 // undo says where a range of the text after an edit lay before it, and whether the edit helped to make it.
