@@ -74,8 +74,10 @@ func (n *Node) askOnce(ctx context.Context, d Decision, began time.Time) (_ Deci
 func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (Decided, error) {
 	var listed []*review.Suggestion
 	var noTurn error
+	var lostNeighbour bool
 	version, err := n.find(ctx, d.Doc, errNoSuggestion, func(t review.Text) bool {
 		listed, noTurn = n.namedInTurn(ctx, t, d)
+		lostNeighbour = d.Verdict == review.Accepted && len(listed) == 1 && !listed[0].Outdated && len(t.LostNeighbours(listed[0])) > 0
 		return len(listed) > 0 || noTurn != nil
 	})
 	err = cmp.Or(noTurn, err)
@@ -85,6 +87,9 @@ func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (
 			err = errNoSuggestion
 		}
 		return decided, err
+	}
+	if err == nil && lostNeighbour {
+		listed[0].CheckedAt, err = n.checkDeletions(ctx, d, listed[0].Base)
 	}
 	if err == nil {
 		err = n.request(ctx, d, listed, version)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -46,6 +47,36 @@ func (n *Node) checkNeighbours(ctx context.Context, d Decision) (checkedAt mesh.
 				return err
 			}
 		}
+		return nil
+	})
+	return checkedAt, err
+}
+
+// checkDeletions is for a suggestion with margins that has lost a neighbour. Once its base is too old, that outdates it,
+// unless the history shows that nobody but its own author has been there. It gives the version of which that is known, or zero.
+func (n *Node) checkDeletions(ctx context.Context, d Decision, base mesh.Vector) (checkedAt mesh.Vector, _ error) {
+	a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, Brief: true, Bare: true})
+	if err != nil || base.Includes(a.Reading.OldestBase) {
+		return base, err // If it expires before the decision, the request lapses.
+	}
+	request := replica.History{Doc: d.Doc, Fresh: true}
+	_, err = n.withHistory(ctx, d.Reviewer.Name, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
+		a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(r.Version()), Brief: true})
+		if err != nil {
+			return err
+		}
+		defer a.Reading.Text.Release()
+		t := review.FrozenTextOf(a.Reading.Text, a.Reading.At)
+		s := t.Find(d.Suggestion, review.Everywhere)
+		if s == nil || s.Outdated {
+			return nil // The deciding site answers these.
+		}
+		for _, place := range t.LostNeighbours(s) {
+			if own, err := r.MadeOnlyBy(s.Author.Name, place, s.Base); !own || ctx.Err() != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+		checkedAt = r.Version()
 		return nil
 	})
 	return checkedAt, err

@@ -43,8 +43,11 @@ Three cases were left, and are now closed.
   `TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck`. So of such suggestions that touch, and are accepted at the same moment, all but one may need sending again.
 
 The margins also outdated a suggestion for its own author's words, which never conflict with it. They no longer do if those words lie between a margin and the patch: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt`.
-The author's own deletion of a neighbour, or replacement of the one before, still does: a purged text does not say who deleted.
-`TestBugAnOldSuggestionIsOutdatedByItsOwnAuthorsDeletionBesideIt` shows that. On paper only: the history could be asked, as for format 8, but it expires, and would then vouch for another author's deletion.
+The author's own deletion of a neighbour, or replacement of the one before, still did: a purged text does not say who deleted. The author of that fix found it.
+Now, if a margin is dead and the base too old, the history is asked before the accept is logged (`checkDeletions`). It vouches only if it reaches back to the base with no hole, and has no other author's edit within a character of the place.
+The request then names the version that was checked, as for format 8, and lapses if anything comes there later. The deciding site still goes by the log alone, so sites compute what they did.
+Tests: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt` (conformance), `TestExpiredHistoryVouchesForNobody`, and `TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord`, which takes the place of the marked test.
+Such an accept is 503 while the index is made. A suggestion that is older than the history is still outdated, since nothing then says who deleted.
 
 The simulator took every accepted suggestion for an edit on its author's base. So it wanted a conflict between an old suggestion for the text's last word and an append, although four characters of the suggestion's own author lay between the two, and the appender had seen them
 (`TestHistoryUnderFaults`, seed 84, at d04cd35). Those patches do not touch. `isKeptApart` excuses a pair only if the suggestion's base may have expired before it was first shown, and the other's base has such words between the two.

@@ -32,9 +32,10 @@ func (w *window) anyPromise() mesh.Vector {
 }
 
 // Admits reports whether an edit may have this base. It honours every site's promise, so that a site that rejoins inherits the watermark.
-func (d *Document) Admits(base mesh.Vector) bool {
-	return base.Includes(d.window.logged.Join(d.window.anyPromise()))
-}
+func (d *Document) Admits(base mesh.Vector) bool { return base.Includes(d.OldestBase()) }
+
+// OldestBase is the least that it Admits.
+func (d *Document) OldestBase() mesh.Vector { return d.window.logged.Join(d.window.anyPromise()) }
 
 // Watermark is the version behind which the text may have been purged.
 func (d *Document) Watermark() mesh.Vector { return d.window.watermark }

@@ -74,13 +74,26 @@ type search struct {
 	*Reader
 	Query
 	Page
+	// With a floor it takes no entries. It goes back only so far, and sets More if one on the way is not by the Author.
+	floor  *mesh.Vector
 	detour *detour // says which edits made the range, until the search has come to its end
 }
 
 // List goes through the blocks that have the author, or for a range through the places of all.
 // That takes a few nanoseconds for each edit, and needs no name for any character.
 func (r *Reader) List(q Query) (Page, error) {
-	s := &search{Reader: r, Query: q}
+	return (&search{Reader: r, Query: q}).run()
+}
+
+// MadeOnlyBy reports whether it is sure that no other author has helped to make a range of the Reader's version since an earlier one.
+func (r *Reader) MadeOnlyBy(author string, place review.Range, since mesh.Vector) (bool, error) {
+	q := Query{Author: author, Within: r.Version(), Range: &place, RangeAt: r.Version()}
+	page, err := (&search{Reader: r, Query: q, floor: &since}).run()
+	return err == nil && !page.More && since.Includes(page.Reached.Join(r.head.expired)), err
+}
+
+func (s *search) run() (Page, error) {
+	r, q := s.Reader, s.Query
 	if err := s.begin(); err != nil {
 		return Page{}, err
 	}
@@ -92,6 +105,8 @@ func (r *Reader) List(q Query) (Page, error) {
 	err := r.rows.backwards(letter, r.head.first, s.Reached.Sum(), func(b span, rest []byte) (bool, error) {
 		var err error
 		switch {
+		case s.floor != nil && s.floor.Includes(s.Reached):
+			return false, nil
 		case q.Range != nil && !b.to.Includes(s.Reached):
 			return false, nil // The range cannot be followed across a hole.
 		case q.Range != nil:
@@ -184,6 +199,10 @@ func (s *search) shows(site mesh.Site) bool {
 func (s *search) take(words *block, edit *step) (err error) {
 	h := words.heading(edit.entry)
 	byAnother, hidden := s.Author != "" && !h.isBy(s.Author), h.state() >= Rejected && !s.Refusals
+	if s.floor != nil {
+		s.More = string(h.author) != s.Author && !hidden && s.Reached[edit.site] > s.floor[edit.site]
+		return nil
+	}
 	if byAnother || hidden || h.repeats(s.Within) {
 		return nil
 	}

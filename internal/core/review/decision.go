@@ -118,6 +118,7 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 	case t.needsCheckingAgain(d, named[0], asked.checkedAt, usable):
 		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	}
+	named[0].CheckedAt = asked.checkedAt
 	return t.acceptIfUnchanged(d, r, named[0], usable)
 }
 

@@ -46,12 +46,13 @@ func (t Text) placeMargins(s *Suggestion) {
 }
 
 // isTouched reports whether another author's edit, which its own had not seen, may lie right beside one of its patches.
+// The text does not say who deleted a neighbour, so that counts unless the history has been checked.
 func (t Text) isTouched(d *text.Doc, s *Suggestion) bool {
 	parts := func(neighbour text.PlacedPin, between Range) bool {
 		if between.From < between.To {
 			return !d.IsAllBy(s.Author.Name, between.From, between.To)
 		}
-		return neighbour.Dead || between.From > between.To
+		return neighbour.Dead && s.CheckedAt == (mesh.Vector{}) || between.From > between.To
 	}
 	for i := range len(s.margins) / 2 {
 		g, before, after := s.Guards[i], s.margins[2*i], s.margins[2*i+1]
@@ -63,6 +64,26 @@ func (t Text) isTouched(d *text.Doc, s *Suggestion) bool {
 		}
 	}
 	return false
+}
+
+// LostNeighbours is for a suggestion that has a base. It gives the characters on both sides of each place
+// where one of its patches has lost its neighbour. Only the history can tell whether its own author deleted that.
+func (t Text) LostNeighbours(s *Suggestion) (places []Range) {
+	if !s.hasBase() {
+		return nil
+	}
+	t.placeMargins(s)
+	around := func(at int) Range { return Range{max(at-1, 0), min(at+1, t.length(t.at))} }
+	for i := range len(s.margins) / 2 {
+		g := s.Guards[i]
+		if g.changesStart() && s.margins[2*i].Dead {
+			places = append(places, around(g.From))
+		}
+		if g.changesEnd() && s.margins[2*i+1].Dead {
+			places = append(places, around(g.To))
+		}
+	}
+	return places
 }
 
 // marginsAtBase is for guards that lie as their author placed them.
@@ -93,7 +114,7 @@ func (s *Suggestion) Surroundings() (places []Range) {
 	return places
 }
 
-// needsCheckingAgain reports whether an edit may have come into a suggestion's Surroundings since the version at which they were checked.
+// needsCheckingAgain reports whether an edit may have come beside a suggestion since the version at which the history was checked.
 // Only the history knows whose it is, so the request lapses, and its person is told to send it again.
 func (t Text) needsCheckingAgain(d *text.Doc, s *Suggestion, checkedAt mesh.Vector, usable func(base mesh.Vector) bool) bool {
 	if checkedAt == (mesh.Vector{}) || s.Outdated || s.hasBase() && usable(s.Base) {

@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -178,18 +177,27 @@ func TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck(t *testing.T)
 	}
 }
 
-// Its words have not changed, and edits of one author never conflict.
-func TestBugAnOldSuggestionIsOutdatedByItsOwnAuthorsDeletionBesideIt(t *testing.T) {
-	known.Bug(t, "known-2", "it is outdated")
+func TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord(t *testing.T) {
 	for _, beside := range []text.Patch{{At: 6, Delete: 5}, {At: 3, Delete: 1}} {
-		s, author := newSheet("påy 30 days"), text.Author{Name: "Åsa"}
-		old := Suggestion{ID: "a:1", Mode: Suggest, Author: author, Base: s.Version()}
-		old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
-		s.edit(text.Edit{Pins: old.Pins()})
-		s.edit(text.Edit{Author: author, Patches: []text.Patch{beside}})
-		s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
-		if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != Accepted {
-			t.Errorf("after %+v by its own author it is %s", beside, got)
+		for _, want := range []Act{Accepted, Outdated, Cleared} {
+			s, author := newSheet("påy 30 days."), text.Author{Name: "Åsa"}
+			old := Suggestion{ID: "a:1", Mode: Suggest, Author: author, Base: s.Version()}
+			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
+			s.edit(text.Edit{Pins: old.Pins()})
+			s.edit(text.Edit{Author: author, Patches: []text.Patch{beside}})
+			found := s.newest().Find("a:1", Everywhere)
+			places := s.newest().LostNeighbours(found)
+			if want != Outdated {
+				found.CheckedAt = s.Version()
+			}
+			s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
+			if want == Cleared { // Another's deletion comes after the check.
+				s.edit(text.Edit{Author: text.Author{Name: "bob"}, Patches: []text.Patch{{At: map[int]int{6: 6, 3: 2}[beside.At], Delete: 1}}})
+			}
+			got := Decide(s.Doc, s.newest().Requests()[0], func(base mesh.Vector) bool { return base != old.Base }).Verdict
+			if got != want || len(places) != 1 {
+				t.Errorf("after %+v it has lost the neighbours at %v, and is %s and not %s", beside, places, got, want)
+			}
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 		_, err = s.state.Docs.TextForBase(d, oldest)
 		return s.awaitText(c, err)
 	}
-	reading := &Reading{At: at, Since: since, Timeline: s.state.Timeline(), secret: s.signer.secret}
+	reading := &Reading{At: at, Since: since, OldestBase: d.OldestBase(), Timeline: s.state.Timeline(), secret: s.signer.secret}
 	if !read.Bare {
 		reading.Text = t.FreezeFor(at)
 	}

@@ -142,6 +142,8 @@ type Reading struct {
 	Text  *text.Frozen
 	At    mesh.Vector // the version to show, which Answer.Version names
 	Since mesh.Vector // of Read.Since
+	// OldestBase is included in every base that an edit may still have.
+	OldestBase mesh.Vector
 	// Timeline is the shard's present one. The vectors of two readings can be compared only if they share it.
 	Timeline document.Timeline
 

@@ -1,0 +1,54 @@
+//go:build long
+
+package conformance
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
+)
+
+// Edits of one author never conflict, so they cannot garble its suggestion.
+func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testing.T) {
+	_, n, _ := start(t, lab.Config{Binary: withShortWindow(t), Delays: &lab.Delays{}})
+	type change struct {
+		by    string
+		patch documentsObject
+	}
+	cases := []struct {
+		changes []change
+		outcome string
+	}{
+		{[]change{{"ann", documentsObject{"at": 6, "delete": 5}}}, "200"},
+		{[]change{{"ann", documentsObject{"at": 0, "delete": 4, "insert": "owe "}}}, "200"},
+		{[]change{{"bob", documentsObject{"at": 6, "delete": 5}}}, "409 outdated"},
+		{[]change{{"bob", documentsObject{"at": 0, "delete": 4, "insert": "owe "}}}, "409 outdated"},
+		{[]change{{"bob", documentsObject{"at": 6, "delete": 1}}, {"ann", documentsObject{"at": 6, "delete": 4}}}, "409 outdated"},
+		{[]change{{"ann", documentsObject{"at": 3, "delete": 1}}, {"bob", documentsObject{"at": 5, "delete": 1}}}, "409 outdated"},
+	}
+	const clause = "pay 30 days or more. "
+	d := documentsPlain(t, n, strings.Repeat(clause, len(cases)))
+	var ids []string
+	for i, c := range slices.Backward(cases) {
+		at := i * len(clause)
+		suggestion := documentsObject{"mode": "suggest", "patches": []documentsObject{{"at": at + 4, "delete": 2, "insert": "45"}}}
+		d.post("ann", "/edits", suggestion, "202")
+		for _, change := range c.changes {
+			change.patch["at"] = at + change.patch["at"].(int)
+			d.post(change.by, "/edits", documentsObject{"patches": []documentsObject{change.patch}}, "200")
+		}
+		ids = slices.Insert(ids, 0, suggestion["id"].(string))
+	}
+	base, length := d.version(), len(d.text())
+	eventually(t, "the bases too old", func() bool {
+		d.post("cat", "/edits", documentsObject{"patches": []documentsObject{{"at": length, "insert": "x"}}}, "200")
+		return ask(t, n, "GET "+d.path+"?at="+base, "").status == 410
+	})
+	for i, c := range cases {
+		if a := d.decide(ids[i], "accept"); a.outcome() != c.outcome {
+			t.Errorf("after %v accepting it gets %s, and the text is %q", c.changes, a.body, d.text()[:length])
+		}
+	}
+}
