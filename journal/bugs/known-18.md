@@ -24,11 +24,21 @@ The order of history is in [operator-9](operator-9.md), and the spreading of bol
 ## Cost
 About half a kilobyte of memory more for each comment. The new pins have the kind of a comment's end, with data; old comments are read as before.
 
-## What is left
-For a comment of over 34 characters, one from a Word file, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own.
-`TestBugALongCommentTakesAnothersWordForItsOwn` shows the first. To be exact would take a pin for every character, or a text that remembers when each came, and neither was tried.
-
 ## Found by an independent check
 - The search took a comment for gone while a whole word of it was left, if somebody had typed into that word or right up to it ("Tenant" in "Tenants"), or if what was left were signs. Before the search, such a comment had kept its range.
   Now a word counts wherever its letters stand in order (together, if it has up to three), and so does each sign. The cost is that a long comment keeps a range more often when its words are gone. `TestACommentWithoutWitnessesKeepsAWordThatIsLeft` failed before.
 - A browser takes `.` and `..` out of a path itself, so the editor could not decide a suggestion with such an ID. The TypeScript client now sends the NUL that shields them. `web/test/review.test.ts` tests the path, and `TestIDsThatLookLikePathsOrAreLongCanBeUsed` that a node takes it.
+
+## A pin for every character
+With 32 witnesses the answer was exact only up to 34 characters, and never for a Word file's comments. A comment on up to 2,000 characters now has one on each, and so have those of a file, up to 200,000 in all.
+The witnesses of comments that overlap are read once, and a page of comments stops reading at the end of its last. Older comments read as before.
+
+Tests: `TestALongCommentKnowsItsOwnCharacters`, `TestCommentsThatOverlapLoseTheirWordsOneByOne` and `TestAnImportedCommentKnowsItsOwnCharacters` (docx).
+It costs about 17 bytes of memory for each commented character, and the comment is admitted as an edit with that many pins.
+
+## What is left
+For a longer comment, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestBugAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
+
+- A pin for each character of any range would let a request of 100 bytes add 50 MB to the contract.
+- On paper: the authors of what is left would tell most of it, but not what the first author has typed there since. The history could tell all, but it expires, and is 503 after a refill, so converged sites would not give the same places.
+- For a comment of format 8 the text has already forgotten which characters were there.

@@ -134,17 +134,20 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	}
 	var frayed []*Comment
 	for end := range t.pinsFrom(page.Within.From, commentEnd) {
+		if len(byEnd) == 0 {
+			break
+		} else if end.Data == witnessData {
+			continue
+		}
 		if c := byEnd[end.ID]; c != nil && end.At > c.From {
 			if c.To = end.At; lostFirst[c] && end.Dead {
 				frayed = append(frayed, c)
 			}
 		}
+		delete(byEnd, end.ID)
 	}
-	for _, c := range frayed {
-		if !t.hasWordsLeft(c) {
-			c.To = c.From
-		}
-	}
+	slices.SortFunc(frayed, func(a, b *Comment) int { return a.From - b.From })
+	t.closeIfGone(frayed)
 	t.addReplies(byID)
 	return list
 }

@@ -13,39 +13,57 @@ import (
 // The text forgets when each character came. So a comment has more pins, which stay with characters inside its range and show whether those are left.
 
 const (
-	maxWitnesses = 32
+	// MaxExact is the length up to which every character of a comment's range has a pin. A longer one has fewWitnesses.
+	MaxExact     = 2000
+	fewWitnesses = 32
 	// witnessData tells such a pin from a comment's end, whose kind it has.
 	witnessData = "w"
 )
 
-// Witnesses are spread evenly over a range. They must directly follow the Pins of a comment that has no replies yet.
+// Witnesses are spread evenly over a range. They must directly follow the first two of the comment's Pins.
 func (c *Comment) Witnesses() (pins []text.Pin) {
 	inside := c.To - c.From - 2
-	count := min(inside, maxWitnesses)
+	count := inside
+	if c.To-c.From > MaxExact {
+		count = fewWitnesses
+	}
 	for i := range count {
 		pins = append(pins, text.Pin{At: c.From + 1 + i*inside/count, Side: text.Right, Kind: commentEnd, Data: witnessData})
 	}
 	return pins
 }
 
-// hasWordsLeft is for a comment whose first and last characters have been deleted. If some of the others have no witness,
-// its range is also searched for words of its quote. That is all that an imported comment has to go by, or one of format 8.
-func (t Text) hasWordsLeft(c *Comment) bool {
-	isDead := map[text.PinID]bool{}
-	for pin := range t.pins(t.at, c.From, c.To, text.KindsOf(commentEnd)) {
-		if pin.Data == witnessData {
-			isDead[pin.ID] = pin.Dead
+// closeIfGone empties the ranges of some comments whose first and last characters have been deleted, unless any of their words are left.
+// They are in the order of the text, and the witnesses of those that overlap are read once.
+func (t Text) closeIfGone(frayed []*Comment) {
+	type tally struct {
+		*Comment
+		dead int
+	}
+	awaited := map[text.PinID]tally{} // by the ID of each one's next witness
+	for len(frayed) > 0 {
+		within := frayed[0].Range
+		for ; len(frayed) > 0 && frayed[0].From <= within.To; frayed = frayed[1:] {
+			awaited[frayed[0].Pin+2], within.To = tally{Comment: frayed[0]}, max(within.To, frayed[0].To)
+		}
+		for pin := range t.pins(t.at, within.From, within.To, text.KindsOf(commentEnd)) {
+			if c, found := awaited[pin.ID]; found && pin.Data == witnessData {
+				if delete(awaited, pin.ID); pin.Dead {
+					awaited[pin.ID+1] = tally{c.Comment, c.dead + 1}
+				}
+			}
 		}
 	}
-	known := 2 // of its characters
-	for ; ; known++ {
-		dead, found := isDead[c.Pin+text.PinID(known)]
-		if !found {
-			break
-		} else if !dead {
-			return true
+	for _, c := range awaited {
+		if !t.mayHaveUnwitnessed(c.Comment, c.dead+2) {
+			c.To = c.From
 		}
 	}
+}
+
+// mayHaveUnwitnessed is for a comment of which so many characters are known to be gone. If it had others, its range
+// is searched for words of its quote. That is all that a comment of format 8 has to go by.
+func (t Text) mayHaveUnwitnessed(c *Comment, known int) bool {
 	length := utf8.RuneCountInString(c.Quote)
 	if known >= length {
 		return false

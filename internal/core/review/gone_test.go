@@ -1,6 +1,8 @@
 package review
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
@@ -38,11 +40,46 @@ func TestACommentWithoutWitnessesKeepsAWordThatIsLeft(t *testing.T) {
 	}
 }
 
-func TestBugALongCommentTakesAnothersWordForItsOwn(t *testing.T) {
+// afterAll puts one of a comment's words among them again, and then deletes all the comment's own.
+func afterAll(words string) string {
+	const inserted = "after all "
+	return commentedAfter(words, true, text.Patch{At: 7, Insert: inserted}, text.Patch{At: 7 + len(inserted), Delete: len(words) - 7}, text.Patch{Delete: 7})
+}
+
+const invoiced = "thirty days after the date on which the invoice was received"
+
+func TestALongCommentKnowsItsOwnCharacters(t *testing.T) {
+	for _, words := range []string{invoiced, strings.Repeat(invoiced, 40)[:MaxExact]} {
+		if got := afterAll(words); got != "" {
+			t.Errorf("all its words are gone, and the comment is on %q", got)
+		}
+		for kept := 1; kept < len(invoiced)-1; kept++ {
+			around := []text.Patch{{At: kept + 1, Delete: len(words) - kept - 1, Insert: " ZZ"}, {At: kept, Insert: "ZZ "}, {Delete: kept}}
+			if got := commentedAfter(words, true, around...); !strings.Contains(got, words[kept:kept+1]) {
+				t.Errorf("character %d is left, and the comment is on %q", kept, got)
+			}
+		}
+	}
+}
+
+func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
+	s := newSheet(invoiced)
+	for _, r := range []Range{{0, 20}, {5, 40}, {8, 18}, {45, 55}} {
+		c := Comment{Remark: Remark{ID: fmt.Sprint(r)}, Range: r, Quote: invoiced[r.From:r.To]}
+		s.edit(text.Edit{Pins: append(c.Pins(), c.Witnesses()...)})
+	}
+	s.edit(text.Edit{Patches: []text.Patch{{At: 12, Insert: "days "}, {At: 50, Insert: "was "}}})
+	s.edit(text.Edit{Patches: []text.Patch{{Delete: 12}, {At: 17, Delete: 18}, {At: 36, Delete: 19}, {At: 59, Delete: 10}}})
+	for _, c := range s.newest().Comments(Whole()) {
+		if hasRange := c.From < c.To; hasRange != (c.ID == "{5 40}") {
+			t.Errorf("the comment on %s is now on %v of %q", c.ID, c.Range, s.newest().Quote(Everywhere))
+		}
+	}
+}
+
+func TestBugAVeryLongCommentTakesAnothersWordForItsOwn(t *testing.T) {
 	known.Bug(t, "known-18", "all its words are gone")
-	const words, inserted = "thirty days after the date on which the invoice was received", "after all "
-	patches := []text.Patch{{At: 7, Insert: inserted}, {At: 7 + len(inserted), Delete: len(words) - 7}, {Delete: 7}}
-	if got := commentedAfter(words, true, patches...); got != "" {
+	if got := afterAll(strings.Repeat(invoiced, 40)); got != "" {
 		t.Errorf("all its words are gone, and the comment is on %q", got)
 	}
 }

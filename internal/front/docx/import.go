@@ -114,6 +114,9 @@ func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) 
 	return imported, nil
 }
 
+// A few bytes of a file make a comment on many characters, so only so many of those get a pin. One takes witnessBytes during the import.
+const mostWitnesses, witnessBytes = 200_000, 150
+
 // fromFile ends a marked name. A credential's has no space, or else ends with a parenthesis.
 const fromFile = " [Word]"
 
@@ -190,12 +193,17 @@ func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 	newExporter(doc, im.file, &body.origin, false).hashSources()
 
 	pins := slices.Concat(whole.WithPackage(body.origin.pack(bytes)).Pins, changes.pins())
+	witnessed := 0
 	for _, comment := range doc.Comments {
 		comment.Quote = doc.Structure.Text().Text(comment.From, min(comment.To, comment.From+review.MaxQuote))
-		if !im.afford(2 * len(comment.Quote)) {
+		witnesses := comment.Witnesses()
+		if witnessed += len(witnesses); witnessed > mostWitnesses {
+			witnesses = nil
+		}
+		if !im.afford(2*len(comment.Quote) + witnessBytes*len(witnesses)) {
 			return nil, nil
 		}
-		pins = append(pins, comment.Pins()...)
+		pins = append(pins, slices.Insert(comment.Pins(), 2, witnesses...)...)
 	}
 	return &Imported{whole.Text, pins, Report{len(body.origin.sources), len(doc.Suggestions), len(doc.Comments), catalog.Kept}}, nil
 }

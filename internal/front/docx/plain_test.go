@@ -196,3 +196,17 @@ func TestEverySiteGivesAnEditTheSamePins(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportedCommentKnowsItsOwnCharacters(t *testing.T) {
+	parts := partsOf(t, bodyFile(para(plain("Pay in "), `<w:commentRangeStart w:id="1"/>`, plain("thirty days"), `<w:commentRangeEnd w:id="1"/><w:r><w:commentReference w:id="1"/></w:r>`)))
+	parts["word/comments.xml"] = "<w:comments" + declareW + `><w:comment w:id="1" w:author="Ann">` + para(plain("Too long.")) + "</w:comment></w:comments>"
+	const related = "word/_rels/document.xml.rels"
+	if !strings.Contains(parts[related], "comments.xml") {
+		parts[related] = strings.Replace(parts[related], "</Relationships>",
+			`<Relationship Id="c" Type="http://schemas.openxmlformats.org/officeDocument/2006/relationships/comments" Target="comments.xml"/></Relationships>`, 1)
+	}
+	o := open(t, zipOf(parts))
+	o.Patch(0, 14, 0, "days ")
+	o.Apply(0, structure.Edit{Patches: []text.Patch{{At: 7, Delete: 7}, {At: 19, Delete: 4}}})
+	o.want("the comment's range", o.at(0).Comments[0].Range, review.Range{From: 7, To: 7})
+}
