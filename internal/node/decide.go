@@ -71,25 +71,36 @@ func (n *Node) askOnce(ctx context.Context, d Decision, began time.Time) (_ Deci
 	return decided.(Decided), shared, err
 }
 
-func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (Decided, error) {
-	var listed []*review.Suggestion
+// listForVerdict finds the suggestions under a decision's ID, and asks the history what an accept needs to know and the text does not.
+func (n *Node) listForVerdict(ctx context.Context, d Decision) (listed []*review.Suggestion, version string, err error) {
 	var noTurn error
-	var lostNeighbour bool
-	version, err := n.find(ctx, d.Doc, errNoSuggestion, func(t review.Text) bool {
+	var accepts, lostNeighbour bool
+	list := func(t review.Text) bool {
 		listed, noTurn = n.namedInTurn(ctx, t, d)
-		lostNeighbour = d.Verdict == review.Accepted && len(listed) == 1 && !listed[0].Outdated && len(t.LostNeighbours(listed[0])) > 0
+		accepts = d.Verdict == review.Accepted && len(listed) == 1 && !listed[0].Outdated
+		lostNeighbour = accepts && len(t.LostNeighbours(listed[0])) > 0
 		return len(listed) > 0 || noTurn != nil
-	})
-	err = cmp.Or(noTurn, err)
+	}
+	version, err = n.find(ctx, d.Doc, errNoSuggestion, list)
+	if err == nil && accepts && listed[0].MayLackEdges() {
+		if err = n.restoreEdges(ctx, d); err == nil {
+			version, err = n.find(ctx, d.Doc, errNoSuggestion, list)
+		}
+	}
+	if err == nil && lostNeighbour {
+		listed[0].CheckedAt, err = n.checkDeletions(ctx, d, listed[0].Base)
+	}
+	return listed, version, cmp.Or(noTurn, err)
+}
+
+func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (Decided, error) {
+	listed, version, err := n.listForVerdict(ctx, d)
 	if err == errNoSuggestion { // It may have been decided just now.
 		decided, err := n.outcomeOf(ctx, d, 0)
 		if err == errUndecided {
 			err = errNoSuggestion
 		}
 		return decided, err
-	}
-	if err == nil && lostNeighbour {
-		listed[0].CheckedAt, err = n.checkDeletions(ctx, d, listed[0].Base)
 	}
 	if err == nil {
 		err = n.request(ctx, d, listed, version)

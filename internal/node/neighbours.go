@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -59,18 +60,7 @@ func (n *Node) checkDeletions(ctx context.Context, d Decision, base mesh.Vector)
 	if err != nil || base.Includes(a.Reading.OldestBase) {
 		return base, err // If it expires before the decision, the request lapses.
 	}
-	request := replica.History{Doc: d.Doc, Fresh: true}
-	_, err = n.withHistory(ctx, d.Reviewer.Name, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
-		a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(r.Version()), Brief: true})
-		if err != nil {
-			return err
-		}
-		defer a.Reading.Text.Release()
-		t := review.FrozenTextOf(a.Reading.Text, a.Reading.At)
-		s := t.Find(d.Suggestion, review.Everywhere)
-		if s == nil || s.Outdated {
-			return nil // The deciding site answers these.
-		}
+	err = n.withSuggestion(ctx, d, func(_ *service.Past, r *history.Reader, t review.Text, s *review.Suggestion) error {
 		for _, place := range t.LostNeighbours(s) {
 			if own, err := r.MadeOnlyBy(s.Author.Name, place, s.Base); !own || ctx.Err() != nil {
 				return cmp.Or(err, ctx.Err())
@@ -81,6 +71,60 @@ func (n *Node) checkDeletions(ctx context.Context, d Decision, base mesh.Vector)
 	})
 	return checkedAt, err
 }
+
+// withSuggestion runs some work on a fresh history and the text at its version, unless the suggestion is gone or outdated there.
+// The deciding site answers those.
+func (n *Node) withSuggestion(ctx context.Context, d Decision, work func(*service.Past, *history.Reader, review.Text, *review.Suggestion) error) error {
+	request := replica.History{Doc: d.Doc, Fresh: true}
+	_, err := n.withHistory(ctx, d.Reviewer.Name, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
+		a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(r.Version()), Brief: true})
+		if err != nil {
+			return err
+		}
+		defer a.Reading.Text.Release()
+		t := review.FrozenTextOf(a.Reading.Text, a.Reading.At)
+		if s := t.Find(d.Suggestion, review.Everywhere); s != nil && !s.Outdated {
+			return work(past, r, t, s)
+		}
+		return nil
+	})
+	return err
+}
+
+// restoreEdges marks the words of a file's later changes that went ahead of an insertion, so that it goes back before them.
+func (n *Node) restoreEdges(ctx context.Context, d Decision) error {
+	edit := Edit{Doc: d.Doc, ID: review.UniqueID(review.AskedToAccept, d.Suggestion, rand.Uint64()), Author: d.Reviewer}
+	err := n.withSuggestion(ctx, d, func(past *service.Past, r *history.Reader, t review.Text, s *review.Suggestion) (err error) {
+		pins, hasPlace := t.MissingEdges(s, func(char int) (id, words string) {
+			if err == nil {
+				id, words, err = originOf(r, char)
+			}
+			return id, words
+		})
+		if err == nil && !hasPlace {
+			return errWordsChanged
+		}
+		edit.Base, edit.Pins = past.NameOf(r.Version()), pins
+		return err
+	})
+	if err == nil && len(edit.Pins) > 0 {
+		_, err = n.editHere(ctx, edit)
+	}
+	return err
+}
+
+// originOf gives the latest edit that inserted words at a character, and the first of those words.
+func originOf(r *history.Reader, char int) (id, words string, _ error) {
+	page, err := r.List(history.Query{Within: r.Version(), Range: &review.Range{From: char, To: char + 1}, RangeAt: r.Version(), Limit: latestChanges, MaxBytes: pageBytes})
+	for _, e := range page.Entries {
+		if i := slices.IndexFunc(e.Patches, inserts); i >= 0 {
+			return e.ID, e.Patches[i].Inserted, err
+		}
+	}
+	return "", "", err
+}
+
+func inserts(p history.Patch) bool { return p.Inserted != "" }
 
 // checkPlace looks for another author's edit that a suggestion's own had not seen:
 // one that deleted words at an empty range, or that inserted the character of another.
@@ -96,8 +140,7 @@ func checkPlace(r *history.Reader, s *review.Suggestion, place review.Range) err
 		return err
 	}
 	for _, e := range all.Entries {
-		inserts := slices.ContainsFunc(e.Patches, func(p history.Patch) bool { return p.Inserted != "" })
-		if e.Author.Name == s.Author.Name || !inserts && place.From < place.To || cameTogether(s, e) {
+		if e.Author.Name == s.Author.Name || !slices.ContainsFunc(e.Patches, inserts) && place.From < place.To || cameTogether(s, e) {
 			continue
 		}
 		if !slices.ContainsFunc(seen.Entries, func(other *history.Entry) bool { return other.ID == e.ID }) {

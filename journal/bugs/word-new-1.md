@@ -22,10 +22,18 @@ Once, 400 generated files were imported by the build of format 8, and then accep
 
 ## Cost
 
-A reference that a build of format 8 had updated no longer follows its clause. What that build accepted left no edges, so an earlier insertion that is still pending goes after those words, where the list of suggestions shows it.
+A reference that a build of format 8 had updated no longer follows its clause.
 The authors of an old import still have no mark ([known-8](known-8.md)).
 
 ## Independent check
 
-The changed tests were read. The note's words were never shown to a reviewer, so the refusal is right. What is left has a test that is expected to fail: `TestBugAnInsertionOfAnOldImportFollowsOneThatWasAcceptedBeforeTheUpgrade`.
-The pins keep no trace of where those words begin, so only the history could tell.
+The changed tests were read. The note's words were never shown to a reviewer, so the refusal is right.
+It also showed that an insertion went after a later one that a build of format 8 had accepted, which gave "51 days" for "15 days". That build left no edges, and the pins keep no trace of where those words begin.
+
+## Edges from the history
+
+Before such an insertion's accept is logged, the history is asked who inserted the words before it. If they are a later change's, an edit of pins alone gives them their edges (`restoreEdges`), and the decision then puts the insertion before them.
+If those words have been changed since, the accept gets 409 `outdated`. Sites compute what they did.
+
+Tests: `TestAnInsertionOfAnOldImportGoesBeforeOneThatWasAcceptedBeforeTheUpgrade`, which is the reproduction with that step added, and `TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace` (conformance), in all six orders on real nodes.
+Such an accept reads the history twice, and may log one more edit. Until it is sent, lists and redlines still show the insertion after those words. Once the history has expired, nothing tells any more.

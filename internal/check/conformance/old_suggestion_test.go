@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 )
 
 // Edits of one author never conflict, so they cannot garble its suggestion.
@@ -49,6 +50,26 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 	for i, c := range cases {
 		if a := d.decide(ids[i], "accept"); a.outcome() != c.outcome {
 			t.Errorf("after %v accepting it gets %s, and the text is %q", c.changes, a.body, d.text()[:length])
+		}
+	}
+}
+
+// The planted build imports and accepts as format 8 did, with no ranks and no edges.
+func TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace(t *testing.T) {
+	build := labtest.PlantAll(t,
+		labtest.Change{File: "front/docx/changes.go", From: "\tc.rank()\n"},
+		labtest.Change{File: "core/review/decision.go", From: "\tdecision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)\n"})
+	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
+	file := documentsWordFile(documentsP(documentsR("Pay "), documentsIns(1, "1"), documentsIns(2, "25"), documentsIns(3, "0"), documentsR(" euros.")), "")
+	for _, order := range []string{"123", "132", "213", "231", "312", "321"} {
+		d := documentsImport(t, n, file)
+		for _, number := range order {
+			if a := d.decide("word-change:"+string(number), "accept"); a.outcome() != "200" {
+				t.Fatalf("in the order %s, change %c gets %s", order, number, a.body)
+			}
+		}
+		if got := d.text(); got != "Pay 1250 euros.\n" {
+			t.Errorf("the order %s gives %q", order, got)
 		}
 	}
 }

@@ -43,7 +43,10 @@ func (s *Suggestion) isRankedInsertion() bool { return s.Rank > 0 && s.Guards[0]
 
 // edges returns those of some words of a suggestion, if it has a rank.
 func (s *Suggestion) edges(words edgeWords, r Range) []text.Pin {
-	rank := cmp.Or(s.Rank, s.oldRank())
+	return edgePins(cmp.Or(s.Rank, s.oldRank()), words, r)
+}
+
+func edgePins(rank int, words edgeWords, r Range) []text.Pin {
 	if rank == 0 {
 		return nil
 	}
@@ -114,8 +117,15 @@ func (s *Suggestion) oldRank() int {
 	if s.Extra == "" || s.Rank > 0 || s.hasMargins || len(s.Guards[0].Patches) == 0 {
 		return 0
 	}
-	number, _ := strconv.Atoi(strings.TrimPrefix(s.ID, ImportedChangePrefix))
-	return number
+	return rankOfID(s.ID)
+}
+
+func rankOfID(id string) int {
+	rest, isChange := strings.CutPrefix(id, ImportedChangePrefix)
+	if number, err := strconv.Atoi(rest); isChange && err == nil {
+		return number
+	}
+	return 0
 }
 
 func (s *Suggestion) isOldInsertion() bool { return s.oldRank() > 0 && s.Guards[0].Words == "" }
@@ -132,6 +142,26 @@ func (t Text) placeOldInsertion(s *Suggestion) {
 		}
 		at = t.startOf(edges[i])
 	}
+}
+
+// MayLackEdges is true of an insertion whose later neighbours a build of format 8 may have accepted. That left no edges.
+func (s *Suggestion) MayLackEdges() bool { return s.isOldInsertion() }
+
+// MissingEdges gives those of the later changes whose words lie just before such an insertion. It is told by which edit,
+// and among which words, a character was inserted. If those words have changed since, the insertion has no place.
+func (t Text) MissingEdges(s *Suggestion, origin func(char int) (id, words string)) (pins []text.Pin, hasPlace bool) {
+	for at := s.Guards[0].From + s.Guards[0].Offset; at > 0; {
+		id, words := origin(at - 1)
+		if rankOfID(id) <= s.oldRank() || words == "" {
+			break
+		}
+		r := Range{at - utf8.RuneCountInString(words), at}
+		if r.From < 0 || t.slice(t.at, r.From, r.To) != words {
+			return nil, false
+		}
+		pins, at = append(pins, edgePins(rankOfID(id), newWords, r)...), r.From
+	}
+	return pins, true
 }
 
 // startOf finds the other edge of the words that one ends. It looks back in ever longer stretches.

@@ -100,8 +100,7 @@ func TestACorrectedReferenceOfAnOldImportIsKept(t *testing.T) {
 	o.wantInExport(true, map[string]bool{">7<": true})
 }
 
-func TestBugAnInsertionOfAnOldImportFollowsOneThatWasAcceptedBeforeTheUpgrade(t *testing.T) {
-	known.Bug(t, "word-new-1", `"within 15 days" is not in "Pay within 51 days`)
+func TestAnInsertionOfAnOldImportGoesBeforeOneThatWasAcceptedBeforeTheUpgrade(t *testing.T) {
 	o := openOldImport(t)
 	o.decide("word-change:1", review.Accepted)
 	o.Apply(0, structure.Edit{Pins: o.suggestion("word-change:3").RequestPins(review.Accepted, text.Author{Name: "partner"})})
@@ -110,6 +109,19 @@ func TestBugAnInsertionOfAnOldImportFollowsOneThatWasAcceptedBeforeTheUpgrade(t 
 	// A build of format 8 left no edges.
 	accepted.Pins = slices.DeleteFunc(accepted.Pins, func(pin text.Pin) bool { return !structure.Kinds.Has(pin.Kind) })
 	o.Merge(0, accepted)
+	five, _ := o.find("5 days")
+	history := func(words string) func(int) (string, string) {
+		return func(char int) (string, string) {
+			if char == five {
+				return "word-change:3", words
+			}
+			return review.ImportID, "Pay"
+		}
+	}
+	_, hasPlace := review.TextOf(d, d.Version()).MissingEdges(o.suggestion("word-change:2"), history("75"))
+	o.want("whether it has a place before words that have changed", hasPlace, false)
+	edges, _ := review.TextOf(d, d.Version()).MissingEdges(o.suggestion("word-change:2"), history("5"))
+	o.Apply(0, structure.Edit{Pins: edges})
 	o.decide("word-change:2", review.Accepted)
 	o.find("within 15 days")
 }
