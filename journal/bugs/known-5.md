@@ -1,6 +1,6 @@
 # known-5: a conflict's `original`, and a rival's `text`, are cut short
 
-**Fixed for a long deletion. Still open** for a long insert, a deletion of over 4 MiB, and very many bases. The cut is no longer silent.
+**Fixed for a long deletion and a long insert. Still open** for a long insert that has since been changed, a deletion of over 4 MiB, and very many bases. The cut is no longer silent.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ So a long deletion's quote counts in its edit's weight, a page of quotes weighs 
 ## Tests
 
 `TestAConflictsOriginalHasAllOfALongDeletion` (the reproduction's first part, unchanged), `TestAConflictQuotesTheWholeContract`, `TestQuotesCountInTheWeightHoweverWellTheyCompress`,
-and `TestAConflictSaysIfItsWordsAreCut`, which follows the new bound. The other two parts of `TestBugKnownAConflictsOriginalIsCut` still fail.
+and `TestAConflictSaysIfItsWordsAreCut`, which follows the new bound. `TestBugKnownAConflictsOriginalIsCut` has the many bases, and still fails.
 
 ## Cost
 
@@ -30,7 +30,6 @@ A new field. A long deletion keeps a second copy of its words for as long as it 
 ## Tried and failed
 
 - **Quoting inserts whole.** Every paste then weighs double for up to seven days, rival or not. Six tests of how texts share a node's memory failed, one with the contract out of memory for a minute.
-  Not tried: reading an insert back from the text when it first gets a rival.
 - **Keeping every base.** After 1,000,000 edits of `BenchmarkPeak` the text took 94 MB for 73, which is some gigabytes a day. The run of 3,000,000 was given up after eleven minutes.
   Under the brief's load, with nobody settling, the contract would fill its share of memory within hours, and then refuse all edits.
 - On paper: the text's own tombstones are purged at different times at each site. The history has the words, but expires, and is 503 for minutes after a refill, so one version would not have one list.
@@ -48,3 +47,12 @@ A text of control characters is six times as long in JSON. Six such listings at 
 A list that is far longer than a page now counts in the node's memory for answers until it has been sent, and those readers reach 271 MB: `TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget`, which fails without that.
 On so small a budget, other large answers can get 503 while such a list is unread.
 The deletions alone, compressible or not, kept every node under 170 MiB, and a wiped site was refilled. A settlement gets 413 once they have filled the document.
+
+## Long inserts
+
+Both rivals are kept in the text, each in one piece, so a long insert needs no second copy. Its cut quote now ends with its length and two hashes, and a listing finds those words within the conflict (`text/read_back.go`).
+That depends only on the version, so all sites agree. An edit of format 8 has no such seal, and is cut as before. Once somebody has changed the words, the text no longer has them, and the conflict says that it is cut.
+
+Tests: `TestARivalsTextHasAllOfALongInsert` (conformance), which is the reproduction's second part, and `TestALongInsertIsListedWholeUntilItsWordsChange`.
+A first version looked for the quote itself, and failed in a text that repeats itself, so one of the hashes is a rolling one.
+It costs about 1 ns for each byte of a paste of over 64 KiB, by estimate. A listing of a document that has long quotes sets aside room for its text too, up to 8 MiB.

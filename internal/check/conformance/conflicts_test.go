@@ -259,6 +259,19 @@ func TestAuthorsWhoseNamesShareAChecksumConflict(t *testing.T) {
 	}
 }
 
+func TestARivalsTextHasAllOfALongInsert(t *testing.T) {
+	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
+	schedule := knownWords(12_000)
+	base := knownWrite(t, a, "Schedule: none.")
+	want(t, a, edits, edit("ann:1", base, 0, knownPatch(10, 4, schedule)), "200")
+	want(t, b, edits, edit("bob:1", base, 0, knownPatch(10, 4, "nil")), "200")
+	for _, rival := range knownList(t, a, "conflicts").Conflicts[0].Rivals {
+		if rival.ID == "ann:1" && rival.Text != schedule {
+			t.Errorf("ann inserted %d characters, and her rival's text has %d, so settling with it deletes the rest", len(schedule), len(rival.Text))
+		}
+	}
+}
+
 // "`original` has all the words that a rival deleted."
 func TestAConflictsOriginalHasAllOfALongDeletion(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})

@@ -80,7 +80,9 @@ func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 		flush := func() (more bool) {
 			r.details.keep(patches)
 			for i := range pending {
-				if !yield(pending[i].describe(r.gather(&pending[i]))) {
+				set := r.gather(&pending[i])
+				set.readBack(r.Frozen, at, pending[i].from, pending[i].to)
+				if !yield(pending[i].describe(set)) {
 					return false
 				}
 			}
@@ -170,7 +172,11 @@ type conflictReader struct {
 // ListingWeight is about the most memory that a call of Conflicts works in.
 func (f *Frozen) ListingWeight() int {
 	const copies = 4 // as it is read, joined, and made a string of its own
-	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes) + copies*f.longQuoteBytes()
+	long := f.longQuoteBytes()
+	if long > 0 {
+		long += min(f.Len(f.version), maxReadBack) // for the inserts that are read back
+	}
+	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes) + copies*long
 }
 
 // longQuoteBytes adds up the quotes that are far longer than usual. They may all be in one conflict.

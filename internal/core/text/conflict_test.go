@@ -285,7 +285,7 @@ func TestAConflictSaysIfItsWordsAreCut(t *testing.T) {
 	long := strings.Repeat("é", most+1)
 	for p, cut := range map[Patch]bool{
 		{Delete: 100, Insert: "short"}: false, {Delete: most / 2}: false,
-		{Delete: most/2 + 1}: true, {Delete: most + 1}: true, {Insert: long[:2*cutQuote]}: true,
+		{Delete: most/2 + 1}: true, {Delete: most + 1}: true, {Insert: long[:2*cutQuote]}: false,
 	} {
 		r := newRivalry(long)
 		r.edit("ann", firstVersion, p, nil)
@@ -294,6 +294,30 @@ func TestAConflictSaysIfItsWordsAreCut(t *testing.T) {
 		if r.conflicts()[0].Cut != cut {
 			t.Errorf("with %d characters deleted and %d bytes inserted, cut is %v", p.Delete, len(p.Insert), !cut)
 		}
+	}
+}
+
+func TestALongInsertIsListedWholeUntilItsWordsChange(t *testing.T) {
+	same := strings.Repeat("Pay é now. ", 10_000)
+	inserts := map[string]string{"ann": same + "In euros.", "bob": same + "In francs"}
+	r := newRivalry("Fees: none.")
+	for author, words := range inserts {
+		r.edit(author, firstVersion, Patch{At: 6, Delete: 4, Insert: words}, nil)
+	}
+	for range 2 {
+		c := r.conflicts()[0]
+		for _, rival := range c.Rivals {
+			if c.Cut || rival.Text != inserts[rival.Author] {
+				t.Errorf("%s has %d bytes, and cut is %v", rival.Author, len(rival.Text), c.Cut)
+			}
+		}
+		r.purgeAndRestart()
+	}
+	r.edit("cat", r.Version(), Patch{At: 100_000, Delete: 1, Insert: "x"}, nil)
+	c := r.conflicts()[0]
+	isShort := func(rival Rival) bool { return rival.Text == quoteShort(same) }
+	if !c.Cut || isShort(c.Rivals[0]) == isShort(c.Rivals[1]) {
+		t.Errorf("one has changed. They have %d and %d bytes, and cut is %v", len(c.Rivals[0].Text), len(c.Rivals[1].Text), c.Cut)
 	}
 }
 

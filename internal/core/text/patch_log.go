@@ -87,7 +87,7 @@ func (l *patchLog) append(e *Edit, author authorCode, seen mesh.Vector, index in
 		r.reopens, r.isSettling = e.Settles.ID, true
 	}
 	at := p.At * bit(len(deleted) > 0) // It is only for placing the deleted words.
-	r.writeRow(&page.rows, &wording{e.Base, at, e.ID, e.Author.Name, e.quoteDeletion(p, deleted), quoteShort(p.Insert)})
+	r.writeRow(&page.rows, &wording{e.Base, at, e.ID, e.Author.Name, e.quoteDeletion(p, deleted), e.quoteInsert(p)})
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

@@ -6,7 +6,7 @@ import (
 )
 
 // Any patch may yet get a rival, so what a conflict would quote of it stays in memory for as long as it is in the window.
-// A quote that is too long is cut to cutQuote bytes. That is so of any longer insert, or every paste would weigh double.
+// A quote that is too long is cut to cutQuote bytes. That is so of any longer insert, or every paste would weigh double: see read_back.go.
 const (
 	MaxQuotedDeletion = 4 << 20 // bytes
 	cutQuote          = 64 << 10

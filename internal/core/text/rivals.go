@@ -157,6 +157,7 @@ type rivalSet struct {
 	latest []rival
 	names  []conflictName
 	quotes []quote
+	whole  map[string]string // the long inserts that a listing has read back, by their quotes
 }
 
 type conflictName struct {
@@ -171,7 +172,7 @@ type quote struct {
 	text string
 }
 
-func (s *rivalSet) reset() { *s = rivalSet{s.latest[:0], s.names[:0], s.quotes[:0]} }
+func (s *rivalSet) reset() { *s = rivalSet{s.latest[:0], s.names[:0], s.quotes[:0], nil} }
 
 // add keeps the set small as it grows. Call trim after the last.
 func (s *rivalSet) add(r rival) {
@@ -356,7 +357,7 @@ func (s *rivalSet) mayBeCut() bool {
 	for _, r := range s.latest {
 		words := r.wording()
 		deleted += len(words.deleted)
-		if mayBeCut(words.deleted) || mayBeCut(words.inserted) {
+		if _, cut := s.inserted(words.inserted); cut || mayBeCut(words.deleted) {
 			return true
 		}
 	}
@@ -374,7 +375,8 @@ func (s *rivalSet) rivals() (rivals []Rival) {
 	}
 	for i, r := range s.latest {
 		words := r.wording()
-		inserted, deleted = append(inserted, words.inserted), append(deleted, words.deleted)
+		whole, _ := s.inserted(words.inserted)
+		inserted, deleted = append(inserted, whole), append(deleted, words.deleted)
 		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {
 			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), joined(inserted), joined(left.take(deleted))})
 			inserted, deleted = inserted[:0], deleted[:0]
