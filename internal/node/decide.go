@@ -22,6 +22,13 @@ type Decision struct {
 	Verdict         review.Act // Accepted or Rejected
 	Reviewer        Author
 	OnlyOwn         bool // the reviewer may only withdraw what they have suggested
+	MarkNames       bool // see review.FromFile
+}
+
+func (d Decision) mark(s *review.Suggestion) {
+	if d.MarkNames {
+		s.MarkAuthor()
+	}
 }
 
 // Decided says that the suggestion has that verdict, which Version includes.
@@ -126,6 +133,9 @@ func (n *Node) namedInTurn(ctx context.Context, t review.Text, d Decision) ([]*r
 // request logs a person's wish about the suggestions that a version lists under its ID.
 func (n *Node) request(ctx context.Context, d Decision, listed []*review.Suggestion, version string) error {
 	act := review.AskedToReject
+	for _, s := range listed {
+		d.mark(s)
+	}
 	switch {
 	case d.OnlyOwn && slices.ContainsFunc(listed, func(s *review.Suggestion) bool { return s.Author != d.Reviewer }):
 		return errNotOwn

@@ -43,6 +43,7 @@ func (n *Node) checkNeighbours(ctx context.Context, d Decision) (checkedAt mesh.
 				return err
 			}
 		}
+		d.mark(s) // A colleague of the same name is another author.
 		for _, place := range s.Surroundings() {
 			if err := checkPlace(r, s, place); err != nil {
 				return err

@@ -20,6 +20,7 @@ type ReviewListing struct {
 	Range       review.Range // in which they begin
 	Author      string       // of suggestions, if it is set
 	OnlyOpen    bool         // as in a review.Page
+	MarkNames   bool         // likewise
 }
 
 // ReviewPage says where a page of such a list is from.
@@ -107,7 +108,7 @@ const pageBytes = 1 << 20
 // readReview is readPage for a list that is made of pins.
 func (n *Node) readReview(ctx context.Context, q ReviewListing, list func(review.Text, *review.Page)) (ReviewPage, error) {
 	return n.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
-		filled := review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, OnlyOpen: q.OnlyOpen, MaxBytes: pageBytes}
+		filled := review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, OnlyOpen: q.OnlyOpen, MarkNames: q.MarkNames, MaxBytes: pageBytes}
 		list(review.FrozenTextOf(f, at), &filled)
 		page.More, page.Bytes = filled.More, filled.Bytes
 	})

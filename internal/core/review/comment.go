@@ -149,6 +149,11 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	slices.SortFunc(frayed, func(a, b *Comment) int { return a.From - b.From })
 	t.closeIfGone(frayed)
 	t.addReplies(byID)
+	if page.MarkNames {
+		for _, c := range list {
+			c.markAuthors()
+		}
+	}
 	return list
 }
 

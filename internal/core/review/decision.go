@@ -32,8 +32,9 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	w.Text(s.ID)
 	w.Text(reviewer.Name)
 	w.Bool(reviewer.Agent)
-	if s.CheckedAt != (mesh.Vector{}) {
+	if s.CheckedAt != (mesh.Vector{}) || s.markedLate {
 		w.Vector(s.CheckedAt)
+		w.Bool(s.markedLate)
 	}
 	pins := around(s.Span(), requestStart, requestEnd)
 	pins[0].Data = string(w)
@@ -103,6 +104,9 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 	named := t.Named(id)
 	for _, s := range named {
 		t.placeMargins(s)
+		if asked.marks {
+			s.MarkAuthor()
+		}
 	}
 	switch {
 	case len(named) == 0, r.Lapsed, wanted == Accepted && named[0].head.Kind == outdatedHead:
@@ -318,13 +322,14 @@ type wish struct {
 	suggestion string
 	reviewer   text.Author
 	checkedAt  mesh.Vector // see Suggestion.CheckedAt
+	marks      bool        // see Suggestion.MarkAuthor
 }
 
 func decodeWish(data string) wish {
 	r := wire.NewReader([]byte(data))
 	w := wish{verdict: Act(r.Text()), suggestion: r.Text(), reviewer: text.Author{Name: r.Text(), Agent: r.Bool()}}
 	if len(r.Rest()) > 0 {
-		w.checkedAt = r.Vector()
+		w.checkedAt, w.marks = r.Vector(), r.Bool()
 	}
 	return w
 }

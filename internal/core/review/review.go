@@ -89,6 +89,7 @@ type Page struct {
 	Within      Range // only those that begin here count
 	Skip, Limit int
 	OnlyOpen    bool // leaves out the suggestions that the deciding site has found outdated
+	MarkNames   bool // see FromFile
 	MaxBytes    int  // ends a page early, though never before its first item
 
 	More  bool // the list goes on

@@ -46,6 +46,7 @@ type Suggestion struct {
 
 	head       text.PlacedPin
 	hasMargins bool
+	markedLate bool
 	margins    []text.PlacedPin // once the deciding site has placed them
 }
 
@@ -185,9 +186,11 @@ func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
 		kinds = text.KindsOf(openHead)
 	}
 	for head := range t.pins(t.at, page.Within.From, page.Within.To, kinds) {
-		h := headerOf(head.Data)
-		if h.mode != Settle && (author == "" || h.author == author) && page.takes(head) {
-			list = append(list, decodeSuggestion(head))
+		if headerOf(head.Data).mode != Settle && (author == "" || page.authorOf(head) == author) && page.takes(head) {
+			s := decodeSuggestion(head)
+			if list = append(list, s); page.MarkNames {
+				s.MarkAuthor()
+			}
 		}
 		if page.More {
 			break

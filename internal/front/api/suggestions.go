@@ -136,6 +136,7 @@ func (c *call) reviewListing() (node.ReviewListing, error) {
 		// open leaves out the outdated ones. Off because the contract lists all that are undecided; turn it on to list what can be accepted. Not
 		// measured; no journal entry.
 		Limit: q.pageSize(), Range: review.Everywhere, Author: q.Get("author"), OnlyOpen: q.flag("open"),
+		MarkNames: c.who.credential != nil,
 	}
 	if read.Range != nil {
 		listing.Range = review.Range(*read.Range)
@@ -194,7 +195,7 @@ func (s *server) decide(verdict review.Act) func(*call) error {
 		ctx, cancel := c.deadline()
 		defer cancel()
 		onlyOwn := c.who.credential != nil && c.who.credential.SuggestOnly
-		decided, err := s.node.Decide(ctx, node.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn})
+		decided, err := s.node.Decide(ctx, node.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
 		if err != nil {
 			return err
 		}

@@ -117,8 +117,7 @@ func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) 
 // A few bytes of a file make a comment on many characters, so only so many of those get a pin. One takes witnessBytes during the import.
 const mostWitnesses, witnessBytes = 200_000, 150
 
-// fromFile ends a marked name. A credential's has no space, or else ends with a parenthesis.
-const fromFile = " [Word]"
+const fromFile = review.FromFile
 
 func (im *importer) author(who revision) text.Author {
 	if im.markNames {

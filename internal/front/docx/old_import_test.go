@@ -2,6 +2,7 @@ package docx
 
 import (
 	"encoding/gob"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -126,9 +127,31 @@ func TestAnInsertionOfAnOldImportGoesBeforeOneThatWasAcceptedBeforeTheUpgrade(t 
 	o.find("within 15 days")
 }
 
-// With security on, it could pass for the colleague whose credential has that name.
-func TestBugTheAuthorOfAnOldImportHasNoMark(t *testing.T) {
+// With security on, it could otherwise pass for the colleague whose credential has that name.
+func TestTheAuthorOfAnOldImportIsMarkedWhenListedOrAccepted(t *testing.T) {
+	o := openOldImport(t)
+	d := o.Docs[0]
+	listedBy := func(author string) []*review.Suggestion {
+		page := review.Whole()
+		page.MarkNames = true
+		return review.TextOf(d, d.Version()).Suggestions(page, author)
+	}
+	o.want("how many the colleague has", len(listedBy("alice")), 0)
+	listed := listedBy("alice" + fromFile)
+	o.want("how many the file has", len(listed), 5)
+	o.Apply(0, structure.Edit{Pins: listed[3].RequestPins(review.Accepted, text.Author{Name: "partner"})})
+	decision := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true })
+	o.want("the decision", fmt.Sprint(decision.Verdict, " ", decision.Author.Name), "accepted alice"+fromFile)
+}
+
+func TestBugWordsOfAnOldImportThatWereAcceptedBeforeTheUpgradeHaveNoMark(t *testing.T) {
 	known.Bug(t, "known-8", `the author: got "alice"`)
 	o := openOldImport(t)
-	o.want("the author", o.suggestion("word-change:1").Author.Name, "alice"+fromFile)
+	d := o.Docs[0]
+	o.Apply(0, structure.Edit{Pins: o.suggestion("word-change:4").RequestPins(review.Accepted, text.Author{Name: "partner"})})
+	accepted := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true }).Edit
+	accepted.Seen, accepted.OfFormat8 = d.Version(), true
+	d.Apply(&accepted)
+	from, to := o.find("not ")
+	o.want("the author", d.Freeze().Passages(d.Version(), from, to)[0].Author.Name, "alice"+fromFile)
 }
