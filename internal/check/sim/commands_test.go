@@ -11,6 +11,7 @@ import (
 	index "quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -34,6 +35,8 @@ var commands = map[string]func(*scenario, command){
 	"read":    (*scenario).readText,
 	"ledger":  each((*scenario).ledger),
 	"history": each((*scenario).countHistory),
+
+	"legal-hold": each((*scenario).legalHold),
 
 	"reserve":   (*scenario).reserve,
 	"unreserve": (*scenario).unreserve,
@@ -238,6 +241,13 @@ func (s *scenario) slowest(c command) {
 	for _, name := range c.words {
 		s.say("%s: the longest wait was %v", name, s.waits[name].Truncate(20*time.Millisecond))
 		delete(s.waits, name)
+	}
+}
+
+func (s *scenario) legalHold(name string) {
+	a := s.call(s.named(name), scenarioDoc, &pendingRequest{request: &replica.LegalHold{Doc: scenarioDoc, Change: service.PlaceLegalHold}})
+	if a.Err != nil {
+		s.say("%s: legal hold refused: %s", name, a.Err.Code)
 	}
 }
 

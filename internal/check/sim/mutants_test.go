@@ -284,6 +284,7 @@ var mutants = []mutant{
 	one("history-reads-the-newest-words", "core/history/indexer.go", "x.text.Slice(e.Base, p.At,", "x.text.Slice(before, p.At,"),
 	one("history-before-it-is-indexed", "core/service/history.go", "s.history.Has(d, *c.atLeast)\n", "s.history.Has(d, mesh.Vector{})\nc.atLeast = new(mesh.Vector{})\n"),
 	one("history-expires-logged-payloads", "core/document/expire.go", "return c.Logged[", "return false && c.Logged["),
+	one("bug-history-expires-while-cut-off", "core/service/service.go", "s.earliestWall.Add(-staleness)", "s.earliestWall.Add(0*staleness)"),
 	one("bug-history-dated-by-a-slow-clock", "core/replica/replica.go", "r.clock.LatestWall", "r.clock.Wall"),
 	one("history-purges-too-soon", "core/document/past.go", "t.Settle(s.Watermark)", "t.Settle(s.From)"),
 	one("erase-hold-before-stable", "core/document/legal_hold.go", "placed <= stable[site]", "(placed <= stable[site] || true)"),

@@ -38,8 +38,8 @@ type Config struct {
 // Clock is one reading of the clocks.
 type Clock struct {
 	Now           mesh.Instant
-	Wall          time.Time
-	WallConfirmed bool // both other sites' clocks are at least as late
+	Wall          time.Time // every legal hold that was acknowledged by then is applied
+	WallConfirmed bool      // both other sites' clocks are at least as late
 }
 
 // Keeper keeps the indexes of one shard's documents. It is for one goroutine.

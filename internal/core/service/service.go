@@ -251,10 +251,17 @@ func (s *Service) Serve(tick bool) {
 		s.retry()
 	}
 	s.decide(tick)
-	s.history.Advance(s.state.Docs, history.Clock{Now: s.now(), Wall: s.earliestWall, WallConfirmed: !s.earliestWall.IsZero()}, tick)
+	s.history.Advance(s.state.Docs, s.historyClock(), tick)
 	if tick {
 		s.expireLogged()
 	}
+}
+
+// historyClock stands still while the replica is stale, so that no history expires under a legal hold that it has not heard of.
+func (s *Service) historyClock() history.Clock {
+	freshAt := s.config.Log.FreshAt()
+	staleness := max(s.now().Sub(freshAt), 0)
+	return history.Clock{Now: s.now(), Wall: s.earliestWall.Add(-staleness), WallConfirmed: !s.earliestWall.IsZero() && freshAt != 0}
 }
 
 // noteServing finds the moment at which the replica begins to serve. Its site may already have shown or acknowledged all that is applied by then,
