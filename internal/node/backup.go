@@ -40,6 +40,9 @@ func (n *Node) CopyDisk(ctx context.Context, w io.Writer) error {
 	if !n.Ready() || !n.policy.Complete() {
 		return problem.New(problem.Recovering, "this node is starting or stopping, so a copy of its disk may not be a full one: ask again")
 	}
+	if err := n.awaitAuditLog(ctx); err != nil {
+		return err
+	}
 	parts := everywhere(ctx, n, methodOpenCopy, func(shards placement.Set) copyOf { return copyOf{Shards: shards} })
 	own, err := n.openCopyHere(ctx, copyOf{OwnRecords: true})
 	parts = append(parts, part[uint64]{answer: own, err: err})
@@ -56,6 +59,12 @@ func (n *Node) CopyDisk(ctx context.Context, w io.Writer) error {
 		}
 	}
 	return n.archive(ctx, parts, w)
+}
+
+func (n *Node) awaitAuditLog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	return n.audit.AwaitCaughtUp(ctx)
 }
 
 // archive has the nodes take turns, so that no copy is left unread for long.

@@ -25,7 +25,8 @@ type Status struct {
 	Sites   []string      `json:"sites"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
-	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, and none is moving.
+	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving,
+	// and this node has fetched the audit log.
 	Backfilled bool `json:"backfilled"`
 	// Memory and Disk are those of the node that answers.
 	Memory MemoryStatus `json:"memory"`
@@ -87,7 +88,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	layout := n.directory.Layout()
-	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: true}
+	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.CaughtUp()}
 	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
 	s.Clocks = describeClocks(n.clockOffsets())
 	for shard := range placement.All.Each() {

@@ -2,6 +2,7 @@
 
 ## How it showed
 Found by a tester of the operator's tools. For any time before a document's first edit on the new build, the text was "", with 200. `earlier --restore` then emptied the contract.
+The same tester then showed it with no upgrade, for a time whose history had expired. That needed only the second part of the fix.
 
 ## Cause
 Converted edits have no entry and no time ([operator-7](operator-7.md)). With no entry before the time, the answer was the version before all edits.

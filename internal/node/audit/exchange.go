@@ -60,14 +60,15 @@ func (l *Log) askNext() {
 	hasRemote := slices.ContainsFunc(peers, func(p Peer) bool { return p.Remote })
 	if len(unheard) > 0 {
 		peers = unheard
-	} else if hasRemote && !l.isCaughtUp() {
+	} else if hasRemote && !l.CaughtUp() {
 		close(l.caughtUp)
 	}
 	l.asks++
 	l.ask(peers[l.asks%len(peers)].Name)
 }
 
-func (l *Log) isCaughtUp() bool {
+// CaughtUp reports whether this process has fetched what the other nodes had.
+func (l *Log) CaughtUp() bool {
 	select {
 	case <-l.caughtUp:
 		return true

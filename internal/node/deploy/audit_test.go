@@ -69,3 +69,28 @@ func TestAuditLogOutlastsACutAndALostDisk(t *testing.T) {
 		t.Errorf("on an empty disk, %s answers with %q", wiped, auditAt(wiped))
 	}
 }
+
+func TestASiteThatSaysItHoldsAFullCopyHasTheAuditLog(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Config{Delays: &lab.Delays{}})
+	wiped := c.Nodes[0]
+	only := must(client.New(client.Config{URLs: []string{wiped.URL}}))
+	defer only.Close()
+	must(only.Create(t.Context(), "lease"))
+	must(0, wiped.Stop())
+	must(0, wiped.Wipe())
+	must(0, wiped.Start())
+	for status, end := (struct{ Backfilled bool }{}), time.Now().Add(time.Minute); !status.Backfilled; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the site is not refilled")
+		}
+		if response, err := http.Get(wiped.URL + "/v1/cluster"); err == nil {
+			_ = json.NewDecoder(response.Body).Decode(&status)
+			response.Body.Close()
+		}
+	}
+	c.Isolate(lab.Group{wiped}, lab.Reset)
+	if acts := auditAt(wiped); !slices.Contains(acts, wiped.Site+" (anonymous) create lease") {
+		t.Errorf("its audit log is %q", acts)
+	}
+}
