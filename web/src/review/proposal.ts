@@ -13,9 +13,18 @@ export function disturbs(change: Change, suggested: Range): boolean {
   return suggested.from === suggested.to ? touches(change, suggested) : change.from < suggested.to && suggested.from < change.to;
 }
 
-/** Takes in a change that the person meant for the text, and that touches the suggestion. */
+/** Whether words are typed over all that the suggestion strikes through. */
+const retypes = (typed: Change, { from, to }: Range) => typed.insert !== "" && from < to && typed.from <= from && to <= typed.to;
+
+/** Whether words are typed before the suggestion's new ones. */
+export function precedes(typed: Change, suggested: Change): boolean {
+  const isBefore = typed.from <= suggested.from && typed.from < suggested.to && typed.to <= suggested.to;
+  return typed.insert !== "" && suggested.insert !== "" && isBefore && !retypes(typed, suggested);
+}
+
+/** Takes in a change that the person meant for the text, and that touches the suggestion without preceding it. */
 export function extend(suggested: Change, typed: Change): Change {
-  const coversNewWords = typed.from < suggested.to && suggested.to < typed.to;
+  const coversNewWords = (typed.from < suggested.to && suggested.to < typed.to) || retypes(typed, suggested);
   return {
     from: Math.min(suggested.from, typed.from),
     to: Math.max(suggested.to, typed.to),

@@ -2,7 +2,7 @@ import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
 import { moveRange, type Range } from "../view/positions";
 import type { Outbox, Outgoing } from "./outbox";
-import { acceptedAt, disturbs, extend, isEmpty, remainder, shorten, touches } from "./proposal";
+import { acceptedAt, disturbs, extend, isEmpty, precedes, remainder, shorten, touches } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
 const pauseMs = 2500;
@@ -36,6 +36,8 @@ export interface SuggestingHost {
 /** Suggest mode: it takes the person's typing, and gathers what is typed at one place into one suggestion. */
 export class Suggesting {
   private open?: Proposal;
+  /** What has been typed at the start of a suggestion since the cursor came there. */
+  private front = "";
   private sent: Proposal[] = [];
   /** Suggestions that are being replaced or taken back, and so are no longer drawn. */
   private withdrawn = new Set<string>();
@@ -102,6 +104,7 @@ export class Suggesting {
   private noteSelection(selection: Range): void {
     if (this.open && !touches(selection, this.open.changes[0])) this.close();
     const own = this.ownAt(selection)?.changes[0];
+    if (own?.from !== selection.from || selection.from !== selection.to) this.front = "";
     this.beforeCursor = own?.to === selection.from && own.to === selection.to ? own : undefined;
   }
 
@@ -116,16 +119,38 @@ export class Suggesting {
       this.close();
     } else if (!backspace || !this.takeBack("character")) {
       const proposal = this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
-      const longer = extend(proposal.changes[0], change);
-      this.update(proposal, [longer], backspace ? change.from : longer.to);
+      const [suggested] = proposal.changes;
+      if (precedes(change, suggested)) {
+        const earlier = this.frontOf(suggested);
+        this.replaceFront(proposal, change.from, earlier + change.insert);
+      } else {
+        const longer = extend(suggested, change);
+        this.update(proposal, [longer], backspace ? change.from : longer.to);
+      }
     }
     return true;
   }
 
-  /** Backspace, just after the new words of a suggestion of the person's. Reports whether the cursor was there. */
+  private frontOf(suggested: Change): string {
+    return suggested.insert.startsWith(this.front) ? this.front : "";
+  }
+
+  /** The cursor stays before the suggestion, so that the next key goes on from these words. */
+  private replaceFront(proposal: Proposal, from: number, front: string): void {
+    const [suggested] = proposal.changes;
+    this.update(proposal, [{ from, to: suggested.to, insert: front + suggested.insert.slice(this.frontOf(suggested).length) }], from);
+    this.front = front;
+  }
+
+  /** Backspace, just after new words of a suggestion of the person's. Reports whether the cursor was there. */
   private takeBack(unit: "character" | "word"): boolean {
     const { selection } = this.editor.view;
     const own = this.on && selection.from === selection.to && this.ownAt(selection);
+    const front = own && this.frontOf(own.changes[0]);
+    if (front) {
+      this.replaceFront(this.resume(own)!, selection.from, shorten({ ...selection, insert: front }, unit).insert);
+      return true;
+    }
     if (!own || own.changes[0].to !== selection.to || own.changes[0].insert === "") return false;
     this.update(this.resume(own)!, [shorten(own.changes[0], unit)], selection.to);
     return true;

@@ -111,7 +111,8 @@ class Reader {
     return { ...format, list: this.chooseList(this.lists.at(-1)!.tagName === "UL", source), level: Math.min(this.lists.length - 1, 8) };
   }
 
-  private table({ rows }: HTMLTableElement, format: TextFormat): void {
+  private table({ caption, rows }: HTMLTableElement, format: TextFormat): void {
+    if (caption) this.block(caption, format);
     this.endParagraph();
     const from = this.text.length;
     const grid = toGrid([...rows]);
