@@ -48,7 +48,7 @@ func editDoc(ctx context.Context, c *client.Client, doc string, r client.Replace
 			"in a newer text the same offsets may be someone else's words")
 	}
 	if r.Base == "" {
-		now, err := c.Read(ctx, doc, client.ReadOptions{Range: &client.Range{}})
+		now, err := c.Read(ctx, doc, client.ReadOptions{Range: &client.Range{}, Fresh: true})
 		if err != nil {
 			return err
 		}

@@ -134,11 +134,11 @@ func TestAnImportThatIsRunAgainAddsNothingTwice(test *testing.T) {
 	test.Parallel()
 	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
 	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
-	text := strings.Repeat("a", editRoom) + "The end.\n"
+	text := strings.Repeat("a", editRoom+5000) + "The end.\n"
 	t.write("lease.txt", text)
-	// The second time, the same file goes into a document that has had it before.
-	for range 2 {
-		paused, wake := t.holdBack(nodes[0], "/edits", 2)
+	// After the first time, the same file goes into a document that has had it before.
+	for _, nth := range []int32{3, 3, 2, 1} {
+		paused, wake := t.holdBack(nodes[0], "/edits", nth)
 		t.refuses("400", "import", "lease", "lease.txt", "--url", paused)
 		t.says("characters", "import", "lease", "lease.txt")
 		wake()

@@ -105,7 +105,7 @@ func completeText(ctx context.Context, c *client.Client, doc, text string) (vers
 	tries := map[int]int{}
 	w := rewriter{client: c, doc: doc, onlyNew: true, nextID: func(rest string) string {
 		tries[len(rest)]++
-		return fmt.Sprintf("%s-%d:%d", writer, len(rest), tries[len(rest)])
+		return fmt.Sprintf("%s:%d", writer, 100*len(rest)+tries[len(rest)])
 	}}
 	for {
 		seen, err := c.Read(ctx, doc, client.ReadOptions{Fresh: true})
@@ -115,8 +115,13 @@ func completeText(ctx context.Context, c *client.Client, doc, text string) (vers
 		if !strings.HasPrefix(text, seen.Text) {
 			return "", errOtherText
 		}
-		if err := w.rewrite(ctx, seen, text); !errors.Is(err, errIDTaken) {
-			return w.version, err
+		if seen.Text == "" && text != "" {
+			err = w.begin(ctx, seen.Version, text)
+		} else if err = w.rewrite(ctx, seen, text); err == nil {
+			return w.version, nil
+		}
+		if err != nil && !errors.Is(err, errIDTaken) {
+			return "", err
 		}
 	}
 }
@@ -163,6 +168,22 @@ type rewriter struct {
 
 var errIDTaken = errors.New("the edit's ID is taken")
 
+// begin puts the start of a text into an empty document, unless another import gets there first. It is short, since the loser's stays as an outdated suggestion.
+func (w *rewriter) begin(ctx context.Context, base, text string) error {
+	const length = 1000
+	start := clause.Head(text, length)
+	_, err := w.edit(ctx, client.Edit{ID: w.nextID(text[len(start):]), Base: base, Mode: client.IfUnchanged, Patches: []client.Patch{{Insert: start}}})
+	return err
+}
+
+func (w *rewriter) edit(ctx context.Context, edit client.Edit) (client.Ack, error) {
+	ack, err := w.client.Edit(ctx, w.doc, edit)
+	if refusal, refused := errors.AsType[*client.Error](err); w.onlyNew && (ack.Duplicate || refused && refusal.Code == client.IDReused) {
+		return ack, errIDTaken
+	}
+	return ack, err
+}
+
 // rewrite bases every deletion on seen, so it cannot touch what others have written since.
 func (w *rewriter) rewrite(ctx context.Context, seen client.Document, text string) error {
 	w.version = seen.Version
@@ -206,10 +227,7 @@ func fitPatches(changes []redline.Change) (patches []client.Patch, rest string) 
 func (w *rewriter) send(ctx context.Context, base string, patches []client.Patch, rest string) error {
 	for {
 		edit := client.Edit{ID: w.nextID(rest), Base: base, Patches: patches}
-		ack, err := w.client.Edit(ctx, w.doc, edit)
-		if refusal, refused := errors.AsType[*client.Error](err); w.onlyNew && (ack.Duplicate || refused && refusal.Code == client.IDReused) {
-			return errIDTaken
-		}
+		ack, err := w.edit(ctx, edit)
 		if err != nil {
 			return err
 		}

@@ -155,7 +155,7 @@ func init() {
 
 func addComment(ctx context.Context, c *client.Client, doc, on string, comment client.NewComment) error {
 	if on != "" {
-		found, err := c.Search(ctx, doc, on, client.SearchOptions{MatchCase: true, Limit: 2})
+		found, err := c.Search(ctx, doc, on, client.SearchOptions{ReadOptions: client.ReadOptions{Fresh: true}, MatchCase: true, Limit: 2})
 		if err != nil {
 			return err
 		}

@@ -98,3 +98,19 @@ func TestAZipIsNeverTakenAtACutOffSite(test *testing.T) {
 		}
 	}
 }
+
+func TestAnEditWithoutABaseQuotesTheNewestText(test *testing.T) {
+	test.Parallel()
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}})
+	nodes := cluster.Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
+	t.write("lease.txt", "Pay within 30 days.\n")
+	t.says("", "import", "lease", "lease.txt")
+	t.at(nodes[0]).says("30 days", "read", "lease", "--fresh")
+	cluster.Isolate(nodes[:1], lab.Silent)
+	t.says("", "edit", "lease", "--old", "30", "--new", "45")
+
+	near := t.with("QUILLMESH_URL=" + strings.Join(nodes.URLs(), ","))
+	near.refuses("no_match", "edit", "lease", "--old", "30", "--new", "60", "--timeout", "1m")
+	near.refuses("exactly once", "comment", "lease", "--on", "30", "Too short.", "--timeout", "1m")
+}
