@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -109,8 +110,10 @@ func TestAnEditThatIsOutdatedFails(test *testing.T) {
 }
 
 // holdBack passes requests on to a node, but for the nth whose path has this ending. It keeps that one, as a paused node would, until deliver is called.
-func (t terminal) holdBack(n *lab.Node, ending string, nth int32) (url string, deliver func()) {
-	node := &httputil.ReverseProxy{Director: func(r *http.Request) { r.URL.Scheme, r.URL.Host = "http", strings.TrimPrefix(n.URL, "http://") }}
+func (t terminal) holdBack(n *lab.Node, ending string, nth int32) (through string, deliver func()) {
+	address, err := url.Parse(n.URL)
+	t.check(err)
+	node := httputil.NewSingleHostReverseProxy(address)
 	var count atomic.Int32
 	held := make(chan *http.Request, 1)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
