@@ -44,15 +44,29 @@ The conflicts were the same before and after. In the last case, an edit of the f
 The first command was then run once more, on a contract of about 450,000 edits, with the other cores busy. The site was identical after 2.9 and 3.3 s when it was behind, and 3.0 s when wiped.
 Counted from a reset it took 3.3 s, and 5.5 s when wiped. So on a link of 25 MB/s, while Peak goes on, the 3 s are still missed: see [stalls-4](stalls-4.md).
 
+## A bound on the replay
+The search is as slow as it was, but fewer edits are left to replay. [Images are put off for 3 s at most](late-load.md), and each leaf that a search reads now counts as 4 µs of `Manifest.Replay`.
+`bench catch-up` was run once for each row, at 25 MB/s without TLS, on a contract of 140,000 edits, while Peak went on. The machine was crowded. For the first two, a scratch build renamed the authors.
+
+| seconds | stale disk | wiped | stale, from a reset | wiped, from a reset | longest replay |
+| --- | --- | --- | --- | --- | --- |
+| one author, and another for one edit in 5,000; leaves not counted | 2.5 | 2.9 | 3.7 | 3.5 | 1.0 |
+| the same, with leaves counted | 2.0 | 3.1 | 2.5 | 3.9 | 1.1 |
+| each writer its own author, with leaves counted | 1.9 | 2.7 | 2.4 | 2.8 | 0.7 |
+
+So the replay is about a second, where it had been up to 7, and **the 3 s are still missed at times**. The first two rows do not show a gain from counting leaves:
+on that machine such merges took over 200 µs, and so were counted already. It is for those of 50 to 200 µs, which were not.
+
 ## Tests
-`TestAnImageKeepsThatItsLastPatchesHaveOneAuthor`. `TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase` shows what is left: such a search makes an edit tens of times slower.
+`TestASearchForRivalsCountsTowardsTheNextImage`. `TestAnImageKeepsThatItsLastPatchesHaveOneAuthor`. `TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase` shows what is left: such a search makes an edit tens of times slower.
 
 ## Cost
 Reading an image looks at the records of its last author's patches once more.
+Counting leaves brings more images. With many authors at Peak, a new contract got one every 4.5 s in its first minute, for one in 8 s. Later the leaves added a twentieth to the estimate.
 
 ## Tried and failed
 Finding the straddled patches from the leaves between an edit's ends, with no search. It was exact, but the same edits have deleted neighbours, and made the same search for those: 105 µs for 99.
-Not tried: counting all the time of merges in `Manifest.Replay`, which brings more images.
+Counting all the time of merges in `Manifest.Replay`. An ordinary edit took 45 to 80 µs to merge as it came, and 15 to 30 to replay, so every busy document would get three times as many images.
 
 ## Independent check
 The text's random histories and its tests of conflicts were run with the old search beside the new, and with a look at the unseen patches whenever a search was spared. No rival was missed.

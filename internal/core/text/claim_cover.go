@@ -130,6 +130,9 @@ type coverSearch struct {
 	bases   map[patchID]mesh.Vector
 }
 
+// LeavesSearched counts the leaves that merges have read in those searches. Nothing in an edit foretells that work, and a replay must do it again.
+func (d *Doc) LeavesSearched() int { return d.searched }
+
 // reaching holds patches that claim something before some place. Those that also close before it have that flag.
 type reaching map[patchID]claimant
 
@@ -189,6 +192,7 @@ func (s *coverSearch) advance(to address) {
 	for a := to; a != s.leaf && passed <= s.reach; {
 		a = s.preceding(a)
 		l := s.leafAt(a)
+		s.searched++
 		s.gatherCrossing(open, l)
 		passed = s.passed(passed, l, len(l.segments))
 	}

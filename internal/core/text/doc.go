@@ -55,6 +55,7 @@ type Doc struct {
 	weight        weight
 	limits        *limits
 	lengths       *lengths // nil unless the window is very long
+	searched      int      // see LeavesSearched
 
 	stopped func() error // see Unless
 }
