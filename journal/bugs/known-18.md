@@ -34,7 +34,13 @@ With 32 witnesses the answer was exact only up to 34 characters, and never for a
 The witnesses of comments that overlap are read once, and a page of comments stops reading at the end of its last. Older comments read as before.
 
 Tests: `TestALongCommentKnowsItsOwnCharacters`, `TestCommentsThatOverlapLoseTheirWordsOneByOne` and `TestAnImportedCommentKnowsItsOwnCharacters` (docx).
-It costs about 17 bytes of memory for each commented character, and the comment is admitted as an edit with that many pins.
+It costs about 18 bytes of memory for each commented character, and the comment is admitted as an edit with that many pins. Comments on the very same words slow the edits there. In one run on a crowded machine:
+
+| comments | an edit among them | the same, while a reader holds the text | listing them |
+| --- | --- | --- | --- |
+| 100 on 200 characters | 0.03 ms | 0.2 ms | 1 ms |
+| 100 on 2,000 | 0.2 ms | 4 ms | 7 ms |
+| 1,000 on 2,000 | 2 ms | 39 ms | 137 ms |
 
 ## What is left
 For a longer comment, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestBugAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
