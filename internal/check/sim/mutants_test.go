@@ -84,7 +84,7 @@ var mutants = []mutant{
 	one("restored-disks-are-unmarked", "core/replica/keys.go", "hard.MarkOld()", ""),
 	one("old-disk-by-its-votes-only", "core/view/old_disks.go", "s.Promised.Less(other.View) || ", ""),
 	one("old-disk-by-its-promise-only", "core/view/old_disks.go", "sameView && !s", "false && sameView && !s"),
-	one("old-disk-is-not-written-down", "core/view/old_disks.go", "m.state.MarkOld()", ""),
+	one("old-disk-is-not-written-down", "core/view/old_disks.go", "m.state.MarkOld()\n\t\tm.save(nil)", ""),
 	one("a-promise-makes-up-for-an-old-disk", "core/view/old_disks.go", " || view.Less(h.Rejoined)", ""),
 	one("a-voter-waits-for-old-disks", "core/view/old_disks.go", "!votedForAll && ", "(true || votedForAll) && "),
 	one("damage-is-made-good-by-any-log", "core/view/damage.go", " && m.config.Logs.Held().Includes(owed.Held)", ""),

@@ -88,3 +88,14 @@ func TestAProbeWaitsForThisSitesOwnDecision(t *testing.T) {
 		t.Error("it waits for more than the decision")
 	}
 }
+
+func TestAProbeWaitsForTheProbedSitesDecision(t *testing.T) {
+	tracker := New(0)
+	tracker.Probed(1, sentAt, Tally{}, Tally{Voted: mesh.Vector{0, 3}, Decided: 2})
+	if tracker.Applied(mesh.Vector{0, 1}); tracker.FreshAt() == sentAt {
+		t.Error("it is fresh without the decision")
+	}
+	if tracker.Applied(mesh.Vector{0, 2}); tracker.FreshAt() != sentAt {
+		t.Error("it waits for more than the decision")
+	}
+}

@@ -156,3 +156,18 @@ func TestLoweringsAmidRestoresAndWrongClocksOverspendNoDate(t *testing.T) {
 		}
 	}
 }
+
+// A site may report a day before it has applied a lowering of the limit that was made on an earlier one.
+func TestAfterARewindOnlyTheOwnersChangeBeginsADay(t *testing.T) {
+	today := rewoundEvening(t).today()
+	b := NewBoard(0, modelLimit)
+	report := &b.reports[Address{LimitShard, 0}.index()]
+	report.seq, report.Day, report.limitDay = 1, today, today-1
+	if _, awaited := b.awaitedLimit(today); !awaited {
+		t.Error("a report that lacks the day's first change begins it")
+	}
+	report.limitDay = today
+	if _, awaited := b.awaitedLimit(today); awaited {
+		t.Error("a report that has it does not")
+	}
+}

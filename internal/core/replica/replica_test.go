@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
@@ -50,5 +53,47 @@ func TestASnapshotWaitsForAWriteThatWasPutOff(t *testing.T) {
 	r.logs.Write(1)
 	if r.installSnapshot(); len(r.out.Jobs) != 1 {
 		t.Errorf("with all written, it has begun %d writes", len(r.out.Jobs))
+	}
+}
+
+// History expires by these dates, so one slow clock must not make it look old.
+func TestHistoryIsDatedByTheFastestClock(t *testing.T) {
+	r := must(Open(configOn(kvtest.NewDisk())))
+	now := time.Unix(1e9, 0)
+	r.begin(Clock{Now: 1, Wall: now.Add(-time.Hour), LatestWall: now})
+	if got := r.documentTime().Wall; !got.Equal(now) {
+		t.Errorf("it is dated %v, and not %v", got, now)
+	}
+}
+
+// Another site may acknowledge a decision of its predecessor's, and a prober must then wait for that.
+func TestASuccessorTellsOfItsPredecessorsLastDecision(t *testing.T) {
+	config := configOn(kvtest.NewDisk())
+	config.Learner = true
+	r := must(Open(config))
+	r.view.Promote(&view.Handoff{State: view.State{Installed: view.Ballot{Round: 1}}, Decided: 7})
+	if r.succeed(); r.progress().Decided != 7 {
+		t.Errorf("it tells of decision %d", r.progress().Decided)
+	}
+}
+
+func TestAnEarlyDecisionBecomesANoOpWithItsRequest(t *testing.T) {
+	r := must(Open(configOn(kvtest.NewDisk())))
+	hold := func(site mesh.Site, id string, content uint64) {
+		e := &entry.Entry{Kind: entry.Edit, Doc: "d"}
+		e.Edit.ID, e.Edit.Key = id, content<<32|content
+		r.logs.Append(site, slot{Data: e.Encode(), Entry: e})
+		r.state.ReserveID(e, site, r.logs.Held()[site])
+	}
+	hold(1, "bot:1", 1)
+	hold(2, "bot:1", 2)
+	hold(2, review.VerdictID(review.Accepted, "bot:1"), 3)
+
+	proposal := &view.Proposal{Ballot: view.Ballot{Round: 1}, Members: mesh.Everyone}
+	proposal.Fingerprints[0].Incarnation = r.view.Shown().Incarnation
+	r.view.Promise(proposal, false)
+	r.view.Receive(1, &view.Promises{Proposal: proposal, From: mesh.SiteSetOf(1), Of: [mesh.Sites]view.Promise{1: {Held: r.logs.Held()}}})
+	if got := r.resolveIDConflicts(r.logs.Held()); !slices.Equal(got, []shardlog.Dot{{Site: 2, Seq: 1}, {Site: 2, Seq: 2}}) {
+		t.Errorf("the no-ops are %v", got)
 	}
 }

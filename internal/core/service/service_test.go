@@ -32,6 +32,7 @@ type rig struct {
 	clock    mesh.Instant
 	lag      time.Duration // of FreshAt
 	serving  bool
+	writable bool // usually not, so that the account does not steer
 	cutOff   bool
 	replaced bool // it follows a view that it has not installed
 	changing bool // its view may yet change
@@ -40,7 +41,7 @@ type rig struct {
 }
 
 func (r *rig) Serving() bool                         { return r.serving }
-func (r *rig) Writable() bool                        { return false } // so that the account does not steer
+func (r *rig) Writable() bool                        { return r.writable }
 func (r *rig) Unwritable() (*problem.Error, bool)    { return nil, false }
 func (r *rig) MaySpeculate() bool                    { return false }
 func (r *rig) SpeculationCovers(pool.Op) bool        { return false }
@@ -449,5 +450,27 @@ func TestStaleSiteLogsNoEditOrHoldForADocumentThatMayBeErased(t *testing.T) {
 		if got := r.answers[tag]; got.Err != errErased {
 			t.Errorf("the %s got %+v", tag, got)
 		}
+	}
+}
+
+// Until its request is applied, nothing else tells the decider that those words are about to change.
+func TestAnEarlyDecisionIsRememberedBeforeItsRequestIsApplied(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.insert("w:1", "one two three")
+	r.ask(&Read{Doc: "lease"})
+	d := r.state.Docs.Get("lease")
+	words, _ := r.state.Docs.Text(d, d.Version())
+	decidesEarly := func(id string) bool {
+		guards := review.TextOf(words, d.Version()).Guards([]text.Patch{{At: 4, Delete: 3, Insert: id}})
+		s := review.Suggestion{ID: id, Mode: review.IfUnchanged, Base: d.Version(), Guards: guards}
+		_, decided := r.pipelineOf("lease", d).DecideEarly(words, &text.Edit{Base: d.Version(), Pins: s.Pins()}, 100)
+		return decided
+	}
+	r.writable = true
+	if !r.mayDecide() || !decidesEarly("bot:1") {
+		t.Fatal("the first rewrite is not decided")
+	}
+	if r.decide(true); decidesEarly("bot:2") {
+		t.Error("its rival is accepted too")
 	}
 }

@@ -132,3 +132,33 @@ func TestALearnerDoesNotSucceedToAViewThatItHasNotEntered(t *testing.T) {
 		t.Error("it inherits votes for entries that it may not hold")
 	}
 }
+
+// That would fence the incarnation which it is about to become.
+func TestNobodyProposesAViewWithALearner(t *testing.T) {
+	k := founded(t)
+	k.start(a, HardState{}, View{}, true)
+	k.run(time.Second)
+	if k.sites[b].statesAreCurrent(mesh.Everyone) {
+		t.Error("a proposal could register the learner")
+	}
+}
+
+// One site would refuse such a proposal after the other had promised, and so had stopped acknowledging.
+func TestASiteThatWakesDoesNotProposeOnAnAnswerFromBeforeItWasDropped(t *testing.T) {
+	k := founded(t)
+	s, old := k.sites[c], k.answers[a]
+	s.paused = true
+	k.expectView(11*time.Second, mesh.SiteSetOf(a, b))
+	k.run(time.Second)
+	s.health.SetTime(k.now)
+	k.answers[a] = old
+	k.probe(s, a)
+	k.probe(s, b)
+	if s.statesAreCurrent(mesh.Everyone) {
+		t.Error("it would use the old answer")
+	}
+	k.run(2 * step)
+	if k.probe(s, a); !s.statesAreCurrent(mesh.Everyone) {
+		t.Error("it would not use a new one")
+	}
+}

@@ -1,0 +1,52 @@
+package document
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// unstable is a rig's position, if no other site has said what it has applied.
+type unstable struct{ *rig }
+
+func (unstable) Stable() mesh.Vector { return mesh.Vector{} }
+
+// Another site may still make versions that lack some of the last candidate, and the next must include those.
+func TestACandidateWaitsUntilTheLastIsStable(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.tuning.CandidateEdits = 1
+	r.apply("d", "w:1", text.Patch{Insert: "a"})
+	d := r.Get("d")
+	before := len(d.window.candidates)
+	r.clock.Instant = r.clock.Instant.Add(time.Minute)
+	r.SetTime(r.clock)
+	d.window.notedAt = r.applied
+
+	r.Apply(d, r.edit("d", "w:2", text.Patch{Insert: "b"}), nil, unstable{r})
+	if got := len(d.window.candidates); got != before {
+		t.Fatalf("it has %d candidates, and had %d", got, before)
+	}
+	r.apply("d", "w:3", text.Patch{Insert: "c"})
+	if got := len(d.window.candidates); got != before+1 {
+		t.Errorf("once the last is stable it has %d candidates, and had %d", got, before)
+	}
+}
+
+func TestEverySitesPromiseBindsAndOnlyAllTogetherPurge(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("d", "w:1", text.Patch{Insert: "a"})
+	d := r.Get("d")
+	first := d.Version()
+	r.apply("d", "w:2", text.Patch{Insert: "b"})
+	second := d.Version()
+
+	r.ApplyPromise(d, 1, first, mesh.Everyone, r)
+	if d.Admits(mesh.Vector{}) || !d.Admits(first) || d.Watermark() != (mesh.Vector{}) {
+		t.Errorf("after another site's promise, it admits an older base: %v, and its watermark is %v", d.Admits(mesh.Vector{}), d.Watermark())
+	}
+	if d.PromiseLogged(second); d.Admits(first) {
+		t.Error("its own promise does not bind until it is applied")
+	}
+}
