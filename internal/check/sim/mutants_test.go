@@ -196,7 +196,7 @@ var mutants = []mutant{
 	one("outranked-while-the-hold-is-passed", "core/pool/admit.go", "case p.elsewhere:", "case p.elsewhere && !a.outranked(v, day):"),
 	one("429-for-a-slow-pass", "core/service/tokens.go", "return errNotPassed", "return errNoHeadroom"),
 	one("hold-made-by-a-late-clock", "core/pool/admit.go", "v.WallLag + req.TTL", "req.TTL"),
-	one("first-copy-of-a-hold-counts", "core/pool/holds.go", "last == nil || c.expires > last.expires", "last == nil"),
+	one("first-copy-of-a-hold-counts", "core/pool/holds.go", "cmp.Compare(b.expires, a.expires), ", ""),
 	one("expiry-closes-every-copy", "core/pool/holds.go", "Op{kind: opDiscard, Day", "Op{kind: map[bool]opKind{false: opDiscard, true: opRelease}[c.expires <= t.Wall.UnixMilli()], at: t.Wall.UnixMilli(), Day"),
 
 	// Model calls and budgets.

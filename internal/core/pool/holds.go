@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -53,6 +54,7 @@ const closedFor = 30_000
 
 // holds are a book's reservations for its open day. A request that is retried
 // at several sites may make a copy at each; all but one are then discarded.
+// If different requests did so, a smaller copy that outlasts the largest is kept to follow it.
 //
 // No operation but encoding visits every hold, and the trees are copied on write, so a clone is cheap.
 type holds struct {
@@ -86,7 +88,7 @@ type holdCopy struct {
 	expires int64     // Unix ms.
 	keeper  mesh.Site // Only its agent's log may close or pass this copy.
 
-	discardAt int64 // Its expiry, or atOnce if it is not the copy that counts.
+	discardAt int64 // Its expiry, or atOnce if it is not needed.
 }
 
 const atOnce = math.MinInt64
@@ -190,14 +192,12 @@ func (h *holds) unlist(c *holdCopy) {
 	h.usage.add(c.holder, c.keeper, Usage{-1, -c.tokens})
 }
 
-// reschedule sets when each copy of a hold is to be discarded, after a change to which of them counts.
+// reschedule sets when each copy of a hold is to be discarded, after a change to which of them are needed.
 func (h *holds) reschedule(id string) {
-	copies := h.copies(id)
-	counts := h.counting(copies)
-	for _, c := range copies {
+	for _, c := range h.copies(id) {
 		scheduled := *c
 		scheduled.discardAt = atOnce
-		if c == counts {
+		if h.needs(c) {
 			scheduled.discardAt = c.expires
 		}
 		if scheduled != *c {
@@ -235,20 +235,24 @@ func (h *holds) copies(id string) (copies []*holdCopy) {
 	return copies
 }
 
-// find returns the copy that counts, or nil if there is none or the ID is closed. That is the
-// last to expire, since the client may have been told of any, and then the lowest site's.
-func (h *holds) find(id string) *holdCopy { return h.counting(h.copies(id)) }
-
-func (h *holds) counting(copies []*holdCopy) (last *holdCopy) {
-	for _, c := range copies {
-		if last == nil || c.expires > last.expires {
-			last = c
-		}
-	}
-	if last == nil || h.isClosed(last.id) {
+// find returns the copy that counts, or nil if there is none or the ID is closed.
+func (h *holds) find(id string) *holdCopy {
+	copies := h.copies(id)
+	if len(copies) == 0 || h.isClosed(id) {
 		return nil
 	}
-	return last
+	return slices.MinFunc(copies, byPrecedence)
+}
+
+// byPrecedence puts the largest copy first, then the last to expire, and then the lowest site's.
+func byPrecedence(a, b *holdCopy) int {
+	return cmp.Or(cmp.Compare(b.tokens, a.tokens), cmp.Compare(b.expires, a.expires), cmp.Compare(a.maker, b.maker))
+}
+
+// needs reports whether a copy promises something that no other does, since the client may have been told of any.
+func (h *holds) needs(c *holdCopy) bool {
+	covers := func(other *holdCopy) bool { return byPrecedence(other, c) < 0 && other.expires >= c.expires }
+	return !h.isClosed(c.id) && !slices.ContainsFunc(h.copies(c.id), covers)
 }
 
 // findHold is holds.find, as of a day that is not before the book's.
@@ -314,7 +318,7 @@ func (l *HoldList) After(id string) iter.Seq[Hold] {
 func (l *HoldList) reservationsAfter(id string) iter.Seq[Hold] {
 	return func(yield func(Hold) bool) {
 		l.holds.open.AscendGreaterOrEqual(&holdCopy{holdKey: holdKey{id, mesh.Sites}}, func(c *holdCopy) bool {
-			if c.discardAt == atOnce && l.holds.find(c.id) != c {
+			if l.holds.find(c.id) != c {
 				return true
 			}
 			return yield(c.on(l.day))
@@ -347,8 +351,8 @@ func (a *Account) discardHolds(t *turn) {
 		first, end := dueCopy{keeper: keeper, discardAt: atOnce}, dueCopy{keeper: keeper, discardAt: expiredBy + 1}
 		h.due.AscendRange(first, end, func(due dueCopy) bool {
 			c := due.copy
-			// A copy that is due at once counts again if its ID's closing has been forgotten meanwhile.
-			stands := c.expires > expiredBy && h.find(c.id) == c
+			// A copy that is due at once is needed again if its ID's closing has been forgotten meanwhile.
+			stands := c.expires > expiredBy && h.needs(c)
 			if discards < maxDiscards && !stands && !slices.Contains(t.closing, c.holdKey) {
 				t.ops = append(t.ops, Op{kind: opDiscard, Day: t.day}.ending(c))
 				t.closing = append(t.closing, c.holdKey)

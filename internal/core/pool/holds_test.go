@@ -180,8 +180,8 @@ func TestTheIndexesOfHoldsAgreeWithAScan(t *testing.T) {
 			}
 			if h.find(c.id) == c {
 				counting = append(counting, c.on(v.Today))
-			} else if c.discardAt != atOnce {
-				t.Fatalf("step %d: %+v does not count, and is not due", step, c)
+			} else if first := h.find(c.id); c.discardAt != atOnce && (first == nil || first.tokens <= c.tokens || first.expires >= c.expires) {
+				t.Fatalf("step %d: %+v neither counts nor outlasts a larger copy, and is not due", step, c)
 			}
 			return true
 		})
@@ -233,4 +233,20 @@ func TestClosedIDsTakeLittleRoomAndAQuietShardForgetsThem(t *testing.T) {
 	if size := len(bytesOf(a)); size > count {
 		t.Errorf("they still take %d bytes", size)
 	}
+}
+
+// Two sites each granted a hold under one ID, for different requests.
+func TestASmallerCopyDoesNotShrinkAHoldNorALargerOneCutItShort(t *testing.T) {
+	a, large := NewAccount(0, 0, roundLimit), holdOp(2*time.Second)
+	large.Tokens = 900
+	a.Apply(0, large)
+	a.Apply(1, holdOp(8*time.Second))
+	steered(a, time.Second)
+	if hold, _ := a.Hold(inputsAt(time.Second), "h"); hold.Tokens != 900 {
+		t.Errorf("the hold is %+v", hold)
+	}
+	if steered(a, 6*time.Second); a.Totals(5).Held != 10 {
+		t.Errorf("%d tokens are held", a.Totals(5).Held)
+	}
+	expectHold(t, a, 8*time.Second)
 }
