@@ -106,6 +106,8 @@ func (n *Node) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 	if span != nil && (result.State == Outdated || result.State == Pending && p.Mode == review.Suggest) {
 		n.compareWords(ctx, edit, *span, &result)
+	} else if result.State == Pending && p.Mode == review.Suggest {
+		return result, n.lookUpState(ctx, edit, &result)
 	}
 	return result, nil
 }
@@ -121,7 +123,7 @@ func Digest(parts ...any) string {
 // record makes an edit of pins alone, which it builds from the text at the edit's base. The edit must have its Digest.
 // A retry is acknowledged even if they can no longer be built.
 func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Reading) ([]text.Pin, error)) (Ack, error) {
-	a, refusal := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
+	a, refusal := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base})
 	if refusal == nil {
 		edit.Patches = nil
 		edit.Pins, refusal = build(a.Reading)
@@ -208,7 +210,7 @@ func (n *Node) verdicts(ctx context.Context, question replica.Verdict) ([]review
 // compareWords finds out whether a pending suggestion is outdated already, and gives an outdated one the present wording.
 // The suggestion is safe whatever happens here, so a failure only leaves the result as it is.
 func (n *Node) compareWords(ctx context.Context, edit Edit, atBase review.Range, result *Proposed) {
-	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, After: result.Ack.Version, Brief: true, ForEdit: true})
+	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, After: result.Ack.Version, Brief: true})
 	if err != nil {
 		return
 	}
@@ -223,6 +225,20 @@ func (n *Node) compareWords(ctx context.Context, edit Edit, atBase review.Range,
 	}
 	result.State, result.Ack.Version = Outdated, a.Version
 	result.Current = &Wording{from, to, view.Text.Text(view.At, from, min(to, from+maxWording))}
+}
+
+// lookUpState finds out whether a pending suggestion is outdated, if its base no longer says where it is.
+func (n *Node) lookUpState(ctx context.Context, edit Edit, result *Proposed) error {
+	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, After: result.Ack.Version, Brief: true})
+	if err != nil {
+		return err
+	}
+	view := a.Reading
+	defer view.Text.Release()
+	if s := review.FrozenTextOf(view.Text, view.At).Find(edit.ID, review.Everywhere); s != nil && s.Outdated {
+		result.State, result.Ack.Version = Outdated, a.Version
+	}
+	return nil
 }
 
 func (p *Proposal) write(w *wire.Writer, origin time.Time) {

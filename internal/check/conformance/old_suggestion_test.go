@@ -73,3 +73,19 @@ func TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace(t *testin
 		}
 	}
 }
+
+func TestTheRetryOfAnOutdatedSuggestionSaysSoAfterItsBaseHasExpired(t *testing.T) {
+	_, n, _ := start(t, lab.Config{Binary: withShortWindow(t), Delays: &lab.Delays{}})
+	d := documentsPlain(t, n, "pay 30 days")
+	base := d.version()
+	suggestion := documentsJSON(documentsObject{"id": "ann:s", "base": base, "mode": "suggest", "patches": []documentsObject{{"at": 4, "delete": 2, "insert": "45"}}})
+	want(t, n, "POST "+d.path+"/edits", suggestion, "202")
+	d.replace("bob", "30", "60")
+	eventually(t, "the base too old", func() bool {
+		d.post("cat", "/edits", documentsObject{"patches": []documentsObject{{"at": 11, "insert": "x"}}}, "200")
+		return ask(t, n, "GET "+d.path+"?at="+base, "").status == 410
+	})
+	if again := want(t, n, "POST "+d.path+"/edits", suggestion, "202"); knownState(again) != "outdated" {
+		t.Errorf("the retry gets %s", again.body)
+	}
+}

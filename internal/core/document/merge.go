@@ -81,7 +81,7 @@ func (s *Set) Text(d *Document, atLeast mesh.Vector) (*text.Doc, error) {
 	return nil, nil
 }
 
-// TextForBase is Text for an edit that is to be admitted. The text can also be measured at the base without delay.
+// TextForBase is Text for an edit that is to be admitted, or a read of an old version. The text can also be measured at that base without delay.
 func (s *Set) TextForBase(d *Document, base mesh.Vector) (*text.Doc, error) {
 	t, err := s.Text(d, base)
 	if t == nil || !t.IsCold(base) {

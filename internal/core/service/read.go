@@ -57,7 +57,7 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 	case !at.Includes(after):
 		return s.refuse(c, errAtAndAfter)
 	}
-	if oldest := at.Meet(since); read.ForEdit && t.IsCold(oldest) {
+	if oldest := at.Meet(since); !read.Bare && t.IsCold(oldest) { // The document decodes it once for all its readers.
 		_, err = s.state.Docs.TextForBase(d, oldest)
 		return s.awaitText(c, err)
 	}

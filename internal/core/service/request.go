@@ -65,10 +65,7 @@ type Read struct {
 	After, At, Since string
 	Fresh            bool
 	Brief            bool // wait for other sites for only half the usual time
-	// ForEdit says that At or Since is the base of an edit. If it is held only in compact form, the document decodes it once for all, as it must for that edit.
-	// Any other reader decodes it for itself alone.
-	ForEdit bool
-	Bare    bool // only the version is wanted, so the Reading has no Text
+	Bare             bool // only the version is wanted, so the Reading has no Text
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.

@@ -474,3 +474,30 @@ func TestAnEarlyDecisionIsRememberedBeforeItsRequestIsApplied(t *testing.T) {
 		t.Error("its rival is accepted too")
 	}
 }
+
+// Each reader once decoded it alone, with no deadline, so a dozen of them took over five seconds.
+func TestAVersionInCompactFormIsDecodedOnceForAllItsReaders(t *testing.T) {
+	r := newRig(t, 1<<30)
+	old := r.insert("w:1", "a").Version
+	d := r.state.Docs.Get("lease")
+	oldVersion := d.Version()
+	isCold := func() bool {
+		r.ask(&Read{Doc: "lease", Fresh: true})
+		text, _ := r.state.Docs.Text(d, d.Version())
+		return text.IsCold(oldVersion)
+	}
+	for range 20 {
+		for range 1000 {
+			r.applyRemote("b")
+		}
+		r.ask(&Read{Doc: "lease", Fresh: true}).Reading.Text.Encode() // as for an image
+		text, _ := r.state.Docs.Text(d, d.Version())
+		document.Tidy(text)
+	}
+	if !isCold() {
+		t.Fatal("the old version is still in memory")
+	}
+	if got := textOf(r.ask(&Read{Doc: "lease", At: old})); got != "a" || isCold() {
+		t.Errorf("it reads %q, and the next reader must decode it again: %v", got, isCold())
+	}
+}
