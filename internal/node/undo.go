@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/redline"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -53,13 +55,50 @@ func (n *Node) restoreHere(ctx context.Context, r Restoration) (Ack, error) {
 	}
 	patches := patchesBetween(now.Text, then.Text)
 	endTurn()
-	return n.editHere(ctx, Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Patches: patches})
+	edit := Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Patches: patches, Digest: Digest(r.Base, r.Version)}
+	// With a base that is too old, the edit is recognised by its digest if it is a retry, and otherwise refused.
+	if err := n.restoreCells(ctx, r.Caller, &edit); err != nil && !problem.Has(err, problem.VersionTooOld) {
+		return Ack{}, err
+	}
+	return n.editHere(ctx, edit)
+}
+
+// restoreCells has an edit's words come back in the cells that they had.
+func (n *Node) restoreCells(ctx context.Context, caller string, edit *Edit) error {
+	var refusal error
+	_, err := n.withReading(ctx, Choice{Doc: edit.Doc, At: edit.Base, Caller: caller}, func(ctx context.Context, r *replica.Reading) error {
+		base := structure.At(r.Text, r.At)
+		if !structure.Has(base) {
+			return nil
+		}
+		d := structure.Open(base)
+		return n.withStructure(ctx, structureBytes(r, d, 1)+d.RestoreBytes(edit.Patches), func() []memory.Piece {
+			var restored structure.Edit
+			if restored, refusal = d.Restore(edit.Patches, changesBetween); len(restored.Patches) > 0 {
+				edit.Patches, edit.Pins = restored.Patches, restored.Pins
+			}
+			return []memory.Piece{pinsPiece(edit.Pins)}
+		})
+	})
+	return cmp.Or(err, refusal)
 }
 
 // patchesBetween gives one empty patch for equal texts.
 func patchesBetween(old, new string) []Patch {
-	changes := redline.CompareInSteps(old, new, compareSteps)
-	patches := make([]Patch, max(len(changes), 1))
+	if old == new {
+		return []Patch{{}}
+	}
+	return patchesOf(redline.CompareInSteps(old, new, compareSteps))
+}
+
+// changesBetween is for the many small parts of a text that has been compared as a whole, so its work is bounded by their size.
+func changesBetween(old, new string) []Patch {
+	const stepsPerByte = 50
+	return patchesOf(redline.CompareInSteps(old, new, min(compareSteps, stepsPerByte*(len(old)+len(new)))))
+}
+
+func patchesOf(changes []redline.Change) []Patch {
+	patches := make([]Patch, len(changes))
 	for i, c := range changes {
 		patches[i] = Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
 	}

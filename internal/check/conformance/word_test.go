@@ -313,6 +313,26 @@ func TestARevertBringsBackDeletedCellsAsCells(t *testing.T) {
 	}
 }
 
+func TestARestoreBringsBackDeletedCellsAsCells(t *testing.T) {
+	table := `<w:tbl><w:tblGrid><w:gridCol w:w="100"/><w:gridCol w:w="100"/></w:tblGrid>`
+	for _, row := range [][2]string{{"Rent", "100"}, {"Fee", "200"}, {"Deposit", "300"}} {
+		table += "<w:tr><w:tc>" + documentsP(documentsR(row[0])) + "</w:tc><w:tc>" + documentsP(documentsR(row[1])) + "</w:tc></w:tr>"
+	}
+	n := documentsCluster(t).Nodes[0]
+	for _, op := range []string{"delete_row", "delete_column"} {
+		d := documentsImport(t, n, documentsWordFile(table+"</w:tbl>"+documentsP(documentsR("End")), ""))
+		cells := func() string {
+			return documentsWordsOf(strings.NewReplacer("</w:tc>", "<w:t>|</w:t>", "</w:tr>", "<w:t>/</w:t>").Replace(d.export(true)[documentsMain]))
+		}
+		earlier, before := d.version(), cells()
+		d.post("rogue", "/structure", documentsObject{"operations": []documentsObject{{"op": op, "at": len("Rent\n100\n")}}}, "200")
+		d.post("ann", "/restore", documentsObject{"version": earlier}, "200")
+		if after := cells(); after != before {
+			t.Errorf("the table was %s, and after %s and the restore it is %s", before, op, after)
+		}
+	}
+}
+
 // The request is small, but the marks of its paragraphs are too many for a log's entry.
 func TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite(t *testing.T) {
 	const count = 12_000

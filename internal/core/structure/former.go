@@ -1,6 +1,7 @@
 package structure
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -9,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// History keeps only characters, and a deleted cell's marks are removed. So that a revert can bring the cell back,
+// History keeps only characters, and a deleted cell's marks are removed. So that a revert or a restore can bring the cell back,
 // its deletion leaves a pin with the fingerprint of each of its paragraphs, and the mark that it had.
 
 // mostFormer bounds the paragraphs of such a pin.
@@ -36,7 +37,9 @@ func FormerMarks(t Text, at int, words string) (pins []text.Pin) {
 	}
 	marks := rememberedMarks(t, at, words)
 	if marks == nil {
-		marks = deadMarks(t, at, words)
+		if marks = deadMarks(unpack(t), at, at); len(marks) != strings.Count(words, "\n") {
+			return nil
+		}
 	}
 	passed := 0
 	for _, mark := range marks {
@@ -76,17 +79,76 @@ func cutBlock(words string, former fields) (marks []string, rest string) {
 	return marks, words
 }
 
-// deadMarks gives those that a plain edit has left behind, if they are of cells, and are one for each paragraph of some words.
-func deadMarks(t Text, at int, words string) (marks []string) {
+// deadMarks gives those that a plain edit has left behind in a range, if they are of cells. The text must be unpacked.
+func deadMarks(t Text, from, to int) (marks []string) {
 	hasCell := false
-	for pin := range unpack(t).Pins(at, at, text.KindsOf(kindMark)) {
+	for pin := range t.Pins(from, to, text.KindsOf(kindMark)) {
 		if m := decodeMark(fields(pin.Data)); pin.Dead {
 			path, _ := m.changed(pathKey)
 			marks, hasCell = append(marks, m.inherited().encode()), hasCell || path != ""
 		}
 	}
-	if !hasCell || len(marks) != strings.Count(words, "\n") {
+	if !hasCell {
 		return nil
 	}
 	return marks
+}
+
+// A goneBlock is some paragraphs of a table that were deleted together.
+type goneBlock struct {
+	marks  []string
+	prints []string // of their words; nil if a plain edit deleted them
+	isBack bool
+}
+
+// goneBlocks gives them by the index of the paragraph before which they lay.
+func (d *Document) goneBlocks() map[int][]goneBlock {
+	all, gone := d.Paragraphs(), map[int][]goneBlock{}
+	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindFormer)) {
+		var b goneBlock
+		for data := fields(pin.Data); data != ""; {
+			b.prints = append(b.prints, data.text())
+			b.marks = append(b.marks, data.text())
+		}
+		i := indexAt(all, pin.At)
+		gone[i] = append(gone[i], b)
+	}
+	passed := -1
+	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindMark)) {
+		if !pin.Dead || pin.At <= passed {
+			continue
+		}
+		i := indexAt(all, pin.At)
+		if marks := deadMarks(d.text, pin.At, all[i].To); marks != nil {
+			gone[i] = append(gone[i], goneBlock{marks: marks})
+		}
+		passed = all[i].To
+	}
+	for i, blocks := range gone {
+		sortBlocks(blocks, all[max(0, i-1)].Path(), all[i].Path())
+	}
+	return gone
+}
+
+// sortBlocks is given the paths of their two neighbours. It puts first the cells that ended one's row, and last those that began the other's.
+func sortBlocks(blocks []goneBlock, before, after []Container) {
+	rankOf := func(b goneBlock) (side int, line uint64) {
+		path := (&Paragraph{mark: decodeMark(fields(b.marks[0]))}).Path()
+		for _, c := range path {
+			switch {
+			case c.Kind == Cell:
+				line = c.Line
+			case c.Kind == Row && slices.Contains(before, c):
+				side = -1
+			case c.Kind == Row && slices.Contains(after, c):
+				side = 1
+			}
+		}
+		return side, line
+	}
+	slices.SortStableFunc(blocks, func(a, b goneBlock) int {
+		aSide, aLine := rankOf(a)
+		bSide, bLine := rankOf(b)
+		return cmp.Or(aSide-bSide, cmp.Compare(aLine, bLine))
+	})
 }

@@ -1,0 +1,292 @@
+package structure
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// A comparison of two texts knows nothing of cells. It puts a deleted row back as plain lines, which fall into the next cell,
+// and of two equal lines it may take out either. So in and around a table, the lines are matched again here.
+
+// A Comparison gives the patches that turn one text into another.
+type Comparison func(old, new string) []text.Patch
+
+// Restore turns the patches that bring back an earlier text into an edit with the same words, which also brings back its cells.
+func (d *Document) Restore(patches []text.Patch, compare Comparison) (Edit, error) {
+	r := restorer{Document: d, compare: compare, gone: d.goneBlocks(), effort: mostRestoreEffort}
+	for _, part := range r.parts(patches) {
+		all := d.paragraphs[part.from:part.to]
+		n := 0
+		for n < len(patches) && patches[n].At <= all[len(all)-1].To {
+			n++
+		}
+		if err := r.restorePart(part, patches[:n]); err != nil {
+			return Edit{}, err
+		}
+		patches = patches[n:]
+	}
+	return r.edit, nil
+}
+
+// mostRestoreEffort bounds the pairs of lines that are tried.
+const mostRestoreEffort = 4 << 20
+
+// RestoreBytes is about the most memory that Restore takes, beyond what it takes to read the document.
+func (d *Document) RestoreBytes(patches []text.Patch) int {
+	const perLine, perPair = 100, 4
+	added := 0
+	for _, p := range patches {
+		added += strings.Count(p.Insert, "\n")
+	}
+	lines := d.CountParagraphs() + added
+	return perLine*lines + perPair*min(d.CountParagraphs()*lines, mostRestoreEffort)
+}
+
+var errHugeRestore = problem.New(problem.TooLarge, "that would bring back too many of a large table's cells at once: restore a later version first, or revert the author who deleted them")
+
+type restorer struct {
+	*Document
+	compare Comparison
+	gone    map[int][]goneBlock // by the index of the paragraph before which they lay
+	effort  int                 // that is left
+	edit    Edit
+	growth  int
+}
+
+func (r *restorer) add(at int, patches ...text.Patch) {
+	for _, p := range patches {
+		p.At += at
+		r.edit.Patches, r.growth = append(r.edit.Patches, p), r.growth+utf8.RuneCountInString(p.Insert)-p.Delete
+	}
+}
+
+// parts gives stretches of paragraphs that hold every patch, and that cut through no table.
+func (r *restorer) parts(patches []text.Patch) (parts []stretch) {
+	all := r.Paragraphs()
+	taken := make([]bool, len(all))
+	takeAround := func(first, last int) {
+		for i := max(0, first-1); i <= min(last+1, len(all)-1); i++ {
+			taken[i] = true
+		}
+	}
+	for _, p := range patches {
+		takeAround(indexAt(all, p.At), indexAt(all, p.At+p.Delete))
+	}
+	for i := range all {
+		if all[i].place().value != "" || r.gone[i] != nil {
+			takeAround(i, i)
+		}
+	}
+	for i := range all {
+		if taken[i] && i > 0 && taken[i-1] {
+			parts[len(parts)-1].to++
+		} else if taken[i] {
+			parts = append(parts, stretch{i, i + 1})
+		}
+	}
+	return parts
+}
+
+// place is the change that put a paragraph into its cell, if it has one.
+func (p *Paragraph) place() change {
+	if i := slices.IndexFunc(p.mark.changes, func(c change) bool { return c.key == pathKey }); i >= 0 {
+		return p.mark.changes[i]
+	}
+	return change{}
+}
+
+func (r *restorer) restorePart(part stretch, patches []text.Patch) error {
+	m := matching{all: r.paragraphs[part.from:part.to], oldest: math.MaxUint64}
+	hasGone := false
+	for i := range m.all {
+		m.gone, hasGone = append(m.gone, r.gone[part.from+i]), hasGone || r.gone[part.from+i] != nil
+		if place := m.all[i].place(); place.value != "" {
+			m.oldest = min(m.oldest, place.stamp)
+		}
+	}
+	if len(patches) > 0 && (hasGone || m.oldest != math.MaxUint64) {
+		m.read(r.text, patches)
+	}
+	switch effort := m.effort(); {
+	case m.added+m.removed == 0:
+	case effort <= r.effort:
+		r.effort -= effort
+		r.follow(&m)
+		return nil
+	case m.added > 0 && slices.ContainsFunc(slices.Concat(m.gone...), func(b goneBlock) bool { return b.prints != nil }):
+		return errHugeRestore
+	}
+	r.add(0, patches...)
+	return nil
+}
+
+// follow makes the patches of the cheapest matching. Lines that differ are compared by their words, but never across the edge of a cell.
+func (r *restorer) follow(m *matching) {
+	var old, new stretch // the lines that are still to be compared
+	flush := func() {
+		if old.from < old.to || new.from < new.to {
+			r.add(m.all[old.from].From, r.compare(strings.Join(m.old[old.from:old.to], ""), strings.Join(m.new[new.from:new.to], ""))...)
+		}
+		old.from, new.from = old.to, new.to
+	}
+	m.solve()
+	for old.to < len(m.old) || new.to < len(m.new) {
+		s := m.bestStep(old.to, new.to)
+		isSame := s.old == 1 && s.new == 1 && m.old[old.to] == m.new[new.to]
+		if isSame || s.block != nil || s.old == 1 && old.from < old.to && m.all[old.from].place().value != m.all[old.to].place().value {
+			flush()
+		}
+		if s.block != nil {
+			r.bringBack(s.block, m.all[old.to].From, m.new[new.to:new.to+s.new])
+			new.from += s.new
+		}
+		if old.to, new.to = old.to+s.old, new.to+s.new; isSame {
+			old.from, new.from = old.to, new.to
+		}
+	}
+	flush()
+}
+
+func (r *restorer) bringBack(b *goneBlock, at int, lines []string) {
+	end := at + r.growth
+	for i, l := range lines {
+		end += utf8.RuneCountInString(l)
+		r.edit.Pins = append(r.edit.Pins, text.Pin{At: end - 1, Side: text.Right, Kind: kindMark, Data: b.marks[i]})
+	}
+	r.add(at, text.Patch{Insert: strings.Join(lines, "")})
+	b.isBack = true
+}
+
+// A matching finds the cheapest way from some paragraphs to the lines that they are to become.
+type matching struct {
+	all    []Paragraph
+	gone   [][]goneBlock // before each
+	oldest stamp         // of their cells
+
+	old, new       []string // with their \n. The last have none, and go together.
+	prints         []string // of the new ones
+	added, removed int      // the \n in the patches, which bound how far a line can lie from its match
+	costs          []int32  // of the rest of the way, by old line and by that distance
+}
+
+// The costs of the steps. Of two equal cells, the one that was added to its table goes.
+const (
+	costOfRewording = 8
+	costOfDeleting  = 8
+	costOfAdding    = 16
+	costOfSplitting = 3
+	costOfBlock     = 2
+	costOfUnknown   = 2 // for each line of a block whose words were not kept
+	gainIfNewer     = 1
+	impossible      = math.MaxInt32 / 2
+)
+
+func (m *matching) read(t Text, patches []text.Patch) {
+	from, to := m.all[0].From, m.all[len(m.all)-1].To
+	var result strings.Builder
+	at := from
+	for _, p := range patches {
+		result.WriteString(t.Text(at, p.At) + p.Insert)
+		at = p.At + p.Delete
+		m.added, m.removed = m.added+strings.Count(p.Insert, "\n"), m.removed+indexAt(m.all, at)-indexAt(m.all, p.At)
+	}
+	m.old, m.new = strings.SplitAfter(t.Text(from, to), "\n"), strings.SplitAfter(result.String()+t.Text(at, to), "\n")
+}
+
+func (m *matching) width() int { return m.added + m.removed + 1 }
+
+// effort counts the trial of a block's line as less than a pair.
+func (m *matching) effort() int {
+	tried := 0
+	for _, blocks := range m.gone {
+		for _, b := range blocks {
+			tried += len(b.marks) * min(m.width(), max(0, len(m.new)-len(b.marks)))
+		}
+	}
+	return len(m.old)*m.width() + tried/16
+}
+
+func (m *matching) solve() {
+	for _, l := range m.new {
+		m.prints = append(m.prints, Fingerprint(strings.TrimSuffix(l, "\n")))
+	}
+	m.costs = make([]int32, len(m.old)*m.width())
+	for i := len(m.old) - 1; i >= 0; i-- {
+		for j := min(len(m.new)-1, i+m.added); j >= max(0, i-m.removed); j-- {
+			m.costs[i*m.width()+j-i+m.removed] = int32(m.bestStep(i, j).cost)
+		}
+	}
+}
+
+func (m *matching) costFrom(i, j int) int {
+	switch {
+	case i == len(m.old) && j == len(m.new):
+		return 0
+	case i >= len(m.old) || j >= len(m.new) || j-i > m.added || i-j > m.removed:
+		return impossible
+	}
+	return int(m.costs[i*m.width()+j-i+m.removed])
+}
+
+// A step passes some old lines and some new ones. Its cost includes the rest of the way.
+type step struct {
+	old, new, cost int
+	block          *goneBlock
+}
+
+func (m *matching) bestStep(i, j int) step {
+	best := step{cost: impossible}
+	try := func(s step) {
+		if s.cost += m.costFrom(i+s.old, j+s.new); s.cost < best.cost {
+			best = s
+		}
+	}
+	for k := range m.gone[i] {
+		if b := &m.gone[i][k]; !b.isBack && j+len(b.marks) < len(m.new) {
+			try(step{new: len(b.marks), cost: b.costAs(m.prints[j:]), block: b})
+		}
+	}
+	if m.old[i] == m.new[j] {
+		try(step{old: 1, new: 1})
+	} else {
+		try(step{old: 1, new: 1, cost: costOfRewording})
+	}
+	if j+1 < len(m.new) && isSplitOf(m.old[i], m.new[j], m.new[j+1]) {
+		try(step{old: 1, new: 2, cost: costOfSplitting})
+	}
+	if place := m.all[i].place(); place.value != "" && place.stamp > m.oldest {
+		try(step{old: 1, cost: costOfDeleting - gainIfNewer})
+	} else {
+		try(step{old: 1, cost: costOfDeleting})
+	}
+	try(step{new: 1, cost: costOfAdding})
+	return best
+}
+
+// isSplitOf reports whether a line has the words of two others, of which neither is empty.
+func isSplitOf(line, first, second string) bool {
+	rest, found := strings.CutPrefix(line, strings.TrimSuffix(first, "\n"))
+	return found && rest == second && len(first) > 1 && len(second) > 1
+}
+
+// costAs is that of taking the first of some lines for a block's. About half of them may have been reworded before it was deleted.
+func (b *goneBlock) costAs(prints []string) int {
+	if b.prints == nil {
+		return costOfBlock + costOfUnknown*len(b.marks)
+	}
+	reworded := 0
+	for i, print := range b.prints {
+		if print != prints[i] {
+			reworded++
+		}
+	}
+	if reworded > (len(b.prints)+1)/2 {
+		return impossible
+	}
+	return costOfBlock + costOfRewording*reworded
+}

@@ -1,0 +1,98 @@
+package docx
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/front/redline"
+)
+
+func patchesBetween(old, new string) (patches []text.Patch) {
+	for _, c := range redline.CompareInSteps(old, new, 1<<30) {
+		patches = append(patches, text.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted})
+	}
+	return patches
+}
+
+func (o opened) restore(earlier string) {
+	o.Helper()
+	edit, err := o.Open(0).Restore(patchesBetween(o.Text(0), earlier), patchesBetween)
+	if err != nil {
+		o.Fatal(err)
+	}
+	o.Apply(0, edit)
+	o.want("the restored text", o.Text(0), earlier)
+}
+
+// grid has | before each cell's words, and / before each row.
+func (o opened) grid() (grid string) {
+	var before structure.CellView
+	for _, p := range o.Open(0).View(0, 1<<30, 5000).Paragraphs {
+		var cell structure.CellView
+		if len(p.Cells) > 0 {
+			cell = p.Cells[0]
+		}
+		if cell.Row != before.Row {
+			grid += "/"
+		}
+		if cell.Cell != before.Cell {
+			grid += fmt.Sprint("|", cell.Column, ":")
+		}
+		grid, before = grid+p.Text+" ", cell
+	}
+	return grid
+}
+
+// Many cells have the same words, or none, so the text alone does not say which came or went.
+func TestARestoreBringsBackATableAsItWas(t *testing.T) {
+	for seed := range uint64(150) {
+		r, rows := rand.New(rand.NewPCG(seed, 7)), ""
+		for row := range 5 {
+			rows += "<w:tr>"
+			for column := range 3 {
+				rows += "<w:tc>" + para(plain([]string{"", "100", fmt.Sprint("item ", row, column)}[r.IntN(3)])) + "</w:tc>"
+			}
+			rows += "</w:tr>"
+		}
+		o := open(t, bodyFile(para(plain("Fees"))+"<w:tbl>"+rows+"</w:tbl>"+para(plain("End."))))
+		earlier, wanted := o.Text(0), o.grid()
+		op := []string{"delete_row", "delete_column", "insert_row", "insert_column", "delete_table", "plain"}[seed%6]
+		for range 1 + r.IntN(2) {
+			all := o.Open(0).Paragraphs()
+			if len(all) < 6 {
+				break
+			}
+			if row := 1 + 3*r.IntN((len(all)-3)/3); op == "plain" {
+				o.Patch(0, all[row].From, all[row+3].From-all[row].From, "")
+			} else if err := o.Request(0, nil, structure.Operation{Op: op, At: all[1+r.IntN(len(all)-3)].From, After: r.IntN(2) == 0}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if strings.Contains(o.Text(0), "item") && r.IntN(2) == 0 {
+			o.replace("item", "thing")
+		}
+		o.Age(0, 0)
+		later := o.grid()
+		if o.restore(earlier); o.grid() != wanted {
+			t.Errorf("seed %d, %s: %s\nbecame %s\nand then %s", seed, op, wanted, later, o.grid())
+		}
+	}
+}
+
+func TestARestoreGivesTheEarlierWordsWhateverWasDoneSince(t *testing.T) {
+	for seed := range uint64(30) {
+		o, r := nasty(t), rand.New(rand.NewPCG(seed, 8))
+		for range 3 {
+			earlier := o.Text(0)
+			if o.Storm(r, 15); o.Text(0) != earlier {
+				o.restore(earlier)
+			}
+		}
+		o.export(false)
+	}
+}
