@@ -24,8 +24,7 @@ func (k *keeper) noteIfHidden(r *rewrite) {
 	}
 	if k.hidden.runs.mustReveal(r.from, r.to, r.atStart, atEnd) {
 		last := r.new[len(r.new)-1]
-		endsLine := last.words == "" || strings.HasSuffix(last.words, "\n")
-		k.revealed = append(k.revealed, edge{r.new[0].from, r.atStart}, edge{last.to, endsLine})
+		k.revealed = append(k.revealed, edge{r.new[0].from, r.atStart}, edge{last.to, last.isEnded()})
 	}
 }
 

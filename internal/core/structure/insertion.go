@@ -25,6 +25,31 @@ func insertionPins(length, first, last int) (start, end text.Pin) {
 	return text.Pin{Side: text.Right, Kind: kindInserted, Data: string(data)}, text.Pin{At: length, Side: text.Left, Kind: kindInserted, Data: string(data)}
 }
 
+// layerOfInsertion is for the pins of an edit that accepts one.
+func layerOfInsertion(pins []text.Pin) stamp {
+	data := fields(pins[slices.IndexFunc(pins, func(pin text.Pin) bool { return pin.Kind == kindInserted })].Data)
+	return stamp(data.int())
+}
+
+// comeBeforeLaterInsertions is for the words of an insertion with some layer. A later insertion's is higher, and if that begins
+// a paragraph it takes in whatever is put there. So its first boundary is moved behind these words, and gets no stand-in before them.
+func (k *keeper) comeBeforeLaterInsertions(r *rewrite, layer stamp) {
+	last := r.new[len(r.new)-1]
+	r.near = slices.DeleteFunc(r.near, func(pin text.PlacedPin) bool {
+		if pin.Kind != kindLayer || pin.Data == "" {
+			return false
+		}
+		data := fields(pin.Data)
+		group, index := stamp(data.uint()), data.int()
+		isLater := layer < group && group < stampStep
+		if isLater && pin.At == r.from && pin.Side == text.Left && !pin.Dead {
+			k.pins = appendAnchor(k.pins, kindLayer, anchor{group: group, index: index, at: last.to, data: data}, !last.isEnded())
+			k.unpins = append(k.unpins, text.Unpin{ID: pin.ID, At: pin.At})
+		}
+		return isLater
+	})
+}
+
 // insertions are in the order of the import, and so of the text.
 type insertions []insertion
 

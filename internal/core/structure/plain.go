@@ -32,6 +32,9 @@ func Complete(base Text, e *text.Edit) bool {
 		if p.Insert != "" {
 			r := k.rewriteOf(p, p.At+growth, p.At == end)
 			r.isTouched = isTouched
+			if own.Has(kindInserted) {
+				k.comeBeforeLaterInsertions(r, layerOfInsertion(e.Pins))
+			}
 			k.holdAnchors(r)
 			if !own.Has(kindMark) {
 				k.lendMarks(r)
@@ -145,6 +148,9 @@ type line struct {
 	words    string
 	model    int // the old line whose place a new one takes
 }
+
+// isEnded reports whether a paragraph begins after a rewrite's last new line.
+func (l line) isEnded() bool { return l.words == "" || strings.HasSuffix(l.words, "\n") }
 
 func (k *keeper) rewriteOf(p text.Patch, at int, touches bool) *rewrite {
 	r := &rewrite{from: p.At, to: p.At + p.Delete, atStart: p.At == 0 || k.text.Text(p.At-1, p.At) == "\n", touches: touches}

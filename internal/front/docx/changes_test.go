@@ -238,3 +238,30 @@ func TestAnAcceptedInsertionKeepsItsItemsWhateverLayBeforeIt(t *testing.T) {
 		o.want(tracked, o.summary(), open(t, bodyFile(accepted+end)).summary())
 	}
 }
+
+func TestInsertionsAtAParagraphsStartKeepTheirFormatsInAnyOrder(t *testing.T) {
+	for seed := range uint64(150) {
+		r := rand.New(rand.NewPCG(seed, 9))
+		tracked, accepted := para(plain("One."))+"<w:p>", para(plain("One."))+"<w:p>"
+		for change := 1; change < 5; change++ {
+			run := fmt.Sprint("<w:r><w:rPr>", []string{"", "<w:b/>", "<w:vanish/>"}[r.IntN(3)], "</w:rPr><w:t>w", change, "</w:t></w:r>")
+			how, end := "ins", ""
+			if r.IntN(4) == 0 {
+				how, tracked = "del", tracked+del(change, run)
+			} else {
+				tracked, accepted = tracked+ins(change, run), accepted+run
+			}
+			if r.IntN(2) == 0 {
+				start := strings.LastIndex(tracked, "<w:p>") + len("<w:p>")
+				end = "</w:p><w:p>"
+				tracked = tracked[:start] + "<w:pPr><w:rPr><w:" + how + by(change) + "/></w:rPr></w:pPr>" + tracked[start:] + end
+			}
+			if how == "ins" {
+				accepted += end
+			}
+		}
+		o := open(t, bodyFile(tracked+plain("End.")+"</w:p>"))
+		o.decideAtRandom(r, acceptEach)
+		o.want(fmt.Sprint("seed ", seed, ": ", tracked), o.summary(), open(t, bodyFile(accepted+plain("End.")+"</w:p>")).summary())
+	}
+}
