@@ -95,9 +95,12 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 		}
 	}
 	var detail changeDetail
+	for _, t := range looseEnds(inserted) {
+		detail.twins = append(detail.twins, c.write(c.builder.Writer, t))
+	}
 	accepted, order := c.builder.Insertion(atStart)
 	detail.order = order
-	for _, order := range removed {
+	for _, order := range slices.Concat(removed, detail.twins) {
 		accepted.Remove(order)
 	}
 	if strings.Contains(old.String(), "\n") {
@@ -124,6 +127,34 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 	}
 	c.afford(2 * tokenBytes)
 	c.suggestions = append(c.suggestions, s)
+}
+
+// looseEnds gives the untracked ends of bookmarks, links and controls that lie in an insertion, and whose other ends do not.
+// They belong to the agreed text too, so that has a twin of each, which the acceptance removes.
+func looseEnds(inserted []token) (ends []token) {
+	isLoose, ranges, wrappers := make([]bool, len(inserted)), map[string]int{}, []int(nil)
+	for i, t := range inserted {
+		start, isPaired := ranges[t.rangeName]
+		switch {
+		case t.kind != itemToken || t.tracking != (tracking{}):
+		case t.itemType == structure.WrapperEnd && len(wrappers) > 0:
+			isLoose[wrappers[len(wrappers)-1]], wrappers = false, wrappers[:len(wrappers)-1]
+		case structure.OpensWrapper(t.itemType):
+			isLoose[i], wrappers = true, append(wrappers, i)
+		case t.rangeName == "":
+			isLoose[i] = t.itemType == structure.WrapperEnd || t.itemType == structure.Bookmark
+		case isPaired:
+			isLoose[start] = false
+		default:
+			isLoose[i], ranges[t.rangeName] = true, i
+		}
+	}
+	for i, t := range inserted {
+		if isLoose[i] {
+			ends = append(ends, t)
+		}
+	}
+	return ends
 }
 
 // objectsIn tells a reviewer of the words that an insertion would bring besides its own.
@@ -200,6 +231,7 @@ type changeDetail struct {
 	order     int // of the insertion among the items
 	withdrawn []withdrawal
 	whole     structure.Fragment // the insertion with what was withdrawn from it, if anything was
+	twins     []int              // the Orders of the items that stand for some of its own while it is not accepted: see looseEnds
 }
 
 // A withdrawal is some characters or an item that were inserted and then deleted.
@@ -227,6 +259,9 @@ func (d changeDetail) encode() string {
 		w.Byte(byte(pin.Kind))
 		w.Text(pin.Data)
 	}
+	for _, order := range d.twins {
+		w.Count(order)
+	}
 	return string(w)
 }
 
@@ -239,6 +274,9 @@ func decodeDetail(extra string) (d changeDetail) {
 	d.whole.Text = r.Text()
 	for range r.Count() {
 		d.whole.Pins = append(d.whole.Pins, text.Pin{At: readInt(r), Side: text.Side(r.Byte()), Kind: text.PinKind(r.Byte()), Data: r.Text()})
+	}
+	for len(r.Rest()) > 0 && r.Err() == nil {
+		d.twins = append(d.twins, readInt(r))
 	}
 	return d
 }

@@ -265,3 +265,35 @@ func TestInsertionsAtAParagraphsStartKeepTheirFormatsInAnyOrder(t *testing.T) {
 		o.want(fmt.Sprint("seed ", seed, ": ", tracked), o.summary(), open(t, bodyFile(accepted+plain("End.")+"</w:p>")).summary())
 	}
 }
+
+func TestAnUntrackedRangeThatEndsInAChangeIsThereWhateverIsDecided(t *testing.T) {
+	for _, ends := range [][2]string{
+		{`<w:bookmarkStart w:id="1" w:name="b"/>`, `<w:bookmarkEnd w:id="1"/>`},
+		{`<w:hyperlink w:anchor="b">`, "</w:hyperlink>"},
+		{"<w:sdt><w:sdtContent>", "</w:sdtContent></w:sdt>"},
+	} {
+		expand := strings.NewReplacer("[", ends[0], "]", ends[1], "A", plain("agreed "), "O", plain("old "), "N", plain("new "),
+			"o", del(1, plain("old ")), "n", strings.Replace(ins(1, plain("new ")), "1001", "ID", 1)).Replace
+		file := func(shape string) []byte {
+			return bodyFile(strings.Replace(strings.Replace(para(expand(shape)), "ID", "7", 1), "ID", "8", 1))
+		}
+		written := func(o opened, clean bool) string {
+			return withoutIDs(strings.ReplaceAll(partsOf(t, o.export(clean))[mainPart], `</w:t></w:r><w:r><w:t xml:space="preserve">`, ""))
+		}
+		for _, shape := range []string{"Ao[nA]", "[Ao]nA", "An[nA]", "[An]nA"} {
+			for verdict, decided := range map[review.Act]*strings.Replacer{
+				review.Accepted: strings.NewReplacer("o", "", "n", "N"), review.Rejected: strings.NewReplacer("o", "O", "n", ""),
+			} {
+				o, wanted := open(t, file(shape)), open(t, file(decided.Replace(shape)))
+				o.replace("agreed", "settled")
+				wanted.replace("agreed", "settled")
+				o.want(shape+" while it is pending", strings.Count(written(o, false), withoutIDs(ends[0])), 1)
+				if verdict == review.Rejected {
+					o.want(shape+" in the clean export", written(o, true), written(wanted, true))
+				}
+				o.decideAll(verdict)
+				o.want(fmt.Sprint(shape, " once ", verdict), written(o, false), written(wanted, false))
+			}
+		}
+	}
+}

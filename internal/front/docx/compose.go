@@ -148,6 +148,7 @@ func compose(doc *structure.Document, alterations []*alteration, remarks []*rema
 			c.alterations = insertAlteration(c.alterations, reference)
 		}
 	}
+	items = withoutTwins(items, c.alterations)
 	events := append(c.insertions(items), eventsOf(items)...)
 	events = c.withComments(events, remarks)
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Or(a.at-b.at, a.rank-b.rank, a.order-b.order) })
@@ -175,6 +176,19 @@ func compose(doc *structure.Document, alterations []*alteration, remarks []*rema
 	c.dropComments(remarks)
 	balance(c.lines)
 	return c.lines
+}
+
+// withoutTwins leaves out the items that the alterations' insertions have too.
+func withoutTwins(items []structure.Item, alterations []*alteration) []structure.Item {
+	twins := map[int]bool{}
+	for _, a := range alterations {
+		if a.detail != nil {
+			for _, order := range a.detail.twins {
+				twins[order] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(items, func(it structure.Item) bool { return twins[it.Order] })
 }
 
 func eventsOf(items []structure.Item) (events []event) {

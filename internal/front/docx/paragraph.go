@@ -82,6 +82,7 @@ type token struct {
 	source int           // the paragraph that it lies in
 
 	itemType, comment string
+	rangeName         string // of the start or the end of a bookmark, or the like
 	words             string // the start of those of a note or an object that is inserted
 	opens, inRun      bool
 	path              []*container
@@ -205,7 +206,17 @@ func (b *bodyReader) addItem(props structure.Props, t tracking) {
 	b.add(token{
 		kind: itemToken, tracking: t, words: words, def: b.keep(props), itemType: props[structure.ItemType],
 		comment: strings.Clone(props[keyComment]), opens: props[keyOpens] != "", inRun: props[keyRun] != "",
+		rangeName: rangeNameOf(props),
 	})
+}
+
+// rangeNameOf is the same for the two ends of a range. It is "" for any other item.
+func rangeNameOf(item structure.Props) string {
+	if kind := item[structure.ItemType]; kind != structure.Bookmark && kind != markup || item[keyXML] == "" {
+		return ""
+	}
+	n := ooxml.Scan(item[keyXML], "w:").Next()
+	return strings.TrimSuffix(strings.TrimSuffix(n.Local(), "Start"), "End") + " " + n.Attr("id")
 }
 
 func excerpt(words string) string {
