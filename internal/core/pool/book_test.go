@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // These are races too narrow for random faults to find. Each account starts with 1,000 tokens.
@@ -47,6 +48,44 @@ func TestTakesOfVersion01GainTheSameFromAnyCheckpoint(t *testing.T) {
 	}
 	if behind, ahead := after(100, 500, 700), after(500, 700); behind != 700 || ahead != 700 {
 		t.Errorf("the quotas are %d and %d, want 700", behind, ahead)
+	}
+}
+
+// A converted checkpoint of day 5 does not say what was taken on day 4, which a later entry of a slow site may name.
+func TestATakeOfVersion01ForADayBeforeItsCheckpointGainsNothing(t *testing.T) {
+	account := (&Statement{Members: mesh.Everyone, Day: 5}).Account()
+	account.applied.apply(0, ImportedOp{Action: DoTake, Day: 4, Tokens: 500, Peer: Address{Shard: 1}}.Op())
+	for _, day := range []Day{4, dayOf(1, 4), 5, 6} {
+		if quota := account.applied.quota(0, today, day); quota != 0 {
+			t.Errorf("day %d has %d tokens", day, quota)
+		}
+	}
+}
+
+// The giver's checkpoint is of day 4, and the taker's of day 5. The clocks then go back, and another shard asks the taker for tokens.
+func TestTokensTakenBeforeACheckpointOfVersion01AreNotTakenAgainAndPassedOn(t *testing.T) {
+	again, board := dayOf(1, 4), NewBoard(0, roundLimit)
+	convert := func(shard mesh.Shard, s Statement) *Account {
+		s.Members = mesh.Everyone
+		account := NewAccount(shard, 0, roundLimit)
+		if err := account.Decode(wire.NewReader(bytesOf(s.Account()))); err != nil {
+			t.Fatal(err)
+		}
+		return account
+	}
+	taker := convert(2, Statement{Day: 5})
+	giver := convert(1, Statement{Day: 4, Today: Balance{Given: map[Address]int64{taker.self: 500}}})
+	v := Inputs{Today: again, Present: mesh.Everyone, Board: board}
+	giver.Steer(v, nil)
+	report, _ := giver.Report()
+	board.Merge(report)
+
+	taker.Asked(0, Ask{From: Address{Shard: 3}, To: taker.self, day: again, tokens: 500, ticket: 1})
+	ops, _ := taker.Steer(v, nil)
+	for _, op := range ops {
+		if op.kind == opGive {
+			t.Errorf("it gives %d tokens that it may have spent", op.Tokens)
+		}
 	}
 }
 

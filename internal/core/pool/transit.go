@@ -160,6 +160,9 @@ func (k endedKey) compare(o endedKey) int {
 
 // takeEnded takes what was in transit when earlier days of today's date ended. Each take names the day of its give.
 func (a *Account) takeEnded(t *turn) {
+	if a.ahead.calendar.find(t.day.Date()) < 0 { // A book that was converted from 0.1 has no record of what it took on such a date.
+		return
+	}
 	for _, c := range t.Board.endedCounters(a.self) {
 		if c.day >= t.day || c.day.Date() != t.day.Date() || !a.keeps(c.peer.Site) {
 			continue
