@@ -30,7 +30,7 @@ Its wait made the model's random steps pay 42% less often on days after a rewind
 The model's last step had been changed to spend every quota without asking. That is as strict, since it spends at least as much, against the same limits.
 
 ## Found by an independent check
-A reading found no way to overspend. But the wait at midnight has no bound if that site is slow and still heard: [spend-new-4](spend-new-4.md), which is open.
+A reading found no way to overspend. But the wait at midnight has no bound if that site is slow and still heard: [spend-new-4](spend-new-4.md), since fixed.
 
 The change to `TestRandomClocks` is as strict: it demands the refusal that the lowered limit requires. Its seed 41, which is beyond those that CI runs, fails because a refusal takes 70 ms where the test wants none.
 A date has just come back, and the site's idle replica of shard 0 has yet to report the 407 tokens that it spent on it before. The edit waits for that report, and is then rightly refused. The test is left as it is.

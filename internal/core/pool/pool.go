@@ -64,6 +64,7 @@ type Inputs struct {
 	Dawning bool          // From the Gate too. Requests then wait for the new day rather than be refused.
 	Overdue bool          // Likewise. They then wait for it rather than be paid.
 	Present mesh.SiteSet  // This site, and those whose replicas it has heard from in the last second or so.
+	Slow    mesh.SiteSet  // Those of them that would keep it waiting.
 	Board   *Board
 
 	WallUnconfirmed bool // Wall is this node's clock alone, which may be fast, so no hold is freed by it.

@@ -72,7 +72,7 @@ func (w *world) submit(shard mesh.Shard, site mesh.Site, c *call) *call {
 func (r *replica) inputs() Inputs {
 	w, s := r.w, r.at.Site
 	node := w.sites[s]
-	return Inputs{Now: w.now, Wall: w.wall(s), Today: node.today, Dawning: node.dawning, Present: w.hears(s, 1200*ms), Board: node.board}
+	return Inputs{Now: w.now, Wall: w.wall(s), Today: node.today, Dawning: node.dawning, Present: w.hears(s, 1200*ms), Slow: w.slowFrom(s), Board: node.board}
 }
 
 func (r *replica) try(c *call) (done bool) {

@@ -1,5 +1,7 @@
 package pool
 
+import "quillmesh.dev/quillmesh/internal/mesh"
+
 // A change of the limit skips the dates that were already opened, since their tokens may be spent. When the clocks
 // come back to such a date, the change is made again for it. If it lowered the limit, nothing is spent until then.
 // If more than the new limit was spent on that date already, it cannot be made, and nothing more is spent at all.
@@ -10,7 +12,11 @@ package pool
 // applyStandingLimit gives today the limit that was last set. It returns the request for that, if it must wait like any other.
 func (a *Account) applyStandingLimit(t *turn) (waiting []Request) {
 	b := a.ahead
-	if a.self.Shard != LimitShard || t.day.Rewinds() == 0 || !a.keeps(b.limitOwner) {
+	if a.self.Shard != LimitShard || t.day.Rewinds() == 0 {
+		return nil
+	}
+	if !a.keeps(b.limitOwner) {
+		a.relieveSlowOwner(t)
 		return nil
 	}
 	if b.history.limitDay() < t.day {
@@ -29,6 +35,15 @@ func (a *Account) applyStandingLimit(t *turn) (waiting []Request) {
 		return []Request{req}
 	}
 	return nil
+}
+
+// relieveSlowOwner asks for the right to change the limit long before midnight, when every site would wait for its owner.
+// If both other sites seem slow, it is this one that is.
+func (a *Account) relieveSlowOwner(t *turn) {
+	owner := a.ahead.agent(a.ahead.limitOwner)
+	if t.Slow == mesh.SiteSetOf(owner) && t.Present == mesh.Everyone {
+		a.askToPass(t, Op{})
+	}
 }
 
 // awaitsLimitOwner reports whether a day waits for this shard to begin it.

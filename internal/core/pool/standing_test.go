@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -128,14 +127,38 @@ func TestTwoSitesBeginADayWithoutTheLimitsOwner(t *testing.T) {
 }
 
 // That site is slow, but heard, so no view leaves it out.
-func TestBugTwoSitesWaitAtMidnightForASlowOwnerOfTheLimit(t *testing.T) {
-	known.Bug(t, "spend-new-4", "an edit just after midnight acknowledged after")
+func TestTwoSitesDoNotWaitAtMidnightForASlowOwnerOfTheLimit(t *testing.T) {
 	w := rewoundEvening(t)
 	w.slow[0] = 900 * ms
 	w.run(w.period)
 	yesterday := w.today()
 	w.run(200 * ms)
 	w.wantPromptEditAfter(yesterday)
+}
+
+// The others take the right back only once it has been used.
+func TestASlowSiteCanStillChangeTheLimit(t *testing.T) {
+	w := rewoundEvening(t)
+	w.slow[0] = 300 * ms
+	w.run(w.period / 4)
+	if c := w.call(LimitShard, 0, setLimit(2_000_000)); c.outcome != acknowledged {
+		t.Errorf("the raise %s after %v", c.outcome, c.waited)
+	}
+}
+
+// There is no time left to take the right from it. Its entry is then on its way, or it is silent for long enough to be dropped.
+func TestTwoSitesWaitBrieflyForAnOwnerOfTheLimitThatTurnsSlowAtMidnight(t *testing.T) {
+	for _, added := range []time.Duration{900 * ms, 2 * time.Second} {
+		for before := time.Duration(0); before < 2*time.Second; before += 400 * ms {
+			w := rewoundEvening(t)
+			w.run(w.period - before)
+			w.slow[0] = added
+			w.run(before)
+			yesterday := w.today()
+			w.run(200 * ms)
+			w.wantPromptEditAfter(yesterday)
+		}
+	}
 }
 
 // Lowerings move tokens for later dates, and destroy them, so a lost give has nothing left to be put back from.

@@ -122,6 +122,16 @@ func (w *world) hears(s mesh.Site, within time.Duration) mesh.SiteSet {
 	return r
 }
 
+// slowFrom is the sites that s hears, over a round trip of 400 ms or more.
+func (w *world) slowFrom(s mesh.Site) (slow mesh.SiteSet) {
+	for other := range w.hears(s, 1200*ms).Without(s).All() {
+		if delays[s][other]+w.slow[s]+w.slow[other] >= 200*ms {
+			slow = slow.With(other)
+		}
+	}
+	return slow
+}
+
 func (w *world) run(d time.Duration) { w.drive(d, func() {}) }
 
 // drive calls load once a step.

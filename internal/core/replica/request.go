@@ -61,6 +61,7 @@ func (l serviceLog) SpeculationCovers(op pool.Op) bool {
 func (l serviceLog) Append(e *entry.Entry)          { l.r.append(e) }
 func (l serviceLog) Overloaded() bool               { return l.r.overloaded() }
 func (l serviceLog) Crowded() bool                  { return l.r.crowded() }
+func (l serviceLog) Slow() mesh.SiteSet             { return l.Heard() &^ l.r.health.UpAnywhere() }
 func (l serviceLog) Heard() mesh.SiteSet            { return l.r.health.Heard() }
 func (l serviceLog) SureAfter(at mesh.Instant) bool { return l.r.fresh.SureAfter(at) }
 func (l serviceLog) FreshAt() mesh.Instant          { return l.r.fresh.FreshAt() }

@@ -46,6 +46,8 @@ type Log interface {
 
 	// Heard is the other sites that answer.
 	Heard() mesh.SiteSet
+	// Slow is those of them that would keep this site waiting, by any route.
+	Slow() mesh.SiteSet
 	// MuchNearer reports whether one other site answers much sooner than the other.
 	MuchNearer(site, than mesh.Site) bool
 	// HasRecentNews reports whether both other sites have lately been heard to work in this view.

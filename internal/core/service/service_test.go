@@ -57,6 +57,8 @@ func (r *rig) FreshAt() mesh.Instant                 { return r.clock.Add(-r.lag
 func (r *rig) MayAcknowledge(mesh.Site, uint64) bool { return true }
 func (r *rig) MayChangeView() bool                   { return r.changing }
 
+func (r *rig) Slow() mesh.SiteSet { return 0 }
+
 func (r *rig) Heard() mesh.SiteSet {
 	if r.cutOff {
 		return 0

@@ -38,6 +38,7 @@ func (s *Service) Asked(ask pool.Ask) {
 func (s *Service) PoolInputs() pool.Inputs {
 	view := s.pool
 	view.Present, view.Board = s.config.Log.Heard().With(s.config.Site), s.config.Board
+	view.Slow = s.config.Log.Slow()
 	return view
 }
 
