@@ -103,6 +103,15 @@ func (t Table) Named(name string) []byte { return append(slices.Clip(t), name...
 // NameOf undoes Named.
 func (t Table) NameOf(key []byte) string { return string(key[len(t):]) }
 
+// Names lists a table whose keys were made by Named.
+func (t Table) Names(disk Disk) (names []string, err error) {
+	err = disk.Keys(t, t.End(), func(key []byte) bool {
+		names = append(names, t.NameOf(key))
+		return true
+	})
+	return names, err
+}
+
 // Within is the part of a table that belongs to one name, which must not hold a zero byte.
 func (t Table) Within(name string) Table { return append(t.Named(name), 0) }
 

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"hash/crc32"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -39,6 +41,29 @@ func (n *Node) releaseAllHere(ctx context.Context, doc string) (struct{}, error)
 		heldFor, _, _ := splitHoldKey(hold.ID)
 		return heldFor == doc
 	})
+}
+
+// erasedSince asks for the names that a shard has erased, unless their checksum is known already.
+type erasedSince struct {
+	Shard mesh.Shard
+	Known uint32
+}
+
+type erasedNames struct {
+	Checksum uint32 // never 0
+	Names    []string
+}
+
+func (n *Node) erasedHere(_ context.Context, q erasedSince) (erasedNames, error) {
+	if _, err := n.host(q.Shard); err != nil {
+		return erasedNames{}, err
+	}
+	names, err := replica.Documents(n.disk, q.Shard).Tombstones.Names(n.disk)
+	checksum := max(crc32.ChecksumIEEE([]byte(strings.Join(names, " "))), 1)
+	if checksum == q.Known {
+		names = nil
+	}
+	return erasedNames{checksum, names}, err
 }
 
 // LegalHoldChange is what LegalHold is to do first.

@@ -1,20 +1,25 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
+	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
 // givenUp keeps the shards whose history the other sites have given up, in a store of their own beside the node's.
-// It may have the last copy of some edits, so only an operator deletes it.
+// It may have the last copy of some edits, so only an operator deletes it. Erased documents are taken out of it.
 type givenUp struct {
 	waiting atomic.Uint64 // the shards that are to be copied next, all in one go
 
@@ -22,7 +27,12 @@ type givenUp struct {
 	dir   string
 	holds placement.Set
 	fresh placement.Set // those of them that have not been erased here since
+
+	// purged has, for each such store, the checksums of the erased names that were last taken out of its shards.
+	purged map[string][mesh.Shards]uint32
 }
+
+const givenUpPrefix = "given-up-"
 
 var errNotSetAside = errors.New("the shard could not be set aside")
 
@@ -56,11 +66,12 @@ func (g *givenUp) keep(d *disk, parent string, shard mesh.Shard) bool {
 func (g *givenUp) copy(d *disk, parent string, shards placement.Set) {
 	spans := spansOf(shards)
 	if g.dir == "" || g.holds&shards != 0 {
-		g.dir, g.holds = filepath.Join(parent, "given-up-"+time.Now().UTC().Format("20060102T150405.000")), 0
+		g.dir, g.holds = filepath.Join(parent, givenUpPrefix+time.Now().UTC().Format("20060102T150405.000")), 0
 	}
 	if g.holds == 0 {
 		spans = append(spans, ownRecords)
 	}
+	delete(g.purged, g.dir)
 	if err := d.CopyTo(g.dir, spans); err != nil {
 		slog.Error("cannot set aside shards whose history was given up: trying again", "shards", reconciler.Describe(shards), "error", err)
 		return
@@ -68,4 +79,72 @@ func (g *givenUp) copy(d *disk, parent string, shards placement.Set) {
 	g.holds, g.fresh = g.holds|shards, g.fresh|shards
 	slog.Error("these shards hold edits that the other two sites have given up: keeping what may be the only copy, and fetching the shards again",
 		"shards", reconciler.Describe(shards), "kept_in", g.dir)
+}
+
+// keepErasingGivenUp has this site's erasures reach the stores that were set aside, by this process or an earlier one.
+// It opens one only when there is news, so that an operator can examine it.
+func (n *Node) keepErasingGivenUp(ctx context.Context) {
+	const every, afterFailure = 2 * time.Second, 30 * time.Second
+	for pause := every; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		pause = every
+		entries, _ := os.ReadDir(n.config.Dir)
+		for _, e := range entries {
+			if !e.IsDir() || !strings.HasPrefix(e.Name(), givenUpPrefix) {
+				continue
+			}
+			dir := filepath.Join(n.config.Dir, e.Name())
+			if err := n.givenUp.purge(ctx, dir, n.erasedSince(ctx, n.givenUp.checksums(dir))); err != nil && ctx.Err() == nil {
+				slog.Error("erased text may still be in shards that were set aside: trying again", "kept_in", dir, "error", err)
+				pause = afterFailure
+			}
+		}
+	}
+}
+
+// erasedSince leaves out the shards that have no news, and those that cannot be asked just now.
+func (n *Node) erasedSince(ctx context.Context, known [mesh.Shards]uint32) map[mesh.Shard]erasedNames {
+	news := map[mesh.Shard]erasedNames{}
+	for shard := range placement.All.Each() {
+		asking, cancel := context.WithTimeout(ctx, 2*time.Second)
+		if erased, err := methodErased.on(asking, n, shard, erasedSince{shard, known[shard]}); err == nil && erased.Checksum != known[shard] {
+			news[shard] = erased
+		}
+		cancel()
+	}
+	return news
+}
+
+func (g *givenUp) checksums(dir string) [mesh.Shards]uint32 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.purged[dir]
+}
+
+func (g *givenUp) purge(ctx context.Context, dir string, news map[mesh.Shard]erasedNames) error {
+	if len(news) == 0 {
+		return nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	aside, err := store.Open(dir)
+	if err != nil {
+		return err
+	}
+	checksums := g.purged[dir]
+	for shard, erased := range news {
+		err, checksums[shard] = errors.Join(err, replica.EraseStopped(aside, shard, erased.Names)), erased.Checksum
+	}
+	if err := errors.Join(err, aside.CloseScrubbed(ctx)); err != nil {
+		return err
+	}
+	if g.purged == nil {
+		g.purged = map[string][mesh.Shards]uint32{}
+	}
+	g.purged[dir] = checksums
+	return nil
 }

@@ -145,7 +145,7 @@ func Start(config Config) (*Node, error) {
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
-		n.emptyLeftovers, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs,
+		n.emptyLeftovers, n.keepErasingGivenUp, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}

@@ -76,6 +76,7 @@ var (
 	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
 	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
 	methodReleaseAll = method[string, struct{}]{52, (*Node).releaseAllHere}
+	methodErased     = method[erasedSince, erasedNames]{53, (*Node).erasedHere}
 
 	methodOpenCopy  = method[copyOf, uint64]{140, (*Node).openCopyHere}
 	methodCopyPage  = method[uint64, copiedPage]{141, (*Node).copyPageHere}
@@ -96,7 +97,7 @@ var methods = []servable{
 	methodReserve, methodUsage, methodHolds,
 	methodImport, methodExport, methodStructure, methodEditStructure,
 	methodHistory, methodReadPast, methodRestore, methodRevert, methodIsReused,
-	methodErase, methodLegalHold, methodReleaseAll,
+	methodErase, methodLegalHold, methodReleaseAll, methodErased,
 	methodOpenCopy, methodCopyPage, methodCloseCopy,
 }
 

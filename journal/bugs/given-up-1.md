@@ -14,8 +14,16 @@ If the other two have only restarted, theirs may be the disks that were given up
 `TestADiskFromAGivenUpHistoryIsSetAsideAndRefilled`. The two other tests of that disk used to pass if the node exited, and now require it to come back.
 
 ## Cost
-The copy takes room, and the node is ready only after it has been made. Nothing but an operator deletes it, so a later erasure does not reach it, just as it does not reach a backup.
-That breaks the promise about erased text, and is open: `TestBugShardsThatWereGivenUpKeepErasedText`. The erased words lie in the same log records as other documents' edits, of which this is the last copy. Taking out only those was not tried.
+The copy takes room, and the node is ready only after it has been made. Nothing but an operator deletes it.
+
+## Erased text stayed in that copy
+The author of the fix above saw that no erasure reached it. Every two seconds, a node with such a store now asks its site's hosts whether their lists of erased names have changed.
+If so it opens the store, and does there what a replica does: it deletes those documents' rows, takes their words out of the log's records, and scrubs the files. Other documents' edits in the same records stay.
+
+`TestAnErasureReachesShardsThatWereGivenUpAndSparesTheRest` searches every file, for small edits and a large one, and finds a neighbour's edit still there.
+
+It costs a new request between the nodes of a site, and a scan of each shard's erased names every two seconds for as long as the folder is kept. The store is locked while it is being cleaned.
+A document that exists only in the history that was given up cannot be erased, except by deleting the folder.
 
 ## Found by an independent check
 A node need not restart to hold such a history: a site that an override left out may only have been cut off. It used to exit, and now ran on with what it kept for its clients.

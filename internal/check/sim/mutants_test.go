@@ -290,7 +290,7 @@ var mutants = []mutant{
 	one("erase-hold-before-stable", "core/document/legal_hold.go", "placed <= stable[site]", "(placed <= stable[site] || true)"),
 	one("erase-behind-own-hold", "core/service/erase.go", "if s.config.Log.AwaitsOwn(entry.PlaceLegalHold) {", "if false {"),
 	one("erase-applies-redacted-edit", "core/state/state.go", " || e.Redacted && !e.Erased", ""),
-	one("erase-leaves-log-on-disk", "core/erasure/erasure.go", "malformed == nil && redactRecord(&record, cl.names)", "false"),
+	one("erase-leaves-log-on-disk", "core/erasure/erasure.go", "malformed == nil && redactRecord(&record, names)", "false"),
 	one("erase-logs-late-edits", "core/replica/follow.go", "r.redactIfErased(s)", "s"),
 	one("erase-ignores-running-jobs", "core/erasure/erasure.go", "if round < p.round {", "if round < 0 {"),
 	one("erase-takes-late-payloads", "core/transfer/payload.go", "if ps.config.Erasures.Erased(m.Chunk.GetDocument()) {", "if false {"),

@@ -157,8 +157,12 @@ func (s *Set) TakeErased() (names []string) {
 // AddErasure adds to a batch the tombstone of a name that TakeErased gave, and the removal of all that it covers.
 // Unless that is final, the disk remembers that it is to be done again.
 func (s *Set) AddErasure(batch *kv.Batch, name string, final bool) {
-	t := s.tables
-	t.putTombstone(batch, name, &pb.Tombstone{Touched: pb.Numbers(s.erasures.pending[name])})
+	s.tables.AddErasure(batch, name, s.erasures.pending[name], final)
+}
+
+// AddErasure is the same for a disk, whether or not a Set is open on it.
+func (t Tables) AddErasure(batch *kv.Batch, name string, touched mesh.Vector, final bool) {
+	t.putTombstone(batch, name, &pb.Tombstone{Touched: pb.Numbers(touched)})
 	for _, table := range t.byDocument() {
 		batch.DeleteRange(table.Named(name), table.Within(name).End())
 		companions := table.Named(name + "~")

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Documents is what a Cleaner needs of a document.Set.
@@ -149,12 +150,51 @@ func (cl *Cleaning) Batch() (kv.Batch, error) {
 	if len(cl.names) == 0 {
 		return nil, nil
 	}
-	config, batch := cl.cleaner.config, cl.batch
+	return cl.cleaner.config.redactLog(cl.batch, cl.names)
+}
+
+// FromStopped takes documents out of a copy of a shard on which no replica runs, and finishes the copy's own erasures.
+// It passes over the names that are gone already, and needs no Logs.
+func FromStopped(config Config, docs document.Tables, erased []string) error {
+	held := false
+	err := config.Disk.Keys(config.Shard, config.Shard.End(), func([]byte) bool {
+		held = true
+		return false
+	})
+	if !held {
+		return err
+	}
+	names, err := docs.Erasing.Names(config.Disk)
+	if err != nil {
+		return err
+	}
+	for _, name := range erased {
+		if gone, err := docs.HasTombstone(name); err != nil {
+			return err
+		} else if !gone {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	var batch kv.Batch
+	for _, name := range names {
+		docs.AddErasure(&batch, name, mesh.Vector{}, true)
+	}
+	if batch, err = config.redactLog(batch, names); err != nil {
+		return err
+	}
+	return config.Disk.Commit(batch)
+}
+
+// redactLog adds to a batch the log's records without some documents' words, and a scrub of the shard.
+func (config Config) redactLog(batch kv.Batch, names []string) (kv.Batch, error) {
 	var malformed error
 	err := config.Disk.Scan(config.Log, config.Log.End(), func(key, row []byte) bool {
 		var record shardlog.Record
 		record, malformed = shardlog.DecodeRecord(row)
-		if malformed == nil && redactRecord(&record, cl.names) {
+		if malformed == nil && redactRecord(&record, names) {
 			batch.Set(slices.Clone(key), record.Encode())
 		}
 		return malformed == nil

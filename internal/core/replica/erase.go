@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/erasure"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // redactIfErased keeps the words of an edit out of the log, if it comes after its document's erasure.
@@ -13,6 +16,12 @@ func (r *Replica) redactIfErased(s slot) slot {
 		s.Data = s.Entry.Encode()
 	}
 	return s
+}
+
+// EraseStopped takes documents out of a disk's copy of a shard, and keeps the rest. No replica may be running on it.
+func EraseStopped(disk kv.Disk, shard mesh.Shard, names []string) error {
+	t := tablesOf(disk, shard)
+	return erasure.FromStopped(erasure.Config{Disk: disk, Log: t.Log, Shard: Prefix(shard)}, t.Docs, names)
 }
 
 // erasures is the replica's documents, as the parts that copy chunks see them.

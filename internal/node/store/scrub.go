@@ -44,6 +44,15 @@ func (s *Store) scrubUntilClosed(ctx context.Context) {
 	}
 }
 
+// CloseScrubbed is Close, but first takes out of the files whatever has been scrubbed. The store must have no other user.
+func (s *Store) CloseScrubbed(ctx context.Context) error {
+	s.stop()
+	s.workers.Wait()
+	err := s.scrub(ctx)
+	s.sweep()
+	return errors.Join(err, s.Close())
+}
+
 // Scrubbing is how long a scrub has been under way or failing, or 0.
 func (s *Store) Scrubbing() time.Duration {
 	if since := s.scrubbingSince.Load(); since != nil {
