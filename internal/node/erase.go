@@ -54,6 +54,25 @@ type erasedNames struct {
 	Names    []string
 }
 
+func (n *Node) askErased(ctx context.Context, q erasedSince) (erasedNames, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return methodErased.on(ctx, n, q.Shard, q)
+}
+
+// purgeOldCopy starts to take out of this node's copy of a shard what the shard's present host has erased. No replica may run on it meanwhile.
+func (n *Node) purgeOldCopy(shard mesh.Shard) <-chan error {
+	done := make(chan error, 1)
+	go func() {
+		erased, err := n.askErased(n.life, erasedSince{Shard: shard})
+		if err == nil {
+			err = replica.EraseStopped(n.disk, shard, erased.Names)
+		}
+		done <- err
+	}()
+	return done
+}
+
 func (n *Node) erasedHere(_ context.Context, q erasedSince) (erasedNames, error) {
 	if _, err := n.host(q.Shard); err != nil {
 		return erasedNames{}, err

@@ -38,6 +38,7 @@ type reconcilerIO struct {
 
 func (r reconcilerIO) Alive() []string                        { return r.node.group.Alive() }
 func (r reconcilerIO) Erase(shard mesh.Shard) <-chan error    { return r.node.disk.erase(shard) }
+func (r reconcilerIO) Purge(shard mesh.Shard) <-chan error    { return r.node.purgeOldCopy(shard) }
 func (r reconcilerIO) SetAside(shard mesh.Shard) <-chan error { return r.node.setAside(shard) }
 
 func (r reconcilerIO) Warm(to *directory.Peer, shards placement.Set) { warm(r.node.links, to, shards) }

@@ -9,6 +9,7 @@ package erasure
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -179,8 +180,9 @@ func FromStopped(config Config, docs document.Tables, erased []string) error {
 		return nil
 	}
 	var batch kv.Batch
+	later := mesh.Vector{math.MaxUint64} // The copy has not applied the erasure, so if it runs again, every snapshot must have the tombstone.
 	for _, name := range names {
-		docs.AddErasure(&batch, name, mesh.Vector{}, true)
+		docs.AddErasure(&batch, name, later, true)
 	}
 	if batch, err = config.redactLog(batch, names); err != nil {
 		return err

@@ -46,6 +46,8 @@ type Environment[R Replica] interface {
 	Erase(shard mesh.Shard) <-chan error
 	// SetAside is Erase, but first makes a copy that lasts.
 	SetAside(shard mesh.Shard) <-chan error
+	// Purge starts to take the documents that this site has erased out of an old copy of a shard.
+	Purge(shard mesh.Shard) <-chan error
 	// Promote fetches the handoff state from the predecessor, if there is one, and gives it to the learner.
 	Promote(shard mesh.Shard, learner R, committed mesh.Vector, predecessor *directory.Peer)
 	// Warm prepares the link to a node for catching up on some shards.

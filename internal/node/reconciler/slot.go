@@ -19,14 +19,17 @@ const (
 	maxReopenAfter = 8 * time.Second
 	// failingFor is how long a node whose disk has failed offers its shards to its neighbours.
 	failingFor = 2 * maxReopenAfter
-	// keepOldCopyFor is well within the five minutes for which erased text may stay on a disk. An old copy hears of no erasure.
+	// keepOldCopyFor is well within the five minutes for which erased text may stay on a disk.
 	keepOldCopyFor = 3 * time.Minute
+	// purgeEvery is how often erased documents are taken out of an old copy that must be kept for longer.
+	purgeEvery = 30 * time.Second
 )
 
-// slot is one shard's place on this node. Only one replica or erasure uses it at a time.
+// slot is one shard's place on this node. Only one replica, erasure or purge uses it at a time.
 type slot[R Replica] struct {
 	run    *run[R]
 	erased <-chan error
+	purged <-chan error
 	meter  placement.Meter
 
 	current     bool
@@ -39,6 +42,7 @@ type slot[R Replica] struct {
 	givenUp  bool // it holds edits that the other sites have given up, until it runs again or is set aside
 	failures int
 	failedAt mesh.Instant
+	purgedAt mesh.Instant
 	wantedAt mesh.Instant // last, or when the node started
 }
 
@@ -92,6 +96,10 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 		r.checkErasure(shard)
 		return false
 	}
+	if slot.purged != nil {
+		r.checkPurge(shard)
+		return false
+	}
 	if slot.run != nil {
 		displaced := slot.current && !mine
 		if !wanted || displaced || slot.run.replica.Err() != nil {
@@ -106,9 +114,7 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 	case r.outdated.Has(shard):
 		r.erase(shard)
 	case !wanted:
-		if r.copies.Has(shard) && replaced(shard, layout, now, now.Sub(slot.wantedAt)) {
-			r.erase(shard)
-		}
+		r.retireOldCopy(shard, layout, now)
 	case slot.givenUp && r.othersWorkWithoutIt(shard, layout, now):
 		r.erase(shard)
 	case !r.mayOpen(shard, now):
@@ -121,6 +127,31 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 		return true
 	}
 	return false
+}
+
+// retireOldCopy erases a copy that no replica wants. While that may be the last, it only has erased documents taken out of it.
+func (r *Reconciler[R]) retireOldCopy(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) {
+	slot := &r.slots[shard]
+	switch unusedFor := now.Sub(slot.wantedAt); {
+	case !r.copies.Has(shard):
+	case replaced(shard, layout, now, unusedFor):
+		r.erase(shard)
+	case unusedFor > keepOldCopyFor && now.Sub(slot.purgedAt) >= purgeEvery:
+		if _, heard := layout.Neighbour(shard).Report(shard, now); heard {
+			slot.purged, slot.purgedAt = r.env.Purge(shard), now
+		}
+	}
+}
+
+func (r *Reconciler[R]) checkPurge(shard mesh.Shard) {
+	select {
+	case err := <-r.slots[shard].purged:
+		r.slots[shard].purged = nil
+		if err != nil {
+			r.events.note(slog.LevelError, "erased text may still be in an old copy: trying again", shard, err)
+		}
+	default:
+	}
 }
 
 // mayOpen spaces out a failing replica's runs. One that was fenced stays down for as long as its successor is heard.

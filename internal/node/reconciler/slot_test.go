@@ -38,7 +38,12 @@ func (s *switchboard) SendPing(p *directory.Peer, message []byte) {
 // eraser is a reconciler's environment that records which shards are erased.
 type eraser struct {
 	warmer
-	erased placement.Set
+	erased, purged placement.Set
+}
+
+func (e *eraser) Purge(shard mesh.Shard) <-chan error {
+	e.purged = e.purged.With(shard)
+	return make(chan error)
 }
 
 func (e *eraser) Erase(shard mesh.Shard) <-chan error {
@@ -77,6 +82,9 @@ func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
 		}
 		if env.erased.Has(0) != c.erased {
 			t.Errorf("after %v, with sound copies at %v, erased: %v", c.after, c.sound, !c.erased)
+		}
+		if kept := !c.erased && c.after > keepOldCopyFor; env.purged.Has(0) != kept {
+			t.Errorf("after %v, with sound copies at %v, purged: %v", c.after, c.sound, !kept)
 		}
 	}
 }
