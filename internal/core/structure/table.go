@@ -86,10 +86,12 @@ type Block struct {
 	Column, Span int
 	RowSpan      int
 	Covered      bool // by a cell above
+	Unmerged     bool // the file had it covered, but it has words, which that would hide
 }
 
 // Tree arranges some paragraphs, which must not begin or end within a table, in their containers.
-func (d *Document) Tree(all []Paragraph, first, last int) *Block {
+// It asks whether a paragraph has words only of those in cells that the file had covered.
+func (d *Document) Tree(all []Paragraph, first, last int, hasWords func(paragraph int) bool) *Block {
 	root := &Block{First: first, Last: last}
 	open := []*Block{root}
 	var tables []*Block
@@ -110,6 +112,7 @@ func (d *Document) Tree(all []Paragraph, first, last int) *Block {
 		}
 		for _, b := range open[1:] {
 			b.Last = i
+			b.Unmerged = b.Unmerged || b.Kind == Cell && d.defs.get(b.Def)[CellMerged] != "" && hasWords(i)
 		}
 	}
 	for _, table := range tables {
@@ -131,7 +134,7 @@ func (d *Document) treeAround(first, last int) *Block {
 	for last < len(all)-1 && isHeld(last) {
 		last++
 	}
-	return d.Tree(all, first, last)
+	return d.Tree(all, first, last, func(i int) bool { return all[i].From < all[i].To })
 }
 
 // parts returns a table's rows or a row's cells, through any wrappers.
@@ -187,7 +190,7 @@ func (d *Document) layOut(table *Block) {
 		reaching := map[int]*Block{}
 		for _, cell := range row.parts() {
 			top := above[cell.Column]
-			cell.Covered = top != nil && top.Span == cell.Span && !top.IsNew() && !cell.IsNew() && d.defs.get(cell.Def)[CellMerged] != ""
+			cell.Covered = !cell.Unmerged && top != nil && top.Span == cell.Span && !top.IsNew() && !cell.IsNew() && d.defs.get(cell.Def)[CellMerged] != ""
 			if !cell.Covered {
 				top = cell
 			}

@@ -194,11 +194,17 @@ func (e *exporter) writeBody(w *bufio.Writer) error {
 		paragraphs[i] = l.paragraph
 	}
 	end := e.writePrologue()
-	e.writeBlock(e.doc.Tree(paragraphs, 0, len(paragraphs)-1), nil, 0)
+	e.writeBlock(e.doc.Tree(paragraphs, 0, len(paragraphs)-1, e.hasWordsToShow), nil, 0)
 	e.writeOrphans(len(e.lines))
 	e.writeKept(e.origin.epilogue) // A sieve stops at the body's end tag.
 	w.WriteString(end)
 	return e.err
+}
+
+// hasWordsToShow is false of a line that a full export copies from the file.
+func (e *exporter) hasWordsToShow(i int) bool {
+	l := &e.lines[i]
+	return slices.ContainsFunc(l.pieces, func(p piece) bool { return p.text != "" }) && (e.clean || !e.render(l))
 }
 
 // writePrologue returns the end tags that a clean export owes.

@@ -210,3 +210,29 @@ func TestAnImportedCommentKnowsItsOwnCharacters(t *testing.T) {
 	o.Apply(0, structure.Edit{Patches: []text.Patch{{At: 7, Delete: 7}, {At: 19, Delete: 4}}})
 	o.want("the comment's range", o.at(0).Comments[0].Range, review.Range{From: 7, To: 7})
 }
+
+// Readers do not show what a cell holds if the one above spans it.
+func TestACellThatIsGivenWordsIsNoLongerCovered(t *testing.T) {
+	const continued = "<w:vMerge/>"
+	row := func(merge, words, price string) string {
+		return "<w:tr><w:tc><w:tcPr>" + merge + "</w:tcPr>" + para(words) + "</w:tc><w:tc>" + para(plain(price)) + "</w:tc></w:tr>"
+	}
+	file := func(lower string) []byte {
+		return bodyFile("<w:tbl>" + row(`<w:vMerge w:val="restart"/>`, plain("Rent"), "100") + row(continued, lower, "200") + "</w:tbl>" + para(plain("End.")))
+	}
+	wantCovered := func(o opened, inFull, inClean bool) {
+		t.Helper()
+		o.wantInExport(false, map[string]bool{continued: inFull})
+		o.wantInExport(true, map[string]bool{continued: inClean})
+	}
+	o := open(t, file(""))
+	wantCovered(o, true, true)
+	o.suggest("ann", text.Patch{At: len("Rent\n100\n"), Insert: "excluding VAT"})
+	wantCovered(o, false, true)
+	o.decideAll(review.Accepted)
+	wantCovered(o, false, false)
+	o.want("whether a read has it covered", o.paragraph("VAT").Cells[0].Covered, false)
+	o.replace("excluding VAT", "")
+	wantCovered(o, true, true)
+	wantCovered(open(t, file(plain("as it came"))), true, false)
+}

@@ -149,7 +149,7 @@ func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
 	props := e.doc.Definition(b.Def)
 	isCopy := b.IsNew() || e.written[b.ID] // A concurrent edit may have cut a container in two.
 	e.written[b.ID] = true
-	if b.Kind == structure.BlockWrapper || !isCopy && !table.Reshaped && (b.Kind != structure.Cell || b.Span == props.Number(keySpan)) {
+	if b.Kind == structure.BlockWrapper || !isCopy && !table.Reshaped && !b.Unmerged && (b.Kind != structure.Cell || b.Span == props.Number(keySpan)) {
 		head := props[keyXML]
 		if isCopy || props[keyTracked] != "" && !e.isPending(b) {
 			head = untracked(ooxml.Parse(head))
