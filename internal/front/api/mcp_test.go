@@ -89,7 +89,7 @@ func TestAnMCPToolEndsInTimeThoughItsRequestGoesOn(t *testing.T) {
 	defer server.Close()
 	defer close(answered)
 	r := &rig{T: t, url: server.URL}
-	if a := r.do("POST /mcp", toolCall("reserve", `{"doc":"deed","tokens":1}`), mcpHeaders...); !strings.Contains(a.body, "the outcome is unknown") {
+	if a := r.do("POST /mcp", toolCall("reserve", `{"doc":"deed","tokens":1}`), mcpHeaders...); !strings.Contains(a.body, "outcome is unknown") || !strings.Contains(a.body, `"overloaded: `) {
 		t.Errorf("got %s", a.body)
 	}
 }

@@ -146,7 +146,7 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return &http.Response{StatusCode: w.status, Header: w.header, Body: io.NopCloser(&w.Buffer), Request: r}, nil
 	case <-r.Context().Done():
-		return nil, r.Context().Err()
+		return nil, &client.Error{Status: http.StatusServiceUnavailable, Code: string(problem.Overloaded), Detail: "this site did not answer in time"}
 	}
 }
 
