@@ -195,3 +195,16 @@ func TestWhatAnEditCostsBeyondAnothersHoldCountsAgainstItsOwnCap(t *testing.T) {
 	}
 	w.budgetLeaves(t, spender, 300)
 }
+
+// Without security a hold's ID names its holder, who need not be the author of the edit.
+func TestAnothersHoldDoesNotTakeAnAgentPastItsCap(t *testing.T) {
+	w, spender := newTrio(), SpenderOf("doc", "agent")
+	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{NoLimit, 900}})
+	for i, want := range []Verdict{Paid, OverBudget} {
+		hold := string(rune('a' + i))
+		w.insist(0, Request{Kind: Reserve, Hold: hold, Tokens: 600, TTL: time.Hour, Spender: SpenderOf("doc", hold)})
+		if got := w.insist(0, Request{Tokens: 600, Hold: hold, Spender: spender}); got != want {
+			t.Errorf("edit %d has the verdict %d", i, got)
+		}
+	}
+}
