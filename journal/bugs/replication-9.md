@@ -36,3 +36,12 @@ Its tests had become weaker. Scenarios that let a site show an edit on its own v
 `acknowledge-unvouched`, `any-registration-vouches`, `zombie-acknowledges`, `successor-votes`, `votes-after-promise-unreported` and `bug-reregistered-voter`.
 Five are killed again, by `vouch`, `vouch-by-a-successor`, `vouch-at-a-zombie`, `successor-does-not-vote` and `vote-after-promise-conflict`, and the last by `TestAProcessThatIsRegisteredAgainCannotAccountForItsSitesVotes`. `bug-stale-409` again shows the wrong 409 without its rule.
 `speculation-other-base` had stopped killing its two mutants for another reason: a stale site now logs nothing, in case it has missed an erasure. It now turns that wait off.
+
+## The model and the mutants, on this rule
+All 224 mutants of ddd6c95d were built and given the scenarios, which noticed 135. One is redundant. Of the other 88, a test of its own package or a few seconds of seeds killed 76.
+The last twelve have new tests in their own packages. They were not given `make mutants`' 2,000 seeds, so some may have been within its reach.
+One was a scenario that had stopped setting up its case: `wake-after-being-dropped` no longer notices `bug-proposal-on-an-old-answer`.
+
+With the rule of [known-22](known-22.md) added, all 23 exhaustive searches of `make model` passed, with 361 million states, and every weakening had its counterexample.
+Of its walks, 3,000,000 ordinary ones were taken in place of 10,000,000, and 750,000 of each other kind in place of 2,500,000.
+Walk 2199023310064 failed, through a mistake in the model: after a full restore, two of the new incarnations could use an answer that their predecessors had asked for. Rule 3 forbids that, and so did the model after any other restart.

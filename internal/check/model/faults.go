@@ -169,6 +169,7 @@ func (m *Model) restoreAll(s *state, restored set) {
 		}
 	}
 	s.backups, s.saved, s.savedBefore = [numSites][2]hardState{}, 0, [numSites]set{}
+	s.askedStale &^= allSites // The new incarnations have asked for nothing yet.
 	s.used.FullRestores++
 }
 
