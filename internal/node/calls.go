@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // ModelCall names one call to a model, and so the hold that is owed for it.
@@ -120,6 +121,9 @@ func (n *Node) budgetHere(ctx context.Context, doc string) (Budget, error) {
 		return Budget{}, err
 	}
 	use := answer.Budget
+	if use.Unknown {
+		return Budget{}, problem.New(problem.Recovering, "this site cannot tell what the document has spent today, so it spends nothing under a cap: ask another site, or tomorrow")
+	}
 	return Budget{use.Limits, use.Day.Start(n.Period()), use.Used, n.clock.Now().Sub(answer.FreshAt) > StaleAfter}, nil
 }
 

@@ -165,7 +165,7 @@ func (t Tables) addBlock(batch *kv.Batch, records []*Record) {
 	var dates []pool.Date
 	places := map[rowKey]int{} // where in the batch each row of IDs is
 	for _, r := range records {
-		if r.isCharged() && !slices.Contains(dates, r.Op.Day.Date()) {
+		if r.IsCharged() && !slices.Contains(dates, r.Op.Day.Date()) {
 			dates = append(dates, r.Op.Day.Date())
 			batch.Set(t.Days.Key(uint64(r.Op.Day.Date()), uint64(last.Site), last.Seq), []byte{1})
 		}

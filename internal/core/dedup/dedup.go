@@ -36,8 +36,8 @@ type Record struct {
 
 func (r *Record) Applied() bool { return r.applied }
 
-// isCharged is also true of a losing copy that paid a debt, since that is never refunded.
-func (r *Record) isCharged() bool {
+// IsCharged reports whether the record is a row of the ledger. So is a losing copy that paid a debt, since that is never refunded.
+func (r *Record) IsCharged() bool {
 	return (r.pays || r.Op.PaysDebt()) && r.Op.IsCharge() && r.Op.Tokens > 0
 }
 

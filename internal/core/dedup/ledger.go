@@ -38,7 +38,7 @@ func (a *Archive) Ledger(day pool.Day) *Ledger {
 
 func appendCharges(charges []Charge, records []*Record, date pool.Date) []Charge {
 	for _, r := range records {
-		if r.isCharged() && r.Op.Day.Date() == date {
+		if r.IsCharged() && r.Op.Day.Date() == date {
 			charges = append(charges, r.row())
 		}
 	}

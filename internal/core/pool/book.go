@@ -221,6 +221,10 @@ func (b *book) move(site mesh.Site, op Op, gain int64) {
 func (b *book) debit(site mesh.Site, op Op, spent, held int64) {
 	b.history.add(op.Day.Date(), site, spent, held)
 	b.calendar.add(site, op.Day.Date(), -spent-held)
+	if op.undraws {
+		b.draw(op.copy, op, held)
+		held = 0
+	}
 	b.draw(site, op, spent+held)
 }
 

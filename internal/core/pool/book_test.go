@@ -89,6 +89,32 @@ func TestTokensTakenBeforeACheckpointOfVersion01AreNotTakenAgainAndPassedOn(t *t
 	}
 }
 
+// One site made the hold and another closed it. A checkpoint that has applied both keeps only the charge.
+func TestDrawsOfVersion01AreTheSameFromAnyCheckpoint(t *testing.T) {
+	bot := SpenderOf("lease", "bot")
+	var w wire.Writer
+	ImportedOp{Action: DoCharge, Day: 5, Tokens: 30, Hold: "h", Copy: 2, Frees: 100, Spender: bot}.Op().Encode(&w)
+	charge := DecodeOp(wire.NewReader(w))
+
+	before := (&Statement{Members: mesh.Everyone, Day: 5}).Account()
+	before.applied.apply(2, ImportedOp{Action: DoHold, Day: 5, Tokens: 100, Hold: "h", Spender: bot}.Op())
+	before.applied.apply(1, charge)
+	between := (&Statement{
+		Members: mesh.Everyone, Day: 5, Days: []DayStatement{{Day: 5, Held: 100}}, Holds: []OpenHold{{ID: "h", Maker: 2, Tokens: 100, Spender: bot}},
+	}).Account()
+	between.applied.apply(1, charge)
+	after := &Statement{Members: mesh.Everyone, Day: 5, Days: []DayStatement{{Day: 5, BySite: [mesh.Sites]int64{1: 30}}}}
+	if !after.Account().applied.history.drawsLost(5) {
+		t.Error("a ledger that lacks the charge is believed")
+	}
+	after.CountCharge(1, charge)
+	for i, a := range []*Account{before, between, after.Account()} {
+		if room := a.applied.roomUnder(bot, 300, 5).room; room != [mesh.Sites]int64{100, 70, 100} {
+			t.Errorf("checkpoint %d leaves the sites %v", i, room)
+		}
+	}
+}
+
 // The giver has had its tokens for day 6, so the taker must not get them for day 6 too.
 func TestLaterDaysTokensAreNotTakenEarly(t *testing.T) {
 	giver, taker, board := NewAccount(1, 0, roundLimit), NewAccount(2, 0, roundLimit), NewBoard(0, roundLimit)

@@ -199,8 +199,9 @@ func (b *book) roomUnder(on Spender, limit int64, day Day) capRoom {
 // BudgetUse is a document's budget, and how much of it is spent or held today.
 type BudgetUse struct {
 	Limits
-	Day  Day
-	Used int64
+	Day     Day
+	Used    int64
+	Unknown bool // What was drawn on this date is lost, so Used means nothing.
 }
 
 // Budget returns a document's budget as the applied entries have it.
@@ -210,6 +211,7 @@ func (a *Account) Budget(v Inputs, of Spender) BudgetUse {
 		use.Limits = b.Limits
 	}
 	use.Used = sum(a.applied.draws.onDate(use.Day.Date(), of.whole()))
+	use.Unknown = a.applied.history.drawsLost(use.Day.Date())
 	return use
 }
 

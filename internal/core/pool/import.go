@@ -22,6 +22,19 @@ type Statement struct {
 	FoundingLimit int64
 	Limits        []DayLimit // In order. Each holds until the next.
 	LimitChanges  uint64
+
+	charged map[Day]drawn
+}
+
+// CountCharge is for each charge that stands among the applied ops. A budget refuses on a day whose charges are not all counted.
+func (s *Statement) CountCharge(site mesh.Site, op Op) {
+	if s.charged == nil {
+		s.charged = map[Day]drawn{}
+	}
+	if s.charged[op.Day] == nil {
+		s.charged[op.Day] = drawn{}
+	}
+	s.charged[op.Day].add(op.spender, site, op.Tokens)
 }
 
 // Balance is the tokens of one day, or of each day after it.
@@ -33,6 +46,8 @@ type Balance struct {
 // OpenHold is one site's copy of a reservation.
 type OpenHold struct {
 	ID                string
+	Holder            Holder
+	Spender           Spender
 	Maker, Keeper     mesh.Site
 	Tokens, ExpiresMS int64
 }
@@ -63,7 +78,32 @@ func (s *Statement) Account() *Account {
 			{from: s.Day.Date() + 1, quota: s.Later.Quota, advance: &advance{given: standing.given, taken: standing.taken}},
 		}},
 	}
+	s.draw(b)
 	return &Account{applied: b}
+}
+
+// draw gives a book the draws that applying the ops would have given it.
+func (s *Statement) draw(b *book) {
+	for _, d := range s.Days {
+		uncounted := sum(d.BySite) + d.Held
+		count := func(site mesh.Site, by Spender, tokens int64) {
+			b.draw(site, Op{Day: d.Day, spender: by}, tokens)
+			uncounted -= tokens
+		}
+		for by, bySite := range s.charged[d.Day] {
+			for site := range mesh.Everyone.All() {
+				count(site, by, bySite[site])
+			}
+		}
+		if d.Day == s.Day {
+			for _, open := range s.Holds {
+				count(open.Maker, open.Spender, open.Tokens)
+			}
+		}
+		if uncounted != 0 {
+			b.history.day(d.Day.Date()).drawsLost = true
+		}
+	}
 }
 
 func (p *Balance) moved() (m moved) {
@@ -83,7 +123,10 @@ func (s *Statement) holds() holds {
 		h.remember(id, closedMS/closedFor)
 	}
 	for _, open := range s.Holds {
-		h.put(holdCopy{holdKey: holdKey{open.ID, open.Maker}, tokens: open.Tokens, expires: open.ExpiresMS, keeper: open.Keeper})
+		h.put(holdCopy{
+			holdKey: holdKey{open.ID, open.Maker}, holder: refTo(open.Holder), spender: open.Spender,
+			tokens: open.Tokens, expires: open.ExpiresMS, keeper: open.Keeper,
+		})
 		h.reschedule(open.ID)
 	}
 	return h
@@ -131,10 +174,14 @@ type ImportedOp struct {
 	Copy   mesh.Site
 	Frees  int64
 	AtMS   int64
+
+	Holder  Holder
+	Spender Spender
 }
 
 func (i ImportedOp) Op() Op {
 	op := Op{kind: opKind(i.Action), Day: i.Day, Tokens: i.Tokens, peer: i.Peer, hold: i.Hold, copy: i.Copy, frees: i.Frees, at: i.AtMS}
+	op.holder, op.spender, op.undraws = refTo(i.Holder), i.Spender, i.Frees > 0
 	if i.Later {
 		op.span, op.except = later, upTo(i.Day)
 	}

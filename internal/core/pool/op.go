@@ -20,6 +20,10 @@ type Op struct {
 	frees int64     // charge, release, discard: if that copy is this log's, its tokens, which return to this site's quota.
 	at    int64     // Unix ms. hold: the expiry. charge, release: when the hold's ID was closed.
 
+	// undraws is set where version 0.1 closed a hold. What it frees is then taken off the draws of the site that made it,
+	// and not of this one, since a site whose checkpoint had both ops keeps no trace of either.
+	undraws bool
+
 	holder  holderRef // hold, owe: who asked for it.
 	spender Spender   // Whose budgets the tokens count against. budget, shift: the cap that is meant.
 	model   modelRef  // An op on a debt: the model that was called.
@@ -146,7 +150,7 @@ func (op Op) Encode(w *wire.Writer) {
 	}
 	w.Text(op.hold)
 	if op.hold != "" {
-		w.Byte(byte(op.copy))
+		w.Byte(op.copyByte())
 		w.Uint(uint64(op.frees))
 		w.Int(op.at)
 	}
@@ -162,6 +166,13 @@ func (op Op) Encode(w *wire.Writer) {
 		w.Int(op.standing)
 		w.Int(op.at)
 	}
+}
+
+func (op Op) copyByte() byte {
+	if op.undraws {
+		return byte(op.copy) + mesh.Sites
+	}
+	return byte(op.copy)
 }
 
 // DecodeOp reads what Encode wrote. The caller checks r.Err.
@@ -182,7 +193,9 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	}
 	op.hold = r.Text()
 	if op.hold != "" {
-		op.copy, op.frees, op.at = r.Site(), decodeAmount(r), r.Int()
+		copyByte := r.Below(2 * mesh.Sites)
+		op.copy, op.undraws = mesh.Site(copyByte%mesh.Sites), copyByte >= mesh.Sites
+		op.frees, op.at = decodeAmount(r), r.Int()
 	}
 	if op.kind == opHold || op.kind == opOwe {
 		op.holder = decodeHolder(r)

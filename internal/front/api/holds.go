@@ -151,7 +151,7 @@ const releaseRevokedEvery = 250 * time.Millisecond
 // event, and also finds a hold that was in flight at the revocation, or that comes from a site that was away.
 func (s *server) releaseRevokedHolds() {
 	revoked := func(h node.Holder) bool {
-		return h.Credential != "" && s.Verifier.Revoked(h.Credential, h.Name, time.UnixMilli(h.IssuedMS))
+		return h.Name != "" && s.Verifier.Revoked(h.Credential, h.Name, time.UnixMilli(h.IssuedMS))
 	}
 	for {
 		select {

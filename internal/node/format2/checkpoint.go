@@ -2,6 +2,7 @@ package format2
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -20,18 +21,29 @@ type checkpoint struct {
 	members  mesh.SiteSet
 	timeline uint32
 	seen     [mesh.Sites]mesh.Vector
+	filed    mesh.Vector // The records up to here are in the archive, and the rest in records.
 	records  *dedup.Recent
 	account  pool.Statement
 }
 
 func (c *checkpoint) read(r *wire.Reader) {
 	c.applied, c.view, c.members, c.timeline = r.Vector(), r.Uint(), r.SiteSet(), readTimeline(r)
-	filed := r.Vector()
+	c.filed = r.Vector()
 	var records [mesh.Sites][]*dedup.Record
 	for site := range mesh.Everyone.All() {
 		c.seen[site], records[site] = r.Vector(), readRecords(r, site)
 	}
-	c.records, c.account = dedup.ImportRecent(filed, records), readStatement(r)
+	c.records, c.account = dedup.ImportRecent(c.filed, records), readStatement(r)
+	for _, record := range slices.Concat(records[:]...) {
+		c.countCharge(record)
+	}
+}
+
+// countCharge gives budgets what was spent. Version 0.1 had none, and kept that only in its ledger.
+func (c *checkpoint) countCharge(record *dedup.Record) {
+	if record.IsCharged() {
+		c.account.CountCharge(record.Site, record.Op)
+	}
 }
 
 // stable is the applied entries to which no entry still to come is concurrent. The log has all that lie beyond.
@@ -65,14 +77,14 @@ func readRecords(r *wire.Reader, site mesh.Site) (records []*dedup.Record) {
 		}
 		record.ID, record.Content = r.Text(), r.Fixed32()
 		pays := r.Bool()
-		record.Op = readOp(r).Op()
+		record.Op = opOfEdit(readOp(r), record.Doc, record.ID)
 		records = append(records, dedup.Imported(record, pays))
 	}
 	return records
 }
 
 // convertArchive converts the dedup records that are final, which are both the old IDs and the ledger.
-func (s *shard) convertArchive() error {
+func (s *shard) convertArchive(saved *checkpoint) error {
 	var archived mesh.Vector
 	found, err := s.readRow(s.table(tableArchived), "archive", func(r *wire.Reader) { archived = r.Vector() })
 	if !found || err != nil {
@@ -86,6 +98,11 @@ func (s *shard) convertArchive() error {
 		records, err := decodeBlock(mesh.Site(binary.BigEndian.Uint64(key[len(blocks):])%mesh.Sites), row)
 		if err != nil {
 			return err
+		}
+		for _, record := range records {
+			if record.Seq <= saved.filed[record.Site] {
+				saved.countCharge(record)
+			}
 		}
 		return s.to.Archive().Import(records)
 	})

@@ -87,7 +87,7 @@ func (s *shard) convert() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.convertHardState(), s.convertView(), s.convertDocuments(), s.convertArchive()); err != nil {
+	if err := errors.Join(s.convertHardState(), s.convertView(), s.convertDocuments(), s.convertArchive(&saved)); err != nil {
 		return err
 	}
 	floor, err := s.convertLog(&saved)

@@ -121,7 +121,8 @@ func (s *shard) decodeEntry(site mesh.Site, data []byte) (*entry.Entry, error) {
 var kinds = []entry.Kind{entry.Note, entry.Create, entry.Edit, entry.OldestBase, entry.Begin}
 
 func readEntry(r *wire.Reader, site mesh.Site, e *entry.Entry) {
-	e.Kind, e.Seen, e.Op = kinds[r.Below(uint64(len(kinds)))], r.Vector(), readOp(r).Op()
+	e.Kind, e.Seen = kinds[r.Below(uint64(len(kinds)))], r.Vector()
+	op := readOp(r)
 	switch e.Kind {
 	case entry.Begin:
 		e.View, e.Members, e.Timeline = r.Uint(), r.SiteSet(), document.Timeline(readTimeline(r))
@@ -130,6 +131,7 @@ func readEntry(r *wire.Reader, site mesh.Site, e *entry.Entry) {
 	case entry.Edit:
 		e.Doc, e.Edit = r.Text(), readEdit(r, site)
 	}
+	e.Op = opOfEdit(op, e.Doc, e.Edit.ID)
 }
 
 func readEdit(r *wire.Reader, site mesh.Site) (e document.Edit) {

@@ -1,6 +1,10 @@
 package format2
 
 import (
+	"cmp"
+	"strings"
+	"time"
+
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -24,13 +28,49 @@ func readOp(r *wire.Reader) (op pool.ImportedOp) {
 	if op.Hold != "" {
 		op.Copy, op.Frees, op.AtMS = r.Site(), readAmount(r), r.Int()
 	}
+	if op.Action == pool.DoHold || op.Frees > 0 {
+		op.Spender = spenderOfHold(op.Hold)
+	}
+	if op.Action == pool.DoHold {
+		op.Holder = holderOf(op.Hold, op.AtMS)
+	}
 	return op
+}
+
+// opOfEdit counts a charge against the edit's document and agent, unless it is counted with its hold.
+// Only the ID is asked for the agent, since the ledger has no more.
+func opOfEdit(op pool.ImportedOp, doc, id string) pool.Op {
+	if op.Action == pool.DoCharge && op.Frees == 0 {
+		op.Spender = pool.SpenderOf(doc, agentOf(id))
+	}
+	return op.Op()
+}
+
+// agentOf relies on a credential's IDs beginning with its name.
+func agentOf(id string) string { return id[:max(strings.IndexAny(id, ":/"), 0)] }
+
+// splitHold reads a hold's ID in the pool, which is "document\nowner\nID". Without security the owner is empty.
+func splitHold(key string) (doc, agent string) {
+	doc, rest, _ := strings.Cut(key, "\n")
+	owner, id, _ := strings.Cut(rest, "\n")
+	return doc, cmp.Or(owner, agentOf(id))
+}
+
+func spenderOfHold(key string) pool.Spender { return pool.SpenderOf(splitHold(key)) }
+
+// holderOf cannot know the credential. It was good when the hold was made, so an earlier revocation of its name does not cover it.
+func holderOf(key string, expiresMS int64) pool.Holder {
+	const longestHold = 10 * time.Minute
+	_, agent := splitHold(key)
+	return pool.Holder{Name: agent, IssuedMS: expiresMS - longestHold.Milliseconds()}
 }
 
 func readStatement(r *wire.Reader) pool.Statement {
 	s := pool.Statement{View: r.Uint(), Members: r.SiteSet(), Day: readDay(r), LimitOwner: r.Site(), Today: readBalance(r), Later: readBalance(r)}
 	for range r.Count() {
-		s.Holds = append(s.Holds, pool.OpenHold{ID: r.Text(), Maker: r.Site(), Tokens: readAmount(r), ExpiresMS: r.Int(), Keeper: r.Site()})
+		h := pool.OpenHold{ID: r.Text(), Maker: r.Site(), Tokens: readAmount(r), ExpiresMS: r.Int(), Keeper: r.Site()}
+		h.Holder, h.Spender = holderOf(h.ID, h.ExpiresMS), spenderOfHold(h.ID)
+		s.Holds = append(s.Holds, h)
 	}
 	const periodMS = 30_000
 	period := r.Int()

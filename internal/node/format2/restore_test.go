@@ -194,6 +194,37 @@ func TestADataDirectoryOfVersion01IsUpgradedAndLeftAsItWas(t *testing.T) {
 	}
 }
 
+// Most of the charges are in the archive, some in the checkpoints and some in the logs, and the first site's copy is the oldest.
+func TestBudgetsAndHoldersCountWhatVersion01Spent(t *testing.T) {
+	t.Parallel()
+	const spent, held = 150_000 + 48*240 + 200_000, 5000
+	f := newFirm(t, labtest.Binary(t), 1, sampleFacts())
+	f.restore("testdata")
+	f.startOn(tuesday.Add(5 * time.Minute))
+	for node := range f.Nodes {
+		for doc, want := range map[string]int64{"minutes": spent, "late": 70_000, "contract": held} {
+			if used := must(f.as("admin", node).FreshBudget(f.ctx, doc)).Used; used != want {
+				t.Errorf("at %s, %s has used %d, want %d", f.Nodes[node], doc, used, want)
+			}
+		}
+	}
+	if own := must(f.as("clerk", 0).Holds(f.ctx, "", "", 10)).Holds; len(own) != 1 {
+		t.Errorf("the clerk's holds are %+v", own)
+	}
+
+	must(0, f.as("admin", 0).SetBudget(f.ctx, "minutes", client.Limits{AgentLimit: new(int64(spent + 100))}))
+	version := f.edit("clerk", 1, "minutes", 100, client.Patch{Insert: "The last. "}).Version
+	for node := range f.Nodes {
+		_, err := f.as("clerk", node).Edit(f.ctx, "minutes", client.Edit{Base: version, Tokens: 1, Patches: []client.Patch{{Insert: "One more. "}}})
+		if client.Code(err) != client.NoHeadroom {
+			t.Errorf("a token beyond the cap gets %v at %s", err, f.Nodes[node])
+		}
+	}
+
+	must(0, f.as("admin", 0).Revoke(f.ctx, client.Revocation{Name: "clerk"}))
+	f.eventually("what the contract uses after the revocation", int64(0), func() any { return must(f.as("admin", 0).Budget(f.ctx, "contract")).Used })
+}
+
 // The node is blank, and cannot catch up until the other sites are back.
 func TestADiskIsSavedOnlyOnceItIsAFullCopy(t *testing.T) {
 	t.Parallel()
