@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 type Conflicts struct {
@@ -33,23 +34,20 @@ func (n *Node) Conflicts(ctx context.Context, q ReviewListing) (Conflicts, error
 func (n *Node) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
 	var noRoom error
 	result.ReviewPage, err = n.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
-		weight := min(f.ListingWeight(), n.budget.answers.Largest())
-		noRoom = n.rendering(memory.WithOwner(ctx, q.Caller), weight, weight, func() []memory.Piece {
+		queue, weight := renderers, f.ListingWeight()
+		if most := n.budget.answers.Limit() / 3; weight > most {
+			queue, weight = heaviestListings, most
+		}
+		noRoom = n.renderingOn(memory.WithOwner(ctx, q.Caller), queue, weight, weight, func() []memory.Piece {
 			result.List = listConflicts(f, at, q, page)
-			return result.longPieces(page.Bytes)
+			return nil // keepPage counts it, or refuses.
 		})
 	})
-	return result, cmp.Or(err, noRoom)
+	return result, n.keepPage(ctx, q.Caller, &result, cmp.Or(err, noRoom))
 }
 
-// longPieces counts a list that one conflict has made far longer than a page, for as long as it is being sent.
-// Each of its strings is encoded whole, and JSON can make a byte six.
-func (c *Conflicts) longPieces(bytes int) []memory.Piece {
-	if bytes <= 2*pageBytes {
-		return nil
-	}
-	return []memory.Piece{memory.Slice(c.List, bytes+min(bytes, text.MaxListedDeletions)*len(`\u0000`))}
-}
+// heaviestListings may work in more memory than other readers would ever leave free. They set aside only some, and so run one at a time.
+var heaviestListings = cores{turns.NewFairQueue(1)}
 
 func listConflicts(f *text.Frozen, at mesh.Vector, q ReviewListing, page *ReviewPage) (list []Conflict) {
 	for c := range f.Conflicts(at, q.Range.From) {

@@ -8,15 +8,17 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// An answer that may be large is of one of these two kinds, or of both.
+// An answer that may be large is of one of these kinds, or of several.
 type (
 	// inPieces takes as many bytes between nodes as it does in memory, unless it is also inJSON.
 	inPieces interface{ pieces() []memory.Piece }
 	// inJSON can take six bytes for each of its words'.
 	inJSON interface{ wordBytes() int }
+	// aPage takes as many bytes as its text, even if it has no pieces.
+	aPage interface{ textBytes() int }
 )
 
-func (p *ReviewPage) wordBytes() int { return p.Bytes }
+func (p *ReviewPage) textBytes() int { return p.Bytes }
 
 func (i *Inspected) wordBytes() int { return i.Answer.Bytes() }
 
@@ -33,6 +35,8 @@ func packedBytes(answer any) (bytes int) {
 	case inJSON:
 		const copies = 2 // the JSON, and the message
 		bytes = copies * len(`\u0000`) * a.wordBytes()
+	case aPage:
+		bytes = a.textBytes()
 	case inPieces:
 		for _, piece := range a.pieces() {
 			bytes += piece.Bytes()

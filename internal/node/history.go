@@ -170,9 +170,7 @@ func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPag
 		}
 		return err
 	})
-	if err == nil && page.Bytes > 2*pageBytes {
-		err = n.keepIfRoom(memory.WithOwner(ctx, q.Caller), []memory.Piece{memory.Slice(page.Entries, page.Bytes)})
-	}
+	err = n.keepPage(ctx, q.Caller, &page, err)
 	page.Staleness = time.Since(asOf)
 	return page, err
 }

@@ -102,9 +102,6 @@ func listReview[Q, A any](ctx context.Context, n *Node, m method[Q, A], doc stri
 	return answer, err
 }
 
-// pageBytes is about the most text in a page, beyond its first item.
-const pageBytes = 1 << 20
-
 // readReview is readPage for a list that is made of pins.
 func (n *Node) readReview(ctx context.Context, q ReviewListing, list func(review.Text, *review.Page)) (ReviewPage, error) {
 	return n.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
@@ -145,7 +142,7 @@ func (n *Node) suggestionsHere(ctx context.Context, q ReviewListing) (result Sug
 			result.List = append(result.List, item)
 		}
 	})
-	return result, err
+	return result, n.keepPage(ctx, q.Caller, &result, err)
 }
 
 func (n *Node) commentsHere(ctx context.Context, q ReviewListing) (result Comments, err error) {
@@ -159,5 +156,5 @@ func (n *Node) commentsHere(ctx context.Context, q ReviewListing) (result Commen
 			result.List = append(result.List, item)
 		}
 	})
-	return result, err
+	return result, n.keepPage(ctx, q.Caller, &result, err)
 }

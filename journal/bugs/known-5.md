@@ -45,7 +45,7 @@ The fix made two new bugs, both shown on real nodes at `--memory 512MB`.
 
 A text of control characters is six times as long in JSON. Six such listings at once still took a node to 569 MiB under `--insecure`, which counts no answer against a credential. Twelve readers, with a credential each, took one to 526 MB.
 A list that is far longer than a page now counts in the node's memory for answers until it has been sent, and those readers reach 271 MB: `TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget`, which fails without that.
-On so small a budget, other large answers can get 503 while such a list is unread.
+That count had three faults of its own: [bounds-7](bounds-7.md), [bounds-8](bounds-8.md) and [bounds-9](bounds-9.md).
 The deletions alone, compressible or not, kept every node under 170 MiB, and a wiped site was refilled. A settlement gets 413 once they have filled the document.
 
 ## Long inserts

@@ -352,7 +352,7 @@ func TestAConflictOfManyLongDeletionsIsListedWithinABound(t *testing.T) {
 	for _, rival := range c.Rivals {
 		bytes += len(rival.Deleted)
 	}
-	if bytes > 2*MaxListedDeletions+100 || !c.Cut || !strings.HasPrefix(c.Original, contract) {
+	if bytes > 2*maxListedDeletions+100 || !c.Cut || !strings.HasPrefix(c.Original, contract) {
 		t.Errorf("it has %d bytes, of which %d are its original, and cut is %v", bytes, len(c.Original), c.Cut)
 	}
 }

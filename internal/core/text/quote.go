@@ -49,9 +49,9 @@ func cutTo(bytes int, words string) string {
 	return words[:bytes] + cutMark
 }
 
-// MaxListedDeletions bounds the bytes of a conflict's original, and those of what its rivals deleted, all together.
+// maxListedDeletions bounds the bytes of a conflict's original, and those of what its rivals deleted, all together.
 // Each of many rivals may have deleted the whole document, and a listing copies all their words.
-const MaxListedDeletions = 2 * MaxQuotedDeletion
+const maxListedDeletions = 2 * MaxQuotedDeletion
 
 // allowance is what is left of that.
 type allowance int

@@ -319,7 +319,7 @@ func (s *rivalSet) original() string {
 			pieces, seen[q.text] = append(pieces, q.text), true
 		}
 	}
-	left := allowance(MaxListedDeletions)
+	left := allowance(maxListedDeletions)
 	return strings.Clone(strings.Join(left.take(withoutContained(pieces)), ellipsis))
 }
 
@@ -361,7 +361,7 @@ func (s *rivalSet) mayBeCut() bool {
 			return true
 		}
 	}
-	return deleted > MaxListedDeletions
+	return deleted > maxListedDeletions
 }
 
 const ellipsis = " … "
@@ -369,7 +369,7 @@ const ellipsis = " … "
 // rivals lists a trimmed set's edits, earliest first.
 func (s *rivalSet) rivals() (rivals []Rival) {
 	var inserted, deleted []string
-	left := allowance(MaxListedDeletions)
+	left := allowance(maxListedDeletions)
 	joined := func(pieces []string) string {
 		return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
 	}

@@ -4,7 +4,10 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node"
 )
 
 // longestGap types in a new document at every node during some work, and returns the longest wait for an acknowledgement.
@@ -102,10 +106,9 @@ func TestUnreadRangeWatchesOfOneReaderStayWithinTheBudget(t *testing.T) {
 }
 
 // JSON makes each of these characters six bytes, and no reader asks twice.
-func TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget(t *testing.T) {
-	const piece, deletions, readers = 1_500_000, 8, 12
-	f := startPlainFirm(t, lab.Config{Memory: nodeBudget, Delays: &lab.Delays{}})
-	n, stingy := f.Nodes[0], f.stingyTransport()
+// writeConflictOfLongDeletions gives the document "lease" a list of conflicts that is 100 MB of JSON.
+func (f *firm) writeConflictOfLongDeletions(n *lab.Node) {
+	const piece, deletions = 1_500_000, 8
 	bases := []string{f.write(n, "lease", " ")}
 	for i := range 2 {
 		edit := fmt.Sprintf(`{"id":"root/%d","base":%q,"patches":[{"at":0,"insert":"%s"}]}`, i, bases[0], strings.Repeat(`\u0001`, piece))
@@ -118,7 +121,48 @@ func TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget(t *testing.T) {
 		name := fmt.Sprint("rival", i)
 		f.definitely(n, f.as(name, auth.Editor, "*"), "POST /v1/docs/lease/edits", editBy(name, base, 0, 2*piece, ""), 200)
 	}
-	ctx, hangUp := context.WithTimeout(t.Context(), 45*time.Second)
+}
+
+func TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget(t *testing.T) {
+	f := startPlainFirm(t, lab.Config{Memory: nodeBudget, Delays: &lab.Delays{}})
+	f.writeConflictOfLongDeletions(f.Nodes[0])
+	f.leaveListingsUnread(f.Nodes[0])
+}
+
+// One of the two nodes forwards the listings.
+func TestListingsOfAConflictOfLongDeletionsStayWithinTheBudgetInAGroup(t *testing.T) {
+	f := startPlainFirm(t, lab.Config{Memory: nodeBudget, Nodes: 2, Delays: &lab.Delays{}})
+	f.writeConflictOfLongDeletions(f.Nodes[0])
+	for _, n := range f.Site(lab.Varnholm) {
+		f.leaveListingsUnread(n)
+	}
+}
+
+func TestAConflictOfLongDeletionsAndOtherAnswersLeaveEachOtherRoom(t *testing.T) {
+	f := startPlainFirm(t, lab.Config{Memory: nodeBudget, Delays: &lab.Delays{}})
+	n, mallory := f.Nodes[0], f.as("mallory", auth.Reader, "lease")
+	f.writeConflictOfLongDeletions(n)
+	f.write(n, "contract", strings.Repeat("The Buyer pays.\n", 200_000))
+	var unread *http.Response
+	f.eventually("listed beside another document's text", func() bool {
+		f.definitely(n, f.admin, "GET /v1/docs/contract", "", 200)
+		var err error
+		unread, err = f.stingyTransport().RoundTrip(f.get(n, mallory, "/v1/docs/lease/conflicts"))
+		return err == nil && unread.StatusCode == 200
+	})
+	defer unread.Body.Close()
+	var status struct{ Memory node.MemoryStatus }
+	f.must(json.Unmarshal([]byte(f.definitely(n, f.admin, "GET /v1/status", "", 200).body), &status))
+	shares := status.Memory.Shares
+	if answers := shares[slices.IndexFunc(shares, func(s node.MemoryShare) bool { return s.Name == "answers" })]; answers.UsedBytes > answers.LimitBytes*3/4 {
+		t.Errorf("one unread list leaves too little for others: %+v", answers)
+	}
+}
+
+func (f *firm) leaveListingsUnread(n *lab.Node) {
+	const readers = 12
+	stingy := f.stingyTransport()
+	ctx, hangUp := context.WithTimeout(f.Context(), 45*time.Second)
 	defer hangUp()
 	var listed, asked atomic.Int64
 	f.wantWithinBudget("unread listings of one conflict", func() {
@@ -130,6 +174,6 @@ func TestListingsOfAConflictOfLongDeletionsStayWithinTheBudget(t *testing.T) {
 		})
 	})
 	if listed.Load() == 0 {
-		t.Error("nobody was given the list")
+		f.Error("nobody was given the list")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -112,15 +111,9 @@ func (c *call) replyWithText(answer any, text string) error {
 	}
 	before, after, _ := bytes.Cut(encoded, []byte(field))
 	c.begin()
-	b := append(slices.Clip(before), field...)
-	for text != "" {
-		b, text = appendPiece(b, text)
-		if _, err := c.w.Write(b); err != nil {
-			return nil
-		}
-		b = b[:0]
+	if writeInPieces(c.w, encoded[:len(before)+len(field)], text) == nil {
+		c.w.Write(append(after, '\n'))
 	}
-	c.w.Write(append(append(b, after...), '\n'))
 	return nil
 }
 
@@ -130,9 +123,9 @@ func (c *call) replyNothing() error {
 }
 
 // writeJSON breaks the response off if the value cannot be encoded, since its status or its start may have been sent.
-func writeJSON(w http.ResponseWriter, v any) {
+func writeJSON(w http.ResponseWriter, v any, options ...json.Options) {
 	// An error's detail may quote a client's bytes.
-	err := json.MarshalWrite(w, v, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
+	err := json.MarshalWrite(w, v, append(options, jsontext.AllowInvalidUTF8(true), json.Deterministic(true))...)
 	if _, isOurs := errors.AsType[*json.SemanticError](err); isOurs {
 		breakOff("an answer", err)
 	}

@@ -97,5 +97,5 @@ func (s *server) comments(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(commentsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+	return c.replyWithPage(commentsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
 }

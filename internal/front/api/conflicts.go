@@ -32,7 +32,7 @@ func (s *server) conflicts(c *call) error {
 	if found.More {
 		page.Next = found.Version + "." + strconv.Itoa(found.List[len(found.List)-1].To+1)
 	}
-	return c.reply(conflictsAnswer{page, found.List})
+	return c.replyWithPage(conflictsAnswer{page, found.List})
 }
 
 type settleRequest struct {

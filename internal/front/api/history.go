@@ -53,7 +53,7 @@ func (s *server) history(c *call) error {
 	}
 	page := pageOf(node.ReviewListing{}, found.ReviewPage, 0)
 	page.Next = found.Next
-	return c.reply(historyAnswer{page, found.Entries})
+	return c.replyWithPage(historyAnswer{page, found.Entries})
 }
 
 type pastTextAnswer struct {

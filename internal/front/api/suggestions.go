@@ -177,7 +177,7 @@ func (s *server) suggestions(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(suggestionsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+	return c.replyWithPage(suggestionsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
 }
 
 type decisionAnswer struct {
