@@ -32,7 +32,7 @@ time gets 410, and credentials revoked in it work until revoked again.`,
 	save := addClientCommand(&cobra.Command{
 		Use: "save FILE.tar.zst", Short: "Copy all that the disks hold at the site of --url", Args: cobra.ExactArgs(1),
 		Long: `Copy all that the disks hold at the site of --url, from all its nodes, while they run. A full backup needs this for each site.
-If a node there is down, catching up or mending damage, the command waits for it, until --timeout.`,
+If a node there is down, cut off, catching up or mending damage, the command waits for it, until --timeout.`,
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			if urls, _ := command.Flags().GetStringSlice("url"); len(urls) != 1 {
 				return errors.New("name exactly one node with --url")

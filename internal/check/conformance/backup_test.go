@@ -188,15 +188,15 @@ func saveSite(t *testing.T, c *lab.Cluster, n *lab.Node, dir string) {
 	}
 }
 
-// That copy's site may have been behind, as it was here, so going on would lose an edit that was acknowledged before the backup began.
+// That copy may be older than the other sites' copies, so going on would lose an edit that it lacks.
 func TestOneCopyBesideTwoEmptySitesWaitsForAnOverride(t *testing.T) {
 	t.Parallel()
 	c, v, _, n := replStart(t, lab.Config{})
 	want(t, n, "GET /v1/docs/d?after="+replAppend(t, v, "d", "Draft."), "", "200")
 	replAwaitWhole(t, c)
+	file := replSave(t, n)
 	c.Isolate(lab.Group{n}, lab.Reset)
 	replAppend(t, v, "d", " Signed.")
-	file := replSave(t, n)
 
 	must(t, c.Nodes.Wipe())
 	c.Heal()

@@ -118,7 +118,7 @@ func (s *server) routes() []route {
 		{"GET /v1/admin/backup", toAdminister, "backup", s.onlyFresh(s.backup), "backup", "Stream every text, named version and ledger", nil, nil, media("application/zip")},
 		{"POST /v1/admin/restore/{doc}/edits", toRestore, "restore", s.restoreEdit, "restoreEdit", "Put back words from a backup, under their author's name", nil, restoreEditRequest{}, ackAnswer{}},
 		{"PUT /v1/admin/restore/{doc}/versions/{name}/text", toRestore, "restore", s.marked(s.restoreVersion), "restoreVersion", "Put back a named version from a backup, under its author's name", restoreVersionParameters, textMedia, label{}},
-		{"GET /v1/admin/disk", toAdminister, "full_backup", s.marked(s.copyDisk), "copyDisk", "Stream all that this site's disks hold: its part of a full backup", nil, nil, media("application/zstd")},
+		{"GET /v1/admin/disk", toAdminister, "full_backup", s.onlyFresh(s.copyDisk), "copyDisk", "Stream all that this site's disks hold: its part of a full backup", nil, nil, media("application/zstd")},
 		{"POST /v1/admin/revocations", toShutOut, "revoke", s.revoke, "revoke", "Revoke a credential, or all of a name's", nil, revokeRequest{}, revokeAnswer{}},
 		{"GET /v1/admin/revocations", toAdminister, unaudited, s.markedByPolicy(s.listRevocations), "listRevocations", "List revocations, newest first", nil, nil, revocationsAnswer{}},
 		{"GET /v1/admin/credentials", toAdminister, unaudited, s.markedIfAlone(s.listCredentials), "listCredentials", "List the credentials that nodes have issued or been shown, in pages", listParameters, nil, credentialsAnswer{}},

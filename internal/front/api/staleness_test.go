@@ -72,7 +72,7 @@ func TestNoRouteOfACutOffSitePassesOldFactsAsCurrent(t *testing.T) {
 	for _, path := range []string{"/redline?from=@contract", "/spend?format=csv", "/docx?at=" + first} {
 		check("GET "+doc+path, "")
 	}
-	for _, path := range []string{"/v1/admin/backup", doc + "/docx", doc + "/history/text?time=2100-01-01T00:00:00Z", "/v1/docs?fresh=true"} {
+	for _, path := range []string{"/v1/admin/backup", "/v1/admin/disk", doc + "/docx", doc + "/history/text?time=2100-01-01T00:00:00Z", "/v1/docs?fresh=true"} {
 		far.want("GET "+path, "", http.StatusServiceUnavailable)
 	}
 }
