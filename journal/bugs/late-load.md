@@ -16,6 +16,9 @@ One return replayed 41,000 edits, and took 2.4 s. Another replayed 38,000 on bus
 - An image is put off for 3 s after the last, not 15. A document whose image is put off is looked at until it has it.
 - Those two left up to 27,000 edits to replay. On a crowded machine that took 2 to 3 s, and two returns missed the limit. So a pause of 3 s in a loaded text's edits now brings an image, if the replay is over 0.1 s.
 
+On eight cores of a crowded machine the test then ran four times: 19 returns took 1.6 to 2.1 s, and the first of each run 1.6 or 1.7. The second run was stopped after four, for lack of time.
+With a new burst of edits before each, 13 more took 1.2 to 2.0 s. Most of what is left is the two view changes, which end about 1.6 s after the heal.
+
 ## Tests
 `TestATextThatIsAskedForIsLoadedBeforeTheReplicaServes`, `TestALongReplayGetsItsImageSoonThoughEditsHavePaused` and `TestAPauseBringsAnImageThatSteadyEditsWouldNotYetBeWorth`.
 The scenario `bug-history-dated-by-a-slow-clock` counted on the image that never came, to keep six old edits. They now expire, and a new step shows that an edit which the image lacks is kept.

@@ -29,6 +29,9 @@ Those are repeated returns from one outage of the reproduction. In the first row
 **It is better, but still open.** The two tests, which time the first return, then ran once each. The one that wants only the contract passed. The one that wants all failed, and was not traced.
 A first return also fetches the logs that were kept for it, and may have more edits to replay, which [can be slow](stalls-new-1.md).
 
+[A late load and a long replay](late-load.md) have been fixed since. The two tests then passed in all of three runs. With all 201 wanted, eleven more returns took 1.9 to 2.5 s, but for one of 3.6 s on a crowded machine.
+In that one the node's turns were slow, and 8 MB of other texts had been asked for just ahead of the contract's. So the tests keep their marks.
+
     QUILLMESH_SHOW_BUGS=1 go test -tags long ./internal/check/conformance -run TestBugStallsContractComesLate
 
 ## Tests
