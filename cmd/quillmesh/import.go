@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -115,6 +116,11 @@ func completeText(ctx context.Context, c *client.Client, doc, text string) (vers
 		if !strings.HasPrefix(text, seen.Text) {
 			return "", errOtherText
 		}
+		if seen.Text != "" && seen.Text != text {
+			if err := checkNoOtherImport(ctx, c, doc, seen.Version, writer); err != nil {
+				return "", err
+			}
+		}
 		if seen.Text == "" && text != "" {
 			err = w.begin(ctx, seen.Version, text)
 		} else if err = w.rewrite(ctx, seen, text); err == nil {
@@ -124,6 +130,25 @@ func completeText(ctx context.Context, c *client.Client, doc, text string) (vers
 			return "", err
 		}
 	}
+}
+
+// unfinishedPiece is the ID of a piece that leaves some of its file to come.
+var unfinishedPiece = regexp.MustCompile(`^(.*/[0-9a-f]{24}):[0-9]{3,}$`)
+
+// checkNoOtherImport gives errOtherText if the last change is a piece of another import, whose rest may still arrive.
+func checkNoOtherImport(ctx context.Context, c *client.Client, doc, version, writer string) error {
+	for page, err := range c.History(ctx, doc, client.HistoryFilter{}, client.ReadOptions{At: version}) {
+		if err != nil {
+			return err
+		}
+		for _, newest := range page.Items {
+			if piece := unfinishedPiece.FindStringSubmatch(newest.ID); piece != nil && piece[1] != writer {
+				return errOtherText
+			}
+			return nil
+		}
+	}
+	return nil
 }
 
 // replaceText inserts nothing twice if it is run again, since it then uses the same IDs.

@@ -67,3 +67,19 @@ func TestOfTwoImportsThatRaceForANameOneFails(test *testing.T) {
 		t.Errorf("the text is %q", got)
 	}
 }
+
+func TestAnImportDoesNotGoOnFromAnotherThatBeginsAlike(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
+	template := strings.Repeat("Whereas. ", 200)
+	t.write("lease.txt", template+"Lease of the shop.\n")
+	t.write("sale.txt", template+"Sale of the boat.\n")
+	slow, arrive := t.holdBack(nodes[0], "/edits", 2)
+	t.refuses("400", "import", "deal", "lease.txt", "--url", slow)
+	t.refuses("other text", "import", "deal", "sale.txt")
+	arrive()
+	if got := t.text("deal"); got != template+"Lease of the shop.\n" {
+		t.Errorf("the text ends %q", got[min(len(template), len(got)):])
+	}
+}

@@ -51,4 +51,9 @@ func TestARevokedNameIsGivenANewCredential(test *testing.T) {
 
 	admin.says("Revoked", "revoke", "--name", "Ann", "--ca", filepath.Join(keys, auth.CAFile))
 	ann().says("", "list")
+
+	// A slip of an hour makes a credential follow revocations that are yet to come.
+	unused := ann("--after", time.Now().Add(time.Hour).Format(time.RFC3339))
+	admin.says("Revoked", "revoke", "--name", "ann", "--ca", filepath.Join(keys, auth.CAFile))
+	unused.refuses("revoked", "list")
 }

@@ -17,3 +17,6 @@ After that its acts get 503, so that none is done without a record. Reads, and a
 ## Cost
 Such a name's reads are no longer listed one by one, and a node that is killed loses up to an hour of their count.
 As with edits, a node forgets who has taken what when it restarts. The hourly lines go on for as long as the client does: about 200 KB a day, at three nodes.
+
+## What the fix brought in
+A tester of the fix found that such a name could no longer erase, which is how room is made, nor place a legal hold or lower the limit. Those acts, which are the administrators', are now recorded and done all the same.

@@ -15,3 +15,7 @@ Both reads are fresh. An import sends its first 1,000 characters in the mode `if
 
 ## Cost
 A round trip for each of those commands, and three for an import, whose history has one more entry. The start of an import that lost stays as an outdated suggestion.
+
+## What the first fix missed
+A tester of the fix showed that two files with the same first 1,000 characters still mixed: the loser took the winner's start for its own, and went on.
+An import now stops if the document's last change is a piece of another that is unfinished, which its ID shows. So only the same name can resume an import. `TestAnImportDoesNotGoOnFromAnotherThatBeginsAlike`.

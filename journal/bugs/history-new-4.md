@@ -14,3 +14,7 @@ Before it proposes some words, a revert looks whether they stand at that place i
 
 ## Cost
 A read of the text beside each deletion, and a search of the history for each one whose words are found there.
+
+## A bug in the first fix
+A tester of the fix found that it left out " not" if somebody had written "notify" beside it, or had deleted there and inserted elsewhere in one edit.
+Letters that are only part of a longer word no longer count, and the other edit must have inserted some of those very characters. `TestUndoingPutsBackWordsThatOnlyLookAsIfTheyWereBack`.

@@ -23,3 +23,7 @@ A credential from an earlier build has no such claim, and goes by its date. To e
 ## The first attempt
 A node refused a credential of a revoked name while it was dated in the future, and `revoke --name` revoked by ID what the register dated later. Away from the register, the credential worked once its date had come.
 Both rules stay, for the credentials of earlier builds.
+
+## What the fix brought in
+A tester of the fix gave `--after` an hour too late. That name's next credentials then outlived `revoke --name`. The register now has each one's `after`, and the command revokes by ID those that claim too late a one (`TestARevokedNameIsGivenANewCredential`).
+After such a slip, a revocation that is made away from the register still misses a credential that no node has been shown.

@@ -48,6 +48,8 @@ type Entry struct {
 	// Rivals may have deleted some of its words first. Removed is then what was left for it to delete.
 	hadRivals bool
 	removed   string
+	// In a range's history: it inserted some of that range, and did not only delete there.
+	wroteInRange bool
 }
 
 // Patch is some words as their author saw them, and what took their place.

@@ -477,6 +477,27 @@ func TestUndoingPutsBackOnlyWordsThatAreNotBackAlready(t *testing.T) {
 	}
 }
 
+func TestUndoingPutsBackWordsThatOnlyLookAsIfTheyWereBack(t *testing.T) {
+	for _, c := range []struct {
+		was     string
+		bot     text.Patch
+		another []text.Patch // one edit
+		want    string
+	}{
+		{"You shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 10, Delete: 3, Insert: "notify"}}, "You shall not notify."},
+		{"It has no duty.", text.Patch{At: 7, Delete: 3}, []text.Patch{{At: 6, Insert: " piano"}}, "It has piano no duty."},
+		{"See 11 and 12. Fee 5.", text.Patch{At: 5, Delete: 1}, []text.Patch{{At: 5, Delete: 4}, {At: 18, Delete: 1, Insert: "1"}}, "See 11 12. Fee 1."},
+	} {
+		r := newRig(t, 0)
+		r.write("ann", r.text.Version(), text.Patch{Insert: c.was})
+		r.write("bot", r.text.Version(), c.bot)
+		r.write("ann", r.text.Version(), c.another...)
+		if got := r.undone("bot", 0); got != c.want {
+			t.Errorf("undoing gives %q, and not %q", got, c.want)
+		}
+	}
+}
+
 func TestATimeBeforeTheFirstEntryOfAConvertedDocumentIsNotHeld(t *testing.T) {
 	r := newRig(t, 0)
 	r.apply(document.Edit{Edit: text.Edit{ID: "old", Key: 1, Converted: true, Patches: []text.Patch{{Insert: "The lease."}}}})

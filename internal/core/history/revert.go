@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -66,20 +67,17 @@ func (r *Reader) Undo(author string, sinceMS int64, present func(from, to int) s
 	return slices.DeleteFunc(patches, func(p text.Patch) bool { return p.Delete == 0 && p.Insert == "" }), nil
 }
 
-// isBack reports whether the words that a patch would put back stand at its place already, and somebody else has written there since
-// the author did. They may have come in pieces, or a little to one side, as "not " does for " not".
+// isBack reports whether the words that a patch would put back stand at its place already, and somebody else has written some of them since
+// the author's edit. They may have come in pieces, or a little to one side, as "not " does for " not".
 func (u *undoing) isBack(p text.Patch, present func(from, to int) string) (bool, error) {
-	length, end := utf8.RuneCountInString(p.Insert), p.At+p.Delete
-	from := max(p.At-length, 0)
-	around := present(from, p.At) + present(end, end+length)
-	first := strings.Index(around, p.Insert)
-	if length == 0 || first < 0 {
+	reach, end := utf8.RuneCountInString(p.Insert)+1, p.At+p.Delete
+	before := present(max(p.At-reach, 0), p.At)
+	standing, found := findBeside(p.Insert, before, present(end, end+reach))
+	if !found {
 		return false, nil
 	}
-	place := review.Range{
-		From: from + utf8.RuneCountInString(around[:first]),
-		To:   from + utf8.RuneCountInString(around[:strings.LastIndex(around, p.Insert)]) + length + p.Delete,
-	}
+	start := p.At - utf8.RuneCountInString(before)
+	place := review.Range{From: start + standing.From, To: start + standing.To + p.Delete}
 	for q := (Query{Within: u.Version(), RangeAt: u.Version(), Range: &place, Limit: 1}); ; {
 		page, err := u.List(q)
 		if err == nil {
@@ -92,11 +90,38 @@ func (u *undoing) isBack(p text.Patch, present func(from, to int) string) (bool,
 		if e.UnixMS >= u.sinceMS && (e.Author.Name == u.author || LoginOf(e.Author.Name) == u.author) {
 			return false, nil
 		}
-		if inserts := slices.ContainsFunc(e.Patches, func(p Patch) bool { return p.Inserted != "" }); inserts || !page.More {
-			return inserts, nil
+		if e.wroteInRange || !page.More {
+			return e.wroteInRange, nil
 		}
 		q.Within, q.RangeAt, q.Range = page.Next, page.Reached, &page.Range
 	}
+}
+
+// findBeside finds words that touch or span the place between two texts, and gives their range in the two together.
+// Letters that only begin or end a longer word do not count, unless they would do so at that place too.
+func findBeside(words, before, after string) (at review.Range, found bool) {
+	const mostTries = 8 // Words that repeat themselves can match at every offset.
+	around := before + after
+	for from, tries := max(len(before)-len(words), 0), 0; words != "" && from <= len(before) && tries < mostTries; from, tries = from+1, tries+1 {
+		skipped := strings.Index(around[from:], words)
+		if from += skipped; skipped < 0 || from > len(before) {
+			break
+		}
+		startsRightly := !inOneWord(around[:from], words) || inOneWord(before, words)
+		if startsRightly && (!inOneWord(words, around[from+len(words):]) || inOneWord(words, after)) {
+			at.From = utf8.RuneCountInString(around[:from])
+			at.To = at.From + utf8.RuneCountInString(words)
+			return at, true
+		}
+	}
+	return at, false
+}
+
+// inOneWord reports whether the end of one text and the start of the next would run together.
+func inOneWord(left, right string) bool {
+	last, _ := utf8.DecodeLastRuneInString(left)
+	first, _ := utf8.DecodeRuneInString(right)
+	return unicode.In(last, unicode.Letter, unicode.Digit) && unicode.In(first, unicode.Letter, unicode.Digit)
 }
 
 func (u *undoing) stopped() error {

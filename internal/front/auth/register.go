@@ -22,6 +22,7 @@ type registered struct {
 	Groups  []string  `json:"groups,omitempty"`
 	Issued  time.Time `json:"issued"`
 	Expires time.Time `json:"expires"`
+	After   time.Time `json:"after,omitzero"`
 }
 
 // register is for an authority that has a directory. No credential is handed out until its line is on disk.
@@ -29,7 +30,7 @@ func (a *Authority) register(c *claims) error {
 	if a.dir == "" {
 		return nil
 	}
-	line := registered{c.ID, c.Name, c.Role, c.Docs, c.Groups, time.UnixMilli(c.IssuedMS).UTC(), c.Expires.UTC()}
+	line := registered{c.ID, c.Name, c.Role, c.Docs, c.Groups, time.UnixMilli(c.IssuedMS).UTC(), c.Expires.UTC(), c.After}
 	return appendLine(filepath.Join(a.dir, RegisterFile), line)
 }
 
@@ -56,10 +57,11 @@ func readLines[T any](path string, visit func(T)) error {
 	return err
 }
 
-// IssuedAfter returns the IDs of a name's credentials that the register in dir, if there is one, dates after some time.
+// IssuedAfter returns the IDs of a name's credentials that the register in dir, if there is one, dates after some time,
+// or that claim to follow a revocation no earlier than that.
 func IssuedAfter(dir, name string, t time.Time) (ids []string, err error) {
 	err = readLines(filepath.Join(dir, RegisterFile), func(r registered) {
-		if strings.EqualFold(r.Name, name) && r.Issued.After(t) {
+		if strings.EqualFold(r.Name, name) && (r.Issued.After(t) || !r.After.Before(t.Truncate(time.Millisecond))) {
 			ids = append(ids, r.ID)
 		}
 	})

@@ -57,6 +57,12 @@ func (l *limiter) heavy(who string) bool {
 	return taken > alwaysKept && !l.hasRoom(taken)
 }
 
+// mayBeNeededWhenFull are the administrators' acts that make room, or that cannot wait for it.
+var mayBeNeededWhenFull = map[string]bool{"erase": true, "delete_version": true, "legal_hold": true, "lift_legal_hold": true, "set_limit": true}
+
+// tooHeavy reports whether a record is only counted, because of what its name has taken.
+func (l *limiter) tooHeavy(r Record) bool { return !mayBeNeededWhenFull[r.Action] && l.heavy(r.Who) }
+
 // admit reports whether to keep a record. Without room for it, it is only counted.
 func (l *limiter) admit(r Record, room bool) bool {
 	if r.Action != Opened {
@@ -85,7 +91,7 @@ func (l *limiter) charge(r Record, room bool) bool {
 		}
 		l.allowances[key] = a
 	}
-	if room && !l.heavy(r.Who) && a.rate.AllowN(r.Time, 1) {
+	if room && !l.tooHeavy(r) && a.rate.AllowN(r.Time, 1) {
 		return true
 	}
 	a.skipped++

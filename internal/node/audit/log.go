@@ -126,7 +126,7 @@ func (l *Log) add(r Record) (heavy bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.limiter.admit(r, len(l.unsaved) < maxUnsaved) {
-		return l.limiter.heavy(r.Who)
+		return l.limiter.tooHeavy(r)
 	}
 	l.unsaved = append(l.unsaved, r)
 	select {

@@ -258,12 +258,15 @@ func TestOneNameCannotFillTheDisksAndWhatItDoesIsStillCounted(t *testing.T) {
 		if err := n.logs["a"].Save(Record{Who: "ann", Action: "share"}, time.Second); err != nil {
 			n.Errorf("somebody else's act: %v", err)
 		}
+		if err := n.logs["a"].Save(Record{Who: "mallory", Action: "erase"}, time.Second); err != nil {
+			n.Errorf("an erasure, which makes room: %v", err)
+		}
 		time.Sleep(heavySummaryEvery + summariseEvery)
 		counted, summaries := 0, 0
 		for _, l := range n.lines("b") {
 			counted, summaries = counted+max(l.Count, 1), summaries+min(l.Count, 1)
 		}
-		if counted != 3*minutes*perMinute+2 || summaries > 3*3 {
+		if counted != 3*minutes*perMinute+3 || summaries > 3*3 {
 			n.Errorf("the log counts %d acts, with %d summaries", counted, summaries)
 		}
 	})
