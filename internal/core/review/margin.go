@@ -49,10 +49,10 @@ func (t Text) placeMargins(s *Suggestion) {
 // The text does not say who deleted a neighbour, so that counts unless the history has been checked.
 func (t Text) isTouched(d *text.Doc, s *Suggestion) bool {
 	parts := func(neighbour text.PlacedPin, between Range) bool {
-		if between.From < between.To {
-			return !d.IsAllBy(s.Author.Name, between.From, between.To)
+		if neighbour.Dead && s.CheckedAt == (mesh.Vector{}) || between.From > between.To {
+			return true
 		}
-		return neighbour.Dead && s.CheckedAt == (mesh.Vector{}) || between.From > between.To
+		return between.From < between.To && !d.IsAllBy(s.Author.Name, between.From, between.To)
 	}
 	for i := range len(s.margins) / 2 {
 		g, before, after := s.Guards[i], s.margins[2*i], s.margins[2*i+1]
@@ -67,20 +67,20 @@ func (t Text) isTouched(d *text.Doc, s *Suggestion) bool {
 }
 
 // LostNeighbours is for a suggestion that has a base. It gives the characters on both sides of each place
-// where one of its patches has lost its neighbour. Only the history can tell whether its own author deleted that.
+// where one of its patches has lost its neighbour, with any words that now lie between the two. Only the history can tell whether its own author deleted that.
 func (t Text) LostNeighbours(s *Suggestion) (places []Range) {
 	if !s.hasBase() {
 		return nil
 	}
 	t.placeMargins(s)
-	around := func(at int) Range { return Range{max(at-1, 0), min(at+1, t.length(t.at))} }
+	around := func(a, b int) Range { return Range{max(min(a, b)-1, 0), min(max(a, b)+1, t.length(t.at))} }
 	for i := range len(s.margins) / 2 {
 		g := s.Guards[i]
 		if g.changesStart() && s.margins[2*i].Dead {
-			places = append(places, around(g.From))
+			places = append(places, around(s.margins[2*i].At, g.From))
 		}
 		if g.changesEnd() && s.margins[2*i+1].Dead {
-			places = append(places, around(g.To))
+			places = append(places, around(g.To, s.margins[2*i+1].At))
 		}
 	}
 	return places

@@ -91,8 +91,12 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T
 			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
 			s.edit(text.Edit{Pins: old.Pins()})
 			s.edit(text.Edit{Author: text.Author{Name: author}, Patches: []text.Patch{beside}})
-			s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
-			if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != want {
+			found := s.newest().Find("a:1", Everywhere)
+			if beside.Delete > 0 && author == "Åsa" {
+				found.CheckedAt = s.Version() // Only the history can say that the deletion was hers.
+			}
+			s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
+			if got := Decide(s.Doc, s.newest().Requests()[0], func(v mesh.Vector) bool { return v != old.Base }).Verdict; got != want {
 				t.Errorf("after %+v by %s it is %s", beside, author, got)
 			}
 		}
