@@ -230,7 +230,9 @@ func (n *Node) compareWords(ctx context.Context, edit Edit, atBase review.Range,
 // lookUpState finds out whether a pending suggestion is outdated, if its base no longer says where it is.
 func (n *Node) lookUpState(ctx context.Context, edit Edit, result *Proposed) error {
 	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, After: result.Ack.Version, Brief: true})
-	if err != nil {
+	if problem.Has(err, problem.NoSuchDocument) { // It has been erased, but the suggestion was charged.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	view := a.Reading

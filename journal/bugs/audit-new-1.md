@@ -14,3 +14,7 @@ A node says `backfilled` only once it has fetched the audit log too, and a full 
 
 ## Cost
 `backfilled` comes at least half a second after a start, and one second later for each 7,000 missing records on a link of 60 ms. A full backup is 503 until then.
+
+## What the first fix missed
+A tester of the fix healed a site that had served 40,000 reads while it was cut off. All three said that they held a full copy while it alone had those records, since a process caught up only once.
+A node now also waits for each other node that has been away, or that says it has more. `TestALogIsNotCurrentUntilItHasTheRecordsOfASiteThatWasCutOff`. So `backfilled` is false for a moment whenever a link returns.

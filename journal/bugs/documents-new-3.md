@@ -14,3 +14,6 @@ Without that base, it looks the suggestion up by its ID.
 
 ## Cost
 Such a retry goes through the document's suggestions.
+
+## A bug in the first fix
+The lookup turned a retry on an erased document into 404, though it had been charged. `TestErasureUnderLoadWithASiteAway` showed that, and it is 202 again.

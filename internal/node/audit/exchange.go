@@ -3,6 +3,7 @@ package audit
 import (
 	"log/slog"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,22 +54,27 @@ func (l *Log) offer(run *Message_Run) {
 // askNext asks one node at a time, so that an empty disk is not sent the log by all of them. Those not yet heard come first.
 func (l *Log) askNext() {
 	peers := l.config.Peers()
+	l.drained.keepOnly(peers)
 	if len(peers) == 0 {
 		return
 	}
-	unheard := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return l.drained[p.Name] })
+	unheard := slices.DeleteFunc(slices.Clone(peers), l.drained.has)
 	hasRemote := slices.ContainsFunc(peers, func(p Peer) bool { return p.Remote })
 	if len(unheard) > 0 {
 		peers = unheard
-	} else if hasRemote && !l.CaughtUp() {
+	} else if hasRemote && !l.isCaughtUp() {
 		close(l.caughtUp)
 	}
 	l.asks++
 	l.ask(peers[l.asks%len(peers)].Name)
 }
 
-// CaughtUp reports whether this process has fetched what the other nodes had.
-func (l *Log) CaughtUp() bool {
+// Current reports whether this process has caught up, and has fetched what each node that it now hears did while they were apart.
+func (l *Log) Current() bool {
+	return l.isCaughtUp() && !slices.ContainsFunc(l.config.Peers(), func(p Peer) bool { return !l.drained.has(p) })
+}
+
+func (l *Log) isCaughtUp() bool {
 	select {
 	case <-l.caughtUp:
 		return true
@@ -99,13 +105,37 @@ func (l *Log) take(peer string, records *Message_Records) error {
 	switch {
 	case records.Asker != l.stream:
 	case records.More:
+		l.drained.remove(peer)
 		// An answer that brought nothing new was overtaken by another, which has already asked for more.
 		if l.store.count() > before {
 			l.ask(peer)
 		}
-	case !l.drained[peer]:
-		l.drained[peer] = true
+	case l.drained.add(peer):
 		l.askNext()
 	}
 	return nil
+}
+
+// peerSet may be read on any goroutine.
+type peerSet struct{ names sync.Map }
+
+func (s *peerSet) has(p Peer) bool {
+	_, has := s.names.Load(p.Name)
+	return has
+}
+
+// add reports whether the name is new.
+func (s *peerSet) add(name string) bool {
+	_, had := s.names.LoadOrStore(name, nil)
+	return !had
+}
+
+func (s *peerSet) remove(name string) { s.names.Delete(name) }
+
+func (s *peerSet) keepOnly(peers []Peer) {
+	for name := range s.names.Range {
+		if !slices.ContainsFunc(peers, func(p Peer) bool { return p.Name == name }) {
+			s.names.Delete(name)
+		}
+	}
 }

@@ -101,7 +101,7 @@ type Log struct {
 
 	// Only Run uses these.
 	store   *store
-	drained map[string]bool // the peers that have sent all that they have
+	drained peerSet // those that have sent all that they have, since they were last away
 	asks    int
 }
 
@@ -112,7 +112,7 @@ func Open(config Config) (*Log, error) {
 		return nil, err
 	}
 	return &Log{
-		config: config, stream: rand.Uint64() | 1, store: s, limiter: newLimiter(config.HasRoom), drained: map[string]bool{},
+		config: config, stream: rand.Uint64() | 1, store: s, limiter: newLimiter(config.HasRoom),
 		added: make(chan struct{}, 1), flushes: make(chan chan struct{}), inbox: make(chan received, 32), caughtUp: make(chan struct{}),
 	}, nil
 }

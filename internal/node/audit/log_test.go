@@ -319,3 +319,22 @@ func TestSaveSaysWhetherTheRecordIsOnDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestALogIsNotCurrentUntilItHasTheRecordsOfASiteThatWasCutOff(t *testing.T) {
+	run(t, func(n *network) {
+		time.Sleep(2 * time.Second)
+		n.cutOff("c")
+		n.act("c", 4000)
+		time.Sleep(2 * time.Second)
+		if !n.logs["a"].Current() {
+			n.Error("it waits for the site that is away")
+		}
+		n.cutOff("")
+		for !n.logs["a"].Current() {
+			time.Sleep(time.Millisecond)
+		}
+		if got := len(n.lines("a")); got != 4000 {
+			n.Errorf("it is current with %d lines", got)
+		}
+	})
+}
