@@ -75,6 +75,17 @@ func describeBadDisks(shards []ShardStatus) (sentences []string) {
 	return sentences
 }
 
+// describeGivenUp tells of the documents that wait for an operator to erase them.
+func describeGivenUp(shards []ShardStatus) (sentences []string) {
+	for _, shard := range shards {
+		if shard.GivenUp > 0 {
+			sentences = append(sentences, fmt.Sprintf("an override gave up the latest text of %d of shard %d's documents, which only the lost disks had. "+
+				"They take no edits, and the site whose disk was left may serve an earlier text: copy that, or a backup's, to a new document, and erase them.", shard.GivenUp, shard.Shard))
+		}
+	}
+	return sentences
+}
+
 // remedy says how to end the wait for a silent node, with the safe way first.
 func (n *Node) remedy(silent *directory.Peer, now mesh.Instant) string {
 	site := n.sites[silent.Site]

@@ -63,6 +63,7 @@ type ShardStatus struct {
 	Quota       int64            `json:"quota"` // today's tokens that this replica may spend
 	Backfilled  bool             `json:"backfilled"`
 	Erasures    bool             `json:"erasures,omitempty"` // some document of the shard has been erased
+	GivenUp     int              `json:"given_up,omitempty"` // documents whose texts an override has given up
 	MovingTo    string           `json:"moving_to,omitempty"`
 	Docs        int              `json:"docs"` // in memory
 }
@@ -109,6 +110,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	}
 	s.Waiting = append(s.Waiting, n.failingNodes(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeBadDisks(s.Shards)...)
+	s.Waiting = append(s.Waiting, describeGivenUp(s.Shards)...)
 	for _, node := range s.Awaited {
 		s.Waiting = append(s.Waiting, node.String())
 	}
@@ -177,7 +179,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 			Epoch: condition.View, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.clock.timeOf(h.FreshAt())).Milliseconds(),
 			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs, Erasures: condition.Erasures,
-			BadDisks: n.directory.SiteNames(condition.BadDisks),
+			BadDisks: n.directory.SiteNames(condition.BadDisks), GivenUp: condition.GivenUp,
 		}
 		if status.Retired {
 			s.Retired = n.directory.SiteNames(mesh.Everyone &^ status.Members)[0]

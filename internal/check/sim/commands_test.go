@@ -334,6 +334,10 @@ func (s *scenario) mend(command) {
 func (s *scenario) giveUp(c command) {
 	h, d := s.named(c.words[0]).hosted[0], s.docs[scenarioDoc]
 	s.committed[h.shard], s.newest[h.shard] = h.status.Committed, h.status.View
+	if letter := c.options["id-of"]; letter != "" {
+		s.edits[letter].acked, s.edits[letter].base.givenUp = 0, true
+		return
+	}
 	for _, letter := range c.words[1] {
 		e := s.byRune[letter]
 		e.acked, e.shown = 0, false
@@ -342,7 +346,7 @@ func (s *scenario) giveUp(c command) {
 			r.givenUp = r.givenUp || slices.Contains(r.text, letter)
 		}
 	}
-	d.news = nil
+	d.news, d.textGivenUp = nil, c.options["text"] == "lost"
 }
 
 func (s *scenario) startOn(c command) {

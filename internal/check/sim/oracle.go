@@ -299,7 +299,7 @@ func (w *World) read(h *hosted, request *replica.Read, sent time.Duration, answe
 	}
 	h.shown[request.Doc] = r.at
 	// Other nodes of its site may have acknowledged or shown those edits, and they now pass their reads to this one.
-	if before := d.shownBefore(h.process.started); !r.at.Includes(before) {
+	if before := d.shownBefore(h.process.started); !r.at.Includes(before) && !d.textGivenUp {
 		w.failf("stale: %s reads %s at %v, though %v had been applied before it started", h.process.name(), request.Doc, r.at, before)
 	}
 	if shown := d.shownBefore(sent); request.Fresh && !r.at.Includes(shown) {

@@ -132,13 +132,15 @@ func scenarioSetup(c command) Setup {
 	if slices.Contains(c.words, "large") {
 		t.PayloadBytes = 1
 	}
-	var patient mesh.SiteSet
-	for _, name := range c.options["patient"] {
-		patient = patient.With(mesh.Site(name - 'A'))
+	sites := func(option string) (named mesh.SiteSet) {
+		for _, name := range c.options[option] {
+			named = named.With(mesh.Site(name - 'A'))
+		}
+		return named
 	}
 	return Setup{
 		Docs: []string{scenarioDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t,
-		Dry: slices.Contains(c.words, "dry"), Patient: patient,
+		Dry: slices.Contains(c.words, "dry"), Patient: sites("patient"), Unsaved: sites("unsaved"),
 	}
 }
 

@@ -21,7 +21,9 @@ type watcher struct {
 // watching is what the replicas have announced of one document.
 type watching struct {
 	spellings map[string]string // the text of each version, as first read or rebuilt
-	news      []news
+
+	textGivenUp bool // by an override, so that a site may serve an earlier one
+	news        []news
 }
 
 // news is all the edits that any site had applied by some time.

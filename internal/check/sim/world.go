@@ -61,10 +61,14 @@ type Setup struct {
 	Tuning    replica.Tuning
 	QuickJobs time.Duration // the most that a quick job waits before it runs, and again before its result is used
 	Patient   mesh.SiteSet  // these sites are a little slower to drop an absent member, so that another proposes it
+	Unsaved   mesh.SiteSet  // these sites take checkpoints as seldom as a real one, whatever the others do
 }
 
 func (s *Setup) tuningAt(site mesh.Site) replica.Tuning {
 	tuning := s.Tuning
+	if s.Unsaved.Has(site) {
+		tuning.CheckpointBytes = replica.Standard.CheckpointBytes
+	}
 	if s.Patient.Has(site) {
 		tuning.DropAfter += 300 * time.Millisecond
 	}

@@ -74,6 +74,7 @@ type Writer struct {
 	saved   mesh.Vector // the entries that the last checkpoint had applied
 	savedAt mesh.Moment
 	busy    bool
+	needed  mesh.Vector // see Need
 
 	logBytes     int         // written since the last checkpoint began
 	countedBytes int         // how many of those the budget knows of
@@ -131,6 +132,12 @@ func (w *Writer) Ordered() (sites mesh.SiteSet) {
 	}
 	return sites
 }
+
+// Need has a checkpoint begun at once, unless all that is applied has been saved.
+func (w *Writer) Need() { w.needed = w.state.Applied() }
+
+// Needed reports whether that checkpoint has yet to be written.
+func (w *Writer) Needed() bool { return !w.saved.Includes(w.needed) }
 
 // Due reports whether it is time for a checkpoint, though no site waits for one.
 func (w *Writer) Due() bool {

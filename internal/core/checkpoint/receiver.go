@@ -91,6 +91,7 @@ func (r *Receiver) Ask(donors mesh.SiteSet) {
 	if r.donor&donors&c.Health.Heard() == 0 {
 		r.chooseDonor(donors)
 		r.wait = transfer.NewWait(c.Now())
+		r.writer.Need() // An install gives up the log. Unless its edits are saved first, texts that are whole here would have to be copied again.
 	} else if !r.repeatIsDue(donors) {
 		return
 	}
@@ -119,6 +120,7 @@ func (r *Receiver) Receive(from mesh.Site, m *pb.Snapshot) {
 	in := &Incoming{Donor: mesh.SiteSetOf(from), View: donorsView, message: m, tail: shardlog.ReadRuns(tail)}
 	if r.incoming == nil && r.donor != 0 && errors.Join(err, tail.End()) == nil {
 		r.incoming, r.donor = in, 0
+		r.writer.Need() // It may have applied more since it asked.
 	}
 }
 
@@ -178,7 +180,7 @@ func (in *Incoming) endHistory() {
 
 // adoptDocuments waits for any checkpoint that began before the snapshot came, since that may be deleting chunks.
 func (r *Receiver) adoptDocuments(in *Incoming) {
-	if in.adopting || r.writer.busy {
+	if in.adopting || r.writer.busy || r.writer.Needed() {
 		return
 	}
 	in.adopting = true

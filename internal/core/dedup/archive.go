@@ -56,6 +56,7 @@ type Archive struct {
 	config     Config
 	recent     *Recent
 	archived   mesh.Vector  // the disk has the records of all entries up to here
+	hole       uint32       // the timeline on which some of those were given up, or 0
 	extendedAt mesh.Instant // when Advance last extended that
 	busy       bool         // a job is extending that
 	wanted     bool         // another site needs it to go further
@@ -79,6 +80,9 @@ func OpenArchive(config Config, recent *Recent) (*Archive, error) {
 	}
 	r := wire.NewReader(row)
 	a.archived = r.Vector()
+	if len(r.Rest()) > 0 {
+		a.hole = r.Fixed32()
+	}
 	if err := r.End(); err != nil {
 		return nil, kv.Damaged("archive", err)
 	}
@@ -128,7 +132,7 @@ func (a *Archive) blockSize() uint64 {
 // extend takes the archive to through, with the records that gather returns in a job.
 func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([mesh.Sites][]*Record, error)) {
 	a.busy = true
-	tables := a.config.Tables
+	tables, hole := a.config.Tables, a.hole
 	a.config.Start(class, func() job.Result {
 		blocks, err := gather()
 		if err != nil {
@@ -138,7 +142,7 @@ func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([m
 		for _, records := range blocks {
 			tables.addBlock(&batch, records)
 		}
-		tables.setArchived(&batch, through)
+		tables.setArchived(&batch, through, hole)
 		return job.Result{Err: tables.Disk.Commit(batch), Then: func() {
 			a.archived, a.busy = through, false
 			a.config.Changed()
@@ -146,9 +150,12 @@ func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([m
 	})
 }
 
-func (t Tables) setArchived(batch *kv.Batch, through mesh.Vector) {
+func (t Tables) setArchived(batch *kv.Batch, through mesh.Vector, hole uint32) {
 	var row wire.Writer
 	row.Vector(through)
+	if hole != 0 {
+		row.Fixed32(hole)
+	}
 	batch.Set(t.Archived, row)
 }
 

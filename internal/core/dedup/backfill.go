@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -19,6 +20,25 @@ func (a *Archive) Backfill() {
 	}
 }
 
+// GiveUp ends a backfill that no site can serve, after an override. It does nothing if any of the missing records is
+// beyond the entries that the override began with, or while a site within reach has one of them.
+func (a *Archive) GiveUp(overridden mesh.Vector, timeline uint32) {
+	missing := a.recent.evicted
+	if a.busy || a.Backfilled() || !overridden.Includes(missing) {
+		return
+	}
+	for site := range a.config.Peers.Reachable().All() {
+		if !a.archived.Includes(a.config.Peers.Archived(site).Meet(missing)) {
+			return
+		}
+	}
+	a.hole = timeline
+	a.extend(job.Disk, a.archived.Join(missing), func() (none [mesh.Sites][]*Record, _ error) { return none, nil })
+}
+
+// HasHoleFrom reports whether records were given up on a timeline. An ID from before it may then be in use though Lookup does not know it.
+func (a *Archive) HasHoleFrom(timeline uint32) bool { return a.hole != 0 && a.hole == timeline }
+
 // ServeBackfill answers another site's request.
 func (a *Archive) ServeBackfill(m *pb.ArchiveRequest, reply func(proto.Message)) {
 	after, until, through := pb.Vector(m.After), pb.Vector(m.Until), a.archived
@@ -26,9 +46,9 @@ func (a *Archive) ServeBackfill(m *pb.ArchiveRequest, reply func(proto.Message))
 		a.wanted = true
 		return
 	}
-	tables, room := a.config.Tables, a.config.ReplyBytes/mesh.Sites
+	tables, hole, room := a.config.Tables, a.hole, a.config.ReplyBytes/mesh.Sites
 	a.config.Start(job.Quick, func() job.Result {
-		answer := &pb.ArchiveReply{After: m.After}
+		answer := &pb.ArchiveReply{After: m.After, Hole: hole}
 		var failure error
 		for site := range mesh.Everyone.All() {
 			if min(through[site], until[site]) <= after[site] {
@@ -64,7 +84,7 @@ func (a *Archive) ReceiveBackfill(m *pb.ArchiveReply) {
 	if a.busy || after != a.archived || through == after {
 		return
 	}
-	a.backfill = pending{}
+	a.backfill, a.hole = pending{}, cmp.Or(m.Hole, a.hole)
 	// A reply takes ten times its size once it is decoded, and all of a blank node's shards get theirs at once.
 	a.extend(job.Heavy, through, func() (lists [mesh.Sites][]*Record, err error) {
 		for _, block := range m.Blocks {

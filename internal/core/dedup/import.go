@@ -28,6 +28,6 @@ func (t Tables) Import(records []*Record) error {
 // FinishImport says how far the imported blocks go.
 func (t Tables) FinishImport(archived mesh.Vector) error {
 	var batch kv.Batch
-	t.setArchived(&batch, archived)
+	t.setArchived(&batch, archived, 0)
 	return t.Disk.Commit(batch)
 }

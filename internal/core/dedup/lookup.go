@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -179,7 +180,7 @@ func (a *Archive) startLookup(rows []*row, last pending) {
 
 // readRows answers a request from this disk.
 func (a *Archive) readRows(m *pb.IDRequest, then func(*pb.IDReply)) {
-	tables, answer := a.config.Tables, &pb.IDReply{Through: pb.Numbers(a.archived)}
+	tables, answer := a.config.Tables, &pb.IDReply{Through: pb.Numbers(a.archived), Hole: a.hole}
 	a.config.Start(job.Quick, func() job.Result {
 		for _, wanted := range m.Rows {
 			key := rowKeyFrom(wanted)
@@ -207,6 +208,7 @@ func (a *Archive) ServeIDs(m *pb.IDRequest, stable func() mesh.Vector, reply fun
 
 // ReceiveIDs takes in a reply.
 func (a *Archive) ReceiveIDs(m *pb.IDReply) {
+	a.hole = cmp.Or(m.Hole, a.hole)
 	for _, got := range m.Rows {
 		r := a.lookups.find(rowKeyFrom(got))
 		if r != nil && !r.read && pb.Vector(m.Through).Includes(r.since) {

@@ -65,12 +65,17 @@ func adopt(own record, theirs *pb.Document) {
 		manifest = own.manifest.extended(manifest.Tail)
 	}
 	theirs.Manifest = manifest.Proto()
-	theirs.Gap = &pb.Document_Gap{After: pb.Numbers(gap.After), Through: pb.Numbers(gap.Through), Text: gap.Text}
+	hasText := !own.lacksText() && own.version.Includes(gap.Through)
+	gap.GivenUp = theirs.Gap.GetGivenUp() && !hasText
+	theirs.Gap = gap.proto()
 }
 
 // Chunks lists all that is needed to load the adopted documents. The disk may have some of it already.
 func (a *Adoption) Chunks() (ids []chunk.ID) {
 	for _, doc := range a.docs {
+		if doc.Document.Gap.GivenUp {
+			continue
+		}
 		for _, ref := range ManifestFrom(doc.Document.Manifest).Chunks() {
 			ids = append(ids, chunk.ID{Doc: doc.Name, Ref: ref})
 		}
@@ -133,6 +138,9 @@ func (h *SkippedHistory) TextArrived(string, Manifest) bool { return false }
 
 // TextIsLost is never due either.
 func (h *SkippedHistory) TextIsLost(string) {}
+
+// GiveUpText is never due either.
+func (h *SkippedHistory) GiveUpText(string) {}
 
 func (h *SkippedHistory) HistoryArrived(name string, segments []Segment, last bool) {
 	h.arrived[name] = append(h.arrived[name], segments...)

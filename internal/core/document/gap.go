@@ -15,17 +15,18 @@ import (
 // gaps knows which of the saved records have gaps.
 type gaps struct {
 	text    map[string]bool // by name: the text is missing, and not only history
-	missing int             // how many of those are true
+	givenUp map[string]bool // the texts that nothing waits for, which are not among the above
+	missing int             // how many in text are true
 	unsaved int             // steps of filling that no checkpoint has taken up yet
 	found   []string        // gaps that TakeGaps has not reported
 	wanted  []string        // texts that requests are waiting for, likewise
 }
 
 func (g *gaps) load(tables Tables) error {
-	g.text = map[string]bool{}
+	g.text, g.givenUp = map[string]bool{}, map[string]bool{}
 	return tables.Disk.Scan(tables.Gaps, tables.Gaps.End(), func(key, row []byte) bool {
 		name := tables.Gaps.NameOf(key)
-		g.noteSaved(name, &pb.Document_Gap{Text: slices.Contains(row, gapByte(true))})
+		g.noteSaved(name, &pb.Document_Gap{Text: slices.Contains(row, textMissing), GivenUp: slices.Contains(row, textGivenUp)})
 		g.found = append(g.found, name)
 		return true
 	})
@@ -33,15 +34,22 @@ func (g *gaps) load(tables Tables) error {
 
 func (g *gaps) has(name string) bool {
 	_, has := g.text[name]
-	return has
+	return has || g.givenUp[name]
 }
 
 func (g *gaps) noteSaved(name string, gap *pb.Document_Gap) {
-	g.missing += int(gapByte(gap.GetText())) - int(gapByte(g.text[name]))
-	if gap == nil {
-		delete(g.text, name)
-	} else {
+	if g.text[name] {
+		g.missing--
+	}
+	delete(g.text, name)
+	delete(g.givenUp, name)
+	if gap.GetGivenUp() {
+		g.givenUp[name] = true
+	} else if gap != nil {
 		g.text[name] = gap.Text
+	}
+	if g.text[name] {
+		g.missing++
 	}
 }
 
@@ -56,7 +64,7 @@ func (g *gaps) worthSaving() bool {
 	return g.unsaved > 0 && (g.unsaved >= min(len(g.text), 256) || g.missing > 0 && g.unsaved >= g.missing)
 }
 
-// HasAllTexts reports whether every document could be loaded from this disk, also after a restart.
+// HasAllTexts reports whether every document could be loaded from this disk, also after a restart. Like Gaps, it leaves out those that were given up.
 func (s *Set) HasAllTexts() bool { return s.gaps.missing == 0 }
 
 // Gaps counts the documents of which this disk lacks the text or some history.

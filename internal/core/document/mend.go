@@ -34,7 +34,10 @@ func (t Tables) EachChunk(visit func(chunk.ID)) error {
 	err := t.eachRecord("", func(name string, m *pb.Document) bool {
 		var segments []Segment
 		segments, unreadable = t.oldestSegments(name, math.MaxInt)
-		refs := ManifestFrom(m.Manifest).Chunks()
+		var refs []chunk.Ref
+		if !m.Gap.GetGivenUp() {
+			refs = ManifestFrom(m.Manifest).Chunks()
+		}
 		for _, s := range segments {
 			refs = append(refs, s.Chunks()...)
 		}

@@ -36,7 +36,8 @@ type residence struct {
 	// queuedInLoad is the part of the queue that came while the text was loading. Dropping the text for its sake would only begin a longer load.
 	queuedInLoad int
 
-	earlier *earlier // while the text is being copied after a snapshot
+	earlier       *earlier // while the text is being copied after a snapshot, or once it is given up
+	soughtEarlier bool     // in the history
 }
 
 // Queued is an edit that has been applied and not yet merged.
@@ -67,6 +68,12 @@ func (d *Document) isResident() bool { return d.text != nil || d.inJob }
 // Text returns a document's text, if it can be used now and includes the given version, which must have been applied.
 // Otherwise it returns nil, and the Listener will hear when to ask again. The text may lack later edits, and must not be changed.
 func (s *Set) Text(d *Document, atLeast mesh.Vector) (*text.Doc, error) {
+	if d.TextGivenUp() {
+		if s.seekEarlier(d) {
+			return nil, nil
+		}
+		return nil, d.WhyGivenUp()
+	}
 	if d.failure != nil && s.now.Instant.Sub(d.failedAt) >= s.tuning.IdleAfter {
 		d.failure = nil
 	}
@@ -231,6 +238,9 @@ func (s *Set) tidy(d *Document) bool {
 func (s *Set) advance(d *Document) bool {
 	s.remakeIfDue(d)
 	switch {
+	case d.TextGivenUp():
+		s.unload(d)
+		return d.earlier != nil
 	case d.failure != nil:
 		s.unload(d)
 		return false

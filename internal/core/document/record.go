@@ -70,15 +70,25 @@ func (t Tables) eachRecord(from string, visit func(name string, m *pb.Document) 
 func (t Tables) putRecord(batch *kv.Batch, name string, m *pb.Document) {
 	batch.Set(t.Records.Named(name), pb.Encode(m))
 	if m.Gap != nil {
-		batch.Set(t.Gaps.Named(name), []byte{gapByte(m.Gap.Text)})
+		batch.Set(t.Gaps.Named(name), []byte{gapByte(m.Gap)})
 	}
 }
 
-func gapByte(textIsMissing bool) byte {
-	if textIsMissing {
-		return 1
+// These are the values of a row of Gaps.
+const (
+	historyMissing byte = iota
+	textMissing
+	textGivenUp
+)
+
+func gapByte(gap *pb.Document_Gap) byte {
+	switch {
+	case gap.GivenUp:
+		return textGivenUp
+	case gap.Text:
+		return textMissing
 	}
-	return 0
+	return historyMissing
 }
 
 // record is all that the shard must know of a document to apply entries to it. It is small, however large the text is.
@@ -102,6 +112,12 @@ type Gap struct {
 	After, Through mesh.Vector
 	// Text means that some of the manifest's chunks may be missing too, so that the text cannot be loaded yet.
 	Text bool
+	// GivenUp means that an override found no site with that text. Nothing waits for it, but it is still looked for.
+	GivenUp bool
+}
+
+func (g Gap) proto() *pb.Document_Gap {
+	return &pb.Document_Gap{After: pb.Numbers(g.After), Through: pb.Numbers(g.Through), Text: g.Text, GivenUp: g.GivenUp}
 }
 
 // Manifest says how to load a document: decode the image, and merge the edits of the tail that it lacks.
@@ -166,7 +182,7 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 		m.LegalHold = pb.Numbers(r.legalHold)
 	}
 	if r.gap != nil {
-		m.Gap = &pb.Document_Gap{After: pb.Numbers(r.gap.After), Through: pb.Numbers(r.gap.Through), Text: r.gap.Text}
+		m.Gap = r.gap.proto()
 	}
 	return m
 }
@@ -179,7 +195,7 @@ func recordFrom(m *pb.Document, s session) record {
 	r.legalHold = pb.Vector(m.GetLegalHold())
 	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
 	if gap := m.GetGap(); gap != nil {
-		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text}
+		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text, gap.GivenUp}
 	}
 	return r
 }

@@ -40,6 +40,7 @@ func (s *Set) BeginSave(dropImages bool) *Saving {
 	dirty := s.dirty
 	s.dirty, s.saveWanted = nil, false
 	for i, d := range dirty {
+		d.oldImages = d.oldImages && !d.TextGivenUp() // An old image may be all that is left of it.
 		sv.docs[i] = saving{
 			doc: d, name: d.name, record: d.proto(s.session, s.now.Instant), manifest: d.manifest,
 			segments: slices.Clone(d.unsaved), unindexed: d.unindexed, replaced: d.takeReplaced(),

@@ -1376,10 +1376,12 @@ func (x *ArchiveRequest) GetUntil() []uint64 {
 
 // ArchiveReply holds all the dedup records in (after, through], and perhaps some earlier ones.
 type ArchiveReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         []uint64               `protobuf:"varint,1,rep,packed,name=after,proto3" json:"after,omitempty"`
-	Through       []uint64               `protobuf:"varint,2,rep,packed,name=through,proto3" json:"through,omitempty"`
-	Blocks        []*ArchiveReply_Block  `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   []uint64               `protobuf:"varint,1,rep,packed,name=after,proto3" json:"after,omitempty"`
+	Through []uint64               `protobuf:"varint,2,rep,packed,name=through,proto3" json:"through,omitempty"`
+	Blocks  []*ArchiveReply_Block  `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// The timeline on which some records were given up, or 0.
+	Hole          uint32 `protobuf:"varint,4,opt,name=hole,proto3" json:"hole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,6 +1435,13 @@ func (x *ArchiveReply) GetBlocks() []*ArchiveReply_Block {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *ArchiveReply) GetHole() uint32 {
+	if x != nil {
+		return x.Hole
+	}
+	return 0
 }
 
 // IDRow is the archived IDs of one writer's block of numbers, or one ID of another form.
@@ -1568,9 +1577,11 @@ func (x *IDRequest) GetRows() []*IDRow {
 type IDReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rows hold every ID up to `through`, and none beyond `at_most`.
-	Through       []uint64 `protobuf:"varint,1,rep,packed,name=through,proto3" json:"through,omitempty"`
-	AtMost        []uint64 `protobuf:"varint,2,rep,packed,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
-	Rows          []*IDRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Through []uint64 `protobuf:"varint,1,rep,packed,name=through,proto3" json:"through,omitempty"`
+	AtMost  []uint64 `protobuf:"varint,2,rep,packed,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
+	Rows    []*IDRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	// As in an ArchiveReply.
+	Hole          uint32 `protobuf:"varint,4,opt,name=hole,proto3" json:"hole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1624,6 +1635,13 @@ func (x *IDReply) GetRows() []*IDRow {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *IDReply) GetHole() uint32 {
+	if x != nil {
+		return x.Hole
+	}
+	return 0
 }
 
 type Document_Promise struct {
@@ -1777,10 +1795,12 @@ func (x *Document_Fork) GetAfter() []uint64 {
 
 // Gap is what a snapshot skipped, and this disk still lacks.
 type Document_Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         []uint64               `protobuf:"varint,1,rep,packed,name=after,proto3" json:"after,omitempty"`
-	Through       []uint64               `protobuf:"varint,2,rep,packed,name=through,proto3" json:"through,omitempty"`
-	Text          bool                   `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   []uint64               `protobuf:"varint,1,rep,packed,name=after,proto3" json:"after,omitempty"`
+	Through []uint64               `protobuf:"varint,2,rep,packed,name=through,proto3" json:"through,omitempty"`
+	Text    bool                   `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
+	// An override found no site with the text, so nothing waits for it.
+	GivenUp       bool `protobuf:"varint,4,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1832,6 +1852,13 @@ func (x *Document_Gap) GetThrough() []uint64 {
 func (x *Document_Gap) GetText() bool {
 	if x != nil {
 		return x.Text
+	}
+	return false
+}
+
+func (x *Document_Gap) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
 	}
 	return false
 }
@@ -2068,7 +2095,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\x9c\a\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xb7\a\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2095,11 +2122,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x10age_milliseconds\x18\x02 \x01(\x03R\x0fageMillisecondsJ\x04\b\x03\x10\x04\x1a8\n" +
 	"\x04Fork\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\rR\btimeline\x12\x14\n" +
-	"\x05after\x18\x02 \x03(\x04R\x05after\x1aI\n" +
+	"\x05after\x18\x02 \x03(\x04R\x05after\x1ad\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x03(\x04R\athrough\x12\x12\n" +
-	"\x04text\x18\x03 \x01(\bR\x04text\x1aG\n" +
+	"\x04text\x18\x03 \x01(\bR\x04text\x12\x19\n" +
+	"\bgiven_up\x18\x04 \x01(\bR\agivenUp\x1aG\n" +
 	"\x05Title\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -2179,11 +2207,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x03ref\x18\x02 \x01(\v2\x13.quillmesh.ChunkRefR\x03ref\"<\n" +
 	"\x0eArchiveRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x03(\x04R\x05until\"\xa6\x01\n" +
+	"\x05until\x18\x02 \x03(\x04R\x05until\"\xba\x01\n" +
 	"\fArchiveReply\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x03(\x04R\athrough\x125\n" +
-	"\x06blocks\x18\x03 \x03(\v2\x1d.quillmesh.ArchiveReply.BlockR\x06blocks\x1a/\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x1d.quillmesh.ArchiveReply.BlockR\x06blocks\x12\x12\n" +
+	"\x04hole\x18\x04 \x01(\rR\x04hole\x1a/\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\x87\x01\n" +
@@ -2195,11 +2224,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\bcontents\x18\x05 \x01(\fR\bcontents\"K\n" +
 	"\tIDRequest\x12\x18\n" +
 	"\athrough\x18\x01 \x03(\x04R\athrough\x12$\n" +
-	"\x04rows\x18\x02 \x03(\v2\x10.quillmesh.IDRowR\x04rows\"b\n" +
+	"\x04rows\x18\x02 \x03(\v2\x10.quillmesh.IDRowR\x04rows\"v\n" +
 	"\aIDReply\x12\x18\n" +
 	"\athrough\x18\x01 \x03(\x04R\athrough\x12\x17\n" +
 	"\aat_most\x18\x02 \x03(\x04R\x06atMost\x12$\n" +
-	"\x04rows\x18\x03 \x03(\v2\x10.quillmesh.IDRowR\x04rowsB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
+	"\x04rows\x18\x03 \x03(\v2\x10.quillmesh.IDRowR\x04rows\x12\x12\n" +
+	"\x04hole\x18\x04 \x01(\rR\x04holeB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (
 	file_internal_core_pb_state_proto_rawDescOnce sync.Once

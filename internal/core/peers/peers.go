@@ -26,6 +26,7 @@ type Progress struct {
 	Saving    bool // its hard state has changed, and is not yet on disk
 	Sound     bool // its disk is a full copy: it has installed a view, and backfilled
 	HasGaps   bool // its disk lacks some of the texts or the history that a snapshot skipped
+	LacksIDs  bool // or some of the dedup records
 
 	Trimmed   mesh.Vector // it can send the entries beyond these
 	Held      mesh.Vector // up to these
@@ -47,8 +48,8 @@ func (p *Progress) Votes() shardlog.Report {
 	return shardlog.Report{View: p.View, Installed: p.Installed, Open: p.Open, Voted: p.Voted, Committed: p.Committed}
 }
 
-func (p *Progress) flags() [9]*bool {
-	return [...]*bool{&p.Installed, &p.Active, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving, &p.HasGaps}
+func (p *Progress) flags() [10]*bool {
+	return [...]*bool{&p.Installed, &p.Active, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving, &p.HasGaps, &p.LacksIDs}
 }
 
 // Write is compact, because protobuf would be too slow for every batch. New fields go in the extension.

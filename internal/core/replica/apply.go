@@ -89,6 +89,7 @@ func (r *Replica) housekeep() {
 	if r.fetcher.CaughtUp() && r.state.Docs.HasAllTexts() && !r.config.Shared.transfers.Urgent() {
 		r.state.Archive.Backfill()
 	}
+	r.giveUpRecords()
 	r.state.Docs.Evict()
 }
 
@@ -110,6 +111,7 @@ func (r *Replica) startJobs() {
 		r.transfer.Payloads.Doubt(id)
 	}
 	r.state.Archive.StartLookups()
+	r.transfer.MayGiveUp(r.mayGiveUpTexts())
 	r.transfer.Advance()
 	if r.service.Woken() || r.state.Docs.HasNewWork() {
 		r.out.Wake = 0

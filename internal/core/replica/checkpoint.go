@@ -18,7 +18,7 @@ func (r *Replica) installing() bool { return r.snapshots.Installing() }
 // checkpoint begins one when it is due, or at once if another site is waiting for a snapshot.
 func (r *Replica) checkpoint(tick bool) {
 	ordered := r.checkpoints.Ordered()
-	due := tick && (r.checkpoints.Due() || r.cleaner.Due(r.snapshots.Receiving()))
+	due := r.checkpoints.Needed() || tick && (r.checkpoints.Due() || r.cleaner.Due(r.snapshots.Receiving()))
 	if r.checkpoints.Busy() || r.installing() || ordered == 0 && !due {
 		return
 	}

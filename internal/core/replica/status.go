@@ -27,7 +27,7 @@ func (r *Replica) progress() Progress {
 		Serial: r.latest.Serial, ClusterID: r.peers.ClusterID(), Hears: r.health.Heard(), Up: r.health.Up(),
 		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.state.Complete(), HasGaps: r.state.Docs.Gaps() > 0,
 		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(),
-		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(), Decided: r.fresh.LastDecision(),
+		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(), Decided: r.fresh.LastDecision(), LacksIDs: !r.state.Archive.Backfilled(),
 	}
 	r.view.Describe(&p)
 	if p != r.latest {
@@ -63,6 +63,7 @@ type Condition struct {
 	View       uint64
 	Applied    mesh.Vector
 	Docs       int // in memory
+	GivenUp    int // the documents whose texts an override has given up
 	Counters
 }
 
@@ -88,7 +89,7 @@ func (r *Replica) Condition() Condition {
 	}
 	c.Erasures, c.Preloading = r.state.Docs.HasErasures(), r.view.Learner() && r.preloading()
 	c.Counters.Counters = r.checkpoints.Counters
-	c.PulledChunkBytes = r.transfer.Puller.Pulled
+	c.PulledChunkBytes, c.GivenUp = r.transfer.Puller.Pulled, r.state.Docs.GivenUp()
 	if why, _ := r.unwritable(); why != nil {
 		c.Waiting = why.Detail
 	}

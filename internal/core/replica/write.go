@@ -28,6 +28,8 @@ func (r *Replica) unwritable() (why *problem.Error, wait bool) {
 	switch {
 	case !r.config.Shared.follows() && !r.writable():
 		return errDiskFull, false
+	case r.health.Heard() == r.others() && r.waitsForLostTexts():
+		return problem.New(problem.Recovering, "%v", view.ErrLostDisks), false
 	case !r.serving && r.view.Obstacle() != nil:
 		return problem.New(problem.Recovering, "%v", r.view.Obstacle()), false
 	case !r.serving && r.health.Heard() == 0:

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,8 @@ var (
 	errTooOld     = problem.New(problem.VersionTooOld, "that version is too old: read again, and redo the edit on the newer text")
 	errGivenUp    = problem.New(problem.VersionTooOld, "that version holds edits that were given up, by an override or by restoring older disks: "+
 		"read again, and redo the edit on the text that is left")
+	errIDsGivenUp = problem.New(problem.VersionTooOld, "an override gave up the record of some edits to that version, so this one may or may not have been applied: "+
+		"read again, and redo it only if it is not there")
 	errReused      = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
 	errNameTaken   = problem.New(problem.IDReused, "a revert or an import has made suggestions or comments under IDs like this one, or would: use a new ID")
 	errUnconfirmed = problem.New(problem.CutOff, "no second site has confirmed that this one is up to date, which a decision needs: send the same request again, to any site")
@@ -212,10 +215,14 @@ func (s *Service) checkNames(c *call, edit *Edit) (free bool, why *problem.Error
 // checkFit holds an edit against its document. If it does not fit, the call has been refused or must wait.
 func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base document.Version) (fits bool, why *problem.Error) {
 	switch {
+	case d.TextGivenUp():
+		return false, s.awaitText(c, d.WhyGivenUp())
 	case d.OnAnotherTimeline(base, s.state.Timeline()):
 		return false, s.refuseOnceFresh(c, errGivenUp)
 	case !d.Version().Includes(base.Vector):
 		return false, errBehind
+	case s.mayRepeatForgotten(d, base.Vector):
+		return false, s.refuseOnceFresh(c, errIDsGivenUp)
 	case !d.Admits(base.Vector):
 		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
 	case !c.large.pushed() && !c.completion.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
@@ -253,6 +260,12 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 	return true, nil
 }
 
+// mayRepeatForgotten reports whether an edit could be the retry of one whose dedup record an override has given up.
+func (s *Service) mayRepeatForgotten(d *document.Document, base mesh.Vector) bool {
+	now := s.state.Timeline()
+	return s.state.Archive.HasHoleFrom(uint32(now)) && !base.Includes(d.Inherited(now))
+}
+
 // checkDisk says why a call may not write what it brings, if it may not.
 func (s *Service) checkDisk(c *call, payer string) *problem.Error {
 	switch resources := s.config.Resources; {
@@ -268,7 +281,9 @@ func (s *Service) checkDisk(c *call, payer string) *problem.Error {
 
 // awaitText is the try of a call whose document's text cannot be used: not yet, or because of the error.
 func (s *Service) awaitText(c *call, err error) *problem.Error {
-	if err != nil {
+	if errors.Is(err, document.ErrGivenUp) {
+		return s.refuse(c, problem.New(problem.Recovering, "%v", err))
+	} else if err != nil {
 		return s.refuse(c, problem.New(problem.Recovering, "this site cannot load this document: try another site, and tell the operator. %v", err))
 	}
 	return errLoading

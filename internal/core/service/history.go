@@ -53,7 +53,9 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 		c.atLeast = new(d.Version())
 	}
 	past := s.state.Docs.Past(d)
-	if past == nil {
+	if d.TextGivenUp() {
+		return s.awaitText(c, d.WhyGivenUp())
+	} else if past == nil {
 		return errCopyingHistory
 	}
 	if !h.Unindexed {

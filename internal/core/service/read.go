@@ -34,12 +34,14 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 		return s.awaitNews(c, errBehind)
 	case c.atLeast == nil && read.Fresh:
 		c.atLeast = new(d.Version())
+	case c.atLeast == nil && d.TextGivenUp():
+		c.atLeast = new(mesh.Vector{}) // What was shown of it may be gone.
 	case c.atLeast == nil:
 		c.atLeast = new(d.Shown())
 	}
 	wanted := c.atLeast.Join(named)
 	t, err := s.state.Docs.Text(d, wanted)
-	if t == nil && (s.config.Log.Heard() == 0 || s.outOfPatience(c)) {
+	if t == nil && (s.config.Log.Heard() == 0 || s.outOfPatience(c) || d.TextGivenUp()) {
 		t = d.Earlier() // A stale text is better than none.
 	}
 	if t == nil || !t.Version().Includes(wanted) {

@@ -15,6 +15,7 @@ type Documents interface {
 	GapOf(name string) (*document.Gap, document.Manifest)
 	TextArrived(name string, m document.Manifest) bool
 	TextIsLost(name string)
+	GiveUpText(name string)
 	HistoryArrived(name string, segments []document.Segment, last bool)
 }
 
@@ -26,6 +27,8 @@ type Refiller struct {
 	docs   Documents
 	donor  mesh.SiteSet // of the snapshot, if this process knows
 	early  bool         // the snapshot is not yet installed, and waits for this
+
+	mayGiveUp bool // see Endpoint.MayGiveUp
 
 	texts, histories []string // the documents that wait their turn
 	running          []*refill
@@ -41,6 +44,7 @@ type refill struct {
 	tried      mesh.SiteSet // that cannot give the manifest's chunks
 	lookedHere bool         // for those, which needs no other site
 	lacking    mesh.SiteSet // have said that they lack the text too
+	requests   int          // for a manifest
 	passes     passes       // over the other sites' histories
 
 	asked   mesh.SiteSet // for a manifest or a page of history
@@ -169,7 +173,7 @@ func (r *Refiller) copyText(f *refill, gap *document.Gap, manifest document.Mani
 		untried &= r.donor
 	}
 	if untried == 0 && f.lookedHere {
-		r.ask(f, gap, reachable)
+		r.askForText(f, gap, reachable)
 		return
 	}
 	var from mesh.SiteSet
@@ -178,6 +182,20 @@ func (r *Refiller) copyText(f *refill, gap *document.Gap, manifest document.Mani
 	}
 	f.tried, f.lookedHere = f.tried|from, true
 	r.fetchText(f, manifest, from)
+}
+
+// askForText goes on until the text comes, unless it is given up. Each site is then asked only once, so that other documents get their turns.
+func (r *Refiller) askForText(f *refill, gap *document.Gap, sites mesh.SiteSet) {
+	switch {
+	case gap.GivenUp && f.requests >= sites.Len():
+		f.ended = true
+	case !gap.GivenUp && r.mayGiveUp:
+		r.docs.GiveUpText(f.name)
+		f.ended = true
+	default:
+		f.requests++
+		r.ask(f, gap, sites)
+	}
 }
 
 func (r *Refiller) fetchText(f *refill, manifest document.Manifest, from mesh.SiteSet) {

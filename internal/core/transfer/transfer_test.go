@@ -91,6 +91,7 @@ func (r *rig) TextArrived(name string, m document.Manifest) bool {
 }
 
 func (r *rig) TextIsLost(string) {}
+func (r *rig) GiveUpText(string) {}
 
 func (r *rig) HistoryArrived(name string, segments []document.Segment, last bool) {
 	for _, s := range segments {

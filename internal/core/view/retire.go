@@ -49,6 +49,11 @@ func (m *Machine) overridesFor(members mesh.SiteSet) bool {
 	return m.overriding() && members.With(m.retirement.gone) == mesh.Everyone
 }
 
+// OverridesTheUnheard reports whether an override is in force, and names whichever site is out of hearing.
+func (m *Machine) OverridesTheUnheard() bool {
+	return m.overridesFor(m.config.Health.Heard().With(m.config.Site))
+}
+
 func (m *Machine) retired() bool {
 	return m.current.Members != mesh.Everyone && m.synced.Voters.Sites == m.current.Members
 }
