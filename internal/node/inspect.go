@@ -54,7 +54,7 @@ var errInspectionsQueued = problem.New(problem.Overloaded, "you have too many la
 func (n *Node) inspectHere(ctx context.Context, q Inspection) (Inspected, error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
-	read := &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true}
+	read := &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true, ForEdit: q.Question.Quotation != ""}
 	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), read)
 	if err != nil {
 		return Inspected{}, inTime(err)

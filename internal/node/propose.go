@@ -123,7 +123,7 @@ func Digest(parts ...any) string {
 // record makes an edit of pins alone, which it builds from the text at the edit's base. The edit must have its Digest.
 // A retry is acknowledged even if they can no longer be built.
 func (n *Node) record(ctx context.Context, edit Edit, build func(*replica.Reading) ([]text.Pin, error)) (Ack, error) {
-	a, refusal := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base})
+	a, refusal := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
 	if refusal == nil {
 		edit.Patches = nil
 		edit.Pins, refusal = build(a.Reading)
@@ -210,7 +210,7 @@ func (n *Node) verdicts(ctx context.Context, question replica.Verdict) ([]review
 // compareWords finds out whether a pending suggestion is outdated already, and gives an outdated one the present wording.
 // The suggestion is safe whatever happens here, so a failure only leaves the result as it is.
 func (n *Node) compareWords(ctx context.Context, edit Edit, atBase review.Range, result *Proposed) {
-	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, After: result.Ack.Version, Brief: true})
+	a, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, After: result.Ack.Version, Brief: true, ForEdit: true})
 	if err != nil {
 		return
 	}

@@ -67,3 +67,5 @@ The contract says: "The edit deletes exactly the characters that its author saw 
 So the edit cannot be refused, and `Licence\n100\n` without its first `\n` is the one paragraph `Licence100`, which can lie in only one cell. An export that kept two cells would read as `Licence\n100\n`, which is not the agreed text.
 
 The old test wanted just that, and so could pass only by breaking the contract. `TestDeletingTheEndOfACellJoinsItToTheNextUntilThatIsTypedAgain` takes its place: the export reads as the text, the words keep their look, and typing the `\n` again brings the cell back.
+
+A tester of the fix showed the case that it leaves: `TestBugARivalRewriteWithAPatchRightBehindItLooksLikeTheLastParagraph`.

@@ -7,10 +7,13 @@ Found by a tester of the core. A short document had had 150,000 edits. One read 
 Such versions are kept in compact form. Each reader decoded them for itself, in a queue with no deadline.
 
 ## Fix
-The document decodes them once for all, as it did for an edit on such a base. The readers wait for that as for any text.
+Readers that come together share one decoding, apart from the document. If one needs a newer version than the decoding under way has, the document decodes them once for all, as for an edit on such a base.
+
+## Tried and failed
+To have the document decode them for every reader. A tester of that fix ran 12 such documents in 256 MiB: they pushed each other out of memory, and a few readers of old versions got plain edits 503.
 
 ## Tests
 `TestAVersionInCompactFormIsDecodedOnceForAllItsReaders`.
 
 ## Cost
-A reader can now do what only an editor could: have the document's merging wait for the decoding, about a second here, and keep the old versions in memory while they are in use.
+A crowd that asks for the changes since an old version can have the document's merging wait for the decoding, about a second here. Decodings of different documents still queue.

@@ -59,13 +59,15 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 	case !at.Includes(after):
 		return s.refuse(c, errAtAndAfter)
 	}
-	if oldest := at.Meet(since); !read.Bare && t.IsCold(oldest) { // The document decodes it once for all its readers.
-		_, err = s.state.Docs.TextForBase(d, oldest)
-		return s.awaitText(c, err)
-	}
 	reading := &Reading{At: at, Since: since, OldestBase: d.OldestBase(), Timeline: s.state.Timeline(), secret: s.signer.secret}
-	if !read.Bare {
-		reading.Text = t.FreezeFor(at)
+	if oldest := at.Meet(since); !read.Bare {
+		if !read.ForEdit || !t.IsCold(oldest) {
+			reading.Text = t.FreezeBetween(since, at)
+		}
+		if reading.Text == nil {
+			_, err = s.state.Docs.TextForBase(d, oldest)
+			return s.awaitText(c, err)
+		}
 	}
 	return s.answer(c, Answer{Version: s.versionOf(d, at), Reading: reading, FreshAt: d.FreshAt(s.config.Log.FreshAt())})
 }

@@ -65,7 +65,10 @@ type Read struct {
 	After, At, Since string
 	Fresh            bool
 	Brief            bool // wait for other sites for only half the usual time
-	Bare             bool // only the version is wanted, so the Reading has no Text
+	// ForEdit says that At or Since is the base of an edit. If it is held only in compact form, the document decodes it, as it must for that edit.
+	// Other readers decode it apart, so that no edit waits for them.
+	ForEdit bool
+	Bare    bool // only the version is wanted, so the Reading has no Text
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.

@@ -2,6 +2,7 @@ package service
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -499,7 +500,28 @@ func TestAVersionInCompactFormIsDecodedOnceForAllItsReaders(t *testing.T) {
 	if !isCold() {
 		t.Fatal("the old version is still in memory")
 	}
-	if got := textOf(r.ask(&Read{Doc: "lease", At: old})); got != "a" || isCold() {
-		t.Errorf("it reads %q, and the next reader must decode it again: %v", got, isCold())
+	first, second := r.ask(&Read{Doc: "lease", At: old}), r.ask(&Read{Doc: "lease", At: old})
+	var before, after runtime.MemStats
+	allocatedFor := func(a Answer) uint64 {
+		runtime.ReadMemStats(&before)
+		if got := textOf(a); got != "a" {
+			t.Errorf("it reads %q", got)
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
 	}
+	if once, again := allocatedFor(first), allocatedFor(second); again > once/10 || !isCold() {
+		t.Errorf("the first reader took %d bytes and the second %d. The document is still compact: %v", once, again, isCold())
+	}
+
+	// Readers of the changes since then cannot share across an edit, so the document decodes it for them all.
+	var waiting []Answer
+	for range 2 {
+		r.applyRemote("c")
+		waiting = append(waiting, r.ask(&Read{Doc: "lease", Since: old, Fresh: true}))
+	}
+	if isCold() {
+		t.Errorf("each of %d readers has a decoding of its own", len(waiting))
+	}
+	runtime.KeepAlive(waiting)
 }

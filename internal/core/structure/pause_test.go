@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -134,5 +135,16 @@ func TestNothingIsPausedWithoutARival(t *testing.T) {
 				t.Fatalf("seed %d: after %+v, %q has\n%v, not\n%v", seed, patches, s.Text(0), with, without)
 			}
 		}
+	}
+}
+
+func TestBugARivalRewriteWithAPatchRightBehindItLooksLikeTheLastParagraph(t *testing.T) {
+	known.Bug(t, "known-43", "the fonts are")
+	s := story{t, importOf([][]string{{"A"}, {"B"}, {"End"}})}
+	s.Apply(0, structure.Edit{Patches: []text.Patch{{Delete: 4, Insert: "W\nX\n"}, {At: 4, Delete: 1, Insert: "e"}}})
+	s.Apply(1, structure.Edit{Patches: []text.Patch{{Delete: 4, Insert: "Y\nZ\n"}, {At: 4, Delete: 1, Insert: "é"}}})
+	s.Sync()
+	if f := fontsOf(s.Sites); f['W'] != "0" || f['Y'] != "0" {
+		t.Errorf("the fonts are %c", f)
 	}
 }

@@ -23,3 +23,17 @@ func TestBugAJoinedConflictForgetsTheIDsOfItsOldParts(t *testing.T) {
 		t.Error("the joined conflict does not answer to the ID of a part")
 	}
 }
+
+func TestBugALongInsertIsCutOnceItsWordsHaveChanged(t *testing.T) {
+	known.Bug(t, "known-5", "bytes of")
+	long := strings.Repeat("Pay é now. ", 10_000)
+	r := newRivalry("Fees: none.")
+	r.edit("ann", firstVersion, Patch{At: 6, Delete: 4, Insert: long}, nil)
+	r.edit("bob", firstVersion, Patch{At: 6, Delete: 4, Insert: "free"}, nil)
+	r.edit("cat", r.Version(), Patch{At: 100_000, Delete: 1, Insert: "x"}, nil)
+	for _, rival := range r.conflicts()[0].Rivals {
+		if rival.Author == "ann" && rival.Text != long {
+			t.Errorf("the conflict has %d bytes of %d", len(rival.Text), len(long))
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"weak"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -18,7 +19,7 @@ import (
 // far past its true watermark. Doc.watermark is then only the oldest version that is in memory.
 //
 // A Doc that needs an older version decodes the snapshot, replays the log and takes the result's place.
-// A Frozen does the same for itself alone. Snapshots are made while a Frozen is being encoded, which
+// A Frozen does the same apart from its Doc, and readers share that work. Snapshots are made while a Frozen is being encoded, which
 // is off the editing goroutine already, and Tidy picks them up.
 type coldHistory struct {
 	watermark mesh.Vector // the document's true watermark
@@ -35,7 +36,40 @@ type coldHistory struct {
 	usedOld  bool // one has been used since the last call
 	holdsOld bool // one was used before that, and has not been released
 
-	next *atomic.Pointer[nextSnapshot]
+	next     *atomic.Pointer[nextSnapshot]
+	decoding weak.Pointer[decoding] // the latest that was begun for a reader
+}
+
+// decoding brings the old versions back for readers, apart from the Doc. It lasts while one of them has it.
+type decoding struct {
+	version  mesh.Vector // the newest that it has
+	restored func() *Frozen
+	done     atomic.Bool
+}
+
+func (s *decoding) result() *Frozen {
+	defer s.done.Store(true)
+	return s.restored()
+}
+
+// FreezeBetween is FreezeFor for a reader of two versions, of which one or both may be cold. Readers that come together share one decoding.
+// It returns nil if one is under way that lacks a version, since a queue of them would have no end. The Doc must then decode them itself.
+func (d *Doc) FreezeBetween(since, at mesh.Vector) *Frozen {
+	if !d.IsCold(since.Meet(at)) {
+		return d.FreezeFor(at)
+	}
+	shared := d.coldHistory.decoding.Value()
+	serves := shared != nil && shared.version.Includes(since.Join(at))
+	if shared != nil && !serves && !shared.done.Load() {
+		return nil
+	}
+	f := d.FreezeFor(at)
+	if !serves {
+		shared = &decoding{version: d.version, restored: f.restored}
+		d.coldHistory.decoding = weak.Make(shared)
+	}
+	f.restored = shared.result
+	return f
 }
 
 // snapshot is a document with all its usable versions.

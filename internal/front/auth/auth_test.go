@@ -120,7 +120,7 @@ func TestRememberedCredentialsStillExpireAndCanBeRevoked(t *testing.T) {
 		v.SetRevocations(NewRevocationSet(Revocation{Name: "alice", At: again.After}, Revocation{Name: "alice", At: time.Now().Add(-time.Hour)}))
 		time.Sleep(time.Millisecond)
 		third := issue(a, again, time.Hour)
-		if _, err := v.Verify(second); !problem.Has(err, problem.Unauthenticated) {
+		if _, err := v.Verify(second); !problem.Has(err, problem.Unauthenticated) || !strings.Contains(err.Error(), "were revoked") {
 			t.Errorf("a credential of a revoked name: %v", err)
 		}
 		expect(third, nil)
