@@ -17,3 +17,5 @@ To have the document decode them for every reader. A tester of that fix ran 12 s
 
 ## Cost
 A crowd that asks for the changes since an old version can have the document's merging wait for the decoding, about a second here. Decodings of different documents still queue.
+
+In that tester's run, four readers now get no edit refused. Twenty still got 2 of 571 refused, on a crowded machine, and took the node to 277 MB, as before the first fix: decodings are not counted against `--memory`.
