@@ -21,7 +21,7 @@ So a long deletion's quote counts in its edit's weight, a page of quotes weighs 
 ## Tests
 
 `TestAConflictsOriginalHasAllOfALongDeletion` (the reproduction's first part, unchanged), `TestAConflictQuotesTheWholeContract`, `TestQuotesCountInTheWeightHoweverWellTheyCompress`,
-and `TestAConflictSaysIfItsWordsAreCut`, which follows the new bound. `TestBugKnownAConflictsOriginalIsCut` has the many bases, and still fails.
+and `TestAConflictSaysIfItsWordsAreCut`, which follows the new bound. `TestBugAConflictsOriginalIsCut` has the many bases, and still fails.
 
 ## Cost
 

@@ -29,7 +29,7 @@ func TestAFullBackupHasTheShardsThatLoadMoves(t *testing.T) {
 				edits[i] = fmt.Sprintf(`{"doc":%q,"id":"hot:%d","base":%q,"patches":[{"at":0,"insert":"x"}]}`, hot, sent, base)
 			}
 			var batch struct{ Results []struct{ Version string } }
-			_ = json.Unmarshal([]byte(replAsk(n, "POST /v1/edits", `{"edits":[`+strings.Join(edits, ",")+`]}`).body), &batch)
+			_ = json.Unmarshal([]byte(tryAsk(n, "POST /v1/edits", `{"edits":[`+strings.Join(edits, ",")+`]}`).body), &batch)
 			if len(batch.Results) > 0 && batch.Results[0].Version != "" {
 				base = batch.Results[0].Version
 			}
@@ -41,7 +41,7 @@ func TestAFullBackupHasTheShardsThatLoadMoves(t *testing.T) {
 // The same with no operator: a document gets busy between the copies, and every site moves its quiet neighbours away.
 func TestAFullBackupBesideABusyDocumentRestoresOnEmptyDisks(t *testing.T) {
 	c := labtest.Start(t, lab.Config{Nodes: 2, Delays: &lab.Delays{}, DirectInSite: true})
-	opAwaitFull(t, c.Nodes)
+	awaitFullCopies(t, c.Nodes)
 	docs := signedDocuments(t, c.Nodes[0], 200)
 	first, second := c.Nodes[:3], c.Nodes[3:]
 	hosts := func(doc string) (names string) {
@@ -56,7 +56,7 @@ func TestAFullBackupBesideABusyDocumentRestoresOnEmptyDisks(t *testing.T) {
 	busy, quiet := atSecond[0], atSecond[1:]
 	dir := t.TempDir()
 	for _, n := range first {
-		opMustCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
+		mustRunCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
 	}
 
 	began, moved := time.Now(), []string(nil)
@@ -81,7 +81,7 @@ func TestAFullBackupBesideABusyDocumentRestoresOnEmptyDisks(t *testing.T) {
 	}
 	time.Sleep(3 * time.Second)
 	for _, n := range second {
-		opMustCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
+		mustRunCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
 	}
 	t.Logf("the six copies were taken within %v", time.Since(began).Round(time.Second))
 	restoreAndLook(t, c, dir, moved[:min(len(moved), 3)])

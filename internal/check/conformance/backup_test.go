@@ -28,19 +28,19 @@ func docPerShard() (docs [mesh.Shards]string) {
 
 func hostOf(n *lab.Node, doc string) string {
 	var owner struct{ Node string }
-	_ = json.Unmarshal([]byte(replAsk(n, "GET /v1/docs/"+doc+"/owner", "").body), &owner)
+	_ = json.Unmarshal([]byte(tryAsk(n, "GET /v1/docs/"+doc+"/owner", "").body), &owner)
 	return owner.Node
 }
 
 // backUpAround saves the first node of each site, lets something happen, and saves the second of each.
 // It then restores all six, and wants every document that was there before the first copy began.
 func backUpAround(t *testing.T, meanwhile func(c *lab.Cluster, onSecondNodes []string)) {
-	c, v, _, _ := replStart(t, lab.Config{Nodes: 2, DirectInSite: true})
+	c, v, _, _ := startFallible(t, lab.Config{Nodes: 2, DirectInSite: true})
 	docs := docPerShard()
 	for _, doc := range docs {
-		replAppend(t, v, doc, "ACKNOWLEDGED ")
+		appendWords(t, v, doc, "ACKNOWLEDGED ")
 	}
-	replAwaitWhole(t, c)
+	awaitWholeCluster(t, c)
 	var onSecondNodes []string
 	for _, doc := range docs {
 		if hostOf(c.Nodes[0], doc) == "v2" && hostOf(c.Nodes[1], doc) == "k2" && hostOf(c.Nodes[2], doc) == "n2" {
@@ -50,18 +50,18 @@ func backUpAround(t *testing.T, meanwhile func(c *lab.Cluster, onSecondNodes []s
 
 	copies := map[*lab.Node]string{}
 	for _, n := range c.Nodes[:3] {
-		copies[n] = replSave(t, n)
+		copies[n] = saveDisk(t, n)
 	}
 	meanwhile(c, onSecondNodes)
-	replAwaitWhole(t, c)
+	awaitWholeCluster(t, c)
 	time.Sleep(2 * time.Second)
 	for _, n := range c.Nodes[3:] {
-		copies[n] = replSave(t, n)
+		copies[n] = saveDisk(t, n)
 	}
 
 	must(t, c.Nodes.Stop())
 	for n, file := range copies {
-		replRestore(t, n, file)
+		restoreDisk(t, n, file)
 	}
 	must(t, c.Nodes.Start())
 	var missing []string
@@ -69,18 +69,18 @@ func backUpAround(t *testing.T, meanwhile func(c *lab.Cluster, onSecondNodes []s
 	look := func() bool {
 		missing = nil
 		for _, doc := range docs {
-			if a := replAsk(v, "GET /v1/docs/"+doc+"?fresh=true", ""); !strings.Contains(a.Text, "ACKNOWLEDGED") {
+			if a := tryAsk(v, "GET /v1/docs/"+doc+"?fresh=true", ""); !strings.Contains(a.Text, "ACKNOWLEDGED") {
 				missing, last = append(missing, doc), a
 			}
 		}
 		return missing == nil
 	}
-	if replWithin(20*time.Second, look) {
+	if comesTrueWithin(20*time.Second, look) {
 		return
 	}
 	t.Errorf("all six copies were saved and restored without an error, and %d of 64 documents are not back: %v\n%s", len(missing), missing, last.body)
-	replAsk(v, "POST /v1/admin/override", `{"site":"northmoor"}`)
-	replWithin(10*time.Second, look)
+	tryAsk(v, "POST /v1/admin/override", `{"site":"northmoor"}`)
+	comesTrueWithin(10*time.Second, look)
 	t.Logf("after an override, %d are missing: %s", len(missing), last.body)
 }
 
@@ -97,19 +97,19 @@ func TestAFullBackupHasTheShardsThatADrainMoves(t *testing.T) {
 // A shard that moves from a node that is still to be copied, to one that has been, must not fall between them.
 func TestAFullBackupAroundADrainRestoresOnEmptyDisks(t *testing.T) {
 	c := labtest.Start(t, lab.Config{Nodes: 2, Delays: &lab.Delays{}})
-	opAwaitFull(t, c.Nodes)
+	awaitFullCopies(t, c.Nodes)
 	docs := signedDocuments(t, c.Nodes[0], 16)
 	first, second := c.Nodes[:3], c.Nodes[3:]
 	dir := t.TempDir()
 	for _, n := range first {
-		opMustCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
+		mustRunCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
 	}
 	for _, n := range second {
-		opMustCommand(t, n, "drain")
+		mustRunCommand(t, n, "drain")
 	}
 	time.Sleep(3 * time.Second)
 	for _, n := range second {
-		opMustCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
+		mustRunCommand(t, n, "disk", "save", filepath.Join(dir, n.Name+".tar.zst"))
 	}
 	restoreAndLook(t, c, dir, docs)
 }
@@ -118,7 +118,7 @@ func signedDocuments(t *testing.T, n *lab.Node, count int) (docs []string) {
 	for i := range count {
 		doc := fmt.Sprint("matter-", i)
 		create(t, n, doc)
-		opWrite(t, n, doc, "ann:1", `{"at":0,"insert":"Signed."}`)
+		editNewest(t, n, doc, "ann:1", `{"at":0,"insert":"Signed."}`)
 		docs = append(docs, doc)
 	}
 	time.Sleep(time.Second)
@@ -128,15 +128,15 @@ func signedDocuments(t *testing.T, n *lab.Node, count int) (docs []string) {
 func restoreAndLook(t *testing.T, c *lab.Cluster, dir string, docs []string) {
 	must(t, c.Nodes.Wipe())
 	for _, n := range c.Nodes {
-		opMustCommand(t, n, "disk", "restore", filepath.Join(dir, n.Name+".tar.zst"), n.Data)
+		mustRunCommand(t, n, "disk", "restore", filepath.Join(dir, n.Name+".tar.zst"), n.Data)
 	}
 	must(t, c.Nodes.Start())
 	for _, n := range c.Nodes {
 		eventually(t, "listening", func() bool { r, err := http.Get(n.URL + "/healthz"); return err == nil && r.Body.Close() == nil })
 	}
-	ready := opWithin(20*time.Second, func() bool { return c.Nodes[0].Ready(t.Context()) && c.Nodes[3].Ready(t.Context()) })
+	ready := comesTrueWithin(20*time.Second, func() bool { return c.Nodes[0].Ready(t.Context()) && c.Nodes[3].Ready(t.Context()) })
 	if !ready {
-		out, _ := opCommand(t, c.Nodes[0], "status")
+		out, _ := runCommand(t, c.Nodes[0], "status")
 		t.Errorf("20 s after the restore, the first site is not ready:\n%s", out)
 	}
 	lost := 0
@@ -154,9 +154,9 @@ func restoreAndLook(t *testing.T, c *lab.Cluster, dir string, docs []string) {
 
 // The guide's way: one copy for each site, which each of its nodes starts on.
 func TestOneCopyOfEachSiteRestoresAllItsNodes(t *testing.T) {
-	c, v, _, _ := replStart(t, lab.Config{Nodes: 2, DirectInSite: true})
+	c, v, _, _ := startFallible(t, lab.Config{Nodes: 2, DirectInSite: true})
 	docs := signedDocuments(t, v, 32)
-	replAwaitWhole(t, c)
+	awaitWholeCluster(t, c)
 	dir := t.TempDir()
 	for _, n := range c.Nodes[:3] {
 		saveSite(t, c, n, dir)
@@ -166,23 +166,23 @@ func TestOneCopyOfEachSiteRestoresAllItsNodes(t *testing.T) {
 
 // Shards move at every site after two sites' copies, and before the third's. That one then knows the others by disks that their copies do not have.
 func TestAFullBackupRestoresThoughShardsMovedBetweenTheSitesCopies(t *testing.T) {
-	c, v, k, n := replStart(t, lab.Config{Nodes: 2, DirectInSite: true})
+	c, v, k, n := startFallible(t, lab.Config{Nodes: 2, DirectInSite: true})
 	docs := signedDocuments(t, v, 32)
-	replAwaitWhole(t, c)
+	awaitWholeCluster(t, c)
 	dir := t.TempDir()
 	saveSite(t, c, v, dir)
 	saveSite(t, c, k, dir)
 	for _, second := range c.Nodes[3:] {
 		run(t, second, "drain", "--url", second.URL, "--timeout", "2m")
 	}
-	replAwaitWhole(t, c)
+	awaitWholeCluster(t, c)
 	saveSite(t, c, n, dir)
 	restoreAndLook(t, c, dir, docs)
 }
 
 // saveSite takes one copy, and gives it the name of each node of the site.
 func saveSite(t *testing.T, c *lab.Cluster, n *lab.Node, dir string) {
-	file := replSave(t, n)
+	file := saveDisk(t, n)
 	for _, other := range c.Site(n.Site) {
 		must(t, os.Link(file, filepath.Join(dir, other.Name+".tar.zst")))
 	}
@@ -191,22 +191,22 @@ func saveSite(t *testing.T, c *lab.Cluster, n *lab.Node, dir string) {
 // That copy may be older than the other sites' copies, so going on would lose an edit that it lacks.
 func TestOneCopyBesideTwoEmptySitesWaitsForAnOverride(t *testing.T) {
 	t.Parallel()
-	c, v, _, n := replStart(t, lab.Config{})
-	want(t, n, "GET /v1/docs/d?after="+replAppend(t, v, "d", "Draft."), "", "200")
-	replAwaitWhole(t, c)
-	file := replSave(t, n)
+	c, v, _, n := startFallible(t, lab.Config{})
+	want(t, n, "GET /v1/docs/d?after="+appendWords(t, v, "d", "Draft."), "", "200")
+	awaitWholeCluster(t, c)
+	file := saveDisk(t, n)
 	c.Isolate(lab.Group{n}, lab.Reset)
-	replAppend(t, v, "d", " Signed.")
+	appendWords(t, v, "d", " Signed.")
 
 	must(t, c.Nodes.Wipe())
 	c.Heal()
-	replRestore(t, n, file)
+	restoreDisk(t, n, file)
 	must(t, c.Nodes.Start())
 	eventually(t, "a wait for the lost disks", func() bool {
-		return strings.Contains(fmt.Sprint(replStatusOf(n).Waiting), "empty or old disks")
+		return strings.Contains(fmt.Sprint(statusOf(n).Waiting), "empty or old disks")
 	})
 	for _, node := range c.Nodes {
-		if a := replAsk(node, "GET /v1/docs/d?fresh=true", ""); a.status == 200 {
+		if a := tryAsk(node, "GET /v1/docs/d?fresh=true", ""); a.status == 200 {
 			t.Errorf("%s went on with %q", node, a.Text)
 		}
 	}

@@ -63,7 +63,7 @@ func TestDevStartsThoughItsContractIsErased(t *testing.T) {
 		work(state.Sites[0].Nodes[0].URL)
 		return ""
 	}
-	if said := run(func(url string) { opMustCommand(t, &lab.Node{URL: url}, "erase", "contract", "--yes") }); said != "" {
+	if said := run(func(url string) { mustRunCommand(t, &lab.Node{URL: url}, "erase", "contract", "--yes") }); said != "" {
 		t.Fatal(said)
 	}
 	if said := run(func(string) {}); said != "" {

@@ -16,23 +16,23 @@ import (
 func TestEditsThatMeetAreListed(t *testing.T) {
 	t.Run("an accepted suggestion", func(t *testing.T) {
 		_, a, b := start(t, lab.Config{})
-		base := knownWrite(t, a, "The fee is 100 euros.")
-		want(t, a, edits, knownProposal("bot:1", base, "suggest", knownPatch(11, 3, "250")), "202")
-		want(t, b, edits, edit("ann:1", base, 0, knownPatch(14, 0, "0")), "200") // She means 1000.
+		base := createWithText(t, a, "The fee is 100 euros.")
+		want(t, a, edits, proposalJSON("bot:1", base, "suggest", patchJSON(11, 3, "250")), "202")
+		want(t, b, edits, edit("ann:1", base, 0, patchJSON(14, 0, "0")), "200") // She means 1000.
 		want(t, b, "GET /v1/docs/d?fresh=true", "", "200")
 		time.Sleep(time.Second)
 		got := ask(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "")
-		if text := knownText(t, a); got.status == 200 && len(knownList(t, a, "conflicts").Conflicts) == 0 {
+		if text := textAt(t, a); got.status == 200 && len(listAt(t, a, "conflicts").Conflicts) == 0 {
 			t.Errorf("the agent wrote 250 and ann 1000, on one base. The text is %q, and no conflict is listed", text)
 		}
 	})
 	t.Run("an insert whose neighbours its author deleted", func(t *testing.T) {
 		_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-		base := knownWrite(t, a, "Pay within [] days.")
-		cleared := want(t, a, edits, edit("ann:1", base, 0, knownPatch(11, 2, "")), "200").Version
-		want(t, a, edits, edit("ann:2", base, 0, knownPatch(12, 0, "45")), "200")
-		want(t, a, edits, edit("bob:1", cleared, 0, knownPatch(11, 0, "60")), "200")
-		if text := knownText(t, a); len(knownList(t, a, "conflicts").Conflicts) == 0 {
+		base := createWithText(t, a, "Pay within [] days.")
+		cleared := want(t, a, edits, edit("ann:1", base, 0, patchJSON(11, 2, "")), "200").Version
+		want(t, a, edits, edit("ann:2", base, 0, patchJSON(12, 0, "45")), "200")
+		want(t, a, edits, edit("bob:1", cleared, 0, patchJSON(11, 0, "60")), "200")
+		if text := textAt(t, a); len(listAt(t, a, "conflicts").Conflicts) == 0 {
 			t.Errorf("ann wrote 45 and bob 60 at one place, and neither saw the other's. The text is %q, and no conflict is listed", text)
 		}
 	})
@@ -66,42 +66,42 @@ func TestAConflictOfManyPatchesIsListedInTime(t *testing.T) {
 // "After a 4xx, this request was neither applied nor charged, and its ID is still free."
 func TestASettlementThatLosesLeavesItsIDFree(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
-	base := knownWrite(t, a, "Pay within 30 days.")
-	want(t, a, edits, edit("ann:1", base, 0, knownPatch(11, 2, "45")), "200")
-	want(t, b, edits, edit("bob:1", base, 0, knownPatch(11, 2, "60")), "200")
-	listed := knownList(t, a, "conflicts")
+	base := createWithText(t, a, "Pay within 30 days.")
+	want(t, a, edits, edit("ann:1", base, 0, patchJSON(11, 2, "45")), "200")
+	want(t, b, edits, edit("bob:1", base, 0, patchJSON(11, 2, "60")), "200")
+	listed := listAt(t, a, "conflicts")
 	settle := "POST /v1/docs/d/conflicts/" + listed.Conflicts[0].ID + "/settle"
 	settled := want(t, a, settle, fmt.Sprintf(`{"id":"ann:2","base":%q,"text":"45"}`, listed.Version), "200")
 	want(t, b, settle, fmt.Sprintf(`{"id":"bob:2","base":%q,"text":"60"}`, listed.Version), "409 already_decided")
-	want(t, b, edits, edit("bob:2", settled.Version, 0, knownPatch(0, 0, "Note: ")), "200")
+	want(t, b, edits, edit("bob:2", settled.Version, 0, patchJSON(0, 0, "Note: ")), "200")
 }
 
 // Kestrel Bay decides, and is paused. So the request is committed and still undecided when all restart, as it can be in a backup.
 func TestASettlementThatLapsedInARestartCanBeSentAgain(t *testing.T) {
 	t.Parallel()
-	c, v, k, _ := replStart(t, lab.Config{})
-	base := knownWrite(t, v, "Pay within 30 days.")
-	want(t, v, edits, edit("ann:1", base, 0, knownPatch(11, 2, "45")), "200")
-	want(t, k, edits, edit("bob:1", base, 0, knownPatch(11, 2, "60")), "200")
-	knownText(t, v)
-	listed := knownList(t, v, "conflicts")
+	c, v, k, _ := startFallible(t, lab.Config{})
+	base := createWithText(t, v, "Pay within 30 days.")
+	want(t, v, edits, edit("ann:1", base, 0, patchJSON(11, 2, "45")), "200")
+	want(t, k, edits, edit("bob:1", base, 0, patchJSON(11, 2, "60")), "200")
+	textAt(t, v)
+	listed := listAt(t, v, "conflicts")
 	settle, body := "POST /v1/docs/d/conflicts/"+listed.Conflicts[0].ID+"/settle", fmt.Sprintf(`{"id":"ann:2","base":%q,"text":"50"}`, listed.Version)
 	k.Pause()
-	go replAsk(v, settle, body)
+	go tryAsk(v, settle, body)
 	restartAllAfter(t, c, 500*time.Millisecond)
 	time.Sleep(time.Second)
-	t.Logf("after the restart the text is %q", knownText(t, k))
-	if got := replRetry(v, settle, body, 20*time.Second); got.status != 200 || knownText(t, v) != "Pay within 50 days." {
-		t.Errorf("the retry gets %d %s, and the text is %q", got.status, got.body, knownText(t, v))
+	t.Logf("after the restart the text is %q", textAt(t, k))
+	if got := retryFor(v, settle, body, 20*time.Second); got.status != 200 || textAt(t, v) != "Pay within 50 days." {
+		t.Errorf("the retry gets %d %s, and the text is %q", got.status, got.body, textAt(t, v))
 	}
 }
 
 func TestASettlementThatWinsTakesItsID(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
-	base := knownWrite(t, a, "Pay within 30 days.")
-	want(t, a, edits, edit("ann:1", base, 0, knownPatch(11, 2, "45")), "200")
-	want(t, b, edits, edit("bob:1", base, 0, knownPatch(11, 2, "60")), "200")
-	listed := knownList(t, a, "conflicts")
+	base := createWithText(t, a, "Pay within 30 days.")
+	want(t, a, edits, edit("ann:1", base, 0, patchJSON(11, 2, "45")), "200")
+	want(t, b, edits, edit("bob:1", base, 0, patchJSON(11, 2, "60")), "200")
+	listed := listAt(t, a, "conflicts")
 	settle := func(n *lab.Node, id, text, outcome string) answer {
 		return want(t, n, "POST /v1/docs/d/conflicts/"+listed.Conflicts[0].ID+"/settle", fmt.Sprintf(`{"id":%q,"base":%q,"text":%q}`, id, listed.Version, text), outcome)
 	}
@@ -109,7 +109,7 @@ func TestASettlementThatWinsTakesItsID(t *testing.T) {
 	first, again := settle(a, "ann:2", "50", "200"), settle(b, "ann:2", "50", "200")
 	settle(b, "ann:2", "55", "409 id_reused")
 	want(t, b, edits, edit("ann:2", again.Version, 0, insertX), "409 id_reused")
-	if text, last := knownText(t, b), knownList(t, b, "history").Entries[0]; first.Duplicate || !again.Duplicate || text != "Pay within 50 days." || last.ID != "ann:2" {
+	if text, last := textAt(t, b), listAt(t, b, "history").Entries[0]; first.Duplicate || !again.Duplicate || text != "Pay within 50 days." || last.ID != "ann:2" {
 		t.Errorf("the answers are %s and %s, the text is %q, and the last change %+v", first.body, again.body, text, last)
 	}
 }
@@ -118,16 +118,16 @@ func TestASettlementThatWinsTakesItsID(t *testing.T) {
 func TestAJoinedConflictAnswersToTheIDsOfItsParts(t *testing.T) {
 	const parts = 40
 	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-	clause := knownWords(parts)
-	base := knownWrite(t, a, clause)
+	clause := differentWords(parts)
+	base := createWithText(t, a, clause)
 	for i := range parts {
 		for _, author := range []string{"ann", "bob"} {
-			want(t, a, edits, edit(fmt.Sprintf("%s:%d", author, i+1), base, 0, knownPatch(8*i+2, 3, author)), "200")
+			want(t, a, edits, edit(fmt.Sprintf("%s:%d", author, i+1), base, 0, patchJSON(8*i+2, 3, author)), "200")
 		}
 	}
-	apart := knownList(t, a, "conflicts").Conflicts
-	want(t, a, edits, edit("cat:1", base, 0, knownPatch(0, len(clause), "gone")), "200")
-	joined := knownList(t, a, "conflicts")
+	apart := listAt(t, a, "conflicts").Conflicts
+	want(t, a, edits, edit("cat:1", base, 0, patchJSON(0, len(clause), "gone")), "200")
+	joined := listAt(t, a, "conflicts")
 	if len(apart) != parts || len(joined.Conflicts) != 1 {
 		t.Fatalf("there were %d conflicts, and then %d", len(apart), len(joined.Conflicts))
 	}
@@ -137,11 +137,11 @@ func TestAJoinedConflictAnswersToTheIDsOfItsParts(t *testing.T) {
 // A settlement is an edit, and a conflict is listed "until a person settles it".
 func TestALargeConflictCanBeSettled(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
-	contract := knownWords(375_000) // 3 MB
+	contract := differentWords(375_000) // 3 MB
 	base := create(t, a, "d")
-	want(t, a, edits, edit("ann:1", base, 0, knownPatch(0, 0, contract)), "200")
-	want(t, b, edits, edit("bob:1", base, 0, knownPatch(0, 0, contract)), "200")
-	listed := knownList(t, a, "conflicts")
+	want(t, a, edits, edit("ann:1", base, 0, patchJSON(0, 0, contract)), "200")
+	want(t, b, edits, edit("bob:1", base, 0, patchJSON(0, 0, contract)), "200")
+	listed := listAt(t, a, "conflicts")
 	for i, text := range []string{contract, ""} {
 		got := ask(t, a, "POST /v1/docs/d/conflicts/"+listed.Conflicts[0].ID+"/settle", fmt.Sprintf(`{"id":"p:%d","base":%q,"text":%q}`, i+1, listed.Version, text))
 		if got.status == 200 {
@@ -261,11 +261,11 @@ func TestAuthorsWhoseNamesShareAChecksumConflict(t *testing.T) {
 
 func TestARivalsTextHasAllOfALongInsert(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
-	schedule := knownWords(12_000)
-	base := knownWrite(t, a, "Schedule: none.")
-	want(t, a, edits, edit("ann:1", base, 0, knownPatch(10, 4, schedule)), "200")
-	want(t, b, edits, edit("bob:1", base, 0, knownPatch(10, 4, "nil")), "200")
-	for _, rival := range knownList(t, a, "conflicts").Conflicts[0].Rivals {
+	schedule := differentWords(12_000)
+	base := createWithText(t, a, "Schedule: none.")
+	want(t, a, edits, edit("ann:1", base, 0, patchJSON(10, 4, schedule)), "200")
+	want(t, b, edits, edit("bob:1", base, 0, patchJSON(10, 4, "nil")), "200")
+	for _, rival := range listAt(t, a, "conflicts").Conflicts[0].Rivals {
 		if rival.ID == "ann:1" && rival.Text != schedule {
 			t.Errorf("ann inserted %d characters, and her rival's text has %d, so settling with it deletes the rest", len(schedule), len(rival.Text))
 		}
@@ -275,11 +275,11 @@ func TestARivalsTextHasAllOfALongInsert(t *testing.T) {
 // "`original` has all the words that a rival deleted."
 func TestAConflictsOriginalHasAllOfALongDeletion(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
-	schedule := knownWords(12_000)
-	base := knownWrite(t, a, schedule)
-	want(t, a, edits, edit("ann:1", base, 0, knownPatch(0, len(schedule), "")), "200")
-	want(t, b, edits, edit("bob:1", base, 0, knownPatch(8, 0, "not ")), "200")
-	if original := knownList(t, a, "conflicts").Conflicts[0].Original; original != schedule {
+	schedule := differentWords(12_000)
+	base := createWithText(t, a, schedule)
+	want(t, a, edits, edit("ann:1", base, 0, patchJSON(0, len(schedule), "")), "200")
+	want(t, b, edits, edit("bob:1", base, 0, patchJSON(8, 0, "not ")), "200")
+	if original := listAt(t, a, "conflicts").Conflicts[0].Original; original != schedule {
 		t.Errorf("ann deleted %d characters, and original has %d bytes", len(schedule), len(original))
 	}
 }

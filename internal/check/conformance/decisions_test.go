@@ -13,16 +13,16 @@ import (
 // "Only `applied` is a 200, and an acknowledged edit in the sense of promise 1."
 func TestOfTwoRewritesUnderOneIDOnlyTheOneThatIsAppliedIsAcknowledged(t *testing.T) {
 	c, a, _ := start(t, lab.Config{})
-	base := knownWrite(t, a, "Pay within 30 days.")
+	base := createWithText(t, a, "Pay within 30 days.")
 	words := []string{"45", "60"}
-	answers := knownRace(t, c,
-		knownProposal("bot:1", base, "if_unchanged", knownPatch(11, 2, words[0])),
-		knownProposal("bot:1", base, "if_unchanged", knownPatch(11, 2, words[1])))
-	text := knownText(t, c.Nodes[1])
+	answers := raceAcrossRestart(t, c,
+		proposalJSON("bot:1", base, "if_unchanged", patchJSON(11, 2, words[0])),
+		proposalJSON("bot:1", base, "if_unchanged", patchJSON(11, 2, words[1])))
+	text := textAt(t, c.Nodes[1])
 	for i, got := range answers {
 		t.Logf("%q: %d %s", words[i], got.status, got.body)
 		if got.status == 200 && !strings.Contains(text, words[i]) {
-			t.Errorf("the rewrite to %q got 200 %q, but the text is %q", words[i], knownState(got), text)
+			t.Errorf("the rewrite to %q got 200 %q, but the text is %q", words[i], stateOf(got), text)
 		}
 	}
 }
@@ -30,17 +30,17 @@ func TestOfTwoRewritesUnderOneIDOnlyTheOneThatIsAppliedIsAcknowledged(t *testing
 // An accept names only the ID, so it could apply the one that the reviewer has not read.
 func TestTwoSuggestionsUnderOneIDCanOnlyBeRejected(t *testing.T) {
 	c, a, _ := start(t, lab.Config{})
-	base := knownWrite(t, a, "Pay 100 within 30 days.")
-	answers := knownRace(t, c,
-		knownProposal("bot:1", base, "suggest", knownPatch(4, 3, "200")),
-		knownProposal("bot:1", base, "suggest", knownPatch(15, 2, "60")))
+	base := createWithText(t, a, "Pay 100 within 30 days.")
+	answers := raceAcrossRestart(t, c,
+		proposalJSON("bot:1", base, "suggest", patchJSON(4, 3, "200")),
+		proposalJSON("bot:1", base, "suggest", patchJSON(15, 2, "60")))
 	if answers[0].status != 202 || answers[1].status != 202 {
 		t.Logf("only one was kept: %s, %s", answers[0].body, answers[1].body)
 		return
 	}
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "", "409 outdated")
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
-	if text, left := knownText(t, a), knownList(t, a, "suggestions").Suggestions; text != "Pay 100 within 30 days." || len(left) > 0 {
+	if text, left := textAt(t, a), listAt(t, a, "suggestions").Suggestions; text != "Pay 100 within 30 days." || len(left) > 0 {
 		t.Errorf("the text is %q, and %+v is still listed", text, left)
 	}
 }
@@ -48,18 +48,18 @@ func TestTwoSuggestionsUnderOneIDCanOnlyBeRejected(t *testing.T) {
 // A rewrite is decided by itself. The suggestion that was kept beside it must not take its verdict, nor stay listed for ever.
 func TestASuggestionWhoseIDHasBeenDecidedCanOnlyBeRejected(t *testing.T) {
 	c, a, _ := start(t, lab.Config{})
-	base := knownWrite(t, a, "Pay 100 within 30 days.")
-	suggestion := knownProposal("bot:1", base, "suggest", knownPatch(15, 2, "60"))
-	answers := knownRace(t, c, knownProposal("bot:1", base, "if_unchanged", knownPatch(4, 3, "200")), suggestion)
+	base := createWithText(t, a, "Pay 100 within 30 days.")
+	suggestion := proposalJSON("bot:1", base, "suggest", patchJSON(15, 2, "60"))
+	answers := raceAcrossRestart(t, c, proposalJSON("bot:1", base, "if_unchanged", patchJSON(4, 3, "200")), suggestion)
 	if answers[0].status != 200 || answers[1].status == 409 {
 		t.Logf("only one was kept: %s, %s", answers[0].body, answers[1].body)
 		return
 	}
-	knownText(t, a)
+	textAt(t, a)
 	want(t, a, edits, suggestion, "202")
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "", "409 outdated")
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
-	if text, left := knownText(t, a), knownList(t, a, "suggestions").Suggestions; text != "Pay 200 within 30 days." || len(left) > 0 {
+	if text, left := textAt(t, a), listAt(t, a, "suggestions").Suggestions; text != "Pay 200 within 30 days." || len(left) > 0 {
 		t.Errorf("the text is %q, and %+v is still listed", text, left)
 	}
 }
@@ -67,23 +67,23 @@ func TestASuggestionWhoseIDHasBeenDecidedCanOnlyBeRejected(t *testing.T) {
 // A revert names its suggestions ID~1, ID~2 and so on.
 func TestARewriteDoesNotTakeTheVerdictOfARevertsSuggestion(t *testing.T) {
 	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-	base := knownWrite(t, a, "Pay 100 within 30 days.")
-	want(t, a, edits, edit("bot:1", base, 0, knownPatch(15, 2, "90")), "200")
+	base := createWithText(t, a, "Pay 100 within 30 days.")
+	want(t, a, edits, edit("bot:1", base, 0, patchJSON(15, 2, "90")), "200")
 	want(t, a, "POST /v1/docs/d/revert", `{"id":"ann:1","author":"bot","since":"2001-01-01T00:00:00Z"}`, "200")
 	want(t, a, "POST /v1/docs/d/suggestions/ann:1~1/accept", "", "200")
 
 	base = want(t, a, "GET /v1/docs/d?fresh=true", "", "200").Version
-	base = want(t, a, edits, edit("cat:1", base, 0, knownPatch(4, 3, "150")), "200").Version
-	want(t, a, edits, edit("cat:2", base, 0, knownPatch(4, 3, "175")), "200")
-	got := ask(t, a, edits, knownProposal("ann:1~1", base, "if_unchanged", knownPatch(4, 3, "200")))
-	if text := knownText(t, a); got.status == 200 && !strings.Contains(text, "200") {
+	base = want(t, a, edits, edit("cat:1", base, 0, patchJSON(4, 3, "150")), "200").Version
+	want(t, a, edits, edit("cat:2", base, 0, patchJSON(4, 3, "175")), "200")
+	got := ask(t, a, edits, proposalJSON("ann:1~1", base, "if_unchanged", patchJSON(4, 3, "200")))
+	if text := textAt(t, a); got.status == 200 && !strings.Contains(text, "200") {
 		t.Errorf("the rewrite to 200 got %d %s, but the text is %q", got.status, got.body, text)
 	}
 }
 
 func TestTheIDsOfAnImportsSuggestionsAndCommentsAreTaken(t *testing.T) {
 	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(documentsP(documentsR("Pay "), documentsIns(1, "now")), ""))
-	want(t, d.node, "POST "+d.path+"/edits", knownProposal("word-change:1", d.version(), "suggest", knownPatch(0, 3, "Owe")), "409 id_reused")
+	want(t, d.node, "POST "+d.path+"/edits", proposalJSON("word-change:1", d.version(), "suggest", patchJSON(0, 3, "Owe")), "409 id_reused")
 	want(t, d.node, "POST "+d.path+"/comments", documentsJSON(documentsObject{"id": "word-comment:1", "base": d.version(), "from": 0, "to": 3, "text": "Why?"}), "409 id_reused")
 }
 
@@ -153,13 +153,13 @@ func TestIfUnchangedSeesEveryAcknowledgedChange(t *testing.T) {
 // docs/review.md: a replace in the last two modes "changes only those [words] that differ".
 func TestALongReplaceChangesOnlyTheWordsThatDiffer(t *testing.T) {
 	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-	words := strings.Repeat(knownWords(1000), 230)
+	words := strings.Repeat(differentWords(1000), 230)
 	old, middle := "First "+words+"last", len(words)/2+6
-	base := knownWrite(t, a, old)
+	base := createWithText(t, a, old)
 	base = want(t, a, "POST /v1/docs/d/comments", fmt.Sprintf(`{"id":"ann:1","base":%q,"from":%d,"to":%d,"text":"Why?"}`, base, middle, middle+7), "200").Version
 	want(t, a, "POST /v1/docs/d/replace", fmt.Sprintf(`{"id":"bot:1","base":%q,"mode":"if_unchanged","old":%q,"new":%q}`, base, old, "FIRST "+words+"LAST"), "200")
 	byAgent := 0
-	for _, p := range knownList(t, a, "passages").Passages {
+	for _, p := range listAt(t, a, "passages").Passages {
 		if p.Author == "bot" {
 			byAgent += p.To - p.From
 		}
@@ -167,7 +167,7 @@ func TestALongReplaceChangesOnlyTheWordsThatDiffer(t *testing.T) {
 	if byAgent > 100 {
 		t.Errorf("the agent changed two words, and is now the author of %d characters", byAgent)
 	}
-	if comment := knownList(t, a, "comments").Comments[0]; comment.From != middle || comment.To != middle+7 {
+	if comment := listAt(t, a, "comments").Comments[0]; comment.From != middle || comment.To != middle+7 {
 		t.Errorf("a comment on a word that did not change was at %d-%d, and is now at %d-%d", middle, middle+7, comment.From, comment.To)
 	}
 }
@@ -175,8 +175,8 @@ func TestALongReplaceChangesOnlyTheWordsThatDiffer(t *testing.T) {
 // A site that has a suggestion, but not its acceptance, must not take back the 200 that a retry has had elsewhere.
 func TestRetryOfAnAcceptedSuggestionIsNeverPending(t *testing.T) {
 	t.Parallel()
-	c, v, _, n := replStart(t, lab.Config{})
-	suggestion := knownProposal("bot:1", knownWrite(t, v, "Pay within 30 days."), "suggest", knownPatch(11, 2, "60"))
+	c, v, _, n := startFallible(t, lab.Config{})
+	suggestion := proposalJSON("bot:1", createWithText(t, v, "Pay within 30 days."), "suggest", patchJSON(11, 2, "60"))
 	want(t, n, edits, suggestion, "202")
 	want(t, n, edits, suggestion, "202")
 	c.Isolate(lab.Group{n}, lab.Reset)
@@ -192,12 +192,12 @@ func TestRetryOfAnAcceptedSuggestionIsNeverPending(t *testing.T) {
 // A site that is coming back, and has yet to hear of a suggestion at all, takes its retry for a first attempt.
 func TestRetryAtASiteThatMissedAnAcceptedSuggestionIsNeverPending(t *testing.T) {
 	t.Parallel()
-	c, v, _, n := replStart(t, lab.Config{Delays: &lab.Standard})
-	base := knownWrite(t, v, "Pay within 30 days.")
+	c, v, _, n := startFallible(t, lab.Config{Delays: &lab.Standard})
+	base := createWithText(t, v, "Pay within 30 days.")
 	for round := range 4 {
 		id := fmt.Sprint("bot:", round)
-		suggestion := knownProposal(id, base, "suggest", knownPatch(4*round+1, 1, "60"))
-		replAwaitWhole(t, c)
+		suggestion := proposalJSON(id, base, "suggest", patchJSON(4*round+1, 1, "60"))
+		awaitWholeCluster(t, c)
 		c.Isolate(lab.Group{n}, lab.Reset)
 		want(t, v, edits, suggestion, "202")
 		want(t, v, "POST /v1/docs/d/suggestions/"+id+"/accept", "", "200")

@@ -12,12 +12,12 @@ import (
 // Only an edit that races with an erasure may be charged. These are sent after its 204, to a site that missed it and is coming back.
 func TestSiteThatMissedAnErasureChargesNoEditAfterIt(t *testing.T) {
 	t.Parallel()
-	c, v, _, n := replStart(t, lab.Config{Delays: &lab.Standard})
+	c, v, _, n := startFallible(t, lab.Config{Delays: &lab.Standard})
 	for round := range 3 {
 		doc := fmt.Sprint("d", round)
 		base := create(t, n, doc)
 		want(t, n, "POST /v1/docs/"+doc+"/edits", edit("first", base, 1, insertX), "200")
-		replAwaitWhole(t, c)
+		awaitWholeCluster(t, c)
 		c.Isolate(lab.Group{n}, lab.Reset)
 		want(t, v, "DELETE /v1/docs/"+doc, "", "204")
 		c.Heal()

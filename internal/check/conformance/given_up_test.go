@@ -43,20 +43,20 @@ func TestVersionsThatAnOverrideGaveUp(t *testing.T) {
 // The site that an override gave up was only cut off. It runs on, with a reader of a large text and a watcher, and comes back.
 func TestARunningNodeDropsTheTextThatAnOverrideGaveUp(t *testing.T) {
 	t.Parallel()
-	c, v, k, n := replStart(t, lab.Config{})
-	kept := replLetters(1, 100_000)
-	want(t, k, "GET /v1/docs/d?after="+replAppend(t, v, "d", kept), "", "200")
-	replAwaitWhole(t, c)
+	c, v, k, n := startFallible(t, lab.Config{})
+	kept := randomLetters(1, 100_000)
+	want(t, k, "GET /v1/docs/d?after="+appendWords(t, v, "d", kept), "", "200")
+	awaitWholeCluster(t, c)
 	c.Isolate(lab.Group{k}, lab.Reset)
 	for range 5 {
-		replAppend(t, v, "d", "doomed ")
-		replAppend(t, n, "d", "doomed ")
+		appendWords(t, v, "d", "doomed ")
+		appendWords(t, n, "d", "doomed ")
 	}
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
 	clients.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-			replAsk(n, "GET /v1/docs/d", "")
+			tryAsk(n, "GET /v1/docs/d", "")
 		}
 	})
 	var watched atomic.Value
@@ -76,14 +76,14 @@ func TestARunningNodeDropsTheTextThatAnOverrideGaveUp(t *testing.T) {
 		ask(t, k, "POST /v1/admin/override", fmt.Sprintf(`{"site":%q}`, n.Site))
 		return v.Ready(t.Context())
 	})
-	version := replAppend(t, v, "d", "new")
+	version := appendWords(t, v, "d", "new")
 	c.Heal()
-	replAwaitWhole(t, c)
+	awaitWholeCluster(t, c)
 
 	if got := want(t, n, "GET /v1/docs/d?fresh=true", "", "200"); got.Text != kept+"new" {
 		t.Errorf("a fresh read at %s ends with %q", n, strings.TrimPrefix(got.Text, kept))
 	}
-	if !replWithin(20*time.Second, func() bool { return watched.Load() == version }) {
+	if !comesTrueWithin(20*time.Second, func() bool { return watched.Load() == version }) {
 		t.Errorf("the watcher at %s is left at %v, and not %s", n, watched.Load(), version)
 	}
 }

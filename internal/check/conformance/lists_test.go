@@ -11,8 +11,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 )
 
-// knownLists has the fields that these tests read from the lists of a document.
-type knownLists struct {
+// reviewLists has the fields that these tests read from the lists of a document.
+type reviewLists struct {
 	Version     string
 	Suggestions []struct {
 		ID, State string
@@ -38,39 +38,39 @@ type knownLists struct {
 	}
 }
 
-func knownList(t *testing.T, n *lab.Node, name string) (l knownLists) {
+func listAt(t *testing.T, n *lab.Node, name string) (l reviewLists) {
 	t.Helper()
 	must(t, json.Unmarshal([]byte(want(t, n, "GET /v1/docs/d/"+name+"?fresh=true&limit=1000", "", "200").body), &l))
 	return l
 }
 
-func knownState(a answer) string {
+func stateOf(a answer) string {
 	var fields struct{ State string }
 	_ = json.Unmarshal([]byte(a.body), &fields)
 	return fields.State
 }
 
-// knownWrite creates the document with a text, and returns its version.
-func knownWrite(t *testing.T, n *lab.Node, text string) string {
+// createWithText creates the document with a text, and returns its version.
+func createWithText(t *testing.T, n *lab.Node, text string) string {
 	t.Helper()
 	return want(t, n, edits, edit("w:1", create(t, n, "d"), 0, fmt.Sprintf(`{"at":0,"insert":%q}`, text)), "200").Version
 }
 
-func knownText(t *testing.T, n *lab.Node) string {
+func textAt(t *testing.T, n *lab.Node) string {
 	t.Helper()
 	return want(t, n, "GET /v1/docs/d?fresh=true", "", "200").Text
 }
 
-func knownPatch(at, length int, insert string) string {
+func patchJSON(at, length int, insert string) string {
 	return fmt.Sprintf(`{"at":%d,"delete":%d,"insert":%q}`, at, length, insert)
 }
 
-func knownProposal(id, base, mode, patch string) string {
+func proposalJSON(id, base, mode, patch string) string {
 	return fmt.Sprintf(`{"id":%q,"base":%q,"mode":%q,"patches":[%s]}`, id, base, mode, patch)
 }
 
-// knownWords gives so many different words of eight characters, each with its space.
-func knownWords(count int) string {
+// differentWords gives so many different words of eight characters, each with its space.
+func differentWords(count int) string {
 	var b strings.Builder
 	for i := range count {
 		fmt.Fprintf(&b, "w%06d ", i)
@@ -86,8 +86,8 @@ func restartAllAfter(t *testing.T, c *lab.Cluster, wait time.Duration) {
 	labtest.WaitReady(t, c.Nodes)
 }
 
-// knownRace sends two requests to two sites, and restarts all three before the conflict is resolved, so that both may be kept under their one ID.
-func knownRace(t *testing.T, c *lab.Cluster, first, second string) (answers [2]answer) {
+// raceAcrossRestart sends two requests to two sites, and restarts all three before the conflict is resolved, so that both may be kept under their one ID.
+func raceAcrossRestart(t *testing.T, c *lab.Cluster, first, second string) (answers [2]answer) {
 	const roundTrip = 700 * time.Millisecond // A rewrite is logged only after one.
 	time.Sleep(time.Second)
 	c.Nodes[2].Pause()
@@ -97,14 +97,14 @@ func knownRace(t *testing.T, c *lab.Cluster, first, second string) (answers [2]a
 			if !strings.Contains(body, `"if_unchanged"`) {
 				time.Sleep(roundTrip)
 			}
-			replAsk(c.Nodes[i], edits, body)
+			tryAsk(c.Nodes[i], edits, body)
 		}()
 	}
 	restartAllAfter(t, c, 3*roundTrip/2)
 	for i, body := range []string{first, second} {
 		eventually(t, "an answer", func() bool {
 			answers[i] = ask(t, c.Nodes[i], edits, body)
-			return answers[i].status != 503 && (knownState(answers[i]) != "pending" || strings.Contains(body, `"suggest"`))
+			return answers[i].status != 503 && (stateOf(answers[i]) != "pending" || strings.Contains(body, `"suggest"`))
 		})
 	}
 	return answers

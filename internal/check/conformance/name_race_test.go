@@ -13,18 +13,18 @@ import (
 // Two versions race for one name while the third site pauses. Whoever gets 200 has the name to itself, at every site.
 func TestOfVersionsThatRaceOneGetsTheName(t *testing.T) {
 	t.Parallel()
-	c, v, _, _ := replStart(t, lab.Config{Delays: &lab.Standard})
-	versions := []string{replAppend(t, v, "d", "a"), replAppend(t, v, "d", "b"), replAppend(t, v, "d", "c")}
+	c, v, _, _ := startFallible(t, lab.Config{Delays: &lab.Standard})
+	versions := []string{appendWords(t, v, "d", "a"), appendWords(t, v, "d", "b"), appendWords(t, v, "d", "c")}
 	for paused, away := range c.Nodes {
 		path := fmt.Sprint("/v1/docs/d/versions/signed-", paused)
-		replAwaitWhole(t, c)
+		awaitWholeCluster(t, c)
 		away.Pause()
 		var answers [3]answer
 		var sending sync.WaitGroup
 		for i, n := range c.Nodes {
 			if n != away {
 				sending.Go(func() {
-					answers[i] = replRetry(n, "PUT "+path, fmt.Sprintf(`{"version":%q}`, versions[i]), time.Minute)
+					answers[i] = retryFor(n, "PUT "+path, fmt.Sprintf(`{"version":%q}`, versions[i]), time.Minute)
 				})
 			}
 		}

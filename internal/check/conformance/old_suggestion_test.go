@@ -88,7 +88,7 @@ func TestTheRetryOfAnOutdatedSuggestionSaysSoAfterItsBaseHasExpired(t *testing.T
 		d.post("cat", "/edits", documentsObject{"patches": []documentsObject{{"at": 11, "insert": "x"}}}, "200")
 		return ask(t, n, "GET "+d.path+"?at="+base, "").status == 410
 	})
-	if again := want(t, n, "POST "+d.path+"/edits", suggestion, "202"); knownState(again) != "outdated" {
+	if again := want(t, n, "POST "+d.path+"/edits", suggestion, "202"); stateOf(again) != "outdated" {
 		t.Errorf("the retry gets %s", again.body)
 	}
 }

@@ -14,17 +14,17 @@ import (
 // Two sites restart together beside a retired one, which begins a timeline. Whatever disk the third then comes on, no operator is needed.
 func TestARetiredSiteEndsTheWaitOfTwoThatRestartedOnAnyDisk(t *testing.T) {
 	t.Parallel()
-	c, v, k, n := replStart(t, lab.Config{})
+	c, v, k, n := startFallible(t, lab.Config{})
 	acknowledged := []string{"first "}
-	replAppend(t, v, "d", "first ")
-	replAwaitWhole(t, c)
+	appendWords(t, v, "d", "first ")
+	awaitWholeCluster(t, c)
 	must(t, n.SaveDisk("old"))
 	must(t, n.Start())
 	for _, disk := range []string{"empty ", "old "} {
-		replAwaitWhole(t, c)
+		awaitWholeCluster(t, c)
 		must(t, n.Stop())
-		replAwaitShards(t, lab.Group{v, k}, 2, lab.Northmoor)
-		replAppend(t, k, "d", disk)
+		awaitShards(t, lab.Group{v, k}, 2, lab.Northmoor)
+		appendWords(t, k, "d", disk)
 		acknowledged = append(acknowledged, disk)
 		lab.Group{v, k}.Kill()
 		must(t, lab.Group{v, k}.Start())
@@ -37,7 +37,7 @@ func TestARetiredSiteEndsTheWaitOfTwoThatRestartedOnAnyDisk(t *testing.T) {
 		must(t, n.Start())
 		labtest.WaitReady(t, c.Nodes)
 		for _, node := range c.Nodes {
-			a := replRetry(node, "GET /v1/docs/d?fresh=true", "", 20*time.Second)
+			a := retryFor(node, "GET /v1/docs/d?fresh=true", "", 20*time.Second)
 			for _, words := range acknowledged {
 				if !strings.Contains(a.Text, words) {
 					t.Fatalf("with %s on its %sdisk, %s lacks %q: %s", n, disk, node, words, a.body)

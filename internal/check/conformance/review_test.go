@@ -115,12 +115,12 @@ func TestConflictsThatTouchAreOneAndAnUnseenRivalOpensIt(t *testing.T) {
 // A retry is the way to learn what became of a suggestion.
 func TestTheRetryOfARejectedRewriteSaysSo(t *testing.T) {
 	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-	base := knownWrite(t, a, "Pay within 30 days.")
-	want(t, a, edits, edit("ann:1", base, 0, knownPatch(11, 2, "45")), "200")
-	rewrite := knownProposal("bot:1", base, "if_unchanged", knownPatch(11, 2, "60"))
+	base := createWithText(t, a, "Pay within 30 days.")
+	want(t, a, edits, edit("ann:1", base, 0, patchJSON(11, 2, "45")), "200")
+	rewrite := proposalJSON("bot:1", base, "if_unchanged", patchJSON(11, 2, "60"))
 	want(t, a, edits, rewrite, "202")
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
-	if state := knownState(want(t, a, edits, rewrite, "202")); state != "rejected" {
+	if state := stateOf(want(t, a, edits, rewrite, "202")); state != "rejected" {
 		t.Errorf("it has been rejected and is no longer listed, but its retry says %q", state)
 	}
 }
@@ -128,9 +128,9 @@ func TestTheRetryOfARejectedRewriteSaysSo(t *testing.T) {
 // "An edit ID is 1 to 128 printable ASCII characters", and "an ID in a path is percent-encoded".
 func TestIDsThatLookLikePathsOrAreLongCanBeUsed(t *testing.T) {
 	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-	base := knownWrite(t, a, "aaa bbb ccc")
+	base := createWithText(t, a, "aaa bbb ccc")
 	for i, id := range []string{"/", ".", ".."} {
-		want(t, a, edits, knownProposal(id, base, "suggest", knownPatch(4*i, 3, "new")), "202")
+		want(t, a, edits, proposalJSON(id, base, "suggest", patchJSON(4*i, 3, "new")), "202")
 		want(t, a, "POST /v1/docs/d/suggestions/"+url.PathEscape(id)+"/accept", "", "200")
 		want(t, a, "POST /v1/docs/d/suggestions/%00"+url.PathEscape(id)+"/reject", "", "409 already_decided") // as a browser must spell it
 	}
@@ -140,23 +140,23 @@ func TestIDsThatLookLikePathsOrAreLongCanBeUsed(t *testing.T) {
 // "One whose words are gone has `from` equal to `to`."
 func TestACommentWhoseWordsAreGoneHasNoRange(t *testing.T) {
 	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
-	base := knownWrite(t, a, "Pay within thirty days of the invoice.")
+	base := createWithText(t, a, "Pay within thirty days of the invoice.")
 	base = want(t, a, "POST /v1/docs/d/comments", fmt.Sprintf(`{"id":"ann:1","base":%q,"from":11,"to":22,"text":"Too long."}`, base), "200").Version
-	want(t, a, edits, edit("bob:1", base, 0, knownPatch(18, 0, "working ")), "200")
-	want(t, b, edits, edit("cat:1", base, 0, knownPatch(11, 11, "")), "200")
-	if comment, text := knownList(t, a, "comments").Comments[0], knownText(t, a); comment.From != comment.To {
+	want(t, a, edits, edit("bob:1", base, 0, patchJSON(18, 0, "working ")), "200")
+	want(t, b, edits, edit("cat:1", base, 0, patchJSON(11, 11, "")), "200")
+	if comment, text := listAt(t, a, "comments").Comments[0], textAt(t, a); comment.From != comment.To {
 		t.Errorf("all of %q is gone, and the comment is on %q", comment.Quote, text[comment.From:comment.To])
 	}
 }
 
 func TestTheSuggestionsOfARevertWithTheLongestIDCanBeDecided(t *testing.T) {
 	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
-	knownWrite(t, a, "Pay within 30 days.")
+	createWithText(t, a, "Pay within 30 days.")
 	id := strings.Repeat("r", 128)
 	want(t, a, "POST /v1/docs/d/revert", fmt.Sprintf(`{"id":%q,"author":"w","since":"2001-01-01T00:00:00Z"}`, id), "200")
 	want(t, a, "POST /v1/docs/d/suggestions/"+id+"~1/accept", "", "200")
 	want(t, a, "POST /v1/docs/d/suggestions/"+id+"r/accept", "", "400 bad_request")
-	if text := knownText(t, a); text != "" {
+	if text := textAt(t, a); text != "" {
 		t.Errorf("the text is %q", text)
 	}
 }
