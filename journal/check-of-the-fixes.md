@@ -132,3 +132,19 @@ The whole machine was overloaded for most of the time. Two clusters shared the t
 - **Documented limits that the runs met.** A site that was cut off served reads by the walls and shares that it had. Twice the audit log lacked an import that had got no answer.
 
 Not run: `blackbox -flood`, `-zip` and `-doctor`, and any round long enough for versions to expire.
+
+## The testers
+
+Three testers then had an hour each with ddd6c95: one the core, one the clients and connectors, and one the operator's tools. Others had half an hour each with a group of fixes. All worked on real processes, with checkers of their own.
+
+The first made 31 runs with about 470 faults, and checked its records against the 139 promises: 98 held, 9 were broken, and 32 were not reached. No run lost or doubled an edit, or overspent the pool.
+Two of the nine are the walls and shares that a cut-off site cannot know of, and one is [known-38](bugs/known-38.md). It narrowed several rules of its own checker that asked for more than the contract.
+
+| part | what was found |
+| --- | --- |
+| the core | [history-new-4](bugs/history-new-4.md), [-5](bugs/history-new-5.md), [stalls-new-2](bugs/stalls-new-2.md), [documents-new-3](bugs/documents-new-3.md), [spend-new-5](bugs/spend-new-5.md), [-6](bugs/spend-new-6.md), [check-8](bugs/check-8.md) |
+| clients and connectors | [clients-new-3](bugs/clients-new-3.md) to [-6](bugs/clients-new-6.md), [word-new-4](bugs/word-new-4.md) to [-10](bugs/word-new-10.md) |
+| the operator's tools | [upgrade-new-2](bugs/upgrade-new-2.md), [-3](bugs/upgrade-new-3.md), [history-new-6](bugs/history-new-6.md), [audit-new-1](bugs/audit-new-1.md), [override-new-1](bugs/override-new-1.md), [backup-cut-off](bugs/backup-cut-off.md) |
+| the fixes | [bounds-7](bugs/bounds-7.md) to -9, [documents-new-4](bugs/documents-new-4.md), and faults of the fixes themselves, which are in each one's file |
+
+Most needed no fault at all. The earlier checks had missed them because they make faults, and ask few different things.

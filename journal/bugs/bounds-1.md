@@ -1,5 +1,7 @@
 # bounds-1: several routes had no bound on their memory or time
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 By [listing every route](../../docs/bounds.md) with its bounds, and attacking those that seemed to lack one, with a budget of 512 MB.
 

@@ -1,5 +1,7 @@
 # bounds-2: in a node group, answers on their way to a neighbour were not counted
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 With two nodes at each site and a budget of 512 MB, the attacks `range-watches`, `escapes` and `tools` took a node to 562, 717 and 643 MB. Single nodes had held.
 

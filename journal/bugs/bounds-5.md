@@ -1,5 +1,7 @@
 # bounds-5: the events of a model's stream were not counted
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 By reading: each open call could hold several copies of an event of 32 MB. It needs a provider that sends such events.
 

@@ -1,5 +1,7 @@
 # check-1: a site that missed an erasure acknowledges and charges edits that were sent after it
 
+Found by an independent check of the fixes.
+
 ## How it showed
 The black-box rule `erased-edited`, in 2 of 8 runs. A site that had just healed or resumed answered 200 to an edit that was sent seconds after the erasure's 204, and the ledger kept its charge.
 Only an edit that races with the erasure is meant to fare so. The site is stale at that moment, so the contract's own words hold, and no erased text comes back.

@@ -1,5 +1,7 @@
 # check-2: the retry of an accepted suggestion got 200 at one site, and then 202 `pending` at another
 
+Found by an independent check of the fixes.
+
 ## How it showed
 The black-box rule `retry-refused`, once. That record was not kept, and its seed did not show it again. The staged test below gives the same answers.
 

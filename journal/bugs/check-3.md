@@ -1,5 +1,7 @@
 # check-3: a node whose table was damaged in several places took many seconds to start
 
+Found by an independent check of the fixes.
+
 ## How it showed
 With eight bytes of one table changed (`blackbox -faults corrupt`), a node took 26 s to start on busy cores. It accepted connections meanwhile and answered none. Nothing was lost, and the other two sites went on.
 

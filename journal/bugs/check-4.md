@@ -1,5 +1,7 @@
 # check-4: a site that had restarted merged too slowly ever to catch up
 
+Found by an independent check of the fixes.
+
 The fix of [known-2](known-2.md) brought it in.
 
 ## How it showed

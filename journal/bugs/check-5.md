@@ -1,5 +1,7 @@
 # check-5: once versions expired, a site that had fallen behind could stay behind
 
+Found by an independent check of the fixes.
+
 The fix of [known-2](known-2.md) brought it in. It is what was left of [check-4](check-4.md).
 
 ## How it showed

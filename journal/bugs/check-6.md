@@ -1,5 +1,7 @@
 # check-6: an MCP tool at a site that could not commit was answered after 6.5 s
 
+Found by an independent check of the fixes.
+
 ## How it showed
 `blackbox -seed 811935 -duration 60s`, at d1a87d5: a `rewrite` got its 503 `cut_off` after 6.53 s, where 5 are promised. Nothing was lost.
 

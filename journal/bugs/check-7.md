@@ -1,5 +1,7 @@
 # check-7: a reservation was answered after 5.7 s
 
+Found by an independent check of the fixes.
+
 ## How it showed
 `verify --seed 173768 --faults extended,drain,handover,hung-disk,short-disk,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 100s`, at 1ca5678.
 A reservation got its 503 `cut_off` after 5.72 s, while both other sites were restarting. Nothing was lost.

@@ -1,5 +1,7 @@
 # clients-1: one accent retyped its whole clause in a Word document
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A lawyer typed "é" while an agent deleted "not " from the same clause. The "not" came back, with no conflict listed.

@@ -1,5 +1,7 @@
 # clients-10: "Replace all" froze the page
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 An edit of 30,000 patches took 40 s of processor time when the stream carried it back.

@@ -1,5 +1,7 @@
 # clients-11: a page from a restarted node could not reach the other sites
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A node restarted while it was cut off. After a reload the page stayed blank, though the browser could reach two working sites.

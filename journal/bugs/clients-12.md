@@ -1,5 +1,7 @@
 # clients-12: the TypeScript client reported a refusal for an edit that was then applied
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 The first attempt went unanswered and the second got 429. The first then arrived, and the caller's redo was applied and charged again.

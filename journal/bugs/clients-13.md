@@ -1,5 +1,7 @@
 # clients-13: suggest mode dropped or scrambled what was typed
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A suggestion to strike unsaved words vanished. After a reload, one on unsaved words lost its place, as did a comment. When " net" was accepted while its author typed on, the result was "tax net".

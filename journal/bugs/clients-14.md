@@ -1,5 +1,7 @@
 # clients-14: after a failover, an export or a watch lacked the client's own edit
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 `exportWord` gave a file from a cut-off site, without an edit that the same client had just had acknowledged.

@@ -1,5 +1,7 @@
 # clients-15: formatting was refused after a reload with unsaved typing
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Formatting vanished with "this ID was used for a different edit".

@@ -1,5 +1,7 @@
 # clients-16: two tabs said "Saved on two sites" while typed words were not saved
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 After a reload with a refused edit, the page was blank for 10 s and then lacked the words. Both tabs said that all was saved.

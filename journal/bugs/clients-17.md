@@ -1,5 +1,7 @@
 # clients-17: a failed `export` destroyed the earlier file, and `watch` exited 0 without reaching a node
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 On a full disk, a good export of 100,963 bytes was left with 4,096. `watch --timeout 2s` with no node running printed nothing and succeeded.
 

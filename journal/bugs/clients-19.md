@@ -1,5 +1,7 @@
 # clients-19: offline, Backspace joined the cells of a distant table
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 "12" and "600" became "12600".

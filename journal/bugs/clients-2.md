@@ -1,5 +1,7 @@
 # clients-2: saved words were saved again after a crash or a new sign-in
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 "EUR 150,000" became "EUR 150,0000,000" when the document was opened after the browser had been killed.

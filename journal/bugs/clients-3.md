@@ -1,5 +1,7 @@
 # clients-3: a selection took in words that arrived later, and the next key deleted them
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 An agent added a sentence in the middle of a selection, off the screen. Delete took it.

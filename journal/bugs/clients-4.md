@@ -1,5 +1,7 @@
 # clients-4: "Delete the row" deleted another row, or words that came after the confirmation
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 With a keystroke still unsaved, a lawyer deleted one row and clicked in another. The other was deleted.

@@ -1,5 +1,7 @@
 # clients-6: `earlier --restore` and `accept --all-by` deleted words that their user never saw
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A colleague's clause, written after the user had read both texts, was deleted by `earlier --restore`. A suggestion to delete a clause, made after the user had listed the bot's suggestions, was accepted by `--all-by bot`.
 

@@ -1,5 +1,7 @@
 # clients-7: an edit that took over 6 s to send was never saved
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A paste of 1 MB on a line of 1 Mbit/s was given up and begun again for ever.

@@ -1,5 +1,7 @@
 # clients-8: the first Backspace or Delete took a character that had only just arrived
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 An agent's "2,500,000" arrived as Backspace was pressed, and ended as "2,500,00". This is the first part of known-23.

@@ -1,5 +1,7 @@
 # clients-9: cut and undo lost footnotes, links and cross-references without a question
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Ctrl-A, Ctrl-X and Ctrl-Z in a long Word contract gave back only the words.

@@ -1,5 +1,7 @@
 # clients-new-1: a dropped Word file was imported twice if the answer was lost
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 
 The first attempt made the document, and its answer was lost. The second was told that the name was taken, so the page imported the file again as `name-2`.

@@ -1,5 +1,7 @@
 # debt-1: a payer's debt of time had no ceiling
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 By reading. 240 edits in flight that each took 10 s to merge would bar their author, in every document, for over two hours. Someone else can make them slow, by fragmenting the document.
 

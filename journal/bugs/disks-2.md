@@ -1,5 +1,7 @@
 # disks-2: a disk on which only reads hung looked healthy
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 It was suspected from reading, and then staged. A node whose reads never returned, while its writes did, kept its shards beside a healthy neighbour.
 

@@ -1,5 +1,7 @@
 # disks-3: a document whose image was damaged at all three sites waited for ever
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 By reading, and then staged: each site asked the other two for the text, though each had the whole history.
 

@@ -1,5 +1,7 @@
 # documents-1: purging one conflict froze every site for minutes
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 One edit of 50,000 patches that touch had 22 rivals. When it left the window, no site acknowledged any document's edits for up to three minutes.

@@ -1,5 +1,7 @@
 # documents-10: `if_unchanged` was applied over a change that had been acknowledged
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A person changed "30" to "45" and got a 200. Only then did an agent send its rewrite of "30 days" to the far site, which decides. It got 200, and the text was "within 4560 days".

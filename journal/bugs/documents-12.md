@@ -1,5 +1,7 @@
 # documents-12: in a node group, a `replace` on an old base was 503 for ever
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A node that does not host the document answered 503, even to the retry of a rewrite that had been applied. One patch at offset 2^40 did the same to its whole batch.

@@ -1,5 +1,7 @@
 # documents-14a: a second revert put a deleted clause back twice
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 An author deleted a clause, and a revert of that was accepted. A second revert, since the same time, proposed the clause again.

@@ -1,5 +1,7 @@
 # documents-14b: a reverted row went into another row's cell
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 After `delete_row` and a revert, `Licence | 100` and `Support | 20` were one row, `Licence 100 Support | 20`.

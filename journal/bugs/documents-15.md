@@ -1,5 +1,7 @@
 # documents-15: an import hid a clause, one date emptied the list of suggestions, and a long paragraph was dropped
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Paragraphs in `mc:AlternateContent` were exported but neither shown nor reported. A change dated in the year 10000 made the list an empty 200. A paragraph of 90,000 tabs became a space in the clean export.

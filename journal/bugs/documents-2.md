@@ -1,5 +1,7 @@
 # documents-2: accepting tracked changes that touch turned "15 days" into "51 days"
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 `[del 30][ins 1][ins 5]`, accepted in three of its six orders or with "Accept all", gave "51".

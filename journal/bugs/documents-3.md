@@ -1,5 +1,7 @@
 # documents-3: an imported insertion was accepted into another sentence
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 "not " was pending in "The Seller shall be liable". That sentence was deleted, the suggestion stayed pending, and accepting it gave "The Buyer shall not pay."

@@ -1,5 +1,7 @@
 # documents-4: an accepted footnote was empty in the clean export
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A footnote that was added with changes tracked had its words in an insertion of their own. No reviewer saw them, and after acceptance the clean export had an empty note.

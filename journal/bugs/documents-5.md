@@ -1,5 +1,7 @@
 # documents-5: an edit in a bound control or a DATE field was undone when the export was opened
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A price was changed in a bound content control, and LibreOffice showed the old one. Words written over a DATE field showed as today's date.

@@ -1,5 +1,7 @@
 # documents-6: the export overwrote a cross-reference that a person had corrected
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 "Section 3.2" was changed to "Section 6.1", and the export said 3.2 or 3.3.

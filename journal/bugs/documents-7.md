@@ -1,5 +1,7 @@
 # documents-7: listing one conflict took minutes
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 One edit changed 80,000 words, and a rival deleted the whole text. The list had no answer in 15 s, and other large reads got 503 meanwhile.

@@ -1,5 +1,7 @@
 # documents-8: the clean export gave the other side a deleted clause's footnote, links, tasks and hidden text
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A deleted clause's footnote moved to a new paragraph before it. A link with no words kept its address. An assigned comment stayed in a part of its own. Hidden text, custom XML and properties were kept by design (known-39).

@@ -1,5 +1,7 @@
 # documents-9: text boxes, embedded documents and sections vanished though nobody deleted them
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Accepting the deletion of only a paragraph's end removed its text box. Rewriting a paragraph dropped the embedded document before it, or the section that it ended.

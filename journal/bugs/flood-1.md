@@ -1,5 +1,7 @@
 # flood-1: a flood needs twice the memory that it did in 0.1 (open)
 
+Found by an independent check of f9f5be0, as a test that had been eased.
+
 ## How it showed
 The tests of floods passed with 3 MB for documents, and were given 6 MB when conflicts came. With 3 MB the flood is still slowed down and never stopped, but to 52 edits a second where they want 75.
 

@@ -1,5 +1,7 @@
 # given-up-1: a node on a disk from a history that was given up needed an operator
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 After a restore or an override, a node that started on a disk from the time that was given up exited, until somebody moved that disk aside. The contract says that no operator step is needed on an old copy of a disk.
 

@@ -1,5 +1,7 @@
 # groups-1: a shard could not return to a node that was still loading one of its documents
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 One client made a document that takes a minute to load. Its shard moved away from a node and back, and then took no edits for a minute, at one site or at all three.
 

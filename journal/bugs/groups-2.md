@@ -1,5 +1,7 @@
 # groups-2: SIGTERM during a long load hung for 15 s
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 The node printed its stacks, and exited with status 1.
 

@@ -1,5 +1,7 @@
 # known-1: two suggestions under one ID shared their verdicts
 
+Found by an independent check of f9f5be0.
+
 Also found as security-4 and documents-13.
 
 ## How it showed

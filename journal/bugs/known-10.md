@@ -1,5 +1,7 @@
 # known-10: a replace rewrote words that had not changed, when the node was busy
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A quotation of 55 characters came out untrimmed on a busy processor, and one of 1.8 MB on an idle one. The agent became the author of all of it, and comments lost their places.

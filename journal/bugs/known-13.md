@@ -1,5 +1,7 @@
 # known-13: a slow neighbour lifted the bound on holds
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 With one node of a group paused for 2.2 s, its site granted 40 holds of 20. On a busy machine `TestABurstDoesNotPassTheBoundOnHolds` failed now and then.
 

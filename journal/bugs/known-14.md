@@ -1,5 +1,7 @@
 # known-14: a healthy site went stale beside an ID conflict and a slow site
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 In the simulator's seed 77000527 a healthy site was stale by 1.159 s.
 

@@ -1,5 +1,7 @@
 # known-15: a joined conflict did not answer to the IDs of all its parts
 
+Found by an independent check of f9f5be0.
+
 **Fixed for every ID that a usable version lists, and open beyond that.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # known-18: a comment outlived its words, a rejected rewrite's retry said `outdated`, and a few legal IDs could not be used
 
+Found by an independent check of f9f5be0.
+
 The order of history is in [operator-9](operator-9.md), and the spreading of bold in [known-43](known-43.md).
 
 ## How it showed

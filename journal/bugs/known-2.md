@@ -1,5 +1,7 @@
 # known-2: edits that met unseen were mixed, and no conflict was listed
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A suggestion of 250 for 100 was accepted after somebody had typed a 0 behind it, and the fee was 2500. And with one author's two edits in flight, one deleting `[]` and one inserting 45 between the brackets, another's 60 gave "6045 days".

@@ -1,5 +1,7 @@
 # known-22: two bad disks lose an edit that the third site never heard of (open in part)
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A and B acknowledge x while C is cut off. Both then start on old or empty disks, the three form a view, and x is gone. C logs a warning.
 It was a known issue of f9f5be0. An independent check of [replication-4](replication-4.md)'s fix found that part of what that left was chosen, and not forced.

@@ -1,5 +1,7 @@
 # known-23: a decision that was not yet confirmed did not survive a reload
 
+Found by an independent check of f9f5be0.
+
 The other parts of known-23 are [clients-8](clients-8.md), [clients-9](clients-9.md) and [clients-15](clients-15.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # known-26: one credential could fill what all share
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A large read waited behind all 256 of another name's. One name's 1,000 cursors kept everyone else's out of a document.
 

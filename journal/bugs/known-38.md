@@ -1,5 +1,7 @@
 # known-38: the audit log lost records (open in part)
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A node that was killed lost its last 100 ms of reads. An act went on after half a second, though its record was not on disk. A cut-off site's records were lost with its disk.
 

@@ -1,5 +1,7 @@
 # known-4: two fast clocks deleted history for good, also at the site whose clock was right
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 History was kept for an hour, and two clocks were two hours fast for 20 s. Changes that were half a minute old were no longer listed.
 

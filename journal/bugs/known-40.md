@@ -1,5 +1,7 @@
 # known-40: a store that was set aside, or a moved shard's old copy, kept erased text for over five minutes (partly open)
 
+Found by an independent check of f9f5be0.
+
 The third case, a slow backup, is [security-16](security-16.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # known-41: a named version that got 200 could come to mean another text
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Two versions raced for one name while the third site was away. Both got 200, and the name gave only one of them. The promise had been narrowed to allow that.
 

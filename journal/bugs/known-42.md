@@ -1,5 +1,7 @@
 # known-42: bounds that the contract does not have (open)
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A suggestion of 2,001 patches gets 413, as does one of over 4 MiB, or a request of 16 MiB on a budget of under 500 MB. Beyond 20,000 outdated suggestions, the oldest leave the list.
 A search no longer makes a document too heavy: see [security-17](security-17.md).

@@ -1,5 +1,7 @@
 # known-43: plain edits gave words and paragraphs the wrong look
 
+Found by an independent check of f9f5be0.
+
 This includes the part of known-18 in which a plain edit spread bold.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # known-45: a lost write-ahead file was not always noticed, and a wrong cold history was never mended
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A store that had lost a write-ahead file which held only the commit that began it opened with later commits, and without that one.
 A cold history that was wrong under a good checksum failed its document at every edit on an old base, for good. When the next image was written, the panic was not contained, and stopped the whole replica.

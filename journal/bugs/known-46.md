@@ -1,5 +1,7 @@
 # known-46: a flood shed a typist in the same document
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 While a document's rate was limited, a flood took every edit that was allowed, and a keystroke beside it got 503.
 

@@ -1,5 +1,7 @@
 # known-5: a conflict's `original`, and a rival's `text`, are cut short
 
+Found by an independent check of f9f5be0.
+
 **Fixed for a long deletion and a long insert. Still open** for a long insert that has since been changed, a deletion of over 4 MiB, and very many bases. The cut is no longer silent.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # known-6: a conflict of over 4 MiB could not be settled
 
+Found by an independent check of f9f5be0.
+
 Also found as documents-11.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # known-7: one editor filled a shard for good
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 27,082 empty documents in one shard left no room there for anyone's new document or named version. Revoking and erasing did not help.
 

@@ -1,5 +1,7 @@
 # known-8: a Word file could put words under a colleague's name
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Mallory imported a file with a tracked change by "alice" and accepted it. The passage was then by `alice`, as if her credential had written it.

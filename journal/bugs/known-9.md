@@ -1,5 +1,7 @@
 # known-9: a settlement that lost used up its ID
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 After a settlement's 409 `already_decided`, an edit under its ID got 409 `id_reused`.

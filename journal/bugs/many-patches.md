@@ -1,5 +1,7 @@
 # many-patches: an attack was eased from 300,000 patches to 200,000
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 At 512 MB an edit of 300,000 patches got 413, so the attack was made smaller.
 

@@ -1,5 +1,7 @@
 # midnight-1: after a pause, a site spent yesterday's leftover
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A site that was paused across midnight, or had slow links, charged new edits to a day that had ended up to 18 s before. It could so spend yesterday's leftover on top of today's pool.
 

@@ -1,5 +1,7 @@
 # midnight-2: a reservation that was sent after midnight held nothing
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A site was paused and cut off across midnight. A reservation that was sent after it resumed got 200 for yesterday, and the edit that it covered got 429.
 

@@ -1,5 +1,7 @@
 # operator-10: the text at a time, and an entry's `version`, depended on the site and could hold later changes
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 At the time of Ann's change, one site's text also had Bob's, which came 60 ms later. `history?at=V` gave an entry whose `version` had an edit that V lacks.
 

@@ -1,5 +1,7 @@
 # operator-11: Ctrl-C was ignored, and `dev` could not start again
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 `import DOC -` and `disk restore` of a pipe outlived three interrupts. `dev --data` never started again once `contract` had been erased.
 

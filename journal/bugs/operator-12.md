@@ -1,5 +1,7 @@
 # operator-12: a revoked administrator overrode, and undid the revocation
 
+Found by an independent check of f9f5be0.
+
 Also known-36.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # operator-13: three ways past a revocation
 
+Found by an independent check of f9f5be0.
+
 Also security-19 and known-37.
 
 ## How it showed

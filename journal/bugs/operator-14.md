@@ -1,5 +1,7 @@
 # operator-14: two copies from version 0.1 could not catch each other up
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Two sites each had a take of tokens in a checkpoint, which the other had not heard of, and the third site's disk was lost. After the conversion their shards stayed `recovering` for good.
 

@@ -1,5 +1,7 @@
 # operator-16: the upgrade from 0.1 refused a log with a very large named version
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A text of 65 MB was named, and the nodes were stopped at once. All three conversions refused.
 

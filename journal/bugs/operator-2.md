@@ -1,5 +1,7 @@
 # operator-2: added nodes founded a second, empty cluster
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A stopped cluster grew from one node a site to three, and the new nodes started first. They opened with no documents and a full pool. The old nodes then stopped, and advised an empty directory.
 

@@ -1,5 +1,7 @@
 # operator-3: after one keystroke, a large document could not be read for as long as anybody retried
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 At 512 MB, a text of 36 million characters got 503 until its only client had stopped asking for 3 s.
 

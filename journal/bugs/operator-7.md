@@ -1,5 +1,7 @@
 # operator-7: after an upgrade from 0.1, converged sites gave different conflicts and histories
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 "Pay within 4560 days." had a conflict and four entries of history at one site, and neither at another.
 

@@ -1,5 +1,7 @@
 # operator-8: a zip restore that failed left a live contract at an old draft
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 The restore was pointed at a cluster that had the zip's text, and in which a named version had been erased since. It failed with `name_taken`, and the live text was that version's.
 

@@ -1,5 +1,7 @@
 # operator-9: converged sites gave different histories of a range, and paging across them skipped a deletion
 
+Found by an independent check of f9f5be0.
+
 This also covers [operator-10](operator-10.md), [promises-7](promises-7.md), and the part of known-18 about the order of history.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # panics: a panic in a forwarded or batched request would have ended the node
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 By reading only. No input that causes one is known.
 

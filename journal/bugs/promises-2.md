@@ -1,5 +1,7 @@
 # promises-2: a cut-off site gave an old backup, redline, earlier text, list or ledger as if it were current
 
+Found by an independent check of f9f5be0.
+
 Also found as clients-5, clients-18, replication-14 and operator-6.
 
 ## How it showed

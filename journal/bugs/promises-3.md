@@ -1,5 +1,7 @@
 # promises-3: an edit was dated by another site's wrong clock
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 With one site down and another five hours slow, the third dated its edits five hours ago. A revert of the last hour proposed nothing.

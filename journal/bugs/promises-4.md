@@ -1,5 +1,7 @@
 # promises-4: two imports of one name both got 201, and the document had both contracts
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Two files were sent to two sites under one name while the third site paused. Both got 201, and the text was one file after the other. It is also known-11.

@@ -1,5 +1,7 @@
 # promises-5: a restored backup had an import, or a version's name, that was refused with 409
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Two imports raced while a node's disk was being saved. One got 409, and the restored document had both files.
 

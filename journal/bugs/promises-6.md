@@ -1,5 +1,7 @@
 # promises-6: after an erasure, the retry of a charged rewrite was not told that it had been applied
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 The retry of a `replace` got 404, and that of an applied `if_unchanged` edit 202 `pending`, though the ledger kept both charges.

@@ -1,5 +1,7 @@
 # promises-7: the history of a range, at a version, left out the edit that wrote it if that was sent to two sites
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Eve's insert was logged at two sites. At a version with only one copy, a site that had merged the other first did not list her edit for her own word.
 

@@ -1,5 +1,7 @@
 # replication-1: a disk from before a restore served another text, and wrecked the shard at both good sites
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A cluster was restored to Monday, and went on. One node then started on its copy of Tuesday. It served another text as fresh, and an edit there was committed that neither good site could apply.
 

@@ -1,5 +1,7 @@
 # replication-10: a site that was over 96 MB of log behind a later view never caught up
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A site returned to find 110 MB of log kept for it, and a view change since. It was sent the same entries over and over, and never answered a fresh read.
 

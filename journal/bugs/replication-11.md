@@ -1,5 +1,7 @@
 # replication-11: `disk save` under load could tear the log
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A save succeeded, and the restore refused it with "error when replaying WAL".
 

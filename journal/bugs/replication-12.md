@@ -1,5 +1,7 @@
 # replication-12: a zip that `backup` had made could not be restored
 
+Found by an independent check of f9f5be0.
+
 Also operator-4 and operator-5.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # replication-13: a document with a conflict could not be read from the disk of an early build of format 8
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 After an upgrade from 5d207ec the document answered 503, "its image cannot be decoded", at every site, while each said that it held a full copy.
 

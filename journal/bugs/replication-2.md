@@ -1,5 +1,7 @@
 # replication-2: one flipped byte threw away a whole store
 
+Found by an independent check of f9f5be0.
+
 Also promises-8, and the part of known-45 about cold data.
 
 ## How it showed

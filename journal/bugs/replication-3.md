@@ -1,5 +1,7 @@
 # replication-3: a full backup of node groups lacked the shards that moved
 
+Found by an independent check of f9f5be0.
+
 Also operator-1.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # replication-4: an old disk and an empty one formed a view without the third site (also known-22)
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 One site started on a copy from a time when the third was retired, and another on an empty disk. They served without acknowledged edits, and the third, which had them, exited and advised an empty disk.
 Two old disks did the same. Beside a running third site they also dropped edits that it knew of, and the scenario `two-old-disks-lost-cause` excused that.

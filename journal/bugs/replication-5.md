@@ -1,5 +1,7 @@
 # replication-5: restoring a backup that was begun while a site was down dropped the newest copy
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Two copies were saved while the third site was retired, and the third once it was back. Restored, the first two formed a view at once. The third's edits were dropped, and it exited.
 

@@ -1,5 +1,7 @@
 # replication-6: a site whose loop hung on its disk looked healthy for ever
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 One site's disk hung, and its loop with it. 30 s later it was still a member and ready, and the other two could neither decide a suggestion nor spend its part of the pool.
 

@@ -1,5 +1,7 @@
 # replication-7: a site with a full or stalled disk was never retired
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 40 s after a site had stopped following, `retire` was refused, and a clean restart of another node stopped all writes. A site that lacked a payload asked only the full one for it, and stayed stale.
 

@@ -1,5 +1,7 @@
 # replication-8: `override SITE` gave up a site that it did not name
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Northmoor was replaced by an empty node while Kestrel Bay was briefly out of reach. `override northmoor` formed a view with Northmoor, and lost an edit that was on Kestrel Bay's good disk.
 

@@ -1,5 +1,7 @@
 # replication-9: two contents under one ID were both applied beside a site that was only slow
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 With syncs of 600 ms at the third site, 450 ms more on its links, or a pause of 1 s, two different edits under one ID both got 200.
 

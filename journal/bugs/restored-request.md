@@ -1,5 +1,7 @@
 # restored-request: a restored cluster accepted a suggestion whose acceptance had been refused
 
+Found by an independent check of the fixes.
+
 ## How it showed
 An accept and a reject raced while a full backup was taken. The reject won, and the accept got 409. The restored cluster accepted the suggestion (the black-box rule `restored-unasked`).
 

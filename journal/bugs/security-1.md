@@ -1,5 +1,7 @@
 # security-1: a request that was begun before a revocation read and deleted what was written after it
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 An editor kept two bodies open with white space, was revoked or walled off, and finished them ten seconds later.
 

@@ -1,5 +1,7 @@
 # security-10: rejecting one large suggestion many times passed the budget and stalled every shard
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 An editor sent each site 240 rejections of one suggestion of 4 MB.
 

@@ -1,5 +1,7 @@
 # security-11: one read of a small file's structure took 1.3 GB
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A font with a name of 30 KB was in each of 10,000 runs, and a node encoded them all for its neighbour.

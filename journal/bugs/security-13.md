@@ -1,5 +1,7 @@
 # security-13: a credential for one document stopped all edits by filling the disks
 
+Found by an independent check of f9f5be0.
+
 This is also known-25.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # security-14: work on a Word file ran on past its deadline and a revocation
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 A file of 50 KB had no answer in 10 s, and the node went on after its sender was revoked. A document with 60,000 lists took over 20 s to export, and kept other large reads waiting. It is also known-27.

@@ -1,5 +1,7 @@
 # security-15: acts that were done had no audit record
 
+Found by an independent check of f9f5be0.
+
 Also part of known-38.
 
 ## How it showed

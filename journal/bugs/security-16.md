@@ -1,5 +1,7 @@
 # security-16: a slow copy of the disk kept erased text for over five minutes
 
+Found by an independent check of f9f5be0.
+
 Also operator-15, and part of known-40.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # security-17: a reader's search made a large document refuse comments
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 After a search of 32 million characters, a comment got 413 at that site only.
 

@@ -1,5 +1,7 @@
 # security-2: a site that healed gave a walled or revoked person the new text, and took their edits
 
+Found by an independent check of f9f5be0.
+
 Also promises-1.
 
 ## How it showed

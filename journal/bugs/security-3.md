@@ -1,5 +1,7 @@
 # security-3: a confirmed wall or revocation was forgotten after the loss of one disk
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A retired site, back for a moment, was the second disk of a wall. The first disk was lost, and its node took its partner's list for complete.
 

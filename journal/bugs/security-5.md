@@ -1,5 +1,7 @@
 # security-5: a Word file of 15 KB took memory without bound
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 One run with 1 MB of properties and 4,000 different children took a node with `--memory 512MB` past 1.5 GB.

@@ -1,5 +1,7 @@
 # security-6: one reader took every connection, and filled memory even when revoked
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Unread answers to `/openapi.json` kept all of a node's connections, so no revocation arrived. A revoked reader's 100 old connections carried 24,000 open requests, and took a node to 1,070 MB.
 

@@ -1,5 +1,7 @@
 # security-7: one suggestion made every export of its document take gigabytes
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Four million suggested line ends, in a document of 18 characters, took an export past three times the budget.

@@ -1,5 +1,7 @@
 # security-8: one call of the tool `review` took over 1.5 GB
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A document had eight suggestions that each kept 4 MB of old words.
 

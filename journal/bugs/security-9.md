@@ -1,5 +1,7 @@
 # security-9: a reader's watches of a range passed the budget
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 One reader opened 240 watches of the whole 3 MB contract as a range, and read none.
 

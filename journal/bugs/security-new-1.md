@@ -1,5 +1,7 @@
 # security-new-1: an edit that was waiting was applied after its author's revocation
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 A site was cut off, and logged an edit. Its author was revoked at the other two, and a fresh read there still had the text. The heal then committed the edit.
 

@@ -1,5 +1,7 @@
 # security-new-3: a credential that was made and revoked during a cut could `override`
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 The two sites that knew of the revocation then lost a node and a disk. The third took the credential, since it was newer than its list.
 

@@ -1,5 +1,7 @@
 # security-new-4: a revoked administrator shut others out, from a site that was cut off
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 That site had missed the revocation. It took the administrator's own revocations and walls, and they spread when it healed.
 

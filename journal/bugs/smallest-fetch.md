@@ -1,5 +1,7 @@
 # smallest-fetch: a refill that fetched one entry in each round trip missed its limit, and the test was eased
 
+Found by an independent check of f9f5be0, as a test that had been eased.
+
 ## How it showed
 In the simulator's runs with reviews, about one seed in 1,300 missed the 30 s that a refill is given. Their smallest fetch was then raised from 200 bytes to 1,000.
 

@@ -1,5 +1,7 @@
 # spend-1: a hold under the ID of a model call minted tokens
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 An agent with a default credential reserved under the ID of its own model call, and later released that hold at two sites at once. Both freed it, and every ledger came to 1,200,000 under a limit of 1,000,000. It needed no fault.
 

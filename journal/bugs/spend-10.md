@@ -1,5 +1,7 @@
 # spend-10: a field in another case passed the gateway's bound
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A message with `"content":[]` and `"Content":[100 images]` was passed on. A provider that ignores case billed 100,011 tokens against a limit of 10,000.
 

@@ -1,5 +1,7 @@
 # spend-11: one agent's model calls took a node past its memory
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 With a budget of 512 MB, sixteen answers with tokens of 100 bytes took a node to 650 MB. Requests with 1.9 million names in one object took it to 525 MB.
 

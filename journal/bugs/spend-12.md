@@ -1,5 +1,7 @@
 # spend-12: reserving on missing documents switched off `agent_limit`
 
+Found by an independent check of f9f5be0.
+
 Also known-16.
 
 ## How it showed

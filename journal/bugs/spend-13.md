@@ -1,5 +1,7 @@
 # spend-13: each site gave a credential its whole bound on holds
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 With a bound of 33%, one reservation at each site at once held 990,000 tokens of 1,000,000.
 

@@ -1,5 +1,7 @@
 # spend-14: the provider's key leaked across the cut of a long error
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A provider's error quoted the request and then the key. The agent padded its request until the cut at 32 KB fell before the key's last character, and got the rest.
 

@@ -1,5 +1,7 @@
 # spend-15: a model's name put a formula in the CSV
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 The model `m;=6*7;` was written as it was. A spreadsheet that splits at `;` or at a tab got a cell that begins with `=`.
 

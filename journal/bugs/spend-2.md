@@ -1,5 +1,7 @@
 # spend-2: a restore or an override of node groups overspent the pool
 
+Found by an independent check of f9f5be0.
+
 Also known-21.
 
 ## How it showed

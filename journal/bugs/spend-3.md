@@ -1,5 +1,7 @@
 # spend-3: one model call held the whole pool for nothing
 
+Found by an independent check of f9f5be0.
+
 Also security-12a. It ends security-12b too: the holds of a minute of tiny calls took a node past its memory.
 
 ## How it showed

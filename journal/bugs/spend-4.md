@@ -1,5 +1,7 @@
 # spend-4: releases of made-up holds filled every node's memory
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 One agent released half a million holds that had never existed, in one shard after another. A node with a budget of 512 MB reached 629 MB, and a restart did not help.
 

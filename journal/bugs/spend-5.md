@@ -1,5 +1,7 @@
 # spend-5: the retry of a charged edit got 429
 
+Found by an independent check of f9f5be0.
+
 Also known-34.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # spend-6: one slow clock ended holds early, and had a call charged in full
 
+Found by an independent check of f9f5be0.
+
 Also known-35.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # spend-7: refused model calls stopped a cut-off site's reads
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Forty agents retried their calls at a site that was cut off. After 30 s it answered reads of a large text with 503 `overloaded`.
 

@@ -1,5 +1,7 @@
 # spend-8: two wrong clocks reset budgets, stranded holds and undid a lowered limit
 
+Found by an independent check of f9f5be0.
+
 Also known-3 and known-12.
 
 ## How it showed

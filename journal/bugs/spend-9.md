@@ -1,5 +1,7 @@
 # spend-9: `quillmesh budget` silently removed a cap
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 With its first site cut off, `--agent-limit` removed the limit that `--limit` had just set.
 

@@ -1,5 +1,7 @@
 # spend-new-1: after a restore of node groups, a date that was opened long before could be overspent
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 On the pool's model. Two fast clocks opened a later date, on which one shard gave its tokens to another. Tokens then moved on eight other days, and the giver was restored from before all that. When the date came, both shards spent those tokens: 46 of 36.
 The same happened if the restore came first, and the giver then moved tokens on eight days.

@@ -1,5 +1,7 @@
 # spend-new-2: a date that came back could pass a limit that had been lowered meanwhile
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 On the pool's model. Two fast clocks opened a date, and 27 of its 36 tokens were spent. The limit was then lowered to 27. When the date came back, a node that had not heard of the change charged a 28th.
 

@@ -1,5 +1,7 @@
 # spend-new-3: four suspicions about spend, each shown and fixed
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 - With `agent_limit` at 1,000 and no security, an agent spent 1,000 more each time that it started.
 - A provider's 408 reached the agent as a 4xx, which says that nothing is charged. The call was charged in full.

@@ -1,5 +1,7 @@
 # stalls-1: under steady load the contract was pushed out of memory, and stayed out at all three sites
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 With 41 busy documents at 512 MB, or 101 at 8 GiB, the contract answered 503 for as long as the others were in use.
 

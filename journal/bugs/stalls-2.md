@@ -1,5 +1,7 @@
 # stalls-2: one lost request for chunks stalled a returning site for 18 s
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 A returning site's connections were reset once, for 20 ms. The contract was identical 6 to 18 s later.
 

@@ -1,5 +1,7 @@
 # stalls-3: a lost snapshot was not sent again for 5 s, and on a flapping link for up to 160 s
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 After one reset a site was identical in 5.5 s, and after six in 40 s.
 

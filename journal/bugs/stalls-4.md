@@ -1,5 +1,7 @@
 # stalls-4: after a long outage the wanted document came last
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 On a link of 25 MB/s, which carries the contract in 0.7 s, it was identical after 4.4 to 6.6 s. This may be the 18.6 s of [the long outage](../long-outage.md) (known-20), which has not been run again.
 

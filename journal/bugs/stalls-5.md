@@ -1,5 +1,7 @@
 # stalls-5: one reader of an old version blocked every large read at that node
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 Whole reads of another document got 503 for 23 to 29 s.
 

@@ -1,5 +1,7 @@
 # stalls-6: on a small budget, Peak filled the contract, which then refused all edits
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 At 400 and 512 MB, `bench peak` got 413 after 89 and 127 s, and again after a pause. At 1 GB, Day got 413 for suggestions and comments.
 

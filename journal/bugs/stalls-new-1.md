@@ -1,5 +1,7 @@
 # stalls-new-1: a busy contract's last edits replay ten times slower than is expected, so a return is late
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 **Fixed for one author. Open where one author makes nearly all the edits, and another a few.** The fix of [known-2](known-2.md) brought it in. It is the cost that [check-5](check-5.md) names: a stretch in which no old character is left.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # tests-1: a browser test could wait for ever
 
+Found by CI.
+
 ## How it showed
 CI ran into its limit of 90 minutes, in "an edit is saved once though her new credential spells her name otherwise". With ten copies of that test on eight cores, 16 runs of 80 hung.
 

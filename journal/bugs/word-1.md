@@ -1,5 +1,7 @@
 # word-1: untracked words in a row that is tracked as inserted are not in the agreed text
 
+Found by an independent check of f9f5be0.
+
 ## How it showed
 
 Such a row held a run that was not tracked, and a deletion. The agreed text lacks their words, where pandoc's and LibreOffice's rejected views keep them.

@@ -1,5 +1,7 @@
 # word-new-1: documents that a build of format 8 imported kept some of its faults
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 
 With the pins that a build of format 8 made of a file: changes that touch were accepted in the wrong order ([documents-2](documents-2.md)), an accepted footnote was empty in a clean export ([documents-4](documents-4.md)), and a corrected cross-reference was overwritten ([documents-6](documents-6.md)).

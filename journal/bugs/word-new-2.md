@@ -1,5 +1,7 @@
 # word-new-2: words written over hidden text were not in the clean export
 
+Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
+
 ## How it showed
 
 A plain edit replaced a note that was formatted as hidden with a price. A plain read had the price. The clean export did not, and the other export hid it.
