@@ -116,18 +116,22 @@ func completeText(ctx context.Context, c *client.Client, doc, text string) (vers
 		if !strings.HasPrefix(text, seen.Text) {
 			return "", errOtherText
 		}
-		if seen.Text != "" && seen.Text != text {
-			if err := checkNoOtherImport(ctx, c, doc, seen.Version, writer); err != nil {
+		if seen.Text == text {
+			return seen.Version, nil
+		}
+		switch other, err := unfinishedImport(ctx, c, doc, seen); {
+		case err != nil:
+			return "", err
+		case other == writer:
+			if err = w.rewrite(ctx, seen, text); !errors.Is(err, errIDTaken) {
+				return w.version, err
+			}
+		case other != "":
+			return "", errOtherText // The rest of that may still arrive.
+		default:
+			if err = w.begin(ctx, seen, text); err != nil && !errors.Is(err, errIDTaken) {
 				return "", err
 			}
-		}
-		if seen.Text == "" && text != "" {
-			err = w.begin(ctx, seen.Version, text)
-		} else if err = w.rewrite(ctx, seen, text); err == nil {
-			return w.version, nil
-		}
-		if err != nil && !errors.Is(err, errIDTaken) {
-			return "", err
 		}
 	}
 }
@@ -135,20 +139,23 @@ func completeText(ctx context.Context, c *client.Client, doc, text string) (vers
 // unfinishedPiece is the ID of a piece that leaves some of its file to come.
 var unfinishedPiece = regexp.MustCompile(`^(.*/[0-9a-f]{24}):[0-9]{3,}$`)
 
-// checkNoOtherImport gives errOtherText if the last change is a piece of another import, whose rest may still arrive.
-func checkNoOtherImport(ctx context.Context, c *client.Client, doc, version, writer string) error {
-	for page, err := range c.History(ctx, doc, client.HistoryFilter{}, client.ReadOptions{At: version}) {
+// unfinishedImport gives the writer of the last change, if that is such a piece.
+func unfinishedImport(ctx context.Context, c *client.Client, doc string, seen client.Document) (writer string, err error) {
+	if seen.Text == "" {
+		return "", nil
+	}
+	for page, err := range c.History(ctx, doc, client.HistoryFilter{}, client.ReadOptions{At: seen.Version}) {
 		if err != nil {
-			return err
+			return "", err
 		}
-		for _, newest := range page.Items {
-			if piece := unfinishedPiece.FindStringSubmatch(newest.ID); piece != nil && piece[1] != writer {
-				return errOtherText
+		if len(page.Items) > 0 {
+			if piece := unfinishedPiece.FindStringSubmatch(page.Items[0].ID); piece != nil {
+				writer = piece[1]
 			}
-			return nil
+			break
 		}
 	}
-	return nil
+	return writer, nil
 }
 
 // replaceText inserts nothing twice if it is run again, since it then uses the same IDs.
@@ -193,11 +200,13 @@ type rewriter struct {
 
 var errIDTaken = errors.New("the edit's ID is taken")
 
-// begin puts the start of a text into an empty document, unless another import gets there first. It is short, since the loser's stays as an outdated suggestion.
-func (w *rewriter) begin(ctx context.Context, base, text string) error {
+// begin adds the next words of a text, unless another import gets there first. They are few, since the loser's stay as an outdated suggestion.
+func (w *rewriter) begin(ctx context.Context, seen client.Document, text string) error {
 	const length = 1000
-	start := clause.Head(text, length)
-	_, err := w.edit(ctx, client.Edit{ID: w.nextID(text[len(start):]), Base: base, Mode: client.IfUnchanged, Patches: []client.Patch{{Insert: start}}})
+	start := clause.Head(text[len(seen.Text):], length)
+	_, err := w.edit(ctx, client.Edit{
+		ID: w.nextID(text[len(seen.Text)+len(start):]), Base: seen.Version, Mode: client.IfUnchanged, Patches: []client.Patch{{At: seen.Length, Insert: start}},
+	})
 	return err
 }
 

@@ -57,14 +57,18 @@ func TestOfTwoImportsThatRaceForANameOneFails(test *testing.T) {
 	test.Parallel()
 	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
 	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
-	t.write("lease.txt", "Lease of the shop.\n")
-	t.write("sale.txt", "Sale of the boat.\n")
-	slow, arrive := t.holdBack(nodes[0], "/edits", 1)
-	t.refuses("400", "import", "deal", "lease.txt", "--url", slow)
-	t.says("18 characters", "import", "deal", "sale.txt")
-	arrive()
-	if got := t.text("deal"); got != "Sale of the boat.\n" {
-		t.Errorf("the text is %q", got)
+	for doc, start := range map[string]string{"new": "", "begun": "Template.\n"} {
+		t.write("start.txt", start)
+		t.write("lease.txt", start+"Lease of the shop.\n")
+		t.write("sale.txt", start+"Sale of the boat.\n")
+		t.says("", "import", doc, "start.txt")
+		slow, arrive := t.holdBack(nodes[0], "/edits", 1)
+		t.refuses("400", "import", doc, "lease.txt", "--url", slow)
+		t.says("characters", "import", doc, "sale.txt")
+		arrive()
+		if got := t.text(doc); got != start+"Sale of the boat.\n" {
+			t.Errorf("the text is %q", got)
+		}
 	}
 }
 

@@ -19,3 +19,4 @@ A round trip for each of those commands, and three for an import, whose history 
 ## What the first fix missed
 A tester of the fix showed that two files with the same first 1,000 characters still mixed: the loser took the winner's start for its own, and went on.
 An import now stops if the document's last change is a piece of another that is unfinished, which its ID shows. So only the same name can resume an import. `TestAnImportDoesNotGoOnFromAnotherThatBeginsAlike`.
+Another tester then raced two imports onto a finished common start. So the first new words of any import are `if_unchanged`, and not only those of an empty document.
