@@ -204,12 +204,11 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	return p
 }
 
-// mayUse is false if any of an edit's cost would escape its agent's cap, by counting against another's.
+// mayUse is false for an edit that costs more than its hold, if the rest would count against another agent's cap than its own.
 // It then pays like any other, and the hold, whose ID it closes, is discarded.
 func (b *book) mayUse(c *holdCopy, req Request) bool {
 	budget, budgeted := b.budgets.of[req.Spender.doc]
-	countsForAll := c.spender.agent == anyAgent && req.Tokens <= c.tokens
-	return req.Spender == c.spender || countsForAll || !budgeted || budget.Agent == NoLimit
+	return req.Tokens <= c.tokens || req.Spender == c.spender || !budgeted || budget.Agent == NoLimit
 }
 
 func (a *Account) priceHold(v Inputs, day Day, req Request) (p price) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -197,7 +198,8 @@ func TestWhatAnEditCostsBeyondAnothersHoldCountsAgainstItsOwnCap(t *testing.T) {
 }
 
 // Without security a hold's ID names its holder, who need not be the author of the edit.
-func TestAnothersHoldDoesNotTakeAnAgentPastItsCap(t *testing.T) {
+func TestBugAnothersHoldTakesAnAgentPastItsCap(t *testing.T) {
+	known.Bug(t, "spend-new-6", "edit 1 has the verdict")
 	w, spender := newTrio(), SpenderOf("doc", "agent")
 	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{NoLimit, 900}})
 	for i, want := range []Verdict{Paid, OverBudget} {

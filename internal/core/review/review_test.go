@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -100,6 +101,20 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T
 				t.Errorf("after %+v by %s it is %s", beside, author, got)
 			}
 		}
+	}
+}
+
+func TestBugAnOldSuggestionIsAcceptedBesideAnEditThatLeftNoWords(t *testing.T) {
+	known.Bug(t, "documents-new-5", "it is accepted")
+	s, ann := newSheet("pay 30 days"), text.Author{Name: "ann"}
+	old := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version()}
+	old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
+	s.edit(text.Edit{Pins: old.Pins()})
+	s.edit(text.Edit{Author: ann, Patches: []text.Patch{{At: 4, Insert: "zz"}}})
+	s.edit(text.Edit{Author: text.Author{Name: "bob"}, Patches: []text.Patch{{At: 5, Delete: 1}}})
+	s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
+	if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != Outdated {
+		t.Errorf("it is %s, and no conflict can be listed", got)
 	}
 }
 
