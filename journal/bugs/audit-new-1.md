@@ -18,3 +18,4 @@ A node says `backfilled` only once it has fetched the audit log too, and a full 
 ## What the first fix missed
 A tester of the fix healed a site that had served 40,000 reads while it was cut off. All three said that they held a full copy while it alone had those records, since a process caught up only once.
 A node now also waits for each other node that has been away, or that says it has more. `TestALogIsNotCurrentUntilItHasTheRecordsOfASiteThatWasCutOff`. So `backfilled` is false for a moment whenever a link returns.
+The guide said to ask only the site that had been away. A second tester showed that it rightly holds a full copy while the others still lack its records, and lost none when all three were asked. The guide now says to ask all three.
