@@ -61,8 +61,9 @@ type Item struct {
 	Order int
 	Props Props
 
-	def  Def
-	pins anchorPins
+	source int // the paragraph that it was imported in
+	def    Def
+	pins   anchorPins
 }
 
 // Type is the item's ItemType.
@@ -107,7 +108,7 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 			least = a.at
 		}
 		if i <= last && i >= first {
-			items = append(items, Item{At: a.at, Order: a.index, def: def, pins: a.pins})
+			items = append(items, Item{At: a.at, Order: a.index, source: source, def: def, pins: a.pins})
 		}
 	}
 	byOffset := func(a, b Item) int { return a.At - b.At }

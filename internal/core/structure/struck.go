@@ -22,7 +22,7 @@ func strike(base Text, e *text.Edit) (pins []text.Pin) {
 	s := striker{source: base}
 	namesItsOwn := slices.ContainsFunc(e.Pins, func(pin text.Pin) bool { return pin.Kind == kindCut })
 	for p, at := range joined(e.Patches) {
-		if p.Delete > 0 && !strings.Contains(p.Insert, "\n") {
+		if strikes(p) {
 			ended := s.sourcesEndedIn(p.At, p.At+p.Delete)
 			pins = appendStruck(pins, at, ended)
 			if !namesItsOwn {
@@ -32,6 +32,8 @@ func strike(base Text, e *text.Edit) (pins []text.Pin) {
 	}
 	return pins
 }
+
+func strikes(p text.Patch) bool { return p.Delete > 0 && !strings.Contains(p.Insert, "\n") }
 
 // A striker reads the pins of an edit's base.
 type striker struct {

@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/docx/ooxml"
 )
 
@@ -174,6 +175,7 @@ func compose(doc *structure.Document, alterations []*alteration, remarks []*rema
 		c.endLine(*last, tracking{})
 	}
 	c.dropComments(remarks)
+	splitWrappers(c.lines)
 	balance(c.lines)
 	return c.lines
 }
@@ -200,7 +202,13 @@ func eventsOf(items []structure.Item) (events []event) {
 
 // insertions places each alteration's new words after its old ones. A new one goes where its words would if it were accepted.
 func (c *composer) insertions(items []structure.Item) (events []event) {
+	firstAt := func(at int) int { return sort.Search(len(items), func(i int) bool { return items[i].At >= at }) }
+	isObject := func(it structure.Item) bool { return structure.IsObject(it.Type()) }
 	for _, a := range c.alterations {
+		if within := items[firstAt(a.from):firstAt(a.to+1)]; a.by != nil && a.detail == nil && a.from < a.to && slices.ContainsFunc(within, isObject) {
+			events = append(events, c.insertionsAmong(within, a)...)
+			continue
+		}
 		e := event{at: a.to, rank: rankReplacement, insertion: a}
 		if a.detail != nil {
 			e.rank, e.order = rankImported, a.detail.order
@@ -208,8 +216,7 @@ func (c *composer) insertions(items []structure.Item) (events []event) {
 				c.removed[order] = a.by
 			}
 		} else if a.from == a.to {
-			i := sort.Search(len(items), func(i int) bool { return items[i].At >= a.to })
-			for ; i < len(items) && items[i].At == a.to && items[i].Props[keyOpens] == ""; i++ {
+			for i := firstAt(a.to); i < len(items) && items[i].At == a.to && items[i].Props[keyOpens] == ""; i++ {
 				e.rank, e.order = rankImported, items[i].Order+1
 			}
 		}
@@ -218,9 +225,35 @@ func (c *composer) insertions(items []structure.Item) (events []event) {
 	return events
 }
 
-// withComments anchors the remarks that are new, or whose own anchors went with a deleted paragraph or a rejected insertion.
+// insertionsAmong is for a new suggestion that replaces the words around some items. So that Word's acceptance gives what ours would,
+// each item has before it the new words that would come before it, and an object that would go is marked as deleted.
+func (c *composer) insertionsAmong(items []structure.Item, a *alteration) (events []event) {
+	words, written := []rune(a.inserted.Text), 0
+	next := event{at: a.to, rank: rankReplacement} // after the items that have been passed
+	write := func(e event, upTo int) {
+		e.insertion = &alteration{from: a.from, to: a.to, inserted: structure.Fragment{Text: string(words[written:upTo])}, by: a.by}
+		events, written = append(events, e), upTo
+	}
+	for i, landing := range c.doc.Landings(text.Patch{At: a.from, Delete: a.to - a.from, Insert: a.inserted.Text}, items) {
+		switch it := items[i]; {
+		case landing == structure.Gone && structure.IsObject(it.Type()):
+			c.removed[it.Order] = a.by
+		case landing == structure.Gone:
+		case it.At < a.to && landing > written:
+			write(event{at: it.At, order: it.Order}, landing)
+		case it.At == a.to:
+			write(next, max(written, landing))
+			next.rank, next.order = rankImported, it.Order+1
+		}
+	}
+	write(next, len(words))
+	return events
+}
+
+// withComments anchors the remarks that are new, or whose own anchors went with a deleted paragraph or a rejected insertion,
+// or no longer hold all of their range.
 func (c *composer) withComments(events []event, remarks []*remark) []event {
-	anchored := map[string]bool{}
+	anchors := map[string]map[string]int{commentStart: {}, commentEnd: {}, commentReference: {}} // their offsets, by type and ID
 	for _, e := range events {
 		items := []structure.Item{{Props: e.item}}
 		if a := e.insertion; a != nil && a.detail != nil && len(remarks) > 0 {
@@ -228,19 +261,23 @@ func (c *composer) withComments(events []event, remarks []*remark) []event {
 			items = inserted.Items(0, inserted.Text().Len())
 		}
 		for _, it := range items {
-			if it.Type() == commentReference {
-				anchored[it.Props[keyComment]] = true
+			if byID := anchors[it.Type()]; byID != nil {
+				byID[it.Props[keyComment]] = e.at
 			}
 		}
 	}
-	text := c.doc.Text()
+	agreed := c.doc.Text()
 	for _, r := range remarks {
-		if !r.isNew() && (anchored[r.id] || strings.HasPrefix(r.Extra, elsewhere)) {
-			continue
-		}
 		from, to := r.thread.From, r.thread.To
-		if to > 0 && (to > from || to == text.Len()) && text.Text(to-1, to) == "\n" {
+		if to > 0 && (to > from || to == agreed.Len()) && agreed.Text(to-1, to) == "\n" {
 			from, to = min(from, to-1), to-1
+		}
+		ownFrom, hasStart := anchors[commentStart][r.id]
+		ownTo, hasEnd := anchors[commentEnd][r.id]
+		_, hasReference := anchors[commentReference][r.id]
+		isShort := hasStart && hasEnd && from < to && (ownFrom > from || ownTo < to)
+		if !r.isNew() && (hasReference && !isShort || strings.HasPrefix(r.Extra, elsewhere)) {
+			continue
 		}
 		start := event{at: from, rank: rankCommentStart, item: r.anchorItem(commentStart)}
 		end := event{at: to, rank: rankCommentEnd, item: r.anchorItem(commentEnd)}
@@ -446,13 +483,16 @@ func release(start, end *piece) {
 var bindings = setOf("dataBinding showingPlcHdr date dropDownList comboBox checkbox")
 
 // unbound takes those out of the XML that begins a control.
-func unbound(xml string) string {
+func unbound(xml string) string { return controlWithout(bindings, xml) }
+
+// controlWithout takes some properties out of the XML that begins a control.
+func controlWithout(properties map[string]bool, xml string) string {
 	at := max(0, strings.LastIndexByte(xml[:max(0, strings.Index(xml, "sdtPr"))], '<'))
-	if properties := ooxml.Scan(xml[at:], "w:").Next(); properties.Local() == "sdtPr" {
-		kept := elementsOf(properties, nil)
-		kept.nodes = slices.DeleteFunc(kept.nodes, func(n *ooxml.Node) bool { return bindings[n.Local()] })
-		if len(kept.nodes) < len(elementsOf(properties, nil).nodes) {
-			return xml[:at] + properties.Open() + kept.String() + properties.Close() + xml[at+len(properties.Raw):]
+	if all := ooxml.Scan(xml[at:], "w:").Next(); all.Local() == "sdtPr" {
+		kept := elementsOf(all, nil)
+		kept.nodes = slices.DeleteFunc(kept.nodes, func(n *ooxml.Node) bool { return properties[n.Local()] })
+		if len(kept.nodes) < len(elementsOf(all, nil).nodes) {
+			return xml[:at] + all.Open() + kept.String() + all.Close() + xml[at+len(all.Raw):]
 		}
 	}
 	return xml

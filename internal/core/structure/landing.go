@@ -1,0 +1,88 @@
+package structure
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Gone is the landing of an object that goes with the words around it.
+const Gone = -1
+
+// Landings says where a patch would leave some items that lie in or at what it deletes: after how many of its new characters.
+func (d *Document) Landings(p text.Patch, items []Item) (landings []int) {
+	handedOn, cut := d.handoverBy(p)
+	length, leftBehind := utf8.RuneCountInString(p.Insert), d.paragraphLeftBy(p)
+	fates := sync.OnceValue(d.readFates)
+	for _, it := range items {
+		at, found := handedOn[text.PinID(it.Order)]
+		if !found && (it.At > p.At || d.isBehindNewWords(it)) {
+			at = length
+		}
+		if leftBehind != nil && at == length {
+			if deleted, struck := fates().of(it.source, leftBehind); struck || deleted && length == 0 {
+				at = Gone
+			} else if deleted {
+				at--
+			}
+		}
+		if cut.has(it.Order) && canBeCut(it.Type()) {
+			at = Gone
+		}
+		landings = append(landings, at)
+	}
+	return landings
+}
+
+// isBehindNewWords reports whether the words that replace those after an item come before it. They do if the character that it stayed with is gone.
+func (d *Document) isBehindNewWords(it Item) bool {
+	_, hasStandIn := d.allStandIns()[text.PinID(it.Order)]
+	for pin := range d.text.Pins(it.At, it.At, itemKinds|text.KindsOf(kindStandIn)) {
+		isOwn := pin.ID == it.pins.own.ID || it.pins.isSoft && pin.ID == it.pins.fallback.ID
+		if hasStandIn {
+			isOwn = standsForItems(pin) && slices.Contains(idsOf(pin), text.PinID(it.Order))
+		}
+		if isOwn && pin.Side == text.Left {
+			return pin.Dead
+		}
+	}
+	return false
+}
+
+// paragraphLeftBy gives the one that would begin where a patch's words end, if any. It knows only what would lie deleted at its start.
+func (d *Document) paragraphLeftBy(p text.Patch) *Paragraph {
+	if !strings.HasSuffix(p.Insert, "\n") && (p.Insert != "" || d.paragraphAt(p.At).From < p.At) {
+		return nil
+	}
+	var left Paragraph
+	for pin := range d.text.Pins(p.At, p.At+p.Delete, text.KindsOf(kindMark)) {
+		if pin.Dead || pin.At < p.At+p.Delete {
+			left.deleted = append(left.deleted, decodeMark(fields(pin.Data)).source)
+		}
+	}
+	slices.Sort(left.deleted)
+	return &left
+}
+
+// handoverBy reads the pins that Complete would add to a patch: the stand-ins' offsets in its words, and the items that it would cut.
+func (d *Document) handoverBy(p text.Patch) (handedOn map[text.PinID]int, cut spans) {
+	k := keeper{text: d.text, doc: d}
+	k.handOnItems(p, 0, false)
+	if s := (striker{source: d.text, doc: d}); strikes(p) {
+		k.pins = appendCut(k.pins, 0, s.itemsCutWith(p.At, p.At+p.Delete, s.sourcesEndedIn(p.At, p.At+p.Delete)))
+	}
+	handedOn = map[text.PinID]int{}
+	for _, pin := range k.pins {
+		for data := fields(pin.Data); data != ""; {
+			if pin.Kind == kindCut {
+				cut = append(cut, span{data.int(), data.int()})
+			} else {
+				handedOn[text.PinID(data.uint())] = pin.At
+			}
+		}
+	}
+	return handedOn, cut.merged()
+}
