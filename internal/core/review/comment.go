@@ -71,7 +71,7 @@ type Thread struct {
 // Thread finds the comment that has an ID, or that has a reply with that ID.
 func (t Text) Thread(id string) (thread Thread, found bool) {
 	for start := range t.pinsFrom(0, commentStart) {
-		found = found || commentOf(start) == id
+		found = found || !isCover(start) && commentOf(start) == id
 	}
 	thread.Comment = id
 	if !found {
@@ -119,6 +119,9 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 		replyBytes[strings.Clone(commentOf(pin))] += len(pin.Data)
 	}
 	for start := range t.pins(t.at, page.Within.From, page.Within.To, text.KindsOf(commentStart)) {
+		if isCover(start) {
+			continue
+		}
 		taken := page.takes(start)
 		if page.More {
 			break
@@ -148,6 +151,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	}
 	slices.SortFunc(frayed, func(a, b *Comment) int { return a.From - b.From })
 	t.closeIfGone(frayed)
+	t.addCovered(byID)
 	t.addReplies(byID)
 	if page.MarkNames {
 		for _, c := range list {

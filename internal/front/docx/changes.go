@@ -109,15 +109,11 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 	for _, source := range joined {
 		accepted.Join(source)
 	}
-	for _, t := range inserted {
-		if t.deleted == nil {
-			c.write(accepted, t)
-		}
-	}
+	covers := c.writeInserted(accepted, inserted)
 	c.keepWithdrawn(&detail, inserted, atStart)
 
 	to, fragment := c.builder.Len(), accepted.Fragment()
-	guard := review.Guard{Range: review.Range{From: from, To: to}, Words: old.String(), Pins: fragment.Pins}
+	guard := review.Guard{Range: review.Range{From: from, To: to}, Words: old.String(), Pins: append(fragment.Pins, covers...)}
 	if to > from || fragment.Text != "" {
 		guard.Patches = []text.Patch{{Delete: to - from, Insert: fragment.Text}}
 	}
@@ -127,6 +123,33 @@ func (c *changes) suggest(who revision, deleted, inserted []token) {
 	}
 	c.afford(2 * tokenBytes)
 	c.suggestions = append(c.suggestions, s)
+}
+
+// writeInserted returns the pins that tell which of the words are commented on.
+func (c *changes) writeInserted(w *structure.Writer, inserted []token) (covers []text.Pin) {
+	starts := map[*importedComment]int{}
+	cover := func(comment *importedComment) {
+		if from := starts[comment]; from < w.Len() && c.afford(tokenBytes) {
+			covers = append(covers, review.CoverPins(comment.ID, review.Range{From: from, To: w.Len()})...)
+		}
+	}
+	for _, t := range inserted {
+		if t.deleted != nil {
+			continue
+		}
+		comment := c.comments.byID[t.comment]
+		wasOpen := slices.Contains(c.comments.open, comment)
+		c.write(w, t)
+		if isOpen := slices.Contains(c.comments.open, comment); isOpen && !wasOpen {
+			starts[comment] = w.Len()
+		} else if wasOpen && !isOpen {
+			cover(comment)
+		}
+	}
+	for _, comment := range c.comments.open {
+		cover(comment)
+	}
+	return covers
 }
 
 // looseEnds gives the untracked ends of bookmarks, links and controls that lie in an insertion, and whose other ends do not.

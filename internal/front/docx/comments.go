@@ -3,6 +3,7 @@ package docx
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,7 +22,11 @@ const (
 type importedComments struct {
 	all  []*importedComment
 	byID map[string]*importedComment
+	open []*importedComment // those that have begun and not ended, at the place that the import has reached
 }
+
+// mostOpen bounds the comments that are told of one insertion. The latest to begin are.
+const mostOpen = 32
 
 type importedComment struct {
 	review.Comment
@@ -66,6 +71,10 @@ func (comments *importedComments) anchor(t token, at int) {
 	}
 	if !c.hasStart {
 		c.From, c.hasStart = at, true
+		comments.open = append(comments.open[max(0, len(comments.open)+1-mostOpen):], c)
+	}
+	if t.itemType != commentStart {
+		comments.open = slices.DeleteFunc(comments.open, func(other *importedComment) bool { return other == c })
 	}
 	if !c.hasEnd {
 		c.To, c.hasEnd = at, t.itemType != commentStart
