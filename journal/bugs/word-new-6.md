@@ -24,4 +24,4 @@ A restore of a document with structure goes through its paragraphs. One that wou
 A restore is now known by its two versions and not by its patches, so a retry of one that an earlier build applied gets 409.
 
 Cells come back without their characters' formatting and their objects. They can still come back as plain lines, or in the wrong cells, if over half of a deleted block had been reworded since the version,
-if both a row and a column that crossed it were deleted, or if a build of format 8 deleted them. A paragraph that was deleted from the end of a cell comes back at the start of the next.
+or if a build of format 8 deleted them. Two more cases were fixed as [word-new-15](word-new-15.md).

@@ -48,6 +48,7 @@ func Complete(base Text, e *text.Edit) bool {
 	if !own.Has(kindInserted) { // An accepted insertion of an import says itself where the items belong.
 		for p, at := range joined(e.Patches) {
 			k.handOnItems(p, at, own.Has(kindMark))
+			k.rememberEndOfCell(p, at)
 		}
 	}
 	added := slices.Concat(strike(base, e), k.pins, k.reveal(e.Key))

@@ -52,8 +52,8 @@ var errHugeRestore = problem.New(problem.TooLarge, "that would bring back too ma
 type restorer struct {
 	*Document
 	compare Comparison
-	gone    map[int][]goneBlock // by the index of the paragraph before which they lay
-	effort  int                 // that is left
+	gone    map[int][]*goneBlock // by the index of the paragraph before which they lay
+	effort  int                  // that is left
 	edit    Edit
 	growth  int
 }
@@ -118,7 +118,7 @@ func (r *restorer) restorePart(part stretch, patches []text.Patch) error {
 		r.effort -= effort
 		r.follow(&m)
 		return nil
-	case m.added > 0 && slices.ContainsFunc(slices.Concat(m.gone...), func(b goneBlock) bool { return b.prints != nil }):
+	case m.added > 0 && slices.ContainsFunc(slices.Concat(m.gone...), func(b *goneBlock) bool { return b.prints != nil }):
 		return errHugeRestore
 	}
 	r.add(0, patches...)
@@ -159,14 +159,17 @@ func (r *restorer) bringBack(b *goneBlock, at int, lines []string) {
 		r.edit.Pins = append(r.edit.Pins, text.Pin{At: end - 1, Side: text.Right, Kind: kindMark, Data: b.marks[i]})
 	}
 	r.add(at, text.Patch{Insert: strings.Join(lines, "")})
+	for _, part := range b.parts {
+		part.isBack = true
+	}
 	b.isBack = true
 }
 
 // A matching finds the cheapest way from some paragraphs to the lines that they are to become.
 type matching struct {
 	all    []Paragraph
-	gone   [][]goneBlock // before each
-	oldest stamp         // of their cells
+	gone   [][]*goneBlock // before each
+	oldest stamp          // of their cells
 
 	old, new       []string // with their \n. The last have none, and go together.
 	prints         []string // of the new ones
@@ -246,8 +249,9 @@ func (m *matching) bestStep(i, j int) step {
 			best = s
 		}
 	}
-	for k := range m.gone[i] {
-		if b := &m.gone[i][k]; !b.isBack && j+len(b.marks) < len(m.new) {
+	isBack := func(b *goneBlock) bool { return b.isBack }
+	for _, b := range m.gone[i] {
+		if !b.isBack && !slices.ContainsFunc(b.parts, isBack) && j+len(b.marks) < len(m.new) {
 			try(step{new: len(b.marks), cost: b.costAs(m.prints[j:]), block: b})
 		}
 	}
@@ -288,5 +292,5 @@ func (b *goneBlock) costAs(prints []string) int {
 	if reworded > (len(b.prints)+1)/2 {
 		return impossible
 	}
-	return costOfBlock + costOfRewording*reworded
+	return costOfBlock*max(1, len(b.parts)) + costOfRewording*reworded
 }

@@ -96,3 +96,69 @@ func TestARestoreGivesTheEarlierWordsWhateverWasDoneSince(t *testing.T) {
 		o.export(false)
 	}
 }
+
+func cellsOf(rows ...[]string) (xml string) {
+	for _, row := range rows {
+		xml += "<w:tr>"
+		for _, cell := range row {
+			xml += "<w:tc>"
+			for words := range strings.SplitSeq(cell, "\n") {
+				xml += para(plain(words))
+			}
+			xml += "</w:tc>"
+		}
+		xml += "</w:tr>"
+	}
+	return "<w:tbl>" + xml + "</w:tbl>"
+}
+
+func TestARestorePutsAParagraphBackIntoItsOwnCell(t *testing.T) {
+	for _, isTyped := range []bool{false, true} {
+		for _, gone := range []string{"\nNet", "Net\n", "Fee\n", "\nTax", "Rate\n", "\nDue", "Due\n", "Sum\n"} {
+			cells := [][]string{{"Fee\nNet", "Rate\nTax"}, {"Who", "Sum\nDue"}}
+			if isTyped {
+				cells = [][]string{{"Fee", "Rate"}, {"Who", "Sum"}}
+			}
+			o := open(t, bodyFile(para(plain("Fees"))+cellsOf(cells...)+para(plain("End."))))
+			for first, second := range map[string]string{"Fee\n": "Net", "Rate\n": "Tax", "Sum\n": "Due"} {
+				if _, to := o.find(first); isTyped {
+					o.Patch(0, to-1, 0, "\n"+second)
+				}
+			}
+			earlier, wanted := o.Text(0), o.grid()
+			o.replace(gone, "")
+			o.Age(0, 0)
+			o.restore(earlier)
+			o.want(fmt.Sprintf("typed %v, without %q", isTyped, gone), o.grid(), wanted)
+		}
+	}
+}
+
+func TestARestoreBringsBackARowAndAColumnThatCross(t *testing.T) {
+	for _, ops := range [][]string{{"delete_row", "delete_column"}, {"delete_column", "delete_row"}} {
+		for _, crossing := range []string{"a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"} {
+			o := open(t, bodyFile(para(plain("Fees"))+cellsOf([]string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3"}, []string{"c1", "c2", "c3"})+para(plain("End."))))
+			earlier, wanted := o.Text(0), o.placed()
+			for _, op := range ops {
+				at := strings.Index(o.Text(0), map[string]string{"delete_row": "\n" + crossing[:1], "delete_column": crossing[1:]}[op]) + 1
+				if err := o.Request(0, nil, structure.Operation{Op: op, At: at}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			o.Age(0, 0)
+			o.restore(earlier)
+			o.want(fmt.Sprint(ops, " at ", crossing), o.placed(), wanted)
+		}
+	}
+}
+
+// placed has each paragraph's words, after the row and the line of its cell.
+func (o opened) placed() (placed string) {
+	for _, p := range o.Open(0).Paragraphs() {
+		if path := p.Path(); len(path) > 2 {
+			placed += fmt.Sprint(path[1].ID, ".", path[2].Line/structure.LineOf(0), ":")
+		}
+		placed += o.Text(0)[p.From:p.To] + "|"
+	}
+	return placed
+}

@@ -1,0 +1,22 @@
+# word-new-15: a restore put a paragraph into the next cell, and mixed up a row that a deleted column crossed
+
+## How it showed
+
+The author of the fix of [word-new-6](word-new-6.md) saw both by reading, and tests confirmed them. A paragraph that had been typed at a cell's end, and deleted, came back at the start of the next cell.
+After a column and then a row were deleted, the row's cells came back in the wrong order, in 97 of 600 random histories.
+
+## Cause
+
+A typed paragraph has no mark, so its deletion left nothing that named its cell. And a deleted block could only come back whole, while the column's cell belonged in the middle of the row.
+
+## Fix
+
+Such a deletion now leaves the pin that a deleted cell does. The parts of one row that lie deleted in one place are also tried as a whole, in the order of their columns (`structure/former.go`).
+
+## Tests
+
+`TestARestorePutsAParagraphBackIntoItsOwnCell` and `TestARestoreBringsBackARowAndAColumnThatCross`, in `docx`.
+
+## Cost
+
+One more search for a pin at each patch that deletes. The history counts an edit that leaves such a pin as one that changes formatting.
