@@ -18,7 +18,7 @@ type Comparison func(old, new string) []text.Patch
 
 // Restore turns the patches that bring back an earlier text into an edit with the same words, which also brings back its cells.
 func (d *Document) Restore(patches []text.Patch, compare Comparison) (Edit, error) {
-	r := restorer{Document: d, compare: compare, gone: d.goneBlocks(), effort: mostRestoreEffort}
+	r := restorer{Document: d, compare: compare, gone: d.goneBlocks(), struck: d.readFates().struck, effort: mostRestoreEffort}
 	for _, part := range r.parts(patches) {
 		all := d.paragraphs[part.from:part.to]
 		n := 0
@@ -38,7 +38,7 @@ const mostRestoreEffort = 4 << 20
 
 // RestoreBytes is about the most memory that Restore takes, beyond what it takes to read the document.
 func (d *Document) RestoreBytes(patches []text.Patch) int {
-	const perLine, perPair = 100, 4
+	const perLine, perPair = 140, 4
 	added := 0
 	for _, p := range patches {
 		added += strings.Count(p.Insert, "\n")
@@ -53,7 +53,8 @@ type restorer struct {
 	*Document
 	compare Comparison
 	gone    map[int][]*goneBlock // by the index of the paragraph before which they lay
-	effort  int                  // that is left
+	struck  spans
+	effort  int // that is left
 	edit    Edit
 	growth  int
 }
@@ -101,7 +102,7 @@ func (p *Paragraph) place() change {
 }
 
 func (r *restorer) restorePart(part stretch, patches []text.Patch) error {
-	m := matching{all: r.paragraphs[part.from:part.to], oldest: math.MaxUint64}
+	m := matching{all: r.paragraphs[part.from:part.to], oldest: math.MaxUint64, struck: r.struck}
 	hasGone := false
 	for i := range m.all {
 		m.gone, hasGone = append(m.gone, r.gone[part.from+i]), hasGone || r.gone[part.from+i] != nil
@@ -113,7 +114,7 @@ func (r *restorer) restorePart(part stretch, patches []text.Patch) error {
 		m.read(r.text, patches)
 	}
 	switch effort := m.effort(); {
-	case m.added+m.removed == 0:
+	case m.old == nil:
 	case effort <= r.effort:
 		r.effort -= effort
 		r.follow(&m)
@@ -135,21 +136,35 @@ func (r *restorer) follow(m *matching) {
 		old.from, new.from = old.to, new.to
 	}
 	m.solve()
+	var last *Paragraph // the one that the latest new line is a wording of, if any
 	for old.to < len(m.old) || new.to < len(m.new) {
 		s := m.bestStep(old.to, new.to)
 		isSame := s.old == 1 && s.new == 1 && m.old[old.to] == m.new[new.to]
-		if isSame || s.block != nil || s.old == 1 && old.from < old.to && m.all[old.from].place().value != m.all[old.to].place().value {
+		if isSame || s.block != nil || old.from < old.to && m.all[old.from].place().value != m.all[old.to].place().value {
 			flush()
 		}
 		if s.block != nil {
+			r.keepMark(last, m.all[old.to].From)
 			r.bringBack(s.block, m.all[old.to].From, m.new[new.to:new.to+s.new])
 			new.from += s.new
+		}
+		if s.new > 0 && s.old > 0 {
+			last = &m.all[old.to]
+		} else if s.new > 0 {
+			last = nil
 		}
 		if old.to, new.to = old.to+s.old, new.to+s.new; isSame {
 			old.from, new.from = old.to, new.to
 		}
 	}
 	flush()
+}
+
+// keepMark is for the paragraph before a block that comes back. If it has no mark, it would take the block's.
+func (r *restorer) keepMark(p *Paragraph, blockAt int) {
+	if p != nil && !p.marked {
+		r.edit.Pins = append(r.edit.Pins, text.Pin{At: blockAt + r.growth - 1, Side: text.Right, Kind: kindMark, Data: p.mark.encode()})
+	}
 }
 
 func (r *restorer) bringBack(b *goneBlock, at int, lines []string) {
@@ -170,24 +185,77 @@ type matching struct {
 	all    []Paragraph
 	gone   [][]*goneBlock // before each
 	oldest stamp          // of their cells
+	struck spans
 
 	old, new       []string // with their \n. The last have none, and go together.
 	prints         []string // of the new ones
 	added, removed int      // the \n in the patches, which bound how far a line can lie from its match
+	toAdd          []step   // by old line
+	toDelete       []int    // likewise, the costs
 	costs          []int32  // of the rest of the way, by old line and by that distance
 }
 
-// The costs of the steps. Of two equal cells, the one that was added to its table goes.
+// The costs of the steps. A line comes or goes most cheaply where the structure shows that one went or came. Taking out one line
+// and putting in another costs less than two rewordings, so that lines which are equal are not moved into each other's cells.
 const (
 	costOfRewording = 8
-	costOfDeleting  = 8
-	costOfAdding    = 16
+	costOfAmending  = 6 // a line that keeps its start or its end
+
+	costOfDeletingNew  = 5 // a line that was typed beside another, or a cell that was added to its table
+	costOfDeleting     = 8
+	costOfDeletingCell = 14
+
+	costOfAddingStruck  = 2 // where an imported paragraph was deleted
+	costOfAdding        = 6
+	costOfAddingToCell  = 13
+	costOfAddingAtBlock = 16 // where deleted cells could have the line
+
 	costOfSplitting = 3
 	costOfBlock     = 2
 	costOfUnknown   = 2 // for each line of a block whose words were not kept
-	gainIfNewer     = 1
 	impossible      = math.MaxInt32 / 2
 )
+
+func (m *matching) costToDelete(i int) int {
+	place := m.all[i].place()
+	wasSplit := func(first int) bool {
+		return first >= 0 && first+1 < len(m.all) && m.all[first].Source() == 0 && m.all[first].place().value == m.all[first+1].place().value
+	}
+	switch {
+	case wasSplit(i-1) || wasSplit(i) || place.value != "" && place.stamp > m.oldest:
+		return costOfDeletingNew
+	case place.value == "":
+		return costOfDeleting
+	}
+	return costOfDeletingCell
+}
+
+// stepToAdd puts a line before a paragraph. One that was deleted there gets its mark back, or it might take that of a cell which goes.
+func (m *matching) stepToAdd(i int) step {
+	switch p := &m.all[i]; {
+	case m.gone[i] != nil:
+		return step{new: 1, cost: costOfAddingAtBlock}
+	case m.struck.has(p.first.source):
+		return step{new: 1, cost: costOfAddingStruck, block: &goneBlock{marks: []string{p.first.inherited().encode()}}}
+	case i > 0 && m.gone[i-1] != nil:
+		return step{new: 1, cost: costOfAddingAtBlock}
+	case p.place().value == "":
+		return step{new: 1, cost: costOfAdding}
+	}
+	return step{new: 1, cost: costOfAddingToCell}
+}
+
+// costToReword is given lines with their \n.
+func costToReword(old, new string) int {
+	const kept = 4
+	switch {
+	case old == new:
+		return 0
+	case min(len(old), len(new)) > kept && (old[:kept] == new[:kept] || strings.HasSuffix(old, new[len(new)-kept-1:])):
+		return costOfAmending
+	}
+	return costOfRewording
+}
 
 func (m *matching) read(t Text, patches []text.Patch) {
 	from, to := m.all[0].From, m.all[len(m.all)-1].To
@@ -201,7 +269,10 @@ func (m *matching) read(t Text, patches []text.Patch) {
 	m.old, m.new = strings.SplitAfter(t.Text(from, to), "\n"), strings.SplitAfter(result.String()+t.Text(at, to), "\n")
 }
 
-func (m *matching) width() int { return m.added + m.removed + 1 }
+// leeway is how much further a line may lie from its match than the patches say. They take a line that went and one that came for a rewording.
+const leeway = 2
+
+func (m *matching) width() int { return m.added + m.removed + 2*leeway + 1 }
 
 // effort counts the trial of a block's line as less than a pair.
 func (m *matching) effort() int {
@@ -218,22 +289,27 @@ func (m *matching) solve() {
 	for _, l := range m.new {
 		m.prints = append(m.prints, Fingerprint(strings.TrimSuffix(l, "\n")))
 	}
+	for i := range m.all {
+		m.toDelete, m.toAdd = append(m.toDelete, m.costToDelete(i)), append(m.toAdd, m.stepToAdd(i))
+	}
 	m.costs = make([]int32, len(m.old)*m.width())
 	for i := len(m.old) - 1; i >= 0; i-- {
-		for j := min(len(m.new)-1, i+m.added); j >= max(0, i-m.removed); j-- {
-			m.costs[i*m.width()+j-i+m.removed] = int32(m.bestStep(i, j).cost)
+		for j := min(len(m.new)-1, i+m.added+leeway); j >= max(0, i-m.removed-leeway); j-- {
+			m.costs[m.index(i, j)] = int32(m.bestStep(i, j).cost)
 		}
 	}
 }
+
+func (m *matching) index(i, j int) int { return i*m.width() + j - i + m.removed + leeway }
 
 func (m *matching) costFrom(i, j int) int {
 	switch {
 	case i == len(m.old) && j == len(m.new):
 		return 0
-	case i >= len(m.old) || j >= len(m.new) || j-i > m.added || i-j > m.removed:
+	case i >= len(m.old) || j >= len(m.new) || j-i > m.added+leeway || i-j > m.removed+leeway:
 		return impossible
 	}
-	return int(m.costs[i*m.width()+j-i+m.removed])
+	return int(m.costs[m.index(i, j)])
 }
 
 // A step passes some old lines and some new ones. Its cost includes the rest of the way.
@@ -255,20 +331,12 @@ func (m *matching) bestStep(i, j int) step {
 			try(step{new: len(b.marks), cost: b.costAs(m.prints[j:]), block: b})
 		}
 	}
-	if m.old[i] == m.new[j] {
-		try(step{old: 1, new: 1})
-	} else {
-		try(step{old: 1, new: 1, cost: costOfRewording})
-	}
+	try(step{old: 1, new: 1, cost: costToReword(m.old[i], m.new[j])})
 	if j+1 < len(m.new) && isSplitOf(m.old[i], m.new[j], m.new[j+1]) {
 		try(step{old: 1, new: 2, cost: costOfSplitting})
 	}
-	if place := m.all[i].place(); place.value != "" && place.stamp > m.oldest {
-		try(step{old: 1, cost: costOfDeleting - gainIfNewer})
-	} else {
-		try(step{old: 1, cost: costOfDeleting})
-	}
-	try(step{new: 1, cost: costOfAdding})
+	try(step{old: 1, cost: m.toDelete[i]})
+	try(m.toAdd[i])
 	return best
 }
 

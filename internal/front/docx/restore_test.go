@@ -3,6 +3,7 @@ package docx
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -161,4 +162,33 @@ func (o opened) placed() (placed string) {
 		placed += o.Text(0)[p.From:p.To] + "|"
 	}
 	return placed
+}
+
+func TestARestoreMovesNoWordsFromCellToCell(t *testing.T) {
+	for _, edits := range [][]string{ // each old and new, or an operation and the words at which it is done
+		{"200", "200\nplus VAT", "Payment is monthly.\n", ""},
+		{"Prices are net.\n", "", "insert_column", "100"},
+		{"Prices are net.\n", "", "insert_row", "Rent"},
+		{"Prices are net.\n", "", "Rent", "Lease"},
+		{"net.", "net.\nSee below.", "Rent", "Lease"},
+		{"Fee", "Fee\nper month", "200", "250"},
+		{"insert_row", "Fee", "Fee", "Charge", "200", "250"},
+		{"300", "350", "Payment", "Tax is extra.\nPayment"},
+		{"300", "350", "Payment is monthly.\n", ""},
+		{"300", "300\nplus VAT", "Payment is monthly.\n", ""},
+	} {
+		table := cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}, []string{"Deposit", "300"})
+		o := open(t, bodyFile(para(plain("Schedule"))+para(plain("Prices are net."))+table+para(plain("Payment is monthly."))+para(plain("End."))))
+		earlier, wanted := o.Text(0), o.placed()
+		for edit := range slices.Chunk(edits, 2) {
+			if strings.HasPrefix(edit[0], "insert_") {
+				at, _ := o.find(edit[1])
+				o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: edit[0], At: at}), nil)
+			} else {
+				o.replace(edit[0], edit[1])
+			}
+		}
+		o.restore(earlier)
+		o.want(fmt.Sprintf("after %q", edits), o.placed(), wanted)
+	}
 }

@@ -1,0 +1,21 @@
+# word-new-16: a restore moved a table's words into other cells, though no cell had been deleted
+
+## How it showed
+
+An independent check of the fix of [word-new-6](word-new-6.md) found it. It came with that fix. A line was added to a cell, and the paragraph after the table deleted. After a restore, each cell in between had the next one's words.
+
+## Cause
+
+Every rewording cost the same, and a third of taking out one line and putting in another. So moving equal lines along by a cell was the cheapest matching. And a cell's only line was as cheap to delete as one that had been typed beside it.
+
+## Fix
+
+The costs now follow what the structure shows: which lines were typed, and where a paragraph was deleted (`structure/restore.go`). Such a paragraph gets its mark back. The matching may stray two lines further than the patches do, and is tried even if they have no `\n`.
+
+## Tests
+
+`TestARestoreMovesNoWordsFromCellToCell`, in `docx`.
+
+## Cost
+
+Five times the pairs of lines for a restore that adds and removes none, within the same bound. The matching is still a guess: see [word-new-19](word-new-19.md).
