@@ -124,7 +124,8 @@ func (h *handover) handOn(pin text.PlacedPin, i int) {
 	case h.heirs[i] == none:
 		h.cutItems(pin)
 	default:
-		h.ends[h.heirs[i]] = append(h.ends[h.heirs[i]], h.take(pin)...)
+		heir := h.heirOf(i, h.text.Text(max(h.old[i].from, pin.At-longestCompared), pin.At))
+		h.ends[heir] = append(h.ends[heir], h.take(pin)...)
 	}
 }
 

@@ -45,7 +45,7 @@ func Complete(base Text, e *text.Edit) bool {
 		}
 		growth, end = growth+utf8.RuneCountInString(p.Insert)-p.Delete, p.At+p.Delete
 	}
-	if !own.Has(kindInserted) { // An accepted insertion of an import says itself where the items belong.
+	if !own.Has(kindInserted) && !own.Has(kindCut) { // An accepted change of an import says itself where the items belong.
 		for p, at := range joined(e.Patches) {
 			k.handOnItems(p, at, own.Has(kindMark))
 			k.rememberEndOfCell(p, at)

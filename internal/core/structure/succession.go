@@ -55,14 +55,39 @@ func (s *succession) endsAtStart(lines []line) bool {
 
 // matchSame begins with the lines whose words have not changed.
 func (s *succession) matchSame(old, new stretch) {
-	inOld := indexLines(s.old)
-	for j := new.from; j < new.to; j++ {
-		if i, found := inOld[s.new[j].words]; found && old.from <= i && i < old.to {
-			s.matchLikeliest(stretch{old.from, i}, stretch{new.from, j})
-			s.successors[i], old.from, new.from = j, i+1, j+1
-		}
+	for _, same := range s.mostInOrder(old, new) {
+		s.matchLikeliest(stretch{old.from, same.old}, stretch{new.from, same.new})
+		s.successors[same.old], old.from, new.from = same.new, same.old+1, same.new+1
 	}
 	s.matchLikeliest(old, new)
+}
+
+// A twin is an old line and a new one with the same words.
+type twin struct {
+	old, new int
+	before   *twin
+}
+
+// mostInOrder gives as many twins as are in the same order in both texts, so that a line which has moved does not disown those that it passed.
+func (s *succession) mostInOrder(old, new stretch) (twins []*twin) {
+	inOld, lasts := indexLines(s.old), []*twin{nil} // of the best chain of each length
+	for j := new.from; j < new.to; j++ {
+		i, found := inOld[s.new[j].words]
+		if !found || i < old.from || i >= old.to {
+			continue
+		}
+		length, isTaken := slices.BinarySearchFunc(lasts[1:], i, func(last *twin, i int) int { return last.old - i })
+		if next := (&twin{i, j, lasts[length]}); length+1 == len(lasts) {
+			lasts = append(lasts, next)
+		} else if !isTaken {
+			lasts[length+1] = next
+		}
+	}
+	for last := lasts[len(lasts)-1]; last != nil; last = last.before {
+		twins = append(twins, last)
+	}
+	slices.Reverse(twins)
+	return twins
 }
 
 // These bound the work of comparing lines by their words.
@@ -132,4 +157,34 @@ func (s *succession) findHeirs() {
 	for i, successor := range slices.Backward(s.successors) {
 		inherit(i, successor)
 	}
+}
+
+// mostPieces bounds the lines that heirOf takes an old one to have been split into.
+const mostPieces = 30
+
+// heirOf is for an item of an old line, and is given the words before it. If that line has been split, it is the piece which ends with the most of those.
+func (s *succession) heirOf(i int, before string) int {
+	heir, end := s.heirs[i], len(s.new)
+	if i+1 < len(s.old) {
+		end = max(s.successors[i+1], s.heirs[i+1])
+	}
+	most := 0
+	for j := heir; j < min(end, s.heirs[i]+mostPieces); j++ {
+		if shared := sharedAtEnd(before, s.new[j].words); shared > most {
+			heir, most = j, shared
+		}
+	}
+	return heir
+}
+
+// sharedAtEnd counts the bytes with which both end, if those hold the whole of the first's last word.
+func sharedAtEnd(a, b string) (shared int) {
+	a, b = strings.TrimRight(a, " "), strings.TrimRight(b, " ")
+	for shared < min(len(a), len(b)) && a[len(a)-1-shared] == b[len(b)-1-shared] {
+		shared++
+	}
+	if shared < len(a)-1-strings.LastIndexByte(a, ' ') {
+		return 0
+	}
+	return shared
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 )
 
@@ -160,4 +161,37 @@ func randomClauseEdit(r *rand.Rand, whole string, p structure.Paragraph, fresh s
 		return p.From, p.To + 1 + len(next), pick(wording+"\n"+next, wording+"\n"+next+"\n"+added+"c", old, next)
 	}
 	return p.From, p.To, wording
+}
+
+func TestAnInsertedClauseKeepsItsBookmarkWhenTheDeletionAfterItIsAccepted(t *testing.T) {
+	ended := func(how string, change int) string {
+		return "<w:pPr><w:rPr><w:" + how + by(change) + "/></w:rPr></w:pPr>"
+	}
+	body := para(field(`REF _Ref1 \r \h`, plain("2"))) + para(ended("ins", 1), bookmarked(1, ins(1, plain("Capped.")))) + para(ended("del", 2), del(2, plain("Old."))) + para(plain("End."))
+	for _, order := range [][]string{{"word-change:1", "word-change:2"}, {"word-change:2", "word-change:1"}} {
+		o := open(t, bodyFile(body))
+		for _, id := range order {
+			o.decide(id, review.Accepted)
+		}
+		o.want(fmt.Sprint("the clause named after ", order), o.named(), []string{"Capped."})
+	}
+}
+
+func noted(words string, id int) string {
+	return plain(words) + fmt.Sprintf(`<w:r><w:footnoteReference w:id="%d"/></w:r>`, id)
+}
+
+func TestANoteStaysAfterItsWordsWhenItsClauseIsSplit(t *testing.T) {
+	const clause = "The Seller delivers the Goods. Risk passes."
+	for _, old := range []string{" Risk passes.", "Goods. Risk passes.", clause} {
+		o := open(t, bodyFile(para(noted(clause, 1))+para(plain("End."))))
+		o.replace(old, strings.Replace(old, " Risk", "\nRisk", 1))
+		o.want("after a rewrite of "+old, o.withNotes(), "The Seller delivers the Goods.\nRisk passes.^\nEnd.\n")
+	}
+}
+
+func TestAMovedClauseLeavesTheOthersTheirNotes(t *testing.T) {
+	o := open(t, bodyFile(para(noted("One.", 1))+para(noted("Two.", 2))+para(plain("Three."))+para(plain("End."))))
+	o.replace("One.\nTwo.\nThree.\n", "Three.\nOne.\nTwo.\n")
+	o.want("the notes", o.withNotes(), "Three.\nOne.^\nTwo.^\nEnd.\n")
 }
