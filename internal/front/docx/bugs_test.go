@@ -1,0 +1,48 @@
+package docx
+
+import (
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+)
+
+func TestBugARestoreMisplacesCellsAfterSeveralChangesToATable(t *testing.T) {
+	known.Bug(t, "word-new-19", "the restored cells")
+	o := open(t, bodyFile(para(plain("Fees"))+cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}, []string{"Tax", "300"})+para(plain("End."))))
+	earlier, wanted := o.Text(0), o.placed()
+	for _, op := range []string{"insert_column", "delete_row"} {
+		at, _ := o.find("100")
+		if err := o.Request(0, nil, structure.Operation{Op: op, At: at}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	o.restore(earlier)
+	o.want("the restored cells", o.placed(), wanted)
+}
+
+func TestBugAClauseThatIsPutBackHasLostItsBookmark(t *testing.T) {
+	known.Bug(t, "word-new-20", "the clause named")
+	o := openClauses(t, field(`REF _Ref1 \r \h`, plain("2")), plain("Goods."), bookmarked(1, plain("Fees.")), plain("End."))
+	from, to := o.find("\nFees.")
+	o.Patch(0, from, to-from, "")
+	o.Patch(0, from, 0, "\nFees.")
+	o.want("the clause named", o.named(), []string{"Fees."})
+}
+
+func TestBugAMovedClauseLosesItsNote(t *testing.T) {
+	known.Bug(t, "word-new-21", "the notes")
+	o := open(t, bodyFile(para(plain("One."))+para(plain("Two."))+para(noted("Three.", 1))+para(plain("End."))))
+	o.replace("One.\nTwo.\nThree.\n", "Three.\nOne.\nTwo.\n")
+	o.want("the notes", o.withNotes(), "Three.^\nOne.\nTwo.\nEnd.\n")
+}
+
+func TestBugARestoreDeletesANoteThatBothVersionsHad(t *testing.T) {
+	known.Bug(t, "word-new-22", "the notes")
+	o := open(t, bodyFile(para(noted("Fees are due.", 1))+para(plain("End."))))
+	earlier := o.Text(0)
+	o.replace("due.", "due. Monthly.")
+	o.replace("End.", "Tax is extra.\nEnd.")
+	o.restore(earlier)
+	o.want("the notes", o.withNotes(), "Fees are due.^\nEnd.\n")
+}
