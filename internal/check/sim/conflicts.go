@@ -112,17 +112,41 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 			if !a.base.at.Includes(watermark) && !b.base.at.Includes(watermark) {
 				w.conflictsSeen.PairsPurged++
 			}
-			if !slices.ContainsFunc(r.conflicts, func(c text.Conflict) bool { return c.From <= k && i < c.To }) {
+			isListed := slices.ContainsFunc(r.conflicts, func(c text.Conflict) bool { return c.From <= k && i < c.To })
+			if !isListed && !w.liesBeyond(a, b, y, a.left) && !w.liesBeyond(b, a, b.right, x) {
 				w.failf("garble: edits %s and %s met unseen at %d to %d of %v, and the list is %+v", a.request.ID, b.request.ID, k, i, r.at, r.conflicts)
 			}
 		}
 	}
 }
 
-// isKeptApart is for a suggestion that may have been accepted on the newest text, since its base was too old. Words that its own author
-// has put beside it are then its neighbours. An edit that saw those, and lies beyond them, shares only a former neighbour with it, and does not touch it.
+// mayHaveLostItsBase reports whether an edit is a suggestion that may have been accepted on the newest text, since its base was too old.
+func (e *edit) mayHaveLostItsBase() bool {
+	return e.proposal != nil && e.proposal.mode != review.Settle && e.shownLate
+}
+
+// liesBeyond is for a suggestion that may have lost its base. An edit that had not seen one of its neighbours may have the other in common with it,
+// and yet have landed on the far side of the first. It does not touch the suggestion if it deleted nothing on the near side.
+// Before and after are that neighbour and a character of the edit, in the order that some text must have shown.
+func (w *World) liesBeyond(suggested, other *edit, before, after rune) bool {
+	isNear := func(c rune) bool {
+		return c == suggested.left || c == suggested.right || slices.Contains(suggested.deletes, c)
+	}
+	if !suggested.mayHaveLostItsBase() || slices.ContainsFunc(other.deletes, isNear) {
+		return false
+	}
+	for _, r := range w.docs[suggested.request.Doc].texts {
+		if at := slices.Index(r.text, before); at >= 0 && slices.Contains(r.text[at+1:], after) {
+			return true
+		}
+	}
+	return false
+}
+
+// isKeptApart is for a suggestion that may have lost its base. Words that its own author has put beside it are then its neighbours.
+// An edit that saw those, and lies beyond them, shares only a former neighbour with it, and does not touch it.
 func (w *World) isKeptApart(suggested, other *edit) bool {
-	if suggested.proposal == nil || suggested.proposal.mode == review.Settle || !suggested.shownLate || len(suggested.deletes) == 0 {
+	if !suggested.mayHaveLostItsBase() || len(suggested.deletes) == 0 {
 		return false
 	}
 	seen := other.base.text

@@ -80,6 +80,19 @@ func TestReviewsUnderReusedIDs(t *testing.T) {
 	eachSeed(t, *seeds/50, RunWithReusedIDs)
 }
 
+// In these seeds an old suggestion was accepted at the text's start. An edit that was made on the empty text lay beyond the suggestion's neighbour.
+func TestAnEditBeyondAnOldSuggestionsNeighbourIsNoGarble(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{700037, 700987} {
+		if _, err := RunWithReviews(seed, nil); err != nil {
+			t.Error(err)
+		}
+	}
+	if err := RunWithReusedIDs(700057, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestHistoryUnderFaults(t *testing.T) {
 	t.Parallel()
 	eachSeedWithCoverage(t, *seeds/20, 20, RunWithHistory)

@@ -118,6 +118,29 @@ func TestBugAnOldSuggestionIsAcceptedBesideAnEditThatLeftNoWords(t *testing.T) {
 	}
 }
 
+// Bob has two inserts at one place in flight, and Åsa has seen the first. The second lands on one side of it.
+func TestAnOldSuggestionIsOutdatedByAnUnseenInsertOnlyOnItsOwnSide(t *testing.T) {
+	for _, at := range []int{1, 2} {
+		s, bob := newSheet("[]"), text.Author{Name: "bob"}
+		empty := s.Version()
+		s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: 1, Insert: "a"}}})
+		old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "Åsa"}, Base: s.Version()}
+		old.Guards = s.newest().Guards([]text.Patch{{At: at, Insert: "45"}})
+		s.edit(text.Edit{Pins: old.Pins()})
+		s.keys++
+		s.Apply(&text.Edit{Key: s.keys, Base: empty, Seen: s.Version(), Author: bob, Patches: []text.Patch{{At: 1, Insert: "b"}}})
+		s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
+
+		words, want := s.newest().Quote(Range{0, 4}), Accepted
+		if words[at] == 'b' {
+			want = Outdated
+		}
+		if got := Decide(s.Doc, s.newest().Requests()[0], func(v mesh.Vector) bool { return v != old.Base }).Verdict; got != want {
+			t.Errorf("an insert at %d of [a] is %s in %s", at, got, words)
+		}
+	}
+}
+
 func TestASettlementAwaitsItsDecision(t *testing.T) {
 	s := newSheet("påy 30 days")
 	settlement := Suggestion{ID: "a:1", Mode: Settle, Base: s.Version(), Guards: s.newest().Guards([]text.Patch{{At: 4, Delete: 2}})}
