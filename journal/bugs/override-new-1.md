@@ -29,7 +29,7 @@ One more checkpoint before a snapshot, during its round trip. A flag in a gap an
 After such an override:
 - The earlier text is at one site only, and its history cannot be read. Once it has been read it stays in memory, outside the budget, until it is erased.
 - The ledger lacks the rows that were skipped, so it adds up to less than was spent. Their IDs can be used again.
-- The 410 lasts only for that timeline. If another begins while such a base is still usable, a retry on it is applied again.
+- At first the 410 lasted only for that timeline: see [override-new-2](override-new-2.md).
 
 ## Not done
 The document could go back to its earlier text, and take edits again. But its record counts the lost edits, later entries of the log may be based on them, and a retry of one would be told that it is applied.

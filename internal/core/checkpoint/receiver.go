@@ -277,6 +277,7 @@ func (r *Receiver) Install(in *Incoming, own view.Ballot, write uint64, reload f
 	var batch kv.Batch
 	batch.Set(tables.View, pb.Encode(in.message.View))
 	batch.Set(tables.State, in.message.State)
+	r.writer.state.Archive.KeepSpares(&batch, r.writer.state.Applied())
 	batch.DeleteRange(tables.Log, tables.Log.End())
 	batch.Set(tables.Log.Key(write), r.logBeyond(in, in.View.Ballot == own).Encode())
 	r.config.Start(job.Disk, func() job.Result {

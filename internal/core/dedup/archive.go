@@ -18,7 +18,7 @@ import (
 // Tables is where one shard's archive is on a disk.
 type Tables struct {
 	Disk     kv.Disk
-	Archived kv.Table // one row: how far the archive goes
+	Archived kv.Table // how far the archive goes, and a row of spares
 	Blocks   kv.Table // by site and last entry: a compressed block of records
 	Days     kv.Table // by day, site and last entry: that block has charges of that day
 	IDs      kv.Table // by document, writer and block of numbers: the IDs' contents
@@ -61,6 +61,8 @@ type Archive struct {
 	busy       bool         // a job is extending that
 	wanted     bool         // another site needs it to go further
 
+	spares mesh.Vector // how far those go, if the disk has any
+
 	backfill pending
 	lookups  lookups
 }
@@ -73,7 +75,11 @@ type pending struct {
 
 // OpenArchive reads how far the archive goes.
 func OpenArchive(config Config, recent *Recent) (*Archive, error) {
-	a := &Archive{config: config, recent: recent}
+	_, spares, err := config.Tables.readSpares()
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{config: config, recent: recent, spares: spares}
 	row, err := config.Tables.Disk.Get(config.Tables.Archived)
 	if row == nil {
 		return a, err
@@ -133,6 +139,7 @@ func (a *Archive) blockSize() uint64 {
 func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([mesh.Sites][]*Record, error)) {
 	a.busy = true
 	tables, hole := a.config.Tables, a.hole
+	passesSpares := through.Includes(a.spares) && !a.archived.Includes(a.spares)
 	a.config.Start(class, func() job.Result {
 		blocks, err := gather()
 		if err != nil {
@@ -143,6 +150,9 @@ func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([m
 			tables.addBlock(&batch, records)
 		}
 		tables.setArchived(&batch, through, hole)
+		if passesSpares {
+			batch.Delete(tables.sparesKey())
+		}
 		return job.Result{Err: tables.Disk.Commit(batch), Then: func() {
 			a.archived, a.busy = through, false
 			a.config.Changed()

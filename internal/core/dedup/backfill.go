@@ -20,24 +20,31 @@ func (a *Archive) Backfill() {
 	}
 }
 
-// GiveUp ends a backfill that no site can serve, after an override. It does nothing if any of the missing records is
-// beyond the entries that the override began with, or while a site within reach has one of them.
+// GiveUp ends a backfill that no site can serve, after an override.
 func (a *Archive) GiveUp(overridden mesh.Vector, timeline uint32) {
-	missing := a.recent.evicted
-	if a.busy || a.Backfilled() || !overridden.Includes(missing) {
+	if !a.Lacking() || !a.stranded(overridden) {
 		return
+	}
+	a.hole = timeline
+	a.extend(job.Disk, a.archived.Join(a.recent.evicted), func() (none [mesh.Sites][]*Record, _ error) { return none, nil })
+}
+
+// stranded reports whether all the missing records are among the entries that an override began with, and no site within reach has one of them.
+func (a *Archive) stranded(overridden mesh.Vector) bool {
+	missing := a.recent.evicted
+	if a.busy || !overridden.Includes(missing) {
+		return false
 	}
 	for site := range a.config.Peers.Reachable().All() {
 		if !a.archived.Includes(a.config.Peers.Archived(site).Meet(missing)) {
-			return
+			return false
 		}
 	}
-	a.hole = timeline
-	a.extend(job.Disk, a.archived.Join(missing), func() (none [mesh.Sites][]*Record, _ error) { return none, nil })
+	return true
 }
 
-// HasHoleFrom reports whether records were given up on a timeline. An ID from before it may then be in use though Lookup does not know it.
-func (a *Archive) HasHoleFrom(timeline uint32) bool { return a.hole != 0 && a.hole == timeline }
+// Hole is the timeline on which records were given up, or 0. An ID from before it may be in use though Lookup does not know it.
+func (a *Archive) Hole() uint32 { return a.hole }
 
 // ServeBackfill answers another site's request.
 func (a *Archive) ServeBackfill(m *pb.ArchiveRequest, reply func(proto.Message)) {

@@ -61,6 +61,16 @@ func (d *Document) Inherited(now Timeline) mesh.Vector {
 	return d.version
 }
 
+// Before is the version that the document had before its first edit on any of some timelines.
+func (d *Document) Before(chosen func(Timeline) bool) mesh.Vector {
+	for _, f := range d.forks {
+		if chosen(f.timeline) {
+			return f.after
+		}
+	}
+	return d.version
+}
+
 // OnAnotherTimeline reports whether a version is from another history than the one applied here, which is now on the given timeline.
 // That is final only once this site is sure that it has everything: it may merely have missed a timeline.
 func (d *Document) OnAnotherTimeline(v Version, now Timeline) bool {

@@ -26,7 +26,7 @@ type Progress struct {
 	Saving    bool // its hard state has changed, and is not yet on disk
 	Sound     bool // its disk is a full copy: it has installed a view, and backfilled
 	HasGaps   bool // its disk lacks some of the texts or the history that a snapshot skipped
-	LacksIDs  bool // or some of the dedup records
+	LacksIDs  bool // or some of the dedup records, and has no spares for them
 
 	Trimmed   mesh.Vector // it can send the entries beyond these
 	Held      mesh.Vector // up to these

@@ -1,7 +1,5 @@
 package replica
 
-import "quillmesh.dev/quillmesh/internal/mesh"
-
 // The other two disks may be lost after this replica has installed a snapshot, and before it has copied the texts and
 // the dedup records behind that. The shard would wait for those for ever, so an override gives them up too.
 
@@ -26,16 +24,22 @@ func (r *Replica) waitsForLostTexts() bool {
 	return true
 }
 
-// giveUpRecords acts once every site that an override has left works in this view, and lacks dedup records too.
+// giveUpRecords acts once every site that an override has left works in this view. Each first adds its spares to what the others can copy.
 func (r *Replica) giveUpRecords() {
 	v := r.view.Current()
-	if !r.writable() || v.Override.IsZero() || v.Members != mesh.Everyone && v.Ballot != v.Override {
+	if !r.writable() || !r.view.HasAllThatAnOverrideLeft() {
 		return
 	}
+	allLack := true
 	for site := range (v.Members & r.others()).All() {
-		if p := r.peers.Of(site); !r.health.Heard().Has(site) || !p.Active || p.View != v.Ballot || !p.LacksIDs {
+		p := r.peers.Of(site)
+		if !r.health.Heard().Has(site) || !p.Active || p.View != v.Ballot {
 			return
 		}
+		allLack = allLack && p.LacksIDs
 	}
-	r.state.Archive.GiveUp(v.OverrideStart, uint32(v.Timeline))
+	r.state.Archive.UseSpares(v.OverrideStart)
+	if allLack {
+		r.state.Archive.GiveUp(v.OverrideStart, uint32(v.Timeline))
+	}
 }

@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -66,6 +68,10 @@ func (l serviceLog) Heard() mesh.SiteSet            { return l.r.health.Heard() 
 func (l serviceLog) SureAfter(at mesh.Instant) bool { return l.r.fresh.SureAfter(at) }
 func (l serviceLog) FreshAt() mesh.Instant          { return l.r.fresh.FreshAt() }
 func (l serviceLog) MayChangeView() bool            { return !l.r.logs.Open() || l.r.view.PromisedLater() }
+
+func (l serviceLog) Follows(later, earlier document.Timeline) bool {
+	return l.r.view.Current().Follows(view.Timeline(later), view.Timeline(earlier))
+}
 
 // MayAcknowledge holds only in a view that this incarnation has installed. A later incarnation starts from all of that view's
 // committed entries. But it knows nothing of later views, which this process may go on following after it has been replaced.

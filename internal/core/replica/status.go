@@ -27,7 +27,7 @@ func (r *Replica) progress() Progress {
 		Serial: r.latest.Serial, ClusterID: r.peers.ClusterID(), Hears: r.health.Heard(), Up: r.health.Up(),
 		Open: r.logs.Open(), CaughtUp: r.fetcher.CaughtUp(), Sound: r.serving && r.state.Complete(), HasGaps: r.state.Docs.Gaps() > 0,
 		Trimmed: r.logs.Trimmed(), Held: r.logs.Held(), Voted: r.logs.Voted(), Committed: r.logs.Committed(),
-		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(), Decided: r.fresh.LastDecision(), LacksIDs: !r.state.Archive.Backfilled(),
+		Archived: r.state.Archive.Archived(), Recoverable: r.recoverable(), Decided: r.fresh.LastDecision(), LacksIDs: r.state.Archive.Lacking(),
 	}
 	r.view.Describe(&p)
 	if p != r.latest {

@@ -262,8 +262,11 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 
 // mayRepeatForgotten reports whether an edit could be the retry of one whose dedup record an override has given up.
 func (s *Service) mayRepeatForgotten(d *document.Document, base mesh.Vector) bool {
-	now := s.state.Timeline()
-	return s.state.Archive.HasHoleFrom(uint32(now)) && !base.Includes(d.Inherited(now))
+	hole := document.Timeline(s.state.Archive.Hole())
+	if hole == 0 || !s.config.Log.Follows(hole, hole) { // The view may no longer remember it.
+		return false
+	}
+	return !base.Includes(d.Before(func(t document.Timeline) bool { return s.config.Log.Follows(t, hole) }))
 }
 
 // checkDisk says why a call may not write what it brings, if it may not.

@@ -62,6 +62,8 @@ type Log interface {
 	MayAcknowledgeDecisions() bool
 	// MayChangeView reports whether a view change may yet bring in entries that this site has not seen.
 	MayChangeView() bool
+	// Follows reports whether the shard came to one timeline no earlier than to another. It is false if either is unknown.
+	Follows(later, earlier document.Timeline) bool
 }
 
 // Config is what a Service is made with.

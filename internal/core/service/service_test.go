@@ -56,6 +56,7 @@ func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }
 func (r *rig) FreshAt() mesh.Instant                 { return r.clock.Add(-r.lag) }
 func (r *rig) MayAcknowledge(mesh.Site, uint64) bool { return true }
+func (r *rig) Follows(_, _ document.Timeline) bool   { return false }
 func (r *rig) MayChangeView() bool                   { return r.changing }
 
 func (r *rig) Slow() mesh.SiteSet { return 0 }

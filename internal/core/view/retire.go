@@ -54,6 +54,12 @@ func (m *Machine) OverridesTheUnheard() bool {
 	return m.overridesFor(m.config.Health.Heard().With(m.config.Site))
 }
 
+// HasAllThatAnOverrideLeft reports whether there has been an override, and the view lacks no site but one that has been out ever since.
+func (m *Machine) HasAllThatAnOverrideLeft() bool {
+	v := &m.current
+	return !v.Override.IsZero() && (v.Members == mesh.Everyone || m.synced.Voters == Voters{v.Members, v.Override})
+}
+
 func (m *Machine) retired() bool {
 	return m.current.Members != mesh.Everyone && m.synced.Voters.Sites == m.current.Members
 }

@@ -43,6 +43,17 @@ func (v *View) leaves(timeline Timeline) (Fork, bool) {
 	return v.Forks[i], true
 }
 
+// Follows reports whether v's history came to one timeline no earlier than to another.
+func (v *View) Follows(later, earlier Timeline) bool {
+	place := func(timeline Timeline) int {
+		if timeline == v.Timeline {
+			return len(v.Forks)
+		}
+		return slices.IndexFunc(v.Forks, func(f Fork) bool { return f.From == timeline })
+	}
+	return place(earlier) >= 0 && place(later) >= place(earlier)
+}
+
 // sharedWith is how many of the entries that are committed in v are the same entries in a later view.
 func (v *View) sharedWith(later *View) mesh.Vector {
 	shared := later.Start
