@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -344,4 +345,17 @@ func TestUnreadAnswersCountAgainstTheirCredential(t *testing.T) {
 	r.wantAs(r.admin, "GET /v1/docs/large?to=1000000", "", 200)
 	unread.Body.Close()
 	r.eventually("served again", func() bool { return r.do("GET /v1/docs/large?to=1000000", "", idler).StatusCode == 200 })
+}
+
+func TestARevocationFromBeforeTheUpgradeFreesNoHoldOfVersion01(t *testing.T) {
+	r := newSecureRig(t)
+	before := time.Now().Add(-time.Minute)
+	r.do("POST /v1/admin/revocations", `{"name": "bot"}`, r.admin)
+	holder := node.Holder{Name: "bot", IssuedMS: before.UnixMilli()}
+	if !r.server.revokedHolders(before)(holder) {
+		t.Error("a revocation since the start leaves the hold")
+	}
+	if r.server.revokedHolders(time.Now().Add(time.Minute))(holder) {
+		t.Error("a revocation from before the start frees the hold")
+	}
 }

@@ -58,7 +58,7 @@ func splitHold(key string) (doc, agent string) {
 
 func spenderOfHold(key string) pool.Spender { return pool.SpenderOf(splitHold(key)) }
 
-// holderOf cannot know the credential. It was good when the hold was made, so an earlier revocation of its name does not cover it.
+// holderOf cannot know the credential. It dates that by the earliest that the hold can have been made.
 func holderOf(key string, expiresMS int64) pool.Holder {
 	const longestHold = 10 * time.Minute
 	_, agent := splitHold(key)
