@@ -152,8 +152,9 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	defer borrowed.repay()
 	var pins []text.Pin
 	var names []string
+	var made bool
 	if err == nil {
-		pins, names, err = n.revertPins(ctx, r, base, patches, &borrowed)
+		pins, names, made, err = n.revertPins(ctx, r, base, patches, &borrowed)
 	}
 	send := n.editHere
 	if refusal := err; base != "" && problem.Has(refusal, problem.TooLarge) { // An earlier attempt may have had less to undo, or more room.
@@ -173,38 +174,48 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	if err != nil && !problem.Has(err, problem.IDReused) {
 		return Reverted{}, err
 	}
-	result := Reverted{Duplicate: claim.Duplicate, Suggestions: []string{}}
+	result := Reverted{Duplicate: claim.Duplicate || made, Suggestions: []string{}}
 	listed, err := n.readReview(ctx, ReviewListing{Doc: r.Doc, After: ack.Version, Fresh: err != nil, Caller: r.Caller}, func(t review.Text, _ *review.Page) {
-		for _, s := range t.Suggestions(review.Whole(), r.By.Name) {
-			if strings.HasPrefix(s.ID, r.ID+review.RevertInfix) {
-				result.Suggestions = append(result.Suggestions, s.ID)
-			}
-		}
+		result.Suggestions = append(result.Suggestions, r.suggestionsIn(t)...)
 	})
 	result.Version = listed.Version
 	return result, err
 }
 
-// revertPins also gives the IDs of the suggestions.
-func (n *Node) revertPins(ctx context.Context, r Reversion, base string, patches []Patch, borrowed *loan) (pins []text.Pin, names []string, err error) {
+// suggestionsIn gives the IDs of the revert's undecided suggestions.
+func (r Reversion) suggestionsIn(t review.Text) (ids []string) {
+	for _, s := range t.Suggestions(review.Whole(), r.By.Name) {
+		if strings.HasPrefix(s.ID, r.ID+review.RevertInfix) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// revertPins also gives the IDs of the suggestions. If the text shows that they are made already, it gives no pins:
+// the revert's own ID may not stop a retry, since an override can give up its record.
+func (n *Node) revertPins(ctx context.Context, r Reversion, base string, patches []Patch, borrowed *loan) (pins []text.Pin, names []string, made bool, err error) {
 	a, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.Read{Doc: r.Doc, At: base})
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
 	view := a.Reading
 	defer view.Text.Release()
+	if names := r.suggestionsIn(review.FrozenTextOf(view.Text, view.At)); len(names) > 0 {
+		return nil, names, true, nil
+	}
 	bytes := 0
 	for _, p := range patches {
 		bytes += p.Delete + len(p.Insert)
 	}
 	if bytes > maxGuardedBytes {
-		return nil, nil, errHugeRevert
+		return nil, nil, false, errHugeRevert
 	}
 	if err := borrowed.coverWords(textBytes(view.Text, bytes)); err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
 	if err := n.openSuggestions.admit(&Edit{Doc: r.Doc, Author: r.By}, review.Suggest, view.Text); err != nil {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
 	guards := slices.DeleteFunc(review.FrozenTextOf(view.Text, view.At).Guards(patches), func(g review.Guard) bool {
 		return g.Patches[0].Delete > 0 && g.Patches[0].Insert == g.Words // The author has undone this one already.
@@ -218,7 +229,7 @@ func (n *Node) revertPins(ctx context.Context, r Reversion, base string, patches
 		}
 		pins, names = append(pins, s.Pins()...), append(names, s.ID)
 	}
-	return pins, names, nil
+	return pins, names, false, nil
 }
 
 // bringBackCells has the words of deleted cells return as cells.
