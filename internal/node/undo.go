@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -185,7 +184,7 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 // suggestionsIn gives the IDs of the revert's undecided suggestions.
 func (r Reversion) suggestionsIn(t review.Text) (ids []string) {
 	for _, s := range t.Suggestions(review.Whole(), r.By.Name) {
-		if strings.HasPrefix(s.ID, r.ID+review.RevertInfix) {
+		if maker, _ := review.MakerOf(s.ID); maker == review.VerdictID(review.Reverted, r.ID) {
 			ids = append(ids, s.ID)
 		}
 	}

@@ -1,0 +1,80 @@
+//go:build long
+
+package conformance
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+const revertRogue = `{"id":"ann:1","author":"rogue","since":"2020-01-01T00:00:00Z"}`
+
+func TestARevertWhoseIDWasGivenUpMakesItsSuggestionsOnce(t *testing.T) {
+	d := giveUpIDs(t, func(d *documentsDoc) { want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200") })
+	want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
+	if listed := d.list("suggestions"); len(listed) != 1 {
+		t.Errorf("after the retry there are %d suggestions", len(listed))
+	}
+}
+
+func TestBugAnAcceptWhoseIDWasGivenUpCannotBeRepeated(t *testing.T) {
+	known.RacyBug(t, "override-new-2", "got 404")
+	accept := func(d *documentsDoc) { want(t, d.node, "POST "+d.path+"/suggestions/ann:1~1/accept", "", "200") }
+	accept(giveUpIDs(t, func(d *documentsDoc) {
+		want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
+		accept(d)
+	}))
+}
+
+// giveUpIDs has a document, which rogue has edited, acted on while a site is away. That site returns by a snapshot and copies the text.
+// The other two disks are lost before it has the dedup records, unless it is quick, and it is overridden.
+func giveUpIDs(t *testing.T, act func(*documentsDoc)) *documentsDoc {
+	c, v, k, n := startFallible(t, lab.Config{})
+	lost, away := lab.Group{v, k}, lab.Group{n}
+	d := documentsPlain(t, v, "The fee is due.")
+	d.replace("rogue", "fee", "fine")
+	c.Isolate(away, lab.Reset)
+	awaitShards(t, lost, 2, "")
+	act(d)
+	fillLog(t, v, mesh.ShardOf(d.path[len("/v1/docs/"):]))
+
+	c.HealBetween(lost, away)
+	c.Slow(lost, away, 150*time.Millisecond)
+	want(t, n, "GET "+d.path+"?after="+d.version(), "", "200")
+	time.Sleep(100 * time.Millisecond)
+	must(t, lost.Wipe())
+	c.Heal()
+	must(t, lost.Start())
+	eventually(t, "the override end the wait", func() bool {
+		ask(t, n, "POST /v1/admin/override", fmt.Sprintf(`{"site":%q}`, v.Site))
+		return v.Ready(t.Context()) && statusOf(v).Backfilled && statusOf(n).Backfilled
+	})
+	if a := retryFor(v, "GET "+d.path+"?fresh=true", "", 5*time.Second); a.status != 200 {
+		t.Skipf("the text was given up too: %s", a.body)
+	}
+	return d
+}
+
+// fillLog writes so much in a shard that its earlier entries leave the log, and their records the memory.
+func fillLog(t *testing.T, n *lab.Node, shard mesh.Shard) {
+	doc := "filler"
+	for i := 0; mesh.ShardOf(doc) != shard; i++ {
+		doc = fmt.Sprint("filler", i)
+	}
+	base := create(t, n, doc)
+	for batch := range 20 {
+		var edits []documentsObject
+		for i := range 100 {
+			patch := documentsObject{"at": 0, "insert": randomLetters(uint64(100*batch+i), 10_000)}
+			edits = append(edits, documentsObject{"doc": doc, "id": documentsNewID("filler"), "base": base, "patches": []documentsObject{patch}})
+		}
+		want(t, n, "POST /v1/edits", documentsJSON(documentsObject{"edits": edits}), "200")
+		base = want(t, n, "GET /v1/docs/"+doc+"?fresh=true&to=0", "", "200").Version
+	}
+	time.Sleep(3 * time.Second)
+}
