@@ -145,6 +145,6 @@ Two of the nine are the walls and shares that a cut-off site cannot know of, and
 | the core | [history-new-4](bugs/history-new-4.md), [-5](bugs/history-new-5.md), [stalls-new-2](bugs/stalls-new-2.md), [documents-new-3](bugs/documents-new-3.md), [spend-new-5](bugs/spend-new-5.md), [-6](bugs/spend-new-6.md), [check-8](bugs/check-8.md) |
 | clients and connectors | [clients-new-3](bugs/clients-new-3.md) to [-6](bugs/clients-new-6.md), [word-new-4](bugs/word-new-4.md) to [-10](bugs/word-new-10.md) |
 | the operator's tools | [upgrade-new-2](bugs/upgrade-new-2.md), [-3](bugs/upgrade-new-3.md), [history-new-6](bugs/history-new-6.md), [audit-new-1](bugs/audit-new-1.md), [override-new-1](bugs/override-new-1.md), [backup-cut-off](bugs/backup-cut-off.md) |
-| the fixes | [bounds-7](bugs/bounds-7.md) to -9, [documents-new-4](bugs/documents-new-4.md), and faults of the fixes themselves, which are in each one's file |
+| the fixes | [bounds-7](bugs/bounds-7.md) to -9, [documents-new-4](bugs/documents-new-4.md), [-5](bugs/documents-new-5.md), [override-new-2](bugs/override-new-2.md), [security-new-6](bugs/security-new-6.md), [word-new-16](bugs/word-new-16.md) to -22, and faults of the fixes themselves, which are in each one's file |
 
 Most needed no fault at all. The earlier checks had missed them because they make faults, and ask few different things.

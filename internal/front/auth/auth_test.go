@@ -15,6 +15,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -93,6 +94,17 @@ func TestForgeriesAreRefused(t *testing.T) {
 	}
 	if c := must(v.Verify(token)); c.Name != "alice" || c.Role != Editor || c.Rate != DefaultRate {
 		t.Errorf("the genuine one reads as %+v", c.Grant)
+	}
+}
+
+func TestBugACredentialThatClaimsToFollowALaterRevocationOutlivesThisOne(t *testing.T) {
+	known.Bug(t, "security-new-6", "it still works")
+	a, late := must(NewAuthority()), alice
+	late.After = time.Now().Add(time.Hour)
+	unused, v := issue(a, late, 2*time.Hour), a.Verifier()
+	v.SetRevocations(NewRevocationSet(Revocation{Name: "alice", At: time.Now()}))
+	if _, err := v.Verify(unused); err == nil {
+		t.Error("it still works")
 	}
 }
 
