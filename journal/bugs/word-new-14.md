@@ -19,3 +19,7 @@ The export asks where the patch would leave each item (`structure/landing.go`), 
 ## Cost
 
 Such a suggestion can be several tracked changes in Word. Each patch is judged alone, so two that touch one note may still differ from their acceptance together.
+
+## A regression
+
+A tester of the fix found that it made an export quadratic: with 10,000 clauses deleted and suggestions to delete 5,000 more, each with a note, the answer was 503 after 15 s. The record of what had been deleted was read again for each patch. An opened document now keeps it. `TestEarlierDeletionsDoNotMultiplyTheWorkOfExportingSuggestions` compares the bytes allocated at two sizes.

@@ -63,6 +63,7 @@ type Document struct {
 	hidden     runList
 	notes      map[int]string
 	standIns   map[text.PinID]int
+	fates      *fates
 	pauses     map[text.PinID]stretches
 	lines      int // 0 until they have been counted
 }

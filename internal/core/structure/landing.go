@@ -3,7 +3,6 @@ package structure
 import (
 	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -16,14 +15,13 @@ const Gone = -1
 func (d *Document) Landings(p text.Patch, items []Item) (landings []int) {
 	handedOn, cut := d.handoverBy(p)
 	length, leftBehind := utf8.RuneCountInString(p.Insert), d.paragraphLeftBy(p)
-	fates := sync.OnceValue(d.readFates)
 	for _, it := range items {
 		at, found := handedOn[text.PinID(it.Order)]
 		if !found && (it.At > p.At || d.isBehindNewWords(it)) {
 			at = length
 		}
 		if leftBehind != nil && at == length {
-			if deleted, struck := fates().of(it.source, leftBehind); struck || deleted && length == 0 {
+			if deleted, struck := d.allFates().of(it.source, leftBehind); struck || deleted && length == 0 {
 				at = Gone
 			} else if deleted {
 				at--
@@ -35,6 +33,15 @@ func (d *Document) Landings(p text.Patch, items []Item) (landings []int) {
 		landings = append(landings, at)
 	}
 	return landings
+}
+
+// allFates reads them once, since an export asks for the landings of many patches.
+func (d *Document) allFates() *fates {
+	if d.fates == nil {
+		read := d.readFates()
+		d.fates = &read
+	}
+	return d.fates
 }
 
 // isBehindNewWords reports whether the words that replace those after an item come before it. They do if the character that it stayed with is gone.

@@ -3,6 +3,8 @@ package docx
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -41,5 +43,26 @@ func TestASuggestionDoesTheSameToNotesWhetherItIsAcceptedHereOrInTheExport(t *te
 		rejected.decideAll(review.Rejected)
 		o.want(fmt.Sprintf("seed %d: %q with %+v accepted", seed, before, p), accepted.withNotes(), o.withNotes())
 		o.want(fmt.Sprintf("seed %d: %q with %+v rejected", seed, before, p), rejected.withNotes(), before)
+	}
+}
+
+func TestEarlierDeletionsDoNotMultiplyTheWorkOfExportingSuggestions(t *testing.T) {
+	allocated := func(pairs int) uint64 {
+		const clause = "Clause.\n"
+		o := open(t, bodyFile(strings.Repeat(para(noted("Clause.", 1)), 2*pairs)+para(plain("End."))))
+		for i := range pairs {
+			o.Patch(0, i*len(clause), len(clause), "")
+		}
+		for i := 0; i < pairs; i += 2 {
+			o.suggest("ann", text.Patch{At: i * len(clause), Delete: len(clause)})
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		o.export(false)
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if small, large := allocated(300), allocated(1200); large > 6*small {
+		t.Errorf("an export allocates %d bytes, and %d at four times the size", small, large)
 	}
 }
