@@ -46,3 +46,15 @@ func TestBugARestoreDeletesANoteThatBothVersionsHad(t *testing.T) {
 	o.restore(earlier)
 	o.want("the notes", o.withNotes(), "Fees are due.^\nEnd.\n")
 }
+
+func TestBugASplitStretchesALinkOverTheNewClause(t *testing.T) {
+	known.Bug(t, "word-new-23", "the words of the link")
+	o := open(t, bodyFile(para(plain("The Seller delivers. Risk passes under clause "), `<w:hyperlink w:anchor="terms">`+plain("1")+"</w:hyperlink>")+para(plain("End."))))
+	o.replace(" Risk passes under clause 1", "\nRisk passes under clause 1")
+	back := open(t, o.export(false))
+	var linked string
+	for _, f := range back.paragraph("Risk").Fields {
+		linked += back.Text(0)[f.From:f.To]
+	}
+	o.want("the words of the link", linked, "1")
+}
