@@ -181,10 +181,14 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	return result, err
 }
 
-// suggestionsIn gives the IDs of the revert's undecided suggestions.
+func (r Reversion) reason() string {
+	return fmt.Sprintf("Undoes what %s has done since %s", r.Author, r.Since.UTC().Format(time.RFC3339))
+}
+
+// suggestionsIn gives the IDs of the revert's undecided suggestions. Its caller may have used an ID of that form before, but not with this reason.
 func (r Reversion) suggestionsIn(t review.Text) (ids []string) {
 	for _, s := range t.Suggestions(review.Whole(), r.By.Name) {
-		if maker, _ := review.MakerOf(s.ID); maker == review.VerdictID(review.Reverted, r.ID) {
+		if maker, _ := review.MakerOf(s.ID); maker == review.VerdictID(review.Reverted, r.ID) && s.Reason == r.reason() {
 			ids = append(ids, s.ID)
 		}
 	}
@@ -220,10 +224,9 @@ func (n *Node) revertPins(ctx context.Context, r Reversion, base string, patches
 		return g.Patches[0].Delete > 0 && g.Patches[0].Insert == g.Words // The author has undone this one already.
 	})
 	bringBackCells(structure.At(view.Text, view.At), guards)
-	reason := fmt.Sprintf("Undoes what %s has done since %s", r.Author, r.Since.UTC().Format(time.RFC3339))
 	for group := range slices.Chunk(guards, len(guards)/maxReverts+1) {
 		s := review.Suggestion{
-			ID: r.ID + review.RevertInfix + strconv.Itoa(len(names)+1), Author: r.By, UnixMS: n.clock.Wall().UnixMilli(), Reason: reason,
+			ID: r.ID + review.RevertInfix + strconv.Itoa(len(names)+1), Author: r.By, UnixMS: n.clock.Wall().UnixMilli(), Reason: r.reason(),
 			Mode: review.Suggest, Base: view.At, Guards: group,
 		}
 		pins, names = append(pins, s.Pins()...), append(names, s.ID)

@@ -18,3 +18,6 @@ One more row in an install's batch, until the backfill has passed it. A revert l
 Other requests that name no base cannot be told from new ones, if their records were given up. None of them is charged.
 A repeated accept or reject gets 404. A reply's retry is listed once, but not marked as a duplicate. A revert whose suggestions were all rejected makes them again.
 `TestBugAnAcceptWhoseIDWasGivenUpCannotBeRepeated` shows the first.
+
+## What the fix brought in
+A tester of the fix got 409 for a first revert `ann:7`, since Ann had a suggestion of her own named `ann:7~9`. A revert now knows its suggestions by their reason too: `TestARevertIsNotRefusedForAnIDThatItDoesNotNeed`.
