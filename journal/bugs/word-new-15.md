@@ -20,3 +20,7 @@ Such a deletion now leaves the pin that a deleted cell does. The parts of one ro
 ## Cost
 
 One more search for a pin at each patch that deletes. The history counts an edit that leaves such a pin as one that changes formatting.
+
+## A bug in the fix
+
+A tester of the fix found that, after Enter and Backspace at a cell's end, a restore put the next paragraph into that cell: a remembered block of one line took any line. The end of a cell that is still there now needs a line with the same words, and does not make other lines dearer to add (`TestARestorePutsNoOtherParagraphWhereACellsLastOneWent`). So one that was reworded and then deleted is not recognised. Two blank paragraphs are still confused, by a revert too: that is open under [word-new-19](word-new-19.md) (`TestBugABlankParagraphAfterATableComesBackInItsLastCell`).

@@ -19,3 +19,7 @@ The costs now follow what the structure shows: which lines were typed, and where
 ## Cost
 
 Five times the pairs of lines for a restore that adds and removes none, within the same bound. The matching is still a guess: see [word-new-19](word-new-19.md).
+
+## A bug in the fix
+
+A tester of the fix found that, beside a paragraph deleted before the restored version, a restore deleted a reworded cell or moved a footnote. Bringing that paragraph back and deleting a new line cost less than a rewording. It now costs more if that line is the one after the paragraph (`TestARestoreKeepsARewordedCellBesideAParagraphThatWentEarlier`). Raising the cost everywhere was tried first, and failed two cases of the test above. Nothing says when the paragraph went, so if it went after that version and a new line with words took its place, the line is now taken for its rewording.

@@ -125,10 +125,11 @@ func deadMarks(t Text, from, to int) (marks []string) {
 
 // A goneBlock is some paragraphs of a table that were deleted together.
 type goneBlock struct {
-	marks  []string
-	prints []string // of their words; nil if a plain edit deleted them
-	isBack bool
-	parts  []*goneBlock // of a row that has been put together
+	marks    []string
+	prints   []string // of their words; nil if a plain edit deleted them
+	isBack   bool
+	endsCell bool         // they were the last of a cell that is still there, so only their words tell them from what follows it
+	parts    []*goneBlock // of a row that has been put together
 }
 
 // goneBlocks gives them by the index of the paragraph before which they lay.
@@ -141,6 +142,7 @@ func (d *Document) goneBlocks() map[int][]*goneBlock {
 			b.marks = append(b.marks, data.text())
 		}
 		i := indexAt(all, pin.At)
+		b.endsCell = i > 0 && len(b.marks) > 0 && slices.Equal(pathOf(b.marks[0]), all[i-1].Path())
 		gone[i] = append(gone[i], b)
 	}
 	passed := -1

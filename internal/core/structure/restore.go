@@ -206,6 +206,7 @@ const (
 	costOfDeletingCell = 14
 
 	costOfAddingStruck  = 2 // where an imported paragraph was deleted
+	costOfAddingInstead = 4 // likewise, before a new line: with that one's deletion, more than its rewording
 	costOfAdding        = 6
 	costOfAddingToCell  = 13
 	costOfAddingAtBlock = 16 // where deleted cells could have the line
@@ -232,12 +233,17 @@ func (m *matching) costToDelete(i int) int {
 
 // stepToAdd puts a line before a paragraph. One that was deleted there gets its mark back, or it might take that of a cell which goes.
 func (m *matching) stepToAdd(i int) step {
+	isOfCells := func(b *goneBlock) bool { return !b.endsCell }
 	switch p := &m.all[i]; {
-	case m.gone[i] != nil:
+	case slices.ContainsFunc(m.gone[i], isOfCells):
 		return step{new: 1, cost: costOfAddingAtBlock}
 	case m.struck.has(p.first.source):
-		return step{new: 1, cost: costOfAddingStruck, block: &goneBlock{marks: []string{p.first.inherited().encode()}}}
-	case i > 0 && m.gone[i-1] != nil:
+		cost := costOfAddingStruck
+		if m.costToDelete(i) == costOfDeletingNew && (p.From < p.To || m.added == m.removed) {
+			cost = costOfAddingInstead
+		}
+		return step{new: 1, cost: cost, block: &goneBlock{marks: []string{p.first.inherited().encode()}}}
+	case i > 0 && slices.ContainsFunc(m.gone[i-1], isOfCells):
 		return step{new: 1, cost: costOfAddingAtBlock}
 	case p.place().value == "":
 		return step{new: 1, cost: costOfAdding}
@@ -357,7 +363,7 @@ func (b *goneBlock) costAs(prints []string) int {
 			reworded++
 		}
 	}
-	if reworded > (len(b.prints)+1)/2 {
+	if reworded > (len(b.prints)+1)/2 || b.endsCell && reworded == len(b.prints) {
 		return impossible
 	}
 	return costOfBlock*max(1, len(b.parts)) + costOfRewording*reworded

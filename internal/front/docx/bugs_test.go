@@ -58,3 +58,13 @@ func TestBugASplitStretchesALinkOverTheNewClause(t *testing.T) {
 	}
 	o.want("the words of the link", linked, "1")
 }
+
+func TestBugABlankParagraphAfterATableComesBackInItsLastCell(t *testing.T) {
+	known.Bug(t, "word-new-19", "the restored cells")
+	o := afterEnterAndBackspace(t, para(""))
+	earlier, wanted := o.Text(0), o.placed()
+	_, at := o.find("Ten\n")
+	o.Patch(0, at, 1, "")
+	o.restore(earlier)
+	o.want("the restored cells", o.placed(), wanted)
+}

@@ -192,3 +192,32 @@ func TestARestoreMovesNoWordsFromCellToCell(t *testing.T) {
 		o.want(fmt.Sprintf("after %q", edits), o.placed(), wanted)
 	}
 }
+
+func TestARestoreKeepsARewordedCellBesideAParagraphThatWentEarlier(t *testing.T) {
+	o := open(t, bodyFile(para(plain("Title."))+para(plain("Old."))+cellsOf([]string{"Item", "Price"}, []string{"Bolts", "Ten"})+para(plain("End."))))
+	at, _ := o.find("Item")
+	o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: "insert_column", At: at}), nil)
+	o.Patch(0, at, 0, "Nuts")
+	o.replace("Old.\n", "")
+	earlier, wanted := o.Text(0), o.placed()
+	o.replace("Nuts", "Screw")
+	o.restore(earlier)
+	o.want("the restored cells", o.placed(), wanted)
+}
+
+// afterEnterAndBackspace has had a paragraph typed and deleted in its last cell. The XML given follows the table.
+func afterEnterAndBackspace(t *testing.T, next string) opened {
+	o := open(t, bodyFile(para(plain("Title."))+cellsOf([]string{"Bolts", "Ten"})+next+para(plain("End."))))
+	_, end := o.find("Ten")
+	o.Patch(0, end, 0, "\n")
+	o.Patch(0, end, 1, "")
+	return o
+}
+
+func TestARestorePutsNoOtherParagraphWhereACellsLastOneWent(t *testing.T) {
+	o := afterEnterAndBackspace(t, para(plain("Fees are due.")))
+	earlier, wanted := o.Text(0), o.placed()
+	o.replace("Fees are due.\n", "")
+	o.restore(earlier)
+	o.want("the restored cells", o.placed(), wanted)
+}
