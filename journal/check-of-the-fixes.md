@@ -148,3 +148,8 @@ Two of the nine are the walls and shares that a cut-off site cannot know of, and
 | the fixes | [bounds-7](bugs/bounds-7.md) to -9, [documents-new-4](bugs/documents-new-4.md), [-5](bugs/documents-new-5.md), [override-new-2](bugs/override-new-2.md), [security-new-6](bugs/security-new-6.md), [word-new-16](bugs/word-new-16.md) to -22, and faults of the fixes themselves, which are in each one's file |
 
 Most needed no fault at all. The earlier checks had missed them because they make faults, and ask few different things.
+
+### After the last fix
+
+The first tester's whole check ran again on 73c163b, with seeds 930101 to 930115: `verify`, `verify reviews`, `verify calls` and the black-box checker, each with single nodes and with groups, and the tester's own. Every promise that they check held.
+The run that restores a zip (seed 930102) was stopped by the script's limit, and held when it was run again alone. It noted 14 answers that came late, those printed being 503s after 5.3 to 5.8 s. They were not traced.

@@ -16,3 +16,6 @@ Better costs, and rows put together from their parts ([word-new-15](word-new-15.
 ## Tests
 
 `TestBugARestoreMisplacesCellsAfterSeveralChangesToATable`, in `docx`.
+
+A tester of the last change to these costs found one case in 732 that it made worse: type a line at the start of the first cell, delete the paragraph before the table, and restore. That paragraph comes back inside the cell.
+The change stays, since without it a restore can delete a cell. Outside a table, the same two edits bring a numbered clause back without its number, as they did before. Neither has a test of its own.
