@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	grace = 3 * time.Second
 	// answerLimit is the contract's 5 s, and a little for the way to the node and back.
 	answerLimit = 5*time.Second + 250*time.Millisecond
+	// statusLimit is the contract's second between a stream's statuses, and as much for the way.
+	statusLimit = time.Second + 250*time.Millisecond
 	// stallWindow is how long a healthy site may go without acknowledging.
 	stallWindow = 3 * time.Second
 )
@@ -33,18 +36,24 @@ func (t *trial) calm(from, to record.Time) bool {
 	return t.headers[0].Local && len(t.during(from, to)) == 0
 }
 
-// mayKeepRivals says that two sites may have lost their processes in the span, and with them the memory of their votes.
-// A drain loses none: its node runs on until the fault is undone.
+// mustAnswer says that a node was certainly neither paused nor down in the span.
+func (t *trial) mustAnswer(node string, from, to record.Time) bool {
+	return t.headers[0].Local && !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return slices.Contains(f.Silent, node) })
+}
+
+// mayKeepRivals says that a site was lost in the span, and that a second may have lost the memory of its votes.
+// A drain loses nothing: its node runs on until the fault is undone.
 func (t *trial) mayKeepRivals(from, to record.Time) bool {
-	troubled := map[string]bool{}
+	troubled, lost := map[string]bool{}, false
 	for _, f := range t.during(from, to) {
 		for _, site := range f.Sites {
 			if !draining(f, to) {
 				troubled[site] = true
+				lost = lost || losesSite(f) || f.Kind == "drain"
 			}
 		}
 	}
-	return !t.headers[0].Local || len(troubled) >= 2
+	return !t.headers[0].Local || lost && len(troubled) >= 2
 }
 
 // draining says that the fault is a drain whose node has not yet been restarted.
@@ -93,7 +102,8 @@ func (t *trial) checkAvailability() {
 	}
 	t.checkAnswerTimes()
 	t.retirements = retirements(t.faults)
-	t.checkProgress()
+	t.checkStalls()
+	t.checkFreshness()
 	for _, r := range t.revocations {
 		t.checkRevocation(r)
 	}
@@ -106,7 +116,7 @@ func (t *trial) checkFault(f *record.Fault) {
 	if f.Failure != "" {
 		t.report(noRecovery, f.To, "%s (from %.1fs): %s", f.What, f.From.Seconds(), f.Failure)
 	}
-	if f.Ready > grace && len(t.during(f.To, f.To+grace)) == 1 {
+	if f.Ready > grace && !slices.ContainsFunc(t.during(f.To, f.To+grace), func(other *record.Fault) bool { return other != f && troubles(other) }) {
 		t.report(slowStart, f.To, "%s: ready %v after the start", f.What, f.Ready)
 	}
 	if f.ReadyWithin > 0 && f.Ready > f.ReadyWithin {
@@ -129,6 +139,9 @@ func (t *trial) checkFault(f *record.Fault) {
 	}
 }
 
+// troubles is false for a fault that leaves every site and link as it was, such as a wrong clock.
+func troubles(f *record.Fault) bool { return len(f.Sites) > 0 || f.Link }
+
 func (e *edit) onlyAt(site string) bool {
 	return !slices.ContainsFunc(e.Attempts, func(a record.Attempt) bool { return e.node(a.Node).Site != site })
 }
@@ -138,38 +151,56 @@ func (t *trial) checkAnswerTimes() {
 		if c.Done-c.Sent <= answerLimit {
 			continue
 		}
-		node := t.headers[c.recorder].Nodes[c.Node].Name
-		if !slices.ContainsFunc(t.during(c.Sent, c.Done), func(f *record.Fault) bool { return slices.Contains(f.Silent, node) }) {
+		if node := t.headers[c.recorder].Nodes[c.Node].Name; t.mustAnswer(node, c.Sent, c.Done) {
 			t.report(slowAnswer, c.Sent, "%s at %s: status %d %s after %v", c.what, node, c.Status, c.Code, c.Done-c.Sent)
 		}
 	}
 }
 
-// checkProgress looks, for each site and document, for a window in which the site was healthy and
-// was sent edits, yet acknowledged none; and for reads that a healthy site marked stale.
-func (t *trial) checkProgress() {
-	type window struct {
-		doc, site string
-		start     record.Time
-	}
-	type count struct{ asked, acked int }
-	counts := map[window]count{}
+// checkStalls looks, for each site and document, for a window in which the site was healthy and was sent edits, yet acknowledged none.
+func (t *trial) checkStalls() {
+	type place struct{ doc, site string }
+	asked, acked := map[place][]record.Call{}, map[place][]record.Time{}
 	for _, e := range t.edits {
 		for _, a := range e.Attempts {
-			asked := window{e.Doc, e.node(a.Node).Site, a.Sent.Truncate(stallWindow)}
-			if c := counts[asked]; !a.Refused() && a.Sent < asked.start+stallWindow/3 {
-				counts[asked] = count{c.asked + 1, c.acked}
+			p := place{e.Doc, e.node(a.Node).Site}
+			if !a.Refused() {
+				asked[p] = append(asked[p], a.Call)
 			}
-			if answered := (window{e.Doc, asked.site, a.Done.Truncate(stallWindow)}); a.OK() {
-				counts[answered] = count{counts[answered].asked, counts[answered].acked + 1}
+			if a.OK() {
+				acked[p] = append(acked[p], a.Done)
 			}
 		}
 	}
-	for w, c := range counts {
-		if c.asked >= 3 && c.acked == 0 && t.healthy(w.site, w.start, w.start+stallWindow) {
-			t.report(stalled, w.start, "%s acknowledged no edit of %s for %v", w.site, w.doc, stallWindow)
+	for p, calls := range asked {
+		reported := -stallWindow
+		for _, from := range stalls(calls, acked[p]) {
+			if from >= reported+stallWindow && t.healthy(p.site, from, from+stallWindow) {
+				reported = from
+				t.report(stalled, from, "%s acknowledged no edit of %s for %v", p.site, p.doc, stallWindow)
+			}
 		}
 	}
+}
+
+// stalls returns the start of each window without an acknowledgement, through which one attempt waited, or in whose first third three were sent.
+func stalls(asked []record.Call, acked []record.Time) (starts []record.Time) {
+	slices.SortFunc(asked, func(a, b record.Call) int { return cmp.Compare(a.Sent, b.Sent) })
+	slices.Sort(acked)
+	for i, a := range asked {
+		end := a.Sent + stallWindow
+		if next, _ := slices.BinarySearch(acked, a.Sent); next < len(acked) && acked[next] < end {
+			continue
+		}
+		if a.Done >= end || i+2 < len(asked) && asked[i+2].Sent < a.Sent+stallWindow/3 {
+			starts = append(starts, a.Sent)
+		}
+	}
+	return starts
+}
+
+// checkFreshness looks for answers that a healthy site marked stale.
+func (t *trial) checkFreshness() {
 	for _, r := range t.reads {
 		// A new fault takes up to a second to show as staleness, and must not: so only the read's own span is excused.
 		if r.Answer.Stale && r.At == "" && t.healthy(r.node.Site, r.Sent, r.Done) {

@@ -39,7 +39,7 @@ func (t *trial) replay(f record.File) error {
 }
 
 func (w *watcher) receive(e *record.Watch) {
-	if gap := e.At - w.now.at; e.Kind != "open" && gap > 3*time.Second && w.calm(w.now.at, e.At) {
+	if gap := e.At - w.now.at; e.Kind != "open" && gap > statusLimit && w.mustAnswer(w.node.Name, w.now.at, e.At) {
 		w.report(noStatus, e.At, "%v heard nothing for %v", w, gap)
 	}
 	w.now.at = e.At
