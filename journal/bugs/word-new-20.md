@@ -1,4 +1,4 @@
-# word-new-20: a deleted clause that is put back has lost its bookmark (open)
+# word-new-20: a deleted clause that is put back has lost its bookmark
 
 ## How it showed
 
@@ -8,10 +8,16 @@ An independent check of the fix of [word-new-4](word-new-4.md) found it. A claus
 
 The deletion cuts the bookmark for good. Its end is still exported.
 
-## What was tried
+## Fix
 
-Nothing yet. The pin that cuts it would need the clause's fingerprint, so that an edit which writes those words there could remove it.
+The deletion leaves a memento: the clause's fingerprint, and its items with their offsets. A patch that writes those words as a whole paragraph uses it up, and pins copies, as for [word-new-21](word-new-21.md). So notes and links come back too.
+A short clause must come back in its very place, or "Not used." typed elsewhere would bring a deleted note into the clean export.
 
 ## Tests
 
-`TestBugAClauseThatIsPutBackHasLostItsBookmark`, in `docx`.
+`TestAClauseThatIsPutBackHasItsBookmarkAndItsNote` and `TestCommonWordsElsewhereDoNotBringBackADeletedNote`, in `docx`.
+
+## Cost
+
+A pin for each deleted clause that has items, and a search for those around each patch that writes a whole paragraph.
+A clause that an earlier build deleted has no memento, and one that is typed again a key at a time is not recognised.

@@ -16,13 +16,14 @@ import (
 // fallback with the character before. Once the character after has been deleted, the anchor is at its fallback.
 // Either sort is at its stand-in, if it has one: see standin.go.
 type anchor struct {
-	group stamp // a layer; 0 for the base layer and for items
+	group stamp // a layer; 0 for the base layer, and for items that are not copies
 	// index orders the anchors of a group. The base layer's all have 0, and keep the text's own order:
 	// a text stores equal data once, so its many boundaries then take little memory.
 	index int
 	at    int
 	// paused is where it does not hold, although that is after at: see pause.go.
 	paused stretches
+	isSoft bool
 	data   fields
 	pins   anchorPins
 }
@@ -74,7 +75,7 @@ func (d *Document) readAnchors(from, to int, kinds text.PinKinds) (anchors []anc
 			continue
 		}
 		data := fields(pin.Data)
-		a := anchor{group: stamp(data.uint()), index: data.int(), at: pin.At}
+		a := anchor{group: stamp(data.uint()), index: data.int(), at: pin.At, isSoft: pin.Side == text.Right}
 		a.data, a.pins.own = data, text.Unpin{ID: pin.ID, At: pin.At}
 		if pin.Side == text.Right {
 			a.pins.fallback.ID = pin.ID - 1

@@ -1,6 +1,7 @@
 package structure
 
 import (
+	"cmp"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -14,6 +15,7 @@ const (
 	ItemLabel  = "label"  // a note's own mark, if it is not numbered
 	ItemFormat = "format" // of a note's number, as in Level
 	ItemWords  = "words"  // at the end of a field or a control: the Fingerprint of what it held at the import
+	ItemOpens  = "opens"  // "true" for one that belongs with the words after it
 )
 
 // The types of item that this package reads. Those in objectTypes are shown as objects, and any other is passed over.
@@ -28,6 +30,7 @@ const (
 	SimpleField = "simple_field"
 	Wrapper     = "wrapper"
 	WrapperEnd  = "wrapper_end"
+	Markup      = "markup" // the start or the end of any other range, or a bookmark's end
 	Footnote    = "footnote"
 	Endnote     = "endnote"
 )
@@ -61,6 +64,8 @@ type Item struct {
 	Order int
 	Props Props
 
+	name   int // its Order, unless it is a copy: see copy.go
+	isSoft bool
 	source int // the paragraph that it was imported in
 	def    Def
 	pins   anchorPins
@@ -82,20 +87,26 @@ func (d *Document) Items(from, to int) []Item {
 func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	all := d.Paragraphs()
 	first, last := indexAt(all, from), indexAt(all, to)
-	removed, fates := d.Removed(), d.readFates()
+	fates := d.allFates()
 	// The items of a deleted paragraph lie at the start of the next.
-	inserted := d.readInsertions()
-	from, to = inserted.widen(all[first].From, min(all[last].To+1, d.text.Len()))
+	from, to = fates.inserted.widen(all[first].From, min(all[last].To+1, d.text.Len()))
 	anchors := d.readAnchors(from, d.reachOfStandIns(to, kinds), kinds)
 	items = make([]Item, 0, len(anchors))
 	least := 0 // Items keep their order. But those whose words are gone lie behind all that has been written there, and say nothing of the rest.
+	var group stamp
 	for _, a := range anchors {
+		if a.group != group {
+			group, least = a.group, 0
+		}
 		def, source := Def(a.data.int()), a.data.int()
 		isCut := fates.cut.has(a.index)
-		if removed[a.index] || isCut && canBeCut(d.defs.value(def, ItemType)) {
+		if fates.removed[a.index%copyStep] || fates.retired[a.index] || isCut && canBeCut(d.defs.value(def, ItemType)) {
 			continue
 		}
-		a.at = max(least, inserted.place(a.index, a.at))
+		if group == 0 {
+			a.at = fates.inserted.place(a.index, a.at)
+		}
+		a.at = max(least, a.at)
 		i := indexAt(all, a.at)
 		if deleted, struck := fates.of(source, &all[i]); deleted && a.at == all[i].From {
 			if struck || i == 0 || !all[i-1].mayBeRewritten() {
@@ -108,13 +119,29 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 			least = a.at
 		}
 		if i <= last && i >= first {
-			items = append(items, Item{At: a.at, Order: a.index, source: source, def: def, pins: a.pins})
+			items = append(items, Item{At: a.at, Order: a.index % copyStep, name: a.index, isSoft: a.isSoft, source: source, def: def, pins: a.pins})
 		}
 	}
-	byOffset := func(a, b Item) int { return a.At - b.At }
+	if group != 0 {
+		items = withoutDoubles(items)
+	}
+	byOffset := func(a, b Item) int { return cmp.Or(a.At-b.At, a.Order-b.Order) }
 	if !slices.IsSortedFunc(items, byOffset) {
 		slices.SortStableFunc(items, byOffset)
 	}
+	return items
+}
+
+// withoutDoubles keeps one copy of each item. Concurrent edits may have made several.
+func withoutDoubles(items []Item) []Item {
+	seen := map[int]bool{}
+	slices.Reverse(items)
+	items = slices.DeleteFunc(items, func(it Item) bool {
+		isDouble := seen[it.Order]
+		seen[it.Order] = true
+		return isDouble
+	})
+	slices.Reverse(items)
 	return items
 }
 

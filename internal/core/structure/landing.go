@@ -16,7 +16,7 @@ func (d *Document) Landings(p text.Patch, items []Item) (landings []int) {
 	handedOn, cut := d.handoverBy(p)
 	length, leftBehind := utf8.RuneCountInString(p.Insert), d.paragraphLeftBy(p)
 	for _, it := range items {
-		at, found := handedOn[text.PinID(it.Order)]
+		at, found := handedOn[text.PinID(it.name)]
 		if !found && (it.At > p.At || d.isBehindNewWords(it)) {
 			at = length
 		}
@@ -27,7 +27,7 @@ func (d *Document) Landings(p text.Patch, items []Item) (landings []int) {
 				at--
 			}
 		}
-		if cut.has(it.Order) && canBeCut(it.Type()) {
+		if cut.has(it.name) && canBeCut(it.Type()) {
 			at = Gone
 		}
 		landings = append(landings, at)
@@ -46,11 +46,11 @@ func (d *Document) allFates() *fates {
 
 // isBehindNewWords reports whether the words that replace those after an item come before it. They do if the character that it stayed with is gone.
 func (d *Document) isBehindNewWords(it Item) bool {
-	_, hasStandIn := d.allStandIns()[text.PinID(it.Order)]
+	_, hasStandIn := d.allStandIns()[text.PinID(it.name)]
 	for pin := range d.text.Pins(it.At, it.At, itemKinds|text.KindsOf(kindStandIn)) {
 		isOwn := pin.ID == it.pins.own.ID || it.pins.isSoft && pin.ID == it.pins.fallback.ID
 		if hasStandIn {
-			isOwn = standsForItems(pin) && slices.Contains(idsOf(pin), text.PinID(it.Order))
+			isOwn = standsForItems(pin) && slices.Contains(idsOf(pin), text.PinID(it.name))
 		}
 		if isOwn && pin.Side == text.Left {
 			return pin.Dead

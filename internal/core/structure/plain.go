@@ -50,6 +50,7 @@ func Complete(base Text, e *text.Edit) bool {
 			k.handOnItems(p, at, own.Has(kindMark))
 			k.rememberEndOfCell(p, at)
 		}
+		k.carryItems(e.Patches)
 	}
 	added := slices.Concat(strike(base, e), k.pins, k.reveal(e.Key))
 	if len(added) == 0 && len(k.unpins) == 0 {

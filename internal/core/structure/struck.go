@@ -155,13 +155,23 @@ func appendCut(pins []text.Pin, at int, orders []int) []text.Pin {
 // fates is what has become of the import's paragraphs and items, where their own pins do not tell.
 type fates struct {
 	struck spans        // of sources
-	cut    spans        // of items' Orders
+	cut    spans        // of items' names
 	joined map[int]bool // the paragraphs whose \n alone was deleted, by a tracked change
+
+	removed  map[int]bool // Orders: see Removed
+	retired  map[int]bool // names: see memento
+	inserted insertions
 }
 
 func (d *Document) readFates() fates {
-	f := fates{joined: map[int]bool{}}
+	f := fates{joined: map[int]bool{}, removed: d.Removed(), retired: map[int]bool{}, inserted: d.readInsertions()}
 	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStruck, kindJoined, kindCut)) {
+		if isMemento(pin) {
+			for _, it := range decodeMemento(pin).cargo {
+				f.retired[it.name] = true
+			}
+			continue
+		}
 		for data := fields(pin.Data); data != ""; {
 			switch pin.Kind {
 			case kindJoined:

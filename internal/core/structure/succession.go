@@ -11,6 +11,7 @@ import (
 type succession struct {
 	old, new   []line
 	atStart    bool  // the patch begins a paragraph
+	atEnd      bool  // it ends one
 	goesOn     bool  // its last lines are the start of a paragraph that it leaves in the text
 	successors []int // by old line. They never go back
 	heirs      []int // likewise: the lines that get their notes and pictures
@@ -28,7 +29,8 @@ func successionOf(t Text, p text.Patch, at int) (s succession, found bool) {
 	}
 	s.old, s.new = cutLines(deleted, p.At), cutLines(p.Insert, at)
 	s.atStart = p.At == 0 || t.Text(p.At-1, p.At) == "\n"
-	s.goesOn = to < t.Len() && t.Text(to, to+1) != "\n" || s.endsAtStart(s.old) && s.endsAtStart(s.new)
+	s.atEnd = endsLine(t, to)
+	s.goesOn = !s.atEnd || s.endsAtStart(s.old) && s.endsAtStart(s.new)
 	s.successors = slices.Repeat([]int{none}, len(s.old))
 
 	// The words that are left on either side of the patch say whose lines those are.
@@ -47,6 +49,24 @@ func successionOf(t Text, p text.Patch, at int) (s succession, found bool) {
 
 func (s *succession) isAtStart(offset, i int) bool {
 	return offset == s.old[i].from && (i > 0 || s.atStart)
+}
+
+// isWhole reports whether one of the old lines, or of the new, has all of a paragraph's words, and any at all.
+func (s *succession) isWhole(lines []line, i int) bool {
+	return lines[i].words != "" && (i > 0 || s.atStart) && (i < len(lines)-1 || s.atEnd)
+}
+
+// piecesOf gives the successor of an old line, and the new lines around that which succeed no other.
+func (s *succession) piecesOf(i int) []line {
+	first, end := 0, len(s.new)
+	for k, successor := range s.successors {
+		if successor != none && k < i {
+			first = successor + 1
+		} else if successor != none && k > i {
+			end = min(end, successor)
+		}
+	}
+	return s.new[min(first, s.successors[i]):max(end, s.successors[i]+1)]
 }
 
 func (s *succession) endsAtStart(lines []line) bool {

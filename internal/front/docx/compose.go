@@ -216,7 +216,7 @@ func (c *composer) insertions(items []structure.Item) (events []event) {
 				c.removed[order] = a.by
 			}
 		} else if a.from == a.to {
-			for i := firstAt(a.to); i < len(items) && items[i].At == a.to && items[i].Props[keyOpens] == ""; i++ {
+			for i := firstAt(a.to); i < len(items) && items[i].At == a.to && items[i].Props[structure.ItemOpens] == ""; i++ {
 				e.rank, e.order = rankImported, items[i].Order+1
 			}
 		}

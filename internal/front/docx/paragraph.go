@@ -137,7 +137,7 @@ func (b *bodyReader) paragraph() {
 	b.afford(tokenBytes + 40*len(b.path))
 	b.origin.sources, b.strays = append(b.origin.sources, s), nil
 	for _, name := range b.bookmarks {
-		b.addItem(structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: name, keyOpens: "true"}, tracking{})
+		b.addItem(structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: name, structure.ItemOpens: "true"}, tracking{})
 	}
 	b.bookmarks = nil
 	b.countFormatChanges(p.Raw)
@@ -205,14 +205,14 @@ func (b *bodyReader) addItem(props structure.Props, t tracking) {
 	}
 	b.add(token{
 		kind: itemToken, tracking: t, words: words, def: b.keep(props), itemType: props[structure.ItemType],
-		comment: strings.Clone(props[keyComment]), opens: props[keyOpens] != "", inRun: props[keyRun] != "",
+		comment: strings.Clone(props[keyComment]), opens: props[structure.ItemOpens] != "", inRun: props[keyRun] != "",
 		rangeName: rangeNameOf(props),
 	})
 }
 
 // rangeNameOf is the same for the two ends of a range. It is "" for any other item.
 func rangeNameOf(item structure.Props) string {
-	if kind := item[structure.ItemType]; kind != structure.Bookmark && kind != markup || item[keyXML] == "" {
+	if kind := item[structure.ItemType]; kind != structure.Bookmark && kind != structure.Markup || item[keyXML] == "" {
 		return ""
 	}
 	n := ooxml.Scan(item[keyXML], "w:").Next()
@@ -231,7 +231,6 @@ const (
 	commentStart     = "comment_start"
 	commentEnd       = "comment_end"
 	commentReference = "comment_reference"
-	markup           = "markup"
 )
 
 // inline reads the content of a paragraph, or of a wrapper within one.
@@ -252,13 +251,13 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 		case wrapperTypes[name] != "":
 			b.wrapper(n, t)
 		case name == "bookmarkStart":
-			item = structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: n.Attr("name"), keyOpens: "true"}
+			item = structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: n.Attr("name"), structure.ItemOpens: "true"}
 		case name == "commentRangeStart":
-			item = structure.Props{structure.ItemType: commentStart, keyComment: n.Attr("id"), keyOpens: "true"}
+			item = structure.Props{structure.ItemType: commentStart, keyComment: n.Attr("id"), structure.ItemOpens: "true"}
 		case name == "commentRangeEnd":
 			item = structure.Props{structure.ItemType: commentEnd, keyComment: n.Attr("id")}
 		case strings.HasSuffix(name, "Start") || strings.HasSuffix(name, "End"):
-			item = structure.Props{structure.ItemType: markup, keyOpens: trueIf(strings.HasSuffix(name, "Start"))}
+			item = structure.Props{structure.ItemType: structure.Markup, structure.ItemOpens: trueIf(strings.HasSuffix(name, "Start"))}
 		default:
 			item = b.object(n)
 		}
@@ -291,7 +290,7 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 			target += "#" + anchor
 		}
 	}
-	b.addItem(structure.Props{structure.ItemType: wrapperTypes[n.Name], structure.ItemTarget: target, keyXML: open, keyClose: end, keyOpens: "true"}, t)
+	b.addItem(structure.Props{structure.ItemType: wrapperTypes[n.Name], structure.ItemTarget: target, keyXML: open, keyClose: end, structure.ItemOpens: "true"}, t)
 	first, closing := len(b.tokens), structure.Props{structure.ItemType: structure.WrapperEnd}
 	b.inline(content, t)
 	if n.Name == "sdt" || n.Name == "fldSimple" {
@@ -334,8 +333,8 @@ const mostFingerprinted = 100
 
 // fieldPart describes a fldChar. It keeps track of where the words of each open field begin.
 func (b *bodyReader) fieldPart(n *ooxml.Node, t tracking) structure.Props {
-	kind, top := cmp.Or(fieldParts[n.Attr("fldCharType")], markup), len(b.results)-1
-	item := structure.Props{structure.ItemType: kind, keyOpens: trueIf(kind != structure.FieldEnd)}
+	kind, top := cmp.Or(fieldParts[n.Attr("fldCharType")], structure.Markup), len(b.results)-1
+	item := structure.Props{structure.ItemType: kind, structure.ItemOpens: trueIf(kind != structure.FieldEnd)}
 	b.flushWords()
 	switch {
 	case kind == structure.FieldStart:
@@ -367,7 +366,7 @@ func (b *bodyReader) run(r *ooxml.Node, t tracking) {
 		case "fldChar":
 			item = b.fieldPart(n, t)
 		case "instrText", "delInstrText":
-			item[structure.ItemType], item[structure.ItemText], item[keyOpens] = structure.FieldCode, n.Text(), "true"
+			item[structure.ItemType], item[structure.ItemText], item[structure.ItemOpens] = structure.FieldCode, n.Text(), "true"
 		case "footnoteReference", "endnoteReference":
 			item = b.note(n, t)
 		case "commentReference":

@@ -20,7 +20,6 @@ const (
 	keyClose   = "close"   // a container's or a wrapper's end tags
 	keyRun     = "run"     // "true" for an item that lies in a run
 	keyRunXML  = "run_xml" // that run's properties
-	keyOpens   = "opens"   // "true" for an item that belongs with the words after it
 	keyComment = "comment" // the ID of the comment that an item anchors
 	keyNote    = "note"    // a note's ID, if it has a keyAuthor
 	keyAuthor  = "author"  // who inserted a note, whose tracked changes within it are decided with its reference

@@ -1,0 +1,242 @@
+package structure
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Items follow their words, as copies, in three cases: an edit moves a whole clause, it puts back one that was deleted,
+// or it splits or repeats a clause and so writes the words of a link, a control, a field or a bookmark again.
+
+// mostCarried bounds the lines of one edit whose items are looked at, and mostCopied the items that it retires.
+const mostCarried, mostCopied = 2000, 10_000
+
+// A carrier finds the items that follow an edit's words.
+type carrier struct {
+	*keeper
+	old, new       map[string][]wholeLine // by their words
+	spare, retired int
+}
+
+// A wholeLine is all of a paragraph's words, as one patch deletes or writes them.
+type wholeLine struct {
+	line
+	patch *succession
+	index int
+}
+
+// carryItems overrides what handOnItems has done with the same items.
+func (k *keeper) carryItems(patches []text.Patch) {
+	if !hasPins(k.text, 0, 0, kindPack) {
+		return
+	}
+	c := carrier{keeper: k, old: map[string][]wholeLine{}, new: map[string][]wholeLine{}, spare: mostCarried}
+	var all []*succession
+	for p, at := range joined(patches) {
+		if s := c.read(p, at); s != nil {
+			all = append(all, s)
+		}
+	}
+	for _, s := range all {
+		for i := range s.old {
+			c.carryFrom(s, i)
+		}
+		c.putBack(s)
+	}
+}
+
+// read returns nil for a patch within one paragraph, unless it fills an empty one.
+func (c *carrier) read(p text.Patch, at int) *succession {
+	ends := strings.Count(p.Insert, "\n") + strings.Count(c.text.Text(p.At, p.At+p.Delete), "\n")
+	if ends >= c.spare || ends == 0 && (p.Delete > 0 || !endsLine(c.text, p.At-1) || !endsLine(c.text, p.At)) {
+		return nil
+	}
+	c.spare -= ends + 1
+	s, _ := successionOf(c.text, p, at)
+	index := func(byWords map[string][]wholeLine, lines []line) {
+		for i, l := range lines {
+			if s.isWhole(lines, i) {
+				byWords[l.words] = append(byWords[l.words], wholeLine{l, &s, i})
+			}
+		}
+	}
+	index(c.old, s.old)
+	index(c.new, s.new)
+	return &s
+}
+
+// endsLine is also true before the text's start, and at its end.
+func endsLine(t Text, at int) bool { return at < 0 || at == t.Len() || t.Text(at, at+1) == "\n" }
+
+// carryFrom is for an old line.
+func (c *carrier) carryFrom(s *succession, i int) {
+	l, isWhole := s.old[i], s.isWhole(s.old, i)
+	twins := c.new[l.words]
+	hasTwin := isWhole && len(twins) == 1 && len(c.old[l.words]) == 1
+	switch {
+	case hasTwin && (twins[0].patch != s || twins[0].index != s.successors[i]):
+		c.move(cargoOf(portable(c.itemsOf(l)), l.from), twins[0].from, true)
+	case isWhole && s.successors[i] == none:
+		items := portable(c.itemsOf(l))
+		if s.heirs[i] != none && len(s.new) > 1 { // That line has the others.
+			items = slices.DeleteFunc(items, func(it Item) bool { return it.Type() != Bookmark && it.Type() != Markup })
+		}
+		c.retire(memento{Fingerprint(l.words), cargoOf(items, l.from)}, s.new[0].from)
+	case s.successors[i] != none && l.words != "":
+		c.followWords(s, i)
+	}
+}
+
+func (c *carrier) itemsOf(l line) []Item { return c.opened().itemsWithin(l.from, l.to) }
+
+func (c *carrier) retire(m memento, at int) (isDone bool) {
+	if !m.canBeCopied() || c.retired+len(m.cargo) > mostCopied {
+		return false
+	}
+	c.pins, c.retired = append(c.pins, m.pin(at)), c.retired+len(m.cargo)
+	return true
+}
+
+func (c *carrier) move(items cargo, to int, atStart bool) {
+	if c.retire(memento{cargo: items}, to) {
+		c.pins = items.appendCopies(c.pins, to, atStart)
+	}
+}
+
+// shortestDistinct is the bytes of the shortest clause that is taken for a deleted one when it is written nearby, and not in its very place.
+const shortestDistinct = 30
+
+// putBack looks at the lines that a patch adds.
+func (c *carrier) putBack(s *succession) {
+	mementos := sync.OnceValue(func() map[string][]text.PlacedPin { return c.mementosAround(s) })
+	for j, l := range s.new {
+		if s.isWhole(s.new, j) && len(c.old[l.words]) == 0 {
+			c.revive(s, l, mementos()[Fingerprint(l.words)])
+		}
+	}
+}
+
+// revive gives a new line the items of the first of some mementos that is near enough.
+func (c *carrier) revive(s *succession, l line, mementos []text.PlacedPin) {
+	reach := 1
+	if len(l.words) >= shortestDistinct {
+		reach = lookBack
+	}
+	for _, pin := range mementos {
+		unpin := text.Unpin{ID: pin.ID, At: pin.At}
+		if pin.At < s.old[0].from-reach || pin.At > s.old[len(s.old)-1].to+reach || slices.Contains(c.unpins, unpin) {
+			continue
+		}
+		items := decodeMemento(pin).cargo
+		for i := range items {
+			items[i].Props = c.opened().defs.get(items[i].def)
+		}
+		if items[len(items)-1].At <= l.to-l.from && c.retire(memento{cargo: items}, l.from) {
+			c.pins, c.unpins = items.appendCopies(c.pins, l.from, true), append(c.unpins, unpin)
+		}
+		return
+	}
+}
+
+// mementosAround gives those near a patch, by their fingerprints.
+func (c *carrier) mementosAround(s *succession) map[string][]text.PlacedPin {
+	byPrint := map[string][]text.PlacedPin{}
+	for pin := range c.text.Pins(max(0, s.old[0].from-lookBack), min(s.old[len(s.old)-1].to+lookBack, c.text.Len()), text.KindsOf(kindCut)) {
+		if isMemento(pin) {
+			print := decodeMemento(pin).print
+			byPrint[print] = append(byPrint[print], pin)
+		}
+	}
+	return byPrint
+}
+
+// mostFollowed bounds the stretches of one line whose words are looked for, and the places that are compared for each.
+const mostFollowed = 100
+
+// followWords keeps the two ends of a link or the like together, if an old line has become several, or is written again as it was.
+// They go to the same words if those are written again. Otherwise they are left with none, as by any other rewording.
+func (c *carrier) followWords(s *succession, i int) {
+	pieces, l := s.piecesOf(i), s.old[i]
+	if len(pieces) < 2 && pieces[0].words != l.words {
+		return
+	}
+	items := portable(c.itemsOf(l))
+	namesClause := func(pair span) bool {
+		return items[pair.first].Type() == Bookmark && s.isAtStart(items[pair.first].At, i)
+	}
+	stretches := spans(slices.DeleteFunc(pairsOf(items), namesClause)).merged()
+	if len(stretches) == 0 {
+		return
+	}
+	var parts []string
+	for _, piece := range pieces {
+		parts = append(parts, piece.words)
+	}
+	old, written := []rune(l.words), strings.Join(parts, " ") // A split often takes the place of a space.
+	beginsParagraph := func(at int) bool {
+		return slices.ContainsFunc(pieces, func(piece line) bool { return piece.from == at }) && (at > s.new[0].from || s.atStart)
+	}
+	for _, in := range stretches[:min(len(stretches), mostFollowed)] {
+		from, to := items[in.first].At-l.from, items[in.last].At-l.from
+		if from == to {
+			continue
+		}
+		moved := cargoOf(items[in.first:in.last+1], l.from+from)
+		if at, found := findAmong(written, string(old[:from]), string(old[from:to]), string(old[to:])); found {
+			at += pieces[0].from
+			for k, it := range moved {
+				if it.At > 0 && !it.isSoft && beginsParagraph(at+it.At) {
+					moved[k].At-- // It stays with the words before it.
+				}
+			}
+			c.move(moved, at, beginsParagraph(at))
+			continue
+		}
+		heir := s.new[s.heirOf(i, string(old[max(0, to-longestCompared):to]))]
+		start := heir.to
+		if i == 0 && from == 0 { // Words that replace its first ones are its own.
+			heir, start = s.new[0], s.new[0].from
+		}
+		for k, it := range moved {
+			moved[k].At = min(it.At, 1) * (heir.to - start)
+			moved[k].isSoft = it.isSoft && it.At == 0 && start < heir.to
+		}
+		c.move(moved, start, beginsParagraph(start))
+	}
+}
+
+// findAmong gives the offset at which a text has some words, where the most of what was before and after them is too.
+func findAmong(written, before, words, after string) (at int, found bool) {
+	best, most := 0, -1
+	for from, tries := 0, 0; tries < mostFollowed; tries++ {
+		i := strings.Index(written[from:], words)
+		if i < 0 {
+			break
+		}
+		i += from
+		from = i + 1
+		rest, shared := written[i+len(words):], 0
+		for shared < min(len(rest), len(after), longestCompared) && rest[shared] == after[shared] {
+			shared++
+		}
+		for n := 1; n <= min(i, len(before), longestCompared) && written[i-n] == before[len(before)-n]; n++ {
+			shared++
+		}
+		isPartOfWord := joinsWord(written[:i], words) && !joinsWord(before, words) || joinsWord(words, rest) && !joinsWord(words, after)
+		if shared > most && !isPartOfWord {
+			best, most = i, shared
+		}
+	}
+	return utf8.RuneCountInString(written[:best]), most >= 0
+}
+
+// joinsWord reports whether one text ends, and another begins, with a letter or a digit.
+func joinsWord(a, b string) bool {
+	last, _ := utf8.DecodeLastRuneInString(a)
+	first, _ := utf8.DecodeRuneInString(b)
+	return token.MatchString(string(last)) && token.MatchString(string(first))
+}

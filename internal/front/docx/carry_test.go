@@ -1,0 +1,165 @@
+package docx
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func linked(words string) string {
+	return `<w:hyperlink w:anchor="terms">` + plain(words) + "</w:hyperlink>"
+}
+
+// withItems is the text with a sign at each note, each bookmark's start, and each end of a link, a control or a field.
+func (o opened) withItems() (marked string) {
+	signs := map[string]string{
+		structure.Footnote: "^", structure.Bookmark: "#", structure.Link: "[", structure.Control: "[", structure.WrapperEnd: "]",
+		structure.FieldResult: "{", structure.FieldEnd: "}",
+	}
+	whole, at := []rune(o.Text(0)), 0
+	for _, it := range o.Open(0).Items(0, len(whole)) {
+		marked, at = marked+string(whole[at:it.At])+signs[it.Type()], it.At
+	}
+	return marked + string(whole[at:])
+}
+
+func (o opened) wantItems(what, wanted string) {
+	o.Helper()
+	o.want(what, o.withItems(), wanted)
+	o.want(what+", exported", open(o.TB, o.export(false)).withItems(), wanted)
+}
+
+func TestAClauseThatIsPutBackHasItsBookmarkAndItsNote(t *testing.T) {
+	for _, old := range []string{"\nFees.", "Fees.\n"} {
+		o := openClauses(t, field(`REF _Ref1 \r \h`, plain("2")), plain("Goods."), bookmarked(1, noted("Fees.", 1)), plain("End."))
+		for range 3 {
+			from, to := o.find(old)
+			o.Patch(0, from, to-from, "")
+			o.wantItems("while it is deleted", "{2}\nGoods.\nEnd.\n")
+			o.Age(0, 0)
+			o.Patch(0, from, 0, old)
+			o.want("the clause named", o.named(), []string{"Fees."})
+			o.wantItems("once it is back", "{2}\nGoods.\n#Fees.^\nEnd.\n")
+		}
+		o.replace("End.", "Fees.\nEnd.")
+		o.wantItems("beside a second one", "{2}\nGoods.\n#Fees.^\nFees.\nEnd.\n")
+	}
+}
+
+func TestCommonWordsElsewhereDoNotBringBackADeletedNote(t *testing.T) {
+	o := open(t, bodyFile(para(noted("Not used.", 1))+para(plain("Goods."))+para(plain("End."))))
+	o.replace("Not used.\n", "")
+	o.replace("End.", "Not used.\nEnd.")
+	o.wantInExport(true, map[string]bool{"Net of tax": false})
+}
+
+func TestAMovedClauseKeepsItsNote(t *testing.T) {
+	file := bodyFile(para(noted("One.", 2)) + para(plain("Two.")) + para(noted("Three.", 1)) + para(plain("End.")))
+	for moved, wanted := range map[string]string{"Three.\nOne.\nTwo.\n": "Three.^\nOne.^\nTwo.\nEnd.\n", "Three.\nTwo.\nOne.\n": "Three.^\nTwo.\nOne.^\nEnd.\n"} {
+		o := open(t, file)
+		o.replace("One.\nTwo.\nThree.\n", moved)
+		o.wantItems("the notes", wanted)
+		note := o.paragraph("Three").Objects[0]
+		o.want("the first note", note.Label+" "+note.Text, "1 Net of tax.")
+	}
+}
+
+func TestAClauseThatTwoSitesMoveHasOneNote(t *testing.T) {
+	o := open(t, bodyFile(para(plain("One."))+para(plain("Two."))+para(bookmarked(1, linked("Three")+noted(".", 1)))+para(plain("End."))))
+	for site, at := range []int{0, len("One.\n")} {
+		o.Apply(mesh.Site(site), structure.Edit{Patches: []text.Patch{{At: at, Insert: "Three.\n"}, {At: len("One.\nTwo.\n"), Delete: len("Three.\n")}}})
+	}
+	o.Sync()
+	o.wantItems("the items", "Three.\nOne.\n#[Three].^\nTwo.\nEnd.\n")
+}
+
+func TestASplitLeavesALinkOnItsOwnWords(t *testing.T) {
+	const first, second = "The Seller delivers.", " Risk passes under clause 1"
+	for _, c := range []struct{ old, new, wanted string }{
+		{second, "\nRisk passes under clause 1", first + "\nRisk passes under clause [1]"},
+		{second, "\nRisk passes in 10 days, under clause 1\nTax.", first + "\nRisk passes in 10 days, under clause [1]\nTax."},
+		{second, "\nRisk passes under clause 2", first + "[]\nRisk passes under clause 2"},
+		{"1", "2\nTax.", first + " Risk passes under clause [2]\nTax."},
+		{first + second, "1 day.\n" + first + second, "1 day.\n" + first + " Risk passes under clause [1]"},
+	} {
+		o := open(t, bodyFile(para(plain(first+" Risk passes under clause "), linked("1"))+para(plain("End."))))
+		o.replace(c.old, c.new)
+		o.wantItems(fmt.Sprintf("after %q", c.new), c.wanted+"\nEnd.\n")
+	}
+}
+
+func TestALinkThatEndsWithASpaceStaysBeforeASplitThere(t *testing.T) {
+	for written, wanted := range map[string]string{"See terms\nhere.": "See [terms]\nhere.\n", "See\nterms": "See\nterms\n"} {
+		o := open(t, bodyFile(para(plain("See "), linked("terms "), plain("here."))))
+		o.replace("See terms here.", written)
+		o.want("the link", strings.ReplaceAll(o.withItems(), "[]", ""), wanted)
+	}
+}
+
+// The model is the clauses with their signs.
+func TestItemsFollowTheirClausesThroughRandomMovesAndSplits(t *testing.T) {
+	bare := strings.NewReplacer("#", "", "^", "", "[", "", "]", "", "{", "", "}", "")
+	textOf := func(clauses ...string) string {
+		return bare.Replace(strings.Join(append(slices.Clone(clauses), ""), "\n"))
+	}
+	var body string
+	for i := range 5 {
+		content := []string{linked(fmt.Sprint("l", i)), field("DATE", plain(fmt.Sprint("f", i)))}[i%2]
+		body += para(bookmarked(i, plain(fmt.Sprintf("a%d b%d c%d ", i, i, i))+content+noted(fmt.Sprintf(" d%d", i), 1)))
+	}
+	file := bodyFile(para(plain("Top")) + body + para(plain("End")))
+	for seed := range uint64(50) {
+		o, r := open(t, file), rand.New(rand.NewPCG(seed, 21))
+		model, story := strings.Split(strings.TrimSuffix(o.withItems(), "\n"), "\n"), ""
+		for step := range 8 {
+			i, shift := 1+r.IntN(len(model)-2), r.IntN(2) // A shifted patch has the \n before the clause.
+			offsetOf := func(i int) int { return len(textOf(model[:i]...)) }
+			clause, at := model[i], offsetOf(i)
+			words := ("\n" + textOf(clause))[1-shift:][:len(textOf(clause))]
+			switch op := r.IntN(6); op {
+			case 0:
+				o.Patch(0, at-shift, len(words), "")
+				o.want(fmt.Sprint("seed ", seed, story, " deleted"), o.withItems(), strings.Join(slices.Concat(model[:i], model[i+1:]), "\n")+"\n")
+				o.Patch(0, at-shift, 0, words)
+			case 1:
+				j := 1 + r.IntN(len(model)-1)
+				if j == i || j == i+1 {
+					continue
+				}
+				patches := []text.Patch{{At: at - shift, Delete: len(words)}, {At: offsetOf(j) - shift, Insert: words}}
+				slices.SortFunc(patches, func(a, b text.Patch) int { return a.At - b.At })
+				o.Apply(0, structure.Edit{Patches: patches})
+				model[i] = ""
+				model = slices.DeleteFunc(slices.Insert(model, j, clause), func(clause string) bool { return clause == "" })
+			case 2, 3:
+				i = min(i, len(model)-3)
+				at, some := offsetOf(i), model[i:min(i+2+r.IntN(3), len(model)-1)]
+				old := textOf(some...)
+				r.Shuffle(len(some), func(a, b int) { some[a], some[b] = some[b], some[a] })
+				o.Patch(0, at, len(old)-shift, textOf(some...)[:len(old)-shift])
+			case 4:
+				if before, after, found := strings.Cut(clause, " c"); found {
+					o.replace(bare.Replace(" c"+after), bare.Replace("\nc"+after))
+					model = slices.Replace(model, i, i+1, before, "c"+after)
+				}
+			case 5:
+				old := strings.Fields(bare.Replace(clause))[0]
+				o.Patch(0, at, len(old), fmt.Sprint("n", step))
+				model[i] = strings.Replace(clause, old, fmt.Sprint("n", step), 1)
+			}
+			if story += fmt.Sprintf("\n%q", model); r.IntN(5) == 0 {
+				o.Age(0, 0)
+			}
+			if o.want(fmt.Sprint("seed ", seed, story), o.withItems(), strings.Join(model, "\n")+"\n"); t.Failed() {
+				return
+			}
+		}
+		o.wantItems(fmt.Sprint("seed ", seed), strings.Join(model, "\n")+"\n")
+	}
+}
