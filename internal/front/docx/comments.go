@@ -109,6 +109,7 @@ type remark struct {
 	// paragraph is the ID of its last paragraph.
 	paragraph  string
 	reanchored bool // it is anchored by its range, and not by the items that the file had
+	lostAnchor bool // only one end of its range is left among those
 }
 
 func (r *remark) isNew() bool { return r.Extra == "" }

@@ -276,7 +276,7 @@ func (c *composer) withComments(events []event, remarks []*remark) []event {
 		ownTo, hasEnd := anchors[commentEnd][r.id]
 		_, hasReference := anchors[commentReference][r.id]
 		isShort := hasStart && hasEnd && from < to && (ownFrom > from || ownTo < to)
-		if !r.isNew() && (hasReference && !isShort || strings.HasPrefix(r.Extra, elsewhere)) {
+		if !r.isNew() && !r.lostAnchor && (hasReference && !isShort || strings.HasPrefix(r.Extra, elsewhere)) {
 			continue
 		}
 		start := event{at: from, rank: rankCommentStart, item: r.anchorItem(commentStart)}

@@ -77,9 +77,12 @@ type exporter struct {
 	scrubber *scrubber // only if it is clean
 	prefix   string    // of the main part's root
 	decided  bool      // the file had tracked changes, and none is still pending
-	lines    []line
-	remarks  []*remark
-	orphans  []orphan // that have yet to be written
+
+	alterations []*alteration
+	lines       []line
+	remarks     []*remark
+	orphans     []orphan        // that have yet to be written
+	omitted     map[marker]bool // from what lies outside the paragraphs
 
 	runXML     map[structure.Def]string
 	written    map[uint64]bool // containers, by ID
@@ -112,13 +115,18 @@ func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
 	}
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
 	alterations, rivals := alterationsOf(doc.Suggestions)
-	e.remarks = listRemarks(slices.Concat(doc.Comments, rivals))
-	e.lines = compose(e.doc, alterations, e.remarks)
+	e.alterations, e.remarks = alterations, listRemarks(slices.Concat(doc.Comments, rivals))
+	e.layOut()
+	return e
+}
+
+// layOut works out the paragraphs to write.
+func (e *exporter) layOut() {
+	e.lines, e.orphans = compose(e.doc, slices.Clone(e.alterations), e.remarks), nil
 	for i := range e.lines {
 		e.lines[i].section = e.sourceOf(&e.lines[i]).section
 	}
 	e.adopt()
-	return e
 }
 
 // Edits can make a file that is far larger than the one they started from. These bound the memory and the time that it takes.
@@ -150,6 +158,9 @@ func (e *exporter) hashSources() {
 
 func (e *exporter) write(ctx context.Context, w io.Writer) error {
 	e.ctx = ctx
+	if err := e.completeRanges(); err != nil {
+		return err
+	}
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
 		abstract, _ := n.Int("abstractNumId")
 		concrete, _ := n.Int("numId")
@@ -201,10 +212,11 @@ func (e *exporter) writeBody(w *bufio.Writer) error {
 	return e.err
 }
 
-// hasWordsToShow is false of a line that a full export copies from the file.
+// hasWordsToShow is false of a line that a full export copies from the file, unless it has a tracked insertion, which a reviewer must see.
 func (e *exporter) hasWordsToShow(i int) bool {
 	l := &e.lines[i]
-	return slices.ContainsFunc(l.pieces, func(p piece) bool { return p.text != "" }) && (e.clean || !e.render(l))
+	hasWords := slices.ContainsFunc(l.pieces, func(p piece) bool { return p.text != "" })
+	return hasWords && (e.clean || slices.ContainsFunc(l.pieces, func(p piece) bool { return p.inserted != nil }) || !e.render(l))
 }
 
 // writePrologue returns the end tags that a clean export owes.
@@ -230,7 +242,7 @@ func (e *exporter) writePrologue() (end string) {
 }
 
 // writeKept writes whole elements that lie outside the paragraphs.
-func (e *exporter) writeKept(xml string) { e.writeSifted(xml, (*sieve).between) }
+func (e *exporter) writeKept(xml string) { e.writeSifted(e.withoutOmitted(xml), (*sieve).between) }
 
 func (e *exporter) writeSifted(xml string, visit func(*sieve)) {
 	if e.clean {

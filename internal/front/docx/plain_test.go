@@ -235,4 +235,5 @@ func TestACellThatIsGivenWordsIsNoLongerCovered(t *testing.T) {
 	o.replace("excluding VAT", "")
 	wantCovered(o, true, true)
 	wantCovered(open(t, file(plain("as it came"))), true, false)
+	wantCovered(open(t, file(ins(1, plain("excluding VAT")))), false, true)
 }

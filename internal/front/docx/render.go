@@ -146,9 +146,22 @@ func (e *exporter) lineProperties(l *line) string {
 
 // tagsOf returns a container's start tag, what comes before its blocks, and its end tag.
 func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
-	props := e.doc.Definition(b.Def)
 	isCopy := b.IsNew() || e.written[b.ID] // A concurrent edit may have cut a container in two.
 	e.written[b.ID] = true
+	tag, before, end = e.shapedTagsOf(b, table, isCopy)
+	if own := e.doc.Definition(b.Def)[keyXML]; before != own || isCopy {
+		all := func(marker) bool { return true }
+		before, _ = cutMarkers(before, all)
+		if _, markers := cutMarkers(own, all); !isCopy {
+			before += markers
+		}
+	}
+	return tag, before, end
+}
+
+// shapedTagsOf may lose or repeat the markers that came before the container's blocks.
+func (e *exporter) shapedTagsOf(b, table *structure.Block, isCopy bool) (tag, before, end string) {
+	props := e.doc.Definition(b.Def)
 	if b.Kind == structure.BlockWrapper || !isCopy && !table.Reshaped && !b.Unmerged && (b.Kind != structure.Cell || b.Span == props.Number(keySpan)) {
 		head := props[keyXML]
 		if isCopy || props[keyTracked] != "" && !e.isPending(b) {
