@@ -152,4 +152,4 @@ Most needed no fault at all. The earlier checks had missed them because they mak
 ### After the last fix
 
 The first tester's whole check ran again on 73c163b, with seeds 930101 to 930115: `verify`, `verify reviews`, `verify calls` and the black-box checker, each with single nodes and with groups, and the tester's own. Every promise that they check held.
-The run that restores a zip (seed 930102) was stopped by the script's limit, and held when it was run again alone. It noted 14 answers that came late, those printed being 503s after 5.3 to 5.8 s. They were not traced.
+The run that restores a zip (seed 930102) was stopped by the script's limit, and held when it was run again alone. It noted 14 answers that came late, those printed being 503s after 5.3 to 5.8 s. They were [traced later](bugs/slow-open.md).

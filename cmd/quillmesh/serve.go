@@ -28,6 +28,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
+// slowStart is the time within which a node should be ready.
+const slowStart = 3 * time.Second
+
 // finishWithin is how long requests in flight may hold up a clean stop.
 const finishWithin = time.Second
 
@@ -92,22 +95,29 @@ var errFoundDamage = errors.New("found damage while running")
 
 // serve runs a node until ctx ends or the node fails. Without keys it is insecure.
 func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api.Options) error {
-	listener, err := net.Listen("tcp", config.Self.Listen)
+	address, err := freeAddress(config.Self.Listen)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
-	config.Self.URL = cmp.Or(config.Self.URL, urlOf(listener.Addr().(*net.TCPAddr), keys != nil))
+	config.Self.URL = cmp.Or(config.Self.URL, urlOf(address, keys != nil))
 	var clients *tls.Config
 	if keys != nil {
 		config.TLS, clients, options.Verifier = keys.Peers, keys.Clients, keys.Verifier
 	} else {
 		slog.Warn("insecure: anyone who can reach this node's ports may do anything")
 	}
+	started := answerIfStartIsSlow(address, clients)
 	n, err := node.Start(config)
+	started()
 	if err != nil {
 		return err
 	}
+	// Not before now: a request would wait unanswered for the disk to open, and then take its usual time as well.
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return errors.Join(err, closeNode(n))
+	}
+	defer listener.Close()
 	prometheus.MustRegister(n.Metrics())
 	defer prometheus.Unregister(n.Metrics())
 	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "memory", config.Memory.String(), "build", config.Build)
@@ -130,6 +140,33 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api
 		return fmt.Errorf("%w: %w", errFoundDamage, err)
 	}
 	return err
+}
+
+// freeAddress lets a node whose client port is taken fail before it has joined the others.
+func freeAddress(listen string) (*net.TCPAddr, error) {
+	listener, err := net.Listen("tcp", listen)
+	if err != nil {
+		return nil, err
+	}
+	return listener.Addr().(*net.TCPAddr), listener.Close()
+}
+
+// answerIfStartIsSlow shows that the process lives while its disk is converted or salvaged, or hangs. Started frees the port again.
+func answerIfStartIsSlow(address *net.TCPAddr, clients *tls.Config) (started func()) {
+	server, ended := api.StartingServer(), make(chan struct{})
+	slow := time.AfterFunc(slowStart, func() {
+		defer close(ended)
+		if listener, err := net.ListenTCP("tcp", address); err == nil {
+			defer listener.Close()
+			serveOn(server, listener, clients)
+		}
+	})
+	return func() {
+		server.Close()
+		if !slow.Stop() {
+			<-ended
+		}
+	}
 }
 
 // signOnFor returns nil unless the cluster is secure and has single sign-on.

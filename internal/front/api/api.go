@@ -112,6 +112,8 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+const maxHeaderBytes = 32 << 10
+
 // Server has an express lane for edits, and the limits that keep slow clients from holding a node's memory.
 func Server(handler http.Handler) *express.Server {
 	plain := &http.Server{
@@ -119,7 +121,7 @@ func Server(handler http.Handler) *express.Server {
 		ReadHeaderTimeout: 30 * time.Second, // also how long a client may keep a spare connection unused
 		WriteTimeout:      time.Minute,      // streams extend it as they go
 		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    32 << 10,
+		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(newSparingLog(), "", 0),
 	}
 	if s, ok := handler.(*server); ok && s.Verifier != nil {
