@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/feed"
@@ -31,6 +33,8 @@ type Read struct {
 	At       string // the exact version wanted
 	Fresh    bool   // include every edit acknowledged anywhere before now
 	Passages bool   // also say who wrote what
+
+	MarkNames bool // in those passages: see review.FromFile
 }
 
 // Range is the code points in [From, To), clamped to the text.
@@ -77,25 +81,28 @@ func (n *Node) readHere(ctx context.Context, read Read) (Text, error) {
 		t, err := n.texts.whole(ctx, n, read.Doc, a)
 		return t, inTime(err)
 	}
-	t, err := n.render(ctx, a, from, to, read.Passages)
+	t, err := n.render(ctx, a, from, to, read)
 	return t, inTime(err)
 }
 
 // render turns a view into text, on the caller's goroutine.
-func (n *Node) render(ctx context.Context, a loop.Answer, from, to int, passages bool) (Text, error) {
+func (n *Node) render(ctx context.Context, a loop.Answer, from, to int, read Read) (Text, error) {
 	view := a.Reading
 	t := Text{Length: view.Text.Len(view.At), Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}
 	if from == to {
 		return t, nil
 	}
 	mostBytes := textBytes(view.Text, to-from)
-	if passages {
+	if read.Passages {
 		mostBytes += view.Text.Weight() / 2 // A passage is about as large as a segment.
 	}
 	err := n.rendering(ctx, to-from, mostBytes, func() []memory.Piece {
 		t.Text = view.Text.Text(view.At, from, to)
-		if passages {
+		if read.Passages {
 			t.Passages = view.Text.Passages(view.At, from, to)
+		}
+		if read.Passages && read.MarkNames {
+			t.Passages = structure.MarkAccepted(view.Text, view.At, t.Passages, review.FromFile)
 		}
 		return t.pieces()
 	})

@@ -37,7 +37,7 @@ func renewed(old Text, read Read, again func(Read) (Text, error), changesTo func
 			t.Text, err = patched(old.Text, c.patches)
 		}
 	} else {
-		t, err = again(Read{Doc: read.Doc, Range: read.Range, After: old.Version, Passages: read.Passages})
+		t, err = again(Read{Doc: read.Doc, Range: read.Range, After: old.Version, Passages: read.Passages, MarkNames: read.MarkNames})
 	}
 	if err != nil || t.asOf.Before(old.asOf) {
 		return old
@@ -66,7 +66,7 @@ func (n *Node) changesHere(ctx context.Context, q newest) (changes, error) {
 		return changes{}, err
 	}
 	defer a.Reading.Text.Release()
-	to, err := n.render(ctx, a, 0, 0, false)
+	to, err := n.render(ctx, a, 0, 0, Read{})
 	return changes{a.Reading.Text.Diff(a.Reading.Since, a.Reading.At), to}, err
 }
 

@@ -184,7 +184,7 @@ func (ts *texts) whole(ctx context.Context, n *Node, doc string, a loop.Answer) 
 	}
 	if !r.includes(a.Reading) {
 		r.text = Text{} // There may be no room for both.
-		if t, err = n.render(ctx, a, 0, a.Reading.Text.Len(a.Reading.At), false); err != nil {
+		if t, err = n.render(ctx, a, 0, a.Reading.Text.Len(a.Reading.At), Read{}); err != nil {
 			return Text{}, err
 		}
 		r.timeline, r.vector, r.text = a.Reading.Timeline, a.Reading.At, t

@@ -31,5 +31,15 @@ The reproduction fails on the old code and passes on the new. But an imported su
 Their names are in pins that never change, and have no mark. With security on it is now added when a suggestion or a comment is listed, also for the filter by author (`review/from_file.go`).
 A person's request says that the decision is to add it, so the accepted words and their entry have it at every site. Tests: `TestTheAuthorOfAnOldImportIsMarkedWhenListedOrAccepted` (docx). A request has one more flag.
 
-**Still open** for what was accepted before the upgrade (`TestBugWordsOfAnOldImportThatWereAcceptedBeforeTheUpgradeHaveNoMark`). The text keeps only a name for each character, and joins the file's "alice" with the colleague's words beside it, so its passages cannot be told apart.
-The history's entry still has its ID, which begins with `word-change:`. That of a rejected change has the name as it was imported.
+## What was accepted before the upgrade
+
+The text keeps only a name for each character, and joins the file's "alice" with the colleague's words beside it. But each accepted insertion left a layer of formatting, with pins that stay with its first and last characters.
+With security on, a read of passages takes the name from one of those characters, and marks that name's words between the two pins (`structure/accepted.go`). The history marks every entry whose ID begins with `word-change:`.
+Tests: `TestWordsOfAnOldImportThatWereAcceptedBeforeTheUpgradeHaveTheMark` (docx), `TestAnOldImportsNamesAreMarkedInTheHistoryAndThePassages` (api).
+
+It costs a pass over the layers' pins for each read of an imported document's passages. What the colleague of the same name typed within such an insertion gets the mark too.
+The history's filter by author, and a revert, still find those entries under the name without the mark.
+
+**Still open** if neither character is left to give the name (`TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone`), or if the layer was removed by clearing its formatting.
+The text cannot tell then. The file's "alice" wrote "not " and both ends were deleted; or the file's "carol" did, the colleague alice retyped "ot", and both ends were deleted. Both leave the same pins and the same names, and only the first must be marked.
+Marking every name between the pins would call a colleague's correction the file's. The history could tell the two apart until it expires, by a search for each such insertion at each read; that has not been built.

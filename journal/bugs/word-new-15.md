@@ -15,7 +15,7 @@ Such a deletion now leaves the pin that a deleted cell does. The parts of one ro
 
 ## Tests
 
-`TestARestorePutsAParagraphBackIntoItsOwnCell` and `TestARestoreBringsBackARowAndAColumnThatCross`, in `docx`.
+`TestARestorePutsAParagraphBackIntoItsOwnCell` and `TestARestoreBringsBackARowAndAColumnThatCross`, in `docx`. An independent check took `wholeRows` out, and the second failed for each crossing in the middle column.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The costs now follow what the structure shows: which lines were typed, and where
 
 ## Tests
 
-`TestARestoreMovesNoWordsFromCellToCell`, in `docx`.
+`TestARestoreMovesNoWordsFromCellToCell`, in `docx`. An independent check took the fix out, and 7 of its 10 cases failed.
 
 ## Cost
 

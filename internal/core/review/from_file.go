@@ -18,6 +18,14 @@ func marked(author text.Author, extra string) text.Author {
 	return author
 }
 
+// MarkedName is for an entry of the history. It adds FromFile if that is a file's tracked change, and lacks it.
+func MarkedName(id, author string) string {
+	if strings.HasPrefix(id, ImportedChangePrefix) && !strings.HasSuffix(author, FromFile) {
+		return author + FromFile
+	}
+	return author
+}
+
 // MarkAuthor adds FromFile if it is missing. A request that is then made of the suggestion has the decision do so too.
 func (s *Suggestion) MarkAuthor() {
 	if author := marked(s.Author, s.Extra); author != s.Author {

@@ -111,7 +111,7 @@ func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
 			return err
 		}
 	}
-	text, err := b.readPart(ctx, b.call, node.Read{Doc: doc, Passages: true})
+	text, err := b.readPart(ctx, b.call, node.Read{Doc: doc, Passages: true, MarkNames: b.call.who.credential != nil})
 	if err != nil {
 		return err
 	}

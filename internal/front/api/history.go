@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -51,9 +52,19 @@ func (s *server) history(c *call) error {
 	if err != nil {
 		return err
 	}
+	if c.who.credential != nil {
+		markFilesNames(found.Entries)
+	}
 	page := pageOf(node.ReviewListing{}, found.ReviewPage, 0)
 	page.Next = found.Next
 	return c.replyWithPage(historyAnswer{page, found.Entries})
+}
+
+// markFilesNames is for tracked changes that were decided without the mark: see review.FromFile.
+func markFilesNames(entries []node.HistoryEntry) {
+	for i, e := range entries {
+		entries[i].Author = review.MarkedName(e.ID, e.Author)
+	}
 }
 
 type pastTextAnswer struct {

@@ -121,7 +121,7 @@ func (s *server) passages(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	read.Passages = true
+	read.Passages, read.MarkNames = true, c.who.credential != nil
 	text, err := s.node.Read(c.r.Context(), read)
 	if err == nil {
 		err = c.chargeAnswer(len(text.Passages) * passageBytes)

@@ -144,14 +144,65 @@ func TestTheAuthorOfAnOldImportIsMarkedWhenListedOrAccepted(t *testing.T) {
 	o.want("the decision", fmt.Sprint(decision.Verdict, " ", decision.Author.Name), "accepted alice"+fromFile)
 }
 
-func TestBugWordsOfAnOldImportThatWereAcceptedBeforeTheUpgradeHaveNoMark(t *testing.T) {
-	known.Bug(t, "known-8", `the author: got "alice"`)
-	o := openOldImport(t)
+// acceptInFormat8 does so for the "not " of an old import.
+func (o opened) acceptInFormat8() {
 	d := o.Docs[0]
 	o.Apply(0, structure.Edit{Pins: o.suggestion("word-change:4").RequestPins(review.Accepted, text.Author{Name: "partner"})})
 	accepted := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true }).Edit
-	accepted.Seen, accepted.OfFormat8 = d.Version(), true
+	accepted.Seen, accepted.Key, accepted.OfFormat8 = d.Version(), 8, true
 	d.Apply(&accepted)
-	from, to := o.find("not ")
-	o.want("the author", d.Freeze().Passages(d.Version(), from, to)[0].Author.Name, "alice"+fromFile)
+}
+
+// replaceAs also settles the text, which then has only a name for each character.
+func (o opened) replaceAs(author, old, new string, shift int) {
+	d := o.Docs[0]
+	from, to := o.find(old)
+	patches := []text.Patch{{At: from + shift, Delete: max(0, to-from-shift), Insert: new}}
+	d.Apply(&text.Edit{Base: d.Version(), Seen: d.Version(), Key: 9 + uint64(d.Version()[0]), Author: text.Author{Name: author}, Patches: patches})
+	for d.Settle(d.Version()); d.Tidy(); {
+	}
+}
+
+// signed gives the passages by people, as a read with security on does.
+func (o opened) signed(from, to int) (signed string) {
+	f, version := o.Docs[0].Freeze(), o.Docs[0].Version()
+	for _, p := range structure.MarkAccepted(f, version, f.Passages(version, from, to), fromFile) {
+		if p.Author.Name != "author0" {
+			signed += fmt.Sprintf("%s(%s)", p.Author.Name, o.Text(0)[p.From:p.To])
+		}
+	}
+	return signed
+}
+
+func TestWordsOfAnOldImportThatWereAcceptedBeforeTheUpgradeHaveTheMark(t *testing.T) {
+	for _, c := range []struct {
+		author, old, new string
+		shift            int
+		wanted           string
+	}{
+		{"alice", "not ", "ever ", 4, "alice [Word](not )alice(ever )"},
+		{"alice", "shall ", "now ", 6, "alice(now )alice [Word](not )"},
+		{"bob", "no", "a", 1, "alice [Word](n)bob(a)alice [Word](t )"},
+		{"bob", "no", "bu", 0, "bob(bu)alice [Word](t )"},
+		{"bob", "not ", "w ", 2, "alice [Word](no)bob(w )"},
+		{"bob", "not ", "never ", 0, "bob(never )"},
+	} {
+		o := openOldImport(t)
+		o.acceptInFormat8()
+		o.replaceAs(c.author, c.old, c.new, c.shift)
+		o.want("the passages", o.signed(0, len(o.Text(0))), c.wanted)
+	}
+	o := openOldImport(t)
+	o.acceptInFormat8()
+	from, _ := o.find("not ")
+	o.want("a part of them", o.signed(from+1, from+2), "alice [Word](o)")
+}
+
+func TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone(t *testing.T) {
+	known.Bug(t, "known-8", "the passages")
+	o := openOldImport(t)
+	o.acceptInFormat8()
+	o.replaceAs("bob", "not ", "", 3)
+	o.replaceAs("bob", "shall n", "", 6)
+	o.want("the passages", o.signed(0, len(o.Text(0))), "alice [Word](ot)")
 }
