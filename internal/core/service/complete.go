@@ -76,6 +76,7 @@ func completed(base structure.Text, edit *Edit, key uint64) *text.Edit {
 	if !structure.Complete(base, body) {
 		return nil
 	}
+	body.DropStrayPins(base.Len()) // A mistake about the structure must not cost the words.
 	return body
 }
 

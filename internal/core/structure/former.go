@@ -33,7 +33,7 @@ func (p *plan) rememberBlock(b *Block, at int) {
 // else would tell them from the next cell's first. The patch's words will lie at the offset given.
 func (k *keeper) rememberEndOfCell(p text.Patch, at int) {
 	to := p.At + p.Delete
-	if !strikes(p) || !k.hasMark(to) {
+	if !strikes(p) || to == k.text.Len() || !k.hasMark(to) {
 		return
 	}
 	deleted := k.text.Text(p.At, to)

@@ -9,20 +9,24 @@ import (
 
 // pinsFit reports whether an edit's pins lie within its texts. Its patches must fit the given length.
 func pinsFit(e *Edit, length int) bool {
-	for _, u := range e.Unpins {
-		if u.At < 0 || u.At > length {
-			return false
-		}
-	}
-	if len(e.Pins) == 0 {
-		return true
-	}
+	return !slices.ContainsFunc(e.Unpins, strayUnpin(length)) && (len(e.Pins) == 0 || !slices.ContainsFunc(e.Pins, e.strayPin(length)))
+}
+
+// DropStrayPins removes the pins and unpins that lie outside an edit's texts, given the length of its base.
+// One of those would keep the whole edit from applying.
+func (e *Edit) DropStrayPins(length int) {
+	e.Pins, e.Unpins = slices.DeleteFunc(e.Pins, e.strayPin(length)), slices.DeleteFunc(e.Unpins, strayUnpin(length))
+}
+
+func strayUnpin(length int) func(Unpin) bool {
+	return func(u Unpin) bool { return u.At < 0 || u.At > length }
+}
+
+func (e *Edit) strayPin(length int) func(Pin) bool {
 	for _, p := range e.Patches {
 		length += utf8.RuneCountInString(p.Insert) - p.Delete
 	}
-	return !slices.ContainsFunc(e.Pins, func(p Pin) bool {
-		return p.At < 0 || p.At > length || p.Side > Right || !AllPinKinds.Has(p.Kind)
-	})
+	return func(p Pin) bool { return p.At < 0 || p.At > length || p.Side > Right || !AllPinKinds.Has(p.Kind) }
 }
 
 // removePins removes the pins that lie where the edit says, and that its site had seen.

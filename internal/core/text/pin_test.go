@@ -73,3 +73,14 @@ func BenchmarkImport(b *testing.B) {
 	b.ReportMetric(fastest(func() { write(d, Patch{len(pins), 5, "shall"}) }), "edit-ms")
 	b.ReportMetric(fastest(func() { _ = slices.Collect(d.Pins(d.Version(), 1e6, 1e6+100, AllPinKinds)) }), "range-ms")
 }
+
+func TestAnEditAppliesWithoutItsStrayPins(t *testing.T) {
+	d := New()
+	writePins(d, []Patch{{Insert: "Fee"}})
+	e := &Edit{Base: d.Version(), Seen: d.Version(), Key: 7, Patches: []Patch{{At: 3, Insert: "s"}},
+		Pins: []Pin{{At: 4, Kind: 4, Data: "]"}, {At: 5, Kind: 4}, {At: -1, Kind: 4}}, Unpins: []Unpin{{At: 4}}}
+	e.DropStrayPins(3)
+	if d.Apply(e); withPins(d) != "Fees]" {
+		t.Errorf("the text is %q", withPins(d))
+	}
+}
