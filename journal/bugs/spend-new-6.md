@@ -1,4 +1,4 @@
-# spend-new-6: without security, a reservation under another name escapes `agent_limit` (open)
+# spend-new-6: without security, a reservation under another name escaped `agent_limit`
 
 ## How it showed
 A lead from a tester of the core, seen twice: an agent whose reservations had IDs that did not begin with its name spent more than its cap.
@@ -11,7 +11,13 @@ Where a document has an `agent_limit`, an edit could use only a hold that counte
 A tester of that fix showed that it gave 429 to ordinary callers: without security the MCP tools reserve and edit under different names, and so does any edit with an `author`. The unused hold took the room that its edit needed.
 That was worse than the bug, since without security a caller can take any name anyway. With security the two names are the same.
 
-A cure needs one entry that ends the holder's hold and draws on the author's cap. An op has only one spender.
+## Fix
+One op ends the holder's hold and draws on the author's cap: a charge may name its author as a second spender. The hold still pays the pool and the document's cap, so the edit needs room only under its author's own.
+The op says all that it means, so it commutes. A refund goes to the author, and an edit that is struck out still frees the holder.
 
 ## Tests
-`TestBugAnothersHoldTakesAnAgentPastItsCap`.
+`TestAnothersHoldDoesNotTakeAnAgentPastItsCap` is the reproduction, and `TestAnothersHoldCoversAnEditAndGivesItsHolderTheRoomBack` is the case that undid the first fix.
+`TestCapsAreExactWhoeversHoldAnEditUses` compares random runs at three sites with each agent's sum.
+
+## Cost
+17 bytes in such a charge. Where there is an `agent_limit`, it may wait a round trip for its author's room, as an edit with no hold would.

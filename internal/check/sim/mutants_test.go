@@ -206,7 +206,7 @@ var mutants = []mutant{
 	one("any-site-pays-a-debt", "core/pool/debts.go", "p.elsewhere = !a.keeps(d.keeper)", ""),
 	one("no-op-forgives-its-debt", "core/pool/op.go", "if op.PaysDebt() {\n\t\treturn op", "if false {\n\t\treturn op"),
 	one("overrun-is-not-recorded", "core/pool/debts.go", "if op.overrun > 0 {", "if false {"),
-	one("budget-spent-from-any-room", "core/pool/budget_steer.go", "if p.needs[today] > c.spendable(a.self.Site) {", "if false {"),
+	one("budget-spent-from-any-room", "core/pool/budget_steer.go", "case needs > c.spendable(a.self.Site):", "case false:"),
 	one("budget-ignores-overdrawn-sites", "core/pool/budgets.go", "tokens += min(c.room[other], 0)", "_ = other"),
 	one("budget-is-not-adopted", "core/pool/budgets.go", "if b.adopted[site] < b.version {", "if b.adopted[site] < 0 {"),
 

@@ -164,6 +164,14 @@ func (p *price) usesTokens() bool {
 	return p.needs != [spans]int64{} || p.op.IsCharge() && p.op.Tokens > 0
 }
 
+// needsUnder is how much room the op needs under one of its payer's caps. Its hold covers only those that it counted against.
+func (p *price) needsUnder(c capRoom) int64 {
+	if p.op.author == (Spender{}) || p.op.spender.countsAgainst(c.on) {
+		return p.needs[today]
+	}
+	return p.op.Tokens
+}
+
 func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	b := a.ahead
 	req.Spender = b.counted(req.Spender, day)
@@ -196,19 +204,15 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 	if req.Hold != "" {
 		p.op.hold, p.op.at = req.Hold, v.Wall.UnixMilli()
 	}
-	if c := b.findHold(req.Hold, day); c != nil && b.mayUse(c, req) {
+	if c := b.findHold(req.Hold, day); c != nil {
 		p.op = p.op.ending(c)
+		if req.Kind == Charge && req.Tokens > 0 && req.Spender != c.spender {
+			p.op.author = req.Spender
+		}
 		p.needs[today] = max(p.needs[today]-c.tokens, 0)
 		p.elsewhere = !a.keeps(c.keeper)
 	}
 	return p
-}
-
-// mayUse is false for an edit that costs more than its hold, if the rest would count against another agent's cap than its own.
-// It then pays like any other, and the hold, whose ID it closes, is discarded.
-func (b *book) mayUse(c *holdCopy, req Request) bool {
-	budget, budgeted := b.budgets.of[req.Spender.doc]
-	return req.Tokens <= c.tokens || req.Spender == c.spender || !budgeted || budget.Agent == NoLimit
 }
 
 func (a *Account) priceHold(v Inputs, day Day, req Request) (p price) {

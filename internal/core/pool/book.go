@@ -222,14 +222,17 @@ func (b *book) debit(site mesh.Site, op Op, spent, held int64) {
 	b.history.add(op.Day.Date(), site, spent, held)
 	b.calendar.add(site, op.Day.Date(), -spent-held)
 	if op.undraws {
-		b.draw(op.copy, op, held)
+		b.draw(op.copy, op.Day, op.spender, held)
+		held = 0
+	} else if op.payer() != op.spender {
+		b.draw(site, op.Day, op.spender, held)
 		held = 0
 	}
-	b.draw(site, op, spent+held)
+	b.draw(site, op.Day, op.payer(), spent+held)
 }
 
 func (b *book) refund(site mesh.Site, op Op) {
 	b.history.add(op.Day.Date(), site, -op.Tokens, 0)
 	b.calendar.add(b.agent(site), op.Day.Date(), op.Tokens)
-	b.draw(site, op, -op.Tokens)
+	b.draw(site, op.Day, op.payer(), -op.Tokens)
 }

@@ -38,18 +38,19 @@ func (a *Account) budgetVerdict(day Day, req Request, p price) Verdict {
 	if req.Kind == AwaitBudget && !b.budgets.of[req.Spender.doc].adoptedBy(b.members) {
 		return Pending
 	}
-	if p.needs[today] == 0 {
-		return Paid
-	}
-	if !b.budgets.of[p.op.spender.doc].adoptedBy(b.members) {
+	adopted := b.budgets.of[p.op.payer().doc].adoptedBy(b.members)
+	if p.needs[today] > 0 && !adopted {
 		return Pending
 	}
 	verdict := Paid
-	for c := range b.capsOn(p.op.spender, day) {
-		if p.needs[today] > c.left() {
+	for c := range b.capsOn(p.op.payer(), day) {
+		switch needs := p.needsUnder(c); {
+		case needs == 0:
+		case !adopted:
+			return Pending
+		case needs > c.left():
 			return OverBudget
-		}
-		if p.needs[today] > c.spendable(a.self.Site) {
+		case needs > c.spendable(a.self.Site):
 			verdict = Wait
 		}
 	}
@@ -76,12 +77,12 @@ func (a *Account) weighBudget(t *turn, req Request, p price) {
 	if verdict == Pending || verdict == OverBudget {
 		return
 	}
-	for c := range a.ahead.capsOn(p.op.spender, t.day) {
-		demand := t.demandOn(c)
-		if demand.kept+p.needs[today] <= c.spendable(a.self.Site) {
-			demand.kept += p.needs[today]
+	for c := range a.ahead.capsOn(p.op.payer(), t.day) {
+		demand, needs := t.demandOn(c), p.needsUnder(c)
+		if demand.kept+needs <= c.spendable(a.self.Site) {
+			demand.kept += needs
 		} else {
-			demand.lacking = min(demand.lacking+p.needs[today], MaxLimit)
+			demand.lacking = min(demand.lacking+needs, MaxLimit)
 		}
 	}
 }

@@ -39,6 +39,10 @@ func hashName(name string) uint64 { return siphash.Hash(0, 0, []byte(name)) | 1 
 
 func (s Spender) whole() Spender { return Spender{doc: s.doc} }
 
+func (s Spender) countsAgainst(on Spender) bool {
+	return s.doc == on.doc && (on.agent == 0 || s.agent == on.agent || s.agent == anyAgent)
+}
+
 func (s Spender) compare(o Spender) int {
 	return cmp.Or(cmp.Compare(s.doc, o.doc), cmp.Compare(s.agent, o.agent))
 }
@@ -116,15 +120,15 @@ func (b budget) op(doc uint64, day Day) Op {
 	return Op{kind: opBudget, Day: day, Tokens: b.Doc, standing: b.Agent, at: b.version, spender: Spender{doc: doc}}
 }
 
-// draw counts an op's tokens against its document and its agent.
-func (b *book) draw(site mesh.Site, op Op, tokens int64) {
-	if op.spender.doc == 0 || tokens == 0 {
+// draw counts tokens against a document and its agent.
+func (b *book) draw(site mesh.Site, day Day, s Spender, tokens int64) {
+	if s.doc == 0 || tokens == 0 {
 		return
 	}
-	drawn := b.drawnOn(op.Day)
-	drawn.add(op.spender.whole(), site, tokens)
-	if op.spender.agent != 0 {
-		drawn.add(op.spender, site, tokens)
+	drawn := b.drawnOn(day)
+	drawn.add(s.whole(), site, tokens)
+	if s.agent != 0 {
+		drawn.add(s, site, tokens)
 	}
 }
 

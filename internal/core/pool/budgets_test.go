@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -198,8 +197,7 @@ func TestWhatAnEditCostsBeyondAnothersHoldCountsAgainstItsOwnCap(t *testing.T) {
 }
 
 // Without security a hold's ID names its holder, who need not be the author of the edit.
-func TestBugAnothersHoldTakesAnAgentPastItsCap(t *testing.T) {
-	known.Bug(t, "spend-new-6", "edit 1 has the verdict")
+func TestAnothersHoldDoesNotTakeAnAgentPastItsCap(t *testing.T) {
 	w, spender := newTrio(), SpenderOf("doc", "agent")
 	w.insist(0, Request{Kind: SetBudget, Spender: spender, Limits: Limits{NoLimit, 900}})
 	for i, want := range []Verdict{Paid, OverBudget} {
@@ -209,4 +207,78 @@ func TestBugAnothersHoldTakesAnAgentPastItsCap(t *testing.T) {
 			t.Errorf("edit %d has the verdict %d", i, got)
 		}
 	}
+}
+
+// The hold has all of the document's room, and all of its holder's.
+func TestAnothersHoldCoversAnEditAndGivesItsHolderTheRoomBack(t *testing.T) {
+	w, author, holder := newTrio(), SpenderOf("doc", "author"), SpenderOf("doc", "holder")
+	w.insist(0, Request{Kind: SetBudget, Spender: author, Limits: Limits{900, 900}})
+	w.insist(0, Request{Kind: Reserve, Hold: "h", Tokens: 900, TTL: time.Hour, Spender: holder})
+	if got := w.insist(1, Request{Tokens: 800, Hold: "h", Spender: author}); got != Paid {
+		t.Fatalf("the edit has the verdict %d", got)
+	}
+	w.insist(0, Request{Kind: SetBudget, Spender: author, Limits: Limits{NoLimit, 900}})
+	w.budgetLeaves(t, author, 100)
+	w.budgetLeaves(t, holder, 900)
+}
+
+// Agents use each other's holds at all sites at once, and some of their edits are struck out.
+// In the end each has exactly the room that its own charges leave, and the sites have the same book.
+func TestCapsAreExactWhoeversHoldAnEditUses(t *testing.T) {
+	const limit, holds = 300, 20
+	agents := []Spender{SpenderOf("doc", "a"), SpenderOf("doc", "b"), SpenderOf("doc", "c")}
+	for seed := range uint64(200) {
+		w, random := newTrio(), rand.New(rand.NewPCG(seed, 0))
+		anySite := func() mesh.Site { return mesh.Site(random.IntN(mesh.Sites)) }
+		w.inputs.Wall = time.Unix(1e9, 0)
+		w.insist(0, Request{Kind: SetBudget, Spender: agents[0], Limits: Limits{NoLimit, limit}})
+		charged := map[Spender]int64{}
+		for step := range 40 * (holds - 2) {
+			site, hold := anySite(), string(rune('a'+step/40+random.IntN(3)))
+			req := Request{Tokens: 1 + random.Int64N(40), Hold: hold, TTL: time.Hour, Spender: agents[random.IntN(len(agents))]}
+			op, verdict := w.accounts[site].Admit(w.inputs, req)
+			switch n := random.IntN(40); {
+			case n < 8:
+				req.Kind = Reserve
+				w.try(site, req)
+			case n > 12:
+				w.deliver(anySite(), site)
+			case verdict != Paid:
+				w.try(site, req)
+			case n == 12:
+				w.log(site, recode(t, op.ForNoOp(), DecodeOp))
+			default:
+				w.log(site, recode(t, op, DecodeOp))
+				charged[req.Spender] += req.Tokens
+			}
+		}
+		for hold := range holds {
+			w.insist(anySite(), Request{Kind: Release, Hold: string(rune('a' + hold))})
+		}
+		w.deliverAll()
+		w.insist(0, Request{}) // Each site discards its spare copies.
+		w.deliverAll()
+		if book := bytesOf(w.accounts[0]); !bytes.Equal(book, bytesOf(w.accounts[1])) || !bytes.Equal(book, bytesOf(w.accounts[2])) {
+			t.Fatalf("seed %d: the books differ", seed)
+		}
+		for _, agent := range agents {
+			if room := w.accounts[0].applied.roomUnder(agent, limit, 5).left(); room < 0 || room != limit-charged[agent] {
+				t.Fatalf("seed %d: an agent that was charged %d of %d has room for %d", seed, charged[agent], limit, room)
+			}
+		}
+	}
+}
+
+func TestARefundGivesTheRoomBackToTheEditsAuthor(t *testing.T) {
+	w, author, holder := newTrio(), SpenderOf("doc", "author"), SpenderOf("doc", "holder")
+	w.insist(0, Request{Kind: Reserve, Hold: "h", Tokens: 600, TTL: time.Hour, Spender: holder})
+	op, _ := w.accounts[0].Admit(w.inputs, Request{Tokens: 500, Hold: "h", Spender: author})
+	w.log(0, op)
+	w.deliverAll()
+	for _, a := range w.accounts {
+		a.Refund(0, op)
+	}
+	w.insist(0, Request{Kind: SetBudget, Spender: author, Limits: Limits{NoLimit, 900}})
+	w.budgetLeaves(t, author, 900)
+	w.budgetLeaves(t, holder, 900)
 }

@@ -113,7 +113,7 @@ func (b *book) applyToDebt(site mesh.Site, op Op) {
 	if op.overrun > 0 {
 		b.overrun[site] += op.overrun
 		b.history.day(op.Day.Date()).overrun += op.overrun
-		b.draw(site, op, op.overrun)
+		b.draw(site, op.Day, op.spender, op.overrun)
 	}
 }
 

@@ -87,7 +87,7 @@ func (s *Statement) draw(b *book) {
 	for _, d := range s.Days {
 		uncounted := sum(d.BySite) + d.Held
 		count := func(site mesh.Site, by Spender, tokens int64) {
-			b.draw(site, Op{Day: d.Day, spender: by}, tokens)
+			b.draw(site, d.Day, by, tokens)
 			uncounted -= tokens
 		}
 		for by, bySite := range s.charged[d.Day] {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"unique"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -26,6 +27,7 @@ type Op struct {
 
 	holder  holderRef // hold, owe: who asked for it.
 	spender Spender   // Whose budgets the tokens count against. budget, shift: the cap that is meant.
+	author  Spender   // charge: set if its hold was another's. It then takes the Tokens, and spender only gets back what is freed.
 	model   modelRef  // An op on a debt: the model that was called.
 	overrun int64     // report: what the call cost beyond Tokens, because nothing covered it.
 
@@ -86,6 +88,9 @@ func (op Op) Declared() int64 {
 	return op.Tokens
 }
 
+// payer is whose budgets the op's Tokens count against.
+func (op Op) payer() Spender { return cmp.Or(op.author, op.spender) }
+
 func (op Op) isAboutDebt() bool { return opOwe <= op.kind && op.kind <= opPay }
 
 // modelRef is a model's name in one word, since every op has room for one.
@@ -126,7 +131,7 @@ func (op Op) ForNoOp() Op {
 	if op.frees == 0 {
 		return Op{}
 	}
-	op.kind, op.Tokens = opRelease, 0
+	op.kind, op.Tokens, op.author = opRelease, 0, Spender{}
 	return op
 }
 
@@ -153,6 +158,9 @@ func (op Op) Encode(w *wire.Writer) {
 		w.Byte(op.copyByte())
 		w.Uint(uint64(op.frees))
 		w.Int(op.at)
+		if op.author != (Spender{}) {
+			op.author.encode(w)
+		}
 	}
 	if op.kind == opHold || op.kind == opOwe {
 		op.holder.encode(w)
@@ -168,11 +176,22 @@ func (op Op) Encode(w *wire.Writer) {
 	}
 }
 
+// The byte that names a hold's copy also says which of these the op is.
+const (
+	plainCopy = iota
+	undrawingCopy
+	anothersCopy
+	copyKinds
+)
+
 func (op Op) copyByte() byte {
+	kind := byte(plainCopy)
 	if op.undraws {
-		return byte(op.copy) + mesh.Sites
+		kind = undrawingCopy
+	} else if op.author != (Spender{}) {
+		kind = anothersCopy
 	}
-	return byte(op.copy)
+	return kind*mesh.Sites + byte(op.copy)
 }
 
 // DecodeOp reads what Encode wrote. The caller checks r.Err.
@@ -193,9 +212,12 @@ func DecodeOp(r *wire.Reader) (op Op) {
 	}
 	op.hold = r.Text()
 	if op.hold != "" {
-		copyByte := r.Below(2 * mesh.Sites)
-		op.copy, op.undraws = mesh.Site(copyByte%mesh.Sites), copyByte >= mesh.Sites
+		copyByte := r.Below(copyKinds * mesh.Sites)
+		op.copy, op.undraws = mesh.Site(copyByte%mesh.Sites), copyByte/mesh.Sites == undrawingCopy
 		op.frees, op.at = decodeAmount(r), r.Int()
+		if copyByte/mesh.Sites == anothersCopy {
+			op.author = decodeSpender(r)
+		}
 	}
 	if op.kind == opHold || op.kind == opOwe {
 		op.holder = decodeHolder(r)
