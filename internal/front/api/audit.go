@@ -117,7 +117,7 @@ func (c *call) record(what action) audit.Record {
 	if g := c.issued; g != nil {
 		r.Who, r.Credential = g.Name, &audit.Credential{
 			ID: g.ID, Name: g.Name, RealName: g.RealName, Role: string(g.Role), Docs: g.Docs, Reads: g.Reads, Groups: g.Groups,
-			SignOn: g.SignOn, Issued: g.Issued.UTC(), Expires: g.Expires.UTC(), After: g.After,
+			SignOn: g.SignOn, Issued: g.Issued.UTC(), Expires: g.Expires.UTC(), After: g.After, Follows: g.Follows(),
 		}
 	}
 	return r
@@ -230,8 +230,15 @@ func (s *server) listCredentials(c *call) error {
 	}
 	answer := credentialsAnswer{Next: next}
 	for _, credential := range found {
-		revoked := s.Verifier != nil && s.Verifier.Revoked(credential.ID, credential.Name, credential.Latest())
-		answer.Credentials = append(answer.Credentials, listedCredential{credential, revoked})
+		answer.Credentials = append(answer.Credentials, listedCredential{credential, s.Verifier != nil && s.isRevoked(credential)})
 	}
 	return c.reply(answer)
+}
+
+// isRevoked goes by the date only where nodes do, or where an earlier build's record does not say.
+func (s *server) isRevoked(c audit.Credential) bool {
+	if c.Follows || !c.After.IsZero() {
+		return s.Verifier.RevokedFollowing(c.ID, c.Name, c.After)
+	}
+	return s.Verifier.Revoked(c.ID, c.Name, c.Issued)
 }

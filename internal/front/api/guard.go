@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -83,7 +85,7 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	}
 	// Ask this first: the list may arrive between the two questions.
 	listed, doubtful := s.knowsPolicy(), needs.risky && !s.policy.Current()
-	credential, err := s.Verifier.Verify(tokenOf(r, needs.tokenURLs))
+	credential, err := s.verify(r.Context(), tokenOf(r, needs.tokenURLs))
 	if err != nil {
 		return caller{}, err
 	}
@@ -99,6 +101,18 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 		s.audit.Add((&call{r: r, issued: credential}).record("first_use"))
 	}
 	return caller{credential, s.policy.Access()}, credential.Enter()
+}
+
+// verify wants a fresh list before it says that there was no such revocation as a credential claims to follow.
+func (s *server) verify(ctx context.Context, token string) (*auth.Credential, error) {
+	credential, err := s.Verifier.Verify(token)
+	if _, unknown := errors.AsType[*auth.UnknownRevocationError](err); !unknown {
+		return credential, err
+	}
+	if err := s.policy.AwaitFresh(ctx); err != nil {
+		return nil, err
+	}
+	return s.Verifier.Verify(token)
 }
 
 // checkNew refuses a credential whose revocation this node may have missed.

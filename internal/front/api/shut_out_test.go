@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -22,6 +23,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
 
@@ -590,4 +592,67 @@ func TestNameThatWasRevokedWorksAgainByACredentialThatFollowsThat(t *testing.T) 
 	r.wantAs(r.admin, "POST /v1/admin/revocations", `{"name":"ann"}`, 200)
 	r.wantAs(used, "GET /v1/me", "", 401)
 	r.wantAs(unused, "GET /v1/me", "", 401)
+}
+
+// behindPolicy lacks a revocation until it is asked to be fresh, and cannot be while it is alone.
+type behindPolicy struct {
+	Policy
+	missed auth.Revocation
+	alone  bool
+}
+
+func (p *behindPolicy) AwaitFresh(ctx context.Context) error {
+	if p.alone {
+		return problem.New(problem.CutOff, "alone")
+	}
+	_, err := p.Revoke(ctx, p.missed)
+	return err
+}
+
+func TestANodeThatMayHaveMissedTheRevocationThatACredentialFollowsDoesNotCallItRevoked(t *testing.T) {
+	r := newSecureRig(t)
+	first, second := time.Now().Add(-time.Hour), time.Now()
+	list := &behindPolicy{Policy: r.server.policy, missed: auth.Revocation{Name: "ann", At: second}}
+	list.Revoke(t.Context(), auth.Revocation{Name: "ann", At: first})
+	s := &server{Options: r.server.Options, audit: r.server.audit, policy: list}
+	enter := func(after time.Time) error {
+		header, _ := r.issue(r.authority, auth.Grant{Name: "ann", Role: auth.Reader, Docs: []string{"*"}, After: after}, time.Hour)
+		_, err := s.enter(&http.Request{Header: http.Header{"Authorization": {"Bearer " + strings.TrimPrefix(header, bearer)}}}, toRead)
+		return err
+	}
+	list.alone = true
+	if err := enter(second); !problem.Has(err, problem.CutOff) {
+		t.Errorf("alone: %v", err)
+	}
+	list.alone = false
+	if err := enter(second); err != nil {
+		t.Errorf("behind: %v", err)
+	}
+	if err := enter(second.Add(time.Hour)); !problem.Has(err, problem.Unauthenticated) || !strings.Contains(err.Error(), "--after "+auth.FormatAfter(second)) {
+		t.Errorf("with an --after that is too late: %v", err)
+	}
+}
+
+// The revocation comes from another site, after this node was shown the credentials.
+func TestTheListOfCredentialsCallsRevokedJustThoseThatAreRefused(t *testing.T) {
+	r := newSecureRig(t)
+	revoked, headers := time.Now().Add(-time.Minute), map[string]string{}
+	for _, after := range []time.Time{{}, revoked.Add(-time.Hour), revoked, revoked.Add(time.Hour)} {
+		header, id := r.issue(r.authority, auth.Grant{Name: "ann", Role: auth.Reader, Docs: []string{"*"}, After: after}, time.Hour)
+		r.wantAs(header, "GET /v1/me", "", 200)
+		headers[id] = header
+	}
+	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "ann", At: revoked})
+	lines, _ := r.node.audit.Lines("", 0)
+	for _, l := range lines {
+		if c := l.Credential; c != nil {
+			if status := r.do("GET /v1/me", "", headers[c.ID]).StatusCode; r.server.isRevoked(*c) != (status == 401) {
+				t.Errorf("the list is wrong about a credential that follows %v, and gets %d", c.After, status)
+			}
+			delete(headers, c.ID)
+		}
+	}
+	if len(headers) > 0 {
+		t.Errorf("the audit log lacks %d credentials", len(headers))
+	}
 }

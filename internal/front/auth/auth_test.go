@@ -15,7 +15,6 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -97,8 +96,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 	}
 }
 
-func TestBugACredentialThatClaimsToFollowALaterRevocationOutlivesThisOne(t *testing.T) {
-	known.Bug(t, "security-new-6", "it still works")
+func TestACredentialThatClaimsToFollowALaterRevocationEndsWithThisOne(t *testing.T) {
 	a, late := must(NewAuthority()), alice
 	late.After = time.Now().Add(time.Hour)
 	unused, v := issue(a, late, 2*time.Hour), a.Verifier()

@@ -124,7 +124,30 @@ func (set *RevocationSet) mayHave(c *Credential) bool {
 type revocationSets []*RevocationSet
 
 func (sets revocationSets) has(c *Credential) bool {
+	return sets.cover(c) || sets.lack(c)
+}
+
+func (sets revocationSets) cover(c *Credential) bool {
 	return slices.ContainsFunc(sets, func(set *RevocationSet) bool { return set.has(c) })
+}
+
+// lack reports whether a credential's name has been revoked, and it claims to follow a later revocation than any of those.
+// There may be no such one, so it cannot show that it came after them.
+func (sets revocationSets) lack(c *Credential) bool {
+	if c.After.IsZero() {
+		return false
+	}
+	last := sets.last(c.lowerName)
+	return !last.IsZero() && last.Before(c.After)
+}
+
+func (sets revocationSets) last(lowerName string) (last time.Time) {
+	for _, set := range sets {
+		if at, _ := set.names.get(lowerName); at.After(last) {
+			last = at
+		}
+	}
+	return last
 }
 
 func (sets revocationSets) mayHave(c *Credential) bool {
@@ -145,13 +168,8 @@ func (v *Verifier) SetRevocations(all ...*RevocationSet) {
 }
 
 // LastRevocation returns the latest At among a name's revocations, or zero.
-func (v *Verifier) LastRevocation(name string) (last time.Time) {
-	for _, set := range *v.revoked.Load() {
-		if at, _ := set.names.get(strings.ToLower(name)); at.After(last) {
-			last = at
-		}
-	}
-	return last
+func (v *Verifier) LastRevocation(name string) time.Time {
+	return v.revoked.Load().last(strings.ToLower(name))
 }
 
 // FormatAfter spells a revocation's At as "quillmesh credential --after" takes it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 )
 
 // Verifier checks credentials, and each one's signature only once. It is safe for concurrent use,
-// and its errors are [*problem.Error].
+// and its errors are, or wrap, a [*problem.Error].
 type Verifier struct {
 	key       ed25519.PublicKey
 	signOnKey ed25519.PublicKey
@@ -111,6 +112,13 @@ func (v *Verifier) Revoked(id, name string, issued time.Time) bool {
 	return v.revoked.Load().has(described(id, name, issued))
 }
 
+// RevokedFollowing is Revoked for a credential that follows a revocation of its name, or none if after is zero.
+func (v *Verifier) RevokedFollowing(id, name string, after time.Time) bool {
+	c := described(id, name, after.Add(time.Millisecond))
+	c.After = after
+	return v.revoked.Load().has(c)
+}
+
 // Credential is a verified token. All requests with that token share it, and must not change it.
 type Credential struct {
 	Grant
@@ -151,6 +159,9 @@ func (c *Credential) place(said *claims) {
 // ExistedBy is the time by which a revocation of its name is judged.
 func (c *Credential) ExistedBy() time.Time { return c.existedBy }
 
+// Follows reports whether After decides which revocations of its name end it. Otherwise its date does.
+func (c *Credential) Follows() bool { return !c.byClock }
+
 // FirstUse is true once for each credential, in each process.
 func (c *Credential) FirstUse() bool { return !c.used.Load() && !c.used.Swap(true) }
 
@@ -159,15 +170,27 @@ func (c *Credential) Valid() error {
 	if !time.Now().Before(c.Expires) {
 		return errExpired
 	}
-	if !c.verifier.revoked.Load().has(c) {
+	sets := c.verifier.revoked.Load()
+	if !sets.has(c) {
 		return nil
 	}
-	if last := c.verifier.LastRevocation(c.Name); !c.SignOn && !last.Before(c.existedBy) {
-		return problem.New(problem.Unauthenticated, `the credentials of this name were revoked: an administrator can make a new one with "quillmesh credential %s --after %s"`,
-			c.Name, FormatAfter(last))
+	last := sets.last(c.lowerName)
+	remedy := fmt.Sprintf(`an administrator can make a new one with "quillmesh credential %s --after %s"`, c.Name, FormatAfter(last))
+	switch {
+	case !sets.cover(c):
+		return &UnknownRevocationError{problem.New(problem.Unauthenticated, "this name was revoked, and not at the time that the credential's --after gives: %s", remedy)}
+	case !c.SignOn && !last.Before(c.existedBy):
+		return problem.New(problem.Unauthenticated, "the credentials of this name were revoked: %s", remedy)
 	}
 	return errRevoked
 }
+
+// UnknownRevocationError refuses a credential that claims to follow a revocation which the verifier lacks. A newer list may have that.
+type UnknownRevocationError struct{ refusal *problem.Error }
+
+func (e *UnknownRevocationError) Error() string { return e.refusal.Error() }
+
+func (e *UnknownRevocationError) Unwrap() error { return e.refusal }
 
 // Life ends when the credential is revoked, if it was valid before.
 func (c *Credential) Life() context.Context { return c.life }

@@ -44,6 +44,7 @@ type Credential struct {
 	Issued   time.Time `json:"issued"`
 	Expires  time.Time `json:"expires"`
 	After    time.Time `json:"after,omitzero" jsonschema:"the revocation of its name that it was made to follow"`
+	Follows  bool      `json:"follows,omitempty" jsonschema:"its after, and not its date, decides which revocations of its name end it"`
 }
 
 // Latest is a time from which on every revocation of the name covers the credential, whatever the clocks said.
