@@ -29,5 +29,5 @@ A flag in converted ops, and 16 bytes in each converted row of the ledger.
 Version 0.1 did not record a hold's credential, so revoking one by its ID leaves its old holds until they expire, within ten minutes.
 Without security, a converted charge counts against its ID's writer, even if the edit named another author.
 
-## Still open
-A tester killed all three nodes just after a revocation. A hold of 0.1 then stayed until it expired, since only revocations since a process started cover it. Revoking again frees it. This has no test.
+## What the fix brought in
+See [upgrade-new-3-holder](upgrade-new-3-holder.md).

@@ -44,6 +44,7 @@ type fakeNode struct {
 	audit       fakeAudit
 	access      access.Table
 	revocations []auth.Revocation
+	byCallers   auth.RevocationSet
 	enforcers   []policy.Enforcer
 }
 
@@ -321,9 +322,12 @@ type fakePolicy struct{ *fakeNode }
 
 func (n *fakeNode) Policy() Policy { return fakePolicy{n} }
 
-func (l fakePolicy) Revoke(_ context.Context, r auth.Revocation) (seen bool, err error) {
+func (l fakePolicy) Revoke(ctx context.Context, r auth.Revocation) (seen bool, err error) {
 	l.with(func() {
 		l.revocations = append(l.revocations, r)
+		if access.CallerIn(ctx) != nil {
+			l.byCallers.Add(r)
+		}
 		l.tellEnforcers()
 		seen = slices.ContainsFunc(l.enforcers, func(e policy.Enforcer) bool { return e.HasSeen(r) })
 	})
@@ -333,6 +337,10 @@ func (l fakePolicy) Revoke(_ context.Context, r auth.Revocation) (seen bool, err
 func (l fakePolicy) Revocations() (all []auth.Revocation) {
 	l.with(func() { all = slices.Clone(l.revocations) })
 	return all
+}
+
+func (l fakePolicy) RevokedSinceVersion01(name string) bool {
+	return l.byCallers.Has("", name, time.Time{})
 }
 
 func (l fakePolicy) Access() *access.Table { return &l.access }

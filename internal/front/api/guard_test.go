@@ -349,13 +349,13 @@ func TestUnreadAnswersCountAgainstTheirCredential(t *testing.T) {
 
 func TestARevocationFromBeforeTheUpgradeFreesNoHoldOfVersion01(t *testing.T) {
 	r := newSecureRig(t)
-	before := time.Now().Add(-time.Minute)
-	r.do("POST /v1/admin/revocations", `{"name": "bot"}`, r.admin)
-	holder := node.Holder{Name: "bot", IssuedMS: before.UnixMilli()}
-	if !r.server.revokedHolders(before)(holder) {
-		t.Error("a revocation since the start leaves the hold")
+	holder := node.Holder{Name: "bot", IssuedMS: time.Now().Add(-time.Minute).UnixMilli()}
+	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "bot", At: time.Now()}) // An imported one has no caller.
+	if r.server.isRevokedHolder(holder) {
+		t.Error("a revocation from before the upgrade frees the hold")
 	}
-	if r.server.revokedHolders(time.Now().Add(time.Minute))(holder) {
-		t.Error("a revocation from before the start frees the hold")
+	r.do("POST /v1/admin/revocations", `{"name": "bot"}`, r.admin)
+	if !r.server.isRevokedHolder(holder) {
+		t.Error("a revocation since the upgrade leaves the hold")
 	}
 }

@@ -150,24 +150,21 @@ const releaseRevokedEvery = 250 * time.Millisecond
 // releaseRevokedHolds compares this node's holders with the revocations for as long as it runs. So it needs no
 // event, and also finds a hold that was in flight at the revocation, or that comes from a site that was away.
 func (s *server) releaseRevokedHolds() {
-	revoked := s.revokedHolders(time.Now())
 	for {
 		select {
 		case <-time.After(releaseRevokedEvery):
-			s.node.ReleaseHoldsOf(s.life, revoked)
+			s.node.ReleaseHoldsOf(s.life, s.isRevokedHolder)
 		case <-s.life.Done():
 			return
 		}
 	}
 }
 
-// revokedHolders is for a process that started at the given time. Version 0.1 did not record a hold's credential,
-// which may be later than any revocation from before the upgrade. So only a revocation since the start covers such a holder.
-func (s *server) revokedHolders(started time.Time) func(node.Holder) bool {
-	return func(h node.Holder) bool {
-		if h.Credential == "" {
-			h.IssuedMS = started.UnixMilli()
-		}
-		return h.Name != "" && s.Verifier.Revoked(h.Credential, h.Name, time.UnixMilli(h.IssuedMS))
+// isRevokedHolder takes no date for a holder from version 0.1, which did not record credentials. Its credential
+// may be later than any revocation from before the upgrade, and is earlier than all since.
+func (s *server) isRevokedHolder(h node.Holder) bool {
+	if h.Credential == "" {
+		return s.policy.RevokedSinceVersion01(h.Name)
 	}
+	return s.Verifier.Revoked(h.Credential, h.Name, time.UnixMilli(h.IssuedMS))
 }

@@ -19,6 +19,7 @@ import (
 type Policy interface {
 	Revoke(context.Context, auth.Revocation) (seen bool, err error)
 	Revocations() []auth.Revocation
+	RevokedSinceVersion01(name string) bool
 	Change(context.Context, access.Change) error
 	Access() *access.Table
 	Complete() bool

@@ -88,6 +88,7 @@ type List struct {
 	toCompare chan struct{}
 	access    access.Table
 	revoked   atomic.Pointer[auth.RevocationSet] // without what is only proposed
+	byCallers auth.RevocationSet                 // those that say who made them, as none from version 0.1 does
 	gate      gate
 
 	mu        sync.Mutex
@@ -184,6 +185,9 @@ func (l *List) Revocations() []auth.Revocation {
 	return all
 }
 
+// RevokedSinceVersion01 reports whether a name has a revocation that was not imported from that version. It never waits.
+func (l *List) RevokedSinceVersion01(name string) bool { return l.byCallers.Has("", name, time.Time{}) }
+
 // Enforce gives the list to e, now and whenever it grows.
 func (l *List) Enforce(e Enforcer) {
 	l.mu.Lock()
@@ -238,6 +242,9 @@ func (l *List) take(r record) bool {
 	if r.revocation != nil {
 		l.revoked.Load().Add(*r.revocation)
 		l.revokedBy[r.by]++
+		if r.by != "" && r.revocation.Name != "" {
+			l.byCallers.Add(*r.revocation)
+		}
 	}
 	if r.proposal != nil {
 		p := newPending(r)

@@ -338,3 +338,26 @@ func TestRevocationIsNotConfirmedUntilASilentSiteIsDropped(t *testing.T) {
 		n.mustRevoke("a1", "mallory")
 	})
 }
+
+func TestARevocationSinceTheUpgradeIsToldFromAnImportedOneAfterARestart(t *testing.T) {
+	names := []string{"a1", "b1", "c1"}
+	run(t, names, func(n *network) {
+		n.stop(names...)
+		if err := Import(n.disks["a1"], []auth.Revocation{{Name: "before", At: time.Now().Add(time.Hour)}}); err != nil {
+			t.Fatal(err)
+		}
+		n.start(names...)
+		n.wantComplete(true, names...)
+		if _, err := n.lists["a1"].Revoke(n.as("root"), auth.Revocation{Name: "Since", At: time.Now()}); err != nil {
+			t.Fatal(err)
+		}
+		n.stop(names...)
+		n.start(names...)
+		n.wantComplete(true, names...)
+		for name, l := range n.lists {
+			if before, since := l.RevokedSinceVersion01("before"), l.RevokedSinceVersion01("since"); before || !since {
+				t.Errorf("%s says %v of the imported one, and %v of the later", name, before, since)
+			}
+		}
+	})
+}
