@@ -134,6 +134,11 @@ func (c *Client) Reserve(ctx context.Context, doc string, tokens int64, ttl time
 	if err != nil {
 		return h, err
 	}
+	return c.ReserveWithID(ctx, doc, id, tokens, ttl)
+}
+
+// ReserveWithID is Reserve for a caller that may have to ask again. Asking under the same ID holds nothing more.
+func (c *Client) ReserveWithID(ctx context.Context, doc, id string, tokens int64, ttl time.Duration) (h Hold, err error) {
 	body := struct {
 		ID     string `json:"id"`
 		Tokens int64  `json:"tokens"`

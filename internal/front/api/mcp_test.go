@@ -1,11 +1,14 @@
 package api
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,5 +94,46 @@ func TestAnMCPToolEndsInTimeThoughItsRequestGoesOn(t *testing.T) {
 	r := &rig{T: t, url: server.URL}
 	if a := r.do("POST /mcp", toolCall("reserve", `{"doc":"deed","tokens":1}`), mcpHeaders...); !strings.Contains(a.body, "outcome is unknown") || !strings.Contains(a.body, `"overloaded: `) {
 		t.Errorf("got %s", a.body)
+	}
+}
+
+func TestAnMCPReservationWhoseOutcomeIsUnknownIsRepeatedUnderItsID(t *testing.T) {
+	var mu sync.Mutex
+	var failing bool
+	ids := map[string]bool{}
+	server := httptest.NewServer(mcp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		var request reserveRequest
+		if json.NewDecoder(r.Body).Decode(&request) == nil {
+			ids[request.ID] = true
+			if failing {
+				http.Error(w, "", http.StatusServiceUnavailable)
+				return
+			}
+		}
+		io.WriteString(w, "{}")
+	}), time.Second))
+	defer server.Close()
+	r := &rig{T: t, url: server.URL}
+	reserve := func(fails bool, more string) (body string, holds int) {
+		mu.Lock()
+		failing = fails
+		mu.Unlock()
+		body = r.do("POST /mcp", toolCall("reserve", `{"doc":"deed","tokens":1`+more+`}`), mcpHeaders...).body
+		mu.Lock()
+		defer mu.Unlock()
+		return body, len(ids)
+	}
+	body, _ := reserve(true, "")
+	given := regexp.MustCompile(`adding repeats (\w+)`).FindStringSubmatch(body)
+	if given == nil {
+		t.Fatalf("the error does not say how to repeat the call: %s", body)
+	}
+	if _, holds := reserve(false, `,"repeats":"`+given[1]+`"`); holds > 1 {
+		t.Errorf("the repeat makes %d holds", holds)
+	}
+	if _, holds := reserve(false, ""); holds < 2 {
+		t.Error("a new call shares the first one's hold")
 	}
 }

@@ -108,16 +108,28 @@ func survive(tool string, err *error) {
 	}
 }
 
+// repeatable is the error of a call that is the same again only if it is given a key.
+type repeatable struct {
+	error
+	key string
+}
+
+func (r *repeatable) Unwrap() error { return r.error }
+
 // explain starts with the code, and adds what a model needs in order to try again.
 func explain(err error) error {
 	refusal, refused := errors.AsType[*client.Error](err)
+	again := "make the very same call again"
+	if r, ok := errors.AsType[*repeatable](err); ok {
+		again += ", adding repeats " + r.key
+	}
 	switch {
 	case err == nil:
 		return nil
 	case !refused:
-		return fmt.Errorf("unreachable: the outcome is unknown, so make the very same call again (%w)", err)
+		return fmt.Errorf("unreachable: the outcome is unknown, so %s (%w)", again, err)
 	case refusal.Status >= 500 || refusal.Uncertain:
-		return fmt.Errorf("%w. The outcome is unknown, so make the very same call again", refusal)
+		return fmt.Errorf("%w. The outcome is unknown, so %s", refusal, again)
 	}
 	var places strings.Builder
 	for _, m := range refusal.Matches {

@@ -3,9 +3,11 @@ package mcp
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
@@ -123,13 +125,24 @@ func pool(ctx context.Context, c *client.Client, _ struct{}) (client.Pool, error
 }
 
 type reserveInput struct {
-	Doc    string `json:"doc"`
-	Tokens int64  `json:"tokens" jsonschema:"the most that the work may cost"`
-	TTL    int32  `json:"ttl_ms,omitempty" jsonschema:"after which the hold lapses; 60,000 if absent, at most 600,000"`
+	Doc     string `json:"doc"`
+	Tokens  int64  `json:"tokens" jsonschema:"the most that the work may cost"`
+	TTL     int32  `json:"ttl_ms,omitempty" jsonschema:"after which the hold lapses; 60,000 if absent, at most 600,000"`
+	Repeats string `json:"repeats,omitempty" jsonschema:"only as an error of this tool has given it"`
 }
 
+// reserve cannot take its ID from the call's content, since two pieces of work may well ask for the same.
 func reserve(ctx context.Context, c *client.Client, in reserveInput) (client.Hold, error) {
-	return c.Reserve(ctx, in.Doc, in.Tokens, time.Duration(in.TTL)*time.Millisecond)
+	author, err := authorOf(ctx, c)
+	if err != nil {
+		return client.Hold{}, err
+	}
+	key := cmp.Or(in.Repeats, strings.ToLower(rand.Text()[:13]))
+	hold, err := c.ReserveWithID(ctx, in.Doc, author+"/"+key, in.Tokens, time.Duration(in.TTL)*time.Millisecond)
+	if err != nil {
+		err = &repeatable{err, key}
+	}
+	return hold, err
 }
 
 type releaseInput struct {
@@ -178,8 +191,12 @@ func (in replaceInput) send(ctx context.Context, c *client.Client, mode client.M
 // identify takes an ID from a call's content, because a model cannot be trusted to count, or to
 // keep an ID when it repeats a call. The content holds the base, so a later edit differs.
 func identify(ctx context.Context, c *client.Client, content string) (id, author string, err error) {
-	author, err = c.Name(ctx)
-	author = cmp.Or(author, "mcp")
+	author, err = authorOf(ctx, c)
 	sum := sha256.Sum256([]byte(content))
 	return fmt.Sprintf("%s/%x", author, sum[:16]), author, err
+}
+
+func authorOf(ctx context.Context, c *client.Client) (string, error) {
+	name, err := c.Name(ctx)
+	return cmp.Or(name, "mcp"), err
 }
