@@ -20,4 +20,5 @@ The op says all that it means, so it commutes. A refund goes to the author, and 
 `TestCapsAreExactWhoeversHoldAnEditUses` compares random runs at three sites with each agent's sum.
 
 ## Cost
-17 bytes in such a charge. Where there is an `agent_limit`, it may wait a round trip for its author's room, as an edit with no hold would.
+17 bytes in such a charge. Where there is an `agent_limit`, it may wait a round trip for its author's room, as an edit with no hold would. If that does not come in time, the answer is 503.
+The only covered edit that now gets 429 is one that its author's cap has no room for.

@@ -60,7 +60,7 @@ const (
 	// Outranked: as Wait, but only the pool's last hundredth is left, and another account has waited longer for it.
 	Outranked
 	// Pending: as Wait, but it is not for tokens, so to give up says nothing about the pool. Another
-	// site must pass a hold or the right to change the limit, hear that it is to be raised, or adopt a budget;
+	// site must pass a hold or the right to change the limit, hear that it is to be raised, adopt a budget, or send room for a covered edit;
 	// or an expired hold must be discarded before its ID can hold anew.
 	Pending
 	// Frozen: as Pending, while the shards make sure that no token exists twice, or give today the limit that was last set.
@@ -119,7 +119,7 @@ func (a *Account) Admit(v Inputs, req Request) (Op, Verdict) {
 		return Op{}, Frozen
 	case p.elsewhere:
 		return Op{}, Pending
-	case budget == Pending:
+	case budget == Pending, budget == Wait && p.needs[today] == 0: // Its hold has the tokens.
 		return Op{}, Pending
 	case !dawning && (req.Kind == Charge || req.Kind == Owe) && a.outranked(v, day):
 		return Op{}, Outranked

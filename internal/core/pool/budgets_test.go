@@ -282,3 +282,12 @@ func TestARefundGivesTheRoomBackToTheEditsAuthor(t *testing.T) {
 	w.budgetLeaves(t, author, 900)
 	w.budgetLeaves(t, holder, 900)
 }
+
+func TestACoveredEditThatWaitsForItsAuthorsRoomIsNotToldThatTokensAreLacking(t *testing.T) {
+	w, author := newTrio(), SpenderOf("doc", "author")
+	w.insist(0, Request{Kind: SetBudget, Spender: author, Limits: Limits{NoLimit, 900}})
+	w.insist(0, Request{Kind: Reserve, Hold: "h", Tokens: 600, TTL: time.Hour, Spender: SpenderOf("doc", "holder")})
+	if got := w.try(0, Request{Tokens: 600, Hold: "h", Spender: author}); got != Pending {
+		t.Errorf("it has the verdict %d", got)
+	}
+}
