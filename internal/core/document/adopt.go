@@ -131,6 +131,8 @@ func (h *SkippedHistory) TakeGaps() (found, wanted []string) {
 	return found, nil
 }
 
+func (h *SkippedHistory) TakeGivenUp() []string { return nil }
+
 func (h *SkippedHistory) GapOf(name string) (*Gap, Manifest) { return h.gaps[name], Manifest{} }
 
 // TextArrived is never due, since these gaps lack no text.

@@ -20,14 +20,18 @@ type gaps struct {
 	unsaved int             // steps of filling that no checkpoint has taken up yet
 	found   []string        // gaps that TakeGaps has not reported
 	wanted  []string        // texts that requests are waiting for, likewise
+
+	askAgain bool // for those that were given up
 }
 
 func (g *gaps) load(tables Tables) error {
-	g.text, g.givenUp = map[string]bool{}, map[string]bool{}
+	g.text, g.givenUp, g.askAgain = map[string]bool{}, map[string]bool{}, true
 	return tables.Disk.Scan(tables.Gaps, tables.Gaps.End(), func(key, row []byte) bool {
 		name := tables.Gaps.NameOf(key)
 		g.noteSaved(name, &pb.Document_Gap{Text: slices.Contains(row, textMissing), GivenUp: slices.Contains(row, textGivenUp)})
-		g.found = append(g.found, name)
+		if !g.givenUp[name] {
+			g.found = append(g.found, name)
+		}
 		return true
 	})
 }

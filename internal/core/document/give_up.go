@@ -72,7 +72,11 @@ func (s *Set) seekEarlier(d *Document) (seeking bool) {
 // GivenUp counts the documents whose texts were given up.
 func (s *Set) GivenUp() int { return len(s.gaps.givenUp) }
 
-// lookAgain has the texts that were given up asked for once more.
-func (g *gaps) lookAgain() {
-	g.found = append(g.found, slices.Sorted(maps.Keys(g.givenUp))...)
+// TakeGivenUp returns their names, if it is time to ask for them again.
+func (s *Set) TakeGivenUp() []string {
+	if !s.gaps.askAgain {
+		return nil
+	}
+	s.gaps.askAgain = false
+	return slices.Sorted(maps.Keys(s.gaps.givenUp))
 }

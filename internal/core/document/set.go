@@ -343,7 +343,7 @@ func (s *Set) Evict() {
 	}
 	s.evictedAt = s.now.Instant
 	s.releaseOldVersions()
-	s.gaps.lookAgain()
+	s.gaps.askAgain = true
 	s.open = slices.DeleteFunc(s.open, func(d *Document) bool {
 		idleAfter := s.tuning.IdleAfter
 		if d.weight <= smallEdit || !d.isResident() {

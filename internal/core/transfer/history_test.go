@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -91,4 +93,22 @@ func TestTheHistoryOfAnErasedDocumentIsNotWaitedFor(t *testing.T) {
 	batch.Set(r.tables[1].Tombstones.Named("lease"), []byte{1})
 	r.tables[1].Disk.Commit(batch)
 	r.finishWithHistory(0)
+}
+
+func TestTextsThatWereGivenUpDelayNoHistoryAndAreStillAskedFor(t *testing.T) {
+	r := newHistoryRig(t)
+	r.giveHistory(1, 1)
+	manifest := document.Manifest{Image: []chunk.Ref{chunk.RefOf(chunk.Image, []byte("lost"))}}
+	for i := range 20 * maxRunning {
+		name := strconv.Itoa(i)
+		r.gaps[name], r.manifests[name] = &document.Gap{Through: mesh.Vector{1}, Text: true, GivenUp: true}, manifest
+		r.givenUp = append(r.givenUp, name)
+	}
+	r.runUntil(func() bool { return r.gaps["lease"] == nil })
+	last := r.givenUp[len(r.givenUp)-1]
+	if slices.Contains(r.asked, last) {
+		t.Error("the history waited for them all")
+	}
+	r.store(2, last, 1)
+	r.runUntil(func() bool { return r.gaps[last] == nil || !r.gaps[last].Text })
 }

@@ -12,6 +12,7 @@ import (
 // Documents is what a Refiller needs of a document.Set.
 type Documents interface {
 	TakeGaps() (found, wanted []string)
+	TakeGivenUp() []string
 	GapOf(name string) (*document.Gap, document.Manifest)
 	TextArrived(name string, m document.Manifest) bool
 	TextIsLost(name string)
@@ -20,7 +21,7 @@ type Documents interface {
 }
 
 // Refiller fills the gaps that a snapshot has left in the documents: the texts that clients are waiting for first,
-// then the other texts, and then the history. Each document is copied by itself, from whichever site can give it.
+// then the other texts, and then the history. Texts that were given up come last. Each document is copied by itself, from whichever site can give it.
 type Refiller struct {
 	config Config
 	puller *Puller
@@ -30,8 +31,8 @@ type Refiller struct {
 
 	mayGiveUp bool // see Endpoint.MayGiveUp
 
-	texts, histories []string // the documents that wait their turn
-	running          []*refill
+	texts, histories, givenUp []string // the documents that wait their turn
+	running                   []*refill
 }
 
 // refill is the copying of one document's text, or of its history.
@@ -76,12 +77,17 @@ func (r *Refiller) Close() {
 }
 
 // Busy reports whether any gap is still being filled.
-func (r *Refiller) Busy() bool { return len(r.running)+len(r.texts)+len(r.histories) > 0 }
+func (r *Refiller) Busy() bool { return len(r.running)+r.waiting() > 0 }
+
+func (r *Refiller) waiting() int { return len(r.texts) + len(r.histories) + len(r.givenUp) }
 
 // Advance takes each document's next step. Call it in every turn, before the Puller's.
 func (r *Refiller) Advance() {
 	found, wanted := r.docs.TakeGaps()
 	r.texts = append(r.texts, found...)
+	if len(r.givenUp) == 0 {
+		r.givenUp = r.docs.TakeGivenUp()
+	}
 	for _, name := range wanted {
 		r.hurry(name)
 	}
@@ -120,15 +126,18 @@ func (r *Refiller) hurry(name string) {
 
 // startNext reports whether it has added a document to those that are running.
 func (r *Refiller) startNext() bool {
-	for len(r.running) < maxRunning && len(r.texts)+len(r.histories) > 0 {
+	for len(r.running) < maxRunning && r.waiting() > 0 {
 		f := new(refill)
-		if len(r.texts) > 0 {
+		switch {
+		case len(r.texts) > 0:
 			f.name, r.texts = r.texts[0], r.texts[1:]
-		} else {
+		case len(r.histories) > 0:
 			f.name, f.history, r.histories = r.histories[0], true, r.histories[1:]
 			if r.early {
 				f.asked = r.donor // The third site is probably behind.
 			}
+		default:
+			f.name, r.givenUp = r.givenUp[0], r.givenUp[1:]
 		}
 		if r.find(f.name, f.history) == nil {
 			r.running = append(r.running, f)

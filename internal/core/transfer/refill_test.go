@@ -19,6 +19,8 @@ func (d *filledDocuments) TakeGaps() (found, wanted []string) {
 	return found, nil
 }
 
+func (d *filledDocuments) TakeGivenUp() []string { return nil }
+
 func (d *filledDocuments) GapOf(string) (*document.Gap, document.Manifest) {
 	d.read++
 	return nil, document.Manifest{}

@@ -41,6 +41,7 @@ type rig struct {
 	gaps          map[string]*document.Gap
 	manifests     map[string]document.Manifest
 	found, wanted []string
+	givenUp       []string        // always due to be asked for
 	history       map[uint64]bool // the edits of site 0 that have arrived
 }
 
@@ -80,6 +81,8 @@ func (r *rig) TakeGaps() (found, wanted []string) {
 	found, wanted, r.found, r.wanted = r.found, r.wanted, nil, nil
 	return found, wanted
 }
+
+func (r *rig) TakeGivenUp() []string { return r.givenUp }
 
 func (r *rig) GapOf(name string) (*document.Gap, document.Manifest) {
 	return r.gaps[name], r.manifests[name]
