@@ -34,3 +34,11 @@ After such an override:
 ## Not done
 The document could go back to its earlier text, and take edits again. But its record counts the lost edits, later entries of the log may be based on them, and a retry of one would be told that it is applied.
 That needs an entry which winds one document back at every site, with its window, history and index.
+
+## Still open: the ledger rows and IDs
+`TestBugAnOverrideGivesUpALedgerRowThatTheLastSiteHadNotCopied` shows a day with 10 tokens spent, and an empty ledger. `spent` is right, so nothing is overspent.
+
+No fix can keep them all. The survivor was away when those edits were made, and a snapshot brings only their sum. Until it has copied the records, each ID and its cost are only on the two disks that are lost.
+
+- **Copying the records before the install** would move the loss, and make it worse: the survivor would have its old state until then, and the override would give up the edits themselves.
+- **Making the rows again from history** would help only where a document's history had been copied and the records had not. History has no pool day and no model calls that led to no edit, so the ledger could be wrong where it is now short. Not tried.

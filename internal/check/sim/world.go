@@ -62,12 +62,16 @@ type Setup struct {
 	QuickJobs time.Duration // the most that a quick job waits before it runs, and again before its result is used
 	Patient   mesh.SiteSet  // these sites are a little slower to drop an absent member, so that another proposes it
 	Unsaved   mesh.SiteSet  // these sites take checkpoints as seldom as a real one, whatever the others do
+	Keeping   mesh.SiteSet  // these sites keep history for ever, whatever the others do
 }
 
 func (s *Setup) tuningAt(site mesh.Site) replica.Tuning {
 	tuning := s.Tuning
 	if s.Unsaved.Has(site) {
 		tuning.CheckpointBytes = replica.Standard.CheckpointBytes
+	}
+	if s.Keeping.Has(site) {
+		tuning.History.Keep = 0
 	}
 	if s.Patient.Has(site) {
 		tuning.DropAfter += 300 * time.Millisecond

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -59,6 +60,26 @@ func TestAnImageThatNoSiteHasIsMadeFromTheHistory(t *testing.T) {
 	}
 	if got := r.conflicts("lease"); got != conflicts || got == "[]" {
 		t.Errorf("its conflicts were %s, and are %s", conflicts, got)
+	}
+}
+
+// The other sites are in the same state, with other parts of the history damaged.
+func TestBugAHistoryThatALostImageNeedsIsNotMended(t *testing.T) {
+	known.Bug(t, "damage-new-1", "nobody is asked for the damaged history")
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "30 days"})
+	r.imageNow("lease")
+	history, _ := r.tables.oldestSegments("lease", 1)
+	r.spoil(chunk.ID{Doc: "lease", Ref: history[0].Chunk})
+	r.spoil(chunk.ID{Doc: "lease", Ref: r.Get("lease").manifest.Image[0]})
+	r.read("lease")
+	r.save()
+
+	r.TextIsLost("lease")
+	r.settle()
+	r.save()
+	if gap, _ := r.GapOf("lease"); gap.After.Includes(history[0].To) {
+		t.Errorf("nobody is asked for the damaged history: the gap is %+v", *gap)
 	}
 }
 
