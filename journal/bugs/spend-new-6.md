@@ -18,6 +18,7 @@ The op says all that it means, so it commutes. A refund goes to the author, and 
 ## Tests
 `TestAnothersHoldDoesNotTakeAnAgentPastItsCap` is the reproduction, and `TestAnothersHoldCoversAnEditAndGivesItsHolderTheRoomBack` is the case that undid the first fix.
 `TestCapsAreExactWhoeversHoldAnEditUses` compares random runs at three sites with each agent's sum.
+The two cases are also run on real processes: `TestAnEditThatAnothersHoldCoversCountsAgainstItsAuthorsCap`.
 
 ## Cost
 17 bytes in such a charge. Where there is an `agent_limit`, it may wait a round trip for its author's room, as an edit with no hold would. If that does not come in time, the answer is 503.

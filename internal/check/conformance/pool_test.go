@@ -94,3 +94,17 @@ func TestReservingOnAMissingDocumentHoldsNothing(t *testing.T) {
 	want(t, a, "POST /v1/docs/no-such-document/reservations", `{"id":"typo:1","tokens":1000,"ttl_ms":600000}`, "404 no_such_document")
 	want(t, b, edits, edit("bot:1", base, 1, insertX), "200")
 }
+
+// Without security an edit's author need not be the name in its reservation's ID.
+func TestAnEditThatAnothersHoldCoversCountsAgainstItsAuthorsCap(t *testing.T) {
+	_, a, b := start(t, lab.Config{Delays: &lab.Delays{}})
+	base := create(t, a, "d")
+	want(t, a, "PUT /v1/docs/d/budget", `{"agent_limit":900}`, "200")
+	for i, outcome := range []string{"200", "429 no_headroom"} {
+		var hold struct{ Reservation string }
+		must(t, json.Unmarshal([]byte(want(t, a, "POST /v1/docs/d/reservations", fmt.Sprintf(`{"id":"go:%d","tokens":600}`, i), "200").body), &hold))
+		want(t, b, "GET /v1/docs/d?fresh=true", "", "200")
+		covered := fmt.Sprintf(`{"id":"go:1%d","author":"ann","base":%q,"tokens":600,"reservation":%q,"patches":[%s]}`, i, base, hold.Reservation, insertX)
+		want(t, b, edits, covered, outcome)
+	}
+}
