@@ -10,6 +10,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -47,22 +49,69 @@ func (n *Node) readPastHere(ctx context.Context, read PastRead) (t Text, err err
 	if !problem.Has(err, problem.VersionTooOld) || read.Version == "" {
 		return t, err
 	}
+	key := replayKey{doc: read.Doc, caller: read.Caller, version: read.Version, part: wholeText}
+	if read.Range != nil {
+		key.part = *read.Range
+	}
+	old, err := n.replayed(ctx, key)
+	return old.text, err
+}
+
+var wholeText = Range{0, math.MaxInt32}
+
+// An oldVersion has a structure only if that was asked for, and it had any.
+type oldVersion struct {
+	text      Text
+	structure *structure.Snapshot
+}
+
+// readWithStructure is for a version of any age.
+func (n *Node) readWithStructure(ctx context.Context, doc, caller, version string) (old oldVersion, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	defer cancel()
+	_, err = n.withReading(ctx, Choice{Doc: doc, At: version, Caller: caller}, func(ctx context.Context, r *replica.Reading) error {
+		return n.takeSnapshot(ctx, &old, structure.At(r.Text, r.At), r.Text.Weight())
+	})
+	if err == nil && old.structure == nil {
+		old.text, err = n.readHere(ctx, Read{Doc: doc, At: version})
+	}
+	if !problem.Has(err, problem.VersionTooOld) {
+		return old, err
+	}
+	return n.replayed(ctx, replayKey{doc: doc, caller: caller, version: version, part: wholeText, withStructure: true})
+}
+
+// takeSnapshot does nothing for a text without structure.
+func (n *Node) takeSnapshot(ctx context.Context, old *oldVersion, t structure.Text, weight int) error {
+	if !structure.Has(t) {
+		return nil
+	}
+	d := structure.Open(t)
+	return n.withStructure(ctx, weight+structure.ParagraphBytes*d.CountParagraphs(), func() []memory.Piece {
+		old.structure = d.Snapshot()
+		old.text.Text = old.structure.Text
+		return []memory.Piece{memory.String(old.text.Text), memory.Slice(d.Paragraphs(), old.structure.Bytes())}
+	})
+}
+
+// replayed makes a version from the history, or waits for that.
+func (n *Node) replayed(ctx context.Context, key replayKey) (oldVersion, error) {
 	var r *replay
-	request := replica.History{Doc: read.Doc, After: read.Version, Unindexed: true}
-	_, err = n.withHistory(ctx, read.Caller, request, func(_ context.Context, past *service.Past, index *history.Reader) error {
-		r = n.replays.of(n, read, past, index)
+	request := replica.History{Doc: key.doc, After: key.version, Unindexed: true}
+	_, err := n.withHistory(ctx, key.caller, request, func(_ context.Context, past *service.Past, index *history.Reader) error {
+		r = n.replays.of(n, key, past, index)
 		return nil
 	})
 	if err != nil {
-		return Text{}, err
+		return oldVersion{}, err
 	} else if r == nil {
-		return Text{}, errReplaying
+		return oldVersion{}, errReplaying
 	}
 	select {
 	case <-r.done:
-		return r.text, r.err
+		return r.made, r.err
 	case <-ctx.Done():
-		return Text{}, errReplaying
+		return oldVersion{}, errReplaying
 	}
 }
 
@@ -77,12 +126,13 @@ type replays struct {
 type replayKey struct {
 	doc, caller, version string
 	part                 Range
+	withStructure        bool
 }
 
 type replay struct {
 	done  chan struct{}
 	lapse *time.Timer // ends it if its caller stops asking
-	text  Text
+	made  oldVersion
 	err   error
 }
 
@@ -95,17 +145,13 @@ const (
 )
 
 // of returns nil if too many are under way.
-func (rs *replays) of(n *Node, read PastRead, past *service.Past, index *history.Reader) *replay {
-	key := replayKey{read.Doc, read.Caller, read.Version, Range{0, math.MaxInt32}}
-	if read.Range != nil {
-		key.part = *read.Range
-	}
+func (rs *replays) of(n *Node, key replayKey, past *service.Past, index *history.Reader) *replay {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if r := rs.byRead[key]; r != nil {
 		r.lapse.Reset(replayUnasked)
 		return r
-	} else if !rs.haveRoom(read.Caller) {
+	} else if !rs.haveRoom(key.caller) {
 		return nil
 	}
 	if rs.byRead == nil {
@@ -117,7 +163,7 @@ func (rs *replays) of(n *Node, read PastRead, past *service.Past, index *history
 	n.workers.Go(func() {
 		defer cancel()
 		began := time.Now()
-		r.text, r.err = n.replayText(ctx, key, past, index)
+		r.made, r.err = n.replayText(ctx, key, past, index)
 		close(r.done)
 		if r.err == nil && time.Since(began) > readWithin/4 { // A quicker one is not worth the memory.
 			time.AfterFunc(replayKept, func() { rs.forget(key) })
@@ -149,21 +195,23 @@ func (rs *replays) forget(key replayKey) {
 	delete(rs.byRead, key)
 }
 
-func (n *Node) replayText(ctx context.Context, key replayKey, past *service.Past, index *history.Reader) (t Text, failure error) {
+func (n *Node) replayText(ctx context.Context, key replayKey, past *service.Past, index *history.Reader) (old oldVersion, failure error) {
 	defer problem.Survive(&failure)
 	past.Stopped = ctx.Err
 	weight := index.Weight(past.After)
+	var replayed *text.Doc
 	err := n.renderingOn(ctx, replayers, min(weight, n.budget.answers.Largest()), 2*weight, func() []memory.Piece {
-		replayed, err := index.TextAt(past.After)
-		if err != nil {
-			failure = err
+		if replayed, failure = index.TextAt(past.After); failure != nil {
 			return nil
 		}
-		t = Text{Text: replayed.Slice(past.After, key.part.From, key.part.To), Length: replayed.Len(past.After), Version: key.version, asOf: time.Now()}
-		return t.pieces()
+		old.text = Text{Text: replayed.Slice(past.After, key.part.From, key.part.To), Length: replayed.Len(past.After), Version: key.version, asOf: time.Now()}
+		return old.text.pieces()
 	})
-	if ctx.Err() != nil {
-		return Text{}, errReplaying
+	if err == nil && failure == nil && key.withStructure {
+		err = n.takeSnapshot(ctx, &old, structure.At(replayed.Freeze(), past.After), 2*replayed.Weight())
 	}
-	return t, historyError(cmp.Or(err, failure))
+	if ctx.Err() != nil {
+		return oldVersion{}, errReplaying
+	}
+	return old, historyError(cmp.Or(err, failure))
 }

@@ -38,65 +38,61 @@ func (n *Node) Restore(ctx context.Context, r Restoration) (Ack, error) {
 	return methodRestore.on(ctx, n, mesh.ShardOf(r.Doc), r)
 }
 
-// restoreHere makes the same patches for every copy of a request.
+// restoreHere makes the same edit for every copy of a request. A retry is acknowledged even if that can no longer be made.
 func (n *Node) restoreHere(ctx context.Context, r Restoration) (Ack, error) {
-	now, err := n.readPastHere(ctx, PastRead{Doc: r.Doc, Caller: r.Caller, Version: r.Base})
-	if err != nil {
+	edit := Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Digest: Digest(r.Base, r.Version)}
+	planned, err := n.planRestore(ctx, r)
+	if problem.Has(err, problem.VersionTooOld) || problem.Has(err, problem.TooLarge) {
+		return AckIfApplied(ctx, edit, err, n.editHere)
+	} else if err != nil {
 		return Ack{}, err
 	}
-	then, err := n.readPastHere(ctx, PastRead{Doc: r.Doc, Caller: r.Caller, Version: r.Version})
-	if err != nil {
-		return Ack{}, err
-	}
-	endTurn, err := n.takeTurn(ctx, r.Caller)
-	if err != nil {
-		return Ack{}, err
-	}
-	patches := patchesBetween(now.Text, then.Text)
-	endTurn()
-	edit := Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Patches: patches, Digest: Digest(r.Base, r.Version)}
-	// With a base that is too old, the edit is recognised by its digest if it is a retry, and otherwise refused.
-	if err := n.restoreCells(ctx, r.Caller, &edit); err != nil && !problem.Has(err, problem.VersionTooOld) {
-		return Ack{}, err
+	edit.Patches, edit.Pins, edit.Unpins = planned.Patches, planned.Pins, planned.Unpins
+	if len(edit.Patches) == 0 {
+		edit.Patches = []Patch{{}}
 	}
 	return n.editHere(ctx, edit)
 }
 
-// restoreCells has an edit's words come back in the cells that they had.
-func (n *Node) restoreCells(ctx context.Context, caller string, edit *Edit) error {
+func (n *Node) planRestore(ctx context.Context, r Restoration) (planned structure.Edit, err error) {
+	then, err := n.readWithStructure(ctx, r.Doc, r.Caller, r.Version)
+	if err != nil {
+		return planned, err
+	}
+	var isPlain bool
 	var refusal error
-	_, err := n.withReading(ctx, Choice{Doc: edit.Doc, At: edit.Base, Caller: caller}, func(ctx context.Context, r *replica.Reading) error {
-		base := structure.At(r.Text, r.At)
-		if !structure.Has(base) {
+	_, err = n.withReading(ctx, Choice{Doc: r.Doc, At: r.Base, Caller: r.Caller}, func(ctx context.Context, now *replica.Reading) error {
+		base := structure.At(now.Text, now.At)
+		if isPlain = then.structure == nil && !structure.Has(base); isPlain {
 			return nil
 		}
 		d := structure.Open(base)
-		return n.withStructure(ctx, structureBytes(r, d, 1)+d.RestoreBytes(edit.Patches), func() []memory.Piece {
-			var restored structure.Edit
-			if restored, refusal = d.Restore(edit.Patches, changesBetween); len(restored.Patches) > 0 {
-				edit.Patches, edit.Pins = restored.Patches, restored.Pins
+		return n.withStructure(ctx, structureBytes(now, d, 1)+d.RestoreBytes(then.text.Text), func() []memory.Piece {
+			if then.structure == nil {
+				then.structure = structure.Fragment{Text: then.text.Text}.Open().Snapshot()
 			}
-			return []memory.Piece{pinsPiece(edit.Pins)}
+			planned, refusal = d.Restore(r.ID, then.structure, patchesBetween)
+			return []memory.Piece{pinsPiece(planned.Pins)}
 		})
 	})
-	return cmp.Or(err, refusal)
-}
-
-// patchesBetween gives one empty patch for equal texts.
-func patchesBetween(old, new string) []Patch {
-	if old == new {
-		return []Patch{{}}
+	if err != nil || !isPlain {
+		return planned, cmp.Or(err, refusal)
 	}
-	return patchesOf(redline.CompareInSteps(old, new, compareSteps))
+	now, err := n.readHere(ctx, Read{Doc: r.Doc, At: r.Base})
+	if err != nil {
+		return planned, err
+	}
+	endTurn, err := n.takeTurn(ctx, r.Caller)
+	defer endTurn()
+	if err == nil {
+		planned.Patches = patchesBetween(now.Text, then.text.Text, 1)
+	}
+	return planned, err
 }
 
-// changesBetween is for the many small parts of a text that has been compared as a whole, so its work is bounded by their size.
-func changesBetween(old, new string) []Patch {
-	const stepsPerByte = 50
-	return patchesOf(redline.CompareInSteps(old, new, min(compareSteps, stepsPerByte*(len(old)+len(new)))))
-}
-
-func patchesOf(changes []redline.Change) []Patch {
+// patchesBetween is a structure.Comparison.
+func patchesBetween(old, new string, share float64) []Patch {
+	changes := redline.CompareInSteps(old, new, int(share*compareSteps))
 	patches := make([]Patch, len(changes))
 	for i, c := range changes {
 		patches[i] = Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}

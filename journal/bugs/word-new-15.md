@@ -23,4 +23,4 @@ One more search for a pin at each patch that deletes. The history counts an edit
 
 ## A bug in the fix
 
-A tester of the fix found that, after Enter and Backspace at a cell's end, a restore put the next paragraph into that cell: a remembered block of one line took any line. The end of a cell that is still there now needs a line with the same words, and does not make other lines dearer to add (`TestARestorePutsNoOtherParagraphWhereACellsLastOneWent`). So one that was reworded and then deleted is not recognised. Two blank paragraphs are still confused, by a revert too: that is open under [word-new-19](word-new-19.md) (`TestBugABlankParagraphAfterATableComesBackInItsLastCell`).
+A tester of the fix found that, after Enter and Backspace at a cell's end, a restore put the next paragraph into that cell: a remembered block of one line took any line. The end of a cell that is still there now needs a line with the same words, and does not make other lines dearer to add (`TestARestorePutsNoOtherParagraphWhereACellsLastOneWent`). So one that was reworded and then deleted is not recognised. Two blank paragraphs are still confused, by a revert too: that was fixed as [word-new-19](word-new-19.md), which took away this pin and the matching.

@@ -18,7 +18,7 @@ The costs now follow what the structure shows: which lines were typed, and where
 
 ## Cost
 
-Five times the pairs of lines for a restore that adds and removes none, within the same bound. The matching is still a guess: see [word-new-19](word-new-19.md).
+Five times the pairs of lines for a restore that adds and removes none, within the same bound. The matching was still a guess, and [word-new-19](word-new-19.md) replaced it.
 
 ## A bug in the fix
 

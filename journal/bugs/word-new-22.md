@@ -1,4 +1,4 @@
-# word-new-22: a restore can delete a footnote that both versions had (open)
+# word-new-22: a restore deleted a footnote that both versions had
 
 ## How it showed
 
@@ -6,12 +6,12 @@ An independent check of the fix of [word-new-6](word-new-6.md) found it, though 
 
 ## Cause
 
-The note lay after the added words. The comparison deletes those, the `\n` and the new clause in one patch, which takes the objects within it.
+The note lay after the added words. The comparison deleted those, the `\n` and the new clause in one patch, which takes the objects within it.
 
-## What was tried
+## Fix
 
-Nothing yet. The history does not say which objects a version had.
+A restore puts every item where the earlier version had it: see [word-new-19](word-new-19.md), which also has the cost. So it brings back the notes, links and bookmarks of a deleted clause too.
 
 ## Tests
 
-`TestBugARestoreDeletesANoteThatBothVersionsHad`, in `docx`.
+`TestARestoreKeepsANoteThatBothVersionsHad`, in `docx`.

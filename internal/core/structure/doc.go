@@ -31,7 +31,7 @@ const (
 	kindPackage
 	kindUpdated // says that the references have been updated since the import. It may have the fingerprints of their new words
 	kindPack
-	kindStruck   // names imported paragraphs that were deleted, and not rewritten
+	kindStruck   // names imported paragraphs that were deleted, and not rewritten. With no data, it says that its edit leaves none so
 	kindJoined   // names one whose items belong to the next, since an accepted suggestion deleted only its end
 	kindStandIn  // takes the place of anchors whose words have been replaced, or ends that
 	kindInserted // is at either end of the words of an accepted insertion

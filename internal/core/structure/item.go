@@ -65,6 +65,7 @@ type Item struct {
 	Props Props
 
 	name   int // its Order, unless it is a copy: see copy.go
+	group  stamp
 	isSoft bool
 	source int // the paragraph that it was imported in
 	def    Def
@@ -91,6 +92,7 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 	// The items of a deleted paragraph lie at the start of the next.
 	from, to = fates.inserted.widen(all[first].From, min(all[last].To+1, d.text.Len()))
 	anchors := d.readAnchors(from, d.reachOfStandIns(to, kinds), kinds)
+	anchors = slices.CompactFunc(anchors, func(a, b anchor) bool { return a.index == b.index && a.group == 0 }) // Two restores at once may both bring one back.
 	items = make([]Item, 0, len(anchors))
 	least := 0 // Items keep their order. But those whose words are gone lie behind all that has been written there, and say nothing of the rest.
 	var group stamp
@@ -119,7 +121,7 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 			least = a.at
 		}
 		if i <= last && i >= first {
-			items = append(items, Item{At: a.at, Order: a.index % copyStep, name: a.index, isSoft: a.isSoft, source: source, def: def, pins: a.pins})
+			items = append(items, Item{At: a.at, Order: a.index % copyStep, name: a.index, group: a.group, isSoft: a.isSoft, source: source, def: def, pins: a.pins})
 		}
 	}
 	if group != 0 {

@@ -130,6 +130,7 @@ func (d *Document) Paragraphs() []Paragraph {
 		all[i].add(pin)
 	}
 	inherit(all)
+	disownRepeats(all)
 	// Deleting the text's last \n does not take the last paragraph's look away.
 	if last := &all[len(all)-1]; !last.marked && last.From < last.To && len(last.deleted) == 0 {
 		last.mark = last.first
@@ -150,6 +151,18 @@ func inherit(all []Paragraph) {
 		if p.hasAny {
 			next = p.first
 		}
+	}
+}
+
+// disownRepeats leaves a source to the first paragraph that has it. Two restores at once may both bring one back.
+func disownRepeats(all []Paragraph) {
+	taken := make([]bool, len(all))
+	for i := range all {
+		source := all[i].mark.source
+		if taken = append(taken, make([]bool, max(0, source+1-len(taken)))...); taken[source] {
+			all[i].mark = all[i].mark.inherited()
+		}
+		taken[source] = true
 	}
 }
 

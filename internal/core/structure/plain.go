@@ -48,7 +48,6 @@ func Complete(base Text, e *text.Edit) bool {
 	if !own.Has(kindInserted) && !own.Has(kindCut) { // An accepted change of an import says itself where the items belong.
 		for p, at := range joined(e.Patches) {
 			k.handOnItems(p, at, own.Has(kindMark))
-			k.rememberEndOfCell(p, at)
 		}
 		k.carryItems(e.Patches)
 	}

@@ -44,10 +44,7 @@ type Edit struct {
 // Plan turns a request into an edit of the version that d was opened on. It depends on nothing
 // else, so every copy of a request becomes the same edit. The edit also removes the pins that are of no more use.
 func (d *Document) Plan(r Request) (Edit, error) {
-	hash := fnv.New64a()
-	hash.Write([]byte(r.ID))
-	p := &plan{Document: d, seed: hash.Sum64()}
-	p.survey()
+	p := d.newPlan(r.ID)
 	var err error
 	if len(r.Operations) == 1 && len(r.Patches) == 0 && makesPatches(r.Operations[0].Op) {
 		err = p.applyAlone(r.Operations[0])
@@ -57,11 +54,23 @@ func (d *Document) Plan(r Request) (Edit, error) {
 	if err != nil {
 		return Edit{}, err
 	}
+	return p.finish(), nil
+}
+
+func (d *Document) newPlan(editID string) *plan {
+	hash := fnv.New64a()
+	hash.Write([]byte(editID))
+	p := &plan{Document: d, seed: hash.Sum64()}
+	p.survey()
+	return p
+}
+
+func (p *plan) finish() Edit {
 	p.writeMarks()
 	slices.SortStableFunc(p.edit.Pins, func(a, b text.Pin) int { return a.At - b.At })
 	slices.SortFunc(p.edit.Unpins, func(a, b text.Unpin) int { return cmp.Or(a.At-b.At, cmp.Compare(a.ID, b.ID)) })
 	p.edit.Unpins = slices.Compact(p.edit.Unpins)
-	return p.edit, nil
+	return p.edit
 }
 
 // changedBytes is about what a plan takes for each paragraph that it adds or changes.

@@ -16,7 +16,7 @@ import (
 
 // strike returns the pins to add to an edit that deletes imported paragraphs and writes none in their place.
 func strike(base Text, e *text.Edit) (pins []text.Pin) {
-	if !hasPins(base, 0, 0, kindPack) {
+	if !hasPins(base, 0, 0, kindPack) || slices.ContainsFunc(e.Pins, func(pin text.Pin) bool { return pin.Kind == kindStruck }) {
 		return nil
 	}
 	s := striker{source: base}

@@ -88,26 +88,40 @@ type twin struct {
 	before   *twin
 }
 
-// mostInOrder gives as many twins as are in the same order in both texts, so that a line which has moved does not disown those that it passed.
-func (s *succession) mostInOrder(old, new stretch) (twins []*twin) {
-	inOld, lasts := indexLines(s.old), []*twin{nil} // of the best chain of each length
-	for j := new.from; j < new.to; j++ {
-		i, found := inOld[s.new[j].words]
-		if !found || i < old.from || i >= old.to {
-			continue
-		}
-		length, isTaken := slices.BinarySearchFunc(lasts[1:], i, func(last *twin, i int) int { return last.old - i })
-		if next := (&twin{i, j, lasts[length]}); length+1 == len(lasts) {
-			lasts = append(lasts, next)
-		} else if !isTaken {
-			lasts[length+1] = next
-		}
+// A twinChain finds the most twins that are in the same order in both texts. They must be added in the new text's order.
+type twinChain []*twin // the last of the best chain of each length
+
+func (c *twinChain) add(old, new int) {
+	length, isTaken := slices.BinarySearchFunc(*c, old, func(last *twin, old int) int { return last.old - old })
+	next := &twin{old: old, new: new}
+	if length > 0 {
+		next.before = (*c)[length-1]
 	}
-	for last := lasts[len(lasts)-1]; last != nil; last = last.before {
-		twins = append(twins, last)
+	if length == len(*c) {
+		*c = append(*c, next)
+	} else if !isTaken {
+		(*c)[length] = next
 	}
-	slices.Reverse(twins)
+}
+
+func (c twinChain) longest() []*twin {
+	twins := slices.Clone(c)
+	for i := len(twins) - 1; i > 0; i-- {
+		twins[i-1] = twins[i].before
+	}
 	return twins
+}
+
+// mostInOrder gives as many twins as are in the same order in both texts, so that a line which has moved does not disown those that it passed.
+func (s *succession) mostInOrder(old, new stretch) []*twin {
+	var chain twinChain
+	inOld := indexLines(s.old)
+	for j := new.from; j < new.to; j++ {
+		if i, found := inOld[s.new[j].words]; found && old.from <= i && i < old.to {
+			chain.add(i, j)
+		}
+	}
+	return chain.longest()
 }
 
 // These bound the work of comparing lines by their words.

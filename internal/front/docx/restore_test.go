@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,26 +9,33 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-func patchesBetween(old, new string) (patches []text.Patch) {
+func patchesBetween(old, new string, _ float64) (patches []text.Patch) {
 	for _, c := range redline.CompareInSteps(old, new, 1<<30) {
 		patches = append(patches, text.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted})
 	}
 	return patches
 }
 
-func (o opened) restore(earlier string) {
+func (o opened) restoration(site mesh.Site, earlier *structure.Snapshot) structure.Edit {
 	o.Helper()
-	edit, err := o.Open(0).Restore(patchesBetween(o.Text(0), earlier), patchesBetween)
+	edit, err := o.Open(site).Restore(fmt.Sprint("restore:", o.Docs[0].Version()), earlier, patchesBetween)
 	if err != nil {
 		o.Fatal(err)
 	}
-	o.Apply(0, edit)
-	o.want("the restored text", o.Text(0), earlier)
+	return edit
+}
+
+func (o opened) restore(earlier *structure.Snapshot) {
+	o.Helper()
+	o.Apply(0, o.restoration(0, earlier))
+	o.want("the restored text", o.Text(0), earlier.Text)
 }
 
 // grid has | before each cell's words, and / before each row.
@@ -61,7 +69,7 @@ func TestARestoreBringsBackATableAsItWas(t *testing.T) {
 			rows += "</w:tr>"
 		}
 		o := open(t, bodyFile(para(plain("Fees"))+"<w:tbl>"+rows+"</w:tbl>"+para(plain("End."))))
-		earlier, wanted := o.Text(0), o.grid()
+		earlier, wanted := o.Open(0).Snapshot(), o.grid()
 		op := []string{"delete_row", "delete_column", "insert_row", "insert_column", "delete_table", "plain"}[seed%6]
 		for range 1 + r.IntN(2) {
 			all := o.Open(0).Paragraphs()
@@ -89,8 +97,8 @@ func TestARestoreGivesTheEarlierWordsWhateverWasDoneSince(t *testing.T) {
 	for seed := range uint64(30) {
 		o, r := nasty(t), rand.New(rand.NewPCG(seed, 8))
 		for range 3 {
-			earlier := o.Text(0)
-			if o.Storm(r, 15); o.Text(0) != earlier {
+			earlier := o.Open(0).Snapshot()
+			if o.Storm(r, 15); o.Text(0) != earlier.Text {
 				o.restore(earlier)
 			}
 		}
@@ -126,7 +134,7 @@ func TestARestorePutsAParagraphBackIntoItsOwnCell(t *testing.T) {
 					o.Patch(0, to-1, 0, "\n"+second)
 				}
 			}
-			earlier, wanted := o.Text(0), o.grid()
+			earlier, wanted := o.Open(0).Snapshot(), o.grid()
 			o.replace(gone, "")
 			o.Age(0, 0)
 			o.restore(earlier)
@@ -139,7 +147,7 @@ func TestARestoreBringsBackARowAndAColumnThatCross(t *testing.T) {
 	for _, ops := range [][]string{{"delete_row", "delete_column"}, {"delete_column", "delete_row"}} {
 		for _, crossing := range []string{"a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"} {
 			o := open(t, bodyFile(para(plain("Fees"))+cellsOf([]string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3"}, []string{"c1", "c2", "c3"})+para(plain("End."))))
-			earlier, wanted := o.Text(0), o.placed()
+			earlier, wanted := o.Open(0).Snapshot(), o.placed()
 			for _, op := range ops {
 				at := strings.Index(o.Text(0), map[string]string{"delete_row": "\n" + crossing[:1], "delete_column": crossing[1:]}[op]) + 1
 				if err := o.Request(0, nil, structure.Operation{Op: op, At: at}); err != nil {
@@ -179,7 +187,7 @@ func TestARestoreMovesNoWordsFromCellToCell(t *testing.T) {
 	} {
 		table := cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}, []string{"Deposit", "300"})
 		o := open(t, bodyFile(para(plain("Schedule"))+para(plain("Prices are net."))+table+para(plain("Payment is monthly."))+para(plain("End."))))
-		earlier, wanted := o.Text(0), o.placed()
+		earlier, wanted := o.Open(0).Snapshot(), o.placed()
 		for edit := range slices.Chunk(edits, 2) {
 			if strings.HasPrefix(edit[0], "insert_") {
 				at, _ := o.find(edit[1])
@@ -199,7 +207,7 @@ func TestARestoreKeepsARewordedCellBesideAParagraphThatWentEarlier(t *testing.T)
 	o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: "insert_column", At: at}), nil)
 	o.Patch(0, at, 0, "Nuts")
 	o.replace("Old.\n", "")
-	earlier, wanted := o.Text(0), o.placed()
+	earlier, wanted := o.Open(0).Snapshot(), o.placed()
 	o.replace("Nuts", "Screw")
 	o.restore(earlier)
 	o.want("the restored cells", o.placed(), wanted)
@@ -216,8 +224,192 @@ func afterEnterAndBackspace(t *testing.T, next string) opened {
 
 func TestARestorePutsNoOtherParagraphWhereACellsLastOneWent(t *testing.T) {
 	o := afterEnterAndBackspace(t, para(plain("Fees are due.")))
-	earlier, wanted := o.Text(0), o.placed()
+	earlier, wanted := o.Open(0).Snapshot(), o.placed()
 	o.replace("Fees are due.\n", "")
 	o.restore(earlier)
 	o.want("the restored cells", o.placed(), wanted)
+}
+
+func TestARestoreBringsBackARowWithoutAColumnThatWasAddedFirst(t *testing.T) {
+	o := open(t, bodyFile(para(plain("Fees"))+cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}, []string{"Tax", "300"})+para(plain("End."))))
+	earlier, wanted := o.Open(0).Snapshot(), o.placed()
+	for _, op := range []string{"insert_column", "delete_row"} {
+		at, _ := o.find("100")
+		if err := o.Request(0, nil, structure.Operation{Op: op, At: at}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	o.restore(earlier)
+	o.want("the restored cells", o.placed(), wanted)
+}
+
+func TestARestoreKeepsANoteThatBothVersionsHad(t *testing.T) {
+	o := open(t, bodyFile(para(noted("Fees are due.", 1))+para(plain("End."))))
+	earlier := o.Open(0).Snapshot()
+	o.replace("due.", "due. Monthly.")
+	o.replace("End.", "Tax is extra.\nEnd.")
+	o.restore(earlier)
+	o.want("the notes", o.withNotes(), "Fees are due.^\nEnd.\n")
+}
+
+func TestARestoreBringsBackABlankParagraphAfterATable(t *testing.T) {
+	o := afterEnterAndBackspace(t, para(""))
+	earlier, wanted := o.Open(0).Snapshot(), o.placed()
+	_, at := o.find("Ten\n")
+	o.Patch(0, at, 1, "")
+	o.restore(earlier)
+	o.want("the restored cells", o.placed(), wanted)
+}
+
+// wantAsIn compares all that a client can see, and the clean export.
+func (o opened) wantAsIn(earlier seenVersion, when string) {
+	o.Helper()
+	if now := o.seen(); now.view != earlier.view {
+		o.Fatalf("%s, in the structure: %s", when, difference(earlier.view, now.view))
+	} else if now.export != earlier.export {
+		o.Fatalf("%s, in the export: %s", when, difference(earlier.export, now.export))
+	}
+}
+
+type seenVersion struct {
+	*structure.Snapshot
+	view, export string
+}
+
+func (o opened) seen() seenVersion {
+	view, _ := json.Marshal(o.Open(0).View(0, 1<<30, 1<<30))
+	return seenVersion{o.Open(0).Snapshot(), string(view), partsOf(o, o.exportAt(0, true))["word/document.xml"]}
+}
+
+// moveAClause puts one after the next, or deletes it and types it again.
+func (o opened) moveAClause(r *rand.Rand) {
+	d := o.Open(0)
+	all := d.Paragraphs()
+	if len(all) < 3 {
+		return
+	}
+	i := r.IntN(len(all) - 2)
+	from, to, end := all[i].From, all[i+1].From, all[i+2].From
+	clause, next := d.Text().Text(from, to), d.Text().Text(to, end)
+	if r.IntN(2) == 0 {
+		o.Patch(0, from, end-from, next+clause)
+		return
+	}
+	o.Patch(0, from, to-from, "")
+	o.Patch(0, from, 0, clause)
+}
+
+func TestARestoreBringsBackTheStructureAndTheExportOfAnyEarlierVersion(t *testing.T) {
+	eachFile(t, func(t *testing.T, file []byte) {
+		for seed := range uint64(*storms) {
+			o, r := open(t, file), rand.New(rand.NewPCG(seed, 9))
+			versions := []seenVersion{o.seen()}
+			if r.IntN(2) == 0 {
+				o.decideAtRandom(r, func(*review.Suggestion) review.Act { return []review.Act{review.Accepted, review.Rejected}[r.IntN(2)] })
+			}
+			for round := range 4 {
+				o.Storm(r, []int{1, 3, 10, 40}[r.IntN(4)])
+				for range r.IntN(3) {
+					o.moveAClause(r)
+				}
+				if r.IntN(3) == 0 {
+					o.Request(0, nil, structure.Operation{Op: "update_references"})
+				}
+				earlier := versions[r.IntN(len(versions))]
+				versions = append(versions, o.seen())
+				o.Age(1, 2)
+				o.want("the edit at another site", o.restoration(1, earlier.Snapshot), o.restoration(0, earlier.Snapshot))
+				o.restore(earlier.Snapshot)
+				o.wantAsIn(earlier, fmt.Sprintf("seed %d, round %d", seed, round))
+			}
+		}
+	})
+}
+
+func TestARestoreUndoesWhatTheTextDoesNotShow(t *testing.T) {
+	numbered := func(words string) string {
+		return para(`<w:pPr><w:numPr><w:ilvl w:val="0"/><w:numId w:val="1"/></w:numPr></w:pPr>`, words)
+	}
+	file := bodyFile(para(plain("Title.")) + numbered(noted("Goods.", 1)) + para(plain("Risk passes.")) + numbered(plain("Prices are net.")) +
+		cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}) + para(plain("End.")))
+	operate := func(op structure.Operation, words string) func(opened) {
+		return func(o opened) {
+			op.From, op.To = o.find(words)
+			op.At = op.From
+			o.want("the operation's error", o.Request(0, nil, op), nil)
+		}
+	}
+	for name, change := range map[string]func(opened){
+		"a numbered clause gave way to a line before the next": func(o opened) { o.replace("Risk", "New.\nRisk"); o.replace("Goods.\n", "") },
+		"the one before a table gave way to a line in it":      func(o opened) { o.replace("Rent", "New.\nRent"); o.replace("Prices are net.\n", "") },
+		"cells were merged":    operate(structure.Operation{Op: "merge_cells"}, "Rent"),
+		"words were hidden":    operate(structure.Operation{Op: "format", Set: structure.Look{"hidden": true}}, "net"),
+		"a number was removed": operate(structure.Operation{Op: "paragraph", Set: structure.Look{"list": "none"}}, "Goods"),
+		"a note was removed":   operate(structure.Operation{Op: "remove_object", ID: "1"}, "Goods"),
+	} {
+		o := open(t, file)
+		earlier := o.seen()
+		change(o)
+		o.restore(earlier.Snapshot)
+		o.wantAsIn(earlier, name)
+	}
+}
+
+func TestARestoreThatSplitsAParagraphKeepsTheLookOfItsWords(t *testing.T) {
+	o := open(t, bodyFile(para(plain("Pay all "))+para(plain("fees"))))
+	format := func(words string, operation structure.Operation) {
+		operation.Op = "format"
+		operation.From, operation.To = o.find(words)
+		o.want("the operation's error", o.Request(0, nil, operation), nil)
+	}
+	bold := structure.Operation{Set: structure.Look{"bold": true}}
+	format("all \nfees", bold)
+	earlier := o.seen()
+	format(o.Text(0), structure.Operation{Set: structure.Look{"bold": nil}})
+	o.replace("all \n", "x")
+	bold.Clear = true
+	format("xfees", bold)
+	o.replace("x", "")
+	o.Patch(0, len("Pay "), 0, "all ") // It is bold only by a boundary whose character is gone.
+	o.restore(earlier.Snapshot)
+	o.wantAsIn(earlier, "after the restore")
+}
+
+func TestARestoreKeepsConcurrentWordsInTheirOwnOfManyEqualCells(t *testing.T) {
+	for typedIn := range 2 {
+		for deleted := range 3 {
+			o := open(t, bodyFile(cellsOf([]string{"Fee", "0"}, []string{"Fee", "0"}, []string{"Fee", "0"})+para(plain("End."))))
+			earlier := o.Open(0).Snapshot()
+			o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: "delete_row", At: len("Fee\n0\n") * deleted}), nil)
+			o.Sync()
+			at := len("Fee\n0\n")*typedIn + len("Fee\n0")
+			o.Patch(1, at, 0, "!")
+			cell := o.Open(1).View(at, at, 1).Paragraphs[0].Cells[0].Cell
+			o.restore(earlier)
+			o.Sync()
+			o.want("the cell that was typed in", o.paragraph("!").Cells[0].Cell, cell)
+		}
+	}
+}
+
+func TestTwoRestoresAtOnceBringBackAClausesNoteAndBookmarkOnce(t *testing.T) {
+	const strayBookmark = `<w:bookmarkStart w:id="7" w:name="between"/><w:bookmarkEnd w:id="7"/>`
+	o := open(t, bodyFile(para(plain("One."))+strayBookmark+para(bookmarked(1, noted("Two.", 1)))+para(plain("End."))))
+	earlier := o.Open(0).Snapshot()
+	o.replace("Two.\n", "")
+	o.Sync()
+	o.Apply(1, o.restoration(1, earlier))
+	o.restore(earlier)
+	o.Sync()
+	o.want("the notes", strings.Count(o.withNotes(), "^"), 1)
+	o.export(true)
+}
+
+func TestARevertFindsNoCellWhereOnlyACellsLastParagraphWent(t *testing.T) {
+	o := afterEnterAndBackspace(t, para(""))
+	_, at := o.find("Ten\n")
+	o.Patch(0, at, 1, "")
+	for _, mark := range structure.FormerMarks(o.Open(0).Text(), at, "\n") {
+		t.Errorf("the blank paragraph after the table would get the mark %q", mark.Data)
+	}
 }

@@ -1,0 +1,106 @@
+package structure
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Where an item is, and whether it is there at all, may depend on stand-ins, dead marks and records of what was deleted, and none of those
+// can be put back as it was. So a restore removes them. Afterwards each item lies at its own pins, and one that has gone has none.
+
+func (r *restorer) restoreItems() {
+	if r.importID() == 0 {
+		return
+	}
+	now := map[int]Item{}
+	for _, it := range r.items(0, r.text.Len(), itemKinds) {
+		now[it.name] = it
+	}
+	hasChanged := func(wanted Item) bool {
+		it, found := now[wanted.name]
+		return !found || it.At != wanted.At
+	}
+	if len(r.edit.Patches) == 0 && len(now) == len(r.earlier.items) && !slices.ContainsFunc(r.earlier.items, hasChanged) {
+		return
+	}
+
+	stay := map[text.PinID]bool{}
+	cleared := slices.Clone(r.touched) // the paragraphs whose dead marks would hide the items that are put at their start
+	var cut []int
+	for _, wanted := range r.earlier.items {
+		if it, found := now[wanted.name]; found && it.group == wanted.group && r.staysAt(it, wanted.At) {
+			for _, pin := range it.pins.appendTo(nil) {
+				stay[pin.ID] = true
+			}
+		} else if base := r.drafts[r.draftAt(wanted.At)].base; r.addItem(wanted) && base >= 0 {
+			cleared[base] = true
+		}
+		if r.earlier.cut.has(wanted.name) {
+			cut = append(cut, wanted.name)
+		}
+	}
+	for pin := range r.text.Pins(0, r.text.Len(), itemKinds) {
+		if !stay[pin.ID] {
+			r.unpin(pin)
+		}
+	}
+	r.removeDeadMarks(cleared)
+	r.removeFates()
+	slices.Sort(cut)
+	// The last two keep Complete from handing on or striking anything.
+	r.edit.Pins = append(appendCut(r.edit.Pins, 0, cut), text.Pin{Kind: kindCut}, text.Pin{Kind: kindStruck})
+}
+
+// staysAt reports whether an item's own pins will hold it at an offset of the new text.
+func (r *restorer) staysAt(it Item, at int) bool {
+	_, hasStandIn := r.allStandIns()[text.PinID(it.name)]
+	isAtPins := it.At == it.pins.own.At && (!it.pins.isSoft || it.At == it.pins.fallback.At)
+	return !hasStandIn && isAtPins && !r.touched[r.IndexAt(it.At)] && r.moved(it.At) == at
+}
+
+// addItem reports whether it lies at a paragraph's start.
+func (r *restorer) addItem(it Item) (atStart bool) {
+	var data wire.Writer
+	data.Count(int(it.def))
+	data.Count(it.source)
+	atStart = r.startsDraft(it.At)
+	r.edit.Pins = appendAnchor(r.edit.Pins, kindOfItem(it.Type()), anchor{group: it.group, index: it.name, at: it.At, data: fields(data)}, it.isSoft || atStart)
+	return atStart
+}
+
+func (r *restorer) removeDeadMarks(from []bool) {
+	drafts := map[int]*draft{}
+	for i := range r.drafts {
+		drafts[r.drafts[i].base] = &r.drafts[i]
+	}
+	for pin := range r.text.Pins(0, r.text.Len(), text.KindsOf(kindMark)) {
+		if i := r.IndexAt(pin.At); pin.Dead && from[i] {
+			if r.unpin(pin); drafts[i] != nil {
+				drafts[i].disturbed = true
+			}
+		}
+	}
+}
+
+// removeFates leaves those that may yet matter: to an item that stays away, or to one whose paragraph is still joined to the next.
+func (r *restorer) removeFates() {
+	items, sources := map[int]bool{}, map[int]bool{}
+	for _, it := range r.earlier.items {
+		items[it.Order] = true
+	}
+	for i := range r.earlier.paragraphs {
+		sources[r.earlier.paragraphs[i].Source()] = true
+	}
+	for pin := range r.text.Pins(0, r.text.Len(), text.KindsOf(kindStandIn, kindStruck, kindCut, kindInserted, kindRemoval, kindJoined)) {
+		switch data := fields(pin.Data); {
+		case pin.Kind == kindStandIn && !standsForItems(pin):
+		case isMemento(pin) && !slices.ContainsFunc(decodeMemento(pin).cargo, func(it Item) bool { return items[it.name%copyStep] }):
+		case pin.Kind == kindRemoval && !items[data.int()]:
+		case pin.Kind == kindJoined && !sources[data.int()]:
+		default:
+			r.unpin(pin)
+		}
+	}
+}
