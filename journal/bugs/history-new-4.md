@@ -18,3 +18,8 @@ A read of the text beside each deletion, and a search of the history for each on
 ## A bug in the first fix
 A tester of the fix found that it left out " not" if somebody had written "notify" beside it, or had deleted there and inserted elsewhere in one edit.
 Letters that are only part of a longer word no longer count, and the other edit must have inserted some of those very characters. `TestUndoingPutsBackWordsThatOnlyLookAsIfTheyWereBack`.
+
+## A second one
+A tester found that " not" was still left out beside a new "not-yet-", and so were words in a script without spaces, beside a new word that begins with them.
+A sign between letters or digits now joins them into one word. And words that are part of a longer one count only if the character beside them is older than the deletion, or was written again with them. The same two tests have these cases.
+That costs up to two more searches of the history for such a deletion. Where the revert is wrong now, it proposes words that are back already, which its reviewer can see.

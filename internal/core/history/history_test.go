@@ -463,6 +463,9 @@ func TestUndoingPutsBackOnlyWordsThatAreNotBackAlready(t *testing.T) {
 		"in pieces, with a slip":       {"Zoë shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 9, Insert: " nop"}, {At: 12, Delete: 1}, {At: 12, Insert: "t"}}},
 		"as part of a new word":        {"It is unpaid.", text.Patch{At: 6, Delete: 2}, []text.Patch{{At: 6, Delete: 4, Insert: "unpaid"}}},
 		"beside their replacement":     {"In 30 days.", text.Patch{At: 3, Delete: 2, Insert: "45"}, []text.Patch{{At: 5, Insert: "30"}}},
+		"in a text without spaces":     {"甲方不支付。", text.Patch{At: 2, Delete: 1}, []text.Patch{{At: 2, Insert: "不"}}},
+		"with the word before them":    {"甲方不支付。", text.Patch{At: 2, Delete: 1}, []text.Patch{{Delete: 2, Insert: "甲方不"}}},
+		"before a hyphen":              {"It is non-binding.", text.Patch{At: 6, Delete: 3}, []text.Patch{{At: 6, Insert: "n"}, {At: 7, Insert: "on"}}},
 		"never: they were there twice": {"Pay 1000.", text.Patch{At: 6, Delete: 1}, nil},
 	} {
 		r := newRig(t, 0)
@@ -485,6 +488,9 @@ func TestUndoingPutsBackWordsThatOnlyLookAsIfTheyWereBack(t *testing.T) {
 		want    string
 	}{
 		{"You shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 10, Delete: 3, Insert: "notify"}}, "You shall not notify."},
+		{"You shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 10, Insert: "not-yet-"}}, "You shall not not-yet-pay."},
+		{"Pay 5 or 7.", text.Patch{At: 3, Delete: 2}, []text.Patch{{At: 4, Insert: "5,000 "}}, "Pay 5 5,000 or 7."},
+		{"甲方不支付。", text.Patch{At: 2, Delete: 1}, []text.Patch{{At: 2, Insert: "不论何时均"}}, "甲方不不论何时均支付。"},
 		{"It has no duty.", text.Patch{At: 7, Delete: 3}, []text.Patch{{At: 6, Insert: " piano"}}, "It has piano no duty."},
 		{"See 11 and 12. Fee 5.", text.Patch{At: 5, Delete: 1}, []text.Patch{{At: 5, Delete: 4}, {At: 18, Delete: 1, Insert: "1"}}, "See 11 12. Fee 1."},
 	} {

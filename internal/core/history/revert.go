@@ -70,36 +70,64 @@ func (r *Reader) Undo(author string, sinceMS int64, present func(from, to int) s
 // isBack reports whether the words that a patch would put back stand at its place already, and somebody else has written some of them since
 // the author's edit. They may have come in pieces, or a little to one side, as "not " does for " not".
 func (u *undoing) isBack(p text.Patch, present func(from, to int) string) (bool, error) {
-	reach, end := utf8.RuneCountInString(p.Insert)+1, p.At+p.Delete
-	before := present(max(p.At-reach, 0), p.At)
-	standing, found := findBeside(p.Insert, before, present(end, end+reach))
+	reach, end := utf8.RuneCountInString(p.Insert)+2, p.At+p.Delete
+	before, after := present(max(p.At-reach, 0), p.At), present(end, end+reach)
+	left, right, found := findBeside(p.Insert, before, after)
 	if !found {
 		return false, nil
 	}
-	start := p.At - utf8.RuneCountInString(before)
-	place := review.Range{From: start + standing.From, To: start + standing.To + p.Delete}
-	for q := (Query{Within: u.Version(), RangeAt: u.Version(), Range: &place, Limit: 1}); ; {
+	from := p.At - utf8.RuneCountInString(before) + utf8.RuneCountInString(left)
+	to := from + utf8.RuneCountInString(p.Insert) + p.Delete
+	if writer, err := u.laterWriterOf(from, to); writer == nil {
+		return false, err
+	}
+	// Within a word, as always in a script without spaces, they may be only part of something new. Then so is the character beside them.
+	for _, side := range []struct {
+		isJoined bool
+		at       int
+	}{{inOneWord(left, p.Insert), from - 1}, {inOneWord(p.Insert, right), to}} {
+		if !side.isJoined {
+			continue
+		}
+		if writer, err := u.laterWriterOf(side.at, side.at+1); err != nil || writer != nil && !writer.addsToOldWords(p.Insert) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// addsToOldWords reports whether an entry writes again what it deletes, with some words just before or after that.
+func (e *Entry) addsToOldWords(words string) bool {
+	return slices.ContainsFunc(e.Patches, func(p Patch) bool {
+		return p.Deleted != "" && (strings.Contains(p.Inserted, words+p.Deleted) || strings.Contains(p.Inserted, p.Deleted+words))
+	})
+}
+
+// laterWriterOf gives the last entry that wrote some of a range of the present text, or nil if the author has been there since.
+func (u *undoing) laterWriterOf(from, to int) (*Entry, error) {
+	for q := (Query{Within: u.Version(), RangeAt: u.Version(), Range: &review.Range{From: from, To: to}, Limit: 1}); ; {
 		page, err := u.List(q)
 		if err == nil {
 			err = u.stopped()
 		}
 		if err != nil || len(page.Entries) == 0 {
-			return false, err
+			return nil, err
 		}
-		e := page.Entries[0]
-		if e.UnixMS >= u.sinceMS && (e.Author.Name == u.author || LoginOf(e.Author.Name) == u.author) {
-			return false, nil
-		}
-		if e.wroteInRange || !page.More {
-			return e.wroteInRange, nil
+		switch e := page.Entries[0]; {
+		case e.UnixMS >= u.sinceMS && (e.Author.Name == u.author || LoginOf(e.Author.Name) == u.author):
+			return nil, nil
+		case e.wroteInRange:
+			return e, nil
+		case !page.More:
+			return nil, nil
 		}
 		q.Within, q.RangeAt, q.Range = page.Next, page.Reached, &page.Range
 	}
 }
 
-// findBeside finds words that touch or span the place between two texts, and gives their range in the two together.
+// findBeside finds words that touch or span the place between two texts, and gives what lies on either side of them.
 // Letters that only begin or end a longer word do not count, unless they would do so at that place too.
-func findBeside(words, before, after string) (at review.Range, found bool) {
+func findBeside(words, before, after string) (left, right string, found bool) {
 	const mostTries = 8 // Words that repeat themselves can match at every offset.
 	around := before + after
 	for from, tries := max(len(before)-len(words), 0), 0; words != "" && from <= len(before) && tries < mostTries; from, tries = from+1, tries+1 {
@@ -107,20 +135,23 @@ func findBeside(words, before, after string) (at review.Range, found bool) {
 		if from += skipped; skipped < 0 || from > len(before) {
 			break
 		}
-		startsRightly := !inOneWord(around[:from], words) || inOneWord(before, words)
-		if startsRightly && (!inOneWord(words, around[from+len(words):]) || inOneWord(words, after)) {
-			at.From = utf8.RuneCountInString(around[:from])
-			at.To = at.From + utf8.RuneCountInString(words)
-			return at, true
+		left, right = around[:from], around[from+len(words):]
+		if (!inOneWord(left, words) || inOneWord(before, words)) && (!inOneWord(words, right) || inOneWord(words, after)) {
+			return left, right, true
 		}
 	}
-	return at, false
+	return "", "", false
 }
 
-// inOneWord reports whether the end of one text and the start of the next would run together.
+// inOneWord reports whether the end of one text and the start of the next would run together, perhaps by a sign, as in "not-yet" or "5,000".
 func inOneWord(left, right string) bool {
-	last, _ := utf8.DecodeLastRuneInString(left)
-	first, _ := utf8.DecodeRuneInString(right)
+	last, lastBytes := utf8.DecodeLastRuneInString(left)
+	first, firstBytes := utf8.DecodeRuneInString(right)
+	if unicode.IsPunct(last) {
+		last, _ = utf8.DecodeLastRuneInString(left[:len(left)-lastBytes])
+	} else if unicode.IsPunct(first) {
+		first, _ = utf8.DecodeRuneInString(right[firstBytes:])
+	}
 	return unicode.In(last, unicode.Letter, unicode.Digit) && unicode.In(first, unicode.Letter, unicode.Digit)
 }
 
