@@ -27,6 +27,9 @@ func (c *clock) Now() mesh.Instant { return instantsStart.Add(time.Since(c.start
 func (c *clock) Wall() time.Time   { return time.Now().Add(c.offset) }
 func (c *clock) Today() pool.Day   { return c.Clock().Today }
 
+// StampMS is the time that people are shown for what is done now. It is the other sites' if only this node's clock is wrong.
+func (c *clock) StampMS() int64 { return c.gate.Stamp(c.Now(), c.Wall()).UnixMilli() }
+
 // Clock is all that a replica needs to know of the time.
 func (c *clock) Clock() replica.Clock {
 	var links [mesh.Sites]health.Link // These are read first, so that none is later than now.

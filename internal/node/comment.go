@@ -41,7 +41,7 @@ func (n *Node) Comment(ctx context.Context, c Comment) (Ack, error) {
 
 func (n *Node) commentHere(ctx context.Context, c Comment) (ack Ack, err error) {
 	edit := Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: Digest(c.Text, c.Base, c.Range, c.ReplyTo)}
-	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: n.clock.Wall().UnixMilli(), Text: c.Text}
+	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: n.clock.StampMS(), Text: c.Text}
 	if c.ReplyTo == "" {
 		return n.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
 			comment := review.Comment{Remark: remark, Range: c.Range, Quote: review.FrozenTextOf(view.Text, view.At).Quote(c.Range)}
@@ -49,10 +49,11 @@ func (n *Node) commentHere(ctx context.Context, c Comment) (ack Ack, err error) 
 		})
 	}
 	var thread review.Thread
-	thread, edit.Base, err = n.thread(ctx, c.Doc, c.ReplyTo)
+	edit.Base, err = n.lookFor(ctx, replica.Read{Doc: c.Doc, Fresh: true}, errNoComment, hasThread(c.ReplyTo, &thread))
 	if err != nil {
 		return Ack{}, err
 	}
+	remark.Follows = thread.Replies
 	return n.record(ctx, edit, func(*replica.Reading) ([]text.Pin, error) {
 		if thread.Replies >= maxReplies {
 			return nil, errManyReplies
@@ -61,12 +62,11 @@ func (n *Node) commentHere(ctx context.Context, c Comment) (ack Ack, err error) 
 	})
 }
 
-func (n *Node) thread(ctx context.Context, doc, id string) (thread review.Thread, version string, err error) {
-	version, err = n.find(ctx, doc, errNoComment, func(t review.Text) (found bool) {
-		thread, found = t.Thread(id)
+func hasThread(id string, thread *review.Thread) func(review.Text) bool {
+	return func(t review.Text) (found bool) {
+		*thread, found = t.Thread(id)
 		return found
-	})
-	return thread, version, err
+	}
 }
 
 // Resolve does nothing to a comment that is resolved already.
@@ -75,7 +75,8 @@ func (n *Node) Resolve(ctx context.Context, r Resolution) (Ack, error) {
 }
 
 func (n *Node) resolveHere(ctx context.Context, r Resolution) (Ack, error) {
-	thread, version, err := n.thread(ctx, r.Doc, r.Comment)
+	var thread review.Thread
+	version, err := n.find(ctx, r.Doc, errNoComment, hasThread(r.Comment, &thread))
 	if err != nil || thread.Resolved {
 		return Ack{Version: version, Duplicate: true}, err
 	}

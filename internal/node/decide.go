@@ -209,16 +209,22 @@ func (n *Node) outcomeOf(ctx context.Context, d Decision, wait time.Duration) (D
 // find looks for something in the newest text, and returns the version that has it.
 // It gives the error missing only if a text with every acknowledged edit lacks it too.
 func (n *Node) find(ctx context.Context, doc string, missing error, has func(review.Text) bool) (version string, err error) {
-	for _, fresh := range []bool{false, true} {
-		a, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, Fresh: fresh, Brief: true})
-		if err != nil {
-			return "", err
-		}
-		found := has(review.FrozenTextOf(a.Reading.Text, a.Reading.At))
-		a.Reading.Text.Release()
-		if found {
-			return a.Version, nil
-		}
+	if version, err = n.lookFor(ctx, replica.Read{Doc: doc}, missing, has); err != missing {
+		return version, err
+	}
+	return n.lookFor(ctx, replica.Read{Doc: doc, Fresh: true}, missing, has)
+}
+
+// lookFor gives the version that a read finds, if its text has something.
+func (n *Node) lookFor(ctx context.Context, read replica.Read, missing error, has func(review.Text) bool) (version string, err error) {
+	read.Brief = true
+	a, err := n.ask(ctx, mesh.ShardOf(read.Doc), &read)
+	if err != nil {
+		return "", err
+	}
+	defer a.Reading.Text.Release()
+	if has(review.FrozenTextOf(a.Reading.Text, a.Reading.At)) {
+		return a.Version, nil
 	}
 	return "", missing
 }

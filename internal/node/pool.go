@@ -74,7 +74,28 @@ func (n *Node) Pool(ctx context.Context, at time.Time) (Pool, error) {
 
 // SetLimit changes the pool's limit, never to below what is spent or held.
 func (n *Node) SetLimit(ctx context.Context, limit int64) error {
-	return n.askPool(ctx, pool.LimitShard, pool.Request{Kind: pool.SetLimit, Tokens: limit})
+	for {
+		refusal := n.askPool(ctx, pool.LimitShard, pool.Request{Kind: pool.SetLimit, Tokens: limit})
+		if !problem.Has(refusal, problem.LimitTooLow) {
+			return refusal
+		}
+		// That was by the other shards' last reports, which may count a hold that has been released.
+		switch used, err := n.freshUse(ctx); {
+		case err != nil:
+			return err
+		case used > limit:
+			return refusal
+		}
+	}
+}
+
+// freshUse is what is spent or held today, with all that was acknowledged before the call.
+func (n *Node) freshUse(ctx context.Context) (int64, error) {
+	if _, err := n.Staleness(ctx, "", true); err != nil {
+		return 0, err
+	}
+	today, err := n.Pool(ctx, time.Time{})
+	return today.Spent + today.Held, err
 }
 
 func (n *Node) askPool(ctx context.Context, shard mesh.Shard, request pool.Request) error {

@@ -159,7 +159,7 @@ func (n *Node) suggestionOf(p Proposal, view *replica.Reading, borrowed *loan) (
 		return nil, err
 	}
 	s := &review.Suggestion{
-		ID: edit.ID, Author: edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: edit.Reason, Mode: p.Mode, Base: view.At,
+		ID: edit.ID, Author: edit.Author, UnixMS: n.clock.StampMS(), Reason: edit.Reason, Mode: p.Mode, Base: view.At,
 		Guards: review.FrozenTextOf(view.Text, view.At).Guards(edit.Patches),
 	}
 	if p.Trimmed != nil {

@@ -94,7 +94,7 @@ func (n *Node) settlementPins(id string, p Proposal, view *replica.Reading) ([]t
 	}
 	patch := Patch{Delete: conflict.To - conflict.From, Insert: p.Edit.Patches[0].Insert}
 	s := review.Suggestion{
-		ID: id, Author: p.Edit.Author, UnixMS: n.clock.Wall().UnixMilli(), Reason: p.Edit.Reason, Mode: review.Settle, Base: view.At, Conflict: conflict.ID,
+		ID: id, Author: p.Edit.Author, UnixMS: n.clock.StampMS(), Reason: p.Edit.Reason, Mode: review.Settle, Base: view.At, Conflict: conflict.ID,
 		Guards: []review.Guard{{Range: review.Range{From: conflict.From, To: conflict.To}, Patches: []Patch{patch}}},
 	}
 	return s.Pins(), nil

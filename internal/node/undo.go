@@ -222,7 +222,7 @@ func (n *Node) revertPins(ctx context.Context, r Reversion, base string, patches
 	bringBackCells(structure.At(view.Text, view.At), guards)
 	for group := range slices.Chunk(guards, len(guards)/maxReverts+1) {
 		s := review.Suggestion{
-			ID: r.ID + review.RevertInfix + strconv.Itoa(len(names)+1), Author: r.By, UnixMS: n.clock.Wall().UnixMilli(), Reason: r.reason(),
+			ID: r.ID + review.RevertInfix + strconv.Itoa(len(names)+1), Author: r.By, UnixMS: n.clock.StampMS(), Reason: r.reason(),
 			Mode: review.Suggest, Base: view.At, Guards: group,
 		}
 		pins, names = append(pins, s.Pins()...), append(names, s.ID)

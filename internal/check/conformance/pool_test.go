@@ -108,3 +108,13 @@ func TestAnEditThatAnothersHoldCoversCountsAgainstItsAuthorsCap(t *testing.T) {
 		want(t, b, edits, covered, outcome)
 	}
 }
+
+func TestTheLimitCanBeLoweredAtAnySiteOnceAHoldIsReleased(t *testing.T) {
+	_, a, b := start(t, lab.Config{PoolLimit: 100_000})
+	create(t, a, "d")
+	var hold struct{ Reservation string }
+	must(t, json.Unmarshal([]byte(want(t, a, "POST /v1/docs/d/reservations", `{"id":"h:1","tokens":60000}`, "200").body), &hold))
+	want(t, b, "PUT /v1/pool/limit", `{"limit":50000}`, "409 limit_too_low")
+	want(t, a, "DELETE /v1/docs/d/reservations/"+hold.Reservation, "", "204")
+	want(t, b, "PUT /v1/pool/limit", `{"limit":50000}`, "200")
+}

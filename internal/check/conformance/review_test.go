@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/lab"
 )
@@ -158,5 +159,67 @@ func TestTheSuggestionsOfARevertWithTheLongestIDCanBeDecided(t *testing.T) {
 	want(t, a, "POST /v1/docs/d/suggestions/"+id+"r/accept", "", "400 bad_request")
 	if text := textAt(t, a); text != "" {
 		t.Errorf("the text is %q", text)
+	}
+}
+
+func TestAReplyFollowsThoseBeforeItWhateverTheClocksSay(t *testing.T) {
+	c, a, b := start(t, lab.Config{Prepare: func(n *lab.Node) error {
+		if n.Site == lab.Sites[2] {
+			n.ClockOffset = -90 * time.Second
+		}
+		return nil
+	}})
+	d := documentsPlain(t, a, "Pay in 30 days.")
+	want(t, a, "POST "+d.path+"/comments", fmt.Sprintf(`{"id":"c","base":%q,"from":7,"to":9,"text":"Or 60?"}`, d.version()), "200")
+	(&documentsDoc{t, b, d.path}).get("/comments")
+	for i, n := range []*lab.Node{a, b, a, b} {
+		want(t, n, "POST "+d.path+"/comments", fmt.Sprintf(`{"id":"r%d","reply_to":"c","text":"So be it."}`, i), "200")
+	}
+	for _, n := range c.Nodes {
+		var page struct {
+			Comments []struct{ Replies []struct{ ID string } }
+		}
+		must(t, json.Unmarshal([]byte((&documentsDoc{t, n, d.path}).get("/comments").body), &page))
+		if got := fmt.Sprint(page.Comments); got != "[{[{r0} {r1} {r2} {r3}]}]" {
+			t.Errorf("%s lists %s", n, got)
+		}
+	}
+}
+
+func TestARewriteThatLosesAtAnySiteIsInTheHistory(t *testing.T) {
+	c := documentsCluster(t)
+	d := documentsPlain(t, c.Nodes[0], "Pay in 30 days.")
+	base := d.version()
+	d.replace("ann", "30", "45")
+	for _, n := range c.Nodes { // One of them decides, and does so as it logs the request.
+		there := &documentsDoc{t, n, d.path}
+		there.version()
+		there.post("bot", "/edits", documentsObject{"base": base, "mode": "if_unchanged", "tokens": 11, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "60"}}}, "202")
+	}
+	const entry = "{outdated 11 [{30 60}]}"
+	var page struct {
+		Entries []struct {
+			State   string
+			Tokens  int
+			Patches []struct{ Deleted, Inserted string }
+		}
+	}
+	eventually(t, "three outdated suggestions", func() bool { return strings.Count(d.get("/suggestions").body, `"outdated"`) >= 3 })
+	must(t, json.Unmarshal([]byte(d.get("/history?suggestions=true&author=bot").body), &page))
+	if got := fmt.Sprint(page.Entries); strings.Count(got, entry) != 3 {
+		t.Errorf("the history is %s", got)
+	}
+}
+
+func TestCatchingUpKnowsTheCallersOwnRewrite(t *testing.T) {
+	n := documentsCluster(t).Nodes[0]
+	d := documentsPlain(t, n, "Pay in 30 days.")
+	rewrite := documentsObject{"base": d.version(), "mode": "if_unchanged", "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "60"}}}
+	d.post("bot", "/edits", rewrite, "200")
+	var got struct{ Others, Own []struct{ Insert string } }
+	question := documentsObject{"since": rewrite["base"], "after": d.version(), "own": []documentsObject{rewrite}}
+	must(t, json.Unmarshal([]byte(want(t, n, "POST "+d.path+"/catch-up", documentsJSON(question), "200").body), &got))
+	if fmt.Sprint(got) != "{[{}] [{60}]}" {
+		t.Errorf("others' words and its own are %v", got)
 	}
 }

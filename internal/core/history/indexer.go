@@ -247,7 +247,10 @@ func (x *indexer) suggestionOf(decision *document.Edit, id string) *review.Sugge
 		return nil
 	}
 	at := decision.Unpins[0].At
-	return review.TextOf(x.text, decision.Base).Find(id, review.Range{From: at, To: at})
+	if s := review.TextOf(x.text, decision.Base).Find(id, review.Range{From: at, To: at}); s != nil {
+		return s
+	}
+	return review.OutdatedEarly(&decision.Edit)
 }
 
 // refusal is the entry for a suggestion that was not applied.
@@ -298,10 +301,7 @@ func (x *indexer) earlierCopies(e *document.Edit) (earlier mesh.Vector, err erro
 
 // addWords reads what an edit deleted from the text at its base, which is still usable just after the merge.
 func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
-	removed, seen := 0, 0
-	for _, f := range x.effects {
-		removed += f.deleted
-	}
+	removed, seen := deletedBy(x.effects), 0
 	room, readable := maxEntryBytes, removed+maxSeenAgain
 	cut := func(words string) string {
 		if len(words) > room {

@@ -186,10 +186,9 @@ func (u *undoing) visit(s span, trace []byte, mayHaveAuthor bool) (err error) {
 	for _, edit := range u.steps.list {
 		own, removed := mayHaveAuthor && edit.entry != noEntry && u.isOwn(words.heading(edit.entry)), ""
 		if own {
-			e := words.entry(edit.entry)
-			removed = e.removedWords()
+			removed = words.entry(edit.entry).removedWords()
 			u.bytes += len(removed)
-			if e.Truncated || u.bytes > maxRestoreBytes {
+			if utf8.RuneCountInString(removed) < deletedBy(u.steps.effectsOf(edit)) || u.bytes > maxRestoreBytes {
 				return ErrTooMuch
 			}
 		}
@@ -204,6 +203,13 @@ func (u *undoing) visit(s span, trace []byte, mayHaveAuthor bool) (err error) {
 		return ErrTooMuch
 	}
 	return err
+}
+
+func deletedBy(effects []effect) (deleted int) {
+	for _, f := range effects {
+		deleted += f.deleted
+	}
+	return deleted
 }
 
 // notePutBack forgets one of the author's deletions if another's effect inserts those very words in their place, as an earlier revert has.

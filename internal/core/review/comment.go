@@ -17,6 +17,8 @@ type Remark struct {
 	UnixMS int64
 	Text   string
 	Extra  string // means nothing here. It keeps what a Word file said of the remark.
+	// Follows is how many replies its thread had before it. That puts it after each of them, whatever the clocks say.
+	Follows int
 }
 
 // Comment is a remark about a range of the text.
@@ -49,7 +51,7 @@ func (c *Comment) Pins() []text.Pin {
 	return pins
 }
 
-// ReplyPin records a reply. Replies are listed by their times, and those that one edit adds at one time stay in order.
+// ReplyPin records a reply. Replies that follow equally many are listed by their times, and those that one edit adds at one time stay in order.
 func ReplyPin(comment string, reply Remark) text.Pin {
 	return text.Pin{Kind: commentReply, Data: reply.encode(comment, "")}
 }
@@ -179,6 +181,6 @@ func (t Text) addReplies(comments map[string]*Comment) {
 		c.Replies = append(c.Replies, reply)
 	}
 	for _, c := range comments {
-		slices.SortStableFunc(c.Replies, func(a, b Remark) int { return cmp.Compare(a.UnixMS, b.UnixMS) })
+		slices.SortStableFunc(c.Replies, func(a, b Remark) int { return cmp.Or(a.Follows-b.Follows, cmp.Compare(a.UnixMS, b.UnixMS)) })
 	}
 }

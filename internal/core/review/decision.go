@@ -181,6 +181,14 @@ func DecideEarly(d *text.Doc, e *text.Edit) (decision Decision, r Request, decid
 	return s.accept().answering(r, s.Base), r, true
 }
 
+// OutdatedEarly gives the suggestion that a decision of DecideEarly has outdated, which the text at that decision's base lacks.
+func OutdatedEarly(decision *text.Edit) *Suggestion {
+	if len(decision.Pins) == 0 || decision.Pins[0].Kind != outdatedHead {
+		return nil
+	}
+	return decodeSuggestion(text.PlacedPin{Pin: decision.Pins[0]}).atBase()
+}
+
 // changedIn is for a suggestion as its author placed it.
 func (s *Suggestion) changedIn(d *text.Doc) bool {
 	return slices.ContainsFunc(s.Guards, func(g Guard) bool { return !d.Unchanged(s.Base, g.From, g.To) })

@@ -108,6 +108,9 @@ func (m *Remark) encode(comment, quote string) string {
 	w.Text(m.Extra)
 	w.Text(quote)
 	w.EmptyExtension()
+	if m.Follows > 0 {
+		w.Uint(uint64(m.Follows))
+	}
 	return string(w)
 }
 
@@ -121,7 +124,11 @@ func decodeRemark(data string) (m Remark, quote string) {
 	m.Author.Agent, m.UnixMS = r.Bool(), r.Int()
 	m.Text, rest = cutText(rest[before-len(r.Rest()):])
 	m.Extra, rest = cutText(rest)
-	quote, _ = cutText(rest)
+	quote, rest = cutText(rest)
+	_, rest = cutText(rest) // the extension
+	if rest != "" {
+		m.Follows = int(readerOfStart(rest).Uint())
+	}
 	return m, quote
 }
 

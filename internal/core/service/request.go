@@ -151,11 +151,15 @@ type Reading struct {
 }
 
 // KeyOf returns the key by which the text knows an edit, whether or not that has been applied.
+// The words of a suggestion, which has a Digest, are written by its acceptance.
 func (v *Reading) KeyOf(edit *Edit) (uint64, error) {
 	s := signer{secret: v.secret}
 	base, ok := s.parse(edit.Doc, edit.Base)
 	if !ok {
 		return 0, errForged
+	}
+	if edit.Digest != "" {
+		edit = s.acceptanceOf(edit)
 	}
 	return s.key(edit, base.Vector), nil
 }

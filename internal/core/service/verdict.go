@@ -108,10 +108,7 @@ func (s *Service) hasApplied(edit *Edit) (applied, sure bool) {
 
 // ownVerdict is for a suggestion under whose ID one has been accepted.
 func (v *Verdict) ownVerdict(s *Service) (verdict review.Act, sure bool) {
-	recorded := s.signer.key(&Edit{ID: v.ID, Author: v.Author, Digest: v.Digest}, mesh.Vector{})
-	isOwn, sure := s.hasApplied(&Edit{
-		Doc: v.Doc, ID: review.VerdictID(review.Accepted, v.ID), Author: v.Author, Digest: digestOfAcceptance(text.PinIDOf(recorded, 0)),
-	})
+	isOwn, sure := s.hasApplied(s.signer.acceptanceOf(&Edit{Doc: v.Doc, ID: v.ID, Author: v.Author, Digest: v.Digest}))
 	if isOwn {
 		return review.Accepted, true
 	}
@@ -121,6 +118,12 @@ func (v *Verdict) ownVerdict(s *Service) (verdict review.Act, sure bool) {
 		return review.Outdated, sure
 	}
 	return review.Accepted, sure && sureOfThat
+}
+
+// acceptanceOf has what decides the key of the edit that would accept a suggestion.
+func (s *signer) acceptanceOf(suggestion *Edit) *Edit {
+	firstPin := text.PinIDOf(s.key(suggestion, mesh.Vector{}), 0)
+	return &Edit{Doc: suggestion.Doc, ID: review.VerdictID(review.Accepted, suggestion.ID), Author: suggestion.Author, Digest: digestOfAcceptance(firstPin)}
 }
 
 // digestOfAcceptance ties a decision's dedup record, which is kept for ever, to the very suggestion that it applies.

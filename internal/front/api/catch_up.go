@@ -1,6 +1,7 @@
 package api
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -55,7 +56,9 @@ func (s *server) catchUp(c *call) error {
 		if err := checkPatches(own.Patches); err != nil {
 			return err
 		}
-		edit.Patches = own.Patches
+		if edit.Patches = own.Patches; own.mode() != review.Merge {
+			edit = proposalOf(edit, own.mode()).Edit
+		}
 		question.Own = append(question.Own, edit)
 	}
 	answer, err := s.node.CatchUp(c.r.Context(), question)

@@ -122,7 +122,9 @@ func (s *server) setLimit(c *call) error {
 	if err := c.beginAct(strconv.FormatInt(*request.Limit, 10)); err != nil {
 		return err
 	}
-	if err := s.node.SetLimit(c.r.Context(), *request.Limit); problem.Has(err, problem.NoHeadroom) {
+	ctx, cancel := c.deadline()
+	defer cancel()
+	if err := s.node.SetLimit(ctx, *request.Limit); problem.Has(err, problem.NoHeadroom) {
 		// The contract keeps 429 for tokens that a client wants to spend.
 		return problem.New(problem.CutOff, "this site could not gather the unspent tokens in time: send the same request again")
 	} else if err != nil {
