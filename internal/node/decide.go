@@ -81,11 +81,11 @@ func (n *Node) askOnce(ctx context.Context, d Decision, began time.Time) (_ Deci
 // listForVerdict finds the suggestions under a decision's ID, and asks the history what an accept needs to know and the text does not.
 func (n *Node) listForVerdict(ctx context.Context, d Decision) (listed []*review.Suggestion, version string, err error) {
 	var noTurn error
-	var accepts, lostNeighbour bool
+	var accepts, inDoubt bool
 	list := func(t review.Text) bool {
 		listed, noTurn = n.namedInTurn(ctx, t, d)
 		accepts = d.Verdict == review.Accepted && len(listed) == 1 && !listed[0].Outdated
-		lostNeighbour = accepts && len(t.LostNeighbours(listed[0])) > 0
+		inDoubt = accepts && len(t.Check(listed[0])) > 0
 		return len(listed) > 0 || noTurn != nil
 	}
 	version, err = n.find(ctx, d.Doc, errNoSuggestion, list)
@@ -94,8 +94,8 @@ func (n *Node) listForVerdict(ctx context.Context, d Decision) (listed []*review
 			version, err = n.find(ctx, d.Doc, errNoSuggestion, list)
 		}
 	}
-	if err == nil && lostNeighbour {
-		listed[0].CheckedAt, err = n.checkDeletions(ctx, d, listed[0].Base)
+	if err == nil && inDoubt {
+		listed[0].CheckedAt, err = n.checkDoubts(ctx, d, listed[0].Base)
 	}
 	return listed, version, cmp.Or(noTurn, err)
 }

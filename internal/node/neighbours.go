@@ -54,15 +54,15 @@ func (n *Node) checkNeighbours(ctx context.Context, d Decision) (checkedAt mesh.
 	return checkedAt, err
 }
 
-// checkDeletions is for a suggestion with margins that has lost a neighbour. Once its base is too old, that outdates it,
+// checkDoubts is for a suggestion whose margins leave some: see review.Text.Check. Once its base is too old, that outdates it,
 // unless the history shows that nobody but its own author has been there. It gives the version of which that is known, or zero.
-func (n *Node) checkDeletions(ctx context.Context, d Decision, base mesh.Vector) (checkedAt mesh.Vector, _ error) {
+func (n *Node) checkDoubts(ctx context.Context, d Decision, base mesh.Vector) (checkedAt mesh.Vector, _ error) {
 	a, err := n.ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, Brief: true, Bare: true})
 	if err != nil || base.Includes(a.Reading.OldestBase) {
 		return base, err // If it expires before the decision, the request lapses.
 	}
 	err = n.withSuggestion(ctx, d, func(_ *service.Past, r *history.Reader, t review.Text, s *review.Suggestion) error {
-		for _, place := range t.LostNeighbours(s) {
+		for _, place := range t.Check(s) {
 			if own, err := r.MadeOnlyBy(s.Author.Name, place, s.Base); !own || ctx.Err() != nil {
 				return cmp.Or(err, ctx.Err())
 			}

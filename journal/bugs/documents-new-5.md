@@ -1,14 +1,34 @@
-# documents-new-5: an old suggestion is accepted beside an edit that left no words (open)
+# documents-new-5: an old suggestion was accepted beside an edit that left no words
+
+**Fixed where the suggestion's own author still has words there. Open where nothing at all is left.**
 
 ## How it showed
 Found by a tester of the fix of [documents-new-4](documents-new-4.md), in 4 of 250 random cases. Ann types "zz" before her own suggestion, and Bob deletes one of them.
-With a usable base the accept is listed as a conflict. With an expired one it is accepted, and nothing is listed. None of Bob's words are there, and no character of the base has gone.
+With a usable base the accept is listed as a conflict. With an expired one it was accepted, and nothing was listed. None of Bob's words are there, and no character of the base has gone.
 
 ## Cause
 The margins show only what is visible between them and the patch, and whether their own characters have gone.
 
-## Tests
-`TestBugAnOldSuggestionIsAcceptedBesideAnEditThatLeftNoWords`.
+## Fix
+The author's own words there are now a doubt, as a dead margin is, and the history is asked whether anybody else has been among them (`review.Text.Check`).
+Every accept says at which version it was checked. If a doubt arises after that, the request lapses and is sent again. Before, such a race outdated the suggestion for its own author's deletion.
 
-## Not yet tried
-To ask the history for every accept on an expired base, and not only when a margin is dead. That makes each such accept wait for the index, and outdates every suggestion that is older than the history.
+## Tests
+`TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut` is the reproduction. `TestAnAcceptLapsesIfADoubtArisesAfterItsCheck` is new, and so are four cases of `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt`.
+`TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt` now gets the history's word wherever a node would ask for it.
+
+400 random cases were run on real nodes, with a usable base and with an expired one. All 63 that listed a conflict in the first run were outdated in the second. So were 3 that listed none, in which the other author had been one character further off.
+
+## Cost
+Such an accept waits for the index, and is outdated if the history no longer reaches back to the base.
+
+## What is left
+Bob types beside the suggestion and deletes that again, or deletes all that Ann has typed there. The accept then gives just the words that Ann proposed, between the very characters that she saw, so nothing is garbled.
+But the contract would list a conflict: `TestBugAnOldSuggestionIsAcceptedWhereAnEditHasLeftNothing`.
+
+## Tried and failed
+**Asking the history for every accept on an expired base.** That was built, and finds the case. But a busy node indexes only in its spare time.
+After 503,000 edits, with three nodes on two cores, the accept of a suggestion that nobody had come near got 503 for 8.4 s, where a rejection took 21 ms. At the brief's load every suggestion is that old after two minutes,
+so all reviewing would wait for the index, and stop for minutes after a refill (known-31). Nor does it list the conflict: it answers `outdated` for words that have not changed.
+
+The text cannot tell. Once it is purged, it is the same whether or not anything was typed and deleted there.

@@ -46,7 +46,7 @@ Three cases were left, and are now closed.
 
 The margins also outdated a suggestion for its own author's words, which never conflict with it. They no longer do if those words lie between a margin and the patch: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt`.
 The author's own deletion of a neighbour, or replacement of the one before, still did: a purged text does not say who deleted. The author of that fix found it.
-Now, if a margin is dead and the base too old, the history is asked before the accept is logged (`checkDeletions`). It vouches only if it reaches back to the base with no hole, and has no other author's edit within a character of the place.
+Now, if a margin is dead and the base too old, the history is asked before the accept is logged (`checkDoubts`). It vouches only if it reaches back to the base with no hole, and has no other author's edit within a character of the place.
 The request then names the version that was checked, as for format 8, and lapses if anything comes there later. The deciding site still goes by the log alone, so sites compute what they did.
 Tests: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt` (conformance), `TestExpiredHistoryVouchesForNobody`, and `TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord`, which takes the place of the marked test.
 Such an accept is 503 while the index is made. A suggestion that is older than the history is still outdated, since nothing then says who deleted.

@@ -31,6 +31,10 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 		{[]change{{"bob", documentsObject{"at": 0, "delete": 4, "insert": "owe "}}}, "409 outdated"},
 		{[]change{{"bob", documentsObject{"at": 6, "delete": 1}}, {"ann", documentsObject{"at": 6, "delete": 4}}}, "409 outdated"},
 		{[]change{{"ann", documentsObject{"at": 3, "delete": 1}}, {"bob", documentsObject{"at": 5, "delete": 1}}}, "409 outdated"},
+		{[]change{{"ann", documentsObject{"at": 4, "insert": "zz"}}, {"bob", documentsObject{"at": 5, "delete": 1}}}, "409 outdated"},
+		{[]change{{"ann", documentsObject{"at": 6, "insert": "zz"}}, {"bob", documentsObject{"at": 7, "delete": 1}}}, "409 outdated"},
+		{[]change{{"ann", documentsObject{"at": 4, "insert": "zz"}}, {"ann", documentsObject{"at": 5, "delete": 1}}}, "200"},
+		{[]change{{"ann", documentsObject{"at": 4, "insert": "zz"}}, {"bob", documentsObject{"at": 2, "delete": 1}}}, "200"},
 	}
 	const clause = "pay 30 days or more. "
 	d := documentsPlain(t, n, strings.Repeat(clause, len(cases)))

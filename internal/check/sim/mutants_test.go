@@ -243,9 +243,9 @@ var mutants = []mutant{
 	one("bug-insert-between-deleted-neighbours", "core/text/claim_cover.go", "if m.edit.OfFormat8 {", "if true {"),
 	{name: "bug-accepted-on-the-newest-text", changes: []change{
 		{"core/review/decision.go", "hasBase, old := s.hasBase() &&", "hasBase, old := r.data == \"\" &&"},
-		{"core/review/decision.go", "case hasBase, t.isTouched(d, s):", "case hasBase:"},
+		{"core/review/decision.go", "case hasBase, t.isTouched(s):", "case hasBase:"},
 	}},
-	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/decision.go", "case hasBase, t.isTouched(d, s):", "case hasBase:"),
+	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/decision.go", "case hasBase, t.isTouched(s):", "case hasBase:"),
 	one("bug-request-before-acknowledged-edits", "core/service/admit.go", "if edit.asks() && !s.sureFor(c) {", "if false {"),
 	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author.isSameAuthor(own.author) || ", "case "),
 

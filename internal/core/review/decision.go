@@ -158,7 +158,7 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	case hasBase && !old.changedIn(d): // Words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
 		return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
-	case hasBase, t.isTouched(d, s):
+	case hasBase, t.isTouched(s):
 		return s.outdate().answering(r, t.at)
 	}
 	return s.accept().answering(r, t.at)

@@ -45,45 +45,63 @@ func (t Text) placeMargins(s *Suggestion) {
 	}
 }
 
-// isTouched reports whether another author's edit, which its own had not seen, may lie right beside one of its patches.
-// The text does not say who deleted a neighbour, so that counts unless the history has been checked.
-func (t Text) isTouched(d *text.Doc, s *Suggestion) bool {
-	parts := func(neighbour text.PlacedPin, between Range) bool {
-		if neighbour.Dead && s.CheckedAt == (mesh.Vector{}) || between.From > between.To {
-			return true
-		}
-		return between.From < between.To && !d.IsAllBy(s.Author.Name, between.From, between.To)
-	}
+// A gap lies between an end of a guard that a patch reaches, and the neighbour that its author saw there. It is empty at first.
+type gap struct {
+	Range
+	lostNeighbour bool
+}
+
+// gapsOf is for a suggestion whose margins have been placed.
+func (t Text) gapsOf(s *Suggestion) (gaps []gap) {
 	for i := range len(s.margins) / 2 {
 		g, before, after := s.Guards[i], s.margins[2*i], s.margins[2*i+1]
 		if s.Rank > 0 {
 			before, after = s.neighboursAmong(before, after, t.edgesIn(Range{before.At, after.At}))
 		}
-		if g.changesStart() && parts(before, Range{before.At, g.From}) || g.changesEnd() && parts(after, Range{g.To, after.At}) {
-			return true
+		if g.changesStart() {
+			gaps = append(gaps, gap{Range{before.At, g.From}, before.Dead})
+		}
+		if g.changesEnd() {
+			gaps = append(gaps, gap{Range{g.To, after.At}, after.Dead})
 		}
 	}
-	return false
+	return gaps
 }
 
-// LostNeighbours is for a suggestion that has a base. It gives the characters on both sides of each place
-// where one of its patches has lost its neighbour, with any words that now lie between the two. Only the history can tell whether its own author deleted that.
-func (t Text) LostNeighbours(s *Suggestion) (places []Range) {
-	if !s.hasBase() {
+// readGaps reports whether the text shows another author's edit right beside one of a suggestion's patches.
+// If not, it gives the places where there may have been one: the text does not say who deleted a neighbour,
+// nor whether anybody deleted some of what the suggestion's own author has typed there.
+func (t Text) readGaps(s *Suggestion) (touched bool, doubts []Range) {
+	for _, g := range t.gapsOf(s) {
+		switch {
+		case g.From > g.To, g.From < g.To && !t.isAllBy(s.Author.Name, g.From, g.To):
+			return true, nil
+		case g.lostNeighbour:
+			doubts = append(doubts, Range{max(g.From-1, 0), min(g.To+1, t.length(t.at))})
+		case g.From < g.To && s.hasBase():
+			doubts = append(doubts, g.Range)
+		}
+	}
+	return false, doubts
+}
+
+// isTouched reports whether another author's edit, which its own had not seen, may lie right beside one of its patches.
+func (t Text) isTouched(s *Suggestion) bool {
+	touched, doubts := t.readGaps(s)
+	return touched || len(doubts) > 0 && s.CheckedAt == mesh.Vector{}
+}
+
+// Check is for a suggestion that is to be accepted. If that has a base, it gives the places where
+// only the history can tell whether another author has been. If there are none, it sets CheckedAt.
+func (t Text) Check(s *Suggestion) (doubts []Range) {
+	if !s.hasBase() || !s.hasMargins {
 		return nil
 	}
 	t.placeMargins(s)
-	around := func(a, b int) Range { return Range{max(min(a, b)-1, 0), min(max(a, b)+1, t.length(t.at))} }
-	for i := range len(s.margins) / 2 {
-		g := s.Guards[i]
-		if g.changesStart() && s.margins[2*i].Dead {
-			places = append(places, around(s.margins[2*i].At, g.From))
-		}
-		if g.changesEnd() && s.margins[2*i+1].Dead {
-			places = append(places, around(g.To, s.margins[2*i+1].At))
-		}
+	if _, doubts = t.readGaps(s); len(doubts) == 0 {
+		s.CheckedAt = t.at
 	}
-	return places
+	return doubts
 }
 
 // marginsAtBase is for guards that lie as their author placed them.
@@ -120,21 +138,36 @@ func (t Text) needsCheckingAgain(d *text.Doc, s *Suggestion, checkedAt mesh.Vect
 	if checkedAt == (mesh.Vector{}) || s.Outdated || s.hasBase() && usable(s.Base) {
 		return false
 	}
+	if _, doubts := t.readGaps(s); s.hasMargins && len(doubts) == 0 {
+		return false
+	}
 	if !t.at.Includes(checkedAt) || !usable(checkedAt) {
 		return true
 	}
-	checked := TextOf(d, checkedAt).Find(s.ID, Everywhere)
+	then := TextOf(d, checkedAt)
+	checked := then.Find(s.ID, Everywhere)
 	if checked == nil || checked.head.ID != s.head.ID {
 		return true
 	}
-	for i, was := range checked.Guards {
-		now, length := s.Guards[i], d.Len(checkedAt)
-		hasNewEnd := was.From == 0 && now.From > 0 || was.To == length && now.To < t.length(t.at)
+	then.placeMargins(checked)
+	length := d.Len(checkedAt)
+	for i, g := range checked.Guards {
+		was, now := checked.reachOf(i), s.Guards[i]
+		hasNewEnd := was.From == 0 && now.From > g.From || was.To == length && t.length(t.at)-now.To > length-g.To
 		if hasNewEnd || !d.Unchanged(checkedAt, was.From-1, was.To+1) {
 			return true
 		}
 	}
 	return false
+}
+
+// reachOf is a guard's range, with any words between that and its margins.
+func (s *Suggestion) reachOf(guard int) Range {
+	g := s.Guards[guard]
+	if !s.hasMargins {
+		return g.Range
+	}
+	return Range{min(g.From, s.margins[2*guard].At), max(g.To, s.margins[2*guard+1].At)}
 }
 
 func (g Guard) changesStart() bool { return len(g.Patches) > 0 && g.Patches[0].At == 0 }

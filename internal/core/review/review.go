@@ -16,6 +16,7 @@ package review
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -52,13 +53,19 @@ type Text struct {
 	pins   func(at mesh.Vector, from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
 	slice  func(at mesh.Vector, from, to int) string
 	length func(at mesh.Vector) int
+
+	isAllBy func(author string, from, to int) bool // For a Doc it reads the newest text, which is the one that requests are decided on.
 }
 
 // TextOf is for the goroutine that owns the document.
-func TextOf(d *text.Doc, at mesh.Vector) Text { return Text{at, d.Pins, d.Slice, d.Len} }
+func TextOf(d *text.Doc, at mesh.Vector) Text { return Text{at, d.Pins, d.Slice, d.Len, d.IsAllBy} }
 
 // FrozenTextOf is for any goroutine.
-func FrozenTextOf(f *text.Frozen, at mesh.Vector) Text { return Text{at, f.Pins, f.Text, f.Len} }
+func FrozenTextOf(f *text.Frozen, at mesh.Vector) Text {
+	return Text{at, f.Pins, f.Text, f.Len, func(author string, from, to int) bool {
+		return !slices.ContainsFunc(f.Passages(at, from, to), func(p text.Passage) bool { return p.Author.Name != author })
+	}}
+}
 
 // pinsFrom yields the pins of some kinds, from an offset to the end of the text.
 func (t Text) pinsFrom(offset int, kinds ...text.PinKind) iter.Seq[text.PlacedPin] {

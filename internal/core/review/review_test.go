@@ -93,8 +93,8 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T
 			s.edit(text.Edit{Pins: old.Pins()})
 			s.edit(text.Edit{Author: text.Author{Name: author}, Patches: []text.Patch{beside}})
 			found := s.newest().Find("a:1", Everywhere)
-			if beside.Delete > 0 && author == "Åsa" {
-				found.CheckedAt = s.Version() // Only the history can say that the deletion was hers.
+			if len(s.newest().Check(found)) > 0 && author == "Åsa" {
+				found.CheckedAt = s.Version() // Only the history can say that nobody else has deleted anything there.
 			}
 			s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
 			if got := Decide(s.Doc, s.newest().Requests()[0], func(v mesh.Vector) bool { return v != old.Base }).Verdict; got != want {
@@ -104,8 +104,7 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T
 	}
 }
 
-func TestBugAnOldSuggestionIsAcceptedBesideAnEditThatLeftNoWords(t *testing.T) {
-	known.Bug(t, "documents-new-5", "it is accepted")
+func TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut(t *testing.T) {
 	s, ann := newSheet("pay 30 days"), text.Author{Name: "ann"}
 	old := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version()}
 	old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
@@ -115,6 +114,49 @@ func TestBugAnOldSuggestionIsAcceptedBesideAnEditThatLeftNoWords(t *testing.T) {
 	s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
 	if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != Outdated {
 		t.Errorf("it is %s, and no conflict can be listed", got)
+	}
+}
+
+func TestBugAnOldSuggestionIsAcceptedWhereAnEditHasLeftNothing(t *testing.T) {
+	known.Bug(t, "documents-new-5", "it is accepted")
+	s, bob := newSheet("pay 30 days"), text.Author{Name: "bob"}
+	old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "ann"}, Base: s.Version()}
+	old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
+	s.edit(text.Edit{Pins: old.Pins()})
+	s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: 4, Insert: "z"}}})
+	s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: 4, Delete: 1}}})
+	s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
+	if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != Outdated {
+		t.Errorf("it is %s, and no conflict can be listed", got)
+	}
+}
+
+// An edit that comes between the check of an old suggestion and its decision has it checked again, if it leaves a doubt.
+func TestAnAcceptLapsesIfADoubtArisesAfterItsCheck(t *testing.T) {
+	for _, c := range []struct {
+		typed, by string // by ann before the suggested words; of the racing patch
+		racing    text.Patch
+		want      Act
+	}{
+		{"", "ann", text.Patch{At: 4, Insert: "z"}, Cleared},
+		{"", "bob", text.Patch{At: 4, Insert: "z"}, Outdated},
+		{"zzz", "bob", text.Patch{At: 4, Delete: 1}, Cleared},
+		{"zzz", "bob", text.Patch{Delete: 1}, Accepted},
+	} {
+		s, ann := newSheet("pay 30 days"), text.Author{Name: "ann"}
+		old := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version()}
+		old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
+		s.edit(text.Edit{Pins: old.Pins()})
+		s.edit(text.Edit{Author: ann, Patches: []text.Patch{{At: 4, Insert: c.typed}}})
+		found := s.newest().Find("a:1", Everywhere)
+		if len(s.newest().Check(found)) > 0 {
+			found.CheckedAt = s.Version()
+		}
+		s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
+		s.edit(text.Edit{Author: text.Author{Name: c.by}, Patches: []text.Patch{c.racing}})
+		if got := Decide(s.Doc, s.newest().Requests()[0], func(v mesh.Vector) bool { return v != old.Base }).Verdict; got != c.want {
+			t.Errorf("%+v: it is %s", c, got)
+		}
 	}
 }
 
@@ -228,7 +270,7 @@ func TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord(t *
 			s.edit(text.Edit{Pins: old.Pins()})
 			s.edit(text.Edit{Author: author, Patches: []text.Patch{beside}})
 			found := s.newest().Find("a:1", Everywhere)
-			places := s.newest().LostNeighbours(found)
+			places := s.newest().Check(found)
 			if want != Outdated {
 				found.CheckedAt = s.Version()
 			}

@@ -41,7 +41,7 @@ type Suggestion struct {
 	Base     mesh.Vector
 	Conflict text.ConflictID
 
-	// CheckedAt is for a request to accept a suggestion that has Surroundings or LostNeighbours. It is a version in which no other author's unseen edit lies there.
+	// CheckedAt is for a request to accept a suggestion. It is a version in which no other author's unseen edit lies beside it, unless the text shows that: see Check and Surroundings.
 	CheckedAt mesh.Vector
 
 	head       text.PlacedPin
