@@ -68,13 +68,11 @@ func (n *Node) withHistory(ctx context.Context, caller string, request replica.H
 	if err != nil {
 		return asOf, err
 	}
-	asked := time.Now()
 	a, err := n.ask(ctx, mesh.ShardOf(request.Doc), &request)
 	if err != nil {
 		return asOf, inTime(err)
 	}
-	// The index has what was applied when the request came, and may lack what came while it waited.
-	asOf = n.clock.timeOf(a.FreshAt).Add(-time.Since(asked))
+	asOf = n.clock.timeOf(a.Past.FreshAt)
 	a.Past.Stopped = ctx.Err
 	r, err := history.Open(a.Past.Past)
 	if err != nil {
@@ -137,6 +135,7 @@ func parseHistoryCursor(after string) (*historyCursor, error) {
 }
 
 func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPage, err error) {
+	came := time.Now()
 	cursor, err := parseHistoryCursor(q.After)
 	if err != nil {
 		return page, err
@@ -171,7 +170,7 @@ func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPag
 		return err
 	})
 	err = n.keepPage(ctx, q.Caller, &page, err)
-	page.Staleness = time.Since(asOf)
+	page.Staleness = came.Sub(asOf)
 	return page, err
 }
 

@@ -94,7 +94,8 @@ func (n *Node) Comments(ctx context.Context, q ReviewListing) (Comments, error) 
 	return listReview(ctx, n, methodComments, q.Doc, q, func(c *Comments) *ReviewPage { return &c.ReviewPage })
 }
 
-// listReview adds the time of the whole call to the staleness, which is then a bound whichever node answered.
+// listReview is given a staleness that counts back from when the question came, and may be negative.
+// It adds the time of the whole call, which gives a bound whichever node answered.
 func listReview[Q, A any](ctx context.Context, n *Node, m method[Q, A], doc string, q Q, page func(*A) *ReviewPage) (A, error) {
 	asked := time.Now()
 	answer, _, err := m.byAnyWay(ctx, n, mesh.ShardOf(doc), q)
@@ -113,6 +114,7 @@ func (n *Node) readReview(ctx context.Context, q ReviewListing, list func(review
 
 // readPage runs fill on the chosen version, as heavy work of the caller's.
 func (n *Node) readPage(ctx context.Context, q ReviewListing, fill func(*text.Frozen, mesh.Vector, *ReviewPage)) (ReviewPage, error) {
+	came := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
 	defer cancel()
 	a, err := n.ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true})
@@ -120,7 +122,7 @@ func (n *Node) readPage(ctx context.Context, q ReviewListing, fill func(*text.Fr
 		return ReviewPage{}, inTime(err)
 	}
 	defer a.Reading.Text.Release()
-	page := ReviewPage{Version: a.Version, Staleness: time.Since(n.clock.timeOf(a.FreshAt))}
+	page := ReviewPage{Version: a.Version, Staleness: came.Sub(n.clock.timeOf(a.FreshAt))}
 	endTurn, err := n.takeTurn(ctx, q.Caller)
 	defer endTurn()
 	if err == nil {

@@ -17,8 +17,9 @@ type History struct {
 // Past is a document's history. It may be used on any goroutine.
 type Past struct {
 	*document.Past
-	After   mesh.Vector // of History.After
-	Indexed mesh.Vector // at least
+	After   mesh.Vector  // of History.After
+	Indexed mesh.Vector  // at least
+	FreshAt mesh.Instant // when Indexed was last known to hold every acknowledged edit
 
 	secret Secret
 }
@@ -52,6 +53,9 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 	case c.atLeast == nil:
 		c.atLeast = new(d.Version())
 	}
+	if d.Version() == *c.atLeast {
+		c.freshAt = s.config.Log.FreshAt()
+	}
 	past := s.state.Docs.Past(d)
 	if d.TextGivenUp() {
 		return s.awaitText(c, d.WhyGivenUp())
@@ -66,7 +70,7 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 			return errIndexing
 		}
 	}
-	return s.answer(c, Answer{Past: &Past{Past: past, After: after, Indexed: *c.atLeast, secret: s.signer.secret}})
+	return s.answer(c, Answer{Past: &Past{Past: past, After: after, Indexed: *c.atLeast, FreshAt: c.freshAt, secret: s.signer.secret}})
 }
 
 // RemakeIndex has the index of a document's history made afresh.

@@ -146,6 +146,7 @@ type call struct {
 	size    document.Size // likewise
 	large   *large        // if the edit is one
 	atLeast *mesh.Vector  // the version that a read must include, once it waits only for the text
+	freshAt mesh.Instant  // of atLeast, for a History
 
 	completion completion // of an edit
 }
