@@ -55,13 +55,27 @@ Format 8 used no pin kind above 25, and its pins of kind 24 have no data, so the
 
 An independent check found it. A rewrite's stand-ins bring its anchors forward, and an anchor held from its first stand-in on. So all of them held over the words of any rival that came next, also after a settlement had kept those.
 
-A rewrite now leaves one more pin after its words, an end, from which those anchors are paused until their next stand-in or their own pin (`structure/pause.go`). Without a rival nothing lies in that stretch, and whoever writes there next removes the end.
+A rewrite now leaves one more pin after its words, an end, from which those anchors are paused until their next stand-in or their own pin (`structure/pause.go`). Without a rival nothing lies in that stretch.
 Texts without such pins, and so all of format 8, read as before.
 
 `TestTheSecondOfTwoRivalRewritesKeepsItsLooks` is the reproduction, and `pause_test.go` has random rivals, their settlements, and smaller edits that meet a rewrite.
 `TestNothingIsPausedWithoutARival` reads random histories with and without the ends. It found two mistakes in the first version of the fix.
 
-It costs about as many bytes again as the rewrite's stand-ins. A rewrite has no end if its edit has another patch right behind it, or once somebody has written right behind it who had not yet seen the rival. The rival's words then look like the words before them.
+It costs about as many bytes again as the rewrite's stand-ins.
+
+## Words right behind a rewrite
+
+A tester of that fix showed what it left. A rewrite had no end if its edit had another patch right behind it, and lost it once somebody wrote there who had not yet seen the rival.
+
+- Such a rewrite now has an end. The next patch's words come after a rival's, so the anchors that would be paused over them get a stand-in on their first character, and so do those that this patch brings forward.
+- Whoever writes right behind an end takes it along, with the anchors at which their own words begin.
+- A first version failed in 1 of 5,000 random histories: a replacement could part an end from those of its anchors that it did not pause. They now get a stand-in.
+
+Tests: `TestARivalRewriteWithAPatchRightBehindItKeepsItsLooks` is the reproduction. `TestAnUnseenRivalKeepsItsLooksThoughWordsAreTypedBehindARewrite` and the random `TestRivalRewritesWithPatchesBehindThemLookAsTheirAuthorsSawThem` are new.
+
+Each edit right behind a rewrite now writes the end again, which has about 9 bytes for each anchor. Pins are read as before, so no logged edit changes its look.
+An end of over 1,000 anchors is still dropped by whoever writes there, or each keystroke could carry hundreds of kilobytes: `TestBugWordsTypedBehindAVastRewriteGiveAnUnseenRivalTheirLook`.
+Nor is an end taken along for the anchors that a next patch has resumed. That was tried, and paused them with no rival, in 1 of about 1,400 random histories.
 
 ## A cell's end is no bug
 
@@ -69,5 +83,3 @@ The contract says: "The edit deletes exactly the characters that its author saw 
 So the edit cannot be refused, and `Licence\n100\n` without its first `\n` is the one paragraph `Licence100`, which can lie in only one cell. An export that kept two cells would read as `Licence\n100\n`, which is not the agreed text.
 
 The old test wanted just that, and so could pass only by breaking the contract. `TestDeletingTheEndOfACellJoinsItToTheNextUntilThatIsTypedAgain` takes its place: the export reads as the text, the words keep their look, and typing the `\n` again brings the cell back.
-
-A tester of the fix showed the case that it leaves: `TestBugARivalRewriteWithAPatchRightBehindItLooksLikeTheLastParagraph`.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -14,7 +15,7 @@ import (
 // From there each is paused, until its next stand-in or its own pin.
 //
 // Without a rival, its own pin lies right at the end, and nothing is paused. That must stay so,
-// and whoever writes there and has seen the end removes it.
+// and whoever writes there and has seen the end takes it along.
 
 // endPrefix begins the data of an end, which is otherwise a stand-in's.
 var endPrefix = string(binary.AppendUvarint(nil, math.MaxUint64))
@@ -30,35 +31,75 @@ func endPin(at int, side text.Side, anchors []text.PinID) text.Pin {
 	return pin
 }
 
-// addEnd leaves none where the edit's own next words would come after it.
+// addEnd is given the anchors that a rewrite has brought forward.
 func (k *keeper) addEnd(r *rewrite, anchors []text.PinID) {
-	if len(anchors) == 0 || r.isTouched {
+	if len(anchors) == 0 {
 		return
 	}
-	k.pins = append(k.pins, endPin(r.new[len(r.new)-1].to, text.Left, anchors))
+	at := r.new[len(r.new)-1].to
+	k.pins = append(k.pins, endPin(at, text.Left, anchors))
 	for _, id := range anchors {
 		k.settled[id] = false
 	}
-}
-
-// pausedBy returns the anchors of an end whose own pins lie further on.
-func (r *rewrite) pausedBy(end text.PlacedPin) []text.PinID {
-	beside := map[text.PinID]bool{}
-	first, _ := slices.BinarySearchFunc(r.near, end.At, func(pin text.PlacedPin, at int) int { return pin.At - at })
-	for i := first; i < len(r.near) && r.near[i].At == end.At; i++ {
-		beside[r.near[i].ID] = true
+	if !r.isTouched {
+		return
 	}
-	return slices.DeleteFunc(idsOf(end), func(id text.PinID) bool { return beside[id] })
+	// The words of the edit's next patch come after a rival's, but may come before the own pins that lie just there.
+	beside := r.idsAt(r.to)
+	resumed := slices.DeleteFunc(anchors, func(id text.PinID) bool { return !beside[id] })
+	for _, id := range resumed {
+		k.settled[id] = true
+	}
+	if len(resumed) > 0 {
+		k.pins = append(k.pins, standInPin(at, text.Right, resumed))
+	}
 }
 
-// dropIdleEnds removes those that pause nothing.
-func (k *keeper) dropIdleEnds(r *rewrite) {
+func (r *rewrite) pinsAt(at int) []text.PlacedPin {
+	from := sort.Search(len(r.near), func(i int) bool { return r.near[i].At >= at })
+	to := sort.Search(len(r.near), func(i int) bool { return r.near[i].At > at })
+	return r.near[from:to]
+}
+
+func (r *rewrite) idsAt(at int) map[text.PinID]bool {
+	ids := map[text.PinID]bool{}
+	for _, pin := range r.pinsAt(at) {
+		ids[pin.ID] = true
+	}
+	return ids
+}
+
+// pausedBy returns the anchors of an end whose own pins, and next stand-ins, lie further on.
+func (r *rewrite) pausedBy(end text.PlacedPin) []text.PinID { return r.anchorsOf(end, false) }
+
+// anchorsOf returns those of an end's anchors that hold again right there, or else the others.
+func (r *rewrite) anchorsOf(end text.PlacedPin, resumed bool) []text.PinID {
+	beside, isPast := r.idsAt(end.At), false
+	for _, pin := range r.pinsAt(end.At) {
+		if isPast && pin.Kind == kindStandIn && !isEnd(pin) {
+			for _, id := range idsOf(pin) {
+				beside[id] = true
+			}
+		}
+		isPast = isPast || pin.ID == end.ID
+	}
+	return slices.DeleteFunc(idsOf(end), func(id text.PinID) bool { return beside[id] != resumed })
+}
+
+// dropIdleEnds removes those that pause nothing. A rival may yet come behind one at the patch's start, so it returns the anchors of that.
+func (k *keeper) dropIdleEnds(r *rewrite) (awaiting []text.PinID) {
 	for _, pin := range r.near {
-		if isEnd(pin) && len(r.pausedBy(pin)) == 0 {
-			k.idle[pin.ID], k.unpins = true, append(k.unpins, text.Unpin{ID: pin.ID, At: pin.At})
+		if !isEnd(pin) || len(r.pausedBy(pin)) > 0 {
+			continue
+		}
+		k.idle[pin.ID], k.unpins = true, append(k.unpins, text.Unpin{ID: pin.ID, At: pin.At})
+		if ids := idsOf(pin); pin.At == r.from && pin.Side == text.Left && !pin.Dead && !r.touches && len(ids) <= mostStoodFor {
+			beside := r.idsAt(r.from)
+			awaiting = append(awaiting, slices.DeleteFunc(ids, func(id text.PinID) bool { return !beside[id] })...)
 		}
 	}
 	r.near = slices.DeleteFunc(r.near, func(pin text.PlacedPin) bool { return k.idle[pin.ID] })
+	return awaiting
 }
 
 // carryEnds is for words that are to look like the character before them.

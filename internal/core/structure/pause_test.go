@@ -138,13 +138,92 @@ func TestNothingIsPausedWithoutARival(t *testing.T) {
 	}
 }
 
-func TestBugARivalRewriteWithAPatchRightBehindItLooksLikeTheLastParagraph(t *testing.T) {
-	known.Bug(t, "known-43", "the fonts are")
+func TestARivalRewriteWithAPatchRightBehindItKeepsItsLooks(t *testing.T) {
 	s := story{t, importOf([][]string{{"A"}, {"B"}, {"End"}})}
 	s.Apply(0, structure.Edit{Patches: []text.Patch{{Delete: 4, Insert: "W\nX\n"}, {At: 4, Delete: 1, Insert: "e"}}})
 	s.Apply(1, structure.Edit{Patches: []text.Patch{{Delete: 4, Insert: "Y\nZ\n"}, {At: 4, Delete: 1, Insert: "é"}}})
 	s.Sync()
 	if f := fontsOf(s.Sites); f['W'] != "0" || f['Y'] != "0" {
 		t.Errorf("the fonts are %c", f)
+	}
+}
+
+// Each rival's words look as they did at its own site, whatever its author does right behind them.
+func TestRivalRewritesWithPatchesBehindThemLookAsTheirAuthorsSawThem(t *testing.T) {
+	for seed := range uint64(20 * *seeds) {
+		r := rand.New(rand.NewPCG(seed, 7))
+		s, letter := importOf([][]string{{"aa"}, {"bb"}, {"cc"}, {"dd"}, {"ee"}, {"ff"}, {"gg"}, {"hh"}}), '一'
+		_ = s.Request(0, nil, op{Op: "format", From: 6, To: 11, Set: look{"font": "layer"}})
+		fill := func(pattern string) string {
+			return strings.Map(func(c rune) rune {
+				if c == '\n' {
+					return c
+				}
+				letter++
+				return letter
+			}, pattern)
+		}
+		first, count := r.IntN(3), 2+r.IntN(2)
+		rewrite := func() text.Patch {
+			return text.Patch{At: 3 * first, Delete: 3 * count, Insert: fill(strings.Repeat("xx\n", count))}
+		}
+		if r.IntN(2) == 0 {
+			s.Apply(0, structure.Edit{Patches: []text.Patch{rewrite()}})
+		}
+		s.Sync()
+		want := map[rune]any{}
+		for site := range mesh.Site(2 + r.IntN(2)) {
+			patches := []text.Patch{rewrite()}
+			if r.IntN(2) > 0 {
+				patches = append(patches, text.Patch{At: 3 * (first + count), Delete: r.IntN(3), Insert: fill([]string{"", "x", "x\nx"}[r.IntN(3)])})
+			}
+			s.Apply(site, structure.Edit{Patches: patches})
+			for at, n := 3*(first+count), r.IntN(3); n > 0 && len(patches) == 1; n-- {
+				words := fill([]string{"x", "xx", "x\n"}[r.IntN(3)])
+				s.Patch(site, at, r.IntN(2), words)
+				at += len([]rune(words))
+			}
+			own := []rune(s.Text(site))
+			for _, p := range s.Open(site).View(0, len(own), 1000).Paragraphs {
+				for _, run := range p.Runs {
+					for _, c := range own[run.From:run.To] {
+						want[c] = run.Format["font"]
+					}
+				}
+			}
+		}
+		s.Age(0, 1)
+		for letter, font := range fontsOf(s) {
+			if font != want[letter] {
+				t.Fatalf("seed %d: in %q, %c has the font %v, and not %v", seed, s.Text(0), letter, font, want[letter])
+			}
+		}
+	}
+}
+
+func TestAnUnseenRivalKeepsItsLooksThoughWordsAreTypedBehindARewrite(t *testing.T) {
+	s := story{t, importOf([][]string{{"A"}, {"B"}, {"End"}})}
+	for site, words := range []string{"W\nX\n", "Y\nZ\n"} {
+		s.Patch(mesh.Site(site), 0, 4, words)
+		s.Patch(mesh.Site(site), 4, 0, "e")
+	}
+	s.Sync()
+	if f := fontsOf(s.Sites); f['W'] != "0" || f['Y'] != "0" {
+		t.Errorf("the fonts are %c", f)
+	}
+}
+
+func TestBugWordsTypedBehindAVastRewriteGiveAnUnseenRivalTheirLook(t *testing.T) {
+	known.Bug(t, "known-43", "the fonts are")
+	const rest = 1100
+	s := story{t, importOf(slices.Repeat([][]string{{"a"}}, rest+2))}
+	for site, first := range []string{"W\n", "Y\n"} {
+		s.Patch(mesh.Site(site), 0, 2+2*rest, first+strings.Repeat("x\n", rest))
+		s.Patch(mesh.Site(site), 2+2*rest, 0, "e")
+	}
+	s.Sync()
+	second := s.Open(0).View(2+2*rest+1, 2+2*rest+2, 1).Paragraphs[0]
+	if font := second.Runs[len(second.Runs)-1].Format["font"]; font != "0" {
+		t.Errorf("the fonts are wrong: the second rewrite begins with %v", font)
 	}
 }

@@ -121,7 +121,7 @@ func (s *seat) add(ids []text.PinID, ended bool) {
 
 // seats has one for the start of each new line that is the first with its model.
 func (r *rewrite) seats() []seat {
-	seats := []seat{{upTo: r.from, at: r.new[0].from, atStart: r.atStart}}
+	seats := []seat{{upTo: r.from, at: r.new[0].from, atStart: r.atStart && !r.touches}} // A rival's words may come between two patches.
 	for i, l := range r.new {
 		isLast := i == len(r.new)-1 && l.words == ""
 		switch {
@@ -136,26 +136,33 @@ func (r *rewrite) seats() []seat {
 
 // holdAnchors keeps those that belong before a patch's words, or among its lines, from falling behind them.
 func (k *keeper) holdAnchors(r *rewrite) {
-	k.dropIdleEnds(r)
+	awaiting := k.dropIdleEnds(r)
 	if r.from == r.to && !r.atStart {
 		k.carryEnds(r)
-		return
+	} else {
+		awaiting = append(awaiting, k.addStandIns(r, len(awaiting) > 0)...)
 	}
+	slices.Sort(awaiting)
+	k.addEnd(r, slices.Compact(awaiting))
+}
+
+// addStandIns returns the anchors that it has brought forward from within what the patch deletes.
+// If the patch lies behind an end, a rival's words may come before those at its start too.
+func (k *keeper) addStandIns(r *rewrite, isBehindEnd bool) (brought []text.PinID) {
 	seats, inside := r.seatAnchors()
 	if len(seats) == 0 {
-		return
+		return nil
 	}
 	k.settleBefore(r.from)
-	var brought []text.PinID
 	amongEnds := slices.ContainsFunc(r.near, isEnd)
 	for _, s := range seats {
 		for _, id := range k.addStandIn(s, amongEnds) {
-			if inside[id] {
+			if isInside, isNear := inside[id]; isInside || isNear && isBehindEnd {
 				brought = append(brought, id)
 			}
 		}
 	}
-	k.addEnd(r, brought)
+	return brought
 }
 
 // seatAnchors gives the seats that have any, and says which anchors lie wholly within what the patch deletes.
@@ -188,7 +195,11 @@ func (r *rewrite) seatAnchors() (seats []seat, inside map[text.PinID]bool) {
 		inside[pin.ID] = !atStart[pin.ID]
 		i := sort.Search(len(seats), func(i int) bool { return seats[i].upTo >= at })
 		switch {
-		case i == len(seats), pin.At == r.from && pin.Side == text.Left && !pin.Dead: // It lies where it should.
+		case i == len(seats):
+		case pin.At == r.from && pin.Side == text.Left && !pin.Dead: // It lies where it should.
+			if isEnd(pin) {
+				seats[i].add(r.anchorsOf(pin, true), false) // The patch's words part these from it.
+			}
 		case pin.Kind == kindStandIn:
 			seats[i].add(ids, isEnd(pin))
 			seats[i].former = append(seats[i].former, text.Unpin{ID: pin.ID, At: pin.At})
