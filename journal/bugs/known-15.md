@@ -30,6 +30,21 @@ None.
 Keeping every ID: after 3,000,000 edits of `BenchmarkPeak`, which is 25 minutes of the brief's load, the image had 46 MB for 25, and it grew by over a gigabyte a day. A refill within 3 seconds is then impossible.
 An ID cannot carry its place, since that moves. The ID that the settler's `base` lists always works.
 
+**Keeping only the IDs that some version may have listed.** A conflict is named after its earliest patch. So no version lists the ID of a patch that was born in conflict, nor of one that lies inside an older conflict which its base had.
+Both tests were put into the sweep, and what they keep was counted over 3,000,000 edits of `BenchmarkPeak`. For the last 250,000 edits:
+
+| IDs | |
+| --- | --- |
+| of all rivals | 705,067 |
+| not born in conflict | 259,552 |
+| of those, outside the conflicts that earlier sweeps had folded | 2,991, and falling |
+| inside those, but on a base from before the last sweep | 118,354, and steady |
+
+The sweep must keep both of the last two, since a folded conflict does not say how old each part of it is. At 8 bytes each that is still 670 MB a day, against promise 11.
+
+**Not built:** marking each patch of the window that a sweep finds inside a folded conflict, if it came after that sweep began. That should leave little more than the third row.
+The marks would have to be in the image, or each load would add a megabyte of IDs for good. And a disk that has already forgotten an ID cannot get it back.
+
 ## Independent check
 
 The first reproduction passes unchanged, and a reading of the change found no way round it within the window.

@@ -47,6 +47,7 @@ It costs about 18 bytes of memory for each commented character, and the comment 
 ## What is left
 For a longer comment, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestBugAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
 
-- A pin for each character of any range would let a request of 100 bytes add 50 MB to the contract.
+- A pin for each character of any range was tried on 3 million characters. One comment then weighed 49 MB, and took 0.4 s to merge and 0.16 s to list.
+  A few requests of 100 bytes, which any credential that may comment can send, would fill the contract's memory for good, since no comment is ever removed.
 - On paper: the authors of what is left would tell most of it, but not what the first author has typed there since. The history could tell all, but it expires, and is 503 after a refill, so converged sites would not give the same places.
-- For a comment of format 8 the text has already forgotten which characters were there.
+- For a comment of format 8 no fix is possible in the text, which has already forgotten which characters were there: one author's "days" reads the same whether it was commented on or typed later.

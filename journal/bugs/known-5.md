@@ -36,6 +36,12 @@ A new field. A long deletion keeps a second copy of its words for as long as it 
   Under the brief's load, with nobody settling, the contract would fill its share of memory within hours, and then refuse all edits.
 - On paper: the text's own tombstones are purged at different times at each site. The history has the words, but expires, and is 503 for minutes after a refill, so one version would not have one list.
 
+## Why `original` cannot always be whole
+
+Conflicts that touch are one until a person settles it, and each further rival may delete words that no earlier one did. The contract bounds neither their number nor the time.
+So `original`, which is one string of one answer, grows without end while edits are acknowledged: after 3,000,000 edits of `BenchmarkPeak`, 93% of the contract lay in conflicts, and 705,000 rivals came with each 250,000 edits.
+A node must then cut it, or refuse the list, or refuse edits (promise 6), or pass its memory and its 5 seconds (promise 11). Any bound can be reached, and a higher one costs what is told above. It cuts, and says so.
+
 ## Found by an independent check
 
 The fix made two new bugs, both shown on real nodes at `--memory 512MB`.
