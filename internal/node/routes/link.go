@@ -60,6 +60,7 @@ type Link struct {
 	dials         uint64
 	nextDialAt    time.Duration
 	nextPatientAt time.Duration
+	expectedUntil time.Duration // see Expect
 }
 
 func (l *Link) Transport() Transport { return l.transport }
@@ -94,6 +95,9 @@ func (l *Link) Attach(c *Conn, now time.Duration) {
 // Detach forgets a connection. The caller then calls Review.
 func (l *Link) Detach(c *Conn) {
 	l.conns = slices.DeleteFunc(l.conns, func(other *Conn) bool { return other == c })
+	if len(l.conns) == 0 {
+		l.expectedUntil = 0
+	}
 }
 
 // Heartbeat takes one that came on a connection.
@@ -274,7 +278,7 @@ func (l *Link) chooseRelay() *Link {
 }
 
 func (l *Link) dialIfDue(now time.Duration) {
-	if l.sound || now < l.nextDialAt || !l.transport.CanDial() {
+	if l.sound || now < max(l.nextDialAt, l.expectedUntil) || !l.transport.CanDial() {
 		return
 	}
 	budget := time.Duration(dialsPerSecond)
@@ -291,9 +295,9 @@ func (l *Link) dialIfDue(now time.Duration) {
 	l.transport.Dial(l.dials, limit)
 }
 
-// Expect puts off the next dial, for an attempt whose bytes have gone both ways. That one will do, unless they were slow.
+// Expect puts off the next dial, for an attempt whose bytes have gone both ways. That one will do, unless they were slow or it breaks.
 func (l *Link) Expect(began, now time.Duration) {
-	l.nextDialAt = max(l.nextDialAt, min(now+liveness.SlowAfter, began+quickDial))
+	l.expectedUntil = max(l.expectedUntil, min(now+liveness.SlowAfter, began+quickDial))
 }
 
 // DialAt sets the time of the next dial, after a refusal that dialling sooner will not mend.

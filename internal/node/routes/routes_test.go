@@ -48,3 +48,25 @@ func TestASlowHandshakeDoesNotPutOffTheNextDial(t *testing.T) {
 		}
 	}
 }
+
+// quietSocket is a connection on which nothing arrives.
+type quietSocket struct{}
+
+func (quietSocket) SendHeartbeat(Heartbeat) bool    { return true }
+func (quietSocket) SendAdvertisement([]string) bool { return true }
+func (quietSocket) Spoke() bool                     { return false }
+func (quietSocket) Drop()                           {}
+
+func TestAHandshakeWhoseConnectionBreaksDoesNotPutOffTheNextDial(t *testing.T) {
+	const now = time.Hour
+	var transport dialCounter
+	l, c := New("a/1", rand.NewPCG(1, 1)).Add("b/1", &transport, now), NewConn(quietSocket{}, true, 1, now)
+	l.Expect(now-Tick, now)
+	if l.Attach(c, now); transport.dials != 0 {
+		t.Fatal("it dials again while an answer is on its way")
+	}
+	l.Detach(c)
+	if l.Review(now + Tick); transport.dials != 1 {
+		t.Errorf("after a reset it dials %d times", transport.dials)
+	}
+}
