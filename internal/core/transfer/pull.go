@@ -40,6 +40,8 @@ type Fetch struct {
 	inFlight   flight
 	size       int // in bytes, of all that this disk lacked
 	done       func(ok bool)
+
+	unheardSince mesh.Moment // of its site, while that is not reachable
 }
 
 // request is one message's worth of chunks, from one or more fetches.
@@ -162,7 +164,7 @@ func (p *Puller) Advance() {
 	}
 	p.reachable = reachable
 	for _, f := range p.fetches {
-		if f.from&reachable == 0 {
+		if p.hasLostItsSite(f) {
 			f.end(false)
 		}
 	}
@@ -184,6 +186,22 @@ func (p *Puller) Advance() {
 			}
 		}
 	}
+}
+
+// hasLostItsSite allows for a reset. The new connection can be too slow for the probes at first, though all the replies are still on their way,
+// and another site would have to send a text from its start. A whole shard is not kept waiting for that.
+func (p *Puller) hasLostItsSite(f *Fetch) bool {
+	now := p.config.Now()
+	switch {
+	case f.from&p.reachable != 0:
+		f.unheardSince = mesh.Moment{}
+		return false
+	case f.from == 0 || f.rank == firstRank:
+		return true
+	case f.unheardSince.IsZero():
+		f.unheardSince = mesh.At(now)
+	}
+	return now.Since(f.unheardSince) >= p.config.Retry
 }
 
 func (p *Puller) count(urgent bool, bytes int) {

@@ -83,6 +83,36 @@ func TestALargeReplyThatIsOnItsWayIsNotSentAgain(t *testing.T) {
 	}
 }
 
+func TestRepliesAreNotWastedWhenTheirDonorGoesUnheardForAMoment(t *testing.T) {
+	r := newRig(t)
+	r.snapshot("contract", 100)
+	for range 3 {
+		asked := len(r.asked)
+		r.runUntil(func() bool { return len(r.asked) > asked })
+		r.reachable = mesh.SiteSetOf(2)
+		for range 15 {
+			r.step()
+		}
+		r.reachable = mesh.SiteSetOf(1, 2)
+	}
+	if r.finish(); len(r.asked) != 100 {
+		t.Errorf("it asked for %d chunks of 100", len(r.asked))
+	}
+}
+
+func TestADonorThatIsHeardAgainEndsTheWaitForAnotherSitesManifest(t *testing.T) {
+	r := newRig(t)
+	r.snapshot("contract", 4)
+	r.reachable, r.mute = mesh.SiteSetOf(2), mesh.SiteSetOf(2)
+	for range 4 {
+		r.step()
+	}
+	r.reachable = mesh.SiteSetOf(1, 2)
+	if took := r.timeOfContract(); took > 300*time.Millisecond {
+		t.Errorf("the text came after %v", took)
+	}
+}
+
 func TestATextIsAskedOfTheOtherSiteWhenItsDonorSendsNoChunks(t *testing.T) {
 	r := newRig(t)
 	r.snapshot("contract", 4)

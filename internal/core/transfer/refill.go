@@ -148,6 +148,9 @@ func (r *Refiller) startNext() bool {
 }
 
 func (r *Refiller) step(f *refill) {
+	if !f.history && f.number != 0 && r.donor&r.config.Peers.Reachable()&^f.tried != 0 {
+		f.number = 0 // The donor is back, and needs no asking.
+	}
 	if f.fetch != nil || f.number != 0 && r.awaitsAnswer(f) {
 		return
 	}
