@@ -151,6 +151,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Separate machines](separate-machines.md): real partitions, power loss and a destroyed site. *Record.*
 - [The check of release 0.1](release-check.md): hours of faults on the final code, with very large edits and drains, and again on separate machines. *Record.*
 - [A site loses power for 30 minutes](long-outage.md): under Day the contract returned in 18.6 s and the p99 did not hold; promise 2 at Peak, and a text that was loaded for ever. *Record.*
+- [Promise 2, timed on the fixed code](timed-returns.md): returns after a wipe, a long absence and a reset; the 3 s are often missed. *Record.*
 - [Tests that starved each other](race-detector.md): the race detector, page faults and 32 cores.
 - [Containment](containment.md): one budget for memory, a reserve on the disk, and attacks on real processes.
 - [The review](review.md): the contract sentence by sentence, and attacks on a secure cluster. *Record.*

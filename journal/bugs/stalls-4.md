@@ -34,6 +34,8 @@ A first return also fetches the logs that were kept for it, and may have more ed
 [A late load and a long replay](late-load.md) have been fixed since. The two tests then passed in all of three runs. With all 201 wanted, eleven more returns took 1.9 to 2.5 s, but for one of 3.6 s on a crowded machine.
 In that one the node's turns were slow, and 8 MB of other texts had been asked for just ahead of the contract's. So the tests keep their marks.
 
+[With TLS and the real loads](../timed-returns.md) it is missed more often, and over real TCP it was missed every time. The order of the texts is no longer the cause: the contract's own image is too large for the time.
+
     QUILLMESH_SHOW_BUGS=1 go test -tags long ./internal/check/conformance -run TestBugStallsContractComesLate
 
 ## Tests

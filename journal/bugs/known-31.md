@@ -1,0 +1,25 @@
+# known-31: history answers 503 until its whole index is made
+
+Known since [the index was built](../history-index.md), and listed by an independent check of f9f5be0. **Open. No fix has been built.**
+
+## How it shows
+After a refill, or a flood of edits, a site answers `history` and `revert` with 503 `behind` for about half a minute for each million edits: 83 to 127 s after 3,600,000.
+
+## Is the contract broken?
+No time limit is. This is from reading the contract and the code, and not from a new run.
+- Each request is answered within its 5 s, with a 503 that says what to do. The work goes on between requests, so a client that asks again gets its page.
+- The 3 s of promise 2 are for the text, and those of promise 6 for being ready. Neither waits for the index.
+- Promise 9 says that every change can be traced, and gives no time. Nothing is lost, and no page is incomplete.
+
+But part 2 says that everything "works at any site", and for those minutes this does not. After a refill the other two sites can answer, if they have an index. After a flood none may have one. So it stays a known issue.
+
+## What a fix would take
+
+| option | |
+| --- | --- |
+| Index at all times | [Measured](../history-index.md#what-the-main-job-pays). The first page after a flood took 39 ms, but the flood was a quarter slower, in one noisy run. It does nothing for a refill. |
+| Copy the index with the history | It cures only the refill. Each site makes its own blocks, so it needs new messages and a way to join another site's blocks to later ones. |
+| Index from the newest edit backwards | Only a merge tells which words an edit deleted, and that runs forwards from an image. A refilled site has only the newest image. |
+
+## Test
+`TestBugHistoryWaitsForItsWholeIndex`.
