@@ -97,3 +97,26 @@ describe("after a silent network", { concurrency: true }, () => {
     });
   });
 });
+
+test("of two titles the later stays, though the earlier is slow on its way", async (t) => {
+  const [{ url, client }] = cluster.sites;
+  await createDocument(cluster, "renamed", "Terms.");
+  const ada = await Person.arrive(browser, "Ada");
+  t.after(() => ada.computer.close());
+  await ada.open(`${url}/d/renamed`);
+  let answered = 0;
+  await ada.page.route("**/renamed/title", async (route) => {
+    const isChange = route.request().method() === "PUT";
+    if (route.request().postData()?.includes("Draft")) await pause(1500);
+    const response = await route.fetch();
+    if (isChange && response.ok()) answered++;
+    await route.fulfill({ response });
+  });
+  for (const title of ["Draft", "Final"]) {
+    await ada.page.fill("[aria-label=Title]", title);
+    await ada.press("Enter");
+  }
+  await eventually(async () => assert.ok(answered >= 2));
+  assert.equal((await client.call<{ title: string }>("/v1/docs/renamed/title", { query: { fresh: true } })).title, "Final");
+  await ada.page.unrouteAll({ behavior: "ignoreErrors" });
+});

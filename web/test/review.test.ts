@@ -33,12 +33,31 @@ test("once a shorter suggestion is accepted, a longer one keeps only what differ
   assert.deepEqual(rest(4, 9, "ten")[0], { from: 4, to: 7, insert: "" });
 });
 
+const rival = (id: string, deleted: string, text: string) => ({ id, author: id.slice(0, 3), deleted, text });
+
+/** The original and each rival, or null for one that cannot be chosen. */
+function offered(listed: string, edits: ReturnType<typeof rival>[], now: string): (string | null)[] {
+  const { original, isWhole, rivals } = wordings({ id: "", from: 0, to: 0, original: listed, rivals: edits }, now);
+  return [isWhole ? original : null, ...rivals.map((w) => ("inserted" in w && w.isWhole ? w.before + w.inserted + w.after : null))];
+}
+
 test("a rival's wording has the rest of the original, and a person's keystrokes are one wording", () => {
-  const rival = (id: string, deleted: string, text: string) => ({ id, author: id.slice(0, 3), deleted, text });
   const keys = [rival("ada:1", "0", ""), rival("ada:2", "3", "1"), rival("ada:3", "", "4")];
   const rivals = [rival("bot:1", "30 days", "a week"), ...keys, rival("bot:2", "days", "hours")];
-  const read = wordings({ id: "", from: 0, to: 0, original: "30 days", rivals }).map((w) => w.before + w.inserted + w.after);
-  assert.deepEqual(read, ["a week", "14 days", "30 hours"]);
+  assert.deepEqual(offered("30 days", rivals, "a week14hours"), ["30 days", "a week", "14 days", "30 hours"]);
+});
+
+test("a conflict offers only wordings that somebody wrote", () => {
+  const typing = (...keys: string[][]) => keys.map(([deleted, text], i) => rival(`ada:${i}`, deleted, text));
+  const bot = rival("bot:1", "9", "200");
+  const withTypo = typing(["9", "1"], ["", "6"], ["6", ""], ["", "5"], ["", "0"]);
+  assert.deepEqual(offered("9 … 6", [...withTypo, bot], "150200"), ["9", "150", "200"]);
+  assert.deepEqual(offered("9", [...typing(["9", "5"], ["", "0"], ["", "1"]), bot], "150200"), ["9", null, "200"]);
+  const latest = typing(...Array(19).fill(["", "0"]));
+  assert.deepEqual(offered("9", [...latest, bot], `15${"0".repeat(19)}200`), ["9", null, null]); // Either may have typed more.
+  const insert = [rival("ada:1", "", "not "), rival("bot:1", "is liable", "must repair")];
+  assert.deepEqual(offered("is liable", insert, "must repairnot "), ["is liable", null, "must repair"]);
+  assert.deepEqual(offered("3 … 0", [...typing(["0", ""], ["3", ""]), rival("bot:1", "3", "6")], "6"), [null, null, null]);
 });
 
 test("cards never overlap, and the active one stays level with its words", () => {
@@ -52,6 +71,11 @@ test("a comparison pairs changed paragraphs, and shows one of two equal ones goi
     (d) => `${d.before}[${d.old}|${d.now}]${d.after}`,
   );
   assert.deepEqual(shown, ["[|New]", "Pay in [30 |60 ]days", "[B|]"]);
+});
+
+test("a comparison shows a paragraph that has moved", () => {
+  const shown = differingParagraphs("Tenant\nRepairs\nRent\nLandlord\nFee 1", "Tenant\nRent\nLandlord\nRepairs\nFee 2");
+  assert.deepEqual(shown.map((d) => `${d.old}|${d.now}`).sort(), ["Fee 1|Repairs", "Repairs|", "|Fee 2"]);
 });
 
 test("an ID that looks like a step of a path stays in the path", () => {

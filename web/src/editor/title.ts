@@ -11,6 +11,8 @@ export class Title {
   private input?: HTMLInputElement;
   private shown = "";
   private outdated = true;
+  /** Titles are sent one at a time, or the retry of an earlier one could land last. */
+  private saving: Promise<unknown> = Promise.resolve();
 
   constructor(
     private editor: EditorContext,
@@ -49,14 +51,16 @@ export class Title {
     this.input.size = Math.min(Math.max(title.length, 8), 44);
   }
 
-  private async save(): Promise<void> {
+  private save(): void {
     const { client, doc, author } = this.editor.session;
     const title = toTitle(this.input!.value);
     if (title === this.shown) return;
     this.show(title || doc);
-    await client.setTitle(doc, title, author).catch((error) => {
-      tell(`The title was not saved: ${error.message}`);
-      this.outdated = true;
-    });
+    this.saving = this.saving
+      .then(() => client.setTitle(doc, title, author))
+      .catch((error) => {
+        tell(`The title was not saved: ${error.message}`);
+        this.outdated = true;
+      });
   }
 }

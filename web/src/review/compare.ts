@@ -7,28 +7,42 @@ export interface Difference {
   after: string;
 }
 
-/** The paragraphs that one text has and the other lacks, in pairs where they stand at the same place. Order is not compared. */
+/** The paragraphs that one text has and the other lacks, in pairs where they stand at the same place. One that has moved is in both places. */
 export function differingParagraphs(oldText: string, newText: string): Difference[] {
   const [olds, news] = [oldText, newText].map((text) => text.split("\n").filter((line) => line.trim() !== ""));
-  const [oldRuns, newRuns] = [runsNotIn(olds, news), runsNotIn(news, olds)];
-  return oldRuns.flatMap((run, i) => {
-    const length = Math.max(run.length, newRuns[i].length);
-    return Array.from({ length }, (_, j) => trimWords(run[j] ?? "", newRuns[i][j] ?? ""));
+  const differences: Difference[] = [];
+  let [i, j] = [0, 0];
+  for (const [oldEnd, newEnd] of [...inOrder(equalLines(olds, news)), [olds.length, news.length]]) {
+    while (i < oldEnd || j < newEnd) differences.push(trimWords(i < oldEnd ? olds[i++] : "", j < newEnd ? news[j++] : ""));
+    [i, j] = [oldEnd + 1, newEnd + 1];
+  }
+  return differences;
+}
+
+/** The index of a line in the old text, and in the new. */
+type Pair = [number, number];
+
+/** Pairs the first of some equal lines with the first, the second with the second, and so on. */
+function equalLines(olds: string[], news: string[]): Pair[] {
+  const places = new Map<string, number[]>();
+  for (let j = news.length - 1; j >= 0; j--) places.get(news[j])?.push(j) ?? places.set(news[j], [j]);
+  return olds.flatMap((line, i): Pair[] => {
+    const j = places.get(line)?.pop();
+    return j === undefined ? [] : [[i, j]];
   });
 }
 
-/** The lines that lie before, between and after those that both texts have. */
-function runsNotIn(lines: string[], others: string[]): string[][] {
-  const left = new Map<string, number>();
-  for (const line of others) left.set(line, (left.get(line) ?? 0) + 1);
-  const runs: string[][] = [[]];
-  for (const line of lines) {
-    const count = left.get(line) ?? 0;
-    if (count === 0) runs.at(-1)!.push(line);
-    else runs.push([]);
-    left.set(line, Math.max(0, count - 1));
+/** As many of the pairs as are in the same order in both texts. */
+function inOrder(pairs: Pair[]): Pair[] {
+  type Chain = { last: Pair; earlier?: Chain };
+  const best: Chain[] = []; // Of each length, the one that ends soonest.
+  for (const pair of pairs) {
+    const length = best.findLastIndex(({ last }) => last[1] < pair[1]) + 1;
+    best[length] = { last: pair, earlier: best[length - 1] };
   }
-  return runs;
+  const longest: Pair[] = [];
+  for (let chain = best.at(-1); chain; chain = chain.earlier) longest.push(chain.last);
+  return longest.reverse();
 }
 
 function trimWords(oldLine: string, newLine: string): Difference {

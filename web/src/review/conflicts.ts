@@ -51,7 +51,7 @@ export class ConflictDialog {
   /** Everything shown is from the version at which the conflict was listed, and settling replaces just that. */
   private async show(mark: ConflictMark): Promise<void> {
     const { client, doc } = this.editor.session;
-    const { from, to, version, original, cut } = mark.item;
+    const { from, to, version, cut } = mark.item;
     const start = Math.max(0, from - contextPoints);
     const points = [...(await client.read(doc, { at: version, from: start, to: to + contextPoints })).text];
     const [before, now, after] = [points.slice(0, from - start), points.slice(from - start, to - start), points.slice(to - start)];
@@ -66,20 +66,23 @@ export class ConflictDialog {
     box.oninput = () => (text = result.textContent = box.value.toWellFormed());
     write(now.join(""));
 
-    const choice = (heading: HTMLElement, words: string, ...shown: Child[]) => {
+    const choice = (heading: HTMLElement, words: string | false, ...shown: Child[]) => {
       const choose = () => {
-        write(words);
+        write(words || "");
         box.focus();
       };
-      const button = this.source.mayDecide && !cut && h("button", { onclick: choose }, "Use this");
+      const button = this.source.mayDecide && !cut && words !== false && h("button", { onclick: choose }, "Use this");
       return h("section", { class: "card" }, heading, inContext(h("mark", { class: "words" }, ...shown)), button);
     };
-    const rivals = wordings(mark.item);
+    const { original, isWhole, rivals } = wordings(mark.item, text);
     const choices = [
-      choice(h("div", { class: "byline" }, h("b", {}, "Original")), original, original || h("i", {}, "(nothing)")),
-      ...rivals.map(({ author, before, deleted, inserted, after }) =>
-        choice(byline({ author }), before + inserted + after, before, ...replacement(deleted, inserted), after),
-      ),
+      choice(h("div", { class: "byline" }, h("b", {}, "Original")), isWhole && original, original || h("i", {}, "(nothing)")),
+      ...rivals.map((rival) => {
+        if (!("inserted" in rival)) return choice(byline(rival), false, h("i", {}, "(typed here: see the words below)"));
+        const { before, deleted, inserted, after, isWhole } = rival;
+        const [start, end] = isWhole ? [before, after] : ["… ", " …"];
+        return choice(byline(rival), isWhole && before + inserted + after, start, ...replacement(deleted, inserted), end);
+      }),
     ];
     const settle = action("Settle", "Saving…", () => this.settle(mark, text), true);
     this.status.textContent = `${plural(rivals.length, "change")} met in these words. All are in the text until someone chooses.`;

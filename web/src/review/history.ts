@@ -139,11 +139,11 @@ export class HistoryPanel {
       await this.load();
     };
     const same = now === earlier.text;
-    const changes = differences.length > 0 ? plural(differences.length, "paragraph") : "only the order of paragraphs, or blank lines";
+    const changes = differences.length > 0 ? plural(differences.length, "paragraph") : "only blank lines";
     const buttons = [this.mayDecide && !same && action("Restore", "Saving…", restore, true)];
     const subtitle = same
       ? "The document reads the same now."
-      : `Restoring the whole document to this would change ${changes}. It brings back words, not their formatting.`;
+      : `Restoring the whole document to this would change ${changes}. Its formatting would be as it was then, too.`;
     const dialog = openDialog(`After ${authorName(author)}'s change, ${when(time)}`, subtitle, buttons, body);
   }
 }

@@ -9,33 +9,76 @@ export interface Wording {
   deleted: string;
   inserted: string;
   after: string;
+  /** False if it is not known where in the original the change was made. It can then be shown, but not chosen. */
+  isWhole: boolean;
+}
+
+/** The wordings of a conflict. A listing does not say where each edit was made, so some cannot be told. */
+export interface Wordings {
+  original: string;
+  /** False if the original is in pieces. */
+  isWhole: boolean;
+  /** One for each rival, or for each person's run of keystrokes. Typing that cannot be put together has only its author. */
+  rivals: (Wording | { author: string })[];
+}
+
+/** A run of one writer's edits, less what they typed and took back. */
+interface Run {
+  author: string;
+  deleted: string[];
+  inserted: string;
+  takenBack: string[];
+  isCertain: boolean;
 }
 
 /** An edit of no more than this may be one of a run of keystrokes. */
 const keystrokeUnits = 12;
+/** A conflict lists no more rivals. */
+const mostRivals = 20;
+/** It stands between words that were not next to each other. */
+const gap = " … ";
 
-/** One wording for each rival, or for each person's run of keystrokes. */
-export function wordings({ original, rivals }: Conflict): Wording[] {
-  return runs(rivals).map((run) => {
-    const pieces = run.map((rival) => rival.deleted ?? "");
-    const inserted = run.map((rival) => rival.text).join("");
+/** `now` is the text in the conflict's place. */
+export function wordings(conflict: Conflict, now: string): Wordings {
+  const runs = byWriter(conflict.rivals).map((edits) => runOf(edits, now, conflict.rivals.length >= mostRivals));
+  const isTypo = (piece: string) => runs.some((run) => run.takenBack.includes(piece)) && !runs.some((run) => run.deleted.includes(piece));
+  const pieces = conflict.original.split(gap).filter((piece) => !isTypo(piece));
+  const [original, isWhole] = [pieces.join(gap), pieces.length <= 1];
+  const rivals = runs.map(({ author, deleted: parts, inserted, isCertain }) => {
+    if (!isCertain) return { author };
     // Backspace deletes from the end.
-    const deleted = original.includes(pieces.join("")) ? pieces.join("") : pieces.toReversed().join("");
-    // The rest of the original is kept only if it is clear where in it the change was made.
-    const sides = deleted === "" ? [] : original.split(deleted);
-    const [before, after] = sides.length === 2 ? sides : ["", ""];
-    return { author: run[0].author, before, deleted, inserted, after };
+    const deleted = original.includes(parts.join("")) ? parts.join("") : parts.toReversed().join("");
+    const sides = deleted === original ? ["", ""] : deleted === "" ? [] : original.split(deleted);
+    const isPlaced = isWhole && sides.length === 2 && !inserted.includes(gap);
+    const [before, after] = isPlaced ? sides : ["", ""];
+    return { author, before, deleted, inserted, after, isWhole: isPlaced };
   });
+  return { original, isWhole, rivals };
 }
 
-function runs(rivals: Rival[]): Rival[][] {
+const isKeystroke = (rival: Rival) => rival.text.length <= keystrokeUnits && (rival.deleted ?? "").length <= 1;
+
+function byWriter(rivals: Rival[]): Rival[][] {
   const all: Rival[][] = [];
   const writerOf = ({ id }: Rival) => id.replace(/:\d+$/, "");
-  const isKeystroke = (rival: Rival) => rival.text.length <= keystrokeUnits && (rival.deleted ?? "").length <= 1;
   for (const rival of rivals) {
     const run = isKeystroke(rival) && all.findLast(([first]) => writerOf(first) === writerOf(rival));
     if (run) run.push(rival);
     else all.push([rival]);
   }
   return all;
+}
+
+/** Takes each keystroke to follow the one before. That was so only if the text has the result. */
+function runOf(edits: Rival[], now: string, mayLackEdits: boolean): Run {
+  const run: Run = { author: edits[0].author, deleted: [], inserted: "", takenBack: [], isCertain: true };
+  for (const { deleted, text } of edits) {
+    if (deleted && run.inserted.endsWith(deleted)) {
+      run.inserted = run.inserted.slice(0, -deleted.length);
+      run.takenBack.push(deleted);
+    } else if (deleted) run.deleted.push(deleted);
+    run.inserted += text;
+  }
+  if (edits.some(isKeystroke)) run.isCertain = !mayLackEdits && (edits.length === 1 || now.includes(run.inserted));
+  return run;
 }

@@ -1,0 +1,18 @@
+# restore-preview-1: a restore's preview left out the clauses that it would move
+
+Found by a tester of the clients. It needed no fault.
+
+## How it showed
+A clause had been moved from the Tenant's duties to the Landlord's, and a fee changed. The dialog showed only the fee, and **Restore** moved the clause back too.
+
+## Cause
+The comparison took both texts as sets of lines.
+
+## Fix
+Only the longest series of lines that both have in the same order counts as unchanged.
+
+## Tests
+"a comparison shows a paragraph that has moved", in `web/test/review.test.ts`.
+
+## Cost
+None.

@@ -1,0 +1,19 @@
+# wordings-1: the conflict dialog offered wordings that nobody wrote
+
+Found by a tester of the clients. It needed no fault.
+
+## How it showed
+Ada typed 150 over a 9, with one typo, while an agent wrote 200. The dialog offered "9 … 6" as the original, "1650" as hers and "200 … 6" as the agent's, and **Settle** wrote whichever was chosen into the contract.
+
+## Cause
+It joined a person's keystrokes in the order of time, whatever their places, and took `original` for one piece of text. That also has the letters that a rival typed and took back, and marks gaps with an ellipsis.
+
+## Fix
+Letters that were taken back are left out. A wording can be chosen only if the original is in one piece, the change's place in it is clear, and a run of keystrokes is whole and stands in the text as it was put together. Any other is shown without a button.
+The guide's example no longer settles with `original`.
+
+## Tests
+"a conflict offers only wordings that somebody wrote", in `web/test/review.test.ts`.
+
+## Cost
+A pure insert, typing in several places, and a run of over 19 keystrokes must be settled by editing the words.
