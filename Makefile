@@ -1,4 +1,4 @@
-.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-text test-text-race test-race test-busy test-clustered test-unhurried test-loaded test-long test-alerts-and-browsers lint soak disks attacks sim liveness mutants model
+.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-pure-race test-text test-text-race test-race test-busy test-clustered test-unhurried test-loaded test-long test-alerts-and-browsers lint soak disks attacks sim liveness mutants model
 
 build:
 	go build -o quillmesh ./cmd/quillmesh
@@ -18,7 +18,7 @@ CLUSTERED = $(addprefix ./internal/,check/verify check/spending check/attack nod
 	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway check/blackbox) ./cmd/quillmesh ./client
 # These do too, but mostly one at a time, so they take long and need few cores.
 UNHURRIED = ./internal/check/conformance ./internal/front/api
-# Each of these tests runs in one goroutine, so the race detector would only make it ten times slower.
+# These only compute. They run twice, since the race detector leaves time for far fewer seeds.
 PURE = ./internal/check/sim ./internal/check/model/... ./internal/check/prose ./internal/front/docx \
 	$(filter-out %/capacity %/chunk %/text,$(shell go list ./internal/core/...))
 HEAVY_TEXT = ColdHistoryIsSmall|OldVersions|ManyRivals|LoadIsTheSame|Forgery|TestWeight|PiecesAgree|FollowAgrees
@@ -30,7 +30,7 @@ test:
 	$(MAKE) -j$(call cores_over,2,8) --output-sync test-computing
 	$(MAKE) -j$(call cores_over,8,2) --output-sync test-unhurried test-busy
 
-test-computing: test-pure test-text-race test-race lint test-web test-text test-alerts-and-browsers test-package build
+test-computing: test-pure test-pure-race test-text-race test-race lint test-web test-text test-alerts-and-browsers test-package build
 
 # One after the other, since each keeps most cores busy.
 test-busy:
@@ -42,6 +42,9 @@ test-alerts-and-browsers:
 
 test-pure:
 	$(GO_TEST) $(PURE)
+
+test-pure-race:
+	$(GO_TEST) -race -p 2 $(filter-out %/sim,$(PURE))
 
 test-text:
 	$(GO_TEST) ./internal/core/text -seeds 160
