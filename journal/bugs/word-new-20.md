@@ -17,6 +17,10 @@ A short clause must come back in its very place, or "Not used." typed elsewhere 
 
 `TestAClauseThatIsPutBackHasItsBookmarkAndItsNote` and `TestCommonWordsElsewhereDoNotBringBackADeletedNote`, in `docx`.
 
+## A bug in the fix
+
+A memento also takes a note that an earlier edit had left at the clause's start. A tester's random suggestions showed that the export's tracked deletion kept that one. It now reads the memento too (`TestASuggestionThatDeletesAClauseShowsEveryNoteOfItAsDeleted`).
+
 ## Cost
 
 A pin for each deleted clause that has items, and a search for those around each patch that writes a whole paragraph.

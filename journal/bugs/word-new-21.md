@@ -22,6 +22,6 @@ Stand-ins were considered first. But the item's own pins would still lie at the 
 
 ## Cost
 
-Two new uses of pins in format 9. An edit that deletes, moves or splits a clause with items reads the document's stand-ins and cuts once.
+Two new uses of pins in format 9. An edit that deletes, moves or splits a clause with items reads the document's stand-ins and cuts once: on a busy machine, 0.2 ms after 100 such deletions and 5 ms after 2,000.
 A clause that is reworded as it is moved is still a deletion and a new clause, and so is one that is cut in one edit and pasted far away in another.
-The export of a pending suggestion does not show the copies, so Word's acceptance of a move loses the notes that ours keeps.
+The export of a pending suggestion does not show the copies of a moved clause, so Word's acceptance of a move loses the notes that ours keeps.

@@ -17,6 +17,10 @@ The clauses that a patch writes again unchanged keep their links in the same way
 
 `TestASplitLeavesALinkOnItsOwnWords` and `TestALinkThatEndsWithASpaceStaysBeforeASplitThere`, in `docx`.
 
+## A bug in the fix
+
+A tester's random suggestions showed that a note within a link now stayed there, while the export's tracked change still put it at the clause's end. The export now reads the same copies (`TestANoteWithinALinkStaysThereWhereverASplitIsAccepted`).
+
 ## Cost
 
 A search of the new words for each link. One whose words are changed in the midst of a longer patch is left with none, as it is without a split.

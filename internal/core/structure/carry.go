@@ -22,6 +22,10 @@ type carrier struct {
 	spare, retired int
 }
 
+func newCarrier(k *keeper) *carrier {
+	return &carrier{keeper: k, old: map[string][]wholeLine{}, new: map[string][]wholeLine{}, spare: mostCarried}
+}
+
 // A wholeLine is all of a paragraph's words, as one patch deletes or writes them.
 type wholeLine struct {
 	line
@@ -34,7 +38,7 @@ func (k *keeper) carryItems(patches []text.Patch) {
 	if !hasPins(k.text, 0, 0, kindPack) {
 		return
 	}
-	c := carrier{keeper: k, old: map[string][]wholeLine{}, new: map[string][]wholeLine{}, spare: mostCarried}
+	c := newCarrier(k)
 	var all []*succession
 	for p, at := range joined(patches) {
 		if s := c.read(p, at); s != nil {
@@ -86,7 +90,7 @@ func (c *carrier) carryFrom(s *succession, i int) {
 			items = slices.DeleteFunc(items, func(it Item) bool { return it.Type() != Bookmark && it.Type() != Markup })
 		}
 		c.retire(memento{Fingerprint(l.words), cargoOf(items, l.from)}, s.new[0].from)
-	case s.successors[i] != none && l.words != "":
+	default:
 		c.followWords(s, i)
 	}
 }
@@ -131,7 +135,7 @@ func (c *carrier) revive(s *succession, l line, mementos []text.PlacedPin) {
 		if pin.At < s.old[0].from-reach || pin.At > s.old[len(s.old)-1].to+reach || slices.Contains(c.unpins, unpin) {
 			continue
 		}
-		items := decodeMemento(pin).cargo
+		items := cargoIn(pin)
 		for i := range items {
 			items[i].Props = c.opened().defs.get(items[i].def)
 		}
@@ -147,7 +151,7 @@ func (c *carrier) mementosAround(s *succession) map[string][]text.PlacedPin {
 	byPrint := map[string][]text.PlacedPin{}
 	for pin := range c.text.Pins(max(0, s.old[0].from-lookBack), min(s.old[len(s.old)-1].to+lookBack, c.text.Len()), text.KindsOf(kindCut)) {
 		if isMemento(pin) {
-			print := decodeMemento(pin).print
+			print, _ := readMemento(pin)
 			byPrint[print] = append(byPrint[print], pin)
 		}
 	}
@@ -160,6 +164,9 @@ const mostFollowed = 100
 // followWords keeps the two ends of a link or the like together, if an old line has become several, or is written again as it was.
 // They go to the same words if those are written again. Otherwise they are left with none, as by any other rewording.
 func (c *carrier) followWords(s *succession, i int) {
+	if s.successors[i] == none || s.old[i].words == "" {
+		return
+	}
 	pieces, l := s.piecesOf(i), s.old[i]
 	if len(pieces) < 2 && pieces[0].words != l.words {
 		return

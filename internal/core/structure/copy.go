@@ -1,6 +1,7 @@
 package structure
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -77,14 +78,22 @@ func (m memento) pin(at int) text.Pin {
 	return text.Pin{At: at, Kind: kindCut, Data: string(data)}
 }
 
-// decodeMemento leaves the items' Props out.
-func decodeMemento(pin text.PlacedPin) memento {
-	data := fields(pin.Data[len(mementoPrefix):])
-	m := memento{print: data.text()}
-	for data != "" {
-		m.cargo = append(m.cargo, Item{name: data.int(), def: Def(data.int()), At: data.int(), isSoft: data.int() != 0})
+// readMemento gives its fingerprint, and its items without their Props.
+func readMemento(pin text.PlacedPin) (print string, items iter.Seq[Item]) {
+	rest := fields(pin.Data[len(mementoPrefix):])
+	print = rest.text()
+	return print, func(yield func(Item) bool) {
+		for data := rest; data != ""; {
+			if !yield(Item{name: data.int(), def: Def(data.int()), At: data.int(), isSoft: data.int() != 0}) {
+				return
+			}
+		}
 	}
-	return m
+}
+
+func cargoIn(memento text.PlacedPin) cargo {
+	_, items := readMemento(memento)
+	return slices.Collect(items)
 }
 
 // farthestPins is how far beyond its stand-in an edit looks for an item's own pins.

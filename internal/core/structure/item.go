@@ -102,7 +102,7 @@ func (d *Document) items(from, to int, kinds text.PinKinds) (items []Item) {
 		}
 		def, source := Def(a.data.int()), a.data.int()
 		isCut := fates.cut.has(a.index)
-		if fates.removed[a.index%copyStep] || fates.retired[a.index] || isCut && canBeCut(d.defs.value(def, ItemType)) {
+		if fates.removed[a.index%copyStep] || fates.retired.has(a.index) || isCut && canBeCut(d.defs.value(def, ItemType)) {
 			continue
 		}
 		if group == 0 {

@@ -74,7 +74,7 @@ func (d *Document) paragraphLeftBy(p text.Patch) *Paragraph {
 	return &left
 }
 
-// handoverBy reads the pins that Complete would add to a patch: the stand-ins' offsets in its words, and the items that it would cut.
+// handoverBy reads the pins that Complete would add to a patch: the stand-ins' and the copies' offsets in its words, and the items that it would cut.
 func (d *Document) handoverBy(p text.Patch) (handedOn map[text.PinID]int, cut spans) {
 	k := keeper{text: d.text, doc: d}
 	k.handOnItems(p, 0, false)
@@ -91,5 +91,29 @@ func (d *Document) handoverBy(p text.Patch) (handedOn map[text.PinID]int, cut sp
 			}
 		}
 	}
+	for _, pin := range d.carriedBy(p) {
+		if placed := (text.PlacedPin{Pin: pin}); isMemento(placed) {
+			print, items := readMemento(placed)
+			for it := range items {
+				if print != "" {
+					cut = cut.with(it.name)
+				}
+			}
+		} else if pin.Data != "" {
+			handedOn[nameOf(placed)-copyStep] = pin.At
+		}
+	}
 	return handedOn, cut.merged()
+}
+
+// carriedBy gives the mementos and the copies that a patch would add, but none for a move, which a tracked change cannot show.
+func (d *Document) carriedBy(p text.Patch) []text.Pin {
+	c := newCarrier(&keeper{text: d.text, doc: d})
+	if s := c.read(p, 0); s != nil {
+		clear(c.new)
+		for i := range s.old {
+			c.carryFrom(s, i)
+		}
+	}
+	return c.pins
 }

@@ -96,7 +96,7 @@ func (r *restorer) removeFates() {
 	for pin := range r.text.Pins(0, r.text.Len(), text.KindsOf(kindStandIn, kindStruck, kindCut, kindInserted, kindRemoval, kindJoined)) {
 		switch data := fields(pin.Data); {
 		case pin.Kind == kindStandIn && !standsForItems(pin):
-		case isMemento(pin) && !slices.ContainsFunc(decodeMemento(pin).cargo, func(it Item) bool { return items[it.name%copyStep] }):
+		case isMemento(pin) && !slices.ContainsFunc(cargoIn(pin), func(it Item) bool { return items[it.name%copyStep] }):
 		case pin.Kind == kindRemoval && !items[data.int()]:
 		case pin.Kind == kindJoined && !sources[data.int()]:
 		default:

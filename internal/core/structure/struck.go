@@ -159,16 +159,17 @@ type fates struct {
 	joined map[int]bool // the paragraphs whose \n alone was deleted, by a tracked change
 
 	removed  map[int]bool // Orders: see Removed
-	retired  map[int]bool // names: see memento
+	retired  spans        // of names: see memento
 	inserted insertions
 }
 
 func (d *Document) readFates() fates {
-	f := fates{joined: map[int]bool{}, removed: d.Removed(), retired: map[int]bool{}, inserted: d.readInsertions()}
+	f := fates{joined: map[int]bool{}, removed: d.Removed(), inserted: d.readInsertions()}
 	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindStruck, kindJoined, kindCut)) {
 		if isMemento(pin) {
-			for _, it := range decodeMemento(pin).cargo {
-				f.retired[it.name] = true
+			_, items := readMemento(pin)
+			for it := range items {
+				f.retired = f.retired.with(it.name)
 			}
 			continue
 		}
@@ -183,11 +184,20 @@ func (d *Document) readFates() fates {
 			}
 		}
 	}
-	f.struck, f.cut = f.struck.merged(), f.cut.merged()
+	f.struck, f.cut, f.retired = f.struck.merged(), f.cut.merged(), f.retired.merged()
 	return f
 }
 
 type spans []span
+
+// with extends the last span if it can.
+func (all spans) with(n int) spans {
+	if last := len(all) - 1; last >= 0 && all[last].last == n-1 {
+		all[last].last = n
+		return all
+	}
+	return append(all, span{n, n})
+}
 
 // merged puts them in order, so that none overlaps another.
 func (all spans) merged() (merged spans) {

@@ -66,3 +66,26 @@ func TestEarlierDeletionsDoNotMultiplyTheWorkOfExportingSuggestions(t *testing.T
 		t.Errorf("an export allocates %d bytes, and %d at four times the size", small, large)
 	}
 }
+
+func TestANoteWithinALinkStaysThereWhereverASplitIsAccepted(t *testing.T) {
+	o := open(t, bodyFile(para(plain("See "), `<w:hyperlink w:anchor="terms">`+noted("the terms", 1)+"</w:hyperlink>", plain(" below. Pay."))+para(plain("End."))))
+	from, to := o.find("See the terms below. Pay.")
+	o.suggest("ann", text.Patch{At: from, Delete: to - from, Insert: "See the terms below.\nPay."})
+	inWord := open(t, o.export(false))
+	for _, o := range []opened{o, inWord} {
+		o.decideAll(review.Accepted)
+		o.want("the notes", o.withNotes(), "See the terms^ below.\nPay.\nEnd.\n")
+	}
+}
+
+func TestASuggestionThatDeletesAClauseShowsEveryNoteOfItAsDeleted(t *testing.T) {
+	o := open(t, bodyFile(para(plain("One."))+para(noted("Two.", 1), plain("Tax."))+para(plain("End."))))
+	o.replace(".\nTwo.", "!\n")
+	from, to := o.find("\nTax.")
+	o.suggest("ann", text.Patch{At: from, Delete: to - from})
+	inWord := open(t, o.export(false))
+	for _, o := range []opened{o, inWord} {
+		o.decideAll(review.Accepted)
+		o.want("the notes", o.withNotes(), "One!\nEnd.\n")
+	}
+}
