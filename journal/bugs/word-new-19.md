@@ -22,7 +22,7 @@ The matching is gone, and so is the pin that a deletion at a cell's end left for
 In `docx`: `TestARestoreBringsBackTheStructureAndTheExportOfAnyEarlierVersion`, `TestARestoreUndoesWhatTheTextDoesNotShow`, `TestARestoreKeepsConcurrentWordsInTheirOwnOfManyEqualCells`,
 `TestTwoRestoresAtOnceBringBackAClausesNoteAndBookmarkOnce`, `TestARevertFindsNoCellWhereOnlyACellsLastParagraphWent`, and the earlier fixes' tests. In `conformance`: `TestARestoreOfAVersionTooOldToReadBringsBackItsStructure`.
 
-Nine files were given random edits at three sites, and restored to a random earlier version. Before, 522 of 643 restores differed from that version in their structure or their clean export, and 371 in their cells. With the first form of the fix one of 4,040 did, because a new `\n` moved a boundary of formatting whose character was gone. Such paragraphs are now painted whole.
+Nine files were given random edits at three sites, and restored to a random earlier version. Before, 522 of 643 restores differed from that version in their structure or their clean export, and 371 in their cells. With the first form of the fix one of 4,040 did, because a new `\n` moved a boundary of formatting whose character was gone. Such paragraphs are now painted whole, and none of the 4,040 differs.
 
 ## Cost
 

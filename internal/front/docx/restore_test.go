@@ -413,3 +413,19 @@ func TestARevertFindsNoCellWhereOnlyACellsLastParagraphWent(t *testing.T) {
 		t.Errorf("the blank paragraph after the table would get the mark %q", mark.Data)
 	}
 }
+
+func TestARevertOfARestoreBringsBackItsRowsAsCells(t *testing.T) {
+	o := open(t, bodyFile(cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"})+para(plain("End."))))
+	earlier := o.Open(0).Snapshot()
+	at, _ := o.find("Fee")
+	o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: "insert_row", At: at}), nil)
+	o.Patch(0, at, 0, "Tax")
+	wanted := o.placed()
+	o.restore(earlier)
+	marks := structure.FormerMarks(o.Open(0).Text(), at, "Tax\n\n")
+	for i := range marks {
+		marks[i].At += at
+	}
+	o.Apply(0, structure.Edit{Patches: []text.Patch{{At: at, Insert: "Tax\n\n"}}, Pins: marks})
+	o.want("the cells", o.placed(), wanted)
+}
