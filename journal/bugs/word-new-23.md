@@ -19,7 +19,7 @@ The clauses that a patch writes again unchanged keep their links in the same way
 
 ## A bug in the fix
 
-A tester's random suggestions showed that a note within a link now stayed there, while the export's tracked change still put it at the clause's end. The export now reads the same copies (`TestANoteWithinALinkStaysThereWhereverASplitIsAccepted`).
+A tester's random suggestions showed that a note within a link now stayed there, while the export's tracked change still put it at the clause's end. The export now reads the same copies (`TestANoteWithinALinkStaysThereWhereverASplitIsAccepted`), and a comment's start, which is not copied, no longer draws the new words before such a note (`TestACommentsStartDoesNotPartANoteFromItsWordsInAnExportedSplit`).
 
 ## Cost
 

@@ -32,6 +32,15 @@ func (d *Document) Landings(p text.Patch, items []Item) (landings []int) {
 		}
 		landings = append(landings, at)
 	}
+	// A comment's anchor is not copied with the items around it. It must not take their words away from them.
+	next := length
+	for i, at := range slices.Backward(landings) {
+		if at != Gone && !IsObject(items[i].Type()) {
+			landings[i] = min(at, next)
+		} else if at != Gone {
+			next = at
+		}
+	}
 	return landings
 }
 

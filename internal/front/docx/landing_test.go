@@ -89,3 +89,13 @@ func TestASuggestionThatDeletesAClauseShowsEveryNoteOfItAsDeleted(t *testing.T) 
 		o.want("the notes", o.withNotes(), "One!\nEnd.\n")
 	}
 }
+
+func TestACommentsStartDoesNotPartANoteFromItsWordsInAnExportedSplit(t *testing.T) {
+	o := openCommented(t, plain("See "), `<w:hyperlink w:anchor="terms">`+commentOpens+noted("terms", 1)+"</w:hyperlink>", commentCloses, plain(" End."))
+	o.suggest("ann", text.Patch{Delete: len("See terms"), Insert: "See terms\nPay."})
+	inWord := open(t, o.export(false))
+	for _, o := range []opened{o, inWord} {
+		o.decideAll(review.Accepted)
+		o.want("the notes", o.withNotes(), "See terms^\nPay. End.\n")
+	}
+}
