@@ -56,7 +56,7 @@ test-text-race:
 # Seeds that run side by side show whether replicas share anything that they should not.
 test-race:
 	$(GO_TEST) -race $(filter-out $(shell go list $(CLUSTERED) $(UNHURRIED) $(PURE) ./internal/core/text),$(shell go list ./...))
-	$(GO_TEST) -race ./internal/check/sim -run 'TestSeeds$$|Erasing|Reviews|HistoryUnder' -seeds 20
+	$(GO_TEST) -race ./internal/check/sim -seeds 20
 
 test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json internal/front/gateway/testdata/node_modules/.package-lock.json
 	$(CLUSTER_TEST) -race -skip '$(KNOWN)|$(LOADED)' $(CLUSTERED)
