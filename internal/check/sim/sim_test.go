@@ -215,10 +215,11 @@ func TestSeedsWithSlowTexts(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{
-		clockSeeds + 1403274, // bug-fenced-by-a-failed-view-change
-		payloadSeeds + 8348,  // bug-write-after-install
-		clockSeeds + 300574,  // bug-unclaimed-advance
-		302425,               // bug-rewind-by-an-old-reading
+		clockSeeds + 1403274,  // bug-fenced-by-a-failed-view-change
+		payloadSeeds + 8348,   // bug-write-after-install
+		clockSeeds + 300574,   // bug-unclaimed-advance
+		302425,                // bug-rewind-by-an-old-reading
+		callSeeds + 310003255, // A debt was made again after a snapshot.
 	} {
 		if _, err := Run(seed, nil); err != nil {
 			t.Error(err)

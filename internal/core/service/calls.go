@@ -20,6 +20,8 @@ var (
 		"give the Quillmesh-Reservation header of the call's answer")
 	errCallRunning = problem.New(problem.Behind, "the model call that this edit names has not reported its usage yet: "+
 		"send the same request again once the call has ended")
+	errDebtUnknown = problem.New(problem.Behind, "this site lost touch with the others while it was holding this call's tokens, and has not called the model: "+
+		"make the call again, at any site")
 )
 
 // SplitReceipt reports whether an edit's Hold has the form of a receipt, and returns its parts. Otherwise id is all of it.

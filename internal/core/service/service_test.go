@@ -526,3 +526,16 @@ func TestAVersionInCompactFormIsDecodedOnceForAllItsReaders(t *testing.T) {
 	}
 	runtime.KeepAlive(waiting)
 }
+
+// The others may have kept its entry, and charged the debt since, as they do at once if their clocks jump.
+func TestARecalledDebtIsNotMadeAgain(t *testing.T) {
+	r := newRig(t, 1<<30)
+	c := &call{request: &PoolRequest{Request: pool.Request{Kind: pool.Owe, Hold: "call-1", Tokens: 2, TTL: time.Minute}}, tag: "owe", arrived: r.clock}
+	logged := &entry.Entry{Kind: entry.Note}
+	logged.Request = c
+	r.Recall(logged)
+	r.turn(true)
+	if a := r.answers["owe"]; a.Err != errDebtUnknown {
+		t.Errorf("it got %v, and logged %d entries", a.Err, len(r.appended))
+	}
+}

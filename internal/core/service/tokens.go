@@ -144,6 +144,9 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	if request.Kind == pool.Owe && !s.config.Resources.Disk.HasRoom(0) {
 		return s.refuse(c, errDiskFull) // The edit that the call is for would be refused.
 	}
+	if request.Kind == pool.Owe && c.recalled && !s.state.Account.Owes(request.Hold) {
+		return s.refuse(c, errDebtUnknown) // Its entry may have been kept, and a paid debt leaves no trace.
+	}
 	if request.Kind == pool.Release && request.OfCall && !s.state.Account.Owes(request.Hold) && !s.sureFor(c) {
 		return s.awaitNews(c, errUnsure)
 	}
