@@ -5,12 +5,23 @@ import { pause } from "../src/client/client";
 /** No test depends on speed: this only ends one that is stuck. */
 const patienceMs = 90_000;
 
+/** Firefox would otherwise go round the proxy by which a test silences its network. */
+const proxyForLoopback = {
+  "network.proxy.allow_hijacking_localhost": true,
+  "network.proxy.testing_localhost_is_secure_when_hijacked": true,
+};
+
 const installed = (command: string) => execFileSync("which", [command], { encoding: "utf8" }).trim();
 
 export function launch(engine: "Chromium" | "Firefox" = "Chromium", downloadsPath?: string): Promise<Browser> {
   // This channel drives an ordinary Firefox, by WebDriver BiDi. Playwright 1.66 asks more of that than Firefox 153 has.
   if (engine === "Firefox")
-    return firefox.launch({ downloadsPath, channel: "moz-firefox", executablePath: process.env.FIREFOX ?? installed("firefox-esr") });
+    return firefox.launch({
+      downloadsPath,
+      channel: "moz-firefox",
+      firefoxUserPrefs: proxyForLoopback,
+      executablePath: process.env.FIREFOX ?? installed("firefox-esr"),
+    });
   return chromium.launch({ downloadsPath, executablePath: process.env.CHROMIUM ?? installed("chromium"), args: ["--disable-quic"] });
 }
 

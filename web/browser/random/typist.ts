@@ -37,10 +37,13 @@ export class Typist {
 
   /**
    * Errors in her pages. Firefox reports each request that fails as one, and has some in its own page about a failure.
+   * A wiped node refuses other nodes' pages until it has heard of those nodes.
    * A node that has just been wiped may serve a page that is not allowed to call the others.
    */
   get troubles(): string[] {
-    return this.first.troubles.filter((trouble) => !/^dialog|CORS request did not succeed|about:neterror|connect-src/.test(trouble));
+    return this.first.troubles.filter(
+      (trouble) => !/^dialog|CORS request did not succeed|missing\). Status code: 403|about:neterror|connect-src/.test(trouble),
+    );
   }
 
   /** Does everything that she can do, in a random order. */
