@@ -1,8 +1,10 @@
 package lab
 
 import (
+	"bytes"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -18,13 +20,16 @@ type bottleneck struct {
 // catchUp is how much unused time a bottleneck makes up for, so that late wakeups do not narrow it.
 const catchUp = 5 * time.Millisecond
 
-// write sends each buffer when its turn has passed. A nil bottleneck sends them all at once.
+// turnBytes is the most that one connection sends in its turn, however many writes that was.
+const turnBytes = 64 << 10
+
+// write sends each piece when its turn has passed. A nil bottleneck sends them all at once.
 func (b *bottleneck) write(to io.Writer, buffers net.Buffers) error {
 	if b == nil {
 		_, err := buffers.WriteTo(to)
 		return err
 	}
-	for _, data := range buffers {
+	for data := range slices.Chunk(bytes.Join(buffers, nil), turnBytes) {
 		time.Sleep(time.Until(b.reserve(len(data))))
 		if _, err := to.Write(data); err != nil {
 			return err
@@ -34,12 +39,12 @@ func (b *bottleneck) write(to io.Writer, buffers net.Buffers) error {
 }
 
 // reserve returns when so many more bytes will have passed.
-func (b *bottleneck) reserve(bytes int) time.Time {
+func (b *bottleneck) reserve(size int) time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if earliest := time.Now().Add(-catchUp); b.freeAt.Before(earliest) {
 		b.freeAt = earliest
 	}
-	b.freeAt = b.freeAt.Add(time.Duration(bytes) * time.Second / time.Duration(b.bytesPerSecond))
+	b.freeAt = b.freeAt.Add(time.Duration(size) * time.Second / time.Duration(b.bytesPerSecond))
 	return b.freeAt
 }

@@ -133,3 +133,22 @@ func TestConnectionsShareTheirBottleneck(t *testing.T) {
 		t.Errorf("2 MB passed in %v", took)
 	}
 }
+
+type writeSizes []int
+
+func (w *writeSizes) Write(data []byte) (int, error) {
+	*w = append(*w, len(data))
+	return len(data), nil
+}
+
+// Otherwise a connection with many small messages would get far less than its share beside large ones.
+func TestSmallWritesThatAreDueShareOneTurnInABottleneck(t *testing.T) {
+	var turns writeSizes
+	small := slices.Repeat(net.Buffers{make([]byte, 1<<10)}, 100)
+	if err := (&bottleneck{bytesPerSecond: 100 << 20}).write(&turns, small); err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(turns, writeSizes{64 << 10, 36 << 10}) {
+		t.Errorf("it took %d turns", len(turns))
+	}
+}
