@@ -9,7 +9,7 @@ A time runs from its start, or from the reset, until a client had read the whole
 
 These things were not as they should be:
 
-- **The cores were not quiet.** Nothing else of ours ran on them, but the host took a fifth to a third of their time in most returns. So the times are high, by an amount that we do not know.
+- **The cores were not quiet.** Nothing else of ours ran on them, but the host took about a fifth of their time, and up to two fifths. So the times are high, by an amount that we do not know.
 - Edits went on during the returns, unless a row says otherwise. Promise 2 lets them pause.
 - Each stale return after the first began from a copy of the same old disk.
 - One credential made all edits. Peak's came in batches of 10 ms, and there were 3 or 6 watchers, not 150.
@@ -30,6 +30,27 @@ The contract had 3.3 MB, and the stale disk had missed 3,600,000 edits.
 That run had `--age-tail 30s`, which was a mistake. Its very first return came 40 s after a flood of 14,000 edits/s, whose versions were all still usable. It copied 393 MB, and took **57 s**. The 11.81 s came soon after.
 Promise 2 is for 2,000 edits/s, so those two do not break it.
 
+The next two runs had the default tail, [the fixes for resets](bugs/reset-return.md), and a few lines of tracing. Their first returns took 3.46 and 3.97 s.
+
+| with those fixes | seconds | over 3 |
+| --- | --- | --- |
+| stale | 2.69, 3.15, 2.99, 2.56, 3.33, 3.22, 3.19, 3.15, 3.90, 9.55 | 7 |
+| wiped | 2.75, 6.27, 2.66, 2.55, 3.02, 2.61, 2.58, 3.18, 2.90, 3.05 | 4 |
+| stale, from a reset | 5.47, 3.00, 2.94, 2.93, 3.22, 3.12, 3.24, 2.71, 3.26, 5.78 | 7 |
+| wiped, from a reset | 8.42, 0.42, 1.28, 3.11, 3.55, 2.99, 3.05, 4.35, 6.71, 3.01 | 7 |
+
+**The worst of those were the lab's doing.** In the two that we traced, the text was loaded, and the site stayed stale until its history had been copied.
+The lab's bottleneck gave each write a turn, however small. So a connection with many small messages fell ever further behind the 32 that carried chunks. A turn is now for up to 64 KB of whatever is due.
+
+| and with the lab mended | seconds | over 3 |
+| --- | --- | --- |
+| stale | 2.63, 3.27, 2.94, 2.69, 2.61, 3.16, 2.69, 2.84, 3.52, 3.34 | 4 |
+| wiped | 3.08, 2.38, 2.58, 3.25, 3.07, 2.72, 2.58, 3.32, 3.15, 2.85 | 5 |
+| stale, from a reset | 0.65, 2.40, 2.48, 3.20, 2.64, 3.08, 3.81, 3.36, 3.01, 3.54 | 6 |
+| wiped, from a reset | 3.54, 3.39, 3.19, 2.42, 0.53, 3.09, 3.06, 2.61, 2.89, 2.98 | 5 |
+
+So on these cores half of the returns are late, by up to a second.
+
 ## Over real TCP
 
 Each node had a network namespace. A small program joined their TUN devices, with packets of 1,500 bytes, the same delays and rate, and a queue of 200 ms, which overflowed at times. A reset closed all of Northmoor's connections to the others.
@@ -37,10 +58,12 @@ Each node had a network namespace. A small program joined their TUN devices, wit
 | seconds | stale | wiped | stale, from a reset | wiped, from a reset |
 | --- | --- | --- | --- | --- |
 | Peak, 260,000 to 570,000 edits old, d370568 | 3.86, 5.12, 5.46, 4.47 | 3.32, 5.07, 4.02, 3.98 | 4.58, 4.13, 4.36, 5.14 | 3.10, 4.74, 3.51, 6.76 |
+| the same contract, with the fixes for resets | 4.27, 3.89, 3.93, 3.90, 3.98, 4.21 | 4.06, 3.78, 4.28, 5.71, 4.88, 5.02 | 5.93, 4.79, 5.09, 5.94, 4.43, 5.10 | 4.80, 4.45, 3.30, 4.02, 4.44, 5.36 |
 | Day at 700 edits/s, d370568; the cores were full | 8.73, 11.59 | 9.24, 13.35 | 12.43, 7.63 | 11.71, 10.93 |
 | the same, with the load paused from the start | 6.82, 5.72 | 5.00, 5.40 | 5.38, 5.85 | 6.57, 6.30 |
 
 Day had its 201 documents, a contract of 3.4 to 3.5 MB, and 500 cold documents. The stale disk was only 2 to 7 minutes old. One earlier return, a minute behind and with no load, took 4.12 s.
+Returns were 5 or 6 s apart, so a donor could still have chunks queued for the process before. One trace shows that.
 
 ## Where the time goes
 
@@ -59,7 +82,8 @@ No step waits for a timer. **On such a link, the copy alone ends too late**, how
 [More frequent images](conflicts.md#on-real-nodes) were tried before, and shorten only the last step.
 A cure would have the donor send the newest text first, for plain reads, and the versions afterwards. That needs a new message and a second kind of text, and was not tried.
 
-Returns with a reset did wait for timers. [Those waits are gone](bugs/reset-return.md).
+Returns with a reset did wait for timers. [Three such waits are gone](bugs/reset-return.md), but **over real TCP the totals show no gain**.
+After a reset the snapshot still took up to 1.8 s from the link's return, and the chunks up to 2.6. We did not trace why.
 
 ## A secure load that acknowledged almost nothing
 

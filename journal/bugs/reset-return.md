@@ -1,4 +1,4 @@
-# reset-return: one reset still cost a returning site up to four seconds
+# reset-return: after a reset, a returning site waited for timers and copied a text twice
 
 Found by [timed returns](../timed-returns.md) on d370568, with a reset at a random moment of each.
 
@@ -24,3 +24,4 @@ If a donor is really lost, the third site is asked 0.7 s later.
 
 ## Left
 A return is [often late without any reset](stalls-4.md), and a reset early in one begins it again.
+Over real TCP the link was then back after 0.5 to 0.7 s, where it had taken up to 0.9, and no fetch was cancelled in twelve returns. But those took 3.3 to 5.9 s from the reset, so **no gain in the total is shown**.

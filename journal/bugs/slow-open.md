@@ -15,7 +15,7 @@ The port opens once the node can answer. Until then a connection is refused, and
 If the start takes over 3 s, a small server has the port meanwhile. It gives 200 for `/healthz`, and 503 `recovering` for all else.
 
 ## Test
-`TestANodeThatIsSlowToOpenItsDiskKeepsNoRequestWaiting` (tag `long`).
+`TestANodeThatIsSlowToOpenItsDiskKeepsNoRequestWaiting` (tag `long`). The seed then ran once more, without its zip, and had no late answer.
 
 ## Cost
 A client that dials while the disk opens must dial again. For up to 3 s, that includes `/healthz`.

@@ -59,6 +59,8 @@ The search is as slow as it was, but fewer edits are left to replay. [Images are
 So the replay is about a second, where it had been up to 7, and **the 3 s are still missed at times**. The first two rows do not show a gain from counting leaves:
 on that machine such merges took over 200 µs, and so were counted already. It is for those of 50 to 200 µs, which were not.
 
+[Later runs](../timed-returns.md), with one author, replayed up to 50,000 edits in up to 1.5 s. The search was not changed again.
+
 ## Tests
 `TestASearchForRivalsCountsTowardsTheNextImage`. `TestAnImageKeepsThatItsLastPatchesHaveOneAuthor`. `TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase` shows what is left: such a search makes an edit tens of times slower.
 
