@@ -33,7 +33,7 @@ groups:
         annotations:
           summary: Another node is reached only through a third. Check the link between the two.
       - alert: QuillmeshCopyIncomplete
-        expr: quillmesh_replicas{state="backfilling"} > 0
+        expr: quillmesh_replicas{state="backfilling"} > 0 or quillmesh_audit_log_incomplete == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -65,11 +65,16 @@ tests:
     input_series:
       - {series: 'quillmesh_replicas{state="backfilling",instance="well"}', values: '0x20'}
       - {series: 'quillmesh_replicas{state="backfilling",instance="troubled"}', values: '3x20'}
+      - {series: 'quillmesh_audit_log_incomplete{instance="well"}', values: '0x20'}
+      - {series: 'quillmesh_audit_log_incomplete{instance="fetching"}', values: '1x20'}
     alert_rule_test:
       - {alertname: QuillmeshCopyIncomplete, eval_time: 30s}
       - alertname: QuillmeshCopyIncomplete
         eval_time: 15m
         exp_alerts:
+          - exp_labels: {instance: fetching, severity: warning}
+            exp_annotations:
+              summary: This node does not yet hold a full copy. Restart no other site until it does.
           - exp_labels: {instance: troubled, severity: warning, state: backfilling}
             exp_annotations:
               summary: This node does not yet hold a full copy. Restart no other site until it does.

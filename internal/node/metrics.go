@@ -23,6 +23,7 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := meter(out)
 	m.gauge("ready", readyHelp, one(c.Ready()))
+	m.gauge("audit_log_incomplete", "Whether this node has yet to fetch some of the audit log.", one(!c.audit.Current()))
 	feeds, readers := c.feeds.Audience()
 	m.gauge("feeds", "Documents being watched at this node.", float64(feeds))
 	m.gauge("watchers", "Clients and nodes watching here.", float64(readers))

@@ -26,7 +26,7 @@ type Status struct {
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"` // this site's replicas
 	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving,
-	// and this node has fetched the audit log.
+	// and their nodes and this one have fetched the audit log.
 	Backfilled bool `json:"backfilled"`
 	// Memory and Disk are those of the node that answers.
 	Memory MemoryStatus `json:"memory"`
@@ -66,6 +66,8 @@ type ShardStatus struct {
 	GivenUp     int              `json:"given_up,omitempty"` // documents whose texts an override has given up
 	MovingTo    string           `json:"moving_to,omitempty"`
 	Docs        int              `json:"docs"` // in memory
+	// LacksAuditLog is true while the replica's node has yet to fetch some of that.
+	LacksAuditLog bool `json:"lacks_audit_log,omitempty"`
 }
 
 // Owner is the node of this site that hosts a document.
@@ -115,7 +117,7 @@ func (n *Node) Status(ctx context.Context) Status {
 		s.Waiting = append(s.Waiting, node.String())
 	}
 	for _, shard := range s.Shards {
-		s.Backfilled = s.Backfilled && shard.Backfilled && shard.MovingTo == ""
+		s.Backfilled = s.Backfilled && shard.Backfilled && shard.MovingTo == "" && !shard.LacksAuditLog
 		if shard.Waiting != "" && !slices.Contains(s.Waiting, shard.Waiting) {
 			s.Waiting = append(s.Waiting, shard.Waiting)
 		}
@@ -166,7 +168,7 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *directory.Layout) ShardS
 }
 
 func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ error) {
-	layout := n.directory.Layout()
+	layout, lacksAuditLog := n.directory.Layout(), !n.audit.Current()
 	for shard := range placement.All.Each() {
 		h := n.replicas.Current(shard)
 		if h == nil {
@@ -179,7 +181,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 			Epoch: condition.View, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.clock.timeOf(h.FreshAt())).Milliseconds(),
 			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs, Erasures: condition.Erasures,
-			BadDisks: n.directory.SiteNames(condition.BadDisks), GivenUp: condition.GivenUp,
+			BadDisks: n.directory.SiteNames(condition.BadDisks), GivenUp: condition.GivenUp, LacksAuditLog: lacksAuditLog,
 		}
 		if status.Retired {
 			s.Retired = n.directory.SiteNames(mesh.Everyone &^ status.Members)[0]

@@ -96,7 +96,7 @@ type clusterAnswer struct {
 	Site       string        `json:"site"`
 	Node       string        `json:"node"`
 	Ready      bool          `json:"ready"`
-	Backfilled bool          `json:"backfilled" jsonschema:"every replica at this site is a full copy, none is moving, and this node has the whole audit log"`
+	Backfilled bool          `json:"backfilled" jsonschema:"every replica at this site is a full copy, none is moving, and their nodes and this one have the whole audit log"`
 	Waiting    []string      `json:"waiting,omitempty"`
 	Clocks     []string      `json:"clocks,omitempty" jsonschema:"a warning for each clock that disagrees with the cluster's time"`
 	Sites      []siteSummary `json:"sites"`

@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -12,6 +14,9 @@ import (
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
 func auditAt(n *lab.Node) (acts []string) {
@@ -92,5 +97,46 @@ func TestASiteThatSaysItHoldsAFullCopyHasTheAuditLog(t *testing.T) {
 	c.Isolate(lab.Group{wiped}, lab.Reset)
 	if acts := auditAt(wiped); !slices.Contains(acts, wiped.Site+" (anonymous) create lease") {
 		t.Errorf("its audit log is %q", acts)
+	}
+}
+
+func TestADrainIsNotDoneWhileANeighbourLacksTheAuditLog(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, lab.Config{Sizes: [3]int{2, 1, 1}, Delays: &lab.Delays{}})
+	leaving, neighbour := c.Nodes[0], c.Site(c.Nodes[0].Site)[1]
+	c.Nodes.Kill()
+	// A record that is counted and is not there takes for ever to fetch, as a long log takes long.
+	disk := must(store.Open(leaving.Data))
+	var batch kv.Batch
+	batch.Set(kv.Table("n/audit/h").Key(2), binary.BigEndian.AppendUint64(nil, 1))
+	must(0, disk.Commit(batch))
+	must(0, disk.Close())
+	must(0, c.Nodes.Start())
+	labtest.WaitReady(t, c.Nodes)
+
+	only := must(client.New(client.Config{URLs: []string{leaving.URL}}))
+	defer only.Close()
+	statusAt := func(n *lab.Node) (s node.Status) {
+		response := must(http.Get(n.URL + "/v1/status"))
+		defer response.Body.Close()
+		must(0, json.NewDecoder(response.Body).Decode(&s))
+		return s
+	}
+	unfinished := func(s node.ShardStatus) bool { return s.Node != neighbour.Name || !s.Backfilled || s.MovingTo != "" }
+	alerts := func() bool {
+		metrics := must(http.Get(neighbour.URL + "/metrics"))
+		defer metrics.Body.Close()
+		return bytes.Contains(must(io.ReadAll(metrics.Body)), []byte("quillmesh_audit_log_incomplete 1"))
+	}
+	for end := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		err := only.Drain(t.Context(), true)
+		status := statusAt(leaving)
+		moved := !slices.ContainsFunc(status.Shards, unfinished)
+		if moved && !status.Backfilled && alerts() {
+			return
+		}
+		if time.Now().After(end) {
+			t.Fatalf("moved %v, a full copy %v, an alert %v: %v, %q", moved, status.Backfilled, alerts(), err, status.Waiting)
+		}
 	}
 }
