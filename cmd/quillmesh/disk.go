@@ -90,7 +90,7 @@ func restoreDisk(ctx context.Context, source, dir string, key *backupKey) error 
 		return err
 	}
 	if info.IsDir() {
-		return store.RestoreFrom(dir, source, converter)
+		return node.RestoreDiskFrom(dir, source, converter)
 	}
 	if !info.Mode().IsRegular() && key.file == "" {
 		return node.RestoreDisk(dir, backup, converter) // A pipe, such as from a program that decrypts.

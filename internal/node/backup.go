@@ -104,6 +104,11 @@ func RestoreDisk(dir string, backup io.Reader, converters ...store.Converter) er
 	return store.Restore(dir, backup, markRestored, converters...)
 }
 
+// RestoreDiskFrom is RestoreDisk for a copy that is a data directory, or the store from one.
+func RestoreDiskFrom(dir, folder string, converters ...store.Converter) error {
+	return store.RestoreFrom(dir, folder, markRestored, converters...)
+}
+
 func markRestored(restored kv.Disk) (err error) {
 	var batch kv.Batch
 	for shard := range placement.All.Each() {

@@ -94,7 +94,7 @@ func TestADamagedLargeValueCostsOnlyItself(t *testing.T) {
 			dir, want := fill(t)
 			must(0, harm(must(filepath.Glob(rootIn(dir) + "/files/*"))[0]))
 			restored := t.TempDir()
-			must(0, RestoreFrom(restored, dir))
+			must(0, RestoreFrom(restored, dir, nil))
 			for _, dir := range []string{dir, restored} {
 				s, reported := must(Open(dir)), ""
 				s.OnDamagedValue(func(key []byte, size int) { reported += fmt.Sprint(string(key), " ", size) })

@@ -35,11 +35,15 @@ func Restore(dir string, backup io.Reader, amend func(kv.Disk) error, converters
 
 // RestoreFrom is Restore for the folder of a store that no node is using, which it only reads.
 // The folder may also be a data directory with such a store in it.
-func RestoreFrom(dir, folder string, converters ...Converter) error {
+// A folder that must be converted is not amended: that is an upgrade, and its store is the node's newest.
+func RestoreFrom(dir, folder string, amend func(kv.Disk) error, converters ...Converter) error {
 	if _, err := os.Stat(rootIn(folder)); err == nil {
 		folder = rootIn(folder)
 	}
-	return restore(dir, nil, converters, func(root string) error { return copyStore(root, folder) })
+	if _, converts := converterOf(folder, converters); converts {
+		amend = nil
+	}
+	return restore(dir, amend, converters, func(root string) error { return copyStore(root, folder) })
 }
 
 func restore(dir string, amend func(kv.Disk) error, converters []Converter, fill func(root string) error) error {
@@ -79,13 +83,20 @@ var errNotADisk = errors.New("that is not a copy of a node's disk")
 
 // prepare checks the store in staging, and converts it if need be. It returns the directory that has the result.
 func prepare(staging string, converters []Converter) (string, error) {
-	for _, c := range converters {
-		if _, err := os.Stat(filepath.Join(rootIn(staging), stampPrefix+c.Format)); err == nil {
-			converted := filepath.Join(staging, "converted")
-			return converted, withChecked(staging, c.Format, func(old *Store) error { return convert(old, converted, c) })
-		}
+	if c, converts := converterOf(rootIn(staging), converters); converts {
+		converted := filepath.Join(staging, "converted")
+		return converted, withChecked(staging, c.Format, func(old *Store) error { return convert(old, converted, c) })
 	}
 	return staging, withChecked(staging, wire.Format, func(*Store) error { return nil })
+}
+
+func converterOf(root string, converters []Converter) (Converter, bool) {
+	for _, c := range converters {
+		if _, err := os.Stat(filepath.Join(root, stampPrefix+c.Format)); err == nil {
+			return c, true
+		}
+	}
+	return Converter{}, false
 }
 
 func withChecked(dir, format string, use func(*Store) error) error {
