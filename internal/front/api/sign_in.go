@@ -77,7 +77,7 @@ func (s *server) finishSignIn(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	token, err := s.SignOn.Finish(ctx, request)
+	token, err := s.SignOn.Finish(ctx, request, s.Verifier.LastRevocation)
 	if err != nil {
 		return err
 	}

@@ -45,11 +45,13 @@ func (v *Verifier) TrustSignOn(k *SignOnKey) { v.signOnKey = k.private.Public().
 
 // Issue signs a credential for one login at the provider. Every node gives that login the same ID,
 // so one revocation signs the person out of all sites, until they log in again.
+// Any revocation of the name but the grant's After, and those before it, ends the credential.
 func (k *SignOnKey) Issue(g Grant, login time.Time, life time.Duration) (token string, err error) {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d", g.Name, login.UnixMilli()))
 	c := &claims{
 		Grant: g, ID: base32.StdEncoding.EncodeToString(digest[:])[:idLength], SignOn: true,
 		Audience: jwt.ClaimStrings{audience}, Expires: jwt.NewNumericDate(login.Add(life)), IssuedMS: login.UnixMilli(),
+		AfterMS: new(max(g.After.UnixMilli(), 0)),
 	}
 	if err := errors.Join(g.check(), c.checkSignOn()); err != nil {
 		return "", err

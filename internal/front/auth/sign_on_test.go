@@ -88,3 +88,37 @@ func TestRevocationByNameEndsALoginStampedAhead(t *testing.T) {
 		t.Error("a credential that was in use before its name was revoked still works")
 	}
 }
+
+func TestASignOnOutlivesOnlyTheRevocationThatItFollows(t *testing.T) {
+	authority, _ := NewAuthority()
+	dir := t.TempDir()
+	MakeSignOnKey(dir)
+	key, err := LoadSignOnKey(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Now()
+	first, second := Revocation{Name: "leaver", At: now.Add(-time.Hour)}, Revocation{Name: "leaver", At: now.Add(-time.Minute)}
+	for _, c := range []struct {
+		follows time.Time
+		known   []Revocation
+		works   bool
+	}{
+		{time.Time{}, nil, true},
+		{time.Time{}, []Revocation{first}, false},
+		{first.At, nil, true},
+		{first.At, []Revocation{first}, true},
+		{first.At, []Revocation{first, second}, false},
+		{second.At, []Revocation{first}, false},
+		{second.At, []Revocation{first, second}, true},
+	} {
+		// By the clocks the login came after both, and this node first sees the credential after both.
+		token, _ := key.Issue(Grant{Name: "leaver", Role: Editor, Docs: []string{"*"}, After: c.follows}, now.Add(30*time.Second), time.Hour)
+		verifier := authority.Verifier()
+		verifier.TrustSignOn(key)
+		verifier.SetRevocations(NewRevocationSet(c.known...))
+		if _, err := verifier.Verify(token); (err == nil) != c.works {
+			t.Errorf("one that follows %v, beside %v: %v", c.follows, c.known, err)
+		}
+	}
+}

@@ -25,7 +25,7 @@ type claims struct {
 	Expires  *jwt.NumericDate `json:"exp"`
 	// IssuedMS is finer than "iat", so that a name can be revoked and sign in again at once.
 	IssuedMS int64 `json:"issued_ms"`
-	// AfterMS is the grant's After, or 0. Earlier builds left it out, as single sign-on does.
+	// AfterMS is the grant's After, or 0. Earlier builds left it out.
 	AfterMS *int64 `json:"after_ms,omitempty"`
 	// SignOn says that the sign-on key signed it, and not the authority.
 	SignOn bool `json:"sign_on,omitempty"`

@@ -142,10 +142,9 @@ type Credential struct {
 	answerBytes atomic.Int64
 }
 
-// place takes no date from the authority, whose clock may be wrong with no node to see it.
-// A node has seen each credential of single sign-on, and so can revoke it by its ID.
+// place goes by a date only for a credential of an earlier build, since any clock may be wrong.
 func (c *Credential) place(said *claims) {
-	if c.byClock = said.AfterMS == nil || said.SignOn; c.byClock {
+	if c.byClock = said.AfterMS == nil; c.byClock {
 		c.Since, c.existedBy = c.Issued, time.UnixMilli(min(said.IssuedMS, time.Now().UnixMilli()))
 		return
 	}
@@ -177,6 +176,8 @@ func (c *Credential) Valid() error {
 	last := sets.last(c.lowerName)
 	remedy := fmt.Sprintf(`an administrator can make a new one with "quillmesh credential %s --after %s"`, c.Name, FormatAfter(last))
 	switch {
+	case !sets.cover(c) && c.SignOn:
+		return &UnknownRevocationError{problem.New(problem.Unauthenticated, "this name was revoked, and the credential cannot show that it came later: sign in again")}
 	case !sets.cover(c):
 		return &UnknownRevocationError{problem.New(problem.Unauthenticated, "this name was revoked, and not at the time that the credential's --after gives: %s", remedy)}
 	case !c.SignOn && !last.Before(c.existedBy):

@@ -15,7 +15,7 @@ import (
 )
 
 // issue turns a verified ID token into a credential.
-func (s *Service) issue(token *oidc.IDToken) (string, error) {
+func (s *Service) issue(token *oidc.IDToken, lastRevocation func(name string) time.Time) (string, error) {
 	var claims map[string]any
 	if err := token.Claims(&claims); err != nil {
 		return "", badToken(err)
@@ -38,11 +38,19 @@ func (s *Service) issue(token *oidc.IDToken) (string, error) {
 	if seconds, given := claims["auth_time"].(float64); given {
 		login = time.Unix(int64(seconds), 0)
 	}
+	if last := lastRevocation(name); byOwnClock(login, token.IssuedAt, time.Now()).After(last) {
+		grant.After = last
+	}
 	credential, err := s.key.Issue(grant, login, s.config.Lifetime)
 	if err != nil {
 		return "", &Refusal{name, "cannot have a credential: " + err.Error()}
 	}
 	return credential, nil
+}
+
+// byOwnClock takes from the time of a login what the provider's clock is ahead, as the date of a token that it has just made shows.
+func byOwnClock(login, tokenMade, now time.Time) time.Time {
+	return login.Add(-max(tokenMade.Sub(now), 0))
 }
 
 // Refusal is for a person whom the provider knows.

@@ -135,7 +135,8 @@ type Return struct {
 }
 
 // Finish redeems the code, and returns a credential. The caller has checked the redirect.
-func (s *Service) Finish(ctx context.Context, r Return) (credential string, err error) {
+// lastRevocation gives the time of a name's, or zero.
+func (s *Service) Finish(ctx context.Context, r Return, lastRevocation func(name string) time.Time) (credential string, err error) {
 	if r.Secret == "" || subtle.ConstantTimeCompare([]byte(r.State), []byte(derive("state", r.Secret))) != 1 {
 		return "", errState
 	}
@@ -154,7 +155,7 @@ func (s *Service) Finish(ctx context.Context, r Return) (credential string, err 
 		if token.Nonce != derive("nonce", r.Secret) {
 			return badToken(errors.New("it was made for another sign-in"))
 		}
-		credential, err = s.issue(token)
+		credential, err = s.issue(token, lastRevocation)
 		return err
 	})
 	return credential, err

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/front/auth"
 )
@@ -57,6 +58,16 @@ func TestNames(t *testing.T) {
 	for given, want := range map[string]string{"Åsa\n Berg": "Åsa Berg", "Eve (boss)\u202e": "Eve boss", strings.Repeat("é", 40): strings.Repeat("é", 30)} {
 		if got := tidy(given); got != want {
 			t.Errorf("%q became %q, want %q", given, got, want)
+		}
+	}
+}
+
+func TestALoginIsNeverDatedLaterThanItWas(t *testing.T) {
+	now := time.Now()
+	login := now.Add(-8 * time.Second)
+	for _, ahead := range []time.Duration{-time.Minute, 0, 30 * time.Second} {
+		if got, want := byOwnClock(login.Add(ahead), now.Add(ahead), now), login.Add(min(ahead, 0)); !got.Equal(want) {
+			t.Errorf("with the provider %v ahead, it is dated %v too late", ahead, got.Sub(want))
 		}
 	}
 }

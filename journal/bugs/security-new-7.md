@@ -1,0 +1,17 @@
+# security-new-7: a credential of single sign-on outlived a revocation of its name
+
+## How it showed
+Found by a tester of the clients and connectors. The provider's clock was 30 s ahead. A person signed in at a site that was cut off, and 8 s later their name was revoked at another. After healing, the credential read and edited.
+
+## Cause
+It went by the date of the login. The revoking node made up for wrong dates by also revoking the IDs in its audit log, which lacked that sign-in.
+
+## Fix
+Such a credential now says which revocation it follows, as the authority's have since [security-new-2](security-new-2.md). That is the last one that its node knows of, if the login came later.
+The login's date is first corrected for a provider that is ahead, so a silent sign-in cannot renew a login from before the revocation.
+
+## Tests
+`TestASignOnOutlivesOnlyTheRevocationThatItFollows` and `TestALoginIsNeverDatedLaterThanItWas`.
+
+## Cost
+Whoever signs in after a revocation, at a site that has not heard of it, must sign in again once it has. If a name has been revoked twice, a site that was cut off between the two answers its new credential with 503 until it heals.
