@@ -138,6 +138,38 @@ func TestADebtIsPaidOnItsOwnDayAndOnlyOnce(t *testing.T) {
 	}
 }
 
+func TestAnEditWaitsForTheUsageOfACallWhoseSiteWasDropped(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		w := newTrio()
+		w.inputs.Wall = time.Unix(1000, 0)
+		begin := func(view uint64, members mesh.SiteSet) {
+			w.deliverAll()
+			for _, account := range w.accounts {
+				account.Begin(view, members)
+			}
+		}
+		w.insist(0, Request{Kind: Owe, Hold: "call", Tokens: 100, TTL: 30 * time.Second})
+		begin(2, mesh.SiteSetOf(1, 2))
+		if verdict := w.try(1, Request{Kind: Settle, Hold: "call"}); verdict != Running {
+			t.Fatalf("the edit does not wait: %v", verdict)
+		}
+		cost := int64(100)
+		if returns {
+			cost = 30
+			begin(3, mesh.Everyone)
+			w.insist(0, Request{Kind: ReportUsage, Hold: "call", Tokens: cost, TTL: time.Minute})
+		} else {
+			w.inputs.Wall = w.inputs.Wall.Add(40 * time.Second)
+			w.try(1, Request{})
+		}
+		verdict := w.insist(1, Request{Kind: Settle, Hold: "call"})
+		w.deliverAll()
+		if totals := w.accounts[2].Totals(5); verdict != Paid || totals.Spent != cost || totals.Held != 0 {
+			t.Errorf("the edit gets %v, and the day has %+v, not a cost of %d", verdict, totals, cost)
+		}
+	}
+}
+
 func (t *trio) budgetLeaves(test *testing.T, spender Spender, tokens int64) {
 	test.Helper()
 	if t.insist(1, Request{Tokens: tokens + 1, Spender: spender}) != OverBudget || t.insist(1, Request{Tokens: tokens, Spender: spender}) != Paid {

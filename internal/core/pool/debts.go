@@ -134,8 +134,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 		return p
 	case req.Kind == Settle || req.Kind == Release:
 		p.op = d.about(opPay)
-		// No report will come from a site that has been dropped.
-		p.running = req.Kind == Settle && !d.reported && a.ahead.members.Has(d.keeper)
+		p.running = req.Kind == Settle && !d.reported // Even a site that has been dropped may return and report, until the debt expires.
 	case d.reported, req.Kind == Renew && d.day < day:
 		return p
 	case req.Kind == Renew:
