@@ -519,6 +519,14 @@ func TestATimeBeforeTheFirstEntryOfAConvertedDocumentIsNotHeld(t *testing.T) {
 	}
 }
 
+func TestNoTimePicksAnEditThatFormat8Converted(t *testing.T) {
+	r := newRig(t, 0)
+	r.apply(document.Edit{Edit: text.Edit{ID: "old", Key: 1, OfFormat8: true, Patches: []text.Patch{{Insert: "The lease."}}}})
+	if version, err := r.reader().VersionAt(r.clock.Wall.UnixMilli()); !errors.Is(err, document.ErrNotHeld) {
+		t.Errorf("the time picks %v, whose text is %q: %v", version, r.textAt(version), err)
+	}
+}
+
 func TestExpiredHistoryVouchesForNobody(t *testing.T) {
 	r := newRig(t, 0)
 	old := r.age()

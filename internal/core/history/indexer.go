@@ -189,7 +189,7 @@ func (x *indexer) add(e *document.Edit) (err error) {
 	took := x.stopwatch() - began
 	x.effects = appendEffects(x.effects[:0], change.Patches)
 	var entry *Entry
-	if !change.Rejected && !e.Converted {
+	if !change.Rejected && !isOfVersion01(e) {
 		entry, err = x.entryOf(e, before, change)
 	}
 	if entry != nil && x.wordless {
@@ -205,6 +205,9 @@ func (x *indexer) add(e *document.Edit) (err error) {
 	}
 	return err
 }
+
+// isOfVersion01 also knows an edit that a build of format 8 converted, which has no mark but its lack of a time.
+func isOfVersion01(e *document.Edit) bool { return e.Converted || e.OfFormat8 && e.UnixMS == 0 }
 
 func appendEffects(effects []effect, patches []text.Patch) []effect {
 	growth := 0
