@@ -38,8 +38,53 @@ func (n *Node) Restore(ctx context.Context, r Restoration) (Ack, error) {
 	return methodRestore.on(ctx, n, mesh.ShardOf(r.Doc), r)
 }
 
-// restoreHere makes the same edit for every copy of a request. A retry is acknowledged even if that can no longer be made.
 func (n *Node) restoreHere(ctx context.Context, r Restoration) (Ack, error) {
+	ack, err := n.makeRestore(ctx, r)
+	if problem.Has(err, problem.IDReused) {
+		return n.recallRestoreOfFormat8(ctx, r, err)
+	}
+	return ack, err
+}
+
+// recallRestoreOfFormat8 is for a restore that was refused for its ID. That format knew one by its patches: those of a whole comparison, or of none.
+func (n *Node) recallRestoreOfFormat8(ctx context.Context, r Restoration, refusal error) (Ack, error) {
+	edit := Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason}
+	switch _, err := AckIfApplied(ctx, edit, errNotApplied, n.editHere); {
+	case err == nil, err == errNotApplied: // The ID is only reserved, so those patches would be applied.
+		return Ack{}, refusal
+	case !problem.Has(err, problem.IDReused):
+		return Ack{}, err
+	}
+	var texts []string
+	for _, version := range []string{r.Base, r.Version} {
+		t, err := n.readPastHere(ctx, PastRead{Doc: r.Doc, Caller: r.Caller, Version: version})
+		if problem.Has(err, problem.VersionTooOld) {
+			return Ack{}, refusal
+		} else if err != nil {
+			return Ack{}, err
+		}
+		texts = append(texts, t.Text)
+	}
+	for _, share := range []float64{1, 0} {
+		endTurn, err := n.takeTurn(ctx, r.Caller)
+		if err != nil {
+			return Ack{}, err
+		}
+		edit.Patches = patchesBetween(texts[0], texts[1], share)
+		endTurn()
+		if len(edit.Patches) == 0 {
+			edit.Patches = []Patch{{}}
+		}
+		ack, err := n.editHere(ctx, edit)
+		if !problem.Has(err, problem.IDReused) && !problem.Has(err, problem.TooLarge) {
+			return ack, err
+		}
+	}
+	return Ack{}, refusal
+}
+
+// makeRestore makes the same edit for every copy of a request. A retry is acknowledged even if that can no longer be made.
+func (n *Node) makeRestore(ctx context.Context, r Restoration) (Ack, error) {
 	edit := Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Digest: Digest(r.Base, r.Version)}
 	planned, err := n.planRestore(ctx, r)
 	if problem.Has(err, problem.VersionTooOld) || problem.Has(err, problem.TooLarge) {

@@ -21,7 +21,7 @@ Lending the revert's marks to the comparison's patches would not do: where cells
 ## Cost
 
 A restore of a document with structure goes through its paragraphs. One that would bring back deleted cells is 413 if the table's lines, times the lines that come and go, are over about four million.
-A restore is now known by its two versions and not by its patches, so a retry of one that an earlier build applied gets 409.
+A restore is now known by its two versions and not by its patches, so a retry of one that an earlier build applied got 409: see [upgrade-new-5](upgrade-new-5.md).
 
 Cells come back without their characters' formatting and their objects. They can still come back as plain lines, or in the wrong cells, if over half of a deleted block had been reworded since the version,
 or if a build of format 8 deleted them. Two more cases were fixed as [word-new-15](word-new-15.md).
