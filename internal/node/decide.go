@@ -137,7 +137,7 @@ func (n *Node) request(ctx context.Context, d Decision, listed []*review.Suggest
 		d.mark(s)
 	}
 	switch {
-	case d.OnlyOwn && slices.ContainsFunc(listed, func(s *review.Suggestion) bool { return s.Author != d.Reviewer }):
+	case d.OnlyOwn && slices.ContainsFunc(listed, func(s *review.Suggestion) bool { return !isSamePerson(s.Author, d.Reviewer) }):
 		return errNotOwn
 	case d.Verdict == review.Accepted && len(listed) > 1:
 		return errSharedID

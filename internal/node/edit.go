@@ -95,6 +95,9 @@ func (n *Node) editHere(ctx context.Context, edit Edit) (Ack, error) {
 	ctx, cancel := onlyDeadline(ctx)
 	defer cancel()
 	a, err := n.askToChange(ctx, edit.Doc, (*replica.Edit)(&edit))
+	if mayBeRenamed(&edit, err) {
+		return n.retryUnderFormerName(ctx, edit, err)
+	}
 	return n.ackOf(&a), err
 }
 

@@ -92,6 +92,7 @@ func (n *Node) editsHere(ctx context.Context, q shardEdits) (shardOutcomes, erro
 			outcomes[i].Ack = n.ackOf(a)
 		}
 	}
+	n.retryUnderFormerNames(ctx, q.edits, outcomes)
 	return outcomes, nil
 }
 

@@ -18,7 +18,7 @@ A credential with another real name also makes the same request another content.
 - An edit that is refused as too large keeps its ID too, since another site may have taken an earlier attempt.
 - An edit whose ID comes back in the stream with other words is set aside. It used to count as saved.
 
-The real name is still part of an edit's content. Leaving it out would change the keys that are on disk.
+The real name is still part of an edit's content. Leaving it out would change the keys that are on disk: see [renamed-1](renamed-1.md).
 
 ## Tests
 

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/history"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// An author's real name is part of an edit's content, or sites could differ on who wrote it.
+// So the retry of someone whose credential has another real name by now is recognised only under the former one.
+
+func isSamePerson(a, b Author) bool {
+	return a.Agent == b.Agent && history.LoginOf(a.Name) == history.LoginOf(b.Name)
+}
+
+func mayBeRenamed(edit *Edit, refusal error) bool {
+	return refusal != nil && problem.Has(refusal, problem.IDReused) && history.LoginOf(edit.Author.Name) != edit.Author.Name
+}
+
+// retryUnderFormerName is for an edit whose ID is in use, so it can only be recognised, and never applied.
+func (n *Node) retryUnderFormerName(ctx context.Context, edit Edit, refusal error) (Ack, error) {
+	var named []*document.Edit
+	request := replica.History{Doc: edit.Doc, Unindexed: true}
+	_, err := n.withHistory(ctx, history.LoginOf(edit.Author.Name), request, func(_ context.Context, past *service.Past, _ *history.Reader) (err error) {
+		named, err = past.RecentEdits(edit.ID)
+		return err
+	})
+	if err != nil && !problem.Has(err, problem.NoSuchDocument) {
+		return Ack{}, err
+	}
+	i := slices.IndexFunc(named, func(e *document.Edit) bool { return e.Author != edit.Author && isSamePerson(e.Author, edit.Author) })
+	if i < 0 {
+		return Ack{}, refusal
+	}
+	edit.Author = named[i].Author
+	a, err := n.askToChange(ctx, edit.Doc, (*replica.Edit)(&edit))
+	return n.ackOf(&a), err
+}
+
+// renamedWithin bounds the looking for all the edits of a batch. Those that it does not reach get 503.
+const renamedWithin = time.Second
+
+func (n *Node) retryUnderFormerNames(ctx context.Context, edits []*Edit, outcomes []Outcome) {
+	var due time.Time
+	for i, edit := range edits {
+		if o := &outcomes[i]; mayBeRenamed(edit, o.Err) {
+			if due.IsZero() {
+				due = time.Now().Add(renamedWithin)
+			}
+			ctx, cancel := context.WithDeadline(ctx, due)
+			o.Ack, o.Err = n.retryUnderFormerName(ctx, *edit, o.Err)
+			o.Err = inTime(o.Err)
+			cancel()
+		}
+	}
+}
