@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
 	"quillmesh.dev/quillmesh/internal/node/store"
@@ -33,7 +34,7 @@ func openDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, err
 	d, found, err := loadDisk(config, readMore)
 	// If the first salvage is not enough, one of the node's own records is unsound, and every node has those.
 	shards := shardParts()
-	for _, parts := range [][]store.Part{append(shards, store.Part{Span: ownRecords}), shards} {
+	for _, parts := range [][]store.Part{append(shards, store.Part{Span: ownRecords, Spare: spanOf([]byte(audit.RecordsPrefix))}), shards} {
 		if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, kv.ErrDamaged) {
 			break
 		}
@@ -54,8 +55,9 @@ func shardParts() (parts []store.Part) {
 	return parts
 }
 
-// replaceable is most of what the shards have on a disk: the indexes of their histories, which are made again, and their chunks, which any site has.
-func replaceable() (spans []store.Replaceable) {
+// replaceable is most of a disk: the indexes of the shards' histories, which are made again, and their chunks and the audit log, which any site has.
+func replaceable() []store.Replaceable {
+	spans := []store.Replaceable{{Span: spanOf([]byte(audit.Prefix))}}
 	for shard := range placement.All.Each() {
 		docs := replica.Documents(nil, shard)
 		spans = append(spans, store.Replaceable{Span: spanOf(docs.Index)}, store.Replaceable{

@@ -171,6 +171,33 @@ func TestSiteThatWasCutOffSendsItsRecordsLater(t *testing.T) {
 	})
 }
 
+func TestSitesThatEachSalvagedPartOfTheLogMakeItWhole(t *testing.T) {
+	run(t, func(n *network) {
+		n.act("a", 4000)
+		n.wantEverywhere(4000)
+		for _, stop := range n.stops {
+			stop()
+		}
+		salvaged := map[string]*kvtest.Disk{}
+		for i, site := range []string{"a", "b", "c"} {
+			var batch kv.Batch
+			n.disks[site].Scan(byTime, byTime.End(), func(key, value []byte) bool {
+				if int(kv.LastNumber(key))/50%3 == i { // Each record is left at just one site.
+					batch.Set(slices.Clone(key), slices.Clone(value))
+				}
+				return true
+			})
+			salvaged[site] = kvtest.NewDisk()
+			salvaged[site].Commit(batch)
+		}
+		for site, disk := range salvaged {
+			n.start(site, disk)
+		}
+		time.Sleep(2 * time.Minute)
+		n.wantEverywhere(4000)
+	})
+}
+
 func TestOldDiskLosesNothingAndReusesNoNumber(t *testing.T) {
 	run(t, func(n *network) {
 		n.act("a", 1)

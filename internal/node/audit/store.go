@@ -5,18 +5,26 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 )
 
-var (
-	byTime      = kv.Table("n/audit/t") // time, stream, number: the record
-	byStream    = kv.Table("n/audit/s") // stream, number: its time
-	headTable   = kv.Table("n/audit/h") // stream: how many of its records are here
-	credentials = kv.Table("n/audit/c") // name, ID: the credential
+// Prefix begins the log's keys, and RecordsPrefix those of the records themselves. Open can start on any of the latter, with no other rows.
+const (
+	Prefix        = "n/audit/"
+	RecordsPrefix = Prefix + "t"
 )
 
-// store is the log on disk. It has each stream from its start, with no gaps.
+var (
+	byTime      = kv.Table(RecordsPrefix) // time, stream, number: the record
+	byStream    = kv.Table(Prefix + "s")  // stream, number: its time
+	headTable   = kv.Table(Prefix + "h")  // stream: how many of its records are here
+	credentials = kv.Table(Prefix + "c")  // name, ID: the credential
+)
+
+// store is the log on disk. It has each stream from its start to its head. After damage it may also have some records beyond that.
 type store struct {
 	disk  kv.Disk
 	heads map[uint64]uint64
@@ -28,10 +36,77 @@ func openStore(disk kv.Disk) (*store, error) {
 		s.heads[kv.LastNumber(key)] = binary.BigEndian.Uint64(value)
 		return true
 	})
+	if err == nil && len(s.heads) == 0 {
+		err = s.reindex()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the audit log: %w", err)
 	}
 	return s, nil
+}
+
+// reindexRows are written at a time.
+const reindexRows = 10_000
+
+// reindex makes the other rows for records that were salvaged without them. The heads come last, so it starts again after a crash.
+func (s *store) reindex() error {
+	for from := []byte(byTime); from != nil; {
+		var batch kv.Batch
+		var next []byte
+		err := s.disk.Scan(from, byTime.End(), func(key, value []byte) bool {
+			if len(batch) >= reindexRows {
+				next = slices.Clone(key)
+				return false
+			}
+			var r Record
+			if json.Unmarshal(value, &r) == nil {
+				stream := kv.LastNumber(key[:len(key)-8])
+				s.heads[stream] = 0
+				index(&batch, r, stream, kv.LastNumber(key))
+			}
+			return true
+		})
+		if err == nil && len(batch) > 0 {
+			err = s.disk.Commit(batch)
+		}
+		if err != nil {
+			return err
+		}
+		from = next
+	}
+	var batch kv.Batch
+	for stream := range s.heads {
+		head, err := s.firstMissing(stream, 0)
+		if err != nil {
+			return err
+		}
+		s.heads[stream] = head
+		batch.Set(headTable.Key(stream), number(head))
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return s.disk.Commit(batch)
+}
+
+func index(batch *kv.Batch, r Record, stream, n uint64) {
+	batch.Set(byStream.Key(stream, n), number(uint64(r.Time.UnixNano())))
+	if c := r.Credential; c != nil {
+		described, _ := json.Marshal(c)
+		batch.Set(credentialKey(c.Name, c.ID), described)
+	}
+}
+
+// firstMissing is the first record of a stream, from some number on, that is not here.
+func (s *store) firstMissing(stream, n uint64) (uint64, error) {
+	err := s.disk.Scan(byStream.Key(stream, n), byStream.Key(stream, math.MaxUint64), func(key, _ []byte) bool {
+		if kv.LastNumber(key) != n {
+			return false
+		}
+		n++
+		return true
+	})
+	return n, err
 }
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
@@ -52,14 +127,13 @@ func (s *store) append(runs ...*Message_Run) error {
 			if err := json.Unmarshal(encoded, &r); err != nil {
 				return err
 			}
-			at := uint64(r.Time.UnixNano())
-			batch.Set(byTime.Key(at, run.Stream, head), encoded)
-			batch.Set(byStream.Key(run.Stream, head), number(at))
-			if c := r.Credential; c != nil {
-				described, _ := json.Marshal(c)
-				batch.Set(credentialKey(c.Name, c.ID), described)
-			}
+			batch.Set(byTime.Key(uint64(r.Time.UnixNano()), run.Stream, head), encoded)
+			index(&batch, r, run.Stream, head)
 			head++
+		}
+		head, err := s.firstMissing(run.Stream, head)
+		if err != nil {
+			return err
 		}
 		heads[run.Stream] = head
 		batch.Set(headTable.Key(run.Stream), number(head))

@@ -27,6 +27,8 @@ type Part struct {
 	Span
 	// Remains, unless it is nil, returns the rows to put in the place of a part that is left out.
 	Remains func(damaged kv.Damageable) kv.Batch
+	// Spare is a span within the part whose rows are each worth having alone. Whatever else is left out, those before and after any damage there are kept.
+	Spare Span
 }
 
 // Salvage sets the closed store in dir aside, and puts in its place one with each of the parts that can be read whole.
@@ -90,7 +92,7 @@ func salvageInto(disk vfs.FS, dir string, parts []Part, replaceable []Replaceabl
 	}
 	c := &carrier{from: old, to: fresh, batch: fresh.db.NewBatch()}
 	for i, part := range parts {
-		if unreadable == nil && c.carryPart(part.Span, replaceable) {
+		if unreadable == nil && c.carryPart(part, replaceable) {
 			continue
 		}
 		lost = append(lost, i)
@@ -145,8 +147,8 @@ type carrier struct {
 	failure  error // of the new store
 }
 
-// carryPart copies all of a part that cannot be replaced, or nothing.
-func (c *carrier) carryPart(part Span, replaceable []Replaceable) (kept bool) {
+// carryPart copies all of a part that cannot be replaced, or nothing but its spare rows.
+func (c *carrier) carryPart(part Part, replaceable []Replaceable) (kept bool) {
 	var damaged []Replaceable
 	var err error
 	next := part.From
@@ -169,7 +171,10 @@ func (c *carrier) carryPart(part Span, replaceable []Replaceable) (kept bool) {
 	}
 	if err != nil {
 		slog.Error("a part of the damaged store cannot be read", "from", fmt.Sprintf("%q", part.From), "error", err)
-		c.drop(part)
+		c.drop(part.Span)
+	}
+	if (err != nil || len(damaged) > 0) && c.carrySpan(part.Spare) != nil {
+		c.carryBackwards(part.Spare)
 	}
 	return err == nil
 }
@@ -183,6 +188,21 @@ func (c *carrier) carrySpan(span Span) (unreadable error) {
 		}
 		return err == nil && c.failure == nil, err
 	})
+}
+
+// carryBackwards is carrySpan from the other end.
+func (c *carrier) carryBackwards(span Span) {
+	it, err := c.from.db.NewIter(&pebble.IterOptions{LowerBound: dataKey(span.From), UpperBound: dataKey(span.To)})
+	if err != nil {
+		return
+	}
+	defer it.Close()
+	for more := it.Last(); more && c.failure == nil; more = it.Prev() {
+		stored, err := it.ValueAndErr()
+		if err != nil || c.put(it.Key()[1:], stored) != nil {
+			return
+		}
+	}
 }
 
 // carryOrMark has a row that it cannot read refer to a file that is not there. To be absent would not tell anybody to fetch it.
