@@ -23,3 +23,7 @@ Letters that are only part of a longer word no longer count, and the other edit 
 A tester found that " not" was still left out beside a new "not-yet-", and so were words in a script without spaces, beside a new word that begins with them.
 A sign between letters or digits now joins them into one word. And words that are part of a longer one count only if the character beside them is older than the deletion, or was written again with them. The same two tests have these cases.
 That costs up to two more searches of the history for such a deletion. Where the revert is wrong now, it proposes words that are back already, which its reviewer can see.
+
+## A third
+A tester of that fix found that a revert now doubled " non" in "non-binding" if it had been typed back key by key, and "1." in "1.1" after a restore.
+Words were passed over for being part of a longer one before the history was asked, and the character beside them was not really compared with the deletion in time. Now the history alone decides, for each place where they stand.

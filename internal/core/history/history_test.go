@@ -466,6 +466,8 @@ func TestUndoingPutsBackOnlyWordsThatAreNotBackAlready(t *testing.T) {
 		"in a text without spaces":     {"甲方不支付。", text.Patch{At: 2, Delete: 1}, []text.Patch{{At: 2, Insert: "不"}}},
 		"with the word before them":    {"甲方不支付。", text.Patch{At: 2, Delete: 1}, []text.Patch{{Delete: 2, Insert: "甲方不"}}},
 		"before a hyphen":              {"It is non-binding.", text.Patch{At: 6, Delete: 3}, []text.Patch{{At: 6, Insert: "n"}, {At: 7, Insert: "on"}}},
+		"key by key, before a hyphen":  {"It is non-binding.", text.Patch{At: 5, Delete: 4}, []text.Patch{{At: 5, Insert: " "}, {At: 6, Insert: "n"}, {At: 7, Insert: "o"}, {At: 8, Insert: "n"}}},
+		"in a number with a point":     {"See clause 1.1 now.", text.Patch{At: 11, Delete: 2}, []text.Patch{{At: 12, Insert: ".1"}}},
 		"never: they were there twice": {"Pay 1000.", text.Patch{At: 6, Delete: 1}, nil},
 	} {
 		r := newRig(t, 0)

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -72,13 +73,19 @@ func (r *Reader) Undo(author string, sinceMS int64, present func(from, to int) s
 func (u *undoing) isBack(p text.Patch, present func(from, to int) string) (bool, error) {
 	reach, end := utf8.RuneCountInString(p.Insert)+2, p.At+p.Delete
 	before, after := present(max(p.At-reach, 0), p.At), present(end, end+reach)
-	left, right, found := findBeside(p.Insert, before, after)
-	if !found {
-		return false, nil
+	for left, right := range findBeside(p.Insert, before, after) {
+		from := p.At - utf8.RuneCountInString(before) + utf8.RuneCountInString(left)
+		if back, err := u.isBackAt(from, p, left, right); back || err != nil {
+			return back, err
+		}
 	}
-	from := p.At - utf8.RuneCountInString(before) + utf8.RuneCountInString(left)
+	return false, nil
+}
+
+// isBackAt is for one place at which a patch's words stand, between two texts.
+func (u *undoing) isBackAt(from int, p text.Patch, left, right string) (bool, error) {
 	to := from + utf8.RuneCountInString(p.Insert) + p.Delete
-	if writer, err := u.laterWriterOf(from, to); writer == nil {
+	if last, err := u.lastIn(from, to, func(e *Entry) bool { return u.wrote(e) || e.wroteInRange }); last == nil || u.wrote(last) {
 		return false, err
 	}
 	// Within a word, as always in a script without spaces, they may be only part of something new. Then so is the character beside them.
@@ -89,22 +96,37 @@ func (u *undoing) isBack(p text.Patch, present func(from, to int) string) (bool,
 		if !side.isJoined {
 			continue
 		}
-		if writer, err := u.laterWriterOf(side.at, side.at+1); err != nil || writer != nil && !writer.addsToOldWords(p.Insert) {
+		writer, err := u.lastIn(side.at, side.at+1, func(e *Entry) bool { return e.wroteInRange })
+		if err != nil {
+			return false, err
+		}
+		if writer == nil || u.wrote(writer) || writer.addsOnly(p.Insert) {
+			continue
+		}
+		if deletion, err := u.lastIn(from, to, u.wrote); err != nil || deletion != nil && deletion.Version.Sum() < writer.Version.Sum() {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-// addsToOldWords reports whether an entry writes again what it deletes, with some words just before or after that.
-func (e *Entry) addsToOldWords(words string) bool {
+// wrote reports whether an entry is among those to be undone.
+func (u *undoing) wrote(e *Entry) bool {
+	return e.UnixMS >= u.sinceMS && (e.Author.Name == u.author || LoginOf(e.Author.Name) == u.author)
+}
+
+// addsOnly reports whether an entry adds just some words: beside old ones that it writes again, or turned about, as ".1" is for "1." in "1.1".
+func (e *Entry) addsOnly(words string) bool {
 	return slices.ContainsFunc(e.Patches, func(p Patch) bool {
-		return p.Deleted != "" && (strings.Contains(p.Inserted, words+p.Deleted) || strings.Contains(p.Inserted, p.Deleted+words))
+		if p.Deleted == "" {
+			return len(p.Inserted) == len(words) && strings.Contains(words+words, p.Inserted)
+		}
+		return strings.Contains(p.Inserted, words+p.Deleted) || strings.Contains(p.Inserted, p.Deleted+words)
 	})
 }
 
-// laterWriterOf gives the last entry that wrote some of a range of the present text, or nil if the author has been there since.
-func (u *undoing) laterWriterOf(from, to int) (*Entry, error) {
+// lastIn gives the last wanted entry in the history of a range of the present text, or nil.
+func (u *undoing) lastIn(from, to int, wanted func(*Entry) bool) (*Entry, error) {
 	for q := (Query{Within: u.Version(), RangeAt: u.Version(), Range: &review.Range{From: from, To: to}, Limit: 1}); ; {
 		page, err := u.List(q)
 		if err == nil {
@@ -113,34 +135,27 @@ func (u *undoing) laterWriterOf(from, to int) (*Entry, error) {
 		if err != nil || len(page.Entries) == 0 {
 			return nil, err
 		}
-		switch e := page.Entries[0]; {
-		case e.UnixMS >= u.sinceMS && (e.Author.Name == u.author || LoginOf(e.Author.Name) == u.author):
-			return nil, nil
-		case e.wroteInRange:
-			return e, nil
-		case !page.More:
+		if wanted(page.Entries[0]) {
+			return page.Entries[0], nil
+		} else if !page.More {
 			return nil, nil
 		}
 		q.Within, q.RangeAt, q.Range = page.Next, page.Reached, &page.Range
 	}
 }
 
-// findBeside finds words that touch or span the place between two texts, and gives what lies on either side of them.
-// Letters that only begin or end a longer word do not count, unless they would do so at that place too.
-func findBeside(words, before, after string) (left, right string, found bool) {
+// findBeside finds words that touch or span the place between two texts, and yields what lies on either side of them.
+func findBeside(words, before, after string) iter.Seq2[string, string] {
 	const mostTries = 8 // Words that repeat themselves can match at every offset.
 	around := before + after
-	for from, tries := max(len(before)-len(words), 0), 0; words != "" && from <= len(before) && tries < mostTries; from, tries = from+1, tries+1 {
-		skipped := strings.Index(around[from:], words)
-		if from += skipped; skipped < 0 || from > len(before) {
-			break
-		}
-		left, right = around[:from], around[from+len(words):]
-		if (!inOneWord(left, words) || inOneWord(before, words)) && (!inOneWord(words, right) || inOneWord(words, after)) {
-			return left, right, true
+	return func(yield func(left, right string) bool) {
+		for from, tries := max(len(before)-len(words), 0), 0; words != "" && from <= len(before) && tries < mostTries; from, tries = from+1, tries+1 {
+			skipped := strings.Index(around[from:], words)
+			if from += skipped; skipped < 0 || from > len(before) || !yield(around[:from], around[from+len(words):]) {
+				return
+			}
 		}
 	}
-	return "", "", false
 }
 
 // inOneWord reports whether the end of one text and the start of the next would run together, perhaps by a sign, as in "not-yet" or "5,000".
