@@ -23,3 +23,4 @@ The two cases are also run on real processes: `TestAnEditThatAnothersHoldCoversC
 ## Cost
 17 bytes in such a charge. Where there is an `agent_limit`, it may wait a round trip for its author's room, as an edit with no hold would. If that does not come in time, the answer is 503.
 The only covered edit that now gets 429 is one that its author's cap has no room for.
+A build of format 9 cannot read such a charge. A tester of the fix showed that it stalled a shard in a rolling upgrade, so the format is now 10, and the two builds refuse each other.

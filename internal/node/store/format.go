@@ -15,21 +15,24 @@ import (
 const (
 	stampPrefix = "format-"
 	stamp       = stampPrefix + wire.Format
-	// Every record of format 8 still means what it did, so such a store needs only a new stamp. That keeps out the builds that would misread what follows.
-	previousStamp = stampPrefix + "8"
 )
+
+// Every record of these formats still means what it did, so such a store needs only a new stamp. That keeps out the builds that would misread what follows.
+var earlierStamps = []string{stampPrefix + "8", stampPrefix + "9"}
 
 // ErrOtherFormat means that another build wrote the store. It is not damage, and the store is left as it was.
 var ErrOtherFormat = errors.New("this build cannot read that data, and has left it alone")
 
-// checkFormat stamps a store that holds nothing yet, or is of the previous format.
+// checkFormat stamps a store that holds nothing yet, or has one of the earlier stamps.
 func (s *Store) checkFormat() error {
 	names, err := s.fs.List(s.root)
 	if err != nil || slices.Contains(names, stampPrefix+s.format) {
 		return err
 	}
-	if slices.Contains(names, previousStamp) {
-		return errors.Join(s.fs.Rename(filepath.Join(s.root, previousStamp), filepath.Join(s.root, stamp)), syncDir(s.fs, s.root))
+	for _, earlier := range earlierStamps {
+		if slices.Contains(names, earlier) {
+			return errors.Join(s.fs.Rename(filepath.Join(s.root, earlier), filepath.Join(s.root, stamp)), syncDir(s.fs, s.root))
+		}
 	}
 	found := "does not say its format"
 	if i := slices.IndexFunc(names, isStamp); i >= 0 {

@@ -145,9 +145,11 @@ func TestDisksOfThisFormatStillMeanTheSame(t *testing.T) {
 	checkSample(t, stamp)
 }
 
-func TestDisksOfThePreviousFormatStillMeanTheSame(t *testing.T) {
+func TestDisksOfEarlierFormatsStillMeanTheSame(t *testing.T) {
 	t.Parallel()
-	checkSample(t, previousStamp)
+	for _, earlier := range earlierStamps {
+		t.Run(earlier, func(t *testing.T) { checkSample(t, earlier) })
+	}
 }
 
 // checkSample starts nodes on the sample's very files, as after an upgrade.
