@@ -11,6 +11,9 @@ The comparison took both texts as sets of lines.
 ## Fix
 Only the longest series of lines that both have in the same order counts as unchanged.
 
+## A bug in the first fix
+A tester of it found that one "Included" fewer in a schedule put all the later ones out of step, so that 153 paragraphs seemed to change. Lines that occur once are now paired first, and the others between those.
+
 ## Tests
 "a comparison shows a paragraph that has moved", in `web/test/review.test.ts`.
 

@@ -12,8 +12,12 @@ It joined a person's keystrokes in the order of time, whatever their places, and
 Letters that were taken back are left out. A wording can be chosen only if the original is in one piece, the change's place in it is clear, and a run of keystrokes is whole and stands in the text as it was put together. Any other is shown without a button.
 The guide's example no longer settles with `original`.
 
+## A gap in that fix
+A tester of it still got "Bobnot  is liable", and the original for a "not " that had been moved. Inserts lie side by side once a rival has deleted what was between them, so the text proves too little.
+Now several edits, or one with several patches, can be chosen only if they delete the whole original. A rival says whether it is `scattered`.
+
 ## Tests
 "a conflict offers only wordings that somebody wrote", in `web/test/review.test.ts`.
 
 ## Cost
-A pure insert, typing in several places, and a run of over 19 keystrokes must be settled by editing the words.
+A pure insert, typing that leaves some of the original, and a run of over 19 keystrokes must be settled by editing the words.

@@ -43,8 +43,9 @@ function offered(listed: string, edits: ReturnType<typeof rival>[], now: string)
 
 test("a rival's wording has the rest of the original, and a person's keystrokes are one wording", () => {
   const keys = [rival("ada:1", "0", ""), rival("ada:2", "3", "1"), rival("ada:3", "", "4")];
-  const rivals = [rival("bot:1", "30 days", "a week"), ...keys, rival("bot:2", "days", "hours")];
-  assert.deepEqual(offered("30 days", rivals, "a week14hours"), ["30 days", "a week", "14 days", "30 hours"]);
+  const rivals = [rival("bot:1", "30 days", "a week"), ...keys, rival("cat:1", "days", "hours")];
+  assert.deepEqual(offered("30 days", rivals, "a week14hours"), ["30 days", "a week", null, "30 hours"]);
+  assert.deepEqual(offered("30", [...keys, rival("bot:1", "30", "60")], "1460"), ["30", "14", "60"]);
 });
 
 test("a conflict offers only wordings that somebody wrote", () => {
@@ -55,6 +56,10 @@ test("a conflict offers only wordings that somebody wrote", () => {
   assert.deepEqual(offered("9", [...typing(["9", "5"], ["", "0"], ["", "1"]), bot], "150200"), ["9", null, "200"]);
   const latest = typing(...Array(19).fill(["", "0"]));
   assert.deepEqual(offered("9", [...latest, bot], `15${"0".repeat(19)}200`), ["9", null, null]); // Either may have typed more.
+  const twoPlaces = [rival("ada:1", "Tenant", "Bob"), rival("ada:2", "", "not "), rival("bot:1", "Tenant is liable", "none")];
+  assert.deepEqual(offered("Tenant is liable", twoPlaces, "Bobnot none"), ["Tenant is liable", null, "none"]);
+  const moved = [{ ...rival("ada:1", "not ", "not "), scattered: true }, rival("bot:1", "not pay, or repair", "leave")];
+  assert.deepEqual(offered("not pay, or repair", moved, "leavenot "), ["not pay, or repair", null, "leave"]);
   const insert = [rival("ada:1", "", "not "), rival("bot:1", "is liable", "must repair")];
   assert.deepEqual(offered("is liable", insert, "must repairnot "), ["is liable", null, "must repair"]);
   assert.deepEqual(offered("3 … 0", [...typing(["0", ""], ["3", ""]), rival("bot:1", "3", "6")], "6"), [null, null, null]);
@@ -76,6 +81,13 @@ test("a comparison pairs changed paragraphs, and shows one of two equal ones goi
 test("a comparison shows a paragraph that has moved", () => {
   const shown = differingParagraphs("Tenant\nRepairs\nRent\nLandlord\nFee 1", "Tenant\nRent\nLandlord\nRepairs\nFee 2");
   assert.deepEqual(shown.map((d) => `${d.old}|${d.now}`).sort(), ["Fee 1|Repairs", "Repairs|", "|Fee 2"]);
+});
+
+test("a comparison is not put out of step by lines that repeat", () => {
+  const schedule = (excluded: number, fee: number) =>
+    Array.from({ length: 150 }, (_, n) => `Item ${n}\n${n === excluded ? "Excluded" : "Included"}\n`).join("") + `Fee ${fee}`;
+  const shown = differingParagraphs(schedule(0, 1), schedule(-1, 2)).map((d) => `${d.old}|${d.now}`);
+  assert.deepEqual(shown, ["Excluded|Included", "1|2"]);
 });
 
 test("an ID that looks like a step of a path stays in the path", () => {

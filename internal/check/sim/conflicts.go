@@ -184,7 +184,8 @@ func (r *reading) isCovered(at int, e, other *edit) bool {
 // checkRival requires that a listed edit was sent as it is listed, and that some other author's edit meets it.
 func (w *World) checkRival(d *history, r *reading, c text.Conflict, rival text.Rival) {
 	i := slices.IndexFunc(d.edits, func(e *edit) bool {
-		return rival == text.Rival{ID: e.request.ID, Author: e.request.Author.Name, Text: string(e.inserts), Deleted: string(e.deletes)}
+		scattered := rival.Scattered && len(e.request.Patches) > 1
+		return rival == text.Rival{ID: e.request.ID, Author: e.request.Author.Name, Text: string(e.inserts), Deleted: string(e.deletes), Scattered: scattered}
 	})
 	if i < 0 {
 		w.failf("conflict: nobody sent %+v", rival)

@@ -41,6 +41,8 @@ type Rival struct {
 	Author  string `json:"author"`
 	Text    string `json:"text"` // what it inserted there
 	Deleted string `json:"deleted,omitempty"`
+	// Scattered is set if it has several patches there, so that its Text need not stand in the place of what it Deleted.
+	Scattered bool `json:"scattered,omitzero"`
 }
 
 // Settlement names a conflict exactly as an edit's Base lists it.

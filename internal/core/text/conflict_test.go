@@ -39,7 +39,11 @@ func (r rivalry) want(t *testing.T, want string) {
 	t.Helper()
 	var got []string
 	for _, c := range r.conflicts() {
-		got = append(got, fmt.Sprintf("%q was %q %v", r.Slice(r.Version(), c.From, c.To), c.Original, c.Rivals))
+		var rivals []string
+		for _, rival := range c.Rivals {
+			rivals = append(rivals, fmt.Sprintf("{%s %s %s %s}", rival.ID, rival.Author, rival.Text, rival.Deleted))
+		}
+		got = append(got, fmt.Sprintf("%q was %q %v", r.Slice(r.Version(), c.From, c.To), c.Original, rivals))
 	}
 	if strings.Join(got, "; ") != want {
 		t.Errorf("the conflicts are %s\nwant %s", strings.Join(got, "; "), want)
@@ -436,5 +440,14 @@ func TestAPatchThatReachesOverSweptWordsIsFound(t *testing.T) {
 		if conflicts := r.conflicts(); len(conflicts) != 1 || len(conflicts[0].Rivals) != 2 {
 			t.Errorf("behind %d swept characters there are %d conflicts, or the one lacks a rival", length, len(conflicts))
 		}
+	}
+}
+
+func TestARivalWithSeveralPatchesInAConflictSaysSo(t *testing.T) {
+	r := newRivalry("not pay, or repair")
+	r.edit("bob", firstVersion, Patch{0, 18, "leave"}, nil)
+	r.Apply(&Edit{Base: firstVersion, Seen: r.Version(), Key: 9, ID: "ann:1", Author: Author{Name: "ann"}, Patches: []Patch{{0, 4, ""}, {12, 0, "not "}}})
+	if rivals := r.conflicts()[0].Rivals; len(rivals) != 2 || rivals[0].Scattered || !rivals[1].Scattered {
+		t.Errorf("the rivals are %+v", rivals)
 	}
 }

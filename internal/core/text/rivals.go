@@ -378,7 +378,8 @@ func (s *rivalSet) rivals() (rivals []Rival) {
 		whole, _ := s.inserted(words.inserted)
 		inserted, deleted = append(inserted, whole), append(deleted, words.deleted)
 		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {
-			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), joined(inserted), joined(left.take(deleted))})
+			scattered := len(inserted) > 1
+			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), joined(inserted), joined(left.take(deleted)), scattered})
 			inserted, deleted = inserted[:0], deleted[:0]
 		}
 	}

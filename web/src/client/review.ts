@@ -45,7 +45,7 @@ export interface Conflict {
   from: number;
   to: number;
   original: string;
-  rivals: { id: string; author: string; text: string; deleted?: string }[];
+  rivals: { id: string; author: string; text: string; deleted?: string; scattered?: boolean }[];
   /** Words may be missing from `original` or from a rival. Settling with those would delete them. */
   cut?: boolean;
 }

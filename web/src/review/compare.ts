@@ -12,7 +12,7 @@ export function differingParagraphs(oldText: string, newText: string): Differenc
   const [olds, news] = [oldText, newText].map((text) => text.split("\n").filter((line) => line.trim() !== ""));
   const differences: Difference[] = [];
   let [i, j] = [0, 0];
-  for (const [oldEnd, newEnd] of [...inOrder(equalLines(olds, news)), [olds.length, news.length]]) {
+  for (const [oldEnd, newEnd] of [...equalLines(olds, news, [0, 0], [olds.length, news.length]), [olds.length, news.length]]) {
     while (i < oldEnd || j < newEnd) differences.push(trimWords(i < oldEnd ? olds[i++] : "", j < newEnd ? news[j++] : ""));
     [i, j] = [oldEnd + 1, newEnd + 1];
   }
@@ -22,14 +22,29 @@ export function differingParagraphs(oldText: string, newText: string): Differenc
 /** The index of a line in the old text, and in the new. */
 type Pair = [number, number];
 
-/** Pairs the first of some equal lines with the first, the second with the second, and so on. */
-function equalLines(olds: string[], news: string[]): Pair[] {
-  const places = new Map<string, number[]>();
-  for (let j = news.length - 1; j >= 0; j--) places.get(news[j])?.push(j) ?? places.set(news[j], [j]);
-  return olds.flatMap((line, i): Pair[] => {
-    const j = places.get(line)?.pop();
-    return j === undefined ? [] : [[i, j]];
-  });
+/** Pairs lines between two places, in order: those at either end, then those that each text has once, and so on between those. */
+function* equalLines(olds: string[], news: string[], [i, j]: Pair, [oldEnd, newEnd]: Pair): Generator<Pair> {
+  while (i < oldEnd && j < newEnd && olds[i] === news[j]) yield [i++, j++];
+  const tail: Pair[] = [];
+  while (i < oldEnd && j < newEnd && olds[oldEnd - 1] === news[newEnd - 1]) tail.push([--oldEnd, --newEnd]);
+  const inNews = uniqueLines(news, j, newEnd);
+  const anchors = inOrder(
+    [...uniqueLines(olds, i, oldEnd)].flatMap(([line, at]): Pair[] => (inNews.has(line) ? [[at, inNews.get(line)!]] : [])),
+  );
+  for (const anchor of anchors) {
+    yield* equalLines(olds, news, [i, j], anchor);
+    yield anchor;
+    [i, j] = [anchor[0] + 1, anchor[1] + 1];
+  }
+  if (anchors.length > 0) yield* equalLines(olds, news, [i, j], [oldEnd, newEnd]);
+  yield* tail.reverse();
+}
+
+/** The index of each line that a range has only once. */
+function uniqueLines(lines: string[], from: number, to: number): Map<string, number> {
+  const places = new Map<string, number>();
+  for (let at = from; at < to; at++) places.set(lines[at], places.has(lines[at]) ? -1 : at);
+  return new Map([...places].filter(([, at]) => at >= 0));
 }
 
 /** As many of the pairs as are in the same order in both texts. */

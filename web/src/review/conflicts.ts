@@ -78,7 +78,7 @@ export class ConflictDialog {
     const choices = [
       choice(h("div", { class: "byline" }, h("b", {}, "Original")), isWhole && original, original || h("i", {}, "(nothing)")),
       ...rivals.map((rival) => {
-        if (!("inserted" in rival)) return choice(byline(rival), false, h("i", {}, "(typed here: see the words below)"));
+        if (!("inserted" in rival)) return choice(byline(rival), false, h("i", {}, "(several changes: see the words below)"));
         const { before, deleted, inserted, after, isWhole } = rival;
         const [start, end] = isWhole ? [before, after] : ["… ", " …"];
         return choice(byline(rival), isWhole && before + inserted + after, start, ...replacement(deleted, inserted), end);

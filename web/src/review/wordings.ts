@@ -18,7 +18,7 @@ export interface Wordings {
   original: string;
   /** False if the original is in pieces. */
   isWhole: boolean;
-  /** One for each rival, or for each person's run of keystrokes. Typing that cannot be put together has only its author. */
+  /** One for each rival, or for each person's run of keystrokes. Changes that cannot be put together have only their author. */
   rivals: (Wording | { author: string })[];
 }
 
@@ -28,6 +28,7 @@ interface Run {
   deleted: string[];
   inserted: string;
   takenBack: string[];
+  isOnePatch: boolean;
   isCertain: boolean;
 }
 
@@ -40,16 +41,21 @@ const gap = " … ";
 
 /** `now` is the text in the conflict's place. */
 export function wordings(conflict: Conflict, now: string): Wordings {
-  const runs = byWriter(conflict.rivals).map((edits) => runOf(edits, now, conflict.rivals.length >= mostRivals));
+  const mayLackEdits = conflict.rivals.length >= mostRivals;
+  const runs = byWriter(conflict.rivals).map((edits) => runOf(edits, now, mayLackEdits));
   const isTypo = (piece: string) => runs.some((run) => run.takenBack.includes(piece)) && !runs.some((run) => run.deleted.includes(piece));
   const pieces = conflict.original.split(gap).filter((piece) => !isTypo(piece));
   const [original, isWhole] = [pieces.join(gap), pieces.length <= 1];
-  const rivals = runs.map(({ author, deleted: parts, inserted, isCertain }) => {
-    if (!isCertain) return { author };
+  const rivals = runs.map((run) => {
+    const { author, inserted } = run;
     // Backspace deletes from the end.
-    const deleted = original.includes(parts.join("")) ? parts.join("") : parts.toReversed().join("");
-    const sides = deleted === original ? ["", ""] : deleted === "" ? [] : original.split(deleted);
-    const isPlaced = isWhole && sides.length === 2 && !inserted.includes(gap);
+    const replacesAll = isWhole && [run.deleted, run.deleted.toReversed()].some((parts) => parts.join("") === original);
+    if (!run.isCertain || !(replacesAll || run.isOnePatch)) return { author };
+    if (replacesAll) return { author, before: "", deleted: original, inserted, after: "", isWhole: !inserted.includes(gap) };
+    const deleted = run.deleted.join("");
+    const sides = deleted === "" ? [] : original.split(deleted);
+    const isOnlyChange = !mayLackEdits && runs.every((other) => other === run || other.author !== author);
+    const isPlaced = isWhole && isOnlyChange && sides.length === 2 && original.indexOf(deleted) === original.lastIndexOf(deleted);
     const [before, after] = isPlaced ? sides : ["", ""];
     return { author, before, deleted, inserted, after, isWhole: isPlaced };
   });
@@ -71,7 +77,8 @@ function byWriter(rivals: Rival[]): Rival[][] {
 
 /** Takes each keystroke to follow the one before. That was so only if the text has the result. */
 function runOf(edits: Rival[], now: string, mayLackEdits: boolean): Run {
-  const run: Run = { author: edits[0].author, deleted: [], inserted: "", takenBack: [], isCertain: true };
+  const isOnePatch = edits.length === 1 && !edits[0].scattered;
+  const run: Run = { author: edits[0].author, deleted: [], inserted: "", takenBack: [], isOnePatch, isCertain: true };
   for (const { deleted, text } of edits) {
     if (deleted && run.inserted.endsWith(deleted)) {
       run.inserted = run.inserted.slice(0, -deleted.length);
