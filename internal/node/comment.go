@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -32,6 +33,9 @@ const maxReplies = 500
 var (
 	errNoComment   = problem.New(problem.NotFound, "this document has no such comment: list them again")
 	errManyReplies = problem.New(problem.TooLarge, "this comment has %d replies: begin a new one", maxReplies)
+	errReplyID     = problem.New(problem.IDReused, "this ID was used for a different reply: retry with exactly the same request, or use a new ID")
+	// errReplyMade stays within this file.
+	errReplyMade = errors.New("the reply has been made")
 )
 
 // Comment is as durable as an edit, and like one is made once under its ID.
@@ -54,12 +58,22 @@ func (n *Node) commentHere(ctx context.Context, c Comment) (ack Ack, err error) 
 		return Ack{}, err
 	}
 	remark.Follows = thread.Replies
-	return n.record(ctx, edit, func(*replica.Reading) ([]text.Pin, error) {
-		if thread.Replies >= maxReplies {
+	ack, err = n.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
+		// A reply has no base of its own, so only the text can tell a retry whose record an override has given up.
+		switch made, comment, found := review.FrozenTextOf(view.Text, view.At).Reply(c.ID); {
+		case found && comment == thread.Comment && isSamePerson(made.Author, c.Author) && made.Text == c.Text:
+			return nil, errReplyMade
+		case found:
+			return nil, errReplyID
+		case thread.Replies >= maxReplies:
 			return nil, errManyReplies
 		}
 		return []text.Pin{review.ReplyPin(thread.Comment, remark)}, nil
 	})
+	if err == errReplyMade {
+		return Ack{Version: edit.Base, Duplicate: true}, nil
+	}
+	return ack, err
 }
 
 func hasThread(id string, thread *review.Thread) func(review.Text) bool {

@@ -40,6 +40,9 @@ var (
 	errSharedID     = problem.New(problem.Outdated, "another suggestion was kept under this one's ID, so nothing says which you have read: reject it, and ask its author to send it under a new ID")
 	errNotOwn       = problem.New(problem.Forbidden, "this credential may only suggest, so it may reject only its own suggestions")
 	errUndecided    = problem.New(problem.CutOff, "the deciding site has not answered yet, and this may still take effect: send the same request again, to any site")
+
+	errVerdictGivenUp = problem.New(problem.VersionTooOld, "no such suggestion is open, and an override gave up the record of some decisions, so it may have been accepted or rejected: "+
+		"read the text, or its history")
 )
 
 // Decide asks the deciding site for a verdict, through the log, and waits for it.
@@ -63,7 +66,7 @@ func (n *Node) decideHere(ctx context.Context, d Decision) (Decided, error) {
 		return decided, err
 	}
 	decided, shared, err := n.askOnce(ctx, d, began)
-	if shared && err == errNoSuggestion { // The copy that looked may be older than the suggestion. A second is newer than this one.
+	if shared && (err == errNoSuggestion || err == errVerdictGivenUp) { // The copy that looked may be older than the suggestion. A second is newer than this one.
 		decided, _, err = n.askOnce(ctx, d, began)
 	}
 	return decided, err
@@ -105,7 +108,7 @@ func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (
 	if err == errNoSuggestion { // It may have been decided just now.
 		decided, err := n.outcomeOf(ctx, d, 0)
 		if err == errUndecided {
-			err = errNoSuggestion
+			err = n.whyNotListed(ctx, d)
 		}
 		return decided, err
 	}
@@ -116,6 +119,21 @@ func (n *Node) askForVerdict(ctx context.Context, d Decision, began time.Time) (
 		return Decided{}, err
 	}
 	return n.outcomeOf(ctx, d, verdictWithin-time.Since(began))
+}
+
+// whyNotListed is for a suggestion that is not in the text, and has no verdict that is known.
+func (n *Node) whyNotListed(ctx context.Context, d Decision) error {
+	givenUp, err := n.hasGivenUpIDs(ctx, d.Doc, d.Suggestion)
+	if givenUp {
+		return errVerdictGivenUp
+	}
+	return cmp.Or(err, error(errNoSuggestion))
+}
+
+// hasGivenUpIDs reports whether a suggestion may have a verdict whose record an override has given up.
+func (n *Node) hasGivenUpIDs(ctx context.Context, doc, suggestion string) (bool, error) {
+	a, err := n.ask(ctx, mesh.ShardOf(doc), &replica.Verdict{Doc: doc, ID: suggestion})
+	return a.IDsGivenUp, err
 }
 
 // namedInTurn is heavy work of the reviewer's, since it copies the words of each suggestion that it finds. Those with no name take no turns.

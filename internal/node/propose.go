@@ -177,7 +177,27 @@ func (n *Node) recallState(ctx context.Context, edit Edit, result *Proposed, beg
 	if _, err := n.ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
 		return err
 	}
-	return n.awaitState(ctx, edit, result, 0)
+	if err := n.awaitState(ctx, edit, result, 0); err != nil || !result.Ack.Duplicate || result.State != Pending {
+		return err
+	}
+	return n.confirmPending(ctx, edit, result)
+}
+
+// confirmPending is for a retry that has no verdict. If an override may have given that up, only the text can say that there is none.
+func (n *Node) confirmPending(ctx context.Context, edit Edit, result *Proposed) error {
+	if givenUp, err := n.hasGivenUpIDs(ctx, edit.Doc, edit.ID); problem.Has(err, problem.NoSuchDocument) {
+		return nil // It has been erased, but the suggestion was charged.
+	} else if !givenUp {
+		return err
+	}
+	isOpen := func(t review.Text) bool { return t.Find(edit.ID, review.Everywhere) != nil }
+	if _, err := n.lookFor(ctx, replica.Read{Doc: edit.Doc, After: result.Ack.Version}, errVerdictGivenUp, isOpen); err != errVerdictGivenUp {
+		return err
+	}
+	if err := n.awaitState(ctx, edit, result, 0); err != nil || result.State != Pending { // It may have been decided just now.
+		return err
+	}
+	return errVerdictGivenUp
 }
 
 // awaitState leaves the suggestion pending if no verdict can be had in time.

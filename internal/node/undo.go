@@ -175,10 +175,21 @@ func (n *Node) Revert(ctx context.Context, r Reversion) (Reverted, error) {
 // The first edit only ties the client's ID to the request. The second has the suggestions, under an ID that follows from the client's.
 // Of different contents under that ID one is applied, as for any edit, and an attempt that loses knows that another has done its work.
 func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
+	idsGivenUp, err := n.hasGivenUpIDs(ctx, r.Doc, r.ID+review.RevertInfix+"1")
+	if err != nil {
+		return Reverted{}, err
+	}
 	var patches []Patch
 	var base string
-	_, err := n.withHistory(ctx, r.Caller, replica.History{Doc: r.Doc, Fresh: true}, func(ctx context.Context, past *service.Past, index *history.Reader) error {
+	var made bool
+	_, err = n.withHistory(ctx, r.Caller, replica.History{Doc: r.Doc, Fresh: true}, func(ctx context.Context, past *service.Past, index *history.Reader) error {
 		base = past.NameOf(index.Version())
+		if idsGivenUp {
+			var err error
+			if made, err = r.isDecidedIn(ctx, index); made || err != nil {
+				return err
+			}
+		}
 		a, err := n.ask(ctx, mesh.ShardOf(r.Doc), &replica.Read{Doc: r.Doc, At: base})
 		if err != nil {
 			return err
@@ -192,8 +203,7 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	defer borrowed.repay()
 	var pins []text.Pin
 	var names []string
-	var made bool
-	if err == nil {
+	if err == nil && !made {
 		pins, names, made, err = n.revertPins(ctx, r, base, patches, &borrowed)
 	}
 	send := n.editHere
@@ -226,10 +236,31 @@ func (r Reversion) reason() string {
 	return fmt.Sprintf("Undoes what %s has done since %s", r.Author, r.Since.UTC().Format(time.RFC3339))
 }
 
-// suggestionsIn gives the IDs of the revert's undecided suggestions. Its caller may have used an ID of that form before, but not with this reason.
+// hasMade reports whether a suggestion is the revert's. Its caller may have used an ID of that form before, but not with this reason.
+func (r Reversion) hasMade(id, reason string) bool {
+	maker, _ := review.MakerOf(id)
+	return maker == review.VerdictID(review.Reverted, r.ID) && reason == r.reason()
+}
+
+// isDecidedIn reports whether the history has a verdict on one of the revert's suggestions. If it lacks that part, it cannot undo what came before either.
+func (r Reversion) isDecidedIn(ctx context.Context, index *history.Reader) (bool, error) {
+	for q := (history.Query{Author: r.By.Name, Refusals: true, Within: index.Version(), Limit: 1000, MaxBytes: pageBytes}); ; {
+		page, err := index.List(q)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return false, err
+		}
+		found := slices.ContainsFunc(page.Entries, func(e *history.Entry) bool { return r.hasMade(e.ID, e.Reason) })
+		if found || !page.More || page.Entries[0].UnixMS < r.Since.UnixMilli() {
+			return found, nil
+		}
+		q.Within = page.Next
+	}
+}
+
+// suggestionsIn gives the IDs of the revert's undecided suggestions.
 func (r Reversion) suggestionsIn(t review.Text) (ids []string) {
 	for _, s := range t.Suggestions(review.Whole(), r.By.Name) {
-		if maker, _ := review.MakerOf(s.ID); maker == review.VerdictID(review.Reverted, r.ID) && s.Reason == r.reason() {
+		if r.hasMade(s.ID, s.Reason) {
 			ids = append(ids, s.ID)
 		}
 	}

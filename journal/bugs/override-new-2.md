@@ -14,10 +14,20 @@ Archiving the records before the install would not do: in a quiet shard the late
 ## Cost
 One more row in an install's batch, until the backfill has passed it. A revert lists its author's suggestions once more.
 
-## Not fixed
-Other requests that name no base cannot be told from new ones, if their records were given up. None of them is charged.
-A repeated accept or reject gets 404. A reply's retry is listed once, but not marked as a duplicate. A revert whose suggestions were all rejected makes them again.
-`TestBugAnAcceptWhoseIDWasGivenUpCannotBeRepeated` shows the first.
+## Requests that name no base
+The 410 for an old base cannot catch these. The author of the fix noted the first three, and the last was found in mending them.
+
+| How it showed | Fix |
+| --- | --- |
+| A repeated accept or reject got 404. | If the suggestion is not open and has no known verdict, it gets 410. The node cannot know which verdict it had. |
+| A reply's retry was not marked as a duplicate. | A reply that the text has is not logged again. It is a duplicate, or gets 409 if it differs. |
+| A revert whose suggestions had all been decided made them again. | It looks for their verdicts in the history. Where that has a hole, nothing before it can be undone either. |
+| The retry of an accepted suggestion was told `pending`, if only the verdict's record was gone. | It gets 410 unless the text has it open. |
+
+Test: `TestRetriesWhoseIDsWereGivenUpAreAnsweredRightlyOrRefused`, on real processes. All four showed without the fix.
+
+Cost: in a document from before such an override, a decision about an ID that never was gets 410 too, and a revert reads its caller's entries back to `since`.
+Everywhere, a reply reads the replies once more, and a revert, a decision that gets 404 and the retry of a pending suggestion each look up three more IDs.
 
 ## What the fix brought in
 A tester of the fix got 409 for a first revert `ann:7`, since Ann had a suggestion of her own named `ann:7~9`. A revert now knows its suggestions by their reason too: `TestARevertIsNotRefusedForAnIDThatItDoesNotNeed`.

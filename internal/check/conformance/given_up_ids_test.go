@@ -4,10 +4,10 @@ package conformance
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -15,29 +15,66 @@ import (
 const revertRogue = `{"id":"ann:1","author":"rogue","since":"2020-01-01T00:00:00Z"}`
 
 func TestARevertWhoseIDWasGivenUpMakesItsSuggestionsOnce(t *testing.T) {
-	d := giveUpIDs(t, func(d *documentsDoc) { want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200") })
+	d := giveUpIDs(t, func(*documentsDoc) {}, func(d *documentsDoc) { want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200") })
 	want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
 	if listed := d.list("suggestions"); len(listed) != 1 {
 		t.Errorf("after the retry there are %d suggestions", len(listed))
 	}
 }
 
-func TestBugAnAcceptWhoseIDWasGivenUpCannotBeRepeated(t *testing.T) {
-	known.RacyBug(t, "override-new-2", "got 404")
-	accept := func(d *documentsDoc) { want(t, d.node, "POST "+d.path+"/suggestions/ann:1~1/accept", "", "200") }
-	accept(giveUpIDs(t, func(d *documentsDoc) {
+// The site that is left may have copied the records in time. Each retry then gets its first answer, and otherwise that or 410.
+func TestRetriesWhoseIDsWereGivenUpAreAnsweredRightlyOrRefused(t *testing.T) {
+	const reply = `{"id":"bob:2","reply_to":"bob:1","text":"Agreed."}`
+	var suggestions [2]string
+	d := giveUpIDs(t, func(d *documentsDoc) {
+		base := d.version()
+		want(t, d.node, "POST "+d.path+"/comments", fmt.Sprintf(`{"id":"bob:1","base":%q,"from":0,"to":3,"text":"Which?"}`, base), "200")
+		for i := range suggestions {
+			suggestions[i] = fmt.Sprintf(`{"id":"cat:%d","base":%q,"mode":"suggest","patches":[{"at":%d,"delete":1,"insert":"X"}]}`, i, base, 13*i)
+			want(t, d.node, "POST "+d.path+"/edits", suggestions[i], "202")
+		}
+	}, func(d *documentsDoc) {
+		want(t, d.node, "POST "+d.path+"/comments", reply, "200")
+		want(t, d.node, "POST "+d.path+"/suggestions/cat:0/accept", "", "200")
 		want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
-		accept(d)
-	}))
+		want(t, d.node, "POST "+d.path+"/suggestions/ann:1~1/reject", "", "200")
+	})
+	for _, retry := range []struct {
+		path, body, says string
+		mayBeRefused     bool
+	}{
+		{"/suggestions/cat:0/accept", "", "", true},
+		{"/suggestions/ann:1~1/reject", "", "", true},
+		{"/edits", suggestions[0], `"state":"applied"`, true},
+		{"/edits", suggestions[1], `"state":"pending"`, false},
+		{"/comments", reply, `"duplicate":true`, false},
+		{"/revert", revertRogue, `"duplicate":true`, false},
+	} {
+		a := retryFor(d.node, "POST "+d.path+retry.path, retry.body, 5*time.Second)
+		if right := a.status/100 == 2 && strings.Contains(string(a.body), retry.says); !right && (a.status != 410 || !retry.mayBeRefused) {
+			t.Errorf("the retry at %s got %d %s", retry.path, a.status, a.body)
+		}
+	}
+	if listed := d.list("suggestions"); len(listed) != 1 {
+		t.Errorf("after the retries there are %d suggestions", len(listed))
+	}
+
+	// What is new is still done.
+	want(t, d.node, "POST "+d.path+"/comments", strings.Replace(reply, "Agreed", "No", 1), "409 id_reused")
+	want(t, d.node, "POST "+d.path+"/suggestions/cat:1/reject", "", "200")
+	want(t, d.node, "POST "+d.path+"/revert", strings.Replace(revertRogue, "ann:1", "ann:2", 1), "200")
+	want(t, d.node, "POST "+d.path+"/suggestions/ann:2~1/accept", "", "200")
 }
 
-// giveUpIDs has a document, which rogue has edited, acted on while a site is away. That site returns by a snapshot and copies the text.
+// giveUpIDs has a document, which rogue has edited, prepared, and then acted on while a site is away. That site returns by a snapshot and copies the text.
 // The other two disks are lost before it has the dedup records, unless it is quick, and it is overridden.
-func giveUpIDs(t *testing.T, act func(*documentsDoc)) *documentsDoc {
+func giveUpIDs(t *testing.T, prepare, act func(*documentsDoc)) *documentsDoc {
 	c, v, k, n := startFallible(t, lab.Config{})
 	lost, away := lab.Group{v, k}, lab.Group{n}
 	d := documentsPlain(t, v, "The fee is due.")
 	d.replace("rogue", "fee", "fine")
+	prepare(d)
+	want(t, n, "GET "+d.path+"?fresh=true", "", "200")
 	c.Isolate(away, lab.Reset)
 	awaitShards(t, lost, 2, "")
 	act(d)

@@ -77,7 +77,7 @@ func (t Text) Thread(id string) (thread Thread, found bool) {
 	}
 	thread.Comment = id
 	if !found {
-		thread.Comment, found = t.commentOfReply(id)
+		_, thread.Comment, found = t.Reply(id)
 	}
 	for pin := range t.replies() {
 		if commentOf(pin) != thread.Comment {
@@ -92,14 +92,15 @@ func (t Text) Thread(id string) (thread Thread, found bool) {
 	return thread, found
 }
 
-func (t Text) commentOfReply(id string) (comment string, found bool) {
+// Reply finds a reply, and the ID of its comment.
+func (t Text) Reply(id string) (reply Remark, comment string, found bool) {
 	for pin := range t.pins(t.at, 0, 0, text.KindsOf(commentReply)) {
 		reply, _ := decodeRemark(pin.Data)
 		if reply.ID == id {
-			return commentOf(pin), true
+			return reply, commentOf(pin), true
 		}
 	}
-	return "", false
+	return Remark{}, "", false
 }
 
 // replies yields the pins of all replies and resolutions.

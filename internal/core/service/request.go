@@ -123,6 +123,7 @@ type Answer struct {
 
 	OnLegalHold bool
 	Verdicts    []review.Act
+	IDsGivenUp  bool // an override may have given up some of the document's, and so some of its Verdicts
 
 	Reading   *Reading
 	Past      *Past

@@ -87,7 +87,7 @@ func (v *Verdict) answerIfKnown(s *Service, c *call) (answered bool, why *proble
 	case !overdue && !slices.ContainsFunc(known, func(verdict review.Act) bool { return slices.Contains(v.Awaited, verdict) }):
 		return false, nil
 	}
-	return true, s.answer(c, Answer{Verdicts: known, Version: s.versionOf(d, d.Show())})
+	return true, s.answer(c, Answer{Verdicts: known, IDsGivenUp: s.mayRepeatForgotten(d, mesh.Vector{}), Version: s.versionOf(d, d.Show())})
 }
 
 // has reports whether a verdict has been applied under the suggestion's ID.

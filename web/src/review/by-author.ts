@@ -43,7 +43,7 @@ export async function showByAuthor(review: Review, mayDecide: boolean): Promise<
           await review[verdict](id, signal);
           done++;
         } catch (error) {
-          if (!isFinal(error) || (error.status !== 409 && error.status !== 404)) throw error;
+          if (!isFinal(error) || ![404, 409, 410].includes(error.status)) throw error;
           passed++;
         }
         status.textContent = `${number(done + passed)} of ${number(ids.length)} done. Closing this stops it.`;

@@ -197,7 +197,7 @@ export class Outbox {
       await client
         .review(doc, author)
         .reject(withdraws)
-        .catch(ignoring([403, 404, 409]));
+        .catch(ignoring([403, 404, 409, 410]));
   }
 }
 
