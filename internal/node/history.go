@@ -24,6 +24,8 @@ type HistoryQuery struct {
 	Range    *Range
 	Refusals bool // also the suggestions that were rejected or outdated
 	Limit    int
+
+	MarkNames bool // for Author: see review.FromFile
 }
 
 // HistoryPage is newest first.
@@ -147,6 +149,7 @@ func (n *Node) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPag
 		q.After = q.At
 	}
 	asOf, err := n.withHistory(ctx, q.Caller, replica.History{Doc: q.Doc, After: q.After, Fresh: q.Fresh}, func(ctx context.Context, past *service.Past, r *history.Reader) error {
+		r.MarkNames(q.MarkNames)
 		listed := r.Version()
 		if q.At != "" {
 			listed = past.After

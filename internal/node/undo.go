@@ -152,6 +152,8 @@ type Reversion struct {
 	Caller  string
 	Author  string
 	Since   time.Time
+
+	MarkNames bool // for Author: see review.FromFile
 }
 
 // Reverted names those of the suggestions that are undecided.
@@ -196,6 +198,7 @@ func (n *Node) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 		}
 		view := a.Reading
 		defer view.Text.Release()
+		index.MarkNames(r.MarkNames)
 		patches, err = index.Undo(r.Author, r.Since.UnixMilli(), func(from, to int) string { return view.Text.Text(view.At, from, to) })
 		return err
 	})

@@ -38,7 +38,9 @@ With security on, a read of passages takes the name from one of those characters
 Tests: `TestWordsOfAnOldImportThatWereAcceptedBeforeTheUpgradeHaveTheMark` (docx), `TestAnOldImportsNamesAreMarkedInTheHistoryAndThePassages` (api).
 
 It costs a pass over the layers' pins for each read of an imported document's passages. What the colleague of the same name typed within such an insertion gets the mark too.
-The history's filter by author, and a revert, still find those entries under the name without the mark.
+
+The author of that fix noted that the history's filter by author, and a revert, still went by the name without the mark. So a revert of the colleague undid the file's words too.
+With security on, both now go by the name that is listed (`Reader.MarkNames`). A search for a marked name also reads the blocks that have the name without it. Test: `TestAFilesUnmarkedAuthorIsSoughtAndUndoneUnderTheMark`.
 
 **Still open** if neither character is left to give the name (`TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone`), or if the layer was removed by clearing its formatting.
 The text cannot tell then. The file's "alice" wrote "not " and both ends were deleted; or the file's "carol" did, the colleague alice retyped "ot", and both ends were deleted. Both leave the same pins and the same names, and only the first must be marked.

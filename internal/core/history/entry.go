@@ -150,11 +150,6 @@ func (h heading) repeats(version mesh.Vector) bool {
 
 func (h heading) state() State { return State(h.flags >> stateShift & 3) }
 
-// isBy takes a whole name, or a login.
-func (h heading) isBy(author string) bool {
-	return string(h.author) == author || len(h.author) > len(author) && LoginOf(string(h.author)) == author
-}
-
 func decodeEntry(data []byte, blockMS int64) *Entry {
 	r := wire.NewReader(data)
 	h := readHeading(r, blockMS)

@@ -541,3 +541,24 @@ func TestExpiredHistoryVouchesForNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAFilesUnmarkedAuthorIsSoughtAndUndoneUnderTheMark(t *testing.T) {
+	r := newRig(t, 0)
+	for i, id := range []string{"word-change:1", "alice:1"} {
+		v := r.text.Version()
+		edit := text.Edit{ID: id, Key: uint64(1 + i), Base: v, Seen: v, Author: text.Author{Name: "alice"}, Patches: []text.Patch{{At: i, Insert: "x"}}}
+		r.apply(document.Edit{Edit: edit, UnixMS: r.clock.Wall.UnixMilli()})
+	}
+	reader := r.reader()
+	reader.MarkNames(true)
+	for at, want := range []struct{ author, id string }{{"alice [Word]", "word-change:1"}, {"alice", "alice:1"}} {
+		page, err := reader.List(Query{Author: want.author, Within: reader.Version(), Limit: 10, MaxBytes: 1 << 20})
+		if err != nil || len(page.Entries) != 1 || page.Entries[0].ID != want.id {
+			t.Errorf("%s has %d entries: %v", want.author, len(page.Entries), err)
+		}
+		patches, err := reader.Undo(want.author, 0, func(from, to int) string { return r.text.Slice(r.text.Version(), from, to) })
+		if err != nil || !slices.Equal(patches, []text.Patch{{At: at, Delete: 1}}) {
+			t.Errorf("%s is undone by %v: %v", want.author, patches, err)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -19,6 +20,8 @@ type Reader struct {
 	rows  rows
 	head  head
 	steps steps
+
+	markNames bool
 }
 
 // Open is for a document of which a Keeper has said that it Has the index. The Reader must be closed.
@@ -35,6 +38,23 @@ func Open(past *document.Past) (r *Reader, err error) {
 
 // AskBeforeReading has afford told the size of each block of words, one of which may be as large as an edit. Its error ends the query.
 func (r *Reader) AskBeforeReading(afford func(bytes int) error) { r.rows.afford = afford }
+
+// MarkNames has authors sought under the names that review.MarkedName gives.
+func (r *Reader) MarkNames(mark bool) { r.markNames = mark }
+
+// isBy takes a whole name, or a login.
+func (r *Reader) isBy(h heading, author string) bool {
+	if r.markNames && bytes.HasPrefix(h.id, []byte(review.ImportedChangePrefix)) {
+		return review.MarkedName(string(h.id), string(h.author)) == author
+	}
+	return string(h.author) == author || len(h.author) > len(author) && LoginOf(string(h.author)) == author
+}
+
+// mayHave makes a test of a summary's hashes for an author, whose entries may lack the mark.
+func mayHave(author string) func(hashes []byte) bool {
+	hash, unmarked := authorHash(author), authorHash(strings.TrimSuffix(author, review.FromFile))
+	return func(hashes []byte) bool { return bytes.Contains(hashes, hash) || bytes.Contains(hashes, unmarked) }
+}
 
 func (r *Reader) Close() { r.view.Close() }
 
@@ -101,7 +121,7 @@ func (s *search) run() (Page, error) {
 	if q.Range != nil {
 		letter = placesRows
 	}
-	author := authorHash(q.Author)
+	mayHaveAuthor := mayHave(q.Author)
 	err := r.rows.backwards(letter, r.head.first, s.Reached.Sum(), func(b span, rest []byte) (bool, error) {
 		var err error
 		switch {
@@ -111,7 +131,7 @@ func (s *search) run() (Page, error) {
 			return false, nil // The range cannot be followed across a hole.
 		case q.Range != nil:
 			err = s.follow(b, rest)
-		case q.Author == "" || bytes.Contains(rest, author):
+		case q.Author == "" || mayHaveAuthor(rest):
 			s.Reached = s.Reached.Meet(b.to)
 			err = s.visit(b)
 		default:
@@ -198,7 +218,7 @@ func (s *search) shows(site mesh.Site) bool {
 // take adds an edit's entry to the page if it is wanted. It sets More if the page is full.
 func (s *search) take(words *block, edit *step) (err error) {
 	h := words.heading(edit.entry)
-	byAnother, hidden := s.Author != "" && !h.isBy(s.Author), h.state() >= Rejected && !s.Refusals
+	byAnother, hidden := s.Author != "" && !s.isBy(h, s.Author), h.state() >= Rejected && !s.Refusals
 	if s.floor != nil {
 		s.More = string(h.author) != s.Author && !hidden && s.Reached[edit.site] > s.floor[edit.site]
 		return nil

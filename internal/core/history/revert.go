@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"errors"
 	"iter"
 	"math"
@@ -27,10 +26,10 @@ const (
 // Where others have since deleted all that took the place of some words, those are not put back. Nor are any that others have put back.
 // present gives part of that text, clamped to its length.
 func (r *Reader) Undo(author string, sinceMS int64, present func(from, to int) string) ([]text.Patch, error) {
-	hash, own := authorHash(author), map[uint64]bool{}
+	mayHaveAuthor, own := mayHave(author), map[uint64]bool{}
 	first := r.Version().Sum()
 	err := r.rows.backwards(summaryRows, r.head.first, r.Version().Sum(), func(s span, authors []byte) (bool, error) {
-		if s.latestMS >= sinceMS && bytes.Contains(authors, hash) {
+		if s.latestMS >= sinceMS && mayHaveAuthor(authors) {
 			own[s.position()], first = true, s.position()
 		}
 		return true, nil
@@ -112,7 +111,7 @@ func (u *undoing) isBackAt(from int, p text.Patch, left, right string) (bool, er
 
 // wrote reports whether an entry is among those to be undone.
 func (u *undoing) wrote(e *Entry) bool {
-	return e.UnixMS >= u.sinceMS && (e.Author.Name == u.author || LoginOf(e.Author.Name) == u.author)
+	return e.UnixMS >= u.sinceMS && u.isBy(heading{id: []byte(e.ID), author: []byte(e.Author.Name)}, u.author)
 }
 
 // addsOnly reports whether an entry adds just some words: beside old ones that it writes again, or turned about, as ".1" is for "1." in "1.1".
@@ -244,7 +243,7 @@ func (u *undoing) notePutBack(s span, entry int, f effect) error {
 }
 
 func (u *undoing) isOwn(h heading) bool {
-	return h.unixMS >= u.sinceMS && h.isBy(u.author) && h.flags&isCopy == 0
+	return h.unixMS >= u.sinceMS && u.isBy(h, u.author) && h.flags&isCopy == 0
 }
 
 // piece is a stretch of the text. The author's own have the words that they replaced, and may have no length.

@@ -41,6 +41,7 @@ func (s *server) history(c *call) error {
 		// suggestions adds what was proposed and never applied. Off because that did not change the text; turn it on to see all that an author tried.
 		// Not measured; journal/history-index.md is about the history.
 		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.pageSize(),
+		MarkNames: c.who.credential != nil,
 	}
 	if q.err != nil {
 		return q.err
@@ -164,7 +165,9 @@ func (s *server) revert(c *call) error {
 	if err := c.beginAct(""); err != nil {
 		return err
 	}
-	done, err := s.node.Revert(ctx, node.Reversion{Doc: c.doc, ID: request.ID, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since})
+	done, err := s.node.Revert(ctx, node.Reversion{
+		Doc: c.doc, ID: request.ID, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since, MarkNames: c.who.credential != nil,
+	})
 	if err != nil {
 		return err
 	}
