@@ -42,8 +42,19 @@ Both tests were put into the sweep, and what they keep was counted over 3,000,00
 
 The sweep must keep both of the last two, since a folded conflict does not say how old each part of it is. At 8 bytes each that is still 670 MB a day, against promise 11.
 
-**Not built:** marking each patch of the window that a sweep finds inside a folded conflict, if it came after that sweep began. That should leave little more than the third row.
-The marks would have to be in the image, or each load would add a megabyte of IDs for good. And a disk that has already forgotten an ID cannot get it back.
+**Marking the patches that came inside a folded conflict.** This was expected to leave little more than the third row, and was built as far as the counting.
+At the start of each sweep, a patch was marked if it had come since the last one began, and its first slot lay within the lasting brackets. Its base then has that older conflict.
+A patch that was folded counted as kept unless it was marked or born in conflict. In `BenchmarkPeak`, for about 250,000 edits each:
+
+| up to edit | rivals | not born in conflict | kept |
+| --- | --- | --- | --- |
+| 750,000 | 542,781 | 193,580 | 146,438 |
+| 1,257,500 | 529,801 | 194,250 | 116,002 |
+| 1,502,500 | 528,407 | 194,718 | 113,717 |
+| 2,010,000 | 527,203 | 194,434 | 110,935 |
+
+That is still about 600 MB a day, so it was not taken further. The run ended at 2,000,000 edits, and why so many patches get no mark was not found out: the count was not checked against the model.
+It also left out settlements, which can take away the older conflict. The marks would have to be in the image. And a disk that has already forgotten an ID cannot get it back.
 
 ## Independent check
 
