@@ -133,3 +133,12 @@ func TestStandInsDoNotPileUp(t *testing.T) {
 		t.Errorf("2,000 replacements among four formats left %d pins", added)
 	}
 }
+
+func TestParagraphsWrittenInATablesPlaceCanLeaveIt(t *testing.T) {
+	s := begin(t, "a\nb\nend\n")
+	s.do(0, "a\nb\n", op{Op: "make_table", Columns: 2})
+	s.replace(0, "a\nb\n", "x\ny\n")
+	s.want("[0+1]x", "[1+1]y", "end")
+	s.do(0, "x\ny\nend", op{Op: "leave_table"})
+	s.want("x", "y", "end")
+}

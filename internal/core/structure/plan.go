@@ -270,6 +270,8 @@ func (p *plan) apply(op Operation) error {
 		return p.setParagraphs(op)
 	case op.Op == "make_table":
 		return p.makeTable(op)
+	case op.Op == "leave_table":
+		return p.leaveTable(op)
 	case op.Op == "remove_object":
 		return p.removeObject(op.ID)
 	case makesPatches(op.Op):

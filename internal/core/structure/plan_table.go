@@ -49,6 +49,22 @@ func (p *plan) makeTable(op Operation) error {
 	return nil
 }
 
+// leaveTable is for new paragraphs, which lie in a cell if they were written just before it, or where it was deleted.
+func (p *plan) leaveTable(op Operation) error {
+	drafts, err := p.covered(op)
+	if err != nil {
+		return err
+	}
+	p.nextStamp()
+	for i := range drafts {
+		path := drafts[i].Path()
+		if table := slices.IndexFunc(path, func(c Container) bool { return c.Kind == Table }); table >= 0 {
+			p.move(&drafts[i], path[:table])
+		}
+	}
+	return nil
+}
+
 // A place is the innermost cell that holds an offset.
 type place struct {
 	table, row, cell *Block
