@@ -2,9 +2,11 @@ import { type Held, isFinal, type Me, type Session } from "../client";
 import { pause } from "../client/client";
 import type { CatchUp } from "../client/protocol";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
-import { moveOperations } from "../structure/pending";
-import { hasEffect, type Operation } from "../structure/protocol";
-import { type Change, countPoints } from "../sync/change";
+import { tell } from "../pages/frame";
+import { forCluster, moveOperations, tableSpoilt, trim } from "../structure/operations";
+import type { Operation } from "../structure/protocol";
+import type { Change } from "../sync/change";
+import { FlatText } from "../view/flat-text";
 import { isEmpty } from "./proposal";
 
 const afterSignOutMs = 2000;
@@ -187,8 +189,10 @@ export class Outbox {
       if (!isFinal(error) || !status.includes(error.status)) throw error;
     };
     // If its base is too old for that, its own answer says whether it had been applied.
-    if (body && route === "structure")
-      body = (await onNewestText(this.session, body as Formatting).catch(ignoring([400, 410, 413]))) ?? body;
+    if (body && route === "structure") {
+      const formatting = (await onNewestText(this.session, body as Formatting).catch(ignoring([400, 410, 413]))) ?? (body as Formatting);
+      body = formatting.operations.length > 0 ? { ...formatting, operations: formatting.operations.map(forCluster) } : undefined;
+    }
     // A 409 means that an earlier wording got through.
     const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };
     if (body) await client.write(doc, route, call).catch(ignoring([409]));
@@ -210,14 +214,12 @@ interface Formatting {
 async function onNewestText({ client, doc }: Session, formatting: Formatting): Promise<Formatting> {
   const { version: after } = await client.read(doc, { fresh: true, to: 0 });
   const { version, others } = await client.call<CatchUp>(`/v1/docs/${doc}/catch-up`, { body: { since: formatting.base, after, own: [] } });
-  // These count code points, as the operations do, so only the length of an insert matters.
-  const changes = (others ?? []).map(({ at, delete: length = 0, insert = "" }) => ({
-    from: at,
-    to: at + length,
-    insert: " ".repeat(countPoints(insert)),
-  }));
-  const operations = formatting.operations.map((operation) => ({ ...operation }));
-  moveOperations(operations, changes.reverse());
+  // The operations count code points, so each character is given one unit.
+  const narrow = (text: string) => text.replace(/[^\n]/gu, " ");
+  const changes = (others ?? []).map(({ at, delete: length = 0, insert = "" }) => ({ from: at, to: at + length, insert: narrow(insert) }));
+  const text = new FlatText(changes.length > 0 ? narrow((await client.read(doc, { at: version })).text) : "");
+  const copies = formatting.operations.map((operation) => ({ ...operation }));
+  const operations = moveOperations(copies, changes.reverse(), false, text, () => tell(tableSpoilt));
   return { ...formatting, base: version, operations };
 }
 
@@ -227,17 +229,24 @@ const heldIn = ({ sync }: Session) => sync.held as readonly Held<Outgoing>[];
 function complete({ what: item, changes, disturbed, lost }: Held<Outgoing>, session: Session): Outgoing {
   if (lost) item.refusal = placeLost;
   else if (disturbed && item.route === "edits") item.refusal = "Its words were changed before it could be saved.";
+  else if (item.operations) item.body = formattingOf(item.operations, changes, !!disturbed, session);
   else item.body = bodyOf(item, changes, session);
   return item;
 }
 
-function bodyOf({ route, typed, operations }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
+function formattingOf(held: Operation[], places: Change[], disturbed: boolean, { sync, author }: Session): object | undefined {
+  const text = disturbed ? new FlatText(sync.view()) : undefined;
+  const operations = held.flatMap((operation, i) => {
+    const placed = { ...operation, from: places[i].from, to: places[i].to };
+    const isGone = text && operation.from < operation.to && !trim(placed, text, () => tell(tableSpoilt));
+    return isGone ? [] : [{ ...placed, from: sync.toOffset(placed.from), to: sync.toOffset(placed.to) }];
+  });
+  return operations.length > 0 ? { base: sync.version, author, operations } : undefined;
+}
+
+function bodyOf({ route, typed }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
   const inOffsets = changes.map(({ from, to, insert }) => ({ from: sync.toOffset(from), to: sync.toOffset(to), insert }));
   if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, author };
-  if (operations) {
-    const placed = operations.map((operation, i) => ({ ...operation, from: inOffsets[i].from, to: inOffsets[i].to })).filter(hasEffect);
-    return placed.length > 0 ? { base: sync.version, author, operations: placed } : undefined;
-  }
   const patches = inOffsets.filter((change) => !isEmpty(change)).map(({ from, to, insert }) => ({ at: from, delete: to - from, insert }));
   return patches.length > 0 ? { base: sync.version, mode: "suggest", author, patches } : undefined;
 }

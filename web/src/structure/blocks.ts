@@ -104,7 +104,7 @@ export function wholeRows({ from, to }: Range, excerpt: StructureExcerpt): Range
 export function sparingCells(change: Change, excerpt: StructureExcerpt): Change[] {
   const goesWhole = ({ table }: Cell) => {
     const range = excerpt.tables.get(table);
-    return !!range && change.from <= range.from && range.to < change.to;
+    return !!range && change.from <= range.from && range.to <= change.to;
   };
   const remaining = (cells: Cell[] = []) => JSON.stringify(cells.filter((cell) => !goesWhole(cell)).map((c) => [c.table, c.row, c.cell]));
   const spared = excerpt.paragraphsIn(change).filter(({ start, end, cells }) => {

@@ -4,7 +4,7 @@ import type { FlatText } from "../view/flat-text";
 import type { Range } from "../view/positions";
 import type { StructureExcerpt } from "./excerpt";
 import type { Looks } from "./looks";
-import type { Operation, ParagraphFormat, Settings } from "./protocol";
+import type { Cell, Operation, ParagraphFormat, Settings } from "./protocol";
 
 /** The operations give the text its formatting. Their positions count from its start. */
 export interface Clip {
@@ -14,6 +14,16 @@ export interface Clip {
 
 export const shift = (operations: readonly Operation[], by: number): Operation[] =>
   operations.map((operation) => ({ ...operation, from: operation.from + by, to: operation.to + by }));
+
+/** The operations for a part of a clip's text, counted from that part's start. Only a whole table is made. */
+export function partOf(operations: readonly Operation[], { from, to }: Range): Operation[] {
+  const within = operations.flatMap((operation) => {
+    const part = { ...operation, from: Math.max(from, operation.from), to: Math.min(to, operation.to) };
+    const isWhole = part.from === operation.from && part.to === operation.to;
+    return part.from < part.to && (isWhole || part.op === "format") ? [part] : [];
+  });
+  return shift(within, -from);
+}
 
 /** Sets all that the editor knows of a paragraph. Unlike `clear`, it leaves what else a Word file has put there. */
 export function exactly(format: ParagraphFormat): Settings<ParagraphFormat> {
@@ -31,6 +41,21 @@ export function exactly(format: ParagraphFormat): Settings<ParagraphFormat> {
   return { ...unset, ...format };
 }
 
+/** The tables that lie wholly in a range. Those that the API can make, with one paragraph in each place of a grid, have `columns`. */
+export function tablesIn(range: Range, excerpt: StructureExcerpt): Map<string, Range & { columns?: number }> {
+  const found = new Map<string, Range & { columns?: number }>();
+  for (const [id, { from, to, widths = [] }] of excerpt.tables) {
+    if (from < range.from || range.to < to || from === to) continue;
+    const paths = excerpt.paragraphsIn({ from, to }).map(({ cells }) => cells);
+    const isInPlace = ([{ table, cell, column = 0, covered }, ...inner]: Cell[], i: number) =>
+      table === id && inner.length === 0 && !covered && column === i % widths.length && cell !== paths[i - 1]?.[0].cell;
+    const isRegular = paths.length % widths.length === 0 && paths.every((path, i) => path.length > 0 && isInPlace(path, i));
+    if (paths.some((path) => path.some(({ table }) => table === id)))
+      found.set(id, { from, to, ...(isRegular && { columns: widths.length }) });
+  }
+  return found;
+}
+
 /** The operations that make plain text look like a range. A paragraph's properties go with its LF. */
 export function formattingOf(range: Range, excerpt: StructureExcerpt): Operation[] {
   const paragraphs = excerpt.paragraphsIn(range).filter(({ end }) => end < range.to);
@@ -38,12 +63,12 @@ export function formattingOf(range: Range, excerpt: StructureExcerpt): Operation
     ...excerpt.runsIn(range).map(({ from, to, format }): Operation => ({ op: "format", from, to, set: format, clear: true })),
     ...paragraphs.map(({ end, format }): Operation => ({ op: "paragraph", from: end, to: end + 1, set: exactly(format) })),
   ];
-  for (const [id, { from, to, widths = [] }] of excerpt.tables) {
-    // The API makes only tables that have one paragraph in each cell.
-    const cells = paragraphs.flatMap((paragraph) => (paragraph.cells[0]?.table === id ? [paragraph.cells[0]] : []));
-    const isRegular = cells.length > 0 && cells.every((cell, i) => (cell.column ?? 0) === i % widths.length);
-    if (range.from <= from && to < range.to && isRegular) operations.push({ op: "make_table", from, to: to + 1, columns: widths.length });
+  const tables = tablesIn(range, excerpt);
+  // A new LF would lie in the cell that follows it, even if that has been deleted.
+  for (const { end, cells } of paragraphs) {
+    if (cells.length === 0 || tables.has(cells[0].table)) operations.push({ op: "leave_table", from: end, to: end + 1 });
   }
+  for (const { from, to, columns } of tables.values()) if (columns) operations.push({ op: "make_table", from, to, columns });
   return shift(operations, -range.from);
 }
 

@@ -13,6 +13,9 @@ export interface Properties {
 
 /** Stands for a clause number until the cluster has worked it out. */
 const unknownLabel = "…";
+/** The width of a new table, in points. */
+const pageWidth = 468;
+let unsavedTables = 0;
 
 /**
  * The structure of a stretch of the text, in the view's positions. Between two answers of the cluster it follows
@@ -55,7 +58,7 @@ export class StructureExcerpt {
       if (!endIsDeleted) this.paragraphs.push({ end: afterUnsaved(to), label, format, cells });
     }
     for (const [id, table] of pages.flatMap((page) => Object.entries(page.tables ?? {}))) {
-      this.tables.set(id, { ...table, from: position(table.from), to: afterUnsaved(table.to) });
+      this.tables.set(id, { ...table, from: position(table.from), to: position(table.to) });
     }
     this.splitAtLineEnds();
     return this;
@@ -106,15 +109,38 @@ export class StructureExcerpt {
       const before = this.runs.filter((run) => run.from < from).map((run) => (run.to > from ? { ...run, to: from } : run));
       const after = this.runs.filter((run) => run.to > to).map((run) => (run.from < to ? { ...run, from: to } : run));
       this.runs = [...before, ...changed, ...after];
-    } else if (operation.op === "paragraph" && operation.to >= this.range.from) {
-      const { from, to, set, clear } = operation;
-      for (const paragraph of this.paragraphs.slice(this.indexAt(from), this.indexAt(Math.max(from, to - 1)) + 1)) {
+    } else if (operation.op === "make_table") {
+      this.makeTable(operation, operation.columns);
+    } else if (operation.op === "leave_table") {
+      const { from, to } = operation;
+      for (const paragraph of this.named(operation)) paragraph.cells = [];
+      for (const table of this.tables.values()) if (from <= table.from && table.from < to) table.from = Math.min(to, table.to);
+    } else {
+      const { set, clear } = operation;
+      for (const paragraph of this.named(operation)) {
         const old = paragraph.format;
         paragraph.format = withSettings(clear ? {} : old, set);
         const { list, level } = paragraph.format;
         if (list !== old.list || level !== old.level) paragraph.label = list && list !== "none" ? unknownLabel : undefined;
       }
     }
+  }
+
+  /** The paragraphs that an operation's range names, as far as they are here. */
+  private named({ from, to }: Range): Properties[] {
+    const last = Math.max(from, to - 1);
+    return last < this.range.from ? [] : this.paragraphs.slice(this.indexAt(from), this.indexAt(last) + 1);
+  }
+
+  private makeTable({ from, to }: Range, columns: number): void {
+    const table = `unsaved-${++unsavedTables}`;
+    const earlier = from < this.range.from ? this.text.slice(from, this.range.from).split("\n").length - 1 : 0;
+    this.named({ from, to }).forEach((paragraph, i) => {
+      const cell = earlier + i;
+      paragraph.cells = [{ table, row: `r${Math.floor(cell / columns)}`, cell: `c${cell}`, column: cell % columns }];
+    });
+    const widths = Array.from({ length: columns }, () => pageWidth / columns);
+    this.tables.set(table, { from: this.text.lineAt(from).from, to, widths, borders: true });
   }
 
   private indexAt(position: number): number {
@@ -130,7 +156,7 @@ export class StructureExcerpt {
     const atStart = from === this.range.from || this.paragraphs[this.indexAt(from) - 1]?.end === from - 1;
     const moveEdge = (position: number) => (atStart && position === from ? from : move(position));
     for (const run of this.runs) [run.from, run.to] = [moveEdge(run.from), moveEdge(run.to)];
-    for (const table of this.tables.values()) [table.from, table.to] = [moveEdge(table.from), move(table.to)];
+    for (const table of this.tables.values()) [table.from, table.to] = [moveEdge(table.from), movePosition(table.to, one, -1)];
     for (const field of this.fields) Object.assign(field, moveRange(field, one));
     for (const object of this.objects) object.at = movePosition(object.at, one, -1);
     const first = this.indexAt(from);
@@ -154,6 +180,6 @@ export class StructureExcerpt {
   }
 }
 
-function withSettings<Format extends object>(format: Format, set: Settings<Format>): Format {
+export function withSettings<Format extends object>(format: Format, set: Settings<Format>): Format {
   return Object.fromEntries(Object.entries({ ...format, ...set }).filter(([, value]) => value !== null)) as Format;
 }

@@ -44,6 +44,11 @@ export class StructureFeed {
     return this.reshapings.drawn < this.reshapings.heard;
   }
 
+  /** Counts others' edits that may have changed any paragraph's properties. */
+  get othersReshapings(): number {
+    return this.reshapings.heard;
+  }
+
   follow(changes: readonly Change[]): void {
     const { range } = this.excerpt;
     if (changes.some((change) => change.from <= range.to && change.to >= range.from) && this.hasStructure()) this.askWithin(routineMs);

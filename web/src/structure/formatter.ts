@@ -4,14 +4,11 @@ import type { Change } from "../sync/change";
 import type { Range } from "../view/positions";
 import { CellTarget, gridOf } from "./cell-target";
 import type { StructureExcerpt } from "./excerpt";
-import { moveOperations } from "./pending";
 import type { Command, Operation, ParagraphFormat, Settings, Structure, TextFormat } from "./protocol";
 import { newList, type Structured } from "./structured";
 
 export type Emphasis = "bold" | "italic" | "underline";
 
-/** As many as undo keeps. */
-const mostSteps = 200;
 const mostLevel = 8;
 const indentPoints = 36;
 const mostParagraphs = 5000;
@@ -19,8 +16,6 @@ const gridPatienceMs = 10_000;
 
 /** What the toolbar and the formatting keys do to the selection. */
 export class Formatter {
-  /** The operations of undo's steps, in both directions. They move with the text. */
-  private steps: Operation[][] = [];
   /** The cells of the table commands that wait for the typing to be saved. */
   private targets = new Set<CellTarget>();
   /** What was chosen at a cursor, for the words that are typed there next. */
@@ -168,18 +163,15 @@ export class Formatter {
     view.readSelection();
     const ranges = view.selectedRanges;
     const done = await this.structured.feed.withRange({ from: ranges[0].from, to: ranges.at(-1)!.to }, (excerpt, whole) => {
-      const forward = (ranges.length === 1 ? [whole] : ranges).flatMap((range) => make(range, excerpt));
-      const back = forward.flatMap((operation) => inverse(operation, excerpt));
-      this.steps = [...this.steps, [...forward, ...back]].slice(-mostSteps);
-      view.addStep({ undo: () => this.structured.perform(back), redo: () => this.structured.perform(forward) });
-      this.structured.perform(forward);
+      view.beginStep();
+      const operations = (ranges.length === 1 ? [whole] : ranges).flatMap((range) => make(range, excerpt));
+      this.structured.steps.perform(operations, excerpt);
       view.redraw();
     });
     if (!done) tell("So much cannot be formatted without a connection.");
   }
 
   private follow(changes: readonly Change[], own: boolean): void {
-    for (const operations of this.steps) moveOperations(operations, changes);
     for (const target of this.targets) target.follow(changes);
     const { ahead } = this;
     if (!ahead) return;
@@ -188,16 +180,4 @@ export class Formatter {
     this.ahead = undefined;
     if (from === ahead.at && insert !== "") this.structured.perform([{ op: "format", from, to: from + insert.length, set: ahead.set }]);
   }
-}
-
-/** Operations that put back only the properties that one is about to change, so that others' formatting stays. */
-function inverse(operation: Operation, excerpt: StructureExcerpt): Operation[] {
-  if (operation.op === "make_table") return [];
-  const before = (format: object) => {
-    const keys = Object.keys({ ...operation.set, ...(operation.clear && format) });
-    return Object.fromEntries(keys.map((key) => [key, (format as Record<string, unknown>)[key] ?? null]));
-  };
-  if (operation.op === "format")
-    return excerpt.runsIn(operation).map(({ from, to, format }) => ({ op: "format", from, to, set: before(format) }));
-  return excerpt.paragraphsIn(operation).map(({ end, format }) => ({ op: "paragraph", from: end, to: end, set: before(format) }));
 }

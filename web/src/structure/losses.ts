@@ -1,7 +1,9 @@
 // The API cannot make notes, pictures, links or references. So neither undo nor pasting brings back one that was deleted.
 
 import type { FlatText } from "../view/flat-text";
+import type { Change } from "../sync/change";
 import { lastIndex, type Range } from "../view/positions";
+import { tablesIn } from "./clip";
 import type { StructureExcerpt } from "./excerpt";
 
 /** One key's worth, which is not asked about where the structure is unknown. */
@@ -9,20 +11,25 @@ const characterUnits = 2;
 
 const fieldNames = { reference: "cross-references", link: "links", control: "form fields", field: "fields" };
 
-/** What to ask the person before sorted ranges are deleted from a document with structure, if that may lose anything for good. */
-export function questionBefore(ranges: readonly Range[], text: FlatText, excerpt: StructureExcerpt, isWord: boolean): string | undefined {
-  const deleted = ranges.filter(({ from, to }) => from < to);
+/** What to ask the person before sorted changes are made to a document with structure, if that may lose anything for good. */
+export function questionBefore(changes: readonly Change[], text: FlatText, excerpt: StructureExcerpt, isWord: boolean): string | undefined {
+  const deleted = changes.filter(({ from, to }) => from < to);
   if (deleted.length === 0) return undefined;
   const takes = ({ from, to }: Range) => to <= (deleted[lastIndex(deleted, (range) => range.from <= from)]?.to ?? -1);
   const takesLine = ({ from, to }: Range) => takes({ from, to: to + 1 });
-  const objects = excerpt.objects.filter(({ kind, at }) => kind !== "page_break" && takesLine(text.lineAt(at)));
+  // The cluster removes what lies within a deletion that takes an LF and writes none, or at its end if that ends a paragraph.
+  const joins = deleted.filter(({ from, to, insert }) => text.lineAt(from).to < to && !insert.includes("\n"));
+  const isCut = (at: number) => joins.some(({ from, to }) => from < at && (at < to || (at === to && text.lineAt(at).to === at)));
+  const objects = excerpt.objects.filter(({ kind, at }) => kind !== "page_break" && (takesLine(text.lineAt(at)) || isCut(at)));
   const fields = excerpt.fields.filter((field) => field.from < field.to && takes(field));
   const kinds = new Set([...objects.map(({ kind }) => `${kind.replace("_", " ")}s`), ...fields.map(({ kind }) => fieldNames[kind])]);
+  const tables = deleted.flatMap((range) => [...tablesIn(range, excerpt).values()]);
+  if (tables.some(({ columns }) => !columns)) kinds.add("tables with merged cells or several paragraphs in a cell");
   // Only a Word file has notes and fields. Any other document can lose only the looks of paragraphs, and tables.
   const mayHaveMore = ({ from, to }: Range) => (isWord ? to - from > characterUnits : text.lineAt(from).to < to);
   const reachesFar = deleted.some((range) => !excerpt.covers(range) && mayHaveMore(range));
   const far = "Of what is far from the screen only the words can be brought back: not any notes, links, tables or formatting.";
   if (kinds.size === 0) return reachesFar ? `${far} Delete it?` : undefined;
-  const near = `These ${objects.length > 0 ? "paragraphs" : "words"} have ${[...kinds].join(" and ")}, which neither undo nor pasting can bring back.`;
+  const near = `These ${objects.length + tables.length > 0 ? "paragraphs" : "words"} have ${[...kinds].join(" and ")}, which neither undo nor pasting can bring back.`;
   return `${near} ${reachesFar ? `${far} ` : ""}Delete them?`;
 }

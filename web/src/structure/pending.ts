@@ -2,8 +2,9 @@ import { type Client, type Held, isFinal, type Session } from "../client";
 import { pause } from "../client/client";
 import type { Outgoing } from "../review/outbox";
 import type { Change } from "../sync/change";
-import { movePosition, type Range } from "../view/positions";
-import { type Command, hasEffect, type Operation } from "./protocol";
+import type { FlatText } from "../view/flat-text";
+import { anchored, forCluster, moveOperations, tableSpoilt, withinText } from "./operations";
+import type { Command, Operation } from "./protocol";
 
 /** Operations that are on their way, under one edit ID. */
 interface Batch {
@@ -18,15 +19,7 @@ const mostOperations = 1000;
 /** An edit that is inside a catch-up never comes back by its ID. */
 const echoMs = 3000;
 const afterSignOutMs = 2000;
-
-/** Text that is typed at the end of a range looks like the character before it, so the range takes it in. */
-export function moveOperations(operations: readonly Operation[], changes: readonly Change[]): void {
-  for (const operation of operations) {
-    const isText = operation.op === "format";
-    operation.from = movePosition(operation.from, changes, isText ? 1 : -1);
-    operation.to = Math.max(operation.from, movePosition(operation.to, changes, isText ? 1 : -1));
-  }
-}
+const quotedUnits = 400;
 
 /**
  * The person's formatting, from when it is shown until the cluster's answers have it. It is sent in order, and only
@@ -42,8 +35,8 @@ export class PendingOperations {
 
   constructor(
     private session: Session,
-    private wordsAt: (range: Range) => string,
-    private refused: (error: Error) => void,
+    private text: FlatText,
+    private refused: (message: string) => void,
   ) {}
 
   get unsaved(): boolean {
@@ -65,14 +58,23 @@ export class PendingOperations {
     return [...this.sent.flatMap((batch) => batch.operations), ...this.waiting];
   }
 
+  /** Whether a position is in a table that the cluster has yet to make. */
+  isInTable(position: number): boolean {
+    const unsaved = [...this.sent.flatMap((batch) => (batch.arrived ? [] : batch.operations)), ...this.waiting];
+    return unsaved.some(({ op, from, to }) => op === "make_table" && from <= position && position < to);
+  }
+
   add(operations: readonly Operation[]): void {
-    for (const operation of operations) this.waiting.push({ ...operation });
+    for (const operation of operations.filter(({ op, from, to }) => op !== "format" || from < to))
+      this.waiting.push(anchored(operation, this.text));
     this.holdSoon();
     if (!this.sending) void this.sendAll();
   }
 
-  follow(changes: readonly Change[]): void {
-    moveOperations(this.operations, changes);
+  follow(changes: readonly Change[], own: boolean): void {
+    this.waiting = moveOperations(this.waiting, changes, own, this.text, () => this.refused(tableSpoilt));
+    // One that has been sent refers to its base, whatever happens to the text now.
+    for (const batch of this.sent) batch.operations = moveOperations(batch.operations, changes, own, this.text, () => {});
     if (this.held.length > 0) this.holdSoon();
   }
 
@@ -117,9 +119,12 @@ export class PendingOperations {
     for (const held of this.held) session.hold(held);
   }
 
-  private heldOf({ id, operations }: Batch): Held<Outgoing> {
+  private heldOf({ id, ...batch }: Batch): Held<Outgoing> {
+    const operations = withinText(batch.operations, this.text);
+    const [{ from, to }] = operations;
+    const about = this.text.slice(from, Math.min(to, from + quotedUnits));
     return {
-      what: { route: "structure", id, operations: [...operations], about: this.wordsAt(operations[0]), typed: "its formatting" },
+      what: { route: "structure", id, operations, about, typed: "its formatting" },
       changes: operations.map(({ from, to }) => ({ from, to, insert: "" })),
     };
   }
@@ -140,13 +145,12 @@ export class PendingOperations {
     const { client, sync } = this.session;
     const id = this.waitingID ?? client.nextID();
     this.waitingID = undefined;
-    const effective = operations.filter(hasEffect);
-    const inOffsets = effective.map((operation) => ({
-      ...operation,
+    const inOffsets = withinText(operations, this.text).map((operation) => ({
+      ...forCluster(operation),
       from: sync.toOffset(operation.from),
       to: sync.toOffset(operation.to),
     }));
-    if (effective.length > 0) await this.post({ id, operations: effective }, inOffsets);
+    await this.post({ id, operations }, inOffsets);
     this.hold();
   }
 
@@ -161,7 +165,7 @@ export class PendingOperations {
     } catch (error) {
       if (!isFinal(error)) throw error;
       this.sent = this.sent.filter((other) => other !== batch);
-      this.refused(error);
+      this.refused(`That change was not saved: ${error.message}`);
     }
   }
 }

@@ -108,11 +108,10 @@ export type Operation = Range &
   (
     | { op: "format"; set: Settings<TextFormat>; clear?: boolean }
     | { op: "paragraph"; set: Settings<ParagraphFormat>; clear?: boolean }
-    | { op: "make_table"; columns: number }
+    /** `cells` is not sent: it counts the LFs that the table is meant to have. */
+    | { op: "make_table"; columns: number; cells?: number }
+    | { op: "leave_table" }
   );
-
-/** An empty range has no characters to format, but is in a paragraph. */
-export const hasEffect = ({ op, from, to }: Operation) => op === "paragraph" || from < to;
 
 /** An operation for which the cluster works out the patches. */
 export interface Command {

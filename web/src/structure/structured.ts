@@ -2,10 +2,11 @@ import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
 import type { FlatText, Line } from "../view/flat-text";
+import type { Restorer } from "../view/history";
 import type { Range } from "../view/positions";
 import type { Layout } from "../view/text-view";
 import { drawBlocks, sparingCells, wholeRows } from "./blocks";
-import { type Clip, clipOf, exactly, formattingOf, shift, toHTML } from "./clip";
+import { type Clip, clipOf, exactly, formattingOf, partOf, shift, toHTML } from "./clip";
 import type { StructureExcerpt } from "./excerpt";
 import { StructureFeed } from "./feed";
 import { Looks, noStyles } from "./looks";
@@ -14,6 +15,7 @@ import { decorateObjects } from "./objects";
 import { parseHTML } from "./paste";
 import { PendingOperations } from "./pending";
 import type { Operation, Styles } from "./protocol";
+import { FormattingSteps } from "./steps";
 
 /** How long the page waits for the structure before it shows the text without. */
 const firstPatienceMs = 1500;
@@ -21,29 +23,39 @@ const firstPatienceMs = 1500;
 /** A name for a list that counts by itself. */
 export const newList = (look: string) => `${look}:${Math.random().toString(36).slice(2, 8)}`;
 
+/** The clipboard may have changed the kind of line ends, and Firefox's turns no-break spaces into ordinary ones. */
+export function isCopyOf(pasted: string, copied: string): boolean {
+  const [now, was] = [pasted, copied].map((text) => text.replaceAll("\r\n", "\n"));
+  return now === was || now === was.replaceAll("\u00a0", " ");
+}
+
 /** Gives the view a document's structure: it is the view's layout, and carries the person's formatting to the cluster. */
 export class Structured implements Layout {
   looks = new Looks(noStyles);
   readonly feed: StructureFeed;
   readonly pending: PendingOperations;
+  readonly steps: FormattingSteps;
 
   /** What was last copied here. Firefox has no room for it on the clipboard, and its styles mean nothing elsewhere. */
   private copied?: Clip;
 
   constructor(private editor: EditorContext) {
     const { view, session } = editor;
-    const wordsAt = ({ from, to }: Range) => view.text.slice(from, Math.min(to, from + 400));
-    this.pending = new PendingOperations(session, wordsAt, (error) => {
-      tell(`That change was not saved: ${error.message}`);
+    this.pending = new PendingOperations(session, view.text, (message) => {
+      tell(message);
       this.feed.askWithin(0);
     });
     this.feed = new StructureFeed(view, session, this.pending, () => this.hasStructure);
+    this.steps = new FormattingSteps(view, this);
     view.layout = this;
-    view.follow((changes, own) => {
-      const sequel = own && changes.length === 1 ? this.sequelTo(changes[0]) : undefined;
+    view.follow((changes, own, replayed) => {
+      // Of the person's changes the first in the text is made last, and only that one can have a new LF.
+      const typed = own && !replayed ? changes.at(-1) : undefined;
+      const sequel = typed && changes.length === 1 && this.sequelTo(typed);
       this.feed.follow(changes);
-      this.pending.follow(changes);
-      if (sequel) this.perform([sequel]);
+      this.pending.follow(changes, own);
+      if (typed?.insert.includes("\n")) this.steps.noteSplit(typed.from + typed.insert.indexOf("\n"));
+      if (sequel) this.steps.perform([sequel], this.excerpt);
     });
     editor.onEdits((edits) => {
       for (const { id } of edits) this.pending.heard(id);
@@ -95,7 +107,10 @@ export class Structured implements Layout {
     const { length } = this.editor.view.text;
     const last = this.looks.styles.word && this.editor.view.text.slice(length - 1, length) === "\n" ? length - 1 : length;
     const inside = changes.map((change) => ({ ...change, from: Math.min(change.from, last), to: Math.min(change.to, last) }));
-    const spared = inside.flatMap((change) => this.sparingUnknownCells(change)).flatMap((change) => sparingCells(change, this.excerpt));
+    const spared = inside
+      .flatMap((change) => this.sparingUnknownCells(change))
+      .flatMap((change) => sparingCells(change, this.excerpt))
+      .map((change) => (this.isInUnsavedCell(change) ? { ...change, insert: change.insert.replace(/\r?\n/g, "\v") } : change));
     const question =
       !this.editor.view.intercept &&
       this.hasStructure &&
@@ -103,14 +118,18 @@ export class Structured implements Layout {
     return !question || confirm(question) ? spared : [];
   }
 
-  remember(range: Range): ((position: number) => void) | undefined {
+  remember(range: Range): Restorer | undefined {
     if (!this.hasStructure || !this.excerpt.covers(range)) return undefined;
     const operations = formattingOf(range, this.excerpt);
-    // Deleting an LF may give the paragraph after it other properties.
-    const [first, last] = [this.excerpt.paragraphAt(range.from), this.excerpt.paragraphAt(range.to)];
-    const length = range.to - range.from;
-    if (last && last !== first) operations.push({ op: "paragraph", from: length, to: length, set: exactly(last.format) });
-    return (position) => this.perform(shift(operations, position));
+    // The last line has no LF to keep its properties, so it takes those of the lines that are deleted before it.
+    const { text } = this.editor.view;
+    const isToEnd = range.to === text.length && text.lineAt(range.to).from > range.from;
+    const last = isToEnd && exactly(this.excerpt.paragraphAt(range.to)?.format ?? {});
+    return (part, position) => {
+      const end = position + part.to - part.from;
+      const ending: Operation[] = last && end === text.length ? [{ op: "paragraph", from: end, to: end, set: last }] : [];
+      this.perform([...shift(partOf(operations, part), position), ...ending]);
+    };
   }
 
   copy(data: DataTransfer, ranges: Range[]): void {
@@ -131,15 +150,26 @@ export class Structured implements Layout {
   /** Puts formatted text in the place of the selection. A table is made only outside other tables, and from a paragraph's start. */
   insert({ text, operations }: Clip): void {
     const { view } = this.editor;
-    const [{ from }] = view.selectedRanges;
-    const inTable = !!this.excerpt.paragraphAt(from)?.cells.length;
-    const kept = operations.filter(({ op }) => op !== "make_table" || !inTable);
+    const [{ from, to }] = view.selectedRanges;
+    const here = this.excerpt.paragraphAt(from);
+    const inTable = !!here?.cells.length;
+    const isWords = this.isInUnsavedCell({ from, to });
+    const kept = operations.filter(({ op }) => op === "format" || (op === "paragraph" ? !isWords : op === "make_table" && !inTable));
     const startsTable = kept.some((operation) => operation.op === "make_table" && operation.from === 0);
     const lead = startsTable && view.text.lineAt(from).from < from ? "\n" : "";
     if (!view.replace(view.selectedRanges, lead + text)) return;
-    const saysAnything = kept.some((operation) => operation.op === "make_table" || Object.keys(operation.set).length > 0);
-    if (saysAnything || this.hasStructure) this.perform(shift(kept, from + lead.length));
+    const saysAnything = kept.some((operation) => !("set" in operation) || Object.keys(operation.set).length > 0);
+    const end = from + (lead + text).lastIndexOf("\n") + 1;
+    // Its paragraphs would lie in the cells of a table that they replace, or that was there before.
+    const outside: Operation[] = here && !inTable && from < end ? [{ op: "leave_table", from, to: end }] : [];
+    if (saysAnything || this.hasStructure) this.perform([...outside, ...shift(kept, from + lead.length)]);
+    if (from < end) this.steps.noteFormatted(from);
     view.redraw();
+  }
+
+  /** The cluster makes a cell of each paragraph, so until it has, a cell's new lines must be line breaks. */
+  private isInUnsavedCell({ from, to }: Range): boolean {
+    return this.pending.isInTable(from) && (this.pending.isInTable(to) || this.editor.view.text.lineAt(from).from < from);
   }
 
   /**
@@ -177,9 +207,7 @@ export class Structured implements Layout {
   }
 
   private readClip(data: DataTransfer): Clip | undefined {
-    // The clipboard may have changed line ends and spaces.
-    const squeeze = (text: string) => text.replace(/\s+/g, " ");
-    if (this.copied && squeeze(data.getData("text/plain")) === squeeze(this.copied.text)) return this.copied;
+    if (this.copied && isCopyOf(data.getData("text/plain"), this.copied.text)) return this.copied;
     const html = data.getData("text/html");
     if (html === "") return undefined;
     // Clauses that are pasted among clauses are numbered with them.

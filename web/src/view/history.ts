@@ -5,14 +5,22 @@ import type { Change } from "../sync/change";
 import type { FlatText } from "./flat-text";
 import type { Range } from "./positions";
 
-/** A step that changes no characters, such as formatting. */
-export interface Action {
-  undo(): void;
-  redo(): void;
+export interface Noted<Note> extends Range {
+  note: Note;
 }
 
-/** Gives a text that has been brought back, at a position, the look that it had. */
-export type Restorer = (position: number) => void;
+/** What a step did besides changing characters, such as formatting. Its notes stay on the characters that they were put on. */
+export interface Action<Note = unknown> {
+  /** Sorted, and not overlapping. The last line counts as having an LF. */
+  notes: Noted<Note>[];
+  /** Is called before undo makes its changes to the text, and may give what to do once it has. */
+  beforeUndo?(changes: readonly Change[], places: Noted<Note>[]): (() => void) | undefined;
+  /** Is called once undo or redo has made them. `places` says where the notes are now, until the promise resolves. */
+  flip?(undone: boolean, places: () => Noted<Note>[]): Promise<void>;
+}
+
+/** Gives a part of a text that has been brought back, at a position, the look that it had. `part` counts from the text's start. */
+export type Restorer = (part: Range, position: number) => void;
 
 /** Sorted changes for the caller to make, and what to call once it has. */
 export interface Travel {
@@ -22,7 +30,15 @@ export interface Travel {
 
 interface Step {
   undone: boolean;
-  action?: Action;
+  actions: Action[];
+  /** How many flips of its actions are under way. */
+  busy: number;
+}
+
+interface Tag {
+  step: Step;
+  action: Action;
+  note: unknown;
 }
 
 interface Piece {
@@ -31,12 +47,16 @@ interface Piece {
   removed?: Step;
   /** Present while the piece is hidden. */
   text?: string;
-  restore?: Restorer;
+  /** How it looked, and how far it lay from the start of all that was hidden with it. */
+  look?: { restore: Restorer; offset: number };
+  tags?: readonly Tag[];
 }
 
 const mostSteps = 200;
 
 const shown = (piece: Piece) => (piece.text === undefined ? piece.length : 0);
+
+const sameTags = ({ tags: a = [] }: Piece, { tags: b = [] }: Piece) => a.length === b.length && a.every((tag, i) => tag === b[i]);
 
 export class History {
   private pieces: Piece[];
@@ -48,7 +68,7 @@ export class History {
     private text: FlatText,
     private remember: (range: Range) => Restorer | undefined = () => undefined,
   ) {
-    this.pieces = [{ length: text.length }];
+    this.pieces = [{ length: text.length + 1 }];
   }
 
   /** Records sorted changes that the person is about to make, as a new step or as more of the last. */
@@ -58,19 +78,32 @@ export class History {
     for (const { from, to, insert } of changes.toReversed()) {
       const start = this.split(from);
       const end = this.split(to);
-      let at = from;
-      for (const piece of this.pieces.slice(start, end).filter(shown)) {
-        piece.removed = step;
-        this.hide(piece, at);
-        at += piece.length;
-      }
+      const removed = this.pieces.slice(start, end).filter(shown);
+      for (const piece of removed) piece.removed = step;
+      this.hide(removed, { from, to });
       this.pieces.splice(start, 0, { length: insert.length, added: step });
     }
     this.tidy();
   }
 
-  recordAction(action: Action): void {
-    this.begin().action = action;
+  /** Adds to the latest step. The history must already have that step's changes. */
+  addAction(action: Action): void {
+    const step = this.steps.at(-1)!;
+    step.actions.push(action);
+    const tags = action.notes.map(({ note }) => ({ step, action, note }));
+    const tagged: Piece[] = [];
+    let [at, next] = [0, 0];
+    for (const piece of this.pieces) {
+      if (!shown(piece)) tagged.push(piece);
+      for (const end = at + shown(piece); at < end;) {
+        while (action.notes[next]?.to <= at) next++;
+        const { from = end, to = end } = action.notes[next] ?? {};
+        const length = Math.min(at < from ? from : to, end) - at;
+        tagged.push({ ...piece, length, tags: at < from ? piece.tags : [...(piece.tags ?? []), tags[next]] });
+        at += length;
+      }
+    }
+    this.pieces = tagged;
   }
 
   /** Takes in others' changes, each to the result of the one before. What they deleted never comes back. */
@@ -78,8 +111,12 @@ export class History {
     for (const { from, to, insert } of changes) {
       const start = this.split(from);
       const end = this.split(to);
-      const hidden = this.pieces.slice(start, end).filter((piece) => !shown(piece));
-      this.pieces.splice(start, end - start, { length: insert.length }, ...hidden);
+      const replaced = this.pieces.slice(start, end);
+      const hidden = replaced.filter((piece) => !shown(piece));
+      // Words that are written in the midst of noted ones, or in their place, have taken their look.
+      const [first, last] = from < to ? [replaced.find(shown), replaced.findLast(shown)] : [this.pieces[start - 1], this.nextShown(start)];
+      const tags = first?.tags?.filter((tag) => last?.tags?.includes(tag));
+      this.pieces.splice(start, end - start, { length: insert.length, tags }, ...hidden);
       this.tidy(Math.max(0, start - 1), start + 2);
     }
   }
@@ -93,45 +130,84 @@ export class History {
   }
 
   private flip(step: Step | undefined): Travel {
-    if (step) step.undone = !step.undone;
-    const changes: Change[] = [];
-    const restored: [Restorer, number][] = [];
+    if (!step) return { changes: [], finish: () => {} };
+    step.undone = !step.undone;
+    const changes: (Change & { hides: Piece[] })[] = [];
+    const shows: Piece[] = [];
+    const restored: (Range & { restore: Restorer; position: number })[] = [];
     let [before, after] = [0, 0];
     for (const piece of this.pieces) {
       const from = before;
       before += shown(piece);
       const belongsHidden = !!piece.added?.undone || (!!piece.removed && !piece.removed.undone);
       if (belongsHidden !== !shown(piece)) {
-        if (changes.at(-1)?.to !== from) changes.push({ from, to: from, insert: "" });
+        if (changes.at(-1)?.to !== from) changes.push({ from, to: from, insert: "", hides: [] });
         changes.at(-1)!.to = before;
         changes.at(-1)!.insert += piece.text ?? "";
-        if (piece.restore) restored.push([piece.restore, after]);
-        if (belongsHidden) this.hide(piece, from);
-        else piece.text = piece.restore = undefined;
+        (belongsHidden ? changes.at(-1)!.hides : shows).push(piece);
+        if (piece.look) {
+          const [{ restore, offset }, last] = [piece.look, restored.at(-1)];
+          const continues = last?.restore === restore && last.to === offset && last.position + last.to - last.from === after;
+          if (continues) last.to += piece.length;
+          else restored.push({ restore, from: offset, to: offset + piece.length, position: after });
+        }
       }
-      after += shown(piece);
+      if (!belongsHidden) after += piece.length;
     }
+    const actions = step.undone ? step.actions.toReversed() : step.actions;
+    const sequels = step.undone ? actions.map((action) => action.beforeUndo?.(changes, this.placesOf(action))) : [];
+    for (const change of changes) this.hide(change.hides, change);
+    for (const piece of shows) piece.text = piece.look = undefined;
     const finish = () => {
-      for (const [restore, position] of restored) restore(position);
-      step?.action?.[step.undone ? "undo" : "redo"]();
+      for (const { restore, from, to, position } of restored) restore({ from, to }, position);
+      for (const sequel of sequels) sequel?.();
+      for (const action of actions.filter(({ flip }) => flip)) {
+        step.busy++;
+        void action.flip!(step.undone, () => this.placesOf(action)).finally(() => step.busy--);
+      }
     };
-    return { changes, finish };
+    return { changes: changes.map(({ from, to, insert }) => ({ from, to, insert })), finish };
   }
 
-  private hide(piece: Piece, from: number): void {
-    piece.text = this.text.slice(from, from + piece.length);
-    piece.restore = this.remember({ from, to: from + piece.length });
+  private placesOf(action: Action): Noted<unknown>[] {
+    const places: Noted<unknown>[] = [];
+    let at = 0;
+    for (const piece of this.pieces.filter(shown)) {
+      const [tag, last] = [piece.tags?.find((tag) => tag.action === action), places.at(-1)];
+      if (tag && last?.to === at && last.note === tag.note) last.to += piece.length;
+      else if (tag) places.push({ from: at, to: at + piece.length, note: tag.note });
+      at += piece.length;
+    }
+    return places;
+  }
+
+  private nextShown(index: number): Piece {
+    while (!shown(this.pieces[index])) index++;
+    return this.pieces[index];
+  }
+
+  /** Hides the pieces that make up a range. Its look is remembered as a whole, since a table may span several. */
+  private hide(pieces: readonly Piece[], { from, to }: Range): void {
+    if (from === to) return;
+    const [text, restore] = [this.text.slice(from, to), this.remember({ from, to })];
+    let offset = 0;
+    for (const piece of pieces) {
+      piece.text = text.slice(offset, offset + piece.length);
+      piece.look = restore && { restore, offset };
+      offset += piece.length;
+    }
   }
 
   /** Starts a step. Those that were undone can no longer be redone, and the oldest can no longer be undone. */
-  private begin(): Step {
-    const step: Step = { undone: false };
+  begin(): Step {
+    const step: Step = { undone: false, actions: [], busy: 0 };
     this.steps = [...this.steps.filter((other) => !other.undone), step].slice(-mostSteps);
     const kept = new Set<Step | undefined>(this.steps);
     this.pieces = this.pieces.filter((piece) => shown(piece) || (kept.has(piece.removed) && !piece.added?.undone));
     for (const piece of this.pieces) {
       if (!kept.has(piece.added)) piece.added = undefined;
       if (!kept.has(piece.removed)) piece.removed = undefined;
+      piece.tags &&= piece.tags.filter((tag) => kept.has(tag.step) || tag.step.busy > 0);
     }
     return step;
   }
@@ -155,7 +231,7 @@ export class History {
     const tidied: Piece[] = [];
     for (const piece of this.pieces.slice(start, end)) {
       const last = tidied.at(-1);
-      const alike = last && last.added === piece.added && last.removed === piece.removed;
+      const alike = last && last.added === piece.added && last.removed === piece.removed && sameTags(last, piece);
       if (alike && shown(last) && shown(piece)) last.length += piece.length;
       else if (piece.length > 0) tidied.push(piece);
     }

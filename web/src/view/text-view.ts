@@ -33,8 +33,11 @@ export interface Layout {
   paste?(data: DataTransfer): boolean;
 }
 
-/** Is told of changes, each to the result of the one before, once the text has them and before they are drawn. */
-export type Follower = (changes: readonly Change[], own: boolean) => void;
+/**
+ * Is told of changes, each to the result of the one before, once the text has them and before they are drawn.
+ * The person's own are `replayed` if undo or redo makes them.
+ */
+export type Follower = (changes: readonly Change[], own: boolean, replayed: boolean) => void;
 
 /** Keys of one kind in quick succession are undone together. */
 type Kind = "type" | "delete";
@@ -210,10 +213,14 @@ export class TextView {
     this.replace(this.selectedRanges, insert);
   }
 
-  /** Makes something that changed no characters a step of undo. */
-  addStep(action: Action): void {
+  /** Starts a step of undo that changes no characters. */
+  beginStep(): void {
     this.lastKey = undefined;
-    this.history.recordAction(action);
+    this.history.begin();
+  }
+
+  addToStep<Note>(action: Action<Note>): void {
+    this.history.addAction(action);
   }
 
   undo(): void {
@@ -368,27 +375,27 @@ export class TextView {
 
   private travel({ changes, finish }: Travel): void {
     this.lastKey = undefined;
-    if (changes.length > 0) this.applyOwn(changes);
+    if (changes.length > 0) this.applyOwn(changes, true);
     finish();
     this.scrollTo(this.selected.head, "nearest");
   }
 
-  private applyOwn(changes: Change[]): void {
+  private applyOwn(changes: Change[], replayed = false): void {
     this.arrivals.follow(changes.toReversed());
-    this.apply(changes.toReversed(), true);
+    this.apply(changes.toReversed(), true, replayed);
     const cursor = changes[0].to + growth(changes[0]);
     this.selected = { anchor: cursor, head: cursor };
     this.typed(changes);
     this.announceSelection();
   }
 
-  private apply(changes: readonly Change[], own: boolean): void {
+  private apply(changes: readonly Change[], own: boolean, replayed = false): void {
     for (const change of changes) this.text.replace(change);
     this.selected = moveSelection(this.selected, changes);
     this.window.follow(changes);
     this.drag.follow(changes);
     this.decorations.follow(changes);
-    for (const follower of this.followers) follower(changes, own);
+    for (const follower of this.followers) follower(changes, own, replayed);
   }
 
   private announceSelection(): void {

@@ -1,0 +1,18 @@
+# undo-table-1: undoing a deletion that held a table lost the table and all the formatting
+
+## How it showed
+Found by a tester of the clients, in a browser. The cells came back as numbered clauses, with a notice that the table had the wrong number of paragraphs. Cut and paste did the same.
+
+## Cause
+The editor took a table's `to` for the position of its last LF, and asked for one paragraph too many, so the whole request was refused.
+Behind that lay two more. Undo remembered each piece of a deletion apart, so a table in which one had typed was never whole. And new LFs inherit the cell of a deleted one, which no operation could change.
+
+## Fix
+The range is right, and a deletion is remembered as a whole. The new operation `leave_table` takes restored and pasted paragraphs out of cells that they only inherited.
+The editor asks before it deletes a table that it cannot make again.
+
+## Tests
+`web/browser/undo.test.ts`: the random check, and "a table that is cut and pasted arrives as a table". `web/test/structure.test.ts`. `TestParagraphsWrittenInATablesPlaceCanLeaveIt`.
+
+## Cost
+One more operation in the API; nothing new on disk. Undo sends up to two operations for each paragraph, so it passes the 1,000 that a draft stores sooner.

@@ -1,0 +1,226 @@
+// Undo, and formatting that waits to be saved, change only what the person changed. These need real nodes, but no browser.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { pause } from "../src/client/client";
+import { type Clip, clipOf } from "../src/structure/clip";
+import type { Operation, Structure } from "../src/structure/protocol";
+import { Random } from "../test/model";
+import { type BareEditor, notices, openBare } from "./bare-editor";
+import { type Cluster, createDocument, startCluster } from "./cluster";
+
+let cluster: Cluster;
+
+before(async () => (cluster = await startCluster("--size=2000")));
+after(() => cluster?.stop());
+
+/** No letter is in it twice, and the person types only digits. */
+const contract = "Abc\nDefg\nHij\nKlmn\nOp\nQ\nRs\nT\nUvw\n\nXyz\nBCE\nFG\n";
+const at = (words: string) => contract.indexOf(words);
+const paragraph = (from: number, set: object) => ({ op: "paragraph", from, to: from, set }) as Operation;
+const clause = (level: number) => ({ list: "legal", level });
+const looks: Operation[] = [
+  paragraph(at("A"), { style: "Heading1" }),
+  paragraph(at("D"), clause(0)),
+  paragraph(at("H"), clause(1)),
+  paragraph(at("K"), { align: "center" }),
+  paragraph(at("U"), clause(0)),
+  paragraph(at("X"), { list: "bullet", level: 0 }),
+  paragraph(at("B"), clause(0)),
+  { op: "format", from: at("e"), to: at("g"), set: { bold: true } },
+  { op: "format", from: at("j"), to: at("m"), set: { italic: true } },
+  { op: "make_table", from: at("O"), to: at("U"), columns: 2 },
+];
+
+/** As the editor reads pasted HTML. */
+function pasted(text: string, formats: object[], ...more: Operation[]): Clip {
+  const ends = [...text.matchAll(/\n/g)].map(({ index }) => index);
+  const paragraphs = ends.map((end, i): Operation => ({ op: "paragraph", from: end, to: end + 1, set: formats[i] ?? {}, clear: true }));
+  return { text, operations: [{ op: "format", from: 0, to: 1, set: { bold: true }, clear: true }, ...paragraphs, ...more] };
+}
+const twoParagraphs = pasted("12\n34\n", [{ style: "Heading2" }]);
+const table = pasted("5\n6\n7\n8\n", [], { op: "make_table", from: 0, to: 8, columns: 2 });
+
+async function colleague(doc: string, operations: Operation[], patches: object[] = []): Promise<void> {
+  const [{ client }] = cluster.sites;
+  const { version: base } = await client.read(doc);
+  await client.write(doc, operations.length > 0 ? "structure" : "edits", {
+    body: { id: client.nextID(), base, ...(patches.length > 0 && { patches }), ...(operations.length > 0 && { operations }) },
+  });
+}
+
+/** Ada's editor, on the contract as a Word file or as a document that was made here. */
+async function open(t: TestContext, doc: string, word = true): Promise<BareEditor> {
+  const [{ client }] = cluster.sites;
+  const source = word ? `${doc}-source` : doc;
+  await createDocument(cluster, source, contract);
+  await colleague(source, looks);
+  if (word) await client.importWord(doc, await client.exportWord(source));
+  const ada = await openBare(client, doc);
+  t.after(ada.close);
+  return ada;
+}
+
+/** The cluster's paragraphs, each with all that can be seen of it. */
+async function saved(doc: string) {
+  const { paragraphs } = await cluster.sites[0].client.call<Structure>(`/v1/docs/${doc}/structure`);
+  return paragraphs!.map(({ from, label, format, runs = [], cells = [], ...rest }) => ({
+    text: (rest as { text?: string }).text!,
+    label,
+    format: { ...format },
+    runs: runs.map((run) => `${run.from - from}-${run.to - from} ${JSON.stringify(run.format)}`).join(),
+    cells: cells.map(({ column, column_span }) => `${column}+${column_span}`).join(),
+  }));
+}
+
+function act({ view, structured, formatter }: BareEditor, random: Random): string {
+  const text = view.text.toString();
+  const edges = [...text.matchAll(/\n/g)].flatMap(({ index }) => [index, index + 1]);
+  const position = () => Math.min(random.oneIn(2) ? (edges[random.below(edges.length)] ?? 0) : random.below(text.length + 1), last);
+  const last = structured.looks.styles.word ? text.length - 1 : text.length;
+  const anchor = position();
+  const [from, to] = [anchor, random.oneIn(3) ? anchor : position()].sort((a, b) => a - b);
+  const actions = {
+    delete: () => view.replace([{ from, to: from < to ? to : Math.min(from + 1, last) }], ""),
+    enter: () => view.replace(view.selectedRanges, "\n"),
+    type: () => view.replace(view.selectedRanges, "0"),
+    "paste lines": () => view.replace(view.selectedRanges, "9\n9"),
+    "paste paragraphs": () => structured.insert(twoParagraphs),
+    "paste a table": () => structured.insert(table),
+    "insert a table": () => formatter.insertTable(1, 2),
+    bold: () => from < to && formatter.toggle("bold"),
+    clear: () => formatter.clearText(),
+    number: () => formatter.toggleList(false),
+    indent: () => formatter.indent(1),
+    centre: () => formatter.setParagraph({ align: "center" }),
+    style: () => formatter.setParagraph({ style: "Heading2", list: null, level: null, indent: null, first_line: null }),
+  };
+  const [name, action] = Object.entries(actions)[random.below(Object.keys(actions).length)];
+  view.select(from, to);
+  action();
+  return `${name} ${JSON.stringify(`${text.slice(0, from)}«${text.slice(from, to)}»${text.slice(to)}`)}`;
+}
+
+describe("undo", { concurrency: 8 }, () => {
+  const [first, count] = [Number(process.env.SEED ?? 1), Number(process.env.SEEDS ?? 96)];
+  for (let seed = first; seed < first + count; seed++) {
+    test(`gives back the text and its structure, and keeps a colleague's formatting (seed ${seed})`, async (t) => {
+      const [doc, random] = [`random-${seed}`, new Random(seed)];
+      const ada = await open(t, doc, seed % 2 === 0);
+      const { view } = ada;
+      const done: string[] = [];
+      const wait = async () => {
+        const how = random.below(3);
+        done.push(["(at once)", "(soon)", "(saved)"][how]);
+        await (how === 2 ? ada.settle() : pause(how * 40));
+      };
+      const was = await saved(doc);
+      const stepsBefore = view.steps;
+      for (let n = 1 + random.below(2); n > 0; n--) (done.push(act(ada, random)), await wait());
+      const travel = async (way: "undo" | "redo") => {
+        for (let n = view.steps - stepsBefore; n > 0; n--) (done.push(way), view[way](), await wait());
+      };
+      if (random.oneIn(4)) {
+        await ada.settle();
+        const middle = await saved(doc);
+        await travel("undo");
+        await travel("redo");
+        await ada.settle();
+        assert.deepEqual(await saved(doc), middle, `after redo: ${done.join(", ")}`);
+      }
+
+      // The colleague's spacing must stay on some paragraph that has the letters that it was given to.
+      let theirs: string[] = [];
+      const spacing = 20;
+      const letters = [...view.text.toString().matchAll(/[a-z]/gi)];
+      if (letters.length > 0 && random.oneIn(2)) {
+        await ada.settle();
+        const { index } = letters[random.below(letters.length)];
+        theirs = view.text.lineAt(index).text.match(/[a-z]/gi)!;
+        done.push(`a colleague formats ${theirs.join("")}`);
+        await colleague(doc, [paragraph(index, { after: spacing })]);
+        await ada.settle();
+      }
+      await travel("undo");
+      await ada.settle();
+      const now = await saved(doc);
+      const spaced = now.filter(({ format }) => format.after === spacing);
+      assert.equal(spaced.length > 0, theirs.length > 0, `the colleague's spacing: ${done.join(", ")}`);
+      for (const { format } of spaced) was[now.findIndex((other) => other.format === format)].format.after = spacing;
+      assert.deepEqual(now, was, done.join(", "));
+    });
+  }
+
+  test("leaves a colleague's later choice for the same property", async (t) => {
+    const { view, formatter, settle } = await open(t, "later");
+    view.select(at("D"), at("j"));
+    formatter.setParagraph({ align: "center" });
+    await settle();
+    await colleague("later", [paragraph(at("D"), { align: "right" })]);
+    await settle();
+    view.undo();
+    await settle();
+    const [, first, second] = await saved("later");
+    assert.deepEqual([first.format.align, second.format.align], ["right", undefined]);
+  });
+
+  for (const isSaved of [true, false]) {
+    test(`${isSaved ? "undone" : "waiting"} numbering of a paragraph that has gone leaves the next alone`, async (t) => {
+      const doc = `gone-${isSaved}`;
+      const { view, formatter, settle } = await open(t, doc);
+      const want = (await saved(doc)).filter(({ text }) => text !== "Hij");
+      view.select(at("H"));
+      formatter.setParagraph({ list: "none", align: "right" });
+      if (isSaved) {
+        await settle();
+        await colleague(doc, [], [{ at: at("H"), delete: 4 }]);
+        await settle();
+        view.undo();
+      } else {
+        view.replace([{ from: at("H"), to: at("K") }], "");
+      }
+      await settle();
+      assert.deepEqual(await saved(doc), want);
+    });
+  }
+
+  test("of a pasted table leaves nothing for the next Enter to bring back", async (t) => {
+    const { view, structured, settle } = await open(t, "leftover");
+    view.select(at("K"));
+    structured.insert(table);
+    await settle();
+    view.undo();
+    await settle();
+    view.replace([{ from: at("K"), to: at("K") }], "\n");
+    await settle();
+    const { format, cells } = (await saved("leftover"))[3];
+    assert.deepEqual([format.align, cells], ["center", ""]);
+  });
+});
+
+test("a table that is cut and pasted arrives as a table", async (t) => {
+  const { view, structured, settle } = await open(t, "moved");
+  const range = { from: at("K"), to: at("U") };
+  const clip = clipOf([range], view.text, structured.excerpt);
+  const was = await saved("moved");
+  view.replace([range], "");
+  await settle();
+  view.select(0);
+  structured.insert(clip);
+  await settle();
+  assert.deepEqual(await saved("moved"), [...was.slice(3, 8), ...was.slice(0, 3), ...was.slice(8)]);
+});
+
+test("keys in a table that is not saved yet move no words into other cells", async (t) => {
+  const { view, structured, settle } = await open(t, "unsaved");
+  view.select(0);
+  structured.insert(table);
+  view.replace([{ from: 5, to: 5 }], "\n0");
+  view.replace([{ from: 3, to: 4 }], "");
+  view.replace([{ from: 1, to: 1 }], "\n9");
+  await settle();
+  const cells = (await saved("unsaved")).slice(0, 5).map(({ text, cells }) => `${cells} ${text}`);
+  assert.deepEqual(cells, ["0+1 5\v9", "1+1 6", "0+1 7\v0", "1+1 8", " Abc"]);
+});
+
+test("no change was refused", () => assert.deepEqual(notices, []));

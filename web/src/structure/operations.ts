@@ -1,0 +1,78 @@
+// Keeps an operation that has to wait with the characters that it was meant for.
+//
+// A paragraph's properties belong to its LF. So an operation on paragraphs has a range of whole lines, and means the LFs
+// in that range: when they have all gone, so has the operation. The text's last line counts as having one.
+
+import type { Change } from "../sync/change";
+import type { FlatText } from "../view/flat-text";
+import { movePosition } from "../view/positions";
+import type { Operation } from "./protocol";
+
+export const tableSpoilt = "A new table's lines were changed before it could be saved, so its cells are ordinary paragraphs.";
+
+const countLines = (text: string) => text.split("\n").length - 1;
+
+/** A copy of an operation that is ready to wait. It names the paragraphs that have a character in its range, or the one at its start. */
+export function anchored(operation: Operation, text: FlatText): Operation {
+  if (operation.op === "format") return { ...operation };
+  const [from, to] = [text.lineAt(operation.from).from, text.lineAt(Math.max(operation.from, operation.to - 1)).to + 1];
+  return { ...operation, from, to, ...(operation.op === "make_table" && { cells: countLines(text.slice(from, to)) }) };
+}
+
+/**
+ * Moves operations in place through changes that `text` already has, and gives those that still have anything to act on.
+ * `spoilt` is called for each table that is dropped because its words would land in other cells.
+ */
+export function moveOperations(
+  operations: readonly Operation[],
+  changes: readonly Change[],
+  own: boolean,
+  text: FlatText,
+  spoilt: () => void,
+): Operation[] {
+  return operations.filter((operation) => {
+    let [touched, split] = [false, false];
+    for (const change of changes) {
+      const { from, to, op } = operation;
+      const within = change.from < to && (from < change.to || from < change.from);
+      if (op === "make_table" && change.from <= from && to <= change.to) return false;
+      touched ||= within;
+      split ||= within && from < change.from && change.insert.includes("\n");
+      // Words that are typed at the end of a range look like the character before them.
+      operation.to = movePosition(to, [change], op === "format" || from === to ? 1 : -1);
+      operation.from = Math.min(startAfter(operation, change, own), operation.to);
+      if (from < to && operation.from === operation.to) return false;
+    }
+    if (operation.op !== "make_table" || !split) return !touched || trim(operation, text, spoilt);
+    spoilt();
+    return false;
+  });
+}
+
+/** Only the person's own Enter at the start of a paragraph parts it in two that are alike. Others' lines there are not theirs to format. */
+function startAfter({ op, from }: Operation, change: Change, own: boolean): number {
+  if (op === "format") return movePosition(from, [change], 1);
+  const isBefore = op === "make_table" ? change.from <= from && from <= change.to : !own && change.from === from && change.to === from;
+  return isBefore ? change.from + change.insert.lastIndexOf("\n") + 1 : movePosition(from, [change], -1);
+}
+
+/** Cuts an operation whose words have changed down to the LFs that it has left, and reports whether it is still of use. */
+export function trim(operation: Operation, text: FlatText, spoilt: () => void): boolean {
+  if (operation.op !== "format" && operation.to <= text.length) operation.to = text.lineAt(operation.to).from;
+  if (operation.to <= operation.from) return false;
+  const fits = operation.op !== "make_table" || operation.cells === countLines(text.slice(operation.from, operation.to));
+  if (!fits) spoilt();
+  return fits;
+}
+
+/** The API names the text's last paragraph, which has no LF, by an empty range at its end. */
+export function withinText(operations: readonly Operation[], text: FlatText): Operation[] {
+  return operations.flatMap((operation) => {
+    if (operation.to <= text.length) return [{ ...operation }];
+    const [earlier, last] = [text.lineAt(text.length).from, { ...operation, from: text.length, to: text.length }];
+    return operation.from < earlier ? [{ ...operation, to: earlier }, last] : [last];
+  });
+}
+
+/** Leaves out what only the editor knows. */
+export const forCluster = (operation: Operation) => ({ ...operation, cells: undefined });
