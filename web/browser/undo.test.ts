@@ -132,7 +132,7 @@ describe("undo", { concurrency: 8 }, () => {
       // The colleague's spacing must stay on some paragraph that has the letters that it was given to.
       let theirs: string[] = [];
       const spacing = 20;
-      const letters = [...view.text.toString().matchAll(/[a-z]/gi)];
+      const letters = [...view.text.toString().matchAll(/[a-z](?=.*\n)/gi)];
       if (letters.length > 0 && random.oneIn(2)) {
         await ada.settle();
         const { index } = letters[random.below(letters.length)];
@@ -183,6 +183,18 @@ describe("undo", { concurrency: 8 }, () => {
       assert.deepEqual(await saved(doc), want);
     });
   }
+
+  test("of a deletion leaves nothing for the next Enter to bring back", async (t) => {
+    const { view, settle } = await open(t, "restored");
+    view.replace([{ from: at("b"), to: at("H") - 1 }], "");
+    await settle();
+    view.undo();
+    await settle();
+    view.replace([{ from: at("H") - 1, to: at("H") - 1 }], "\n");
+    await settle();
+    const { text, label, format } = (await saved("restored"))[1];
+    assert.deepEqual([text, label, format.style], ["Defg", "1.", undefined]);
+  });
 
   test("of a pasted table leaves nothing for the next Enter to bring back", async (t) => {
     const { view, structured, settle } = await open(t, "leftover");

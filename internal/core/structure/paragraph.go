@@ -20,6 +20,9 @@ const pathKey = "in"
 // lentKey is on the marks that a plain edit has copied from the paragraphs which it replaced.
 const lentKey = "lent"
 
+// forgottenKey has the least and the greatest source of the imported marks that lie dead in a paragraph, and from which no new \n is to inherit.
+const forgottenKey = "forgotten"
+
 // A mark holds all of a paragraph's properties. A change replaces the marks that it saw by one, so
 // only concurrent changes leave several, which merge property by property.
 type mark struct {
@@ -205,7 +208,7 @@ func (d *Document) paragraphAt(offset int) *Paragraph {
 func (d *Document) Props(p *Paragraph) Props {
 	changes := Props{}
 	for _, c := range p.mark.changes {
-		if c.key != pathKey && c.key != lentKey {
+		if c.key != pathKey && c.key != lentKey && c.key != forgottenKey {
 			changes[c.key] = c.value
 		}
 	}

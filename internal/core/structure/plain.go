@@ -215,6 +215,7 @@ func indexLines(lines []line) map[string]int {
 // lendMarks gives each new \n the properties of its model, unless it inherits those anyway.
 func (k *keeper) lendMarks(r *rewrite) {
 	if r.old == nil {
+		k.passForgottenMarks(r)
 		return
 	}
 	first := k.markFrom(r.from)
@@ -238,6 +239,32 @@ func (k *keeper) lendMarks(r *rewrite) {
 	// The paragraph before may inherit from a dead mark, which is now behind the new ones.
 	if r.atStart && !r.touches && r.from > 0 && next != inherited && !k.hasMark(r.from-1) {
 		lend(r.new[0].from-1, inherited)
+	}
+}
+
+// passForgottenMarks gives new \n the properties of the paragraph that they split, if they would inherit those of one that it has forgotten.
+func (k *keeper) passForgottenMarks(r *rewrite) {
+	words := r.new[0].words
+	end := strings.LastIndexByte(words, '\n')
+	if end < 0 || !hasPins(k.text, 0, 0, kindPack) {
+		return
+	}
+	first := k.markFrom(r.from)
+	if !first.Dead {
+		return
+	}
+	source := decodeMark(fields(first.Data)).source
+	for pin := range k.opened().text.Pins(first.At, k.text.Len(), text.KindsOf(kindMark)) {
+		if pin.Dead {
+			continue
+		}
+		own := decodeMark(fields(pin.Data))
+		forgotten, _ := own.changed(forgottenKey)
+		if span := numbers(forgotten); len(span) == 2 && span[0] <= source && source <= span[1] {
+			at := r.new[0].from + utf8.RuneCountInString(words[:end])
+			k.pins = append(k.pins, text.Pin{At: at, Side: text.Right, Kind: kindMark, Data: own.lent().encode()})
+		}
+		return
 	}
 }
 

@@ -142,3 +142,21 @@ func TestParagraphsWrittenInATablesPlaceCanLeaveIt(t *testing.T) {
 	s.do(0, "x\ny\nend", op{Op: "leave_table"})
 	s.want("x", "y", "end")
 }
+
+func TestAParagraphCanForgetThoseThatWereDeletedInIt(t *testing.T) {
+	s := story{t, importOf([][]string{{"Ab"}, {"Cd"}, {"Ef"}})}
+	s.replace(0, "b\nCd\nEf", "")
+	s.insertAfter(0, "A", "b\nCd\nEf")
+	s.do(0, "Ef", op{Op: "paragraph"})
+	s.insertAfter(0, "Ef", "\nGh")
+	s.insertAfter(0, "G", "\n")
+	var styles []any
+	for _, p := range s.Open(0).View(0, 1<<30, 1000).Paragraphs[2:5] {
+		if styles = append(styles, p.Format["style"]); len(p.Format) != 1 {
+			t.Errorf("%q has the properties %v", p.Text, p.Format)
+		}
+	}
+	if want := []any{"2", "2", "2"}; !slices.Equal(styles, want) {
+		t.Errorf("the parts of the last paragraph have the styles %v, want %v", styles, want)
+	}
+}

@@ -99,6 +99,7 @@ type plan struct {
 
 	marks   map[int][]text.Unpin // the live ones, by the index of their paragraph at the base
 	tidied  map[int]bool         // the paragraphs from which a dead mark is removed
+	dead    map[int][]int        // by paragraph, the sources of the imported marks that lie dead in it
 	drafts  []draft
 	work    int
 	objects map[string]anchorPins // by ID; nil until one is wanted
@@ -121,7 +122,7 @@ func (p *plan) survey() {
 	if len(layers) > 0 {
 		p.stamp = layers[len(layers)-1].group
 	}
-	p.marks, p.tidied = map[int][]text.Unpin{}, map[int]bool{}
+	p.marks, p.tidied, p.dead = map[int][]text.Unpin{}, map[int]bool{}, map[int][]int{}
 	for pin := range p.text.Pins(0, p.text.Len(), text.KindsOf(kindMark)) {
 		m, i, unpin := decodeMark(fields(pin.Data)), indexAt(all, pin.At), text.Unpin{ID: pin.ID, At: pin.At}
 		for _, c := range m.changes {
@@ -132,6 +133,8 @@ func (p *plan) survey() {
 			p.marks[i] = append(p.marks[i], unpin)
 		case m.source == 0: // An imported mark stays, to say that its paragraph's items are gone.
 			p.edit.Unpins, p.tidied[i] = append(p.edit.Unpins, unpin), true
+		default:
+			p.dead[i] = append(p.dead[i], m.source)
 		}
 	}
 	p.stamp = p.stamp&^(stampStep-1) | stamp(p.newID())&(stampStep-1)
@@ -316,6 +319,9 @@ func (p *plan) setParagraphs(op Operation) error {
 	}
 	for i := range drafts {
 		drafts[i].set(changes...)
+		if dead := p.dead[drafts[i].base]; len(changes) == 0 && len(dead) > 0 {
+			drafts[i].set(change{forgottenKey, strconv.Itoa(slices.Min(dead)) + " " + strconv.Itoa(slices.Max(dead)), stamp})
+		}
 	}
 	return nil
 }

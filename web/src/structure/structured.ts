@@ -123,11 +123,13 @@ export class Structured implements Layout {
     const operations = formattingOf(range, this.excerpt);
     // The last line has no LF to keep its properties, so it takes those of the lines that are deleted before it.
     const { text } = this.editor.view;
-    const isToEnd = range.to === text.length && text.lineAt(range.to).from > range.from;
-    const last = isToEnd && exactly(this.excerpt.paragraphAt(range.to)?.format ?? {});
+    const hasLF = text.lineAt(range.to).from > range.from;
+    const last = hasLF && range.to === text.length && exactly(this.excerpt.paragraphAt(range.to)?.format ?? {});
     return (part, position) => {
       const end = position + part.to - part.from;
-      const ending: Operation[] = last && end === text.length ? [{ op: "paragraph", from: end, to: end, set: last }] : [];
+      // Setting nothing has the cluster forget the deleted LFs, which now lie in the paragraph after the restored ones.
+      const set = last && end === text.length ? last : {};
+      const ending: Operation[] = hasLF ? [{ op: "paragraph", from: end, to: end, set }] : [];
       this.perform([...shift(partOf(operations, part), position), ...ending]);
     };
   }
