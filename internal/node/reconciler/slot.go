@@ -41,6 +41,7 @@ type slot[R Replica] struct {
 	damaged  bool
 	givenUp  bool // it holds edits that the other sites have given up, until it runs again or is set aside
 	failures int
+	refills  int // among those failures, for damage
 	failedAt mesh.Instant
 	purgedAt mesh.Instant
 	wantedAt mesh.Instant // last, or when the node started
@@ -70,8 +71,24 @@ func (s *slot[R]) status() (replica.Status, bool) {
 // forgetGivenUp lets the blank replica that follows start without a pause.
 func (s *slot[R]) forgetGivenUp() {
 	if s.givenUp {
-		s.givenUp, s.failures = false, 0
+		s.givenUp, s.failures, s.refills = false, 0, 0
 	}
+}
+
+func pauseAfter(failures int) time.Duration {
+	return min(reopenAfter<<min(failures-1, 8), maxReopenAfter)
+}
+
+// mayRefill spaces out the refills of a damaged copy. The runs that failed while it waited for the other sites do not count.
+// Even the first has a pause, in which sites that met the same bad record hear of each other's failure.
+func (s *slot[R]) mayRefill(now mesh.Instant) bool {
+	return s.damaged && now.Sub(s.failedAt) >= pauseAfter(s.refills+1)
+}
+
+// beginRefill lets the blank replica that follows start without another pause.
+func (s *slot[R]) beginRefill() {
+	s.refills++
+	s.damaged, s.failures = false, s.refills
 }
 
 // learnersState is the hard state on the disk of this node's learner, if it runs one.
@@ -117,10 +134,10 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 		r.retireOldCopy(shard, layout, now)
 	case slot.givenUp && r.othersWorkWithoutIt(shard, layout, now):
 		r.erase(shard)
-	case !r.mayOpen(shard, now):
-	case slot.damaged && r.othersHoldIt(shard, layout, now):
-		slot.damaged = false
+	case slot.mayRefill(now) && r.othersHoldIt(shard, layout, now):
+		slot.beginRefill()
 		r.erase(shard)
+	case !r.mayOpen(shard, now):
 	default:
 		r.open(shard, mine)
 		r.instruct(shard, layout)
@@ -157,11 +174,8 @@ func (r *Reconciler[R]) checkPurge(shard mesh.Shard) {
 // mayOpen spaces out a failing replica's runs. One that was fenced stays down for as long as its successor is heard.
 func (r *Reconciler[R]) mayOpen(shard mesh.Shard, now mesh.Instant) bool {
 	slot := &r.slots[shard]
-	if slot.failures > 0 {
-		backoff := min(reopenAfter<<min(slot.failures-1, 8), maxReopenAfter)
-		if now.Sub(slot.failedAt) < backoff {
-			return false
-		}
+	if slot.failures > 0 && now.Sub(slot.failedAt) < pauseAfter(slot.failures) {
+		return false
 	}
 	return !slot.fenced || !r.planner.heardElsewhere(shard)
 }
@@ -262,7 +276,7 @@ func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
 		return
 	}
 	if now.Sub(slot.failedAt) > 4*maxReopenAfter {
-		slot.failures = 0
+		slot.failures, slot.refills = 0, 0
 	}
 	slot.failures, slot.failedAt = slot.failures+1, now
 	switch {

@@ -88,3 +88,77 @@ func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
 		}
 	}
 }
+
+// refiller is an eraser that is done at once, and whose replicas find their data damaged.
+type refiller struct {
+	warmer
+	erasures, opened int
+}
+
+type damagedReplica struct{ Replica }
+
+func (damagedReplica) Err() error                { return replica.ErrDamaged }
+func (damagedReplica) Stop()                     {}
+func (damagedReplica) Do(func(*replica.Replica)) {}
+
+func (damagedReplica) Done() <-chan struct{} {
+	done := make(chan struct{})
+	close(done)
+	return done
+}
+
+func (e *refiller) Open(mesh.Shard, *Role) Replica {
+	e.opened++
+	return damagedReplica{}
+}
+
+func (e *refiller) Erase(mesh.Shard) <-chan error {
+	e.erasures++
+	erased := make(chan error, 1)
+	erased <- nil
+	return erased
+}
+
+// All three sites have started together, and the other two take a while to read their disks.
+func TestADamagedShardIsRefilledAsSoonAsTheOthersHoldIt(t *testing.T) {
+	const step = 10 * time.Millisecond
+	nodes := []cluster.Node{{Site: "a", Name: "old"}, {Site: "b", Name: "1"}, {Site: "c", Name: "1"}}
+	var table placement.Table
+	for i, n := range nodes {
+		table.Give(mesh.Site(i), 0, n.Name)
+	}
+	for _, othersTake := range []time.Duration{time.Second, 4 * time.Second, 9 * time.Second, time.Minute} {
+		board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
+		open := func(self cluster.Node) *directory.Directory {
+			return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
+		}
+		board.asker, board.others["b/1"], board.others["c/1"] = open(nodes[0]), open(nodes[1]), open(nodes[2])
+		board.asker.Announce(directory.Announcement{Watching: placement.All})
+		env := new(refiller)
+		r := New[Replica](Config{Directory: board.asker, Copies: placement.All}, env)
+		runFor := func(d time.Duration) {
+			for range d / step {
+				board.now = board.now.Add(step)
+				board.asker.ProbeAll()
+				r.reconcile(0, board.asker.Layout(), board.now)
+			}
+		}
+		runFor(othersTake)
+		if env.erasures != 0 {
+			t.Fatal("what may be the last copy was erased")
+		}
+		var holding replica.Status
+		holding.State.Whole, holding.Members = true, mesh.Everyone
+		for _, other := range board.others {
+			other.Post(0, &holding)
+		}
+		opened := env.opened
+		runFor(reopenAfter + 5*step)
+		if env.erasures == 0 || env.opened == opened {
+			t.Errorf("the others took %v. A moment later it was erased %d times, and opened %d", othersTake, env.erasures, env.opened-opened)
+		}
+		if runFor(time.Minute); env.erasures > 12 {
+			t.Errorf("a disk that spoils every copy was refilled %d times in a minute", env.erasures)
+		}
+	}
+}
