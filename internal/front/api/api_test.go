@@ -143,6 +143,11 @@ func (n stuckNode) Propose(ctx context.Context, _ node.Proposal) (node.Proposed,
 	}
 }
 
+func (n stuckNode) ImportWord(ctx context.Context, _ string, _ node.Author, _ []byte, _ bool) (node.Imported, error) {
+	_, err := n.Propose(ctx, node.Proposal{})
+	return node.Imported{}, err
+}
+
 func (n stuckNode) Reserve(context.Context, node.Reservation) (node.Hold, error) {
 	select {
 	case <-n.until:
@@ -173,6 +178,11 @@ func TestRequestsOfSeveralStepsShareOneDeadline(t *testing.T) {
 		})
 	}
 	requests.Go(func() { r.want("POST /v1/docs/contract/reservations", `{"id":"a:2","tokens":1,"ttl_ms":1000}`, 503) })
+	requests.Go(func() { r.want("PUT /v1/docs/deed/docx", "a file", 503) })
+	requests.Go(func() {
+		const suggestion = `{"doc":"contract","id":"a:3","base":"v1","mode":"suggest","patches":[{"at":0,"insert":"x"}]}`
+		r.want("POST /v1/edits", `{"edits":[`+suggestion+`]}`, 200, `"status":503`)
+	})
 	r.want("POST /v1/docs/contract/edits", `{"id":"a:1","base":"v1","mode":"suggest","patches":[{"at":0,"insert":"x"}]}`, 503)
 	requests.Wait()
 }

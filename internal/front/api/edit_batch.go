@@ -68,6 +68,8 @@ func (s *server) editBatch(c *call) error {
 		return err
 	}
 	batch := batch{outcomes: make([]outcome, len(items)), plain: make([]node.Edit, 0, len(items))}
+	proposing, cancel := c.deadline() // A suggestion takes several waits, and a plain edit one.
+	defer cancel()
 	paid, overRate := c.who.countBatch(len(items))
 	for i, item := range items {
 		if i >= paid {
@@ -79,7 +81,7 @@ func (s *server) editBatch(c *call) error {
 		if err != nil {
 			s.recordRefusal(c, err)
 		} else {
-			batch.add(c.r.Context(), s.node, i, edit, mode)
+			batch.add(proposing, s.node, i, edit, mode)
 		}
 	}
 	b.recycle()

@@ -2,9 +2,11 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/front/docx"
@@ -31,6 +33,9 @@ type importAnswer struct {
 	docx.Report
 }
 
+// importWithin is for reading a file and committing it. It is more than answerWithin, since a large file can need all there is.
+const importWithin = 4800 * time.Millisecond
+
 func (s *server) importWord(c *call) error {
 	author, err := c.who.actor(c.query().Get("author"))
 	if err != nil {
@@ -45,7 +50,9 @@ func (s *server) importWord(c *call) error {
 	if err := c.beginAct(""); err != nil {
 		return err
 	}
-	imported, err := s.node.ImportWord(c.r.Context(), c.doc, author, b.bytes, c.who.credential != nil)
+	ctx, cancel := context.WithTimeout(c.r.Context(), importWithin)
+	defer cancel()
+	imported, err := s.node.ImportWord(ctx, c.doc, author, b.bytes, c.who.credential != nil)
 	if err != nil {
 		return err
 	}
