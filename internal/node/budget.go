@@ -18,7 +18,7 @@ import (
 type budget struct {
 	total                  memory.Size
 	bodies, answers, feeds *memory.Pool
-	forwards               *memory.Pool
+	forwards, decoded      *memory.Pool
 	documents              *document.Resources
 	replicas               replica.Capacity
 	messages               *capacity.Share
@@ -31,7 +31,7 @@ func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 	return &budget{
 		total:  total,
 		bodies: memory.NewPool(shares.Bodies), answers: memory.NewPool(shares.Answers), feeds: memory.NewPool(shares.Feeds),
-		forwards:  memory.NewPool(shares.Forwards),
+		forwards: memory.NewPool(shares.Forwards), decoded: memory.NewPool(shares.Decoded),
 		documents: documents,
 		replicas: replica.Capacity{
 			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes),
@@ -74,7 +74,7 @@ func (b *budget) describeMemory() MemoryStatus {
 	return MemoryStatus{int64(b.total), []MemoryShare{
 		of("documents", texts), of("records", records), of("jobs", jobs), of("bodies", b.bodies), of("answers", b.answers), of("feeds", b.feeds),
 		of("logs", b.replicas.Logs), of("inboxes", b.replicas.Inboxes), of("pulls", b.replicas.Pulls), of("pushes", b.replicas.Pushes),
-		of("messages", b.messages), of("forwards", b.forwards),
+		of("messages", b.messages), of("forwards", b.forwards), of("decoded", b.decoded),
 	}}
 }
 

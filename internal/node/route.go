@@ -200,11 +200,14 @@ func unpack(r *wire.Reader, v any, origin time.Time) error {
 	return nil
 }
 
-// ask puts a request to this node's own replica.
+// ask puts a request to this node's own replica. The versions of a Reading can be read without a further wait.
 func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Request) (loop.Answer, error) {
 	h, err := n.host(shard)
 	if err != nil {
 		return loop.Answer{}, err
+	}
+	if _, isRead := request.(*replica.Read); isRead {
+		return readDecoded(ctx, n.budget.decoded, func(ctx context.Context) (loop.Answer, error) { return h.Call(ctx, request) })
 	}
 	return h.Call(ctx, request)
 }

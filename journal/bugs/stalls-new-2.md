@@ -16,6 +16,6 @@ To have the document decode them for every reader. A tester of that fix ran 12 s
 `TestAVersionInCompactFormIsDecodedOnceForAllItsReaders`.
 
 ## Cost
-A crowd that asks for the changes since an old version can have the document's merging wait for the decoding, about a second here. Decodings of different documents still queue.
+A crowd that asks for the changes since an old version can have the document's merging wait for the decoding, about a second here.
 
-In that tester's run, four readers now get no edit refused. Twenty still got 2 of 571 refused, on a crowded machine, and took the node to 277 MB, as before the first fix: decodings are not counted against `--memory`.
+In that tester's run, four readers now get no edit refused. Twenty still got 2 of 571 refused, on a crowded machine, and took the node to 277 MB, as before the first fix. Decodings were not counted against `--memory`, and those of different documents still queued: see [stalls-new-3](stalls-new-3.md).

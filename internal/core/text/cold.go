@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"weak"
 
@@ -37,20 +38,62 @@ type coldHistory struct {
 	holdsOld bool // one was used before that, and has not been released
 
 	next     *atomic.Pointer[nextSnapshot]
-	decoding weak.Pointer[decoding] // the latest that was begun for a reader
+	decoding weak.Pointer[Decoding] // the latest that was begun for a reader
 }
 
-// decoding brings the old versions back for readers, apart from the Doc. It lasts while one of them has it.
-type decoding struct {
+// A Decoding brings the old versions back for readers, apart from the Doc. It lasts while one of them has it.
+// A read does it if nobody has, however long that takes. So a reader with a deadline has it done beforehand.
+type Decoding struct {
 	version  mesh.Vector // the newest that it has
+	weight   int
 	restored func() *Frozen
-	done     atomic.Bool
+	begun    atomic.Bool
+	done     chan struct{}
+
+	mu       sync.Mutex
+	admitted bool
 }
 
-func (s *decoding) result() *Frozen {
-	defer s.done.Store(true)
-	return s.restored()
+func newDecoding(f *Frozen) *Decoding {
+	a, restored := f.coldHistory, f.restored
+	s := &Decoding{version: f.version, weight: f.weight + a.weight() + a.snapshot.weight + a.log.weight, done: make(chan struct{})}
+	s.restored = sync.OnceValue(func() *Frozen {
+		defer close(s.done)
+		return restored()
+	})
+	return s
 }
+
+// Admit reports whether room has been found for it, by this reader or another.
+// The weight is that of the result, and of the document, which it keeps in memory too.
+func (s *Decoding) Admit(findRoom func(weight int) bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.admitted = s.admitted || findRoom(s.weight)
+	return s.admitted
+}
+
+// Run does the work, unless another caller has begun it. If it panics, so does every read that needs it.
+func (s *Decoding) Run() {
+	if !s.begun.Swap(true) {
+		s.restored()
+	}
+}
+
+// Done is closed when reads no longer wait for it.
+func (s *Decoding) Done() <-chan struct{} { return s.done }
+
+func (s *Decoding) isDone() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Decoding is what a Frozen from FreezeBetween needs for its two versions, or nil if neither is cold.
+func (f *Frozen) Decoding() *Decoding { return f.decoding }
 
 // FreezeBetween is FreezeFor for a reader of two versions, of which one or both may be cold. Readers that come together share one decoding.
 // It returns nil if one is under way that lacks a version, since a queue of them would have no end. The Doc must then decode them itself.
@@ -60,15 +103,15 @@ func (d *Doc) FreezeBetween(since, at mesh.Vector) *Frozen {
 	}
 	shared := d.coldHistory.decoding.Value()
 	serves := shared != nil && shared.version.Includes(since.Join(at))
-	if shared != nil && !serves && !shared.done.Load() {
+	if shared != nil && !serves && !shared.isDone() {
 		return nil
 	}
 	f := d.FreezeFor(at)
 	if !serves {
-		shared = &decoding{version: d.version, restored: f.restored}
+		shared = newDecoding(f)
 		d.coldHistory.decoding = weak.Make(shared)
 	}
-	f.restored = shared.result
+	f.decoding, f.restored = shared, shared.restored
 	return f
 }
 

@@ -28,6 +28,7 @@ type Frozen struct {
 
 	coldHistory *coldHistory // a copy of the Doc's, or nil
 	restored    func() *Frozen
+	decoding    *Decoding
 }
 
 type frozenBlock struct {

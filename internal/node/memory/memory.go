@@ -78,6 +78,7 @@ func (s Size) Heap() int { return int(s) - outsideHeap - int(s)/16 }
 // dropped must be fetched again, and all that follows it in its site's log waits meanwhile.
 type Shares struct {
 	Documents int // the texts that are loaded, with their deleted text
+	Decoded   int // old versions of texts, which were kept in compact form and have readers
 	Bodies    int // of requests, and the patches parsed from them
 	Answers   int // texts that have been rendered, for as long as a reader or a cache holds them
 	Forwards  int // large answers on their way to the neighbour that asked for them
@@ -93,7 +94,7 @@ type Shares struct {
 func (s Size) Shares() Shares {
 	heap := s.Heap()
 	return Shares{
-		Documents: heap * 3 / 10, Bodies: heap / 12, Answers: heap / 6, Forwards: heap / 12, Feeds: heap / 20,
+		Documents: heap * 3 / 10, Decoded: heap / 8, Bodies: heap / 12, Answers: heap / 6, Forwards: heap / 12, Feeds: heap / 20,
 		Logs: heap / 20, Inboxes: heap / 40, Pulls: heap / 30, Pushes: heap / 8, Messages: heap / 8,
 	}
 }

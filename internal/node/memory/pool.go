@@ -81,6 +81,9 @@ func Slice[T any](s []T, more int) Piece {
 	return Piece{(*byte)(unsafe.Pointer(unsafe.SliceData(s))), cap(s)*int(unsafe.Sizeof(item)) + more}
 }
 
+// Object counts so many bytes for as long as something on the heap is alive.
+func Object[T any](p *T, bytes int) Piece { return Piece{(*byte)(unsafe.Pointer(p)), bytes} }
+
 // Small is the size up to which a piece is not worth counting. Such pieces are bounded by the number of open requests.
 const Small = 64 << 10
 
