@@ -139,7 +139,7 @@ func (h *SkippedHistory) GapOf(name string) (*Gap, Manifest) { return h.gaps[nam
 func (h *SkippedHistory) TextArrived(string, Manifest) bool { return false }
 
 // TextIsLost is never due either.
-func (h *SkippedHistory) TextIsLost(string) {}
+func (h *SkippedHistory) TextIsLost(string) *Gap { return nil }
 
 // GiveUpText is never due either.
 func (h *SkippedHistory) GiveUpText(string) {}

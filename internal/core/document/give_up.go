@@ -54,7 +54,7 @@ func (s *Set) seekEarlier(d *Document) (seeking bool) {
 	s.startJob(job.Heavy, func() job.Result {
 		var t *text.Doc
 		err := Contain(func() (err error) {
-			t, err = past.remake(fromOrigin)
+			t, err = past.remake(fromOrigin, past.manifest.ImageVersion)
 			return err
 		})
 		return job.Result{Then: func() {

@@ -121,13 +121,21 @@ func (s *Set) replace(d *Document, id chunk.ID, segments []Segment) {
 }
 
 func (s *Set) openHistoryGap(d *Document, segments []Segment) {
-	d.gap = &Gap{After: segments[0].From}
-	for _, segment := range segments {
-		d.gap.After, d.gap.Through = d.gap.After.Meet(segment.From), d.gap.Through.Join(segment.To)
-	}
-	d.suspect = segments
+	d.gap, d.suspect = gapAround(segments), segments
 	s.gaps.noteSaved(d.name, &pb.Document_Gap{})
 	s.gaps.found = append(s.gaps.found, d.name)
+}
+
+// gapAround is nil for no segments.
+func gapAround(segments []Segment) *Gap {
+	if len(segments) == 0 {
+		return nil
+	}
+	gap := &Gap{After: segments[0].From}
+	for _, segment := range segments {
+		gap.After, gap.Through = gap.After.Meet(segment.From), gap.Through.Join(segment.To)
+	}
+	return gap
 }
 
 // takeReplaced returns the segments for which another site's have been copied.

@@ -135,7 +135,29 @@ func (p *Past) replayFrom(image Image, version mesh.Vector) (t *text.Doc, err er
 
 func (p *Past) replayTo(t *text.Doc, version mesh.Vector) error {
 	l := load{chunks: p.Tables.Chunks(), name: p.Name, target: version, stopped: p.Stopped}
-	return p.eachSegment(t, version, func(from mesh.Vector, raw []byte) error { return l.replay(t, from, raw) })
+	err := p.eachSegment(t, version, func(from mesh.Vector, raw []byte) error { return l.replay(t, from, raw) })
+	if err == ErrNotHeld || errors.Is(err, chunk.ErrDamaged) {
+		return p.replayEachEdit(t, version)
+	}
+	return err
+}
+
+// replayEachEdit is for when no whole segment leads further. Of those that were copied from two sites, each may begin after edits that only the other holds.
+func (p *Past) replayEachEdit(t *text.Doc, version mesh.Vector) error {
+	for order, tidyWeight := p.InOrder(t.Version(), version), t.Weight(); t.Version() != version; {
+		e, err := order.Next()
+		if err != nil {
+			return err
+		}
+		t.Settle(order.Watermark())
+		if err := t.Unless(p.Stopped, func() { t.Apply(&e.Edit) }); err != nil {
+			return err
+		}
+		if tidyWeight, err = p.PurgeIfDue(t, tidyWeight); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AfterHole is for a version from which the history leads no further. It makes the earliest later text from which it may.
@@ -192,22 +214,23 @@ func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh
 	return nil
 }
 
-// openSegment reads the edits of the first segment that is wanted.
-func (p *Past) openSegment(wanted func(openSegment) bool) (s openSegment, err error) {
-	find := func() int {
-		return slices.IndexFunc(p.segments, func(s openSegment) bool { return !s.Origin && wanted(s) })
+// openSegment reads the edits of the first segment that is wanted. It passes over a damaged one if another will do.
+func (p *Past) openSegment(wanted func(openSegment) bool) (openSegment, error) {
+	failure := ErrNotHeld
+	for i := 0; ; i++ {
+		if i == len(p.segments) {
+			if err := p.listAll(); err != nil || i == len(p.segments) {
+				return openSegment{}, cmp.Or(err, failure)
+			}
+		}
+		s := p.segments[i]
+		if s.Origin || !wanted(s) {
+			continue
+		}
+		if s.edits, failure = p.rawEdits(s); !errors.Is(failure, chunk.ErrDamaged) {
+			return s, failure
+		}
 	}
-	if find() < 0 {
-		err = p.listAll()
-	}
-	if err != nil {
-		return s, err
-	} else if find() < 0 {
-		return s, ErrNotHeld
-	}
-	s = p.segments[find()]
-	s.edits, err = p.rawEdits(s)
-	return s, err
 }
 
 func (p *Past) rawEdits(s openSegment) ([]byte, error) {

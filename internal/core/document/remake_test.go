@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -64,8 +63,7 @@ func TestAnImageThatNoSiteHasIsMadeFromTheHistory(t *testing.T) {
 }
 
 // The other sites are in the same state, with other parts of the history damaged.
-func TestBugAHistoryThatALostImageNeedsIsNotMended(t *testing.T) {
-	known.Bug(t, "damage-new-1", "nobody is asked for the damaged history")
+func TestAHistoryThatALostImageNeedsIsAskedFor(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.apply("lease", "w:1", text.Patch{Insert: "30 days"})
 	r.imageNow("lease")
@@ -77,9 +75,25 @@ func TestBugAHistoryThatALostImageNeedsIsNotMended(t *testing.T) {
 
 	r.TextIsLost("lease")
 	r.settle()
-	r.save()
-	if gap, _ := r.GapOf("lease"); gap.After.Includes(history[0].To) {
-		t.Errorf("nobody is asked for the damaged history: the gap is %+v", *gap)
+	if part := r.TextIsLost("lease"); part == nil || *part != (Gap{After: history[0].From, Through: history[0].To}) {
+		t.Errorf("the others are asked for %+v", part)
+	}
+	if part := r.TextIsLost("lease"); part != nil {
+		t.Error("they are asked again before another attempt")
+	}
+}
+
+// One site applied x and then y, and the other y and then x. Each has lost its first segment.
+func TestAReplayGoesThroughSegmentsThatEachBeginAfterTheOthersEdit(t *testing.T) {
+	past := &Past{listed: true, maxWeight: 1 << 30}
+	for site, from := range []mesh.Vector{{0, 1}, {1, 0}} {
+		s := openSegment{Segment: Segment{From: from, To: from}}
+		s.add(&Edit{Edit: text.Edit{ID: "w:1", Site: mesh.Site(site), Key: uint64(1 + site), Patches: []text.Patch{{Insert: "xy"[site : site+1]}}}}, time.Time{})
+		past.segments = append(past.segments, s)
+	}
+	both := mesh.Vector{1, 1}
+	if made, err := past.TextAt(both, nil); err != nil || made.Len(both) != 2 {
+		t.Errorf("the text is not made: %v", err)
 	}
 }
 

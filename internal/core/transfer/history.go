@@ -23,9 +23,14 @@ type passes struct {
 	finished [mesh.Sites]uint64 // the donor of each site's last complete pass
 	latest   mesh.SiteSet       // the site of the very last
 	nextAt   mesh.Instant
+	failed   mesh.SiteSet // have not given a page's chunks, since the last scavenge
 }
 
 func (r *Refiller) copyHistory(f *refill, gap *document.Gap) {
+	if p := &f.passes; p.failed != 0 && (p.failed|p.latest).Len() == mesh.Sites-1 { // Each site has failed, or is not due for a pass.
+		p.failed = 0
+		r.startScavenge(f.name, *gap)
+	}
 	if r.config.Now() >= f.passes.nextAt {
 		r.ask(f, gap, r.config.Peers.Reachable()&^f.passes.latest)
 	}
@@ -50,6 +55,7 @@ func (r *Refiller) fetchHistory(f *refill, m *pb.ManifestReply) {
 		f.fetch = nil
 		if !ok {
 			f.number = r.puller.nextNumber() // as if the site had not answered
+			p.failed |= f.asked & r.config.Peers.Reachable()
 			return
 		}
 		f.cursor = m.Cursor

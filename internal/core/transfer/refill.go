@@ -15,7 +15,7 @@ type Documents interface {
 	TakeGivenUp() []string
 	GapOf(name string) (*document.Gap, document.Manifest)
 	TextArrived(name string, m document.Manifest) bool
-	TextIsLost(name string)
+	TextIsLost(name string) (damaged *document.Gap)
 	GiveUpText(name string)
 	HistoryArrived(name string, segments []document.Segment, last bool)
 }
@@ -33,6 +33,7 @@ type Refiller struct {
 
 	texts, histories, givenUp []string // the documents that wait their turn
 	running                   []*refill
+	scavenges                 []*scavenge
 }
 
 // refill is the copying of one document's text, or of its history.
@@ -74,10 +75,13 @@ func (r *Refiller) Close() {
 	for _, f := range r.running {
 		f.fetch.Cancel()
 	}
+	for _, s := range r.scavenges {
+		s.cancel()
+	}
 }
 
 // Busy reports whether any gap is still being filled.
-func (r *Refiller) Busy() bool { return len(r.running)+r.waiting() > 0 }
+func (r *Refiller) Busy() bool { return len(r.running)+len(r.scavenges)+r.waiting() > 0 }
 
 func (r *Refiller) waiting() int { return len(r.texts) + len(r.histories) + len(r.givenUp) }
 
@@ -91,6 +95,7 @@ func (r *Refiller) Advance() {
 	for _, name := range wanted {
 		r.hurry(name)
 	}
+	r.scavenges = slices.DeleteFunc(r.scavenges, r.stepScavenge)
 	ended := 0
 	for i := 0; i < len(r.running) || ended < maxEndedInTurn && r.startNext(); {
 		r.step(r.running[i])
@@ -252,6 +257,9 @@ func (r *Refiller) ask(f *refill, gap *document.Gap, sites mesh.SiteSet) {
 
 // Receive takes in a donor's reply.
 func (r *Refiller) Receive(m *pb.ManifestReply) {
+	for _, s := range r.scavenges {
+		r.fetchPage(s, m)
+	}
 	i := slices.IndexFunc(r.running, func(f *refill) bool { return f.number == m.Number && f.fetch == nil })
 	if i < 0 || m.Number == 0 {
 		return
@@ -271,6 +279,8 @@ func (r *Refiller) Receive(m *pb.ManifestReply) {
 func (r *Refiller) noteLacking(f *refill) {
 	if f.lacking |= f.asked; f.lacking.Len() == mesh.Sites-1 {
 		f.lookedHere = false
-		r.docs.TextIsLost(f.name)
+		if damaged := r.docs.TextIsLost(f.name); damaged != nil {
+			r.startScavenge(f.name, *damaged)
+		}
 	}
 }

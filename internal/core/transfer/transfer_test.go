@@ -93,8 +93,8 @@ func (r *rig) TextArrived(name string, m document.Manifest) bool {
 	return true
 }
 
-func (r *rig) TextIsLost(string) {}
-func (r *rig) GiveUpText(string) {}
+func (r *rig) TextIsLost(string) *document.Gap { return nil }
+func (r *rig) GiveUpText(string)               {}
 
 func (r *rig) HistoryArrived(name string, segments []document.Segment, last bool) {
 	for _, s := range segments {
