@@ -10,6 +10,7 @@ Each title was retried by itself.
 
 ## Fix
 The page sends a title only once the one before has been answered.
+A tester of that fix lost the waiting title by closing a page that said "Saved on two sites". Such a title now counts as unsaved work that only this page has.
 
 ## Tests
 "of two titles the later stays", in `web/browser/silence.test.ts`.

@@ -105,9 +105,11 @@ test("of two titles the later stays, though the earlier is slow on its way", asy
   t.after(() => ada.computer.close());
   await ada.open(`${url}/d/renamed`);
   let answered = 0;
+  let arrive = () => {};
+  const slow = new Promise<void>((resolve) => (arrive = resolve));
   await ada.page.route("**/renamed/title", async (route) => {
     const isChange = route.request().method() === "PUT";
-    if (route.request().postData()?.includes("Draft")) await pause(1500);
+    if (route.request().postData()?.includes("Draft")) await slow;
     const response = await route.fetch();
     if (isChange && response.ok()) answered++;
     await route.fulfill({ response });
@@ -116,7 +118,10 @@ test("of two titles the later stays, though the earlier is slow on its way", asy
     await ada.page.fill("[aria-label=Title]", title);
     await ada.press("Enter");
   }
+  await Promise.all([ada.indicates("saving"), pause(1500)]);
+  arrive();
   await eventually(async () => assert.ok(answered >= 2));
+  await ada.indicates("saved");
   assert.equal((await client.call<{ title: string }>("/v1/docs/renamed/title", { query: { fresh: true } })).title, "Final");
   await ada.page.unrouteAll({ behavior: "ignoreErrors" });
 });

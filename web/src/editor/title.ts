@@ -13,6 +13,7 @@ export class Title {
   private outdated = true;
   /** Titles are sent one at a time, or the retry of an earlier one could land last. */
   private saving: Promise<unknown> = Promise.resolve();
+  private unanswered = 0;
 
   constructor(
     private editor: EditorContext,
@@ -34,12 +35,21 @@ export class Title {
     void this.refresh();
   }
 
+  /** Only this page has such a title. */
+  get unsaved(): boolean {
+    return this.unanswered > 0;
+  }
+
+  private get isBeingChanged(): boolean {
+    return this.unsaved || this.input === document.activeElement;
+  }
+
   private async refresh(): Promise<void> {
     const { client, doc, sync } = this.editor.session;
-    if (!this.outdated || this.input === document.activeElement) return;
+    if (!this.outdated || this.isBeingChanged) return;
     this.outdated = false;
     const listed = await client.describe(doc, sync.version).catch(() => undefined);
-    if (listed && this.input === document.activeElement) this.outdated = true;
+    if (listed && this.isBeingChanged) this.outdated = true;
     else if (listed) this.show(listed.title ?? doc);
   }
 
@@ -56,11 +66,13 @@ export class Title {
     const title = toTitle(this.input!.value);
     if (title === this.shown) return;
     this.show(title || doc);
+    this.unanswered++;
     this.saving = this.saving
       .then(() => client.setTitle(doc, title, author))
       .catch((error) => {
         tell(`The title was not saved: ${error.message}`);
         this.outdated = true;
-      });
+      })
+      .finally(() => this.unanswered--);
   }
 }
