@@ -14,7 +14,8 @@ The guide's example no longer settles with `original`.
 
 ## A gap in that fix
 A tester of it still got "Bobnot  is liable", and the original for a "not " that had been moved. Inserts lie side by side once a rival has deleted what was between them, so the text proves too little.
-Now several edits, or one with several patches, can be chosen only if they delete the whole original. A rival says whether it is `scattered`.
+Now several edits, or one with several patches, can be chosen only if they delete the whole original. A rival says whether it is `scattered`. None can be chosen if its author has another change there.
+The tester still got "500" for keys that were typed out of order as "050", because a rival's "5000" contained it. Only the edits' places could tell that, and a listing does not have them.
 
 ## Tests
 "a conflict offers only wordings that somebody wrote", in `web/test/review.test.ts`.

@@ -60,6 +60,8 @@ test("a conflict offers only wordings that somebody wrote", () => {
   assert.deepEqual(offered("Tenant is liable", twoPlaces, "Bobnot none"), ["Tenant is liable", null, "none"]);
   const moved = [{ ...rival("ada:1", "not ", "not "), scattered: true }, rival("bot:1", "not pay, or repair", "leave")];
   assert.deepEqual(offered("not pay, or repair", moved, "leavenot "), ["not pay, or repair", null, "leave"]);
+  const thenPasted = [rival("ada:1", "thirty", "ten"), rival("ada:2", "", " English business"), rival("bot:1", "thirty", "sixty")];
+  assert.deepEqual(offered("thirty", thenPasted, "ten English businesssixty"), ["thirty", null, null, "sixty"]);
   const insert = [rival("ada:1", "", "not "), rival("bot:1", "is liable", "must repair")];
   assert.deepEqual(offered("is liable", insert, "must repairnot "), ["is liable", null, "must repair"]);
   assert.deepEqual(offered("3 … 0", [...typing(["0", ""], ["3", ""]), rival("bot:1", "3", "6")], "6"), [null, null, null]);

@@ -51,11 +51,13 @@ export function wordings(conflict: Conflict, now: string): Wordings {
     // Backspace deletes from the end.
     const replacesAll = isWhole && [run.deleted, run.deleted.toReversed()].some((parts) => parts.join("") === original);
     if (!run.isCertain || !(replacesAll || run.isOnePatch)) return { author };
-    if (replacesAll) return { author, before: "", deleted: original, inserted, after: "", isWhole: !inserted.includes(gap) };
+    const isOnlyChange = runs.every((other) => other === run || other.author !== author);
+    if (replacesAll)
+      return { author, before: "", deleted: original, inserted, after: "", isWhole: isOnlyChange && !inserted.includes(gap) };
     const deleted = run.deleted.join("");
     const sides = deleted === "" ? [] : original.split(deleted);
-    const isOnlyChange = !mayLackEdits && runs.every((other) => other === run || other.author !== author);
-    const isPlaced = isWhole && isOnlyChange && sides.length === 2 && original.indexOf(deleted) === original.lastIndexOf(deleted);
+    const isPlaced =
+      isWhole && isOnlyChange && !mayLackEdits && sides.length === 2 && original.indexOf(deleted) === original.lastIndexOf(deleted);
     const [before, after] = isPlaced ? sides : ["", ""];
     return { author, before, deleted, inserted, after, isWhole: isPlaced };
   });
