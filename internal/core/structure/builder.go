@@ -107,9 +107,7 @@ func (w *Writer) Item(def Def, itemType string, opens bool, source int) int {
 
 // Remove makes a fragment delete one of the document's items.
 func (w *Writer) Remove(order int) {
-	var data wire.Writer
-	data.Count(order)
-	w.pins = append(w.pins, text.Pin{At: w.length, Kind: kindRemoval, Data: string(data)})
+	w.pins = append(w.pins, removalPin(w.length, span{order, order}))
 }
 
 // RemoveNoOthers keeps the items that Remove has not named, whatever words a fragment replaces.

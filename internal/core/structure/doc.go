@@ -26,7 +26,7 @@ const (
 	kindLayer
 	kindItem
 	kindLandmark // an item that matters far from where it is: a note, or a bookmark's start
-	kindRemoval  // names an item that an accepted suggestion has deleted
+	kindRemoval  // names items that are gone, whatever pins they have
 	kindDefinitions
 	kindPackage
 	kindUpdated // says that the references have been updated since the import. It may have the fingerprints of their new words

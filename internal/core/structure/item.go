@@ -152,16 +152,6 @@ func (f Fragment) HasItems() bool {
 	return slices.ContainsFunc(f.Pins, func(pin text.Pin) bool { return itemKinds.Has(pin.Kind) })
 }
 
-// Removed is the set of items, by Order, that accepted suggestions have deleted. For a fragment, it is those that it would delete.
-func (d *Document) Removed() map[int]bool {
-	removed := map[int]bool{}
-	for pin := range d.text.Pins(0, d.text.Len(), text.KindsOf(kindRemoval)) {
-		data := fields(pin.Data)
-		removed[data.int()] = true
-	}
-	return removed
-}
-
 // allLandmarks leaves their Props out, because there are many and most are not looked at.
 func (d *Document) allLandmarks() []Item {
 	if d.landmarks == nil {

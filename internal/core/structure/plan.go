@@ -102,7 +102,7 @@ type plan struct {
 	dead    map[int][]int        // by paragraph, the sources of the imported marks that lie dead in it
 	drafts  []draft
 	work    int
-	objects map[string]anchorPins // by ID; nil until one is wanted
+	objects map[string]Item // by ID; nil until one is wanted
 }
 
 // A draft is a paragraph of the text as the edit leaves it.
@@ -165,8 +165,15 @@ func (p *plan) applyAll(r Request) error {
 	return nil
 }
 
-// patch makes the drafts.
 func (p *plan) patch(patches []text.Patch) error {
+	err := p.makeDrafts(patches)
+	if err == nil {
+		p.deleteItems(slices.DeleteFunc(slices.Clone(patches), func(patch text.Patch) bool { return patch.Delete == 0 }))
+	}
+	return err
+}
+
+func (p *plan) makeDrafts(patches []text.Patch) error {
 	all := p.Paragraphs()
 	p.edit.Patches = patches
 	next, shift, lostMark := 0, 0, false
@@ -207,7 +214,6 @@ func (p *plan) patch(patches []text.Patch) error {
 		shift = offset - patch.At - patch.Delete
 	}
 	keepBefore(p.text.Len() + 1)
-	p.deleteItems(slices.DeleteFunc(slices.Clone(patches), func(patch text.Patch) bool { return patch.Delete == 0 }))
 	return nil
 }
 
@@ -217,6 +223,7 @@ func (p *plan) deleteItems(deletions []text.Patch) {
 		return
 	}
 	end := func(i int) int { return deletions[i].At + deletions[i].Delete }
+	var deleted []Item
 	i, spares := 0, false
 	for _, it := range p.items(deletions[0].At, end(len(deletions)-1), itemKinds) {
 		for i < len(deletions)-1 && end(i) <= it.At {
@@ -224,11 +231,12 @@ func (p *plan) deleteItems(deletions []text.Patch) {
 		}
 		from, to, holder := deletions[i].At, end(i), p.paragraphAt(it.At)
 		if from < it.At && it.At < to || from <= holder.From && holder.To < to {
-			p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
+			p.edit.Unpins, deleted = it.pins.appendTo(p.edit.Unpins), append(deleted, it)
 		} else if it.At == holder.To && slices.ContainsFunc(deletions[max(0, i-1):i+1], func(d text.Patch) bool { return d.At+d.Delete == it.At && d.At < holder.From }) {
 			spares = true // Its author can see it, and strike would take it.
 		}
 	}
+	p.removeUnlessCarried(deleted)
 	if spares {
 		p.edit.Pins = append(p.edit.Pins, text.Pin{Kind: kindCut})
 	}
@@ -330,15 +338,16 @@ func (d *draft) set(changes ...change) { d.mark, d.changed = d.mark.with(changes
 
 func (p *plan) removeObject(id string) error {
 	if p.objects == nil {
-		p.objects = map[string]anchorPins{}
+		p.objects = map[string]Item{}
 		for _, it := range p.items(0, p.text.Len(), itemKinds) {
 			if IsObject(p.defs.value(it.def, ItemType)) {
-				p.objects[strconv.Itoa(it.Order)] = it.pins
+				p.objects[strconv.Itoa(it.Order)] = it
 			}
 		}
 	}
-	if pins, found := p.objects[id]; found {
-		p.edit.Unpins = pins.appendTo(p.edit.Unpins)
+	if it, found := p.objects[id]; found {
+		p.edit.Unpins = it.pins.appendTo(p.edit.Unpins)
+		p.addRemovals([]int{it.Order}, it.At)
 		return nil
 	}
 	return problem.New(problem.OutOfRange, "the text at base has no object %.40q: read its structure again", id)

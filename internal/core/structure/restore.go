@@ -28,7 +28,7 @@ func (d *Document) Restore(id string, earlier *Snapshot, compare Comparison) (Ed
 	}
 	r := restorer{plan: d.newPlan(id), earlier: earlier}
 	r.work = math.MinInt // RestoreBytes allows for every paragraph.
-	if err := r.patch(r.patches(compare)); err != nil {
+	if err := r.makeDrafts(r.patches(compare)); err != nil {
 		return Edit{}, err
 	}
 	r.findTouched()

@@ -26,10 +26,11 @@ func (r *restorer) restoreItems() {
 		return
 	}
 
-	stay := map[text.PinID]bool{}
+	stay, orders := map[text.PinID]bool{}, map[int]bool{}
 	cleared := slices.Clone(r.touched) // the paragraphs whose dead marks would hide the items that are put at their start
 	var cut []int
 	for _, wanted := range r.earlier.items {
+		orders[wanted.Order] = true
 		if it, found := now[wanted.name]; found && it.group == wanted.group && r.staysAt(it, wanted.At) {
 			for _, pin := range it.pins.appendTo(nil) {
 				stay[pin.ID] = true
@@ -47,7 +48,8 @@ func (r *restorer) restoreItems() {
 		}
 	}
 	r.removeDeadMarks(cleared)
-	r.removeFates()
+	r.removeFates(orders)
+	r.restoreRemovals(orders, now)
 	slices.Sort(cut)
 	// The last two keep Complete from handing on or striking anything.
 	r.edit.Pins = append(appendCut(r.edit.Pins, 0, cut), text.Pin{Kind: kindCut}, text.Pin{Kind: kindStruck})
@@ -85,22 +87,34 @@ func (r *restorer) removeDeadMarks(from []bool) {
 }
 
 // removeFates leaves those that may yet matter: to an item that stays away, or to one whose paragraph is still joined to the next.
-func (r *restorer) removeFates() {
-	items, sources := map[int]bool{}, map[int]bool{}
-	for _, it := range r.earlier.items {
-		items[it.Order] = true
-	}
+func (r *restorer) removeFates(items map[int]bool) {
+	sources := map[int]bool{}
 	for i := range r.earlier.paragraphs {
 		sources[r.earlier.paragraphs[i].Source()] = true
 	}
-	for pin := range r.text.Pins(0, r.text.Len(), text.KindsOf(kindStandIn, kindStruck, kindCut, kindInserted, kindRemoval, kindJoined)) {
+	for pin := range r.text.Pins(0, r.text.Len(), text.KindsOf(kindStandIn, kindStruck, kindCut, kindInserted, kindJoined)) {
 		switch data := fields(pin.Data); {
 		case pin.Kind == kindStandIn && !standsForItems(pin):
 		case isMemento(pin) && !slices.ContainsFunc(cargoIn(pin), func(it Item) bool { return items[it.name%copyStep] }):
-		case pin.Kind == kindRemoval && !items[data.int()]:
 		case pin.Kind == kindJoined && !sources[data.int()]:
 		default:
 			r.unpin(pin)
 		}
 	}
+}
+
+// restoreRemovals leaves none for the Orders that are wanted, and adds them for the other items that are there now.
+func (r *restorer) restoreRemovals(wanted map[int]bool, now map[int]Item) {
+	isWanted := func(order int) bool { return wanted[order] }
+	var gone []int
+	for _, it := range now {
+		gone = append(gone, it.Order)
+	}
+	for pin := range r.text.Pins(0, r.text.Len(), text.KindsOf(kindRemoval)) {
+		if orders := ordersIn(pin); slices.ContainsFunc(orders, isWanted) {
+			r.unpin(pin)
+			gone = append(gone, orders...)
+		}
+	}
+	r.addRemovals(slices.DeleteFunc(gone, isWanted), 0)
 }
