@@ -36,7 +36,7 @@ func (s *Service) complete(c *call, d *document.Document, edit *Edit, base mesh.
 	if !t.MayHavePins(structure.Kinds) {
 		return true
 	}
-	if effort := structure.EffortOf(edit.Patches); effort > mostEffortOnTheLoop {
+	if effort := structure.EffortOf(structure.Live(t, base), edit.Patches); effort > mostEffortOnTheLoop {
 		s.completeInJob(c, t.FreezeFor(base), edit, base, effort)
 		return false
 	}

@@ -2,8 +2,10 @@ package structure
 
 import (
 	"slices"
+	"sort"
 	"strings"
 	"sync"
+	"unicode"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -20,6 +22,11 @@ type carrier struct {
 	*keeper
 	old, new       map[string][]wholeLine // by their words
 	spare, retired int
+	followed       int // stretches: see followWords
+
+	near   stretches // what the patches delete, joined where they lie close together
+	items  []Item    // those within near[0], once isRead
+	isRead bool
 }
 
 func newCarrier(k *keeper) *carrier {
@@ -60,6 +67,11 @@ func (c *carrier) read(p text.Patch, at int) *succession {
 		return nil
 	}
 	c.spare -= ends + 1
+	if last := len(c.near) - 1; last >= 0 && p.At-c.near[last].to < farthestPins {
+		c.near[last].to = p.At + p.Delete
+	} else {
+		c.near = append(c.near, stretch{p.At, p.At + p.Delete})
+	}
 	s, _ := successionOf(c.text, p, at)
 	index := func(byWords map[string][]wholeLine, lines []line) {
 		for i, l := range lines {
@@ -95,7 +107,20 @@ func (c *carrier) carryFrom(s *succession, i int) {
 	}
 }
 
-func (c *carrier) itemsOf(l line) []Item { return c.opened().itemsWithin(l.from, l.to) }
+// itemsOf must be asked in the order of the text. Reading a line's items can take going through many after it, so neighbours are read together.
+func (c *carrier) itemsOf(l line) []Item {
+	if !hasItems(c.text, l.from, min(l.to+1, c.text.Len()), itemKinds|text.KindsOf(kindStandIn)) {
+		return nil
+	}
+	for c.near[0].to < l.to {
+		c.near, c.isRead = c.near[1:], false
+	}
+	if !c.isRead {
+		c.items, c.isRead = c.opened().itemsWithin(c.near[0].from, c.near[0].to), true
+	}
+	firstAt := func(at int) int { return sort.Search(len(c.items), func(i int) bool { return c.items[i].At >= at }) }
+	return c.items[firstAt(l.from):firstAt(l.to+1)]
+}
 
 func (c *carrier) retire(m memento, at int) (isDone bool) {
 	if !m.canBeCopied() || c.retired+len(m.cargo) > mostCopied {
@@ -159,12 +184,13 @@ func (c *carrier) mementosAround(s *succession) map[string][]text.PlacedPin {
 }
 
 // mostFollowed bounds the stretches of one line whose words are looked for, and the places that are compared for each.
-const mostFollowed = 100
+// mostFollowedInAll bounds the stretches of one edit.
+const mostFollowed, mostFollowedInAll = 100, mostCopied / 2
 
 // followWords keeps the two ends of a link or the like together, if an old line has become several, or is written again as it was.
 // They go to the same words if those are written again. Otherwise they are left with none, as by any other rewording.
 func (c *carrier) followWords(s *succession, i int) {
-	if s.successors[i] == none || s.old[i].words == "" {
+	if s.successors[i] == none || s.old[i].words == "" || c.followed >= mostFollowedInAll {
 		return
 	}
 	pieces, l := s.piecesOf(i), s.old[i]
@@ -192,8 +218,10 @@ func (c *carrier) followWords(s *succession, i int) {
 		if from == to {
 			continue
 		}
+		c.followed++
 		moved := cargoOf(items[in.first:in.last+1], l.from+from)
-		if at, found := findAmong(written, string(old[:from]), string(old[from:to]), string(old[to:])); found {
+		before, after := old[max(0, from-longestCompared):from], old[to:min(to+longestCompared, len(old))]
+		if at, found := findAmong(written, string(before), string(old[from:to]), string(after)); found {
 			at += pieces[0].from
 			for k, it := range moved {
 				if it.At > 0 && !it.isSoft && beginsParagraph(at+it.At) {
@@ -227,14 +255,16 @@ func findAmong(written, before, words, after string) (at int, found bool) {
 		i += from
 		from = i + 1
 		rest, shared := written[i+len(words):], 0
+		if joinsWord(written[:i], words) && !joinsWord(before, words) || joinsWord(words, rest) && !joinsWord(words, after) {
+			continue // It is part of another word.
+		}
 		for shared < min(len(rest), len(after), longestCompared) && rest[shared] == after[shared] {
 			shared++
 		}
 		for n := 1; n <= min(i, len(before), longestCompared) && written[i-n] == before[len(before)-n]; n++ {
 			shared++
 		}
-		isPartOfWord := joinsWord(written[:i], words) && !joinsWord(before, words) || joinsWord(words, rest) && !joinsWord(words, after)
-		if shared > most && !isPartOfWord {
+		if shared > most {
 			best, most = i, shared
 		}
 	}
@@ -245,5 +275,5 @@ func findAmong(written, before, words, after string) (at int, found bool) {
 func joinsWord(a, b string) bool {
 	last, _ := utf8.DecodeLastRuneInString(a)
 	first, _ := utf8.DecodeRuneInString(b)
-	return token.MatchString(string(last)) && token.MatchString(string(first))
+	return (unicode.IsLetter(last) || unicode.IsNumber(last)) && (unicode.IsLetter(first) || unicode.IsNumber(first))
 }

@@ -102,9 +102,6 @@ const farthestPins = 32 << 10
 // itemsWithin gives those in a range, with both its ends. Unlike Items, it does not go through the whole text.
 func (d *Document) itemsWithin(from, to int) []Item {
 	start, end := max(0, from-1), min(to+1, d.text.Len())
-	if !hasItems(d.text, from, end, itemKinds|text.KindsOf(kindStandIn)) {
-		return nil
-	}
 	part := Document{text: shortened{d.text, min(end+farthestPins, d.text.Len())}, defs: d.defs, standIns: d.allStandIns(), fates: d.allFates()}
 	for words := range strings.SplitSeq(d.text.Text(start, end), "\n") {
 		part.paragraphs = append(part.paragraphs, Paragraph{From: start, To: start + utf8.RuneCountInString(words)})

@@ -61,13 +61,32 @@ func Complete(base Text, e *text.Edit) bool {
 }
 
 // EffortOf is about how long Complete takes for some patches. Those that lie close together share much of the work.
-func EffortOf(patches []text.Patch) (effort time.Duration) {
+func EffortOf(base Text, patches []text.Patch) (effort time.Duration) {
 	const perPatch, perDeleted, perInserted = 5 * time.Microsecond, 50 * time.Nanosecond, 5 * time.Nanosecond
 	const perPassed, mostPassed = 200 * time.Nanosecond, 500
 	for i, p := range patches {
 		effort += perPatch + time.Duration(p.Delete)*perDeleted + time.Duration(len(p.Insert))*perInserted
 		if i > 0 {
 			effort += time.Duration(min(p.At-patches[i-1].At, mostPassed)) * perPassed
+		}
+	}
+	return effort + effortForItems(base, patches)
+}
+
+// effortForItems counts those in what the patches delete, but only until that is surely much.
+func effortForItems(base Text, patches []text.Patch) (effort time.Duration) {
+	const perPin, much, mostPatches = 5 * time.Microsecond, 20 * time.Millisecond, 1000 // More patches are much effort anyway.
+	if len(patches) > mostPatches || !hasPins(base, 0, 0, kindPack) {
+		return 0
+	}
+	for _, p := range patches {
+		if p.Delete == 0 {
+			continue
+		}
+		for range base.Pins(p.At, p.At+p.Delete, itemKinds) {
+			if effort += perPin; effort >= much {
+				return effort
+			}
 		}
 	}
 	return effort

@@ -2,10 +2,12 @@ package docx
 
 import (
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -161,5 +163,45 @@ func TestItemsFollowTheirClausesThroughRandomMovesAndSplits(t *testing.T) {
 			}
 		}
 		o.wantItems(fmt.Sprint("seed ", seed), strings.Join(model, "\n")+"\n")
+	}
+}
+
+// counted is a text that counts the pins which are read from it.
+type counted struct {
+	textToCount
+	pins *int
+}
+
+type textToCount = structure.Text
+
+func (c counted) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	return func(yield func(text.PlacedPin) bool) {
+		for pin := range c.textToCount.Pins(from, to, kinds) {
+			if *c.pins++; !yield(pin) {
+				return
+			}
+		}
+	}
+}
+
+func TestDeletingManyClausesDoesNotGoThroughTheItemsAfterThemForEach(t *testing.T) {
+	const clauses = 300
+	var body string
+	for i := range 2 * clauses {
+		body += para(bookmarked(i, linked(fmt.Sprint("L", i, "."))))
+	}
+	o := open(t, bodyFile(body))
+	o.replace("L599.\n", "Reworded.\n") // It leaves a stand-in.
+	end, _ := o.find(fmt.Sprint("L", clauses, "."))
+	base, all := counted{o.Open(0).Text(), new(int)}, 0
+	for range o.Open(0).Text().Pins(0, base.Len(), structure.Kinds) {
+		all++
+	}
+	patches := []text.Patch{{Delete: end}}
+	if structure.Complete(base, &text.Edit{Patches: patches}); *base.pins > 20*all {
+		t.Errorf("it read %d pins, of the text's %d", *base.pins, all)
+	}
+	if effort := structure.EffortOf(base, patches); effort < 5*time.Millisecond {
+		t.Errorf("deleting %d items is expected to take only %v", 4*clauses, effort)
 	}
 }
