@@ -65,6 +65,14 @@ type oldVersion struct {
 	structure *structure.Snapshot
 }
 
+// pieces are what it is counted as.
+func (old *oldVersion) pieces() []memory.Piece {
+	if old.structure == nil {
+		return old.text.pieces()
+	}
+	return append(old.text.pieces(), memory.Slice(old.structure.Paragraphs(), old.structure.Bytes()))
+}
+
 // readWithStructure is for a version of any age.
 func (n *Node) readWithStructure(ctx context.Context, doc, caller, version string) (old oldVersion, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readWithin)
@@ -87,10 +95,10 @@ func (n *Node) takeSnapshot(ctx context.Context, old *oldVersion, t structure.Te
 		return nil
 	}
 	d := structure.Open(t)
-	return n.withStructure(ctx, weight+structure.ParagraphBytes*d.CountParagraphs(), func() []memory.Piece {
+	return n.withStructure(memory.WithHeld(ctx, old.pieces()), weight+structure.ParagraphBytes*d.CountParagraphs(), func() []memory.Piece {
 		old.structure = d.Snapshot()
 		old.text.Text = old.structure.Text
-		return []memory.Piece{memory.String(old.text.Text), memory.Slice(d.Paragraphs(), old.structure.Bytes())}
+		return old.pieces()
 	})
 }
 

@@ -70,12 +70,13 @@ func (n *Node) renderingOn(ctx context.Context, c cores, length, mostBytes int, 
 	if length > answers.Largest() {
 		return problem.New(problem.TooLarge, "this node has the memory to answer with %d characters at once: read the text in ranges, or have the operator raise --memory", answers.Largest())
 	}
-	mostBytes = min(mostBytes, answers.Largest())
+	held := memory.Held(ctx)
+	mostBytes = min(held+mostBytes, answers.Largest())
 	rendered := false
 	renderIfRoom := func() {
-		rendered = answers.Take(owner, mostBytes)
+		rendered = answers.Enlarge(owner, held, mostBytes)
 		if rendered {
-			defer answers.Give(owner, mostBytes)
+			defer answers.Give(owner, mostBytes-held)
 			renderAndTrack()
 		}
 	}

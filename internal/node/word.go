@@ -135,7 +135,7 @@ func structureBytes(r *replica.Reading, d *structure.Document, perWeight int) in
 
 // withStructure counts the memory that some work on a document's structure takes.
 func (n *Node) withStructure(ctx context.Context, mostBytes int, work func() []memory.Piece) error {
-	if mostBytes > 4*n.budget.answers.Largest() {
+	if largest := n.budget.answers.Largest(); mostBytes > 4*largest || memory.Held(ctx) > largest {
 		return problem.New(problem.TooLarge, "this node lacks the memory to go through this document's structure: split it, reject its longest suggestions, or have the operator raise --memory")
 	}
 	return n.rendering(ctx, min(mostBytes/16, n.budget.answers.Largest()), mostBytes, work)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/check/lab"
 )
 
 const documentsMain = "word/document.xml"
@@ -354,4 +356,15 @@ func TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite(t *testi
 			}
 		}
 	}
+}
+
+// The earlier version's structure stays in memory while the edit is planned, and that takes over half of the memory for answers.
+func TestARestoreOfManyParagraphsDoesNotWaitForItsOwnMemory(t *testing.T) {
+	_, n, _ := start(t, lab.Config{Delays: &lab.Delays{}, Memory: 256_000_000})
+	d := documentsImport(t, n, documentsWordFile(documentsP(documentsR("Title")), ""))
+	d.post("ann", "/edits", documentsObject{"patches": []documentsObject{{"at": 0, "insert": strings.Repeat("The buyer shall pay.\n", 45_000)}}}, "200")
+	earlier := d.version()
+	d.post("ann", "/edits", documentsObject{"patches": []documentsObject{{"at": 0, "delete": 3, "insert": "A"}}}, "200")
+	restore := documentsJSON(documentsObject{"id": "ann:restore", "author": "ann", "base": d.version(), "version": earlier})
+	eventually(t, "the restore", func() bool { return ask(t, n, "POST "+d.path+"/restore", restore).status == 200 })
 }

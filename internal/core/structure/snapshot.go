@@ -27,6 +27,9 @@ func (d *Document) Snapshot() *Snapshot {
 	}
 }
 
+// Paragraphs must not be changed.
+func (s *Snapshot) Paragraphs() []Paragraph { return s.paragraphs }
+
 // Bytes is about the memory that it holds, beyond its Text and its Paragraphs.
 func (s *Snapshot) Bytes() int {
 	const perRun, perItem = 60, 200

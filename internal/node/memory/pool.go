@@ -150,3 +150,22 @@ func Owner(ctx context.Context) string {
 	owner, _ := ctx.Value(ownerKey{}).(string)
 	return owner
 }
+
+type heldKey struct{}
+
+// WithHeld names tracked pieces that a request keeps alive. Memory that it then asks for enlarges those, since it cannot wait for them to be freed.
+func WithHeld(ctx context.Context, pieces []Piece) context.Context {
+	bytes := 0
+	for _, piece := range pieces {
+		if piece.bytes > Small {
+			bytes += piece.bytes
+		}
+	}
+	return context.WithValue(ctx, heldKey{}, bytes)
+}
+
+// Held undoes WithHeld.
+func Held(ctx context.Context) (bytes int) {
+	bytes, _ = ctx.Value(heldKey{}).(int)
+	return bytes
+}
