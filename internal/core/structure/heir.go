@@ -59,8 +59,7 @@ func (k *keeper) handOnItems(p text.Patch, at int, hasMarks bool) {
 		k.standFor(h.starts[i], l.from, text.Right)
 		k.standFor(h.ends[i], l.to, text.Left)
 	}
-	slices.Sort(h.cut)
-	k.pins = appendCut(k.pins, at, slices.Compact(h.cut))
+	k.pins = appendCut(k.pins, at, k.opened().withoutRetired(h.cut))
 }
 
 // holdsItems is false of a fallback, and of a stand-in for formats.

@@ -131,8 +131,16 @@ func (s *striker) itemsCutWith(from, to int, ended span) (orders []int) {
 			orders = append(orders, order)
 		}
 	}
-	slices.Sort(orders)
-	return slices.Compact(orders)
+	if len(orders) == 0 {
+		return nil
+	}
+	return s.opened().withoutRetired(orders)
+}
+
+// withoutRetired sorts the names for a cut. The pins of a retired item still lie where it once was, and a concurrent restore may bring it back under that name.
+func (d *Document) withoutRetired(names []int) []int {
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name int) bool { return d.allFates().retired.has(name) })
 }
 
 // appendCut writes the first and the last of each stretch of consecutive Orders.

@@ -429,3 +429,15 @@ func TestARevertOfARestoreBringsBackItsRowsAsCells(t *testing.T) {
 	o.Apply(0, structure.Edit{Patches: []text.Patch{{At: at, Insert: "Tax\n\n"}}, Pins: marks})
 	o.want("the cells", o.placed(), wanted)
 }
+
+func TestARestoreOfASwapKeepsANoteThoughTheOtherClauseIsDeletedMeanwhile(t *testing.T) {
+	const a, b = "Goods are sold.\n", "Fees fall due monthly.\n"
+	o := open(t, bodyFile(para(plain("Goods are sold."))+para(noted("Fees fall due monthly.", 1))+para(plain("End"))))
+	earlier := o.Open(0).Snapshot()
+	o.replace(a+b, b+a)
+	o.Sync()
+	o.Patch(1, len(b), len(a), "")
+	o.Apply(0, o.restoration(0, earlier))
+	o.Sync()
+	o.wantInExport(true, map[string]bool{"Net of tax": true})
+}
