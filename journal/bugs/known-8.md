@@ -42,6 +42,9 @@ It costs a pass over the layers' pins for each read of an imported document's pa
 The author of that fix noted that the history's filter by author, and a revert, still went by the name without the mark. So a revert of the colleague undid the file's words too.
 With security on, both now go by the name that is listed (`Reader.MarkNames`). A search for a marked name also reads the blocks that have the name without it. Test: `TestAFilesUnmarkedAuthorIsSoughtAndUndoneUnderTheMark`.
 
-**Still open** if neither character is left to give the name (`TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone`), or if the layer was removed by clearing its formatting.
+An independent check found that the mark went after a restore, as it did after clearing the formatting: both cover the layer, and the next change of structure removed it as useless.
+Such a layer is now kept while it has any words (`TestWordsThatWereAcceptedInFormat8KeepTheMarkUnderOtherFormatting`, in docx).
+
+**Still open** if neither character is left to give the name (`TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone`), or if a build of format 8 had removed the layer after its formatting was cleared.
 The text cannot tell then. The file's "alice" wrote "not " and both ends were deleted; or the file's "carol" did, the colleague alice retyped "ot", and both ends were deleted. Both leave the same pins and the same names, and only the first must be marked.
 Marking every name between the pins would call a colleague's correction the file's. The history could tell the two apart until it expires, by a search for each such insertion at each read; that has not been built.

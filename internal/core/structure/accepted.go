@@ -46,9 +46,13 @@ type accepted struct {
 	witness  int // the offset of a character that is surely the insertion's own
 }
 
+func mayHaveAcceptedOfFormat8(t Text) bool {
+	return hasPins(t, 0, 0, kindPack) && !hasPins(t, 0, t.Len(), kindInserted)
+}
+
 // acceptedOfFormat8 finds the insertions of such an import by the layers of their formatting. It misses one that has lost both its first and its last character.
 func acceptedOfFormat8(t Text) (all []accepted) {
-	if !hasPins(t, 0, 0, kindPack) || hasPins(t, 0, t.Len(), kindInserted) {
+	if !mayHaveAcceptedOfFormat8(t) {
 		return nil
 	}
 	type ends struct {

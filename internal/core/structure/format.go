@@ -171,8 +171,15 @@ func (d *Document) Runs(from, to int) []Run {
 }
 
 // uselessLayers returns the pins of the layers that are empty, or wholly hidden by later ones.
-func uselessLayers(layers []anchor, length int) (pins []text.Unpin) {
+// That of an insertion which format 8 accepted is of use while it has any words: see MarkAccepted.
+func uselessLayers(t Text, layers []anchor) (pins []text.Unpin) {
+	length := t.Len()
 	strokes, useful := strokesOf(layers, 0, length), map[stamp]bool{}
+	if len(strokes) > 0 && strokes[0].layer < stampStep && mayHaveAcceptedOfFormat8(t) {
+		for _, s := range strokes {
+			useful[s.layer] = s.layer < stampStep
+		}
+	}
 	eachVisible(strokes, edgesOf(strokes, 0, length), func(s *stroke, _ int, _ string) { useful[s.layer] = true })
 	for _, boundary := range layers {
 		if !useful[boundary.group] {

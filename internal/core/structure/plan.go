@@ -117,7 +117,7 @@ type draft struct {
 // survey finds the greatest stamp, and the pins that decide nothing.
 func (p *plan) survey() {
 	all, layers := p.Paragraphs(), p.layers()
-	p.edit.Unpins = uselessLayers(layers, p.text.Len())
+	p.edit.Unpins = uselessLayers(p.text, layers)
 	p.edit.Unpins = append(p.edit.Unpins, p.standInsOf(p.edit.Unpins)...)
 	if len(layers) > 0 {
 		p.stamp = layers[len(layers)-1].group

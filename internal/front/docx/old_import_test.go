@@ -198,6 +198,18 @@ func TestWordsOfAnOldImportThatWereAcceptedBeforeTheUpgradeHaveTheMark(t *testin
 	o.want("a part of them", o.signed(from+1, from+2), "alice [Word](o)")
 }
 
+func TestWordsThatWereAcceptedInFormat8KeepTheMarkUnderOtherFormatting(t *testing.T) {
+	o := openOldImport(t)
+	o.acceptInFormat8()
+	from, to := o.find("shall not ")
+	for _, op := range []structure.Operation{{Op: "format", From: from, To: to, Clear: true}, {Op: "paragraph", Set: structure.Look{"align": "center"}}} {
+		if err := o.Request(0, nil, op); err != nil {
+			t.Fatal(err)
+		}
+	}
+	o.want("the passages", o.signed(0, len(o.Text(0))), "alice [Word](not )")
+}
+
 func TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone(t *testing.T) {
 	known.Bug(t, "known-8", "the passages")
 	o := openOldImport(t)
