@@ -12,6 +12,8 @@ The pins of a moved item stay where it once was. The deletion of the words there
 
 A cut leaves out the names that are retired (`withoutRetired` in `structure/struck.go`).
 
+If the restore writes the deleted clause anew, its words come back, as after any concurrent move, and now its note comes with them.
+
 ## Tests
 
 `TestARestoreOfASwapKeepsANoteThoughTheOtherClauseIsDeletedMeanwhile`, in `docx`.

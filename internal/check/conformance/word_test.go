@@ -9,6 +9,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 )
 
@@ -358,13 +359,30 @@ func TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite(t *testi
 	}
 }
 
-// The earlier version's structure stays in memory while the edit is planned, and that takes over half of the memory for answers.
-func TestARestoreOfManyParagraphsDoesNotWaitForItsOwnMemory(t *testing.T) {
+// restoreAWordAmong has a node with little memory undo one change in so many paragraphs.
+func restoreAWordAmong(t *testing.T, paragraphs int) {
 	_, n, _ := start(t, lab.Config{Delays: &lab.Delays{}, Memory: 256_000_000})
 	d := documentsImport(t, n, documentsWordFile(documentsP(documentsR("Title")), ""))
-	d.post("ann", "/edits", documentsObject{"patches": []documentsObject{{"at": 0, "insert": strings.Repeat("The buyer shall pay.\n", 45_000)}}}, "200")
+	d.post("ann", "/edits", documentsObject{"patches": []documentsObject{{"at": 0, "insert": strings.Repeat("The buyer shall pay for all of the goods.\n", paragraphs)}}}, "200")
 	earlier := d.version()
 	d.post("ann", "/edits", documentsObject{"patches": []documentsObject{{"at": 0, "delete": 3, "insert": "A"}}}, "200")
 	restore := documentsJSON(documentsObject{"id": "ann:restore", "author": "ann", "base": d.version(), "version": earlier})
-	eventually(t, "the restore", func() bool { return ask(t, n, "POST "+d.path+"/restore", restore).status == 200 })
+	var restored answer
+	eventually(t, "an answer to the restore other than 503", func() bool {
+		restored = ask(t, n, "POST "+d.path+"/restore", restore)
+		return restored.status != 503
+	})
+	if restored.status != 200 {
+		t.Errorf("the restore got %d %s", restored.status, restored.Detail)
+	}
+}
+
+// The earlier version's structure stays in memory while the edit is planned, and that takes over half of the memory for answers.
+func TestARestoreOfManyParagraphsDoesNotWaitForItsOwnMemory(t *testing.T) {
+	restoreAWordAmong(t, 55_000)
+}
+
+func TestBugARestoreOfOneWordAmongVeryManyParagraphsIsTooLarge(t *testing.T) {
+	known.Bug(t, "word-new-34", "the restore got 413")
+	restoreAWordAmong(t, 90_000)
 }

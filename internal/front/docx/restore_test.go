@@ -9,6 +9,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -437,6 +438,20 @@ func TestARestoreOfASwapKeepsANoteThoughTheOtherClauseIsDeletedMeanwhile(t *test
 	o.replace(a+b, b+a)
 	o.Sync()
 	o.Patch(1, len(b), len(a), "")
+	o.Apply(0, o.restoration(0, earlier))
+	o.Sync()
+	o.wantInExport(true, map[string]bool{"Net of tax": true})
+}
+
+func TestBugARestoreThatJoinsAClauseLosesItsNoteIfTheSecondHalfIsRetypedMeanwhile(t *testing.T) {
+	known.Bug(t, "word-new-35", "Net of tax")
+	o := open(t, bodyFile(para(plain("Top"))+para(noted("a b c ", 1))+para(plain("End"))))
+	earlier := o.Open(0).Snapshot()
+	o.replace("b c ", "X \nY ")
+	o.Sync()
+	from, to := o.find("Y \n")
+	o.Patch(1, from, to-from, "")
+	o.Patch(1, from, 0, "Y \n")
 	o.Apply(0, o.restoration(0, earlier))
 	o.Sync()
 	o.wantInExport(true, map[string]bool{"Net of tax": true})
