@@ -15,5 +15,7 @@ Only refills that end in damage again make the pause before a refill longer.
 ## Test
 `TestADamagedShardIsRefilledAsSoonAsTheOthersHoldIt`.
 
+The seed, run again on less crowded cores, met the same damage. All three were ready after 2.1 s, and every promise held.
+
 ## Cost
 None known.
