@@ -15,10 +15,11 @@ The guide's example no longer settles with `original`.
 ## A gap in that fix
 A tester of it still got "Bobnot  is liable", and the original for a "not " that had been moved. Inserts lie side by side once a rival has deleted what was between them, so the text proves too little.
 Now several edits, or one with several patches, can be chosen only if they delete the whole original. A rival says whether it is `scattered`. None can be chosen if its author has another change there.
-The tester still got "500" for keys that were typed out of order as "050", because a rival's "5000" contained it. Only the edits' places could tell that, and a listing does not have them.
+The tester still got "500" for keys that were typed out of order as "050", because a rival's "5000" contained it.
+Now the run must be in the text in whichever way the other rivals' words are taken out. If theirs are not all there, it cannot be chosen.
 
 ## Tests
-"a conflict offers only wordings that somebody wrote", in `web/test/review.test.ts`.
+"a conflict offers only wordings that somebody wrote" and "keys that were typed out of order are not offered in order, whatever a rival wrote", in `web/test/review.test.ts`.
 
 ## Cost
-A pure insert, typing that leaves some of the original, and a run of over 19 keystrokes must be settled by editing the words.
+A pure insert, typing that leaves some of the original, a run of over 19 keystrokes, and a run whose rival's words have since changed must be settled by editing the words.

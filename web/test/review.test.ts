@@ -67,6 +67,26 @@ test("a conflict offers only wordings that somebody wrote", () => {
   assert.deepEqual(offered("3 … 0", [...typing(["0", ""], ["3", ""]), rival("bot:1", "3", "6")], "6"), [null, null, null]);
 });
 
+test("keys that were typed out of order are not offered in order, whatever a rival wrote", () => {
+  const numbers = [2, 3, 4].flatMap((n) => Array.from({ length: 2 ** n }, (_, i) => i.toString(2).padStart(n, "0").replaceAll("1", "5")));
+  const hers = (keys: string, theirs: string, now: string) => {
+    const typing = [...keys].map((key, i) => rival(`ada:${i}`, i === 0 ? "9" : "", key));
+    return offered("9", [...typing, rival("bot:1", "9", theirs)], now)[1];
+  };
+  assert.deepEqual([hers("500", "5000", "0505000"), hers("500", "5000", "5005000")], [null, "500"]);
+  const letters = (words: string) => [...words].sort().join("");
+  for (const written of numbers) {
+    for (const keys of numbers.filter((keys) => letters(keys) === letters(written))) {
+      for (const theirs of numbers) {
+        for (let at = 0; at <= written.length; at++) {
+          const now = written.slice(0, at) + theirs + written.slice(at);
+          assert.equal(hers(keys, theirs, now) ?? written, written, `${keys} and ${theirs} in ${now}`);
+        }
+      }
+    }
+  }
+});
+
 test("cards never overlap, and the active one stays level with its words", () => {
   assert.deepEqual(stack([100, 110, 120, 400], [50, 50, 50, 50], -1, 800), [100, 150, 200, 400]);
   assert.deepEqual(stack([100, 110, 120, 130], [50, 50, 50, 50], 2, 800), [20, 70, 120, 170]);

@@ -29,20 +29,23 @@ interface Run {
   inserted: string;
   takenBack: string[];
   isOnePatch: boolean;
-  isCertain: boolean;
+  edits: number;
+  mayLackKeys: boolean;
 }
 
 /** An edit of no more than this may be one of a run of keystrokes. */
 const keystrokeUnits = 12;
 /** A conflict lists no more rivals. */
 const mostRivals = 20;
+/** If a rival's words could be in more places than this, the others' are not looked for. */
+const mostWays = 100;
 /** It stands between words that were not next to each other. */
 const gap = " … ";
 
 /** `now` is the text in the conflict's place. */
 export function wordings(conflict: Conflict, now: string): Wordings {
   const mayLackEdits = conflict.rivals.length >= mostRivals;
-  const runs = byWriter(conflict.rivals).map((edits) => runOf(edits, now, mayLackEdits));
+  const runs = byWriter(conflict.rivals).map((edits) => runOf(edits, mayLackEdits));
   const isTypo = (piece: string) => runs.some((run) => run.takenBack.includes(piece)) && !runs.some((run) => run.deleted.includes(piece));
   const pieces = conflict.original.split(gap).filter((piece) => !isTypo(piece));
   const [original, isWhole] = [pieces.join(gap), pieces.length <= 1];
@@ -50,7 +53,8 @@ export function wordings(conflict: Conflict, now: string): Wordings {
     const { author, inserted } = run;
     // Backspace deletes from the end.
     const replacesAll = isWhole && [run.deleted, run.deleted.toReversed()].some((parts) => parts.join("") === original);
-    if (!run.isCertain || !(replacesAll || run.isOnePatch)) return { author };
+    if (run.mayLackKeys || !(replacesAll || run.isOnePatch)) return { author };
+    if (run.edits > 1 && !standsIn(now, run, runs)) return { author };
     const isOnlyChange = runs.every((other) => other === run || other.author !== author);
     if (replacesAll)
       return { author, before: "", deleted: original, inserted, after: "", isWhole: isOnlyChange && !inserted.includes(gap) };
@@ -78,9 +82,10 @@ function byWriter(rivals: Rival[]): Rival[][] {
 }
 
 /** Takes each keystroke to follow the one before. That was so only if the text has the result. */
-function runOf(edits: Rival[], now: string, mayLackEdits: boolean): Run {
+function runOf(edits: Rival[], mayLackEdits: boolean): Run {
   const isOnePatch = edits.length === 1 && !edits[0].scattered;
-  const run: Run = { author: edits[0].author, deleted: [], inserted: "", takenBack: [], isOnePatch, isCertain: true };
+  const mayLackKeys = mayLackEdits && edits.some(isKeystroke);
+  const run: Run = { author: edits[0].author, deleted: [], inserted: "", takenBack: [], isOnePatch, edits: edits.length, mayLackKeys };
   for (const { deleted, text } of edits) {
     if (deleted && run.inserted.endsWith(deleted)) {
       run.inserted = run.inserted.slice(0, -deleted.length);
@@ -88,6 +93,23 @@ function runOf(edits: Rival[], now: string, mayLackEdits: boolean): Run {
     } else if (deleted) run.deleted.push(deleted);
     run.inserted += text;
   }
-  if (edits.some(isKeystroke)) run.isCertain = !mayLackEdits && (edits.length === 1 || now.includes(run.inserted));
   return run;
+}
+
+/** Whether a text has a run's words, in whichever way the other runs' words are taken out of it. */
+function standsIn(now: string, run: Run, runs: Run[]): boolean {
+  if (run.inserted === "") return true;
+  let rests = new Set([now]);
+  for (const words of runs.flatMap((other) => (other === run ? [] : other.inserted.split(gap))).filter(Boolean)) {
+    const shorter = new Set<string>();
+    let ways = 0;
+    for (const rest of rests) {
+      for (let at = rest.indexOf(words); at >= 0; at = rest.indexOf(words, at + 1)) {
+        if (++ways > mostWays) return false;
+        shorter.add(rest.slice(0, at) + rest.slice(at + words.length));
+      }
+    }
+    rests = shorter;
+  }
+  return rests.size > 0 && [...rests].every((rest) => rest.includes(run.inserted));
 }
