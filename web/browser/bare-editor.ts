@@ -112,10 +112,15 @@ export async function openBare(client: Client, doc: string) {
   structured.looks = new Looks(await client.call<Styles>(`/v1/docs/${doc}/styles`));
   void session.run();
 
-  /** Waits until all is saved, and the editor has the structure of the cluster's newest text. */
-  async function settle(): Promise<void> {
+  /** Waits until all is saved, and the editor has the cluster's newest text. */
+  async function save(): Promise<void> {
     do await pause(5);
     while (!session.sync.settled || !structured.pending.isInText || session.sync.version !== (await client.read(doc, { to: 0 })).version);
+  }
+
+  /** The same, and until it has that text's structure. */
+  async function settle(): Promise<void> {
+    await save();
     for (const { feed } = structured, old = feed.excerpt; feed.excerpt === old; await pause(5)) {
       feed.askWithin(0);
       await feed.refresh();
@@ -123,7 +128,7 @@ export async function openBare(client: Client, doc: string) {
   }
 
   await settle();
-  return { view, structured, formatter: new Formatter(editor, structured), settle, close: () => session.close() };
+  return { view, structured, formatter: new Formatter(editor, structured), save, settle, close: () => session.close() };
 }
 
 export type BareEditor = Awaited<ReturnType<typeof openBare>>;

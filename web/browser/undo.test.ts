@@ -1,10 +1,12 @@
 // Undo, and formatting that waits to be saved, change only what the person changed. These need real nodes, but no browser.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, before, describe, test, type TestContext } from "node:test";
 import { pause } from "../src/client/client";
 import { type Clip, clipOf } from "../src/structure/clip";
 import type { Operation, Structure } from "../src/structure/protocol";
+import { knownBug } from "../test/known";
 import { Random } from "../test/model";
 import { type BareEditor, notices, openBare } from "./bare-editor";
 import { type Cluster, createDocument, startCluster } from "./cluster";
@@ -233,6 +235,87 @@ test("keys in a table that is not saved yet move no words into other cells", asy
   await settle();
   const cells = (await saved("unsaved")).slice(0, 5).map(({ text, cells }) => `${cells} ${text}`);
   assert.deepEqual(cells, ["0+1 5\v9", "1+1 6", "0+1 7\v0", "1+1 8", " Abc"]);
+});
+
+/** Ada's editor on a Word file, and the place of a footnote that has words before it in its clause. */
+async function openAtNote(t: TestContext, doc: string) {
+  const [{ client }] = cluster.sites;
+  await client.importWord(doc, new Blob([readFileSync("../internal/front/docx/testdata/docxodus-xref-footnotes.docx")]));
+  const ada = await openBare(client, doc);
+  t.after(ada.close);
+  const notes = () => ada.structured.excerpt.objects.filter(({ kind }) => kind === "footnote").map(({ at }) => at);
+  const [note] = notes();
+  return { ...ada, note, notes };
+}
+
+describe("open bugs", () => {
+  test(
+    "undoing a deletion that reached the text's end keeps a colleague's formatting of the last line",
+    knownBug("undo-format-3", /the colleague's alignment has gone/, async (t) => {
+      const { view, settle } = await open(t, "last-line", false);
+      view.replace([{ from: at("C"), to: contract.length }], "");
+      await settle();
+      await colleague("last-line", [paragraph(at("B"), { align: "right" })]);
+      await settle();
+      view.undo();
+      await settle();
+      const { format } = (await saved("last-line")).find(({ text }) => text === "BCE")!;
+      assert.equal(format.align, "right", "the colleague's alignment has gone");
+    }),
+  );
+
+  test(
+    "undo keeps a colleague's formatting that the page has not shown yet",
+    knownBug("undo-format-4", /the colleague's alignment has gone/, async (t) => {
+      const { view, formatter, save, settle } = await open(t, "unheard");
+      view.select(at("D"));
+      formatter.setParagraph({ align: "center" });
+      await settle();
+      await colleague("unheard", [paragraph(at("D"), { align: "right" })]);
+      await save();
+      view.undo();
+      await settle();
+      assert.equal((await saved("unheard"))[1].format.align, "right", "the colleague's alignment has gone");
+    }),
+  );
+
+  test(
+    "Enter where a paragraph was deleted parts the one that is there",
+    knownBug("enter-look-1", /the clause has become a heading/, async (t) => {
+      const { view, settle } = await open(t, "enter");
+      view.replace([{ from: 0, to: at("D") }], "");
+      await settle();
+      view.replace([{ from: 0, to: 0 }], "12\n");
+      await settle();
+      assert.notEqual((await saved("enter"))[0].format.style, "Heading1", "the clause has become a heading");
+    }),
+  );
+
+  test(
+    "undoing a deletion over a footnote leaves the note in its place",
+    knownBug("undo-note-1", /the note is behind the restored words/, async (t) => {
+      const { view, settle, note, notes } = await openAtNote(t, "moved-note");
+      view.replace([{ from: note - 2, to: note + 2 }], "");
+      await settle();
+      view.undo();
+      await settle();
+      assert.notEqual(notes()[0], note + 2, "the note is behind the restored words");
+      assert.equal(notes()[0], note);
+    }),
+  );
+
+  test(
+    "keys that are saved together remove no footnote that each alone would leave",
+    knownBug("unasked-note-2", /a note has gone/, async (t) => {
+      const { view, settle, note, notes } = await openAtNote(t, "lost-note");
+      const { length } = notes();
+      const { to } = view.text.lineAt(note);
+      view.replace([{ from: to + 2, to: to + 2 }], "0"); // The Backspaces wait for its answer.
+      for (let end = to + 1; end >= note; end--) view.replace([{ from: end - 1, to: end }], "");
+      await settle();
+      assert.equal(notes().length, length, "a note has gone");
+    }),
+  );
 });
 
 test("no change was refused", () => assert.deepEqual(notices, []));

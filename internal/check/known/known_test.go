@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	mark  = regexp.MustCompile(`known\.(?:Racy)?Bug\(\s*\w+, "([^"]+)"`)
+	mark  = regexp.MustCompile(`(?:known\.(?:Racy)?Bug\(\s*\w+, |knownBug\(\s*)"([^"]+)"`)
 	issue = regexp.MustCompile("`([a-z-]+-[0-9]+)`")
 )
 
@@ -21,7 +21,7 @@ func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 			return err
 		case d.IsDir() && path != "." && (d.Name() == "node_modules" || strings.HasPrefix(d.Name(), ".")):
 			return fs.SkipDir
-		case !strings.HasSuffix(path, "_test.go"):
+		case !strings.HasSuffix(path, "_test.go") && !strings.HasSuffix(path, ".test.ts"):
 			return nil
 		}
 		source, err := fs.ReadFile(project, path)
