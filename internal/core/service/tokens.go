@@ -147,10 +147,16 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	if request.Kind == pool.Owe && c.recalled && !s.state.Account.Owes(request.Hold) {
 		return s.refuse(c, errDebtUnknown) // Its entry may have been kept, and a paid debt leaves no trace.
 	}
-	if request.Kind == pool.Release && request.OfCall && !s.state.Account.Owes(request.Hold) && !s.sureFor(c) {
-		return s.awaitNews(c, errUnsure)
+	if request.Kind == pool.Release && !s.knowsWhatEnds(request) && !s.sureFor(c) {
+		return s.awaitNews(c, errUnsure) // Another site may just have granted it, and the release would free nothing.
 	}
 	return s.pay(c, &entry.Entry{Kind: entry.Note}, request.Request)
+}
+
+// knowsWhatEnds reports whether this site has the debt or the hold that a release names.
+func (s *Service) knowsWhatEnds(release *PoolRequest) bool {
+	_, held := s.state.Account.Hold(s.PoolInputs(), release.Hold)
+	return s.state.Account.Owes(release.Hold) || held && !release.OfCall
 }
 
 // answerPool answers the request behind an entry that has been applied. A reservation
