@@ -180,11 +180,18 @@ func (ref holderRef) encode(w *wire.Writer) {
 	holder := ref.holder()
 	w.Text(holder.Name)
 	w.Text(holder.Credential)
+	if holder.Follows {
+		holder.IssuedMS = ^holder.IssuedMS // No credential has a negative one.
+	}
 	w.Int(holder.IssuedMS)
 }
 
 func decodeHolder(r *wire.Reader) holderRef {
-	return refTo(Holder{Name: r.Text(), Credential: r.Text(), IssuedMS: r.Int()})
+	holder := Holder{Name: r.Text(), Credential: r.Text(), IssuedMS: r.Int()}
+	if holder.Credential != "" && holder.IssuedMS < 0 {
+		holder.IssuedMS, holder.Follows = ^holder.IssuedMS, true
+	}
+	return refTo(holder)
 }
 
 func (h *history) encode(w *wire.Writer) {

@@ -168,3 +168,11 @@ func BenchmarkReport(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(bytesOf(report))), "bytes")
 }
+
+func TestAHolderKeepsWhetherItFollowsARevocation(t *testing.T) {
+	for _, holder := range []Holder{{"a", "1", 7, true}, {"a", "1", 7, false}, {"a", "", -7, false}} {
+		if got := DecodeOp(readerOf(Op{kind: opHold, Day: 5, Tokens: 1, hold: "h", holder: refTo(holder)})).holder.holder(); got != holder {
+			t.Errorf("%+v came back as %+v", holder, got)
+		}
+	}
+}

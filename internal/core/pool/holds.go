@@ -29,6 +29,7 @@ type Holder struct {
 	Name       string
 	Credential string // The credential's ID.
 	IssuedMS   int64  // A revocation of its name covers the credential unless it is earlier than this.
+	Follows    bool   // The credential claims to follow a revocation of its name, a millisecond before IssuedMS.
 }
 
 // holderRef is a Holder in one word, since every op has room for one. The zero value is the zero Holder.

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/front/auth"
@@ -76,7 +78,7 @@ func (who caller) holdBound() *node.HoldBound {
 }
 
 func holderOf(credential *auth.Credential) node.Holder {
-	return node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Since.UnixMilli()}
+	return node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Since.UnixMilli(), Follows: !credential.After.IsZero()}
 }
 
 // releaseHold takes a hold's handle, or its ID if that has a ':' or a '/', which no handle has.
@@ -153,11 +155,35 @@ func (s *server) releaseRevokedHolds() {
 	for {
 		select {
 		case <-time.After(releaseRevokedEvery):
-			s.node.ReleaseHoldsOf(s.life, s.isRevokedHolder)
+			s.releaseHoldsOfTheRevoked(s.life)
 		case <-s.life.Done():
 			return
 		}
 	}
+}
+
+// releaseHoldsOfTheRevoked wants a list that is newer than a hold, before it says that there was no such revocation as its holder claims to follow.
+func (s *server) releaseHoldsOfTheRevoked(ctx context.Context) {
+	var suspects sync.Map
+	var found atomic.Bool
+	s.node.ReleaseHoldsOf(ctx, func(h node.Holder) bool {
+		revoked := s.isRevokedHolder(h)
+		if !revoked && s.followsUnknownRevocation(h) {
+			suspects.Store(h, true)
+			found.Store(true)
+		}
+		return revoked
+	})
+	if found.Load() && s.policy.AwaitFresh(ctx) == nil {
+		s.node.ReleaseHoldsOf(ctx, func(h node.Holder) bool {
+			_, suspected := suspects.Load(h)
+			return suspected && s.followsUnknownRevocation(h)
+		})
+	}
+}
+
+func (s *server) followsUnknownRevocation(h node.Holder) bool {
+	return h.Follows && s.Verifier.RevokedFollowing(h.Credential, h.Name, time.UnixMilli(h.IssuedMS-1))
 }
 
 // isRevokedHolder takes no date for a holder from version 0.1, which did not record credentials. Its credential

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
@@ -654,5 +656,42 @@ func TestTheListOfCredentialsCallsRevokedJustThoseThatAreRefused(t *testing.T) {
 	}
 	if len(headers) > 0 {
 		t.Errorf("the audit log lacks %d credentials", len(headers))
+	}
+}
+
+// holdingNode has one hold for each of its holders.
+type holdingNode struct {
+	Node
+	holders []node.Holder
+}
+
+func (n *holdingNode) ReleaseHoldsOf(_ context.Context, chosen func(node.Holder) bool) {
+	n.holders = slices.DeleteFunc(n.holders, chosen)
+}
+
+func TestAHoldEndsWithACredentialThatFollowsNoRevocationThereWas(t *testing.T) {
+	r := newSecureRig(t)
+	first, second := time.Now().Add(-time.Hour), time.Now()
+	holder := func(after time.Time) node.Holder {
+		header, _ := r.issue(r.authority, auth.Grant{Name: "ann", Role: auth.Agent, Docs: []string{"*"}, After: after}, time.Hour)
+		credential, err := r.server.Verifier.Verify(strings.TrimPrefix(header, bearer))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return holderOf(credential)
+	}
+	byDate := node.Holder{Name: "ann", Credential: "old", IssuedMS: second.Add(time.Minute).UnixMilli()}
+	right, late := holder(second), holder(second.Add(time.Hour))
+	n := &holdingNode{holders: []node.Holder{byDate, right, late}}
+	list := &behindPolicy{Policy: r.server.policy, missed: auth.Revocation{Name: "ann", At: second}, alone: true}
+	list.Revoke(t.Context(), auth.Revocation{Name: "ann", At: first})
+	s := &server{Options: r.server.Options, node: n, policy: list}
+
+	if s.releaseHoldsOfTheRevoked(t.Context()); len(n.holders) != 3 {
+		t.Errorf("a node that may have missed a revocation leaves only %+v", n.holders)
+	}
+	list.alone = false
+	if s.releaseHoldsOfTheRevoked(t.Context()); !slices.Equal(n.holders, []node.Holder{byDate, right}) {
+		t.Errorf("with a fresh list it leaves %+v", n.holders)
 	}
 }
