@@ -22,6 +22,7 @@ So a converted op that closes a hold takes its tokens off the draws of the site 
 ## Tests
 
 `TestBudgetsAndHoldersCountWhatVersion01Spent` and `TestDrawsOfVersion01AreTheSameFromAnyCheckpoint`.
+A tester found that both passed though a hold in the log had no holder or spender. `TestAHoldInTheLogAndItsEndNameWhoseItIs` covers those.
 
 ## Cost
 

@@ -63,3 +63,26 @@ func TestTheLogKeepsAppliedTakesThatAnotherSiteMayLack(t *testing.T) {
 		t.Errorf("the takes go up to %v", totals)
 	}
 }
+
+func TestAHoldInTheLogAndItsEndNameWhoseItIs(t *testing.T) {
+	const expiresMS = 1_000_000
+	for key, agent := range map[string]string{"lease\nclerk\nrun:1": "clerk", "lease\n\nbot:1": "bot"} {
+		for _, action := range []pool.Action{pool.DoHold, pool.DoCharge, pool.DoRelease, pool.DoDiscard} {
+			want := pool.ImportedOp{Action: action, Day: someDay, Hold: key, Frees: 100, AtMS: expiresMS, Spender: pool.SpenderOf("lease", agent)}
+			if action == pool.DoHold {
+				want.Tokens, want.Frees, want.Holder = 100, 0, pool.Holder{Name: agent, IssuedMS: expiresMS - 600_000}
+			}
+			var w wire.Writer
+			w.Count(slices.Index(actions, action))
+			w.Uint(someDay)
+			w.Int(want.Tokens)
+			w.Text(key)
+			w.Byte(0) // the first site's copy
+			w.Uint(uint64(want.Frees))
+			w.Int(expiresMS)
+			if got := readOp(wire.NewReader(w)); got != want {
+				t.Errorf("got %+v, want %+v", got, want)
+			}
+		}
+	}
+}
