@@ -46,11 +46,11 @@ func (n *Node) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
 	defer view.Text.Release()
 	var keys []uint64
 	for i := range q.Own {
-		key, err := view.KeyOf((*replica.Edit)(&q.Own[i]))
+		own, err := view.KeysOf((*replica.Edit)(&q.Own[i]))
 		if err != nil {
 			return CaughtUp{}, err
 		}
-		keys = append(keys, key)
+		keys = append(keys, own...)
 	}
 	answer := CaughtUp{Version: a.Version, asOf: n.clock.timeOf(a.FreshAt)}
 	err = n.rendering(ctx, view.Text.Len(view.At), differenceBytes(view), func() []memory.Piece {

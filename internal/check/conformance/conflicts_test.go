@@ -38,6 +38,29 @@ func TestEditsThatMeetAreListed(t *testing.T) {
 	})
 }
 
+// Left to chance, each of the twelve would be right half of the time.
+func TestAnAcceptedSuggestionFollowsWhatWasTypedJustBeforeIt(t *testing.T) {
+	_, a, _ := start(t, lab.Config{Delays: &lab.Delays{}})
+	const count = 12
+	version := createWithText(t, a, strings.Repeat("pay 30, ", count))
+	for i := range count {
+		id, at := fmt.Sprint("ann:", 2*i), i*len("pay $45, ")+len("pay ")
+		suggestion := proposalJSON(id, version, "suggest", patchJSON(at, 2, "45"))
+		version = want(t, a, edits, suggestion, "202").Version
+		typed := want(t, a, edits, edit(fmt.Sprint("ann:", 2*i+1), version, 0, patchJSON(at, 0, "$")), "200").Version
+		version = want(t, a, "POST /v1/docs/d/suggestions/"+id+"/accept", "", "200").Version
+
+		want(t, a, edits, suggestion, "200")
+		caughtUp := want(t, a, "POST /v1/docs/d/catch-up", fmt.Sprintf(`{"since":%q,"after":%q,"own":[%s]}`, typed, version, suggestion), "200").body
+		if !strings.Contains(caughtUp, fmt.Sprintf(`"own":[{"at":%d,"insert":"45"}]`, at+1)) {
+			t.Errorf("its author's catch-up is %s", caughtUp)
+		}
+	}
+	if text := textAt(t, a); text != strings.Repeat("pay $45, ", count) {
+		t.Errorf("the text is %q", text)
+	}
+}
+
 // An agent changes 80,000 words of a 1 MB text in one edit, and a person who has not seen that replaces the whole text.
 func TestAConflictOfManyPatchesIsListedInTime(t *testing.T) {
 	c, n, _ := start(t, lab.Config{Delays: &lab.Delays{}, Memory: 3 << 30, Env: []string{"GOMAXPROCS=4"}})

@@ -88,6 +88,7 @@ type Decision struct {
 	Subject string     // the ID of the suggestion
 	Reason  string     // of one that is accepted
 	Applies text.PinID // the first pin of the edit that recorded one that is accepted, which tells it from others under its ID
+	Order   Order      // of one that is accepted; it shapes its Key
 	Request text.PinID // that it answers; zero if it only expires suggestions
 }
 
@@ -157,7 +158,9 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	switch {
 	case hasBase && !old.changedIn(d): // Words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
-		return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
+		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
+		decision.Order = s.order()
+		return decision
 	case hasBase, t.isTouched(s):
 		return s.outdate().answering(r, t.at)
 	}

@@ -2,7 +2,9 @@ package review
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
@@ -283,5 +285,69 @@ func TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord(t *
 				t.Errorf("after %+v it has lost the neighbours at %v, and is %s and not %s", beside, places, got, want)
 			}
 		}
+	}
+}
+
+// acceptAmidTyping records a suggestion, applies some typing, and accepts it. It returns the text, and what the list of suggestions had promised.
+func acceptAmidTyping(random *rand.Rand, guards func(Text) []Guard, typing ...text.Patch) (got, promised string) {
+	s, ann := newSheet("pay 30 days"), text.Author{Name: "ann"}
+	suggestion := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version(), Guards: guards(s.newest())}
+	s.edit(text.Edit{Pins: suggestion.Pins()})
+	for _, p := range typing {
+		s.keys = random.Uint64()
+		s.edit(text.Edit{Author: ann, Patches: []text.Patch{p}})
+	}
+	words := func() string { return s.newest().Quote(Range{0, s.Len(s.Version())}) }
+	found, promised := s.newest().Find("a:1", Everywhere), words()
+	if found.Outdated {
+		return "", ""
+	}
+	for _, c := range slices.Backward(found.Changes()) {
+		promised = promised[:c.At] + c.New + promised[c.At+len(c.Old):]
+	}
+	s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
+	decision := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return true })
+	if decision.Verdict != Accepted {
+		return "", ""
+	}
+	decision.Key, decision.Seen = decision.Order.Key(random.Uint64()), s.Version()
+	s.Apply(&decision.Edit)
+	return words(), promised
+}
+
+// rewriteOf30 guards those digits, whichever of them its patches change.
+func rewriteOf30(patches ...text.Patch) func(Text) []Guard {
+	return func(Text) []Guard { return []Guard{{Range: Range{4, 6}, Words: "30", Patches: patches}} }
+}
+
+func TestAnAcceptedSuggestionLandsWhereItWasListed(t *testing.T) {
+	suggestions := []func(Text) []Guard{
+		rewriteOf30(text.Patch{Delete: 2, Insert: "45"}),
+		rewriteOf30(text.Patch{Insert: "1"}),
+		rewriteOf30(text.Patch{At: 2, Insert: "5"}),
+		rewriteOf30(text.Patch{At: 1, Delete: 1, Insert: "5"}),
+		func(t Text) []Guard { return t.Guards([]text.Patch{{At: 4, Insert: "1"}}) },
+		func(t Text) []Guard {
+			return t.Guards([]text.Patch{{Delete: 3, Insert: "owe"}, {At: 4, Delete: 1, Insert: "6"}, {At: 7, Delete: 4, Insert: "weeks"}})
+		},
+	}
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var typing []text.Patch
+		for i, length := 0, len("pay 30 days"); i <= int(seed%4); i++ {
+			p := text.Patch{At: random.IntN(length), Delete: random.IntN(3) / 2, Insert: "$%&#"[i : i+min(random.IntN(4), 1)]}
+			typing, length = append(typing, p), length+len(p.Insert)-p.Delete
+		}
+		if got, promised := acceptAmidTyping(random, suggestions[random.IntN(len(suggestions))], typing...); got != promised {
+			t.Fatalf("seed %d: after %+v the list promised %q, and the text is %q", seed, typing, promised, got)
+		}
+	}
+}
+
+func TestBugARewriteLandsBeyondWordsThatWereTypedAtBothItsEnds(t *testing.T) {
+	known.Bug(t, "accept-order-1", "the list promised")
+	rewrite := rewriteOf30(text.Patch{Insert: "1"}, text.Patch{At: 2, Insert: "5"})
+	if got, promised := acceptAmidTyping(rand.New(rand.NewPCG(1, 2)), rewrite, text.Patch{At: 6, Insert: ")"}, text.Patch{At: 4, Insert: "("}); got != promised {
+		t.Errorf("the list promised %q, and the text is %q", promised, got)
 	}
 }

@@ -254,10 +254,12 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 			edit.ID = review.UniqueID(r.Verdict, r.Subject, s.config.Random())
 		}
 		c.size = document.SizeOf(edit.body())
-		if c.size.Bytes() >= s.config.PayloadBytes {
+		isLarge := c.size.Bytes() >= s.config.PayloadBytes
+		if !isLarge || edit.Digest != "" { // Otherwise it is hashed as it is packed.
+			c.key = r.Order.Key(s.signer.key(edit, r.Base))
+		}
+		if isLarge {
 			s.pack(c, edit, r.Base)
-		} else {
-			c.key = s.signer.key(edit, r.Base)
 		}
 	}
 	if s.travelling(c) || !s.complete(c, d, edit, r.Base) {

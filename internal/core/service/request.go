@@ -151,16 +151,16 @@ type Reading struct {
 	secret Secret
 }
 
-// KeyOf returns the key by which the text knows an edit, whether or not that has been applied.
+// KeysOf returns the keys by which the text may know an edit, whether or not that has been applied.
 // The words of a suggestion, which has a Digest, are written by its acceptance.
-func (v *Reading) KeyOf(edit *Edit) (uint64, error) {
+func (v *Reading) KeysOf(edit *Edit) ([]uint64, error) {
 	s := signer{secret: v.secret}
 	base, ok := s.parse(edit.Doc, edit.Base)
 	if !ok {
-		return 0, errForged
+		return nil, errForged
 	}
 	if edit.Digest != "" {
-		edit = s.acceptanceOf(edit)
+		return s.keysOfDecision(s.acceptanceOf(edit)), nil
 	}
-	return s.key(edit, base.Vector), nil
+	return []uint64{s.key(edit, base.Vector)}, nil
 }

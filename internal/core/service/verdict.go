@@ -99,11 +99,20 @@ func (v *Verdict) has(s *Service, verdict review.Act) (applied, sure bool) {
 	return applied, sure
 }
 
-// hasApplied is for a free edit that has a Digest.
+// hasApplied is for a decision that has a Digest.
 func (s *Service) hasApplied(edit *Edit) (applied, sure bool) {
 	contents, sure := s.contentsOf(edit.Doc, edit.ID)
-	applied = slices.Contains(contents, entry.Content(s.signer.key(edit, mesh.Vector{}), 0))
+	applied = slices.ContainsFunc(s.signer.keysOfDecision(edit), func(key uint64) bool { return slices.Contains(contents, entry.Content(key, 0)) })
 	return applied, sure || applied
+}
+
+// keysOfDecision lists the keys that the deciding site may give one that has a Digest.
+func (s *signer) keysOfDecision(decision *Edit) (keys []uint64) {
+	hash := s.key(decision, mesh.Vector{})
+	for _, order := range review.Orders {
+		keys = append(keys, order.Key(hash))
+	}
+	return keys
 }
 
 // ownVerdict is for a suggestion under whose ID one has been accepted.
