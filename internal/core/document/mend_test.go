@@ -79,3 +79,34 @@ func TestADamagedChunkThatNothingNeedsOpensNoGap(t *testing.T) {
 		t.Errorf("unused: %v, with %d gaps", unused, r.Gaps())
 	}
 }
+
+func TestAReplayThatIsUnderWayFindsTheSegmentThatReplacedADamagedOne(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.apply("lease", "w:1", text.Patch{Insert: "30 days"})
+	r.save()
+	r.read("lease")
+	own := r.Get("lease").manifest.Tail[0]
+	id := chunk.ID{Doc: "lease", Ref: own.Chunk}
+	edits, _ := r.tables.Chunks().GetRaw(id)
+	underWay := r.Past(r.Get("lease"))
+	if err := underWay.listAll(); err != nil {
+		t.Fatal(err)
+	}
+
+	r.spoil(id)
+	r.tables.Damage.Note(id)
+	r.settle()
+	r.save()
+	theirs := Segment{From: own.From, To: own.To}
+	var batch kv.Batch
+	var data []byte
+	theirs.Chunk, data = chunk.Compress(append(edits, edits...)) // Theirs was cut elsewhere, so it has another name.
+	r.tables.Chunks().Put(&batch, chunk.ID{Doc: "lease", Ref: theirs.Chunk}, data)
+	r.tables.Disk.Commit(batch)
+	r.HistoryArrived("lease", []Segment{theirs}, true)
+	r.save()
+
+	if e, err := underWay.InOrder(own.From, own.To).Next(); err != nil || e.ID != "w:1" {
+		t.Errorf("the history gives %v, %v", e, err)
+	}
+}

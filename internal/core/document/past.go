@@ -215,7 +215,17 @@ func (p *Past) eachSegment(t *text.Doc, target mesh.Vector, visit func(from mesh
 }
 
 // openSegment reads the edits of the first segment that is wanted. It passes over a damaged one if another will do.
+// One that has gone since it was listed has been replaced by another site's, and is no hole.
 func (p *Past) openSegment(wanted func(openSegment) bool) (openSegment, error) {
+	s, err := p.openListed(wanted)
+	if errors.Is(err, chunk.ErrMissing) && !errors.Is(err, chunk.ErrDamaged) {
+		p.listed = false
+		return p.openListed(wanted)
+	}
+	return s, err
+}
+
+func (p *Past) openListed(wanted func(openSegment) bool) (openSegment, error) {
 	failure := ErrNotHeld
 	for i := 0; ; i++ {
 		if i == len(p.segments) {
@@ -227,8 +237,11 @@ func (p *Past) openSegment(wanted func(openSegment) bool) (openSegment, error) {
 		if s.Origin || !wanted(s) {
 			continue
 		}
-		if s.edits, failure = p.rawEdits(s); !errors.Is(failure, chunk.ErrDamaged) {
-			return s, failure
+		var err error
+		if s.edits, err = p.rawEdits(s); !errors.Is(err, chunk.ErrMissing) {
+			return s, err
+		} else if !errors.Is(failure, chunk.ErrDamaged) {
+			failure = err
 		}
 	}
 }
