@@ -198,6 +198,18 @@ describe("undo", { concurrency: 8 }, () => {
     assert.deepEqual([text, label, format.style], ["Defg", "1.", undefined]);
   });
 
+  test("of a deletion that reached the text's end keeps a colleague's formatting of the last line", async (t) => {
+    const { view, settle } = await open(t, "last-line", false);
+    view.replace([{ from: at("C"), to: contract.length }], "");
+    await settle();
+    await colleague("last-line", [paragraph(at("B"), { align: "right" })]);
+    await settle();
+    view.undo();
+    await settle();
+    const { format } = (await saved("last-line")).find(({ text }) => text === "BCE")!;
+    assert.equal(format.align, "right");
+  });
+
   test("of a pasted table leaves nothing for the next Enter to bring back", async (t) => {
     const { view, structured, settle } = await open(t, "leftover");
     view.select(at("K"));
@@ -249,21 +261,6 @@ async function openAtNote(t: TestContext, doc: string) {
 }
 
 describe("open bugs", () => {
-  test(
-    "undoing a deletion that reached the text's end keeps a colleague's formatting of the last line",
-    knownBug("undo-format-3", /the colleague's alignment has gone/, async (t) => {
-      const { view, settle } = await open(t, "last-line", false);
-      view.replace([{ from: at("C"), to: contract.length }], "");
-      await settle();
-      await colleague("last-line", [paragraph(at("B"), { align: "right" })]);
-      await settle();
-      view.undo();
-      await settle();
-      const { format } = (await saved("last-line")).find(({ text }) => text === "BCE")!;
-      assert.equal(format.align, "right", "the colleague's alignment has gone");
-    }),
-  );
-
   test(
     "undo keeps a colleague's formatting that the page has not shown yet",
     knownBug("undo-format-4", /the colleague's alignment has gone/, async (t) => {

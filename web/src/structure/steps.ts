@@ -73,6 +73,23 @@ export class FormattingSteps {
     this.split.format = this.structured.excerpt.paragraphAt(at)?.format ?? {};
   }
 
+  /** Gives a way to ask what others have done to the text's last line since the step that is being made. */
+  watchLastLine(): () => Values {
+    const { feed } = this.structured;
+    const present = () => feed.excerpt.paragraphAt(this.view.text.length)?.format;
+    const heard = feed.othersReshapings;
+    let left: ParagraphFormat | undefined;
+    queueMicrotask(() => (left = present()));
+    return () => {
+      const format = present();
+      return left && format && feed.othersReshapings > heard ? pick(format, this.changedSince(left, format)) : {};
+    };
+  }
+
+  private changedSince(left: ParagraphFormat, format: ParagraphFormat): string[] {
+    return keysWhere(exactly(left), (keys) => !this.has(format, pick(left, keys)));
+  }
+
   /**
    * Undo is about to take out LFs, and the paragraph gets its own back. What others have done to its first part since
    * it was `left` must not go with that part's LF. Even with nothing to set, an operation has the cluster forget the deleted LFs, or
@@ -84,7 +101,7 @@ export class FormattingSteps {
     const [parts, last] = [excerpt.paragraphsIn(change), excerpt.paragraphAt(change.to)];
     const lookOf = (paragraph = last) => JSON.stringify([exactly(paragraph?.format ?? {}), paragraph?.cells]);
     const [{ start, format }] = parts;
-    const theirs = left && start < change.from ? keysWhere(exactly(left), (keys) => !this.has(format, pick(left, keys))) : [];
+    const theirs = left && start < change.from ? this.changedSince(left, format) : [];
     return theirs.length > 0 || parts.some((part) => lookOf(part) !== lookOf(last)) ? pick(format, theirs) : undefined;
   }
 
