@@ -64,23 +64,23 @@ func TestAnAcceptedSuggestionFollowsWhatWasTypedJustBeforeIt(t *testing.T) {
 // An agent changes 80,000 words of a 1 MB text in one edit, and a person who has not seen that replaces the whole text.
 func TestAConflictOfManyPatchesIsListedInTime(t *testing.T) {
 	c, n, _ := start(t, lab.Config{Delays: &lab.Delays{}, Memory: 3 << 30, Env: []string{"GOMAXPROCS=4"}})
-	other := documentsPlain(t, n, strings.Repeat("Another contract. ", 20_000))
+	other := plainDoc(t, n, strings.Repeat("Another contract. ", 20_000))
 	var text strings.Builder
-	var patches []documentsObject
+	var patches []object
 	for i := range 80_000 {
-		patches = append(patches, documentsObject{"at": text.Len(), "delete": 7, "insert": "x"})
+		patches = append(patches, object{"at": text.Len(), "delete": 7, "insert": "x"})
 		fmt.Fprintf(&text, "w%06d and ", i)
 	}
-	d := documentsPlain(t, n, text.String())
+	d := plainDoc(t, n, text.String())
 	base := d.version()
-	d.post("agent", "/edits", documentsObject{"base": base, "patches": patches}, "200")
-	d.post("ann", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 0, "delete": text.Len()}}}, "200")
+	d.post("agent", "/edits", object{"base": base, "patches": patches}, "200")
+	d.post("ann", "/edits", object{"base": base, "patches": []object{{"at": 0, "delete": text.Len()}}}, "200")
 
-	if status, _, took := documentsTimed(n, "GET "+d.path+"/conflicts", "", 15*time.Second); took > 5*time.Second {
+	if status, _, took := timedRequest(n, "GET "+d.path+"/conflicts", "", 15*time.Second); took > 5*time.Second {
 		t.Errorf("the list of conflicts: status %d after %v", status, took)
 	}
 	// That client has hung up, and the node has nothing else to do.
-	if status, body, took := documentsTimed(n, "GET "+other.path, "", 15*time.Second); status != 200 {
+	if status, body, took := timedRequest(n, "GET "+other.path, "", 15*time.Second); status != 200 {
 		t.Errorf("a read of another document: status %d after %v: %.200s", status, took, body)
 	}
 	c.Nodes.Kill()
@@ -178,19 +178,19 @@ func TestALargeConflictCanBeSettled(t *testing.T) {
 func TestAConflictOverTheWholeContractCanBeSettled(t *testing.T) {
 	old := strings.Repeat("The Buyer shall pay the price.", 100_000)
 	rewritten := strings.ReplaceAll(old, "Buyer", "Payer")
-	d := documentsPlain(t, documentsCluster(t).Nodes[0], old)
+	d := plainDoc(t, nearCluster(t).Nodes[0], old)
 	base := d.version()
-	d.post("agent", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 0, "delete": len(old), "insert": rewritten}}}, "200")
-	d.post("ann", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 100, "insert": "x"}}}, "200")
+	d.post("agent", "/edits", object{"base": base, "patches": []object{{"at": 0, "delete": len(old), "insert": rewritten}}}, "200")
+	d.post("ann", "/edits", object{"base": base, "patches": []object{{"at": 100, "insert": "x"}}}, "200")
 	conflict := d.list("conflicts")[0]
-	d.post("ann", "/conflicts/"+conflict.ID+"/settle", documentsObject{"text": rewritten}, "200")
+	d.post("ann", "/conflicts/"+conflict.ID+"/settle", object{"text": rewritten}, "200")
 }
 
 // A tracked change has no base on which it could conflict.
 func TestATrackedChangeIsNotAcceptedBesideWordsThatItsAuthorNeverSaw(t *testing.T) {
-	file := documentsWordFile(documentsP(documentsR("The fee is "), documentsDel(1, "100"), documentsIns(1, "250"), documentsR(" euros.")), "")
-	d := documentsImport(t, documentsCluster(t).Nodes[0], file)
-	d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": 14, "insert": "0"}}}, "200")
+	file := wordFileOf(wordParagraph(wordRun("The fee is "), wordDeletion(1, "100"), wordInsertion(1, "250"), wordRun(" euros.")), "")
+	d := importedDoc(t, nearCluster(t).Nodes[0], file)
+	d.post("bob", "/edits", object{"patches": []object{{"at": 14, "insert": "0"}}}, "200")
 	if a := d.decide("word-change:1", "accept"); a.outcome() != "409 outdated" {
 		t.Errorf("accepting it gets %s, and the text is %q", a.outcome(), d.text())
 	}
@@ -198,9 +198,9 @@ func TestATrackedChangeIsNotAcceptedBesideWordsThatItsAuthorNeverSaw(t *testing.
 
 // Each of these changes touches another, which must not outdate it. Words that somebody has typed beside it must.
 func TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords(t *testing.T) {
-	n := documentsCluster(t).Nodes[0]
-	file := documentsWordFile(documentsP(documentsR("The fee is "), documentsDel(1, "$"), documentsIns(1, "€"),
-		documentsDel(2, "100"), documentsIns(2, "250"), documentsDel(3, "k"), documentsR(" a day.")), "")
+	n := nearCluster(t).Nodes[0]
+	file := wordFileOf(wordParagraph(wordRun("The fee is "), wordDeletion(1, "$"), wordInsertion(1, "€"),
+		wordDeletion(2, "100"), wordInsertion(2, "250"), wordDeletion(3, "k"), wordRun(" a day.")), "")
 	for _, c := range []struct {
 		typedAt  int
 		order    string
@@ -216,8 +216,8 @@ func TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords(t *testi
 		{16, "123", "3", "The fee is €250k0 a day.\n"},
 		{16, "213", "3", "The fee is €250k0 a day.\n"},
 	} {
-		d, outdated := documentsImport(t, n, file), ""
-		d.post("bob", "/edits", documentsObject{"patches": []documentsObject{{"at": c.typedAt, "insert": "0"}}}, "200")
+		d, outdated := importedDoc(t, n, file), ""
+		d.post("bob", "/edits", object{"patches": []object{{"at": c.typedAt, "insert": "0"}}}, "200")
 		for _, number := range c.order {
 			if d.decide("word-change:"+string(number), "accept").outcome() == "409 outdated" {
 				outdated += string(number)
@@ -231,8 +231,8 @@ func TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords(t *testi
 
 // All between two tracked changes is deleted, so the insertion has lost a neighbour.
 func TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour(t *testing.T) {
-	file := documentsWordFile(documentsP(documentsR("Pay "), documentsIns(1, "15"), documentsR(" or "), documentsIns(2, "30"), documentsR(" days.")), "")
-	d := documentsImport(t, documentsCluster(t).Nodes[0], file)
+	file := wordFileOf(wordParagraph(wordRun("Pay "), wordInsertion(1, "15"), wordRun(" or "), wordInsertion(2, "30"), wordRun(" days.")), "")
+	d := importedDoc(t, nearCluster(t).Nodes[0], file)
 	d.decide("word-change:1", "accept")
 	d.replace("bob", " or ", "")
 	if a := d.decide("word-change:2", "accept"); a.outcome() != "409 outdated" {
@@ -244,21 +244,21 @@ func TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour(t *testing.T) {
 func TestASuggestionOfFormat8IsNotAcceptedBesideUnseenWords(t *testing.T) {
 	build := labtest.Plant(t, "core/review/suggestion.go", "s.hasBase() && s.Mode != Settle || s.Group != nil", "false")
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
-	file := documentsWordFile(documentsP(documentsR("The fee is "), documentsDel(1, "100"), documentsIns(1, "250"), documentsR(" euros.")), "")
+	file := wordFileOf(wordParagraph(wordRun("The fee is "), wordDeletion(1, "100"), wordInsertion(1, "250"), wordRun(" euros.")), "")
 	for _, c := range []struct {
-		patch   documentsObject
+		patch   object
 		outcome string
 	}{
-		{documentsObject{"at": 14, "insert": "0"}, "409 outdated"},
-		{documentsObject{"at": 11, "insert": "1"}, "409 outdated"},
-		{documentsObject{"at": 14, "delete": 1}, "409 outdated"},
-		{documentsObject{"at": 8, "delete": 3, "insert": "was "}, "409 outdated"},
-		{documentsObject{"at": 15, "delete": 5}, "200"},
-		{documentsObject{"at": 15, "insert": "new "}, "200"},
-		{documentsObject{"at": 8, "delete": 2, "insert": "was"}, "200"},
+		{object{"at": 14, "insert": "0"}, "409 outdated"},
+		{object{"at": 11, "insert": "1"}, "409 outdated"},
+		{object{"at": 14, "delete": 1}, "409 outdated"},
+		{object{"at": 8, "delete": 3, "insert": "was "}, "409 outdated"},
+		{object{"at": 15, "delete": 5}, "200"},
+		{object{"at": 15, "insert": "new "}, "200"},
+		{object{"at": 8, "delete": 2, "insert": "was"}, "200"},
 	} {
-		d := documentsImport(t, n, file)
-		d.post("bob", "/edits", documentsObject{"patches": []documentsObject{c.patch}}, "200")
+		d := importedDoc(t, n, file)
+		d.post("bob", "/edits", object{"patches": []object{c.patch}}, "200")
 		if a := d.decide("word-change:1", "accept"); a.outcome() != c.outcome {
 			t.Errorf("after %v accepting it gets %s, and the text is %q", c.patch, a.outcome(), d.text())
 		}
@@ -273,10 +273,10 @@ func TestAuthorsWhoseNamesShareAChecksumConflict(t *testing.T) {
 		sum := crc32.Checksum([]byte(second), table)
 		first, seen[sum] = seen[sum], second
 	}
-	d := documentsPlain(t, documentsCluster(t).Nodes[0], "within 30 days")
+	d := plainDoc(t, nearCluster(t).Nodes[0], "within 30 days")
 	base := d.version()
-	d.post(first, "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "60"}}}, "200")
-	d.post(second, "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "45"}}}, "200")
+	d.post(first, "/edits", object{"base": base, "patches": []object{{"at": 7, "delete": 2, "insert": "60"}}}, "200")
+	d.post(second, "/edits", object{"base": base, "patches": []object{{"at": 7, "delete": 2, "insert": "45"}}}, "200")
 	if len(d.list("conflicts")) == 0 {
 		t.Errorf("%s and %s have made %q, and no conflict is listed", first, second, d.text())
 	}

@@ -82,9 +82,9 @@ func TestARewriteDoesNotTakeTheVerdictOfARevertsSuggestion(t *testing.T) {
 }
 
 func TestTheIDsOfAnImportsSuggestionsAndCommentsAreTaken(t *testing.T) {
-	d := documentsImport(t, documentsCluster(t).Nodes[0], documentsWordFile(documentsP(documentsR("Pay "), documentsIns(1, "now")), ""))
+	d := importedDoc(t, nearCluster(t).Nodes[0], wordFileOf(wordParagraph(wordRun("Pay "), wordInsertion(1, "now")), ""))
 	want(t, d.node, "POST "+d.path+"/edits", proposalJSON("word-change:1", d.version(), "suggest", patchJSON(0, 3, "Owe")), "409 id_reused")
-	want(t, d.node, "POST "+d.path+"/comments", documentsJSON(documentsObject{"id": "word-comment:1", "base": d.version(), "from": 0, "to": 3, "text": "Why?"}), "409 id_reused")
+	want(t, d.node, "POST "+d.path+"/comments", toJSON(object{"id": "word-comment:1", "base": d.version(), "from": 0, "to": 3, "text": "Why?"}), "409 id_reused")
 }
 
 // A revert and its retry reach two sites at once. Those sites applied two rival deletions in different orders.
@@ -92,20 +92,20 @@ func TestARevertSentToTwoSitesMakesOneSetOfSuggestions(t *testing.T) {
 	c, a, _ := start(t, lab.Config{})
 	b := c.Nodes[1]
 	for range 5 {
-		d := documentsPlain(t, a, "one two three four five six")
-		there := &documentsDoc{t, b, d.path}
+		d := plainDoc(t, a, "one two three four five six")
+		there := &remoteDoc{t, b, d.path}
 		base := there.version()
 		var both sync.WaitGroup
 		both.Go(func() {
-			d.post("rogue", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 4, "delete": 4}, {"at": 19, "delete": 4, "insert": "FIVE"}}}, "200")
+			d.post("rogue", "/edits", object{"base": base, "patches": []object{{"at": 4, "delete": 4}, {"at": 19, "delete": 4, "insert": "FIVE"}}}, "200")
 		})
 		both.Go(func() {
-			there.post("bob", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 4, "delete": 4}}}, "200")
+			there.post("bob", "/edits", object{"base": base, "patches": []object{{"at": 4, "delete": 4}}}, "200")
 		})
 		both.Wait()
 		d.text()
 		there.text()
-		request := documentsJSON(documentsObject{"id": "ann:0", "author": "rogue", "since": "2020-01-01T00:00:00Z"})
+		request := toJSON(object{"id": "ann:0", "author": "rogue", "since": "2020-01-01T00:00:00Z"})
 		for _, n := range []*lab.Node{a, b} {
 			both.Go(func() { want(t, n, "POST "+d.path+"/revert", request, "200") })
 		}
@@ -134,11 +134,11 @@ func TestIfUnchangedSeesEveryAcknowledgedChange(t *testing.T) {
 	for _, person := range c.Nodes {
 		for _, agent := range c.Except(lab.Group{person}) {
 			for range 3 {
-				d := documentsPlain(t, person, "within 30 days")
-				there := &documentsDoc{t, agent, d.path}
+				d := plainDoc(t, person, "within 30 days")
+				there := &remoteDoc{t, agent, d.path}
 				base := there.version()
-				d.post("ann", "/edits", documentsObject{"base": base, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "45"}}}, "200")
-				a := ask(t, agent, "POST "+d.path+"/replace", documentsJSON(documentsObject{"id": "agent:1", "base": base, "mode": "if_unchanged", "old": "30 days", "new": "60 days"}))
+				d.post("ann", "/edits", object{"base": base, "patches": []object{{"at": 7, "delete": 2, "insert": "45"}}}, "200")
+				a := ask(t, agent, "POST "+d.path+"/replace", toJSON(object{"id": "agent:1", "base": base, "mode": "if_unchanged", "old": "30 days", "new": "60 days"}))
 				if tries++; a.status == 200 {
 					wrong, example = wrong+1, d.text()
 				}

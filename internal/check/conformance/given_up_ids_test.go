@@ -15,7 +15,7 @@ import (
 const revertRogue = `{"id":"ann:1","author":"rogue","since":"2020-01-01T00:00:00Z"}`
 
 func TestARevertWhoseIDWasGivenUpMakesItsSuggestionsOnce(t *testing.T) {
-	d := giveUpIDs(t, func(*documentsDoc) {}, func(d *documentsDoc) { want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200") })
+	d := giveUpIDs(t, func(*remoteDoc) {}, func(d *remoteDoc) { want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200") })
 	want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
 	if listed := d.list("suggestions"); len(listed) != 1 {
 		t.Errorf("after the retry there are %d suggestions", len(listed))
@@ -26,14 +26,14 @@ func TestARevertWhoseIDWasGivenUpMakesItsSuggestionsOnce(t *testing.T) {
 func TestRetriesWhoseIDsWereGivenUpAreAnsweredRightlyOrRefused(t *testing.T) {
 	const reply = `{"id":"bob:2","reply_to":"bob:1","text":"Agreed."}`
 	var suggestions [2]string
-	d := giveUpIDs(t, func(d *documentsDoc) {
+	d := giveUpIDs(t, func(d *remoteDoc) {
 		base := d.version()
 		want(t, d.node, "POST "+d.path+"/comments", fmt.Sprintf(`{"id":"bob:1","base":%q,"from":0,"to":3,"text":"Which?"}`, base), "200")
 		for i := range suggestions {
 			suggestions[i] = fmt.Sprintf(`{"id":"cat:%d","base":%q,"mode":"suggest","patches":[{"at":%d,"delete":1,"insert":"X"}]}`, i, base, 13*i)
 			want(t, d.node, "POST "+d.path+"/edits", suggestions[i], "202")
 		}
-	}, func(d *documentsDoc) {
+	}, func(d *remoteDoc) {
 		want(t, d.node, "POST "+d.path+"/comments", reply, "200")
 		want(t, d.node, "POST "+d.path+"/suggestions/cat:0/accept", "", "200")
 		want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
@@ -68,10 +68,10 @@ func TestRetriesWhoseIDsWereGivenUpAreAnsweredRightlyOrRefused(t *testing.T) {
 
 // giveUpIDs has a document, which rogue has edited, prepared, and then acted on while a site is away. That site returns by a snapshot and copies the text.
 // The other two disks are lost before it has the dedup records, unless it is quick, and it is overridden.
-func giveUpIDs(t *testing.T, prepare, act func(*documentsDoc)) *documentsDoc {
+func giveUpIDs(t *testing.T, prepare, act func(*remoteDoc)) *remoteDoc {
 	c, v, k, n := startFallible(t, lab.Config{})
 	lost, away := lab.Group{v, k}, lab.Group{n}
-	d := documentsPlain(t, v, "The fee is due.")
+	d := plainDoc(t, v, "The fee is due.")
 	d.replace("rogue", "fee", "fine")
 	prepare(d)
 	want(t, n, "GET "+d.path+"?fresh=true", "", "200")
@@ -105,12 +105,12 @@ func fillLog(t *testing.T, n *lab.Node, shard mesh.Shard) {
 	}
 	base := create(t, n, doc)
 	for batch := range 20 {
-		var edits []documentsObject
+		var edits []object
 		for i := range 100 {
-			patch := documentsObject{"at": 0, "insert": randomLetters(uint64(100*batch+i), 10_000)}
-			edits = append(edits, documentsObject{"doc": doc, "id": documentsNewID("filler"), "base": base, "patches": []documentsObject{patch}})
+			patch := object{"at": 0, "insert": randomLetters(uint64(100*batch+i), 10_000)}
+			edits = append(edits, object{"doc": doc, "id": nextID("filler"), "base": base, "patches": []object{patch}})
 		}
-		want(t, n, "POST /v1/edits", documentsJSON(documentsObject{"edits": edits}), "200")
+		want(t, n, "POST /v1/edits", toJSON(object{"edits": edits}), "200")
 		base = want(t, n, "GET /v1/docs/"+doc+"?fresh=true&to=0", "", "200").Version
 	}
 	time.Sleep(3 * time.Second)

@@ -68,7 +68,7 @@ func TestOfImportsThatRaceBesideASlowSiteOneMakesTheDocument(t *testing.T) {
 		for doc := range answers {
 			path := fmt.Sprintf("/v1/docs/d%d-%d", round, doc)
 			for i, text := range texts {
-				file := documentsWordFile(documentsP(documentsR(strings.TrimSpace(text))), "")
+				file := wordFileOf(wordParagraph(wordRun(strings.TrimSpace(text))), "")
 				sending.Go(func() { answers[doc][i] = ask(t, c.Nodes[i], "PUT "+path+"/docx", file) })
 			}
 			if doc%2 == 1 {

@@ -16,42 +16,42 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 	_, n, _ := start(t, lab.Config{Binary: withShortWindow(t), Delays: &lab.Delays{}})
 	type change struct {
 		by    string
-		patch documentsObject
+		patch object
 	}
 	cases := []struct {
 		changes []change
 		outcome string
 	}{
-		{[]change{{"ann", documentsObject{"at": 6, "delete": 5}}}, "200"},
-		{[]change{{"ann", documentsObject{"at": 0, "delete": 4, "insert": "owe "}}}, "200"},
-		{[]change{{"bob", documentsObject{"at": 6, "delete": 5}}}, "409 outdated"},
-		{[]change{{"bob", documentsObject{"at": 6, "delete": 5}}, {"ann", documentsObject{"at": 6, "insert": " weeks"}}}, "409 outdated"},
-		{[]change{{"bob", documentsObject{"at": 0, "delete": 4}}, {"ann", documentsObject{"at": 0, "insert": "owe "}}}, "409 outdated"},
-		{[]change{{"ann", documentsObject{"at": 6, "delete": 5}}, {"ann", documentsObject{"at": 6, "insert": " weeks"}}}, "200"},
-		{[]change{{"bob", documentsObject{"at": 0, "delete": 4, "insert": "owe "}}}, "409 outdated"},
-		{[]change{{"bob", documentsObject{"at": 6, "delete": 1}}, {"ann", documentsObject{"at": 6, "delete": 4}}}, "409 outdated"},
-		{[]change{{"ann", documentsObject{"at": 3, "delete": 1}}, {"bob", documentsObject{"at": 5, "delete": 1}}}, "409 outdated"},
-		{[]change{{"ann", documentsObject{"at": 4, "insert": "zz"}}, {"bob", documentsObject{"at": 5, "delete": 1}}}, "409 outdated"},
-		{[]change{{"ann", documentsObject{"at": 6, "insert": "zz"}}, {"bob", documentsObject{"at": 7, "delete": 1}}}, "409 outdated"},
-		{[]change{{"ann", documentsObject{"at": 4, "insert": "zz"}}, {"ann", documentsObject{"at": 5, "delete": 1}}}, "200"},
-		{[]change{{"ann", documentsObject{"at": 4, "insert": "zz"}}, {"bob", documentsObject{"at": 2, "delete": 1}}}, "200"},
+		{[]change{{"ann", object{"at": 6, "delete": 5}}}, "200"},
+		{[]change{{"ann", object{"at": 0, "delete": 4, "insert": "owe "}}}, "200"},
+		{[]change{{"bob", object{"at": 6, "delete": 5}}}, "409 outdated"},
+		{[]change{{"bob", object{"at": 6, "delete": 5}}, {"ann", object{"at": 6, "insert": " weeks"}}}, "409 outdated"},
+		{[]change{{"bob", object{"at": 0, "delete": 4}}, {"ann", object{"at": 0, "insert": "owe "}}}, "409 outdated"},
+		{[]change{{"ann", object{"at": 6, "delete": 5}}, {"ann", object{"at": 6, "insert": " weeks"}}}, "200"},
+		{[]change{{"bob", object{"at": 0, "delete": 4, "insert": "owe "}}}, "409 outdated"},
+		{[]change{{"bob", object{"at": 6, "delete": 1}}, {"ann", object{"at": 6, "delete": 4}}}, "409 outdated"},
+		{[]change{{"ann", object{"at": 3, "delete": 1}}, {"bob", object{"at": 5, "delete": 1}}}, "409 outdated"},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 5, "delete": 1}}}, "409 outdated"},
+		{[]change{{"ann", object{"at": 6, "insert": "zz"}}, {"bob", object{"at": 7, "delete": 1}}}, "409 outdated"},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"ann", object{"at": 5, "delete": 1}}}, "200"},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 2, "delete": 1}}}, "200"},
 	}
 	const clause = "pay 30 days or more. "
-	d := documentsPlain(t, n, strings.Repeat(clause, len(cases)))
+	d := plainDoc(t, n, strings.Repeat(clause, len(cases)))
 	var ids []string
 	for i, c := range slices.Backward(cases) {
 		at := i * len(clause)
-		suggestion := documentsObject{"mode": "suggest", "patches": []documentsObject{{"at": at + 4, "delete": 2, "insert": "45"}}}
+		suggestion := object{"mode": "suggest", "patches": []object{{"at": at + 4, "delete": 2, "insert": "45"}}}
 		d.post("ann", "/edits", suggestion, "202")
 		for _, change := range c.changes {
 			change.patch["at"] = at + change.patch["at"].(int)
-			d.post(change.by, "/edits", documentsObject{"patches": []documentsObject{change.patch}}, "200")
+			d.post(change.by, "/edits", object{"patches": []object{change.patch}}, "200")
 		}
 		ids = slices.Insert(ids, 0, suggestion["id"].(string))
 	}
 	base, length := d.version(), len(d.text())
 	eventually(t, "the bases too old", func() bool {
-		d.post("cat", "/edits", documentsObject{"patches": []documentsObject{{"at": length, "insert": "x"}}}, "200")
+		d.post("cat", "/edits", object{"patches": []object{{"at": length, "insert": "x"}}}, "200")
 		return ask(t, n, "GET "+d.path+"?at="+base, "").status == 410
 	})
 	for i, c := range cases {
@@ -67,9 +67,9 @@ func TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace(t *testin
 		labtest.Change{File: "front/docx/changes.go", From: "\tc.rank()\n"},
 		labtest.Change{File: "core/review/decision.go", From: "\tdecision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)\n"})
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
-	file := documentsWordFile(documentsP(documentsR("Pay "), documentsIns(1, "1"), documentsIns(2, "25"), documentsIns(3, "0"), documentsR(" euros.")), "")
+	file := wordFileOf(wordParagraph(wordRun("Pay "), wordInsertion(1, "1"), wordInsertion(2, "25"), wordInsertion(3, "0"), wordRun(" euros.")), "")
 	for _, order := range []string{"123", "132", "213", "231", "312", "321"} {
-		d := documentsImport(t, n, file)
+		d := importedDoc(t, n, file)
 		for _, number := range order {
 			if a := d.decide("word-change:"+string(number), "accept"); a.outcome() != "200" {
 				t.Fatalf("in the order %s, change %c gets %s", order, number, a.body)
@@ -83,13 +83,13 @@ func TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace(t *testin
 
 func TestTheRetryOfAnOutdatedSuggestionSaysSoAfterItsBaseHasExpired(t *testing.T) {
 	_, n, _ := start(t, lab.Config{Binary: withShortWindow(t), Delays: &lab.Delays{}})
-	d := documentsPlain(t, n, "pay 30 days")
+	d := plainDoc(t, n, "pay 30 days")
 	base := d.version()
-	suggestion := documentsJSON(documentsObject{"id": "ann:s", "base": base, "mode": "suggest", "patches": []documentsObject{{"at": 4, "delete": 2, "insert": "45"}}})
+	suggestion := toJSON(object{"id": "ann:s", "base": base, "mode": "suggest", "patches": []object{{"at": 4, "delete": 2, "insert": "45"}}})
 	want(t, n, "POST "+d.path+"/edits", suggestion, "202")
 	d.replace("bob", "30", "60")
 	eventually(t, "the base too old", func() bool {
-		d.post("cat", "/edits", documentsObject{"patches": []documentsObject{{"at": 11, "insert": "x"}}}, "200")
+		d.post("cat", "/edits", object{"patches": []object{{"at": 11, "insert": "x"}}}, "200")
 		return ask(t, n, "GET "+d.path+"?at="+base, "").status == 410
 	})
 	if again := want(t, n, "POST "+d.path+"/edits", suggestion, "202"); stateOf(again) != "outdated" {

@@ -169,9 +169,9 @@ func TestAReplyFollowsThoseBeforeItWhateverTheClocksSay(t *testing.T) {
 		}
 		return nil
 	}})
-	d := documentsPlain(t, a, "Pay in 30 days.")
+	d := plainDoc(t, a, "Pay in 30 days.")
 	want(t, a, "POST "+d.path+"/comments", fmt.Sprintf(`{"id":"c","base":%q,"from":7,"to":9,"text":"Or 60?"}`, d.version()), "200")
-	(&documentsDoc{t, b, d.path}).get("/comments")
+	(&remoteDoc{t, b, d.path}).get("/comments")
 	for i, n := range []*lab.Node{a, b, a, b} {
 		want(t, n, "POST "+d.path+"/comments", fmt.Sprintf(`{"id":"r%d","reply_to":"c","text":"So be it."}`, i), "200")
 	}
@@ -179,7 +179,7 @@ func TestAReplyFollowsThoseBeforeItWhateverTheClocksSay(t *testing.T) {
 		var page struct {
 			Comments []struct{ Replies []struct{ ID string } }
 		}
-		must(t, json.Unmarshal([]byte((&documentsDoc{t, n, d.path}).get("/comments").body), &page))
+		must(t, json.Unmarshal([]byte((&remoteDoc{t, n, d.path}).get("/comments").body), &page))
 		if got := fmt.Sprint(page.Comments); got != "[{[{r0} {r1} {r2} {r3}]}]" {
 			t.Errorf("%s lists %s", n, got)
 		}
@@ -187,14 +187,14 @@ func TestAReplyFollowsThoseBeforeItWhateverTheClocksSay(t *testing.T) {
 }
 
 func TestARewriteThatLosesAtAnySiteIsInTheHistory(t *testing.T) {
-	c := documentsCluster(t)
-	d := documentsPlain(t, c.Nodes[0], "Pay in 30 days.")
+	c := nearCluster(t)
+	d := plainDoc(t, c.Nodes[0], "Pay in 30 days.")
 	base := d.version()
 	d.replace("ann", "30", "45")
 	for _, n := range c.Nodes { // One of them decides, and does so as it logs the request.
-		there := &documentsDoc{t, n, d.path}
+		there := &remoteDoc{t, n, d.path}
 		there.version()
-		there.post("bot", "/edits", documentsObject{"base": base, "mode": "if_unchanged", "tokens": 11, "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "60"}}}, "202")
+		there.post("bot", "/edits", object{"base": base, "mode": "if_unchanged", "tokens": 11, "patches": []object{{"at": 7, "delete": 2, "insert": "60"}}}, "202")
 	}
 	const entry = "{outdated 11 [{30 60}]}"
 	var page struct {
@@ -212,13 +212,13 @@ func TestARewriteThatLosesAtAnySiteIsInTheHistory(t *testing.T) {
 }
 
 func TestCatchingUpKnowsTheCallersOwnRewrite(t *testing.T) {
-	n := documentsCluster(t).Nodes[0]
-	d := documentsPlain(t, n, "Pay in 30 days.")
-	rewrite := documentsObject{"base": d.version(), "mode": "if_unchanged", "patches": []documentsObject{{"at": 7, "delete": 2, "insert": "60"}}}
+	n := nearCluster(t).Nodes[0]
+	d := plainDoc(t, n, "Pay in 30 days.")
+	rewrite := object{"base": d.version(), "mode": "if_unchanged", "patches": []object{{"at": 7, "delete": 2, "insert": "60"}}}
 	d.post("bot", "/edits", rewrite, "200")
 	var got struct{ Others, Own []struct{ Insert string } }
-	question := documentsObject{"since": rewrite["base"], "after": d.version(), "own": []documentsObject{rewrite}}
-	must(t, json.Unmarshal([]byte(want(t, n, "POST "+d.path+"/catch-up", documentsJSON(question), "200").body), &got))
+	question := object{"since": rewrite["base"], "after": d.version(), "own": []object{rewrite}}
+	must(t, json.Unmarshal([]byte(want(t, n, "POST "+d.path+"/catch-up", toJSON(question), "200").body), &got))
 	if fmt.Sprint(got) != "{[{}] [{60}]}" {
 		t.Errorf("others' words and its own are %v", got)
 	}

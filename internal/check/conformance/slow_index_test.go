@@ -15,9 +15,9 @@ func TestAWaitForTheIndexMakesAHistoryStaleOnlyIfItLacksAnEdit(t *testing.T) {
 	const contain = "\t\terr := document.Contain(x.run)\n"
 	build := labtest.Plant(t, "core/history/keeper.go", contain, contain+"\t\ttime.Sleep(1200 * time.Millisecond)\n")
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
-	d := documentsPlain(t, n, "pay 30 days")
+	d := plainDoc(t, n, "pay 30 days")
 	write := func() {
-		d.post("ann", "/edits", documentsObject{"patches": []documentsObject{{"at": 0, "insert": "x"}}}, "200")
+		d.post("ann", "/edits", object{"patches": []object{{"at": 0, "insert": "x"}}}, "200")
 	}
 	eventually(t, "a history that is not stale", func() bool {
 		write()
