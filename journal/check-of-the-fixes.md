@@ -153,3 +153,32 @@ Most needed no fault at all. The earlier checks had missed them because they mak
 
 The first tester's whole check ran again on 73c163b, with seeds 930101 to 930115: `verify`, `verify reviews`, `verify calls` and the black-box checker, each with single nodes and with groups, and the tester's own. Every promise that they check held.
 The run that restores a zip (seed 930102) was stopped by the script's limit, and held when it was run again alone. It noted 14 answers that came late, those printed being 503s after 5.3 to 5.8 s. They were [traced later](bugs/slow-open.md).
+
+## The third check
+
+Three new testers had up to an hour each with d370568, and seven more took the fixes in groups. The machine's load average was 60 to 140, so their times say little.
+
+The tester of the core ran 546 faults over about 980,000 edits, and checked its records against the 139 promises: 124 held, some only in part, 13 were broken, and 2 were not reached. None of its runs lost or doubled an edit, or overspent the pool.
+Two of the 13 are the walls and shares that a cut-off site cannot know of, and two are [known-5](bugs/known-5.md) and [known-18](bugs/known-18.md).
+
+| part | what was found |
+| --- | --- |
+| the core | [early-loser-1](bugs/early-loser-1.md), [reply-order-1](bugs/reply-order-1.md), [revert-rival-1](bugs/revert-rival-1.md), [stalls-new-3](bugs/stalls-new-3.md), [catch-up-own-1](bugs/catch-up-own-1.md), [renamed-1](bugs/renamed-1.md), [limit-low-1](bugs/limit-low-1.md), [slow-refill](bugs/slow-refill.md) |
+| clients and connectors | [security-new-7](bugs/security-new-7.md), [spend-new-8](bugs/spend-new-8.md), [wordings-1](bugs/wordings-1.md), [undo-table-1](bugs/undo-table-1.md), [undo-format-1](bugs/undo-format-1.md), [waiting-format-1](bugs/waiting-format-1.md), [waiting-table-1](bugs/waiting-table-1.md), [unasked-note-1](bugs/unasked-note-1.md), [restore-preview-1](bugs/restore-preview-1.md), [title-order-1](bugs/title-order-1.md), [stale-paste-1](bugs/stale-paste-1.md) |
+| the operator's tools | [lost-edit-1](bugs/lost-edit-1.md), **which lost acknowledged edits**; [audit-new-2](bugs/audit-new-2.md), [disks-4](bugs/disks-4.md), [upgrade-new-4](bugs/upgrade-new-4.md), [-5](bugs/upgrade-new-5.md) |
+| the fixes | [word-new-30](bugs/word-new-30.md) to -35, [limit-low-2](bugs/limit-low-2.md), [security-new-8](bugs/security-new-8.md), [accept-order-1](bugs/accept-order-1.md), and faults of the fixes themselves, which are in their files |
+
+### Other runs
+
+- **The simulator**, on d370568, with `make sim`'s counts from seed 310,000,001. It was stopped after 100 minutes on spare cores. Node groups, their restores and overrides, reused IDs and near misses had finished; the rest had not, and how far they came is not known.
+  One seed found [debt-twice-1](bugs/debt-twice-1.md). One of reviews, 310002238, was still copying IDs after its 30 s, in fetches of 200 bytes.
+- **Malformed messages and records.** All 22 fuzzers of `core` and `node` ran for 45 s each, though two of them made only a few thousand tries or fewer. None crashed.
+  `FuzzAccount` found a made-up book that changes in a round trip, by what looks like a take on the first day of 1970. We left it.
+- **`make disks`**: 5,000 simulated seeds passed. `verify` (seed 167285387) had nothing wrong and 6 late statuses, of up to 1.7 s, on four crowded cores. So the target failed, and its third step did not run.
+
+### Changes to the checkers
+
+`verify` now allows a stream 1.25 s of silence, not 3, and under any fault but its own node's. It finds a stall wherever that begins, times a start beside faults that trouble no site, and excuses two contents under an ID only if a site was lost. A tester read that as no weaker.
+It still binds a site by promise 6 only if at most one other site or link has had trouble, and skips time limits on separate machines.
+The packages that only compute, and the whole simulator, run under the race detector again. The text's heaviest tests and three of the bench do not.
+The random check in Firefox had never silenced its network. It does now, and so meets a wiped node's 403s, which it excuses as it does other failed requests.
