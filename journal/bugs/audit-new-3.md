@@ -14,4 +14,4 @@ Damage to the log no longer costs the node's other records. A salvage keeps the 
 
 ## Cost
 The start after such damage reads the whole log once more. Each write of records also looks for the next one.
-With two damaged blocks on one disk, the records between them are fetched again too. If no disk has some record, the later ones of that process stay where they are, and are not passed on.
+The records between two damaged blocks were still dropped: see [audit-new-4](audit-new-4.md).

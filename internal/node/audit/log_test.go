@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 )
@@ -195,6 +196,30 @@ func TestSitesThatEachSalvagedPartOfTheLogMakeItWhole(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute)
 		n.wantEverywhere(4000)
+	})
+}
+
+func TestBugRecordsBehindOneThatNoDiskHasAreNotPassedOn(t *testing.T) {
+	known.Bug(t, "audit-new-6", "want the same 9 at every site")
+	run(t, func(n *network) {
+		n.act("a", 10)
+		n.stops["a"]()
+		var batch kv.Batch
+		n.disks["a"].Scan(byTime, byTime.End(), func(key, value []byte) bool {
+			if kv.LastNumber(key) != 5 {
+				batch.Set(slices.Clone(key), slices.Clone(value))
+			}
+			return true
+		})
+		salvaged := kvtest.NewDisk()
+		salvaged.Commit(batch)
+		time.Sleep(time.Second)
+		n.stops["b"]()
+		n.stops["c"]()
+		n.start("a", salvaged)
+		n.start("b", kvtest.NewDisk())
+		n.start("c", kvtest.NewDisk())
+		n.wantEverywhere(9)
 	})
 }
 

@@ -27,7 +27,8 @@ type Part struct {
 	Span
 	// Remains, unless it is nil, returns the rows to put in the place of a part that is left out.
 	Remains func(damaged kv.Damageable) kv.Batch
-	// Spare is a span within the part whose rows are each worth having alone. Whatever else is left out, those before and after any damage there are kept.
+	// Spare is a span within the part whose rows are each worth having alone, and are never changed or deleted.
+	// Whatever else is left out, those that can be read are kept.
 	Spare Span
 }
 
@@ -89,6 +90,8 @@ func salvageInto(disk vfs.FS, dir string, parts []Part, replaceable []Replaceabl
 		defer old.db.Close()
 	} else if !errors.Is(unreadable, ErrDamaged) {
 		return nil, unreadable
+	} else {
+		old = newStore(disk, dir, "", exit) // for its files alone
 	}
 	c := &carrier{from: old, to: fresh, batch: fresh.db.NewBatch()}
 	for i, part := range parts {
@@ -96,7 +99,9 @@ func salvageInto(disk vfs.FS, dir string, parts []Part, replaceable []Replaceabl
 			continue
 		}
 		lost = append(lost, i)
-		if unreadable == nil && part.Remains != nil {
+		if unreadable != nil {
+			c.carrySpare(part.Spare)
+		} else if part.Remains != nil {
 			c.commit()
 			c.failure = errors.Join(c.failure, fresh.Commit(part.Remains(old)))
 		}
@@ -173,8 +178,8 @@ func (c *carrier) carryPart(part Part, replaceable []Replaceable) (kept bool) {
 		slog.Error("a part of the damaged store cannot be read", "from", fmt.Sprintf("%q", part.From), "error", err)
 		c.drop(part.Span)
 	}
-	if (err != nil || len(damaged) > 0) && c.carrySpan(part.Spare) != nil {
-		c.carryBackwards(part.Spare)
+	if err != nil || len(damaged) > 0 {
+		c.carrySpare(part.Spare)
 	}
 	return err == nil
 }
@@ -190,19 +195,12 @@ func (c *carrier) carrySpan(span Span) (unreadable error) {
 	})
 }
 
-// carryBackwards is carrySpan from the other end.
-func (c *carrier) carryBackwards(span Span) {
-	it, err := c.from.db.NewIter(&pebble.IterOptions{LowerBound: dataKey(span.From), UpperBound: dataKey(span.To)})
-	if err != nil {
-		return
-	}
-	defer it.Close()
-	for more := it.Last(); more && c.failure == nil; more = it.Prev() {
-		stored, err := it.ValueAndErr()
-		if err != nil || c.put(it.Key()[1:], stored) != nil {
-			return
+func (c *carrier) carrySpare(span Span) {
+	c.from.eachSpareRow(span, func(key, stored []byte) {
+		if c.failure == nil && eachPart(stored, func(part) error { return nil }) == nil {
+			c.put(key, stored)
 		}
-	}
+	})
 }
 
 // carryOrMark has a row that it cannot read refer to a file that is not there. To be absent would not tell anybody to fetch it.
