@@ -134,7 +134,7 @@ describe("undo", { concurrency: 8 }, () => {
       // The colleague's spacing must stay on some paragraph that has the letters that it was given to.
       let theirs: string[] = [];
       const spacing = 20;
-      const letters = [...view.text.toString().matchAll(/[a-z](?=.*\n)/gi)];
+      const letters = [...view.text.toString().matchAll(/[a-z]/gi)];
       if (letters.length > 0 && random.oneIn(2)) {
         await ada.settle();
         const { index } = letters[random.below(letters.length)];
