@@ -1,6 +1,6 @@
 # accept-order-1: an accepted suggestion landed before words that were typed just ahead of it
 
-**Fixed, unless one suggestion meets typing both before and behind.** Noticed during the checks of earlier fixes, and at first called no bug. A tester of those fixes raised it again.
+**Fixed, unless one suggestion meets typing both before and behind, or follows [another acceptance](accept-order-2.md).** Noticed during the checks of earlier fixes, and at first called no bug. A tester of those fixes raised it again.
 
 ## How it showed
 Ann suggests 45 for the 30 of "pay 30 now", and then types "$" before the 30. The list shows that, but the accept gave "pay 45$ now" in 7 of 9 tries. No conflict was listed, since both edits are hers.
@@ -21,6 +21,7 @@ Such an acceptance has 48 bits of hash, and its dedup record 16. Those tell it f
 
 ## What is left
 - An edit has one key. So a rewrite that changes the start of its quote and appends to it cannot go both after the words typed before and ahead of those typed behind: `TestBugARewriteLandsBeyondWordsThatWereTypedAtBothItsEnds`.
+- If the words before it came from an acceptance whose key is just as extreme, the order is left to chance: [accept-order-2](accept-order-2.md).
 - About once in 130,000 times, the typed words' own key is still more extreme.
 - A suggestion of format 8 has no margins to show the typing.
 

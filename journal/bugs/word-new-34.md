@@ -5,7 +5,7 @@ Still open.
 ## How it showed
 
 An independent check of the fix of [word-new-19](word-new-19.md) found that, with `--memory 256MB`, the restore of a deleted text with 90,000 changes of format is 413. Before that fix it was 200.
-The author of the fix of [word-new-32](word-new-32.md) found the same for one word among 90,000 paragraphs. Among 60,000 it works.
+The author of the fix of [word-new-32](word-new-32.md) found the same for one word among 90,000 paragraphs. A later independent check got 413 among 80,000, and 200 among 65,000.
 
 ## Cause
 

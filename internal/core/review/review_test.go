@@ -351,3 +351,24 @@ func TestBugARewriteLandsBeyondWordsThatWereTypedAtBothItsEnds(t *testing.T) {
 		t.Errorf("the list promised %q, and the text is %q", promised, got)
 	}
 }
+
+func TestBugAnAcceptanceLandsBeforeTheWordsOfAnEarlierOne(t *testing.T) {
+	known.Bug(t, "accept-order-2", "the list promised")
+	for _, hashes := range [][2]uint64{{100, 200}, {200, 100}} {
+		s, ann := newSheet("We pay 30 now"), text.Author{Name: "ann"}
+		for i, patches := range [][]text.Patch{{{Delete: 2, Insert: "I"}, {At: 7, Insert: "$"}}, {{At: 7, Delete: 2, Insert: "45"}}} {
+			suggestion := Suggestion{ID: fmt.Sprint("a:", i), Mode: Suggest, Author: ann, Base: s.Version(), Guards: s.newest().Guards(patches)}
+			s.edit(text.Edit{Pins: suggestion.Pins()})
+		}
+		s.edit(text.Edit{Author: ann, Patches: []text.Patch{{Insert: "1. "}}})
+		for i, promised := range []string{"1. I pay $30 now", "1. I pay $45 now"} {
+			s.edit(text.Edit{Pins: s.newest().Find(fmt.Sprint("a:", i), Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
+			decision := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return true })
+			decision.Key, decision.Seen = decision.Order.Key(hashes[i]), s.Version()
+			s.Apply(&decision.Edit)
+			if got := s.newest().Quote(Range{0, s.Len(s.Version())}); got != promised {
+				t.Errorf("with the hashes %v the list promised %q, and the text is %q", hashes, promised, got)
+			}
+		}
+	}
+}

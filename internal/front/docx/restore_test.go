@@ -456,3 +456,21 @@ func TestBugARestoreThatJoinsAClauseLosesItsNoteIfTheSecondHalfIsRetypedMeanwhil
 	o.Sync()
 	o.wantInExport(true, map[string]bool{"Net of tax": true})
 }
+
+func TestBugARestoreOfASwapLosesANoteIfTheClausesAreSwappedBackMeanwhile(t *testing.T) {
+	known.Bug(t, "word-new-37", "Net of tax")
+	const a, b = "Goods are sold.\n", "Fees fall due monthly.\n"
+	for edits := range 4 { // Their number sets the keys, which say whose words come first.
+		o := open(t, bodyFile(para(plain("Goods are sold."))+para(noted("Fees fall due monthly.", 1))+para(plain("End"))))
+		earlier := o.Open(0).Snapshot()
+		for range edits {
+			o.replace("End", "End")
+		}
+		o.replace(a+b, b+a)
+		o.Sync()
+		o.Patch(1, 0, len(b+a), a+b)
+		o.Apply(0, o.restoration(0, earlier))
+		o.Sync()
+		o.wantInExport(true, map[string]bool{"Net of tax": true})
+	}
+}

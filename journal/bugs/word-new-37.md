@@ -1,0 +1,18 @@
+# word-new-37: a restore beside a second swap of two clauses can lose a note
+
+Still open.
+
+## How it showed
+
+An independent check of the fix of [word-new-33](word-new-33.md) found it. It is older than that fix.
+One patch swapped two clauses, and another swapped them back. A restore that had not seen the second went back to before the first. A clause kept all its words but lost its note, in 7 of 16 tries.
+
+## Cause
+
+The first swap retires the note and pins a copy, which has a name of its own (`structure/copy.go`). The second rewrites the copy's words, and leaves a stand-in under the copy's name.
+The restore removes the copy and pins the note under its first name, which that stand-in does not have. The new pin is on words that the second swap deletes, so it lies behind all that was written, beside a deleted paragraph's mark.
+If the restore's words come first, the note falls to the paragraph before that. If they come last, that paragraph has a mark of its own, so `items` takes the note for one of a deleted paragraph's. The edits' keys decide.
+
+## Tests
+
+`TestBugARestoreOfASwapLosesANoteIfTheClausesAreSwappedBackMeanwhile`, in `docx`.
