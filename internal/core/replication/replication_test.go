@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/peers"
@@ -238,5 +239,43 @@ func TestANodeKeepsOnlySoMuchLogForASiteThatIsAway(t *testing.T) {
 	}
 	if kept == 0 || kept > 6 {
 		t.Errorf("%d shards keep all that it lacks", kept)
+	}
+}
+
+// An answer of 4 MB that has a fifth of a 6 MB/s link takes over 3 s.
+func TestBugAnAnswerThatIsStillArrivingIsSentAgain(t *testing.T) {
+	known.Bug(t, "narrow-return-1", "copies of the answer")
+	asker, donor := newRig(), newRig()
+	donor.append(0, 4<<20)
+	donor.logs.Learn(donor.logs.Held())
+	asker.peers.Record(1, &peers.Progress{Serial: 1, Held: mesh.Vector{0, 1}})
+	copies := 0
+	for end := asker.now.Add(3 * time.Second); asker.now < end; asker.now = asker.now.Add(50 * time.Millisecond) {
+		donor.now = asker.now
+		asker.fetcher.config.Health.SetLinks([mesh.Sites]health.Link{1: {ArrivingAt: asker.now}})
+		if asker.plan().FetchFrom == 0 {
+			continue
+		}
+		if u, ok := donor.sender.Answer(1, &Fetch{Number: asker.fetcher.fetches}, donor.progress(), &donor.current); ok {
+			donor.sender.Sending(1, &u, u.Size())
+			copies++
+		}
+	}
+	if copies == 0 {
+		t.Fatal("nothing is fetched")
+	}
+	if copies > 1 {
+		t.Errorf("%d copies of the answer are queued, though its chunks never stopped arriving", copies)
+	}
+}
+
+func TestBugARefilledSitePushesItsOldEntriesBack(t *testing.T) {
+	known.Bug(t, "narrow-return-1", "has committed it")
+	r := newRig()
+	r.peers.Record(1, &peers.Progress{Serial: 1, Held: mesh.Vector{1}, Committed: mesh.Vector{1}})
+	r.append(0, BulkBytes) // This site wrote it before it was wiped, and has just fetched it.
+	r.sender.Pace(true)
+	if r.push(1) != 0 {
+		t.Error("an entry is pushed to a site that has committed it")
 	}
 }
