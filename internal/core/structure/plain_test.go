@@ -160,3 +160,19 @@ func TestAParagraphCanForgetThoseThatWereDeletedInIt(t *testing.T) {
 		t.Errorf("the parts of the last paragraph have the styles %v, want %v", styles, want)
 	}
 }
+
+func TestNewParagraphsLeaveATableOnlyAtItsEdge(t *testing.T) {
+	s := begin(t, "a\nb\nend\n")
+	s.do(0, "a\nb\n", op{Op: "make_table", Columns: 2})
+	s.insertAfter(0, "b", "\nx\ny")
+	s.Patch(0, 0, 0, "v\nw\n")
+	var leaves []op
+	for _, paragraph := range []string{"x\n", "w\n", "b\n", "v\n"} {
+		from, to := s.find(0, paragraph)
+		leaves = append(leaves, op{Op: "leave_table", From: from, To: to})
+	}
+	if err := s.Request(0, nil, leaves...); err != nil {
+		t.Fatal(err)
+	}
+	s.want("v", "w", "[0+1]a", "[1+1]b", "[1+1]x", "[1+1]y", "end")
+}

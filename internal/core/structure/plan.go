@@ -101,6 +101,7 @@ type plan struct {
 	tidied  map[int]bool         // the paragraphs from which a dead mark is removed
 	dead    map[int][]int        // by paragraph, the sources of the imported marks that lie dead in it
 	drafts  []draft
+	staying []int // the drafts that no leave_table names, if the request has one
 	work    int
 	objects map[string]Item // by ID; nil until one is wanted
 }
@@ -157,6 +158,7 @@ func (p *plan) applyAll(r Request) error {
 	if err := p.patch(r.Patches); err != nil {
 		return err
 	}
+	p.findStaying(r.Operations)
 	for _, op := range r.Operations {
 		if err := p.apply(op); err != nil {
 			return err

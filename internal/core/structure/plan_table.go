@@ -50,19 +50,48 @@ func (p *plan) makeTable(op Operation) error {
 }
 
 // leaveTable is for new paragraphs, which lie in a cell if they were written just before it, or where it was deleted.
+// Those in the middle of a table stay: it was made around them, and would be cut in two.
 func (p *plan) leaveTable(op Operation) error {
 	drafts, err := p.covered(op)
 	if err != nil {
 		return err
 	}
 	p.nextStamp()
+	after, _ := slices.BinarySearch(p.staying, p.draftAt(op.From))
 	for i := range drafts {
 		path := drafts[i].Path()
-		if table := slices.IndexFunc(path, func(c Container) bool { return c.Kind == Table }); table >= 0 {
+		table := slices.IndexFunc(path, func(c Container) bool { return c.Kind == Table })
+		if table >= 0 && !(p.staysIn(after-1, path[table]) && p.staysIn(after, path[table])) {
 			p.move(&drafts[i], path[:table])
 		}
 	}
 	return nil
+}
+
+// findStaying looks at all of a request's operations, since neighbours may leave a table in any order.
+func (p *plan) findStaying(operations []Operation) {
+	var starts []int // how many more ranges start at each draft than have just ended
+	for _, op := range operations {
+		if op.Op != "leave_table" {
+			continue
+		}
+		if starts == nil {
+			starts = make([]int, len(p.drafts)+1)
+		}
+		starts[p.draftAt(op.From)]++
+		starts[p.draftAt(max(op.From, op.To-1))+1]--
+	}
+	for i, open := 0, 0; i < len(starts)-1; i++ {
+		if open += starts[i]; open == 0 {
+			p.staying = append(p.staying, i)
+		}
+	}
+}
+
+// staysIn reports whether there is a kth staying paragraph, and it lies in a table.
+func (p *plan) staysIn(k int, table Container) bool {
+	isTable := func(c Container) bool { return c.Kind == Table && c.ID == table.ID }
+	return 0 <= k && k < len(p.staying) && slices.ContainsFunc(p.drafts[p.staying[k]].Path(), isTable)
 }
 
 // A place is the innermost cell that holds an offset.
