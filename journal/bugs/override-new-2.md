@@ -31,3 +31,10 @@ Everywhere, a reply reads the replies once more, and a revert, a decision that g
 
 ## What the fix brought in
 A tester of the fix got 409 for a first revert `ann:7`, since Ann had a suggestion of her own named `ann:7~9`. A revert now knows its suggestions by their reason too: `TestARevertIsNotRefusedForAnIDThatItDoesNotNeed`.
+
+## Still open
+A tester of the fix retried a revert that had found nothing to undo. It was not marked as a duplicate, and suggested undoing an edit that was made after the first answer. Nothing is charged or lost.
+Such a revert leaves no suggestion, no verdict and no entry in the history, so once its record is given up the retry looks like a new request.
+No fix has been tried. One would have to keep a trace of every empty revert in the text or the history, or refuse every revert in a document from before the override.
+
+Test: `TestBugAnEmptyRevertWhoseIDWasGivenUpIsCarriedOutAnew`.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -19,6 +20,18 @@ func TestARevertWhoseIDWasGivenUpMakesItsSuggestionsOnce(t *testing.T) {
 	want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
 	if listed := d.list("suggestions"); len(listed) != 1 {
 		t.Errorf("after the retry there are %d suggestions", len(listed))
+	}
+}
+
+func TestBugAnEmptyRevertWhoseIDWasGivenUpIsCarriedOutAnew(t *testing.T) {
+	known.RacyBug(t, "override-new-2", "the retry proposes to undo a later edit")
+	revert := strings.Replace(revertRogue, "rogue", "later", 1)
+	d := giveUpIDs(t, func(*remoteDoc) {}, func(d *remoteDoc) {
+		want(t, d.node, "POST "+d.path+"/revert", revert, "200")
+		d.replace("later", "due", "owed")
+	})
+	if a := retryFor(d.node, "POST "+d.path+"/revert", revert, 5*time.Second); strings.Contains(string(a.body), "ann:1~1") {
+		t.Errorf("the retry proposes to undo a later edit: %s", a.body)
 	}
 }
 
