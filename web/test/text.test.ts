@@ -142,6 +142,24 @@ test("undo takes back only the person's own text, even from around someone else'
   assert.equal(owned.text.toString(), "THEIRS.!");
 });
 
+test("undo brings back deleted paragraphs in one piece, even just after a key among them", () => {
+  for (const key of [
+    { from: 3, to: 3, insert: "Z" },
+    { from: 2, to: 3, insert: "" },
+  ]) {
+    const owned = new Owned("a\nb\nc\n");
+    const restored: unknown[] = [];
+    owned.history = new History(owned.text, () => (part) => restored.push(part));
+    owned.type(key);
+    const all = { from: 0, to: owned.text.length };
+    owned.type({ ...all, insert: key.insert }, true);
+    const { changes, finish } = owned.history.undo();
+    owned.apply(changes);
+    finish();
+    assert.deepEqual(restored, [all]);
+  }
+});
+
 test("undo and redo delete only what the person typed, deleted or brought back, however alike the letters are", () => {
   for (let seed = 1; seed <= 500; seed++) {
     const random = new Random(seed);

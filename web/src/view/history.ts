@@ -74,7 +74,9 @@ export class History {
   /** Records sorted changes that the person is about to make, as a new step or as more of the last. */
   record(changes: readonly Change[], continues: boolean): void {
     const last = this.steps.at(-1);
-    const step = continues && last && !last.undone ? last : this.begin();
+    // A table comes back only in one piece, which it is not if the same step has changed a cell.
+    const takesParagraphs = ({ from, to }: Change) => to - from > 1 && this.text.slice(from, to).includes("\n");
+    const step = continues && !changes.some(takesParagraphs) && last && !last.undone ? last : this.begin();
     for (const { from, to, insert } of changes.toReversed()) {
       const start = this.split(from);
       const end = this.split(to);
