@@ -9,6 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -55,6 +56,9 @@ func (n *Node) recallRestoreOfFormat8(ctx context.Context, r Restoration, refusa
 	case !problem.Has(err, problem.IDReused):
 		return Ack{}, err
 	}
+	if found, err := n.hasEditOfFormat8(ctx, r); err != nil || !found {
+		return Ack{}, cmp.Or(err, refusal)
+	}
 	var texts []string
 	for _, version := range []string{r.Base, r.Version} {
 		t, err := n.readPastHere(ctx, PastRead{Doc: r.Doc, Caller: r.Caller, Version: version})
@@ -81,6 +85,20 @@ func (n *Node) recallRestoreOfFormat8(ctx context.Context, r Restoration, refusa
 		}
 	}
 	return Ack{}, refusal
+}
+
+// hasEditOfFormat8 reports whether that format logged a restore's ID. A later edit with the same patches has not restored the structure.
+func (n *Node) hasEditOfFormat8(ctx context.Context, r Restoration) (found bool, err error) {
+	request := replica.History{Doc: r.Doc, After: r.Base, Unindexed: true}
+	_, err = n.withHistory(ctx, r.Caller, request, func(_ context.Context, past *service.Past, _ *history.Reader) error {
+		named, err := past.EditsSince(past.After, r.ID)
+		found = slices.ContainsFunc(named, func(e *document.Edit) bool { return e.OfFormat8 })
+		return err
+	})
+	if problem.Has(err, problem.VersionTooOld) {
+		return false, nil
+	}
+	return found, err
 }
 
 // makeRestore makes the same edit for every copy of a request. A retry is acknowledged even if that can no longer be made.

@@ -255,12 +255,15 @@ func (p *Past) rawEdits(s openSegment) ([]byte, error) {
 
 // RecentEdits gives the edits with an ID, of any kind, among which are all that the history holds and whose bases are still usable.
 // One may be there twice, and a large one has no body.
-func (p *Past) RecentEdits(id string) (found []*Edit, err error) {
+func (p *Past) RecentEdits(id string) ([]*Edit, error) { return p.EditsSince(p.watermark, id) }
+
+// EditsSince is RecentEdits for all the edits that a version lacks.
+func (p *Past) EditsSince(version mesh.Vector, id string) (found []*Edit, err error) {
 	if err := p.listAll(); err != nil {
 		return nil, err
 	}
 	for _, s := range p.segments {
-		if s.Origin || p.watermark.Includes(s.To) {
+		if s.Origin || version.Includes(s.To) {
 			continue
 		}
 		raw, err := p.rawEdits(s)
