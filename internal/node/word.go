@@ -321,8 +321,7 @@ func (n *Node) editStructureHere(ctx context.Context, q StructureEdit) (Ack, err
 	}
 	edit := q.Edit
 	edit.Patches, edit.Pins, edit.Unpins, edit.Digest = planned.Patches, planned.Pins, planned.Unpins, hex.EncodeToString(digest[:16])
-	a, err := n.askToChange(ctx, edit.Doc, (*replica.Edit)(&edit))
-	return n.ackOf(&a), err
+	return n.editHere(ctx, edit)
 }
 
 func (e *StructureEdit) write(w *wire.Writer, origin time.Time) {

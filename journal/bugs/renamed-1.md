@@ -10,6 +10,7 @@ The whole signature was compared, and not the login in it.
 ## Fix
 Before an edit with a real name is refused for its ID, the node looks for that ID among the document's recent edits. If one has the same login under another name, the request is compared under that name.
 A suggestion is one's own if it has one's login.
+A tester of the fix found that it had missed `POST .../structure`, which now goes the way of other edits.
 
 ## What is left, and what was considered
 - The conflict. The merge knows authors by their signatures, also in the images on disk. Another rule needs a mark on each edit, as format 8's did, or sites would list different conflicts. That was not tried.

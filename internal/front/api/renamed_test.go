@@ -31,6 +31,7 @@ func TestARetryIsRecognisedAfterItsAuthorsRealNameHasChanged(t *testing.T) {
 		{"edits", `"patches":[{"at":0,"insert":"x"}]`, 200},
 		{"edits", `"mode":"suggest","patches":[{"at":7,"delete":2,"insert":"x"}]`, 202},
 		{"comments", `"from":0,"to":3,"text":"x"`, 200},
+		{"structure", `"patches":[{"at":4,"insert":"x"}],"operations":[{"op":"format","from":0,"to":3,"set":{"bold":true}}]`, 200},
 	} {
 		route, body := "POST /v1/docs/lease/"+c.route, fmt.Sprintf(`{"id":"ann:%d","base":%q,%s}`, i, base, c.terms)
 		f.definitely(v, before, route, body, c.status)
