@@ -14,8 +14,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// issue turns a verified ID token into a credential.
-func (s *Service) issue(token *oidc.IDToken, lastRevocation func(name string) time.Time) (string, error) {
+// issue turns a verified ID token, and the time when it was asked for, into a credential.
+func (s *Service) issue(token *oidc.IDToken, asked time.Time, lastRevocation func(name string) time.Time) (string, error) {
 	var claims map[string]any
 	if err := token.Claims(&claims); err != nil {
 		return "", badToken(err)
@@ -38,7 +38,7 @@ func (s *Service) issue(token *oidc.IDToken, lastRevocation func(name string) ti
 	if seconds, given := claims["auth_time"].(float64); given {
 		login = time.Unix(int64(seconds), 0)
 	}
-	if last := lastRevocation(name); byOwnClock(login, token.IssuedAt, time.Now()).After(last) {
+	if last := lastRevocation(name); byOwnClock(login, token.IssuedAt, ownTimeOf(token.IssuedAt, asked, time.Now())).After(last) {
 		grant.After = last
 	}
 	credential, err := s.key.Issue(grant, login, s.config.Lifetime)
@@ -51,6 +51,15 @@ func (s *Service) issue(token *oidc.IDToken, lastRevocation func(name string) ti
 // byOwnClock takes from the time of a login what the provider's clock is ahead, as the date of a token that it has just made shows.
 func byOwnClock(login, tokenMade, now time.Time) time.Time {
 	return login.Add(-max(tokenMade.Sub(now), 0))
+}
+
+// ownTimeOf gives the earliest that a token's date can be by this clock: it is in whole seconds, and the token was made after it was asked for.
+// A date that is not in the future is believed, or right clocks too would refuse a login for two seconds after a revocation.
+func ownTimeOf(tokenMade, asked, answered time.Time) time.Time {
+	if tokenMade.After(answered) {
+		return asked.Add(-time.Second)
+	}
+	return tokenMade
 }
 
 // Refusal is for a person whom the provider knows.

@@ -141,6 +141,7 @@ func (s *Service) Finish(ctx context.Context, r Return, lastRevocation func(name
 		return "", errState
 	}
 	err = s.withProvider(ctx, r.Redirect, func(ctx context.Context, provider *oidc.Provider, client *oauth2.Config) error {
+		asked := time.Now()
 		tokens, err := client.Exchange(ctx, r.Code, oauth2.VerifierOption(derive("verifier", r.Secret)))
 		if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode == "invalid_grant" {
 			return errCode
@@ -155,7 +156,7 @@ func (s *Service) Finish(ctx context.Context, r Return, lastRevocation func(name
 		if token.Nonce != derive("nonce", r.Secret) {
 			return badToken(errors.New("it was made for another sign-in"))
 		}
-		credential, err = s.issue(token, lastRevocation)
+		credential, err = s.issue(token, asked, lastRevocation)
 		return err
 	})
 	return credential, err

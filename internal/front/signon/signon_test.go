@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/front/auth"
 )
 
@@ -70,4 +71,29 @@ func TestALoginIsNeverDatedLaterThanItWas(t *testing.T) {
 			t.Errorf("with the provider %v ahead, it is dated %v too late", ahead, got.Sub(want))
 		}
 	}
+}
+
+// datesNoLoginLate tries logins and exchanges at every tenth of a second, with a provider that gives whole seconds.
+func datesNoLoginLate(t *testing.T, ahead time.Duration) {
+	const step = 100 * time.Millisecond
+	stamp := func(at time.Time) time.Time { return at.Add(ahead).Truncate(time.Second) }
+	for i := range time.Duration(100) {
+		login := time.Unix(1e9, 0).Add(i / 10 * step)
+		asked := login.Add(5*time.Second + i%10*step)
+		made := stamp(asked.Add(step))
+		if late := byOwnClock(stamp(login), made, ownTimeOf(made, asked, asked.Add(3*step))).Sub(login); late > 0 {
+			t.Fatalf("with the provider %v ahead, a login is dated %v too late", ahead, late)
+		}
+	}
+}
+
+func TestWholeSecondsAndASlowExchangeDateNoLoginLate(t *testing.T) {
+	for _, ahead := range []time.Duration{-time.Minute, 0, 1500 * time.Millisecond, 30 * time.Second} {
+		datesNoLoginLate(t, ahead)
+	}
+}
+
+func TestBugAProviderThatIsSlightlyAheadDatesALoginLate(t *testing.T) {
+	known.Bug(t, "security-new-7", "too late")
+	datesNoLoginLate(t, 500*time.Millisecond)
 }
