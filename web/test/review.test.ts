@@ -112,6 +112,14 @@ test("a comparison is not put out of step by lines that repeat", () => {
   assert.deepEqual(shown, ["Excluded|Included", "1|2"]);
 });
 
+test("a comparison pairs lines though none occurs only once", () => {
+  const form = Array.from({ length: 150 }, (_, n) => `Clause ${n}\n`).join("");
+  const shown = (first: string) =>
+    differingParagraphs(`Draft 1\n${form}${form}Fee 10`, `Draft 2\n${first}${form}Fee 20`).map((d) => `${d.old}|${d.now}`);
+  assert.deepEqual(shown(form), ["1|2", "10|20"]);
+  assert.deepEqual(shown(form.replace("Clause 3\n", "")), ["1|2", "Clause 3|", "10|20"]);
+});
+
 test("an ID that looks like a step of a path stays in the path", () => {
   const sent = (id: string) => new URL(`http://node/suggestions/${idInPath(id)}/accept`).pathname.split("/")[2];
   assert.deepEqual([".", "..", "...", "a/b"].map(sent), ["%00.", "%00..", "...", "a%2Fb"]);

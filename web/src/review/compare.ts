@@ -27,10 +27,7 @@ function* equalLines(olds: string[], news: string[], [i, j]: Pair, [oldEnd, newE
   while (i < oldEnd && j < newEnd && olds[i] === news[j]) yield [i++, j++];
   const tail: Pair[] = [];
   while (i < oldEnd && j < newEnd && olds[oldEnd - 1] === news[newEnd - 1]) tail.push([--oldEnd, --newEnd]);
-  const inNews = uniqueLines(news, j, newEnd);
-  const anchors = inOrder(
-    [...uniqueLines(olds, i, oldEnd)].flatMap(([line, at]): Pair[] => (inNews.has(line) ? [[at, inNews.get(line)!]] : [])),
-  );
+  const anchors = inOrder(likelyPairs(placesOf(olds, i, oldEnd), placesOf(news, j, newEnd)));
   for (const anchor of anchors) {
     yield* equalLines(olds, news, [i, j], anchor);
     yield anchor;
@@ -40,11 +37,23 @@ function* equalLines(olds: string[], news: string[], [i, j]: Pair, [oldEnd, newE
   yield* tail.reverse();
 }
 
-/** The index of each line that a range has only once. */
-function uniqueLines(lines: string[], from: number, to: number): Map<string, number> {
-  const places = new Map<string, number>();
-  for (let at = from; at < to; at++) places.set(lines[at], places.has(lines[at]) ? -1 : at);
-  return new Map([...places].filter(([, at]) => at >= 0));
+/** The indexes of each line of a range. */
+function placesOf(lines: string[], from: number, to: number): Map<string, number[]> {
+  const places = new Map<string, number[]>();
+  for (let at = from; at < to; at++) {
+    if (!places.has(lines[at])) places.set(lines[at], []);
+    places.get(lines[at])!.push(at);
+  }
+  return places;
+}
+
+/** Pairs the lines that each text has once. If there are none, it pairs a line's first copy with its first, and so on. */
+function likelyPairs(inOlds: Map<string, number[]>, inNews: Map<string, number[]>): Pair[] {
+  const all = [...inOlds].map(([line, olds]) => [olds, inNews.get(line) ?? []]);
+  const unique = all.filter(([olds, news]) => olds.length === 1 && news.length === 1);
+  return (unique.length > 0 ? unique : all)
+    .flatMap(([olds, news]) => olds.slice(0, news.length).map((at, n): Pair => [at, news[n]]))
+    .sort(([a], [b]) => a - b);
 }
 
 /** As many of the pairs as are in the same order in both texts. */
