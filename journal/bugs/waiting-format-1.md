@@ -9,6 +9,11 @@ A waiting operation was only a range. When its paragraph went, the range became 
 ## Fix
 A waiting operation names LFs, and is dropped with the last of them (`web/src/structure/operations.ts`). The same holds when a later page sends it.
 
+## A bug in the fix
+A tester of it found that a draft of d3705688 lost its numbering and its tables, if a colleague had changed any of its formatted words. That build stored the selection, and not whole lines.
+Operations now say that they are anchored. The others are not cut down, and are anchored at their base before they are moved to the newest text.
+The test is "formatting in an earlier build's draft outlives a change of its words". In such a draft, a change to a table's lines can still go unnoticed, as it did in that build.
+
 ## Tests
 `web/browser/undo.test.ts`: the random check, and "waiting numbering of a paragraph that has gone leaves the next alone". `web/test/structure.test.ts`.
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { StructureExcerpt } from "../src/structure/excerpt";
 import { questionBefore } from "../src/structure/losses";
-import { anchored, moveOperations } from "../src/structure/operations";
+import { anchored, moveOperations, trim } from "../src/structure/operations";
 import type { Operation, Paragraph } from "../src/structure/protocol";
 import { isCopyOf } from "../src/structure/structured";
 import type { Change } from "../src/sync/change";
@@ -58,4 +58,12 @@ test("a waiting operation stays with its paragraphs, whatever others write", () 
   assert.equal(after(table, { from: 2, to: 2, insert: "new\n" }), "b\nc\n");
   assert.equal(after(table, { from: 3, to: 3, insert: "\nmore\n" }), "spoilt");
   assert.equal(after(table, { from: 3, to: 4, insert: "" }), "spoilt");
+});
+
+test("formatting in an earlier build's draft outlives a change of its words", () => {
+  const text = new FlatText("Pay rent monthly\na\nb\n");
+  const kept = (operation: Operation) => trim(operation, text, assert.fail) && text.slice(operation.from, operation.to);
+  const centre = (from: number, to: number) => kept({ op: "paragraph", from, to, set: { align: "center" } });
+  assert.deepEqual([centre(4, 8), centre(4, 18), centre(4, 4), centre(17, 17)], ["rent", "rent monthly\na", "", false]);
+  assert.equal(kept({ op: "make_table", from: 17, to: 21, columns: 2 }), "a\nb\n");
 });

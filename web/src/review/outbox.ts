@@ -3,7 +3,7 @@ import { pause } from "../client/client";
 import type { CatchUp } from "../client/protocol";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import { tell } from "../pages/frame";
-import { forCluster, moveOperations, tableSpoilt, trim } from "../structure/operations";
+import { anchored, forCluster, moveOperations, needsAnchor, tableSpoilt, trim, withinText } from "../structure/operations";
 import type { Operation } from "../structure/protocol";
 import type { Change } from "../sync/change";
 import { FlatText } from "../view/flat-text";
@@ -217,8 +217,12 @@ async function onNewestText({ client, doc }: Session, formatting: Formatting): P
   // The operations count code points, so each character is given one unit.
   const narrow = (text: string) => text.replace(/[^\n]/gu, " ");
   const changes = (others ?? []).map(({ at, delete: length = 0, insert = "" }) => ({ from: at, to: at + length, insert: narrow(insert) }));
-  const text = new FlatText(changes.length > 0 ? narrow((await client.read(doc, { at: version })).text) : "");
-  const copies = formatting.operations.map((operation) => ({ ...operation }));
+  if (changes.length === 0) return { ...formatting, base: version };
+  const textAt = async (at: string) => new FlatText(narrow((await client.read(doc, { at })).text));
+  const [text, before] = [await textAt(version), formatting.operations.some(needsAnchor) && (await textAt(formatting.base))];
+  const copies = formatting.operations.flatMap((operation) =>
+    before && needsAnchor(operation) ? withinText([anchored(operation, before)], before) : [{ ...operation }],
+  );
   const operations = moveOperations(copies, changes.reverse(), false, text, () => tell(tableSpoilt));
   return { ...formatting, base: version, operations };
 }

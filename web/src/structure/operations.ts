@@ -16,8 +16,11 @@ const countLines = (text: string) => text.split("\n").length - 1;
 export function anchored(operation: Operation, text: FlatText): Operation {
   if (operation.op === "format") return { ...operation };
   const [from, to] = [text.lineAt(operation.from).from, text.lineAt(Math.max(operation.from, operation.to - 1)).to + 1];
-  return { ...operation, from, to, ...(operation.op === "make_table" && { cells: countLines(text.slice(from, to)) }) };
+  return { ...operation, from, to, anchored: true, ...(operation.op === "make_table" && { cells: countLines(text.slice(from, to)) }) };
 }
+
+/** Earlier builds stored an operation on paragraphs with whatever range was selected. */
+export const needsAnchor = (operation: Operation) => operation.op !== "format" && !operation.anchored;
 
 /**
  * Moves operations in place through changes that `text` already has, and gives those that still have anything to act on.
@@ -58,6 +61,8 @@ function startAfter({ op, from }: Operation, change: Change, own: boolean): numb
 
 /** Cuts an operation whose words have changed down to the LFs that it has left, and reports whether it is still of use. */
 export function trim(operation: Operation, text: FlatText, spoilt: () => void): boolean {
+  // Its LFs are not known, but a paragraph that has gone leaves an empty range at the start of the next.
+  if (needsAnchor(operation)) return text.lineAt(operation.from).from < operation.to;
   if (operation.op !== "format" && operation.to <= text.length) operation.to = text.lineAt(operation.to).from;
   if (operation.to <= operation.from) return false;
   const fits = operation.op !== "make_table" || operation.cells === countLines(text.slice(operation.from, operation.to));
@@ -75,4 +80,4 @@ export function withinText(operations: readonly Operation[], text: FlatText): Op
 }
 
 /** Leaves out what only the editor knows. */
-export const forCluster = (operation: Operation) => ({ ...operation, cells: undefined });
+export const forCluster = (operation: Operation) => ({ ...operation, anchored: undefined, cells: undefined });

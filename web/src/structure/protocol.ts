@@ -104,8 +104,10 @@ export interface Styles {
 export type Settings<Format> = { [Key in keyof Format]?: Format[Key] | null };
 
 /** Its range is in offsets when it is sent, and until then in the view's positions. */
-export type Operation = Range &
-  (
+export type Operation = Range & {
+  /** Not sent: its range has been widened to whole lines. */
+  anchored?: boolean;
+} & (
     | { op: "format"; set: Settings<TextFormat>; clear?: boolean }
     | { op: "paragraph"; set: Settings<ParagraphFormat>; clear?: boolean }
     /** `cells` is not sent: it counts the LFs that the table is meant to have. */
