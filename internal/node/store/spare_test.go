@@ -76,3 +76,29 @@ func TestBugADamagedFooterCostsATablesSoundSpareRows(t *testing.T) {
 		t.Errorf("%d of %d rows are kept", len(got), len(want))
 	}
 }
+
+// Pebble takes a bad record at the manifest's end for one that was never finished, and its tables for leftovers.
+func TestAStartDeletesNoTableThatADamagedManifestHasLost(t *testing.T) {
+	dir, _ := fill(t)
+	s := must(Open(dir))
+	must(0, s.Commit(set("later", noise(0, 100))))
+	must(0, s.Close())
+	tables := must(filepath.Glob(rootIn(dir) + "/db/*.sst"))
+	manifest := slices.Max(must(filepath.Glob(rootIn(dir) + "/db/MANIFEST-*")))
+	content := must(os.ReadFile(manifest))
+	content[len(content)-20] ^= 1
+	must(0, os.WriteFile(manifest, content, 0o600))
+	logs := must(filepath.Glob(rootIn(dir) + "/db/*.log"))
+	for _, log := range logs[:len(logs)-1] {
+		must(0, os.Truncate(log, 0))
+	}
+	if s, err := Open(dir); err == nil {
+		s.Close()
+		t.Fatal("the damage went unnoticed")
+	}
+	for _, table := range tables {
+		if _, err := os.Stat(table); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -105,13 +105,13 @@ func (s *Store) load() (err error) {
 	if err := makeDir(s.fs, s.files.dir); err != nil {
 		return err
 	}
-	options := s.options()
-	options.ErrorIfNotExists = s.holdsData()
+	options, tables := s.options(), &heldTables{FS: s.logs}
+	options.FS, options.ErrorIfNotExists = tables, s.holdsData()
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
 		return s.health.judgeOpen(err)
 	}
 	if err = s.chain.load(s.db); err == nil { // first, because the files of lost commits would be removed
-		err = errors.Join(s.files.load(s.db), s.fs.RemoveAll(filepath.Join(s.root, "scratch"))) // where earlier builds prepared backups
+		err = errors.Join(tables.release(), s.files.load(s.db), s.fs.RemoveAll(filepath.Join(s.root, "scratch"))) // where earlier builds prepared backups
 	}
 	if err != nil {
 		s.db.Close()
