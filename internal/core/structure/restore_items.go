@@ -18,18 +18,19 @@ func (r *restorer) restoreItems() {
 	for _, it := range r.items(0, r.text.Len(), itemKinds) {
 		now[it.name] = it
 	}
+	all := r.underPresentNames(now)
 	hasChanged := func(wanted Item) bool {
 		it, found := now[wanted.name]
 		return !found || it.At != wanted.At
 	}
-	if len(r.edit.Patches) == 0 && len(now) == len(r.earlier.items) && !slices.ContainsFunc(r.earlier.items, hasChanged) {
+	if len(r.edit.Patches) == 0 && len(now) == len(all) && !slices.ContainsFunc(all, hasChanged) {
 		return
 	}
 
 	stay, orders := map[text.PinID]bool{}, map[int]bool{}
 	cleared := slices.Clone(r.touched) // the paragraphs whose dead marks would hide the items that are put at their start
 	var cut []int
-	for _, wanted := range r.earlier.items {
+	for _, wanted := range all {
 		orders[wanted.Order] = true
 		if it, found := now[wanted.name]; found && it.group == wanted.group && r.staysAt(it, wanted.At) {
 			for _, pin := range it.pins.appendTo(nil) {
@@ -53,6 +54,24 @@ func (r *restorer) restoreItems() {
 	slices.Sort(cut)
 	// The last two keep Complete from handing on or striking anything.
 	r.edit.Pins = append(appendCut(r.edit.Pins, 0, cut), text.Pin{Kind: kindCut}, text.Pin{Kind: kindStruck})
+}
+
+// underPresentNames gives the earlier items. An object that is now a copy keeps that name, since concurrent edits know it by no other.
+// It is alone in its group, whose order is that of the names.
+func (r *restorer) underPresentNames(now map[int]Item) []Item {
+	copies := map[int]int{}
+	for name, it := range now {
+		if name != it.Order && IsObject(r.defs.value(it.def, ItemType)) {
+			copies[it.Order] = name
+		}
+	}
+	all := slices.Clone(r.earlier.items)
+	for i, it := range all {
+		if name, found := copies[it.Order]; found && name != it.name {
+			all[i].name, all[i].group = name, stamp(name)
+		}
+	}
+	return all
 }
 
 // staysAt reports whether an item's own pins will hold it at an offset of the new text.

@@ -457,8 +457,7 @@ func TestBugARestoreThatJoinsAClauseLosesItsNoteIfTheSecondHalfIsRetypedMeanwhil
 	o.wantInExport(true, map[string]bool{"Net of tax": true})
 }
 
-func TestBugARestoreOfASwapLosesANoteIfTheClausesAreSwappedBackMeanwhile(t *testing.T) {
-	known.Bug(t, "word-new-37", "Net of tax")
+func TestARestoreOfASwapKeepsANoteThoughTheClausesAreSwappedBackMeanwhile(t *testing.T) {
 	const a, b = "Goods are sold.\n", "Fees fall due monthly.\n"
 	for edits := range 4 { // Their number sets the keys, which say whose words come first.
 		o := open(t, bodyFile(para(plain("Goods are sold."))+para(noted("Fees fall due monthly.", 1))+para(plain("End"))))
