@@ -156,7 +156,7 @@ The run that restores a zip (seed 930102) was stopped by the script's limit, and
 
 ## The third check
 
-Three new testers had up to an hour each with d370568, and seven more took the fixes in groups. The machine's load average was 60 to 140, so their times say little.
+Three new testers had up to an hour each with d370568, and nine more took the fixes in groups. The machine's load average was 60 to 140, so their times say little.
 
 The tester of the core ran 546 faults over about 980,000 edits, and checked its records against the 139 promises: 124 held, some only in part, 13 were broken, and 2 were not reached. None of its runs lost or doubled an edit, or overspent the pool.
 Two of the 13 are the walls and shares that a cut-off site cannot know of, and two are [known-5](bugs/known-5.md) and [known-18](bugs/known-18.md).
@@ -166,7 +166,7 @@ Two of the 13 are the walls and shares that a cut-off site cannot know of, and t
 | the core | [early-loser-1](bugs/early-loser-1.md), [reply-order-1](bugs/reply-order-1.md), [revert-rival-1](bugs/revert-rival-1.md), [stalls-new-3](bugs/stalls-new-3.md), [catch-up-own-1](bugs/catch-up-own-1.md), [renamed-1](bugs/renamed-1.md), [limit-low-1](bugs/limit-low-1.md), [slow-refill](bugs/slow-refill.md) |
 | clients and connectors | [security-new-7](bugs/security-new-7.md), [spend-new-8](bugs/spend-new-8.md), [wordings-1](bugs/wordings-1.md), [undo-table-1](bugs/undo-table-1.md), [undo-format-1](bugs/undo-format-1.md), [waiting-format-1](bugs/waiting-format-1.md), [waiting-table-1](bugs/waiting-table-1.md), [unasked-note-1](bugs/unasked-note-1.md), [restore-preview-1](bugs/restore-preview-1.md), [title-order-1](bugs/title-order-1.md), [stale-paste-1](bugs/stale-paste-1.md) |
 | the operator's tools | [lost-edit-1](bugs/lost-edit-1.md), **which lost acknowledged edits**; [audit-new-2](bugs/audit-new-2.md), [disks-4](bugs/disks-4.md), [upgrade-new-4](bugs/upgrade-new-4.md), [-5](bugs/upgrade-new-5.md) |
-| the fixes | [word-new-30](bugs/word-new-30.md) to -35, [limit-low-2](bugs/limit-low-2.md), [security-new-8](bugs/security-new-8.md), [accept-order-1](bugs/accept-order-1.md), and faults of the fixes themselves, which are in their files |
+| the fixes | [word-new-30](bugs/word-new-30.md) to -35, [limit-low-2](bugs/limit-low-2.md), [security-new-8](bugs/security-new-8.md), [word-new-37](bugs/word-new-37.md), [accept-order-1](bugs/accept-order-1.md), [-2](bugs/accept-order-2.md), [audit-new-4](bugs/audit-new-4.md), [narrow-return-1](bugs/narrow-return-1.md), and faults of the fixes themselves, which are in their files |
 
 ### Other runs
 
@@ -182,3 +182,8 @@ Two of the 13 are the walls and shares that a cut-off site cannot know of, and t
 It still binds a site by promise 6 only if at most one other site or link has had trouble, and skips time limits on separate machines.
 The packages that only compute, and the whole simulator, run under the race detector again. The text's heaviest tests and three of the bench do not.
 The random check in Firefox had never silenced its network. It does now, and so meets a wiped node's 403s, which it excuses as it does other failed requests.
+
+### After the last fix of the third check
+
+The core's tester's whole check ran again on 538b300, with seeds from 940301: 37 runs, eight at a time on three cores each, beside part of `make test`. 35 held, and none lost or doubled an edit, or overspent the pool.
+One shows what is left of [renamed-1](bugs/renamed-1.md). In the other, four of ten attacks held a bystander up for 560 to 855 ms, where 500 are allowed; memory stayed within its budget.
