@@ -1,7 +1,7 @@
 .PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-pure-race test-text test-text-race test-race test-busy test-clustered test-unhurried test-loaded test-long test-alerts-and-browsers lint soak disks attacks sim liveness mutants model
 
 build:
-	go build -o quillmesh ./cmd/quillmesh
+	go build -o . ./cmd/...
 
 # Tests that start clusters get as many at once as the cores can carry: a starved cluster sees its links fail.
 # More than 12 in one process can use up 20,000 file descriptors.
@@ -19,11 +19,11 @@ export GORACE ?= clear_shadow_mmap_threshold=67108864
 
 # These start clusters, or links with heartbeats. The slowest come first.
 CLUSTERED = $(addprefix ./internal/,check/verify check/spending check/attack node check/bench node/store node/format2 node/peer \
-	check/verify/calls check/verify/reviews check/lab node/deploy dev front/mcp front/gateway check/blackbox) ./cmd/quillmesh ./client
+	check/verify/calls check/verify/reviews lab node/deploy dev front/mcp front/gateway check/blackbox) ./cmd/quillmesh ./client
 # These do too, but mostly one at a time, so they take long and need few cores.
 UNHURRIED = ./internal/check/conformance ./internal/front/api
 # These only compute. They run twice, since the race detector leaves time for far fewer seeds.
-PURE = ./internal/check/sim ./internal/check/model/... ./internal/check/prose ./internal/front/docx \
+PURE = ./internal/check/sim ./internal/check/model/... ./internal/prose ./internal/formats/docx \
 	$(filter-out %/capacity %/chunk %/text,$(shell go list ./internal/core/...))
 HEAVY_TEXT = ColdHistoryIsSmall|OldVersions|ManyRivals|LoadIsTheSame|Forgery|TestWeight|PiecesAgree|FollowAgrees
 # In these the test's own process makes the load and carries the links, which it cannot do under the detector.
@@ -110,30 +110,30 @@ test-alerts: $(PROMTOOL)
 WORD_TOOLS = pandoc python3-docx libreoffice-writer-nogui
 word:
 	(command -v pandoc && command -v soffice && /usr/bin/python3 -c 'import docx') >/dev/null || (apt-get update && apt-get install -y --no-install-recommends $(WORD_TOOLS))
-	go test ./internal/front/docx -timeout 30m -parallel 6 -tools -storms 10 -folder "$(abspath $(FILES))"
+	go test ./internal/formats/docx -timeout 30m -parallel 6 -tools -storms 10 -folder "$(abspath $(FILES))"
 	go test ./internal/core/structure -timeout 30m -seeds 500
 
 # An hour of faults at Peak, judged every six minutes. Pass more flags as SOAK="--seed 7 --nodes 3 --docs 40".
 soak:
-	go build -tags faults -o .bin/quillmesh-soak ./cmd/quillmesh
-	.bin/quillmesh-soak verify --rounds 10 --duration 6m $(SOAK)
+	go build -tags faults -o .bin/soak/ ./cmd/...
+	.bin/soak/quillmesh-lab verify --rounds 10 --duration 6m $(SOAK)
 
 # The faults of disks and backups that soak leaves out: a disk from a timeline that was given up, and an old disk beside an empty one;
 # bytes that flip at two sites; and a backup that is taken while shards move, then restored and judged. About ten minutes.
 disks:
 	go test ./internal/check/sim -run OldDisks -seeds 5000
-	go build -o .bin/quillmesh-disks ./cmd/quillmesh
-	.bin/quillmesh-disks verify --faults rot,kill,isolate --docs 12 --duration 2m
-	go run ./internal/check/blackbox -binary .bin/quillmesh-disks -nodes 2 -faults drain,kill,corrupt -duration 90s
+	go build -o .bin/disks/ ./cmd/...
+	.bin/disks/quillmesh-lab verify --faults rot,kill,isolate --docs 12 --duration 2m
+	go run ./internal/check/blackbox -binary .bin/disks/quillmesh -nodes 2 -faults drain,kill,corrupt -duration 90s
 
 # The tests that first showed a breach of promise 11, each with its own budget and limits.
 BREACHES = WithinTheBudget|ToTheMemoryBudget|TheirCredentialsBound|ItsCredentialsBound|AreContained|ASlowImport|ASlowExport|LeavesRoomOnTheDisks|CannotFillAShard|TakesEveryConnection|NamedEdits|ReadersSearch
 
 # Promise 11: each attack for 20 s on real processes, at two budgets. About 45 minutes, on a quiet machine. Pass more flags as ATTACKS="--duration 1m refill".
 attacks:
-	go build -o .bin/quillmesh-attacks ./cmd/quillmesh
-	.bin/quillmesh-attacks attack --memory 512MB $(ATTACKS)
-	.bin/quillmesh-attacks attack --memory 1GB $(ATTACKS)
+	go build -o .bin/attacks/ ./cmd/...
+	.bin/attacks/quillmesh-lab attack --memory 512MB $(ATTACKS)
+	.bin/attacks/quillmesh-lab attack --memory 1GB $(ATTACKS)
 	go test -tags long -count 1 -timeout 40m -p 1 -parallel 1 -run '$(BREACHES)' ./internal/check/attack ./internal/check/spending ./internal/front/api ./internal/node
 
 # The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".

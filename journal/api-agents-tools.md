@@ -6,7 +6,7 @@
 
 This was version 0.1's design. The third option below has since [replaced it](search-in-place.md).
 
-Folding case and finding headings in 3 MB takes 13 ms; a search in the result takes 0.12 ms (`go test ./internal/front/clause -bench .`). So the cost is the copy, and at Peak no copy is ever current.
+Folding case and finding headings in 3 MB takes 13 ms; a search in the result takes 0.12 ms (`go test ./internal/formats/clause -bench .`). So the cost is the copy, and at Peak no copy is ever current.
 
 1. *Copy whenever the text has changed.* Simple, and as fresh as a read.
 2. *Keep a copy for half a second.* Our first plan. But an agent would not see its own edit, which breaks promise 3, and `after=V` would bring back the first option's cost.
@@ -44,7 +44,7 @@ We compare lines, then words within the lines that differ. The first version (22
 search that does not check it: 200,000 newlines against 100,000 took **18.6 s under a limit of 0.1 s**, so any editor could have pinned a core. `znkr.io/diff` was not available to us.
 ece84ef replaced it with our own Myers, which a fuzzer holds to the textbook's shortest script.
 
-| 3 MB, with words replaced (`go test ./internal/front/redline -bench .`) | `go-diff` | ours |
+| 3 MB, with words replaced (`go test ./internal/formats/redline -bench .`) | `go-diff` | ours |
 | --- | --- | --- |
 | 100 | 13 ms | 13 ms |
 | 3,000 | 187 ms | 172 ms |

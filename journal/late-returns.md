@@ -3,7 +3,7 @@
 **The problem.** With one node a site, [the check](release-check.md) twice saw a site come back late: still stale 3 s after its slow links had healed (finding 19),
 and ready only 3.3 s after a start (finding 16). Each was one case among hundreds of faults.
 
-**Making them common.** A small program on `internal/check/lab` ran the check's load with TLS, brought one kind of fault on one site for 1 to 8 s, and polled that site every 20 ms once it had ended.
+**Making them common.** A small program on `internal/lab` ran the check's load with TLS, brought one kind of fault on one site for 1 to 8 s, and polled that site every 20 ms once it had ended.
 A trace of the large document's shard and of each link's lanes said where the slowest trials had waited. Seven of the first 48 slow spells broke the promise.
 
 ## After a slow spell

@@ -58,7 +58,7 @@ With Kestrel Bay killed and brought back (`--fault kill --duration 10s`, three r
 The acknowledgement's p99 was 130 to 131 ms above the new floor, which is far from the target. We did not trace it. Two suspects are the reservations and bases that the killed site had not yet passed on,
 and the handshakes of the clients that move.
 
-One question in the aged contract, in µs of CPU with the four edits before it (`go test ./internal/front/clause -bench Aged`, three runs on the quiet machine):
+One question in the aged contract, in µs of CPU with the four edits before it (`go test ./internal/formats/clause -bench Aged`, three runs on the quiet machine):
 
 | | |
 | --- | --- |

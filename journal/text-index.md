@@ -25,7 +25,7 @@ We built the third. What makes it work:
 ## Figures of the first engine
 
 All are from a very busy shared machine (load average 100 to 180 on 32 cores). Rates and pauses are in the thread's own CPU time, over the load of `BenchmarkPeak`: the Peak mix, a window of 260,000 edits, 550 authors,
-text from `internal/check/prose`. The prototype ran on the same machine in the same quarter of an hour, on its own trace; on a quiet one the study has it at 260,000 edits/s.
+text from `internal/prose`. The prototype ran on the same machine in the same quarter of an hour, on its own trace; on a quiet one the study has it at 260,000 edits/s.
 
 | | target | prototype, no authors | 1.08M edits | 3.6M edits | 7.2M edits | 1.08M, one author |
 | --- | --- | --- | --- | --- | --- | --- |

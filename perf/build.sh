@@ -19,6 +19,7 @@ build() {
 }
 build baseline "$baseline"
 build final .
+go build -buildvcs=false -o "$work/quillmesh-lab" ./cmd/quillmesh-lab
 go build -C perf -o "$work/perf" .
 (cd perf/peers && npm ci --ignore-scripts --no-audit --no-fund --loglevel=error)
 command -v etcd >/dev/null || { apt-get update -qq && DEBIAN_FRONTEND=noninteractive apt-get install -y -qq etcd-server >/dev/null; }

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 

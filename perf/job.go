@@ -22,7 +22,7 @@ func (j job) playIn(dir, build, cores string) error {
 	if j.faults {
 		nodes += "-faults"
 	}
-	args := append([]string{"-c", cores, program(final), "bench"}, strings.Fields(j.args)...)
+	args := append([]string{"-c", cores, program("quillmesh-lab"), "bench"}, strings.Fields(j.args)...)
 	cmd := exec.Command("taskset", append(args, "--binary", program(nodes), "--data", dir, "--json")...)
 	var report, said bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &report, &said

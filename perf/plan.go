@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// A job is one scenario of "quillmesh bench", and the figures that we keep from it.
+// A job is one scenario of "quillmesh-lab bench", and the figures that we keep from it.
 type job struct {
 	name    string // of its result file
 	subject string // of its row there, if not the build

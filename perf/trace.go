@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sort"
 
-	"quillmesh.dev/quillmesh/internal/check/prose"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // The trace is the benchmark's mix as one sequence, each edit on the text that the one before left,

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/cli"
 )
 
 // devURLs are those of "quillmesh dev".
@@ -23,8 +22,8 @@ const devURLs = "http://127.0.0.1:7401,http://127.0.0.1:7402,http://127.0.0.1:74
 
 // connection holds the flags of a command that is a client of a cluster.
 type connection struct {
-	urls                   []string
-	credentialFile, caFile string
+	urls []string
+	cli.Access
 }
 
 func (c *connection) addFlags(command *cobra.Command) {
@@ -32,27 +31,8 @@ func (c *connection) addFlags(command *cobra.Command) {
 	flags.StringSliceVar(&c.urls, "url", strings.Split(cmp.Or(os.Getenv("QUILLMESH_URL"), devURLs), ","),
 		"a node's URL, nearest first; repeat it to fail over ($QUILLMESH_URL)")
 	// The credential itself is never a flag, because other users can see a command line.
-	flags.StringVar(&c.credentialFile, "credential-file", "", "a file that holds your credential (or put it in $QUILLMESH_CREDENTIAL)")
-	flags.StringVar(&c.caFile, "ca", os.Getenv("QUILLMESH_CA"), "the cluster's CA certificate; a revoked.pem beside it is read too ($QUILLMESH_CA)")
-}
-
-func (c *connection) config() (config client.Config, err error) {
-	config = client.Config{URLs: c.urls, Credential: os.Getenv("QUILLMESH_CREDENTIAL")}
-	if c.credentialFile != "" {
-		credential, err := os.ReadFile(c.credentialFile)
-		if err != nil {
-			return config, err
-		}
-		config.Credential = strings.TrimSpace(string(credential))
-	}
-	if c.caFile == "" {
-		return config, nil
-	}
-	if config.CA, err = os.ReadFile(c.caFile); err != nil {
-		return config, err
-	}
-	config.VerifyNode, err = auth.RefuseRevoked(filepath.Dir(c.caFile))
-	return config, err
+	flags.StringVar(&c.CredentialFile, "credential-file", "", "a file that holds your credential (or put it in $QUILLMESH_CREDENTIAL)")
+	flags.StringVar(&c.CAFile, "ca", os.Getenv("QUILLMESH_CA"), "the cluster's CA certificate; a revoked.pem beside it is read too ($QUILLMESH_CA)")
 }
 
 // usualTimeout is how long a command that makes a few requests goes on trying the nodes.
@@ -80,7 +60,7 @@ func addClientCommand(command *cobra.Command, timeout time.Duration, run func(co
 		if err := refuseEmptyFlags(command.Flags()); err != nil {
 			return err
 		}
-		config, err := connection.config()
+		config, err := connection.Config(connection.urls)
 		if err != nil {
 			return err
 		}

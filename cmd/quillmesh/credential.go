@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 func init() {

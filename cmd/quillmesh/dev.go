@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/dev"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"filippo.io/age"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // newKey writes a secret key, and returns the public one.

@@ -17,9 +17,9 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // A limit on the size of a file stands in for a full disk.

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/front/clause"
-	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
 )
 
 func init() {

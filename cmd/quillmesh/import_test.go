@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 func TestCommandsDeleteOnlyWhatTheirUserSaw(test *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 )
 
 // step is one edit of those that build a text from nothing, with each passage under its author's name.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 // A zip's directory has no checksum.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 func TestReviewingFromTheCommandLine(test *testing.T) {

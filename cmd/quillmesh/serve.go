@@ -19,10 +19,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
+	"quillmesh.dev/quillmesh/internal/cli"
 	"quillmesh.dev/quillmesh/internal/front/api"
-	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
-	"quillmesh.dev/quillmesh/internal/front/signon"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/store"
@@ -70,7 +71,7 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 				return err
 			}
 			slog.SetDefault(slog.New(flags.logHandler()).With("node", config.Self.String()))
-			go reserveDescriptors()
+			go cli.ReserveDescriptors()
 			go heap.Pace(command.Context())
 			heap.Limit(config.Memory.Heap())
 			reportLiveHeap()

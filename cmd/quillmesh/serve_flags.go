@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/memory"

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // State is the answer to every control request.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 func TestControlObeysOnlyItsOwnPages(t *testing.T) {

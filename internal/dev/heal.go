@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // steadyFor is how long all must stay up: a link that has just healed can go down once more.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"os"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
-	"quillmesh.dev/quillmesh/internal/front/access"
+	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"

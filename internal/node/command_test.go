@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
 )
 

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/wire"

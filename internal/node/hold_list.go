@@ -10,7 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"

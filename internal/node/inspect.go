@@ -8,7 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/check/prose"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/store"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 func TestOneCommandLineForEveryDisk(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 

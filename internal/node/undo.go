@@ -16,7 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/wire"
 )

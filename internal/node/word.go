@@ -18,7 +18,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/front/docx"
+	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/loop"

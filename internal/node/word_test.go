@@ -9,8 +9,8 @@ import (
 	"net/url"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // sendBytes makes one request with any body, and decodes its answer.

@@ -19,7 +19,7 @@ Those fixes rest on what an import records, and the old one recorded none of it.
 
 ## Tests
 
-`internal/front/docx/old_import_test.go`. Two of the three reproductions pass unchanged. That of the note wanted its words in the clean export, and now wants the refusal.
+`internal/formats/docx/old_import_test.go`. Two of the three reproductions pass unchanged. That of the note wanted its words in the clean export, and now wants the refusal.
 Once, 400 generated files were imported by the build of format 8, and then accepted in random orders by this one. All gave the file's own text.
 
 ## Cost

@@ -19,7 +19,7 @@ var (
 	floor  = [3]float64{80, 80, 160}
 )
 
-// runLoad sends edits at random moments, and times each from the moment when it was due, as "quillmesh bench" does.
+// runLoad sends edits at random moments, and times each from the moment when it was due, as "quillmesh-lab bench" does.
 // It needs a machine with no delay to any site.
 func runLoad(addresses []string) {
 	var (

@@ -1,4 +1,4 @@
-// How long the 3 MB contract takes to open, and a keystroke to be painted, while `quillmesh bench` plays Peak on it.
+// How long the 3 MB contract takes to open, and a keystroke to be painted, while `quillmesh-lab bench` plays Peak on it.
 //
 //     make bench-editor    # RATE, KEYS, OPENS and SLOWDOWN (of the browser's CPU) change the run
 //     WORD=1 make bench-editor    # the same, in a Word file with numbering, footnotes and tables
@@ -171,7 +171,7 @@ const [site, observer] = cluster.sites;
 if (word) await markClauses();
 const done = new AbortController();
 const sites = cluster.sites.map(({ name, url }) => `--site=${name}=${url}`);
-const load = spawn(binary, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
+const load = spawn(`${binary}-lab`, ["bench", "peak", `--doc=${doc}`, `--rate=${rate}`, "--duration=30m", ...sites], { stdio: "ignore" });
 process.on("exit", () => load.kill());
 const loadEnded = once(load, "exit");
 try {

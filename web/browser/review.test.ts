@@ -11,7 +11,7 @@ import { eventually, launch, Person } from "./person";
 import { startSecure } from "./secure";
 import { unzip } from "./zip";
 
-const contract = readFileSync("../internal/front/docx/testdata/docxodus-contract-xrefs.docx");
+const contract = readFileSync("../internal/formats/docx/testdata/docxodus-contract-xrefs.docx");
 
 async function all<T>(items: AsyncIterable<T>): Promise<T[]> {
   const list: T[] = [];

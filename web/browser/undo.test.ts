@@ -252,7 +252,7 @@ test("keys in a table that is not saved yet move no words into other cells", asy
 /** Ada's editor on a Word file, and the place of a footnote that has words before it in its clause. */
 async function openAtNote(t: TestContext, doc: string) {
   const [{ client }] = cluster.sites;
-  await client.importWord(doc, new Blob([readFileSync("../internal/front/docx/testdata/docxodus-xref-footnotes.docx")]));
+  await client.importWord(doc, new Blob([readFileSync("../internal/formats/docx/testdata/docxodus-xref-footnotes.docx")]));
   const ada = await openBare(client, doc);
   t.after(ada.close);
   const notes = () => ada.structured.excerpt.objects.filter(({ kind }) => kind === "footnote").map(({ at }) => at);

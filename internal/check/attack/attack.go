@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/standin"

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // client sends bare requests under one credential. A site is an index in the cluster's nodes.

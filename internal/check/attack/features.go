@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // These attacks are on reviewing, formatting and Word files, where a few bytes can ask for a great many.

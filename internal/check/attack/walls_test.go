@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 func TestAFloodOfLargeWallsHoldsUpNoBystander(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // watchedAfar is how many of the hottest documents a load machine also follows at the sites that are not its own.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // A fault takes nodes away, and brings them back.

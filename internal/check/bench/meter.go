@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // A reading is one process's meters at one moment. What could not be read is zero.

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // The mix, as docs/bench.md describes it.

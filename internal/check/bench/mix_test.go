@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // desk is an author with a minute of history to draw on, and no cluster.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/alarm"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // A pace is how hard the whole cluster is driven. The zero value sends nothing.

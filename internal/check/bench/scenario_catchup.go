@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 func catchUp() *Scenario {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 func siteFailure() *Scenario {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 const crowdSize = 5_000

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // A sender carries edits to one node, each on a persistent connection of its own while it is in flight.

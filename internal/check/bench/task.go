@@ -15,7 +15,7 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/alarm"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 const (

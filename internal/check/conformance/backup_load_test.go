@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 // "Together they hold all that was acknowledged before the first began." Here nothing happens between the copies but edits:

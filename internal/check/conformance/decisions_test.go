@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // "Only `applied` is a 200, and an acknowledged edit in the sense of promise 1."

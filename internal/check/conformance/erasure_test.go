@@ -11,7 +11,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // Only an edit that races with an erasure may be charged. These are sent after its 204, to a site that missed it and is coming back.

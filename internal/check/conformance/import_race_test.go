@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // One of the paused sites is the deciding one. The last round has no fault, and so three rivals.

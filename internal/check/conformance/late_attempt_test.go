@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // A setting is changed by requests that have no ID. It has a first change, a second, and what a read says after the second.

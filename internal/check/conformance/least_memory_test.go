@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // Two versions race for one name while the third site pauses. Whoever gets 200 has the name to itself, at every site.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 // Edits of one author never conflict, so they cannot garble its suggestion.
@@ -64,7 +64,7 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 // The planted build imports and accepts as format 8 did, with no ranks and no edges.
 func TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace(t *testing.T) {
 	build := labtest.PlantAll(t,
-		labtest.Change{File: "front/docx/changes.go", From: "\tc.rank()\n"},
+		labtest.Change{File: "formats/docx/changes.go", From: "\tc.rank()\n"},
 		labtest.Change{File: "core/review/decision.go", From: "\tdecision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)\n"})
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
 	file := wordFileOf(wordParagraph(wordRun("Pay "), wordInsertion(1, "1"), wordInsertion(2, "25"), wordInsertion(3, "0"), wordRun(" euros.")), "")

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 // awaitToday waits until a node's pool is on a day for which holds is true.

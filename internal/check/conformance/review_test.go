@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // item has the fields that these tests read from the lists of suggestions, conflicts, comments and history.

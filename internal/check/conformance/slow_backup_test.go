@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/check/residue"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 // "Within 5 minutes of a site's hearing of it, none of its text is left in that site's files."

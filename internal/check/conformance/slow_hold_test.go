@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // The links slow down by steps, so that the site is heard throughout. If it falls silent all the same, the request is done without it.

@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 const mainPart = "word/document.xml"
@@ -90,7 +90,7 @@ func TestAnEditOfABoundContentControlSurvivesTheExport(t *testing.T) {
 }
 
 func TestAnExportKeepsACrossReferenceThatSomeoneCorrected(t *testing.T) {
-	file, err := os.ReadFile("../../front/docx/testdata/docxodus-contract-xrefs.docx")
+	file, err := os.ReadFile("../../formats/docx/testdata/docxodus-contract-xrefs.docx")
 	if err != nil {
 		t.Skip(err)
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // Two clocks show a later date for a few seconds, and are put right. A limit that is set after that must bind when that date comes.

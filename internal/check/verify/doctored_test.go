@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/judge"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // doctor copies a record, letting alter change each event and add others before it.

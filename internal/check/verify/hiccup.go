@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/drive"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // noteHiccups records when this machine could not wake a goroutine and sync one byte in good time.

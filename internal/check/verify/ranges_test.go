@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/check/verify/drive"
 	"quillmesh.dev/quillmesh/internal/check/verify/judge"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 // The record of the real nodes is then doctored, to show that the judge would have seen a wrong range.
@@ -15,7 +15,7 @@ func TestBatchesAndRangesUnderFaults(t *testing.T) {
 	t.Parallel()
 	const rate, period = 300, 4 * time.Second
 	binary := labtest.Binary(t, "faults")
-	check := Check{Nodes: 2, Secure: true, Binary: binary, Carrier: []string{binary, "verify", "links"}, Dir: t.TempDir(), Rounds: 1, Longest: 2 * time.Second}
+	check := Check{Nodes: 2, Secure: true, Binary: binary, Carrier: []string{labtest.Checker(t), "verify", "links"}, Dir: t.TempDir(), Rounds: 1, Longest: 2 * time.Second}
 	check.Load = drive.Config{
 		Seed: 2, Docs: 4, Size: 80_000, Rate: rate, Clashes: 0.5, Duration: 16 * time.Second, Watchers: 1, RangeWatchers: 8, Batches: true, Mixed: true,
 		Limit: NearLimit(rate, period), Period: period, Patience: 2 * time.Minute,

@@ -27,12 +27,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/drive"
 	"quillmesh.dev/quillmesh/internal/check/verify/judge"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
 	"quillmesh.dev/quillmesh/internal/check/verify/storm"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // Check is a check of a cluster that it runs itself, on this machine.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/check/verify/drive"
 	"quillmesh.dev/quillmesh/internal/check/verify/judge"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
 // TestRealNodesUnderFaults is a short check of the real thing. It fails on wrong answers and on a cluster that
@@ -22,7 +22,7 @@ func TestRealNodesUnderFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			check.Binary, check.DiskFaults, check.Dir, check.Rounds, check.Longest = binary, true, t.TempDir(), 1, 2*time.Second
-			check.Carrier = []string{binary, "verify", "links"}
+			check.Carrier = []string{labtest.Checker(t), "verify", "links"}
 			check.Load = drive.Config{
 				Seed: 1, Docs: 4, Size: 80_000, Rate: rate, Clashes: 0.5, Duration: 16 * time.Second, Watchers: 5,
 				Limit: NearLimit(rate, period), Period: period, LimitChanges: true, Patience: 2 * time.Minute,

@@ -6,8 +6,8 @@ import (
 	"sort"
 	"strconv"
 
-	"quillmesh.dev/quillmesh/internal/check/prose"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // load is the benchmark's mix of edits at some rate, with time counted in edits.

@@ -9,8 +9,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/check/prose"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 func TestFoldAgreesWithUnicode(t *testing.T) {

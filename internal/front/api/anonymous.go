@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 func newLimitedServer(t *testing.T, l *anonymousLimiter, handler http.HandlerFunc) *httptest.Server {

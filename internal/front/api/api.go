@@ -13,10 +13,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/front/express"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
-	"quillmesh.dev/quillmesh/internal/front/signon"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quillmesh.dev/quillmesh/internal/front/signon"
+	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/problem"
 )

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 

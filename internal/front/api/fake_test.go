@@ -16,9 +16,9 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/front/access"
-	"quillmesh.dev/quillmesh/internal/front/auth"
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"

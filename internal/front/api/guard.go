@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/access"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )

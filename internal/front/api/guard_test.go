@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
 	"quillmesh.dev/quillmesh/internal/front/mcp"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 func toolCall(name, arguments string) string {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/clause"
-	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/turns"

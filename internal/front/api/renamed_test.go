@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 func (f *firm) annAs(realName string, suggestOnly bool) string {

@@ -14,8 +14,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/front/auth"
-	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quillmesh.dev/quillmesh/internal/front/access"
-	"quillmesh.dev/quillmesh/internal/front/auth"
-	"quillmesh.dev/quillmesh/internal/front/signon"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/problem"

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/front/access"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
-	"quillmesh.dev/quillmesh/internal/front/signon"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/problem"

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // A revert names its suggestions ID~1 and so on, and a credential that may only suggest can choose both IDs.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 

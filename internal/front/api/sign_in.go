@@ -6,8 +6,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
-	"quillmesh.dev/quillmesh/internal/front/signon"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 

@@ -11,7 +11,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/front/redline"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )

@@ -6,7 +6,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )

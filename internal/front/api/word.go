@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/front/docx"
+	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )

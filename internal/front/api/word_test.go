@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 func wordContract(seed uint64, size int) string {

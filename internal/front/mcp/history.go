@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 )
 
 // mostHistoryWords bounds each entry, since one may be the import of a whole contract. It is in code points.

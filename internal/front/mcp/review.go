@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/front/clause"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/front/signon"
+	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )

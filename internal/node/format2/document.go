@@ -7,7 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"

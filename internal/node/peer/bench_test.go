@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 // plainAndTLS runs a benchmark both ways. It is given a function that starts a node.

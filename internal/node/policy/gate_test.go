@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 func TestMessageWaitsForWhatItsSenderKnew(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 

@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/front/access"
-	"quillmesh.dev/quillmesh/internal/front/auth"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
 type digest [sha256.Size]byte

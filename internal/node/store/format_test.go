@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
-	"quillmesh.dev/quillmesh/internal/check/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/check/prose"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/prose"
 )
 
 // -keep-sample keeps disks for later builds to be tested against. Off because it overwrites testdata; turn it on after raising wire.Format.

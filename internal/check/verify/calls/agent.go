@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
 

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
 	"quillmesh.dev/quillmesh/internal/check/verify/storm"
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
 

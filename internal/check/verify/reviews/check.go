@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
 	"quillmesh.dev/quillmesh/internal/check/verify/storm"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // Faults are the kinds that are drawn unless others are named.

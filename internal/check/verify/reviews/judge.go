@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // Verdict has the findings by rule, and counts that show what the run reached. docs/promises.md lists the rules.

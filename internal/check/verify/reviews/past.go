@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // pastSamples is how many ranges, and how many times, each site is asked about.

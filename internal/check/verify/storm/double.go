@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 const (

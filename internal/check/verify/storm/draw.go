@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 type kind struct {

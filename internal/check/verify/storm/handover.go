@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // handover drains a node, and takes another site away just as shards change nodes: on their way out, or on their way back.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 func (m *Maker) how() (lab.Cut, string) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // onNodes begins the plan of a fault that takes the nodes down and ends by starting them.

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/lab"
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 // Maker makes the storms of a check, one round at a time.

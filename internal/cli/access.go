@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+)
+
+// Access names the files by which a command and a cluster believe each other. Either may be empty.
+type Access struct {
+	CredentialFile, CAFile string
+}
+
+// Config reads those files. Without one for the credential, it takes $QUILLMESH_CREDENTIAL.
+func (a Access) Config(urls []string) (config client.Config, err error) {
+	config = client.Config{URLs: urls, Credential: os.Getenv("QUILLMESH_CREDENTIAL")}
+	if a.CredentialFile != "" {
+		credential, err := os.ReadFile(a.CredentialFile)
+		if err != nil {
+			return config, err
+		}
+		config.Credential = strings.TrimSpace(string(credential))
+	}
+	if a.CAFile == "" {
+		return config, nil
+	}
+	if config.CA, err = os.ReadFile(a.CAFile); err != nil {
+		return config, err
+	}
+	config.VerifyNode, err = auth.RefuseRevoked(filepath.Dir(a.CAFile))
+	return config, err
+}

@@ -1,0 +1,162 @@
+package docx
+
+import (
+	"context"
+	"encoding/xml"
+	"io"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/prose"
+)
+
+// contract has three million characters.
+var contract = sync.OnceValue(func() []byte {
+	return prose.New(1).WordContract(prose.WordOptions{Size: 3_000_000, Choppy: true, Negotiated: true})
+})
+
+const mb = 1e6
+
+func BenchmarkImport(b *testing.B) {
+	file, reserved := contract(), 0
+	b.ReportAllocs()
+	for b.Loop() {
+		reserved = 0
+		if _, err := Import(context.Background(), file, false, func(bytes int) error { reserved += bytes; return nil }); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(len(file))/mb, "file-MB")
+	b.ReportMetric(float64(reserved)/mb, "reserved-MB")
+}
+
+func BenchmarkExport(b *testing.B) {
+	o := open(b, contract())
+	for name, clean := range map[string]bool{"tracked": false, "clean": true} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				o.exportAt(0, clean)
+			}
+		})
+	}
+}
+
+// counted opens the document as a node does, which first finds out what memory it needs.
+func (o opened) counted() *structure.Document {
+	d := o.Open(0)
+	d.CountParagraphs()
+	return d
+}
+
+// BenchmarkView is what an editor asks for: 60,000 characters around its screen.
+func BenchmarkView(b *testing.B) {
+	o := open(b, contract())
+	b.ReportAllocs()
+	for b.Loop() {
+		o.counted().View(1_500_000, 1_560_000, 500)
+	}
+}
+
+func BenchmarkLabel(b *testing.B) {
+	o := open(b, contract())
+	b.ReportAllocs()
+	for b.Loop() {
+		o.Open(0).Label(1_500_000)
+	}
+}
+
+// BenchmarkSearch asks for ten matches: of words that are everywhere, nowhere, and only in the middle or at the end.
+func BenchmarkSearch(b *testing.B) {
+	o := open(b, contract())
+	d := o.Docs[0]
+	o.Patch(0, 1_500_000, 0, "a halfway house")
+	o.Patch(0, d.Len(d.Version())-2, 0, "the bitter end")
+	for _, words := range []string{"indemnif", "not in this contract", "a halfway house", "the bitter end"} {
+		b.Run(words, func(b *testing.B) {
+			frozen, q := d.Freeze(), clause.Question{To: 1 << 30, Search: &clause.SearchQuery{Words: words, Limit: 10, Context: 80}}
+			for b.Loop() {
+				_, err := clause.Ask(frozen.Reader(d.Version()), structure.At(frozen, d.Version()), q, func() error { return nil })
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func BenchmarkPlan(b *testing.B) {
+	o := open(b, contract())
+	for b.Loop() {
+		o.Open(0).Plan(structure.Request{Operations: []structure.Operation{{Op: "format", From: 1000, To: 1010, Set: structure.Look{"bold": true}}}})
+	}
+}
+
+// BenchmarkMemory compares the heap that a loaded document holds with that of its plain text.
+func BenchmarkMemory(b *testing.B) {
+	// Texts share their pins' data, so nothing but the images may be left of the import.
+	images := func() (plain, word []byte) {
+		imported, _ := Import(context.Background(), contract(), false, unlimited)
+		b.ReportMetric(float64(len(imported.Pins)), "pins")
+		encode := func(pins []text.Pin) []byte {
+			d := text.New()
+			d.Apply(&text.Edit{Key: 1, Patches: []text.Patch{{Insert: imported.Text}}, Pins: pins})
+			return d.Freeze().Encode()
+		}
+		return encode(nil), encode(imported.Pins)
+	}
+	held := func(image []byte) (bytes float64, weight int) {
+		before := liveHeap()
+		loaded, _ := text.Decode(image)
+		bytes = liveHeap() - before
+		runtime.KeepAlive(image)
+		return bytes, loaded.Weight()
+	}
+	for b.Loop() {
+		plainImage, wordImage := images()
+		plain, _ := held(plainImage)
+		word, weight := held(wordImage)
+		b.ReportMetric(plain/mb, "plain-MB")
+		b.ReportMetric(word/mb, "word-MB")
+		b.ReportMetric(float64(weight)/mb, "weight-MB")
+		b.ReportMetric(float64(len(wordImage))/mb, "image-MB")
+	}
+}
+
+func liveHeap() float64 {
+	var m runtime.MemStats
+	for range 5 { // Interned data takes several collections to go.
+		runtime.GC()
+	}
+	runtime.ReadMemStats(&m)
+	return float64(m.HeapAlloc)
+}
+
+// BenchmarkReadXML compares our reader, which builds each paragraph's tree, with the standard library's tokens alone.
+func BenchmarkReadXML(b *testing.B) {
+	part := partsOf(b, contract())[mainPart]
+	b.Run("ooxml", func(b *testing.B) {
+		b.SetBytes(int64(len(part)))
+		for b.Loop() {
+			s := ooxml.NewStream(strings.NewReader(part))
+			s.Root()
+			for s.Enter(); s.Peek() != nil; {
+				s.Next()
+			}
+		}
+	})
+	b.Run("encoding-xml", func(b *testing.B) {
+		b.SetBytes(int64(len(part)))
+		for b.Loop() {
+			d := xml.NewDecoder(strings.NewReader(part))
+			for _, err := d.RawToken(); err != io.EOF; _, err = d.RawToken() {
+			}
+		}
+	})
+}

@@ -1,0 +1,327 @@
+package docx
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+)
+
+// bodyReader goes through the main part, and turns it into tokens.
+type bodyReader struct {
+	*importer
+	stream *ooxml.Stream
+	origin origin
+	tokens []token
+
+	lastSection    string // the properties of the section that no paragraph ends
+	noteReferences int    // recorded so far, for all marks
+
+	path       []*container
+	containers uint64
+	strays     []stray  // since the last paragraph
+	bookmarks  []string // that begin in those
+	tracked    tracking // of the row or cell
+	results    []int    // for each open field, the token at which its words begin
+	words      strings.Builder
+	wordsToken token
+
+	runDefs, paragraphDefs map[string]structure.Def // by their XML
+}
+
+// A container's definition is complete only when its table has ended.
+type container struct {
+	structure.Container
+	props structure.Props
+
+	members []*container // a table's rows
+	column  int          // where a row's next cell starts
+	starts  map[int]bool // a table's columns in which a cell starts
+}
+
+func (im *importer) readBody() (*bodyReader, error) {
+	s, err := im.Stream(im.main)
+	if err != nil {
+		return nil, err
+	}
+	b := &bodyReader{importer: im, stream: s, runDefs: map[string]structure.Def{}, paragraphDefs: map[string]structure.Def{}}
+	prologue, root := s.Root()
+	namespace, err := checkRoot(root, s.Prefix())
+	if err != nil {
+		return nil, cmp.Or(s.Err(), err)
+	}
+	if s.Prefix() != "w:" {
+		b.origin.declare = ` xmlns:w="` + namespace + `"`
+	}
+	prologue += root.Open() + b.until(func(name string) bool { return name == "body" })
+	if s.Peek() == nil {
+		return nil, cmp.Or(s.Err(), im.refusal, errors.New("its document has no body"))
+	}
+	body := s.Enter()
+	b.origin.prologue = prologue + body.Open()
+	b.blocks()
+	b.keepMark(false)
+	end := cmp.Or(s.Leave(), body.Close())
+	b.origin.epilogue = b.takeStrays(0) + end + b.until(func(string) bool { return false }) + s.Leave() + s.End()
+	if s.Err() != nil {
+		return nil, fmt.Errorf("%.80s: %w", im.main, s.Err())
+	}
+	return b, im.refusal
+}
+
+// until passes everything before the next element of some sort, and returns it.
+func (b *bodyReader) until(stop func(name string) bool) string {
+	var passed strings.Builder
+	for n := b.stream.Peek(); n != nil && !stop(n.Name) && b.refusal == nil; n = b.stream.Peek() {
+		n = b.stream.Next()
+		b.affordAgain(3 * len(n.Raw))
+		passed.WriteString(n.Raw)
+		switch n.Name {
+		case "bookmarkStart":
+			b.bookmarks = append(b.bookmarks, strings.Clone(n.Attr("name")))
+		case "sectPr":
+			b.lastSection = strings.Clone(n.Raw)
+		case "altChunk":
+			b.kept["embedded document"]++
+		default:
+			if hasWords(n) {
+				b.kept["text that cannot be shown"]++
+			}
+		}
+		b.countFormatChanges(n.Raw)
+	}
+	return passed.String()
+}
+
+func hasWords(holder *ooxml.Node) (found bool) {
+	holder.Walk(func(n *ooxml.Node) bool {
+		found = found || (n.Local() == "t" || n.Name == "delText") && n.Text() != ""
+		return !found
+	})
+	return found
+}
+
+func (b *bodyReader) countFormatChanges(xml string) {
+	if n := strings.Count(xml, "PrChange "); n > 0 {
+		b.kept["tracked change of formatting"] += n
+	}
+}
+
+// kindOf says what sort of container an element is, if it may be one here.
+func (b *bodyReader) kindOf(name string) structure.ContainerKind {
+	within := b.innermost()
+	switch {
+	case name == "sdt" || name == "sdtContent" || name == "customXml":
+		return structure.BlockWrapper
+	case name == "tbl" && within != structure.Table && within != structure.Row:
+		return structure.Table
+	case name == "tr" && within == structure.Table:
+		return structure.Row
+	case name == "tc" && within == structure.Row:
+		return structure.Cell
+	}
+	return 0
+}
+
+// innermost is the kind of the nearest container that is not a wrapper, or 0 in the body.
+func (b *bodyReader) innermost() structure.ContainerKind {
+	for _, c := range slices.Backward(b.path) {
+		if c.Kind != structure.BlockWrapper {
+			return c.Kind
+		}
+	}
+	return 0
+}
+
+func (b *bodyReader) nearest(kind structure.ContainerKind) *container {
+	for _, c := range slices.Backward(b.path) {
+		if c.Kind == kind {
+			return c
+		}
+	}
+	return nil
+}
+
+func (b *bodyReader) isBlock(name string) bool {
+	within := b.innermost()
+	return b.kindOf(name) != 0 || name == "p" && within != structure.Table && within != structure.Row
+}
+
+// blocks reads the rest of the body or of a container.
+func (b *bodyReader) blocks() {
+	for b.refusal == nil {
+		b.addStray(b.until(b.isBlock))
+		n := b.stream.Peek()
+		if n == nil || b.refusal != nil {
+			return
+		}
+		if n.Name == "p" {
+			b.paragraph()
+		} else {
+			b.container(b.kindOf(n.Name))
+		}
+	}
+}
+
+func (b *bodyReader) addStray(xml string) {
+	if xml != "" && b.afford(tokenBytes+len(xml)) {
+		b.strays = append(b.strays, stray{len(b.path), xml})
+	}
+}
+
+// takeStrays removes the last ones, that lie at some depth, and returns them as one.
+func (b *bodyReader) takeStrays(depth int) string {
+	var xml strings.Builder
+	first := len(b.strays)
+	for first > 0 && b.strays[first-1].depth == depth {
+		first--
+	}
+	for _, s := range b.strays[first:] {
+		xml.WriteString(s.xml)
+	}
+	b.strays = b.strays[:first]
+	return xml.String()
+}
+
+const containerBytes = 1 << 10
+
+func (b *bodyReader) container(kind structure.ContainerKind) {
+	if kind == structure.Table {
+		b.keepMark(false)
+	}
+	b.afford(containerBytes)
+	b.containers++
+	c := &container{Container: structure.Container{Kind: kind, ID: b.containers}}
+	tag, outerTracking, before := strings.Clone(b.stream.Enter().Tag), b.tracked, len(b.origin.sources)
+	b.path = append(b.path, c)
+	head := b.until(b.isBlock)
+	c.props = structure.Props{keyOpen: tag, keyXML: head}
+	b.begin(c, ooxml.Parse(head))
+	b.blocks()
+	tail := b.takeStrays(len(b.path))
+	c.props[keyClose] = strings.Clone(b.stream.Leave())
+	if kind == structure.Cell && len(b.origin.sources) > before && b.tracked == (tracking{}) {
+		b.keepMark(true)
+	}
+	b.path, b.tracked = b.path[:len(b.path)-1], outerTracking
+
+	switch {
+	case len(b.origin.sources) == before: // With no paragraph to name it, it is kept whole.
+		b.addStray(tag + head + tail + c.props[keyClose])
+		return
+	case tail != "":
+		last := &b.origin.sources[len(b.origin.sources)-1]
+		last.after = append(last.after, stray{len(b.path) + 1, tail})
+	}
+	switch kind {
+	case structure.BlockWrapper:
+		c.props[keyParagraphs] = strconv.Itoa(len(b.origin.sources) - before)
+	case structure.Table:
+		b.endTable(c)
+	case structure.Row:
+		table := b.nearest(structure.Table)
+		table.members = append(table.members, c)
+		return
+	case structure.Cell:
+		b.nearest(structure.Table).starts[c.column] = true
+	}
+	b.finish(c)
+}
+
+func (b *bodyReader) finish(c *container) {
+	c.Def = b.keep(c.props)
+	c.props, c.members, c.starts = nil, nil, nil
+}
+
+// widestSpan bounds what a file can claim with a few bytes. Word's own limit is 63 columns.
+const widestSpan = 64
+
+func count(holder *ooxml.Node, name string) int {
+	n, _ := holder.Child(name).Int("val")
+	return min(max(n, 0), widestSpan)
+}
+
+// begin reads a container's properties.
+func (b *bodyReader) begin(c *container, head *ooxml.Node) {
+	var properties *ooxml.Node
+	switch c.Kind {
+	case structure.Table:
+		c.starts = map[int]bool{}
+		var widths []string
+		for column := range head.Child("tblGrid").Children() {
+			if width, _ := column.Int("w"); column.Name == "gridCol" {
+				widths = append(widths, strconv.Itoa(max(0, width)))
+			}
+		}
+		c.column, c.props[structure.TableWidths] = len(widths), strings.Join(widths, " ")
+		c.props[structure.TableBorders] = trueIf(b.catalog.tableHasBorders(head.Child("tblPr")))
+	case structure.Row:
+		properties = head.Child("trPr")
+		c.column = count(properties, "gridBefore")
+		if c.column > 0 {
+			c.props[structure.RowStart] = strconv.Itoa(c.column)
+		}
+	case structure.Cell:
+		properties = head.Child("tcPr")
+		row, span := b.nearest(structure.Row), max(1, count(properties, "gridSpan"))
+		b.afford(16 * span)
+		c.column, c.Line, row.column = row.column, structure.LineOf(row.column), row.column+span
+		c.props[keySpan], c.props[structure.CellShade] = strconv.Itoa(span), hexColor.FindString(properties.Child("shd").Attr("fill"))
+		c.props[structure.CellMerged] = trueIf(properties.Child("vMerge") != nil && properties.Val("vMerge") != "restart")
+	}
+	if own := b.trackingOf(properties); own != (tracking{}) {
+		b.tracked, c.props[keyTracked] = own.within(b.tracked), "true"
+	}
+}
+
+func trueIf(b bool) string {
+	if b {
+		return "true"
+	}
+	return ""
+}
+
+// endTable gives the grid as many columns as any row needs, and notes what the cells alone would not tell of it.
+func (b *bodyReader) endTable(table *container) {
+	columns := table.column
+	for _, row := range table.members {
+		columns = max(columns, row.column)
+	}
+	table.props[structure.TableWidths] += strings.Repeat(" 0", columns-table.column)
+	var hidden []string
+	for column := range columns {
+		if !table.starts[column] {
+			hidden = append(hidden, strconv.Itoa(column))
+		}
+	}
+	table.props[structure.TableLines] = strings.Join(hidden, " ")
+	for _, row := range table.members {
+		if row.column < columns {
+			row.props[structure.RowEnd] = strconv.Itoa(row.column)
+		}
+		b.finish(row)
+	}
+}
+
+// keepMark stops the last paragraph's end from being a suggestion where the text needs it, whatever is decided:
+// at the end of a cell, or where words that stay would otherwise run into a table or off the end.
+func (b *bodyReader) keepMark(always bool) {
+	last := len(b.tokens) - 1
+	if last < 0 || b.tokens[last].tracking == (tracking{}) || len(b.tokens[last].path) > len(b.path) {
+		return
+	}
+	mark := &b.tokens[last]
+	for i := last - 1; i >= 0 && !always && b.tokens[i].kind != endToken; i-- {
+		t := b.tokens[i]
+		always = t.kind == textToken && (t.inserted == nil && mark.inserted != nil || t.deleted == nil && mark.deleted != nil)
+	}
+	if always {
+		mark.tracking = tracking{}
+		b.origin.sources[mark.source-1].stillTracked = true
+	}
+}

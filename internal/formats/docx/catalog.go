@@ -1,0 +1,265 @@
+package docx
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+)
+
+// catalogReader gathers the styles and the lists of a file. Each may refer to the other.
+type catalogReader struct {
+	defaults  structure.Style
+	styles    map[string]*style
+	abstracts map[string]*abstractList
+	lists     map[string]*concreteList
+	catalog   structure.Catalog
+}
+
+type style struct {
+	structure.Style
+	basedOn string
+	isTable bool
+	isShown bool // it is for paragraphs or for text
+	borders bool
+}
+
+type abstractList struct {
+	levels      map[int]level
+	linkedStyle string // the numbering style whose list this one stands for
+}
+
+type concreteList struct {
+	abstract string
+	levels   map[int]level
+	starts   map[int]int
+}
+
+type level struct {
+	structure.Level
+	style string
+}
+
+// catalogEntryBytes is about what a style or a list takes in memory, beyond its own XML.
+const catalogEntryBytes = 2 << 10
+
+func (im *importer) readCatalog() error {
+	c := &catalogReader{styles: map[string]*style{}, abstracts: map[string]*abstractList{}, lists: map[string]*concreteList{}}
+	im.catalog = c
+	read := func(n *ooxml.Node) {
+		if im.afford(catalogEntryBytes + 2*len(n.Raw)) {
+			c.read(ooxml.Parse(strings.Clone(n.Raw)).Child(n.Name))
+		}
+	}
+	err := cmp.Or(im.Each(im.part("styles"), read), im.Each(im.part("numbering"), read))
+	c.catalog.Styles, c.catalog.Lists = map[string]*structure.Style{}, map[string]*structure.List{}
+	for id, s := range c.styles {
+		if s.isShown && im.refusal == nil {
+			c.catalog.Styles[id] = c.resolveStyle(id)
+			im.affordEntry(c.catalog.Styles[id])
+		}
+	}
+	for id, list := range c.lists {
+		if im.refusal == nil {
+			c.catalog.Lists[id] = c.resolveList(list)
+			im.affordEntry(c.catalog.Lists[id])
+		}
+	}
+	return err
+}
+
+// affordEntry counts a style or a list as it will be stored, with all that it inherits.
+func (im *importer) affordEntry(entry any) {
+	stored, _ := json.Marshal(entry) // Our own plain types.
+	im.afford(max(catalogEntryBytes, definitionCopies*len(stored)))
+}
+
+func (c *catalogReader) read(n *ooxml.Node) {
+	if n == nil {
+		return
+	}
+	switch n.Name {
+	case "docDefaults":
+		c.defaults.Text = shortened(readRunProperties(n.Child("rPrDefault").Child("rPr")))
+		c.defaults.Paragraph = shortened(readParagraphProperties(n.Child("pPrDefault").Child("pPr")))
+	case "style":
+		kind := cmp.Or(n.Attr("type"), "paragraph")
+		s := &style{basedOn: n.Val("basedOn"), isTable: kind == "table", isShown: kind == "paragraph" || kind == "character", borders: hasBorders(n.Child("tblPr"))}
+		s.Style = structure.Style{
+			Name: cmp.Or(n.Val("name"), n.Attr("styleId")), ForText: kind == "character",
+			Paragraph: shortened(readParagraphProperties(n.Child("pPr"))), Text: shortened(readRunProperties(n.Child("rPr"))),
+		}
+		if number, isHeading := strings.CutPrefix(strings.ToLower(s.Name), "heading "); isHeading && len(number) == 1 && s.Paragraph["outline"] == "" {
+			s.Paragraph["outline"] = strings.Trim(number, "abcdefghijklmnopqrstuvwxyz0")
+		}
+		c.styles[n.Attr("styleId")] = s
+		if isDefault := n.Attr("default"); kind == "paragraph" && (isDefault == "1" || isDefault == "true") {
+			c.catalog.DefaultStyle = n.Attr("styleId")
+		}
+	case "abstractNum":
+		c.abstracts[n.Attr("abstractNumId")] = &abstractList{readLevels(n), n.Val("numStyleLink")}
+	case "num":
+		list := &concreteList{abstract: n.Val("abstractNumId"), levels: map[int]level{}, starts: map[int]int{}}
+		for override := range n.Children() {
+			maps.Copy(list.levels, readLevels(override))
+			if start, ok := override.Child("startOverride").Int("val"); ok {
+				index, _ := override.Int("ilvl")
+				list.starts[index] = start
+			}
+		}
+		c.lists[n.Attr("numId")] = list
+	}
+}
+
+// longestName bounds the strings that are repeated in every style or list that inherits them.
+const longestName = 100
+
+func shorten(s string) string { return strings.ToValidUTF8(s[:min(len(s), longestName)], "") }
+
+func shortened(p structure.Props) structure.Props {
+	for key, value := range p {
+		p[key] = shorten(value)
+	}
+	return p
+}
+
+func hasBorders(tblPr *ooxml.Node) bool {
+	for border := range tblPr.Child("tblBorders").Children() {
+		if kind := border.Attr("val"); kind != "" && kind != "nil" && kind != "none" {
+			return true
+		}
+	}
+	return false
+}
+
+func readLevels(holder *ooxml.Node) map[int]level {
+	levels := map[int]level{}
+	for n := range holder.Children() {
+		index, ok := n.Int("ilvl")
+		if n.Name != "lvl" || !ok {
+			continue
+		}
+		l := level{style: n.Val("pStyle"), Level: structure.Level{Format: "decimal", Text: shorten(n.Val("lvlText"))}}
+		n.Walk(func(format *ooxml.Node) bool { // The last one is the fallback, if there is a choice.
+			if format.Name == "numFmt" {
+				l.Format = shorten(format.Attr("val"))
+			}
+			return true
+		})
+		if l.Format == "bullet" && strings.ContainsFunc(l.Text, func(r rune) bool { return r >= 0xe000 && r <= 0xf8ff }) {
+			l.Text = "•" // for a character of a symbol font
+		}
+		l.Start, _ = n.Child("start").Int("val")
+		if after, ok := n.Child("lvlRestart").Int("val"); ok {
+			l.Ignores = max(0, index-after)
+		}
+		l.AllArabic = readMappings(n, []mapping{{"legal", "isLgl", toggle}})["legal"] == "true"
+		all := readParagraphProperties(n.Child("pPr"))
+		l.Paragraph = lasting(structure.Props{"indent": all["indent"], "first_line": all["first_line"]})
+		levels[index] = l
+	}
+	return levels
+}
+
+const longestAncestry = 20
+
+// ancestry returns a style and those that it is based on, the remotest first. It survives a circle.
+func (c *catalogReader) ancestry(id string) (styles []*style) {
+	for s := c.styles[id]; s != nil && len(styles) < longestAncestry; s = c.styles[s.basedOn] {
+		styles = append(styles, s)
+	}
+	slices.Reverse(styles)
+	return styles
+}
+
+func (c *catalogReader) resolveStyle(id string) *structure.Style {
+	resolved := c.defaults
+	if c.styles[id].ForText {
+		resolved = structure.Style{ForText: true}
+	}
+	resolved.Name = c.styles[id].Name
+	for _, s := range c.ancestry(id) {
+		resolved.Paragraph, resolved.Text = resolved.Paragraph.With(s.Paragraph), resolved.Text.With(s.Text)
+	}
+	// A list's level names the style that it is for, rather than the style its level.
+	if list := c.lists[resolved.Paragraph["list"]]; list != nil {
+		_, levels := c.levelsOf(list)
+		for index := range len(structure.List{}.Levels) {
+			if levels[index].style == id {
+				resolved.Paragraph = resolved.Paragraph.With(structure.Props{"level": strconv.Itoa(index)})
+				break
+			}
+		}
+	}
+	return &resolved
+}
+
+// levelsOf also names the abstract list, whose numbers all its concrete lists share.
+func (c *catalogReader) levelsOf(list *concreteList) (abstract string, levels map[int]level) {
+	abstract = list.abstract
+	if a := c.abstracts[abstract]; a != nil && a.linkedStyle != "" && c.styles[a.linkedStyle] != nil {
+		if linked := c.lists[c.styles[a.linkedStyle].Paragraph["list"]]; linked != nil {
+			abstract = linked.abstract
+		}
+	}
+	levels = map[int]level{}
+	for index := range len(structure.List{}.Levels) {
+		l, overridden := list.levels[index]
+		if a := c.abstracts[abstract]; !overridden && a != nil {
+			l = a.levels[index]
+		}
+		levels[index] = l
+	}
+	return abstract, levels
+}
+
+func (c *catalogReader) resolveList(list *concreteList) *structure.List {
+	abstract, levels := c.levelsOf(list)
+	resolved := &structure.List{Counter: "#" + shorten(abstract)}
+	for index := range resolved.Levels {
+		l := levels[index].Level
+		if start, ok := list.starts[index]; ok {
+			l.Start, l.StartsAgain = start, true
+		}
+		resolved.Levels[index] = l
+	}
+	return resolved
+}
+
+func (c *catalogReader) tableHasBorders(tblPr *ooxml.Node) bool {
+	return hasBorders(tblPr) || slices.ContainsFunc(c.ancestry(tblPr.Val("tblStyle")), func(s *style) bool { return s.isTable && s.borders })
+}
+
+// styleXML defines one of the built-in styles. Only in a new file may it be the default, which would restyle the paragraphs that name none.
+func styleXML(id string, doc *structure.Document) string {
+	s := structure.BuiltInStyles[id]
+	attrs, basedOn := "", valued("basedOn", doc.DefaultStyle())+valued("next", doc.DefaultStyle())
+	if id == "Normal" {
+		basedOn = ""
+	}
+	if id == "Normal" && !doc.IsImported() {
+		attrs = ` w:default="1"`
+	}
+	pPr := paragraphProperties(nil, s.Paragraph, nil)
+	if s.Paragraph["outline"] != "" {
+		pPr.set("keepNext", "<w:keepNext/>")
+	}
+	return `<w:style` + declareW + ` w:type="paragraph"` + attrs + ` w:styleId="` + id + `">` + valued("name", s.Name) + basedOn + "<w:qFormat/>" +
+		wrapped("pPr", pPr.String()) + runProperties(nil, s.Text) + "</w:style>"
+}
+
+// listXML defines one of the built-in lists, under a number that serves for both its halves.
+func listXML(id string, number int) (abstract, concrete string) {
+	abstract = fmt.Sprintf(`<w:abstractNum%s w:abstractNumId="%d"><w:multiLevelType w:val="multilevel"/>`, declareW, number)
+	for index, l := range structure.BuiltInList(id).Levels {
+		abstract += fmt.Sprintf(`<w:lvl w:ilvl="%d">`, index) + valued("start", "1") + valued("numFmt", l.Format) + valued("lvlText", l.Text) + valued("lvlJc", "left") +
+			wrapped("pPr", paragraphProperties(nil, l.Paragraph, nil).String()) + "</w:lvl>"
+	}
+	return abstract + "</w:abstractNum>", fmt.Sprintf(`<w:num%s w:numId="%d"><w:abstractNumId w:val="%d"/></w:num>`, declareW, number, number)
+}

@@ -1,0 +1,476 @@
+package docx
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Document is one version of a document, with all its undecided suggestions and all its comments.
+type Document struct {
+	Structure   *structure.Document
+	Suggestions []*review.Suggestion
+	Comments    []*review.Comment
+}
+
+// Export writes a Word file. A clean one has the agreed text only: no tracked changes and no comments, in any of its parts.
+func Export(ctx context.Context, w io.Writer, doc Document, clean bool) error {
+	origin, bytes := &origin{prologue: blankPrologue, epilogue: blankEpilogue}, blankFile()
+	var err error
+	if doc.Structure.IsImported() {
+		origin, bytes, err = unpack(doc.Structure.Package())
+	}
+	if err != nil {
+		return err
+	}
+	f, err := openFile(bytes, func(int) bool { return ctx.Err() == nil }) // The import has said what memory that takes: see PackageBytes.
+	if err == nil {
+		doc.disownRivals()
+		err = newExporter(doc, f, origin, clean).write(ctx, w)
+	}
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return nil
+}
+
+// disownRivals has the suggestions and comments of an import that lost a race written as new ones, since their file is not the one that was kept.
+func (doc Document) disownRivals() {
+	for _, s := range doc.Suggestions {
+		if doc.Structure.IsFromRival(s.Pin()) {
+			s.Extra = ""
+		}
+	}
+	for _, c := range doc.Comments {
+		if !doc.Structure.IsFromRival(c.Pin) {
+			continue
+		}
+		c.Extra = ""
+		for i := range c.Replies {
+			c.Replies[i].Extra = ""
+		}
+	}
+}
+
+type exporter struct {
+	doc      *structure.Document
+	file     file
+	origin   *origin
+	clean    bool
+	scrubber *scrubber // only if it is clean
+	prefix   string    // of the main part's root
+	decided  bool      // the file had tracked changes, and none is still pending
+
+	alterations []*alteration
+	deletedRows map[uint64]*revision
+	lines       []line
+	remarks     []*remark
+	orphans     []orphan        // that have yet to be written
+	omitted     map[marker]bool // from what lies outside the paragraphs
+
+	runXML     map[structure.Def]string
+	written    map[uint64]bool // containers, by ID
+	usedStyles map[string]bool // built-in ones
+	usedLists  []string        // built-in ones, which are numbered from firstList on
+	listIndex  map[string]int  // in usedLists
+	firstList  int
+	added      []string // the kinds of the parts that the file did not have
+	revisions  int      // the last ID given to one
+
+	ctx       context.Context
+	out       *bufio.Writer
+	original  io.Reader // the imported main part
+	passed    int       // bytes of that
+	bodyBytes int       // written, apart from the paragraphs that were copied
+	buffer    []byte
+	err       error
+}
+
+// firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
+const firstRevision = 900_000_000
+
+func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
+	e := &exporter{
+		doc: doc.Structure, file: f, origin: origin, clean: clean, revisions: max(firstRevision, origin.lastRevision),
+		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{},
+	}
+	if clean {
+		doc.Suggestions, doc.Comments, e.scrubber = nil, nil, newScrubber(f, doc.Structure)
+	}
+	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
+	alterations, rivals := alterationsOf(doc.Structure, doc.Suggestions)
+	e.alterations, e.remarks = alterations, listRemarks(slices.Concat(doc.Comments, rivals))
+	e.deletedRows = deletedRows(alterations)
+	e.layOut()
+	return e
+}
+
+// layOut works out the paragraphs to write.
+func (e *exporter) layOut() {
+	e.lines, e.orphans = compose(e.doc, slices.Clone(e.alterations), e.remarks), nil
+	for i := range e.lines {
+		e.lines[i].section = e.sourceOf(&e.lines[i]).section
+	}
+	e.adopt()
+}
+
+// Edits can make a file that is far larger than the one they started from. These bound the memory and the time that it takes.
+const (
+	longestLine = 32 << 20
+	longestBody = 2 * ooxml.MaxUnpacked
+	mostLists   = 5000
+)
+
+var (
+	errTooLong      = problem.New(problem.TooLarge, "this document, or one of its paragraphs, is too long for a Word file: export it as text")
+	errTooManyLists = problem.New(problem.TooLarge, "a Word file may gain up to %d separate lists: join some, or export this document as text", mostLists)
+)
+
+func (e *exporter) sourceOf(l *line) *source {
+	if number := l.paragraph.Source(); number > 0 && number <= len(e.origin.sources) {
+		return &e.origin.sources[number-1]
+	}
+	return &source{}
+}
+
+// hashSources records how each paragraph of a file that has just been imported would be written.
+func (e *exporter) hashSources() {
+	for i := range e.lines {
+		e.buffer = e.appendLine(e.buffer[:0], &e.lines[i])
+		e.sourceOf(&e.lines[i]).hash = xxhash.Sum64(e.buffer)
+	}
+}
+
+func (e *exporter) write(ctx context.Context, w io.Writer) error {
+	e.ctx = ctx
+	if err := e.completeRanges(); err != nil {
+		return err
+	}
+	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
+		abstract, _ := n.Int("abstractNumId")
+		concrete, _ := n.Int("numId")
+		e.firstList = max(e.firstList, abstract, concrete)
+	})
+	e.firstList++
+	if !e.doc.IsImported() {
+		e.usedStyles["Normal"] = true
+	}
+	if e.clean {
+		e.scrubber.acceptNotes(e.lines)
+	}
+	out := e.file.CopyTo(w)
+	out.Write(e.file.main, e.writeBody)
+	e.writeStyles(out)
+	e.writeLists(out)
+	err = cmp.Or(err, e.writeComments(out))
+	dropped := map[string]bool{}
+	if e.clean {
+		dropped = e.scrubber.finish(out)
+		err = cmp.Or(err, e.scrubber.err, e.scrubber.checkTableStyles())
+	} else {
+		staleNotesOf(e.doc).write(e.file, out)
+	}
+	if len(e.added) > 0 || e.clean {
+		e.writeIndexes(out, dropped)
+	}
+	return cmp.Or(err, out.Close())
+}
+
+// copyNode is for the styles or the numbering.
+func (e *exporter) copyNode(kind string, n *ooxml.Node) string {
+	if !e.clean {
+		return n.Raw
+	}
+	return e.scrubber.siftChild(ooxml.Relationship{Type: kind, Target: cmp.Or(e.file.part(kind), e.newPart(kind))}, n)
+}
+
+func (e *exporter) writeBody(w *bufio.Writer) error {
+	e.out = w
+	e.original, e.err = e.file.Open(e.file.main)
+	paragraphs := make([]structure.Paragraph, len(e.lines))
+	for i, l := range e.lines {
+		paragraphs[i] = l.paragraph
+	}
+	end := e.writePrologue()
+	e.writeBlock(e.doc.Tree(paragraphs, 0, len(paragraphs)-1, e.hasWordsToShow), nil, 0)
+	e.writeOrphans(len(e.lines))
+	e.writeKept(e.origin.epilogue) // A sieve stops at the body's end tag.
+	w.WriteString(end)
+	return e.err
+}
+
+// hasWordsToShow is false of a line that a full export copies from the file, unless it has a tracked insertion, which a reviewer must see.
+func (e *exporter) hasWordsToShow(i int) bool {
+	l := &e.lines[i]
+	hasWords := slices.ContainsFunc(l.pieces, func(p piece) bool { return p.text != "" })
+	return hasWords && (e.clean || slices.ContainsFunc(l.pieces, func(p piece) bool { return p.inserted != nil }) || !e.render(l))
+}
+
+// writePrologue returns the end tags that a clean export owes.
+func (e *exporter) writePrologue() (end string) {
+	if !e.clean {
+		e.out.WriteString(e.origin.prologue)
+		return ""
+	}
+	s := ooxml.NewStream(strings.NewReader(e.origin.prologue))
+	_, root := s.Root()
+	e.prefix = s.Prefix()
+	e.out.WriteString(xmlHeader + root.Open())
+	for n := s.Peek(); n != nil && n.Name != "body"; n = s.Peek() {
+		e.writeKept(s.Next().Raw)
+	}
+	if s.Err() != nil {
+		e.err = s.Err()
+		return ""
+	}
+	body := s.Enter()
+	e.out.WriteString(body.Open())
+	return body.Close() + root.Close()
+}
+
+// writeKept writes whole elements that lie outside the paragraphs.
+func (e *exporter) writeKept(xml string) { e.writeSifted(e.withoutOmitted(xml), (*sieve).between) }
+
+func (e *exporter) writeSifted(xml string, visit func(*sieve)) {
+	if e.clean {
+		xml = e.scrubber.sift(e.file.main, xml, e.prefix, visit)
+	}
+	e.bodyBytes += len(xml)
+	if e.bodyBytes > longestBody {
+		e.err = errTooLong
+	}
+	e.out.WriteString(xml)
+}
+
+func (e *exporter) writeStrays(strays []stray, depth int) {
+	for _, s := range strays {
+		if s.depth == depth {
+			e.writeKept(s.xml)
+		}
+	}
+}
+
+// writeBlock writes what a container holds.
+func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
+	children := b.Children
+	for i := b.First; i <= b.Last && e.err == nil; i++ {
+		if depth == 0 {
+			e.writeOrphans(i)
+		}
+		e.writeStrays(e.sourceOf(&e.lines[i]).before, depth)
+		if len(children) > 0 && children[0].First == i {
+			child, within := children[0], table
+			if child.Kind == structure.Table {
+				within = child
+			}
+			tag, head, end := e.tagsOf(child, within)
+			if e.clean && unwrapped[ooxml.Scan(tag, e.prefix).Enter().Name] {
+				tag, end = "", ""
+			}
+			e.out.WriteString(tag)
+			e.writeKept(head)
+			e.writeBlock(child, within, depth+1)
+			e.out.WriteString(end)
+			i, children = child.Last, children[1:]
+			if b.Kind == structure.Cell && child.Kind == structure.Table && i == b.Last {
+				e.out.WriteString("<w:p" + e.origin.declare + "/>") // A cell must end with a paragraph.
+			}
+		} else {
+			for _, xml := range e.lines[i].adopted {
+				e.writeKept(xml)
+			}
+			e.writeLine(&e.lines[i])
+		}
+		e.writeStrays(e.sourceOf(&e.lines[i]).after, depth)
+		e.err = cmp.Or(e.err, e.ctx.Err())
+	}
+}
+
+// render writes a paragraph into the buffer, and reports whether it is as it was at the import.
+func (e *exporter) render(l *line) (isSame bool) {
+	e.buffer = e.appendLine(e.buffer[:0], l)
+	return e.sourceOf(l).length > 0 && e.sourceOf(l).hash == xxhash.Sum64(e.buffer)
+}
+
+// writeLine copies a paragraph from the file if nothing about it has changed.
+func (e *exporter) writeLine(l *line) {
+	source := e.sourceOf(l)
+	isSame := e.render(l) && !(source.stillTracked && e.decided)
+	if e.err != nil || !isSame || source.offset < e.passed {
+		e.writeSifted(e.withFreshIDs(string(e.buffer)), (*sieve).blocks)
+		return
+	}
+	e.buffer = slices.Grow(e.buffer[:0], source.length)[:source.length]
+	_, e.err = io.CopyN(io.Discard, e.original, int64(source.offset-e.passed))
+	if e.err == nil {
+		_, e.err = io.ReadFull(e.original, e.buffer)
+	}
+	e.passed = source.offset + source.length
+	if e.clean {
+		e.writeSifted(string(e.buffer), (*sieve).blocks)
+	} else {
+		e.out.Write(e.buffer)
+	}
+}
+
+// withFreshIDs gives each tracked change an ID of its own, though one of the file's may have been split.
+func (e *exporter) withFreshIDs(xml string) string {
+	if strings.Contains(xml, "PrChange") {
+		xml = changeID.ReplaceAllString(xml, "${1}"+freshID+`"`)
+	}
+	var b strings.Builder
+	for {
+		before, after, found := strings.Cut(xml, freshID)
+		b.WriteString(before)
+		if !found {
+			return b.String()
+		}
+		e.revisions++
+		b.WriteString(strconv.Itoa(e.revisions))
+		xml = after
+	}
+}
+
+// numberOf is the number by which the file knows a list, or will.
+func (e *exporter) numberOf(list string) string {
+	if list == "none" {
+		return "0"
+	}
+	if structure.BuiltInList(list) == nil {
+		return list
+	}
+	if _, isUsed := e.listIndex[list]; !isUsed {
+		e.listIndex[list], e.usedLists = len(e.usedLists), append(e.usedLists, list)
+	}
+	if len(e.usedLists) > mostLists {
+		e.err = errTooManyLists
+	}
+	return strconv.Itoa(e.firstList + e.listIndex[list])
+}
+
+// partFor names a part that is about to be written, and arranges to add it if the file has none.
+func (e *exporter) partFor(kind string) string {
+	name := e.file.part(kind)
+	if name == "" {
+		name = e.newPart(kind)
+		e.added = append(e.added, kind)
+	}
+	return name
+}
+
+func (e *exporter) newPart(kind string) string { return path.Join(path.Dir(e.file.main), kind+".xml") }
+
+func (e *exporter) writeStyles(out *ooxml.Copy) {
+	if len(e.usedStyles) == 0 {
+		return
+	}
+	out.Change(e.partFor("styles"), xmlHeader+"<w:styles"+declareW+"/>", ooxml.Change{
+		Bare: e.clean,
+		Child: func(n *ooxml.Node) string {
+			delete(e.usedStyles, n.Attr("styleId"))
+			return e.copyNode("styles", n)
+		},
+		End: func() (xml string) {
+			for _, id := range slices.Sorted(maps.Keys(e.usedStyles)) {
+				xml += styleXML(id, e.doc)
+			}
+			return xml
+		},
+	})
+}
+
+// writeLists adds the built-in lists that are used. All abstract lists must come before the concrete ones.
+func (e *exporter) writeLists(out *ooxml.Copy) {
+	if len(e.usedLists) == 0 || e.err != nil {
+		return
+	}
+	var all, concretes strings.Builder
+	for i, id := range e.usedLists {
+		abstract, concrete := listXML(id, e.firstList+i)
+		all.WriteString(abstract)
+		concretes.WriteString(concrete)
+	}
+	pending := all.String() + concretes.String()
+	take := func() (xml string) {
+		xml, pending = pending, ""
+		return xml
+	}
+	out.Change(e.partFor("numbering"), xmlHeader+"<w:numbering"+declareW+"/>", ooxml.Change{Bare: e.clean, End: take, Child: func(n *ooxml.Node) string {
+		if n.Name == "num" || n.Name == "numIdMacAtCleanup" {
+			return take() + e.copyNode("numbering", n)
+		}
+		return e.copyNode("numbering", n)
+	}})
+}
+
+const (
+	contentTypes       = "[Content_Types].xml"
+	xmlHeader          = ooxml.Header
+	declareTypes       = ` xmlns="http://schemas.openxmlformats.org/package/2006/content-types"`
+	declareRelations   = ` xmlns="http://schemas.openxmlformats.org/package/2006/relationships"`
+	officeRelationship = "http://schemas.openxmlformats.org/officeDocument/2006/relationships/"
+	wordType           = "application/vnd.openxmlformats-officedocument.wordprocessingml."
+)
+
+// MediaType is that of a Word file.
+const MediaType = wordType + "document"
+
+// writeIndexes brings the lists of parts up to date.
+func (e *exporter) writeIndexes(out *ooxml.Copy, dropped map[string]bool) {
+	types, relationships := "", ""
+	for _, kind := range e.added {
+		relation := officeRelationship + kind
+		if kind == "commentsExtended" {
+			relation = "http://schemas.microsoft.com/office/2011/relationships/" + kind
+		}
+		name := "/" + e.newPart(kind)
+		dropped[strings.ToLower(name)] = true
+		types += fmt.Sprintf(`<Override%s PartName="%s" ContentType="%s+xml"/>`, declareTypes, ooxml.Escape(name), wordType+kind)
+		relationships += fmt.Sprintf(`<Relationship%s Id="rIdAdded%s" Type="%s" Target="%s.xml"/>`, declareRelations, kind, relation, kind)
+	}
+	out.Change(contentTypes, "", without(func(n *ooxml.Node) bool { return dropped[strings.ToLower(n.Attr("PartName"))] }, types))
+	out.Change(ooxml.RelationshipsOf(e.file.main), xmlHeader+"<Relationships"+declareRelations+"/>",
+		without(func(n *ooxml.Node) bool {
+			return e.clean && !e.scrubber.keeps(e.file.main, ooxml.RelationshipOf(e.file.main, n))
+		}, relationships))
+}
+
+const (
+	blankPrologue = xmlHeader + "<w:document" + declareW + "><w:body>"
+	blankEpilogue = `<w:sectPr><w:pgSz w:w="12240" w:h="15840"/>` +
+		`<w:pgMar w:top="1440" w:right="1440" w:bottom="1440" w:left="1440" w:header="720" w:footer="720" w:gutter="0"/></w:sectPr></w:body></w:document>`
+)
+
+// blankFile stands in for the file of a document that never had one.
+var blankFile = sync.OnceValue(func() []byte {
+	var b bytes.Buffer
+	z := zip.NewWriter(&b)
+	for _, part := range [][2]string{
+		{contentTypes, "<Types" + declareTypes + `><Default Extension="rels" ContentType="application/vnd.openxmlformats-package.relationships+xml"/>` +
+			`<Default Extension="xml" ContentType="application/xml"/><Override PartName="/word/document.xml" ContentType="` + MediaType + `.main+xml"/></Types>`},
+		{"_rels/.rels", "<Relationships" + declareRelations + `><Relationship Id="rId1" Type="` + officeRelationship + `officeDocument" Target="word/document.xml"/></Relationships>`},
+		{"word/document.xml", strings.TrimPrefix(blankPrologue, xmlHeader) + blankEpilogue},
+	} {
+		w, _ := z.Create(part[0]) // A Buffer does not fail.
+		io.WriteString(w, xmlHeader+part[1])
+	}
+	z.Close()
+	return b.Bytes()
+})

@@ -1,0 +1,180 @@
+package docx
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+)
+
+// mostNoteReferences bounds those that an import records, since every export resolves them all. A note's count for each mark that names it.
+const mostNoteReferences = 20_000
+
+// A noteField is a reference within a note, with the elements that hold its words.
+type noteField struct {
+	structure.NoteReference
+	holders []*ooxml.Node
+}
+
+// referencesIn finds those of a note, as it reads with one author's tracked changes accepted, or with nobody's.
+// It leaves out a field that is locked, or that holds another.
+func referencesIn(note *ooxml.Node, author string) (found []noteField) {
+	type openField struct {
+		noteField
+		hasResult, isLeftOut bool
+	}
+	var open []openField
+	var words strings.Builder
+	begin := func(n *ooxml.Node) {
+		if len(open) > 0 {
+			open[len(open)-1].isLeftOut = true
+		}
+		open = append(open, openField{isLeftOut: slices.Contains([]string{"1", "true", "on"}, n.Attr("fldLock"))})
+	}
+	end := func(f openField) {
+		if f.hasResult && !f.isLeftOut {
+			if f.Words = words.String()[f.At:]; f.CanFollow() {
+				found = append(found, f.noteField)
+			}
+		}
+	}
+	var read func(n *ooxml.Node)
+	read = func(n *ooxml.Node) {
+		shown, goesOn := shownBy(n, words.Len() == 0, only(author))
+		words.WriteString(shown)
+		switch top, part := len(open)-1, n.Attr("fldCharType"); {
+		case n.Name == "fldSimple":
+			begin(n)
+			open[top+1].Code, open[top+1].At, open[top+1].hasResult = structure.JoinCode("", n.Attr("instr")), words.Len(), true
+		case part == "begin":
+			begin(n)
+		case top < 0:
+		case part == "separate":
+			open[top].At, open[top].holders, open[top].hasResult = words.Len(), nil, true
+		case part == "end":
+			end(open[top])
+			open = open[:top]
+		case n.Name == "instrText" || n.Name == "delInstrText":
+			open[top].Code = structure.JoinCode(open[top].Code, n.Text())
+		case shown != "" && open[top].hasResult:
+			open[top].holders = append(open[top].holders, n)
+		}
+		for child := range n.Children() {
+			if goesOn {
+				read(child)
+			}
+		}
+		if top := len(open) - 1; n.Name == "fldSimple" && top >= 0 {
+			end(open[top])
+			open = open[:top]
+		}
+	}
+	read(note)
+	blank := words.Len() - len(strings.TrimLeftFunc(words.String(), unicode.IsSpace)) // which a note's words begin without
+	for i := range found {
+		found[i].At = max(0, found[i].At-blank)
+	}
+	return found
+}
+
+// A staleNote has references that are out of date.
+type staleNote struct {
+	author  string // whose tracked changes in it were accepted with its mark
+	changes []structure.Renumbering
+}
+
+// staleNotes are by their kind and ID.
+type staleNotes map[[2]string]staleNote
+
+func staleNotesOf(doc *structure.Document) staleNotes {
+	items := doc.Items(0, doc.Text().Len())
+	stale, changes := staleNotes{}, doc.Renumberings(items)
+	for _, it := range items {
+		if len(changes[it.Order]) > 0 {
+			stale[[2]string{it.Type(), it.Props[keyNote]}] = staleNote{it.Props[keyAuthor], changes[it.Order]}
+		}
+	}
+	return stale
+}
+
+// write is for a full export. It leaves alone a part in which nothing is out of date.
+func (stale staleNotes) write(f file, out *ooxml.Copy) {
+	kinds := map[string]bool{}
+	for note := range stale {
+		kinds[note[0]] = true
+	}
+	for _, kind := range []string{structure.Footnote, structure.Endnote} {
+		if part := f.part(kind + "s"); kinds[kind] && f.Has(part) {
+			out.Change(part, "", ooxml.Change{Child: stale.updated})
+		}
+	}
+}
+
+// updated gives the XML of a child of a notes part, with its references as they should now read.
+func (stale staleNotes) updated(n *ooxml.Node) string {
+	note, isStale := stale[[2]string{n.Name, n.Attr("id")}]
+	if !isStale {
+		return n.Raw
+	}
+	values, words := map[structure.NoteReference]string{}, map[*ooxml.Node]string{}
+	for _, c := range note.changes {
+		values[c.NoteReference] = c.Value
+	}
+	for _, f := range referencesIn(n, note.author) {
+		if value := values[f.NoteReference]; value != "" {
+			f.share(value, words)
+		}
+	}
+	var b strings.Builder
+	writeWithWords(&b, n, words, "t")
+	return b.String()
+}
+
+// share divides a field's new words among its holders. What stays the same stays in its own run, which may be hidden.
+func (f noteField) share(value string, words map[*ooxml.Node]string) {
+	old, now := []rune(f.Words), []rune(value)
+	from, to := 0, len(old)
+	for from < min(len(old), len(now))-1 && old[from] == now[from] {
+		from++
+	}
+	for to > from && len(now) > from && old[to-1] == now[len(now)-1] {
+		to, now = to-1, now[:len(now)-1]
+	}
+	if from == to && from > 0 { // What is only added goes with the character before it.
+		from--
+	}
+	start := 0
+	for _, holder := range f.holders {
+		shown, _ := shownBy(holder, false, nobody)
+		end := start + len([]rune(shown))
+		switch rest := old[min(max(to, start), end):end]; {
+		case start <= from && from < end:
+			words[holder] = string(slices.Concat(now[start:], rest))
+		case from < start && start < to:
+			words[holder] = string(rest)
+		}
+		start = end
+	}
+}
+
+// writeWithWords copies an element, but for some within its runs, in whose place it writes words.
+func writeWithWords(b *strings.Builder, n *ooxml.Node, words map[*ooxml.Node]string, element string) {
+	if n.Name == "" || n.IsEmpty() {
+		b.WriteString(n.Raw)
+		return
+	}
+	if n.Name == "del" {
+		element = "delText"
+	}
+	b.WriteString(n.Tag)
+	for child := range n.Children() {
+		if now, isChanged := words[child]; isChanged {
+			b.Write(appendElement(nil, n.Prefix()+element, now))
+		} else {
+			writeWithWords(b, child, words, element)
+		}
+	}
+	b.WriteString(n.Close())
+}

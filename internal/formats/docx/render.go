@@ -1,0 +1,338 @@
+package docx
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+)
+
+// appendLine writes a paragraph afresh.
+func (e *exporter) appendLine(b []byte, l *line) []byte {
+	source := e.sourceOf(l)
+	tag, end := "<w:p"+e.origin.declare+">", "</w:p>"
+	if e.origin.declare == "" && source.tag != "" {
+		tag = source.tag
+	}
+	b = append(append(b, tag...), e.lineProperties(l)...)
+
+	var open tracking
+	var wrappers []string
+	retrack := func(t tracking) {
+		if !t.same(open) {
+			b = append(b, revisionEnds(open)+revisionTags(t, ">")...)
+			open = t
+		}
+	}
+	last := len(l.pieces) - 1
+	for last >= 0 && l.pieces[last].text == "" {
+		last--
+	}
+	lastAgreed := last
+	for lastAgreed >= 0 && l.mark == (tracking{}) && (l.pieces[lastAgreed].text == "" || l.pieces[lastAgreed].tracking.inserted != nil) {
+		lastAgreed--
+	}
+	for i, p := range l.pieces {
+		switch kind := p.item[structure.ItemType]; {
+		case len(b) > longestLine:
+			e.err = errTooLong
+			return b
+		case p.text != "":
+			if i == last || i == lastAgreed && p.tracking.deleted != nil {
+				p.text = strings.TrimSuffix(p.text, "\r") // It is part of the line's end.
+			}
+			retrack(p.tracking)
+			b = append(append(b, "<w:r>"...), e.runProperties(p.format)...)
+			b = append(appendCharacters(b, p.text, elementFor(p.tracking, "w:t", "w:delText")), "</w:r>"...)
+		case p.item[keyRun] != "":
+			retrack(p.tracking)
+			b = append(b, "<w:r>"+p.item[keyRunXML]+p.item[keyXML]...)
+			if kind == structure.FieldCode {
+				b = appendElement(b, elementFor(p.tracking, "w:instrText", "w:delInstrText"), p.item[structure.ItemText])
+			}
+			b = append(b, "</w:r>"...)
+		case kind == "equation":
+			retrack(p.tracking)
+			b = append(b, p.item[keyXML]...)
+		case kind == structure.WrapperEnd:
+			retrack(tracking{})
+			b, wrappers = append(b, wrappers[len(wrappers)-1]...), wrappers[:len(wrappers)-1]
+		case p.item[keyXML] != "":
+			retrack(tracking{})
+			b = append(b, p.item[keyXML]...)
+			if structure.OpensWrapper(kind) {
+				wrappers = append(wrappers, p.item[keyClose])
+			}
+		}
+	}
+	retrack(tracking{})
+	return append(b, end...)
+}
+
+func elementFor(t tracking, kept, deleted string) string {
+	if t.deleted != nil {
+		return deleted
+	}
+	return kept
+}
+
+// revisionTags begins the elements that track something. They end as given: "/>" for marks, or ">" to hold runs.
+func revisionTags(t tracking, end string) (xml string) {
+	if t.inserted != nil {
+		xml = `<w:ins w:id="` + freshID + `"` + t.inserted.attributes() + end
+	}
+	if t.deleted != nil {
+		xml += `<w:del w:id="` + freshID + `"` + t.deleted.attributes() + end
+	}
+	return xml
+}
+
+func revisionEnds(t tracking) (xml string) {
+	if t.deleted != nil {
+		xml = "</w:del>"
+	}
+	if t.inserted != nil {
+		xml += "</w:ins>"
+	}
+	return xml
+}
+
+var characterElements = map[rune]string{'\t': "<w:tab/>", '\v': "<w:br/>", '\f': `<w:br w:type="page"/>`, '\r': "<w:br/>", '\u2011': "<w:noBreakHyphen/>", '\u00ad': "<w:softHyphen/>"}
+
+// appendCharacters writes the content of a run.
+func appendCharacters(b []byte, s, element string) []byte {
+	start := 0
+	for i, r := range s {
+		if r >= ' ' && r < 0x80 {
+			continue
+		}
+		if xml, isElement := characterElements[r]; isElement {
+			b = append(appendElement(b, element, s[start:i]), xml...)
+			start = i + len(string(r))
+		}
+	}
+	return appendElement(b, element, s[start:])
+}
+
+func appendElement(b []byte, element, text string) []byte {
+	if text == "" {
+		return b
+	}
+	b = append(append(append(b, '<'), element...), ` xml:space="preserve">`...)
+	b = append(b, ooxml.Escape(text)...)
+	return append(append(append(b, "</"...), element...), '>')
+}
+
+func (e *exporter) runProperties(f *structure.Format) string {
+	xml, known := e.runXML[f.Def]
+	if known && len(f.Changes) == 0 {
+		return xml
+	}
+	xml = runProperties(e.doc.Definition(f.Def), e.doc.TextProps(*f))
+	if len(f.Changes) == 0 {
+		e.runXML[f.Def] = xml
+	}
+	return xml
+}
+
+func (e *exporter) lineProperties(l *line) string {
+	was, now := e.doc.Definition(l.paragraph.Def()), e.doc.Props(&l.paragraph)
+	if structure.BuiltInStyles[now["style"]] != nil && now["style"] != was["style"] {
+		e.usedStyles[now["style"]] = true
+	}
+	if maps.Equal(was, now) && l.mark == (tracking{}) && l.section == "" {
+		return wrapped("pPr", was[keyXML])
+	}
+	pPr := paragraphProperties(was, now, e.numberOf)
+	if l.mark != (tracking{}) {
+		pPr.set("rPr", wrapped("rPr", revisionTags(l.mark, "/>")+elementsOf(pPr.get("rPr"), nil).String()))
+	}
+	pPr.set("sectPr", l.section)
+	return wrapped("pPr", pPr.String())
+}
+
+// tagsOf returns a container's start tag, what comes before its blocks, and its end tag.
+func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
+	isCopy := b.IsNew() || e.written[b.ID] // A concurrent edit may have cut a container in two.
+	e.written[b.ID] = true
+	tag, before, end = e.shapedTagsOf(b, table, isCopy)
+	if own := e.doc.Definition(b.Def)[keyXML]; before != own || isCopy {
+		all := func(marker) bool { return true }
+		before, _ = cutMarkers(before, all)
+		if _, markers := cutMarkers(own, all); !isCopy {
+			before += markers
+		}
+	}
+	if by := e.deletedRows[b.ID]; by != nil && b.Kind == structure.Row && e.isPending(b) {
+		before = e.asDeleted(before, by)
+	}
+	return tag, before, end
+}
+
+// shapedTagsOf may lose or repeat the markers that came before the container's blocks.
+func (e *exporter) shapedTagsOf(b, table *structure.Block, isCopy bool) (tag, before, end string) {
+	props := e.doc.Definition(b.Def)
+	if b.Kind == structure.BlockWrapper || !isCopy && !table.Reshaped && !b.Unmerged && (b.Kind != structure.Cell || b.Span == props.Number(keySpan)) {
+		head := props[keyXML]
+		if isCopy || props[keyTracked] != "" && !e.keepsItsMarks(b) {
+			head = e.unmarked(b, isCopy)
+		}
+		if free := unbound(head); free != head && !e.isUntouched(b, props.Number(keyParagraphs)) {
+			head = free
+		}
+		return props[keyOpen], head, props[keyClose]
+	}
+
+	head := ooxml.Parse(props[keyXML])
+	if isCopy || !e.keepsItsMarks(b) {
+		head = ooxml.Parse(e.unmarked(b, isCopy))
+	}
+	name := map[structure.ContainerKind]string{structure.Table: "tbl", structure.Row: "tr", structure.Cell: "tc"}[b.Kind]
+	all := elementsOf(head, strings.Fields("tblPrEx tblPr tblGrid trPr tcPr *"))
+	if isCopy {
+		all.nodes = slices.DeleteFunc(all.nodes, func(n *ooxml.Node) bool { return !slices.Contains(all.order, n.Local()) })
+	}
+	switch b.Kind {
+	case structure.Table:
+		shapeTable(all, b)
+	case structure.Row:
+		trPr := elementsOf(all.get("trPr"), rowOrder)
+		trPr.setVal("gridBefore", positive(b.Column))
+		trPr.setVal("gridAfter", positive(len(table.Widths)-b.Column-b.Span))
+		all.set("trPr", wrapped("trPr", trPr.String()))
+	case structure.Cell:
+		all.set("tcPr", cellProperties(all.get("tcPr"), b, table))
+	}
+	return "<w:" + name + e.origin.declare + ">", all.String(), "</w:" + name + ">"
+}
+
+// isUntouched reports whether a wrapper holds just what it did. If the count of its paragraphs is 0, that is not known.
+func (e *exporter) isUntouched(b *structure.Block, paragraphs int) bool {
+	isChanged := func(l line) bool { return !e.render(&l) }
+	return (paragraphs == 0 || paragraphs == b.Last+1-b.First) && !slices.ContainsFunc(e.lines[b.First:b.Last+1], isChanged)
+}
+
+// isPending reports whether all that a container holds is a tracked change. Only then may Word take it away with one.
+func (e *exporter) isPending(b *structure.Block) bool {
+	return e.holdsOnly(b, func(t tracking) bool { return t != tracking{} })
+}
+
+// keepsItsMarks reports whether a container is still the insertion, or the deletion, that the file marked it as.
+func (e *exporter) keepsItsMarks(b *structure.Block) bool {
+	head, wasInserted, wasDeleted := ooxml.Parse(e.doc.Definition(b.Def)[keyXML]), false, false
+	for n := range cmp.Or(head.Child("trPr"), head.Child("tcPr")).Children() {
+		wasInserted, wasDeleted = wasInserted || isInsertion(n.Name), wasDeleted || isDeletion(n.Name)
+	}
+	return e.holdsOnly(b, func(t tracking) bool {
+		return t != tracking{} && (t.inserted != nil || !wasInserted) && (t.deleted != nil || !wasDeleted)
+	})
+}
+
+// unmarked is what came before the blocks of a container that does not keep its marks. A row that had both may still be an insertion.
+func (e *exporter) unmarked(b *structure.Block, isCopy bool) string {
+	xml := e.doc.Definition(b.Def)[keyXML]
+	head := ooxml.Parse(xml)
+	insertion, deletion := head.Child("trPr").Child("ins"), head.Child("trPr").Child("del")
+	if !isCopy && insertion != nil && deletion != nil && e.holdsOnly(b, func(t tracking) bool { return t.inserted != nil }) {
+		return strings.Replace(xml, deletion.Raw, "", 1)
+	}
+	return untracked(head)
+}
+
+func (e *exporter) holdsOnly(b *structure.Block, fits func(tracking) bool) bool {
+	isOther := func(p piece) bool { return p.text != "" && !fits(p.tracking) }
+	return !slices.ContainsFunc(e.lines[b.First:b.Last+1], func(l line) bool { return !fits(l.mark) || slices.ContainsFunc(l.pieces, isOther) })
+}
+
+func positive(n int) string {
+	if n <= 0 {
+		return ""
+	}
+	return strconv.Itoa(n)
+}
+
+func shapeTable(head *elements, table *structure.Block) {
+	if head.get("tblPr") == nil {
+		borders := ""
+		for _, side := range strings.Fields("top left bottom right insideH insideV") {
+			borders += "<w:" + side + ` w:val="single" w:sz="4" w:space="0" w:color="auto"/>`
+		}
+		margins := `<w:left w:w="108" w:type="dxa"/><w:right w:w="108" w:type="dxa"/>`
+		head.set("tblPr", wrapped("tblPr", `<w:tblW w:w="5000" w:type="pct"/>`+wrapped("tblBorders", borders)+wrapped("tblCellMar", margins)))
+	}
+	var grid strings.Builder
+	for _, width := range table.Widths {
+		grid.WriteString(`<w:gridCol w:w="` + strconv.Itoa(width) + `"/>`)
+	}
+	head.set("tblGrid", wrapped("tblGrid", grid.String()))
+}
+
+func cellProperties(old *ooxml.Node, cell, table *structure.Block) string {
+	tcPr, width := elementsOf(old, cellOrder), 0
+	for _, w := range table.Widths[cell.Column : cell.Column+cell.Span] {
+		width += w
+	}
+	tcPr.set("tcW", `<w:tcW w:w="`+strconv.Itoa(width)+`" w:type="dxa"/>`)
+	tcPr.set("gridSpan", "")
+	if cell.Span > 1 {
+		tcPr.setVal("gridSpan", strconv.Itoa(cell.Span))
+	}
+	switch {
+	case cell.RowSpan > 1:
+		tcPr.setVal("vMerge", "restart")
+	case !cell.Covered:
+		tcPr.set("vMerge", "")
+	}
+	return wrapped("tcPr", tcPr.String())
+}
+
+// untracked writes what a node holds as if each tracked insertion and deletion had been rejected, and without comments' anchors.
+// A tracked change of formatting is kept as the formatting that it made.
+func untracked(holder *ooxml.Node) string {
+	var b strings.Builder
+	for n := range holder.Children() {
+		writeUntracked(&b, n)
+	}
+	return b.String()
+}
+
+var reviewMarkup = regexp.MustCompile(`^(comment(Range|Reference)|move(From|To)Range|customXml(Ins|Del|Move)|cellMerge$|trackRevisions$)|Change$`)
+
+func writeUntracked(b *strings.Builder, n *ooxml.Node) {
+	open, end := n.Tag, ""
+	switch {
+	case n.Name == "":
+		open = n.Raw
+	case strings.Contains(n.Name, ":"):
+		end = n.Raw[strings.LastIndexByte(n.Raw, '<'):]
+	case isInsertion(n.Name) || isReviewMarkup(n.Name):
+		return
+	case isDeletion(n.Name):
+		open = ""
+	default:
+		end = n.Raw[strings.LastIndexByte(n.Raw, '<'):]
+	}
+	if kept, isDeleted := keptNames[n.Name]; isDeleted {
+		open, end = strings.Replace(open, n.Name, kept, 1), strings.Replace(end, n.Name, kept, 1)
+	}
+	b.WriteString(open)
+	if n.Name == "" || n.IsEmpty() {
+		return
+	}
+	for c := range n.Children() {
+		writeUntracked(b, c)
+	}
+	b.WriteString(end)
+}
+
+var keptNames = map[string]string{"delText": "t", "delInstrText": "instrText"}
+
+// isReviewMarkup spares the common short names the pattern.
+func isReviewMarkup(name string) bool {
+	return len(name) >= len("cellMerge") && !strings.Contains(name, ":") && reviewMarkup.MatchString(name)
+}

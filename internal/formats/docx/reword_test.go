@@ -1,0 +1,53 @@
+package docx
+
+import (
+	"testing"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
+)
+
+// rewordClauses changes only the words that differ, as a guarded replacement does.
+func rewordClauses(t *testing.T, old, new string) opened {
+	o := open(t, bodyFile(para(noted("The Seller shall pay.", 1))+para(plain("Records are kept."))+para(plain("End"))))
+	o.rewriteStart(old, new)
+	return o
+}
+
+// rewriteStart changes the text's first words as a guarded replacement does.
+func (o opened) rewriteStart(old, new string) {
+	var patches []text.Patch
+	noCells := func(int, int) ([]redline.Paragraph, int, error) { return nil, 0, nil }
+	changes, _ := redline.ForEdit(old, new, redline.CompareInSteps(old, new, 1<<20), 1<<20, noCells)
+	for _, c := range changes {
+		patches = append(patches, text.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted})
+	}
+	o.Apply(0, structure.Edit{Patches: patches})
+}
+
+func TestARewordedClauseKeepsItsNoteWhenTheNextComesOrGoes(t *testing.T) {
+	for _, end := range []string{"", "\n"} {
+		rewordClauses(t, "The Seller shall pay.\nRecords are kept."+end, "The Buyer shall pay."+end).
+			wantItems("without the next", "The Buyer shall pay.^\nEnd\n")
+		rewordClauses(t, "The Seller shall pay."+end, "The Buyer shall pay.\nTax is extra."+end).
+			wantItems("with a new one", "The Buyer shall pay.^\nTax is extra.\nRecords are kept.\nEnd\n")
+	}
+	rewordClauses(t, "The Seller shall pay.\n", "The Seller shall pay; and\nTax is extra.\n").
+		wantItems("with a new ending", "The Seller shall pay; and^\nTax is extra.\nRecords are kept.\nEnd\n")
+}
+
+func TestBugAClauseWithANewEndingLosesItsNoteWithTheNextClause(t *testing.T) {
+	known.Bug(t, "reword-note-1", "the kept clause")
+	rewordClauses(t, "The Seller shall pay.\nRecords are kept.", "The Seller shall pay!").wantItems("the kept clause", "The Seller shall pay!^\nEnd\n")
+}
+
+func TestBugAClauseThatIsMovedAndSplitLosesItsNote(t *testing.T) {
+	known.Bug(t, "reword-note-1", "has Net of tax: got false")
+	const law, packing = "This Agreement is governed by English law.", "the cost of packing; and"
+	o := open(t, bodyFile(para(noted(law, 1))+para(noted(packing, 2))+para(plain("End"))))
+	o.rewriteStart(law+"\n"+packing, packing+"\nThis Agreement\nis governed by English law.")
+	o.wantInExport(true, map[string]bool{"Net of tax": true})
+}

@@ -1,0 +1,49 @@
+package access
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+)
+
+// Caller is who asked for a change. It goes wherever the change goes, so that the right can be checked again when that takes effect.
+// It has only what a revocation, a wall or the end of a share can bear on.
+type Caller struct {
+	ID     string    `json:"id"`
+	Name   string    `json:"name"`
+	Issued time.Time `json:"issued"`
+	Docs   []string  `json:"docs,omitempty"`
+	Groups []string  `json:"groups,omitempty"`
+}
+
+// CallerOf describes a credential's holder.
+func CallerOf(c *auth.Credential) *Caller {
+	return &Caller{ID: c.ID, Name: c.Name, Issued: c.ExistedBy(), Docs: c.Docs, Groups: c.Groups}
+}
+
+type callerKey struct{}
+
+// WithCaller says on whose right the changes that are made with a context rest. Nil is for those that need none.
+func WithCaller(ctx context.Context, c *Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// CallerIn returns what WithCaller was given, or nil.
+func CallerIn(ctx context.Context) *Caller {
+	c, _ := ctx.Value(callerKey{}).(*Caller)
+	return c
+}
+
+// Bars reports whether a wall, or the lack of a share, keeps a caller from changing a document.
+// For "", which stands for them all, any wall does. Walls that are only proposed do not count.
+func (t *Table) Bars(c *Caller, doc string) bool {
+	g := auth.Grant{Name: c.Name, Docs: c.Docs, Groups: c.Groups}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	walled := t.walledOff(&g)
+	if doc == "" {
+		return len(walled) > 0
+	}
+	return walled.Cover(doc) || !g.Covers(doc) && t.sharedAs(&g, doc) != auth.Editor
+}

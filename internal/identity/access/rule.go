@@ -1,0 +1,113 @@
+// Package access holds the ethical walls and the shares, and says what they mean for one person and one document.
+//
+// A rule never changes. It is made once, and may be lifted once, for good. Both are records in a set that only grows,
+// so nodes that have heard the same records agree, in whatever order they came and whatever their clocks say.
+package access
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+)
+
+// Rule is a share if it has a Doc, and otherwise a wall.
+type Rule struct {
+	ID string `json:"id"`
+	// Doc is shared in a Role.
+	Doc  string    `json:"doc,omitempty"`
+	Role auth.Role `json:"role,omitempty"`
+	// Docs, which are names and prefixes that end in "*", are behind a wall.
+	Docs   []string `json:"docs,omitempty"`
+	Names  []string `json:"names,omitempty"`
+	Groups []string `json:"groups,omitempty"`
+	Reason string   `json:"reason,omitempty"`
+}
+
+// Change makes a rule, or lifts it. A lift repeats the whole rule, so it cannot lift
+// another that was made under the same ID at a site that it had not heard.
+type Change struct {
+	Rule
+	Lifts bool `json:"lifts,omitempty"`
+	// By and At do not decide which change wins. By is whose bounds it counts against, and At says whether it came before a signing out.
+	By string    `json:"by"`
+	At time.Time `json:"at"`
+}
+
+const (
+	maxInWall  = 1000 // of documents, and of names and groups
+	maxInShare = 1
+	maxReason  = 500
+)
+
+// Check refuses a rule that could never apply to anyone.
+func (r Rule) Check() error {
+	most, people := maxInWall, len(r.Names)+len(r.Groups)
+	if r.Doc != "" {
+		most = maxInShare
+	}
+	switch {
+	case r.Doc != "" && r.Role != auth.Reader && r.Role != auth.Editor:
+		return errors.New("role must be reader or editor")
+	case r.Doc == "" && (len(r.Docs) == 0 || len(r.Docs) > maxInWall):
+		return fmt.Errorf(`docs must have 1 to %d names, or prefixes that end in "*"`, maxInWall)
+	case people == 0 || people > most:
+		return fmt.Errorf("give a name or a group, and at most %d in all", most)
+	case len(r.Reason) > maxReason:
+		return fmt.Errorf("reason must be at most %d bytes", maxReason)
+	}
+	for _, name := range r.Names {
+		if err := auth.CheckName(name); err != nil {
+			return err
+		}
+	}
+	return errors.Join(auth.CheckScopes(r.Docs), auth.CheckGroups(r.Groups))
+}
+
+// Weight is about the bytes that every node keeps for a wall.
+func (r Rule) Weight() int {
+	const ruleBytes, itemBytes, copies = 1 << 10, 128, 3
+	weight := ruleBytes + copies*len(r.Reason)
+	for _, item := range slices.Concat(r.Docs, r.Names, r.Groups) {
+		weight += itemBytes + copies*len(item)
+	}
+	return weight
+}
+
+// Equal compares everything.
+func (r Rule) Equal(other Rule) bool { return r.compare(other) == 0 }
+
+func (r Rule) compare(other Rule) int {
+	fields := func(r Rule) []string {
+		return slices.Concat([]string{r.ID, r.Doc, string(r.Role), r.Reason}, r.Docs, []string{""}, r.Names, []string{""}, r.Groups)
+	}
+	return slices.Compare(fields(r), fields(other))
+}
+
+// subject is a name or a group, in lower case: a slip of case must not leave a gap in a wall.
+type subject struct {
+	name    string
+	isGroup bool
+}
+
+func person(name string) subject { return subject{strings.ToLower(name), false} }
+func group(name string) subject  { return subject{strings.ToLower(name), true} }
+
+func (r Rule) subjects() (all []subject) {
+	for _, name := range r.Names {
+		all = append(all, person(name))
+	}
+	for _, name := range r.Groups {
+		all = append(all, group(name))
+	}
+	return all
+}
+
+// isFor is for a share, in which case counts.
+func (r Rule) isFor(g *auth.Grant) bool {
+	inGroup := func(name string) bool { return slices.Contains(g.Groups, name) }
+	return slices.Contains(r.Names, g.Name) || slices.ContainsFunc(r.Groups, inGroup)
+}
