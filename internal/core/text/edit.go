@@ -34,6 +34,8 @@ type Edit struct {
 	// Pins are added, and Unpins removed, together with the patches. Neither need be sorted.
 	Pins   []Pin
 	Unpins []Unpin
+	// Values is nil for an edit that has none, as in a document without structure.
+	Values *Values
 	// Settles, if it is not nil, closes a conflict. A rival that Base lacks stays in conflict, with this edit too.
 	Settles *Settlement
 	// OfFormat8 marks an edit of format 8, when patches could not cover each other (claim_cover.go), authors had shorter codes,
