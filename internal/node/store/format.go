@@ -18,7 +18,7 @@ const (
 )
 
 // Every record of these formats still means what it did, so such a store needs only a new stamp. That keeps out the builds that would misread what follows.
-var earlierStamps = []string{stampPrefix + "8", stampPrefix + "9", stampPrefix + "10"}
+var earlierStamps = []string{stampPrefix + "8", stampPrefix + "9", stampPrefix + "10", stampPrefix + "11"}
 
 // ErrOtherFormat means that another build wrote the store. It is not damage, and the store is left as it was.
 var ErrOtherFormat = errors.New("this build cannot read that data, and has left it alone")

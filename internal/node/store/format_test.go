@@ -19,9 +19,12 @@ import (
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
-// -keep-sample keeps disks for later builds to be tested against. Off because it overwrites testdata; turn it on after raising wire.Format.
+// -keep-sample keeps disks for later builds to be tested against. Off because it writes to testdata; turn it on for a release that closes a format.
 // Not measured; see journal/formats-that-grow.md.
-var keepSample = flag.Bool("keep-sample", false, "after raising wire.Format, keep disks of the new format in testdata")
+var (
+	keepSample  = flag.String("keep-sample", "", "keep disks in this new folder of testdata, such as format-12")
+	sampleBuild = flag.String("sample-build", "", "the released program that writes those disks")
+)
 
 // The sample's clocks are set, so that it never ages.
 var sampleTaken = time.Date(2026, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -30,8 +33,8 @@ func sampleOf(stamp string, n *lab.Node) string {
 	return filepath.Join("testdata", stamp, n.Name+".tar.zst")
 }
 
-func clusterAt(t *testing.T, now time.Time) *lab.Cluster {
-	return labtest.New(t, lab.Config{Binary: labtest.Binary(t, "faults"), Delays: &lab.Delays{}, Prepare: func(n *lab.Node) error {
+func clusterAt(t *testing.T, binary string, now time.Time) *lab.Cluster {
+	return labtest.New(t, lab.Config{Binary: binary, Delays: &lab.Delays{}, Prepare: func(n *lab.Node) error {
 		n.ClockOffset = time.Until(now)
 		return nil
 	}})
@@ -45,12 +48,13 @@ var (
 	sampleText  = "321" + strings.Repeat(samplePaste, samplePastes)[len("Zoë"):]
 )
 
-func writeSample(ctx context.Context, t *testing.T) {
-	c := clusterAt(t, sampleTaken)
+func writeSample(ctx context.Context, t *testing.T, stamp string) {
+	c := clusterAt(t, *sampleBuild, sampleTaken)
 	must(0, c.Nodes.Start())
 	labtest.WaitReady(t, c.Nodes)
 	api := clientOf(t, c.Nodes[0])
 	writeMatter(ctx, api, savedMatter)
+	writeDeal(ctx, c.Nodes, savedDeal)
 	ack := client.Ack{Version: must(api.Create(ctx, "contract"))}
 	for range samplePastes {
 		ack = must(api.Edit(ctx, "contract", client.Edit{Base: ack.Version, Patches: []client.Patch{{Insert: samplePaste}}}))
@@ -60,6 +64,8 @@ func writeSample(ctx context.Context, t *testing.T) {
 		ack = must(clientOf(t, n).Edit(ctx, "contract", client.Edit{ID: fmt.Sprint("agent:", i+1), Base: ack.Version, Tokens: 60, Patches: patches}))
 	}
 	writeMatter(ctx, api, loggedMatter)
+	writeDeal(ctx, c.Nodes, loggedDeal)
+	must(0, api.SetLimit(ctx, 7_654_321))
 	for _, n := range c.Nodes {
 		must(0, os.MkdirAll(filepath.Dir(sampleOf(stamp, n)), 0o755))
 		file := must(os.OpenFile(sampleOf(stamp, n), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
@@ -67,6 +73,7 @@ func writeSample(ctx context.Context, t *testing.T) {
 		must(0, file.Close())
 	}
 	must(0, os.WriteFile(sampleAnswers(stamp), describeMatters(ctx, api), 0o644))
+	must(0, os.WriteFile(sampleReads(stamp), must(json.MarshalIndent(readDeals(ctx, c.Nodes[0]), "", " ")), 0o644))
 }
 
 // Two Word documents share the contract's shard. One is written before the checkpoint, and the other after it.
@@ -136,19 +143,17 @@ func includes(got, want any) bool {
 	return got == want
 }
 
-// If this fails, a change is incompatible. Undo that, or raise wire.Format and add a sample with -keep-sample. Never make a sample again.
-func TestDisksOfThisFormatStillMeanTheSame(t *testing.T) {
+// If this fails, a change is incompatible. Undo that, or migrate what it changes. Never make a sample again.
+func TestDisksOfReleasedFormatsStillMeanTheSame(t *testing.T) {
 	t.Parallel()
-	if *keepSample {
-		writeSample(t.Context(), t)
+	if *keepSample != "" {
+		writeSample(t.Context(), t, *keepSample)
 	}
-	checkSample(t, stamp)
-}
-
-func TestDisksOfEarlierFormatsStillMeanTheSame(t *testing.T) {
-	t.Parallel()
-	for _, earlier := range earlierStamps {
-		t.Run(earlier, func(t *testing.T) { checkSample(t, earlier) })
+	for _, folder := range must(filepath.Glob(filepath.Join("testdata", stampPrefix+"*"))) {
+		t.Run(filepath.Base(folder), func(t *testing.T) {
+			t.Parallel()
+			checkSample(t, filepath.Base(folder))
+		})
 	}
 }
 
@@ -156,7 +161,7 @@ func TestDisksOfEarlierFormatsStillMeanTheSame(t *testing.T) {
 func checkSample(t *testing.T, stamp string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	c := clusterAt(t, sampleTaken.Add(time.Hour))
+	c := clusterAt(t, labtest.Binary(t, "faults"), sampleTaken.Add(time.Hour))
 	for _, n := range c.Nodes {
 		file := must(os.Open(sampleOf(stamp, n)))
 		defer file.Close()
@@ -176,6 +181,7 @@ func checkSample(t *testing.T, stamp string) {
 		if got := describeMatters(ctx, api); !includes(decoded(got), decoded(must(os.ReadFile(sampleAnswers(stamp))))) {
 			t.Errorf("%s does not give the answers in %s, but\n%s", n, sampleAnswers(stamp), got)
 		}
+		checkReads(ctx, t, n, stamp)
 		_, err := api.Edit(ctx, "contract", client.Edit{ID: "agent:2", Base: doc.Version, Patches: []client.Patch{{Insert: "other"}}})
 		if client.Code(err) != client.IDReused {
 			t.Errorf("an ID that was used gets %v at %s", err, n)
