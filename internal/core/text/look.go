@@ -34,17 +34,22 @@ func (l Look) Get(key string) string {
 	return ""
 }
 
-// With returns the look in which a key has a value. An empty value removes the key.
-func (l Look) With(key, value string) Look {
-	behind := l
-	for behind != "" {
-		k, _, rest := behind.first()
+// Split parts the keys that sort before one from the rest. The two, end to end, are l again.
+func (l Look) Split(key string) (before, rest Look) {
+	for rest = l; rest != ""; {
+		k, _, behind := rest.first()
 		if k >= key {
 			break
 		}
-		behind = rest
+		rest = behind
 	}
-	before, old := l[:len(l)-len(behind)], ""
+	return l[:len(l)-len(rest)], rest
+}
+
+// With returns the look in which a key has a value. An empty value removes the key.
+func (l Look) With(key, value string) Look {
+	before, behind := l.Split(key)
+	old := ""
 	if k, v, rest := behind.first(); k == key {
 		old, behind = v, rest
 	}
