@@ -1,0 +1,202 @@
+package sheet
+
+import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// State says whether an object has a place, and whether anyone should check that. Of concurrent places, the greatest wins.
+type State uint8
+
+const (
+	Gone   State = iota // removed by a person who could see it, or never there
+	Loose               // in no place, and listed
+	Unsure              // in a place, and listed
+	Firm
+)
+
+func (s State) String() string { return [...]string{"gone", "loose", "unsure", "firm"}[s] }
+
+// IsPlaced reports whether an object in this state is in the text.
+func (s State) IsPlaced() bool { return s >= Unsure }
+
+// Place is where an object is. Without one, only State and By count.
+type Place struct {
+	State State
+	At    int
+	// Side names the character that it stays with. Nothing is to the Left of offset 0, but the text's end is a character.
+	Side text.Side
+	// Order ranks those on one side of one character.
+	Order int
+	// By is the ID of the edit that left it Unsure or Loose.
+	By string
+}
+
+// Char is the offset of the character that it stays with.
+func (p Place) Char() int {
+	if p.Side == text.Left {
+		return p.At - 1
+	}
+	return p.At
+}
+
+// Object is a thing of no width.
+type Object struct {
+	ID ID
+	Place
+}
+
+func inTextOrder(a, b Object) int {
+	return cmp.Or(a.At-b.At, int(a.Side)-int(b.Side), cmp.Compare(a.Order, b.Order), cmp.Compare(a.ID, b.ID))
+}
+
+// PinKind is that of the pins which keep objects beside their characters.
+const PinKind text.PinKind = 1
+
+// placement is the value of an object's register. One that IsPlaced has a pin, which holds the object's ID and the same token.
+type placement struct {
+	state State
+	order int
+	token uint64
+	by    string
+}
+
+func (p placement) encode() string {
+	var w wire.Writer
+	w.Byte(byte(p.state))
+	w.Int(int64(p.order))
+	w.Uint(p.token)
+	w.Text(p.by)
+	return string(w)
+}
+
+func decodePlacement(value string) placement {
+	r := wire.NewReader([]byte(value))
+	return placement{State(r.Below(uint64(Firm) + 1)), int(r.Int()), r.Uint(), r.Text()}
+}
+
+// pinName tells one placement of an object from its rivals.
+type pinName struct {
+	id    ID
+	token uint64
+}
+
+func (n pinName) encode() string {
+	var w wire.Writer
+	w.Text(string(n.id))
+	w.Uint(n.token)
+	return string(w)
+}
+
+func decodePinName(data string) pinName {
+	r := wire.NewReader([]byte(data))
+	return pinName{ID(r.Text()), r.Uint()}
+}
+
+// pinIndex has the pins that have been read so far, so that work on a short range need not read the rest.
+type pinIndex struct {
+	byName  map[pinName]text.PlacedPin
+	isWhole bool
+}
+
+// readPins returns the names of a range's pins, and remembers where they are.
+func (s *Sheet) readPins(from, to int) (names []pinName) {
+	for pin := range s.source.Pins(from, to) {
+		if s.pins.byName == nil {
+			s.pins.byName = map[pinName]text.PlacedPin{}
+		}
+		name := decodePinName(pin.Data)
+		s.pins.byName[name], names = pin, append(names, name)
+	}
+	return names
+}
+
+func (s *Sheet) findPin(name pinName) (text.PlacedPin, bool) {
+	if _, found := s.pins.byName[name]; !found && !s.pins.isWhole {
+		s.readPins(0, s.Len())
+		s.pins.isWhole = true
+	}
+	pin, found := s.pins.byName[name]
+	return pin, found
+}
+
+// Place returns an object's. That may go through all the document's objects, unless Objects has returned this one.
+func (s *Sheet) Place(id ID) Place {
+	place, _ := s.choosePlace(id, s.source.Heads(placePrefix+string(id)))
+	return place
+}
+
+// choosePlace decides among concurrent placements, and returns the winner's token too.
+// One whose character has been deleted, by an edit that did not know of it, is Loose.
+func (s *Sheet) choosePlace(id ID, heads []text.Head) (best Place, token uint64) {
+	for i, head := range heads {
+		if head.Strength == text.Converting && heads[0].Strength != text.Converting {
+			break // It says only where the object was before any other.
+		}
+		p := decodePlacement(head.Value)
+		place := Place{State: p.state, By: p.by}
+		if p.state.IsPlaced() {
+			if pin, found := s.findPin(pinName{id, p.token}); found && !pin.Dead {
+				place.At, place.Side, place.Order = pin.At, pin.Side, p.order
+			} else {
+				place.State = Loose
+			}
+		}
+		if place.State == Firm || place.State == Gone {
+			place.By = ""
+		}
+		if i == 0 || place.State > best.State {
+			best, token = place, p.token
+		}
+	}
+	return best, token
+}
+
+// Objects returns those that are placed at the offsets from to to, both included, in the text's order.
+func (s *Sheet) Objects(from, to int) (objects []Object) {
+	for _, name := range s.readPins(from, to) {
+		if place, token := s.choosePlace(name.id, s.source.Heads(placePrefix+string(name.id))); place.State.IsPlaced() && token == name.token {
+			objects = append(objects, Object{name.id, place})
+		}
+	}
+	slices.SortFunc(objects, inTextOrder)
+	return objects
+}
+
+// ObjectsOn returns those that stay with the characters [from, to).
+func (s *Sheet) ObjectsOn(from, to int) []Object {
+	if from >= to {
+		return nil
+	}
+	return slices.DeleteFunc(s.Objects(from, to), func(o Object) bool { return o.Char() < from || o.Char() >= to })
+}
+
+// AllObjects returns every object that is not Gone, in the order of their IDs.
+func (s *Sheet) AllObjects() (objects []Object) {
+	for key, heads := range s.source.Registers(placePrefix) {
+		id := ID(key[len(placePrefix):])
+		if place, _ := s.choosePlace(id, heads); place.State != Gone {
+			objects = append(objects, Object{id, place})
+		}
+	}
+	return objects
+}
+
+// Content is what an object is: its kind, and for a note or hidden words the slice that it holds. It outlasts the object's place.
+func (s *Sheet) Content(id ID) Props {
+	return Props(valueOf(s.source.Heads(contentPrefix + string(id))))
+}
+
+// RivalContents are those that concurrent edits gave an object, and that Content does not show. They stay until it is set again.
+func (s *Sheet) RivalContents(id ID) (rivals []Props) {
+	heads := s.source.Heads(contentPrefix + string(id))
+	for _, head := range heads {
+		if content := Props(head.Value); head.Strength != text.Converting && head.Value != valueOf(heads) && !slices.Contains(rivals, content) {
+			rivals = append(rivals, content)
+		}
+	}
+	return rivals
+}

@@ -1,0 +1,90 @@
+package sheet
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// SetMark says which paragraph the line with an offset is. Whatever has been set under the mark's IDs holds for it.
+// It goes through that line only.
+func (p *Plan) SetMark(at int, mark Mark) { p.setMark(p.ParagraphAt(at), mark) }
+
+func (p *Plan) setMark(line Paragraph, mark Mark) {
+	if line.Mark == mark {
+		return
+	}
+	p.noteUse(line.Mark, -1)
+	p.noteUse(mark, 1)
+	if line.To == p.Len() {
+		p.draft.write(endKey, isSet+string(mark))
+		return
+	}
+	stored, _ := splitMark(p.storedLook(line.To))
+	p.repaint(Span{line.To, line.To + 1, text.Look(stored)}, text.Look(mark))
+}
+
+// Copy returns the mark of a new paragraph that is like another.
+func (p *Plan) Copy(mark Mark) Mark { return NewMark(p.NewID(), mark.Props()) }
+
+// SetProperty sets one for the paragraph with an offset, and for no other. An empty value removes it.
+// The first call of a plan goes through the whole document.
+func (p *Plan) SetProperty(at int, name, value string) {
+	line := p.ParagraphAt(at)
+	if line.Props().Get(name) == value {
+		return
+	}
+	if line.ID() == "" {
+		p.setMark(line, p.Copy(line.Mark))
+	}
+	for id := range line.IDs() {
+		p.partDoubles(id)
+	}
+	for id := range p.ParagraphAt(at).IDs() {
+		p.draft.write(propertyKey(id, name), isSet+value)
+	}
+}
+
+// partDoubles is for the lines that concurrent edits have left with one ID. The first keeps it, since references name that one.
+func (p *Plan) partDoubles(id ID) {
+	if p.Uses(id) < 2 {
+		return
+	}
+	doubles := slices.DeleteFunc(slices.Collect(p.Paragraphs(0, p.Len())), func(line Paragraph) bool { return !line.Has(id) })
+	for _, line := range doubles[1:] {
+		others := Mark(text.Look(line.Mark).With(idKeyPrefix+string(id), ""))
+		if others.ID() == "" || p.current(others) != others {
+			others = p.Copy(line.Mark)
+		}
+		p.setMark(line, others)
+	}
+}
+
+// Uses counts the paragraphs that answer to an ID. The first call of a plan goes through the whole document.
+func (p *Plan) Uses(id ID) int {
+	if p.uses == nil {
+		p.uses = map[ID]int{}
+		p.countUses(0, p.Len(), 1)
+		p.noteUse(p.storedEnd(), 1)
+	}
+	return p.uses[id]
+}
+
+func (p *Plan) countUses(from, to, sign int) {
+	if p.uses == nil {
+		return
+	}
+	for run := range p.draft.Runs(from, to) {
+		mark, _ := splitMark(run.Look)
+		p.noteUse(mark, sign*run.Length)
+	}
+}
+
+func (p *Plan) noteUse(mark Mark, n int) {
+	if p.uses == nil {
+		return
+	}
+	for id := range mark.IDs() {
+		p.uses[id] += n
+	}
+}
