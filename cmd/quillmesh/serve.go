@@ -27,6 +27,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/store"
+	"quillmesh.dev/quillmesh/internal/ops"
 )
 
 // slowStart is the time within which a node should be ready.
@@ -108,23 +109,26 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api
 		slog.Warn("insecure: anyone who can reach this node's ports may do anything")
 	}
 	started := answerIfStartIsSlow(address, clients)
-	n, err := node.Start(config)
+	service, err := ops.Start(config)
 	started()
 	if err != nil {
 		return err
 	}
+	n := service.Node
 	// Not before now: a request would wait unanswered for the disk to open, and then take its usual time as well.
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return errors.Join(err, closeNode(n))
 	}
 	defer listener.Close()
-	prometheus.MustRegister(n.Metrics())
-	defer prometheus.Unregister(n.Metrics())
+	for _, metrics := range service.Metrics() {
+		prometheus.MustRegister(metrics)
+		defer prometheus.Unregister(metrics)
+	}
 	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "memory", config.Memory.String(), "build", config.Build)
 
 	streams, endStreams := context.WithCancel(context.Background())
-	server := api.Server(api.New(streams, n, options))
+	server := api.Server(api.New(streams, service, options))
 	served := make(chan error, 1)
 	go func() { served <- serveOn(server.Server, listener, clients) }()
 	select {

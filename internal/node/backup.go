@@ -45,36 +45,36 @@ func (n *Node) CopyDisk(ctx context.Context, w io.Writer) error {
 	if err := n.awaitAuditLog(ctx); err != nil {
 		return err
 	}
-	parts := everywhere(ctx, n, methodOpenCopy, func(shards placement.Set) copyOf { return copyOf{Shards: shards} })
+	parts := Everywhere(ctx, n.Runtime, methodOpenCopy, func(shards placement.Set) copyOf { return copyOf{Shards: shards} })
 	own, err := n.openCopyHere(ctx, copyOf{OwnRecords: true})
-	parts = append(parts, part[uint64]{answer: own, err: err})
+	parts = append(parts, Part[uint64]{Answer: own, Err: err})
 	defer func() {
 		for _, p := range parts {
-			if p.err == nil {
-				go methodCloseCopy.at(n.life, n, p.node, p.answer)
+			if p.Err == nil {
+				go methodCloseCopy.At(n.life, n.Runtime, p.Node, p.Answer)
 			}
 		}
 	}()
 	for _, p := range parts {
-		if p.err != nil {
-			return p.err
+		if p.Err != nil {
+			return p.Err
 		}
 	}
 	return n.archive(ctx, parts, w)
 }
 
 func (n *Node) awaitAuditLog(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readWithin)
+	ctx, cancel := context.WithTimeout(ctx, ReadWithin)
 	defer cancel()
 	return n.audit.AwaitCaughtUp(ctx)
 }
 
 // archive has the nodes take turns, so that no copy is left unread for long.
-func (n *Node) archive(ctx context.Context, parts []part[uint64], w io.Writer) error {
+func (n *Node) archive(ctx context.Context, parts []Part[uint64], w io.Writer) error {
 	archive, err := store.NewArchive(w)
 	for open := parts; len(open) > 0 && err == nil; open = open[1:] {
 		var last bool
-		last, err = n.archivePage(ctx, archive, open[0].node, open[0].answer)
+		last, err = n.archivePage(ctx, archive, open[0].Node, open[0].Answer)
 		if !last {
 			open = append(open, open[0])
 		}
@@ -94,7 +94,7 @@ func (n *Node) archive(ctx context.Context, parts []part[uint64], w io.Writer) e
 }
 
 func (n *Node) archivePage(ctx context.Context, archive *store.Archive, from *directory.Peer, id uint64) (last bool, err error) {
-	page, err := methodCopyPage.at(ctx, n, from, id)
+	page, err := methodCopyPage.At(ctx, n.Runtime, from, id)
 	if err != nil {
 		return false, err
 	}
@@ -145,12 +145,12 @@ type copiedPage struct {
 	last bool
 }
 
-func (p *copiedPage) write(w *wire.Writer, _ time.Time) {
+func (p *copiedPage) Pack(w *wire.Writer, _ time.Time) {
 	w.Bytes(p.rows)
 	w.Bool(p.last)
 }
 
-func (p *copiedPage) read(r *wire.Reader, _ time.Time) { p.rows, p.last = r.Bytes(), r.Bool() }
+func (p *copiedPage) Unpack(r *wire.Reader, _ time.Time) { p.rows, p.last = r.Bytes(), r.Bool() }
 
 func (n *Node) openCopyHere(ctx context.Context, q copyOf) (uint64, error) {
 	if err := n.checkErasedFromDisk(ctx, q.Shards); err != nil {
@@ -169,7 +169,7 @@ func (n *Node) openCopyHere(ctx context.Context, q copyOf) (uint64, error) {
 
 // checkErasedFromDisk fails while a copy of some shards could hold a document that this site knows to be erased.
 func (n *Node) checkErasedFromDisk(ctx context.Context, shards placement.Set) error {
-	erasing, err := eachHere(n, shards, func(_ mesh.Shard, h *loop.Host) (bool, error) {
+	erasing, err := EachHere(n.Runtime, shards, func(_ mesh.Shard, h *loop.Host) (bool, error) {
 		return loop.Inspect(ctx, h, (*replica.Replica).Erasing)
 	})
 	if slices.Contains(erasing, true) {
@@ -180,7 +180,7 @@ func (n *Node) checkErasedFromDisk(ctx context.Context, shards placement.Set) er
 
 // fullView fails unless this node has all of each shard, both before and after the instant that is viewed: every text, all history and the whole ledger.
 func (n *Node) fullView(shards placement.Set) (kv.View, error) {
-	hosts, _ := eachHere(n, shards, func(_ mesh.Shard, h *loop.Host) (*loop.Host, error) { return h, nil })
+	hosts, _ := EachHere(n.Runtime, shards, func(_ mesh.Shard, h *loop.Host) (*loop.Host, error) { return h, nil })
 	check := func() error {
 		incomplete := shards.Len()
 		for _, h := range hosts {

@@ -15,28 +15,28 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// askToChange is ask, for a request that changes a document or its companion on the right of the context's caller.
-func (n *Node) askToChange(ctx context.Context, doc string, request replica.Request) (loop.Answer, error) {
-	return n.ask(ctx, mesh.ShardOf(doc), n.guarded(ctx, doc, request))
+// AskToChange is ask, for a request that changes a document or its companion on the right of the context's caller.
+func (n *Runtime) AskToChange(ctx context.Context, doc string, request replica.Request) (loop.Answer, error) {
+	return n.Ask(ctx, mesh.ShardOf(doc), n.Guarded(ctx, doc, request))
 }
 
 // A request that replaces a setting, or erases, has no ID. While one copy of it is held up, its client may give up, make it at another site,
 // and change the setting again. So that copy must not be carried out once the client has hung up, or been told to try elsewhere.
 
-// awaitHangUp takes a round trip, since the news that a client has gone can be just behind its request.
-func (n *Node) awaitHangUp(ctx context.Context, shard mesh.Shard) error {
-	_, err := methodStaleness.on(ctx, n, shard, stalenessOf{placement.Set(0).With(shard), true})
+// AwaitHangUp takes a round trip, since the news that a client has gone can be just behind its request.
+func (n *Runtime) AwaitHangUp(ctx context.Context, shard mesh.Shard) error {
+	_, err := methodStaleness.On(ctx, n, shard, stalenessOf{placement.Set(0).With(shard), true})
 	return cmp.Or(err, ctx.Err())
 }
 
-// askToReplace is askToChange, but logs nothing once the context has ended, or a neighbour that passed the request on has given up.
-func (n *Node) askToReplace(ctx context.Context, shard mesh.Shard, doc string, request replica.Request) (loop.Answer, error) {
+// AskToReplace is askToChange, but logs nothing once the context has ended, or a neighbour that passed the request on has given up.
+func (n *Runtime) AskToReplace(ctx context.Context, shard mesh.Shard, doc string, request replica.Request) (loop.Answer, error) {
 	ctx, cancel, err := n.calls.Claim(ctx)
 	if err != nil {
 		return loop.Answer{}, err
 	}
 	defer cancel()
-	a, err := n.ask(ctx, shard, &replica.Guarded{Request: request, Lapsed: func() bool { return ended(ctx) != nil || n.bars(ctx, doc) }})
+	a, err := n.Ask(ctx, shard, &replica.Guarded{Request: request, Lapsed: func() bool { return ended(ctx) != nil || n.bars(ctx, doc) }})
 	if err == service.ErrLapsed {
 		err = cmp.Or(ended(ctx), err)
 	}
@@ -51,15 +51,15 @@ func ended(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// guarded has the replica refuse a request once the context's caller is shut out of a document or, for "", of any.
-func (n *Node) guarded(ctx context.Context, doc string, request replica.Request) replica.Request {
+// Guarded has the replica refuse a request once the context's caller is shut out of a document or, for "", of any.
+func (n *Runtime) Guarded(ctx context.Context, doc string, request replica.Request) replica.Request {
 	if access.CallerIn(ctx) == nil {
 		return request
 	}
 	return &replica.Guarded{Request: request, Lapsed: func() bool { return n.bars(ctx, doc) }}
 }
 
-func (n *Node) bars(ctx context.Context, doc string) bool {
+func (n *Runtime) bars(ctx context.Context, doc string) bool {
 	caller := access.CallerIn(ctx)
 	doc, _, _ = strings.Cut(doc, "~")
 	return caller != nil && n.policy.Bars(caller, doc)

@@ -71,3 +71,6 @@ func every(ctx context.Context, interval time.Duration, f func()) {
 		}
 	}
 }
+
+// Period is the length of a pool day.
+func (n *Runtime) Period() time.Duration { return n.config.Cluster.PoolPeriod }

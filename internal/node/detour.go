@@ -17,16 +17,16 @@ import (
 // wayCheck is how often a waiting request looks at the grade.
 const wayCheck = 10 * time.Millisecond
 
-// byAnyWay is like the method on, but it may send the question a second time, by another way.
+// ByAnyWay is like the method on, but it may send the question a second time, by another way.
 // Twice reports whether it did. The first copy may then have arrived, or may yet.
-func (m method[Q, A]) byAnyWay(ctx context.Context, n *Node, shard mesh.Shard, question Q) (answer A, twice bool, err error) {
-	return m.atByAnyWay(ctx, n, n.directory.Layout().Neighbour(shard), question)
+func (m Method[Q, A]) ByAnyWay(ctx context.Context, n *Runtime, shard mesh.Shard, question Q) (answer A, twice bool, err error) {
+	return m.AtByAnyWay(ctx, n, n.directory.Layout().Neighbour(shard), question)
 }
 
-func (m method[Q, A]) atByAnyWay(ctx context.Context, n *Node, c *directory.Peer, question Q) (answer A, twice bool, err error) {
+func (m Method[Q, A]) AtByAnyWay(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (answer A, twice bool, err error) {
 	began := n.clock.Now()
 	if c == nil || c.Up(began) {
-		if answer, err = m.at(ctx, n, c, question); c == nil || err != rpc.ErrUnreachable {
+		if answer, err = m.At(ctx, n, c, question); c == nil || err != rpc.ErrUnreachable {
 			return answer, false, err
 		}
 		twice = true
@@ -41,13 +41,4 @@ func (m method[Q, A]) atByAnyWay(ctx context.Context, n *Node, c *directory.Peer
 		}
 	}
 	return answer, twice, rpc.ErrUnreachable
-}
-
-// ofSecondCopy is what may be said of an edit that this node sent twice. A refusal would not bind the first copy,
-// and a duplicate may be of that copy alone; so the client is told that the outcome is unknown, and sends it again.
-func ofSecondCopy(ack Ack, err error) (Ack, error) {
-	if err != nil || ack.Duplicate {
-		return Ack{}, rpc.ErrUnreachable
-	}
-	return ack, nil
 }

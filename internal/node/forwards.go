@@ -10,35 +10,24 @@ import (
 
 // An answer that may be large is of one of these kinds, or of several.
 type (
-	// inPieces takes as many bytes between nodes as it does in memory, unless it is also inJSON.
-	inPieces interface{ pieces() []memory.Piece }
+	// InPieces takes as many bytes between nodes as it does in memory, unless it is also inJSON.
+	InPieces interface{ Pieces() []memory.Piece }
 	// inJSON can take six bytes for each of its words'.
-	inJSON interface{ wordBytes() int }
+	inJSON interface{ WordBytes() int }
 	// aPage takes as many bytes as its text, even if it has no pieces.
-	aPage interface{ textBytes() int }
+	aPage interface{ TextBytes() int }
 )
 
-func (p *ReviewPage) textBytes() int { return p.Bytes }
-
-func (i *Inspected) wordBytes() int { return i.Answer.Bytes() }
-
-func (s *Structure) wordBytes() (bytes int) {
-	for _, p := range s.View.Paragraphs {
-		bytes += len(p.Text)
-	}
-	return bytes
-}
-
-// packedBytes is about the most that an answer's message takes, if that can be much.
-func packedBytes(answer any) (bytes int) {
+// PackedBytes is about the most that an answer's message takes, if that can be much.
+func PackedBytes(answer any) (bytes int) {
 	switch a := answer.(type) {
 	case inJSON:
 		const copies = 2 // the JSON, and the message
-		bytes = copies * len(`\u0000`) * a.wordBytes()
+		bytes = copies * len(`\u0000`) * a.WordBytes()
 	case aPage:
-		bytes = a.textBytes()
-	case inPieces:
-		for _, piece := range a.pieces() {
+		bytes = a.TextBytes()
+	case InPieces:
+		for _, piece := range a.Pieces() {
 			bytes += piece.Bytes()
 		}
 	}
@@ -47,25 +36,25 @@ func packedBytes(answer any) (bytes int) {
 
 // packWhenRoom counts a large answer's message against its owner until it has been sent and collected.
 // The neighbour that asked can count it only once it has arrived.
-func (n *Node) packWhenRoom(ctx context.Context, w *wire.Writer, answer any, received time.Time) error {
+func (n *Runtime) packWhenRoom(ctx context.Context, w *wire.Writer, answer any, received time.Time) error {
 	forwards := n.budget.forwards
-	bytes := min(packedBytes(answer), forwards.Largest())
+	bytes := min(PackedBytes(answer), forwards.Largest())
 	if bytes <= largeMessage {
-		pack(w, answer, received)
+		Pack(w, answer, received)
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, received.Add(readWithin))
+	ctx, cancel := context.WithDeadline(ctx, received.Add(ReadWithin))
 	defer cancel()
 	owner := memory.Owner(ctx)
 	for !forwards.Take(owner, bytes) {
 		select {
 		case <-memory.Collect():
 		case <-ctx.Done():
-			return errNoRoomToRead
+			return ErrNoRoomToRead
 		}
 	}
 	defer forwards.Give(owner, bytes)
-	pack(w, answer, received)
+	Pack(w, answer, received)
 	forwards.Track(owner, memory.Slice(*w, 0))
 	return nil
 }

@@ -20,17 +20,17 @@ type successor struct {
 
 type handoffState []byte
 
-func (s *handoffState) write(w *wire.Writer, _ time.Time) { w.Bytes(*s) }
-func (s *handoffState) read(r *wire.Reader, _ time.Time)  { *s = r.Bytes() }
+func (s *handoffState) Pack(w *wire.Writer, _ time.Time)   { w.Bytes(*s) }
+func (s *handoffState) Unpack(r *wire.Reader, _ time.Time) { *s = r.Bytes() }
 
 // handOffHere waits for the replica that was last current here to stop, which it does on seeing the table.
 func (n *Node) handOffHere(ctx context.Context, to successor) (handoffState, error) {
 	if to.Shard >= mesh.Shards {
-		return nil, errGarbled
+		return nil, ErrGarbled
 	}
 	h := n.replicas.LastCurrent(to.Shard)
 	if h == nil {
-		return nil, errNotHosted
+		return nil, ErrNotHosted
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.Within)
 	defer cancel()

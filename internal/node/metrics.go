@@ -24,9 +24,6 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := meter(out)
 	m.gauge("ready", readyHelp, one(c.Ready()))
 	m.gauge("audit_log_incomplete", "Whether this node has yet to fetch some of the audit log.", one(!c.audit.Current()))
-	feeds, readers := c.feeds.Audience()
-	m.gauge("feeds", "Documents being watched at this node.", float64(feeds))
-	m.gauge("watchers", "Clients and nodes watching here.", float64(readers))
 	for _, node := range c.describeNodes(c.directory.Layout())[1:] {
 		id := node.Site + "/" + node.Node
 		m.gauge("peer_up", "Whether another node answers.", one(node.Up), "peer", id)

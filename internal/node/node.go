@@ -1,5 +1,6 @@
 // Package node runs one process of a cluster. It gives its parts their disk, links
-// and clock, and takes any request to the replica that can answer it.
+// and clock, and takes any request to the replica that can answer it. What a request means is for
+// the packages in internal/ops, to which it offers a Runtime.
 //
 // The parts that decide are packages with no I/O: directory knows the other nodes, liveness grades them,
 // routes chooses the way to each, reconciler opens and stops replicas, and loop runs them.
@@ -16,11 +17,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -28,15 +25,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/directory"
-	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/group"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
-	"quillmesh.dev/quillmesh/internal/node/peer"
-	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
-	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 // Config is all that a node is told.
@@ -53,70 +46,47 @@ type Config struct {
 
 // Node is one running node.
 type Node struct {
-	config Config
-	sites  []string
-	site   mesh.Site
+	*Runtime
 
-	life     context.Context
-	end      context.CancelCauseFunc
-	workers  sync.WaitGroup
-	wired    chan struct{} // closed once messages can be handled
-	stopping atomic.Bool
+	end   context.CancelCauseFunc
+	wired chan struct{} // closed once messages can be handled
 
-	diskPulse, loopPulse pulse
-	patrolNow            chan struct{}
+	diskPulse pulse
+	patrolNow chan struct{}
 
 	// Its I/O.
-	clock    *clock
-	disk     *disk
-	givenUp  givenUp
-	links    *peer.Mesh
-	group    *group.Group
-	calls    *rpc.Exchange
-	prober   *prober
-	batching *batching
+	disk    *disk
+	givenUp givenUp
+	group   *group.Group
+	prober  *prober
 
-	// What it knows of the cluster, and the replicas that it runs.
-	directory *directory.Directory
-	urls      heardURLs
-	replicas  *reconciler.Reconciler[*loop.Host]
-	runner    *loop.Runner
-	board     *pool.Board
-	quota     *quota
-	shared    *replica.Shared
-	budget    *budget
+	// What it knows of the cluster, and what its replicas share.
+	urls   heardURLs
+	runner *loop.Runner
+	quota  *quota
+	shared *replica.Shared
 
 	// What it keeps for its clients.
-	deciding        singleflight.Group
-	feeds           *feed.Hub
-	policy          *policy.List
-	audit           *audit.Log
-	texts           texts
-	heavyWork       *turns.PerCaller
-	ledgers         ledgers
-	copies          copies
-	listeners       listeners
-	openSuggestions openSuggestions
-	replays         replays
+	audit     *audit.Log
+	copies    copies
+	listeners listeners
 }
 
 // Start opens the node's disk and peer port. The node then finds the others by itself.
-func Start(config Config) (*Node, error) {
+// Attach is called before any other node is heard, to attach the parts that answer them.
+func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	sites := config.Cluster.Sites()
 	site := mesh.Site(slices.Index(sites, config.Self.Site))
-	n := &Node{
-		config: config, sites: sites, site: site, wired: make(chan struct{}), patrolNow: make(chan struct{}, 1),
+	n := &Node{wired: make(chan struct{}), patrolNow: make(chan struct{}, 1), Runtime: &Runtime{
+		config: config, sites: sites, site: site,
 		clock: &clock{started: time.Now(), offset: config.ClockOffset, gate: pool.NewGate(site, config.Cluster.PoolPeriod)},
 		board: pool.NewBoard(site, config.Cluster.PoolLimit),
-	}
-	n.heavyWork = newHeavyWork()
-	n.ledgers.open = map[uint64]*ledger{}
+	}}
 	n.copies.open = map[uint64]*openCopy{}
 	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
 	n.shared = replica.NewShared(n.budget.documents, n.budget.replicas)
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, n.stamped(topicCall), message) }, n.serve)
-	n.feeds = feed.NewHub(n.life, n.budget.feeds, func(doc string) feed.Source { return &source{node: n, doc: doc} })
 
 	listener, err := net.Listen("tcp", config.Self.PeerListen)
 	if err != nil {
@@ -142,6 +112,9 @@ func Start(config Config) (*Node, error) {
 	n.batching = &batching{links: n.links, disk: n.disk.Store, since: time.Now()}
 	n.budget.documents.Spare.Load = n.batching.load
 	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, current: n.replicas.Current, links: n.links}
+	n.Attach(n)
+	n.Attach(n.Runtime)
+	attach(n.Runtime)
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
@@ -163,7 +136,7 @@ func (n *Node) Name() string { return n.config.Self.Name }
 
 // Ready reports whether the replicas that this node hosts have caught up and may answer.
 // Once ready, a node stays so until it is closed, unless its loop hangs: cut off, it still serves reads, marked stale.
-func (n *Node) Ready() bool {
+func (n *Runtime) Ready() bool {
 	return n.replicas.Ready() && !n.stopping.Load() && !n.loopPulse.stalled()
 }
 

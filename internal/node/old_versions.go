@@ -23,7 +23,7 @@ var errDecodingsQueued = problem.New(problem.Overloaded, "too many reads of old 
 // readDecoded asks for a Reading, and has its old versions decoded if it needs any.
 // While there is no room for them it keeps no Reading, since that would keep in memory a text which has been put out of it.
 func readDecoded(ctx context.Context, room *memory.Pool, ask func(context.Context) (loop.Answer, error)) (loop.Answer, error) {
-	due := time.Now().Add(readWithin)
+	due := time.Now().Add(ReadWithin)
 	a, err := ask(ctx)
 	if decodingOf(a) == nil {
 		return a, err

@@ -22,7 +22,7 @@ var firstVersion = mesh.Vector{1}
 func muchEdited(t *testing.T) *text.Doc {
 	d := text.New()
 	for i := range 20_000 {
-		d.Apply(&text.Edit{Base: d.Version(), Seen: d.Version(), Key: uint64(i + 1), Patches: []Patch{{Insert: "a"}}})
+		d.Apply(&text.Edit{Base: d.Version(), Seen: d.Version(), Key: uint64(i + 1), Patches: []text.Patch{{Insert: "a"}}})
 		if i%1000 == 0 {
 			d.Freeze().Encode()
 			document.Tidy(d)

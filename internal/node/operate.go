@@ -49,7 +49,7 @@ func (n *Node) command(ctx context.Context, name string, override bool) error {
 	}
 	for _, node := range nodes {
 		go func() {
-			_, err := methodCommand.at(ctx, n, node, c)
+			_, err := methodCommand.At(ctx, n.Runtime, node, c)
 			results <- err
 		}()
 	}
@@ -65,7 +65,7 @@ func (n *Node) command(ctx context.Context, name string, override bool) error {
 func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err error) {
 	switch {
 	case c.Site >= mesh.Sites:
-		return none, errGarbled
+		return none, ErrGarbled
 	case c.Site == n.site:
 		n.replicas.Force()
 		return none, nil
@@ -139,7 +139,7 @@ func (n *Node) callRoll() {
 func (n *Node) retire(ctx context.Context, shards placement.Set) {
 	ctx, cancel := context.WithTimeout(ctx, retireWithin)
 	defer cancel()
-	eachHere(n, shards, func(_ mesh.Shard, h *loop.Host) (retiring bool, err error) {
+	EachHere(n.Runtime, shards, func(_ mesh.Shard, h *loop.Host) (retiring bool, err error) {
 		h.Do((*replica.Replica).Retire)
 		for retiring = true; retiring && err == nil; {
 			time.Sleep(reconciler.StepEvery)

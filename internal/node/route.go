@@ -2,10 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
@@ -17,102 +17,62 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// method is something that one node can ask of another at its site, or of itself.
-// No request is ever passed to another site: an edit must be on disk at the site that took it. Other sites are asked only for methodUsage.
-type method[Q, A any] struct {
+// Method is something that one node can ask of another at its site, or of itself.
+// No request is ever passed to another site: an edit must be on disk at the site that took it. Other sites are asked only to count holds.
+type Method[Q, A any] struct {
 	number byte // never reused, so that nodes can be upgraded one at a time
-	run    func(*Node, context.Context, Q) (A, error)
+	run    func(*Runtime, context.Context, Q) (A, error)
+}
+
+// declared is a method as its number finds it.
+type declared struct {
+	belongsTo func(part any) bool
+	serve     func(*Runtime, context.Context, *wire.Reader, *wire.Writer) error
+}
+
+// methods is filled as the program starts, and then only read.
+var methods [methodNumbers]*declared
+
+const methodNumbers = 1 << 8
+
+// Declare gives a number to a function of some part. Call it for a package's variable: it panics if the number is taken.
+// The function runs on the part that has been attached to the node.
+func Declare[P, Q, A any](number byte, run func(P, context.Context, Q) (A, error)) Method[Q, A] {
+	if methods[number] != nil {
+		panic(fmt.Sprintf("two methods have the number %d", number))
+	}
+	m := Method[Q, A]{number, func(n *Runtime, ctx context.Context, question Q) (A, error) {
+		return run(n.parts[number].(P), ctx, question)
+	}}
+	belongsTo := func(part any) bool {
+		_, ok := part.(P)
+		return ok
+	}
+	methods[number] = &declared{belongsTo, m.serve}
+	return m
+}
+
+// Attach has a part run the methods that were declared for its type. It may be called only while the node starts.
+func (n *Runtime) Attach(part any) {
+	for number, m := range &methods {
+		if m != nil && m.belongsTo(part) {
+			n.parts[number] = part
+		}
+	}
 }
 
 var (
-	methodCreate      = method[replica.Create, Created]{1, (*Node).createHere}
-	methodEdit        = method[Edit, Ack]{2, (*Node).editHere}
-	methodRead        = method[Read, Text]{3, (*Node).readHere}
-	methodPull        = method[pull, update]{4, (*Node).pullHere}
-	methodNewest      = method[newest, mark]{5, (*Node).newestHere}
-	methodBridge      = method[bridge, event]{6, (*Node).bridgeHere}
-	methodList        = method[listing, []string]{7, (*Node).listHere}
-	methodSummaries   = method[[]string, []Summary]{120, (*Node).summariesHere}
-	methodSetTitle    = method[Titling, Ack]{121, (*Node).setTitleHere}
-	methodStaleness   = method[stalenessOf, time.Duration]{122, (*Node).stalenessHere}
-	methodPool        = method[poolRequest, struct{}]{8, (*Node).poolHere}
-	methodTotals      = method[dayOf, []share]{9, (*Node).totalsHere}
-	methodLedger      = method[dayOf, uint64]{10, (*Node).ledgerHere}
-	methodCharges     = method[turn, page]{11, (*Node).chargesHere}
-	methodDescribe    = method[struct{}, []ShardStatus]{12, (*Node).describeHere}
-	methodCommand     = method[command, struct{}]{13, (*Node).commandHere}
-	methodChanges     = method[newest, changes]{14, (*Node).changesHere}
-	methodHandOff     = method[successor, handoffState]{15, (*Node).handOffHere}
-	methodCatchUp     = method[CatchUp, CaughtUp]{16, (*Node).catchUpHere}
-	methodInspect     = method[Inspection, Inspected]{40, (*Node).inspectHere}
-	methodEdits       = method[shardEdits, shardOutcomes]{30, (*Node).editsHere}
-	methodExcerpt     = method[excerptOf, excerpt]{31, (*Node).excerptHere}
-	methodPropose     = method[Proposal, Proposed]{70, (*Node).proposeHere}
-	methodDecide      = method[Decision, Decided]{71, (*Node).decideHere}
-	methodSuggestions = method[ReviewListing, Suggestions]{72, (*Node).suggestionsHere}
-	methodComment     = method[Comment, Ack]{73, (*Node).commentHere}
-	methodResolve     = method[Resolution, Ack]{74, (*Node).resolveHere}
-	methodComments    = method[ReviewListing, Comments]{75, (*Node).commentsHere}
-	methodConflicts   = method[ReviewListing, Conflicts]{79, (*Node).conflictsHere}
-	methodReserve     = method[Reservation, Hold]{20, (*Node).reserveHere}
-	methodUsage       = method[usageOf, pool.Count]{21, (*Node).usageHere}
-	methodHolds       = method[holdListing, holdsFound]{22, (*Node).holdsHere}
-
-	methodCallStep  = method[callStep, string]{60, (*Node).callStepHere}
-	methodSetBudget = method[budgetChange, struct{}]{61, (*Node).setBudgetHere}
-	methodBudget    = method[string, Budget]{62, (*Node).budgetHere}
-
-	methodImport        = method[importing, string]{90, (*Node).importHere}
-	methodExport        = method[WordExport, WordFile]{91, (*Node).exportHere}
-	methodStructure     = method[StructureQuery, Structure]{92, (*Node).structureHere}
-	methodEditStructure = method[StructureEdit, Ack]{93, (*Node).editStructureHere}
-
-	methodHistory  = method[HistoryQuery, HistoryPage]{100, (*Node).historyHere}
-	methodReadPast = method[PastRead, Text]{101, (*Node).readPastHere}
-	methodRestore  = method[Restoration, Ack]{102, (*Node).restoreHere}
-	methodRevert   = method[Reversion, Reverted]{103, (*Node).revertHere}
-	methodIsReused = method[OldReplace, bool]{104, (*Node).isReusedHere}
-
-	methodErase      = method[string, struct{}]{50, (*Node).eraseHere}
-	methodLegalHold  = method[replica.LegalHold, bool]{51, (*Node).legalHoldHere}
-	methodReleaseAll = method[string, struct{}]{52, (*Node).releaseAllHere}
-	methodErased     = method[erasedSince, erasedNames]{53, (*Node).erasedHere}
-
-	methodOpenCopy  = method[copyOf, uint64]{140, (*Node).openCopyHere}
-	methodCopyPage  = method[uint64, copiedPage]{141, (*Node).copyPageHere}
-	methodCloseCopy = method[uint64, struct{}]{142, (*Node).closeCopyHere}
+	ErrNotHosted = problem.New(problem.Recovering, "this site's replica of the shard is starting, or moving to another node: send the request again, to any site")
+	ErrGarbled   = problem.New(problem.Recovering, "two nodes of this site did not understand each other, as may happen during an upgrade: send the request again, to another site")
 )
 
-type servable interface {
-	is(number byte) bool
-	serve(*Node, context.Context, *wire.Reader, *wire.Writer) error
+// On runs the method at the node that hosts a shard.
+func (m Method[Q, A]) On(ctx context.Context, n *Runtime, shard mesh.Shard, question Q) (A, error) {
+	return m.At(ctx, n, n.directory.Layout().Neighbour(shard), question)
 }
 
-var methods = []servable{
-	methodEdit, methodPull, methodRead, methodCreate, methodNewest, methodBridge, methodList, methodSummaries, methodSetTitle, methodStaleness,
-	methodPool, methodTotals, methodLedger, methodCharges, methodDescribe, methodCommand, methodChanges, methodHandOff,
-	methodEdits, methodExcerpt, methodCatchUp, methodInspect,
-	methodCallStep, methodSetBudget, methodBudget,
-	methodPropose, methodDecide, methodSuggestions, methodComment, methodResolve, methodComments, methodConflicts,
-	methodReserve, methodUsage, methodHolds,
-	methodImport, methodExport, methodStructure, methodEditStructure,
-	methodHistory, methodReadPast, methodRestore, methodRevert, methodIsReused,
-	methodErase, methodLegalHold, methodReleaseAll, methodErased,
-	methodOpenCopy, methodCopyPage, methodCloseCopy,
-}
-
-var (
-	errNotHosted = problem.New(problem.Recovering, "this site's replica of the shard is starting, or moving to another node: send the request again, to any site")
-	errGarbled   = problem.New(problem.Recovering, "two nodes of this site did not understand each other, as may happen during an upgrade: send the request again, to another site")
-)
-
-// on runs the method at the node that hosts a shard.
-func (m method[Q, A]) on(ctx context.Context, n *Node, shard mesh.Shard, question Q) (A, error) {
-	return m.at(ctx, n, n.directory.Layout().Neighbour(shard), question)
-}
-
-// at runs the method at another node, or here if that is nil.
-func (m method[Q, A]) at(ctx context.Context, n *Node, c *directory.Peer, question Q) (_ A, err error) {
+// At runs the method at another node, or here if that is nil.
+func (m Method[Q, A]) At(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (_ A, err error) {
 	defer problem.Survive(&err) // Many callers ask several nodes or shards at once.
 	if c == nil {
 		return m.run(n, ctx, question)
@@ -120,7 +80,7 @@ func (m method[Q, A]) at(ctx context.Context, n *Node, c *directory.Peer, questi
 	return m.forward(ctx, n, c, question)
 }
 
-func (m method[Q, A]) forward(ctx context.Context, n *Node, c *directory.Peer, question Q) (answer A, err error) {
+func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (answer A, err error) {
 	if !c.Up(n.clock.Now()) || !n.links.Reachable(c.ID) {
 		return answer, rpc.ErrUnreachable
 	}
@@ -129,25 +89,23 @@ func (m method[Q, A]) forward(ctx context.Context, n *Node, c *directory.Peer, q
 		w.Byte(m.number)
 		writeCaller(ctx, w)
 		w.Text(memory.Owner(ctx))
-		pack(w, &question, sent)
+		Pack(w, &question, sent)
 	})
 	if err != nil {
 		return answer, err
 	}
-	err = unpack(r, &answer, sent)
-	if large, ok := any(&answer).(inPieces); ok && err == nil {
-		err = n.keepIfRoom(ctx, large.pieces())
+	err = Unpack(r, &answer, sent)
+	if large, ok := any(&answer).(InPieces); ok && err == nil {
+		err = n.KeepIfRoom(ctx, large.Pieces())
 	}
 	return answer, err
 }
 
-func (m method[Q, A]) is(number byte) bool { return m.number == number }
-
-func (m method[Q, A]) serve(n *Node, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
+func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
 	received := time.Now()
 	ctx = memory.WithOwner(ctx, r.Text())
 	var question Q
-	if err := unpack(r, &question, received); err != nil {
+	if err := Unpack(r, &question, received); err != nil {
 		return err
 	}
 	answer, err := m.run(n, ctx, question)
@@ -157,52 +115,18 @@ func (m method[Q, A]) serve(n *Node, ctx context.Context, r *wire.Reader, w *wir
 	return n.packWhenRoom(ctx, w, &answer, received)
 }
 
-func (n *Node) serve(ctx context.Context, r *wire.Reader, w *wire.Writer) error {
+func (n *Runtime) serve(ctx context.Context, r *wire.Reader, w *wire.Writer) error {
 	number := r.Byte()
 	ctx = readCaller(ctx, r)
-	for _, m := range methods {
-		if m.is(number) {
-			return m.serve(n, ctx, r, w)
-		}
+	if n.parts[number] == nil {
+		return ErrGarbled
 	}
-	return errGarbled
+	return methods[number].serve(n, ctx, r, w)
 }
 
-// packed is a question or answer that is too frequent or too large for JSON, or that holds an as-of time.
-//
-// Such a time travels as its distance from when the question arrived, and is read as that
-// distance from when it was sent. That can only make it earlier, whatever the clocks say.
-type packed interface {
-	write(w *wire.Writer, origin time.Time)
-	read(r *wire.Reader, origin time.Time)
-}
-
-// pack ends every question and answer with an extension, for the fields that a later build adds to one that is not JSON.
-func pack(w *wire.Writer, v any, origin time.Time) {
-	if p, ok := v.(packed); ok {
-		p.write(w, origin)
-	} else {
-		writeJSON(w, v)
-	}
-	w.EmptyExtension()
-}
-
-func unpack(r *wire.Reader, v any, origin time.Time) error {
-	if p, ok := v.(packed); ok {
-		p.read(r, origin)
-	} else {
-		readJSON(r, v)
-	}
-	r.SkipExtension()
-	if r.End() != nil {
-		return errGarbled
-	}
-	return nil
-}
-
-// ask puts a request to this node's own replica. The versions of a Reading can be read without a further wait.
-func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Request) (loop.Answer, error) {
-	h, err := n.host(shard)
+// Ask puts a request to this node's own replica. The versions of a Reading can be read without a further wait.
+func (n *Runtime) Ask(ctx context.Context, shard mesh.Shard, request replica.Request) (loop.Answer, error) {
+	h, err := n.Host(shard)
 	if err != nil {
 		return loop.Answer{}, err
 	}
@@ -212,60 +136,61 @@ func (n *Node) ask(ctx context.Context, shard mesh.Shard, request replica.Reques
 	return h.Call(ctx, request)
 }
 
-func (n *Node) host(shard mesh.Shard) (*loop.Host, error) {
+// Host is this node's own replica of a shard.
+func (n *Runtime) Host(shard mesh.Shard) (*loop.Host, error) {
 	if shard < mesh.Shards {
 		if h := n.replicas.Current(shard); h != nil {
 			return h, nil
 		}
 	}
-	return nil, errNotHosted
+	return nil, ErrNotHosted
 }
 
-// part is one node's answer for the shards that it hosts.
-type part[A any] struct {
-	node   *directory.Peer
-	shards placement.Set
-	answer A
-	err    error
+// Part is one node's answer for the shards that it hosts.
+type Part[A any] struct {
+	Node   *directory.Peer
+	Shards placement.Set
+	Answer A
+	Err    error
 }
 
-// everywhere runs a method at every node of this site that hosts a shard.
-func everywhere[Q, A any](ctx context.Context, n *Node, m method[Q, A], question func(placement.Set) Q) []part[A] {
-	return atEachHost(n, func(c *directory.Peer, shards placement.Set) (A, error) { return m.at(ctx, n, c, question(shards)) })
+// Everywhere runs a method at every node of this site that hosts a shard.
+func Everywhere[Q, A any](ctx context.Context, n *Runtime, m Method[Q, A], question func(placement.Set) Q) []Part[A] {
+	return atEachHost(n, func(c *directory.Peer, shards placement.Set) (A, error) { return m.At(ctx, n, c, question(shards)) })
 }
 
 // atEachHost calls ask for all those nodes at once. This node is given as nil.
-func atEachHost[A any](n *Node, ask func(*directory.Peer, placement.Set) (A, error)) []part[A] {
-	return atEachHostOf(n, n.site, ask)
+func atEachHost[A any](n *Runtime, ask func(*directory.Peer, placement.Set) (A, error)) []Part[A] {
+	return AtEachHostOf(n, n.site, ask)
 }
 
-// atEachHostOf is the same for any site. At another, nil stands for the shards whose host is not known.
-func atEachHostOf[A any](n *Node, site mesh.Site, ask func(*directory.Peer, placement.Set) (A, error)) []part[A] {
+// AtEachHostOf is the same for any site. At another, nil stands for the shards whose host is not known.
+func AtEachHostOf[A any](n *Runtime, site mesh.Site, ask func(*directory.Peer, placement.Set) (A, error)) []Part[A] {
 	hosted := map[*directory.Peer]placement.Set{}
 	for shard, c := range &n.directory.Layout().Hosts[site] {
 		hosted[c] = hosted[c].With(mesh.Shard(shard))
 	}
-	var parts []part[A]
+	var parts []Part[A]
 	for c, shards := range hosted {
-		parts = append(parts, part[A]{node: c, shards: shards})
+		parts = append(parts, Part[A]{Node: c, Shards: shards})
 	}
 	var asking sync.WaitGroup
 	for i := range parts {
 		p := &parts[i]
-		asking.Go(func() { p.answer, p.err = ask(p.node, p.shards) })
+		asking.Go(func() { p.Answer, p.Err = ask(p.Node, p.Shards) })
 	}
 	asking.Wait()
 	return parts
 }
 
-// eachHere calls f for several of this node's replicas at once. With an error, it still returns the other answers.
-func eachHere[A any](n *Node, shards placement.Set, f func(mesh.Shard, *loop.Host) (A, error)) (answers []A, err error) {
+// EachHere calls f for several of this node's replicas at once. With an error, it still returns the other answers.
+func EachHere[A any](n *Runtime, shards placement.Set, f func(mesh.Shard, *loop.Host) (A, error)) (answers []A, err error) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for shard := range shards.Each() {
 		asking.Go(func() {
 			var answer A
-			h, failure := n.host(shard)
+			h, failure := n.Host(shard)
 			if failure == nil {
 				failure = problem.Surviving(func() (err error) {
 					answer, err = f(shard, h)

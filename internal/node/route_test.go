@@ -1,17 +1,27 @@
 package node
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/wire"
+)
 
 func TestNoTwoMethodsShareANumber(t *testing.T) {
-	for number := range 256 {
-		users := 0
-		for _, m := range methods {
-			if m.is(byte(number)) {
-				users++
-			}
+	defer func() {
+		if recover() == nil {
+			t.Error("a number was given out twice")
 		}
-		if users > 1 {
-			t.Errorf("%d methods have the number %d", users, number)
-		}
+	}()
+	Declare(methodDescribe.number, (*Node).commandHere)
+}
+
+func TestHandoffStateArrivesWhole(t *testing.T) {
+	var w wire.Writer
+	Pack(&w, &handoffState{1}, time.Time{})
+	var got handoffState
+	if err := Unpack(wire.NewReader(w), &got, time.Time{}); err != nil || !slices.Equal(got, handoffState{1}) {
+		t.Errorf("it came back as %v, %v", got, err)
 	}
 }

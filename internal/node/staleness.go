@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
@@ -19,7 +20,7 @@ type stalenessOf struct {
 
 // Staleness bounds the age of anything acknowledged that this site has not applied: about one document, or about all if doc is empty.
 // With fresh, it first waits for all that was acknowledged before the call. A text that is slow to merge may be staler, and says so itself.
-func (n *Node) Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error) {
+func (n *Runtime) Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error) {
 	wanted := placement.All
 	if doc != "" {
 		wanted = placement.Set(0).With(mesh.ShardOf(doc))
@@ -29,25 +30,28 @@ func (n *Node) Staleness(ctx context.Context, doc string, fresh bool) (time.Dura
 		if hosted&wanted == 0 {
 			return asked, nil
 		}
-		earlier, _, err := methodStaleness.atByAnyWay(ctx, n, c, stalenessOf{hosted & wanted, fresh})
+		earlier, _, err := methodStaleness.AtByAnyWay(ctx, n, c, stalenessOf{hosted & wanted, fresh})
 		return asked.Add(-earlier), err
 	})
 	var most time.Duration
 	for _, p := range parts {
-		if p.err != nil {
-			return 0, inTime(p.err)
+		if p.Err != nil {
+			return 0, InTime(p.Err)
 		}
-		most = max(most, time.Since(p.answer))
+		most = max(most, time.Since(p.Answer))
 	}
 	return most, nil
 }
 
 // stalenessHere counts back from when the question came, so that it needs no common clock.
-func (n *Node) stalenessHere(ctx context.Context, q stalenessOf) (time.Duration, error) {
+func (n *Runtime) stalenessHere(ctx context.Context, q stalenessOf) (time.Duration, error) {
 	asked := n.clock.Now()
-	freshAt, err := eachHere(n, q.Shards, func(_ mesh.Shard, h *loop.Host) (mesh.Instant, error) {
+	freshAt, err := EachHere(n, q.Shards, func(_ mesh.Shard, h *loop.Host) (mesh.Instant, error) {
 		a, err := h.Call(ctx, &replica.Staleness{Fresh: q.Fresh})
 		return a.FreshAt, err
 	})
 	return asked.Sub(slices.Min(append(freshAt, asked))), err
 }
+
+// StaleAfter is the staleness beyond which an answer is called stale.
+const StaleAfter = feed.StaleAfter

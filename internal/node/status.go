@@ -97,9 +97,9 @@ func (n *Node) Status(ctx context.Context) Status {
 	for shard := range placement.All.Each() {
 		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))
 	}
-	for _, p := range everywhere(ctx, n, methodDescribe, func(placement.Set) struct{} { return struct{}{} }) {
-		for _, described := range p.answer {
-			if p.shards.Has(mesh.Shard(described.Shard)) {
+	for _, p := range Everywhere(ctx, n.Runtime, methodDescribe, func(placement.Set) struct{} { return struct{}{} }) {
+		for _, described := range p.Answer {
+			if p.Shards.Has(mesh.Shard(described.Shard)) {
 				s.Shards[described.Shard] = described
 			}
 		}

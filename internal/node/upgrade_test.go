@@ -38,7 +38,7 @@ var laterChanges = []struct{ file, from, to string }{
 			return nil
 		})`},
 	{"internal/wire/wire.go", "EmptyExtension() { w.Count(0) }", "EmptyExtension() { w.Bytes(" + laterField + ") }"},
-	{"internal/node/inspect.go", "w.Bytes(b)", `if len(b) > 2 && b[0] == '{' {
+	{"internal/node/packing.go", "w.Bytes(b)", `if len(b) > 2 && b[0] == '{' {
 			b = append([]byte("{\"later\":1,"), b[1:]...)
 		}
 		w.Bytes(b)`},

@@ -17,8 +17,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/identity/signon"
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/turns"
 )
@@ -67,8 +67,8 @@ type server struct {
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
-func New(ctx context.Context, n *node.Node, options Options) http.Handler {
-	return newServer(ctx, realNode{n}, options)
+func New(ctx context.Context, s *ops.Service, options Options) http.Handler {
+	return newServer(ctx, realNode{s.Node, s.Docs, s.Reviews, s.Past, s.Word, s.Tokens, s.Admin, s.Watch}, options)
 }
 
 func newServer(ctx context.Context, n Node, options Options) *server {

@@ -16,7 +16,10 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/ops/word"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -75,7 +78,7 @@ func TestLedgerThatFailsIsNeverTakenForWhole(t *testing.T) {
 	r := newRig(t, Options{})
 	r.node.with(func() { r.node.fault = problem.New(problem.Recovering, "wait") })
 	r.want("GET /v1/pool/charges", "", 503)
-	r.node.with(func() { r.node.ledger = slices.Repeat([]node.Charge{{Doc: "a", ID: "a:1", Tokens: 1}}, 10_000) })
+	r.node.with(func() { r.node.ledger = slices.Repeat([]tokens.Charge{{Doc: "a", ID: "a:1", Tokens: 1}}, 10_000) })
 	if _, err := io.ReadAll(r.open("GET /v1/pool/charges", nil).Body); err == nil {
 		t.Error("half a ledger ended cleanly")
 	}
@@ -129,31 +132,31 @@ type stuckNode struct {
 	until <-chan struct{}
 }
 
-func (n stuckNode) Edit(context.Context, node.Edit) (node.Ack, error) {
+func (n stuckNode) Edit(context.Context, docs.Edit) (docs.Ack, error) {
 	<-n.until
-	return node.Ack{}, context.Canceled
+	return docs.Ack{}, context.Canceled
 }
 
-func (n stuckNode) Propose(ctx context.Context, _ node.Proposal) (node.Proposed, error) {
+func (n stuckNode) Propose(ctx context.Context, _ reviews.Proposal) (reviews.Proposed, error) {
 	select {
 	case <-ctx.Done():
-		return node.Proposed{}, ctx.Err()
+		return reviews.Proposed{}, ctx.Err()
 	case <-time.After(20 * time.Second):
-		return node.Proposed{State: node.Pending}, nil
+		return reviews.Proposed{State: reviews.Pending}, nil
 	}
 }
 
-func (n stuckNode) ImportWord(ctx context.Context, _ string, _ node.Author, _ []byte, _ bool) (node.Imported, error) {
-	_, err := n.Propose(ctx, node.Proposal{})
-	return node.Imported{}, err
+func (n stuckNode) ImportWord(ctx context.Context, _ string, _ docs.Author, _ []byte, _ bool) (word.Imported, error) {
+	_, err := n.Propose(ctx, reviews.Proposal{})
+	return word.Imported{}, err
 }
 
-func (n stuckNode) Reserve(context.Context, node.Reservation) (node.Hold, error) {
+func (n stuckNode) Reserve(context.Context, tokens.Reservation) (tokens.Hold, error) {
 	select {
 	case <-n.until:
 	case <-time.After(20 * time.Second):
 	}
-	return node.Hold{}, nil
+	return tokens.Hold{}, nil
 }
 
 func (n stuckNode) Policy() Policy { return stuckPolicy{n.fakeNode.Policy()} }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -110,7 +110,7 @@ func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
 			return err
 		}
 	}
-	text, err := b.readPart(ctx, b.call, node.Read{Doc: doc, Passages: true, MarkNames: b.call.who.credential != nil})
+	text, err := b.readPart(ctx, b.call, docs.Read{Doc: doc, Passages: true, MarkNames: b.call.who.credential != nil})
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
 func TestEveryRouteAndToolIsListedWithItsBounds(t *testing.T) {
@@ -82,7 +83,7 @@ type slowIndexNode struct {
 	overlapped atomic.Bool
 }
 
-func (n *slowIndexNode) Read(ctx context.Context, read node.Read) (node.Text, error) {
+func (n *slowIndexNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
 	if strings.HasSuffix(read.Doc, labelIndexMark) {
 		if n.reading.Add(1) > 1 {
 			n.overlapped.Store(true)
@@ -111,9 +112,9 @@ func TestOneNamesListsOfVersionsAreMadeOneAtATime(t *testing.T) {
 // endlessLedgerNode has a ledger that goes on until its reader has gone.
 type endlessLedgerNode struct{ *fakeNode }
 
-func (endlessLedgerNode) Charges(_ context.Context, _ time.Time, visit func(node.Charge) error) error {
+func (endlessLedgerNode) Charges(_ context.Context, _ time.Time, visit func(tokens.Charge) error) error {
 	for {
-		if err := visit(node.Charge{Doc: "contract", ID: strings.Repeat("a", 128), Tokens: 1}); err != nil {
+		if err := visit(tokens.Charge{Doc: "contract", ID: strings.Repeat("a", 128), Tokens: 1}); err != nil {
 			return err
 		}
 	}

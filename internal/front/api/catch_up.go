@@ -2,7 +2,7 @@ package api
 
 import (
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -21,9 +21,9 @@ type catchUpRequest struct {
 
 type catchUpAnswer struct {
 	Version    string       `json:"version"`
-	Others     []node.Patch `json:"others" jsonschema:"first: every deletion from the text at since, and everyone else's inserts"`
-	Own        []node.Patch `json:"own" jsonschema:"second: all that the client's edits inserted, if version has them"`
-	OwnDeleted []node.Patch `json:"own_deleted" jsonschema:"third: those characters of own that have been deleted since"`
+	Others     []docs.Patch `json:"others" jsonschema:"first: every deletion from the text at since, and everyone else's inserts"`
+	Own        []docs.Patch `json:"own" jsonschema:"second: all that the client's edits inserted, if version has them"`
+	OwnDeleted []docs.Patch `json:"own_deleted" jsonschema:"third: those characters of own that have been deleted since"`
 	Stale      bool         `json:"stale"`
 }
 
@@ -46,7 +46,7 @@ func (s *server) catchUp(c *call) error {
 	if request.Since == "" || len(request.Own) > maxOwnEdits {
 		return problem.New(problem.BadRequest, "a catch-up needs since, and takes at most %d edits in own", maxOwnEdits)
 	}
-	question := node.CatchUp{Doc: c.doc, Since: request.Since, After: request.After}
+	question := docs.CatchUp{Doc: c.doc, Since: request.Since, After: request.After}
 	for _, own := range request.Own {
 		edit, err := c.who.newEdit(c.doc, own.editTerms)
 		if err != nil {
@@ -72,7 +72,7 @@ func (s *server) catchUp(c *call) error {
 	return c.reply(catchUpAnswer{answer.Version, answer.Others, answer.Own, answer.OwnDeleted, c.stale()})
 }
 
-func sizeOfPatches(patches []node.Patch) (bytes int) {
+func sizeOfPatches(patches []docs.Patch) (bytes int) {
 	for _, p := range patches {
 		bytes += patchBytes + len(p.Insert)
 	}

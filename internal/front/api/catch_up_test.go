@@ -8,11 +8,11 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
-func (n *fakeNode) CatchUp(_ context.Context, q node.CatchUp) (node.CaughtUp, error) {
-	return node.CaughtUp{Version: q.Since}, nil
+func (n *fakeNode) CatchUp(_ context.Context, q docs.CatchUp) (docs.CaughtUp, error) {
+	return docs.CaughtUp{Version: q.Since}, nil
 }
 
 // Each site has two nodes, so that some of the requests are forwarded.

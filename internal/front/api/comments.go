@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -42,10 +42,10 @@ func (s *server) comment(c *call) error {
 	return c.reply(commentAnswer{comment.ID, ack.Version, ack.Duplicate})
 }
 
-func (c *call) checkedComment(r commentRequest) (node.Comment, error) {
+func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	author, err := c.who.actor(r.Author)
 	author.Name = cmp.Or(author.Name, writerOf(r.ID))
-	comment := node.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo}
+	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo}
 	if err := cmp.Or(checkID(r.ID), err, c.who.checkOwns(r.ID)); err != nil {
 		return comment, err
 	}
@@ -73,7 +73,7 @@ func (s *server) resolve(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	ack, err := s.node.Resolve(ctx, node.Resolution{Doc: c.doc, Comment: id, Author: actor})
+	ack, err := s.node.Resolve(ctx, reviews.Resolution{Doc: c.doc, Comment: id, Author: actor})
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (s *server) resolve(c *call) error {
 
 type commentsAnswer struct {
 	reviewPage
-	Comments []node.Thread `json:"comments"`
+	Comments []reviews.Thread `json:"comments"`
 }
 
 func (s *server) comments(c *call) error {

@@ -5,13 +5,14 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type conflictsAnswer struct {
 	reviewPage
-	Conflicts []node.Conflict `json:"conflicts"`
+	Conflicts []reviews.Conflict `json:"conflicts"`
 }
 
 // conflicts' place in its list is an offset, so that a page need not work out the conflicts before it.
@@ -66,17 +67,17 @@ func (s *server) settle(c *call) error {
 	case !isID:
 		return errNoConflict
 	}
-	edit.Patches, edit.Digest = []node.Patch{{Insert: *request.Text}}, node.Digest(review.Settle, conflict, request.Base, request.Text)
+	edit.Patches, edit.Digest = []docs.Patch{{Insert: *request.Text}}, docs.Digest(review.Settle, conflict, request.Base, request.Text)
 
 	ctx, cancel := c.deadline()
 	defer cancel()
-	result, err := s.node.Propose(ctx, node.Proposal{Edit: edit, Mode: review.Settle, Conflict: conflict})
+	result, err := s.node.Propose(ctx, reviews.Proposal{Edit: edit, Mode: review.Settle, Conflict: conflict})
 	switch {
 	case err != nil:
 		return err
-	case result.State == node.Pending:
+	case result.State == reviews.Pending:
 		return errUnsettled
-	case result.State != node.Applied:
+	case result.State != reviews.Applied:
 		return errSettled
 	}
 	return c.acknowledge(edit.ID, result.Ack)

@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 func TestHalfSentBodiesLeaveRoomForOthers(t *testing.T) {
@@ -41,7 +41,7 @@ type countingNode struct {
 	copiesRead atomic.Int64
 }
 
-func (n *countingNode) Read(ctx context.Context, read node.Read) (node.Text, error) {
+func (n *countingNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
 	if strings.Contains(read.Doc, versionMark) {
 		n.copiesRead.Add(1)
 	}
@@ -109,7 +109,7 @@ type slowNode struct {
 	release chan struct{}
 }
 
-func (n *slowNode) Read(ctx context.Context, read node.Read) (node.Text, error) {
+func (n *slowNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
 	if read.Doc == "slow" && read.Range == nil {
 		n.held.Add(1)
 		<-n.release
@@ -145,7 +145,7 @@ type authorsNode struct {
 	authors sync.Map
 }
 
-func (n *authorsNode) Edit(ctx context.Context, edit node.Edit) (node.Ack, error) {
+func (n *authorsNode) Edit(ctx context.Context, edit docs.Edit) (docs.Ack, error) {
 	n.authors.Store(edit.Doc, edit.Author.Name)
 	return n.fakeNode.Edit(ctx, edit)
 }

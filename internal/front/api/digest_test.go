@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 )
 
 type digestingNode struct {
@@ -14,9 +14,9 @@ type digestingNode struct {
 	digest *string
 }
 
-func (n digestingNode) Propose(_ context.Context, p node.Proposal) (node.Proposed, error) {
+func (n digestingNode) Propose(_ context.Context, p reviews.Proposal) (reviews.Proposed, error) {
 	*n.digest = fmt.Sprintf("%.8x", p.Edit.Digest)
-	return node.Proposed{State: node.Pending}, nil
+	return reviews.Proposed{State: reviews.Pending}, nil
 }
 
 // A retry is known by its digest, which is on disk. If one changes, a retry after an upgrade is told that it was not applied, though it was.

@@ -10,7 +10,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -27,18 +28,18 @@ type editTerms struct {
 
 type editRequest struct {
 	editTerms
-	Patches []node.Patch `json:"patches"`
+	Patches []docs.Patch `json:"patches"`
 }
 
 type ackAnswer struct {
-	ID        string        `json:"id"`
-	Version   string        `json:"version"`
-	Tokens    *int64        `json:"tokens,omitzero" jsonschema:"may be absent for a duplicate"`
-	Day       string        `json:"day,omitzero" jsonschema:"the start of the pool day charged; may be absent for a duplicate"`
-	Duplicate bool          `json:"duplicate"`
-	Overlap   bool          `json:"overlap,omitzero" jsonschema:"it conflicts with an edit that the site had already"`
-	State     node.State    `json:"state" jsonschema:"applied with 200. With 202 it is pending or outdated, or rejected for a retry of a suggestion that has been"`
-	Current   *node.Wording `json:"current,omitzero" jsonschema:"what stands at version in the place of the words of an outdated edit"`
+	ID        string           `json:"id"`
+	Version   string           `json:"version"`
+	Tokens    *int64           `json:"tokens,omitzero" jsonschema:"may be absent for a duplicate"`
+	Day       string           `json:"day,omitzero" jsonschema:"the start of the pool day charged; may be absent for a duplicate"`
+	Duplicate bool             `json:"duplicate"`
+	Overlap   bool             `json:"overlap,omitzero" jsonschema:"it conflicts with an edit that the site had already"`
+	State     reviews.State    `json:"state" jsonschema:"applied with 200. With 202 it is pending or outdated, or rejected for a retry of a suggestion that has been"`
+	Current   *reviews.Wording `json:"current,omitzero" jsonschema:"what stands at version in the place of the words of an outdated edit"`
 }
 
 // edit is the main job.
@@ -74,8 +75,8 @@ func (s *server) edit(c *call) error {
 
 // editInTime is for a handler that has already spent some of its time: the node
 // gives every edit its full wait, whatever the context says.
-func (s *server) editInTime(ctx context.Context, edit node.Edit) (node.Ack, error) {
-	return byDeadline(ctx, func() (node.Ack, error) { return s.node.Edit(ctx, edit) })
+func (s *server) editInTime(ctx context.Context, edit docs.Edit) (docs.Ack, error) {
+	return byDeadline(ctx, func() (docs.Ack, error) { return s.node.Edit(ctx, edit) })
 }
 
 // byDeadline stops waiting for work when ctx ends. The work goes on.
@@ -99,50 +100,50 @@ func byDeadline[T any](ctx context.Context, work func() (T, error)) (none T, _ e
 }
 
 // checkedEdit checks an edit's form, and the caller's right to its terms.
-func (who caller) checkedEdit(doc string, request editRequest) (node.Edit, error) {
+func (who caller) checkedEdit(doc string, request editRequest) (docs.Edit, error) {
 	edit, err := who.newEdit(doc, request.editTerms)
 	if err != nil {
-		return node.Edit{}, err
+		return docs.Edit{}, err
 	}
 	edit.Patches = request.Patches
 	return edit, checkPatches(edit.Patches)
 }
 
 // newEdit checks the terms' form and the caller's right to them.
-func (who caller) newEdit(doc string, t editTerms) (node.Edit, error) {
+func (who caller) newEdit(doc string, t editTerms) (docs.Edit, error) {
 	if err := checkID(t.ID); err != nil {
-		return node.Edit{}, err
+		return docs.Edit{}, err
 	}
 	if t.Base == "" {
-		return node.Edit{}, problem.New(problem.BadRequest, "base is required: give the version that you read")
+		return docs.Edit{}, problem.New(problem.BadRequest, "base is required: give the version that you read")
 	}
 	if err := checkTokens("tokens", t.Tokens, 0); err != nil {
-		return node.Edit{}, err
+		return docs.Edit{}, err
 	}
 	if err := who.checkMode(t); err != nil {
-		return node.Edit{}, err
+		return docs.Edit{}, err
 	}
 	author, err := who.author(t)
 	if err != nil {
-		return node.Edit{}, err
+		return docs.Edit{}, err
 	}
-	return node.Edit{Doc: doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author, Reason: t.Reason}, nil
+	return docs.Edit{Doc: doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author, Reason: t.Reason}, nil
 }
 
 var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}
 
 // acknowledge writes an ackAnswer by hand, which allocates nothing.
-func (c *call) acknowledge(id string, ack node.Ack) error {
+func (c *call) acknowledge(id string, ack docs.Ack) error {
 	buffer := ackBuffers.Get().(*[512]byte)
 	defer ackBuffers.Put(buffer)
-	b := appendAck(append(buffer[:0], '{'), id, ack, node.Applied)
+	b := appendAck(append(buffer[:0], '{'), id, ack, reviews.Applied)
 	c.w.Header()["Content-Type"] = jsonType
 	c.w.Write(append(b, "}\n"...))
 	return nil
 }
 
 // appendAck writes the fields of an ackAnswer, without the braces.
-func appendAck(b []byte, id string, ack node.Ack, state node.State) []byte {
+func appendAck(b []byte, id string, ack docs.Ack, state reviews.State) []byte {
 	b = appendQuoted(append(b, `"id":`...), id)
 	b = appendQuoted(append(b, `,"version":`...), ack.Version)
 	if !ack.Duplicate || !ack.Day.IsZero() {

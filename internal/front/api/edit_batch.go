@@ -15,7 +15,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -39,20 +40,20 @@ type batchedEdit struct {
 // batchAnswer describes what editBatch writes by hand.
 type batchAnswer struct {
 	Results []struct {
-		Status     int           `json:"status" jsonschema:"what the edit would have got alone: with 200 or 202 come the fields of an acknowledgement, and otherwise those of an error"`
-		ID         string        `json:"id,omitzero"`
-		Version    string        `json:"version,omitzero"`
-		Tokens     int64         `json:"tokens,omitzero"`
-		Day        string        `json:"day,omitzero"`
-		Duplicate  bool          `json:"duplicate,omitzero"`
-		Overlap    bool          `json:"overlap,omitzero"`
-		State      node.State    `json:"state,omitzero"`
-		Current    *node.Wording `json:"current,omitzero"`
-		Type       string        `json:"type,omitzero"`
-		Title      string        `json:"title,omitzero"`
-		Code       problem.Code  `json:"code,omitzero"`
-		Detail     string        `json:"detail,omitzero"`
-		RetryAfter int           `json:"retry_after,omitzero" jsonschema:"in seconds, where an edit alone would have had the header Retry-After"`
+		Status     int              `json:"status" jsonschema:"what the edit would have got alone: with 200 or 202 come the fields of an acknowledgement, and otherwise those of an error"`
+		ID         string           `json:"id,omitzero"`
+		Version    string           `json:"version,omitzero"`
+		Tokens     int64            `json:"tokens,omitzero"`
+		Day        string           `json:"day,omitzero"`
+		Duplicate  bool             `json:"duplicate,omitzero"`
+		Overlap    bool             `json:"overlap,omitzero"`
+		State      reviews.State    `json:"state,omitzero"`
+		Current    *reviews.Wording `json:"current,omitzero"`
+		Type       string           `json:"type,omitzero"`
+		Title      string           `json:"title,omitzero"`
+		Code       problem.Code     `json:"code,omitzero"`
+		Detail     string           `json:"detail,omitzero"`
+		RetryAfter int              `json:"retry_after,omitzero" jsonschema:"in seconds, where an edit alone would have had the header Retry-After"`
 	} `json:"results" jsonschema:"one for each edit, in the same order"`
 }
 
@@ -67,7 +68,7 @@ func (s *server) editBatch(c *call) error {
 	if err != nil {
 		return err
 	}
-	batch := batch{outcomes: make([]outcome, len(items)), plain: make([]node.Edit, 0, len(items))}
+	batch := batch{outcomes: make([]outcome, len(items)), plain: make([]docs.Edit, 0, len(items))}
 	proposing, cancel := c.deadline() // A suggestion takes several waits, and a plain edit one.
 	defer cancel()
 	paid, overRate := c.who.countBatch(len(items))
@@ -111,19 +112,19 @@ func (s *server) editBatch(c *call) error {
 // batch makes its plain edits together, and meanwhile each of its suggestions apart.
 type batch struct {
 	outcomes  []outcome
-	plain     []node.Edit
+	plain     []docs.Edit
 	places    []int // of the plain edits among the outcomes
 	proposing sync.WaitGroup
 	quoted    atomic.Int64 // bytes of present wordings
 }
 
 type outcome struct {
-	node.Proposed
+	reviews.Proposed
 	doc, id string
 	err     error
 }
 
-func (b *batch) add(ctx context.Context, n reviewNode, place int, edit node.Edit, mode review.Mode) {
+func (b *batch) add(ctx context.Context, n reviewNode, place int, edit docs.Edit, mode review.Mode) {
 	if mode == review.Merge {
 		b.plain, b.places = append(b.plain, edit), append(b.places, place)
 		return
@@ -141,7 +142,7 @@ func (b *batch) add(ctx context.Context, n reviewNode, place int, edit node.Edit
 func (b *batch) finish(ctx context.Context, n documentNode) []outcome {
 	for i, result := range n.Edits(ctx, b.plain) {
 		o := &b.outcomes[b.places[i]]
-		o.Ack, o.State, o.err = result.Ack, node.Applied, result.Err
+		o.Ack, o.State, o.err = result.Ack, reviews.Applied, result.Err
 	}
 	b.proposing.Wait()
 	return b.outcomes
@@ -161,7 +162,7 @@ func (who caller) countBatch(edits int) (paid int, err error) {
 }
 
 // batchedEdit makes the checks that the route and the handler of a single edit make.
-func (who caller) batchedEdit(item []byte) (node.Edit, review.Mode, error) {
+func (who caller) batchedEdit(item []byte) (docs.Edit, review.Mode, error) {
 	request, err := parseBatchedEdit(item)
 	if err == nil {
 		err = checkName("document", request.Doc)
@@ -170,7 +171,7 @@ func (who caller) batchedEdit(item []byte) (node.Edit, review.Mode, error) {
 		err = who.permit(toEdit, request.Doc)
 	}
 	if err != nil {
-		return node.Edit{}, 0, err
+		return docs.Edit{}, 0, err
 	}
 	edit, err := who.checkedEdit(request.Doc, request.editRequest)
 	return edit, request.mode(), err
@@ -231,7 +232,7 @@ func (r *results) separate() {
 	}
 }
 
-func (r *results) acknowledge(id string, result node.Proposed) {
+func (r *results) acknowledge(id string, result reviews.Proposed) {
 	r.separate()
 	r.bytes = strconv.AppendInt(append(r.bytes, `{"status":`...), int64(statusOfState(result.State)), 10)
 	r.bytes = append(appendProposed(append(r.bytes, ','), id, result), '}')

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 )
 
 // batch returns each result as an object.
@@ -115,7 +115,9 @@ func TestEachEditOfABatchCountsAgainstTheRate(t *testing.T) {
 
 type panickingNode struct{ *fakeNode }
 
-func (panickingNode) Propose(context.Context, node.Proposal) (node.Proposed, error) { panic("a bug") }
+func (panickingNode) Propose(context.Context, reviews.Proposal) (reviews.Proposed, error) {
+	panic("a bug")
+}
 
 func TestPanicFailsOnlyItsEditOfABatch(t *testing.T) {
 	r := newRig(t, Options{})

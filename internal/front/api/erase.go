@@ -3,7 +3,7 @@ package api
 import (
 	"net/http"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -28,7 +28,7 @@ func (s *server) deleteVersion(c *call) error {
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	if _, err := s.node.LegalHold(ctx, c.doc, node.KeepLegalHold); err != nil { // only to find the document, without loading its text
+	if _, err := s.node.LegalHold(ctx, c.doc, admin.KeepLegalHold); err != nil { // only to find the document, without loading its text
 		return err
 	}
 	if err := c.beginAct(name); err != nil {
@@ -48,7 +48,7 @@ type legalHoldAnswer struct {
 	Held bool `json:"held" jsonschema:"while it is, the document and its named versions cannot be erased, and its history does not expire"`
 }
 
-func (s *server) legalHold(change node.LegalHoldChange) func(*call) error {
+func (s *server) legalHold(change admin.LegalHoldChange) func(*call) error {
 	return func(c *call) error {
 		ctx, cancel := c.deadline()
 		defer cancel()

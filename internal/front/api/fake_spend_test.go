@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/front/gateway"
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
 
@@ -15,19 +15,21 @@ import (
 
 func (*fakeNode) Answers() *memory.Pool { return memory.NewPool(128 << 20) }
 
-func (*fakeNode) OweCall(context.Context, node.ModelCall, int64, time.Duration) (string, error) {
+func (*fakeNode) OweCall(context.Context, tokens.ModelCall, int64, time.Duration) (string, error) {
 	return "receipt", nil
 }
 
-func (*fakeNode) RenewCall(context.Context, node.ModelCall, time.Duration) error         { return nil }
-func (*fakeNode) ReportCall(context.Context, node.ModelCall, int64, time.Duration) error { return nil }
-func (*fakeNode) SetBudget(context.Context, string, node.Limits) error                   { return nil }
+func (*fakeNode) RenewCall(context.Context, tokens.ModelCall, time.Duration) error { return nil }
+func (*fakeNode) ReportCall(context.Context, tokens.ModelCall, int64, time.Duration) error {
+	return nil
+}
+func (*fakeNode) SetBudget(context.Context, string, tokens.Limits) error { return nil }
 
-func (*fakeNode) Budget(context.Context, string) (node.Budget, error) {
-	return node.Budget{Limits: node.Limits{Doc: 5000, Agent: node.NoLimit}, Day: fakeDay}, nil
+func (*fakeNode) Budget(context.Context, string) (tokens.Budget, error) {
+	return tokens.Budget{Limits: tokens.Limits{Doc: 5000, Agent: tokens.NoLimit}, Day: fakeDay}, nil
 }
 
-func (n *fakeNode) ChargesBeside(ctx context.Context, _ string, day time.Time, visit func(node.Charge) error) error {
+func (n *fakeNode) ChargesBeside(ctx context.Context, _ string, day time.Time, visit func(tokens.Charge) error) error {
 	return n.Charges(ctx, day, visit)
 }
 

@@ -23,6 +23,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/node/policy"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/ops/watch"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -31,14 +35,14 @@ import (
 type fakeNode struct {
 	mu         sync.Mutex
 	docs       map[string]*fakeDoc
-	edits      []node.Edit
-	ledger     []node.Charge
-	holds      map[string]node.Reservation
+	edits      []docs.Edit
+	ledger     []tokens.Charge
+	holds      map[string]tokens.Reservation
 	limit      int64
 	staleness  time.Duration
 	fullReads  int
-	rangeWatch node.RangeWatch // the last one
-	fault      error           // for reads, edits and the end of the ledger
+	rangeWatch watch.RangeWatch // the last one
+	fault      error            // for reads, edits and the end of the ledger
 	listeners  []func([]byte)
 
 	audit       fakeAudit
@@ -57,7 +61,7 @@ type fakeDoc struct {
 var fakeDay = time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
 
 func newFakeNode() *fakeNode {
-	return &fakeNode{docs: map[string]*fakeDoc{}, holds: map[string]node.Reservation{}, limit: 1_000_000}
+	return &fakeNode{docs: map[string]*fakeDoc{}, holds: map[string]tokens.Reservation{}, limit: 1_000_000}
 }
 
 func (n *fakeNode) with(change func()) {
@@ -97,35 +101,35 @@ func (n *fakeNode) Staleness(_ context.Context, _ string, fresh bool) (time.Dura
 	return n.staleness, nil
 }
 
-func (n *fakeNode) Create(_ context.Context, doc string) (node.Created, error) {
+func (n *fakeNode) Create(_ context.Context, doc string) (docs.Created, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.fault != nil {
-		return node.Created{}, n.fault
+		return docs.Created{}, n.fault
 	}
 	isNew := n.docs[doc] == nil
 	if isNew {
 		n.docs[doc] = &fakeDoc{texts: []string{""}, ids: map[string]string{}}
 	}
-	return node.Created{Version: n.docs[doc].newest(), New: isNew}, nil
+	return docs.Created{Version: n.docs[doc].newest(), New: isNew}, nil
 }
 
-func (n *fakeNode) Edit(_ context.Context, e node.Edit) (node.Ack, error) {
+func (n *fakeNode) Edit(_ context.Context, e docs.Edit) (docs.Ack, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	d, err := n.find(e.Doc)
 	if err != nil {
-		return node.Ack{}, err
+		return docs.Ack{}, err
 	}
 	content := fmt.Sprint(e.Base, e.Tokens, e.Patches)
 	if known, ok := d.ids[e.ID]; ok && known == content {
-		return node.Ack{Version: d.newest(), Duplicate: true}, nil
+		return docs.Ack{Version: d.newest(), Duplicate: true}, nil
 	} else if ok {
-		return node.Ack{}, problem.New(problem.IDReused, "use a new ID")
+		return docs.Ack{}, problem.New(problem.IDReused, "use a new ID")
 	}
 	text, err := d.at(e.Base)
 	if err != nil {
-		return node.Ack{}, err
+		return docs.Ack{}, err
 	}
 	var patches []client.Patch
 	for _, p := range e.Patches {
@@ -133,40 +137,40 @@ func (n *fakeNode) Edit(_ context.Context, e node.Edit) (node.Ack, error) {
 	}
 	text, fits := client.Apply(text, patches)
 	if !fits {
-		return node.Ack{}, problem.New(problem.OutOfRange, "count again")
+		return docs.Ack{}, problem.New(problem.OutOfRange, "count again")
 	}
 	if n.spent()+e.Tokens > n.limit {
-		return node.Ack{}, problem.New(problem.NoHeadroom, "wait")
+		return docs.Ack{}, problem.New(problem.NoHeadroom, "wait")
 	}
 	d.texts, d.ids[e.ID], n.edits = append(d.texts, text), content, append(n.edits, e)
 	if e.Tokens > 0 {
-		n.ledger = append(n.ledger, node.Charge{Doc: e.Doc, ID: e.ID, Tokens: e.Tokens})
+		n.ledger = append(n.ledger, tokens.Charge{Doc: e.Doc, ID: e.ID, Tokens: e.Tokens})
 	}
 	delete(n.holds, e.Hold)
-	return node.Ack{Version: d.newest(), Tokens: e.Tokens, Day: fakeDay, Overlap: e.Base != "v"+strconv.Itoa(len(d.texts)-2)}, nil
+	return docs.Ack{Version: d.newest(), Tokens: e.Tokens, Day: fakeDay, Overlap: e.Base != "v"+strconv.Itoa(len(d.texts)-2)}, nil
 }
 
-func (n *fakeNode) Edits(_ context.Context, edits []node.Edit) []node.Outcome {
-	outcomes := make([]node.Outcome, len(edits))
+func (n *fakeNode) Edits(_ context.Context, edits []docs.Edit) []docs.Outcome {
+	outcomes := make([]docs.Outcome, len(edits))
 	for i, e := range edits {
 		outcomes[i].Ack, outcomes[i].Err = n.Edit(context.Background(), e)
 	}
 	return outcomes
 }
 
-func (n *fakeNode) Read(_ context.Context, r node.Read) (node.Text, error) {
+func (n *fakeNode) Read(_ context.Context, r docs.Read) (docs.Text, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	d, err := n.find(r.Doc)
 	if err != nil {
-		return node.Text{}, err
+		return docs.Text{}, err
 	}
-	t := node.Text{Version: d.newest(), Staleness: n.staleness}
+	t := docs.Text{Version: d.newest(), Staleness: n.staleness}
 	if r.At != "" {
 		t.Version = r.At
 	}
 	if t.Text, err = d.at(t.Version); err != nil {
-		return node.Text{}, err
+		return docs.Text{}, err
 	}
 	t.Length = utf8.RuneCountInString(t.Text)
 	if r.Range == nil {
@@ -177,36 +181,36 @@ func (n *fakeNode) Read(_ context.Context, r node.Read) (node.Text, error) {
 		t.Text = string([]rune(t.Text)[min(r.Range.From, t.Length):min(r.Range.To, t.Length)])
 	}
 	if r.Passages {
-		t.Passages = []node.Passage{{To: t.Length, Author: n.edits[len(n.edits)-1].Author}}
+		t.Passages = []docs.Passage{{To: t.Length, Author: n.edits[len(n.edits)-1].Author}}
 	}
 	return t, nil
 }
 
-func (n *fakeNode) Inspect(_ context.Context, q node.Inspection) (node.Inspected, error) {
+func (n *fakeNode) Inspect(_ context.Context, q docs.Inspection) (docs.Inspected, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	d, err := n.find(q.Doc)
 	if err != nil {
-		return node.Inspected{}, err
+		return docs.Inspected{}, err
 	}
 	version := cmp.Or(q.At, d.newest())
 	whole, err := d.at(version)
 	if err != nil {
-		return node.Inspected{}, err
+		return docs.Inspected{}, err
 	}
 	doc := text.New()
 	doc.Apply(&text.Edit{Patches: []text.Patch{{Insert: whole}}})
 	reader := doc.Freeze().Reader(doc.Version())
 	answer, err := clause.Ask(reader, nil, q.Question, func() error { return nil })
-	return node.Inspected{Of: node.Text{Version: version, Length: reader.Len(), Staleness: n.staleness}, Answer: answer}, err
+	return docs.Inspected{Of: docs.Text{Version: version, Length: reader.Len(), Staleness: n.staleness}, Answer: answer}, err
 }
 
 func (n *fakeNode) Watch(ctx context.Context, doc, _ string) (Watcher, error) {
-	_, err := n.Read(ctx, node.Read{Doc: doc, Range: &node.Range{}})
+	_, err := n.Read(ctx, docs.Read{Doc: doc, Range: &docs.Range{}})
 	return &fakeWatcher{node: n, doc: doc}, err
 }
 
-func (n *fakeNode) WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error) {
+func (n *fakeNode) WatchRange(ctx context.Context, doc string, watch watch.RangeWatch) (Watcher, error) {
 	n.with(func() { n.rangeWatch = watch })
 	return n.Watch(ctx, doc, "")
 }
@@ -225,7 +229,7 @@ func (w *fakeWatcher) Next(ctx context.Context) ([]feed.Chunk, error) {
 	case <-time.After(w.wait):
 	}
 	w.wait = 20 * time.Millisecond
-	t, err := w.node.Read(ctx, node.Read{Doc: w.doc})
+	t, err := w.node.Read(ctx, docs.Read{Doc: w.doc})
 	data, _ := json.Marshal(map[string]string{"version": t.Version, "text": t.Text})
 	return []feed.Chunk{{Bytes: fmt.Appendf(nil, "event: reset\ndata: %s\n\n", data)}}, err
 }
@@ -251,20 +255,20 @@ func (n *fakeNode) spent() (tokens int64) {
 	return tokens
 }
 
-func (n *fakeNode) Pool(_ context.Context, day time.Time) (node.Pool, error) {
+func (n *fakeNode) Pool(_ context.Context, day time.Time) (tokens.Pool, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !day.IsZero() && !day.Equal(fakeDay) {
-		return node.Pool{Day: day, Limit: n.limit}, nil
+		return tokens.Pool{Day: day, Limit: n.limit}, nil
 	}
-	pool := node.Pool{Day: fakeDay, Limit: n.limit, Spent: n.spent(), SpentBySite: map[string]int64{"east": n.spent()}}
+	pool := tokens.Pool{Day: fakeDay, Limit: n.limit, Spent: n.spent(), SpentBySite: map[string]int64{"east": n.spent()}}
 	for _, hold := range n.holds {
 		pool.Held += hold.Tokens
 	}
 	return pool, nil
 }
 
-func (n *fakeNode) Charges(_ context.Context, _ time.Time, visit func(node.Charge) error) error {
+func (n *fakeNode) Charges(_ context.Context, _ time.Time, visit func(tokens.Charge) error) error {
 	n.mu.Lock()
 	ledger, fault := n.ledger, n.fault
 	n.mu.Unlock()
@@ -276,10 +280,10 @@ func (n *fakeNode) Charges(_ context.Context, _ time.Time, visit func(node.Charg
 	return fault
 }
 
-func (n *fakeNode) Reserve(_ context.Context, r node.Reservation) (node.Hold, error) {
+func (n *fakeNode) Reserve(_ context.Context, r tokens.Reservation) (tokens.Hold, error) {
 	handle := fmt.Sprintf("%x", r.ID)
 	n.with(func() { n.holds[handle] = r })
-	return node.Hold{Handle: handle, Tokens: r.Tokens, Day: fakeDay, Expires: fakeDay.Add(r.For)}, nil
+	return tokens.Hold{Handle: handle, Tokens: r.Tokens, Day: fakeDay, Expires: fakeDay.Add(r.For)}, nil
 }
 
 func (n *fakeNode) Release(_ context.Context, _, hold, owner string) error {
@@ -293,11 +297,11 @@ func (n *fakeNode) Release(_ context.Context, _, hold, owner string) error {
 }
 
 // Holds are listed, and released after a revocation, in the tests of real nodes.
-func (n *fakeNode) Holds(context.Context, node.HoldQuery) (node.HoldPage, error) {
-	return node.HoldPage{}, nil
+func (n *fakeNode) Holds(context.Context, tokens.HoldQuery) (tokens.HoldPage, error) {
+	return tokens.HoldPage{}, nil
 }
 
-func (n *fakeNode) ReleaseHoldsOf(context.Context, func(node.Holder) bool) {}
+func (n *fakeNode) ReleaseHoldsOf(context.Context, func(tokens.Holder) bool) {}
 
 func (n *fakeNode) SetLimit(_ context.Context, limit int64) (err error) {
 	n.with(func() { n.limit, err = limit, n.fault })
@@ -402,6 +406,6 @@ func (*fakeNode) Bodies() *memory.Pool { return memory.NewPool(128 << 20) }
 // Erasing is tested on real nodes. Here only its guard is.
 func (f *fakeNode) Erase(context.Context, string) error { return nil }
 
-func (f *fakeNode) LegalHold(_ context.Context, _ string, change node.LegalHoldChange) (bool, error) {
-	return change == node.PlaceLegalHold, nil
+func (f *fakeNode) LegalHold(_ context.Context, _ string, change admin.LegalHoldChange) (bool, error) {
+	return change == admin.PlaceLegalHold, nil
 }

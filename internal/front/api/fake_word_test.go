@@ -3,23 +3,24 @@ package api
 import (
 	"context"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/word"
 )
 
 // These only let the table of rights reach their routes. word_test.go tries them on real sites.
 
-func (*fakeNode) ImportWord(context.Context, string, node.Author, []byte, bool) (node.Imported, error) {
-	return node.Imported{Version: "v1"}, nil
+func (*fakeNode) ImportWord(context.Context, string, docs.Author, []byte, bool) (word.Imported, error) {
+	return word.Imported{Version: "v1"}, nil
 }
 
-func (*fakeNode) ExportWord(context.Context, node.WordExport) (node.WordFile, error) {
-	return node.WordFile{}, nil
+func (*fakeNode) ExportWord(context.Context, word.WordExport) (word.WordFile, error) {
+	return word.WordFile{}, nil
 }
 
-func (*fakeNode) Structure(context.Context, node.StructureQuery) (node.Structure, error) {
-	return node.Structure{}, nil
+func (*fakeNode) Structure(context.Context, word.StructureQuery) (word.Structure, error) {
+	return word.Structure{}, nil
 }
 
-func (*fakeNode) EditStructure(context.Context, node.StructureEdit) (node.Ack, error) {
-	return node.Ack{Version: "v1"}, nil
+func (*fakeNode) EditStructure(context.Context, word.StructureEdit) (docs.Ack, error) {
+	return docs.Ack{Version: "v1"}, nil
 }

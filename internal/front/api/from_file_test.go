@@ -6,7 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/past"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 )
 
 // oldImportNode has a tracked change that was decided without the mark, and an edit by a colleague of the same name.
@@ -15,11 +17,11 @@ type oldImportNode struct {
 	askedToMark atomic.Bool
 }
 
-func (*oldImportNode) History(context.Context, node.HistoryQuery) (node.HistoryPage, error) {
-	return node.HistoryPage{Entries: []node.HistoryEntry{{Byline: node.Byline{ID: "word-change:1", Author: "alice"}}, {Byline: node.Byline{ID: "alice:1", Author: "alice"}}}}, nil
+func (*oldImportNode) History(context.Context, past.HistoryQuery) (past.HistoryPage, error) {
+	return past.HistoryPage{Entries: []past.HistoryEntry{{Byline: reviews.Byline{ID: "word-change:1", Author: "alice"}}, {Byline: reviews.Byline{ID: "alice:1", Author: "alice"}}}}, nil
 }
 
-func (n *oldImportNode) Read(ctx context.Context, read node.Read) (node.Text, error) {
+func (n *oldImportNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
 	if read.Passages {
 		n.askedToMark.Store(read.MarkNames)
 	}

@@ -11,7 +11,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -224,36 +225,36 @@ func (who caller) checkOwns(id string) error {
 }
 
 // author says who an edit is by, if the caller may make it on these terms.
-func (who caller) author(t editTerms) (node.Author, error) {
-	c, namesCall := who.credential, t.Reservation != "" && node.NamesCall(t.Reservation)
+func (who caller) author(t editTerms) (docs.Author, error) {
+	c, namesCall := who.credential, t.Reservation != "" && tokens.NamesCall(t.Reservation)
 	actor, err := who.actor(t.Author)
 	switch {
 	case err != nil:
-		return node.Author{}, err
+		return docs.Author{}, err
 	case c == nil:
 		actor.Name = cmp.Or(actor.Name, writerOf(t.ID))
 	case c.GatewayOnly && !namesCall:
-		return node.Author{}, errGatewayOnly
+		return docs.Author{}, errGatewayOnly
 	case c.Role == auth.Agent && t.Tokens == 0 && !namesCall:
-		return node.Author{}, problem.New(problem.Forbidden, "an agent's edit costs tokens: give its true cost")
+		return docs.Author{}, problem.New(problem.Forbidden, "an agent's edit costs tokens: give its true cost")
 	case c.Role == auth.Editor && t.Tokens > 0:
-		return node.Author{}, problem.New(problem.Forbidden, "only agents draw on the pool: leave tokens out")
+		return docs.Author{}, problem.New(problem.Forbidden, "only agents draw on the pool: leave tokens out")
 	}
-	return node.Author{Name: actor.Name, Agent: t.Tokens > 0 || namesCall}, who.checkOwns(t.ID)
+	return docs.Author{Name: actor.Name, Agent: t.Tokens > 0 || namesCall}, who.checkOwns(t.ID)
 }
 
 var meParameters = []parameter{{"doc", "string", "a document, for may_edit"}}
 
 // actor says who does something. Without security, that is whoever the request names.
-func (who caller) actor(named string) (node.Author, error) {
+func (who caller) actor(named string) (docs.Author, error) {
 	c := who.credential
 	switch {
 	case c == nil:
-		return node.Author{Name: named}, checkPerson("author", named)
+		return docs.Author{Name: named}, checkPerson("author", named)
 	case named != "" && named != c.Name && named != c.Signature():
-		return node.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
+		return docs.Author{}, problem.New(problem.Forbidden, "this credential writes only as %s: leave author out", c.Name)
 	}
-	return node.Author{Name: c.Signature(), Agent: c.Role == auth.Agent}, nil
+	return docs.Author{Name: c.Signature(), Agent: c.Role == auth.Agent}, nil
 }
 
 type meAnswer struct {

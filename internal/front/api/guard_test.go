@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -349,7 +349,7 @@ func TestUnreadAnswersCountAgainstTheirCredential(t *testing.T) {
 
 func TestARevocationFromBeforeTheUpgradeFreesNoHoldOfVersion01(t *testing.T) {
 	r := newSecureRig(t)
-	holder := node.Holder{Name: "bot", IssuedMS: time.Now().Add(-time.Minute).UnixMilli()}
+	holder := tokens.Holder{Name: "bot", IssuedMS: time.Now().Add(-time.Minute).UnixMilli()}
 	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "bot", At: time.Now()}) // An imported one has no caller.
 	if r.server.isRevokedHolder(holder) {
 		t.Error("a revocation from before the upgrade frees the hold")

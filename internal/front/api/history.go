@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/past"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -31,13 +32,13 @@ var (
 
 type historyAnswer struct {
 	reviewPage
-	Entries []node.HistoryEntry `json:"entries"`
+	Entries []past.HistoryEntry `json:"entries"`
 }
 
 func (s *server) history(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
-	query := node.HistoryQuery{
+	query := past.HistoryQuery{
 		// suggestions adds what was proposed and never applied. Off because that did not change the text; turn it on to see all that an author tried.
 		// Not measured; journal/history-index.md is about the history.
 		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.pageSize(),
@@ -56,13 +57,13 @@ func (s *server) history(c *call) error {
 	if c.who.credential != nil {
 		markFilesNames(found.Entries)
 	}
-	page := pageOf(node.ReviewListing{}, found.ReviewPage, 0)
+	page := pageOf(reviews.ReviewListing{}, found.ReviewPage, 0)
 	page.Next = found.Next
 	return c.replyWithPage(historyAnswer{page, found.Entries})
 }
 
 // markFilesNames is for tracked changes that were decided without the mark: see review.FromFile.
-func markFilesNames(entries []node.HistoryEntry) {
+func markFilesNames(entries []past.HistoryEntry) {
 	for i, e := range entries {
 		entries[i].Author = review.MarkedName(e.ID, e.Author)
 	}
@@ -77,7 +78,7 @@ type pastTextAnswer struct {
 
 func (s *server) pastText(c *call) error {
 	q := c.query()
-	read := node.PastRead{Doc: c.doc, Caller: c.who.name(), Version: q.version("version"), Range: q.read(c.doc).Range}
+	read := past.PastRead{Doc: c.doc, Caller: c.who.name(), Version: q.version("version"), Range: q.read(c.doc).Range}
 	at, err := time.Parse(time.RFC3339, q.Get("time"))
 	if q.Has("version") == q.Has("time") || q.Has("time") && err != nil {
 		q.refuse("give either version, or time in the form 2027-01-05T10:00:00Z")
@@ -123,7 +124,7 @@ func (s *server) restoreEarlier(c *call) error {
 	if err := c.beginAct(""); err != nil {
 		return err
 	}
-	ack, err := s.node.Restore(ctx, node.Restoration{
+	ack, err := s.node.Restore(ctx, past.Restoration{
 		Doc: c.doc, ID: edit.ID, Author: edit.Author, Caller: c.who.name(), Base: edit.Base, Version: request.Version,
 		Reason: cmp.Or(edit.Reason, "Restores an earlier version"),
 	})
@@ -165,7 +166,7 @@ func (s *server) revert(c *call) error {
 	if err := c.beginAct(""); err != nil {
 		return err
 	}
-	done, err := s.node.Revert(ctx, node.Reversion{
+	done, err := s.node.Revert(ctx, past.Reversion{
 		Doc: c.doc, ID: request.ID, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since, MarkNames: c.who.credential != nil,
 	})
 	if err != nil {

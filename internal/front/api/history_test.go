@@ -10,26 +10,27 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/past"
 )
 
-func (*fakeNode) IsReused(context.Context, node.OldReplace) (bool, error) { return false, nil }
+func (*fakeNode) IsReused(context.Context, past.OldReplace) (bool, error) { return false, nil }
 
-func (*fakeNode) History(context.Context, node.HistoryQuery) (node.HistoryPage, error) {
-	return node.HistoryPage{}, nil
+func (*fakeNode) History(context.Context, past.HistoryQuery) (past.HistoryPage, error) {
+	return past.HistoryPage{}, nil
 }
-func (*fakeNode) ReadPast(context.Context, node.PastRead) (node.Text, error)  { return node.Text{}, nil }
-func (*fakeNode) Restore(context.Context, node.Restoration) (node.Ack, error) { return node.Ack{}, nil }
-func (*fakeNode) Revert(context.Context, node.Reversion) (node.Reverted, error) {
-	return node.Reverted{}, nil
+func (*fakeNode) ReadPast(context.Context, past.PastRead) (docs.Text, error)  { return docs.Text{}, nil }
+func (*fakeNode) Restore(context.Context, past.Restoration) (docs.Ack, error) { return docs.Ack{}, nil }
+func (*fakeNode) Revert(context.Context, past.Reversion) (past.Reverted, error) {
+	return past.Reverted{}, nil
 }
 
 // history follows a list to its end, a page of one at a time, and each page at another site.
-func (d reviewed) history(query string) (entries []node.HistoryEntry) {
+func (d reviewed) history(query string) (entries []past.HistoryEntry) {
 	for site, after := 0, ""; ; site++ {
 		var page struct {
 			Next    string
-			Entries []node.HistoryEntry
+			Entries []past.HistoryEntry
 		}
 		json.Unmarshal([]byte(d.sites[site%3].want("GET "+d.path+"/history?fresh=true&limit=1"+after+query, "", 200).body), &page)
 		entries, after = append(entries, page.Entries...), "&after="+page.Next

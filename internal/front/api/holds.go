@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -50,9 +50,9 @@ func (s *server) reserve(c *call) error {
 	if err := c.who.checkOwns(request.ID); err != nil {
 		return err
 	}
-	reservation := node.Reservation{
+	reservation := tokens.Reservation{
 		Doc: c.doc, ID: request.ID, Tokens: request.Tokens, For: time.Duration(request.TTLMS) * time.Millisecond,
-		Holder: node.Holder{Name: s.spenderOf(request.ID)}, Bound: c.who.holdBound(),
+		Holder: tokens.Holder{Name: s.spenderOf(request.ID)}, Bound: c.who.holdBound(),
 	}
 	if credential := c.who.credential; credential != nil {
 		if credential.GatewayOnly {
@@ -63,7 +63,7 @@ func (s *server) reserve(c *call) error {
 	// The node counts the holder's other holds and then gives this one its full wait. A client that hangs up stays counted meanwhile.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.r.Context()), answerWithin)
 	defer cancel()
-	hold, err := byDeadline(ctx, func() (node.Hold, error) { return s.node.Reserve(ctx, reservation) })
+	hold, err := byDeadline(ctx, func() (tokens.Hold, error) { return s.node.Reserve(ctx, reservation) })
 	if err != nil {
 		return err
 	}
@@ -71,15 +71,15 @@ func (s *server) reserve(c *call) error {
 }
 
 // holdBound is nil without security.
-func (who caller) holdBound() *node.HoldBound {
+func (who caller) holdBound() *tokens.HoldBound {
 	if who.credential == nil {
 		return nil
 	}
-	return &node.HoldBound{Holds: who.credential.Holds, Percent: who.credential.HoldPercent}
+	return &tokens.HoldBound{Holds: who.credential.Holds, Percent: who.credential.HoldPercent}
 }
 
-func holderOf(credential *auth.Credential) node.Holder {
-	return node.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Since.UnixMilli(), Follows: !credential.After.IsZero()}
+func holderOf(credential *auth.Credential) tokens.Holder {
+	return tokens.Holder{Name: credential.Name, Credential: credential.ID, IssuedMS: credential.Since.UnixMilli(), Follows: !credential.After.IsZero()}
 }
 
 // releaseHold takes a hold's handle, or its ID if that has a ':' or a '/', which no handle has.
@@ -90,11 +90,11 @@ func (s *server) releaseHold(c *call) error {
 		if c.who.credential != nil {
 			owner = auth.OwnerOf(id)
 		}
-		handle = node.HoldHandle(owner, id)
+		handle = tokens.HoldHandle(owner, id)
 	}
 	user := c.who.name()
 	if c.who.isAdministrator() {
-		user = node.HoldOwner(handle)
+		user = tokens.HoldOwner(handle)
 	}
 	release := func(c *call) error {
 		c.beginEssentialAct(fmt.Sprintf("of %.100q", user))
@@ -135,7 +135,7 @@ type listedHold struct {
 // holds shows an administrator every hold in its scope, and anyone else only their own.
 func (s *server) holds(c *call) error {
 	q := c.query()
-	query := node.HoldQuery{Docs: c.who.scopes(), Except: c.who.walledOff(), Holder: q.Get("holder"), After: q.Get("after"), Limit: q.pageSize()}
+	query := tokens.HoldQuery{Docs: c.who.scopes(), Except: c.who.walledOff(), Holder: q.Get("holder"), After: q.Get("after"), Limit: q.pageSize()}
 	if q.err != nil {
 		return q.err
 	}
@@ -175,7 +175,7 @@ func (s *server) releaseRevokedHolds() {
 func (s *server) releaseHoldsOfTheRevoked(ctx context.Context) {
 	var suspects sync.Map
 	var found atomic.Bool
-	s.node.ReleaseHoldsOf(ctx, func(h node.Holder) bool {
+	s.node.ReleaseHoldsOf(ctx, func(h tokens.Holder) bool {
 		revoked := s.isRevokedHolder(h)
 		if !revoked && s.followsUnknownRevocation(h) {
 			suspects.Store(h, true)
@@ -184,20 +184,20 @@ func (s *server) releaseHoldsOfTheRevoked(ctx context.Context) {
 		return revoked
 	})
 	if found.Load() && s.policy.AwaitFresh(ctx) == nil {
-		s.node.ReleaseHoldsOf(ctx, func(h node.Holder) bool {
+		s.node.ReleaseHoldsOf(ctx, func(h tokens.Holder) bool {
 			_, suspected := suspects.Load(h)
 			return suspected && s.followsUnknownRevocation(h)
 		})
 	}
 }
 
-func (s *server) followsUnknownRevocation(h node.Holder) bool {
+func (s *server) followsUnknownRevocation(h tokens.Holder) bool {
 	return h.Follows && s.Verifier.RevokedFollowing(h.Credential, h.Name, time.UnixMilli(h.IssuedMS-1))
 }
 
 // isRevokedHolder takes no date for a holder from version 0.1, which did not record credentials. Its credential
 // may be later than any revocation from before the upgrade, and is earlier than all since.
-func (s *server) isRevokedHolder(h node.Holder) bool {
+func (s *server) isRevokedHolder(h tokens.Holder) bool {
 	if h.Credential == "" {
 		return s.policy.RevokedSinceVersion01(h.Name)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 // Reading the label of a named version loads its whole copy of the text. So the labels are also kept
@@ -31,7 +31,7 @@ func (s *server) addToIndex(ctx context.Context, doc string, line indexLine) err
 
 // indexedLabels gives the labels of which the index is sure, by name. Without the index it gives none.
 func (s *server) indexedLabels(ctx context.Context, doc string) map[string]label {
-	index, err := s.node.Read(ctx, node.Read{Doc: doc + labelIndexMark})
+	index, err := s.node.Read(ctx, docs.Read{Doc: doc + labelIndexMark})
 	if err != nil {
 		return nil
 	}

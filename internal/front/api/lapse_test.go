@@ -13,7 +13,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 func (r *secureRig) wallOff(name string) {
@@ -64,22 +64,22 @@ type waitingNode struct {
 	meanwhile func()
 }
 
-func (n waitingNode) Read(ctx context.Context, read node.Read) (node.Text, error) {
+func (n waitingNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
 	n.meanwhile()
 	return n.fakeNode.Read(ctx, read)
 }
 
-func (n waitingNode) Edit(ctx context.Context, edit node.Edit) (node.Ack, error) {
+func (n waitingNode) Edit(ctx context.Context, edit docs.Edit) (docs.Ack, error) {
 	n.meanwhile()
 	return n.fakeNode.Edit(ctx, edit)
 }
 
-func (n waitingNode) Edits(ctx context.Context, edits []node.Edit) []node.Outcome {
+func (n waitingNode) Edits(ctx context.Context, edits []docs.Edit) []docs.Outcome {
 	n.meanwhile()
 	return n.fakeNode.Edits(ctx, edits)
 }
 
-func (n waitingNode) Summaries(ctx context.Context, docs []string) ([]node.Summary, error) {
+func (n waitingNode) Summaries(ctx context.Context, docs []string) ([]docs.Summary, error) {
 	n.meanwhile()
 	return n.fakeNode.Summaries(ctx, docs)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -61,7 +61,7 @@ func (s *server) list(c *call) error {
 }
 
 // summariesInTurn makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
-func (s *server) summariesInTurn(c *call, after string, limit int) (summaries []node.Summary, next string, err error) {
+func (s *server) summariesInTurn(c *call, after string, limit int) (summaries []docs.Summary, next string, err error) {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	endTurn, err := s.docLists.Take(ctx, c.who.name())

@@ -9,7 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -36,7 +36,7 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 		}
 		defer giveBack()
 		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Time{}) // The gateway sets one for each write.
-		holder := node.Holder{Name: agentNamedBy(tokenOf(c.r, false))}
+		holder := tokens.Holder{Name: agentNamedBy(tokenOf(c.r, false))}
 		if c.who.credential != nil {
 			holder = holderOf(c.who.credential)
 		}

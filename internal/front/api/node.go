@@ -9,9 +9,16 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/past"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/ops/watch"
+	"quillmesh.dev/quillmesh/internal/ops/word"
 )
 
-// Node is what the API needs of a *node.Node. It is an interface only so that this package's tests can run without a cluster.
+// Node is what the API needs of an *ops.Service. It is an interface only so that this package's tests can run without a cluster.
 type Node interface {
 	documentNode
 	reviewNode
@@ -34,67 +41,67 @@ type Node interface {
 
 // documentNode creates, lists, reads, edits and erases documents.
 type documentNode interface {
-	Create(ctx context.Context, doc string) (node.Created, error)
+	Create(ctx context.Context, doc string) (docs.Created, error)
 	List(ctx context.Context, prefix, after string, limit int) ([]string, error)
-	Summaries(ctx context.Context, docs []string) ([]node.Summary, error)
-	SetTitle(ctx context.Context, t node.Titling) (node.Ack, error)
+	Summaries(ctx context.Context, docs []string) ([]docs.Summary, error)
+	SetTitle(ctx context.Context, t docs.Titling) (docs.Ack, error)
 	Erase(ctx context.Context, doc string) error
-	LegalHold(ctx context.Context, doc string, change node.LegalHoldChange) (held bool, err error)
+	LegalHold(ctx context.Context, doc string, change admin.LegalHoldChange) (held bool, err error)
 
-	Edit(ctx context.Context, edit node.Edit) (node.Ack, error)
-	Edits(ctx context.Context, edits []node.Edit) []node.Outcome
+	Edit(ctx context.Context, edit docs.Edit) (docs.Ack, error)
+	Edits(ctx context.Context, edits []docs.Edit) []docs.Outcome
 
 	Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error)
-	Read(ctx context.Context, read node.Read) (node.Text, error)
-	Inspect(ctx context.Context, q node.Inspection) (node.Inspected, error)
+	Read(ctx context.Context, read docs.Read) (docs.Text, error)
+	Inspect(ctx context.Context, q docs.Inspection) (docs.Inspected, error)
 	Watch(ctx context.Context, doc, since string) (Watcher, error)
-	WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error)
-	CatchUp(ctx context.Context, q node.CatchUp) (node.CaughtUp, error)
+	WatchRange(ctx context.Context, doc string, watch watch.RangeWatch) (Watcher, error)
+	CatchUp(ctx context.Context, q docs.CatchUp) (docs.CaughtUp, error)
 }
 
 // reviewNode keeps suggestions, conflicts and comments.
 type reviewNode interface {
-	Propose(ctx context.Context, p node.Proposal) (node.Proposed, error)
-	Decide(ctx context.Context, d node.Decision) (node.Decided, error)
-	Suggestions(ctx context.Context, q node.ReviewListing) (node.Suggestions, error)
-	Conflicts(ctx context.Context, q node.ReviewListing) (node.Conflicts, error)
-	Comment(ctx context.Context, c node.Comment) (node.Ack, error)
-	Resolve(ctx context.Context, r node.Resolution) (node.Ack, error)
-	Comments(ctx context.Context, q node.ReviewListing) (node.Comments, error)
+	Propose(ctx context.Context, p reviews.Proposal) (reviews.Proposed, error)
+	Decide(ctx context.Context, d reviews.Decision) (reviews.Decided, error)
+	Suggestions(ctx context.Context, q reviews.ReviewListing) (reviews.Suggestions, error)
+	Conflicts(ctx context.Context, q reviews.ReviewListing) (reviews.Conflicts, error)
+	Comment(ctx context.Context, c reviews.Comment) (docs.Ack, error)
+	Resolve(ctx context.Context, r reviews.Resolution) (docs.Ack, error)
+	Comments(ctx context.Context, q reviews.ReviewListing) (reviews.Comments, error)
 }
 
 // historyNode says who changed what, and undoes changes.
 type historyNode interface {
-	IsReused(ctx context.Context, r node.OldReplace) (bool, error)
-	History(ctx context.Context, q node.HistoryQuery) (node.HistoryPage, error)
-	ReadPast(ctx context.Context, read node.PastRead) (node.Text, error)
-	Restore(ctx context.Context, r node.Restoration) (node.Ack, error)
-	Revert(ctx context.Context, r node.Reversion) (node.Reverted, error)
+	IsReused(ctx context.Context, r past.OldReplace) (bool, error)
+	History(ctx context.Context, q past.HistoryQuery) (past.HistoryPage, error)
+	ReadPast(ctx context.Context, read past.PastRead) (docs.Text, error)
+	Restore(ctx context.Context, r past.Restoration) (docs.Ack, error)
+	Revert(ctx context.Context, r past.Reversion) (past.Reverted, error)
 }
 
 // wordNode converts Word files, and keeps their formatting.
 type wordNode interface {
-	ImportWord(ctx context.Context, doc string, author node.Author, file []byte, markNames bool) (node.Imported, error)
-	ExportWord(ctx context.Context, q node.WordExport) (node.WordFile, error)
-	Structure(ctx context.Context, q node.StructureQuery) (node.Structure, error)
-	EditStructure(ctx context.Context, edit node.StructureEdit) (node.Ack, error)
+	ImportWord(ctx context.Context, doc string, author docs.Author, file []byte, markNames bool) (word.Imported, error)
+	ExportWord(ctx context.Context, q word.WordExport) (word.WordFile, error)
+	Structure(ctx context.Context, q word.StructureQuery) (word.Structure, error)
+	EditStructure(ctx context.Context, edit word.StructureEdit) (docs.Ack, error)
 }
 
 // poolNode accounts for tokens.
 type poolNode interface {
 	gateway.Pool
-	Pool(ctx context.Context, day time.Time) (node.Pool, error)
+	Pool(ctx context.Context, day time.Time) (tokens.Pool, error)
 	Period() time.Duration
 	SetLimit(ctx context.Context, limit int64) error
-	Charges(ctx context.Context, day time.Time, visit func(node.Charge) error) error
-	ChargesBeside(ctx context.Context, doc string, day time.Time, visit func(node.Charge) error) error
-	Budget(ctx context.Context, doc string) (node.Budget, error)
-	SetBudget(ctx context.Context, doc string, limits node.Limits) error
+	Charges(ctx context.Context, day time.Time, visit func(tokens.Charge) error) error
+	ChargesBeside(ctx context.Context, doc string, day time.Time, visit func(tokens.Charge) error) error
+	Budget(ctx context.Context, doc string) (tokens.Budget, error)
+	SetBudget(ctx context.Context, doc string, limits tokens.Limits) error
 
-	Reserve(ctx context.Context, r node.Reservation) (node.Hold, error)
+	Reserve(ctx context.Context, r tokens.Reservation) (tokens.Hold, error)
 	Release(ctx context.Context, doc, hold, owner string) error
-	Holds(ctx context.Context, query node.HoldQuery) (node.HoldPage, error)
-	ReleaseHoldsOf(ctx context.Context, chosen func(node.Holder) bool)
+	Holds(ctx context.Context, query tokens.HoldQuery) (tokens.HoldPage, error)
+	ReleaseHoldsOf(ctx context.Context, chosen func(tokens.Holder) bool)
 }
 
 // operatedNode is what an operator sees of the cluster, and can do to it.
@@ -107,20 +114,39 @@ type operatedNode interface {
 	CopyDisk(ctx context.Context, w io.Writer) error
 }
 
-// Watcher is what the API needs of a *node.Watcher.
+// Watcher is what the API needs of a *watch.Watcher.
 type Watcher interface {
 	Next(ctx context.Context) ([]feed.Chunk, error)
 	Close()
 }
 
-type realNode struct{ *node.Node }
+// Each part is embedded under a name of its own.
+type (
+	docsOps    = docs.Ops
+	reviewsOps = reviews.Ops
+	pastOps    = past.Ops
+	wordOps    = word.Ops
+	tokensOps  = tokens.Ops
+	adminOps   = admin.Ops
+)
 
-func (n realNode) Watch(ctx context.Context, doc, since string) (Watcher, error) {
-	return n.Node.Watch(ctx, doc, since)
+type realNode struct {
+	*node.Node
+	*docsOps
+	*reviewsOps
+	*pastOps
+	*wordOps
+	*tokensOps
+	*adminOps
+	watching *watch.Ops
 }
 
-func (n realNode) WatchRange(ctx context.Context, doc string, watch node.RangeWatch) (Watcher, error) {
-	return n.Node.WatchRange(ctx, doc, watch)
+func (n realNode) Watch(ctx context.Context, doc, since string) (Watcher, error) {
+	return n.watching.Watch(ctx, doc, since)
+}
+
+func (n realNode) WatchRange(ctx context.Context, doc string, watch watch.RangeWatch) (Watcher, error) {
+	return n.watching.WatchRange(ctx, doc, watch)
 }
 
 func (n realNode) Policy() Policy { return n.Node.Policy() }

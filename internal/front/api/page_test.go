@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 )
 
 type measuredWrites struct {
@@ -24,7 +24,7 @@ func TestAPagesLongStringsAreWrittenInPieces(t *testing.T) {
 	var answer conflictsAnswer
 	for i := range 20 {
 		rivals := []text.Rival{{Text: strings.Repeat("x", 500*i), Deleted: long[:(i%3)*2*textPiece]}}
-		answer.Conflicts = append(answer.Conflicts, node.Conflict{Original: long[8*i:], Rivals: rivals})
+		answer.Conflicts = append(answer.Conflicts, reviews.Conflict{Original: long[8*i:], Rivals: rivals})
 	}
 	whole, w := httptest.NewRecorder(), &measuredWrites{ResponseRecorder: httptest.NewRecorder()}
 	writeJSON(whole, answer)

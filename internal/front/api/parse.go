@@ -10,7 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -82,7 +82,7 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 	return edit, nil
 }
 
-func (p *parser) patch() node.Patch {
+func (p *parser) patch() docs.Patch {
 	var (
 		at, deleted int64
 		placed      bool
@@ -103,7 +103,7 @@ func (p *parser) patch() node.Patch {
 	if !placed {
 		p.fail(errors.New("a patch needs at"))
 	}
-	return node.Patch{At: int(at), Delete: int(deleted), Insert: inserted}
+	return docs.Patch{At: int(at), Delete: int(deleted), Insert: inserted}
 }
 
 func (p *parser) fail(err error) {

@@ -15,7 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 const usualEdit = `{"id":"agent-17:42","base":"AZyh4gG3kAKBmwHXr8Gm0w3xkQ","tokens":180,"patches":[{"at":1203344,"delete":31,"insert":"shall terminate on thirty days' notice"}]}`
@@ -106,8 +106,8 @@ func BenchmarkParseEdit(b *testing.B) {
 
 type instantNode struct{ *fakeNode }
 
-func (instantNode) Edit(_ context.Context, e node.Edit) (node.Ack, error) {
-	return node.Ack{Version: e.Base, Tokens: e.Tokens, Day: fakeDay}, nil
+func (instantNode) Edit(_ context.Context, e docs.Edit) (docs.Ack, error) {
+	return docs.Ack{Version: e.Base, Tokens: e.Tokens, Day: fakeDay}, nil
 }
 
 type discard struct {

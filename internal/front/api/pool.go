@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -25,7 +25,7 @@ type poolAnswer struct {
 	Unrecovered int64 `json:"unrecovered,omitzero" jsonschema:"the overruns of all days that have yet to be made up for, by withholding as many tokens"`
 }
 
-func poolOf(p node.Pool) poolAnswer {
+func poolOf(p tokens.Pool) poolAnswer {
 	return poolAnswer{p.Day.UTC(), p.Limit, p.Spent, p.Held, p.Stale, p.Owed, p.Overrun, p.Unrecovered}
 }
 
@@ -73,7 +73,7 @@ func (s *server) charges(c *call) error {
 	if err != nil {
 		return err
 	}
-	if err := c.chargeAnswer(node.LedgerRowsHeld * rowBytes); err != nil {
+	if err := c.chargeAnswer(tokens.LedgerRowsHeld * rowBytes); err != nil {
 		return err
 	}
 	c.beginFile(string(ledgerMedia))
@@ -87,7 +87,7 @@ func (s *server) charges(c *call) error {
 // writeLedger writes a chargeAnswer a line.
 func (s *server) writeLedger(ctx context.Context, day time.Time, to io.Writer) error {
 	w := bufio.NewWriterSize(to, textPiece)
-	err := s.node.Charges(ctx, day, func(charge node.Charge) error {
+	err := s.node.Charges(ctx, day, func(charge tokens.Charge) error {
 		b := appendQuoted(append(w.AvailableBuffer(), `{"doc":`...), charge.Doc)
 		b = appendQuoted(append(b, `,"id":`...), charge.ID)
 		b = strconv.AppendInt(append(b, `,"tokens":`...), charge.Tokens, 10)

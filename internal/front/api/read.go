@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 // state says which text an answer speaks of, and how old that may be.
@@ -17,7 +17,7 @@ type state struct {
 	staleness
 }
 
-func stateOf(t node.Text, since time.Duration) state {
+func stateOf(t docs.Text, since time.Duration) state {
 	return state{t.Version, t.Length, stalenessOf(min(t.Staleness, longestAge) + since)}
 }
 
@@ -28,17 +28,17 @@ type readAnswer struct {
 }
 
 // read takes the parameters that choose a version and a range.
-func (q *query) read(doc string) node.Read {
+func (q *query) read(doc string) docs.Read {
 	// fresh rules out a text that lacks an acknowledged edit. Off because it waits for another site, and fails at one that is cut off; a client
 	// turns it on before acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
-	read := node.Read{Doc: doc, After: q.Get("after"), At: q.version("at"), Fresh: q.flag("fresh")}
+	read := docs.Read{Doc: doc, After: q.Get("after"), At: q.version("at"), Fresh: q.flag("fresh")}
 	if q.Has("from") || q.Has("to") {
 		from := min(q.number("from", 0, 0, math.MaxInt), maxOffset)
 		to := min(q.number("to", maxOffset, 0, math.MaxInt), maxOffset)
 		if to < from {
 			q.refuse("from must not be beyond to")
 		}
-		read.Range = &node.Range{From: from, To: to}
+		read.Range = &docs.Range{From: from, To: to}
 	}
 	return read
 }
@@ -132,7 +132,7 @@ func (s *server) passages(c *call) error {
 	return c.reply(passagesAnswer{stateOf(text, 0), passagesOf(text)})
 }
 
-func passagesOf(text node.Text) []passage {
+func passagesOf(text docs.Text) []passage {
 	passages := make([]passage, len(text.Passages))
 	for i, p := range text.Passages {
 		passages[i] = passage{p.From, p.To, p.Author.Name, p.Author.Agent, p.Overlap}

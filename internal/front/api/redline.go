@@ -10,7 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/turns"
 )
@@ -84,7 +84,7 @@ func (s *server) findSide(ctx context.Context, c *call, which string) (side, err
 		}
 		return side{version.Version, name}, clause.CheckLength(version.length)
 	}
-	text, err := s.readPart(ctx, c, node.Read{Doc: c.doc, At: which, Range: &node.Range{}})
+	text, err := s.readPart(ctx, c, docs.Read{Doc: c.doc, At: which, Range: &docs.Range{}})
 	if err != nil {
 		return side{}, err
 	}
@@ -93,7 +93,7 @@ func (s *server) findSide(ctx context.Context, c *call, which string) (side, err
 
 func (s *server) readSide(ctx context.Context, doc string, which side) (string, error) {
 	if which.name == "" {
-		text, err := s.node.Read(ctx, node.Read{Doc: doc, At: which.version})
+		text, err := s.node.Read(ctx, docs.Read{Doc: doc, At: which.version})
 		return text.Text, err
 	}
 	version, err := s.readVersion(ctx, doc, which.name, true)

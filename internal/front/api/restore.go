@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -22,7 +22,7 @@ type restoreEditRequest struct {
 	Base    string       `json:"base"`
 	Author  string       `json:"author" jsonschema:"who first wrote these words"`
 	Agent   bool         `json:"agent,omitzero" jsonschema:"whether that was an agent"`
-	Patches []node.Patch `json:"patches"`
+	Patches []docs.Patch `json:"patches"`
 }
 
 func (s *server) restoreEdit(c *call) error {
@@ -45,7 +45,7 @@ func (s *server) restoreEdit(c *call) error {
 	if err := checkPatches(request.Patches); err != nil {
 		return err
 	}
-	edit.Author, edit.Patches = node.Author{Name: request.Author, Agent: request.Agent}, request.Patches
+	edit.Author, edit.Patches = docs.Author{Name: request.Author, Agent: request.Agent}, request.Patches
 	if err := c.beginAct(""); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (s *server) restoreVersion(c *call) error {
 	sum := sha256.Sum256(text)
 	wanted := label{c.r.PathValue("name"), fmt.Sprintf("restored-%x", sum[:12]), author}
 	return s.takeName(c, wanted, func(ctx context.Context) error {
-		if _, err := s.node.Read(ctx, node.Read{Doc: c.doc, Fresh: true, Range: &node.Range{}}); err != nil {
+		if _, err := s.node.Read(ctx, docs.Read{Doc: c.doc, Fresh: true, Range: &docs.Range{}}); err != nil {
 			return err
 		}
 		return s.writeVersion(ctx, c.doc, wanted, wire.String(text))

@@ -16,36 +16,39 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 )
 
 // The fake node only lets the routes be called. What they do is tested on real sites.
 
-func (n *fakeNode) Propose(_ context.Context, p node.Proposal) (node.Proposed, error) {
+func (n *fakeNode) Propose(_ context.Context, p reviews.Proposal) (reviews.Proposed, error) {
 	if p.Mode == review.Settle {
-		return node.Proposed{State: node.Applied}, nil
+		return reviews.Proposed{State: reviews.Applied}, nil
 	}
 	if p.Mode == review.IfUnchanged {
-		return node.Proposed{State: node.Outdated, Current: &node.Wording{Text: strings.Repeat("a", 64<<10)}}, nil
+		return reviews.Proposed{State: reviews.Outdated, Current: &reviews.Wording{Text: strings.Repeat("a", 64<<10)}}, nil
 	}
-	return node.Proposed{State: node.Pending}, nil
+	return reviews.Proposed{State: reviews.Pending}, nil
 }
-func (n *fakeNode) Decide(context.Context, node.Decision) (node.Decided, error) {
-	return node.Decided{}, nil
+func (n *fakeNode) Decide(context.Context, reviews.Decision) (reviews.Decided, error) {
+	return reviews.Decided{}, nil
 }
-func (n *fakeNode) Suggestions(context.Context, node.ReviewListing) (node.Suggestions, error) {
-	return node.Suggestions{}, nil
+func (n *fakeNode) Suggestions(context.Context, reviews.ReviewListing) (reviews.Suggestions, error) {
+	return reviews.Suggestions{}, nil
 }
-func (n *fakeNode) Comment(context.Context, node.Comment) (node.Ack, error) { return node.Ack{}, nil }
-func (n *fakeNode) Resolve(context.Context, node.Resolution) (node.Ack, error) {
-	return node.Ack{}, nil
+func (n *fakeNode) Comment(context.Context, reviews.Comment) (docs.Ack, error) {
+	return docs.Ack{}, nil
 }
-func (n *fakeNode) Conflicts(context.Context, node.ReviewListing) (node.Conflicts, error) {
-	return node.Conflicts{}, nil
+func (n *fakeNode) Resolve(context.Context, reviews.Resolution) (docs.Ack, error) {
+	return docs.Ack{}, nil
+}
+func (n *fakeNode) Conflicts(context.Context, reviews.ReviewListing) (reviews.Conflicts, error) {
+	return reviews.Conflicts{}, nil
 }
 
-func (n *fakeNode) Comments(context.Context, node.ReviewListing) (node.Comments, error) {
-	return node.Comments{}, nil
+func (n *fakeNode) Comments(context.Context, reviews.ReviewListing) (reviews.Comments, error) {
+	return reviews.Comments{}, nil
 }
 
 func TestTrimmingKeepsTheMeaningAndAlwaysChangesTheQuotedWords(t *testing.T) {

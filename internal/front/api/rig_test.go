@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 const contract = `# Sale
@@ -49,7 +49,7 @@ func newRig(t *testing.T, options Options) *rig {
 
 func (r *rig) put(doc, text string) {
 	r.node.Create(r.Context(), doc)
-	if _, err := r.node.Edit(r.Context(), node.Edit{Doc: doc, ID: "seed", Base: "v0", Patches: []node.Patch{{Insert: text}}}); err != nil {
+	if _, err := r.node.Edit(r.Context(), docs.Edit{Doc: doc, ID: "seed", Base: "v0", Patches: []docs.Patch{{Insert: text}}}); err != nil {
 		r.Fatal(err)
 	}
 }

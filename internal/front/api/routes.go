@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/web"
 )
@@ -79,9 +80,9 @@ func (s *server) routes() []route {
 
 		{"DELETE /v1/docs/{doc}", toErase, "erase", s.erase, "erase", "Erase a document for good, with its versions and history", nil, nil, nil},
 		{"DELETE /v1/docs/{doc}/versions/{name}", toErase, "delete_version", s.deleteVersion, "deleteVersion", "Erase a named version for good", nil, nil, nil},
-		{"GET /v1/docs/{doc}/legal-hold", toErase, unaudited, s.legalHold(node.KeepLegalHold), "legalHold", "Say whether a document is on legal hold", nil, nil, legalHoldAnswer{}},
-		{"PUT /v1/docs/{doc}/legal-hold", toErase, "legal_hold", s.legalHold(node.PlaceLegalHold), "placeLegalHold", "Keep a document from being erased, and its history from expiring", nil, nil, legalHoldAnswer{}},
-		{"DELETE /v1/docs/{doc}/legal-hold", toErase, "lift_legal_hold", s.legalHold(node.LiftLegalHold), "liftLegalHold", "Lift a legal hold", nil, nil, legalHoldAnswer{}},
+		{"GET /v1/docs/{doc}/legal-hold", toErase, unaudited, s.legalHold(admin.KeepLegalHold), "legalHold", "Say whether a document is on legal hold", nil, nil, legalHoldAnswer{}},
+		{"PUT /v1/docs/{doc}/legal-hold", toErase, "legal_hold", s.legalHold(admin.PlaceLegalHold), "placeLegalHold", "Keep a document from being erased, and its history from expiring", nil, nil, legalHoldAnswer{}},
+		{"DELETE /v1/docs/{doc}/legal-hold", toErase, "lift_legal_hold", s.legalHold(admin.LiftLegalHold), "liftLegalHold", "Lift a legal hold", nil, nil, legalHoldAnswer{}},
 
 		{"POST /v1/docs/{doc}" + gateway.OpenAI.Route, toReserve, unaudited, s.callModel(gateway.OpenAI), "callOpenAI", "Call a model by OpenAI's chat completions, at the pool's cost", nil, providersOwn{}, providersOwn{}},
 		{"POST /v1/docs/{doc}" + gateway.Anthropic.Route, toReserve, unaudited, s.callModel(gateway.Anthropic), "callAnthropic", "Call a model by Anthropic's messages, at the pool's cost", nil, providersOwn{}, providersOwn{}},

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"unicode"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -66,7 +66,7 @@ func writerOf(id string) string {
 // checkPatches leaves the patches as the node needs them: each starts where the last one's deletion
 // ends, or later. An insert at the very start of a deletion does not overlap it, so there
 // the deletion moves to the later patch, which means the same.
-func checkPatches(patches []node.Patch) error {
+func checkPatches(patches []docs.Patch) error {
 	if len(patches) == 0 {
 		return problem.New(problem.BadRequest, "an edit needs at least one patch")
 	}

@@ -9,7 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -79,7 +79,7 @@ func (s *server) share(c *call) error {
 		rule.Groups = []string{request.Group}
 	}
 	// A share of a free name would give away whatever is later filed under it.
-	if _, err := s.node.Read(c.r.Context(), node.Read{Doc: c.doc, Range: &node.Range{}}); err != nil {
+	if _, err := s.node.Read(c.r.Context(), docs.Read{Doc: c.doc, Range: &docs.Range{}}); err != nil {
 		return err
 	}
 	return s.makeRule(c, rule)

@@ -24,7 +24,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
@@ -662,17 +662,17 @@ func TestTheListOfCredentialsCallsRevokedJustThoseThatAreRefused(t *testing.T) {
 // holdingNode has one hold for each of its holders.
 type holdingNode struct {
 	Node
-	holders []node.Holder
+	holders []tokens.Holder
 }
 
-func (n *holdingNode) ReleaseHoldsOf(_ context.Context, chosen func(node.Holder) bool) {
+func (n *holdingNode) ReleaseHoldsOf(_ context.Context, chosen func(tokens.Holder) bool) {
 	n.holders = slices.DeleteFunc(n.holders, chosen)
 }
 
 func TestAHoldEndsWithACredentialThatFollowsNoRevocationThereWas(t *testing.T) {
 	r := newSecureRig(t)
 	first, second := time.Now().Add(-time.Hour), time.Now()
-	holder := func(after time.Time) node.Holder {
+	holder := func(after time.Time) tokens.Holder {
 		header, _ := r.issue(r.authority, auth.Grant{Name: "ann", Role: auth.Agent, Docs: []string{"*"}, After: after}, time.Hour)
 		credential, err := r.server.Verifier.Verify(strings.TrimPrefix(header, bearer))
 		if err != nil {
@@ -680,9 +680,9 @@ func TestAHoldEndsWithACredentialThatFollowsNoRevocationThereWas(t *testing.T) {
 		}
 		return holderOf(credential)
 	}
-	byDate := node.Holder{Name: "ann", Credential: "old", IssuedMS: second.Add(time.Minute).UnixMilli()}
+	byDate := tokens.Holder{Name: "ann", Credential: "old", IssuedMS: second.Add(time.Minute).UnixMilli()}
 	right, late := holder(second), holder(second.Add(time.Hour))
-	n := &holdingNode{holders: []node.Holder{byDate, right, late}}
+	n := &holdingNode{holders: []tokens.Holder{byDate, right, late}}
 	list := &behindPolicy{Policy: r.server.policy, missed: auth.Revocation{Name: "ann", At: second}, alone: true}
 	list.Revoke(t.Context(), auth.Revocation{Name: "ann", At: first})
 	s := &server{Options: r.server.Options, node: n, policy: list}
@@ -691,7 +691,7 @@ func TestAHoldEndsWithACredentialThatFollowsNoRevocationThereWas(t *testing.T) {
 		t.Errorf("a node that may have missed a revocation leaves only %+v", n.holders)
 	}
 	list.alone = false
-	if s.releaseHoldsOfTheRevoked(t.Context()); !slices.Equal(n.holders, []node.Holder{byDate, right}) {
+	if s.releaseHoldsOfTheRevoked(t.Context()); !slices.Equal(n.holders, []tokens.Holder{byDate, right}) {
 		t.Errorf("with a fresh list it leaves %+v", n.holders)
 	}
 }

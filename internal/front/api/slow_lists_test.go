@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/audit"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
 // timedAnswer notes the longest that its client would have heard nothing.
@@ -70,17 +70,17 @@ type slowLedger struct {
 	rows                int
 }
 
-func (n slowLedger) Pool(ctx context.Context, day time.Time) (node.Pool, error) {
+func (n slowLedger) Pool(ctx context.Context, day time.Time) (tokens.Pool, error) {
 	if err := sleepWithin(ctx, n.pool); err != nil {
-		return node.Pool{}, err
+		return tokens.Pool{}, err
 	}
 	return n.fakeNode.Pool(ctx, day)
 }
 
-func (n slowLedger) Charges(ctx context.Context, _ time.Time, visit func(node.Charge) error) error {
+func (n slowLedger) Charges(ctx context.Context, _ time.Time, visit func(tokens.Charge) error) error {
 	err := sleepWithin(ctx, n.before)
 	for i := 0; err == nil && i < n.rows; i++ {
-		err = visit(node.Charge{Doc: "lease", ID: "bot:1", Tokens: 1})
+		err = visit(tokens.Charge{Doc: "lease", ID: "bot:1", Tokens: 1})
 	}
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (n slowLedger) Charges(ctx context.Context, _ time.Time, visit func(node.Ch
 	return sleepWithin(ctx, n.after)
 }
 
-func (n slowLedger) ChargesBeside(ctx context.Context, _ string, day time.Time, visit func(node.Charge) error) error {
+func (n slowLedger) ChargesBeside(ctx context.Context, _ string, day time.Time, visit func(tokens.Charge) error) error {
 	return n.Charges(ctx, day, visit)
 }
 

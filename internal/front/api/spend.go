@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/front/spend"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
 const (
@@ -88,7 +88,7 @@ func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
 		ctx, giveUp := context.WithCancel(c.r.Context())
 		defer giveUp()
 		readToEnd, rows := context.AfterFunc(inTime, giveUp), 0
-		count := func(charge node.Charge) error {
+		count := func(charge tokens.Charge) error {
 			if rows++; rows == longLedger {
 				readToEnd()
 			}
@@ -109,7 +109,7 @@ func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
 }
 
 // agentOf names who spent a charge's tokens. For a model call that is who made the call.
-func (s *server) agentOf(charge node.Charge) string {
+func (s *server) agentOf(charge tokens.Charge) string {
 	if charge.Call != "" {
 		return s.spenderOf(charge.Call)
 	}
@@ -162,7 +162,7 @@ func (s *server) budget(c *call) error {
 		return err
 	}
 	shown := func(limit int64) *int64 {
-		if limit == node.NoLimit {
+		if limit == tokens.NoLimit {
 			return nil
 		}
 		return &limit
@@ -175,7 +175,7 @@ func (s *server) setBudget(c *call) (err error) {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	var limits node.Limits
+	var limits tokens.Limits
 	if limits.Doc, err = checkedLimit("limit", request.Limit); err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (s *server) setBudget(c *call) (err error) {
 
 func checkedLimit(name string, limit *int64) (int64, error) {
 	if limit == nil {
-		return node.NoLimit, nil
+		return tokens.NoLimit, nil
 	}
 	return *limit, checkTokens(name, *limit, 0)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
 // Every route that reads what the sites share either says how stale its answer is, or refuses unless it is fresh.
@@ -81,7 +82,7 @@ func (s *server) serveAsOfNow(c *call, fresh bool, serve func(*call) error) erro
 }
 
 // readPart reads a text that goes into a marked or fresh answer. A text can lag behind its site while it is merged.
-func (s *server) readPart(ctx context.Context, c *call, read node.Read) (node.Text, error) {
+func (s *server) readPart(ctx context.Context, c *call, read docs.Read) (docs.Text, error) {
 	text, err := s.node.Read(ctx, read)
 	if err == nil && !c.freshAfter.IsZero() && text.Staleness > time.Since(c.freshAfter) {
 		read.Fresh = true

@@ -12,7 +12,9 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/word"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -37,13 +39,13 @@ func (who caller) checkMode(t editTerms) error {
 }
 
 // proposalOf is for an edit that is given by its patches.
-func proposalOf(edit node.Edit, mode review.Mode) node.Proposal {
-	edit.Digest = node.Digest(mode, edit.Base, edit.Patches)
-	return node.Proposal{Edit: edit, Mode: mode}
+func proposalOf(edit docs.Edit, mode review.Mode) reviews.Proposal {
+	edit.Digest = docs.Digest(mode, edit.Base, edit.Patches)
+	return reviews.Proposal{Edit: edit, Mode: mode}
 }
 
 // proposeReplacement guards all the quoted words, and changes only those that differ.
-func (s *server) proposeReplacement(ctx context.Context, c *call, edit node.Edit, request replaceRequest) error {
+func (s *server) proposeReplacement(ctx context.Context, c *call, edit docs.Edit, request replaceRequest) error {
 	at, err := s.locate(ctx, c, request)
 	var changes []redline.Change
 	if err == nil {
@@ -55,9 +57,9 @@ func (s *server) proposeReplacement(ctx context.Context, c *call, edit node.Edit
 	if err != nil {
 		return err
 	}
-	edit.Digest = node.Digest(request.mode(), request.Base, request.Old, request.New, request.From, request.To)
-	edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
-	return s.propose(ctx, c, node.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(request.Old, *request.New, changes)})
+	edit.Digest = docs.Digest(request.mode(), request.Base, request.Old, request.New, request.From, request.To)
+	edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
+	return s.propose(ctx, c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(request.Old, *request.New, changes)})
 }
 
 // trimSteps bounds the search for small differences, to some tens of milliseconds. Larger ones are as exact.
@@ -67,11 +69,11 @@ const trimSteps = 10_000_000
 func (s *server) changesOf(ctx context.Context, c *call, r replaceRequest, at int) ([]redline.Change, error) {
 	changes := redline.CompareInSteps(r.Old, *r.New, trimSteps)
 	return redline.ForEdit(r.Old, *r.New, changes, trimSteps, func(from, to int) (page []redline.Paragraph, next int, err error) {
-		choice := node.Choice{Doc: c.doc, At: r.Base, Caller: c.who.name()}
+		choice := docs.Choice{Doc: c.doc, At: r.Base, Caller: c.who.name()}
 		// Reading paragraphs waits with the large reads, so it is done only near a table.
-		answer, err := s.node.Structure(ctx, node.StructureQuery{Choice: choice, From: at + from, To: at + to, Styles: true})
+		answer, err := s.node.Structure(ctx, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Styles: true})
 		if err == nil && answer.View.Structured {
-			answer, err = s.node.Structure(ctx, node.StructureQuery{Choice: choice, From: at + from, To: at + to, Limit: 5000})
+			answer, err = s.node.Structure(ctx, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Limit: 5000})
 		}
 		if problem.Has(err, problem.TooLarge) || err == nil && !answer.View.Structured {
 			return nil, 0, nil // Nobody can see or export a table in it.
@@ -90,11 +92,11 @@ func (s *server) changesOf(ctx context.Context, c *call, r replaceRequest, at in
 
 // trimmed returns patches that turn old into new, given the changes between them. They always change something inside the old words,
 // so that a rival which quotes the same words is outdated, even if this one only adds to their end or leaves them as they are.
-func trimmed(old, new string, changes []redline.Change) []node.Patch {
-	var patches []node.Patch
+func trimmed(old, new string, changes []redline.Change) []docs.Patch {
+	var patches []docs.Patch
 	length := utf8.RuneCountInString(old)
 	for _, c := range changes {
-		p := node.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
+		p := docs.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
 		patches = append(patches, p)
 	}
 	for _, p := range patches {
@@ -106,17 +108,17 @@ func trimmed(old, new string, changes []redline.Change) []node.Patch {
 	if len(patches) == 1 && patches[0].At == length {
 		last := old[strings.LastIndexByte(old[:len(old)-1], ' ')+1:]
 		words := utf8.RuneCountInString(last)
-		return []node.Patch{{At: length - words, Delete: words, Insert: last + patches[0].Insert}}
+		return []docs.Patch{{At: length - words, Delete: words, Insert: last + patches[0].Insert}}
 	}
 	if len(patches) == 1 {
 		first, _, _ := strings.Cut(old, " ")
 		first = cmp.Or(first, " ")
-		return []node.Patch{{Delete: utf8.RuneCountInString(first), Insert: patches[0].Insert + first}}
+		return []docs.Patch{{Delete: utf8.RuneCountInString(first), Insert: patches[0].Insert + first}}
 	}
-	return []node.Patch{{Delete: length, Insert: new}}
+	return []docs.Patch{{Delete: length, Insert: new}}
 }
 
-func (s *server) propose(ctx context.Context, c *call, proposal node.Proposal) error {
+func (s *server) propose(ctx context.Context, c *call, proposal reviews.Proposal) error {
 	result, err := s.node.Propose(ctx, proposal)
 	if err != nil {
 		return err
@@ -130,15 +132,15 @@ func (s *server) propose(ctx context.Context, c *call, proposal node.Proposal) e
 	return nil
 }
 
-func statusOfState(state node.State) int {
-	if state == node.Applied {
+func statusOfState(state reviews.State) int {
+	if state == reviews.Applied {
 		return http.StatusOK
 	}
 	return http.StatusAccepted
 }
 
 // appendProposed writes the fields of an ackAnswer, without the braces.
-func appendProposed(b []byte, id string, result node.Proposed) []byte {
+func appendProposed(b []byte, id string, result reviews.Proposed) []byte {
 	b = appendAck(b, id, result.Ack, result.State)
 	if current := result.Current; current != nil {
 		b = strconv.AppendInt(append(b, `,"current":{"from":`...), int64(current.From), 10)
@@ -157,10 +159,10 @@ type reviewPage struct {
 }
 
 // reviewListing reads the query of such a list. Its after is a version, as for a read, or else a version and a place in its list.
-func (c *call) reviewListing() (node.ReviewListing, error) {
+func (c *call) reviewListing() (reviews.ReviewListing, error) {
 	q := c.query()
 	read := q.read(c.doc)
-	listing := node.ReviewListing{
+	listing := reviews.ReviewListing{
 		Doc: c.doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(),
 		// open leaves out the outdated ones. Off because the contract lists all that are undecided; turn it on to list what can be accepted. Not
 		// measured; no journal entry.
@@ -180,8 +182,8 @@ func (c *call) reviewListing() (node.ReviewListing, error) {
 	return listing, q.err
 }
 
-func pageOf(listing node.ReviewListing, page node.ReviewPage, items int) reviewPage {
-	seen := stateOf(node.Text{Staleness: page.Staleness}, 0)
+func pageOf(listing reviews.ReviewListing, page reviews.ReviewPage, items int) reviewPage {
+	seen := stateOf(docs.Text{Staleness: page.Staleness}, 0)
 	answer := reviewPage{Version: page.Version, Stale: seen.Stale, StalenessMS: seen.StalenessMS}
 	if page.More {
 		answer.Next = page.Version + "." + strconv.Itoa(listing.Skip+items)
@@ -191,7 +193,7 @@ func pageOf(listing node.ReviewListing, page node.ReviewPage, items int) reviewP
 
 type suggestionsAnswer struct {
 	reviewPage
-	Suggestions []node.Suggestion `json:"suggestions"`
+	Suggestions []reviews.Suggestion `json:"suggestions"`
 }
 
 func (s *server) suggestions(c *call) error {
@@ -224,7 +226,7 @@ func (s *server) decide(verdict review.Act) func(*call) error {
 		ctx, cancel := c.deadline()
 		defer cancel()
 		onlyOwn := c.who.credential != nil && c.who.credential.SuggestOnly
-		decided, err := s.node.Decide(ctx, node.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
+		decided, err := s.node.Decide(ctx, reviews.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
 		if err != nil {
 			return err
 		}
@@ -249,7 +251,7 @@ func shieldID(u *url.URL) {
 }
 
 // subjectAndActor is for a route that acts on the {id} in its path, and has no body.
-func (c *call) subjectAndActor() (id string, actor node.Author, err error) {
+func (c *call) subjectAndActor() (id string, actor docs.Author, err error) {
 	id = strings.TrimPrefix(c.r.PathValue("id"), idShield)
 	if err := checkID(revertsNumber.ReplaceAllString(id, "$1")); err != nil {
 		return "", actor, err

@@ -6,7 +6,7 @@ import (
 	"time"
 	"unicode"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -16,7 +16,7 @@ type listed struct {
 	Changed time.Time `json:"changed,omitzero" jsonschema:"the latest time of any edit, suggestion, comment or title"`
 }
 
-func listedOf(summary node.Summary) listed {
+func listedOf(summary docs.Summary) listed {
 	doc := listed{Name: summary.Name, Title: summary.Title}
 	if summary.ChangedMS != 0 {
 		doc.Changed = time.UnixMilli(summary.ChangedMS).UTC()
@@ -44,7 +44,7 @@ func (s *server) title(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
 	// A read says whether the document exists, and waits for the version that was asked for.
-	_, err := s.readPart(ctx, c, node.Read{Doc: c.doc, After: read.After, Fresh: read.Fresh, Range: &node.Range{}})
+	_, err := s.readPart(ctx, c, docs.Read{Doc: c.doc, After: read.After, Fresh: read.Fresh, Range: &docs.Range{}})
 	if err != nil {
 		return err
 	}
@@ -77,8 +77,8 @@ func (s *server) setTitle(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	if len(request.Title) > node.MaxTitle || strings.ContainsFunc(request.Title, unicode.IsControl) {
-		return problem.New(problem.BadRequest, "title must be at most %d bytes, with no control characters", node.MaxTitle)
+	if len(request.Title) > docs.MaxTitle || strings.ContainsFunc(request.Title, unicode.IsControl) {
+		return problem.New(problem.BadRequest, "title must be at most %d bytes, with no control characters", docs.MaxTitle)
 	}
 	author, err := c.who.actor(request.Author)
 	if err != nil {
@@ -89,7 +89,7 @@ func (s *server) setTitle(c *call) error {
 	if err := c.beginAct(""); err != nil {
 		return err
 	}
-	ack, err := s.node.SetTitle(ctx, node.Titling{Doc: c.doc, Title: request.Title, Author: author})
+	ack, err := s.node.SetTitle(ctx, docs.Titling{Doc: c.doc, Title: request.Title, Author: author})
 	if err != nil {
 		return err
 	}

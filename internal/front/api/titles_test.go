@@ -5,17 +5,17 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
-func (n *fakeNode) Summaries(_ context.Context, docs []string) (summaries []node.Summary, _ error) {
-	for _, doc := range docs {
-		summaries = append(summaries, node.Summary{Name: doc})
+func (n *fakeNode) Summaries(_ context.Context, names []string) (summaries []docs.Summary, _ error) {
+	for _, doc := range names {
+		summaries = append(summaries, docs.Summary{Name: doc})
 	}
 	return summaries, nil
 }
 
-func (n *fakeNode) SetTitle(context.Context, node.Titling) (node.Ack, error) { return node.Ack{}, nil }
+func (n *fakeNode) SetTitle(context.Context, docs.Titling) (docs.Ack, error) { return docs.Ack{}, nil }
 
 func TestTitlesAndSearchAcrossRealSites(t *testing.T) {
 	t.Parallel()
@@ -35,7 +35,7 @@ func TestTitlesAndSearchAcrossRealSites(t *testing.T) {
 	s[1].shows("GET /v1/docs?q=M%C3%9CLLER+v2", `{"docs":[{"name":"spa","title":"Müller `)
 	s[1].shows("GET /v1/docs?q=spa&limit=1", `"next":"spa","stale":false}`)
 	s[1].shows("GET /v1/docs?q=spa&limit=1&after=spa", `{"docs":[{"name":"spa-2"}],"stale":false}`)
-	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", node.MaxTitle+1)+`"}`, 400)
-	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", node.MaxTitle)+`"}`, 200)
+	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", docs.MaxTitle+1)+`"}`, 400)
+	s[0].want("PUT /v1/docs/spa/title", `{"title":"`+strings.Repeat("x", docs.MaxTitle)+`"}`, 200)
 	s[0].want("GET /v1/docs/absent/title", "", 404)
 }

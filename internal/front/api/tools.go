@@ -7,7 +7,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -18,14 +19,14 @@ const (
 )
 
 // inspect puts a question about the range and the version that a read asks for.
-func (s *server) inspect(c *call, read node.Read, question clause.Question) (state, clause.Answer, error) {
+func (s *server) inspect(c *call, read docs.Read, question clause.Question) (state, clause.Answer, error) {
 	question.From, question.To = 0, maxOffset
 	if read.Range != nil {
 		question.From, question.To = read.Range.From, read.Range.To
 	}
 	ctx, cancel := c.deadline()
 	defer cancel()
-	result, err := s.node.Inspect(ctx, node.Inspection{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(), Question: question})
+	result, err := s.node.Inspect(ctx, docs.Inspection{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(), Question: question})
 	if err == nil {
 		err = c.chargeAnswer(result.Answer.Bytes())
 	}
@@ -111,11 +112,11 @@ func (s *server) replace(c *call) error {
 	if request.mode() != review.Merge {
 		return s.proposeReplacement(ctx, c, edit, request)
 	}
-	var ack node.Ack
+	var ack docs.Ack
 	at, err := s.locate(ctx, c, request)
 	switch {
 	case err == nil:
-		edit.Patches = []node.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
+		edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
 		ack, err = s.editInTime(ctx, edit)
 	case isBaseGone(err):
 		ack, err = s.recall(ctx, c, edit, request, err)
@@ -128,7 +129,7 @@ func (s *server) replace(c *call) error {
 
 func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (int, error) {
 	question := clause.Question{From: min(r.From, maxOffset), To: min(r.To, maxOffset), Quotation: r.Old}
-	result, err := s.node.Inspect(ctx, node.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
+	result, err := s.node.Inspect(ctx, docs.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
 	if err != nil {
 		return 0, err
 	}
@@ -145,23 +146,23 @@ func isBaseGone(err error) bool {
 }
 
 // recall answers a replace whose base is gone: with its acknowledgement if it was applied, and otherwise with that refusal.
-func (s *server) recall(ctx context.Context, c *call, edit node.Edit, request replaceRequest, refusal error) (node.Ack, error) {
+func (s *server) recall(ctx context.Context, c *call, edit docs.Edit, request replaceRequest, refusal error) (docs.Ack, error) {
 	edit.Tokens, edit.Hold = 0, ""
-	ack, answer := node.AckIfApplied(ctx, edit, refusal, s.editInTime)
+	ack, answer := docs.AckIfApplied(ctx, edit, refusal, s.editInTime)
 	if !problem.Has(answer, problem.IDReused) {
 		return ack, answer
 	}
 	// Its offsets can no longer be compared, so its own retry gets that answer too.
-	reused, err := s.node.IsReused(ctx, node.OldReplaceOf(edit, c.who.name(), request.Old, *request.New))
+	reused, err := s.node.IsReused(ctx, past.OldReplaceOf(edit, c.who.name(), request.Old, *request.New))
 	if reused {
 		return ack, answer
 	}
-	var text node.Text
+	var text docs.Text
 	if err == nil {
-		text, err = s.node.Read(ctx, node.Read{Doc: edit.Doc, Range: &node.Range{}, Fresh: true})
+		text, err = s.node.Read(ctx, docs.Read{Doc: edit.Doc, Range: &docs.Range{}, Fresh: true})
 	}
 	if problem.Has(err, problem.NoSuchDocument) { // It has been erased, and has no later version.
-		return node.Ack{Version: edit.Base, Duplicate: true}, nil
+		return docs.Ack{Version: edit.Base, Duplicate: true}, nil
 	}
-	return node.Ack{Version: text.Version, Duplicate: true}, err
+	return docs.Ack{Version: text.Version, Duplicate: true}, err
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
 type usageAnswer struct {
@@ -98,7 +98,7 @@ func (s *server) spenderOf(id string) string {
 
 func (s *server) sumAgents(day time.Time) {
 	began, spent := time.Now(), map[string]int64{}
-	err := s.node.Charges(s.life, day, func(charge node.Charge) error {
+	err := s.node.Charges(s.life, day, func(charge tokens.Charge) error {
 		name := s.agentOf(charge)
 		if _, known := spent[name]; !known && len(spent) >= countedAgents {
 			name = ""

@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -56,9 +56,9 @@ func (s *server) readVersion(ctx context.Context, doc, name string, whole bool) 
 	if err := checkName("version", name); err != nil {
 		return versionAnswer{}, err
 	}
-	read := node.Read{Doc: doc + versionMark + name}
+	read := docs.Read{Doc: doc + versionMark + name}
 	if !whole {
-		read.Range = &node.Range{To: maxLabel}
+		read.Range = &docs.Range{To: maxLabel}
 	}
 	stored, err := s.node.Read(ctx, read)
 	if err == nil && stored.Length == 0 { // being written, or abandoned
@@ -164,7 +164,7 @@ func (s *server) takeName(c *call, wanted label, write func(context.Context) err
 // copyVersion costs its author what a paste of the same text would.
 func (s *server) copyVersion(ctx context.Context, who caller, doc string, l label) error {
 	// The empty read gives the length, so that a request for which there is no room copies nothing.
-	original, err := s.node.Read(ctx, node.Read{Doc: doc, At: l.Version, Range: &node.Range{}})
+	original, err := s.node.Read(ctx, docs.Read{Doc: doc, At: l.Version, Range: &docs.Range{}})
 	if err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (s *server) copyVersion(ctx context.Context, who caller, doc string, l labe
 		return errNoRoom
 	}
 	defer s.bodies.Give(who.name(), length)
-	original, err = s.node.Read(ctx, node.Read{Doc: doc, At: l.Version})
+	original, err = s.node.Read(ctx, docs.Read{Doc: doc, At: l.Version})
 	if err != nil {
 		return err
 	}
@@ -215,7 +215,7 @@ func (s *server) writeVersion(ctx context.Context, doc string, l label, text str
 func (s *server) prepend(ctx context.Context, doc, id, author, text string) error {
 	created, err := s.node.Create(ctx, doc)
 	if err == nil {
-		_, err = s.editInTime(ctx, node.Edit{Doc: doc, ID: id, Base: created.Version, Author: node.Author{Name: author}, Patches: []node.Patch{{Insert: text}}})
+		_, err = s.editInTime(ctx, docs.Edit{Doc: doc, ID: id, Base: created.Version, Author: docs.Author{Name: author}, Patches: []docs.Patch{{Insert: text}}})
 	}
 	return err
 }
@@ -232,7 +232,7 @@ const labelBytes = 512
 func (s *server) versions(c *call) error {
 	ctx, cancel := c.deadline()
 	defer cancel()
-	if _, err := s.node.Read(ctx, node.Read{Doc: c.doc, Range: &node.Range{}}); err != nil {
+	if _, err := s.node.Read(ctx, docs.Read{Doc: c.doc, Range: &docs.Range{}}); err != nil {
 		return err
 	}
 	labels, err := s.labelsInTurn(ctx, c.who.name(), c.doc)

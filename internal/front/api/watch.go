@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
+	"quillmesh.dev/quillmesh/internal/ops/watch"
 )
 
 // unreadFor is how long a stream may go unread before it is dropped.
@@ -88,14 +88,14 @@ func (s *server) watch(c *call) error {
 }
 
 // rangeWatch returns nil unless the query asks for a range.
-func (q *query) rangeWatch() *node.RangeWatch {
+func (q *query) rangeWatch() *watch.RangeWatch {
 	if !slices.ContainsFunc([]string{"from", "to", "at", "every"}, q.Has) {
 		return nil
 	}
 	if q.Has("since") {
 		q.refuse("a watch of a range starts with its text: give the version as at, not as since")
 	}
-	watch := &node.RangeWatch{Range: feed.Range{To: maxOffset}, At: q.version("at")}
+	watch := &watch.RangeWatch{Range: feed.Range{To: maxOffset}, At: q.version("at")}
 	watch.Every = time.Duration(q.number("every", defaultEveryMS, 0, longestEveryMS)) * time.Millisecond
 	if r := q.read("").Range; r != nil {
 		watch.Range = feed.Range(*r)

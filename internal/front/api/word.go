@@ -10,7 +10,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
-	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/word"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -62,8 +63,8 @@ func (s *server) importWord(c *call) error {
 	return nil
 }
 
-func (c *call) choice(read node.Read) node.Choice {
-	return node.Choice{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name()}
+func (c *call) choice(read docs.Read) docs.Choice {
+	return docs.Choice{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name()}
 }
 
 // exportWord gives a version that was named, or else a fresh one, since a file cannot say that it is stale.
@@ -71,7 +72,7 @@ func (s *server) exportWord(c *call) error {
 	q := c.query()
 	// clean keeps the firm's suggestions and comments from the other side. Off because colleagues need them; turn it on for whatever leaves the
 	// firm. Not measured; see journal/bugs/documents-4.md.
-	export := node.WordExport{Choice: c.choice(q.read(c.doc)), Clean: q.flag("clean")}
+	export := word.WordExport{Choice: c.choice(q.read(c.doc)), Clean: q.flag("clean")}
 	if q.err != nil {
 		return q.err
 	}
@@ -107,7 +108,7 @@ const paragraphBytes = 512
 func (s *server) structure(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
-	query := node.StructureQuery{Choice: c.choice(read), To: maxOffset, Limit: q.number("limit", 500, 1, 5000)}
+	query := word.StructureQuery{Choice: c.choice(read), To: maxOffset, Limit: q.number("limit", 500, 1, 5000)}
 	if read.Range != nil {
 		query.From, query.To = read.Range.From, read.Range.To
 	}
@@ -134,7 +135,7 @@ type stylesAndLists = structure.Styles
 
 func (s *server) styles(c *call) error {
 	q := c.query()
-	query := node.StructureQuery{Choice: c.choice(q.read(c.doc)), Styles: true}
+	query := word.StructureQuery{Choice: c.choice(q.read(c.doc)), Styles: true}
 	if q.err != nil {
 		return q.err
 	}
@@ -150,7 +151,7 @@ func (s *server) styles(c *call) error {
 
 type structureRequest struct {
 	editTerms
-	Patches    []node.Patch          `json:"patches,omitempty"`
+	Patches    []docs.Patch          `json:"patches,omitempty"`
 	Operations []structure.Operation `json:"operations,omitempty" jsonschema:"their offsets are in the text with the patches applied"`
 }
 
@@ -180,7 +181,7 @@ func (s *server) editStructure(c *call) error {
 	edit.Patches = request.Patches
 	ctx, cancel := c.deadline()
 	defer cancel()
-	ack, err := s.node.EditStructure(ctx, node.StructureEdit{Edit: edit, Caller: c.who.name(), Operations: request.Operations})
+	ack, err := s.node.EditStructure(ctx, word.StructureEdit{Edit: edit, Caller: c.who.name(), Operations: request.Operations})
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -56,11 +56,11 @@ const (
 	bytesPerProbability = 256
 )
 
-// Pool is what the gateway needs of a *node.Node.
+// Pool is what the gateway needs of a *tokens.Ops.
 type Pool interface {
-	OweCall(ctx context.Context, call node.ModelCall, tokens int64, lasting time.Duration) (reservation string, err error)
-	RenewCall(ctx context.Context, call node.ModelCall, lasting time.Duration) error
-	ReportCall(ctx context.Context, call node.ModelCall, tokens int64, lasting time.Duration) error
+	OweCall(ctx context.Context, call tokens.ModelCall, tokens int64, lasting time.Duration) (reservation string, err error)
+	RenewCall(ctx context.Context, call tokens.ModelCall, lasting time.Duration) error
+	ReportCall(ctx context.Context, call tokens.ModelCall, tokens int64, lasting time.Duration) error
 }
 
 // Gateway is safe for concurrent use.
@@ -93,8 +93,8 @@ type Request struct {
 	Dialect *Dialect
 	Doc     string
 	Owner   string // the credential's name, or empty without security
-	Holder  node.Holder
-	Bound   *node.HoldBound // nil for none
+	Holder  tokens.Holder
+	Bound   *tokens.HoldBound // nil for none
 	Header  http.Header
 	Body    []byte
 	// BodyRead is called once Body is no longer needed.
@@ -118,7 +118,7 @@ type call struct {
 	Request
 	bounded
 	provider Provider
-	debt     node.ModelCall
+	debt     tokens.ModelCall
 	counted  int // bytes of memory
 }
 
@@ -156,7 +156,7 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	c.Body = nil
 	c.BodyRead()
 
-	c.debt = node.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
+	c.debt = tokens.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
 	reservation, err := g.pool.OweCall(g.life, c.debt, c.tokens(), lease)
 	if err != nil {
 		c.withdraw(err)

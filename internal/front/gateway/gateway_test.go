@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/silent"
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -25,11 +25,11 @@ type unsurePool struct {
 	cancellations atomic.Int64
 }
 
-func (*unsurePool) OweCall(context.Context, node.ModelCall, int64, time.Duration) (string, error) {
+func (*unsurePool) OweCall(context.Context, tokens.ModelCall, int64, time.Duration) (string, error) {
 	return "", problem.New(problem.CutOff, "no second site has confirmed this yet")
 }
 
-func (p *unsurePool) ReportCall(_ context.Context, _ node.ModelCall, tokens int64, _ time.Duration) error {
+func (p *unsurePool) ReportCall(_ context.Context, _ tokens.ModelCall, tokens int64, _ time.Duration) error {
 	if tokens == 0 {
 		p.cancellations.Add(1)
 	}
@@ -54,11 +54,11 @@ func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnceAndAgainLater(t *testing.T) {
 // willingPool grants every hold.
 type willingPool struct{ Pool }
 
-func (willingPool) OweCall(context.Context, node.ModelCall, int64, time.Duration) (string, error) {
+func (willingPool) OweCall(context.Context, tokens.ModelCall, int64, time.Duration) (string, error) {
 	return "reservation", nil
 }
 
-func (willingPool) ReportCall(context.Context, node.ModelCall, int64, time.Duration) error {
+func (willingPool) ReportCall(context.Context, tokens.ModelCall, int64, time.Duration) error {
 	return nil
 }
 
@@ -86,9 +86,9 @@ type chargingPool struct {
 	charges chan int64
 }
 
-func (chargingPool) RenewCall(context.Context, node.ModelCall, time.Duration) error { return nil }
+func (chargingPool) RenewCall(context.Context, tokens.ModelCall, time.Duration) error { return nil }
 
-func (p chargingPool) ReportCall(_ context.Context, _ node.ModelCall, tokens int64, _ time.Duration) error {
+func (p chargingPool) ReportCall(_ context.Context, _ tokens.ModelCall, tokens int64, _ time.Duration) error {
 	p.charges <- tokens
 	return nil
 }

@@ -108,7 +108,7 @@ var plantedBugs = []struct{ name, rule, file, from, to string }{
 	{"any site pays a debt", "charged-twice", "core/pool/debts.go", "p.elsewhere = !a.keeps(d.keeper)", ""},
 	{"a debt is not taken from the quota", "over-limit", "core/pool/book.go", "-spent-held)", "-spent-min(held, 0))"},
 	{"a budget is not checked for an agent", "over-budget", "core/pool/budgets.go", "budget.Agent != NoLimit && s.agent != 0", "false"},
-	{"a past day's debts are not shown", "unheld", "node/totals.go", "sum.Held = sum.Owed", "sum.Held = 0"},
+	{"a past day's debts are not shown", "unheld", "ops/tokens/totals.go", "sum.Held = sum.Owed", "sum.Held = 0"},
 }
 
 func TestPlantedBugs(t *testing.T) {

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"hash/crc32"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/store"
+)
+
+// erasedSince asks for the names that a shard has erased, unless their checksum is known already.
+type erasedSince struct {
+	Shard mesh.Shard
+	Known uint32
+}
+
+type erasedNames struct {
+	Checksum uint32 // never 0
+	Names    []string
+}
+
+func (n *Node) askErased(ctx context.Context, q erasedSince) (erasedNames, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return methodErased.On(ctx, n.Runtime, q.Shard, q)
+}
+
+// purgeOldCopy starts to take out of this node's copy of a shard what the shard's present host has erased. No replica may run on it meanwhile.
+func (n *Node) purgeOldCopy(shard mesh.Shard) <-chan error {
+	done := make(chan error, 1)
+	go func() {
+		erased, err := n.askErased(n.life, erasedSince{Shard: shard})
+		if err == nil {
+			err = replica.EraseStopped(n.disk, shard, erased.Names)
+		}
+		done <- err
+	}()
+	return done
+}
+
+func (n *Node) erasedHere(_ context.Context, q erasedSince) (erasedNames, error) {
+	if _, err := n.Host(q.Shard); err != nil {
+		return erasedNames{}, err
+	}
+	names, err := replica.Documents(n.disk, q.Shard).Tombstones.Names(n.disk)
+	checksum := max(crc32.ChecksumIEEE([]byte(strings.Join(names, " "))), 1)
+	if checksum == q.Known {
+		names = nil
+	}
+	return erasedNames{checksum, names}, err
+}
+
+// emptyLeftovers deletes the copies of stores that lie beside this node's own, if any document has been erased: nobody can tell what they hold.
+// It waits for as long as they may hold the last copy of something.
+func (n *Node) emptyLeftovers(ctx context.Context) {
+	for ticks := time.Tick(2 * time.Second); len(store.Leftovers(n.config.Dir)) > 0; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		shards, layout, now := n.Status(ctx).Shards, n.directory.Layout(), n.clock.Now()
+		if !leftoversMustGo(shards, func(shard mesh.Shard) bool { return layout.SoundAtOtherSites(shard, now) }) {
+			continue
+		}
+		slog.Warn("deleting the stores that were set aside, because they may hold an erased document")
+		if err := store.RemoveLeftovers(n.config.Dir); err != nil {
+			slog.Error("erased text may still be in this node's files: trying again", "error", err)
+		}
+	}
+}
+
+// leftoversMustGo does not wait for this site's own refill, which can take longer than erased text may stay.
+func leftoversMustGo(shards []ShardStatus, soundAtOtherSites func(mesh.Shard) bool) bool {
+	mayBeLastCopy := func(s ShardStatus) bool {
+		return (!s.Backfilled || s.MovingTo != "") && !soundAtOtherSites(mesh.Shard(s.Shard))
+	}
+	return slices.ContainsFunc(shards, func(s ShardStatus) bool { return s.Erasures }) && !slices.ContainsFunc(shards, mayBeLastCopy)
+}

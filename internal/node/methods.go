@@ -1,0 +1,13 @@
+package node
+
+// What the nodes of a site ask of each other for this package.
+var (
+	methodStaleness = Declare(122, (*Runtime).stalenessHere)
+	methodDescribe  = Declare(12, (*Node).describeHere)
+	methodCommand   = Declare(13, (*Node).commandHere)
+	methodHandOff   = Declare(15, (*Node).handOffHere)
+	methodErased    = Declare(53, (*Node).erasedHere)
+	methodOpenCopy  = Declare(140, (*Node).openCopyHere)
+	methodCopyPage  = Declare(141, (*Node).copyPageHere)
+	methodCloseCopy = Declare(142, (*Node).closeCopyHere)
+)

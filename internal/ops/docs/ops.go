@@ -1,0 +1,23 @@
+// Package docs creates, lists, reads, searches and edits documents.
+package docs
+
+import (
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+)
+
+// Ops carries out this package's operations at one node.
+type Ops struct {
+	node   *node.Runtime
+	work   *heavy.Work
+	tokens *tokens.Ops
+
+	texts texts
+}
+
+func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
+	o := &Ops{node: n, work: work, tokens: t}
+	n.Attach(o)
+	return o
+}

@@ -1,0 +1,27 @@
+package heavy
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/memory"
+)
+
+func TestALargeReadDoesNotWaitBehindAllOfAnotherNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = time.Second
+		c, began := quarterOfCores(), time.Now()
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		for range 256 {
+			reads.Go(func() { c.InTurn(memory.WithOwner(t.Context(), "mallory"), 3_000_000, func() { time.Sleep(each) }) })
+		}
+		synctest.Wait()
+		c.InTurn(memory.WithOwner(t.Context(), "ann"), 3_000_000, func() {})
+		if waited := time.Since(began); waited > each {
+			t.Errorf("it waited %v", waited)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+// Package ops is all that clients can have a node do with documents and with the pool.
+// Each part is a package that hides its state, and reaches the shards only through a node.Runtime.
+//
+// Every operation is safe for concurrent use and returns within about three and a half seconds, unless it says otherwise.
+// Every error is a *problem.Error, or the context's own.
+package ops
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/ops/past"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/ops/watch"
+	"quillmesh.dev/quillmesh/internal/ops/word"
+)
+
+// Service is a running node with its operations.
+type Service struct {
+	Node *node.Node
+
+	Docs    *docs.Ops
+	Watch   *watch.Ops
+	Reviews *reviews.Ops
+	Past    *past.Ops
+	Word    *word.Ops
+	Tokens  *tokens.Ops
+	Admin   *admin.Ops
+}
+
+// Start starts a node. The caller must Close that.
+func Start(config node.Config) (_ *Service, err error) {
+	s := new(Service)
+	if s.Node, err = node.Start(config, s.attach); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Service) attach(n *node.Runtime) {
+	work := heavy.New(n)
+	s.Tokens = tokens.New(n)
+	s.Docs = docs.New(n, work, s.Tokens)
+	s.Watch = watch.New(n, work)
+	s.Reviews = reviews.New(n, work, s.Docs)
+	s.Past = past.New(n, work, s.Docs, s.Reviews)
+	s.Word = word.New(n, work, s.Docs)
+	s.Admin = admin.New(n, s.Tokens)
+}
+
+// Metrics are those of the node and of the parts.
+func (s *Service) Metrics() []prometheus.Collector {
+	return append(s.Watch.Metrics(), s.Node.Metrics())
+}

@@ -1,0 +1,228 @@
+package past
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/history"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// PastRead asks for the text at a version of any age, or else at a time.
+type PastRead struct {
+	Doc, Caller string
+	Version     string
+	Time        time.Time
+	Range       *docs.Range // nil for the whole text
+}
+
+// ReadPast gives a Text without its staleness. Only a site that is fresh can tell which version a time means.
+func (o *Ops) ReadPast(ctx context.Context, read PastRead) (docs.Text, error) {
+	t, _, err := methodReadPast.ByAnyWay(ctx, o.node, mesh.ShardOf(read.Doc), read)
+	return t, err
+}
+
+func (o *Ops) readPastHere(ctx context.Context, read PastRead) (t docs.Text, err error) {
+	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
+	defer cancel()
+	if read.Version == "" {
+		_, err = o.work.WithHistory(ctx, read.Caller, replica.History{Doc: read.Doc, Fresh: true}, func(_ context.Context, past *service.Past, r *history.Reader) error {
+			version, err := r.VersionAt(read.Time.UnixMilli())
+			if err == nil {
+				read.Version = past.NameOf(version)
+			}
+			return err
+		})
+	}
+	if err == nil {
+		t, err = o.docs.ReadHere(ctx, docs.Read{Doc: read.Doc, At: read.Version, Range: read.Range})
+	}
+	if !problem.Has(err, problem.VersionTooOld) || read.Version == "" {
+		return t, err
+	}
+	key := replayKey{doc: read.Doc, caller: read.Caller, version: read.Version, part: wholeText}
+	if read.Range != nil {
+		key.part = *read.Range
+	}
+	old, err := o.replayed(ctx, key)
+	return old.text, err
+}
+
+var wholeText = docs.Range{From: 0, To: math.MaxInt32}
+
+// An oldVersion has a structure only if that was asked for, and it had any.
+type oldVersion struct {
+	text      docs.Text
+	structure *structure.Snapshot
+}
+
+// Pieces are what it is counted as.
+func (old *oldVersion) Pieces() []memory.Piece {
+	if old.structure == nil {
+		return old.text.Pieces()
+	}
+	return append(old.text.Pieces(), memory.Slice(old.structure.Paragraphs(), old.structure.Bytes()))
+}
+
+// readWithStructure is for a version of any age.
+func (o *Ops) readWithStructure(ctx context.Context, doc, caller, version string) (old oldVersion, err error) {
+	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
+	defer cancel()
+	_, err = o.docs.WithReading(ctx, docs.Choice{Doc: doc, At: version, Caller: caller}, func(ctx context.Context, r *replica.Reading) error {
+		return o.takeSnapshot(ctx, &old, structure.At(r.Text, r.At), r.Text.Weight())
+	})
+	if err == nil && old.structure == nil {
+		old.text, err = o.docs.ReadHere(ctx, docs.Read{Doc: doc, At: version})
+	}
+	if !problem.Has(err, problem.VersionTooOld) {
+		return old, err
+	}
+	return o.replayed(ctx, replayKey{doc: doc, caller: caller, version: version, part: wholeText, withStructure: true})
+}
+
+// takeSnapshot does nothing for a text without structure.
+func (o *Ops) takeSnapshot(ctx context.Context, old *oldVersion, t structure.Text, weight int) error {
+	if !structure.Has(t) {
+		return nil
+	}
+	d := structure.Open(t)
+	return o.work.WithStructure(memory.WithHeld(ctx, old.Pieces()), weight+structure.ParagraphBytes*d.CountParagraphs(), func() []memory.Piece {
+		old.structure = d.Snapshot()
+		old.text.Text = old.structure.Text
+		return old.Pieces()
+	})
+}
+
+// replayed makes a version from the history, or waits for that.
+func (o *Ops) replayed(ctx context.Context, key replayKey) (oldVersion, error) {
+	var r *replay
+	request := replica.History{Doc: key.doc, After: key.version, Unindexed: true}
+	_, err := o.work.WithHistory(ctx, key.caller, request, func(_ context.Context, past *service.Past, index *history.Reader) error {
+		r = o.replays.of(o, key, past, index)
+		return nil
+	})
+	if err != nil {
+		return oldVersion{}, err
+	} else if r == nil {
+		return oldVersion{}, errReplaying
+	}
+	select {
+	case <-r.done:
+		return r.made, r.err
+	case <-ctx.Done():
+		return oldVersion{}, errReplaying
+	}
+}
+
+var errReplaying = problem.New(problem.Behind, "this site is still making an old version from the history: send the same request again, to this site")
+
+// replays makes old versions. One may take longer than a request can wait, so it goes on by itself, and is kept a while for the retry.
+type replays struct {
+	mu     sync.Mutex
+	byRead map[replayKey]*replay
+}
+
+type replayKey struct {
+	doc, caller, version string
+	part                 docs.Range
+	withStructure        bool
+}
+
+type replay struct {
+	done  chan struct{}
+	lapse *time.Timer // ends it if its caller stops asking
+	made  oldVersion
+	err   error
+}
+
+const (
+	// replayUnasked is how long a replay goes on after the last request for it.
+	replayUnasked = time.Minute
+	replayKept    = 15 * time.Second
+	// So many may be under way, for one caller and in all.
+	maxOwnReplays, maxReplays = 2, 4
+)
+
+// of returns nil if too many are under way.
+func (rs *replays) of(o *Ops, key replayKey, past *service.Past, index *history.Reader) *replay {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if r := rs.byRead[key]; r != nil {
+		r.lapse.Reset(replayUnasked)
+		return r
+	} else if !rs.haveRoom(key.caller) {
+		return nil
+	}
+	if rs.byRead == nil {
+		rs.byRead = map[replayKey]*replay{}
+	}
+	ctx, cancel := context.WithCancel(memory.WithOwner(o.node.Life(), key.caller))
+	r := &replay{done: make(chan struct{}), lapse: time.AfterFunc(replayUnasked, cancel)}
+	rs.byRead[key] = r
+	o.node.Go(func() {
+		defer cancel()
+		began := time.Now()
+		r.made, r.err = o.replayText(ctx, key, past, index)
+		close(r.done)
+		if r.err == nil && time.Since(began) > node.ReadWithin/4 { // A quicker one is not worth the memory.
+			time.AfterFunc(replayKept, func() { rs.forget(key) })
+		} else {
+			rs.forget(key)
+		}
+	})
+	return r
+}
+
+func (rs *replays) haveRoom(caller string) bool {
+	own, all := 0, 0
+	for key, r := range rs.byRead {
+		select {
+		case <-r.done:
+		default:
+			all++
+			if key.caller == caller {
+				own++
+			}
+		}
+	}
+	return own < maxOwnReplays && all < maxReplays
+}
+
+func (rs *replays) forget(key replayKey) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	delete(rs.byRead, key)
+}
+
+func (o *Ops) replayText(ctx context.Context, key replayKey, past *service.Past, index *history.Reader) (old oldVersion, failure error) {
+	defer problem.Survive(&failure)
+	past.Stopped = ctx.Err
+	weight := index.Weight(past.After)
+	var replayed *text.Doc
+	err := o.work.RenderingOn(ctx, heavy.Replayers, min(weight, o.node.Answers().Largest()), 2*weight, func() []memory.Piece {
+		if replayed, failure = index.TextAt(past.After); failure != nil {
+			return nil
+		}
+		old.text = docs.Text{Text: replayed.Slice(past.After, key.part.From, key.part.To), Length: replayed.Len(past.After), Version: key.version, AsOf: time.Now()}
+		return old.text.Pieces()
+	})
+	if err == nil && failure == nil && key.withStructure {
+		err = o.takeSnapshot(ctx, &old, structure.At(replayed.Freeze(), past.After), 2*replayed.Weight())
+	}
+	if ctx.Err() != nil {
+		return oldVersion{}, errReplaying
+	}
+	return old, heavy.HistoryError(cmp.Or(err, failure))
+}

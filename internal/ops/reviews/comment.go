@@ -1,0 +1,102 @@
+package reviews
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Comment is a remark about a range of the text at Base, or else a reply.
+type Comment struct {
+	Doc, ID string
+	Author  docs.Author
+	Text    string
+	Base    string
+	Range   review.Range
+	ReplyTo string
+}
+
+// Resolution marks a comment as dealt with.
+type Resolution struct {
+	Doc, Comment string
+	Author       docs.Author
+}
+
+const maxReplies = 500
+
+var (
+	errNoComment   = problem.New(problem.NotFound, "this document has no such comment: list them again")
+	errManyReplies = problem.New(problem.TooLarge, "this comment has %d replies: begin a new one", maxReplies)
+	errReplyID     = problem.New(problem.IDReused, "this ID was used for a different reply: retry with exactly the same request, or use a new ID")
+	// errReplyMade stays within this file.
+	errReplyMade = errors.New("the reply has been made")
+)
+
+// Comment is as durable as an edit, and like one is made once under its ID.
+func (o *Ops) Comment(ctx context.Context, c Comment) (docs.Ack, error) {
+	return methodComment.On(ctx, o.node, mesh.ShardOf(c.Doc), c)
+}
+
+func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err error) {
+	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: docs.Digest(c.Text, c.Base, c.Range, c.ReplyTo)}
+	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text}
+	if c.ReplyTo == "" {
+		return o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
+			comment := review.Comment{Remark: remark, Range: c.Range, Quote: review.FrozenTextOf(view.Text, view.At).Quote(c.Range)}
+			return append(comment.Pins(), comment.Witnesses()...), nil
+		})
+	}
+	var thread review.Thread
+	edit.Base, err = o.lookFor(ctx, replica.Read{Doc: c.Doc, Fresh: true}, errNoComment, hasThread(c.ReplyTo, &thread))
+	if err != nil {
+		return docs.Ack{}, err
+	}
+	remark.Follows = thread.Replies
+	ack, err = o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
+		// A reply has no base of its own, so only the text can tell a retry whose record an override has given up.
+		switch made, comment, found := review.FrozenTextOf(view.Text, view.At).Reply(c.ID); {
+		case found && comment == thread.Comment && docs.IsSamePerson(made.Author, c.Author) && made.Text == c.Text:
+			return nil, errReplyMade
+		case found:
+			return nil, errReplyID
+		case thread.Replies >= maxReplies:
+			return nil, errManyReplies
+		}
+		return []text.Pin{review.ReplyPin(thread.Comment, remark)}, nil
+	})
+	if err == errReplyMade {
+		return docs.Ack{Version: edit.Base, Duplicate: true}, nil
+	}
+	return ack, err
+}
+
+func hasThread(id string, thread *review.Thread) func(review.Text) bool {
+	return func(t review.Text) (found bool) {
+		*thread, found = t.Thread(id)
+		return found
+	}
+}
+
+// Resolve does nothing to a comment that is resolved already.
+func (o *Ops) Resolve(ctx context.Context, r Resolution) (docs.Ack, error) {
+	return methodResolve.On(ctx, o.node, mesh.ShardOf(r.Doc), r)
+}
+
+func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
+	var thread review.Thread
+	version, err := o.find(ctx, r.Doc, errNoComment, hasThread(r.Comment, &thread))
+	if err != nil || thread.Resolved {
+		return docs.Ack{Version: version, Duplicate: true}, err
+	}
+	return o.docs.EditHere(ctx, docs.Edit{
+		Doc: r.Doc, ID: review.UniqueID(review.Resolved, thread.Comment, rand.Uint64()), Author: r.Author, Base: version,
+		Pins: []text.Pin{review.ResolvedPin(thread.Comment)},
+	})
+}

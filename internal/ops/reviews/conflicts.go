@@ -1,0 +1,69 @@
+package reviews
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+)
+
+type Conflicts struct {
+	ReviewPage
+	List []Conflict
+}
+
+type Conflict struct {
+	ID       string       `json:"id"`
+	From     int          `json:"from"`
+	To       int          `json:"to"`
+	Original string       `json:"original" jsonschema:"the words that the rivals deleted, with an ellipsis between pieces"`
+	Rivals   []text.Rival `json:"rivals" jsonschema:"the latest 20 edits, earliest first, with what each inserted"`
+	Cut      bool         `json:"cut,omitzero" jsonschema:"words may be missing from original or from a rival, so do not settle with those"`
+}
+
+// Conflicts lists those that nobody has settled, in the order of the text. It ignores Skip: a later page has a later Range.
+func (o *Ops) Conflicts(ctx context.Context, q ReviewListing) (Conflicts, error) {
+	return ListReview(ctx, o.node, methodConflicts, q.Doc, q, func(c *Conflicts) *ReviewPage { return &c.ReviewPage })
+}
+
+func (o *Ops) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
+	var noRoom error
+	result.ReviewPage, err = o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
+		queue, weight := heavy.Renderers, f.ListingWeight()
+		if most := o.node.Answers().Limit() / 3; weight > most {
+			queue, weight = heavy.HeaviestListings, most
+		}
+		noRoom = o.work.RenderingOn(memory.WithOwner(ctx, q.Caller), queue, weight, weight, func() []memory.Piece {
+			result.List = listConflicts(f, at, q, page)
+			return nil // keepPage counts it, or refuses.
+		})
+	})
+	return result, o.work.KeepPage(ctx, q.Caller, &result, cmp.Or(err, noRoom))
+}
+
+func listConflicts(f *text.Frozen, at mesh.Vector, q ReviewListing, page *ReviewPage) (list []Conflict) {
+	for c := range f.Conflicts(at, q.Range.From) {
+		if c.From > q.Range.To {
+			break
+		}
+		if len(list) == q.Limit || page.Bytes > heavy.PageBytes {
+			page.More = true
+			break
+		}
+		rivals := slices.Clone(c.Rivals)
+		for i := range rivals {
+			_, rivals[i].ID = review.ParseID(rivals[i].ID)
+		}
+		list = append(list, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals, c.Cut})
+		page.Bytes += len(c.Original)
+		for _, r := range c.Rivals {
+			page.Bytes += len(r.ID) + len(r.Author) + len(r.Text) + len(r.Deleted)
+		}
+	}
+	return list
+}

@@ -1,0 +1,290 @@
+package reviews
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/history"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Proposal is an edit that is recorded as a suggestion, and applied only by a decision.
+type Proposal struct {
+	Edit docs.Edit // with its Digest
+	Mode review.Mode
+	// Trimmed is set for a replace by quotation. The edit's one patch then gives the words to guard,
+	// and these patches, whose offsets count from its start, change only those that differ.
+	Trimmed []docs.Patch
+	// Conflict is for the mode Settle. The edit then has one patch, which gives only the text.
+	Conflict text.ConflictID
+}
+
+// State is what has become of a Proposal.
+type State string
+
+const (
+	Applied  State = "applied"
+	Pending  State = "pending"
+	Outdated State = "outdated"
+	Rejected State = "rejected"
+)
+
+// Proposed says that a suggestion is charged and on two sites' disks.
+type Proposed struct {
+	Ack     docs.Ack
+	State   State
+	Current *Wording // of one that is outdated, if its base is still usable
+}
+
+// Wording is what now stands in the place of a suggestion's words.
+type Wording struct {
+	From int    `json:"from"`
+	To   int    `json:"to"`
+	Text string `json:"text" jsonschema:"cut to 65,536 characters"`
+}
+
+const (
+	// A suggestion keeps the words that it guards, and the deciding site compares them on the node's loop.
+	maxGuards       = 2000
+	MaxGuardedBytes = 4 << 20
+	maxWording      = 64 << 10
+
+	// fewGuarded characters of old words are not worth counting, even in a batch.
+	fewGuarded = 2000
+
+	// verdictWithin leaves time to answer before a node that passed the request on gives up.
+	verdictWithin = 3 * time.Second
+)
+
+var (
+	errHugeSuggestion = problem.New(problem.TooLarge, "a suggestion may have up to %d patches, and %d bytes of old and new words: split it", maxGuards, MaxGuardedBytes)
+)
+
+// Propose records a suggestion. Unless that is for a person, it also waits a while for the decision.
+func (o *Ops) Propose(ctx context.Context, p Proposal) (Proposed, error) {
+	if err := p.Edit.ResolveHold(); err != nil {
+		return Proposed{}, err
+	}
+	return methodPropose.On(ctx, o.node, mesh.ShardOf(p.Edit.Doc), p)
+}
+
+func (o *Ops) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
+	if p.Mode == review.Settle {
+		return o.settleHere(ctx, p)
+	}
+	began, edit := o.node.Now(), p.Edit
+	var span *review.Range // at the base
+	borrowed := o.work.Loan(history.LoginOf(edit.Author.Name))
+	defer borrowed.Repay()
+	ack, err := o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
+		s, err := o.suggestionOf(p, view, &borrowed)
+		if err != nil {
+			return nil, err
+		}
+		span = new(s.Span())
+		return s.Pins(), nil
+	})
+	if err != nil {
+		return Proposed{}, err
+	}
+
+	result := Proposed{Ack: ack, State: Pending}
+	if ack.Duplicate || p.Mode == review.Suggest { // Any other was logged by a site that was up to date.
+		if err := o.recallState(ctx, edit, &result, began); err != nil {
+			return Proposed{}, err
+		}
+	}
+	if p.Mode != review.Suggest && result.State == Pending {
+		_ = o.awaitState(ctx, edit, &result, verdictWithin-o.node.Now().Sub(began)) // The decision follows by itself.
+	}
+	if span != nil && (result.State == Outdated || result.State == Pending && p.Mode == review.Suggest) {
+		o.compareWords(ctx, edit, *span, &result)
+	} else if result.State == Pending && p.Mode == review.Suggest {
+		return result, o.lookUpState(ctx, edit, &result)
+	}
+	return result, nil
+}
+
+// record makes an edit of pins alone, which it builds from the text at the edit's base. The edit must have its Digest.
+// A retry is acknowledged even if they can no longer be built.
+func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Reading) ([]text.Pin, error)) (docs.Ack, error) {
+	a, refusal := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
+	if refusal == nil {
+		edit.Patches = nil
+		edit.Pins, refusal = build(a.Reading)
+		a.Reading.Text.Release()
+	} else if !problem.Has(refusal, problem.VersionTooOld) && !problem.Has(refusal, problem.NoSuchDocument) {
+		return docs.Ack{}, refusal
+	}
+	if refusal == nil {
+		return o.docs.EditHere(ctx, edit)
+	}
+	return docs.AckIfApplied(ctx, edit, refusal, o.docs.EditHere)
+}
+
+func (o *Ops) suggestionOf(p Proposal, view *replica.Reading, borrowed *heavy.Loan) (*review.Suggestion, error) {
+	edit, deleted, inserted := &p.Edit, 0, 0
+	for _, patch := range edit.Patches {
+		deleted += min(patch.Delete, MaxGuardedBytes+1)
+		inserted += len(patch.Insert)
+	}
+	last, length := edit.Patches[len(edit.Patches)-1], view.Text.Len(view.At)
+	switch {
+	case last.At+last.Delete > length:
+		return nil, problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: count offsets in code points of that version", length)
+	case len(edit.Patches) > maxGuards || deleted+inserted > MaxGuardedBytes:
+		return nil, errHugeSuggestion
+	}
+	if deleted > fewGuarded { // The request did not bring these words, so its body was not counted for them.
+		if err := borrowed.CoverWords(heavy.TextBytes(view.Text, deleted)); err != nil {
+			return nil, err
+		}
+	}
+	if err := o.openSuggestions.admit(edit, p.Mode, view.Text); err != nil {
+		return nil, err
+	}
+	s := &review.Suggestion{
+		ID: edit.ID, Author: edit.Author, UnixMS: o.node.StampMS(), Reason: edit.Reason, Mode: p.Mode, Base: view.At,
+		Guards: review.FrozenTextOf(view.Text, view.At).Guards(edit.Patches),
+	}
+	if p.Trimmed != nil {
+		s.Guards[0].Patches = p.Trimmed
+	}
+	return s, nil
+}
+
+// recallState is for what may be a retry, as it may even if this site has only now heard of it. Another may have given the verdict already.
+// So only a site that has all that was acknowledged before the request began may say that there is none.
+func (o *Ops) recallState(ctx context.Context, edit docs.Edit, result *Proposed, began mesh.Instant) error {
+	if result.Ack.Duplicate && o.awaitState(ctx, edit, result, 0) == nil && result.State != Pending {
+		return nil
+	}
+	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
+		return err
+	}
+	if err := o.awaitState(ctx, edit, result, 0); err != nil || !result.Ack.Duplicate || result.State != Pending {
+		return err
+	}
+	return o.confirmPending(ctx, edit, result)
+}
+
+// confirmPending is for a retry that has no verdict. If an override may have given that up, only the text can say that there is none.
+func (o *Ops) confirmPending(ctx context.Context, edit docs.Edit, result *Proposed) error {
+	if givenUp, err := o.HasGivenUpIDs(ctx, edit.Doc, edit.ID); problem.Has(err, problem.NoSuchDocument) {
+		return nil // It has been erased, but the suggestion was charged.
+	} else if !givenUp {
+		return err
+	}
+	var outdated bool
+	isListed := func(t review.Text) bool {
+		s := t.Find(edit.ID, review.Everywhere)
+		outdated = s != nil && s.WasRuledOutdated()
+		return s != nil
+	}
+	listedAt, err := o.lookFor(ctx, replica.Read{Doc: edit.Doc, After: result.Ack.Version}, errVerdictGivenUp, isListed)
+	if outdated {
+		result.note([]review.Act{review.Outdated}, listedAt)
+	}
+	if err != errVerdictGivenUp {
+		return err
+	}
+	if err := o.awaitState(ctx, edit, result, 0); err != nil || result.State != Pending { // It may have been decided just now.
+		return err
+	}
+	verdicts, version, err := o.recallVerdicts(ctx, edit.Author, replica.Verdict{Doc: edit.Doc, ID: edit.ID, Author: edit.Author, Digest: edit.Digest})
+	if err == nil {
+		result.note(verdicts, version)
+	}
+	return err
+}
+
+// awaitState leaves the suggestion pending if no verdict can be had in time.
+func (o *Ops) awaitState(ctx context.Context, edit docs.Edit, result *Proposed, wait time.Duration) error {
+	verdicts, version, err := o.verdicts(ctx, replica.Verdict{
+		Doc: edit.Doc, ID: edit.ID, Author: edit.Author, Digest: edit.Digest,
+		Wait: wait, Awaited: []review.Act{review.Accepted, review.Outdated, review.Rejected},
+	})
+	if err == nil && len(verdicts) > 0 {
+		result.note(verdicts, version)
+	}
+	return err
+}
+
+// note takes at least one verdict, and a version that has them.
+func (p *Proposed) note(verdicts []review.Act, version string) {
+	switch {
+	case slices.Contains(verdicts, review.Accepted):
+		p.State = Applied
+	case slices.Contains(verdicts, review.Rejected): // It may follow Outdated.
+		p.State = Rejected
+	default:
+		p.State = Outdated
+	}
+	p.Ack.Version = version
+}
+
+// verdicts says how a suggestion has been decided, once it has one of the awaited verdicts or the wait is over.
+func (o *Ops) verdicts(ctx context.Context, question replica.Verdict) ([]review.Act, string, error) {
+	question.Wait = max(question.Wait, 0)
+	a, err := o.node.Ask(ctx, mesh.ShardOf(question.Doc), &question)
+	return a.Verdicts, a.Version, err
+}
+
+// compareWords finds out whether a pending suggestion is outdated already, and gives an outdated one the present wording.
+// The suggestion is safe whatever happens here, so a failure only leaves the result as it is.
+func (o *Ops) compareWords(ctx context.Context, edit docs.Edit, atBase review.Range, result *Proposed) {
+	a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, After: result.Ack.Version, Brief: true, ForEdit: true})
+	if err != nil {
+		return
+	}
+	view := a.Reading
+	defer view.Text.Release()
+	from, to := view.Text.Follow(view.Since, view.At, atBase.From, atBase.To)
+	if result.State == Pending {
+		s := review.FrozenTextOf(view.Text, view.At).Find(edit.ID, review.Range{From: from, To: to})
+		if s == nil || !s.Outdated {
+			return
+		}
+	}
+	result.State, result.Ack.Version = Outdated, a.Version
+	result.Current = &Wording{from, to, view.Text.Text(view.At, from, min(to, from+maxWording))}
+}
+
+// lookUpState finds out whether a pending suggestion is outdated, if its base no longer says where it is.
+func (o *Ops) lookUpState(ctx context.Context, edit docs.Edit, result *Proposed) error {
+	a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, After: result.Ack.Version, Brief: true})
+	if problem.Has(err, problem.NoSuchDocument) { // It has been erased, but the suggestion was charged.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	view := a.Reading
+	defer view.Text.Release()
+	if s := review.FrozenTextOf(view.Text, view.At).Find(edit.ID, review.Everywhere); s != nil && s.Outdated {
+		result.State, result.Ack.Version = Outdated, a.Version
+	}
+	return nil
+}
+
+func (p *Proposal) Pack(w *wire.Writer, origin time.Time) {
+	p.Edit.Pack(w, origin)
+	w.Byte(byte(p.Mode))
+	w.Uint(uint64(p.Conflict))
+	docs.WritePatches(w, p.Trimmed)
+}
+
+func (p *Proposal) Unpack(r *wire.Reader, origin time.Time) {
+	p.Edit.Unpack(r, origin)
+	p.Mode, p.Conflict = review.Mode(r.Byte()), text.ConflictID(r.Uint())
+	if trimmed := docs.ReadPatches(r); len(trimmed) > 0 {
+		p.Trimmed = trimmed
+	}
+}

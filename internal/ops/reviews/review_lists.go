@@ -1,0 +1,165 @@
+package reviews
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+)
+
+// ReviewListing asks for a page of a document's suggestions, comments or conflicts. It chooses a version as a Read does.
+type ReviewListing struct {
+	Doc         string
+	After, At   string
+	Fresh       bool
+	Caller      string // whose other heavy work this may have to wait for
+	Skip, Limit int
+	Range       review.Range // in which they begin
+	Author      string       // of suggestions, if it is set
+	OnlyOpen    bool         // as in a review.Page
+	MarkNames   bool         // likewise
+}
+
+// ReviewPage says where a page of such a list is from.
+type ReviewPage struct {
+	Version   string
+	Staleness time.Duration
+	More      bool
+	Bytes     int // about, of its text
+}
+
+type Suggestions struct {
+	ReviewPage
+	List []Suggestion
+}
+
+type Comments struct {
+	ReviewPage
+	List []Thread
+}
+
+// Byline says who made a suggestion or a remark, and when.
+type Byline struct {
+	ID     string    `json:"id"`
+	Author string    `json:"author"`
+	Agent  bool      `json:"agent"`
+	Time   time.Time `json:"time"`
+}
+
+// BylineOf leaves out a time that RFC 3339 cannot write, such as a build of format 8 may have taken from a Word file.
+func BylineOf(id string, author docs.Author, unixMS int64) Byline {
+	if year := time.UnixMilli(unixMS).UTC().Year(); year < 0 || year > 9999 {
+		unixMS = 0
+	}
+	return Byline{id, author.Name, author.Agent, time.UnixMilli(unixMS).UTC()}
+}
+
+type Suggestion struct {
+	Byline
+	State   State            `json:"state" jsonschema:"pending, or outdated if its words have changed"`
+	Reason  string           `json:"reason"`
+	Patches []SuggestedPatch `json:"patches"`
+}
+
+type SuggestedPatch struct {
+	At  int    `json:"at"`
+	Old string `json:"old"`
+	New string `json:"new"`
+}
+
+type Reply struct {
+	Byline
+	Text string `json:"text"`
+}
+
+type Thread struct {
+	Reply
+	From     int     `json:"from"`
+	To       int     `json:"to" jsonschema:"equal to from once its words are gone"`
+	Quote    string  `json:"quote" jsonschema:"the words as its author saw them, cut to 16,384 characters"`
+	Resolved bool    `json:"resolved"`
+	Replies  []Reply `json:"replies"`
+}
+
+// Suggestions lists the undecided ones, in the order of the text.
+func (o *Ops) Suggestions(ctx context.Context, q ReviewListing) (Suggestions, error) {
+	return ListReview(ctx, o.node, methodSuggestions, q.Doc, q, func(s *Suggestions) *ReviewPage { return &s.ReviewPage })
+}
+
+// Comments lists them all, in the order of the text.
+func (o *Ops) Comments(ctx context.Context, q ReviewListing) (Comments, error) {
+	return ListReview(ctx, o.node, methodComments, q.Doc, q, func(c *Comments) *ReviewPage { return &c.ReviewPage })
+}
+
+// ListReview is given a staleness that counts back from when the question came, and may be negative.
+// It adds the time of the whole call, which gives a bound whichever node answered.
+func ListReview[Q, A any](ctx context.Context, n *node.Runtime, m node.Method[Q, A], doc string, q Q, page func(*A) *ReviewPage) (A, error) {
+	asked := time.Now()
+	answer, _, err := m.ByAnyWay(ctx, n, mesh.ShardOf(doc), q)
+	page(&answer).Staleness += time.Since(asked)
+	return answer, err
+}
+
+// ReadReview is readPage for a list that is made of pins.
+func (o *Ops) ReadReview(ctx context.Context, q ReviewListing, list func(review.Text, *review.Page)) (ReviewPage, error) {
+	return o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
+		filled := review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, OnlyOpen: q.OnlyOpen, MarkNames: q.MarkNames, MaxBytes: heavy.PageBytes}
+		list(review.FrozenTextOf(f, at), &filled)
+		page.More, page.Bytes = filled.More, filled.Bytes
+	})
+}
+
+// readPage runs fill on the chosen version, as heavy work of the caller's.
+func (o *Ops) readPage(ctx context.Context, q ReviewListing, fill func(*text.Frozen, mesh.Vector, *ReviewPage)) (ReviewPage, error) {
+	came := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
+	defer cancel()
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true})
+	if err != nil {
+		return ReviewPage{}, node.InTime(err)
+	}
+	defer a.Reading.Text.Release()
+	page := ReviewPage{Version: a.Version, Staleness: came.Sub(o.node.TimeOf(a.FreshAt))}
+	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
+	defer endTurn()
+	if err == nil {
+		fill(a.Reading.Text, a.Reading.At, &page)
+	}
+	return page, err
+}
+
+func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Suggestions, err error) {
+	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
+		for _, s := range t.Suggestions(page, q.Author) {
+			item := Suggestion{Byline: BylineOf(s.ID, s.Author, s.UnixMS), State: Pending, Reason: s.Reason}
+			if s.Outdated {
+				item.State = Outdated
+			}
+			for _, c := range s.Changes() {
+				item.Patches = append(item.Patches, SuggestedPatch(c))
+			}
+			result.List = append(result.List, item)
+		}
+	})
+	return result, o.work.KeepPage(ctx, q.Caller, &result, err)
+}
+
+func (o *Ops) commentsHere(ctx context.Context, q ReviewListing) (result Comments, err error) {
+	replyOf := func(m review.Remark) Reply { return Reply{BylineOf(m.ID, m.Author, m.UnixMS), m.Text} }
+	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
+		for _, c := range t.Comments(page) {
+			item := Thread{Reply: replyOf(c.Remark), From: c.From, To: c.To, Quote: c.Quote, Resolved: c.Resolved}
+			for _, reply := range c.Replies {
+				item.Replies = append(item.Replies, replyOf(reply))
+			}
+			result.List = append(result.List, item)
+		}
+	})
+	return result, o.work.KeepPage(ctx, q.Caller, &result, err)
+}

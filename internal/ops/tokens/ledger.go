@@ -1,0 +1,209 @@
+package tokens
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Charge is one row of a day's ledger.
+type Charge struct {
+	Doc         string
+	ID          string // of the edit, or of a model call that was charged without one
+	Tokens      int64
+	Call, Model string // the ID of the model call that it pays for, if any, and its model
+}
+
+const (
+	pageRows = 4096
+	// LedgerRowsHeld is how many rows are in memory for each reader of a ledger: its page, and the next.
+	LedgerRowsHeld = 2 * pageRows
+	// ledgerPatience is how long a ledger stays open between pages.
+	ledgerPatience = 30 * time.Second
+	maxLedgers     = 256
+)
+
+var (
+	errLedgerGone = problem.New(problem.Recovering, "the ledger was left unread for too long, or its node restarted: ask again")
+	errLedgers    = problem.New(problem.Overloaded, "too many ledgers are being read here: ask again shortly")
+)
+
+// Charges visits the ledger of the day that holds the given time, or today's for the zero time.
+// It stops at visit's first error, and takes as long as the ledger needs. It checks first that
+// every shard can answer, but may still fail part-way: the caller must then break off its response.
+func (o *Ops) Charges(ctx context.Context, at time.Time, visit func(Charge) error) error {
+	return o.chargesIn(ctx, placement.All, at, visit)
+}
+
+// ChargesBeside is Charges for the documents in the same shard as one.
+func (o *Ops) ChargesBeside(ctx context.Context, doc string, at time.Time, visit func(Charge) error) error {
+	return o.chargesIn(ctx, placement.Set(0).With(mesh.ShardOf(doc)), at, visit)
+}
+
+func (o *Ops) chargesIn(ctx context.Context, wanted placement.Set, at time.Time, visit func(Charge) error) error {
+	day, err := o.dayAt(at)
+	if err != nil {
+		return err
+	}
+	parts := node.Everywhere(ctx, o.node, methodLedger, func(shards placement.Set) dayOf { return dayOf{shards & wanted, day} })
+	defer func() {
+		for _, p := range parts {
+			if p.Err == nil {
+				go methodCharges.At(o.node.Life(), o.node, p.Node, turn{p.Answer, true})
+			}
+		}
+	}()
+	for _, p := range parts {
+		if p.Err != nil {
+			return p.Err
+		}
+	}
+	// The nodes take turns, so that no ledger is left unread for long.
+	for open := parts; len(open) > 0; open = open[1:] {
+		page, err := methodCharges.At(ctx, o.node, open[0].Node, turn{Ledger: open[0].Answer})
+		for i := 0; i < len(page) && err == nil; i++ {
+			err = visit(page[i])
+		}
+		if err != nil {
+			return err
+		}
+		if len(page) == pageRows {
+			open = append(open, open[0])
+		}
+	}
+	return nil
+}
+
+// turn asks for an open ledger's next page, or closes it.
+type turn struct {
+	Ledger uint64
+	Close  bool
+}
+
+// page is short only if it is the last.
+type page []Charge
+
+// ledgers are those being read at this node. Each has a goroutine that stays a page ahead of its reader.
+type ledgers struct {
+	mu   sync.Mutex
+	open map[uint64]*ledger
+}
+
+type ledger struct {
+	pages  chan page
+	err    error // set before pages is closed
+	cancel context.CancelFunc
+}
+
+// shardLedger is sound for as long as its replica runs: after that, its data may be erased.
+type shardLedger struct {
+	*dedup.Ledger
+	host *loop.Host
+}
+
+func (o *Ops) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
+	shards, err := node.EachHere(o.node, q.Shards, func(_ mesh.Shard, h *loop.Host) (shardLedger, error) {
+		a, err := h.Call(ctx, &replica.Ledger{Day: q.Day})
+		return shardLedger{a.Charges, h}, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	ls := &o.ledgers
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if len(ls.open) >= maxLedgers {
+		return 0, errLedgers
+	}
+	id, l := rand.Uint64(), &ledger{pages: make(chan page)}
+	ctx, l.cancel = context.WithCancel(o.node.Life())
+	ls.open[id] = l
+	go func() {
+		l.err = l.read(ctx, shards)
+		close(l.pages)
+		l.cancel()
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		delete(ls.open, id)
+	}()
+	return id, nil
+}
+
+func (l *ledger) read(ctx context.Context, shards []shardLedger) (err error) {
+	defer problem.Survive(&err)
+	var rows page
+	for _, shard := range shards {
+		err := shard.Each(func(row replica.Charge) (err error) {
+			rows = append(rows, chargeOf(row))
+			if len(rows) == pageRows {
+				rows, err = nil, l.hand(ctx, rows)
+			}
+			return err
+		})
+		if err = cmp.Or(err, shard.host.Err()); err != nil {
+			return problem.New(problem.Recovering, "this site could not finish reading its ledger (%v): ask again, at any site", err)
+		}
+	}
+	l.hand(ctx, rows)
+	return errLedgerGone
+}
+
+func (l *ledger) hand(ctx context.Context, rows page) error {
+	select {
+	case l.pages <- rows:
+		return nil
+	case <-time.After(ledgerPatience):
+	case <-ctx.Done():
+	}
+	return errLedgerGone
+}
+
+func (o *Ops) chargesHere(ctx context.Context, t turn) (page, error) {
+	o.ledgers.mu.Lock()
+	l := o.ledgers.open[t.Ledger]
+	o.ledgers.mu.Unlock()
+	if l == nil {
+		return nil, errLedgerGone
+	}
+	if t.Close {
+		l.cancel()
+		return nil, nil
+	}
+	select {
+	case rows, ok := <-l.pages:
+		if !ok {
+			return nil, l.err
+		}
+		return rows, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (p *page) Pack(w *wire.Writer, _ time.Time) {
+	w.Count(len(*p))
+	for _, c := range *p {
+		w.Text(c.Doc)
+		w.Text(c.ID)
+		w.Int(c.Tokens)
+		w.Text(c.Call)
+		w.Text(c.Model)
+	}
+}
+
+func (p *page) Unpack(r *wire.Reader, _ time.Time) {
+	for range r.Count() {
+		*p = append(*p, Charge{Doc: r.Text(), ID: r.Text(), Tokens: r.Int(), Call: r.Text(), Model: r.Text()})
+	}
+}

@@ -1,0 +1,263 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/feed"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Watcher is one client's place in a document's feed.
+type Watcher = feed.Watcher
+
+// Watch follows a document from a version, or from a reset if since is empty. The caller must Close the watcher.
+func (o *Ops) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
+	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
+	defer cancel()
+	// A request that must fail does so before it costs a feed.
+	if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(doc), newest{doc, since}); unusable(err) {
+		since = ""
+	} else if err != nil {
+		return nil, node.InTime(err)
+	}
+	w, err := o.feeds.Watch(ctx, doc, since)
+	return w, node.InTime(err)
+}
+
+// RangeWatch asks to follow a range of a document.
+type RangeWatch = feed.RangeWatch
+
+// WatchRange follows a range of a document as the text moves. The caller must Close the watcher.
+func (o *Ops) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Watcher, error) {
+	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
+	defer cancel()
+	// A request that must fail does so before it costs a feed.
+	if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(doc), newest{doc, watch.At}); err != nil {
+		return nil, node.InTime(err)
+	}
+	w, err := o.feeds.WatchRange(ctx, doc, watch)
+	return w, node.InTime(err)
+}
+
+// unusable reports whether a watcher must start over, because its version is too old or was given up.
+func unusable(err error) bool {
+	p, ok := errors.AsType[*problem.Error](err)
+	return ok && p.Code == problem.VersionTooOld
+}
+
+// source feeds a document from its replica if that is here, and else from the feed beside it.
+type source struct {
+	node *node.Runtime
+	doc  string
+
+	subscription *loop.Subscription
+	at           feed.Mark // where the subscription was last read
+	spare        []feed.Edit
+	beatAt       time.Time
+}
+
+func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) {
+	shard := mesh.ShardOf(s.doc)
+	if s.subscription != nil && s.at == from {
+		return s.draw(ctx)
+	}
+	s.Close()
+	if c := s.node.Neighbour(shard); c != nil {
+		u, err := methodPull.At(ctx, s.node, c, pull{s.doc, from})
+		return feed.Update(u), err
+	}
+	h, err := s.node.Host(shard)
+	if err != nil {
+		return feed.Update{}, err
+	}
+	subscription, start, err := h.Subscribe(ctx, s.doc)
+	if err != nil {
+		return feed.Update{}, err
+	}
+	s.subscription, s.at, s.beatAt = subscription, start.Head, time.Now().Add(feed.BeatEvery)
+	return feed.Update{Gap: start.Head != from, Head: start.Head, AsOf: s.node.TimeOf(start.FreshAt), Beat: true}, nil
+}
+
+var errSubscriptionBroke = errors.New("the replica has stopped, or jumped to a snapshot")
+
+func (s *source) draw(ctx context.Context) (feed.Update, error) {
+	select {
+	case <-s.subscription.Wake():
+	case <-time.After(time.Until(s.beatAt)):
+	case <-ctx.Done():
+		return feed.Update{}, ctx.Err()
+	}
+	s.node.AwaitShowing()
+	drawn, ok := s.subscription.Draw(s.spare)
+	if !ok {
+		s.Close()
+		return feed.Update{}, errSubscriptionBroke
+	}
+	u := feed.Update{Head: drawn.Head, AsOf: s.node.TimeOf(drawn.FreshAt), Beat: !time.Now().Before(s.beatAt)}
+	if drawn.Head != s.at {
+		u.Events = feed.ChangeEvent(drawn.Head.Version, drawn.Edits)
+	}
+	if u.Beat {
+		s.beatAt = time.Now().Add(feed.BeatEvery)
+	}
+	s.at, s.spare = drawn.Head, drawn.Edits
+	return u, nil
+}
+
+func (s *source) Close() {
+	if s.subscription != nil {
+		s.subscription.Close()
+	}
+	s.subscription, s.spare = nil, nil
+}
+
+func (s *source) Newest(ctx context.Context, after string) (feed.Mark, error) {
+	return methodNewest.On(ctx, s.node, mesh.ShardOf(s.doc), newest{s.doc, after})
+}
+
+func (s *source) Bridge(ctx context.Context, since string, to feed.Mark) ([]byte, error) {
+	return methodBridge.On(ctx, s.node, mesh.ShardOf(s.doc), bridge{s.doc, since, to.Version})
+}
+
+func (s *source) Excerpt(ctx context.Context, since string, r feed.Range, to feed.Mark) (feed.Excerpt, error) {
+	e, err := methodExcerpt.On(ctx, s.node, mesh.ShardOf(s.doc), excerptOf{s.doc, cmp.Or(since, to.Version), to.Version, r})
+	return feed.Excerpt(e), err
+}
+
+// The questions and answers of a feed whose replica is at another node.
+type (
+	mark = feed.Mark
+	pull struct {
+		Doc  string
+		From mark
+	}
+	update feed.Update
+	newest struct{ Doc, After string }
+	bridge struct{ Doc, Since, To string }
+	event  []byte
+
+	excerpt   feed.Excerpt
+	excerptOf struct {
+		Doc, Since, To string
+		Range          feed.Range // at Since
+	}
+)
+
+func (o *Ops) pullHere(ctx context.Context, p pull) (update, error) {
+	if _, err := o.node.Host(mesh.ShardOf(p.Doc)); err != nil {
+		return update{}, err
+	}
+	u, err := o.feeds.Pull(ctx, p.Doc, p.From)
+	return update(u), err
+}
+
+func (o *Ops) newestHere(ctx context.Context, q newest) (mark, error) {
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, After: q.After, Bare: true, ForWatch: true})
+	if err != nil {
+		return mark{}, err
+	}
+	return mark{Vector: a.Reading.At, Version: a.Version}, nil
+}
+
+// bridgeHere makes a difference, or a reset if there is no since or it is too old.
+func (o *Ops) bridgeHere(ctx context.Context, b bridge) (e event, err error) {
+	a, err := o.node.Ask(ctx, mesh.ShardOf(b.Doc), &replica.Read{Doc: b.Doc, At: b.To, Since: b.Since})
+	if unusable(err) && b.Since != "" {
+		return o.bridgeHere(ctx, bridge{b.Doc, "", b.To})
+	} else if err != nil {
+		return nil, err
+	}
+	view := a.Reading
+	defer view.Text.Release()
+	length := view.Text.Len(view.At)
+	var tooLong error
+	err = o.work.Rendering(ctx, length, heavy.TextBytes(view.Text, length), func() []memory.Piece {
+		e, tooLong = o.eventFor(b, view)
+		return e.Pieces()
+	})
+	return e, cmp.Or(err, tooLong)
+}
+
+func (o *Ops) eventFor(b bridge, view *replica.Reading) (event, error) {
+	if b.Since == "" {
+		content := view.Text.Text(view.At, 0, view.Text.Len(view.At))
+		if err := o.work.CheckEscaped(feed.EscapedLength(content)); err != nil {
+			return nil, err
+		}
+		return feed.ResetEvent(b.To, content), nil
+	}
+	patches := view.Text.Diff(view.Since, view.At)
+	if err := o.work.CheckEscaped(heavy.EscapedInserts(patches)); err != nil {
+		return nil, err
+	}
+	return feed.ChangeEvent(b.To, []feed.Edit{{Change: text.Change{Patches: patches}}}), nil
+}
+
+func (o *Ops) excerptHere(ctx context.Context, q excerptOf) (e excerpt, err error) {
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.To, Since: q.Since})
+	if err != nil {
+		return e, err
+	}
+	view := a.Reading
+	defer view.Text.Release()
+	walked := 0
+	if view.Since != view.At {
+		walked = view.Text.Len(view.At)
+	}
+	err = heavy.Renderers.InTurn(ctx, walked, func() { e.From, e.To = view.Text.Follow(view.Since, view.At, q.Range.From, q.Range.To) })
+	if err == nil {
+		err = o.work.Rendering(ctx, e.To-e.From, heavy.TextBytes(view.Text, e.To-e.From), func() []memory.Piece {
+			e.Text = view.Text.Text(view.At, e.From, e.To)
+			return e.Pieces()
+		})
+	}
+	if err == nil {
+		err = o.work.CheckEscaped(feed.EscapedLength(e.Text))
+	}
+	return e, err
+}
+
+func (u *update) Pack(w *wire.Writer, origin time.Time) {
+	w.Bool(u.Gap)
+	w.Bool(u.Beat)
+	w.Vector(u.Head.Vector)
+	w.Text(u.Head.Version)
+	w.Int(int64(u.AsOf.Sub(origin)))
+	w.Bytes(u.Events)
+}
+
+func (u *update) Unpack(r *wire.Reader, origin time.Time) {
+	*u = update{
+		Gap: r.Bool(), Beat: r.Bool(), Head: mark{Vector: r.Vector(), Version: r.Text()},
+		AsOf: origin.Add(time.Duration(r.Int())), Events: r.Bytes(),
+	}
+}
+
+func (e *event) Pieces() []memory.Piece { return []memory.Piece{memory.Slice(*e, 0)} }
+
+func (e *event) Pack(w *wire.Writer, _ time.Time)   { w.Bytes(*e) }
+func (e *event) Unpack(r *wire.Reader, _ time.Time) { *e = r.Bytes() }
+
+func (e *excerpt) Pieces() []memory.Piece { return []memory.Piece{memory.String(e.Text)} }
+
+func (e *excerpt) Pack(w *wire.Writer, _ time.Time) {
+	w.Count(e.From)
+	w.Count(e.To)
+	w.Text(e.Text)
+}
+
+func (e *excerpt) Unpack(r *wire.Reader, _ time.Time) {
+	e.From, e.To, e.Text = docs.ReadOffset(r), docs.ReadOffset(r), r.Text()
+}

@@ -1,0 +1,310 @@
+package word
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/feed"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Imported answers ImportWord.
+type Imported struct {
+	Version string
+	Report  docx.Report
+}
+
+// ImportWord creates a document from a Word file, whole or not at all. The file is read here, in the memory for large answers.
+// MarkNames is as for docx.Import.
+func (o *Ops) ImportWord(ctx context.Context, doc string, author docs.Author, file []byte, markNames bool) (Imported, error) {
+	answers, borrowed := o.node.Answers(), o.work.Loan(memory.Owner(ctx))
+	defer borrowed.Repay()
+	reserve := func(bytes int) error {
+		if borrowed.Held()+bytes > answers.Largest() {
+			return problem.New(problem.TooLarge, "this Word file needs more than the %d bytes that this node has for reading one: "+
+				"split it, or have the operator raise --memory", answers.Largest())
+		}
+		return borrowed.Raise(borrowed.Held() + bytes)
+	}
+	content, err := o.readWord(ctx, file, markNames, reserve)
+	if err != nil {
+		return Imported{}, err
+	}
+	version, err := methodImport.On(ctx, o.node, mesh.ShardOf(doc), importing{Doc: doc, Author: author, Text: content.Text, Pins: content.Pins})
+	return Imported{version, content.Report}, err
+}
+
+// wordWithin is the most of the contract's five seconds that reading or writing a Word file may take.
+const wordWithin = 4500 * time.Millisecond
+
+func (o *Ops) readWord(ctx context.Context, file []byte, markNames bool, reserve docx.Reserve) (*docx.Imported, error) {
+	ctx, cancel := context.WithTimeout(ctx, wordWithin)
+	defer cancel()
+	endTurn, err := o.work.TakeTurn(ctx, memory.Owner(ctx))
+	defer endTurn()
+	if err != nil {
+		return nil, err
+	}
+	return docx.Import(ctx, file, markNames, reserve)
+}
+
+type importing service.Import
+
+func (o *Ops) importHere(ctx context.Context, im importing) (string, error) {
+	a, err := o.node.AskToChange(ctx, im.Doc, (*service.Import)(&im))
+	return a.Version, err
+}
+
+func (im *importing) Pack(w *wire.Writer, _ time.Time) {
+	w.Text(im.Doc)
+	docs.WriteAuthor(w, im.Author)
+	w.Text(im.Text)
+	document.WriteBody(w, &text.Edit{Pins: im.Pins})
+}
+
+func (im *importing) Unpack(r *wire.Reader, _ time.Time) {
+	*im = importing{Doc: r.Text(), Author: docs.ReadAuthor(r), Text: r.Text()}
+	var body text.Edit
+	document.ReadBody(r, &body, true)
+	im.Pins = body.Pins
+}
+
+// WordExport asks for a Word file.
+type WordExport struct {
+	docs.Choice
+	Clean bool
+}
+
+// WordFile answers a WordExport.
+type WordFile struct {
+	Of    docs.Text // without the text itself
+	Bytes []byte
+}
+
+// ExportWord writes the file at the node that hosts the document.
+func (o *Ops) ExportWord(ctx context.Context, q WordExport) (WordFile, error) {
+	file, _, err := methodExport.ByAnyWay(ctx, o.node, mesh.ShardOf(q.Doc), q)
+	file.Of.Staleness = time.Since(file.Of.AsOf)
+	return file, err
+}
+
+// exportPerWeight is the memory that an export takes, for each byte of its version's weight.
+const exportPerWeight = 6
+
+// weightOfVersion leaves out the deleted words and the other versions, which are most of a busy document's weight.
+func weightOfVersion(r *replica.Reading) int {
+	const perPin = 200
+	length, whole := r.Text.Len(r.At), r.Text.Weight()
+	weight := utf8.UTFMax * length
+	for pin := range r.Text.Pins(r.At, 0, length, text.AllPinKinds) {
+		if weight += perPin + len(pin.Data); weight >= whole {
+			break
+		}
+	}
+	return min(weight, whole)
+}
+
+func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err error) {
+	writing, cancel := context.WithTimeout(ctx, wordWithin)
+	defer cancel()
+	var failure error
+	file.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+		d := structure.Open(structure.At(r.Text, r.At))
+		mostBytes := heavy.StructureBytes(exportPerWeight*weightOfVersion(r), d) + d.PackageBytes()
+		if !q.Clean {
+			mostBytes += suggestedLineBytes * countSuggestedLines(r)
+		}
+		return o.work.WithStructure(ctx, mostBytes, func() []memory.Piece {
+			out := boundedFile{room: min(emptyFileBytes+mostBytes, o.node.Answers().Largest())}
+			doc := docx.Document{Structure: d}
+			if reviewed := review.FrozenTextOf(r.Text, r.At); !q.Clean {
+				doc.Suggestions, doc.Comments = reviewed.Suggestions(review.Whole(), ""), reviewed.Comments(review.Whole())
+			}
+			failure = docx.Export(writing, &out, doc, q.Clean)
+			file.Bytes = out.bytes
+			return file.Pieces()
+		})
+	})
+	return file, cmp.Or(err, failure)
+}
+
+// suggestedLineBytes is the memory that an export takes for a paragraph that is not in the agreed text.
+const suggestedLineBytes = 2 * structure.ParagraphBytes
+
+// countSuggestedLines is at least the paragraphs of the suggestions and the comments. It decodes none of them.
+func countSuggestedLines(r *replica.Reading) (lines int) {
+	for pin := range r.Text.Pins(r.At, 0, r.Text.Len(r.At), review.SuggestionKinds|review.CommentKinds) {
+		lines += strings.Count(pin.Data, "\n")
+	}
+	return lines
+}
+
+// emptyFileBytes is generous for the Word file of an empty document.
+const emptyFileBytes = 64 << 10
+
+// boundedFile keeps an export within the memory that was counted for it. One that repeats large properties for many runs would pass that.
+type boundedFile struct {
+	bytes []byte
+	room  int
+}
+
+func (f *boundedFile) Write(b []byte) (int, error) {
+	if len(f.bytes)+len(b) > f.room {
+		return 0, problem.New(problem.TooLarge, "this node lacks the memory for this document's Word file: export it as text")
+	}
+	f.bytes = append(f.bytes, b...)
+	return len(b), nil
+}
+
+func (f *WordFile) Pieces() []memory.Piece { return []memory.Piece{memory.Slice(f.Bytes, 0)} }
+
+func (f *WordFile) Pack(w *wire.Writer, origin time.Time) {
+	f.Of.Pack(w, origin)
+	w.Bytes(f.Bytes)
+}
+
+func (f *WordFile) Unpack(r *wire.Reader, origin time.Time) {
+	f.Of.Unpack(r, origin)
+	f.Bytes = bytes.Clone(r.Bytes())
+}
+
+// StructureQuery asks for some paragraphs, or for the styles.
+// Styles with a range asks only whether a table may touch that, which is quick. View.Structured then has the answer.
+type StructureQuery struct {
+	docs.Choice
+	From, To, Limit int
+	Styles          bool
+}
+
+// Structure answers a StructureQuery.
+type Structure struct {
+	Of     docs.Text // without the text itself
+	View   structure.View
+	Styles structure.Styles
+}
+
+// Structure answers at the node that hosts the document.
+func (o *Ops) Structure(ctx context.Context, q StructureQuery) (Structure, error) {
+	answer, _, err := methodStructure.ByAnyWay(ctx, o.node, mesh.ShardOf(q.Doc), q)
+	answer.Of.Staleness = time.Since(answer.Of.AsOf)
+	return answer, err
+}
+
+func (o *Ops) structureHere(ctx context.Context, q StructureQuery) (answer Structure, err error) {
+	answer.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+		d := structure.Open(structure.At(r.Text, r.At))
+		if q.Styles && q.To > 0 {
+			answer.View.Structured = d.MayHaveTable(q.From, q.To)
+			return nil
+		}
+		if q.Styles {
+			answer.Styles = d.Styles()
+			return nil
+		}
+		return o.work.WithStructure(ctx, heavy.StructureBytes(r.Text.Weight(), d), func() []memory.Piece {
+			answer.View = d.View(q.From, q.To, q.Limit)
+			answer.View.DeletedEnds = d.DeletedEnds(answer.View)
+			return nil
+		})
+	})
+	escaped := 0 // One paragraph may be of any length.
+	for _, p := range answer.View.Paragraphs {
+		escaped += feed.EscapedLength(p.Text)
+	}
+	return answer, cmp.Or(err, o.work.CheckEscaped(escaped))
+}
+
+func (s *Structure) Pack(w *wire.Writer, origin time.Time) {
+	s.Of.Pack(w, origin)
+	node.WriteJSON(w, s.View)
+	node.WriteJSON(w, s.Styles)
+}
+
+func (s *Structure) Unpack(r *wire.Reader, origin time.Time) {
+	s.Of.Unpack(r, origin)
+	node.ReadJSON(r, &s.View)
+	node.ReadJSON(r, &s.Styles)
+}
+
+// StructureEdit is an Edit with operations, which the node that hosts the document turns into pins.
+type StructureEdit struct {
+	docs.Edit
+	Caller     string
+	Operations []structure.Operation
+}
+
+// EditStructure is like Edit.
+func (o *Ops) EditStructure(ctx context.Context, edit StructureEdit) (docs.Ack, error) {
+	if err := edit.ResolveHold(); err != nil {
+		return docs.Ack{}, err
+	}
+	ack, twice, err := methodEditStructure.ByAnyWay(ctx, o.node, mesh.ShardOf(edit.Doc), edit)
+	if twice {
+		return docs.OfSecondCopy(ack, err)
+	}
+	return ack, err
+}
+
+func (o *Ops) editStructureHere(ctx context.Context, q StructureEdit) (docs.Ack, error) {
+	var request wire.Writer
+	request.Text(q.Base)
+	docs.WritePatches(&request, q.Patches)
+	node.WriteJSON(&request, q.Operations)
+	digest := sha256.Sum256(request)
+
+	var planned structure.Edit
+	var refusal error
+	_, err := o.docs.WithReading(ctx, docs.Choice{Doc: q.Doc, At: q.Base, Caller: q.Caller}, func(ctx context.Context, r *replica.Reading) error {
+		d := structure.Open(structure.At(r.Text, r.At))
+		request := structure.Request{ID: q.ID, Patches: q.Patches, Operations: q.Operations}
+		return o.work.WithStructure(ctx, heavy.StructureBytes(r.Text.Weight(), d)+d.PlanBytes(request), func() []memory.Piece {
+			planned, refusal = d.Plan(request)
+			return []memory.Piece{heavy.PinsPiece(planned.Pins)}
+		})
+	})
+	// With a base that is too old, the edit has no content. It is recognised by its digest if it is a retry, and otherwise refused.
+	if refusal != nil || err != nil && !problem.Has(err, problem.VersionTooOld) {
+		return docs.Ack{}, cmp.Or(err, refusal)
+	}
+	edit := q.Edit
+	edit.Patches, edit.Pins, edit.Unpins, edit.Digest = planned.Patches, planned.Pins, planned.Unpins, hex.EncodeToString(digest[:16])
+	return o.docs.EditHere(ctx, edit)
+}
+
+func (e *StructureEdit) Pack(w *wire.Writer, origin time.Time) {
+	e.Edit.Pack(w, origin)
+	w.Text(e.Caller)
+	node.WriteJSON(w, e.Operations)
+}
+
+func (e *StructureEdit) Unpack(r *wire.Reader, origin time.Time) {
+	e.Edit.Unpack(r, origin)
+	e.Caller = r.Text()
+	node.ReadJSON(r, &e.Operations)
+}
+
+func (s *Structure) WordBytes() (bytes int) {
+	for _, p := range s.View.Paragraphs {
+		bytes += len(p.Text)
+	}
+	return bytes
+}
