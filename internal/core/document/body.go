@@ -8,20 +8,21 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// The body of an edit is what it changes: its patches, the pins that it adds and removes, and the conflict that it settles.
+// The body of an edit is what it changes: its patches, the pins that it adds and removes, its values, and the conflict that it settles.
 
 // Size is what can be told of an edit's cost without its document.
 type Size struct {
 	Patches  int
 	Inserted int // bytes
 	Deleted  int // code points
-	Pins     int // added or removed, and one more for a conflict that it settles
+	Pins     int // added or removed, and one more for each run, paint and write, and for a conflict that it settles
 	PinBytes int // of their data, counting equal data once
 }
 
 // SizeOf measures an edit's body.
 func SizeOf(e *text.Edit) Size {
-	size := Size{Patches: len(e.Patches), Pins: len(e.Pins) + len(e.Unpins)}
+	values, valueBytes := e.Values.Size()
+	size := Size{Patches: len(e.Patches), Pins: len(e.Pins) + len(e.Unpins) + values, PinBytes: valueBytes}
 	if e.Settles != nil {
 		size.Pins++
 	}
@@ -71,8 +72,8 @@ func (s Size) worstTime() time.Duration {
 // timePerByte is what it takes to insert a byte, and also to load a byte of a document's weight from an image.
 const timePerByte = 6 * time.Nanosecond
 
-// HasPins reports whether an edit adds or removes any pin, or settles a conflict. Whoever encodes its body must record that for ReadBody.
-func HasPins(e *text.Edit) bool { return len(e.Pins)+len(e.Unpins) > 0 || e.Settles != nil }
+// HasPins reports whether an edit adds or removes any pin, has values, or settles a conflict. Whoever encodes its body must record that for ReadBody.
+func HasPins(e *text.Edit) bool { return len(e.Pins)+len(e.Unpins) > 0 || e.HasOptional() }
 
 // WriteBody encodes an edit's body. One without pins is encoded as in version 0.1, since its key is a hash of these bytes.
 func WriteBody(w *wire.Writer, e *text.Edit) {
@@ -131,7 +132,7 @@ func writePins(w *wire.Writer, e *text.Edit) {
 		w.Fixed64(uint64(u.ID))
 		w.Count(u.At)
 	}
-	text.WriteSettlement(w, e.Settles)
+	text.WriteOptional(w, e)
 }
 
 func readPins(r *wire.Reader, e *text.Edit) {
@@ -147,7 +148,7 @@ func readPins(r *wire.Reader, e *text.Edit) {
 	for range r.Count() {
 		e.Unpins = append(e.Unpins, text.Unpin{ID: text.PinID(r.Fixed64()), At: readLength(r)})
 	}
-	e.Settles = text.ReadSettlement(r)
+	text.ReadOptional(r, e)
 }
 
 func readLength(r *wire.Reader) int { return int(r.Below(1 << 40)) }

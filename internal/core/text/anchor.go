@@ -32,6 +32,7 @@ type anchors struct {
 	claims   claimList
 	brackets []bracket // in no particular order
 	pins     pinList
+	looks    *leafLooks
 	totals
 }
 
@@ -68,15 +69,18 @@ func (a *anchors) addBracket(b bracket) {
 }
 
 func (a *anchors) weight() int {
-	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + a.rivalBytes
+	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + a.rivalBytes + a.looks.weight()
 }
 
-func (a *anchors) isEmpty() bool { return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() }
+func (a *anchors) isEmpty() bool {
+	return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() && a.looks == nil
+}
 
 func (a *anchors) clone() anchors {
 	c := *a
 	c.pins.pins, c.brackets = slices.Clone(a.pins.pins), slices.Clone(a.brackets)
 	c.claims = claimList{cloneWithRoom(a.claims.spread, 2*bit(len(a.claims.spread) > 0)), slices.Clone(a.claims.piles)}
+	c.looks = a.looks.clone()
 	return c
 }
 
@@ -90,14 +94,17 @@ func (l *leaf) makeRoomAt(p place, count int) {
 	if l.anchors.isEmpty() {
 		return
 	}
-	// It counts from the end, since a dense edit may have added thousands of segments before p, and none after it.
-	at, distance := slotOf(l.stored-storedChars(l.segments[p.segment:]), purgedBefore), slotOf(count, 0)
+	at, distance := slotOf(l.storedBefore(p), purgedBefore), slotOf(count, 0)
+	l.looks.makeRoom(at.char(), count)
 	l.pins.makeRoom(at, distance)
 	l.claims.makeRoom(at, distance)
 	for i := range l.brackets {
 		l.brackets[i].slot += slot(bit(l.brackets[i].slot >= at)) * distance
 	}
 }
+
+// storedBefore counts from the end, since a dense edit may have added thousands of segments before p, and none after it.
+func (l *leaf) storedBefore(p place) int { return l.stored - storedChars(l.segments[p.segment:]) }
 
 // takePoints appends those of b's pins and brackets that lie in [from, to), moved by a distance.
 func (a *anchors) takePoints(b *anchors, from, to, distance slot) {
@@ -131,6 +138,7 @@ func (a *anchors) shareAmong(pieces []*leaf) {
 		}
 		l.takePoints(a, from, to, -start)
 		l.claims = a.claims.share(from, to)
+		l.looks = a.looks.cut(start.char(), start.char()+l.stored)
 		l.recount()
 		from, start = to, to
 	}
@@ -141,6 +149,7 @@ func joinedAnchors(l, r *leaf) anchors {
 	joined, start := l.anchors.clone(), slotOf(l.stored, 0)
 	joined.takePoints(&r.anchors, startSlot, endSlot, start)
 	joined.claims.join(&r.claims, start)
+	joined.looks = l.looks.joined(l.stored, r.looks)
 	joined.recount()
 	return joined
 }
@@ -166,6 +175,7 @@ func (runs purgedRuns) after(s slot) slot {
 
 // closeUp moves the anchors for characters that are purged.
 func (a *anchors) closeUp(runs purgedRuns) {
+	a.looks = a.looks.closedUp(runs)
 	for i := range a.pins.pins {
 		a.pins.pins[i].slot = runs.after(a.pins.pins[i].slot)
 	}

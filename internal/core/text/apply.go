@@ -18,6 +18,7 @@ type merge struct {
 	dense    bool
 	bookmark bookmark
 	covers   *coverSearch // nil until a patch needs it
+	looks    *leafLooks   // see ownLooks
 }
 
 // overfull is a leaf that must be divided once no cursor is in use.
@@ -27,7 +28,7 @@ type overfull struct {
 }
 
 // Apply merges an edit, which takes the next dot of its site.
-// An edit that does not fit (see Fits) takes its dot too, but is otherwise treated as having no patches or pins.
+// An edit that does not fit (see Fits) takes its dot too, but is otherwise treated as having no patches, pins or values.
 func (d *Doc) Apply(e *Edit) Change {
 	d.abandonIfStopped()
 	defer d.weighIfGrown()
@@ -60,6 +61,7 @@ func (d *Doc) Apply(e *Edit) Change {
 	} else {
 		m.split()
 	}
+	m.applyValues()
 	if !d.limits.ignoresConflicts && !e.Converted {
 		m.claimPatches()
 	}
@@ -94,6 +96,14 @@ func firstPatch(patches []Patch) (first Patch, rest []Patch) {
 }
 
 func (m *merge) isCopy() bool { return m.original != dots{} }
+
+// insertName is the dot by which the edit's inserts go.
+func (m *merge) insertName() dot {
+	if m.isCopy() {
+		return m.original[0]
+	}
+	return m.dot
+}
 
 // splitsAtOnce is false for a copy, since a split reads the metadata, which agrees with its segments only after its last patch.
 func (m *merge) splitsAtOnce() bool { return !m.isCopy() && !m.dense }
@@ -155,6 +165,11 @@ func (m *merge) insert(c *cursor, left insertion, text string) {
 		in.bits |= glued
 	}
 	leftOrigin, rightOrigin := g.origins(c.address)
+	var reached *stack
+	var char int
+	if m.hasValues {
+		reached, char = m.paintsReaching(c)
+	}
 	l, start := m.ownLeaf(c.address), c.place
 	inLeaf := len(text)
 	if inLeaf > m.limits.leafBytes && m.splitsAtOnce() {
@@ -164,6 +179,9 @@ func (m *merge) insert(c *cursor, left insertion, text string) {
 	m.blocks[c.block].minDots.note(l.dots, &l.segments[start.segment], l.data[start.offset:])
 	if inLeaf < len(text) {
 		length += m.paste(c, text[inLeaf:])
+	}
+	if reached != nil {
+		m.ownLooks(c.address).stacks.set(char, char+length, reached)
 	}
 	m.grew(c.address, l)
 	m.attribute(length)

@@ -39,7 +39,7 @@ func (d *Doc) ApplyAll(edits []*Edit, changes []Change) []Change {
 // A document with a cold history never counts as long, since only Apply logs its edits.
 func (d *Doc) IsLong() bool { return len(d.blocks) > d.limits.shortBlocks && d.coldHistory == nil }
 
-// plainEdits counts the first edits that have one short patch, which is not empty, no pins, and a base that lacks all the others.
+// plainEdits counts the first edits that have one short patch, which is not empty, no pins, paints or writes, and a base that lacks all the others.
 func (d *Doc) plainEdits(edits []*Edit) (n int) {
 	for d.IsLong() && n < min(len(edits), batchEdits) && d.isPlain(edits[n]) {
 		n++
@@ -49,6 +49,9 @@ func (d *Doc) plainEdits(edits []*Edit) (n int) {
 
 func (d *Doc) isPlain(e *Edit) bool {
 	if len(e.Patches) != 1 || len(e.Pins)+len(e.Unpins) > 0 || e.Settles != nil || e.Converted || !d.isUsable(e.Base) {
+		return false
+	}
+	if v := e.Values; v != nil && (!d.hasValues || v.setsRegisters()) {
 		return false
 	}
 	p := &e.Patches[0]

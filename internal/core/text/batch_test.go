@@ -56,12 +56,17 @@ func (w *twins) edit(s mesh.Site) {
 		base = w.held[w.IntN(len(w.held))]
 	}
 	if w.IntN(60) < w.habits.retries {
-		w.log(s, *w.requests[max(0, len(w.requests)-1-w.IntN(20))])
+		e := *w.requests[max(0, len(w.requests)-1-w.IntN(20))]
+		if e.Key%2 == 0 {
+			e.Values = w.mostlyLooks(e.Patches, 0)
+		}
+		w.log(s, e)
 	} else if d := w.sites[s].doc; d.Version().Includes(base) && base.Includes(w.watermark) {
 		e := Edit{Base: base, Key: w.Uint64(), Author: Author{Name: fmt.Sprint("a", w.IntN(9))}, Patches: randomPatch(w.Rand, d.Len(base), w.habits)}
 		if e.Key%16 == 0 {
 			e.Pins = []Pin{{At: e.Patches[0].At, Side: Side(w.IntN(2)), Kind: 4}}
 		}
+		e.Values = w.mostlyLooks(e.Patches, d.Len(base))
 		w.log(s, sometimesMalformed(e, d.Len(base)))
 	}
 	for range w.IntN(w.habits.delivery + 1) {
@@ -70,6 +75,18 @@ func (w *twins) edit(s mesh.Site) {
 			w.take(to, next[0])
 		}
 	}
+}
+
+// mostlyLooks leaves most edits without paints and writes, which would end a batch. A few get looks that do not fit.
+func (w *twins) mostlyLooks(patches []Patch, length int) *Values {
+	v := w.someValues(patches, length)
+	if v != nil && w.valueRand.IntN(8) > 0 {
+		v.Paints, v.Writes = nil, nil
+	}
+	if v != nil && w.valueRand.IntN(50) == 0 {
+		v.Looks = append(v.Looks, Run{Length: 1000})
+	}
+	return v
 }
 
 func randomPatch(r *rand.Rand, length int, h habits) []Patch {
@@ -128,6 +145,10 @@ func (w *twins) compare() {
 		}
 		if !slices.Equal(slices.Collect(got.Pins(v, 0, 1<<30, AllPinKinds)), slices.Collect(want.Pins(v, 0, 1<<30, AllPinKinds))) {
 			w.Fatalf("the twins' pins differ at %v", v)
+		}
+		if !slices.Equal(slices.Collect(got.Runs(v, 0, 1<<30)), slices.Collect(want.Runs(v, 0, 1<<30))) ||
+			!reflect.DeepEqual(listRegisters(got, v, ""), listRegisters(want, v, "")) {
+			w.Fatalf("the twins' values differ at %v", v)
 		}
 		if !reflect.DeepEqual(slices.Collect(got.Conflicts(v, 0)), slices.Collect(want.Conflicts(v, 0))) {
 			w.Fatalf("the twins' conflicts differ at %v", v)

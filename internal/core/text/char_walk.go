@@ -64,6 +64,9 @@ func (w *charWalk) walkBase(k int) bool {
 	return i < len(l.segments)
 }
 
+// segmentEnd counts the leaf's stored characters, up to the end of the segment in which one was last found.
+func (w *charWalk) segmentEnd() int { return w.char + w.leafAt(w.leaf).segments[w.segment].length() }
+
 // charFinder is a charWalk for the text that an edit's author has after the edit.
 type charFinder struct {
 	charWalk
@@ -105,10 +108,7 @@ func (f *charFinder) findInserted(k int) (address, int) {
 		}
 		f.inInsert, f.count = true, 0
 	}
-	name := f.dot
-	if f.isCopy() {
-		name = f.original[0]
-	}
+	name := f.insertName()
 	for ; ; f.leaf, f.place, f.char = f.following(f.leaf), (place{}), 0 {
 		for l := f.leafAt(f.leaf); f.segment < len(l.segments); {
 			s := &l.segments[f.segment]

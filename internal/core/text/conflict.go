@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Two patches are rivals if their authors' names differ, neither's base has the other, and their claims meet (claim.go).
@@ -49,25 +48,6 @@ type Rival struct {
 type Settlement struct {
 	ID       ConflictID
 	From, To int
-}
-
-// WriteSettlement encodes one, which may be nil.
-func WriteSettlement(w *wire.Writer, s *Settlement) {
-	w.Bool(s != nil)
-	if s == nil {
-		return
-	}
-	w.Fixed64(uint64(s.ID))
-	w.Count(s.From)
-	w.Count(s.To)
-}
-
-// ReadSettlement undoes WriteSettlement.
-func ReadSettlement(r *wire.Reader) *Settlement {
-	if !r.Bool() {
-		return nil
-	}
-	return &Settlement{ConflictID(r.Fixed64()), int(r.Below(1 << 40)), int(r.Below(1 << 40))}
 }
 
 // Conflicts yields those of a version that begin at an offset or later, in order.
@@ -438,7 +418,7 @@ func (d *Doc) IgnoreConflicts() {
 	for a := (address{}); a.block < len(d.blocks); a = d.following(a) {
 		if l := d.leafAt(a); len(l.brackets) > 0 || !l.claims.isEmpty() {
 			x := d.ownAnchors(a)
-			*x = anchors{pins: x.pins}
+			*x = anchors{pins: x.pins, looks: x.looks}
 		}
 	}
 	d.patches.forgetBefore(d.patches.end(), &d.generations)

@@ -56,6 +56,9 @@ func decode(in io.Reader, limits *limits) (*Doc, error) {
 	if imageFormat > 2 {
 		d.decodeAnchors(r, leaves)
 	}
+	if imageFormat > plainFormat {
+		d.decodeValues(r, leaves)
+	}
 	if err := r.end(); err != nil {
 		return nil, err
 	}

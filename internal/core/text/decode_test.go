@@ -22,7 +22,7 @@ import (
 // compressed, so a changed byte reaches the checks behind the decompressor.
 func sample(t testing.TB, seed uint64) []byte {
 	w := newWorld(t, seed)
-	w.limits.coldHistory = coldLimits{}
+	w.limits.coldHistory, w.valueHabit = coldLimits{}, int(seed%3)
 	defer w.readers.Wait()
 	for range 20 {
 		w.step(mesh.Site(w.IntN(mesh.Sites)))
@@ -130,6 +130,16 @@ func checkForged(t *testing.T, b []byte) {
 		t.Fatalf("%q is not a text of length %d", text, length)
 	}
 	frozen.Passages(at, 0, length)
+	covered := 0
+	for r := range frozen.Runs(at, 0, length) {
+		if covered += r.Length; !r.Look.IsValid() {
+			t.Fatalf("%q is no look", r.Look)
+		}
+	}
+	if covered != length {
+		t.Fatalf("the runs cover %d characters of %d", covered, length)
+	}
+	listRegisters(frozen, at, "")
 	frozen.Diff(d.Watermark(), at)
 	tidyAll(d)
 	patches := []Patch{{length / 2, length / 3, "new"}}

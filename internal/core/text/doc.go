@@ -12,6 +12,9 @@
 // Some things are tied to a leaf's characters, and outlast them (anchor.go): pins (pin.go), the claims by which
 // a patch finds its rivals (claim.go), and the brackets that keep their conflicts once they have settled (bracket.go).
 //
+// Characters have looks, and the document has registers (values.go). A leaf keeps looks as runs (run_list.go, leaf_looks.go).
+// Paints and writes wait in stacks (stack.go) until a sweep folds them into the runs and the registers (register.go).
+//
 // A Reader (reader.go) searches the text where it lies. It passes over most leaves by their
 // summaries (summary.go), which say what bytes can be adjacent in them (filter.go).
 //

@@ -56,6 +56,8 @@ type Change struct {
 	Rejected bool
 	// PinKinds are the kinds of the pins that the edit added or removed.
 	PinKinds PinKinds
+	// SetsValues means that the edit had paints or writes.
+	SetsValues bool
 }
 
 // Passage is a range of code points with one author.

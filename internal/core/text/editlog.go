@@ -18,7 +18,7 @@ type editLog struct {
 func (l *editLog) append(e *Edit, version mesh.Vector) {
 	l.weight += estimateWeight(e)
 	w := &l.data
-	hasExtras := len(e.ID)+len(e.Pins)+len(e.Unpins) > 0 || e.Settles != nil
+	hasExtras := len(e.ID)+len(e.Pins)+len(e.Unpins) > 0 || e.HasOptional()
 	w.Uint(uint64(e.Site) | uint64(bit(hasExtras))*withExtras | uint64(bit(!e.OfFormat8))*withCovering | uint64(bit(e.Converted))*wasConverted)
 	seen := e.Seen.Meet(version)
 	for site := range version {
@@ -48,7 +48,7 @@ const (
 
 func writeExtras(w *wire.Writer, e *Edit) {
 	w.Text(e.ID)
-	WriteSettlement(w, e.Settles)
+	WriteOptional(w, e)
 	w.Count(len(e.Pins))
 	numbers := map[string]int{}
 	for _, p := range e.Pins {
@@ -67,7 +67,8 @@ func writeExtras(w *wire.Writer, e *Edit) {
 }
 
 func readExtras(r *wire.Reader, e *Edit) {
-	e.ID, e.Settles = r.Text(), ReadSettlement(r)
+	e.ID = r.Text()
+	ReadOptional(r, e)
 	var data []string
 	for range r.Count() {
 		e.Pins = append(e.Pins, Pin{int(r.Uint()), Side(r.Byte()), PinKind(r.Byte()), readUse(r, &data, r.Text)})

@@ -24,13 +24,15 @@ import (
 //	leaves       a count, and that many parts
 //	pins         one part
 //	conflicts    see conflictParts
+//	values       see valueParts
 //	checksum     CRC-32C of all the above
 //
 // A part is a set of compressed columns that can be written and read by itself. Its length comes
 // before it. Histories are not stored. Format 1 has no cold history, and one part of names with no count.
-// Formats 1 and 2 end with the leaves.
+// Formats 1 and 2 end with the leaves. Format 3 has no values, and is still that of a document that has never had any.
 const (
-	format        = 3
+	format        = 4
+	plainFormat   = 3
 	namesInPart   = 1 << 13
 	recordsInPart = 1 << 17
 	bytesInPart   = 1 << 19
@@ -136,7 +138,11 @@ func (f *Frozen) parts() (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodeLeaves(w, leaves) })
 	}
-	return append(append(parts, f.encodePins), f.conflictParts(groups)...)
+	parts = append(append(parts, f.encodePins), f.conflictParts(groups)...)
+	if f.hasValues {
+		parts = append(parts, f.valueParts()...)
+	}
+	return parts
 }
 
 // summingWriter counts and sums what it writes. It does nothing after an error.
@@ -206,7 +212,10 @@ func encodeInParallel(parts []partEncoder) int {
 }
 
 func (f *Frozen) head() []byte {
-	w := wire.Writer{format}
+	w := wire.Writer{plainFormat}
+	if f.hasValues {
+		w[0] = format
+	}
 	for _, v := range []mesh.Vector{f.version, f.watermark, f.sweep.target, f.sweep.done, f.sweep.previous} {
 		w.Vector(v)
 	}

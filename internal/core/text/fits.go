@@ -6,7 +6,7 @@ import "unicode/utf8"
 //
 // An edit fits if the document has applied its Base and Seen, its Base includes the watermark, and its
 // patches are sorted, do not overlap, hold valid UTF-8 and lie within the text at Base. Its unpins must lie
-// within that text too, and its pins within the patched text, with kinds that are in AllPinKinds.
+// within that text too, and its pins within the patched text, with kinds that are in AllPinKinds. Its Values must Fit.
 //
 // The verdict on the patches depends only on the edit and the text at its base, so it is the same at
 // every site. The verdict on the versions depends on what this site has applied and purged. The caller
@@ -16,7 +16,7 @@ func (d *Doc) Fits(e *Edit) bool {
 		return false
 	}
 	length := d.measureLen(e.Base)
-	return patchesFit(e.Patches, length) && pinsFit(e, length)
+	return patchesFit(e.Patches, length) && pinsFit(e, length) && e.Values.Fit(e.Patches, length)
 }
 
 func (d *Doc) hasVersionsOf(e *Edit) bool {

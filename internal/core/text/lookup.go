@@ -57,7 +57,7 @@ func (d *Doc) findBlocks(group []*lookup) {
 func (s *lookup) findBlocks() {
 	whole, p, end := &s.whole, &s.edit.Patches[0], len(s.whole.of.order)-1
 	whole.finish(&s.base)
-	s.patchFits = patchesFit(s.edit.Patches, whole.length)
+	s.patchFits = patchesFit(s.edit.Patches, whole.length) && s.edit.Values.Fit(s.edit.Patches, whole.length)
 	if s.first, s.last = 0, end; whole.aim >= whole.length {
 		return
 	}

@@ -10,6 +10,9 @@ type metadata struct {
 
 	patches  patchTable
 	pinKinds PinKinds // has those of every stored pin
+
+	registers registers
+	hasValues bool // some edit has had Values
 }
 
 // record describes one edit. It is zero if the edit added no text.

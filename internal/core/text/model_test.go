@@ -15,6 +15,7 @@ type model struct {
 	inserts map[uint64][]*item // by key
 	applied []*modelPatch
 	pins    map[PinID]*modelPin
+	modelValues
 }
 
 type item struct {
@@ -32,7 +33,8 @@ type stamp struct {
 }
 
 func newModel(start mesh.Vector) *model {
-	return &model{version: start, inserts: map[uint64][]*item{}, pins: map[PinID]*modelPin{}}
+	values := modelValues{looks: map[*item][]modelWrite{}, registers: map[string][]modelWrite{}}
+	return &model{version: start, inserts: map[uint64][]*item{}, pins: map[PinID]*modelPin{}, modelValues: values}
 }
 
 func anyIn(stamps []stamp, v mesh.Vector) bool {
@@ -77,6 +79,7 @@ func (m *model) apply(e *Edit) (overlap bool) {
 	me := stamp{e.Site, m.version[e.Site], e.Key}
 	base := m.visible(e.Base)
 	defer m.applyPins(e, me, base)
+	defer m.applyValues(e, me, base)
 	inserts := map[int]string{}
 	for _, p := range e.Patches {
 		inserts[p.At] += p.Insert

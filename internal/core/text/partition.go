@@ -56,6 +56,7 @@ func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []C
 	swept := d.sweep.next
 	for _, l := range b.partitions {
 		d.weight.estimated += l.doc.weight.estimated
+		d.weight.looksChanged += l.doc.weight.looksChanged
 		d.sweep.next.leaf += l.doc.sweep.next.leaf - swept.leaf // one partition may have split leaves behind the sweep
 		l.doc = Doc{whole: layout{replayed: l.doc.whole.replayed}, part: layout{replayed: l.doc.part.replayed}}
 	}
@@ -127,7 +128,7 @@ func (l *partition) run(d *Doc) {
 	whole, part := l.doc.whole, l.doc.part
 	l.newest = append(l.newest[:0], d.history.newest...)
 	l.doc = *d
-	l.doc.weight.estimated = 0
+	l.doc.weight.estimated, l.doc.weight.looksChanged = 0, 0
 	l.doc.whole, l.doc.part, l.doc.history.newest = whole, part, l.newest
 	for group := range slices.Chunk(l.lookups, lookupGroup) {
 		d.findLeaves(group)
@@ -153,6 +154,9 @@ func (l *partition) mergePartly(s *lookup) {
 	m.patch(s.edit.Patches[0])
 	m.split()
 	partial.done, partial.patches = !partial.abandoned, m.change.Patches
+	if partial.done {
+		m.applyValues()
+	}
 	if partial.done && !d.limits.ignoresConflicts {
 		m.claim(&partial.meeting, partial.patch, s.edit.Patches[0])
 	}
@@ -177,6 +181,7 @@ func (d *Doc) complete(s *lookup) Change {
 		}
 		m.patch(p)
 		m.split()
+		m.applyValues()
 	}
 	if d.limits.ignoresConflicts {
 		return m.change

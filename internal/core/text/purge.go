@@ -14,6 +14,9 @@ type purge struct {
 	heads []openHead // the heads that stay
 	due   []place    // the segments that may change
 	runs  purgedRuns
+
+	nextRegister string        // the keys before it have been folded
+	painted      map[Look]Look // see share
 }
 
 type openHead struct {
@@ -144,7 +147,9 @@ func (p *purge) moveAnchors(l *leaf) {
 		gone += s.length()
 	}
 	if gone > 0 {
+		before := l.looks.unsharedBytes()
 		l.anchors.closeUp(p.runs)
+		p.Doc.weight.looksChanged += before - l.looks.unsharedBytes()
 	}
 }
 

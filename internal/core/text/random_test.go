@@ -54,6 +54,9 @@ type world struct {
 	watermark mesh.Vector // no new edit has a base without it
 	readers   sync.WaitGroup
 	later     []func()
+
+	valueRand  *rand.Rand
+	valueHabit int // how many edits in four have values
 }
 
 type site struct {
@@ -100,6 +103,8 @@ func newWorld(t testing.TB, seed uint64) *world {
 	for s := range w.sites {
 		w.sites[s] = site{newDoc(w.start, &w.limits), newModel(w.start), ""}
 	}
+	w.valueRand = rand.New(rand.NewPCG(seed, 1))
+	w.valueHabit = w.valueRand.IntN(5)
 	w.held, w.watermark = []mesh.Vector{w.start}, w.start
 	return w
 }
@@ -109,7 +114,7 @@ func (w *world) pick(choices ...int) int { return choices[w.IntN(len(choices))] 
 func (w *world) step(s mesh.Site) {
 	d := w.sites[s].doc
 	if w.IntN(20) < w.habits.retries && len(w.requests) > 0 {
-		w.admit(s, w.withOtherData(*w.requests[max(0, len(w.requests)-1-w.IntN(3))]))
+		w.admit(s, w.withOtherValues(s, w.withOtherData(*w.requests[max(0, len(w.requests)-1-w.IntN(3))])))
 	} else {
 		w.admit(s, w.request(s))
 	}
@@ -130,6 +135,9 @@ func (w *world) step(s mesh.Site) {
 	case 1, 2:
 		w.read(s)
 	}
+	if w.valueRand.IntN(40) == 0 {
+		w.checkAllVersions(s)
+	}
 	if n := len(w.logs[s]); n%4 == 0 {
 		w.fork(s, n%8 == 0)
 	}
@@ -146,7 +154,8 @@ func (w *world) fork(s mesh.Site, keep bool) {
 		v := fork.Version()
 		at := fork.Len(v) * i / 5
 		patch := Patch{At: at, Delete: min(3, fork.Len(v)-at), Insert: "only in the fork"}
-		fork.Apply(&Edit{Site: mesh.Site(i % mesh.Sites), Base: v, Seen: v, Key: uint64(i), Author: Author{Name: "fork"}, Patches: []Patch{patch}})
+		values := w.someValues([]Patch{patch}, fork.Len(v))
+		fork.Apply(&Edit{Site: mesh.Site(i % mesh.Sites), Base: v, Seen: v, Key: uint64(i), Author: Author{Name: "fork"}, Patches: []Patch{patch}, Values: values})
 	}
 	fork.Settle(fork.Version())
 	tidyAll(fork)
@@ -185,6 +194,7 @@ func (w *world) request(s mesh.Site) Edit {
 	e.ID = fmt.Sprint("edit-", len(w.requests))
 	w.addPins(s, &e)
 	w.sometimesSettle(s, &e)
+	e.Values = w.someValues(e.Patches, length)
 	return sometimesMalformed(e, length)
 }
 
@@ -264,6 +274,12 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 		w.Fatalf("%+v of %s\ngives %s\nwant  %s, overlap %v", change, before, got, want, overlap)
 	}
 	w.checkNewestPins(s, e, change)
+	if w.valueRand.IntN(8) == 0 {
+		w.checkValues(s, m.version, e.Base)
+	}
+	if change.SetsValues != (e.Values != nil && len(e.Values.Paints)+len(e.Values.Writes) > 0) {
+		w.Fatalf("%+v gives %+v", e.Values, change)
+	}
 	if d.Version().Includes(w.watermark) {
 		w.held = append(w.held, d.Version())
 	}
@@ -319,7 +335,14 @@ func (w *world) read(s mesh.Site) {
 	split := m.splitDiff(older, newer, ownKey)
 	checkPins := w.readPins(s, older, from, to)
 	checkConflicts := w.readConflicts(s, older, from)
+	checkValues := m.valuesCheck(older, from, to)
+	if err := checkValues(d); err != nil {
+		w.Fatal(err)
+	}
 	check := func() error {
+		if err := checkValues(f); err != nil {
+			return err
+		}
 		if err := checkConflicts(f); err != nil {
 			return err
 		}
@@ -384,6 +407,9 @@ func (w *world) converge() {
 		if err := w.readConflicts(mesh.Site(i), m.version, 0)(f); err != nil {
 			w.Fatal(err)
 		}
+		if err := m.valuesCheck(m.version, 0, 1<<30)(f); err != nil {
+			w.Fatal("the sites' values did not converge: ", err)
+		}
 		checkAtRest(w.TB, s.doc, passages)
 	}
 	for _, recheck := range w.later {
@@ -411,7 +437,7 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 	if !maps.Equal(stored, names) || d.coldHistory != nil {
 		t.Fatalf("the names are %v, want %v; the cold history is %v", stored, names, d.coldHistory)
 	}
-	left := d.patches.records.count + len(d.patches.log.last.rows) + d.copies.count + d.authors.total - d.Len(d.version)
+	left := d.patches.records.count + len(d.patches.log.last.rows) + d.copies.count + d.authors.total - d.Len(d.version) + unfoldedValues(d)
 	for site := range d.records {
 		left += d.records[site].count + len(d.history.logs[site].pages)
 		for _, b := range d.blocks {
@@ -430,6 +456,6 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 		}
 	}
 	if left != 0 {
-		t.Fatalf("%d records, pages, dots, names or deleted characters outlived the watermark", left)
+		t.Fatalf("%d records, pages, dots, names, writes or deleted characters outlived the watermark", left)
 	}
 }

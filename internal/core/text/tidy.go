@@ -56,7 +56,8 @@ func (d *Doc) sweepStep() (more bool) {
 	}
 	d.generations.reclaim()
 	p := s.purge
-	for work := p.prepareFolding(budget); work < budget; {
+	work := p.prepareFolding(budget)
+	for work += p.foldRegisters(budget - work); work < budget; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
 			p.trim(&d.history)
@@ -113,7 +114,7 @@ func (p *purge) nextLeaf() (work int) {
 	} else {
 		p.sweep.behind, p.sweep.ahead = near, never
 	}
-	work += p.settleClaims(a)
+	work += p.settleClaims(a) + p.foldPaints(a)
 	if l := p.leafAt(a); l.pins.hasRemoved {
 		work += len(l.pins.pins) / 4
 		p.ownLeaf(a).pins.dropRemoved(p.sweep.target)

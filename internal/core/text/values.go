@@ -6,6 +6,9 @@ package text
 // those that its base had. The writes that no other has replaced are its heads, and the first of those is its value:
 // the strongest, then that with the greatest sum of its base, then that with the greatest Key.
 // The look with which a character was inserted gives way to any write.
+//
+// Copies of an edit make one write. Where they differ, a version has the greatest of the looks that its copies
+// gave a character, and of what they wrote to a register, the strongest and then the greatest.
 type Values struct {
 	// Looks are those of all the patches' inserts, end to end. Characters beyond the last run have none.
 	Looks  []Run
@@ -14,6 +17,11 @@ type Values struct {
 	// Strength is that of all the paints and writes.
 	Strength Strength
 }
+
+// IsEmpty reports whether v, which may be nil, says nothing.
+func (v *Values) IsEmpty() bool { return v == nil || len(v.Looks) == 0 && !v.setsRegisters() }
+
+func (v *Values) setsRegisters() bool { return v != nil && len(v.Paints)+len(v.Writes) > 0 }
 
 // Run is some characters with one look.
 type Run struct {

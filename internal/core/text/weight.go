@@ -1,6 +1,7 @@
 package text
 
 import (
+	"iter"
 	"maps"
 	"sync/atomic"
 	"unsafe"
@@ -13,6 +14,10 @@ type weight struct {
 	measured  int
 	estimated int         // growth since then
 	pastes    map[dot]int // sizes of the long inserts whose strings leaves may still borrow
+
+	// Runs share their looks and stacks, so weighing those means reading every run. It waits until enough of them have changed.
+	looks        int // when they were last weighed
+	looksChanged int // at most so many bytes have come or gone since
 
 	summaries  int           // the leaves' summaries, when last measured
 	summarized *atomic.Int64 // those that readers have built since then
@@ -28,6 +33,10 @@ const (
 
 	bytesPerPin      = 16
 	bytesPerPinValue = 160 // with the entry that interns its data
+
+	bytesPerValue      = 48 // a run, a paint or a write
+	bytesPerAssignment = 64
+	bytesPerRegister   = 104 // in a tree whose nodes are half full
 )
 
 // Weight is about how many heap bytes the document holds: its text, deleted or not, its segments,
@@ -47,7 +56,8 @@ func estimateWeight(e *Edit) int {
 	for _, p := range e.Patches {
 		n += bytesPerPatch + len(p.Insert)
 	}
-	return n + estimatePins(e)
+	values, bytes := e.Values.Size()
+	return n + estimatePins(e) + values*bytesPerValue + bytes
 }
 
 // estimatePins counts equal data once.
@@ -109,7 +119,40 @@ func (d *Doc) weigh() {
 	for _, size := range d.weight.pastes {
 		n += size
 	}
-	d.weight.measured, d.weight.estimated = n, 0
+	if 8*d.weight.looksChanged > n+d.weight.looks {
+		d.weight.looks, d.weight.looksChanged = weighLooks(d.leaves), 0
+	}
+	d.weight.measured, d.weight.estimated = n+d.weight.looks, 0
+}
+
+func (d *Doc) leaves(yield func(*leaf) bool) {
+	for a := (address{}); a.block < len(d.blocks) && yield(d.leafAt(a)); {
+		a = d.following(a)
+	}
+}
+
+// weighLooks counts each look, stack and assignment once.
+func weighLooks(leaves iter.Seq[*leaf]) (n int) {
+	counted := map[any]bool{}
+	count := func(pointer any, bytes int) (isNew bool) {
+		if isNew = !counted[pointer]; isNew {
+			counted[pointer], n = true, n+bytes
+		}
+		return isNew
+	}
+	for l := range leaves {
+		for _, r := range l.looks.lists().folded {
+			count(unsafe.StringData(string(r.value)), len(r.value))
+		}
+		for _, r := range l.looks.lists().stacks {
+			if count(r.value, r.value.weight()) {
+				for _, x := range r.value.all() {
+					count(x.assignment, x.weight())
+				}
+			}
+		}
+	}
+	return n
 }
 
 func (h *history) weight() int {
@@ -125,7 +168,7 @@ func (h *history) weight() int {
 }
 
 func (r *metadata) weight() int {
-	n := r.copies.weight() + r.names.weight() + r.patches.weight()
+	n := r.copies.weight() + r.names.weight() + r.patches.weight() + r.registers.weight
 	for site := range r.records {
 		n += r.records[site].weight()
 	}

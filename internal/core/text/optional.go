@@ -1,0 +1,37 @@
+package text
+
+import "quillmesh.dev/quillmesh/internal/wire"
+
+// These flags say which of its optional parts an edit has.
+const (
+	withSettlement = 1 << iota
+	withValues
+	allOptional = 1<<iota - 1
+)
+
+// HasOptional reports whether an edit settles a conflict, or has Values.
+func (e *Edit) HasOptional() bool { return e.Settles != nil || !e.Values.IsEmpty() }
+
+// WriteOptional encodes an edit's Settles and Values.
+func WriteOptional(w *wire.Writer, e *Edit) {
+	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues)
+	if s := e.Settles; s != nil {
+		w.Fixed64(uint64(s.ID))
+		w.Count(s.From)
+		w.Count(s.To)
+	}
+	if !e.Values.IsEmpty() {
+		WriteValues(w, e.Values)
+	}
+}
+
+// ReadOptional undoes WriteOptional.
+func ReadOptional(r *wire.Reader, e *Edit) {
+	flags := r.Below(allOptional + 1)
+	if flags&withSettlement != 0 {
+		e.Settles = &Settlement{ConflictID(r.Fixed64()), int(r.Below(1 << 40)), int(r.Below(1 << 40))}
+	}
+	if flags&withValues != 0 {
+		e.Values = ReadValues(r)
+	}
+}
