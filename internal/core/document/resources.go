@@ -109,11 +109,14 @@ const (
 func (e *Edit) Payer() string { return PayerOf(e.Author.Name, e.ID) }
 
 func PayerOf(author, id string) string {
-	if colon := strings.LastIndexByte(id, ':'); author == "" && colon >= 0 {
-		return id[:colon]
+	if author == "" {
+		return WriterOf(id)
 	}
 	return author
 }
+
+// WriterOf is what precedes an ID's last colon, or nothing if it has none.
+func WriterOf(id string) string { return id[:max(strings.LastIndexByte(id, ':'), 0)] }
 
 // Measure does some work, and returns how long it took and how much of that was its own cost.
 // The rest was spent waiting for a processor or a disk, which on a busy machine can be a hundred times as long, and is no client's doing.

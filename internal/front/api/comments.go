@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -44,7 +45,7 @@ func (s *server) comment(c *call) error {
 
 func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	author, err := c.who.actor(r.Author)
-	author.Name = cmp.Or(author.Name, writerOf(r.ID))
+	author.Name = cmp.Or(author.Name, document.WriterOf(r.ID))
 	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo}
 	if err := cmp.Or(checkID(r.ID), err, c.who.checkOwns(r.ID)); err != nil {
 		return comment, err

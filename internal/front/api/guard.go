@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -232,7 +233,7 @@ func (who caller) author(t editTerms) (docs.Author, error) {
 	case err != nil:
 		return docs.Author{}, err
 	case c == nil:
-		actor.Name = cmp.Or(actor.Name, writerOf(t.ID))
+		actor.Name = cmp.Or(actor.Name, document.WriterOf(t.ID))
 	case c.GatewayOnly && !namesCall:
 		return docs.Author{}, errGatewayOnly
 	case c.Role == auth.Agent && t.Tokens == 0 && !namesCall:

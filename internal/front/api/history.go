@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
@@ -154,7 +155,7 @@ func (s *server) revert(c *call) error {
 		return err
 	}
 	by, err := c.who.actor(request.By)
-	by.Name = cmp.Or(by.Name, writerOf(request.ID))
+	by.Name = cmp.Or(by.Name, document.WriterOf(request.ID))
 	if err := cmp.Or(checkID(request.ID), err, c.who.checkOwns(request.ID)); err != nil {
 		return err
 	}

@@ -24,7 +24,6 @@ func TestMCPAnswersAreSmall(t *testing.T) {
 	r := newRig(t, Options{})
 	r.put("long", strings.Repeat("1. A heading with a word in it\n", 5000))
 	for _, c := range []struct{ message, want string }{
-		{" [" + toolCall("pool", "{}") + "]", "not a batch"},
 		{toolCall("search", `{"doc":"long","q":"word","limit":1000,"context":1000}`), `"next":`},
 		{toolCall("search", `{"doc":"long","q":"word","limit":1000,"context":1}`), `"next":`},
 		{toolCall("outline", `{"doc":"long","limit":10000}`), `"next":`},
@@ -72,7 +71,7 @@ func TestLargeToolCallsCountAgainstTheirCredential(t *testing.T) {
 
 func TestPanicUnderAnMCPToolEndsOnlyThatCall(t *testing.T) {
 	broken := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") })
-	server := httptest.NewServer(mcp.Handler(broken, time.Minute))
+	server := httptest.NewServer(mcpOver(broken, time.Minute))
 	defer server.Close()
 	r := &rig{T: t, url: server.URL}
 	if a := r.do("POST /mcp", toolCall("pool", "{}"), mcpHeaders...); !strings.Contains(a.body, "internal: ") {
@@ -82,7 +81,7 @@ func TestPanicUnderAnMCPToolEndsOnlyThatCall(t *testing.T) {
 
 func TestAnMCPToolEndsInTimeThoughItsRequestGoesOn(t *testing.T) {
 	answered := make(chan struct{})
-	server := httptest.NewServer(mcp.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	server := httptest.NewServer(mcpOver(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		select {
 		case <-answered:
 		case <-time.After(20 * time.Second):
@@ -101,7 +100,7 @@ func TestAnMCPReservationWhoseOutcomeIsUnknownIsRepeatedUnderItsID(t *testing.T)
 	var mu sync.Mutex
 	var failing bool
 	ids := map[string]bool{}
-	server := httptest.NewServer(mcp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(mcpOver(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
 		var request reserveRequest
@@ -135,5 +134,41 @@ func TestAnMCPReservationWhoseOutcomeIsUnknownIsRepeatedUnderItsID(t *testing.T)
 	}
 	if _, holds := reserve(false, ""); holds < 2 {
 		t.Error("a new call shares the first one's hold")
+	}
+}
+
+func TestMCPAnswersBatchesAndBadJSONInItsOwnTerms(t *testing.T) {
+	r := newRig(t, Options{})
+	const ping, told = `{"jsonrpc":"2.0","id":7,"method":"ping"}`, `{"jsonrpc":"2.0","method":"notifications/initialized"}`
+	const pong = `{"jsonrpc":"2.0","id":7,"result":{}}`
+	for _, c := range []struct {
+		body, version string
+		status        int
+		want          string
+	}{
+		{"[" + ping + "," + told + "," + ping + "]", "2025-03-26", 200, "[" + pong + "," + pong + "]"},
+		{"[" + ping + "]", "", 200, "[" + pong + "]"},
+		{"[" + told + "]", "", 202, ""},
+		{"[" + ping + "]", "2025-06-18", 400, `"code":-32600`},
+		{" [" + strings.Repeat(ping+",", 16) + ping + "]", "", 400, "1 to 16 messages"},
+		{"[]", "", 400, `"code":-32600`},
+		{"[[" + ping + "]]", "", 400, `"code":-32600`},
+		{`{"id":7}`, "", 400, `"code":-32600`},
+		{`{"jsonrpc":`, "", 400, `"code":-32700`},
+	} {
+		response := r.open("POST /mcp", strings.NewReader(c.body), append([]string{"Mcp-Protocol-Version: " + c.version}, mcpHeaders...)...)
+		body, _ := io.ReadAll(response.Body)
+		if response.StatusCode != c.status || !strings.Contains(string(body), c.want) {
+			t.Errorf("%s under %q: %d %s", c.body, c.version, response.StatusCode, body)
+		}
+	}
+}
+
+// mcpOver serves MCP with no bounds, over a stand-in for the API.
+func mcpOver(api http.Handler, patience time.Duration) http.HandlerFunc {
+	handler := mcp.NewHandler(api, patience)
+	return func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		handler.Serve(r.Context(), w, r, body, func(int) error { return nil })
 	}
 }

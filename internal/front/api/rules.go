@@ -54,15 +54,6 @@ func checkTokens(field string, tokens, least int64) error {
 	return nil
 }
 
-// writerOf gives the writer of an ID of the form <writer>:<n>, and nothing for any other.
-func writerOf(id string) string {
-	rest := strings.TrimRight(id, "0123456789")
-	if writer, ok := strings.CutSuffix(rest, ":"); ok && len(rest) < len(id) {
-		return writer
-	}
-	return ""
-}
-
 // checkPatches leaves the patches as the node needs them: each starts where the last one's deletion
 // ends, or later. An insert at the very start of a deletion does not overlap it, so there
 // the deletion moves to the later patch, which means the same.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
@@ -93,7 +94,7 @@ func (s *server) spenderOf(id string) string {
 	if name, _, hasRun := strings.Cut(id, "/"); hasRun {
 		return name
 	}
-	return writerOf(id)
+	return document.WriterOf(id)
 }
 
 func (s *server) sumAgents(day time.Time) {

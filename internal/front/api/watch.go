@@ -32,6 +32,8 @@ func (s *server) watch(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
+	// An EventSource reconnects to the URL that it began with, and says here how far it has come since.
+	resumeAt := c.r.Header.Get("Last-Event-ID")
 	ctx, cancel := context.WithCancel(c.r.Context())
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
@@ -39,9 +41,10 @@ func (s *server) watch(c *call) error {
 	var watcher Watcher
 	var err error
 	if ofRange != nil {
+		ofRange.At = cmp.Or(resumeAt, ofRange.At)
 		watcher, err = s.node.WatchRange(ctx, c.doc, *ofRange)
 	} else {
-		watcher, err = s.node.Watch(ctx, c.doc, q.Get("since"))
+		watcher, err = s.node.Watch(ctx, c.doc, cmp.Or(resumeAt, q.Get("since")))
 	}
 	if err != nil {
 		return err

@@ -25,22 +25,22 @@ const editBytes, patchBytes = 80, 48
 
 // ResetEvent tells a watcher to start over from a text.
 func ResetEvent(version, content string) []byte {
-	b := make([]byte, 0, EscapedLength(content)+len(version)+64)
-	b = appendHead(b, "reset", version)
+	b := make([]byte, 0, EscapedLength(content)+2*len(version)+64)
+	b = appendResumable(b, "reset", version)
 	b = appendString(append(b, `,"text":`...), content)
 	return append(b, "}\n\n"...)
 }
 
 // ChangeEvent tells a watcher to apply edits, in order, to reach a version.
 func ChangeEvent(version string, edits []Edit) []byte {
-	size := 128
+	size := 64 + 2*len(version)
 	for i := range edits {
 		size += editBytes
 		for _, p := range edits[i].Patches {
 			size += patchBytes + EscapedLength(p.Insert)
 		}
 	}
-	b := appendHead(make([]byte, 0, size), "change", version)
+	b := appendResumable(make([]byte, 0, size), "change", version)
 	b = append(b, `,"edits":[`...)
 	for i := range edits {
 		if i > 0 {
@@ -52,14 +52,14 @@ func ChangeEvent(version string, edits []Edit) []byte {
 }
 
 func rangeResetEvent(version string, e Excerpt) []byte {
-	b := appendHead(make([]byte, 0, EscapedLength(e.Text)+len(version)+96), "reset", version)
+	b := appendResumable(make([]byte, 0, EscapedLength(e.Text)+2*len(version)+96), "reset", version)
 	b = appendString(append(appendFrom(b, e.From), `,"text":`...), e.Text)
 	return append(b, "}\n\n"...)
 }
 
 // appendRangeChange takes the edits as a JSON list without its brackets.
 func appendRangeChange(b []byte, version string, from int, edits []byte) []byte {
-	b = appendHead(b, "change", version)
+	b = appendResumable(b, "change", version)
 	b = append(appendFrom(b, from), `,"edits":[`...)
 	return append(append(b, edits...), "]}\n\n"...)
 }
@@ -87,6 +87,12 @@ func appendStaleness(b []byte, asOf time.Time) []byte {
 	b = strconv.AppendBool(append(b, `,"stale":`...), ms > StaleAfter.Milliseconds())
 	b = strconv.AppendInt(append(b, `,"staleness_ms":`...), ms, 10)
 	return append(b, "}\n\n"...)
+}
+
+// appendResumable begins an event that has its version as its ID, which an EventSource sends back when it reconnects.
+func appendResumable(b []byte, event, version string) []byte {
+	b = append(append(append(b, "id: "...), version...), '\n')
+	return appendHead(b, event, version)
 }
 
 func appendHead(b []byte, event, version string) []byte {

@@ -134,7 +134,7 @@ func (r *reader) apply(chunks []Chunk) {
 	var stream bytes.Buffer
 	NewEncoder(&stream, false).Write(chunks...)
 	for event := range strings.SplitSeq(strings.TrimSpace(stream.String()), "\n\n") {
-		kind, data, _ := strings.Cut(event, "\ndata: ")
+		kind, data := splitEvent(r.t, event)
 		var e struct {
 			Version, Text string
 			Stale         bool
@@ -305,4 +305,17 @@ func FuzzAppendString(f *testing.F) {
 			t.Fatalf("%q became %s: %v", s, quoted, err)
 		}
 	})
+}
+
+// splitEvent also checks that a reset or a change has its version as its ID, and that a status has none.
+func splitEvent(t testing.TB, event string) (kind, data string) {
+	kind, data, _ = strings.Cut(event, "\ndata: ")
+	if kind == "event: status" {
+		return kind, data
+	}
+	id, kind, _ := strings.Cut(strings.TrimPrefix(kind, "id: "), "\n")
+	if kind == "event: status" || !strings.HasPrefix(data, `{"version":"`+id+`"`) {
+		t.Errorf("the wrong ID: %.200q", event)
+	}
+	return kind, data
 }

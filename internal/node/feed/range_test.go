@@ -161,7 +161,7 @@ func (r *rangeReader) apply(chunks []Chunk) {
 	r.source.mu.Lock()
 	defer r.source.mu.Unlock()
 	for event := range strings.SplitSeq(strings.TrimSpace(stream.String()), "\n\n") {
-		kind, data, _ := strings.Cut(event, "\ndata: ")
+		kind, data := splitEvent(r.t, event)
 		var e struct {
 			Version int `json:",string"`
 			From    int

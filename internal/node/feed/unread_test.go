@@ -28,7 +28,7 @@ func awaitChange(ctx context.Context, w *Watcher, patience time.Duration) int {
 		if err != nil {
 			return 0
 		}
-		if event := chunks[0].Bytes; strings.HasPrefix(string(event[:20]), "event: change") {
+		if event := chunks[0].Bytes; strings.Contains(string(event[:40]), "event: change") {
 			return len(event)
 		}
 	}

@@ -1,0 +1,138 @@
+package mcp
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
+	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	// batchVersion is the one version of MCP that has batches. It is also that of a request which names none.
+	batchVersion = "2025-03-26"
+	maxBatch     = 16
+)
+
+// Handler serves MCP over HTTP, without sessions.
+type Handler struct{ library http.Handler }
+
+// NewHandler returns one whose tools call api within the process.
+func NewHandler(api http.Handler, patience time.Duration) Handler {
+	inProcess := &http.Client{Transport: transport{api}}
+	server := newServer(func(r *sdk.CallToolRequest) (*client.Client, error) {
+		return client.New(client.Config{URLs: []string{"http://node"}, Credential: credentialOf(r), HTTP: inProcess})
+	}, patience)
+	return Handler{sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server.Server }, &sdk.StreamableHTTPOptions{
+		Stateless: true, JSONResponse: true,
+		DisableLocalhostProtection: true, // the API has its own, which also works behind a proxy
+	})}
+}
+
+// Serve answers a request whose body the caller has read, within its bounds. It has each answer's bytes charged before
+// it goes on, and begins no message of a batch after ctx has ended. If it returns an error it has written nothing.
+//
+// The library is given one message at a time, since it would run all of a batch at once. And it ends,
+// and lets its several copies of an answer go, before a client that may never read is sent one.
+func (h Handler) Serve(ctx context.Context, w http.ResponseWriter, r *http.Request, body []byte, charge func(bytes int) error) error {
+	messages, isBatch, refusal := messagesOf(r, body)
+	if refusal != nil {
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusBadRequest)
+		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": nil, "error": refusal})
+		return nil
+	}
+	var answers []json.RawMessage
+	for _, message := range messages {
+		if isBatch && ctx.Err() != nil {
+			return problem.New(problem.Overloaded, "this batch took too long, and some of it has been done: send its messages one at a time")
+		}
+		request, answer := *r, response{header: w.Header(), status: http.StatusOK}
+		request.Body = io.NopCloser(bytes.NewReader(message))
+		h.library.ServeHTTP(&answer, &request)
+		if err := charge(answer.Len()); err != nil {
+			return err
+		}
+		if !isBatch || answer.status >= http.StatusBadRequest {
+			w.WriteHeader(answer.status)
+			answer.WriteTo(w)
+			return nil
+		}
+		if answer.Len() > 0 { // A notification has no answer.
+			answers = append(answers, answer.Bytes())
+		}
+	}
+	if len(answers) == 0 {
+		w.WriteHeader(http.StatusAccepted)
+		return nil
+	}
+	json.NewEncoder(w).Encode(answers)
+	return nil
+}
+
+// messagesOf refuses what is no JSON-RPC in that protocol's own terms, where the library would answer with plain text.
+func messagesOf(r *http.Request, body []byte) (messages []json.RawMessage, isBatch bool, refusal *jsonrpc.Error) {
+	invalid := func(format string, args ...any) *jsonrpc.Error {
+		return &jsonrpc.Error{Code: jsonrpc.CodeInvalidRequest, Message: fmt.Sprintf(format, args...)}
+	}
+	if !json.Valid(body) {
+		return nil, false, &jsonrpc.Error{Code: jsonrpc.CodeParseError, Message: "the body is not JSON"}
+	}
+	isBatch = json.Unmarshal(body, &messages) == nil
+	switch {
+	case !isBatch:
+		messages = []json.RawMessage{body}
+	case cmp.Or(r.Header.Get("Mcp-Protocol-Version"), batchVersion) != batchVersion:
+		return nil, false, invalid("only MCP %s has batches: send one message in each request", batchVersion)
+	case len(messages) == 0 || len(messages) > maxBatch:
+		return nil, false, invalid("a batch must have 1 to %d messages", maxBatch)
+	}
+	for _, message := range messages {
+		if _, err := jsonrpc.DecodeMessage(message); err != nil {
+			return nil, false, invalid("this is no JSON-RPC message: %.200v", err)
+		}
+	}
+	return messages, isBatch, nil
+}
+
+// transport answers a client's requests by calling a handler.
+type transport struct{ handler http.Handler }
+
+// RoundTrip leaves the handler behind when the tool's time is up, as a network would. Some give a request its full wait, whatever its context says.
+func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := &response{header: http.Header{}, status: http.StatusOK}
+	served := make(chan error, 1)
+	go func() {
+		served <- problem.Surviving(func() error {
+			t.handler.ServeHTTP(w, r.Clone(r.Context()))
+			return nil
+		})
+	}()
+	select {
+	case err := <-served:
+		if err != nil {
+			panic(err) // It ends the tool, which would otherwise try again.
+		}
+		return &http.Response{StatusCode: w.status, Header: w.header, Body: io.NopCloser(&w.Buffer), Request: r}, nil
+	case <-r.Context().Done():
+		return nil, &client.Error{Status: http.StatusServiceUnavailable, Code: string(problem.Overloaded), Detail: "this site did not answer in time"}
+	}
+}
+
+type response struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (w *response) Header() http.Header    { return w.header }
+func (w *response) WriteHeader(status int) { w.status = status }
