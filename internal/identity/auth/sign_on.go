@@ -56,6 +56,7 @@ func (k *SignOnKey) Issue(g Grant, login time.Time, life time.Duration) (token s
 	if err := errors.Join(g.check(), c.checkSignOn()); err != nil {
 		return "", err
 	}
+	c.packGroups()
 	return c.sign(k.private)
 }
 

@@ -29,6 +29,8 @@ type claims struct {
 	AfterMS *int64 `json:"after_ms,omitempty"`
 	// SignOn says that the sign-on key signed it, and not the authority.
 	SignOn bool `json:"sign_on,omitempty"`
+	// GroupIDs are further groups, as packGroups writes them.
+	GroupIDs []byte `json:"group_ids,omitempty"`
 }
 
 func (c *claims) GetExpirationTime() (*jwt.NumericDate, error) { return c.Expires, nil }
@@ -58,7 +60,7 @@ func (a *Authority) Issue(g Grant, expires time.Time) (token, id string, err err
 func (c *claims) sign(key ed25519.PrivateKey) (string, error) {
 	token, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
 	if len(token) > maxToken {
-		return "", fmt.Errorf("%d scopes and %d groups make too long a credential: use a prefix, or fewer groups", len(c.Docs)+len(c.Reads), len(c.Groups))
+		return "", fmt.Errorf("%d scopes and %d groups make too long a credential: use a prefix, or fewer groups", len(c.Docs)+len(c.Reads), len(c.Groups)+len(c.GroupIDs)/uuidBytes)
 	}
 	return token, err
 }
@@ -85,6 +87,9 @@ func (v *Verifier) parse(token string) (*claims, error) {
 	}
 	if c.ID == "" {
 		return nil, errors.New("it has no ID")
+	}
+	if err := c.unpackGroups(); err != nil {
+		return nil, err
 	}
 	if c.SignOn {
 		return c, errors.Join(c.check(), c.checkSignOn())

@@ -10,23 +10,57 @@ import (
 	"unicode"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// issue turns a verified ID token, and the time when it was asked for, into a credential.
-func (s *Service) issue(token *oidc.IDToken, asked time.Time, lastRevocation func(name string) time.Time) (string, error) {
-	var claims map[string]any
+// claimsOf gives a verified ID token's claims. A provider may keep a person's name and groups out of that, for its UserInfo endpoint.
+func (s *Service) claimsOf(ctx context.Context, provider *oidc.Provider, token *oidc.IDToken, access *oauth2.Token) (claims map[string]any, err error) {
 	if err := token.Claims(&claims); err != nil {
-		return "", badToken(err)
+		return nil, badToken(err)
 	}
+	name, groups := s.config.NameClaim, s.config.GroupsClaim
+	if claims[name] != nil && claims[groups] != nil || !isSafeURL(provider.UserInfoEndpoint()) {
+		return claims, nil
+	}
+	var more map[string]any
+	info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(access))
+	if err == nil {
+		err = info.Claims(&more)
+	}
+	if err != nil {
+		return nil, down(err)
+	}
+	if info.Subject != token.Subject {
+		return nil, badToken(errors.New("its UserInfo is of someone else"))
+	}
+	if claims[name] == nil { // Only the source of an address can vouch for it.
+		claims[name], claims["email_verified"] = more[name], more["email_verified"]
+	}
+	for _, claim := range []string{groups, "name", sourcesClaim} {
+		if claims[claim] == nil {
+			claims[claim] = more[claim]
+		}
+	}
+	return claims, nil
+}
+
+// sourcesClaim names the claims that are to be had elsewhere. Entra ID does that for over 200 groups, more than a credential holds.
+const sourcesClaim = "_claim_names"
+
+// issue turns a verified ID token, its claims, and the time when it was asked for, into a credential.
+func (s *Service) issue(token *oidc.IDToken, claims map[string]any, asked time.Time, lastRevocation func(name string) time.Time) (string, error) {
 	if party, named := claims["azp"]; (named || len(token.Audience) > 1) && party != s.config.ClientID {
 		return "", badToken(errors.New("it was issued to another client"))
 	}
 	name, err := s.nameIn(claims)
 	if err != nil {
 		return "", badToken(err)
+	}
+	if elsewhere, _ := claims[sourcesClaim].(map[string]any); elsewhere[s.config.GroupsClaim] != nil && claims[s.config.GroupsClaim] == nil {
+		return "", &Refusal{name, "has groups that the identity provider does not send, perhaps too many, so it must be set to send only those that Quillmesh uses"}
 	}
 	grant := s.config.grantFor(stringsIn(claims[s.config.GroupsClaim]))
 	if grant.Role == "" {

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ const (
 	providerTimeout = 3 * time.Second
 	// maxCalls bounds the calls to the provider that strangers can have a node make at once.
 	maxCalls = 32
+	// keysNotFetched begins an error for which the library has no type.
+	keysNotFetched = "failed to verify signature: fetching keys"
 )
 
 var (
@@ -161,13 +164,18 @@ func (s *Service) Finish(ctx context.Context, r Return, lastRevocation func(name
 		}
 		raw, _ := tokens.Extra("id_token").(string)
 		token, err := provider.Verifier(&oidc.Config{ClientID: s.config.ClientID}).Verify(ctx, raw)
-		if err != nil {
+		if err != nil && strings.HasPrefix(err.Error(), keysNotFetched) {
+			return down(err)
+		} else if err != nil {
 			return badToken(err)
 		}
 		if token.Nonce != derive("nonce", r.Secret) {
 			return badToken(errors.New("it was made for another sign-in"))
 		}
-		credential, err = s.issue(token, asked, lastRevocation)
+		claims, err := s.claimsOf(ctx, provider, token, tokens)
+		if err == nil {
+			credential, err = s.issue(token, claims, asked, lastRevocation)
+		}
 		return err
 	})
 	return credential, err
