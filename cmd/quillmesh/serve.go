@@ -67,7 +67,7 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 			if err != nil {
 				return err
 			}
-			providers, err := gateway.ParseProviders(flags.providers, flags.providerKeys)
+			providers, err := gateway.ParseProviders(flags.providers, flags.providerKeys, flags.providerModels)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"net/http"
 
 	"github.com/go-json-experiment/json"
@@ -19,43 +20,90 @@ var Anthropic = &Dialect{
 		"messages": checkAnthropicMessages, "system": func(system jsontext.Value, _ *bounded) error { return onlyText(system, "content", "text") },
 		"tools": onlyTools([]string{"", "custom"},
 			"type", "name", "description", "input_schema", "input_examples", "strict", "cache_control", "defer_loading", "eager_input_streaming", "allowed_callers"),
-		"thinking": addsPreamble, "output_config": addsPreamble, "output_format": addsPreamble,
+		"output_config": addsPreamble, "output_format": addsPreamble,
 
 		"model": nil, "stream": nil, "max_tokens": nil, "tool_choice": nil, "stop_sequences": nil, "temperature": nil, "top_k": nil, "top_p": nil,
-		"metadata": nil, "service_tier": nil, "cache_control": nil, "inference_geo": nil,
+		"metadata": nil, "service_tier": nil, "cache_control": nil, "inference_geo": nil, "thinking": nil, "diagnostics": nil,
 	},
 	limit:      limitAnthropic,
+	lateError:  "Output blocked by",
 	newMeter:   func(bounded) meter { return &anthropicMeter{} },
 	errorShape: anthropicError,
 }
 
-// withContent is a message, or one of its blocks.
-type withContent struct {
-	Type    string         `json:"type"`
-	Content jsontext.Value `json:"content"`
+// block is a part of a message's content.
+type block struct {
+	Type      string         `json:"type"`
+	Content   jsontext.Value `json:"content"`
+	Source    jsontext.Value `json:"source"`
+	Citations jsontext.Value `json:"citations"`
+	sealed
 }
 
-func checkAnthropicMessages(messages jsontext.Value, _ *bounded) error {
-	return cmp.Or(onlyNames(messages, "a message", "role", "content"), each(messages, func(message withContent) error {
-		return cmp.Or(each(message.Content, checkBlock), onlyNames(message.Content, "content",
-			"type", "text", "citations", "cache_control", "id", "name", "input", "caller", "thinking", "signature", "data", "tool_use_id", "content", "is_error",
-			"status", "toolset_name"))
+// sealed is the field of a block of thinking, or of a redacted one, from which the provider restores the whole of it.
+type sealed struct {
+	Signature string `json:"signature"`
+	Data      string `json:"data"`
+}
+
+func (s sealed) appendThought(thoughts []thought) []thought {
+	if s == (sealed{}) {
+		return thoughts
+	}
+	return append(thoughts, sha256.Sum256([]byte(s.Signature+" "+s.Data)))
+}
+
+var blockNames = []string{
+	"type", "text", "citations", "cache_control", "id", "name", "input", "caller", "thinking", "signature", "data", "tool_use_id", "content", "is_error",
+	"status", "toolset_name", "source", "title", "context",
+}
+
+func checkAnthropicMessages(messages jsontext.Value, b *bounded) error {
+	return cmp.Or(onlyNames(messages, "a message", "role", "content"), each(messages, func(message block) error {
+		return cmp.Or(each(message.Content, b.checkBlock), onlyNames(message.Content, "content", blockNames...))
 	}))
 }
 
-func checkBlock(block withContent) error {
-	switch block.Type {
+func (b *bounded) checkBlock(part block) error {
+	switch part.Type {
+	case "document":
+		return checkDocument(part)
 	case "text", "tool_use", "thinking", "redacted_thinking", "tool_result":
-		return onlyText(block.Content, "a tool's result", "text")
+		if part.Source != nil && part.Source.Kind() != 'n' {
+			return cannotBound("a source in content of the type %q", part.Type)
+		}
+		b.replayed = part.appendThought(b.replayed)
+		return onlyText(part.Content, "a tool's result", "text")
 	}
-	return cannotBound("content of the type %.40q", block.Type)
+	return cannotBound("content of the type %.40q", part.Type)
 }
 
-// limitAnthropic needs only max_tokens, which includes the thinking.
-func limitAnthropic(f fields, b *bounded) error {
-	limit, err := f.count("max_tokens", maxTokens)
-	b.output = cmp.Or(limit, DefaultCap)
-	f.set("max_tokens", b.output)
+// checkDocument allows one of plain text. For citations the provider marks off every sentence, at a cost that it does not publish.
+func checkDocument(document block) error {
+	var source struct {
+		Type      string `json:"type"`
+		MediaType string `json:"media_type"`
+		Data      string `json:"data"`
+	}
+	if json.Unmarshal(document.Source, &source, json.RejectUnknownMembers(true)) != nil || source.Type != "text" || source.MediaType != "text/plain" {
+		return cannotBound("a document that is not plain text")
+	}
+	var citations struct {
+		Enabled bool `json:"enabled"`
+	}
+	if document.Citations != nil && (json.Unmarshal(document.Citations, &citations, json.RejectUnknownMembers(true)) != nil || citations.Enabled) {
+		return cannotBound("a document's citations")
+	}
+	return onlyText(document.Content, "a document's content", "text")
+}
+
+// limitAnthropic needs only max_tokens, which includes the thinking. It may be 0, to fill the provider's cache.
+func limitAnthropic(f fields, b *bounded) (err error) {
+	b.input += preambleTokens // Newer models think, and are told how, whether or not the request asks for it.
+	if f["max_tokens"] == nil {
+		f.set("max_tokens", DefaultCap)
+	}
+	b.output, err = f.count("max_tokens", 0, maxTokens)
 	return err
 }
 
@@ -70,6 +118,7 @@ type anthropicUsage struct {
 type anthropicMeter struct {
 	input, cacheWrite, cacheRead, output int64
 	counted, ended                       bool // the output has been counted since the start; and for the last time
+	thoughts                             []thought
 }
 
 func (m *anthropicMeter) add(u anthropicUsage) {
@@ -81,12 +130,18 @@ func (m *anthropicMeter) add(u anthropicUsage) {
 
 func (m *anthropicMeter) whole(body []byte) {
 	var answer struct {
-		Usage anthropicUsage `json:"usage"`
+		Usage   anthropicUsage `json:"usage"`
+		Content jsontext.Value `json:"content"`
 	}
-	if json.Unmarshal(body, &answer, lenient) == nil {
-		m.add(answer.Usage)
-		m.counted, m.ended = answer.Usage.Output != nil, true
+	if json.Unmarshal(body, &answer, lenient) != nil {
+		return
 	}
+	m.add(answer.Usage)
+	m.counted, m.ended = answer.Usage.Output != nil, true
+	_ = each(answer.Content, func(block sealed) error { // A thought that cannot be read is only held for more when it is replayed.
+		m.thoughts = block.appendThought(m.thoughts)
+		return nil
+	})
 }
 
 func (m *anthropicMeter) event(data []byte) step {
@@ -97,15 +152,22 @@ func (m *anthropicMeter) event(data []byte) step {
 		} `json:"message"`
 		Delta struct {
 			StopReason string `json:"stop_reason"`
+			sealed
 		} `json:"delta"`
+		Block sealed         `json:"content_block"`
 		Usage anthropicUsage `json:"usage"`
 	}
-	if !bytes.Contains(data, []byte(`"message_`)) || json.Unmarshal(data, &event, lenient) != nil {
+	mayMatter := bytes.Contains(data, []byte(`"message_`)) || bytes.Contains(data, []byte(`"signature`)) || bytes.Contains(data, []byte(`"redacted_thinking"`))
+	if !mayMatter || json.Unmarshal(data, &event, lenient) != nil {
 		return pass
 	}
 	switch event.Type {
 	case "message_start":
 		m.add(event.Message.Usage)
+	case "content_block_start":
+		m.thoughts = event.Block.appendThought(m.thoughts)
+	case "content_block_delta":
+		m.thoughts = event.Delta.appendThought(m.thoughts)
 	case "message_delta":
 		m.add(event.Usage)
 		m.counted, m.ended = event.Usage.Output != nil, event.Delta.StopReason != ""
@@ -116,9 +178,12 @@ func (m *anthropicMeter) event(data []byte) step {
 	return pass
 }
 
-func (m *anthropicMeter) usage() (int64, bool) {
+func (m *anthropicMeter) reading() reading {
 	tokens, sane := addUp(m.input, m.cacheWrite, m.cacheRead, m.output)
-	return tokens, sane && m.counted && m.ended
+	if !sane || !m.counted || !m.ended {
+		return reading{outcome: unknown}
+	}
+	return reading{outcome: reported(tokens), output: m.output, thoughts: m.thoughts}
 }
 
 var anthropicErrors = map[int]string{

@@ -15,6 +15,7 @@ import (
 // Both providers' tokenizers work on bytes, so a text has at most one token for each byte. The JSON around
 // a message is longer than the tokens that mark it off. So the request's length bounds its input, provided that
 // all of it is text, and that it asks for nothing that the provider would fetch, generate or run by itself.
+// Thinking that is replayed is the one thing that is longer than it looks: see thoughts.go.
 
 const (
 	// DefaultCap is the cap on the output of a request that gives none.
@@ -35,7 +36,9 @@ type bounded struct {
 	body          []byte // what the provider is sent
 	model         string
 	streamed      bool
-	usageUnasked  bool // the gateway has asked for the stream's usage, and the agent has not
+	usageUnasked  bool      // the gateway has asked for the stream's usage, and the agent has not
+	capSupplied   bool      // by the gateway
+	replayed      []thought // whose hidden tokens input does not count
 	input, output int64
 	probabilities int64 // that the answer lists for each of its tokens
 }
@@ -147,10 +150,10 @@ func (f fields) set(name string, value any) {
 	f[name], _ = json.Marshal(value) // Numbers and plain objects cannot fail.
 }
 
-// count reads a positive number, and gives 0 if the field is absent.
-func (f fields) count(name string, most int64) (n int64, err error) {
-	if err := f.read(name, &n); err != nil || f[name] != nil && (n < 1 || n > most) {
-		return 0, problem.New(problem.BadRequest, "%s must be a whole number from 1 to %d", name, most)
+// count reads a number, and gives 0 if the field is absent.
+func (f fields) count(name string, least, most int64) (n int64, err error) {
+	if err := f.read(name, &n); err != nil || f[name] != nil && (n < least || n > most) {
+		return 0, problem.New(problem.BadRequest, "%s must be a whole number from %d to %d", name, least, most)
 	}
 	return n, nil
 }

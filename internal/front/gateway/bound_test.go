@@ -18,7 +18,11 @@ func TestWhatHasNoBoundIsRefused(t *testing.T) {
 			`"messages":[{"content":[{"type":"document"}]}]`, `"messages":[{"content":[{"type":"tool_result","content":[{"type":"image"}]}]}]`,
 			`"messages":[{"Content":[{"type":"image"}]}]`, `"messages":[{"content":[{"type":"tool_result","Content":[{"type":"image"}]}]}]`,
 			`"system":[{"type":"text","Type":"image"}]`, `"tools":[{"Type":"code_execution_20250522"}]`,
-			`"system":[{"type":"image"}]`, `"tools":[{"type":"code_execution_20250522"}]`, `"mcp_servers":[]`, `"container":"c"`, `"max_tokens":0`,
+			`"system":[{"type":"image"}]`, `"tools":[{"type":"code_execution_20250522"}]`, `"mcp_servers":[]`, `"container":"c"`, `"max_tokens":-1`,
+			`"messages":[{"content":[{"type":"document","source":{"type":"base64","media_type":"application/pdf","data":"a"}}]}]`,
+			`"messages":[{"content":[{"type":"document","source":{"type":"text","media_type":"text/plain","data":"a","Type":"url"}}]}]`,
+			`"messages":[{"content":[{"type":"document","source":{"type":"text","media_type":"text/plain","data":"a"},"citations":{"enabled":true}}]}]`,
+			`"messages":[{"content":[{"type":"text","source":{"type":"url"}}]}]`,
 		},
 	} {
 		for _, request := range requests {
@@ -38,6 +42,7 @@ func TestTheProviderIsSentTheCapThatIsHeld(t *testing.T) {
 		{OpenAI, `"max_tokens":null`, `{"max_completion_tokens":4096,"model":"m"}`, DefaultCap},
 		{OpenAI, `"max_tokens":50,"max_completion_tokens":7,"n":3`, `{"max_completion_tokens":7,"max_tokens":50,"model":"m","n":3}`, 150},
 		{OpenAI, `"max_tokens":5,"stream":true,"stream_options":{"include_usage":false}`, `{"max_tokens":5,"model":"m","stream":true,"stream_options":{"include_usage":true}}`, 5},
+		{Anthropic, `"max_tokens":0`, `{"max_tokens":0,"model":"m"}`, 0},
 		{Anthropic, `"stream":true`, `{"max_tokens":4096,"model":"m","stream":true}`, DefaultCap},
 	} {
 		b, err := c.dialect.bound([]byte(`{"model":"m",` + c.request + `}`))
@@ -79,7 +84,7 @@ func TestUsageCountsOnlyOnceItIsFinal(t *testing.T) {
 		for _, event := range c.events {
 			m.event(dataOf([]byte("event: e\r\ndata: " + event + "\r\n\r\n")))
 		}
-		if o := outcomeOf(m); o.tokens != c.tokens || (o == unknown) != (c.tokens == 0) {
+		if o := m.reading().outcome; o.tokens != c.tokens || (o == unknown) != (c.tokens == 0) {
 			t.Errorf("%v: %v, want %d", c.events, o, c.tokens)
 		}
 	}
@@ -107,12 +112,13 @@ func TestAnAnswerWithProbabilitiesCountsItsMemory(t *testing.T) {
 func TestWhatTheSDKsSendIsPassed(t *testing.T) {
 	const cached = `"cache_control":{"type":"ephemeral"}`
 	for dialect, request := range map[*Dialect]string{
-		OpenAI: `"stream":true,"tools":[{"type":"function","function":{"name":"f","strict":true,"parameters":{}}}],"messages":[
+		OpenAI: `"stream":true,"prompt_cache_options":{"mode":"explicit"},"tools":[{"type":"function","function":{"name":"f","strict":true,"parameters":{}}}],"messages":[
 			{"role":"developer","name":"n","content":[{"type":"text","text":"a","prompt_cache_breakpoint":{"mode":"explicit"}}]},
 			{"role":"assistant","content":null,"refusal":null,"annotations":[],"audio":null,"function_call":null,"parsed":{"a":1},
 				"tool_calls":[{"id":"c","type":"function","function":{"name":"f","arguments":"{}","parsed_arguments":{}}}]},
 			{"role":"tool","tool_call_id":"c","content":[{"type":"text","text":"done"}]}]`,
-		Anthropic: `"stream":true,"system":[{"type":"text","text":"a",` + cached + `}],"tools":[{"name":"f","input_schema":{},` + cached + `}],"messages":[
+		Anthropic: `"stream":true,"diagnostics":{"previous_message_id":null},"system":[{"type":"text","text":"a",` + cached + `}],"tools":[{"name":"f","input_schema":{},` + cached + `}],"messages":[
+			{"role":"user","content":[{"type":"document","title":"t","context":"c","citations":{"enabled":false},"source":{"type":"text","media_type":"text/plain","data":"a"}}]},
 			{"role":"assistant","content":[{"type":"thinking","thinking":"a","signature":"s"},{"type":"redacted_thinking","data":"d"},
 				{"type":"text","text":"a","citations":null,"parsed_output":null},
 				{"type":"tool_use","id":"c","name":"f","input":{},"caller":{"type":"direct"},"toolset_name":"t"}]},

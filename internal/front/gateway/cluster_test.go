@@ -148,9 +148,9 @@ func testSDKs(f firm) {
 	if output, err := script.CombinedOutput(); err != nil {
 		f.Fatalf("%v\n%s", err, output)
 	}
-	// The two broken streams are charged their bounds, of under 250 tokens each.
+	// The two broken streams are charged their bounds, of under 250 tokens each and one preamble.
 	calls, bill := f.billed("sdks")
-	if charged := f.charged(0, "sdks"); calls != 10 || charged <= bill || charged > bill+500 {
+	if charged := f.charged(0, "sdks"); calls != 10 || charged <= bill || charged > bill+500+1024 {
 		f.Errorf("%d calls were billed %d, and charged %d", calls, bill, charged)
 	}
 }

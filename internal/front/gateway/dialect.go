@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -22,6 +23,8 @@ type Dialect struct {
 	fields map[string]check
 	// limit finds a request's cap on its output, and supplies one if need be.
 	limit func(fields, *bounded) error
+	// lateError is how the message of a 400 begins that the provider gives after its model has worked.
+	lateError string
 	// newMeter reads the usage from one answer.
 	newMeter   func(bounded) meter
 	errorShape func(status int, code problem.Code, detail string) any
@@ -45,8 +48,16 @@ type meter interface {
 	whole(body []byte)
 	// event takes the data of the next event of a stream, and says what to do with that event.
 	event(data []byte) step
-	// usage is all the tokens in and out, cached and reasoning tokens included. It is false until the provider has said its last word on them.
-	usage() (tokens int64, final bool)
+	reading() reading
+}
+
+// A reading is what an answer has shown so far.
+type reading struct {
+	// outcome has all the tokens in and out, cached and reasoning tokens included. It is unknown until the provider has said its last word on them.
+	outcome
+	output        int64
+	thoughts      []thought // that the answer has
+	onlyReasoning bool      // all of the output was that
 }
 
 type step int
@@ -56,6 +67,29 @@ const (
 	hide      // the gateway asked for this event, and the agent did not
 	last
 )
+
+// providersError is an error's body or event. Both providers' have this shape.
+type providersError struct {
+	Error *struct {
+		Type    string `json:"type"`
+		Code    any    `json:"code"`
+		Message string `json:"message"`
+	} `json:"error"`
+}
+
+// turnedAway has the types and codes of the errors by which providers refuse to begin a call.
+var turnedAway = []string{"overloaded_error", "rate_limit_error", "server_is_overloaded", "service_unavailable_error", "rate_limit_exceeded", "insufficient_quota"}
+
+// isTurnedAway reports whether the event with which a stream begins is a 429 or a 529 in another form.
+// Any other error may have come after reasoning, of which a stream shows nothing.
+func isTurnedAway(data []byte) bool {
+	var event providersError
+	if json.Unmarshal(data, &event, lenient) != nil || event.Error == nil {
+		return false
+	}
+	code, _ := event.Error.Code.(string)
+	return slices.Contains(turnedAway, event.Error.Type) || slices.Contains(turnedAway, code)
+}
 
 // addUp is false if a count is absurd.
 func addUp(counts ...int64) (sum int64, ok bool) {

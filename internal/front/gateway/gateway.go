@@ -70,6 +70,7 @@ type Gateway struct {
 	memory    *memory.Pool
 	providers Providers
 	transport *http.Transport
+	thoughts  thoughts
 	open      atomic.Int64 // calls
 }
 
@@ -77,7 +78,7 @@ type Gateway struct {
 func New(ctx context.Context, pool Pool, memory *memory.Pool, providers Providers) *Gateway {
 	// Each call has a new connection. One that has been used may have gone silent, or be closing, and every call sent into it would be charged in full.
 	// Only HTTP/2 can say which calls a provider that is stopping did not take.
-	return &Gateway{life: ctx, pool: pool, memory: memory, providers: providers, transport: &http.Transport{
+	return &Gateway{life: ctx, pool: pool, memory: memory, providers: providers, thoughts: newThoughts(), transport: &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
 		TLSClientConfig:       &tls.Config{MinVersion: tls.VersionTLS12},
@@ -119,7 +120,8 @@ type call struct {
 	bounded
 	provider Provider
 	debt     tokens.ModelCall
-	counted  int // bytes of memory
+	counted  int  // bytes of memory
+	paid     bool // it has ended, and not for free
 }
 
 // countAtLeast reports whether there was room for so many bytes in all.
@@ -159,11 +161,31 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	c.debt = tokens.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
 	reservation, err := g.pool.OweCall(g.life, c.debt, c.tokens(), lease)
 	if err != nil {
+		refusal := c.withSize(err)
 		c.withdraw(err)
-		return err
+		return refusal
 	}
 	w.Header().Set(ReservationHeader, reservation)
-	return c.run(w)
+	if err = c.run(w); err != nil {
+		c.stopRetries(w.Header())
+	}
+	return err
+}
+
+// withSize says how large a hold was that did not fit. An agent cannot tell, and waiting does not help one that is larger than its budget.
+func (c *call) withSize(refusal error) error {
+	p, known := errors.AsType[*problem.Error](refusal)
+	if !known || p.Code != problem.NoHeadroom && p.Code != problem.HoldLimit {
+		return refusal
+	}
+	return problem.New(p.Code, "this call needs a hold of %d tokens, %d for its input and %d for its output, so a smaller one may fit; %s", c.tokens(), c.input, c.output, p.Detail)
+}
+
+// stopRetries keeps both providers' SDKs from repeating, by themselves, a failure that was charged.
+func (c *call) stopRetries(header http.Header) {
+	if c.paid {
+		header.Set("X-Should-Retry", "false")
+	}
 }
 
 // check bounds the request. The most that it counts for that leaves room for only one such at a time from each agent.
@@ -173,8 +195,12 @@ func (c *call) check() (err error) {
 		return errBusy
 	}
 	defer c.memory.Give(c.Owner, size)
-	c.bounded, err = c.Dialect.bound(c.Body)
-	return err
+	if c.bounded, err = c.Dialect.bound(c.Body); err != nil {
+		return err
+	}
+	c.input += c.thoughts.hiddenTokens(c.model, c.replayed)
+	c.replayed = nil
+	return c.provider.checkModel(c.Dialect.Name, c.model)
 }
 
 // memoryBytes is about the most that an open call takes.
@@ -284,6 +310,7 @@ const believedExcess = 10_000_000
 // end has the call's cost recorded, and waits briefly for that.
 func (c *call) end(o outcome) {
 	calls.WithLabelValues(c.Dialect.Name, o.name).Inc()
+	c.paid = o != refused
 	if o.tokens > c.tokens() {
 		slog.Warn("a provider reported more tokens than were held", "call", c.debt.ID, "doc", c.Doc, "model", c.model, "held", c.tokens(), "reported", o.tokens)
 	}

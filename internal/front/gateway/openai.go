@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"net/http"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -23,9 +22,10 @@ var OpenAI = &Dialect{
 		"tool_choice": nil, "function_call": nil, "parallel_tool_calls": nil, "reasoning_effort": nil, "verbosity": nil,
 		"temperature": nil, "top_p": nil, "stop": nil, "seed": nil, "frequency_penalty": nil, "presence_penalty": nil,
 		"logit_bias": nil, "logprobs": listsProbabilities, "top_logprobs": nil, "user": nil, "safety_identifier": nil, "metadata": nil,
-		"store": nil, "service_tier": nil, "prompt_cache_key": nil, "prompt_cache_retention": nil,
+		"store": nil, "service_tier": nil, "prompt_cache_key": nil, "prompt_cache_retention": nil, "prompt_cache_options": nil,
 	},
 	limit:      limitOpenAI,
+	lateError:  "Could not finish the ", // message, or tool call: the cap was reached
 	newMeter:   func(b bounded) meter { return &openAIMeter{hideUsage: b.usageUnasked} },
 	errorShape: openAIError,
 }
@@ -67,21 +67,18 @@ func listsProbabilities(wanted jsontext.Value, b *bounded) error {
 }
 
 func limitOpenAI(f fields, b *bounded) error {
-	if strings.Contains(b.model, "-search") {
-		return cannotBound("a model that searches the web by itself")
-	}
 	for _, name := range []string{"max_tokens", "max_completion_tokens"} {
-		limit, err := f.count(name, maxTokens/maxChoices)
+		limit, err := f.count(name, 1, maxTokens/maxChoices)
 		if err != nil {
 			return err
 		}
 		b.output = max(b.output, limit)
 	}
 	if b.output == 0 {
-		b.output = DefaultCap
+		b.output, b.capSupplied = DefaultCap, true
 		f.set("max_completion_tokens", b.output)
 	}
-	choices, err := f.count("n", maxChoices)
+	choices, err := f.count("n", 1, maxChoices)
 	b.output *= max(choices, 1)
 	if err != nil || !b.streamed {
 		return err
@@ -101,9 +98,9 @@ func limitOpenAI(f fields, b *bounded) error {
 const maxChoices = 128
 
 type openAIMeter struct {
-	hideUsage   bool
-	tokens      int64
-	seen, ended bool
+	hideUsage                 bool
+	tokens, output, reasoning int64
+	seen, ended               bool
 }
 
 // read reports whether an answer or a chunk has the usage and nothing else.
@@ -114,6 +111,9 @@ func (m *openAIMeter) read(data []byte) (onlyUsage bool) {
 			Prompt     *int64 `json:"prompt_tokens"`     // includes the cached tokens
 			Completion *int64 `json:"completion_tokens"` // includes the reasoning tokens
 			Total      int64  `json:"total_tokens"`      // some providers of this API count reasoning only here
+			Details    struct {
+				Reasoning int64 `json:"reasoning_tokens"`
+			} `json:"completion_tokens_details"`
 		} `json:"usage"`
 	}
 	if json.Unmarshal(data, &answer, lenient) != nil || answer.Usage == nil || answer.Usage.Prompt == nil || answer.Usage.Completion == nil {
@@ -121,6 +121,7 @@ func (m *openAIMeter) read(data []byte) (onlyUsage bool) {
 	}
 	m.tokens, m.seen = addUp(*answer.Usage.Prompt, *answer.Usage.Completion)
 	m.tokens = max(m.tokens, min(answer.Usage.Total, maxTokens))
+	m.output, m.reasoning = *answer.Usage.Completion, answer.Usage.Details.Reasoning
 	return len(answer.Choices) == 0
 }
 
@@ -144,7 +145,12 @@ func (m *openAIMeter) event(data []byte) step {
 	return pass
 }
 
-func (m *openAIMeter) usage() (int64, bool) { return m.tokens, m.seen && m.ended }
+func (m *openAIMeter) reading() reading {
+	if !m.seen || !m.ended {
+		return reading{outcome: unknown}
+	}
+	return reading{outcome: reported(m.tokens), output: m.output, onlyReasoning: m.reasoning == m.output}
+}
 
 func openAIError(status int, code problem.Code, detail string) any {
 	kind := "invalid_request_error"

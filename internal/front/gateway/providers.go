@@ -5,13 +5,17 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
+
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Provider is where one dialect's calls go.
 type Provider struct {
-	URL string        // the base URL that its own SDK takes
-	key func() string // a function, so that no dump of a configuration shows the key
+	URL    string        // the base URL that its own SDK takes
+	key    func() string // a function, so that no dump of a configuration shows the key
+	models []string      // that the operator has listed
 }
 
 // Providers are keyed by their dialect's name.
@@ -28,12 +32,32 @@ func NewProvider(base, key string) (Provider, error) {
 	if u.Scheme != "https" && (u.Scheme != "http" || !onLoopback) {
 		return Provider{}, fmt.Errorf("%s must begin with https://, unless it is on loopback", base)
 	}
-	return Provider{strings.TrimSuffix(base, "/"), func() string { return key }}, nil
+	return Provider{URL: strings.TrimSuffix(base, "/"), key: func() string { return key }}, nil
 }
 
-// ParseProviders reads flags of the form NAME=URL, and NAME=FILE for their keys.
+// checkModel refuses a model that may fetch input by itself, which nothing else in a request would show.
+// Only the operator can know that of a router's names, such as "vendor/model" or "model:online".
+func (p Provider) checkModel(dialect, model string) error {
+	switch {
+	case slices.Contains(p.models, model):
+		return nil
+	case len(p.models) > 0:
+		return problem.New(problem.BadRequest, "the operator allows only these models: %s", strings.Join(p.models, ", "))
+	}
+	base, isFineTuned := strings.CutPrefix(strings.ToLower(model), "ft:")
+	if isFineTuned {
+		base, _, _ = strings.Cut(base, ":")
+	}
+	if strings.Contains(base, "search") || strings.ContainsAny(base, "/:@") {
+		return problem.New(problem.BadRequest, "Quillmesh must know the most that a call can cost, and the model %q may search the web by itself: "+
+			"choose another, or have the operator list it with --provider-model %s=NAME if it does not", model, dialect)
+	}
+	return nil
+}
+
+// ParseProviders reads flags of the form NAME=URL, NAME=FILE for their keys, and NAME=MODEL.
 // A provider with no key file takes its key from the environment.
-func ParseProviders(urls, keyFiles []string) (Providers, error) {
+func ParseProviders(urls, keyFiles, models []string) (Providers, error) {
 	keys := map[string]string{}
 	for _, flag := range keyFiles {
 		dialect, file, err := splitFlag(flag)
@@ -59,6 +83,18 @@ func ParseProviders(urls, keyFiles []string) (Providers, error) {
 		if providers[dialect.Name], err = NewProvider(base, strings.TrimSpace(key)); err != nil {
 			return nil, err
 		}
+	}
+	for _, flag := range models {
+		dialect, model, err := splitFlag(flag)
+		if err != nil {
+			return nil, err
+		}
+		provider, given := providers[dialect.Name]
+		if !given {
+			return nil, fmt.Errorf("--provider-model %s needs --provider %s=URL", flag, dialect.Name)
+		}
+		provider.models = append(provider.models, model)
+		providers[dialect.Name] = provider
 	}
 	return providers, nil
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -20,6 +21,8 @@ const (
 	firstAnswerBytes = 1 << 10
 	// agentPatience is how long one write may wait for an agent, before the stream goes on without it.
 	agentPatience = 10 * time.Second
+	// keepAliveEvery is well within the 60 s after which nginx and most load balancers give up.
+	keepAliveEvery = 20 * time.Second
 	// shortestKey is the length under which a key is a test's, and too likely to be an ordinary word to be hidden.
 	shortestKey = 8
 )
@@ -33,16 +36,48 @@ var (
 	errBrokeOff = problem.New(problem.ProviderFailed, "the provider's answer broke off, so the call is charged in full: make it again")
 
 	errAnswerTooLong = problem.New(problem.ProviderFailed, "this node has no memory for so long an answer, so the call is charged in full: make it again as a stream")
+
+	errOnlyReasoning = problem.New(problem.ProviderFailed, "the request has no cap, and the model spent all of the default %d tokens on reasoning, "+
+		"which is charged: make it again with a larger max_completion_tokens", DefaultCap)
 )
 
 // agent is the client's end of a call. Once it has left, or is too slow, what is sent to it is dropped.
 type agent struct {
 	w      http.ResponseWriter
 	lapsed func() bool
-	gone   bool
+
+	mu   sync.Mutex
+	gone bool
+}
+
+// keepAlive sends a stream a comment now and then, so that no proxy gives up on a model that reasons in silence.
+func (a *agent) keepAlive() (stop func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var timer *time.Timer
+	timer = time.AfterFunc(keepAliveEvery, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if timer != nil {
+			a.write([]byte(":\n\n"))
+			timer.Reset(keepAliveEvery)
+		}
+	})
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
 }
 
 func (a *agent) send(data []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.write(data)
+}
+
+func (a *agent) write(data []byte) {
 	if a.gone || a.lapsed() {
 		a.gone = true
 		return
@@ -69,6 +104,7 @@ func (c *call) begin(a *agent, response *http.Response) {
 			a.w.Header().Set(name, string(c.withoutKey([]byte(value))))
 		}
 	}
+	c.stopRetries(a.w.Header())
 	a.w.Header().Set("Cache-Control", "no-store")
 	a.w.WriteHeader(response.StatusCode)
 }
@@ -94,13 +130,17 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 		c.end(unknown)
 		return err
 	}
-	m := c.Dialect.newMeter(c.bounded)
-	m.whole(body)
+	read := c.readWhole(body)
+	if c.boughtNothing(read) {
+		c.end(read.outcome)
+		return errOnlyReasoning
+	}
+	c.thoughts.remember(c.model, read)
 	body = c.withoutKey(body)
 	lastByte := max(len(body)-1, 0)
 	c.begin(a, response)
 	a.send(body[:lastByte])
-	c.end(outcomeOf(m))
+	c.end(read.outcome)
 	a.send(body[lastByte:])
 	return a.finish()
 }
@@ -126,26 +166,37 @@ func (c *call) readAnswer(from io.Reader) ([]byte, error) {
 	return nil, errBrokeOff
 }
 
-func outcomeOf(m meter) outcome {
-	if tokens, final := m.usage(); final {
-		return reported(tokens)
-	}
-	return unknown
+func (c *call) readWhole(body []byte) reading {
+	m := c.Dialect.newMeter(c.bounded)
+	m.whole(body)
+	return m.reading()
+}
+
+// boughtNothing reports whether an answer is empty because of a cap that the agent knows nothing of.
+func (c *call) boughtNothing(r reading) bool {
+	return c.capSupplied && r.onlyReasoning && r.output >= c.output
 }
 
 func (c *call) relayError(a *agent, response *http.Response) error {
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBody)) // One that is cut short is not the provider's own.
 	cut := err != nil || len(body) == maxErrorBody
 	status := response.StatusCode
-	if isRefusal(status, body) {
-		c.end(refused)
-	} else {
-		c.end(unknown)
+	var answer providersError
+	message := ""
+	if json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil {
+		message = answer.Error.Message
 	}
-	if status == http.StatusRequestTimeout { // A 4xx would say that nothing is charged.
+	o := c.readWhole(body).outcome
+	if o.tokens == 0 && isRefusal(status, body) && !strings.HasPrefix(message, c.Dialect.lateError) {
+		o = refused
+	}
+	c.end(o)
+	switch {
+	case status == http.StatusRequestTimeout:
 		return errBrokeOff
-	}
-	if status == http.StatusUnauthorized || status/100 == 3 { // The first often quotes part of the key.
+	case status < http.StatusInternalServerError && o != refused: // A 4xx would say that nothing is charged.
+		return problem.New(problem.ProviderFailed, "the provider answered %d after its model had worked, so the call is charged: %.500s", status, c.withoutKey([]byte(message)))
+	case status == http.StatusUnauthorized || status/100 == 3: // The first often quotes part of the key.
 		slog.Error("a provider turned this node away: check its URL and its key", "provider", c.Dialect.Name, "status", status)
 		return problem.New(problem.ProviderFailed, "the provider answered %d to this node's key or URL, so nothing is charged: tell the operator", status)
 	}

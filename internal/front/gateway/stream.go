@@ -6,7 +6,12 @@ import (
 	"cmp"
 	"io"
 	"net/http"
+	"sync"
 	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // A read and a write for every token would cost a crowded node several cores. So once a stream's first tokens have gone out,
@@ -58,27 +63,52 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	m, events := c.Dialect.newMeter(c.bounded), bufio.NewScanner(s)
 	events.Buffer(make([]byte, 4096), maxAnswer)
 	events.Split(c.scanIfRoom)
+	stopKeepAlive := sync.OnceFunc(a.keepAlive())
+	defer stopKeepAlive() // Even after a panic, nothing may write once the handler has returned.
 	var lastEvent []byte
+	begun, wasTurnedAway := false, false
 	for lastEvent == nil && events.Scan() {
 		s.events++
-		switch m.event(dataOf(events.Bytes())) {
+		data := dataOf(events.Bytes())
+		if !begun && isTurnedAway(data) {
+			lastEvent, wasTurnedAway = events.Bytes(), true
+			break
+		}
+		begun = begun || !isPing(data)
+		switch m.event(data) {
 		case pass:
 			s.queued = append(s.queued, events.Bytes()...)
 		case last:
 			lastEvent = events.Bytes()
 		}
 	}
+	stopKeepAlive()
+	read := m.reading()
+	c.thoughts.remember(c.model, read)
 	s.flush()
-	o := outcomeOf(m)
-	c.end(o)
-	if lastEvent == nil && o == unknown {
-		body := c.Dialect.ErrorBody(http.StatusBadGateway, errBrokeOff.Code, errBrokeOff.Detail)
-		lastEvent = []byte("event: error\ndata: " + string(body) + "\n\n")
+	switch {
+	case wasTurnedAway:
+		read.outcome = refused
+	case lastEvent == nil && read.outcome == unknown:
+		lastEvent = c.errorEvent(errBrokeOff)
+	case c.boughtNothing(read):
+		lastEvent = c.errorEvent(errOnlyReasoning)
 	}
+	c.end(read.outcome)
 	a.send(c.withoutKey(lastEvent))
 	s.silence.Reset(time.Second)
 	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
 	return a.finish()
+}
+
+// isPing reports whether an event is only there to keep a connection open.
+func isPing(data []byte) bool {
+	var event typed
+	return len(data) == 0 || json.Unmarshal(data, &event, lenient) == nil && event.Type == "ping"
+}
+
+func (c *call) errorEvent(p *problem.Error) []byte {
+	return []byte("event: error\ndata: " + string(c.Dialect.ErrorBody(http.StatusBadGateway, p.Code, p.Detail)) + "\n\n")
 }
 
 const (
