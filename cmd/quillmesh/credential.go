@@ -15,7 +15,7 @@ func init() {
 	var (
 		grant auth.Grant
 		dir   string
-		life  time.Duration
+		life  = days(30 * day)
 	)
 	cmd := &cobra.Command{
 		Use:   "credential NAME",
@@ -44,7 +44,7 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
-			expires := time.Now().Add(life)
+			expires := time.Now().Add(time.Duration(life))
 			token, id, err := authority.Issue(grant, expires)
 			if err != nil {
 				return err
@@ -63,7 +63,7 @@ NAME is the author of the holder's edits. "quillmesh revoke" ends a credential e
 	// --suggest-only keeps the holder's changes out of the text until a person accepts them. Off because editors and agents are there to edit;
 	// turn it on for an outsider or an untried agent. Not measured; see journal/security-review-2.md.
 	flags.BoolVar(&grant.SuggestOnly, "suggest-only", false, "let an editor or an agent suggest and comment, but change no text")
-	flags.DurationVar(&life, "expires", 30*24*time.Hour, "how long it lasts")
+	flags.Var(&life, "expires", "how long it lasts, such as 90d or 12h")
 	flags.IntVar(&grant.Rate, "rate", auth.DefaultRate, "requests a second, at each node")
 	flags.IntVar(&grant.Connections, "connections", auth.DefaultConnections, "requests and watches open at once, at each node")
 	flags.IntVar(&grant.Holds, "holds", auth.DefaultHolds, "reservations open at once, in the whole cluster")

@@ -11,6 +11,8 @@ import (
 
 	"filippo.io/age"
 	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 // backupFile saves a backup, encrypted as it arrives, so that no plain copy touches the disk.
@@ -25,7 +27,7 @@ func (b *backupFile) parseRecipients() (all []age.Recipient, err error) {
 	for _, given := range b.recipients {
 		keys := []byte(given)
 		if !strings.HasPrefix(given, "age1") {
-			keys, err = os.ReadFile(given)
+			keys, err = textfile.Read(given)
 		}
 		if err != nil { // It is not repeated, since it may be a secret key given by mistake.
 			return nil, errors.New("--encrypt-to takes a public key that begins with age1, or a readable file of those: make one with age-keygen")
@@ -44,9 +46,12 @@ type download func(context.Context, io.Writer) error
 
 func (b *backupFile) save(ctx context.Context, file string, fetch download) error {
 	recipients, err := b.parseRecipients()
+	found, statErr := os.Stat(file)
 	switch {
 	case err != nil:
 		return err
+	case file == "-" || statErr == nil && !found.Mode().IsRegular():
+		return fmt.Errorf("a backup cannot go to %s, or to any pipe or device, since one that breaks off is begun again: give a file's name", file)
 	case len(recipients) > 0:
 		return saveWhole(ctx, file, encrypted(fetch, recipients))
 	case filepath.Ext(file) == ".age":
@@ -112,7 +117,7 @@ func (k *backupKey) open(backup *os.File) (*io.SectionReader, error) {
 		}
 		return io.NewSectionReader(backup, 0, info.Size()), nil
 	}
-	keys, err := os.ReadFile(k.file)
+	keys, err := textfile.Read(k.file)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 func init() {
@@ -25,8 +26,11 @@ func init() {
 		replace bool
 		base    string
 	)
-	command := &cobra.Command{Use: "import DOC FILE", Short: "Create a document from a .docx or a UTF-8 file, or from standard input for -", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: "import DOC FILE", Short: "Create a document from a .docx or a text file, or from standard input for -", Args: cobra.ExactArgs(2)}
 	flags := addClientCommand(command, time.Minute, func(ctx context.Context, c *client.Client, args []string) error {
+		if err := checkFormat(args[1]); err != nil {
+			return err
+		}
 		if isWordFile(args[1]) && (replace || base != "") {
 			return errors.New("a Word file can only make a new document: leave out --replace and --base, and choose a new name")
 		}
@@ -56,11 +60,11 @@ func readTextFile(ctx context.Context, path string) (string, error) {
 	if path == "-" {
 		read = func(string) ([]byte, error) { return readStandardInput(ctx) }
 	}
-	bytes, err := read(path)
-	if err == nil && !utf8.Valid(bytes) {
-		err = fmt.Errorf("%s is not UTF-8 text: convert it first", path)
+	content, err := read(path)
+	if err == nil {
+		content, err = textfile.Decode(path, content)
 	}
-	return string(bytes), err
+	return string(content), err
 }
 
 // readStandardInput leaves the read behind when ctx ends, since a terminal's cannot be interrupted.
@@ -164,6 +168,8 @@ func replaceText(ctx context.Context, c *client.Client, doc, text, base string) 
 	if err != nil {
 		return err
 	}
+	// The text may have other line ends than \n, which reading the file has made plain. That is no change of its user's.
+	text = redline.KeepForms(seen.Text, textfile.WithPlainLineEnds(seen.Text), text, compareSteps)
 	writer, err := importWriter(ctx, c, seen.Version+" "+text)
 	if err != nil {
 		return err
@@ -253,12 +259,14 @@ func (w *rewriter) paragraphsAt(ctx context.Context, version string) redline.Par
 	}
 }
 
+// compareSteps take a few seconds.
+const compareSteps = 500_000_000
+
 func differences(seen client.Document, text string, read redline.Paragraphs) ([]redline.Change, error) {
 	added, onlyAdds := strings.CutPrefix(text, seen.Text)
 	switch {
 	case !onlyAdds:
-		const steps = 500_000_000 // a few seconds
-		return redline.ForEdit(seen.Text, text, redline.Compare(seen.Text, text, 0, time.Now().Add(5*time.Second)), steps, read)
+		return redline.ForEdit(seen.Text, text, redline.Compare(seen.Text, text, 0, time.Now().Add(5*time.Second)), compareSteps, read)
 	case added != "":
 		return []redline.Change{{At: seen.Length, Inserted: added}}, nil
 	}

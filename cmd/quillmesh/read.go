@@ -53,6 +53,9 @@ func init() {
 		Use: "export DOC FILE", Short: "Write a document to a .docx or a text file, with every edit acknowledged so far", Args: cobra.ExactArgs(2),
 	}
 	flags := addClientCommand(command, usualTimeout, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		if err := checkFormat(args[1]); err != nil {
+			return err
+		}
 		if isWordFile(args[1]) && name != "" {
 			return errors.New("a named version keeps only its text: export it to a name that does not end in .docx")
 		}
@@ -84,6 +87,10 @@ func init() {
 
 // saveExport leaves any earlier file alone unless it can write the whole of the new one.
 func saveExport(ctx context.Context, path string, content []byte) error {
+	if path == "-" {
+		_, err := os.Stdout.Write(content)
+		return err
+	}
 	if found, err := os.Stat(path); err == nil && !found.Mode().IsRegular() { // such as /dev/stdout
 		return os.WriteFile(path, content, 0o600)
 	}

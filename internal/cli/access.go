@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 // Access names the files by which a command and a cluster believe each other. Either may be empty.
@@ -18,7 +19,7 @@ type Access struct {
 func (a Access) Config(urls []string) (config client.Config, err error) {
 	config = client.Config{URLs: urls, Credential: os.Getenv("QUILLMESH_CREDENTIAL")}
 	if a.CredentialFile != "" {
-		credential, err := os.ReadFile(a.CredentialFile)
+		credential, err := textfile.Read(a.CredentialFile)
 		if err != nil {
 			return config, err
 		}
@@ -27,7 +28,7 @@ func (a Access) Config(urls []string) (config client.Config, err error) {
 	if a.CAFile == "" {
 		return config, nil
 	}
-	if config.CA, err = os.ReadFile(a.CAFile); err != nil {
+	if config.CA, err = textfile.Read(a.CAFile); err != nil {
 		return config, err
 	}
 	config.VerifyNode, err = auth.RefuseRevoked(filepath.Dir(a.CAFile))

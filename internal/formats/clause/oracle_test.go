@@ -44,8 +44,8 @@ func occurrences(chars, words []rune, step, from, to int) (found []int) {
 }
 
 var (
-	marked   = regexp.MustCompile(`^(#{1,6}) `)
-	numbered = regexp.MustCompile(`^[ \t]*(\d+\.|\d+(?:\.\d+)+\.?) `)
+	marked   = regexp.MustCompile(`^(#{1,6})\p{Zs}`)
+	numbered = regexp.MustCompile(`^[ \t]*(\d+\.|\d+(?:\.\d+)+\.?)\p{Zs}`)
 	contents = regexp.MustCompile(`\t\d+[\r\n]*$`)
 )
 
@@ -131,7 +131,7 @@ func (o oracle) search(q SearchQuery, from, to int) (found Found) {
 var fragments = []string{"a", "A", "b", "aa", "aaaaaaaa", " ", "ab", "Zoë ", "ZOË", "οδος", "ΟΔΟΣ", "İ", "\u212a", "k", "😀", "条款",
 	"shall ", "The Buyer shall pay ", "1", ".", "#"}
 
-var lineStarts = []string{"\n", "\n# ", "\n## ", "\n7. ", "\n \t1.2 ", "\n1.2.3. "}
+var lineStarts = []string{"\n", "\n# ", "\n## ", "\n7. ", "\n \t1.2 ", "\n1.2.3. ", "\n8.\u00a0", "\n#\u00a0"}
 
 type random struct{ *rand.Rand }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -168,10 +169,18 @@ func shortTitle(title []byte) string {
 func markedHeading(line []byte) (rank int, title []byte) {
 	rest := bytes.TrimLeft(line, "#")
 	rank = len(line) - len(rest)
-	if rank > 6 || !bytes.HasPrefix(rest, []byte(" ")) {
+	if rank == 0 || rank > 6 || leadingSpace(rest) == 0 {
 		return 0, nil
 	}
-	return rank, rest[1:]
+	return rank, rest[leadingSpace(rest):]
+}
+
+// leadingSpace is the length of the space with which some words begin, such as a no-break space, or else 0.
+func leadingSpace(words []byte) int {
+	if r, size := utf8.DecodeRune(words); unicode.Is(unicode.Zs, r) {
+		return size
+	}
+	return 0
 }
 
 // numberedHeading recognises "7. Title", "11.5 Title" and "11.5. Title", but not "2004 was a year".
@@ -182,7 +191,7 @@ func numberedHeading(line []byte) (rank int, title []byte) {
 	}
 	rest := bytes.TrimLeft(title, "0123456789.")
 	number, dot := title[:len(title)-len(rest)], []byte(".")
-	if !bytes.HasPrefix(rest, []byte(" ")) || !bytes.Contains(number, dot) || bytes.Contains(number, []byte("..")) {
+	if leadingSpace(rest) == 0 || !bytes.Contains(number, dot) || bytes.Contains(number, []byte("..")) {
 		return 0, nil
 	}
 	if endsInPageNumber(title) {

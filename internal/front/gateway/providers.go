@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 // Provider is where one dialect's calls go.
@@ -64,7 +65,7 @@ func ParseProviders(urls, keyFiles, models []string) (Providers, error) {
 		if err != nil {
 			return nil, err
 		}
-		key, err := os.ReadFile(file)
+		key, err := textfile.Read(file)
 		if err != nil {
 			return nil, err
 		}

@@ -31,7 +31,7 @@ func LoadKeys(dir, name string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	own, err := tls.LoadX509KeyPair(filepath.Join(dir, nodeFile), filepath.Join(dir, nodeKeyFile))
+	own, err := readKeyPair(dir, nodeFile, nodeKeyFile)
 	if err != nil {
 		return nil, fmt.Errorf("the certificate in %s: %w", dir, err)
 	}
@@ -78,7 +78,7 @@ func forClients(dir string, own tls.Certificate) (*tls.Config, error) {
 	if _, err := os.Stat(filepath.Join(dir, publicFile)); os.IsNotExist(err) {
 		return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own}}, nil
 	}
-	public, err := tls.LoadX509KeyPair(filepath.Join(dir, publicFile), filepath.Join(dir, publicKeyFile))
+	public, err := readKeyPair(dir, publicFile, publicKeyFile)
 	if err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", publicFile, dir, err)
 	}

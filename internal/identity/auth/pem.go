@@ -1,11 +1,14 @@
 package auth
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 func writePEM(dir, name, kind string, der []byte, mode os.FileMode) error {
@@ -30,7 +33,7 @@ func writePrivateKey(dir, name string, key any) error {
 // readKey parses the first block of a PEM file, which must hold a K.
 func readKey[K any](dir, name string, parse func([]byte) (any, error)) (key K, err error) {
 	path := filepath.Join(dir, name)
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return key, err
 	}
@@ -47,6 +50,18 @@ func readKey[K any](dir, name string, parse func([]byte) (any, error)) (key K, e
 		return key, fmt.Errorf("%s holds a %T, not a %T", path, parsed, key)
 	}
 	return key, nil
+}
+
+func readKeyPair(dir, certificateName, keyName string) (tls.Certificate, error) {
+	certificate, err := textfile.Read(filepath.Join(dir, certificateName))
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := textfile.Read(filepath.Join(dir, keyName))
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 func readCA(dir string) (*x509.Certificate, error) {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -10,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 // RevokedFile holds the certificates that nodes must no longer trust. It may be absent.
@@ -17,7 +20,7 @@ const RevokedFile = "revoked.pem"
 
 // RevokeNode adds the certificate in a node's directory to the list in dir.
 func RevokeNode(dir, nodeDir string) error {
-	certificate, err := os.ReadFile(filepath.Join(nodeDir, nodeFile))
+	certificate, err := textfile.Read(filepath.Join(nodeDir, nodeFile))
 	if err != nil {
 		return err
 	}
@@ -33,11 +36,11 @@ type revokedNodes []*x509.Certificate
 
 func readRevokedNodes(dir string) (list revokedNodes, err error) {
 	path := filepath.Join(dir, RevokedFile)
-	rest, err := os.ReadFile(path)
+	rest, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	for err == nil && len(rest) > 0 {
+	for err == nil && len(bytes.TrimSpace(rest)) > 0 {
 		var block *pem.Block
 		block, rest = pem.Decode(rest)
 		if block == nil {

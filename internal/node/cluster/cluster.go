@@ -33,7 +33,7 @@ type Node struct {
 	// Peer is the address that other nodes dial, and URL the one that clients use.
 	Peer string `toml:"peer"`
 	URL  string `toml:"url,omitempty"`
-	// Listen and PeerListen are what the node binds, if not the ports of URL and Peer on every interface.
+	// Listen and PeerListen are what the node binds, if not the ports of URL and Peer: on loopback if that is their address, and else on every interface.
 	Listen     string `toml:"listen,omitempty"`
 	PeerListen string `toml:"peer_listen,omitempty"`
 }

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"net/netip"
 	"net/url"
-	"os"
+	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
+
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 // The settings of a cluster that names none.
@@ -19,7 +22,7 @@ const (
 
 // Load reads a cluster file.
 func Load(path string) (Cluster, error) {
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return Cluster{}, err
 	}
@@ -52,11 +55,11 @@ func Parse(content []byte) (Cluster, error) {
 func (c Cluster) Encode() ([]byte, error) { return toml.Marshal(c) }
 
 func (n *Node) complete() error {
-	_, port, err := net.SplitHostPort(n.Peer)
+	host, port, err := net.SplitHostPort(n.Peer)
 	if err != nil {
 		return fmt.Errorf("peer = %q: want HOST:PORT", n.Peer)
 	}
-	n.PeerListen = cmp.Or(n.PeerListen, ":"+port)
+	n.PeerListen = cmp.Or(n.PeerListen, listenFor(host, port))
 	if n.Listen != "" {
 		return nil
 	}
@@ -64,6 +67,14 @@ func (n *Node) complete() error {
 	if err != nil || u.Port() == "" {
 		return fmt.Errorf("give listen = \"HOST:PORT\", or a url with a port")
 	}
-	n.Listen = ":" + u.Port()
+	n.Listen = listenFor(u.Hostname(), u.Port())
 	return nil
+}
+
+// listenFor gives what to bind so as to be reached at an address. One that is not on loopback may be a proxy's, so that takes every interface.
+func listenFor(host, port string) string {
+	if ip, _ := netip.ParseAddr(host); !ip.IsLoopback() && !strings.EqualFold(host, "localhost") {
+		host = ""
+	}
+	return net.JoinHostPort(host, port)
 }

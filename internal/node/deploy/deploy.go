@@ -24,6 +24,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
+	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 const (
@@ -70,7 +71,7 @@ func Describe(dir string, c cluster.Cluster) error {
 // Complete makes whatever the cluster file in dir calls for and dir lacks, and returns the nodes
 // that got new keys: with renew, all of them. It never replaces the authority.
 func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
-	content, err := os.ReadFile(filepath.Join(dir, ClusterFile))
+	content, err := textfile.Read(filepath.Join(dir, ClusterFile))
 	if err != nil {
 		return nil, fmt.Errorf("name the nodes with --node, or write the cluster file first: %w", err)
 	}
