@@ -104,16 +104,17 @@ func (l *leaf) summarizeSince(oldest *versionSet) *summary {
 			sum.since.note(del)
 			continue
 		}
-		text := s.text(body)
+		text, exact := foldForSummary(append(rs.folded[:0], s.text(body)...))
+		rs.folded, followed = text, followed && exact
 		if oldest.has(ins) {
 			sum.since.note(ins)
-			if del == never {
+			if del == never && exact {
 				sum.leastBytes += len(text)
 			}
 		}
 		sum.mostBytes += len(text)
 		if followed && len(text) > 0 {
-			rs.pass(s, text, oldest.distanceTo(ins), oldest.distanceTo(del))
+			rs.pass(s, oldest.distanceTo(ins), oldest.distanceTo(del))
 			followed = len(rs.now) <= maxReadings && rs.steps <= maxReadingSteps
 		}
 	}
@@ -126,11 +127,9 @@ func (l *leaf) summarizeSince(oldest *versionSet) *summary {
 	return sum
 }
 
-// pass takes every reading past a segment, which some of its versions may show and others hide.
-func (rs *readings) pass(s *segment, text []byte, ins, del distance) {
-	rs.folded = append(rs.folded[:0], text...)
-	Fold(rs.folded)
-	start := rs.folded[:min(len(text), gramSize-1)]
+// pass takes every reading past a segment, which some of its versions may show and others hide. Its text is in rs.folded.
+func (rs *readings) pass(s *segment, ins, del distance) {
+	start := rs.folded[:min(len(rs.folded), gramSize-1)]
 	endsAlike := len(start) == gramSize-1 // in every reading that shows it, so that one can stand for them all
 	rs.next, rs.steps = rs.next[:0], rs.steps+len(rs.now)
 	for _, r := range rs.now {

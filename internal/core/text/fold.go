@@ -3,6 +3,7 @@ package text
 import (
 	"encoding/binary"
 	"math/bits"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 )
@@ -33,6 +34,57 @@ func Fold(text []byte) {
 		text = text[size:]
 	}
 }
+
+// Unify gives each quote, space and line end of some UTF-8 its plainest form, in place. A code point stays one code point,
+// so the text may get shorter, and "\r\n" becomes two line ends.
+func Unify(text []byte) []byte {
+	read, written := 0, 0
+	for read < len(text) {
+		if len(text)-read >= 8 {
+			word := binary.LittleEndian.Uint64(text[read:])
+			if word&topBits == 0 && !hasByte(word, '\r') && !hasByte(word, '\v') {
+				binary.LittleEndian.PutUint64(text[written:], word)
+				read, written = read+8, written+8
+				continue
+			}
+		}
+		r, size := utf8.DecodeRune(text[read:])
+		if plain := plainForm(r); plain != 0 {
+			text[written] = plain
+			written++
+		} else {
+			written += copy(text[written:], text[read:read+size])
+		}
+		read += size
+	}
+	return text[:written]
+}
+
+func hasByte(word uint64, b byte) bool {
+	word ^= uint64(b) * eachByte
+	return (word-eachByte)&^word&topBits != 0
+}
+
+// plainForm is 0 for a character that has no other.
+func plainForm(r rune) byte {
+	switch r {
+	case '‘', '’', '‚', '‛', 'ʼ':
+		return '\''
+	case '“', '”', '„', '‟':
+		return '"'
+	case '\r', '\v', '\u0085', '\u2028', '\u2029':
+		return '\n'
+	case '\u00a0', '\u202f', '\u205f', '\u3000':
+		return ' '
+	}
+	if '\u2000' <= r && r <= '\u200a' { // the typographers' spaces
+		return ' '
+	}
+	return 0
+}
+
+// Unified is the same for words that differ only in the forms of their quotes, spaces and line ends.
+func Unified(words string) []byte { return Unify([]byte(strings.ReplaceAll(words, "\r\n", "\n"))) }
 
 // CountRunes counts the code points that begin in any part of valid UTF-8.
 func CountRunes(text []byte) (n int) {

@@ -67,11 +67,15 @@ func (r *Reader) Pieces(from, to int) iter.Seq[Piece] {
 	}
 }
 
-// PiecesWith is Pieces, but leaves out most of the text in which some words do not occur in any case.
+// PiecesWith is Pieces, but leaves out most of the text in which some words do not occur in any case or form: see Unified.
 // Every occurrence within the range lies in pieces that follow each other.
 func (r *Reader) PiecesWith(words string, from, to int) iter.Seq[Piece] {
-	folded := []byte(words)
+	folded := Unified(words)
 	Fold(folded)
+	lead := 0 // A line end that begins the words may have its "\r" in an earlier leaf.
+	if len(folded) > 0 && folded[0] == '\n' {
+		lead = 1
+	}
 	return func(yield func(Piece) bool) {
 		defer r.returnBuffer(r.borrowBuffer())
 		s, nonEmpty := r.stretchOf(from, to)
@@ -87,7 +91,7 @@ func (r *Reader) PiecesWith(words string, from, to int) iter.Seq[Piece] {
 			}
 			reached := sum.reach(folded, matched)
 			if reached == len(folded) {
-				for b := r.backBy(matched, a, unsent); !a.before(b); b = unsent {
+				for b := r.backBy(matched+lead, a, unsent); !a.before(b); b = unsent {
 					if !yield(r.piece(&s, b, b == unsent && b != s.first)) {
 						return
 					}

@@ -10,7 +10,7 @@ import (
 // A summary lets a search pass over a leaf without reading it. It never changes.
 type summary struct {
 	since                 latest // it holds at every version that has all of these
-	leastBytes, mostBytes int    // of the leaf's text at those versions
+	leastBytes, mostBytes int    // of the leaf's unified text at those versions
 	grams                 filter // nil if any gram may occur
 	text                  []byte // the newest text, if the leaf is in too many segments to read quickly
 }
@@ -104,13 +104,26 @@ func (r *Reader) farBack() *versionSet {
 
 func (r *Reader) summarizeNewest(l *leaf) *summary {
 	text := r.render(l, 0, math.MaxInt)
-	s := &summary{since: noLatest, leastBytes: len(text), mostBytes: len(text), grams: newFilter(len(text))}
+	s := &summary{since: noLatest}
 	if len(text) < cachedSegmentBytes*len(l.segments) {
 		s.text = bytes.Clone(text)
 	}
-	Fold(text)
-	s.grams.addText(text)
+	text, exact := foldForSummary(text)
+	s.mostBytes = len(text)
+	if exact {
+		s.leastBytes, s.grams = len(text), newFilter(len(text))
+		s.grams.addText(text)
+	}
 	return s
+}
+
+// foldForSummary unifies and folds a text in place. That is not exact if it has a "\r", which is a line end or half
+// of one according to what follows it. Such a text is only known to be no longer than this.
+func foldForSummary(text []byte) (folded []byte, exact bool) {
+	exact = bytes.IndexByte(text, '\r') < 0
+	folded = Unify(text)
+	Fold(folded)
+	return folded, exact
 }
 
 // reach returns the most bytes of some folded words that can have been matched

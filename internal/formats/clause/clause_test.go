@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -148,5 +149,17 @@ func TestAShortTextWithAMatchAtEveryCharacterIsHeavy(t *testing.T) {
 	question := Question{To: math.MaxInt, Search: &SearchQuery{Words: "a", Limit: 1}}
 	if _, err := Ask(v.doc.Freeze().Reader(v.at), nil, question, func() error { return refused }); err != refused {
 		t.Errorf("it took no turn: %v", err)
+	}
+}
+
+func TestALineEndThatLiesInTwoLeavesIsOne(t *testing.T) {
+	for shift := range 3 {
+		s := strings.Repeat("x", shift) + strings.Repeat("a\r\n", 5000)
+		for _, words := range []string{"\n", "\na", "a\n", "a\r\na"} {
+			q := Question{To: len(s), Search: &SearchQuery{Words: words, Limit: 10_000}}
+			if got, want := written(s).ask(q), oracle(s).answer(q); !reflect.DeepEqual(got, want) {
+				t.Errorf("%q has %d matches, want %d, or they differ", words, got.Found.Total, want.Found.Total)
+			}
+		}
 	}
 }

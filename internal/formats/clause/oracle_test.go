@@ -1,6 +1,7 @@
 package clause
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -33,11 +34,27 @@ func folded(chars []rune) []rune {
 
 func (o oracle) slice(from, to int) string { return string(o[max(0, from):min(to, len(o))]) }
 
-func occurrences(chars, words []rune, step, from, to int) (found []int) {
-	for i := from; i+len(words) <= to; i++ {
+var plainForms = map[rune]rune{'’': '\'', '‘': '\'', '“': '"', '”': '"', '\u00a0': ' ', '\u2009': ' ', '\r': '\n', '\v': '\n'}
+
+// plainly gives characters in their plain forms, and the offset of each and of their end.
+func plainly(chars []rune) (plain []rune, offsets []int) {
+	for i, r := range chars {
+		if i == 0 || chars[i-1] != '\r' || r != '\n' {
+			plain, offsets = append(plain, cmp.Or(plainForms[r], r)), append(offsets, i)
+		}
+	}
+	return plain, append(offsets, len(chars))
+}
+
+func occurrences(chars, words []rune, overlapping bool, from, to int) (found []Match) {
+	chars, offsets := plainly(chars[from:max(from, to)])
+	words, _ = plainly(words)
+	for i := 0; i+len(words) <= len(chars); i++ {
 		if slices.Equal(chars[i:i+len(words)], words) {
-			found = append(found, i)
-			i += step - 1
+			found = append(found, Match{From: from + offsets[i], To: from + offsets[i+len(words)]})
+			if !overlapping {
+				i += len(words) - 1
+			}
 		}
 	}
 	return found
@@ -93,11 +110,12 @@ func (o oracle) answer(q Question) (a Answer) {
 		a.Found = o.search(*q.Search, from, to)
 	default:
 		words := []rune(q.Quotation)
-		all := occurrences(o, words, 1, from, to)
-		for _, at := range all[:min(len(all), shownMatches)] {
-			m := Match{From: at, To: at + len(words)}
-			if len(all) > 1 {
-				m.Before, m.Text, m.After = o.slice(max(from, at-shownContext), at), oracle(words).slice(0, maxTitle), o.slice(m.To, min(to, m.To+shownContext))
+		all := occurrences(o, words, true, from, to)
+		for _, m := range all[:min(len(all), shownMatches)] {
+			if found := o.slice(m.From, m.To); len(all) > 1 {
+				m.Before, m.Text, m.After = o.slice(max(from, m.From-shownContext), m.From), oracle(found).slice(0, maxTitle), o.slice(m.To, min(to, m.To+shownContext))
+			} else if found != q.Quotation {
+				m.Text = found
 			}
 			a.Places = append(a.Places, m)
 		}
@@ -110,13 +128,13 @@ func (o oracle) search(q SearchQuery, from, to int) (found Found) {
 	if !q.MatchCase {
 		chars, words = folded(chars), folded(words)
 	}
-	all, headings := occurrences(chars, words, len(words), from, to), o.headings()
+	all, headings := occurrences(chars, words, false, from, to), o.headings()
 	found.Total = len(all)
 	if len(all) > q.Limit {
-		found.Next, all = all[q.Limit], all[:q.Limit]
+		found.Next, all = all[q.Limit].From, all[:q.Limit]
 	}
-	for _, at := range all {
-		end := at + len(words)
+	for _, place := range all {
+		at, end := place.From, place.To
 		m := Match{From: at, To: end, Before: o.slice(at-q.Context, at), Text: o.slice(at, end), After: o.slice(end, end+q.Context)}
 		for _, h := range headings {
 			if h.From <= at {
@@ -131,9 +149,15 @@ func (o oracle) search(q SearchQuery, from, to int) (found Found) {
 var fragments = []string{"a", "A", "b", "aa", "aaaaaaaa", " ", "ab", "Zoë ", "ZOË", "οδος", "ΟΔΟΣ", "İ", "\u212a", "k", "😀", "条款",
 	"shall ", "The Buyer shall pay ", "1", ".", "#"}
 
+// forms are each other's look-alikes. Those with "\r" are last, since a leaf that has one is never passed over.
+var forms = []string{"'", "’", "‘", `"`, "“", "”", "\u00a0", "\u2009", "\v", "\n", "\r", "\r\n"}
+
 var lineStarts = []string{"\n", "\n# ", "\n## ", "\n7. ", "\n \t1.2 ", "\n1.2.3. ", "\n8.\u00a0", "\n#\u00a0"}
 
-type random struct{ *rand.Rand }
+type random struct {
+	*rand.Rand
+	returnEvery int // how rare "\r" is
+}
 
 func (r random) pick(choices ...int) int { return choices[r.IntN(len(choices))] }
 
@@ -143,6 +167,12 @@ func (r random) words(n, lineEvery int) (s string) {
 			s += lineStarts[r.IntN(len(lineStarts))]
 		}
 		s += fragments[r.IntN(len(fragments))]
+		if r.IntN(4) == 0 {
+			s += forms[r.IntN(len(forms)-2)]
+		}
+		if r.IntN(r.returnEvery) == 0 {
+			s += forms[len(forms)-1-r.IntN(2)]
+		}
 	}
 	return s
 }
@@ -160,6 +190,9 @@ func (r random) question(o oracle) Question {
 	words := o.slice(at, at+r.pick(1, 2, 5, 9, 14, 30, 300, 3000))
 	if r.IntN(5) == 0 {
 		words = r.words(1+r.IntN(4), 50)
+	}
+	if plain, _ := plainly([]rune(words)); r.IntN(2) == 0 {
+		words = string(plain)
 	}
 	switch r.IntN(5) {
 	case 0:
@@ -180,7 +213,7 @@ func TestAgreesWithOracle(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := random{rand.New(rand.NewPCG(seed, 0))}
+			r := random{rand.New(rand.NewPCG(seed, 0)), []int{3, 500}[seed%2]}
 			lineEvery := []int{5, 100, 3000}[seed%3]
 			v := written(r.words(3000, lineEvery))
 			d, versions := v.doc, []mesh.Vector{v.at}
@@ -220,6 +253,9 @@ func FuzzAgainstOracle(f *testing.F) {
 	f.Add("aaa", "aa", uint16(0), uint16(9))
 	f.Add(strings.Repeat("é😀a", 900)+"needle"+strings.Repeat("€", 700), "needle", uint16(1025), uint16(9000))
 	f.Fuzz(func(t *testing.T, s, words string, a, b uint16) {
+		if strings.ContainsAny(s+words, "‚‛ʼ„‟\u0085\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u200a\u2028\u2029\u202f\u205f\u3000") {
+			return // The oracle knows only the commoner forms.
+		}
 		if words == "" || !utf8.ValidString(s) || !utf8.ValidString(words) {
 			return
 		}

@@ -1,8 +1,7 @@
 package clause
 
 import (
-	"unicode/utf8"
-
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -21,36 +20,39 @@ const (
 )
 
 // Places are the first few where a quotation occurs. Places that overlap each other count as several.
-// They have their words and context only if there is more than one.
+// Several have their first words and their context. A single one has all of its words, unless those are exactly the quotation.
 type Places []Match
 
 func (t *scan) places(quotation string, from, to int) (places Places) {
-	length := utf8.RuneCountInString(quotation)
-	for w := range t.occurrences(quotation, true, 1, from, to) {
-		at := w.offset()
-		places = append(places, Match{From: at, To: at + length})
+	wanted := text.Unified(quotation)
+	for w := range t.occurrences(wanted, true, 1, from, to) {
+		places = append(places, t.matchAt(w, wanted, to))
 		if len(places) == shownMatches {
 			break
 		}
 	}
-	if len(places) > 1 {
+	if len(places) == 1 {
+		if words := t.Text(places[0].From, places[0].To); words != quotation {
+			places[0].Text = words
+		}
+	} else {
 		for i := range places {
 			m := &places[i]
-			m.Before, m.Text = t.Text(max(from, m.From-shownContext), m.From), Head(quotation, maxTitle)
+			m.Before, m.Text = t.Text(max(from, m.From-shownContext), m.From), t.Text(m.From, min(m.To, m.From+maxTitle))
 			m.After = t.Text(m.To, min(to, m.To+shownContext))
 		}
 	}
 	return places
 }
 
-// Only returns the offset of the one place, or the refusal if there is none or there are several.
-func (places Places) Only() (int, error) {
+// Only returns the one place, or the refusal if there is none or there are several.
+func (places Places) Only() (Match, error) {
 	switch len(places) {
 	case 0:
-		return 0, problem.New(problem.NoMatch,
-			"the old words are not in that text at base: quote them exactly, with their case, spaces and line breaks")
+		return Match{}, problem.New(problem.NoMatch,
+			"the old words are not in that text at base: quote them with their case, and with every space and line break")
 	case 1:
-		return places[0].From, nil
+		return places[0], nil
 	}
-	return 0, &AmbiguousError{places}
+	return Match{}, &AmbiguousError{places}
 }

@@ -3,8 +3,8 @@ package clause
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"sync"
-	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -37,12 +37,14 @@ type Found struct {
 
 // search finds matches that do not overlap each other.
 func (t *scan) search(q SearchQuery, from, to int) (found Found) {
-	length := utf8.RuneCountInString(q.Words)
-	for w := range t.occurrences(q.Words, q.MatchCase, len(q.Words), from, to) {
+	wanted := text.Unified(q.Words)
+	if !q.MatchCase {
+		text.Fold(wanted)
+	}
+	for w := range t.occurrences(wanted, q.MatchCase, len(wanted), from, to) {
 		switch {
 		case found.Total < q.Limit:
-			at := w.offset()
-			found.Matches = append(found.Matches, Match{From: at, To: at + length})
+			found.Matches = append(found.Matches, t.matchAt(w, wanted, to))
 		case found.Total == q.Limit:
 			found.Next = w.offset()
 		}
@@ -61,6 +63,18 @@ func (t *scan) search(q SearchQuery, from, to int) (found Found) {
 	return found
 }
 
+// matchAt gives the range of the occurrence at which a window is.
+func (t *scan) matchAt(w *window, wanted []byte, to int) Match {
+	m := Match{From: w.offset()}
+	within, _ := slices.BinarySearch(w.dropped, w.at+len(wanted))
+	m.To = m.From + text.CountRunes(wanted) + within
+	// The window may not have the rest of a last line end.
+	if wanted[len(wanted)-1] == '\n' && m.To < to && t.spend(matchWork) && t.Text(m.To-1, m.To+1) == "\r\n" {
+		m.To++
+	}
+	return m
+}
+
 // matchWork is about what it costs to find a match's place in the text again, in bytes gone through.
 const matchWork = 4 << 10
 
@@ -76,7 +90,7 @@ func (t *scan) quote(m *Match, context int) {
 	m.After = around[len(m.Before)+len(m.Text):]
 }
 
-// A window holds the end of some pieces that follow each other, and a place in it.
+// A window holds the end of some pieces that follow each other, unified, and a place in it.
 type window struct {
 	bytes []byte
 	at    int // the index at which the last occurrence begins, or the next may
@@ -84,6 +98,26 @@ type window struct {
 	first   text.Piece
 	runes   int // from the start of first, up to counted
 	counted int // an index
+
+	dropped     []int // the indexes, from counted on, before which the "\n" of a "\r\n" is left out
+	afterReturn bool  // the last piece ended in "\r"
+}
+
+// add appends a piece, and returns it as it is in the window.
+func (w *window) add(piece []byte) []byte {
+	start := len(w.bytes)
+	for part := range bytes.SplitAfterSeq(piece, []byte("\r")) {
+		if len(part) == 0 {
+			break
+		}
+		end, endsInReturn := len(w.bytes), part[len(part)-1] == '\r'
+		if w.afterReturn && part[0] == '\n' {
+			part, w.dropped = part[1:], append(w.dropped, end)
+		}
+		w.bytes = append(w.bytes, part...)
+		w.bytes, w.afterReturn = w.bytes[:end+len(text.Unify(w.bytes[end:]))], endsInReturn
+	}
+	return w.bytes[start:]
 }
 
 var windows = sync.Pool{New: func() any { return new(window) }}
@@ -103,26 +137,27 @@ func (w *window) offset() int {
 }
 
 func (w *window) count() {
-	w.runes += text.CountRunes(w.bytes[w.counted:w.at])
-	w.counted = w.at
+	passed, _ := slices.BinarySearch(w.dropped, w.at+1)
+	w.runes += text.CountRunes(w.bytes[w.counted:w.at]) + passed
+	w.counted, w.dropped = w.at, w.dropped[passed:]
 }
 
 // slide forgets the bytes before the place.
 func (w *window) slide() {
 	w.count()
 	w.bytes = w.bytes[:copy(w.bytes, w.bytes[w.at:])]
+	for i := range w.dropped {
+		w.dropped[i] -= w.at
+	}
 	w.at, w.counted = 0, 0
 }
 
 // occurrenceWork is about what it costs to stop at an occurrence, in bytes gone through. A text may have one at every byte.
 const occurrenceWork = 64
 
-// occurrences yields a window at each place where some words occur. After each, it goes on step bytes further.
-func (t *scan) occurrences(words string, matchCase bool, step, from, to int) iter.Seq[*window] {
-	wanted := []byte(words)
-	if !matchCase {
-		text.Fold(wanted)
-	}
+// occurrences yields a window at each place where some unified words occur. After each, it goes on step bytes further.
+// Unless case must match, the words must have been folded.
+func (t *scan) occurrences(wanted []byte, matchCase bool, step, from, to int) iter.Seq[*window] {
 	return func(yield func(*window) bool) {
 		w := windows.Get().(*window)
 		defer w.recycle()
@@ -141,17 +176,15 @@ func (t *scan) occurrences(words string, matchCase bool, step, from, to int) ite
 				w.at += step
 			}
 		}
-		for piece := range t.PiecesWith(words, from, to) {
+		for piece := range t.PiecesWith(string(wanted), from, to) {
 			if !piece.Follows {
 				if !drain() {
 					return
 				}
 				*w = window{bytes: w.bytes[:0], first: piece}
 			}
-			end := len(w.bytes)
-			w.bytes = append(w.bytes, piece.Text...)
-			if !matchCase {
-				text.Fold(w.bytes[end:])
+			if added := w.add(piece.Text); !matchCase {
+				text.Fold(added)
 			}
 			// Waiting for twice the words' length keeps the work linear, however long they are.
 			if len(w.bytes) >= 2*len(wanted) && !drain() {

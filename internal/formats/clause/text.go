@@ -3,6 +3,7 @@
 package clause
 
 import (
+	"slices"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
@@ -26,13 +27,13 @@ type Answer struct {
 	Places  Places  `json:",omitempty"`
 }
 
-// Bytes is about what the headings and the matches take in memory. There are only a few places.
+// Bytes is about what the headings and the matches take in memory.
 func (a Answer) Bytes() (bytes int) {
 	const itemBytes = 96
 	for _, h := range a.Outline.Headings {
 		bytes += itemBytes + len(h.Label) + len(h.Title)
 	}
-	for _, m := range a.Found.Matches {
+	for _, m := range slices.Concat(a.Found.Matches, a.Places) {
 		bytes += itemBytes + len(m.Before) + len(m.Text) + len(m.After) + len(m.Heading) + len(m.Label)
 	}
 	return bytes

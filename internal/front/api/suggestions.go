@@ -46,10 +46,10 @@ func proposalOf(edit docs.Edit, mode review.Mode) reviews.Proposal {
 
 // proposeReplacement guards all the quoted words, and changes only those that differ.
 func (s *server) proposeReplacement(ctx context.Context, c *call, edit docs.Edit, request replaceRequest) error {
-	at, err := s.locate(ctx, c, request)
+	at, found, err := s.locate(ctx, c, request)
 	var changes []redline.Change
 	if err == nil {
-		changes, err = s.changesOf(ctx, c, request, at)
+		changes, err = s.changesOf(ctx, c, found, at)
 	}
 	if isBaseGone(err) {
 		at, err = maxOffset, nil // Only a retry can succeed now, and that is known by its digest.
@@ -58,8 +58,8 @@ func (s *server) proposeReplacement(ctx context.Context, c *call, edit docs.Edit
 		return err
 	}
 	edit.Digest = docs.Digest(request.mode(), request.Base, request.Old, request.New, request.From, request.To)
-	edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
-	return s.propose(ctx, c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(request.Old, *request.New, changes)})
+	edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
+	return s.propose(ctx, c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(found.Old, *found.New, changes)})
 }
 
 // trimSteps bounds the search for small differences, to some tens of milliseconds. Larger ones are as exact.

@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -81,7 +82,7 @@ func (s *server) search(c *call) error {
 
 type replaceRequest struct {
 	editTerms
-	Old  string  `json:"old" jsonschema:"the exact words to replace"`
+	Old  string  `json:"old" jsonschema:"the words to replace; any form of a quote, a space or a line end matches any other"`
 	New  *string `json:"new"`
 	From int     `json:"from,omitzero" jsonschema:"look for old only from here"`
 	To   int     `json:"to,omitzero" jsonschema:"look for old only up to here"`
@@ -113,10 +114,10 @@ func (s *server) replace(c *call) error {
 		return s.proposeReplacement(ctx, c, edit, request)
 	}
 	var ack docs.Ack
-	at, err := s.locate(ctx, c, request)
+	at, found, err := s.locate(ctx, c, request)
 	switch {
 	case err == nil:
-		edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(request.Old), Insert: *request.New}}
+		edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
 		ack, err = s.editInTime(ctx, edit)
 	case isBaseGone(err):
 		ack, err = s.recall(ctx, c, edit, request, err)
@@ -127,17 +128,21 @@ func (s *server) replace(c *call) error {
 	return c.acknowledge(edit.ID, ack)
 }
 
-func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (int, error) {
+// locate also gives the request as it would be had it quoted the text's own forms of quotes, spaces and line ends.
+func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (at int, found replaceRequest, err error) {
 	question := clause.Question{From: min(r.From, maxOffset), To: min(r.To, maxOffset), Quotation: r.Old}
 	result, err := s.node.Inspect(ctx, docs.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
 	if err != nil {
-		return 0, err
+		return 0, r, err
 	}
-	at, err := result.Answer.Places.Only()
+	place, err := result.Answer.Places.Only()
 	if err != nil { // Even "no match" tells something of the text.
 		s.recordQuoting(c, c.doc)
 	}
-	return at, err
+	if place.Text != "" {
+		r.Old, r.New = place.Text, new(redline.KeepForms(place.Text, r.Old, *r.New, trimSteps))
+	}
+	return place.From, r, err
 }
 
 // isBaseGone is true if a base is too old to read, or may have been erased with its document.

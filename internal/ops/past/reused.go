@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -20,11 +21,11 @@ type OldReplace struct {
 	Doc, ID, Base  string
 	Author, Caller string
 	Deleted        int
-	Inserted       [sha256.Size]byte
+	Inserted       [sha256.Size]byte // of the unified words, since the edit kept the text's forms
 }
 
 func OldReplaceOf(edit docs.Edit, caller, old, new string) OldReplace {
-	return OldReplace{edit.Doc, edit.ID, edit.Base, edit.Author.Name, caller, utf8.RuneCountInString(old), sha256.Sum256([]byte(new))}
+	return OldReplace{edit.Doc, edit.ID, edit.Base, edit.Author.Name, caller, utf8.RuneCountInString(old), sha256.Sum256(text.Unified(new))}
 }
 
 // IsReused reports whether a request's ID, which is in use, is another's. It can tell for as long as that one's base is usable.
@@ -52,5 +53,5 @@ func (r OldReplace) mayBe(e *document.Edit, base mesh.Vector) bool {
 	if e.Payload != nil {
 		return e.Payload.Size.Patches == 1 && e.Payload.Size.Deleted == r.Deleted
 	}
-	return len(e.Patches) == 1 && e.Patches[0].Delete == r.Deleted && sha256.Sum256([]byte(e.Patches[0].Insert)) == r.Inserted
+	return len(e.Patches) == 1 && e.Patches[0].Delete == r.Deleted && sha256.Sum256(text.Unified(e.Patches[0].Insert)) == r.Inserted
 }
