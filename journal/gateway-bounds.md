@@ -21,7 +21,8 @@ The node had the fact, and threw it away. Only the fallback rests on published f
 Newer Anthropic models think unasked, so its 1,024 tokens are now always held.
 
 `gpt-4o:online` passed a check for `-search`. No rule about names can be sure. Requiring a list from everyone would have stopped every cluster at its upgrade, though the two providers' own names are plain.
-So plain names pass, a router's forms need the list, and a list, once given, is all that passes. A third party's plain name for a model that searches still passes without one.
+So plain names pass, a router's forms need the list, and a list, once given, is all that passes. We first refused those forms on loopback too. That stopped our own checker, which names each call's model like an ID, as it would stop a local server's `llama3:8b`.
+A router on loopback is the operator's own, so there only names that say they search are refused. A third party's plain name for a model that searches still passes without one.
 
 ## Charges
 

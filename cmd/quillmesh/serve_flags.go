@@ -50,7 +50,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
 	flags.StringArrayVar(&f.providers, "provider", nil, "openai=URL or anthropic=URL: where model calls go, as the base URL that the provider's SDK takes")
 	flags.StringArrayVar(&f.providerKeys, "provider-key", nil, "openai=FILE or anthropic=FILE (default: $QUILLMESH_OPENAI_KEY, $QUILLMESH_ANTHROPIC_KEY)")
-	flags.StringArrayVar(&f.providerModels, "provider-model", nil, "openai=MODEL or anthropic=MODEL, once for each that agents may call (default: any but a router's, and those that search)")
+	flags.StringArrayVar(&f.providerModels, "provider-model", nil, "openai=MODEL or anthropic=MODEL, once for each that agents may call (default: any but a remote router's, and those that search)")
 	// --insecure needs no keys, and saves little else: 0.6 ms of an 84.7 ms acknowledgement, and 0.2 to 0.3 s of a restart. Off because anyone who
 	// reaches the node could then read, edit and spend; turn it on only for trials on one machine. See journal/security.md.
 	flags.BoolVar(&f.insecure, "insecure", false, "turn off authentication and TLS")

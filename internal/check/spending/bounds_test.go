@@ -102,7 +102,7 @@ func TestAStreamedCallHoldsNoMoreThanItsCredentialsBound(t *testing.T) {
 	}
 
 	called := make(chan labtest.Reply, 1)
-	go func() { called <- call(poolLimit - 200) }()
+	go func() { called <- call(poolLimit - 1024 - 200) }() // With its preamble, that is nearly all of the pool.
 	time.Sleep(4 * time.Second)
 	if edit := f.Do(f.Nodes[1], f.agent("drafter"), edits("contract"), editing("drafter:1", base, 180, "", "x")); edit.Status != 200 {
 		t.Errorf("another agent's edit of another document got %v", edit)

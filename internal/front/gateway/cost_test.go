@@ -192,3 +192,12 @@ func TestAModelThatMaySearchNeedsTheOperatorsWord(t *testing.T) {
 		}
 	})
 }
+
+func TestARouterOnLoopbackNeedsAListOnlyForNamesThatSearch(t *testing.T) {
+	provider, _ := NewProvider("http://127.0.0.1:1", "key")
+	for model, passes := range map[string]bool{"vendor/large:8b": true, "gpt-4o:online": false, "gpt-4o-search": false} {
+		if err := provider.checkModel("openai", model); (err == nil) != passes {
+			t.Errorf("%s: %v", model, err)
+		}
+	}
+}

@@ -14,9 +14,10 @@ import (
 
 // Provider is where one dialect's calls go.
 type Provider struct {
-	URL    string        // the base URL that its own SDK takes
-	key    func() string // a function, so that no dump of a configuration shows the key
-	models []string      // that the operator has listed
+	URL        string        // the base URL that its own SDK takes
+	key        func() string // a function, so that no dump of a configuration shows the key
+	models     []string      // that the operator has listed
+	onLoopback bool
 }
 
 // Providers are keyed by their dialect's name.
@@ -33,11 +34,11 @@ func NewProvider(base, key string) (Provider, error) {
 	if u.Scheme != "https" && (u.Scheme != "http" || !onLoopback) {
 		return Provider{}, fmt.Errorf("%s must begin with https://, unless it is on loopback", base)
 	}
-	return Provider{URL: strings.TrimSuffix(base, "/"), key: func() string { return key }}, nil
+	return Provider{URL: strings.TrimSuffix(base, "/"), key: func() string { return key }, onLoopback: onLoopback}, nil
 }
 
 // checkModel refuses a model that may fetch input by itself, which nothing else in a request would show.
-// Only the operator can know that of a router's names, such as "vendor/model" or "model:online".
+// Only the operator can know that of a router's names, such as "vendor/model". A router on loopback is the operator's own, and has its own list.
 func (p Provider) checkModel(dialect, model string) error {
 	switch {
 	case slices.Contains(p.models, model):
@@ -49,7 +50,8 @@ func (p Provider) checkModel(dialect, model string) error {
 	if isFineTuned {
 		base, _, _ = strings.Cut(base, ":")
 	}
-	if strings.Contains(base, "search") || strings.ContainsAny(base, "/:@") {
+	searches := strings.Contains(base, "search") || strings.Contains(base, ":online")
+	if routed := strings.ContainsAny(base, "/:@"); searches || routed && !p.onLoopback {
 		return problem.New(problem.BadRequest, "Quillmesh must know the most that a call can cost, and the model %q may search the web by itself: "+
 			"choose another, or have the operator list it with --provider-model %s=NAME if it does not", model, dialect)
 	}
