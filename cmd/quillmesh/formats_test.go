@@ -54,9 +54,9 @@ func TestFilesThatWindowsSavedServeForSettingsAndKeys(test *testing.T) {
 	test.Parallel()
 	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
 	t := terminal{T: test, dir: test.TempDir()}.at(cluster.Nodes[0])
-	t.write("ca.pem", asPowerShellSaves(string(cluster.CA)))
+	t.write("theirs.pem", asPowerShellSaves(string(cluster.CA)))
 	t.write("credential", asPowerShellSaves(cluster.Credential("ann", "editor")+"\n"))
-	t.says("", "list", "--ca", "ca.pem", "--credential-file", "credential")
+	t.says("", "list", "--ca", "theirs.pem", "--credential-file", "credential")
 
 	t.write("cluster.toml", asPowerShellSaves(`node = [
 		{site = "a", name = "a", peer = "a.example:1", url = "https://a.example:2"},
