@@ -15,7 +15,7 @@ type Slice struct {
 	Text string
 	// Runs cover the Text from its start, and the rest has no look. The look of a \n has its paragraph's Mark.
 	Runs []text.Run
-	// Objects stay with its characters, and their offsets count from its start.
+	// Objects have offsets that count from its start. One at either end may stay with the character outside it, as a tracked note does.
 	Objects []Object
 }
 
@@ -128,8 +128,8 @@ func (s Slice) Check() error {
 		if !o.ID.IsValid() || seen[o.ID] {
 			return errors.New("an object's ID is malformed, or is given twice")
 		}
-		if o.State != Unsure && o.State != Firm || o.Side > text.Right || o.Char() < 0 || o.Char() >= length {
-			return errors.New("an object is not beside one of its characters")
+		if o.State != Unsure && o.State != Firm || o.Side > text.Right || o.At < 0 || o.At > length {
+			return errors.New("an object has no place in it")
 		}
 		seen[o.ID] = true
 	}

@@ -34,7 +34,7 @@ func (b *Builder) Define(p Props) Def {
 		return 0
 	}
 	var w wire.Writer
-	p.write(&w)
+	writeProps(&w, p)
 	def, known := b.numbers[string(w)]
 	if !known {
 		def = contents + Def(len(b.defs))
@@ -177,7 +177,7 @@ func (b *Builder) Finish(c Catalog) Fragment {
 
 func (b *Builder) assemble(index Props) Fragment {
 	var encoded, page wire.Writer
-	index.write(&encoded)
+	writeProps(&encoded, index)
 	b.defs[0] = string(encoded)
 	var pins []text.Pin
 	for i, def := range b.defs {

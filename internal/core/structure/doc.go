@@ -16,6 +16,7 @@ import (
 	"iter"
 	"sort"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -58,7 +59,7 @@ type Document struct {
 	defs *definitions
 
 	paragraphs []Paragraph // nil until they are needed
-	labels     []label
+	labels     []numbering.Label
 	landmarks  []Item
 	hidden     runList
 	notes      map[int]string
@@ -71,7 +72,7 @@ type Document struct {
 // Open reads nothing yet.
 func Open(t Text) *Document {
 	t = oneImport(t)
-	return &Document{text: unpack(t), defs: &definitions{text: t}}
+	return &Document{text: unpack(t), defs: newDefinitions(t)}
 }
 
 // OpenUpTo opens only as much of a text's start as decides the labels and the headings up to an offset.

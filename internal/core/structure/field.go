@@ -2,15 +2,11 @@ package structure
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 
-	"github.com/cespare/xxhash/v2"
-
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -71,29 +67,6 @@ func fieldsOf(items []Item) (found []Field) {
 	return found
 }
 
-// longestCode bounds a field's code and a link's address as they are shown. The file keeps them whole.
-const longestCode = 4 << 10
-
-// JoinCode adds a piece to a field's code, as far as there is room.
-func JoinCode(code, piece string) string {
-	return code + strings.ToValidUTF8(piece[:min(len(piece), longestCode-len(code))], "")
-}
-
-// VerbOf is the first word of a field's code, in upper case.
-func VerbOf(code string) string {
-	code = strings.TrimSpace(code)
-	if end := strings.IndexAny(code, " \t\\\""); end >= 0 {
-		code = code[:end]
-	}
-	return strings.ToUpper(code)
-}
-
-// RefersToNumber reports whether a field's code asks for the number of a clause.
-func RefersToNumber(code string) bool {
-	isNumbered := func(word string) bool { return slices.Contains([]string{`\r`, `\n`, `\w`}, strings.ToLower(word)) }
-	return VerbOf(code) == "REF" && slices.ContainsFunc(strings.Fields(code), isNumbered)
-}
-
 func wrapperField(it Item) Field {
 	f := Field{From: it.At, Kind: it.Type(), Target: JoinCode("", it.Props[ItemTarget])}
 	if f.Kind == SimpleField {
@@ -120,12 +93,6 @@ func (r resolver) resolveAll(found []Field) []Field {
 	}
 	return found
 }
-
-// LongestFingerprinted is the most characters that a field with a Fingerprint has.
-const LongestFingerprinted = 1000
-
-// Fingerprint stands for a field's words.
-func Fingerprint(words string) string { return strconv.FormatUint(xxhash.Sum64String(words), 36) }
 
 // isEdited is false of a field with no fingerprint, and of words that update_references wrote.
 func (r resolver) isEdited(f *Field) bool {
@@ -206,11 +173,11 @@ func (d *Document) noteLabels() map[int]string {
 		}
 		counts[kind]++
 		countsInSection[kind]++
-		count, numbering := counts[kind], sections[0].numberingOf(kind)
-		if numbering.Restarts {
+		count, rule := counts[kind], sections[0].RuleFor(kind)
+		if rule.Restarts {
 			count = countsInSection[kind]
 		}
-		d.notes[it.Order] = numeral(count+numbering.Offset, cmp.Or(numbering.Format, d.defs.value(it.def, ItemFormat)))
+		d.notes[it.Order] = numbering.Numeral(count+rule.Offset, cmp.Or(rule.Format, d.defs.value(it.def, ItemFormat)))
 	}
 	return d.notes
 }
@@ -239,13 +206,13 @@ func (r resolver) resolve(f *Field) {
 	}
 	at := r.landmarks[i].At
 	f.TargetAt = &at
-	if f.Kind != "reference" || f.From == f.To || f.To-f.From > longestReference || spellingSwitch.MatchString(f.code) {
+	if f.Kind != "reference" || f.From == f.To || f.To-f.From > numbering.LongestReference || numbering.IsSpelledOut(f.code) {
 		return
 	}
 	var forms []string
 	tooShort, l := 0, r.allLabels()[r.IndexAt(at)]
-	if RefersToNumber(f.code) && l.isNumber() {
-		forms, tooShort = r.formsFor(f, l, words)
+	if RefersToNumber(f.code) && l.IsNumber() {
+		forms, tooShort = numbering.FormsFor(l, r.allLabels()[:r.IndexAt(f.From)+1], words)
 	} else if verb == "NOTEREF" {
 		forms = r.noteAfter(i)
 	}
@@ -260,7 +227,7 @@ func (r resolver) resolve(f *Field) {
 		return
 	}
 	keepsItsWords := strings.Count(f.targetLabel, " ") == strings.Count(r.labelsAtImport()[f.targetKey], " ") // unlike an Article that is now a Section
-	if len(f.sufficient[0]) > len(shortest) && keepsItsWords && !areLegible(forms) {
+	if len(f.sufficient[0]) > len(shortest) && keepsItsWords && !numbering.AreLegible(forms) {
 		shortest = ""
 	}
 	isAsImported := f.targetLabel == r.imported[f.targetKey] ||
@@ -272,27 +239,15 @@ func (r resolver) resolve(f *Field) {
 	if f.Edited || isAsImported && !needsMore {
 		return
 	}
-	present, position := cutPosition(r.wordsOf(f), words)
-	former := func() []string { return append(l.atEveryLevel(), r.labelsAtImport()[f.targetKey]) }
-	if f.Value = rewritten(present, forms, former); f.Value != "" {
+	present, position := numbering.CutPosition(r.wordsOf(f), words)
+	former := func() []string { return append(l.AtEveryLevel(), r.labelsAtImport()[f.targetKey]) }
+	if f.Value = numbering.Rewritten(present, forms, former); f.Value != "" {
 		f.Value += position
 	}
 	// An import of format 8 has no fingerprints. Any number but the one that the clause had then may be a person's.
 	if f.Value != "" && len(r.fingerprintsOf(f)) == 0 && !isFormOf(present, r.labelsAtImport()[f.targetKey]) {
 		f.Value, f.Edited = "", true
 	}
-}
-
-// areLegible is false of a label's forms if they join its levels as "Part A2", "22" or "Article I Section 2" do.
-func areLegible(forms []string) bool {
-	for i, lower := range forms[:len(forms)-1] {
-		last, _ := utf8.DecodeLastRuneInString(strings.TrimSuffix(forms[i+1], lower))
-		first, _ := utf8.DecodeRuneInString(lower)
-		if unicode.IsDigit(last) && unicode.IsDigit(first) || unicode.IsLetter(last) && (unicode.IsLetter(first) || unicode.IsDigit(first)) {
-			return false
-		}
-	}
-	return !strings.Contains(bareNumber(forms[len(forms)-1]), " ")
 }
 
 // runTogether gives the fullest of a label's forms as imports recorded it before format 11, with nothing between its levels.
@@ -302,30 +257,6 @@ func runTogether(forms []string) string {
 		label = strings.TrimRight(strings.TrimSuffix(form, forms[i]), ". ") + label
 	}
 	return label
-}
-
-// mostUnnumbered is how many paragraphs without a number may follow a clause, and still count as part of it.
-const mostUnnumbered = 100
-
-// formsFor is the target's context as a code asks for it: \r from where the field stands, \w in full, and \n with none.
-func (r resolver) formsFor(f *Field, target label, code []string) (forms []string, tooShort int) {
-	switch {
-	case hasSwitch(code, `\w`):
-		return target.context(label{})
-	case hasSwitch(code, `\r`):
-		labels := r.allLabels()[:r.IndexAt(f.From)+1]
-		for _, here := range slices.Backward(labels[max(0, len(labels)-mostUnnumbered):]) {
-			if here.list != nil && here.list.Levels[here.level].Format != "bullet" {
-				return target.context(here)
-			}
-		}
-		return target.context(label{})
-	}
-	return target.context(target)
-}
-
-func hasSwitch(code []string, name string) bool {
-	return slices.ContainsFunc(code, func(word string) bool { return strings.EqualFold(word, name) })
 }
 
 // referenceLabels is what an import records: each target's label, and by a reference's name the shortest form that would do
@@ -338,8 +269,8 @@ func (d *Document) referenceLabels() Props {
 			continue
 		}
 		labels[f.targetKey] = f.targetLabel
-		present, _ := cutPosition(d.wordsOf(&f), strings.Fields(f.code))
-		if slices.ContainsFunc(f.sufficient, func(form string) bool { return bareNumber(form) == bareNumber(present) }) {
+		present, _ := numbering.CutPosition(d.wordsOf(&f), strings.Fields(f.code))
+		if slices.ContainsFunc(f.sufficient, func(form string) bool { return numbering.BareNumber(form) == numbering.BareNumber(present) }) {
 			labels[f.name()] = f.sufficient[0]
 		} else if d.countsNotesOtherwise() && VerbOf(f.code) == "NOTEREF" {
 			labels[miscountedKey(&f)] = "true"
@@ -351,22 +282,9 @@ func (d *Document) referenceLabels() Props {
 // miscountedKey marks a reference to a note that the file did not number as we do. Its notes may start again on each page.
 func miscountedKey(f *Field) string { return "miscounted " + f.name() }
 
-// cutPosition takes off the "above" or "below", in whatever language, that a code's \p puts after the number.
-func cutPosition(reference string, code []string) (number, position string) {
-	if !hasSwitch(code, `\p`) {
-		return reference, ""
-	}
-	position = trailingWords.FindString(reference)
-	for position != "" && !strings.Contains(shapeOf(strings.TrimSuffix(reference, position)), "#") { // as in "Article II below"
-		_, space := utf8.DecodeRuneInString(position)
-		position = trailingWords.FindString(position[space:])
-	}
-	return reference[:len(reference)-len(position)], position
-}
-
 // isFormOf reports whether a reference reads as a label, or as its last parts in brackets.
 func isFormOf(reference, label string) bool {
-	reference, label = bareNumber(reference), bareNumber(label)
+	reference, label = numbering.BareNumber(reference), numbering.BareNumber(label)
 	withoutStops := strings.ReplaceAll(reference, ".", "") // as format 8 recorded "2.b"
 	return reference == label || withoutStops == label || strings.HasPrefix(reference, "(") && strings.HasSuffix(label, reference)
 }
@@ -384,81 +302,4 @@ func (r resolver) noteAfter(bookmark int) []string {
 		}
 	}
 	return nil
-}
-
-const longestReference = 48
-
-const directionMarks = "\u200e\u200f"
-
-var (
-	token  = regexp.MustCompile(`[\pL\pN]+`)
-	digits = regexp.MustCompile(`\d+`)
-	number = regexp.MustCompile(`^(\d+|[ivxlc]+|[IVXLC]+|[a-z]{1,2}|[A-Z]{1,2})$`)
-	// twoNumbers is such as "2b".
-	twoNumbers = regexp.MustCompile(`^\d+[a-zA-Z]{1,2}$`)
-	// spellingSwitch asks for a number in other words than its label's.
-	spellingSwitch = regexp.MustCompile(`(?i)\\\*\s*(cardtext|ordtext|ordinal|dollartext)`)
-	// numberInWords matches what inWords writes.
-	numberInWords = regexp.MustCompile(`(?i)\b(((` + strings.Join(tens[2:], "|") + `)y-)?(` + strings.Join(slices.Concat(cardinals, ordinals), "|") + `)|(` +
-		strings.Join(tens[2:], "|") + `)(y|ieth))\b`)
-	// leadingWords is what a label has before its number, and a reference may leave out: "Section ", "Art. " or "§ ".
-	leadingWords  = regexp.MustCompile(`^((\pL{3,}\.?|§+)[ \x{a0}]+)+`)
-	trailingWords = regexp.MustCompile(`([ \x{a0}]\pL[\pL-]+)+$`)
-)
-
-// shapeOf puts # for each number in a label.
-func shapeOf(s string) string {
-	return token.ReplaceAllStringFunc(numberInWords.ReplaceAllString(s, "#"), func(t string) string {
-		if number.MatchString(t) {
-			return "#"
-		}
-		if twoNumbers.MatchString(t) {
-			return "##"
-		}
-		return digits.ReplaceAllString(t, "#")
-	})
-}
-
-// bareNumber is a reference or a label without the words before its number, and the full stop after.
-func bareNumber(s string) string {
-	s = strings.TrimLeft(s, directionMarks)
-	return strings.TrimRight(s[len(leadingWords.FindString(s)):], ".")
-}
-
-// rewritten returns what a reference should read, or "" if it is right or has words that are no label's.
-// Of the forms of its target's label, it takes the one that looks like the present text, or else the fullest.
-// If the target has changed its level or its list, the present text may look like one of the former labels instead.
-func rewritten(present string, forms []string, former func() []string) string {
-	body := strings.TrimRight(strings.TrimLeft(present, directionMarks), ".")
-	with := func(old, now string) string {
-		if now == old {
-			return ""
-		}
-		at := strings.LastIndex(present, old)
-		return present[:at] + now + present[at+len(old):]
-	}
-	if slices.Contains(forms, body) {
-		return ""
-	}
-	shape := shapeOf(body)
-	looksTheSame := func(label string) bool { return shapeOf(strings.TrimRight(label, ".")) == shape }
-	if i := slices.IndexFunc(forms, looksTheSame); i >= 0 {
-		return with(body, forms[i])
-	}
-	if token.MatchString(shape) && slices.ContainsFunc(former(), looksTheSame) {
-		return with(body, forms[len(forms)-1])
-	}
-
-	bare := bareNumber(body)
-	bareShape := shapeOf(bare)
-	if !strings.Contains(bareShape, "#") || token.MatchString(bareShape) || strings.ContainsAny(bareShape, " \n") {
-		return ""
-	}
-	best := ""
-	for _, form := range forms {
-		if best = bareNumber(form); shapeOf(best) == bareShape {
-			break
-		}
-	}
-	return with(bare, best)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -37,7 +38,7 @@ func (p paint) encode() fields {
 	w.Count(int(p.Def))
 	w.Bool(p.covers)
 	if len(p.Changes) > 0 {
-		p.Changes.write(&w)
+		writeProps(&w, p.Changes)
 	}
 	return fields(w)
 }
@@ -135,9 +136,9 @@ func eachVisible(strokes []stroke, edges []int, visit func(s *stroke, stretch in
 		if s.layer == 0 { // Nothing lies below the base layer, and it has no changes.
 			continue
 		}
-		for _, k := range textProperties {
-			if _, given := s.Changes[k.name]; given || s.covers {
-				decide(s, k.name)
+		for name := range property.OfText.Names() {
+			if _, given := s.Changes[name]; given || s.covers {
+				decide(s, name)
 			}
 		}
 	}

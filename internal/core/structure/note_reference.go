@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -20,7 +21,7 @@ type NoteReference struct {
 
 // CanFollow reports whether the field is one that may be brought up to date.
 func (n NoteReference) CanFollow() bool {
-	if len(n.Words) > utf8.UTFMax*longestReference || strings.Contains(n.Words, "\n") {
+	if len(n.Words) > utf8.UTFMax*numbering.LongestReference || strings.Contains(n.Words, "\n") {
 		return false
 	}
 	f := n.field(Item{}, 0)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -101,7 +102,7 @@ func (m mark) stampOf(key string) stamp {
 
 func (m mark) hasForgotten(source int) bool {
 	forgotten, _ := m.changed(forgottenKey)
-	span := numbers(forgotten)
+	span := property.Numbers(forgotten)
 	return len(span) == 2 && span[0] <= source && source <= span[1]
 }
 

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -158,7 +160,7 @@ func (p *plan) nextStamp() stamp {
 // newID is a number that no other edit will choose.
 func (p *plan) newID() uint64 {
 	p.ids++
-	return uint64(text.PinIDOf(p.seed+p.ids*0x9e3779b97f4a7c15, 0))>>8 | firstNewID
+	return uint64(text.PinIDOf(p.seed+p.ids*0x9e3779b97f4a7c15, 0))>>8 | grid.FirstNewID
 }
 
 var errBeyond = problem.New(problem.OutOfRange, "a patch or an operation reaches past the end of the text: read it again")
@@ -311,7 +313,7 @@ func (p *plan) apply(op Operation) error {
 }
 
 func (p *plan) format(op Operation) error {
-	set, err := textProperties.parse(op.Set)
+	set, err := property.OfText.Parse(op.Set)
 	if err != nil {
 		return err
 	}
@@ -343,7 +345,7 @@ func (p *plan) addLayer(layer stamp, where stretches, with paint) {
 }
 
 func (p *plan) setParagraphs(op Operation) error {
-	set, err := paragraphProperties.parse(op.Set)
+	set, err := property.OfParagraph.Parse(op.Set)
 	if err != nil {
 		return err
 	}
@@ -354,9 +356,9 @@ func (p *plan) setParagraphs(op Operation) error {
 	if err != nil {
 		return err
 	}
-	for _, k := range paragraphProperties {
-		if _, given := set[k.name]; op.Clear && !given {
-			set[k.name] = ""
+	for name := range property.OfParagraph.Names() {
+		if _, given := set[name]; op.Clear && !given {
+			set[name] = ""
 		}
 	}
 	if len(op.If) > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -16,18 +17,12 @@ const roomForConditions = 16 * stampStep
 
 var errConditionWithPatches = problem.New(problem.BadRequest, "an operation with if must be in a request with no patches")
 
-// agree takes an absent value for false, or 0.
-func (known properties) agree(key, a, b string) bool {
-	isOff := func(value string) bool { return value == "" || value == "false" || value == "0" }
-	return a == b || known[known.index(key)].pattern == nil && isOff(a) && isOff(b)
-}
-
 // paragraphHas reports whether setting some properties would leave a paragraph as it looks.
 func (p *plan) paragraphHas(paragraph *Paragraph, expected Props) bool {
 	style := p.style(p.own(paragraph, "style"))
 	for key, value := range expected {
 		if key == "style" && p.style(p.styleFor(value)) != style ||
-			key != "style" && !paragraphProperties.agree(key, p.effective(paragraph, key), cmp.Or(value, style.Paragraph[key])) {
+			key != "style" && !property.OfParagraph.Agree(key, p.effective(paragraph, key), cmp.Or(value, style.Paragraph[key])) {
 			return false
 		}
 	}
@@ -35,7 +30,7 @@ func (p *plan) paragraphHas(paragraph *Paragraph, expected Props) bool {
 }
 
 func (p *plan) setParagraphsIf(drafts []draft, set Props, condition Look) error {
-	expected, err := paragraphProperties.parse(condition)
+	expected, err := property.OfParagraph.Parse(condition)
 	if err != nil {
 		return err
 	}
@@ -73,7 +68,7 @@ func (p *plan) readStrokes(operations []Operation) {
 const strokesPassed, strokesRead = 20_000, 20
 
 func (p *plan) paintIf(from, to int, with paint, condition Look) error {
-	expected, err := textProperties.parse(condition)
+	expected, err := property.OfText.Parse(condition)
 	if err != nil || from == to || with.isEmpty() {
 		return err
 	}
@@ -100,7 +95,7 @@ func (p *plan) paintIf(from, to int, with paint, condition Look) error {
 	for i, format := range formatsOf(strokes, edges) {
 		props, holds := p.TextProps(format), true
 		for key, value := range expected {
-			holds = holds && textProperties.agree(key, props[key], value)
+			holds = holds && property.OfText.Agree(key, props[key], value)
 		}
 		if holds {
 			where, below = append(where, stretch{edges[i], edges[i+1]}), max(below, stamps[i])

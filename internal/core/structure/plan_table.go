@@ -5,14 +5,10 @@ import (
 	"strconv"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
-)
-
-const (
-	maxColumns = 63 // Word's limit
-	maxPath    = 24 // containers: eight tables within each other
 )
 
 func makesPatches(op string) bool {
@@ -31,9 +27,9 @@ func (p *plan) makeTable(op Operation) error {
 	outer := drafts[0].Path()
 	liesElsewhere := func(d draft) bool { return !slices.Equal(d.Path(), outer) }
 	switch {
-	case op.Columns < 1 || op.Columns > maxColumns || len(drafts)%op.Columns != 0:
-		return problem.New(problem.BadRequest, "a table has 1 to %d columns, and as many paragraphs in each row; this range has %d", maxColumns, len(drafts))
-	case slices.ContainsFunc(drafts, liesElsewhere) || len(outer) >= maxPath:
+	case op.Columns < 1 || op.Columns > grid.MaxColumns || len(drafts)%op.Columns != 0:
+		return problem.New(problem.BadRequest, "a table has 1 to %d columns, and as many paragraphs in each row; this range has %d", grid.MaxColumns, len(drafts))
+	case slices.ContainsFunc(drafts, liesElsewhere) || len(outer) >= grid.MaxPath:
 		return problem.New(problem.OutOfRange, "a table's paragraphs must all lie outside tables, or in one cell that is not too deep")
 	case drafts[len(drafts)-1].To == p.drafts[len(p.drafts)-1].To:
 		return problem.New(problem.OutOfRange, `a table's last paragraph needs a \n: insert one`)
@@ -114,33 +110,12 @@ func (p *plan) staysIn(k int, table Container) bool {
 	return 0 <= k && k < len(p.staying) && slices.ContainsFunc(p.drafts[p.staying[k]].Path(), isTable)
 }
 
-// A place is the innermost cell that holds an offset.
-type place struct {
-	table, row, cell *Block
-	outer            []Container // down to the table itself
-}
-
-func (p *plan) placeAt(offset int) (at place, err error) {
+func (p *plan) placeAt(offset int) (at grid.Place, err error) {
 	if offset < 0 || offset > p.text.Len() {
 		return at, errBeyond
 	}
 	i := p.IndexAt(offset)
-	var path []Container
-	for _, b := range p.treeAround(i, i).holding(i) {
-		path = append(path, b.Container)
-		switch b.Kind {
-		case Table:
-			at.table, at.outer = b, slices.Clone(path)
-		case Row:
-			at.row = b
-		case Cell:
-			at.cell = b
-		}
-	}
-	if at.table == nil || at.row == nil || at.cell == nil {
-		return at, problem.New(problem.OutOfRange, "offset %d is not in a table at base: read the structure again", offset)
-	}
-	return at, nil
+	return p.treeAround(i, i).PlaceOf(i, offset)
 }
 
 func (p *plan) applyAlone(op Operation) error {
@@ -160,23 +135,11 @@ func (p *plan) applyAlone(op Operation) error {
 	case "merge_cells":
 		return p.mergeCells(at)
 	case "delete_row":
-		return p.deleteBlocks(at.row)
+		return p.deleteBlocks(at.Row)
 	case "delete_column":
-		return p.deleteBlocks(at.column()...)
+		return p.deleteBlocks(at.Column()...)
 	}
-	return p.deleteBlocks(at.table)
-}
-
-// column returns the cells that lie wholly within the columns of this one.
-func (at place) column() (cells []*Block) {
-	for _, row := range at.table.parts() {
-		for _, cell := range row.parts() {
-			if at.cell.Column <= cell.Column && cell.Column+cell.Span <= at.cell.Column+at.cell.Span {
-				cells = append(cells, cell)
-			}
-		}
-	}
-	return cells
+	return p.deleteBlocks(at.Table)
 }
 
 // edge is the offset just before a block, or just after it.
@@ -232,37 +195,25 @@ func (p *plan) insertCells(cells []newCell) error {
 	return nil
 }
 
-func (p *plan) insertRow(at place, after bool) error {
-	row := Container{Kind: Row, ID: p.newID(), Def: at.row.Def}
+func (p *plan) insertRow(at grid.Place, after bool) error {
+	row := Container{Kind: Row, ID: p.newID(), Def: at.Row.Def}
 	var cells []newCell
-	for _, model := range at.row.parts() {
+	for _, model := range at.Row.Parts() {
 		cell := model.Container
 		cell.ID = p.newID()
-		cells = append(cells, newCell{p.edge(at.row, after), model, slices.Concat(at.outer, []Container{row, cell})})
+		cells = append(cells, newCell{p.edge(at.Row, after), model, slices.Concat(at.Outer, []Container{row, cell})})
 	}
 	return p.insertCells(cells)
 }
 
-func (p *plan) insertColumn(at place, after bool) error {
-	column, lines := at.cell.Column, at.table.lines
-	if after {
-		column += at.cell.Span
+func (p *plan) insertColumn(at grid.Place, after bool) error {
+	column, line, err := at.NewColumn(after, p.newID())
+	if err != nil {
+		return err
 	}
-	low, high := uint64(0), lines[len(lines)-1]+lineStep
-	if column > 0 {
-		low = lines[column-1]
-	}
-	if column < len(lines) {
-		high = lines[column]
-	}
-	if len(lines) >= maxColumns || high-low < 4 {
-		return problem.New(problem.OutOfRange, "this table has no room for another column there")
-	}
-	// Columns that are inserted at one place concurrently get different lines.
-	line := low + (high-low)/4 + p.newID()%((high-low)/2)
 	var cells []newCell
-	for _, row := range at.table.parts() {
-		model, isAfter := neighbour(row.parts(), column, after)
+	for _, row := range at.Table.Parts() {
+		model, isAfter := grid.Neighbour(row.Parts(), column, after)
 		if model == nil { // A cell spans the place, and grows.
 			continue
 		}
@@ -274,30 +225,17 @@ func (p *plan) insertColumn(at place, after bool) error {
 	return p.insertCells(cells)
 }
 
-// neighbour finds a cell that ends or starts at a column, by preference as after says, and reports whether it ends there.
-func neighbour(cells []*Block, column int, after bool) (found *Block, ends bool) {
-	for _, cell := range cells {
-		if cell.Column+cell.Span == column {
-			found, ends = cell, true
-		}
-		if cell.Column == column && (found == nil || !after) {
-			return cell, false
-		}
-	}
-	return found, ends
-}
-
-func (p *plan) mergeCells(at place) error {
-	cells := at.row.parts()
-	i := slices.Index(cells, at.cell)
+func (p *plan) mergeCells(at grid.Place) error {
+	cells := at.Row.Parts()
+	i := slices.Index(cells, at.Cell)
 	if i < 0 || i+1 == len(cells) {
 		return problem.New(problem.OutOfRange, "this cell has none to its right")
 	}
 	if err := p.patch(nil); err != nil {
 		return err
 	}
-	left, right := p.paragraphs[at.cell.First].Path(), cells[i+1]
-	left = left[:slices.Index(left, at.cell.Container)+1]
+	left, right := p.paragraphs[at.Cell.First].Path(), cells[i+1]
+	left = left[:slices.Index(left, at.Cell.Container)+1]
 	for k := right.First; k <= right.Last; k++ {
 		path := p.drafts[k].Path()
 		p.move(&p.drafts[k], slices.Concat(left, path[slices.Index(path, right.Container)+1:]))
@@ -337,6 +275,6 @@ func (p *plan) recordWritten(written Props) {
 		}
 	}
 	var data wire.Writer
-	written.write(&data)
+	writeProps(&data, written)
 	p.edit.Pins = append(p.edit.Pins, text.Pin{Kind: kindUpdated, Data: string(data)})
 }

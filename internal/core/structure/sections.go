@@ -2,28 +2,6 @@ package structure
 
 import "slices"
 
-// Section is one of a file's, with its rules for numbering notes.
-type Section struct {
-	End       int           `json:",omitempty"` // the source of the paragraph that ends it, or 0 for the last section
-	IsTracked bool          `json:",omitempty"` // its end is a tracked change, and so goes with that paragraph
-	Footnotes NoteNumbering `json:",omitzero"`
-	Endnotes  NoteNumbering `json:",omitzero"`
-}
-
-// NoteNumbering is zero for notes that are counted from 1 through the whole document.
-type NoteNumbering struct {
-	Restarts bool   `json:",omitempty"` // at the section's start
-	Offset   int    `json:",omitempty"` // is added to the count
-	Format   string `json:",omitempty"` // takes the place of the notes' ItemFormat
-}
-
-func (s Section) numberingOf(kind string) NoteNumbering {
-	if kind == Endnote {
-		return s.Endnotes
-	}
-	return s.Footnotes
-}
-
 const sectionsKey = "sections"
 
 func (d *Document) countsNotesOtherwise() bool { return d.defs.get(contents)[sectionsKey] != "" }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 )
 
 // A rewording can keep a reference's number and make something else of it: "in clause 2" becomes "$2,000", or "for 2 years".
@@ -82,7 +84,7 @@ const anySetting = "*"
 func settingKey(f *Field) string { return "setting " + strconv.Itoa(f.End) }
 
 func isNumberReference(f *Field) bool {
-	return f.From < f.To && f.To-f.From <= longestReference && (RefersToNumber(f.code) || VerbOf(f.code) == "NOTEREF")
+	return f.From < f.To && f.To-f.From <= numbering.LongestReference && (RefersToNumber(f.code) || VerbOf(f.code) == "NOTEREF")
 }
 
 // recordSettings adds to an import's labels the fingerprint of each reference's lead.

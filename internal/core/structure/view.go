@@ -4,6 +4,8 @@ import (
 	"maps"
 	"strconv"
 	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 )
 
 // View is some paragraphs as a client sees them. docs/structure.md describes it.
@@ -91,12 +93,12 @@ func (d *Document) View(from, to, limit int) View {
 		var words string
 		words, rest, _ = strings.Cut(rest, "\n")
 		props := d.Props(p)
-		if l.list != nil {
-			props = l.list.Levels[l.level].Paragraph.With(props).With(Props{"list": d.effective(p, "list"), "level": strconv.Itoa(l.level)})
+		if l.List != nil {
+			props = l.List.Levels[l.Level].Paragraph.With(props).With(Props{"list": d.effective(p, "list"), "level": strconv.Itoa(l.Level)})
 		}
 		v.Paragraphs = append(v.Paragraphs, ParagraphView{
 			From: p.From, To: p.To, Text: words, Label: l.String(),
-			Format: paragraphProperties.look(props), Cells: d.cellViews(tree.holding(i), v.Tables),
+			Format: property.OfParagraph.Look(props), Cells: d.cellViews(tree.Holding(i), v.Tables),
 		})
 	}
 	// each visits the part of a range that lies in each paragraph.
@@ -111,7 +113,7 @@ func (d *Document) View(from, to, limit int) View {
 	for _, run := range d.Runs(from, to) {
 		look, known := looks[run.Format.Def]
 		if !known || len(run.Format.Changes) > 0 {
-			look = textProperties.look(d.TextProps(run.Format))
+			look = property.OfText.Look(d.TextProps(run.Format))
 		}
 		if len(run.Format.Changes) == 0 {
 			looks[run.Format.Def] = look

@@ -1,0 +1,160 @@
+package numbering
+
+import (
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+)
+
+// Label is a paragraph's place in a list. Its text is made only when it is wanted.
+type Label struct {
+	List    *List // nil if the paragraph has no label
+	Level   int
+	numbers [property.MaxLevels]int32
+}
+
+// A counter numbers the paragraphs of the lists that share it.
+type counter struct {
+	numbers [property.MaxLevels]int32
+	begun   [property.MaxLevels]bool
+}
+
+func (c *counter) count(list *List, level int) {
+	for i := range level + 1 {
+		if !c.begun[i] {
+			c.numbers[i], c.begun[i] = int32(list.Levels[i].Start), true
+		} else if i == level {
+			c.numbers[i]++
+		}
+	}
+	for i := level + 1; i < property.MaxLevels; i++ {
+		if level < i-list.Levels[i].Ignores {
+			c.begun[i] = false
+		}
+	}
+}
+
+// Counters numbers a document's paragraphs, which it must be given in order. The zero value is ready.
+type Counters struct {
+	byName map[string]*counter
+	used   map[*List]bool
+}
+
+// Next counts one paragraph. Each of the document's lists must always be the same pointer.
+func (cs *Counters) Next(list *List, level int) Label {
+	if cs.byName == nil {
+		cs.byName, cs.used = map[string]*counter{}, map[*List]bool{}
+	}
+	level = min(max(level, 0), property.MaxLevels-1)
+	c := cs.byName[list.Counter]
+	if c == nil {
+		c = &counter{}
+		cs.byName[list.Counter] = c
+	}
+	if list.Levels[level].StartsAgain && !cs.used[list] {
+		c.begun[level], cs.used[list] = false, true
+	}
+	c.count(list, level)
+	return Label{list, level, c.numbers}
+}
+
+func (l Label) String() string {
+	if l.List == nil {
+		return ""
+	}
+	own := l.List.Levels[l.Level]
+	if own.Format == "bullet" {
+		return own.Text
+	}
+	var b strings.Builder
+	for i := 0; i < len(own.Text); i++ {
+		if own.Text[i] != '%' || i+1 == len(own.Text) || own.Text[i+1] < '1' || own.Text[i+1] > '9' {
+			b.WriteByte(own.Text[i])
+			continue
+		}
+		i++
+		level := int(own.Text[i] - '1')
+		format := l.List.Levels[level].Format
+		if own.AllArabic && format != "decimalZero" {
+			format = "decimal"
+		}
+		if level <= l.Level && b.Len() < longestLabel {
+			b.WriteString(Numeral(int(l.numbers[level]), format))
+		}
+	}
+	return strings.TrimSpace(b.String())
+}
+
+// longestLabel is the bytes after which a label takes no more numbers. A few bytes of a list could ask for tens of thousands.
+const longestLabel = 100
+
+// IsNumber is false of a bullet, and of a paragraph with no label.
+func (l Label) IsNumber() bool {
+	return l.List != nil && l.List.Levels[l.Level].Format != "bullet" && l.String() != ""
+}
+
+// Context returns the label with more and more of those above it, as a reference writes them: "(i)", "(a)(i)", "1.1(a)(i)".
+// The first few are too short for a reference under the label here, where they would name another paragraph.
+func (l Label) Context(here Label) (forms []string, tooShort int) {
+	written, shared := "", l.sharedLevels(here)
+	for l.Level >= 0 && len(written) < longestLabel {
+		if l.IsNumber() {
+			if l.Level >= shared {
+				tooShort = len(forms)
+			}
+			written = joinLabels(l.String(), written)
+			forms = append(forms, written)
+		}
+		template := l.List.Levels[l.Level].Text
+		l.Level--
+		for l.Level >= 0 && strings.Contains(template, "%"+strconv.Itoa(l.Level+1)) {
+			l.Level--
+		}
+	}
+	return forms, tooShort
+}
+
+// AtEveryLevel gives the forms of a label at each level of its list.
+func (l Label) AtEveryLevel() (all []string) {
+	for l.Level = 0; l.List != nil && l.Level < property.MaxLevels; l.Level++ {
+		forms, _ := l.Context(Label{})
+		all = append(all, forms...)
+	}
+	return all
+}
+
+// sharedLevels counts the clauses that both labels lie within.
+func (l Label) sharedLevels(other Label) (n int) {
+	if other.List == nil || other.List.Counter != l.List.Counter {
+		return 0
+	}
+	for n <= min(l.Level, other.Level) && l.numbers[n] == other.numbers[n] {
+		n++
+	}
+	return n
+}
+
+// joinLabels keeps a full stop only where it parts two numbers: "2.b", but "2(b)".
+func joinLabels(upper, lower string) string {
+	first, _ := utf8.DecodeRuneInString(lower)
+	switch {
+	case !unicode.IsLetter(first) && !unicode.IsNumber(first):
+		upper = strings.TrimRight(upper, ".")
+	case !strings.HasSuffix(upper, ".") && leadingWords.MatchString(lower):
+		upper += " "
+	}
+	return upper + lower
+}
+
+// FirstLabels gives that of each level.
+func (list *List) FirstLabels() (labels []string) {
+	var c counter
+	for level := range list.Levels {
+		c.count(list, level)
+		labels = append(labels, Label{list, level, c.numbers}.String())
+	}
+	return labels
+}

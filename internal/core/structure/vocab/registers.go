@@ -1,0 +1,168 @@
+package vocab
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+)
+
+// The keys of the document's own registers. Those of a catalog.Store are there too.
+const (
+	defPrefix     = "def:"     // and the number of a definition
+	importKey     = "import"   // "=" and the default style
+	sectionsKey   = "sections" // JSON
+	breakPrefix   = "break:"   // and the ID of a paragraph
+	packagePrefix = "package:" // and a File, ":", and the number of a piece
+	weightPrefix  = "weight:"  // and a File
+)
+
+// Definition returns nothing for the zero Def.
+func Definition(s *sheet.Sheet, def property.Def) sheet.Props {
+	return sheet.Props(s.Value(defPrefix + encodeDef(def)))
+}
+
+// Define stores some properties, unless the document has them. Their number comes from themselves, so
+// concurrent edits that define the same agree, and a later file shares what it has in common with the first.
+func Define(p *sheet.Plan, props sheet.Props) property.Def {
+	if props == "" {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(props))
+	for def := property.Def(binary.BigEndian.Uint64(sum[:])>>2) + 1; ; def++ {
+		switch Definition(p.Sheet, def) {
+		case "":
+			p.SetValue(defPrefix+encodeDef(def), string(props))
+			return def
+		case props:
+			return def
+		}
+	}
+}
+
+// Section is one of a file's, with its rules for numbering notes.
+type Section struct {
+	End       int                `json:",omitempty"` // the number in the first File of the paragraph that ends it, or 0 for the last section
+	IsTracked bool               `json:",omitempty"` // its end is a tracked change, and so goes with that paragraph
+	Footnotes numbering.NoteRule `json:",omitzero"`
+	Endnotes  numbering.NoteRule `json:",omitzero"`
+}
+
+// RuleFor gives that of a kind of note.
+func (s Section) RuleFor(kind string) numbering.NoteRule {
+	if kind == Endnote {
+		return s.Endnotes
+	}
+	return s.Footnotes
+}
+
+// Catalog is what a file defines.
+type Catalog struct {
+	DefaultStyle string
+	Styles       map[string]*catalog.Style
+	Lists        map[string]*numbering.List
+	Kept         []catalog.Kept
+	// Breaks are the numbers of the paragraphs that hold nothing but a section's end. They are not numbered while they are empty.
+	Breaks []int
+	// Sections are in order. They are given only if the file has rules of its own for numbering its notes.
+	Sections []Section
+	// PackageBytes is the memory that it takes to read the package, which its size does not show.
+	PackageBytes int
+}
+
+// AddCatalog stores a file's. Of a later file it takes only the breaks, and the styles and lists whose IDs are new:
+// its importer gives another ID to a list that is not the document's list of that ID.
+func AddCatalog(p *sheet.Plan, file File, c Catalog) {
+	add := func(key string, record any) {
+		if p.Value(key) == "" {
+			encoded, _ := json.Marshal(record) // Our own plain types.
+			p.SetValue(key, string(encoded))
+		}
+	}
+	for id, style := range c.Styles {
+		add(catalog.StylePrefix+id, style)
+	}
+	for id, list := range c.Lists {
+		add(catalog.ListPrefix+id, list)
+	}
+	for _, number := range c.Breaks {
+		add(breakPrefix+string(file.ParagraphID(number)), true)
+	}
+	add(weightPrefix+string(file), c.PackageBytes)
+	if file != "" {
+		return
+	}
+	p.SetValue(importKey, "="+c.DefaultStyle)
+	add(catalog.KeptName, c.Kept)
+	if len(c.Sections) > 0 {
+		add(sectionsKey, c.Sections)
+	}
+}
+
+// OpenCatalog reads a document's styles and lists.
+func OpenCatalog(s *sheet.Sheet) *catalog.Catalog { return catalog.Open(store{s}) }
+
+type store struct{ *sheet.Sheet }
+
+func (s store) Default() (string, bool)   { return strings.CutPrefix(s.Value(importKey), "=") }
+func (s store) Record(name string) string { return s.Value(name) }
+
+func (s store) Names(prefix string) (names []string) {
+	for key := range s.Values(prefix) {
+		names = append(names, key[len(prefix):])
+	}
+	return names
+}
+
+// Sections are those of the first file's Catalog.
+func Sections(s *sheet.Sheet) (sections []Section) {
+	_ = json.Unmarshal([]byte(s.Value(sectionsKey)), &sections) // Most documents have none.
+	return sections
+}
+
+// IsBreak reports whether a paragraph is one of a Catalog's Breaks.
+func IsBreak(s *sheet.Sheet, mark sheet.Mark) bool {
+	for id := range mark.IDs() {
+		if s.Value(breakPrefix+string(id)) != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// PackageBytes is that of a file's Catalog.
+func PackageBytes(s *sheet.Sheet, file File) int {
+	n, _ := strconv.Atoi(s.Value(weightPrefix + string(file)))
+	return n
+}
+
+// pieceSize is the most that one register holds of a package.
+const pieceSize = 32 << 10
+
+// SetPackage keeps whatever an export needs of a file. It is set once.
+func SetPackage(p *sheet.Plan, file File, kept []byte) {
+	for i := 0; i*pieceSize < len(kept); i++ {
+		p.SetValue(fmt.Sprintf("%s%s:%06d", packagePrefix, file, i), string(kept[i*pieceSize:min((i+1)*pieceSize, len(kept))]))
+	}
+}
+
+// Package returns what SetPackage was given.
+func Package(s *sheet.Sheet, file File) []byte {
+	var pieces []string
+	size := 0
+	for _, piece := range s.Values(packagePrefix + string(file) + ":") {
+		pieces, size = append(pieces, piece), size+len(piece)
+	}
+	kept := make([]byte, 0, size)
+	for _, piece := range pieces {
+		kept = append(kept, piece...)
+	}
+	return kept
+}
