@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/past"
@@ -21,7 +22,8 @@ import (
 
 // Service is a running node with its operations.
 type Service struct {
-	Node *node.Node
+	Node  *node.Node
+	Table *dispatch.Table
 
 	Docs    *docs.Ops
 	Watch   *watch.Ops
@@ -37,6 +39,10 @@ func Start(config node.Config) (_ *Service, err error) {
 	s := new(Service)
 	if s.Node, err = node.Start(config, s.attach); err != nil {
 		return nil, err
+	}
+	s.Table = dispatch.NewTable(s.Node.Runtime, s.Node, s.Node.Policy(), s.Docs, s.Watch, s.Reviews, s.Past, s.Word, s.Tokens, s.Admin)
+	if !s.Table.Complete() {
+		panic("an operation was declared for a part that is not in the table")
 	}
 	return s, nil
 }

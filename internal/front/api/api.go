@@ -1,4 +1,4 @@
-// Package api turns HTTP requests into calls on a node: it checks their form and their
+// Package api turns HTTP requests into operations: it checks their form and their
 // credentials, and writes the answers. docs/api.md describes it from outside.
 package api
 
@@ -19,6 +19,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
+	"quillmesh.dev/quillmesh/internal/ops/versions"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/turns"
 )
@@ -35,14 +38,14 @@ type Options struct {
 	Providers gateway.Providers
 }
 
-// answerWithin leaves a second of the contract's five for connecting, and for the way back.
-const answerWithin = 4 * time.Second
+const answerWithin = dispatch.AnswerWithin
 
 type server struct {
 	Options
-	node Node
-	life context.Context // ends the streams and the background work
-	mux  *http.ServeMux
+	node  Node
+	table *dispatch.Table
+	life  context.Context // ends the streams and the background work
+	mux   *http.ServeMux
 
 	description func() ([]byte, error)
 
@@ -59,7 +62,7 @@ type server struct {
 	ledgerSums    *turns.FairQueue
 	docLists      *turns.PerCaller
 	lifts         *turns.PerCaller
-	versionLists  *turns.PerCaller
+	keeper        *versions.Keeper
 	gateway       *gateway.Gateway
 	cursors       *rooms
 	huge          *pacer
@@ -67,14 +70,19 @@ type server struct {
 }
 
 // New serves a node's API. When ctx ends, so do its streams.
-func New(ctx context.Context, s *ops.Service, options Options) http.Handler {
-	return newServer(ctx, realNode{s.Node, s.Docs, s.Reviews, s.Past, s.Word, s.Tokens, s.Admin, s.Watch}, options)
+func New(ctx context.Context, service *ops.Service, options Options) http.Handler {
+	s := assemble(ctx, realNode{service.Node}, service.Table, service.Tokens, options)
+	if options.Verifier != nil {
+		go admin.RevokedHolds{Verifier: options.Verifier, Policy: service.Node.Policy(), Holds: service.Tokens}.KeepReleasing(ctx)
+	}
+	return s
 }
 
-func newServer(ctx context.Context, n Node, options Options) *server {
+func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.Pool, options Options) *server {
 	s := &server{
 		Options: options,
 		node:    n,
+		table:   table,
 		life:    ctx,
 		bodies:  n.Bodies(),
 		agents:  &agentTotals{},
@@ -87,8 +95,8 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	s.policy = n.Policy()
 	s.ledgerSums = turns.NewFairQueue(1)
 	s.wallsUnderWay, s.lifts = memory.NewPool(wallBytesUnderWay), turns.NewPerCaller(1)
-	s.docLists, s.versionLists = turns.NewPerCaller(1), turns.NewPerCaller(1)
-	s.gateway = gateway.New(ctx, n, n.Answers(), options.Providers)
+	s.docLists, s.keeper = turns.NewPerCaller(1), versions.NewKeeper(s.bodies)
+	s.gateway = gateway.New(ctx, debts, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}
@@ -97,7 +105,6 @@ func newServer(ctx context.Context, n Node, options Options) *server {
 	n.Listen(s.cursors.hear)
 	if s.Verifier != nil {
 		s.policy.Enforce(s.Verifier)
-		go s.releaseRevokedHolds()
 	}
 	return s
 }

@@ -159,9 +159,9 @@ func (n stuckNode) Reserve(context.Context, tokens.Reservation) (tokens.Hold, er
 	return tokens.Hold{}, nil
 }
 
-func (n stuckNode) Policy() Policy { return stuckPolicy{n.fakeNode.Policy()} }
+func (n stuckNode) Policy() Policy { return stuckPolicy{fakePolicy{n.fakeNode}} }
 
-type stuckPolicy struct{ Policy }
+type stuckPolicy struct{ fakeList }
 
 func (stuckPolicy) Revoke(ctx context.Context, _ auth.Revocation) (bool, error) {
 	<-ctx.Done()

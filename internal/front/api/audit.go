@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node/audit"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -48,21 +50,21 @@ const (
 // outcomeAction is the action of a record that follows an act's own, if that act was refused or may not have been done.
 const outcomeAction action = "outcome"
 
-// serveAudited records a call before the first byte of its answer, or earlier if its handler calls beginAct.
+// serveAudited records a call before the first byte of its answer, or earlier if it changes something.
 // A reader may keep what it got of an answer that was broken off, and a change whose outcome is unknown may have been made.
-func (s *server) serveAudited(route route, c *call) error {
-	if route.audit == unaudited {
-		return route.serve(c)
+func (s *server) serveAudited(as action, c *call, serve func(*call) error) error {
+	if as == unaudited {
+		return serve(c)
 	}
-	c.announce = func(patience time.Duration) error { return s.audit.Save(c.record(route.audit), patience) }
-	err := route.serve(c)
-	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || route.audit == opens
+	c.announce = func(patience time.Duration) error { return s.audit.Save(c.record(as), patience) }
+	err := serve(c)
+	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || as == opens
 	switch recorded := c.announce == nil; {
 	case err == nil && !(reads && c.out.lapse != nil):
 		c.announceOnce()
-	case reads || route.needs.open():
+	case reads || c.needs.open():
 	case recorded:
-		c.detail = strings.TrimSpace(string(route.audit)+" "+c.detail) + ": " + outcomeOf(err)
+		c.detail = strings.TrimSpace(string(as)+" "+c.detail) + ": " + outcomeOf(err)
 		_ = s.audit.Save(c.record(outcomeAction), essentialWait)
 	case answerFor(err).Status >= 500:
 		c.detail = strings.TrimSpace(c.detail + " (outcome unknown)")
@@ -78,21 +80,17 @@ func outcomeOf(err error) string {
 	return "unknown"
 }
 
-// beginAct puts a call in the audit log before it takes effect. Every audited route that changes something must call it.
-// Unless that shuts someone out, it is refused for want of a record.
-func (c *call) beginAct(detail string) error {
-	if c.needs.shutsOut {
-		c.beginEssentialAct(detail)
+// BeforeChange is the dispatch.Gate. It puts a call in the audit log before it takes effect, with the detail that its handler has set.
+// Unless the call shuts someone out or repairs the cluster, it is refused for want of a record.
+func (c *call) BeforeChange(effect dispatch.Effect) error {
+	switch {
+	case !c.changes && !c.needs.shutsOut && !c.needs.risky:
+		return fmt.Errorf("%s asked for a change, though its right and its method let it only read", c.r.Pattern)
+	case effect == dispatch.Repairs || c.needs.shutsOut:
+		c.announceOnce()
 		return nil
 	}
-	c.detail = detail
 	return c.announceWithin(actWait)
-}
-
-// beginEssentialAct is for what a node must do though its disk fails: to shut people out, to be drained, and to repair the cluster.
-func (c *call) beginEssentialAct(detail string) {
-	c.detail = detail
-	c.announceOnce()
 }
 
 // announceOnce is for a call that goes on whether or not the disk takes its record in time.
@@ -157,7 +155,7 @@ var auditParameters = []parameter{
 }
 
 func (s *server) awaitAudit(c *call) error {
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	err := s.audit.AwaitCaughtUp(ctx)
 	if s.audit.MayLack() {

@@ -3,14 +3,16 @@ package api
 import (
 	"archive/zip"
 	"cmp"
-	"context"
 	"io"
 	"net/http"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/ops/versions"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -34,8 +36,7 @@ func (s *server) backup(c *call) error {
 	if err := c.chargeAnswer(copyBytes); err != nil {
 		return err
 	}
-	ctx := c.r.Context()
-	pool, err := s.node.Pool(ctx, time.Time{})
+	pool, err := tokens.PoolOp.Do(&c.req, time.Time{})
 	if err != nil {
 		return err
 	}
@@ -44,7 +45,7 @@ func (s *server) backup(c *call) error {
 		return nil
 	}
 	b := &backupWriter{s, c, zip.NewWriter(&patientWriter{w: c.w}), manifest{s.node.Site(), c.freshAfter.UTC(), pool.Limit, map[string]string{}}}
-	if err := b.write(ctx, pool.Day); err != nil {
+	if err := b.write(pool.Day); err != nil {
 		breakOff("a backup", err)
 	}
 	return nil
@@ -57,7 +58,7 @@ func (s *server) copyDisk(c *call) error {
 	}
 	c.beginFile("application/zstd")
 	w := &patientWriter{w: c.w}
-	err := s.node.CopyDisk(c.r.Context(), w)
+	_, err := admin.CopyDiskOp.Do(&c.req, w)
 	if err != nil && !w.extended.IsZero() {
 		breakOff("a copy of the disk", err)
 	}
@@ -71,16 +72,16 @@ type backupWriter struct {
 	manifest manifest
 }
 
-func (b *backupWriter) write(ctx context.Context, today time.Time) error {
-	for doc, err := range b.eachDoc(ctx, "", "", usualPage) {
+func (b *backupWriter) write(today time.Time) error {
+	for doc, err := range docs.Each(&b.call.req, docs.ListQuery{Limit: usualPage}) {
 		if err == nil {
-			err = b.addDoc(ctx, doc)
+			err = b.addDoc(doc)
 		}
 		if err != nil && !problem.Has(err, problem.NoSuchDocument) { // It may have been erased since it was listed.
 			return err
 		}
 	}
-	if err := b.addLedgers(ctx, today); err != nil {
+	if err := b.addLedgers(today); err != nil {
 		return err
 	}
 	manifest, err := json.Marshal(b.manifest, json.Deterministic(true))
@@ -99,9 +100,9 @@ type docAuthors struct {
 	Versions map[string]string `json:"versions"` // who named each
 }
 
-func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
+func (b *backupWriter) addDoc(doc string) error {
 	authors := docAuthors{Versions: map[string]string{}}
-	for version, err := range b.eachVersion(ctx, doc) {
+	for version, err := range versions.Each(&b.call.req, doc) {
 		if err == nil {
 			authors.Versions[version.Name] = version.Author
 			err = b.add("versions/"+doc+"/"+version.Name, version.Text)
@@ -110,7 +111,7 @@ func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
 			return err
 		}
 	}
-	text, err := b.readPart(ctx, b.call, docs.Read{Doc: doc, Passages: true, MarkNames: b.call.who.credential != nil})
+	text, err := b.call.readPart(docs.Read{Doc: doc, Passages: true, MarkNames: b.call.who.credential != nil})
 	if err != nil {
 		return err
 	}
@@ -127,11 +128,11 @@ func (b *backupWriter) addDoc(ctx context.Context, doc string) error {
 }
 
 // addLedgers sends something now and then, if only an empty day, so that the client goes on waiting.
-func (b *backupWriter) addLedgers(ctx context.Context, today time.Time) error {
+func (b *backupWriter) addLedgers(today time.Time) error {
 	heard := b.call.freshAfter
 	for age := range time.Duration(ledgerDays) {
 		silent := time.Since(heard) > longestSilence
-		if err := b.addLedger(ctx, today.Add(-age*b.node.Period()), silent); err != nil {
+		if err := b.addLedger(today.Add(-age*b.node.Period()), silent); err != nil {
 			return err
 		}
 		if silent {
@@ -144,8 +145,8 @@ func (b *backupWriter) addLedgers(ctx context.Context, today time.Time) error {
 	return nil
 }
 
-func (b *backupWriter) addLedger(ctx context.Context, day time.Time, evenIfEmpty bool) error {
-	pool, err := b.node.Pool(ctx, day)
+func (b *backupWriter) addLedger(day time.Time, evenIfEmpty bool) error {
+	pool, err := tokens.PoolOp.Do(&b.call.req, day)
 	if err != nil || pool.Spent == 0 && !pool.Stale && !evenIfEmpty {
 		return err
 	}
@@ -153,7 +154,7 @@ func (b *backupWriter) addLedger(ctx context.Context, day time.Time, evenIfEmpty
 	if err != nil {
 		return err
 	}
-	return b.writeLedger(ctx, day, file)
+	return b.call.writeLedger(day, file)
 }
 
 func (b *backupWriter) add(name, text string) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -29,7 +30,6 @@ const (
 )
 
 var (
-	errNoRoom = problem.New(problem.Overloaded, "too many large requests at once: send this one again in a moment")
 	// The network or a pause of this node may be to blame, and a client takes a 400 as final.
 	errSlowBody = problem.New(problem.Overloaded, "the body did not arrive within %v: send it again, all at once", bodyWithin)
 )
@@ -74,7 +74,7 @@ func (s *server) readBody(c *call, b *body, limit int) error {
 	for progress := bodyProgress; ; {
 		if len(b.bytes) == cap(b.bytes) && !s.grow(b, c.r.ContentLength, limit) {
 			drain(c)
-			return errNoRoom
+			return heavy.ErrNoRoomForBody
 		}
 		n, err := c.r.Body.Read(b.bytes[len(b.bytes):cap(b.bytes)])
 		b.bytes = b.bytes[:len(b.bytes)+n]
@@ -134,7 +134,7 @@ func (s *server) makeRoomForPatches(b *body) error {
 		return problem.New(problem.TooLarge, "this node has the memory for %d patches in one request: split it into several, or have the operator raise --memory",
 			s.bodies.Largest()/parsedPatchBytes-1)
 	case !s.bodies.Enlarge(b.owner.name(), b.taken, needed):
-		return errNoRoom
+		return heavy.ErrNoRoomForBody
 	}
 	b.taken = needed
 	return nil

@@ -69,7 +69,7 @@ func boundsListed(t *testing.T) (names []string) {
 }
 
 // serveFrom has the rig's requests go to a second server, with another node.
-func (r *secureRig) serveFrom(n Node) {
+func (r *secureRig) serveFrom(n fake) {
 	other := httptest.NewServer(newServer(r.Context(), n, Options{Verifier: r.authority.Verifier()}))
 	r.Cleanup(other.Close)
 	r.url = other.URL
@@ -84,7 +84,7 @@ type slowIndexNode struct {
 }
 
 func (n *slowIndexNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
-	if strings.HasSuffix(read.Doc, labelIndexMark) {
+	if strings.HasSuffix(read.Doc, "~labels") {
 		if n.reading.Add(1) > 1 {
 			n.overlapped.Store(true)
 		}

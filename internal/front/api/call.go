@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -14,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -27,7 +27,7 @@ type call struct {
 	changes bool   // see right.changes
 	doc     string // checked, if the route has one
 
-	due time.Time // see deadline
+	req dispatch.Request // for its operations
 	// The answer has all that was acknowledged before asOf. If freshAfter is set, it must have all from before that.
 	asOf, freshAfter time.Time
 
@@ -38,14 +38,6 @@ type call struct {
 	announce func(patience time.Duration) error
 	// issued is the credential that the call has made, for the same record.
 	issued *auth.Credential
-}
-
-// deadline bounds a handler that calls the node more than once. Its time runs from the first use.
-func (c *call) deadline() (context.Context, context.CancelFunc) {
-	if c.due.IsZero() {
-		c.due = time.Now().Add(answerWithin)
-	}
-	return context.WithDeadline(c.r.Context(), c.due)
 }
 
 // chargeAnswer counts the text of an answer against the caller, who might never read it.

@@ -61,7 +61,7 @@ func (s *server) catchUp(c *call) error {
 		}
 		question.Own = append(question.Own, edit)
 	}
-	answer, err := s.node.CatchUp(c.r.Context(), question)
+	answer, err := docs.CatchUpOp.Do(&c.req, question)
 	if err != nil {
 		return err
 	}

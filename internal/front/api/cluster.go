@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -154,7 +156,7 @@ type siteRequest struct {
 }
 
 // aboutSite serves an operator's command that names a site.
-func (s *server) aboutSite(command func(ctx context.Context, site string) error) func(*call) error {
+func (s *server) aboutSite(command dispatch.Op[string, dispatch.None]) func(*call) error {
 	return func(c *call) error {
 		var request siteRequest
 		if err := s.decode(c, &request); err != nil {
@@ -163,8 +165,8 @@ func (s *server) aboutSite(command func(ctx context.Context, site string) error)
 		if request.Site == "" {
 			return problem.New(problem.BadRequest, "site is required: name the one that is away")
 		}
-		c.beginEssentialAct(fmt.Sprintf("%.100q", request.Site))
-		if err := command(c.r.Context(), request.Site); err != nil {
+		c.detail = fmt.Sprintf("%.100q", request.Site)
+		if _, err := command.Do(&c.req, request.Site); err != nil {
 			return err
 		}
 		return c.replyNothing()
@@ -182,8 +184,8 @@ func (s *server) drainNode(c *call) error {
 			return err
 		}
 	}
-	c.beginEssentialAct(fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain))
-	if err := s.node.Drain(c.r.Context(), request.Drain); err != nil {
+	c.detail = fmt.Sprintf("node %s: %t", s.node.Name(), request.Drain)
+	if _, err := admin.DrainOp.Do(&c.req, request.Drain); err != nil {
 		return err
 	}
 	return c.replyNothing()

@@ -34,9 +34,7 @@ func (s *server) comment(c *call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	ack, err := s.node.Comment(ctx, comment)
+	ack, err := reviews.CommentOp.Do(&c.req, comment)
 	if err != nil {
 		return err
 	}
@@ -72,9 +70,7 @@ func (s *server) resolve(c *call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	ack, err := s.node.Resolve(ctx, reviews.Resolution{Doc: c.doc, Comment: id, Author: actor})
+	ack, err := reviews.ResolveOp.Do(&c.req, reviews.Resolution{Doc: c.doc, Comment: id, Author: actor})
 	if err != nil {
 		return err
 	}
@@ -91,7 +87,7 @@ func (s *server) comments(c *call) error {
 	if err != nil {
 		return err
 	}
-	found, err := s.node.Comments(c.r.Context(), listing)
+	found, err := reviews.CommentsOp.Do(&c.req, listing)
 	if err == nil {
 		err = c.chargePage(found.Bytes)
 	}

@@ -22,7 +22,7 @@ func (s *server) conflicts(c *call) error {
 		return err
 	}
 	listing.Range.From = max(listing.Range.From, listing.Skip)
-	found, err := s.node.Conflicts(c.r.Context(), listing)
+	found, err := reviews.ConflictsOp.Do(&c.req, listing)
 	if err == nil {
 		err = c.chargePage(found.Bytes)
 	}
@@ -69,9 +69,7 @@ func (s *server) settle(c *call) error {
 	}
 	edit.Patches, edit.Digest = []docs.Patch{{Insert: *request.Text}}, docs.Digest(review.Settle, conflict, request.Base, request.Text)
 
-	ctx, cancel := c.deadline()
-	defer cancel()
-	result, err := s.node.Propose(ctx, reviews.Proposal{Edit: edit, Mode: review.Settle, Conflict: conflict})
+	result, err := reviews.ProposeOp.Do(&c.req, reviews.Proposal{Edit: edit, Mode: review.Settle, Conflict: conflict})
 	switch {
 	case err != nil:
 		return err

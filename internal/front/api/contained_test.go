@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
@@ -42,7 +43,7 @@ type countingNode struct {
 }
 
 func (n *countingNode) Read(ctx context.Context, read docs.Read) (docs.Text, error) {
-	if strings.Contains(read.Doc, versionMark) {
+	if strings.Contains(read.Doc, mesh.VersionMark) {
 		n.copiesRead.Add(1)
 	}
 	return n.fakeNode.Read(ctx, read)

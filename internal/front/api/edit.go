@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 	"strconv"
 	"sync"
@@ -59,11 +58,9 @@ func (s *server) edit(c *call) error {
 		return err
 	}
 	if request.mode() != review.Merge {
-		ctx, cancel := c.deadline()
-		defer cancel()
-		return s.propose(ctx, c, proposalOf(edit, request.mode()))
+		return s.propose(c, proposalOf(edit, request.mode()))
 	}
-	ack, err := s.node.Edit(c.r.Context(), edit)
+	ack, err := docs.EditOp.Do(&c.req, edit)
 	if err != nil {
 		if problem.Has(err, problem.Overloaded) {
 			s.shed.wait()
@@ -71,32 +68,6 @@ func (s *server) edit(c *call) error {
 		return err
 	}
 	return c.acknowledge(edit.ID, ack)
-}
-
-// editInTime is for a handler that has already spent some of its time: the node
-// gives every edit its full wait, whatever the context says.
-func (s *server) editInTime(ctx context.Context, edit docs.Edit) (docs.Ack, error) {
-	return byDeadline(ctx, func() (docs.Ack, error) { return s.node.Edit(ctx, edit) })
-}
-
-// byDeadline stops waiting for work when ctx ends. The work goes on.
-func byDeadline[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
-	var (
-		result T
-		done   = make(chan error, 1)
-	)
-	go func() {
-		done <- problem.Surviving(func() (err error) {
-			result, err = work()
-			return err
-		})
-	}()
-	select {
-	case err := <-done:
-		return result, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
 }
 
 // checkedEdit checks an edit's form, and the caller's right to its terms.
@@ -169,12 +140,7 @@ type createAnswer struct {
 }
 
 func (s *server) create(c *call) error {
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
-	created, err := s.node.Create(ctx, c.doc)
+	created, err := docs.CreateOp.Do(&c.req, c.doc)
 	if err != nil {
 		return err
 	}

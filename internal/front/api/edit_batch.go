@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -69,8 +69,6 @@ func (s *server) editBatch(c *call) error {
 		return err
 	}
 	batch := batch{outcomes: make([]outcome, len(items)), plain: make([]docs.Edit, 0, len(items))}
-	proposing, cancel := c.deadline() // A suggestion takes several waits, and a plain edit one.
-	defer cancel()
 	paid, overRate := c.who.countBatch(len(items))
 	for i, item := range items {
 		if i >= paid {
@@ -82,13 +80,13 @@ func (s *server) editBatch(c *call) error {
 		if err != nil {
 			s.recordRefusal(c, err)
 		} else {
-			batch.add(proposing, s.node, i, edit, mode)
+			batch.add(&c.req, i, edit, mode)
 		}
 	}
 	b.recycle()
 
 	results := newResults(len(items))
-	for _, o := range batch.finish(c.r.Context(), s.node) {
+	for _, o := range batch.finish(&c.req) {
 		if o.doc != "" && c.who.permit(toEdit, o.doc) != nil {
 			o = outcome{err: service.ErrLapsed}
 		}
@@ -124,7 +122,7 @@ type outcome struct {
 	err     error
 }
 
-func (b *batch) add(ctx context.Context, n reviewNode, place int, edit docs.Edit, mode review.Mode) {
+func (b *batch) add(r *dispatch.Request, place int, edit docs.Edit, mode review.Mode) {
 	if mode == review.Merge {
 		b.plain, b.places = append(b.plain, edit), append(b.places, place)
 		return
@@ -132,16 +130,20 @@ func (b *batch) add(ctx context.Context, n reviewNode, place int, edit docs.Edit
 	o, proposal := &b.outcomes[place], proposalOf(edit, mode)
 	b.proposing.Go(func() {
 		defer problem.Survive(&o.err)
-		o.Proposed, o.err = n.Propose(ctx, proposal)
+		o.Proposed, o.err = reviews.ProposeOp.Do(r, proposal)
 		if o.Current != nil && b.quoted.Add(int64(len(o.Current.Text))) > maxQuotedInBatch {
 			o.Current = nil
 		}
 	})
 }
 
-func (b *batch) finish(ctx context.Context, n documentNode) []outcome {
-	for i, result := range n.Edits(ctx, b.plain) {
-		o := &b.outcomes[b.places[i]]
+func (b *batch) finish(r *dispatch.Request) []outcome {
+	results, err := docs.EditsOp.Do(r, b.plain)
+	for i, place := range b.places {
+		o, result := &b.outcomes[place], docs.Outcome{Err: err}
+		if err == nil {
+			result = results[i]
+		}
 		o.Ack, o.State, o.err = result.Ack, reviews.Applied, result.Err
 	}
 	b.proposing.Wait()

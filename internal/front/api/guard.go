@@ -19,20 +19,21 @@ import (
 
 // right is what a route needs of its caller. A route about a document also needs that in scope.
 type right struct {
-	roles       []auth.Role // none for a route that is open to all
-	everyDoc    bool        // the answer names or affects documents beyond any narrower scope
-	ownScope    bool        // a share is not enough
-	early       bool        // needed to mend a node that cannot read the revocations yet
-	risky       bool        // and unless the list is current, only for a credential that is newer than it
-	shutsOut    bool        // it only takes rights away, so even a node that is cut off does it
-	tokenURLs   bool        // the credential may come in the URL
-	changesText bool        // so it is not for a credential that may only suggest
+	roles       []auth.Role
+	anyone      bool // it has no roles, and is open to all
+	everyDoc    bool // the answer names or affects documents beyond any narrower scope
+	ownScope    bool // a share is not enough
+	early       bool // needed to mend a node that cannot read the revocations yet
+	risky       bool // and unless the list is current, only for a credential that is newer than it
+	shutsOut    bool // it only takes rights away, so even a node that is cut off does it
+	tokenURLs   bool // the credential may come in the URL
+	changesText bool // so it is not for a credential that may only suggest
 }
 
 var (
 	administrators = []auth.Role{auth.Administrator}
 
-	toNothing    = right{}
+	toNothing    = right{anyone: true}
 	toRead       = right{roles: auth.Roles}
 	toWatch      = right{roles: auth.Roles, tokenURLs: true}
 	toObserve    = right{roles: auth.Roles, early: true}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -350,12 +351,14 @@ func TestUnreadAnswersCountAgainstTheirCredential(t *testing.T) {
 func TestARevocationFromBeforeTheUpgradeFreesNoHoldOfVersion01(t *testing.T) {
 	r := newSecureRig(t)
 	holder := tokens.Holder{Name: "bot", IssuedMS: time.Now().Add(-time.Minute).UnixMilli()}
-	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "bot", At: time.Now()}) // An imported one has no caller.
-	if r.server.isRevokedHolder(holder) {
+	list := r.list()
+	holds := admin.RevokedHolds{Verifier: r.server.Verifier, Policy: list}
+	list.Revoke(t.Context(), auth.Revocation{Name: "bot", At: time.Now()}) // An imported one has no caller.
+	if holds.IsRevoked(holder) {
 		t.Error("a revocation from before the upgrade frees the hold")
 	}
 	r.do("POST /v1/admin/revocations", `{"name": "bot"}`, r.admin)
-	if !r.server.isRevokedHolder(holder) {
+	if !holds.IsRevoked(holder) {
 		t.Error("a revocation since the upgrade leaves the hold")
 	}
 }

@@ -48,7 +48,7 @@ func (s *server) history(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	found, err := s.node.History(c.r.Context(), query)
+	found, err := past.HistoryOp.Do(&c.req, query)
 	if err == nil {
 		err = c.chargePage(found.Bytes)
 	}
@@ -88,9 +88,7 @@ func (s *server) pastText(c *call) error {
 		return q.err
 	}
 	read.Time = at
-	ctx, cancel := c.deadline()
-	defer cancel()
-	t, err := s.node.ReadPast(ctx, read)
+	t, err := past.ReadPastOp.Do(&c.req, read)
 	if err == nil {
 		err = c.chargeAnswer(len(t.Text))
 	}
@@ -120,12 +118,7 @@ func (s *server) restoreEarlier(c *call) error {
 	if request.Version == "" {
 		return problem.New(problem.BadRequest, "version is required: give one from the history")
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
-	ack, err := s.node.Restore(ctx, past.Restoration{
+	ack, err := past.RestoreOp.Do(&c.req, past.Restoration{
 		Doc: c.doc, ID: edit.ID, Author: edit.Author, Caller: c.who.name(), Base: edit.Base, Version: request.Version,
 		Reason: cmp.Or(edit.Reason, "Restores an earlier version"),
 	})
@@ -162,12 +155,7 @@ func (s *server) revert(c *call) error {
 	if request.Author == "" || request.Since.IsZero() {
 		return problem.New(problem.BadRequest, "a revert needs author and since")
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
-	done, err := s.node.Revert(ctx, past.Reversion{
+	done, err := past.RevertOp.Do(&c.req, past.Reversion{
 		Doc: c.doc, ID: request.ID, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since, MarkNames: c.who.credential != nil,
 	})
 	if err != nil {

@@ -1,11 +1,8 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
@@ -60,10 +57,7 @@ func (s *server) reserve(c *call) error {
 		}
 		reservation.Owner, reservation.Holder = credential.Name, holderOf(credential)
 	}
-	// The node counts the holder's other holds and then gives this one its full wait. A client that hangs up stays counted meanwhile.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.r.Context()), answerWithin)
-	defer cancel()
-	hold, err := byDeadline(ctx, func() (tokens.Hold, error) { return s.node.Reserve(ctx, reservation) })
+	hold, err := tokens.ReserveOp.Do(&c.req, reservation)
 	if err != nil {
 		return err
 	}
@@ -97,8 +91,8 @@ func (s *server) releaseHold(c *call) error {
 		user = tokens.HoldOwner(handle)
 	}
 	release := func(c *call) error {
-		c.beginEssentialAct(fmt.Sprintf("of %.100q", user))
-		if err := s.node.Release(c.r.Context(), c.doc, handle, user); err != nil {
+		c.detail = fmt.Sprintf("of %.100q", user)
+		if _, err := tokens.ReleaseOp.Do(&c.req, tokens.HoldRelease{Doc: c.doc, Handle: handle, Owner: user}); err != nil {
 			return err
 		}
 		return c.replyNothing()
@@ -107,7 +101,7 @@ func (s *server) releaseHold(c *call) error {
 		return release(c)
 	}
 	// Only another's hold makes this an administrator's act.
-	return s.serveAudited(route{needs: c.needs, audit: "release_hold", serve: release}, c)
+	return s.serveAudited("release_hold", c, release)
 }
 
 func (who caller) isAdministrator() bool {
@@ -145,7 +139,7 @@ func (s *server) holds(c *call) error {
 		}
 		query.Holder = c.who.name()
 	}
-	page, err := s.node.Holds(c.r.Context(), query)
+	page, err := tokens.HoldsOp.Do(&c.req, query)
 	if err != nil {
 		return err
 	}
@@ -154,52 +148,4 @@ func (s *server) holds(c *call) error {
 		answer.Holds = append(answer.Holds, listedHold{h.Doc, h.ID, h.Holder.Name, h.Holder.Credential, h.Handle, h.Tokens, h.Expires.UTC(), h.Day.UTC(), h.Model})
 	}
 	return c.reply(answer)
-}
-
-const releaseRevokedEvery = 250 * time.Millisecond
-
-// releaseRevokedHolds compares this node's holders with the revocations for as long as it runs. So it needs no
-// event, and also finds a hold that was in flight at the revocation, or that comes from a site that was away.
-func (s *server) releaseRevokedHolds() {
-	for {
-		select {
-		case <-time.After(releaseRevokedEvery):
-			s.releaseHoldsOfTheRevoked(s.life)
-		case <-s.life.Done():
-			return
-		}
-	}
-}
-
-// releaseHoldsOfTheRevoked wants a list that is newer than a hold, before it says that there was no such revocation as its holder claims to follow.
-func (s *server) releaseHoldsOfTheRevoked(ctx context.Context) {
-	var suspects sync.Map
-	var found atomic.Bool
-	s.node.ReleaseHoldsOf(ctx, func(h tokens.Holder) bool {
-		revoked := s.isRevokedHolder(h)
-		if !revoked && s.followsUnknownRevocation(h) {
-			suspects.Store(h, true)
-			found.Store(true)
-		}
-		return revoked
-	})
-	if found.Load() && s.policy.AwaitFresh(ctx) == nil {
-		s.node.ReleaseHoldsOf(ctx, func(h tokens.Holder) bool {
-			_, suspected := suspects.Load(h)
-			return suspected && s.followsUnknownRevocation(h)
-		})
-	}
-}
-
-func (s *server) followsUnknownRevocation(h tokens.Holder) bool {
-	return h.Follows && s.Verifier.RevokedFollowing(h.Credential, h.Name, time.UnixMilli(h.IssuedMS-1))
-}
-
-// isRevokedHolder takes no date for a holder from version 0.1, which did not record credentials. Its credential
-// may be later than any revocation from before the upgrade, and is earlier than all since.
-func (s *server) isRevokedHolder(h tokens.Holder) bool {
-	if h.Credential == "" {
-		return s.policy.RevokedSinceVersion01(h.Name)
-	}
-	return s.Verifier.Revoked(h.Credential, h.Name, time.UnixMilli(h.IssuedMS))
 }

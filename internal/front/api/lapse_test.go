@@ -51,7 +51,7 @@ func TestEveryBodyIsFollowedByAnotherCheck(t *testing.T) {
 		name := fmt.Sprint("leaver", i)
 		who := r.as(name, auth.Administrator, "*")
 		request, body := fill(e.pattern, e.body, name, "0")
-		revoke := func() { r.server.policy.Revoke(t.Context(), auth.Revocation{Name: name, At: time.Now()}) }
+		revoke := func() { r.list().Revoke(t.Context(), auth.Revocation{Name: name, At: time.Now()}) }
 		if w := serveDirectly(r.server, who, request+e.query, lateBody{strings.NewReader(body), revoke}); w.Code != 401 {
 			t.Errorf("%s: %d %s", e.pattern, w.Code, w.Body)
 		}
@@ -109,7 +109,7 @@ func TestRevocationDuringAToolCallIsRefusedAsSuch(t *testing.T) {
 	answered := make(chan struct{})
 	defer close(answered)
 	s := newServer(t.Context(), waitingNode{r.node, func() {
-		r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "ann", At: time.Now()})
+		r.list().Revoke(t.Context(), auth.Revocation{Name: "ann", At: time.Now()})
 		select {
 		case <-answered:
 		case <-time.After(time.Second):
@@ -133,7 +133,7 @@ func TestRevocationEndsAnAnswerThatGoesUnread(t *testing.T) {
 	r.url = server.URL
 	unread := r.open("GET /v1/docs/large", nil, r.as("idler", auth.Reader, "*"))
 	defer unread.Body.Close()
-	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "idler", At: time.Now()})
+	r.list().Revoke(t.Context(), auth.Revocation{Name: "idler", At: time.Now()})
 	select {
 	case <-ended:
 	case <-time.After(30 * time.Second):
@@ -162,7 +162,7 @@ func TestRevocationDuringAnEventEndsACompressedWatchProperly(t *testing.T) {
 	request.Header.Set("Accept-Encoding", "gzip")
 	r.server.ServeHTTP(slowClient{w, func() {
 		if w.Flushed { // The headers have gone, so this is an event.
-			r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "ann", At: time.Now()})
+			r.list().Revoke(t.Context(), auth.Revocation{Name: "ann", At: time.Now()})
 		}
 	}}, request)
 	events, err := gzip.NewReader(w.Body)

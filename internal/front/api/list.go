@@ -1,8 +1,6 @@
 package api
 
 import (
-	"context"
-	"iter"
 	"slices"
 	"strings"
 
@@ -62,35 +60,35 @@ func (s *server) list(c *call) error {
 
 // summariesInTurn makes one list at a time for each name, since every shard works on it, ahead of the edits that come meanwhile.
 func (s *server) summariesInTurn(c *call, after string, limit int) (summaries []docs.Summary, next string, err error) {
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	endTurn, err := s.docLists.Take(ctx, c.who.name())
 	if err != nil {
 		return nil, "", errListsQueued
 	}
 	defer endTurn()
-	names, more, err := s.visibleDocs(ctx, c.who, after, limit)
+	names, more, err := c.visibleDocs(after, limit)
 	if err != nil {
 		return nil, "", err
 	}
 	if more {
 		next = names[len(names)-1]
 	}
-	summaries, err = s.node.Summaries(ctx, names)
+	summaries, err = docs.SummariesOp.Do(&c.req, names)
 	return summaries, next, err
 }
 
 // visibleDocs gives, in order, up to limit of the caller's documents that sort beyond after.
-func (s *server) visibleDocs(ctx context.Context, who caller, after string, limit int) (names []string, more bool, err error) {
-	for _, prefix := range who.prefixes() {
+func (c *call) visibleDocs(after string, limit int) (names []string, more bool, err error) {
+	for _, prefix := range c.who.prefixes() {
 		if prefix < after && !strings.HasPrefix(after, prefix) {
 			continue // An earlier page had all of these.
 		}
-		for doc, err := range s.eachDoc(ctx, prefix, after, limit+1) {
+		for doc, err := range docs.Each(&c.req, docs.ListQuery{Prefix: prefix, After: after, Limit: limit + 1}) {
 			switch {
 			case err != nil:
 				return nil, false, err
-			case !who.sees(doc):
+			case !c.who.sees(doc):
 			case len(names) == limit:
 				return names, true, nil
 			default:
@@ -116,26 +114,4 @@ func (who caller) prefixes() []string {
 	return distinct
 }
 
-const usualPage = 1000
-
-// eachDoc yields names in order, until the first error.
-func (s *server) eachDoc(ctx context.Context, prefix, after string, pageSize int) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		for {
-			page, err := s.node.List(ctx, prefix, after, pageSize)
-			if err != nil {
-				yield("", err)
-				return
-			}
-			for _, doc := range page {
-				if !yield(doc, nil) {
-					return
-				}
-				after = doc
-			}
-			if len(page) < pageSize {
-				return
-			}
-		}
-	}
-}
+const usualPage = docs.UsualPage

@@ -22,7 +22,7 @@ func (s *server) serveMCP() func(*call) error {
 		if err := c.chargeAnswer(mcpGrowth * len(b.bytes)); err != nil {
 			return err
 		}
-		ctx, cancel := c.deadline()
+		ctx, cancel := c.req.Deadline()
 		defer cancel()
 		return handler.Serve(ctx, c.w, c.r, b.bytes, c.chargeAnswer)
 	}

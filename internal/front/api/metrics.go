@@ -75,7 +75,7 @@ func (s *server) metrics(c *call) error {
 	} else {
 		oldest = oldest.Add(-strangersPageAge)
 	}
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	page, err := s.metricsPages.since(ctx, oldest)
 	if err != nil {

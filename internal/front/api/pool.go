@@ -2,7 +2,6 @@ package api
 
 import (
 	"bufio"
-	"context"
 	"io"
 	"slices"
 	"strconv"
@@ -51,7 +50,7 @@ func (s *server) pool(c *call) error {
 	if err != nil {
 		return err
 	}
-	pool, err := s.node.Pool(c.r.Context(), day)
+	pool, err := tokens.PoolOp.Do(&c.req, day)
 	if err != nil {
 		return err
 	}
@@ -78,16 +77,16 @@ func (s *server) charges(c *call) error {
 	}
 	c.beginFile(string(ledgerMedia))
 	out := &patientWriter{w: c.w}
-	if err = s.writeLedger(c.r.Context(), day, out); err != nil && !out.extended.IsZero() {
+	if err = c.writeLedger(day, out); err != nil && !out.extended.IsZero() {
 		breakOff("the ledger", err)
 	}
 	return err
 }
 
 // writeLedger writes a chargeAnswer a line.
-func (s *server) writeLedger(ctx context.Context, day time.Time, to io.Writer) error {
+func (c *call) writeLedger(day time.Time, to io.Writer) error {
 	w := bufio.NewWriterSize(to, textPiece)
-	err := s.node.Charges(ctx, day, func(charge tokens.Charge) error {
+	_, err := tokens.ChargesOp.Do(&c.req, tokens.LedgerQuery{At: day, Visit: func(charge tokens.Charge) error {
 		b := appendQuoted(append(w.AvailableBuffer(), `{"doc":`...), charge.Doc)
 		b = appendQuoted(append(b, `,"id":`...), charge.ID)
 		b = strconv.AppendInt(append(b, `,"tokens":`...), charge.Tokens, 10)
@@ -97,7 +96,7 @@ func (s *server) writeLedger(ctx context.Context, day time.Time, to io.Writer) e
 		}
 		_, err := w.Write(append(b, "}\n"...))
 		return err
-	})
+	}})
 	if err != nil {
 		return err
 	}
@@ -119,12 +118,8 @@ func (s *server) setLimit(c *call) error {
 	if err := checkTokens("limit", *request.Limit, 0); err != nil {
 		return err
 	}
-	if err := c.beginAct(strconv.FormatInt(*request.Limit, 10)); err != nil {
-		return err
-	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := s.node.SetLimit(ctx, *request.Limit); problem.Has(err, problem.NoHeadroom) {
+	c.detail = strconv.FormatInt(*request.Limit, 10)
+	if _, err := tokens.SetLimitOp.Do(&c.req, *request.Limit); problem.Has(err, problem.NoHeadroom) {
 		// The contract keeps 429 for tokens that a client wants to spend.
 		return problem.New(problem.CutOff, "this site could not gather the unspent tokens in time: send the same request again")
 	} else if err != nil {

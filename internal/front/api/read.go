@@ -51,7 +51,7 @@ func (s *server) read(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	text, err := s.node.Read(c.r.Context(), read)
+	text, err := docs.ReadOp.Do(&c.req, read)
 	if err == nil {
 		err = c.chargeAnswer(len(text.Text))
 	}
@@ -122,7 +122,7 @@ func (s *server) passages(c *call) error {
 		return q.err
 	}
 	read.Passages, read.MarkNames = true, c.who.credential != nil
-	text, err := s.node.Read(c.r.Context(), read)
+	text, err := docs.ReadOp.Do(&c.req, read)
 	if err == nil {
 		err = c.chargeAnswer(len(text.Passages) * passageBytes)
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"runtime"
@@ -45,19 +44,19 @@ func (s *server) redline(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
-	old, err := s.findSide(ctx, c, from)
+	old, err := c.findSide(from)
 	if err != nil {
 		return err
 	}
-	new, err := s.findSide(ctx, c, to)
+	new, err := c.findSide(to)
 	if err != nil {
 		return err
 	}
 	answer := redlineAnswer{From: old.version, To: new.version}
 	err = s.redlines.Run(ctx, c.who.name(), func() (err error) {
-		answer.Changes, err = s.compare(ctx, c, old, new, around)
+		answer.Changes, err = c.compare(old, new, around)
 		return err
 	})
 	if err != nil {
@@ -76,44 +75,43 @@ type side struct {
 }
 
 // findSide looks up @name, a version, or for nothing the newest text. It may wait, but copies no text.
-func (s *server) findSide(ctx context.Context, c *call, which string) (side, error) {
+func (c *call) findSide(which string) (side, error) {
 	if name, named := strings.CutPrefix(which, "@"); named {
-		version, err := s.readVersion(ctx, c.doc, name, false)
+		version, err := c.readVersion(name, false)
 		if err != nil {
 			return side{}, err
 		}
-		return side{version.Version, name}, clause.CheckLength(version.length)
+		return side{version.Version, name}, clause.CheckLength(version.Length)
 	}
-	text, err := s.readPart(ctx, c, docs.Read{Doc: c.doc, At: which, Range: &docs.Range{}})
+	text, err := c.readPart(docs.Read{Doc: c.doc, At: which, Range: &docs.Range{}})
 	if err != nil {
 		return side{}, err
 	}
 	return side{version: text.Version}, clause.CheckLength(text.Length)
 }
 
-func (s *server) readSide(ctx context.Context, doc string, which side) (string, error) {
+func (c *call) readSide(which side) (string, error) {
 	if which.name == "" {
-		text, err := s.node.Read(ctx, docs.Read{Doc: doc, At: which.version})
+		text, err := docs.ReadOp.Do(&c.req, docs.Read{Doc: c.doc, At: which.version})
 		return text.Text, err
 	}
-	version, err := s.readVersion(ctx, doc, which.name, true)
+	version, err := c.readVersion(which.name, true)
 	if err == nil && version.Version != which.version {
 		err = problem.New(problem.Behind, "a race for the name %s has just been settled: ask again", which.name)
 	}
 	return version.Text, err
 }
 
-func (s *server) compare(ctx context.Context, c *call, old, new side, around int) ([]redline.Change, error) {
-	oldText, err := s.readSide(ctx, c.doc, old)
+func (c *call) compare(old, new side, around int) ([]redline.Change, error) {
+	oldText, err := c.readSide(old)
 	if err != nil {
 		return nil, err
 	}
-	newText, err := s.readSide(ctx, c.doc, new)
+	newText, err := c.readSide(new)
 	if err != nil {
 		return nil, err
 	}
-	end, _ := ctx.Deadline()
-	changes := redline.Compare(oldText, newText, around, time.Now().Add(min(compareFor, time.Until(end)/2)))
+	changes := redline.Compare(oldText, newText, around, time.Now().Add(min(compareFor, time.Until(c.req.Due())/2)))
 	contextBytes := 0
 	for _, change := range changes {
 		contextBytes += len(change.Before) + len(change.After)

@@ -1,17 +1,16 @@
 package api
 
 import (
-	"context"
-	"crypto/sha256"
-	"fmt"
+	"cmp"
 	"io"
 	"slices"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/ops/versions"
 	"quillmesh.dev/quillmesh/internal/problem"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // These two routes are the only ones on which a credential may write in another's name. They let an
@@ -46,10 +45,7 @@ func (s *server) restoreEdit(c *call) error {
 		return err
 	}
 	edit.Author, edit.Patches = docs.Author{Name: request.Author, Agent: request.Agent}, request.Patches
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
-	ack, err := s.node.Edit(c.r.Context(), edit)
+	ack, err := docs.EditOp.Do(&c.req, edit)
 	if err != nil {
 		return err
 	}
@@ -63,33 +59,30 @@ var restoreVersionParameters = []parameter{{"author", "string", "who first gave 
 // restoreVersion takes the text itself. Naming a version of the document would mean writing that text there first,
 // which adds to its weight, and leaves it at an old draft if the restore then fails.
 func (s *server) restoreVersion(c *call) error {
-	author, size := c.query().Get("author"), c.r.ContentLength
-	if err := checkPerson("author", author); err != nil {
+	name, author, size := c.r.PathValue("name"), c.query().Get("author"), c.r.ContentLength
+	if err := cmp.Or(checkName("version", name), checkPerson("author", author)); err != nil {
 		return err
 	}
 	if size < 0 {
 		return problem.New(problem.BadRequest, "give the text's Content-Length")
 	} else if size > min(int64(utf8.UTFMax*s.bodies.Largest()), chunk.MaxSize) {
-		return s.versionTooLarge()
+		return s.keeper.TooLarge()
 	}
 	counted := min(int(size), s.bodies.Largest()) // Naming it counted characters, and whatever was named must fit.
 	if !s.bodies.Take(c.who.name(), counted) {
 		drain(c)
-		return errNoRoom
+		return heavy.ErrNoRoomForBody
 	}
 	defer s.bodies.Give(c.who.name(), counted)
 	text, err := readText(c)
 	if err != nil {
 		return err
 	}
-	sum := sha256.Sum256(text)
-	wanted := label{c.r.PathValue("name"), fmt.Sprintf("restored-%x", sum[:12]), author}
-	return s.takeName(c, wanted, func(ctx context.Context) error {
-		if _, err := s.node.Read(ctx, docs.Read{Doc: c.doc, Fresh: true, Range: &docs.Range{}}); err != nil {
-			return err
-		}
-		return s.writeVersion(ctx, c.doc, wanted, wire.String(text))
-	})
+	kept, err := versions.Restore(&c.req, c.doc, name, author, text)
+	if err != nil {
+		return err
+	}
+	return c.reply(kept)
 }
 
 // readText reads a body of UTF-8, for whose declared length the caller has made room.

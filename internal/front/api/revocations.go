@@ -13,15 +13,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/node/policy"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Policy is what the API needs of a *policy.List.
+// Policy is what the API reads of a *policy.List. Operations change it.
 type Policy interface {
-	Revoke(context.Context, auth.Revocation) (seen bool, err error)
 	Revocations() []auth.Revocation
-	RevokedSinceVersion01(name string) bool
-	Change(context.Context, access.Change) error
 	Access() *access.Table
 	Complete() bool
 	Current() bool
@@ -56,30 +54,27 @@ func (s *server) revoke(c *call) error {
 	if err := revoked.Check(); err != nil {
 		return problem.New(problem.BadRequest, "%v", err)
 	}
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
-	c.beginEssentialAct(revoked.ID + revoked.Name)
+	c.detail = revoked.ID + revoked.Name
 	var offers errgroup.Group
 	var seen bool
 	offers.Go(func() (err error) {
-		seen, err = s.policy.Revoke(ctx, revoked)
+		seen, err = admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: revoked})
 		return err
 	})
 	ahead, err := s.issuedAhead(revoked)
-	byID := ctx
-	if strings.EqualFold(revoked.Name, c.who.name()) {
-		byID = access.WithCaller(ctx, nil) // The caller has just ended its own right.
-	}
+	own := strings.EqualFold(revoked.Name, c.who.name())
 	for _, id := range ahead {
 		offers.Go(func() error {
-			_, err := s.policy.Revoke(byID, auth.Revocation{ID: id, At: revoked.At})
+			_, err := admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: auth.Revocation{ID: id, At: revoked.At}, AfterOwn: own})
 			return err
 		})
 	}
 	if err := cmp.Or(offers.Wait(), err); err != nil {
 		return err
 	}
-	if revoked, err = s.makeLatest(byID, revoked); err != nil {
+	if revoked, err = s.makeLatest(c, revoked, own); err != nil {
 		return err
 	}
 	if s.SignOn != nil && revoked.Name != "" {
@@ -90,7 +85,7 @@ func (s *server) revoke(c *call) error {
 
 // makeLatest revokes a name again if a faster clock dated an earlier revocation after this one, since credentials may have been made to follow that.
 // Call it once r is confirmed: the list then has every earlier one.
-func (s *server) makeLatest(ctx context.Context, r auth.Revocation) (auth.Revocation, error) {
+func (s *server) makeLatest(c *call, r auth.Revocation, own bool) (auth.Revocation, error) {
 	if s.Verifier == nil || r.Name == "" {
 		return r, nil
 	}
@@ -99,7 +94,7 @@ func (s *server) makeLatest(ctx context.Context, r auth.Revocation) (auth.Revoca
 		return r, nil
 	}
 	r.At = last.Add(time.Millisecond)
-	_, err := s.policy.Revoke(ctx, r)
+	_, err := admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: r, AfterOwn: own})
 	return r, err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -79,7 +80,7 @@ func (s *server) share(c *call) error {
 		rule.Groups = []string{request.Group}
 	}
 	// A share of a free name would give away whatever is later filed under it.
-	if _, err := s.node.Read(c.r.Context(), docs.Read{Doc: c.doc, Range: &docs.Range{}}); err != nil {
+	if _, err := docs.ReadOp.Do(&c.req, docs.Read{Doc: c.doc, Range: &docs.Range{}}); err != nil {
 		return err
 	}
 	return s.makeRule(c, rule)
@@ -131,7 +132,7 @@ func (s *server) makeRule(c *call, rule access.Rule) error {
 // liftRule ends a document's share, or a wall if the route has no document.
 // Copies of a request take turns, so that the later ones offer the first's record again, and add none of their own.
 func (s *server) liftRule(c *call) error {
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	endTurn, err := s.lifts.Take(ctx, c.who.name()+"\n"+c.doc+"\n"+c.r.PathValue("id"))
 	if err != nil {
@@ -156,7 +157,7 @@ func (s *server) findRule(c *call) ([]access.Change, error) {
 	if known := s.policy.Access().Find(c.doc, id); len(known) > 0 {
 		return known, nil
 	}
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	if err := s.policy.AwaitFresh(ctx); err != nil {
 		return nil, err
@@ -168,13 +169,9 @@ func (s *server) findRule(c *call) ([]access.Change, error) {
 }
 
 func (s *server) changeRules(c *call, changes ...access.Change) error {
-	ctx, cancel := c.deadline()
-	defer cancel()
 	for _, change := range changes {
-		if err := c.beginAct(describeRule(change.Rule)); err != nil {
-			return err
-		}
-		if err := s.policy.Change(ctx, change); err != nil {
+		c.detail = describeRule(change.Rule)
+		if _, err := admin.ChangeRuleOp.Do(&c.req, change); err != nil {
 			return err
 		}
 	}

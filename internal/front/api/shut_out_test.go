@@ -24,6 +24,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/standin"
@@ -584,7 +585,7 @@ func TestNameThatWasRevokedWorksAgainByACredentialThatFollowsThat(t *testing.T) 
 		return header
 	}
 	byFastNode := time.Now().Add(time.Hour)
-	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "Ann", At: byFastNode})
+	r.list().Revoke(t.Context(), auth.Revocation{Name: "Ann", At: byFastNode})
 	if a := r.wantAs(following(time.Time{}), "GET /v1/me", "", 401); !strings.Contains(a.body, "--after "+auth.FormatAfter(byFastNode)) {
 		t.Errorf("the refusal does not say what to do: %s", a.body)
 	}
@@ -598,7 +599,7 @@ func TestNameThatWasRevokedWorksAgainByACredentialThatFollowsThat(t *testing.T) 
 
 // behindPolicy lacks a revocation until it is asked to be fresh, and cannot be while it is alone.
 type behindPolicy struct {
-	Policy
+	fakeList
 	missed auth.Revocation
 	alone  bool
 }
@@ -614,7 +615,7 @@ func (p *behindPolicy) AwaitFresh(ctx context.Context) error {
 func TestANodeThatMayHaveMissedTheRevocationThatACredentialFollowsDoesNotCallItRevoked(t *testing.T) {
 	r := newSecureRig(t)
 	first, second := time.Now().Add(-time.Hour), time.Now()
-	list := &behindPolicy{Policy: r.server.policy, missed: auth.Revocation{Name: "ann", At: second}}
+	list := &behindPolicy{fakeList: r.list(), missed: auth.Revocation{Name: "ann", At: second}}
 	list.Revoke(t.Context(), auth.Revocation{Name: "ann", At: first})
 	s := &server{Options: r.server.Options, audit: r.server.audit, policy: list}
 	enter := func(after time.Time) error {
@@ -644,7 +645,7 @@ func TestTheListOfCredentialsCallsRevokedJustThoseThatAreRefused(t *testing.T) {
 		r.wantAs(header, "GET /v1/me", "", 200)
 		headers[id] = header
 	}
-	r.server.policy.Revoke(t.Context(), auth.Revocation{Name: "ann", At: revoked})
+	r.list().Revoke(t.Context(), auth.Revocation{Name: "ann", At: revoked})
 	lines, _ := r.node.audit.Lines("", 0)
 	for _, l := range lines {
 		if c := l.Credential; c != nil {
@@ -661,7 +662,6 @@ func TestTheListOfCredentialsCallsRevokedJustThoseThatAreRefused(t *testing.T) {
 
 // holdingNode has one hold for each of its holders.
 type holdingNode struct {
-	Node
 	holders []tokens.Holder
 }
 
@@ -683,15 +683,15 @@ func TestAHoldEndsWithACredentialThatFollowsNoRevocationThereWas(t *testing.T) {
 	byDate := tokens.Holder{Name: "ann", Credential: "old", IssuedMS: second.Add(time.Minute).UnixMilli()}
 	right, late := holder(second), holder(second.Add(time.Hour))
 	n := &holdingNode{holders: []tokens.Holder{byDate, right, late}}
-	list := &behindPolicy{Policy: r.server.policy, missed: auth.Revocation{Name: "ann", At: second}, alone: true}
+	list := &behindPolicy{fakeList: r.list(), missed: auth.Revocation{Name: "ann", At: second}, alone: true}
 	list.Revoke(t.Context(), auth.Revocation{Name: "ann", At: first})
-	s := &server{Options: r.server.Options, node: n, policy: list}
+	s := admin.RevokedHolds{Verifier: r.server.Verifier, Policy: list, Holds: n}
 
-	if s.releaseHoldsOfTheRevoked(t.Context()); len(n.holders) != 3 {
+	if s.Release(t.Context()); len(n.holders) != 3 {
 		t.Errorf("a node that may have missed a revocation leaves only %+v", n.holders)
 	}
 	list.alone = false
-	if s.releaseHoldsOfTheRevoked(t.Context()); !slices.Equal(n.holders, []tokens.Holder{byDate, right}) {
+	if s.Release(t.Context()); !slices.Equal(n.holders, []tokens.Holder{byDate, right}) {
 		t.Errorf("with a fresh list it leaves %+v", n.holders)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/identity/signon"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -58,7 +59,7 @@ func (s *server) beginSignIn(c *call) error {
 	if err := s.readSignIn(c, &request, &request.Redirect); err != nil {
 		return err
 	}
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	page, secret, err := s.SignOn.Begin(ctx, request.Redirect, request.Silent)
 	if err != nil {
@@ -75,7 +76,7 @@ func (s *server) finishSignIn(c *call) error {
 	if !s.knowsPolicy() {
 		return errPolicyUnknown
 	}
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	token, err := s.SignOn.Finish(ctx, request, s.Verifier.LastRevocation)
 	if err != nil {
@@ -96,10 +97,8 @@ func (s *server) signOut(c *call) error {
 	if credential == nil || !credential.SignOn {
 		return c.replyNothing()
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
 	revocation := auth.Revocation{ID: credential.ID, At: time.Now().UTC(), Until: credential.Issued.Add(auth.MaxSignOnLife).UTC()}
-	if _, err := s.policy.Revoke(ctx, revocation); err != nil {
+	if _, err := admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: revocation}); err != nil {
 		return err
 	}
 	return c.replyNothing()

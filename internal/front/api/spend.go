@@ -41,9 +41,7 @@ type spendAnswer struct {
 func (s *server) spend(c *call) error {
 	q := c.query()
 	days, format := q.number("days", 1, 1, keptDays), q.Get("format")
-	ctx, cancel := c.deadline()
-	defer cancel()
-	query := spend.Query{After: q.Get("after"), Limit: q.pageSize(), Until: c.due.Add(-answerWithin / 2)}
+	query := spend.Query{After: q.Get("after"), Limit: q.pageSize(), Until: c.req.Due().Add(-answerWithin / 2)}
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
 	}
@@ -57,7 +55,7 @@ func (s *server) spend(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	pool, err := s.node.Pool(ctx, last)
+	pool, err := tokens.PoolOp.Do(&c.req, last)
 	if err != nil {
 		return err
 	}
@@ -80,10 +78,8 @@ func (s *server) spend(c *call) error {
 // ledgerFor reads the charges that a caller sees and has asked for. Callers take turns, a day at a time.
 func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
 	return func(day time.Time, visit func(spend.Key, int64)) error {
-		if c.out.begun {
-			c.due = time.Time{} // Each further day of a file has its own time.
-		}
-		inTime, cancel := c.deadline()
+		c.req.Streaming = c.out.begun // Each further day of a file has its own time.
+		inTime, cancel := c.req.Deadline()
 		defer cancel()
 		ctx, giveUp := context.WithCancel(c.r.Context())
 		defer giveUp()
@@ -100,10 +96,8 @@ func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
 			return nil
 		}
 		return s.ledgerSums.Run(ctx, c.who.name(), func() error {
-			if c.doc != "" {
-				return s.node.ChargesBeside(ctx, c.doc, day, count)
-			}
-			return s.node.Charges(ctx, day, count)
+			_, err := tokens.ChargesOp.Do(s.reading(ctx), tokens.LedgerQuery{At: day, Beside: c.doc, Visit: count})
+			return err
 		})
 	}
 }
@@ -157,7 +151,7 @@ type budgetAnswer struct {
 }
 
 func (s *server) budget(c *call) error {
-	budget, err := s.node.Budget(c.r.Context(), c.doc)
+	budget, err := tokens.BudgetOp.Do(&c.req, c.doc)
 	if err != nil {
 		return err
 	}
@@ -182,12 +176,7 @@ func (s *server) setBudget(c *call) (err error) {
 	if limits.Agent, err = checkedLimit("agent_limit", request.AgentLimit); err != nil {
 		return err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
-	if err := s.node.SetBudget(ctx, c.doc, limits); err != nil {
+	if _, err := tokens.SetBudgetOp.Do(&c.req, tokens.BudgetChange{Doc: c.doc, Limits: limits}); err != nil {
 		return err
 	}
 	return c.reply(request)

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"math"
 	"strconv"
 	"time"
@@ -9,9 +8,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
-
-// Every route that reads what the sites share either says how stale its answer is, or refuses unless it is fresh.
-// A handler that reads one text has that from the text. Any other is wrapped by a function of this file.
 
 // staleness says how much an answer may lack.
 type staleness struct {
@@ -34,59 +30,61 @@ func millisecondsUp(d time.Duration) int64 { return (d + time.Millisecond - 1).M
 
 var freshParameter = parameter{"fresh", "boolean", "include everything acknowledged anywhere before now"}
 
-// marked finds out how stale the site is before serve reads anything, for the answer to say. It also honours the freshParameter.
-func (s *server) marked(serve func(*call) error) func(*call) error {
-	return func(c *call) error {
+// freshness is how a route keeps old facts from passing for current ones.
+type freshness int
+
+const (
+	// unmarked is for a write, which a site that is cut off refuses, or for an answer that is only about this node.
+	unmarked freshness = iota + 1
+	// byAnswer is for the answer of one operation, which says itself how stale it is, or fails unless it is fresh.
+	byAnswer
+	// bySite finds out how stale the site is before anything is read, for the answer to say. It also honours the freshParameter.
+	bySite
+	// onlyFresh is for an answer that outlives any mark, such as a file.
+	onlyFresh
+	// byPolicy is bySite for the revocations, walls and shares, which are kept apart from the shards.
+	byPolicy
+	// byLinks is for the audit log. Nobody acknowledges its records, so there is no bound, but a node that hears no other site gets none.
+	byLinks
+)
+
+// markFreshness is done before a handler reads anything.
+func (s *server) markFreshness(c *call, rule freshness) error {
+	switch rule {
+	case bySite:
 		q := c.query()
 		fresh := q.flag("fresh")
 		if q.err != nil {
 			return q.err
 		}
-		return s.serveAsOfNow(c, fresh, serve)
-	}
-}
-
-// onlyFresh is for an answer that outlives any mark, such as a file, or that the next write builds on.
-func (s *server) onlyFresh(serve func(*call) error) func(*call) error {
-	return func(c *call) error { return s.serveAsOfNow(c, true, serve) }
-}
-
-// markedByPolicy is marked for the revocations, walls and shares, which are kept apart from the shards.
-func (s *server) markedByPolicy(serve func(*call) error) func(*call) error {
-	return func(c *call) error {
+		return c.markAsOfNow(fresh)
+	case onlyFresh:
+		return c.markAsOfNow(true)
+	case byPolicy:
 		c.restsOn(time.Since(s.policy.AsOf()))
-		return serve(c)
-	}
-}
-
-// markedIfAlone is for the audit log. Nobody acknowledges its records, so there is no bound, but a node that hears no other site gets none.
-func (s *server) markedIfAlone(serve func(*call) error) func(*call) error {
-	return func(c *call) error {
+	case byLinks:
 		c.w.Header().Set(staleHeader, strconv.FormatBool(!s.policy.Current()))
-		return serve(c)
 	}
+	return nil
 }
 
-func (s *server) serveAsOfNow(c *call, fresh bool, serve func(*call) error) error {
+func (c *call) markAsOfNow(fresh bool) error {
 	if fresh {
 		c.freshAfter = time.Now()
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	age, err := s.node.Staleness(ctx, c.doc, fresh)
-	if err != nil {
-		return err
+	age, err := docs.StalenessOp.Do(&c.req, docs.StalenessQuery{Doc: c.doc, Fresh: fresh})
+	if err == nil {
+		c.restsOn(age)
 	}
-	c.restsOn(age)
-	return serve(c)
+	return err
 }
 
 // readPart reads a text that goes into a marked or fresh answer. A text can lag behind its site while it is merged.
-func (s *server) readPart(ctx context.Context, c *call, read docs.Read) (docs.Text, error) {
-	text, err := s.node.Read(ctx, read)
+func (c *call) readPart(read docs.Read) (docs.Text, error) {
+	text, err := docs.ReadOp.Do(&c.req, read)
 	if err == nil && !c.freshAfter.IsZero() && text.Staleness > time.Since(c.freshAfter) {
 		read.Fresh = true
-		text, err = s.node.Read(ctx, read)
+		text, err = docs.ReadOp.Do(&c.req, read)
 	}
 	if err == nil {
 		c.restsOn(text.Staleness)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -45,11 +44,11 @@ func proposalOf(edit docs.Edit, mode review.Mode) reviews.Proposal {
 }
 
 // proposeReplacement guards all the quoted words, and changes only those that differ.
-func (s *server) proposeReplacement(ctx context.Context, c *call, edit docs.Edit, request replaceRequest) error {
-	at, found, err := s.locate(ctx, c, request)
+func (s *server) proposeReplacement(c *call, edit docs.Edit, request replaceRequest) error {
+	at, found, err := s.locate(c, request)
 	var changes []redline.Change
 	if err == nil {
-		changes, err = s.changesOf(ctx, c, found, at)
+		changes, err = s.changesOf(c, found, at)
 	}
 	if isBaseGone(err) {
 		at, err = maxOffset, nil // Only a retry can succeed now, and that is known by its digest.
@@ -59,21 +58,21 @@ func (s *server) proposeReplacement(ctx context.Context, c *call, edit docs.Edit
 	}
 	edit.Digest = docs.Digest(request.mode(), request.Base, request.Old, request.New, request.From, request.To)
 	edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
-	return s.propose(ctx, c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(found.Old, *found.New, changes)})
+	return s.propose(c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(found.Old, *found.New, changes)})
 }
 
 // trimSteps bounds the search for small differences, to some tens of milliseconds. Larger ones are as exact.
 const trimSteps = 10_000_000
 
 // changesOf compares a replacement's words, which lie at an offset. If it cannot tell where the tables are, it fails.
-func (s *server) changesOf(ctx context.Context, c *call, r replaceRequest, at int) ([]redline.Change, error) {
+func (s *server) changesOf(c *call, r replaceRequest, at int) ([]redline.Change, error) {
 	changes := redline.CompareInSteps(r.Old, *r.New, trimSteps)
 	return redline.ForEdit(r.Old, *r.New, changes, trimSteps, func(from, to int) (page []redline.Paragraph, next int, err error) {
 		choice := docs.Choice{Doc: c.doc, At: r.Base, Caller: c.who.name()}
 		// Reading paragraphs waits with the large reads, so it is done only near a table.
-		answer, err := s.node.Structure(ctx, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Styles: true})
+		answer, err := word.StructureOp.Do(&c.req, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Styles: true})
 		if err == nil && answer.View.Structured {
-			answer, err = s.node.Structure(ctx, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Limit: 5000})
+			answer, err = word.StructureOp.Do(&c.req, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Limit: 5000})
 		}
 		if problem.Has(err, problem.TooLarge) || err == nil && !answer.View.Structured {
 			return nil, 0, nil // Nobody can see or export a table in it.
@@ -118,8 +117,8 @@ func trimmed(old, new string, changes []redline.Change) []docs.Patch {
 	return []docs.Patch{{Delete: length, Insert: new}}
 }
 
-func (s *server) propose(ctx context.Context, c *call, proposal reviews.Proposal) error {
-	result, err := s.node.Propose(ctx, proposal)
+func (s *server) propose(c *call, proposal reviews.Proposal) error {
+	result, err := reviews.ProposeOp.Do(&c.req, proposal)
 	if err != nil {
 		return err
 	}
@@ -201,7 +200,7 @@ func (s *server) suggestions(c *call) error {
 	if err != nil {
 		return err
 	}
-	found, err := s.node.Suggestions(c.r.Context(), listing)
+	found, err := reviews.SuggestionsOp.Do(&c.req, listing)
 	if err == nil {
 		err = c.chargePage(found.Bytes)
 	}
@@ -223,10 +222,8 @@ func (s *server) decide(verdict review.Act) func(*call) error {
 		if err != nil {
 			return err
 		}
-		ctx, cancel := c.deadline()
-		defer cancel()
 		onlyOwn := c.who.credential != nil && c.who.credential.SuggestOnly
-		decided, err := s.node.Decide(ctx, reviews.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
+		decided, err := reviews.DecideOp.Do(&c.req, reviews.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
 		if err != nil {
 			return err
 		}

@@ -41,14 +41,12 @@ func (s *server) title(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
 	// A read says whether the document exists, and waits for the version that was asked for.
-	_, err := s.readPart(ctx, c, docs.Read{Doc: c.doc, After: read.After, Fresh: read.Fresh, Range: &docs.Range{}})
+	_, err := c.readPart(docs.Read{Doc: c.doc, After: read.After, Fresh: read.Fresh, Range: &docs.Range{}})
 	if err != nil {
 		return err
 	}
-	summaries, err := s.node.Summaries(ctx, []string{c.doc})
+	summaries, err := docs.SummariesOp.Do(&c.req, []string{c.doc})
 	if err != nil {
 		return err
 	}
@@ -84,12 +82,7 @@ func (s *server) setTitle(c *call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
-	ack, err := s.node.SetTitle(ctx, docs.Titling{Doc: c.doc, Title: request.Title, Author: author})
+	ack, err := docs.SetTitleOp.Do(&c.req, docs.Titling{Doc: c.doc, Title: request.Title, Author: author})
 	if err != nil {
 		return err
 	}

@@ -25,9 +25,7 @@ func (s *server) inspect(c *call, read docs.Read, question clause.Question) (sta
 	if read.Range != nil {
 		question.From, question.To = read.Range.From, read.Range.To
 	}
-	ctx, cancel := c.deadline()
-	defer cancel()
-	result, err := s.node.Inspect(ctx, docs.Inspection{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(), Question: question})
+	result, err := docs.InspectOp.Do(&c.req, docs.Inspection{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Caller: c.who.name(), Question: question})
 	if err == nil {
 		err = c.chargeAnswer(result.Answer.Bytes())
 	}
@@ -108,19 +106,17 @@ func (s *server) replace(c *call) error {
 		return err
 	}
 
-	ctx, cancel := c.deadline()
-	defer cancel()
 	if request.mode() != review.Merge {
-		return s.proposeReplacement(ctx, c, edit, request)
+		return s.proposeReplacement(c, edit, request)
 	}
 	var ack docs.Ack
-	at, found, err := s.locate(ctx, c, request)
+	at, found, err := s.locate(c, request)
 	switch {
 	case err == nil:
 		edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
-		ack, err = s.editInTime(ctx, edit)
+		ack, err = docs.EditInTimeOp.Do(&c.req, edit)
 	case isBaseGone(err):
-		ack, err = s.recall(ctx, c, edit, request, err)
+		ack, err = s.recall(c, edit, request, err)
 	}
 	if err != nil {
 		return err
@@ -129,9 +125,9 @@ func (s *server) replace(c *call) error {
 }
 
 // locate also gives the request as it would be had it quoted the text's own forms of quotes, spaces and line ends.
-func (s *server) locate(ctx context.Context, c *call, r replaceRequest) (at int, found replaceRequest, err error) {
+func (s *server) locate(c *call, r replaceRequest) (at int, found replaceRequest, err error) {
 	question := clause.Question{From: min(r.From, maxOffset), To: min(r.To, maxOffset), Quotation: r.Old}
-	result, err := s.node.Inspect(ctx, docs.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
+	result, err := docs.InspectOp.Do(&c.req, docs.Inspection{Doc: c.doc, At: r.Base, Caller: c.who.name(), Question: question})
 	if err != nil {
 		return 0, r, err
 	}
@@ -151,20 +147,22 @@ func isBaseGone(err error) bool {
 }
 
 // recall answers a replace whose base is gone: with its acknowledgement if it was applied, and otherwise with that refusal.
-func (s *server) recall(ctx context.Context, c *call, edit docs.Edit, request replaceRequest, refusal error) (docs.Ack, error) {
+func (s *server) recall(c *call, edit docs.Edit, request replaceRequest, refusal error) (docs.Ack, error) {
 	edit.Tokens, edit.Hold = 0, ""
-	ack, answer := docs.AckIfApplied(ctx, edit, refusal, s.editInTime)
+	ack, answer := docs.AckIfApplied(c.req.Context, edit, refusal, func(_ context.Context, edit docs.Edit) (docs.Ack, error) {
+		return docs.EditInTimeOp.Do(&c.req, edit)
+	})
 	if !problem.Has(answer, problem.IDReused) {
 		return ack, answer
 	}
 	// Its offsets can no longer be compared, so its own retry gets that answer too.
-	reused, err := s.node.IsReused(ctx, past.OldReplaceOf(edit, c.who.name(), request.Old, *request.New))
+	reused, err := past.IsReusedOp.Do(&c.req, past.OldReplaceOf(edit, c.who.name(), request.Old, *request.New))
 	if reused {
 		return ack, answer
 	}
 	var text docs.Text
 	if err == nil {
-		text, err = s.node.Read(ctx, docs.Read{Doc: edit.Doc, Range: &docs.Range{}, Fresh: true})
+		text, err = docs.ReadOp.Do(&c.req, docs.Read{Doc: edit.Doc, Range: &docs.Range{}, Fresh: true})
 	}
 	if problem.Has(err, problem.NoSuchDocument) { // It has been erased, and has no later version.
 		return docs.Ack{Version: edit.Base, Duplicate: true}, nil

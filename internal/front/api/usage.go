@@ -37,9 +37,9 @@ func (s *server) usage(c *call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := c.deadline()
+	ctx, cancel := c.req.Deadline()
 	defer cancel()
-	pool, err := s.node.Pool(ctx, day)
+	pool, err := tokens.PoolOp.Do(&c.req, day)
 	if err != nil {
 		return err
 	}
@@ -99,14 +99,14 @@ func (s *server) spenderOf(id string) string {
 
 func (s *server) sumAgents(day time.Time) {
 	began, spent := time.Now(), map[string]int64{}
-	err := s.node.Charges(s.life, day, func(charge tokens.Charge) error {
+	_, err := tokens.ChargesOp.Do(s.reading(s.life), tokens.LedgerQuery{At: day, Visit: func(charge tokens.Charge) error {
 		name := s.agentOf(charge)
 		if _, known := spent[name]; !known && len(spent) >= countedAgents {
 			name = ""
 		}
 		spent[name] += charge.Tokens
 		return nil
-	})
+	}})
 	var agents []spender
 	for name, tokens := range spent {
 		agents = append(agents, spender{name, tokens})

@@ -38,14 +38,10 @@ func (s *server) watch(c *call) error {
 	defer cancel()
 	defer context.AfterFunc(s.life, cancel)()
 
-	var watcher Watcher
-	var err error
 	if ofRange != nil {
 		ofRange.At = cmp.Or(resumeAt, ofRange.At)
-		watcher, err = s.node.WatchRange(ctx, c.doc, *ofRange)
-	} else {
-		watcher, err = s.node.Watch(ctx, c.doc, cmp.Or(resumeAt, q.Get("since")))
 	}
+	watcher, err := watch.WatchOp.Do(&c.req, watch.Query{Doc: c.doc, Since: cmp.Or(resumeAt, q.Get("since")), Range: ofRange})
 	if err != nil {
 		return err
 	}

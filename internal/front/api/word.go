@@ -2,11 +2,9 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
@@ -34,9 +32,6 @@ type importAnswer struct {
 	docx.Report
 }
 
-// importWithin is for reading a file and committing it. It is more than answerWithin, since a large file can need all there is.
-const importWithin = 4800 * time.Millisecond
-
 func (s *server) importWord(c *call) error {
 	author, err := c.who.actor(c.query().Get("author"))
 	if err != nil {
@@ -48,12 +43,7 @@ func (s *server) importWord(c *call) error {
 	if err := s.readBody(c, &b, maxWordFile); err != nil {
 		return err
 	}
-	if err := c.beginAct(""); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(c.r.Context(), importWithin)
-	defer cancel()
-	imported, err := s.node.ImportWord(ctx, c.doc, author, b.bytes, c.who.credential != nil)
+	imported, err := word.ImportOp.Do(&c.req, word.WordImport{Doc: c.doc, Author: author, File: b.bytes, MarkNames: c.who.credential != nil})
 	if err != nil {
 		return err
 	}
@@ -80,7 +70,7 @@ func (s *server) exportWord(c *call) error {
 	if export.Clean {
 		c.detail = "clean"
 	}
-	file, err := s.node.ExportWord(c.r.Context(), export)
+	file, err := word.ExportOp.Do(&c.req, export)
 	if err == nil {
 		err = c.chargeAnswer(len(file.Bytes))
 	}
@@ -115,7 +105,7 @@ func (s *server) structure(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	answer, err := s.node.Structure(c.r.Context(), query)
+	answer, err := word.StructureOp.Do(&c.req, query)
 	if paragraphs := answer.View.Paragraphs; err == nil && len(paragraphs) > 0 {
 		err = c.chargeAnswer(len(paragraphs)*paragraphBytes + jsonGrowth*(paragraphs[len(paragraphs)-1].To-paragraphs[0].From))
 	}
@@ -139,7 +129,7 @@ func (s *server) styles(c *call) error {
 	if q.err != nil {
 		return q.err
 	}
-	answer, err := s.node.Structure(c.r.Context(), query)
+	answer, err := word.StructureOp.Do(&c.req, query)
 	if err == nil {
 		err = c.chargeAnswer((len(answer.Styles.Styles) + len(answer.Styles.Lists)) * paragraphBytes)
 	}
@@ -179,9 +169,7 @@ func (s *server) editStructure(c *call) error {
 		return err
 	}
 	edit.Patches = request.Patches
-	ctx, cancel := c.deadline()
-	defer cancel()
-	ack, err := s.node.EditStructure(ctx, word.StructureEdit{Edit: edit, Caller: c.who.name(), Operations: request.Operations})
+	ack, err := word.EditStructureOp.Do(&c.req, word.StructureEdit{Edit: edit, Caller: c.who.name(), Operations: request.Operations})
 	if err != nil {
 		return err
 	}

@@ -51,14 +51,21 @@ const (
 	LiftLegalHold  = service.LiftLegalHold
 )
 
+// LegalHoldRequest names a document, and a change to its legal hold.
+type LegalHoldRequest = replica.LegalHold
+
+func (o *Ops) onLegalHold(ctx context.Context, doc string) (bool, error) {
+	return o.LegalHold(ctx, LegalHoldRequest{Doc: doc, Change: KeepLegalHold})
+}
+
 // LegalHold reports whether a document is on legal hold, after the change. Once a hold has been placed, no erasure succeeds until it is lifted.
-func (o *Ops) LegalHold(ctx context.Context, doc string, change LegalHoldChange) (bool, error) {
-	if change == LiftLegalHold {
-		if err := o.node.AwaitHangUp(ctx, mesh.ShardOf(doc)); err != nil {
+func (o *Ops) LegalHold(ctx context.Context, request LegalHoldRequest) (bool, error) {
+	if request.Change == LiftLegalHold {
+		if err := o.node.AwaitHangUp(ctx, mesh.ShardOf(request.Doc)); err != nil {
 			return false, err
 		}
 	}
-	return methodLegalHold.On(ctx, o.node, mesh.ShardOf(doc), replica.LegalHold{Doc: doc, Change: change})
+	return methodLegalHold.On(ctx, o.node, mesh.ShardOf(request.Doc), request)
 }
 
 func (o *Ops) legalHoldHere(ctx context.Context, request replica.LegalHold) (bool, error) {

@@ -1,4 +1,4 @@
-// Package admin erases documents, and keeps their legal holds.
+// Package admin is what administrators do: erase documents, keep legal holds, shut people out, and mend the cluster.
 package admin
 
 import (

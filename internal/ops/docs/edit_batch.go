@@ -20,7 +20,7 @@ type Outcome struct {
 
 // Edits makes many edits at once, and returns their outcomes in the same order. Each stands or falls alone.
 // The edits of one shard travel together, to the node that hosts it and into that node's loop.
-func (o *Ops) Edits(ctx context.Context, edits []Edit) []Outcome {
+func (o *Ops) Edits(ctx context.Context, edits []Edit) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(edits))
 	byShard := map[mesh.Shard][]int{}
 	for i := range edits {
@@ -41,7 +41,7 @@ func (o *Ops) Edits(ctx context.Context, edits []Edit) []Outcome {
 		}
 	}
 	others.Wait()
-	return outcomes
+	return outcomes, nil
 }
 
 // editShard makes the edits with the given indexes, and fills in their outcomes.

@@ -2,6 +2,7 @@ package docs
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 )
 
 type listing struct {
@@ -17,13 +19,44 @@ type listing struct {
 	replica.List
 }
 
-// List returns, in order, up to limit names of documents that begin with prefix and sort beyond after.
-// The system's own documents are listed only if prefix holds a '~'.
-func (o *Ops) List(ctx context.Context, prefix, after string, limit int) ([]string, error) {
-	list := replica.List{Prefix: prefix, After: after, Limit: limit, System: strings.Contains(prefix, "~")}
+// ListQuery asks for up to Limit names of documents that begin with Prefix and sort beyond After.
+// The system's own documents are listed only if Prefix holds a '~'.
+type ListQuery struct {
+	Prefix, After string
+	Limit         int
+}
+
+// UsualPage is the Limit for whoever wants every name.
+const UsualPage = 1000
+
+// Each yields the names in order, a page of q.Limit at a time, until the first error.
+func Each(r *dispatch.Request, q ListQuery) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for {
+			page, err := ListOp.Do(r, q)
+			if err != nil {
+				yield("", err)
+				return
+			}
+			for _, doc := range page {
+				if !yield(doc, nil) {
+					return
+				}
+				q.After = doc
+			}
+			if len(page) < q.Limit {
+				return
+			}
+		}
+	}
+}
+
+// List returns the names in order.
+func (o *Ops) List(ctx context.Context, q ListQuery) ([]string, error) {
+	list := replica.List{Prefix: q.Prefix, After: q.After, Limit: q.Limit, System: strings.Contains(q.Prefix, "~")}
 	var parts []node.Part[[]string]
 	if list.System { // They all sit in the shard of what comes before the '~'.
-		shard := mesh.ShardOf(prefix)
+		shard := mesh.ShardOf(q.Prefix)
 		docs, err := methodList.On(ctx, o.node, shard, listing{placement.Set(0).With(shard), list})
 		parts = append(parts, node.Part[[]string]{Answer: docs, Err: err})
 	} else {
@@ -36,7 +69,7 @@ func (o *Ops) List(ctx context.Context, prefix, after string, limit int) ([]stri
 		}
 		docs = append(docs, p.Answer...)
 	}
-	return first(docs, limit), nil
+	return first(docs, q.Limit), nil
 }
 
 func (o *Ops) listHere(ctx context.Context, l listing) ([]string, error) {

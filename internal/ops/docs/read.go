@@ -132,3 +132,13 @@ func (t *Text) Unpack(r *wire.Reader, origin time.Time) {
 	}
 	t.Text = r.Text()
 }
+
+// StalenessQuery is about one document, or about all if Doc is empty. With Fresh, the answer waits for all that has been acknowledged.
+type StalenessQuery struct {
+	Doc   string
+	Fresh bool
+}
+
+func (o *Ops) staleness(ctx context.Context, q StalenessQuery) (time.Duration, error) {
+	return o.node.Staleness(ctx, q.Doc, q.Fresh)
+}

@@ -32,3 +32,6 @@ func (h *Work) TakeTurn(ctx context.Context, caller string) (end func(), err err
 	}
 	return end, nil
 }
+
+// ErrNoRoomForBody refuses a request for which the memory for bodies is in use.
+var ErrNoRoomForBody = problem.New(problem.Overloaded, "too many large requests at once: send this one again in a moment")

@@ -56,11 +56,6 @@ var (
 	errBadCursor = problem.New(problem.BadRequest, "after must be the next of the page before, or a version")
 )
 
-// History lists changes.
-func (o *Ops) History(ctx context.Context, q HistoryQuery) (HistoryPage, error) {
-	return reviews.ListReview(ctx, o.node, methodHistory, q.Doc, q, func(p *HistoryPage) *reviews.ReviewPage { return &p.ReviewPage })
-}
-
 // historyCursor is the Next of a page. Any site can go on from it.
 type historyCursor struct {
 	version string      // of the whole list

@@ -12,7 +12,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -26,12 +25,6 @@ type PastRead struct {
 	Version     string
 	Time        time.Time
 	Range       *docs.Range // nil for the whole text
-}
-
-// ReadPast gives a Text without its staleness. Only a site that is fresh can tell which version a time means.
-func (o *Ops) ReadPast(ctx context.Context, read PastRead) (docs.Text, error) {
-	t, _, err := methodReadPast.ByAnyWay(ctx, o.node, mesh.ShardOf(read.Doc), read)
-	return t, err
 }
 
 func (o *Ops) readPastHere(ctx context.Context, read PastRead) (t docs.Text, err error) {

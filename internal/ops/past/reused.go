@@ -28,11 +28,6 @@ func OldReplaceOf(edit docs.Edit, caller, old, new string) OldReplace {
 	return OldReplace{edit.Doc, edit.ID, edit.Base, edit.Author.Name, caller, utf8.RuneCountInString(old), sha256.Sum256(text.Unified(new))}
 }
 
-// IsReused reports whether a request's ID, which is in use, is another's. It can tell for as long as that one's base is usable.
-func (o *Ops) IsReused(ctx context.Context, r OldReplace) (bool, error) {
-	return methodIsReused.On(ctx, o.node, mesh.ShardOf(r.Doc), r)
-}
-
 func (o *Ops) isReusedHere(ctx context.Context, r OldReplace) (reused bool, err error) {
 	request := replica.History{Doc: r.Doc, After: r.Base, Unindexed: true}
 	_, err = o.work.WithHistory(ctx, r.Caller, request, func(_ context.Context, past *service.Past, _ *history.Reader) error {

@@ -37,11 +37,6 @@ type Restoration struct {
 // compareSteps takes about a second.
 const compareSteps = 200_000_000
 
-// Restore is like Edit.
-func (o *Ops) Restore(ctx context.Context, r Restoration) (docs.Ack, error) {
-	return methodRestore.On(ctx, o.node, mesh.ShardOf(r.Doc), r)
-}
-
 func (o *Ops) restoreHere(ctx context.Context, r Restoration) (docs.Ack, error) {
 	ack, err := o.makeRestore(ctx, r)
 	if problem.Has(err, problem.IDReused) {
@@ -186,11 +181,6 @@ type Reverted struct {
 
 // maxReverts is the most suggestions for one request. Beyond it, each has several patches.
 const maxReverts = 1000
-
-// Revert is as durable as an edit, and like one is made once under its ID.
-func (o *Ops) Revert(ctx context.Context, r Reversion) (Reverted, error) {
-	return methodRevert.On(ctx, o.node, mesh.ShardOf(r.Doc), r)
-}
 
 // revertHere logs two edits. The request has no base, so its copies at two sites may come to different suggestions, and cannot be one edit.
 // The first edit only ties the client's ID to the request. The second has the suggestions, under an ID that follows from the client's.

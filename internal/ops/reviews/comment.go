@@ -8,7 +8,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -38,11 +37,6 @@ var (
 	// errReplyMade stays within this file.
 	errReplyMade = errors.New("the reply has been made")
 )
-
-// Comment is as durable as an edit, and like one is made once under its ID.
-func (o *Ops) Comment(ctx context.Context, c Comment) (docs.Ack, error) {
-	return methodComment.On(ctx, o.node, mesh.ShardOf(c.Doc), c)
-}
 
 func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err error) {
 	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: docs.Digest(c.Text, c.Base, c.Range, c.ReplyTo)}
@@ -82,11 +76,6 @@ func hasThread(id string, thread *review.Thread) func(review.Text) bool {
 		*thread, found = t.Thread(id)
 		return found
 	}
-}
-
-// Resolve does nothing to a comment that is resolved already.
-func (o *Ops) Resolve(ctx context.Context, r Resolution) (docs.Ack, error) {
-	return methodResolve.On(ctx, o.node, mesh.ShardOf(r.Doc), r)
 }
 
 func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {

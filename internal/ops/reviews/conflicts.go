@@ -26,11 +26,6 @@ type Conflict struct {
 	Cut      bool         `json:"cut,omitzero" jsonschema:"words may be missing from original or from a rival, so do not settle with those"`
 }
 
-// Conflicts lists those that nobody has settled, in the order of the text. It ignores Skip: a later page has a later Range.
-func (o *Ops) Conflicts(ctx context.Context, q ReviewListing) (Conflicts, error) {
-	return ListReview(ctx, o.node, methodConflicts, q.Doc, q, func(c *Conflicts) *ReviewPage { return &c.ReviewPage })
-}
-
 func (o *Ops) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
 	var noRoom error
 	result.ReviewPage, err = o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {

@@ -48,11 +48,6 @@ var (
 		"read the text, or its history")
 )
 
-// Decide asks the deciding site for a verdict, through the log, and waits for it.
-func (o *Ops) Decide(ctx context.Context, d Decision) (Decided, error) {
-	return methodDecide.On(ctx, o.node, mesh.ShardOf(d.Doc), d)
-}
-
 func (o *Ops) decideHere(ctx context.Context, d Decision) (Decided, error) {
 	began := time.Now()
 	decided, err := o.outcomeOf(ctx, d, 0)

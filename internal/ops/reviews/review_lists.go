@@ -34,6 +34,10 @@ type ReviewPage struct {
 	Bytes     int // about, of its text
 }
 
+// Arrived is for a staleness that counts back from when the question came, and may be negative.
+// It adds the time of the whole call, which gives a bound whichever node answered.
+func (p *ReviewPage) Arrived(asked time.Time) { p.Staleness += time.Since(asked) }
+
 type Suggestions struct {
 	ReviewPage
 	List []Suggestion
@@ -85,25 +89,6 @@ type Thread struct {
 	Quote    string  `json:"quote" jsonschema:"the words as its author saw them, cut to 16,384 characters"`
 	Resolved bool    `json:"resolved"`
 	Replies  []Reply `json:"replies"`
-}
-
-// Suggestions lists the undecided ones, in the order of the text.
-func (o *Ops) Suggestions(ctx context.Context, q ReviewListing) (Suggestions, error) {
-	return ListReview(ctx, o.node, methodSuggestions, q.Doc, q, func(s *Suggestions) *ReviewPage { return &s.ReviewPage })
-}
-
-// Comments lists them all, in the order of the text.
-func (o *Ops) Comments(ctx context.Context, q ReviewListing) (Comments, error) {
-	return ListReview(ctx, o.node, methodComments, q.Doc, q, func(c *Comments) *ReviewPage { return &c.ReviewPage })
-}
-
-// ListReview is given a staleness that counts back from when the question came, and may be negative.
-// It adds the time of the whole call, which gives a bound whichever node answered.
-func ListReview[Q, A any](ctx context.Context, n *node.Runtime, m node.Method[Q, A], doc string, q Q, page func(*A) *ReviewPage) (A, error) {
-	asked := time.Now()
-	answer, _, err := m.ByAnyWay(ctx, n, mesh.ShardOf(doc), q)
-	page(&answer).Staleness += time.Since(asked)
-	return answer, err
 }
 
 // ReadReview is readPage for a list that is made of pins.

@@ -86,21 +86,22 @@ type Budget struct {
 	Stale bool
 }
 
-type budgetChange struct {
+// BudgetChange gives a document new limits.
+type BudgetChange struct {
 	Doc    string
 	Limits Limits
 }
 
 // SetBudget returns once no site can spend on the document beyond the new limits.
-func (o *Ops) SetBudget(ctx context.Context, doc string, limits Limits) error {
-	if err := o.node.AwaitHangUp(ctx, mesh.ShardOf(doc)); err != nil {
+func (o *Ops) SetBudget(ctx context.Context, change BudgetChange) error {
+	if err := o.node.AwaitHangUp(ctx, mesh.ShardOf(change.Doc)); err != nil {
 		return err
 	}
-	_, err := methodSetBudget.On(ctx, o.node, mesh.ShardOf(doc), budgetChange{doc, limits})
+	_, err := methodSetBudget.On(ctx, o.node, mesh.ShardOf(change.Doc), change)
 	return err
 }
 
-func (o *Ops) setBudgetHere(ctx context.Context, change budgetChange) (struct{}, error) {
+func (o *Ops) setBudgetHere(ctx context.Context, change BudgetChange) (struct{}, error) {
 	step := func(kind pool.RequestKind) *replica.PoolRequest {
 		return &replica.PoolRequest{Request: pool.Request{Kind: kind, Spender: pool.SpenderOf(change.Doc, ""), Limits: change.Limits}, Doc: change.Doc}
 	}
@@ -122,11 +123,6 @@ func (o *Ops) setBudgetHere(ctx context.Context, change budgetChange) (struct{},
 			return struct{}{}, err
 		}
 	}
-}
-
-// Budget describes a document's budget.
-func (o *Ops) Budget(ctx context.Context, doc string) (Budget, error) {
-	return methodBudget.On(ctx, o.node, mesh.ShardOf(doc), doc)
 }
 
 func (o *Ops) budgetHere(ctx context.Context, doc string) (Budget, error) {

@@ -41,11 +41,6 @@ type Hold struct {
 	Model   string // if the hold is owed for a model call
 }
 
-// Reserve holds tokens, as durably as an edit.
-func (o *Ops) Reserve(ctx context.Context, r Reservation) (Hold, error) {
-	return methodReserve.On(ctx, o.node, mesh.ShardOf(r.Doc), r)
-}
-
 func (o *Ops) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 	key, err := HoldKey(r.Doc, HoldHandle(r.Owner, r.ID), r.Owner)
 	if err != nil {
@@ -78,13 +73,16 @@ func (o *Ops) holdWithin(ctx context.Context, bound *HoldBound, doc string, requ
 	return answer, err
 }
 
+// HoldRelease names a hold, and whoever may release it.
+type HoldRelease struct{ Doc, Handle, Owner string }
+
 // Release returns a hold's tokens to the pool, or charges them if they are owed for a model call.
-func (o *Ops) Release(ctx context.Context, doc, handle, owner string) error {
-	key, err := HoldKey(doc, handle, owner)
+func (o *Ops) Release(ctx context.Context, r HoldRelease) error {
+	key, err := HoldKey(r.Doc, r.Handle, r.Owner)
 	if err != nil {
 		return err
 	}
-	return o.askPool(ctx, mesh.ShardOf(doc), pool.Request{Kind: pool.Release, Hold: key})
+	return o.askPool(ctx, mesh.ShardOf(r.Doc), pool.Request{Kind: pool.Release, Hold: key})
 }
 
 // A hold's handle is "owner\nID" in base64. Its key, which names it in its shard, is "document\nowner\nID".

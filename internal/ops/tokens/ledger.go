@@ -39,20 +39,21 @@ var (
 	errLedgers    = problem.New(problem.Overloaded, "too many ledgers are being read here: ask again shortly")
 )
 
-// Charges visits the ledger of the day that holds the given time, or today's for the zero time.
-// It stops at visit's first error, and takes as long as the ledger needs. It checks first that
+// LedgerQuery asks for the charges of one day.
+type LedgerQuery struct {
+	At     time.Time // in that day; zero for today
+	Beside string    // if set, only the documents in the same shard as this one
+	Visit  func(Charge) error
+}
+
+// Charges stops at Visit's first error, and takes as long as the ledger needs. It checks first that
 // every shard can answer, but may still fail part-way: the caller must then break off its response.
-func (o *Ops) Charges(ctx context.Context, at time.Time, visit func(Charge) error) error {
-	return o.chargesIn(ctx, placement.All, at, visit)
-}
-
-// ChargesBeside is Charges for the documents in the same shard as one.
-func (o *Ops) ChargesBeside(ctx context.Context, doc string, at time.Time, visit func(Charge) error) error {
-	return o.chargesIn(ctx, placement.Set(0).With(mesh.ShardOf(doc)), at, visit)
-}
-
-func (o *Ops) chargesIn(ctx context.Context, wanted placement.Set, at time.Time, visit func(Charge) error) error {
-	day, err := o.dayAt(at)
+func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
+	wanted := placement.All
+	if q.Beside != "" {
+		wanted = placement.Set(0).With(mesh.ShardOf(q.Beside))
+	}
+	day, err := o.dayAt(q.At)
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (o *Ops) chargesIn(ctx context.Context, wanted placement.Set, at time.Time,
 	for open := parts; len(open) > 0; open = open[1:] {
 		page, err := methodCharges.At(ctx, o.node, open[0].Node, turn{Ledger: open[0].Answer})
 		for i := 0; i < len(page) && err == nil; i++ {
-			err = visit(page[i])
+			err = q.Visit(page[i])
 		}
 		if err != nil {
 			return err

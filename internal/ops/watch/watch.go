@@ -20,35 +20,45 @@ import (
 )
 
 // Watcher is one client's place in a document's feed.
-type Watcher = feed.Watcher
-
-// Watch follows a document from a version, or from a reset if since is empty. The caller must Close the watcher.
-func (o *Ops) Watch(ctx context.Context, doc, since string) (*Watcher, error) {
-	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
-	defer cancel()
-	// A request that must fail does so before it costs a feed.
-	if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(doc), newest{doc, since}); unusable(err) {
-		since = ""
-	} else if err != nil {
-		return nil, node.InTime(err)
-	}
-	w, err := o.feeds.Watch(ctx, doc, since)
-	return w, node.InTime(err)
+type Watcher interface {
+	Next(ctx context.Context) ([]feed.Chunk, error)
+	Close()
 }
 
-// RangeWatch asks to follow a range of a document.
+// RangeWatch asks to follow a range of a document as the text moves.
 type RangeWatch = feed.RangeWatch
 
-// WatchRange follows a range of a document as the text moves. The caller must Close the watcher.
-func (o *Ops) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Watcher, error) {
+// Query asks to follow a document from a version, or from a reset if Since is empty; or else to follow a Range.
+type Query struct {
+	Doc, Since string
+	Range      *RangeWatch
+}
+
+// Watch begins to follow a document. The caller must Close the watcher.
+func (o *Ops) Watch(ctx context.Context, q Query) (Watcher, error) {
 	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
 	defer cancel()
-	// A request that must fail does so before it costs a feed.
-	if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(doc), newest{doc, watch.At}); err != nil {
+	w, err := o.join(ctx, q)
+	if err != nil {
 		return nil, node.InTime(err)
 	}
-	w, err := o.feeds.WatchRange(ctx, doc, watch)
-	return w, node.InTime(err)
+	return w, nil
+}
+
+// join asks for the newest version first, so that a request that must fail does so before it costs a feed.
+func (o *Ops) join(ctx context.Context, q Query) (*feed.Watcher, error) {
+	if q.Range != nil {
+		if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(q.Doc), newest{q.Doc, q.Range.At}); err != nil {
+			return nil, err
+		}
+		return o.feeds.WatchRange(ctx, q.Doc, *q.Range)
+	}
+	if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(q.Doc), newest{q.Doc, q.Since}); unusable(err) {
+		q.Since = ""
+	} else if err != nil {
+		return nil, err
+	}
+	return o.feeds.Watch(ctx, q.Doc, q.Since)
 }
 
 // unusable reports whether a watcher must start over, because its version is too old or was given up.

@@ -27,6 +27,17 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
+// WordImport asks for a document to be made of a Word file.
+type WordImport struct {
+	Doc       string
+	Author    docs.Author
+	File      []byte
+	MarkNames bool // as for docx.Import
+}
+
+// importWithin is for reading a file and committing it. It is more than dispatch.AnswerWithin, since a large file can need all there is.
+const importWithin = 4800 * time.Millisecond
+
 // Imported answers ImportWord.
 type Imported struct {
 	Version string
@@ -34,8 +45,7 @@ type Imported struct {
 }
 
 // ImportWord creates a document from a Word file, whole or not at all. The file is read here, in the memory for large answers.
-// MarkNames is as for docx.Import.
-func (o *Ops) ImportWord(ctx context.Context, doc string, author docs.Author, file []byte, markNames bool) (Imported, error) {
+func (o *Ops) ImportWord(ctx context.Context, q WordImport) (Imported, error) {
 	answers, borrowed := o.node.Answers(), o.work.Loan(memory.Owner(ctx))
 	defer borrowed.Repay()
 	reserve := func(bytes int) error {
@@ -45,11 +55,11 @@ func (o *Ops) ImportWord(ctx context.Context, doc string, author docs.Author, fi
 		}
 		return borrowed.Raise(borrowed.Held() + bytes)
 	}
-	content, err := o.readWord(ctx, file, markNames, reserve)
+	content, err := o.readWord(ctx, q.File, q.MarkNames, reserve)
 	if err != nil {
 		return Imported{}, err
 	}
-	version, err := methodImport.On(ctx, o.node, mesh.ShardOf(doc), importing{Doc: doc, Author: author, Text: content.Text, Pins: content.Pins})
+	version, err := methodImport.On(ctx, o.node, mesh.ShardOf(q.Doc), importing{Doc: q.Doc, Author: q.Author, Text: content.Text, Pins: content.Pins})
 	return Imported{version, content.Report}, err
 }
 
@@ -100,12 +110,7 @@ type WordFile struct {
 	Bytes []byte
 }
 
-// ExportWord writes the file at the node that hosts the document.
-func (o *Ops) ExportWord(ctx context.Context, q WordExport) (WordFile, error) {
-	file, _, err := methodExport.ByAnyWay(ctx, o.node, mesh.ShardOf(q.Doc), q)
-	file.Of.Staleness = time.Since(file.Of.AsOf)
-	return file, err
-}
+func (f *WordFile) Arrived(time.Time) { f.Of.Staleness = time.Since(f.Of.AsOf) }
 
 // exportPerWeight is the memory that an export takes, for each byte of its version's weight.
 const exportPerWeight = 6
@@ -202,12 +207,7 @@ type Structure struct {
 	Styles structure.Styles
 }
 
-// Structure answers at the node that hosts the document.
-func (o *Ops) Structure(ctx context.Context, q StructureQuery) (Structure, error) {
-	answer, _, err := methodStructure.ByAnyWay(ctx, o.node, mesh.ShardOf(q.Doc), q)
-	answer.Of.Staleness = time.Since(answer.Of.AsOf)
-	return answer, err
-}
+func (s *Structure) Arrived(time.Time) { s.Of.Staleness = time.Since(s.Of.AsOf) }
 
 func (o *Ops) structureHere(ctx context.Context, q StructureQuery) (answer Structure, err error) {
 	answer.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {

@@ -1,12 +1,12 @@
-package api
+package versions
 
 import (
-	"context"
 	"crypto/rand"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
@@ -16,27 +16,27 @@ import (
 const labelIndexMark = "~labels"
 
 type indexLine struct {
-	label
+	Label
 	Written bool `json:"written,omitzero"`
 }
 
 // addToIndex inserts at the start, so that concurrent lines never cut into each other.
-func (s *server) addToIndex(ctx context.Context, doc string, line indexLine) error {
+func addToIndex(r *dispatch.Request, doc string, line indexLine) error {
 	encoded, err := json.Marshal(line)
 	if err != nil {
 		return err
 	}
-	return s.prepend(ctx, doc+labelIndexMark, rand.Text(), line.Author, string(encoded)+"\n")
+	return prepend(r, doc+labelIndexMark, rand.Text(), line.Author, string(encoded)+"\n")
 }
 
 // indexedLabels gives the labels of which the index is sure, by name. Without the index it gives none.
-func (s *server) indexedLabels(ctx context.Context, doc string) map[string]label {
-	index, err := s.node.Read(ctx, docs.Read{Doc: doc + labelIndexMark})
+func indexedLabels(r *dispatch.Request, doc string) map[string]Label {
+	index, err := docs.ReadOp.Do(r, docs.Read{Doc: doc + labelIndexMark})
 	if err != nil {
 		return nil
 	}
 	var lines []indexLine
-	sure := map[string]label{}
+	sure := map[string]Label{}
 	for encoded := range strings.Lines(index.Text) {
 		var line indexLine
 		if json.Unmarshal([]byte(encoded), &line) != nil {
@@ -44,11 +44,11 @@ func (s *server) indexedLabels(ctx context.Context, doc string) map[string]label
 		}
 		lines = append(lines, line)
 		if line.Written {
-			sure[line.Name] = line.label
+			sure[line.Name] = line.Label
 		}
 	}
 	for _, line := range lines {
-		if sure[line.Name] != line.label {
+		if sure[line.Name] != line.Label {
 			delete(sure, line.Name)
 		}
 	}

@@ -2,6 +2,13 @@ package watch
 
 import (
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
+)
+
+// What clients can ask for.
+var (
+	// The stream outlives the operation, and the request's deadline.
+	WatchOp = dispatch.Declare(dispatch.Reads, (*Ops).Watch).InOwnTime()
 )
 
 // What the nodes of a site ask of each other for this package.

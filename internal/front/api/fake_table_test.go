@@ -1,0 +1,162 @@
+package api
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/gateway"
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/past"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/ops/watch"
+	"quillmesh.dev/quillmesh/internal/ops/word"
+)
+
+type (
+	Watcher = watch.Watcher
+	none    = dispatch.None
+)
+
+// fake is a node with the operations that these tests stand in for. Any other operation fails with 500.
+type fake interface {
+	Node
+	gateway.Pool
+
+	Create(ctx context.Context, doc string) (docs.Created, error)
+	List(ctx context.Context, prefix, after string, limit int) ([]string, error)
+	Summaries(ctx context.Context, names []string) ([]docs.Summary, error)
+	SetTitle(ctx context.Context, t docs.Titling) (docs.Ack, error)
+	Erase(ctx context.Context, doc string) error
+	LegalHold(ctx context.Context, doc string, change admin.LegalHoldChange) (held bool, err error)
+	Edit(ctx context.Context, edit docs.Edit) (docs.Ack, error)
+	Edits(ctx context.Context, edits []docs.Edit) []docs.Outcome
+	Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error)
+	Read(ctx context.Context, read docs.Read) (docs.Text, error)
+	Inspect(ctx context.Context, q docs.Inspection) (docs.Inspected, error)
+	Watch(ctx context.Context, doc, since string) (Watcher, error)
+	WatchRange(ctx context.Context, doc string, watch watch.RangeWatch) (Watcher, error)
+	CatchUp(ctx context.Context, q docs.CatchUp) (docs.CaughtUp, error)
+	Propose(ctx context.Context, p reviews.Proposal) (reviews.Proposed, error)
+	Decide(ctx context.Context, d reviews.Decision) (reviews.Decided, error)
+	Suggestions(ctx context.Context, q reviews.ReviewListing) (reviews.Suggestions, error)
+	Conflicts(ctx context.Context, q reviews.ReviewListing) (reviews.Conflicts, error)
+	Comment(ctx context.Context, c reviews.Comment) (docs.Ack, error)
+	Resolve(ctx context.Context, r reviews.Resolution) (docs.Ack, error)
+	Comments(ctx context.Context, q reviews.ReviewListing) (reviews.Comments, error)
+	IsReused(ctx context.Context, r past.OldReplace) (bool, error)
+	History(ctx context.Context, q past.HistoryQuery) (past.HistoryPage, error)
+	ReadPast(ctx context.Context, read past.PastRead) (docs.Text, error)
+	Restore(ctx context.Context, r past.Restoration) (docs.Ack, error)
+	Revert(ctx context.Context, r past.Reversion) (past.Reverted, error)
+	ImportWord(ctx context.Context, doc string, author docs.Author, file []byte, markNames bool) (word.Imported, error)
+	ExportWord(ctx context.Context, q word.WordExport) (word.WordFile, error)
+	Structure(ctx context.Context, q word.StructureQuery) (word.Structure, error)
+	EditStructure(ctx context.Context, edit word.StructureEdit) (docs.Ack, error)
+	Pool(ctx context.Context, day time.Time) (tokens.Pool, error)
+	SetLimit(ctx context.Context, limit int64) error
+	Charges(ctx context.Context, day time.Time, visit func(tokens.Charge) error) error
+	ChargesBeside(ctx context.Context, doc string, day time.Time, visit func(tokens.Charge) error) error
+	Budget(ctx context.Context, doc string) (tokens.Budget, error)
+	SetBudget(ctx context.Context, doc string, limits tokens.Limits) error
+	Reserve(ctx context.Context, r tokens.Reservation) (tokens.Hold, error)
+	Release(ctx context.Context, doc, hold, owner string) error
+	Holds(ctx context.Context, query tokens.HoldQuery) (tokens.HoldPage, error)
+	ReleaseHoldsOf(ctx context.Context, chosen func(tokens.Holder) bool)
+	Retire(ctx context.Context, site string) error
+	Override(ctx context.Context, site string) error
+	Drain(ctx context.Context, drain bool) error
+	CopyDisk(ctx context.Context, w io.Writer) error
+}
+
+// fakeList is a Policy with the changes that operations make to it.
+type fakeList interface {
+	Policy
+	Revoke(context.Context, auth.Revocation) (seen bool, err error)
+	Change(context.Context, access.Change) error
+	RevokedSinceVersion01(name string) bool
+}
+
+func (r *rig) list() fakeList { return fakePolicy{r.node} }
+
+func newServer(ctx context.Context, n fake, options Options) *server {
+	t := dispatch.NewTable(nil)
+	s := assemble(ctx, n, t, n, options)
+	docs.CreateOp.Substitute(t, n.Create)
+	docs.SummariesOp.Substitute(t, n.Summaries)
+	docs.SetTitleOp.Substitute(t, n.SetTitle)
+	docs.EditOp.Substitute(t, n.Edit)
+	docs.ReadOp.Substitute(t, n.Read)
+	docs.InspectOp.Substitute(t, n.Inspect)
+	docs.CatchUpOp.Substitute(t, n.CatchUp)
+	reviews.ProposeOp.Substitute(t, n.Propose)
+	reviews.DecideOp.Substitute(t, n.Decide)
+	reviews.SuggestionsOp.Substitute(t, n.Suggestions)
+	reviews.ConflictsOp.Substitute(t, n.Conflicts)
+	reviews.CommentOp.Substitute(t, n.Comment)
+	reviews.ResolveOp.Substitute(t, n.Resolve)
+	reviews.CommentsOp.Substitute(t, n.Comments)
+	past.IsReusedOp.Substitute(t, n.IsReused)
+	past.HistoryOp.Substitute(t, n.History)
+	past.ReadPastOp.Substitute(t, n.ReadPast)
+	past.RestoreOp.Substitute(t, n.Restore)
+	past.RevertOp.Substitute(t, n.Revert)
+	word.StructureOp.Substitute(t, n.Structure)
+	word.EditStructureOp.Substitute(t, n.EditStructure)
+	tokens.PoolOp.Substitute(t, n.Pool)
+	tokens.BudgetOp.Substitute(t, n.Budget)
+	tokens.HoldsOp.Substitute(t, n.Holds)
+	word.ExportOp.Substitute(t, n.ExportWord)
+	tokens.ReserveOp.Substitute(t, n.Reserve)
+
+	docs.ListOp.Substitute(t, func(ctx context.Context, q docs.ListQuery) ([]string, error) {
+		return n.List(ctx, q.Prefix, q.After, q.Limit)
+	})
+	docs.EditsOp.Substitute(t, func(ctx context.Context, q []docs.Edit) ([]docs.Outcome, error) { return n.Edits(ctx, q), nil })
+	docs.StalenessOp.Substitute(t, func(ctx context.Context, q docs.StalenessQuery) (time.Duration, error) {
+		return n.Staleness(ctx, q.Doc, q.Fresh)
+	})
+	word.ImportOp.Substitute(t, func(ctx context.Context, q word.WordImport) (word.Imported, error) {
+		return n.ImportWord(ctx, q.Doc, q.Author, q.File, q.MarkNames)
+	})
+	watch.WatchOp.Substitute(t, func(ctx context.Context, q watch.Query) (Watcher, error) {
+		if q.Range != nil {
+			return n.WatchRange(ctx, q.Doc, *q.Range)
+		}
+		return n.Watch(ctx, q.Doc, q.Since)
+	})
+	tokens.ChargesOp.Substitute(t, func(ctx context.Context, q tokens.LedgerQuery) (none, error) {
+		if q.Beside != "" {
+			return none{}, n.ChargesBeside(ctx, q.Beside, q.At, q.Visit)
+		}
+		return none{}, n.Charges(ctx, q.At, q.Visit)
+	})
+	tokens.SetLimitOp.Substitute(t, func(ctx context.Context, q int64) (none, error) { return none{}, n.SetLimit(ctx, q) })
+	tokens.SetBudgetOp.Substitute(t, func(ctx context.Context, q tokens.BudgetChange) (none, error) {
+		return none{}, n.SetBudget(ctx, q.Doc, q.Limits)
+	})
+	tokens.ReleaseOp.Substitute(t, func(ctx context.Context, q tokens.HoldRelease) (none, error) {
+		return none{}, n.Release(ctx, q.Doc, q.Handle, q.Owner)
+	})
+	admin.EraseOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Erase(ctx, q) })
+	admin.OnLegalHoldOp.Substitute(t, func(ctx context.Context, q string) (bool, error) { return n.LegalHold(ctx, q, admin.KeepLegalHold) })
+	admin.LegalHoldOp.Substitute(t, func(ctx context.Context, q admin.LegalHoldRequest) (bool, error) {
+		return n.LegalHold(ctx, q.Doc, q.Change)
+	})
+	admin.RetireOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Retire(ctx, q) })
+	admin.OverrideOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Override(ctx, q) })
+	admin.DrainOp.Substitute(t, func(ctx context.Context, q bool) (none, error) { return none{}, n.Drain(ctx, q) })
+	admin.CopyDiskOp.Substitute(t, func(ctx context.Context, q io.Writer) (none, error) { return none{}, n.CopyDisk(ctx, q) })
+	admin.ChangeRuleOp.Substitute(t, func(ctx context.Context, q access.Change) (none, error) {
+		return none{}, s.policy.(fakeList).Change(ctx, q)
+	})
+	admin.RevokeOp.Substitute(t, func(ctx context.Context, q admin.Revocation) (bool, error) {
+		return s.policy.(fakeList).Revoke(q.On(ctx), q.Revocation)
+	})
+	return s
+}

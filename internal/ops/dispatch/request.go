@@ -1,0 +1,59 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// AnswerWithin leaves a second of the contract's five for connecting, and for the way back.
+const AnswerWithin = 4 * time.Second
+
+// Gate decides whether a request may change anything.
+type Gate interface {
+	// BeforeChange is called once, before the request's first change. It checks the right to that, and saves the audit record.
+	BeforeChange(Effect) error
+}
+
+// Request is one client's request, which may do several operations, even at once.
+type Request struct {
+	Table   *Table
+	Context context.Context
+	Gate    Gate // nil for a request that may only read
+	// Streaming gives each operation a deadline of its own. Otherwise they share one, which runs from the first of them.
+	Streaming bool
+
+	began    sync.Once
+	due      time.Time
+	admitted sync.Once
+	refusal  error
+}
+
+var errOnlyReads = errors.New("a request that may only read asked for a change")
+
+// Due is the deadline of an operation that begins now.
+func (r *Request) Due() time.Time {
+	if r.Streaming {
+		return time.Now().Add(AnswerWithin)
+	}
+	r.began.Do(func() { r.due = time.Now().Add(AnswerWithin) })
+	return r.due
+}
+
+// Deadline bounds a wait that is no operation, such as one for a turn.
+func (r *Request) Deadline() (context.Context, context.CancelFunc) {
+	return context.WithDeadline(r.Context, r.Due())
+}
+
+// Admit says whether the request may have an effect. Op.Do asks. So may work that is to be recorded even if it finds nothing to change.
+func (r *Request) Admit(effect Effect) error {
+	switch {
+	case effect == Reads:
+		return nil
+	case r.Gate == nil:
+		return errOnlyReads
+	}
+	r.admitted.Do(func() { r.refusal = r.Gate.BeforeChange(effect) })
+	return r.refusal
+}

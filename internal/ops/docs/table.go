@@ -1,0 +1,39 @@
+package docs
+
+import (
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
+)
+
+// What clients can ask for.
+var (
+	CreateOp    = dispatch.Declare(dispatch.Changes, (*Ops).Create)
+	ListOp      = dispatch.Declare(dispatch.Reads, (*Ops).List)
+	SummariesOp = dispatch.Declare(dispatch.Reads, (*Ops).Summaries)
+	SetTitleOp  = dispatch.Declare(dispatch.Changes, (*Ops).SetTitle)
+
+	// EditOp has the replica's own bound on its wait, which spares it a timer.
+	EditOp = dispatch.Declare(dispatch.Changes, (*Ops).Edit).InOwnTime()
+	// EditInTimeOp is for a request that has spent some of its time already.
+	EditInTimeOp = EditOp.Outlasting()
+	EditsOp      = dispatch.Declare(dispatch.Changes, (*Ops).Edits).InOwnTime()
+
+	ReadOp      = dispatch.Declare(dispatch.Reads, (*Ops).Read)
+	InspectOp   = dispatch.Declare(dispatch.Reads, (*Ops).Inspect)
+	CatchUpOp   = dispatch.Declare(dispatch.Reads, (*Ops).CatchUp)
+	StalenessOp = dispatch.Declare(dispatch.Reads, (*Ops).staleness)
+)
+
+// What the nodes of a site ask of each other for this package.
+var (
+	methodCreate    = node.Declare(1, (*Ops).createHere)
+	methodEdit      = node.Declare(2, (*Ops).EditHere)
+	methodRead      = node.Declare(3, (*Ops).ReadHere)
+	methodList      = node.Declare(7, (*Ops).listHere)
+	methodSummaries = node.Declare(120, (*Ops).summariesHere)
+	methodSetTitle  = node.Declare(121, (*Ops).setTitleHere)
+	methodChanges   = node.Declare(14, (*Ops).changesHere)
+	methodCatchUp   = node.Declare(16, (*Ops).catchUpHere)
+	methodInspect   = node.Declare(40, (*Ops).inspectHere)
+	methodEdits     = node.Declare(30, (*Ops).editsHere)
+)

@@ -1,0 +1,29 @@
+package reviews
+
+import (
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
+)
+
+// What clients can ask for.
+var (
+	ProposeOp = dispatch.Declare(dispatch.Changes, (*Ops).Propose)
+	// DecideOp asks the deciding site for a verdict, through the log, and waits for it.
+	DecideOp = dispatch.AtHost(71, dispatch.Changes, func(q Decision) string { return q.Doc }, (*Ops).decideHere)
+	// SuggestionsOp lists the undecided ones, in the order of the text.
+	SuggestionsOp = dispatch.AtHost(72, dispatch.Reads, func(q ReviewListing) string { return q.Doc }, (*Ops).suggestionsHere)
+	// ConflictsOp lists those that nobody has settled, in the order of the text. It ignores Skip: a later page has a later Range.
+	ConflictsOp = dispatch.AtHost(79, dispatch.Reads, func(q ReviewListing) string { return q.Doc }, (*Ops).conflictsHere)
+
+	// CommentOp is as durable as an edit, and like one is made once under its ID.
+	CommentOp = dispatch.AtHost(73, dispatch.Changes, func(q Comment) string { return q.Doc }, (*Ops).commentHere)
+	// ResolveOp does nothing to a comment that is resolved already.
+	ResolveOp = dispatch.AtHost(74, dispatch.Changes, func(q Resolution) string { return q.Doc }, (*Ops).resolveHere)
+	// CommentsOp lists them all, in the order of the text.
+	CommentsOp = dispatch.AtHost(75, dispatch.Reads, func(q ReviewListing) string { return q.Doc }, (*Ops).commentsHere)
+)
+
+// What the nodes of a site ask of each other for this package.
+var (
+	methodPropose = node.Declare(70, (*Ops).proposeHere)
+)

@@ -1,0 +1,275 @@
+// Package versions keeps named versions. It is made of other operations, and asks nothing of a node itself.
+//
+// A named version is a hidden document beside its original: a line of JSON, its label, and then
+// a copy of the text. One edit with a fixed ID writes both, so only one attempt can take a name.
+package versions
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/turns"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Keeper bounds the work on named versions at one node.
+type Keeper struct {
+	bodies *memory.Pool
+	lists  *turns.PerCaller
+}
+
+// NewKeeper takes the memory that a text is counted against while it is copied.
+func NewKeeper(bodies *memory.Pool) *Keeper { return &Keeper{bodies, turns.NewPerCaller(1)} }
+
+const (
+	versionMark = mesh.VersionMark
+	versionEdit = "version:1"
+	maxLabel    = 2048 // code points
+)
+
+// Label says which version has a name, and who gave it that.
+type Label struct {
+	Name    string `json:"name"`
+	Version string `json:"version"`
+	Author  string `json:"author"`
+}
+
+type storedLabel struct {
+	Label
+	// Bytes ends the text, since an earlier build could keep two copies under one name.
+	Bytes int `json:"bytes"`
+}
+
+// Version is all that is kept under a name.
+type Version struct {
+	Copy
+	Rivals []Copy `json:"rivals,omitzero" jsonschema:"others that were kept under this name, by an earlier build"`
+
+	Length int `json:"-"` // of all that is stored under the name, in code points
+}
+
+// Copy is a text with its label.
+type Copy struct {
+	Label
+	Text string `json:"text"`
+}
+
+func noSuchVersion(doc, name string) error {
+	return problem.New(problem.NoSuchVersion, "%s has no version named %s: list its versions", doc, name)
+}
+
+// Read gives the text only if whole.
+func Read(r *dispatch.Request, doc, name string, whole bool) (Version, error) {
+	read := docs.Read{Doc: doc + versionMark + name}
+	if !whole {
+		read.Range = &docs.Range{To: maxLabel}
+	}
+	stored, err := docs.ReadOp.Do(r, read)
+	if err == nil && stored.Length == 0 { // being written, or abandoned
+		read.Fresh = true
+		stored, err = docs.ReadOp.Do(r, read)
+	}
+	if problem.Has(err, problem.NoSuchDocument) || err == nil && stored.Length == 0 {
+		return Version{}, noSuchVersion(doc, name)
+	} else if err != nil {
+		return Version{}, err
+	}
+
+	var copies []Copy
+	for rest := stored.Text; rest != ""; {
+		var l storedLabel
+		line, text, _ := strings.Cut(rest, "\n")
+		if err := json.Unmarshal([]byte(line), &l); err != nil {
+			return Version{}, fmt.Errorf("label of %s: %w", read.Doc, err)
+		}
+		if !whole {
+			return Version{Copy: Copy{Label: l.Label}, Length: stored.Length}, nil
+		}
+		copies, rest = append(copies, Copy{l.Label, text[:l.Bytes]}), text[l.Bytes:]
+	}
+	answer := Version{Copy: copies[0]}
+	answer.Rivals = append(answer.Rivals, copies[1:]...)
+	return answer, nil
+}
+
+// Name keeps a version of a document under the label's name, and returns the label that it is kept with.
+func (k *Keeper) Name(r *dispatch.Request, caller, doc string, wanted Label) (Label, error) {
+	return takeName(r, doc, wanted, func() error { return k.copyVersion(r, caller, doc, wanted) })
+}
+
+// Restore is Name for a text that comes from a backup.
+func Restore(r *dispatch.Request, doc, name, author string, text []byte) (Label, error) {
+	sum := sha256.Sum256(text)
+	wanted := Label{name, fmt.Sprintf("restored-%x", sum[:12]), author}
+	return takeName(r, doc, wanted, func() error {
+		if _, err := docs.ReadOp.Do(r, docs.Read{Doc: doc, Fresh: true, Range: &docs.Range{}}); err != nil {
+			return err
+		}
+		return write(r, doc, wanted, wire.String(text))
+	})
+}
+
+// takeName calls write unless the name is taken, and fails unless it then names the wanted version.
+func takeName(r *dispatch.Request, doc string, wanted Label, write func() error) (Label, error) {
+	if err := r.Admit(dispatch.Changes); err != nil { // An attempt at a name that is taken is recorded too.
+		return Label{}, err
+	}
+	// Look first, so that a retry succeeds even when its version has grown too old to read.
+	named, err := Read(r, doc, wanted.Name, false)
+	if problem.Has(err, problem.NoSuchVersion) {
+		if err = write(); err == nil {
+			named, err = Read(r, doc, wanted.Name, false)
+		}
+		if problem.Has(err, problem.NoSuchVersion) {
+			err = problem.New(problem.Behind, "someone else is taking this name: ask again")
+		}
+	}
+	if err != nil {
+		return Label{}, err
+	}
+	if named.Version != wanted.Version { // It may have been kept as a rival, and only the whole says so.
+		if named, err = Read(r, doc, wanted.Name, true); err != nil {
+			return Label{}, err
+		}
+	}
+	for _, kept := range append(named.Rivals, named.Copy) {
+		if kept.Version == wanted.Version {
+			return kept.Label, nil
+		}
+	}
+	return Label{}, problem.New(problem.NameTaken, "%s already names another version: choose a new name", wanted.Name)
+}
+
+// copyVersion costs its author what a paste of the same text would.
+func (k *Keeper) copyVersion(r *dispatch.Request, caller, doc string, l Label) error {
+	// The empty read gives the length, so that a request for which there is no room copies nothing.
+	original, err := docs.ReadOp.Do(r, docs.Read{Doc: doc, At: l.Version, Range: &docs.Range{}})
+	if err != nil {
+		return err
+	}
+	length := original.Length
+	if length > k.bodies.Largest() {
+		return k.TooLarge()
+	}
+	if !k.bodies.Take(caller, length) {
+		return heavy.ErrNoRoomForBody
+	}
+	defer k.bodies.Give(caller, length)
+	original, err = docs.ReadOp.Do(r, docs.Read{Doc: doc, At: l.Version})
+	if err != nil {
+		return err
+	}
+	return write(r, doc, l, original.Text)
+}
+
+// TooLarge refuses a text that this node lacks the memory to copy.
+func (k *Keeper) TooLarge() error {
+	return problem.New(problem.TooLarge, "this node has the memory to name a version of up to %d characters: have the operator raise --memory", k.bodies.Largest())
+}
+
+// write does not say whether a rival for the name won.
+func write(r *dispatch.Request, doc string, l Label, text string) error {
+	line, err := json.Marshal(storedLabel{l, len(text)})
+	if err != nil {
+		return err
+	}
+	// The attempt comes first, so that any site that has this copy also knows that the name was tried.
+	if err := addToIndex(r, doc, indexLine{Label: l}); err != nil {
+		return err
+	}
+	err = prepend(r, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+text)
+	if problem.Has(err, problem.IDReused) {
+		return nil
+	}
+	if problem.Has(err, problem.NoSuchDocument) {
+		return problem.New(problem.NameTaken, "%s named a version that has been deleted, and cannot be used again: choose a new name", l.Name)
+	}
+	if err == nil {
+		// Without this line, a listing only has to load the copy.
+		_ = addToIndex(r, doc, indexLine{Label: l, Written: true})
+	}
+	return err
+}
+
+// prepend writes to one of the system's own documents, creating it if need be. The author is charged for the time.
+func prepend(r *dispatch.Request, doc, id, author, text string) error {
+	created, err := docs.CreateOp.Do(r, doc)
+	if err == nil {
+		_, err = docs.EditInTimeOp.Do(r, docs.Edit{Doc: doc, ID: id, Base: created.Version, Author: docs.Author{Name: author}, Patches: []docs.Patch{{Insert: text}}})
+	}
+	return err
+}
+
+// Labels has no pages, and a document may have tens of thousands. So each caller's lists are made one at a time.
+func (k *Keeper) Labels(r *dispatch.Request, caller, doc string) (labels []Label, err error) {
+	if caller != "" {
+		ctx, cancel := r.Deadline()
+		defer cancel()
+		endTurn, err := k.lists.Take(ctx, caller)
+		if err != nil {
+			return nil, err
+		}
+		defer endTurn()
+	}
+	indexed := sync.OnceValue(func() map[string]Label { return indexedLabels(r, doc) })
+	for hidden, err := range eachCopy(r, doc) {
+		if err != nil {
+			return nil, err
+		}
+		name := strings.TrimPrefix(hidden, doc+versionMark)
+		if l, known := indexed()[name]; known {
+			labels = append(labels, l)
+			continue
+		}
+		version, err := Read(r, doc, name, false)
+		if err == nil {
+			labels = append(labels, version.Label)
+		} else if !problem.Has(err, problem.NoSuchVersion) {
+			return nil, err
+		}
+	}
+	return labels, nil
+}
+
+// Each yields a document's named versions, with their texts.
+func Each(r *dispatch.Request, doc string) iter.Seq2[Version, error] {
+	return func(yield func(Version, error) bool) {
+		for hidden, err := range eachCopy(r, doc) {
+			var version Version
+			if err == nil {
+				version, err = Read(r, doc, strings.TrimPrefix(hidden, doc+versionMark), true)
+			}
+			if !problem.Has(err, problem.NoSuchVersion) && !yield(version, err) {
+				return
+			}
+		}
+	}
+}
+
+func eachCopy(r *dispatch.Request, doc string) iter.Seq2[string, error] {
+	return docs.Each(r, docs.ListQuery{Prefix: doc + versionMark, Limit: docs.UsualPage})
+}
+
+// Delete erases the copy. The index of labels holds no text, and speaks only for copies that exist.
+func Delete(r *dispatch.Request, doc, name string) error {
+	if _, err := admin.OnLegalHoldOp.Do(r, doc); err != nil { // only to find the document, without loading its text
+		return err
+	}
+	_, err := admin.EraseOp.Do(r, doc+versionMark+name)
+	if problem.Has(err, problem.NoSuchDocument) {
+		return noSuchVersion(doc, name)
+	}
+	return err
+}
