@@ -183,6 +183,9 @@ func unmarshal(bytes []byte, into any) error {
 	if err := json.Unmarshal(bytes, into); err != nil {
 		return malformed(err)
 	}
+	if err := checkFieldCase(bytes, into); err != nil {
+		return malformed(err)
+	}
 	return nil
 }
 

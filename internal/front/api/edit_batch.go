@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"reflect"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -187,8 +188,8 @@ func splitBatch(body []byte) ([][]byte, error) {
 	var items [][]byte
 	lists := 0
 	for p.open('{', "the body must be an object"); p.more('}'); {
-		if string(p.name()) != "edits" {
-			p.value()
+		if name := p.name(); string(name) != "edits" {
+			p.skipUnknown(name, reflect.TypeFor[batchRequest]())
 			continue
 		}
 		lists++

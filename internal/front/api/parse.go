@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"strconv"
 	"sync"
 
@@ -40,7 +41,7 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 	p.tokens.Reset(&p.input)
 
 	for p.open('{', "an edit must be an object"); p.more('}'); {
-		switch string(p.name()) {
+		switch name := p.name(); string(name) {
 		case "doc":
 			if withDoc {
 				edit.Doc = p.text("doc")
@@ -66,7 +67,11 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 				edit.Patches = append(edit.Patches, p.patch())
 			}
 		default:
-			p.value()
+			if withDoc {
+				p.skipUnknown(name, reflect.TypeFor[batchedEdit]())
+			} else {
+				p.skipUnknown(name, reflect.TypeFor[editRequest]())
+			}
 		}
 	}
 	if _, err := p.tokens.ReadToken(); err != io.EOF {
@@ -89,7 +94,7 @@ func (p *parser) patch() docs.Patch {
 		inserted    string
 	)
 	for p.open('{', "a patch must be an object"); p.more('}'); {
-		switch string(p.name()) {
+		switch name := p.name(); string(name) {
 		case "at":
 			at, placed = p.number("at")
 		case "delete":
@@ -97,13 +102,19 @@ func (p *parser) patch() docs.Patch {
 		case "insert":
 			inserted = p.text("insert")
 		default:
-			p.value()
+			p.skipUnknown(name, reflect.TypeFor[docs.Patch]())
 		}
 	}
 	if !placed {
 		p.fail(errors.New("a patch needs at"))
 	}
 	return docs.Patch{At: int(at), Delete: int(deleted), Insert: inserted}
+}
+
+// skipUnknown passes over the value of a field that the given type lacks.
+func (p *parser) skipUnknown(name []byte, of reflect.Type) {
+	p.fail(checkUnknownField(string(name), fieldsOf(of).names))
+	p.value()
 }
 
 func (p *parser) fail(err error) {

@@ -34,7 +34,7 @@ func FuzzParseEdit(f *testing.F) {
 				At *int `json:"at"`
 			} `json:"patches"`
 		}
-		valid := json.Unmarshal(body, &want) == nil && json.Unmarshal(body, &shape) == nil && shape != nil
+		valid := unmarshal(body, &want) == nil && json.Unmarshal(body, &shape) == nil && shape != nil
 		for i := 0; valid && i < len(shape.Patches); i++ {
 			valid = shape.Patches[i].At != nil
 		}

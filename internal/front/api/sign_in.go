@@ -1,10 +1,9 @@
 package api
 
 import (
+	"io"
 	"strings"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/identity/signon"
@@ -44,7 +43,7 @@ func (s *server) readSignIn(c *call, request any, redirect *string) error {
 		return problem.New(problem.TooLarge, "give a Content-Length, of at most %d", maxSignInBody)
 	}
 	// A stranger's body stays out of the memory that clients share. The limit on strangers bounds it.
-	if json.UnmarshalRead(c.r.Body, request) != nil {
+	if body, err := io.ReadAll(c.r.Body); err != nil || unmarshal(body, request) != nil {
 		return problem.New(problem.BadRequest, "the body must be JSON, as /openapi.json describes it")
 	}
 	origin, isRoot := strings.CutSuffix(*redirect, "/")
