@@ -283,7 +283,7 @@ var mutants = []mutant{
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),
 	one("history-keeps-its-first-order", "core/history/rewind.go", "b.latestMS >= e.UnixMS && ", "false && "),
-	one("history-reads-the-newest-words", "core/history/indexer.go", "x.text.Slice(e.Base, p.At,", "x.text.Slice(before, p.At,"),
+	one("history-reads-the-newest-words", "core/document/facts.go", "t.Slice(e.Base, p.At,", "t.Slice(t.Version(), p.At,"),
 	one("history-before-it-is-indexed", "core/service/history.go", "s.history.Has(d, *c.atLeast)\n", "s.history.Has(d, mesh.Vector{})\nc.atLeast = new(mesh.Vector{})\n"),
 	one("history-expires-logged-payloads", "core/document/expire.go", "return c.Logged[", "return false && c.Logged["),
 	one("bug-history-expires-while-cut-off", "core/service/service.go", "s.earliestWall.Add(-staleness)", "s.earliestWall.Add(0*staleness)"),

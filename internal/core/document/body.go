@@ -15,15 +15,18 @@ type Size struct {
 	Patches  int
 	Inserted int // bytes
 	Deleted  int // code points
-	Pins     int // added or removed, and one more for each run, paint and write, and for a conflict that it settles
+	Pins     int // added or removed, and one more for each run, paint and write, for its Before, and for a conflict that it settles
 	PinBytes int // of their data, counting equal data once
 }
 
 // SizeOf measures an edit's body.
 func SizeOf(e *text.Edit) Size {
 	values, valueBytes := e.Values.Size()
-	size := Size{Patches: len(e.Patches), Pins: len(e.Pins) + len(e.Unpins) + values, PinBytes: valueBytes}
+	size := Size{Patches: len(e.Patches), Pins: len(e.Pins) + len(e.Unpins) + values, PinBytes: valueBytes + len(e.Before)}
 	if e.Settles != nil {
+		size.Pins++
+	}
+	if e.Before != "" {
 		size.Pins++
 	}
 	for _, p := range e.Patches {
@@ -72,7 +75,7 @@ func (s Size) worstTime() time.Duration {
 // timePerByte is what it takes to insert a byte, and also to load a byte of a document's weight from an image.
 const timePerByte = 6 * time.Nanosecond
 
-// HasPins reports whether an edit adds or removes any pin, has values, or settles a conflict. Whoever encodes its body must record that for ReadBody.
+// HasPins reports whether an edit adds or removes any pin, or has an optional part. Whoever encodes its body must record that for ReadBody.
 func HasPins(e *text.Edit) bool { return len(e.Pins)+len(e.Unpins) > 0 || e.HasOptional() }
 
 // WriteBody encodes an edit's body. One without pins is encoded as in version 0.1, since its key is a hash of these bytes.

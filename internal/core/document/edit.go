@@ -15,6 +15,7 @@ type Edit struct {
 	UnixMS int64 // when it was logged. It is for people to read, and decides only the order of the history.
 	Reason string
 	Asks   bool // it adds a request for the deciding site, which can be told without its body
+	Facts  Facts
 	// Payload takes the place of the body of a large edit.
 	Payload *Payload
 }
@@ -40,6 +41,7 @@ const (
 	hasReason
 	covers // see text.Edit.OfFormat8
 	converted
+	hasFacts // as every edit has from format 12 on
 	allFlags = 1<<iota - 1
 )
 
@@ -73,7 +75,13 @@ func (e *Edit) Write(w *wire.Writer) {
 	if e.Converted {
 		flags |= converted
 	}
+	if !e.IsBeforeFormat12() {
+		flags |= hasFacts
+	}
 	w.Byte(flags)
+	if flags&hasFacts != 0 {
+		e.Facts.write(w)
+	}
 	if e.Reason != "" {
 		w.Text(e.Reason)
 	}
@@ -104,6 +112,9 @@ func (e *Edit) Read(r *wire.Reader) {
 	}
 	flags := r.Below(allFlags + 1)
 	e.Asks, e.OfFormat8, e.Converted = flags&asks != 0, flags&covers == 0, flags&converted != 0
+	if e.OfFormat11 = flags&hasFacts == 0; !e.OfFormat11 {
+		e.Facts.read(r)
+	}
 	if flags&hasReason != 0 {
 		e.Reason = r.Text()
 	}

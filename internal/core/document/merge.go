@@ -99,6 +99,14 @@ func (s *Set) TextForBase(d *Document, base mesh.Vector) (*text.Doc, error) {
 	return nil, nil
 }
 
+// TextAtHand is TextForBase for a caller that will not wait. It gives nil if the text cannot be read at that base now.
+func (d *Document) TextAtHand(base mesh.Vector) *text.Doc {
+	if t := d.text; t != nil && t.Version().Includes(base) && base.Includes(t.Watermark()) && !t.IsCold(base) {
+		return t
+	}
+	return nil
+}
+
 // startDecoding has the text decode its old versions, which it does when one is first used.
 func (s *Set) startDecoding(d *Document) {
 	t, base := d.text, *d.oldBase

@@ -125,7 +125,7 @@ func Content(key uint64, tokens int64) uint32 {
 }
 
 func (e *Entry) Encode() []byte {
-	w := make(wire.Writer, 0, 112+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(&e.Edit.Edit).Bytes())
+	w := make(wire.Writer, 0, 112+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(&e.Edit.Edit).Bytes()+e.Edit.Facts.Bytes())
 	switch {
 	case e.Redacted:
 		w.Byte(byte(redactedEdit))

@@ -307,7 +307,7 @@ func (x *indexer) earlierCopies(e *document.Edit) (earlier mesh.Vector, err erro
 	return earlier, err
 }
 
-// addWords reads what an edit deleted from the text at its base, which is still usable just after the merge.
+// addWords reads what an edit deleted from its entry, or else from the text at its base, which is still usable just after the merge.
 func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
 	removed, seen := deletedBy(x.effects), 0
 	room, readable := maxEntryBytes, removed+maxSeenAgain
@@ -318,10 +318,17 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
 		room -= len(words)
 		return words
 	}
-	for _, p := range e.Patches {
+	quotes, isQuoted := e.Deleted()
+	for i, p := range e.Patches {
 		length := min(p.Delete, readable, room+1)
 		entry.Truncated = entry.Truncated || length < p.Delete
-		entry.Patches = append(entry.Patches, Patch{cut(x.text.Slice(e.Base, p.At, p.At+length)), cut(p.Insert)})
+		var deleted string
+		if isQuoted {
+			deleted = quotes[i]
+		} else {
+			deleted = x.text.Slice(e.Base, p.At, p.At+length)
+		}
+		entry.Patches = append(entry.Patches, Patch{cut(deleted), cut(p.Insert)})
 		readable, seen = readable-length, seen+p.Delete
 	}
 	isCopy := entry.earlier != mesh.Vector{}

@@ -90,6 +90,9 @@ type Decision struct {
 	Applies text.PinID // the first pin of the edit that recorded one that is accepted, which tells it from others under its ID
 	Order   Order      // of one that is accepted; it shapes its Key
 	Request text.PinID // that it answers; zero if it only expires suggestions
+	// Asked means that a person asked for this acceptance. They have no name if there is no security.
+	Asked    bool
+	Reviewer string
 }
 
 // Decide answers a request, from the newest text alone. So the caller must see to it that the text has every earlier decision
@@ -124,7 +127,11 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	}
 	named[0].CheckedAt = asked.checkedAt
-	return t.acceptIfUnchanged(d, r, named[0], usable)
+	decision := t.acceptIfUnchanged(d, r, named[0], usable)
+	if decision.Verdict == Accepted {
+		decision.Asked, decision.Reviewer = true, reviewer.Name
+	}
+	return decision
 }
 
 // decideUnasked answers the request that came with a suggestion.

@@ -331,6 +331,9 @@ func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.V
 	}
 	e.Edit.ID = edit.ID
 	e.Edit.Site, e.Edit.Base, e.Edit.Seen, e.Edit.Key, e.Edit.Author = s.config.Site, base, d.Version(), c.key, edit.Author
+	if t := d.TextAtHand(base); t != nil {
+		e.Edit.Quote(t)
+	}
 	return e
 }
 
@@ -346,7 +349,7 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 		s.nominate()
 	}
 	if c.logged && c.large == nil {
-		s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes())*timePerLoggedByte, s.now())
+		s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes()+e.Edit.Facts.Bytes())*timePerLoggedByte, s.now())
 	}
 	return why
 }

@@ -269,7 +269,11 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 		s.push(c, edit)
 		return false
 	}
-	s.config.Log.AppendDecision(s.entryOf(c, d, edit, r.Base))
+	e := s.entryOf(c, d, edit, r.Base)
+	if r.Asked {
+		e.Edit.SetReviewer(r.Reviewer)
+	}
+	s.config.Log.AppendDecision(e)
 	return true
 }
 

@@ -38,6 +38,10 @@ type Edit struct {
 	Values *Values
 	// Settles, if it is not nil, closes a conflict. A rival that Base lacks stays in conflict, with this edit too.
 	Settles *Settlement
+	// Before is what the edit replaced of the document's structure, for a revert to put back. Its planner encodes it, and no merge reads it.
+	Before string
+	// OfFormat11 marks an edit of format 11 or earlier, for the same reason as OfFormat8. It is in no conflict with its own author's.
+	OfFormat11 bool
 	// OfFormat8 marks an edit of format 8, when patches could not cover each other (claim_cover.go), authors had shorter codes,
 	// and less was quoted. Some sites have it in an image already, so the others must find the same conflicts for it as those did.
 	OfFormat8 bool
@@ -45,6 +49,9 @@ type Edit struct {
 	// only in an image, and so it is in no conflict and no history at the others either.
 	Converted bool
 }
+
+// IsBeforeFormat12 reports whether an earlier release logged the edit.
+func (e *Edit) IsBeforeFormat12() bool { return e.OfFormat11 || e.OfFormat8 || e.Converted }
 
 // Change is what an edit did to the newest text.
 type Change struct {

@@ -6,15 +6,16 @@ import "quillmesh.dev/quillmesh/internal/wire"
 const (
 	withSettlement = 1 << iota
 	withValues
+	withBefore
 	allOptional = 1<<iota - 1
 )
 
-// HasOptional reports whether an edit settles a conflict, or has Values.
-func (e *Edit) HasOptional() bool { return e.Settles != nil || !e.Values.IsEmpty() }
+// HasOptional reports whether an edit settles a conflict, or has Values or Before.
+func (e *Edit) HasOptional() bool { return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" }
 
-// WriteOptional encodes an edit's Settles and Values.
+// WriteOptional encodes an edit's Settles, Values and Before.
 func WriteOptional(w *wire.Writer, e *Edit) {
-	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues)
+	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore)
 	if s := e.Settles; s != nil {
 		w.Fixed64(uint64(s.ID))
 		w.Count(s.From)
@@ -22,6 +23,9 @@ func WriteOptional(w *wire.Writer, e *Edit) {
 	}
 	if !e.Values.IsEmpty() {
 		WriteValues(w, e.Values)
+	}
+	if e.Before != "" {
+		w.Text(e.Before)
 	}
 }
 
@@ -33,5 +37,8 @@ func ReadOptional(r *wire.Reader, e *Edit) {
 	}
 	if flags&withValues != 0 {
 		e.Values = ReadValues(r)
+	}
+	if flags&withBefore != 0 {
+		e.Before = r.Text()
 	}
 }
