@@ -22,6 +22,8 @@ const (
 	NoMatch        = "no_match"
 	Ambiguous      = "ambiguous"
 	AlreadyDecided = "already_decided"
+	Unsettled      = "unsettled"
+	Changed        = "changed"
 	WordsChanged   = "outdated"
 )
 

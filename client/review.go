@@ -61,6 +61,10 @@ type SuggestedPatch struct {
 type Remark struct {
 	Byline
 	Text string `json:"text"`
+	// External means that it goes to the other side in a Word file. A reply goes only if its comment does.
+	External bool `json:"external"`
+	FromFile bool `json:"from_file"` // it came in a Word file, so nobody can change it
+	Revision int  `json:"revision"`  // how often its author has changed it
 }
 
 // Comment is a remark about a range, which is empty once its words are gone.
@@ -196,6 +200,8 @@ type NewComment struct {
 	To      int    `json:"to"`
 	ReplyTo string `json:"reply_to,omitempty"`
 	Author  string `json:"author,omitempty"` // only without a credential
+	// External lets it go to the other side in a Word file.
+	External bool `json:"external,omitempty"`
 }
 
 // Comment adds a comment or a reply exactly once, and returns its ID.
@@ -209,6 +215,38 @@ func (c *Client) Comment(ctx context.Context, doc string, comment NewComment) (i
 	return comment.ID, err
 }
 
+// Amendment changes one's own comment or reply.
+type Amendment struct {
+	// ID makes a retry harmless, however late it comes. The client numbers an amendment that has none.
+	ID       string `json:"id"`
+	Text     string `json:"text,omitempty"`     // "" keeps the words
+	External *bool  `json:"external,omitempty"` // nil keeps the audience
+	// Revision is the remark's, as it was listed. If it has been changed since, the refusal is Changed.
+	Revision int    `json:"revision"`
+	Author   string `json:"author,omitempty"` // only without a credential
+}
+
+// Amend rewords a comment or a reply, or says who it is for.
+func (c *Client) Amend(ctx context.Context, doc, remark string, change Amendment) (err error) {
+	if change.ID == "" {
+		if change.ID, err = c.NextID(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = c.change(ctx, doc, request{method: http.MethodPatch, path: remarkPath(doc, remark), body: change})
+	return err
+}
+
+// DeleteComment deletes one's own reply, or one's own comment with all its replies.
+func (c *Client) DeleteComment(ctx context.Context, doc, remark string) error {
+	_, err := c.change(ctx, doc, request{method: http.MethodDelete, path: remarkPath(doc, remark)})
+	return err
+}
+
+func remarkPath(doc, remark string) string {
+	return docPath(doc) + "/comments/" + url.PathEscape(remark)
+}
+
 // Resolve marks a comment as dealt with.
 func (c *Client) Resolve(ctx context.Context, doc, comment string) error {
 	_, err := c.act(ctx, doc, "/comments/"+url.PathEscape(comment)+"/resolve", nil)
@@ -217,8 +255,13 @@ func (c *Client) Resolve(ctx context.Context, doc, comment string) error {
 
 // act posts a request that makes a new version of a document, and has later reads include that.
 func (c *Client) act(ctx context.Context, doc, path string, body any) (version string, err error) {
+	return c.change(ctx, doc, request{method: http.MethodPost, path: docPath(doc) + path, body: body})
+}
+
+// change is act for any method.
+func (c *Client) change(ctx context.Context, doc string, r request) (version string, err error) {
 	ack, err := c.write(ctx, doc, "", func(node string) (ack Ack, err error) {
-		err = c.callAt(ctx, node, request{method: http.MethodPost, path: docPath(doc) + path, body: body}, &ack)
+		err = c.callAt(ctx, node, r, &ack)
 		return ack, err
 	})
 	return ack.Version, err

@@ -30,12 +30,26 @@ func (c *Client) ImportWord(ctx context.Context, doc string, file []byte) (repor
 	return report, err
 }
 
-// ExportWord writes any document as a .docx, with every edit acknowledged so far. Pending suggestions become tracked changes.
-// A clean file has the agreed text only, with no tracked changes and no comments. After an error, discard what was written.
+// WordOptions chooses a Word file. With none, it may go to the other side: it has pending suggestions as tracked changes, and external comments.
+type WordOptions struct {
+	// Internal gives the firm's own copy, with internal comments, reasons and outdated suggestions too.
+	Internal bool
+	// Clean gives the agreed text only. While a conflict is open, the refusal is Unsettled, unless Force is set.
+	Clean, Force bool
+}
+
+// ExportWord is ExportWordWith for a file that may go to the other side.
 func (c *Client) ExportWord(ctx context.Context, doc string, clean bool, to io.Writer) error {
+	return c.ExportWordWith(ctx, doc, WordOptions{Clean: clean}, to)
+}
+
+// ExportWordWith writes any document as a .docx, with every edit acknowledged so far. After an error, discard what was written.
+func (c *Client) ExportWordWith(ctx context.Context, doc string, options WordOptions, to io.Writer) error {
 	query := url.Values{}
-	if clean {
-		query.Set("clean", "true")
+	for name, isSet := range map[string]bool{"internal": options.Internal, "clean": options.Clean, "force": options.Force} {
+		if isSet {
+			query.Set(name, "true")
+		}
 	}
 	return c.downloadWith(ctx, request{method: http.MethodGet, path: docPath(doc) + "/docx", query: query}, to)
 }

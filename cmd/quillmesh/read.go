@@ -48,7 +48,7 @@ func init() {
 
 func init() {
 	var name string
-	var clean bool
+	var word client.WordOptions
 	command := &cobra.Command{
 		Use: "export DOC FILE", Short: "Write a document to a .docx or a text file, with every edit acknowledged so far", Args: cobra.ExactArgs(2),
 	}
@@ -60,7 +60,10 @@ func init() {
 			return errors.New("a named version keeps only its text: export it to a name that does not end in .docx")
 		}
 		if isWordFile(args[1]) {
-			return exportWord(ctx, c, args[0], args[1], clean)
+			return exportWord(ctx, c, args[0], args[1], word)
+		}
+		if word != (client.WordOptions{}) {
+			return errors.New("--clean, --force and --internal are for Word files. A text file has all the text, even words that Word would hide: to send the agreed text, export to a .docx")
 		}
 		var doc client.Document
 		if name != "" {
@@ -80,9 +83,12 @@ func init() {
 		return nil
 	}).Flags()
 	flags.StringVar(&name, "named", "", "export this named version instead")
-	// --clean keeps the firm's suggestions and comments from the other side. Off because colleagues need them; turn it on for whatever leaves the
-	// firm. Not measured; see journal/bugs/documents-4.md.
-	flags.BoolVar(&clean, "clean", false, "leave tracked changes and comments out of a .docx, to send it to the other side")
+	// --clean gives a final text. Off because a draft in negotiation needs its tracked changes; turn it on to sign. --force gives it with conflicts
+	// open, and is off because their wordings run together. --internal is off because that file must stay in the firm. See journal/what-goes-out.md.
+	flags.BoolVar(&word.Clean, "clean", false, "write only the agreed text to a .docx, with no tracked changes and no comments")
+	flags.BoolVar(&word.Force, "force", false, "with --clean, write it even while a conflict is open")
+	flags.BoolVar(&word.Internal, "internal", false, "write the firm's own .docx, with internal comments, reasons and outdated suggestions")
+	command.MarkFlagsMutuallyExclusive("clean", "internal")
 }
 
 // saveExport leaves any earlier file alone unless it can write the whole of the new one.

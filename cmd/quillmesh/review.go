@@ -92,9 +92,9 @@ func init() {
 	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
 		return printList(c.Comments(ctx, args[0], client.ReadOptions{}), asJSON, func(comment client.Comment) {
 			resolved := map[bool]string{true: ", resolved"}[comment.Resolved]
-			fmt.Printf("%s, on %q at %d%s\n  %q\n", byline(comment.Byline), comment.Quote, comment.From, resolved, comment.Text)
+			fmt.Printf("%s, on %q at %d, %s%s\n  %q\n", byline(comment.Byline), comment.Quote, comment.From, audiences[comment.External], resolved, comment.Text)
 			for _, reply := range comment.Replies {
-				fmt.Printf("  %s: %q\n", byline(reply.Byline), reply.Text)
+				fmt.Printf("  %s, %s: %q\n", byline(reply.Byline), audiences[comment.External && reply.External], reply.Text)
 			}
 		})
 	}).Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each")
@@ -111,6 +111,9 @@ func init() {
 	}).Flags()
 	flags.StringVar(&on, "on", "", "the `words` to comment on, which must occur once")
 	flags.StringVar(&comment.ReplyTo, "reply-to", "", "the `ID` of a comment")
+	// --external shows a comment to the other side. Off because a comment may be privileged; turn it on for words that are meant for them.
+	// See journal/what-goes-out.md.
+	flags.BoolVar(&comment.External, "external", false, "let it go to the other side in a Word file")
 	command.MarkFlagsOneRequired("on", "reply-to")
 	command.MarkFlagsMutuallyExclusive("on", "reply-to")
 
@@ -173,6 +176,8 @@ func addComment(ctx context.Context, c *client.Client, doc, on string, comment c
 	}
 	return err
 }
+
+var audiences = map[bool]string{false: "internal", true: "external"}
 
 func byline(b client.Byline) string {
 	return fmt.Sprintf("%q by %q at %s", b.ID, b.Author, b.Time.Format(time.RFC3339))

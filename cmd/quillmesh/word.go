@@ -36,9 +36,13 @@ func importWord(ctx context.Context, c *client.Client, doc, path string) error {
 	return nil
 }
 
-func exportWord(ctx context.Context, c *client.Client, doc, path string, clean bool) error {
+func exportWord(ctx context.Context, c *client.Client, doc, path string, options client.WordOptions) error {
 	var file bytes.Buffer
-	if err := c.ExportWord(ctx, doc, clean, &file); err != nil {
+	err := c.ExportWordWith(ctx, doc, options, &file)
+	if client.Code(err) == client.Unsettled {
+		return fmt.Errorf("%s has rival wordings that nobody has settled, so no file was written. Add --force, or see: quillmesh conflicts %[1]s", doc)
+	}
+	if err != nil {
 		return err
 	}
 	if err := saveExport(ctx, path, file.Bytes()); err != nil {

@@ -25,6 +25,8 @@ const (
 	Overloaded      Code = "overloaded"
 	AlreadyDecided  Code = "already_decided"
 	Outdated        Code = "outdated"
+	Unsettled       Code = "unsettled"
+	Changed         Code = "changed"
 )
 
 // Codes beyond the contract's.

@@ -17,6 +17,6 @@ test("a download asks about a conflict that the page's site has not heard of", a
 
   await cluster.order("cut", here);
   await Promise.all(["45", "60"].map((days) => far.client.replace(doc, { base, author: days, old: "30", new: days })));
-  await Promise.all([page.waitForEvent("download"), page.click(".menu >> text=Download for Word, clean")]);
+  await Promise.all([page.waitForEvent("download"), page.click(".menu >> text=Download for the other side: clean, the agreed text only")]);
   assert.match(String(troubles), /dialog: This document has conflicts/);
 });

@@ -174,7 +174,7 @@ function story(stage: Stage): void {
       assert.ok(text.includes(words), words);
 
     await ada.page.click('.toolbar button:text-is("File")');
-    await ada.page.click(".menu >> text=with changes and comments");
+    await ada.page.click(".menu >> text=our own copy");
     const part = (name: string) => unzip(readFileSync(`${stage.downloads}/${readdirSync(stage.downloads)[0]}`), name);
     const body = await eventually(async () => part("word/document.xml"));
     assert.match(body, /<w:del [^>]*w:author="Cy Okafor".*?>monthly<.*?<w:ins [^>]*w:author="Cy Okafor".*?>quarterly</s);

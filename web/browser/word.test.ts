@@ -156,7 +156,7 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await holds(doc, ...final);
       assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
 
-      await choose("File", "Download for Word, clean");
+      await choose("File", "Download for the other side: clean, the agreed text only");
       const file = await eventually(async () => {
         const bytes = readFileSync(`${downloads}/${readdirSync(downloads)[0]}`);
         assert.ok(bytes.includes("PK\x05\x06"), "the archive has no end yet");

@@ -19,7 +19,14 @@ type Remark struct {
 	Extra  string // means nothing here. It keeps what a Word file said of the remark.
 	// Follows is how many replies its thread had before it. That puts it after each of them, whatever the clocks say.
 	Follows int
+	// External lets it go to the other side. A reply goes only with its comment.
+	External bool
+	// Revision is how often its author has changed it. It is set when a remark is listed.
+	Revision int
 }
+
+// IsFromFile is true of one that was imported. Its author is only a name in that file, and is nobody who writes here.
+func (m *Remark) IsFromFile() bool { return m.Extra != "" }
 
 // Comment is a remark about a range of the text.
 type Comment struct {
@@ -60,39 +67,49 @@ func ReplyPin(comment string, reply Remark) text.Pin {
 func ResolvedPin(comment string) text.Pin {
 	var w wire.Writer
 	writeShort(&w, comment)
-	return text.Pin{Kind: commentResolved, Data: string(w)}
+	return text.Pin{Kind: commentMark, Data: string(w)}
 }
 
 // Thread is what a reply or a resolution needs to know of a comment.
 type Thread struct {
 	Comment  string
-	Replies  int
+	Replies  int // with those that have been deleted
 	Resolved bool
+	Deleted  bool
 }
 
 // Thread finds the comment that has an ID, or that has a reply with that ID.
 func (t Text) Thread(id string) (thread Thread, found bool) {
-	for start := range t.pinsFrom(0, commentStart) {
-		found = found || !isCover(start) && commentOf(start) == id
-	}
 	thread.Comment = id
-	if !found {
+	if _, found = t.comment(id); !found {
 		_, thread.Comment, found = t.Reply(id)
 	}
 	for pin := range t.replies() {
 		if commentOf(pin) != thread.Comment {
 			continue
 		}
-		if pin.Kind == commentResolved {
-			thread.Resolved = true
-		} else {
+		if pin.Kind == commentReply {
 			thread.Replies++
+		} else if !isAmendment(pin) {
+			thread.Resolved = true
 		}
 	}
+	thread.Deleted = t.amendments().ofComment(thread.Comment).isDeleted()
 	return thread, found
 }
 
-// Reply finds a reply, and the ID of its comment.
+// comment finds one as it was first written.
+func (t Text) comment(id string) (comment Remark, found bool) {
+	for start := range t.pinsFrom(0, commentStart) {
+		if !isCover(start) && commentOf(start) == id {
+			comment, _ = decodeRemark(start.Data)
+			return comment, true
+		}
+	}
+	return Remark{}, false
+}
+
+// Reply finds a reply as it was first written, and the ID of its comment.
 func (t Text) Reply(id string) (reply Remark, comment string, found bool) {
 	for pin := range t.pins(t.at, 0, 0, text.KindsOf(commentReply)) {
 		reply, _ := decodeRemark(pin.Data)
@@ -103,9 +120,9 @@ func (t Text) Reply(id string) (reply Remark, comment string, found bool) {
 	return Remark{}, "", false
 }
 
-// replies yields the pins of all replies and resolutions.
+// replies yields the pins of all replies, resolutions and amendments.
 func (t Text) replies() iter.Seq[text.PlacedPin] {
-	return t.pins(t.at, 0, 0, text.KindsOf(commentReply, commentResolved))
+	return t.pins(t.at, 0, 0, text.KindsOf(commentReply, commentMark))
 }
 
 func commentOf(pin text.PlacedPin) string {
@@ -113,16 +130,16 @@ func commentOf(pin text.PlacedPin) string {
 	return comment
 }
 
-// Comments lists a page of the comments, in the order of the text.
+// Comments lists a page of the comments that have not been deleted, in the order of the text.
 func (t Text) Comments(page *Page) (list []*Comment) {
 	byEnd, byID := map[text.PinID]*Comment{}, map[string]*Comment{}
 	lostFirst := map[*Comment]bool{}
-	replyBytes := map[string]int{}
+	replyBytes, amended := map[string]int{}, t.amendments()
 	for pin := range t.replies() {
 		replyBytes[strings.Clone(commentOf(pin))] += len(pin.Data)
 	}
 	for start := range t.pins(t.at, page.Within.From, page.Within.To, text.KindsOf(commentStart)) {
-		if isCover(start) {
+		if isCover(start) || amended.ofComment(commentOf(start)).isDeleted() {
 			continue
 		}
 		taken := page.takes(start)
@@ -134,6 +151,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 		}
 		c := &Comment{Range: Range{start.At, start.At}, Pin: start.ID}
 		c.Remark, c.Quote = decodeRemark(start.Data)
+		c.Remark = amended.ofComment(c.ID).applyTo(c.Remark)
 		page.Bytes += replyBytes[c.ID]
 		list, byEnd[start.ID+1], byID[c.ID] = append(list, c), c, c
 		lostFirst[c] = start.Dead
@@ -155,7 +173,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	slices.SortFunc(frayed, func(a, b *Comment) int { return a.From - b.From })
 	t.closeIfGone(frayed)
 	t.addCovered(byID)
-	t.addReplies(byID)
+	t.addReplies(byID, amended)
 	if page.MarkNames {
 		for _, c := range list {
 			c.markAuthors()
@@ -164,7 +182,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	return list
 }
 
-func (t Text) addReplies(comments map[string]*Comment) {
+func (t Text) addReplies(comments map[string]*Comment, amended amendmentsByRemark) {
 	var pins []text.PlacedPin
 	for pin := range t.replies() {
 		if comments[commentOf(pin)] != nil {
@@ -174,12 +192,14 @@ func (t Text) addReplies(comments map[string]*Comment) {
 	slices.SortFunc(pins, func(a, b text.PlacedPin) int { return cmp.Compare(a.ID, b.ID) })
 	for _, pin := range pins {
 		c := comments[commentOf(pin)]
-		if pin.Kind == commentResolved {
-			c.Resolved = true
+		if pin.Kind == commentMark {
+			c.Resolved = c.Resolved || !isAmendment(pin)
 			continue
 		}
 		reply, _ := decodeRemark(pin.Data)
-		c.Replies = append(c.Replies, reply)
+		if own := amended[remarkID{c.ID, reply.ID}]; !own.isDeleted() {
+			c.Replies = append(c.Replies, own.applyTo(reply))
+		}
 	}
 	for _, c := range comments {
 		slices.SortStableFunc(c.Replies, func(a, b Remark) int { return cmp.Or(a.Follows-b.Follows, cmp.Compare(a.UnixMS, b.UnixMS)) })

@@ -108,9 +108,8 @@ func (m *Remark) encode(comment, quote string) string {
 	w.Text(m.Extra)
 	w.Text(quote)
 	w.EmptyExtension()
-	if m.Follows > 0 {
-		w.Uint(uint64(m.Follows))
-	}
+	w.Count(m.Follows)
+	w.Bool(m.External)
 	return string(w)
 }
 
@@ -125,9 +124,13 @@ func decodeRemark(data string) (m Remark, quote string) {
 	m.Text, rest = cutText(rest[before-len(r.Rest()):])
 	m.Extra, rest = cutText(rest)
 	quote, rest = cutText(rest)
-	_, rest = cutText(rest) // the extension
-	if rest != "" {
-		m.Follows = int(readerOfStart(rest).Uint())
+	_, rest = cutText(rest)     // the extension
+	m.External = m.IsFromFile() // Up to format 11, a remark does not say.
+	if r = readerOfStart(rest); len(r.Rest()) > 0 {
+		m.Follows = int(r.Uint())
+	}
+	if len(r.Rest()) > 0 {
+		m.External = r.Bool()
 	}
 	return m, quote
 }

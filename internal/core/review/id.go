@@ -20,6 +20,8 @@ const (
 	AskedToReject Act = "reject"
 	AskedToSettle Act = "settle"
 	Resolved      Act = "resolved"
+	// Amended changes or deletes a comment or a reply.
+	Amended Act = "amended"
 	// Titled gives the document a title, and has no subject.
 	Titled Act = "titled"
 	// Reverted records the suggestions that undo an author's work. Its subject is the request for that.

@@ -10,7 +10,8 @@
 // A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
 // That site answers each request with one edit, a decision, which removes the request (decision.go).
 //
-// A comment is a pair of pins, with witnesses between them (gone.go). Replies, and the marks that resolve a comment, are pins at the start of the text.
+// A comment is a pair of pins, with witnesses between them (gone.go). Replies, and the marks that resolve a comment
+// or amend a remark (amendment.go), are pins at the start of the text.
 package review
 
 import (
@@ -32,15 +33,15 @@ const (
 	commentStart
 	commentEnd
 	commentReply
-	commentResolved
-	rankEdge // see rank.go
+	commentMark // resolves a comment, or amends a remark
+	rankEdge    // see rank.go
 	margin
 )
 
 var (
 	// SuggestionKinds and CommentKinds are the pins on which each list depends.
 	SuggestionKinds = text.KindsOf(openHead, outdatedHead)
-	CommentKinds    = text.KindsOf(commentStart, commentReply, commentResolved)
+	CommentKinds    = text.KindsOf(commentStart, commentReply, commentMark)
 	// Kinds is all of this package's.
 	Kinds = text.KindsOf(margin+1) - text.KindsOf(openHead)
 	// RequestKinds are the pins that the deciding site must act on.

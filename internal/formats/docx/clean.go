@@ -97,7 +97,7 @@ func (s *scrubber) siftChild(r ooxml.Relationship, n *ooxml.Node) string {
 		visit = (*sieve).copyRest
 	case "footnotes", "endnotes":
 		note := [2]string{n.Name, n.Attr("id")}
-		if isSeparator := n.Attr("type") != "" && n.Attr("type") != "normal"; !isSeparator && !s.notes[note] {
+		if !isSeparator(n) && !s.notes[note] {
 			return ""
 		}
 		s.sieveOf(r.Target).accepted = s.noteAuthors[note]
@@ -106,6 +106,10 @@ func (s *scrubber) siftChild(r ooxml.Relationship, n *ooxml.Node) string {
 		}
 	}
 	return s.sift(r.Target, s.stale.updated(n), prefix, visit)
+}
+
+func isSeparator(note *ooxml.Node) bool {
+	return note.Attr("type") != "" && note.Attr("type") != "normal"
 }
 
 // isUndecided is true of a note whose words are all tracked insertions that nobody has been shown.
@@ -201,30 +205,30 @@ func withoutData(child *ooxml.Node) string {
 // drawingID is how a diagram's data names its drawing, by a relationship of the part that shows the diagram.
 var drawingID = regexp.MustCompile(`relId="([^"]*)"`)
 
-func (s *scrubber) nameDrawings(part string) {
-	related, _ := s.Relationships(part) // Its sieve has reported any error.
-	named := s.sieveOf(part).named
+func (f file) nameDrawings(part string, named map[string]bool) error {
+	related, err := f.Relationships(part)
 	for _, r := range related {
 		if r.Type != "diagramData" || !named[r.ID] {
 			continue
 		}
-		s.err = cmp.Or(s.err, s.Each(r.Target, func(n *ooxml.Node) {
+		err = cmp.Or(err, f.Each(r.Target, func(n *ooxml.Node) {
 			if id := drawingID.FindStringSubmatch(n.Raw); id != nil {
 				named[strings.Clone(id[1])] = true
 			}
 		}))
 	}
+	return err
 }
 
 // finish is for after the main part. It rewrites and drops the others, and returns the names of those dropped, as the content types give them.
 func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
-	s.nameDrawings(s.main)
+	s.err = cmp.Or(s.err, s.nameDrawings(s.main, s.sieveOf(s.main).named))
 	for _, r := range s.related {
 		if !slices.Contains(rewrittenParts, r.Type) || !s.Has(r.Target) || !s.keeps(s.main, r) {
 			continue
 		}
 		out.Change(r.Target, "", ooxml.Change{Bare: true, Child: func(n *ooxml.Node) string { return s.siftChild(r, n) }})
-		s.nameDrawings(r.Target)
+		s.err = cmp.Or(s.err, s.nameDrawings(r.Target, s.sieveOf(r.Target).named))
 		s.writeRelationships(out, r.Target)
 	}
 	s.writeRelationships(out, "")

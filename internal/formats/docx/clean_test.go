@@ -24,6 +24,7 @@ type markedFile struct {
 	clauses []markedClause
 	// Of the words outside the clauses, some go to the other side and some never do.
 	public, private []string
+	deadTips        []string // those of the links whose words the latest negotiation deleted
 }
 
 // A markedClause is a paragraph that begins with its name.
@@ -32,6 +33,7 @@ type markedClause struct {
 	public, private []string // its words, in the text or not
 	link            string   // the words of its link
 	linked          []string // what goes with those
+	tip             string   // that of its link, which is private
 	inserted        string   // the words of its tracked insertion
 	brought         []string // what comes with those
 }
@@ -93,7 +95,8 @@ func (f *markedFile) clause() string {
 	address := "https://" + f.word(&c.linked)
 	link := field(" HYPERLINK "+address, plain(c.link))
 	if len(f.clauses)%2 == 0 {
-		link = `<w:hyperlink r:id="` + f.relate("hyperlink", address, "") + `" w:tooltip="` + f.word(private) + `">` + plain(c.link) + "</w:hyperlink>"
+		c.tip = f.word(private)
+		link = `<w:hyperlink r:id="` + f.relate("hyperlink", address, "") + `" w:tooltip="` + c.tip + `">` + plain(c.link) + "</w:hyperlink>"
 	}
 	change := f.count
 	brought := plain(c.inserted) + f.note(ins(change+1000, plain(f.word(&c.brought))))
@@ -129,13 +132,12 @@ func newMarkedFile(t testing.TB, clauses int) (*markedFile, []byte) {
 	}
 	delete(f.parts, "notes")
 	delete(f.parts, "comments")
-	related := func(xml string) string { return "<Relationships" + declareRelations + ">" + xml + "</Relationships>" }
 	maps.Copy(f.parts, map[string]string{
 		contentTypes:                   partsOf(t, blankFile())[contentTypes],
 		mainPart:                       root("document", "<w:body>"+body+"</w:body>"),
-		"word/_rels/document.xml.rels": related(f.related),
-		"word/_rels/settings.xml.rels": related(relationship("t", "attachedTemplate", "file:///"+f.word(private))),
-		"_rels/.rels":                  related(relationship("a", "officeDocument", mainPart) + relationship("b", "custom-properties", "docProps/custom.xml")),
+		"word/_rels/document.xml.rels": relationships(f.related),
+		"word/_rels/settings.xml.rels": relationships(relationship("t", "attachedTemplate", "file:///"+f.word(private))),
+		"_rels/.rels":                  relationships(relationship("a", "officeDocument", mainPart) + relationship("b", "custom-properties", "docProps/custom.xml")),
 		"docProps/custom.xml":          "<a>" + f.word(private) + "</a>",
 		"unrelated.bin":                f.word(private),
 	})
@@ -148,7 +150,7 @@ func (f *markedFile) isHidden(word string) bool {
 
 // negotiate deletes, rewrites and decides at random. It returns the words that must go to the other side, and those that nobody has deleted.
 func (f *markedFile) negotiate(o opened, r *rand.Rand) (agreed, kept []string) {
-	agreed, kept = slices.Clone(f.public), slices.Concat(f.public, f.private)
+	agreed, kept, f.deadTips = slices.Clone(f.public), slices.Concat(f.public, f.private), nil
 	for _, i := range r.Perm(len(f.clauses)) {
 		c, id := f.clauses[i], fmt.Sprint("word-change:", i+1)
 		stays, pending := slices.Concat(c.public, c.linked), c.brought
@@ -169,6 +171,7 @@ func (f *markedFile) negotiate(o opened, r *rand.Rand) (agreed, kept []string) {
 			continue
 		case 1:
 			o.replace(c.link, "")
+			f.deadTips = append(f.deadTips, c.tip)
 			stays = slices.DeleteFunc(stays, func(word string) bool { return slices.Contains(c.linked, word) })
 		}
 		agreed, kept = append(agreed, stays...), slices.Concat(kept, stays, pending, c.private)
@@ -325,7 +328,6 @@ func TestAnEmbeddedDocumentInACellOrAControlOutlivesItsNeighbours(t *testing.T) 
 func TestACleanExportHasNothingThatNoReviewerCouldRead(t *testing.T) {
 	f := &markedFile{parts: map[string]string{}}
 	public, private := &f.public, &f.private
-	related := func(xml string) string { return "<Relationships" + declareRelations + ">" + xml + "</Relationships>" }
 	alternatives := func(words *[]string) string {
 		return `<x:AlternateContent><x:Choice>` + para(plain(f.word(words))) + "</x:Choice><x:Fallback>" + para(plain(f.word(words))) + "</x:Fallback></x:AlternateContent>"
 	}
@@ -333,7 +335,7 @@ func TestACleanExportHasNothingThatNoReviewerCouldRead(t *testing.T) {
 		return `<w:altChunk r:id="` + f.relate("aFChunk", fmt.Sprint(f.count, ".txt"), f.word(private)) + `"/>` + alternatives(private)
 	}
 	chart := f.relate("chart", "chart.xml", "<x:chartSpace"+markedNamespaces+"><x:v>"+f.word(public)+`</x:v><x:externalData r:id="data"/></x:chartSpace>`)
-	f.parts["word/_rels/chart.xml.rels"] = related(relationship("data", "package", "costs.xlsx") + relationship("look", "chartStyle", "look.xml"))
+	f.parts["word/_rels/chart.xml.rels"] = relationships(relationship("data", "package", "costs.xlsx") + relationship("look", "chartStyle", "look.xml"))
 	f.parts["word/costs.xlsx"], f.parts["word/look.xml"] = f.word(private), "<a>"+f.word(public)+"</a>"
 	objects := `<w:r><w:drawing><x:chart r:id="` + chart + `"/></w:drawing></w:r>` +
 		`<w:r><w:object><v:imagedata r:id="` + f.relate("image", "view.emf", f.word(public)) + `"/>` +
@@ -343,7 +345,7 @@ func TestACleanExportHasNothingThatNoReviewerCouldRead(t *testing.T) {
 		"<w:sdt><w:sdtContent>" + unseen() + "</w:sdtContent></w:sdt>" + para(plain("End.")) + unseen()
 	parts := partsOf(t, blankFile())
 	maps.Copy(parts, f.parts)
-	parts[mainPart], parts["word/_rels/document.xml.rels"] = "<w:document"+markedNamespaces+"><w:body>"+body+"</w:body></w:document>", related(f.related)
+	parts[mainPart], parts["word/_rels/document.xml.rels"] = "<w:document"+markedNamespaces+"><w:body>"+body+"</w:body></w:document>", relationships(f.related)
 	o := open(t, zipOf(parts))
 	for _, word := range slices.Concat(f.public, f.private) {
 		o.wantInExport(false, map[string]bool{word: true})

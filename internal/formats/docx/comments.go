@@ -52,7 +52,8 @@ func (im *importer) readComments() (*importedComments, error) {
 			return
 		}
 		c, who := &importedComment{}, readRevision(n)
-		c.Remark = review.Remark{ID: review.ImportedCommentPrefix + strconv.Itoa(len(comments.all)+1), Author: im.author(*who), UnixMS: who.unixMS, Text: words, Extra: elsewhere + id}
+		c.Remark = review.Remark{ID: review.ImportedCommentPrefix + strconv.Itoa(len(comments.all)+1), Author: im.author(*who), UnixMS: who.unixMS, Extra: elsewhere + id}
+		c.Text, c.External = cutInternalMark(words)
 		comments.all, comments.byID[id], byParagraph[paragraphID(n)] = append(comments.all, c), c, c
 	})
 	delete(byParagraph, "")
@@ -94,6 +95,7 @@ func (comments *importedComments) threads() (threads []*review.Comment) {
 		if root == c || root.parent != nil {
 			threads = append(threads, &c.Comment)
 		} else {
+			c.External = c.External && root.External
 			root.Replies = append(root.Replies, c.Remark)
 		}
 	}
@@ -110,13 +112,20 @@ type remark struct {
 	paragraph  string
 	reanchored []string // the types of the anchors that are placed by its range, and not by the items that the file had
 	lostAnchor bool     // only one end of its range is left among those
+	needsMark  bool     // it is internal, and the file does not say so yet
 }
 
-func (r *remark) isNew() bool { return r.Extra == "" }
+func (r *remark) isNew() bool { return !r.IsFromFile() }
 
-// listRemarks numbers the new ones after those of the file.
-func listRemarks(threads []*review.Comment) (all []*remark) {
+func (r *remark) isInternal() bool { return !r.External || !r.thread.External }
+
+// listRemarks numbers the new ones after those of the file, whether or not those are withheld.
+func listRemarks(threads []*review.Comment, withheld map[string]bool) (all []*remark) {
 	last := 0
+	for id := range withheld {
+		number, _ := strconv.Atoi(id)
+		last = max(last, number)
+	}
 	for _, thread := range threads {
 		root := &remark{Remark: thread.Remark, thread: thread}
 		all = append(all, root)
@@ -161,12 +170,12 @@ const (
 
 func (r *remark) xml() string {
 	var b strings.Builder
-	b.WriteString(`<w:comment` + declareW + declareW14 + ` w:id="` + r.id + `"` + revision{r.Author.Name, r.UnixMS}.attributes() + ">")
+	b.WriteString(`<w:comment` + declareW + declareW14 + ` w:id="` + ooxml.Escape(r.id) + `"` + revision{strings.TrimSuffix(r.Author.Name, fromFile), r.UnixMS}.attributes() + ">")
 	lines := strings.Split(r.Text, "\n")
 	for i, line := range lines {
 		b.WriteString("<w:p")
 		if i == len(lines)-1 {
-			b.WriteString(` w14:paraId="` + r.paragraph + `"`)
+			b.WriteString(` w14:paraId="` + ooxml.Escape(r.paragraph) + `"`)
 		}
 		b.WriteString(">")
 		if i == 0 {
@@ -190,15 +199,23 @@ func (r *remark) extension() string {
 	return "<w15:commentEx" + declareW15 + attrs + ` w15:done="0"/>`
 }
 
-// writeComments leaves the file's comments alone unless a remark has been added, or a thread resolved.
+// writeComments leaves the file's comments alone unless a remark has been added, withheld or marked, or a thread resolved.
 func (e *exporter) writeComments(out *ooxml.Copy) error {
 	byID, done, ids := map[string]*remark{}, map[string]bool{}, paragraphIDs{taken: map[string]bool{}}
 	for _, r := range e.remarks {
 		byID[r.id] = r
+		if e.edition == Internal && r.isInternal() {
+			r.Text, r.needsMark = internalMark+" "+r.Text, true
+		}
 	}
+	withheld, replaced := e.pruner.withheld, map[string]bool{} // The second has the paragraphs whose extensions go.
 	err := cmp.Or(e.file.Each(e.file.part("comments"), func(n *ooxml.Node) {
 		if r := byID[n.Attr("id")]; r != nil && !r.isNew() {
 			r.paragraph = paragraphID(n)
+			r.needsMark = r.needsMark && !strings.Contains(wordsOf(n, everybody), internalMark)
+		}
+		if withheld[n.Attr("id")] {
+			replaced[paragraphID(n)] = true
 		}
 		for p := range n.Children() {
 			ids.note(p.Attr("paraId"))
@@ -210,16 +227,16 @@ func (e *exporter) writeComments(out *ooxml.Copy) error {
 	}))
 	changed := map[*review.Comment]bool{}
 	for _, r := range e.remarks {
-		if r.isNew() || r.root == nil && r.thread.Resolved != done[r.paragraph] {
+		if r.isNew() || r.needsMark || r.root == nil && r.thread.Resolved != done[r.paragraph] {
 			changed[r.thread] = true
 		}
 	}
-	if err != nil || len(changed) == 0 {
+	if err != nil || len(changed)+len(withheld) == 0 {
 		return err
 	}
 
 	var added, extensions strings.Builder
-	named, replaced := map[string]*remark{}, map[string]bool{}
+	named := map[string]*remark{}
 	for _, r := range e.remarks {
 		if !changed[r.thread] {
 			continue
@@ -233,11 +250,19 @@ func (e *exporter) writeComments(out *ooxml.Copy) error {
 		extensions.WriteString(r.extension())
 		replaced[r.paragraph] = true
 	}
-	out.Change(e.partFor("comments"), xmlHeader+"<w:comments"+declareW+"/>", ooxml.Change{End: added.String, Child: func(n *ooxml.Node) string {
-		if r := named[n.Attr("id")]; r != nil && !r.isNew() {
-			return withParagraphID(n, r.paragraph)
+	part := e.partFor("comments")
+	e.pruner.begin(part)
+	out.Change(part, xmlHeader+"<w:comments"+declareW+"/>", ooxml.Change{End: added.String, Child: func(n *ooxml.Node) string {
+		switch r := byID[n.Attr("id")]; {
+		case withheld[n.Attr("id")]:
+			return ""
+		case r == nil || r.isNew():
+		case r.needsMark:
+			return r.xml()
+		case named[r.id] != nil:
+			return e.pruner.pass(part, withParagraphID(n, r.paragraph))
 		}
-		return n.Raw
+		return e.pruner.pass(part, n.Raw)
 	}})
 	out.Change(e.partFor("commentsExtended"), xmlHeader+"<w15:commentsEx"+declareW15+"/>", ooxml.Change{End: extensions.String, Child: func(n *ooxml.Node) string {
 		if replaced[n.Attr("paraId")] {

@@ -70,7 +70,7 @@ type composer struct {
 }
 
 // alterationsOf returns those that Word can show. It cannot show rivals, so a suggestion that is
-// outdated, or that overlaps an older one, becomes a comment. So does one that would give a table other cells.
+// outdated, or that overlaps an older one, becomes a comment. So does one that would give a table other cells, and any reason.
 func alterationsOf(doc *structure.Document, suggestions []*review.Suggestion) (parts []*alteration, comments []*review.Comment) {
 	var shown []*alteration
 	suggestions = slices.Clone(suggestions)
@@ -89,6 +89,9 @@ func alterationsOf(doc *structure.Document, suggestions []*review.Suggestion) (p
 		default:
 			for _, a := range own {
 				shown = insertAlteration(shown, a)
+			}
+			if s.Extra == "" && s.Reason != "" {
+				comments = append(comments, commentOn(s, "Reason for this suggestion: "+s.Reason))
 			}
 		}
 	}
@@ -162,9 +165,13 @@ func asComment(s *review.Suggestion, why string) *review.Comment {
 	if s.Reason != "" {
 		lines = append(lines, s.Reason)
 	}
+	return commentOn(s, strings.Join(lines, "\n"))
+}
+
+func commentOn(s *review.Suggestion, words string) *review.Comment {
 	author := s.Author
 	author.Name = nameOf(s)
-	return &review.Comment{Remark: review.Remark{ID: s.ID, Author: author, UnixMS: s.UnixMS, Text: strings.Join(lines, "\n")}, Range: s.Span()}
+	return &review.Comment{Remark: review.Remark{ID: s.ID, Author: author, UnixMS: s.UnixMS, Text: words}, Range: s.Span()}
 }
 
 // compose returns the paragraphs to write. With no remarks, it leaves out the file's own comments too.

@@ -27,7 +27,10 @@ func TestAnUneditedExportHasTheSameParts(t *testing.T) {
 	eachFile(t, func(t *testing.T, file []byte) {
 		o := open(t, file)
 		o.Age(0, 0)
-		exported := o.exportAt(0, false)
+		exported := o.editionAt(0, Outgoing)
+		if !bytes.Equal(exported, o.editionAt(0, Internal)) {
+			t.Error("the firm's own copy differs")
+		}
 		was, now := partsOf(t, file), partsOf(t, exported)
 		for name := range was {
 			if now[name] != was[name] {

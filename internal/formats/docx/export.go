@@ -28,10 +28,12 @@ type Document struct {
 	Structure   *structure.Document
 	Suggestions []*review.Suggestion
 	Comments    []*review.Comment
+
+	withheld map[string]bool // the IDs of the file's own comments that are not among Comments
 }
 
-// Export writes a Word file. A clean one has the agreed text only: no tracked changes and no comments, in any of its parts.
-func Export(ctx context.Context, w io.Writer, doc Document, clean bool) error {
+// Export writes a Word file.
+func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) error {
 	origin, bytes := &origin{prologue: blankPrologue, epilogue: blankEpilogue}, blankFile()
 	var err error
 	if doc.Structure.IsImported() {
@@ -43,7 +45,10 @@ func Export(ctx context.Context, w io.Writer, doc Document, clean bool) error {
 	f, err := openFile(bytes, func(int) bool { return ctx.Err() == nil }) // The import has said what memory that takes: see PackageBytes.
 	if err == nil {
 		doc.disownRivals()
-		err = newExporter(doc, f, origin, clean).write(ctx, w)
+		doc, err = doc.narrowedTo(edition, f)
+	}
+	if err == nil {
+		err = newExporter(doc, f, origin, edition).write(ctx, w)
 	}
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -73,8 +78,10 @@ type exporter struct {
 	doc      *structure.Document
 	file     file
 	origin   *origin
-	clean    bool
+	clean    bool // its edition is Clean
+	edition  Edition
 	scrubber *scrubber // only if it is clean
+	pruner   *pruner   // only if it is not
 	prefix   string    // of the main part's root
 	decided  bool      // the file had tracked changes, and none is still pending
 
@@ -106,17 +113,19 @@ type exporter struct {
 // firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
 const firstRevision = 900_000_000
 
-func newExporter(doc Document, f file, origin *origin, clean bool) *exporter {
+func newExporter(doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
-		doc: doc.Structure, file: f, origin: origin, clean: clean, revisions: max(firstRevision, origin.lastRevision),
+		doc: doc.Structure, file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
 		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{},
 	}
-	if clean {
-		doc.Suggestions, doc.Comments, e.scrubber = nil, nil, newScrubber(f, doc.Structure)
+	if e.clean {
+		e.scrubber = newScrubber(f, doc.Structure)
+	} else {
+		e.pruner = newPruner(f, doc.withheld, edition == Internal)
 	}
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
 	alterations, rivals := alterationsOf(doc.Structure, doc.Suggestions)
-	e.alterations, e.remarks = alterations, listRemarks(slices.Concat(doc.Comments, rivals))
+	e.alterations, e.remarks = alterations, listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
 	e.deletedRows = deletedRows(alterations)
 	e.layOut()
 	return e
@@ -127,6 +136,9 @@ func (e *exporter) layOut() {
 	e.lines, e.orphans = compose(e.doc, slices.Clone(e.alterations), e.remarks), nil
 	for i := range e.lines {
 		e.lines[i].section = e.sourceOf(&e.lines[i]).section
+		if e.edition == Outgoing {
+			dropEmptyLinks(e.lines[i].pieces)
+		}
 	}
 	e.adopt()
 }
@@ -179,18 +191,16 @@ func (e *exporter) write(ctx context.Context, w io.Writer) error {
 	out.Write(e.file.main, e.writeBody)
 	e.writeStyles(out)
 	e.writeLists(out)
-	err = cmp.Or(err, e.writeComments(out))
-	dropped := map[string]bool{}
+	var dropped map[string]bool
 	if e.clean {
 		dropped = e.scrubber.finish(out)
 		err = cmp.Or(err, e.scrubber.err, e.scrubber.checkTableStyles())
 	} else {
-		staleNotesOf(e.doc).write(e.file, out)
+		err = cmp.Or(err, e.writeComments(out))
+		dropped = e.pruner.finish(out, staleNotesOf(e.doc))
+		err = cmp.Or(err, e.pruner.err)
 	}
-	if len(e.added) > 0 || e.clean {
-		e.writeIndexes(out, dropped)
-	}
-	return cmp.Or(err, out.Close())
+	return cmp.Or(err, e.writeIndexes(out, dropped), out.Close())
 }
 
 // copyNode is for the styles or the numbering.
@@ -226,7 +236,7 @@ func (e *exporter) hasWordsToShow(i int) bool {
 // writePrologue returns the end tags that a clean export owes.
 func (e *exporter) writePrologue() (end string) {
 	if !e.clean {
-		e.out.WriteString(e.origin.prologue)
+		e.out.WriteString(e.pruner.pass(e.file.main, e.origin.prologue))
 		return ""
 	}
 	s := ooxml.NewStream(strings.NewReader(e.origin.prologue))
@@ -251,6 +261,8 @@ func (e *exporter) writeKept(xml string) { e.writeSifted(e.withoutOmitted(xml), 
 func (e *exporter) writeSifted(xml string, visit func(*sieve)) {
 	if e.clean {
 		xml = e.scrubber.sift(e.file.main, xml, e.prefix, visit)
+	} else {
+		xml = e.pruner.pass(e.file.main, xml)
 	}
 	e.bodyBytes += len(xml)
 	if e.bodyBytes > longestBody {
@@ -326,7 +338,7 @@ func (e *exporter) writeLine(l *line) {
 	if e.clean {
 		e.writeSifted(string(e.buffer), (*sieve).blocks)
 	} else {
-		e.out.Write(e.buffer)
+		e.out.WriteString(e.pruner.pass(e.file.main, string(e.buffer)))
 	}
 }
 
@@ -432,8 +444,15 @@ const (
 // MediaType is that of a Word file.
 const MediaType = wordType + "document"
 
+// asDocument makes a file that was a template, or had macros, into a plain document.
+var asDocument = strings.NewReplacer(
+	wordType+"template.main", MediaType+".main",
+	"application/vnd.ms-word.document.macroEnabled.main", MediaType+".main",
+	"application/vnd.ms-word.template.macroEnabledTemplate.main", MediaType+".main",
+)
+
 // writeIndexes brings the lists of parts up to date.
-func (e *exporter) writeIndexes(out *ooxml.Copy, dropped map[string]bool) {
+func (e *exporter) writeIndexes(out *ooxml.Copy, dropped map[string]bool) error {
 	types, relationships := "", ""
 	for _, kind := range e.added {
 		relation := officeRelationship + kind
@@ -445,11 +464,20 @@ func (e *exporter) writeIndexes(out *ooxml.Copy, dropped map[string]bool) {
 		types += fmt.Sprintf(`<Override%s PartName="%s" ContentType="%s+xml"/>`, declareTypes, ooxml.Escape(name), wordType+kind)
 		relationships += fmt.Sprintf(`<Relationship%s Id="rIdAdded%s" Type="%s" Target="%s.xml"/>`, declareRelations, kind, relation, kind)
 	}
-	out.Change(contentTypes, "", without(func(n *ooxml.Node) bool { return dropped[strings.ToLower(n.Attr("PartName"))] }, types))
-	out.Change(ooxml.RelationshipsOf(e.file.main), xmlHeader+"<Relationships"+declareRelations+"/>",
-		without(func(n *ooxml.Node) bool {
-			return e.clean && !e.scrubber.keeps(e.file.main, ooxml.RelationshipOf(e.file.main, n))
-		}, relationships))
+	keeps := e.pruner.keeps
+	if e.clean {
+		keeps = e.scrubber.keeps
+	}
+	parts := without(func(n *ooxml.Node) bool { return dropped[strings.ToLower(n.Attr("PartName"))] }, types)
+	listed := parts.Child
+	parts.Child = func(n *ooxml.Node) string { return asDocument.Replace(listed(n)) }
+	related := without(func(n *ooxml.Node) bool { return !keeps(e.file.main, ooxml.RelationshipOf(e.file.main, n)) }, relationships)
+	if len(e.added) == 0 && !e.clean {
+		return cmp.Or(out.Amend(contentTypes, parts), out.Amend(ooxml.RelationshipsOf(e.file.main), related))
+	}
+	out.Change(contentTypes, "", parts)
+	out.Change(ooxml.RelationshipsOf(e.file.main), xmlHeader+"<Relationships"+declareRelations+"/>", related)
+	return nil
 }
 
 const (

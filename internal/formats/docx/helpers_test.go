@@ -85,13 +85,19 @@ func open(t testing.TB, file []byte) opened {
 
 func (o opened) at(site mesh.Site) Document {
 	reviewed := review.TextOf(o.Docs[site], o.Docs[site].Version())
-	return Document{o.Open(site), reviewed.Suggestions(review.Whole(), ""), reviewed.Comments(review.Whole())}
+	return Document{Structure: o.Open(site), Suggestions: reviewed.Suggestions(review.Whole(), ""), Comments: reviewed.Comments(review.Whole())}
 }
 
+// exportAt gives the firm's own copy, or else the clean one.
 func (o opened) exportAt(site mesh.Site, clean bool) []byte {
 	o.Helper()
+	return o.editionAt(site, map[bool]Edition{true: Clean, false: Internal}[clean])
+}
+
+func (o opened) editionAt(site mesh.Site, edition Edition) []byte {
+	o.Helper()
 	var file bytes.Buffer
-	if err := Export(context.Background(), &file, o.at(site), clean); err != nil {
+	if err := Export(context.Background(), &file, o.at(site), edition); err != nil {
 		o.Fatal(err)
 	}
 	return file.Bytes()

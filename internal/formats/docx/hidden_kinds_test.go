@@ -73,7 +73,7 @@ func TestACleanExportIsRefusedIfATablesStyleHidesText(t *testing.T) {
 		styleOfKind("table", "Grid", `w:default="1"`, `<w:rPr><w:vanish w:val="0"/></w:rPr>`)
 	for style, isRefused := range map[string]bool{"Aside": true, "Derived": true, "Headless": true, "Shown": false, "Partly": true, "Grid": false, "Unknown": false} {
 		o := openStyled(t, styles, wrapped("tbl", wrapped("tblPr", valued("tblStyle", style))+wrapped("tr", wrapped("tc", para(plain("Floor")))))+para(plain("End.")))
-		err := Export(context.Background(), io.Discard, o.at(0), true)
+		err := Export(context.Background(), io.Discard, o.at(0), Clean)
 		if strings.Contains(fmt.Sprint(err), "hides text") != isRefused {
 			t.Errorf("with the style %s: %v", style, err)
 		}

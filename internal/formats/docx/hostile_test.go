@@ -359,7 +359,7 @@ func TestWorkOnAFileEndsWithItsContext(t *testing.T) {
 		t.Errorf("an import that needs time and no memory gave %v", err)
 	}
 	o := open(t, bodyFile(strings.Repeat(para(plain("A clause.")), 1000)))
-	if err := Export(after(500), io.Discard, o.at(0), false); err != context.Canceled {
+	if err := Export(after(500), io.Discard, o.at(0), Outgoing); err != context.Canceled {
 		t.Errorf("an export gave %v", err)
 	}
 }

@@ -191,7 +191,7 @@ func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 	whole := im.builder.Finish(catalog)
 	doc := Document{Structure: whole.Open(), Suggestions: changes.suggestions, Comments: comments.threads()}
 	body.origin.hadSuggestions = len(doc.Suggestions) > 0
-	newExporter(doc, im.file, &body.origin, false).hashSources()
+	newExporter(doc, im.file, &body.origin, Internal).hashSources()
 
 	pins := slices.Concat(whole.WithPackage(body.origin.pack(bytes)).Pins, changes.pins())
 	witnessed := 0

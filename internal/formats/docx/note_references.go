@@ -99,19 +99,6 @@ func staleNotesOf(doc *structure.Document) staleNotes {
 	return stale
 }
 
-// write is for a full export. It leaves alone a part in which nothing is out of date.
-func (stale staleNotes) write(f file, out *ooxml.Copy) {
-	kinds := map[string]bool{}
-	for note := range stale {
-		kinds[note[0]] = true
-	}
-	for _, kind := range []string{structure.Footnote, structure.Endnote} {
-		if part := f.part(kind + "s"); kinds[kind] && f.Has(part) {
-			out.Change(part, "", ooxml.Change{Child: stale.updated})
-		}
-	}
-}
-
 // updated gives the XML of a child of a notes part, with its references as they should now read.
 func (stale staleNotes) updated(n *ooxml.Node) string {
 	note, isStale := stale[[2]string{n.Name, n.Attr("id")}]

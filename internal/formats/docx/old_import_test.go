@@ -74,7 +74,7 @@ func TestAnAcceptedNoteOfAnOldImportStopsTheCleanExport(t *testing.T) {
 	o := openOldImport(t)
 	o.decide("word-change:5", review.Accepted)
 	o.wantInExport(false, map[string]bool{"Net of tax": true})
-	if err := Export(t.Context(), io.Discard, o.at(0), true); !problem.Has(err, problem.OutOfRange) || !strings.Contains(err.Error(), "Net of tax") {
+	if err := Export(t.Context(), io.Discard, o.at(0), Clean); !problem.Has(err, problem.OutOfRange) || !strings.Contains(err.Error(), "Net of tax") {
 		t.Errorf("the clean export's error is %v", err)
 	}
 	if err := o.Request(0, nil, structure.Operation{Op: "remove_object", ID: o.paragraph("The price").Objects[0].ID}); err != nil {

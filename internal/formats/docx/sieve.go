@@ -454,11 +454,14 @@ func (s *sieve) copyRest() {
 }
 
 // name notes the relationships that an element may name. Word's own attributes name none.
-func (s *sieve) name(n *ooxml.Node) {
+func (s *sieve) name(n *ooxml.Node) { noteNames(s.named, n) }
+
+// noteNames is given a part's relationships, by their IDs.
+func noteNames(named map[string]bool, n *ooxml.Node) {
 	for attr, value := range n.Attrs() {
 		if strings.Contains(attr, ":") && !strings.HasPrefix(attr, "w:") {
-			if _, isRelationship := s.named[value]; isRelationship {
-				s.named[value] = true
+			if _, isRelationship := named[value]; isRelationship {
+				named[strings.Clone(value)] = true
 			}
 		}
 	}

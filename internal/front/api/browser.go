@@ -36,7 +36,7 @@ func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 		refusePage(errOtherPage)
 	case r.Method == http.MethodOptions:
 		h.Set("Access-Control-Allow-Origin", origin)
-		h.Set("Access-Control-Allow-Methods", "GET, PUT, POST, DELETE")
+		h.Set("Access-Control-Allow-Methods", "GET, PUT, POST, PATCH, DELETE")
 		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cache-Control, Last-Event-ID")
 		h.Set("Access-Control-Max-Age", "7200")
 		w.WriteHeader(http.StatusNoContent)

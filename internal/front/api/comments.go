@@ -10,13 +10,14 @@ import (
 )
 
 type commentRequest struct {
-	ID      string `json:"id" jsonschema:"chosen as an edit's is, and not that of any edit"`
-	Text    string `json:"text"`
-	Base    string `json:"base,omitzero" jsonschema:"the version that from and to refer to; not for a reply"`
-	From    *int   `json:"from,omitzero"`
-	To      *int   `json:"to,omitzero"`
-	ReplyTo string `json:"reply_to,omitzero" jsonschema:"the ID of a comment"`
-	Author  string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+	ID       string `json:"id" jsonschema:"chosen as an edit's is, and not that of any edit"`
+	Text     string `json:"text"`
+	Base     string `json:"base,omitzero" jsonschema:"the version that from and to refer to; not for a reply"`
+	From     *int   `json:"from,omitzero"`
+	To       *int   `json:"to,omitzero"`
+	ReplyTo  string `json:"reply_to,omitzero" jsonschema:"the ID of a comment"`
+	External bool   `json:"external,omitzero" jsonschema:"lets it go to the other side in a Word file"`
+	Author   string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
 }
 
 type commentAnswer struct {
@@ -44,7 +45,7 @@ func (s *server) comment(c *call) error {
 func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	author, err := c.who.actor(r.Author)
 	author.Name = cmp.Or(author.Name, document.WriterOf(r.ID))
-	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo}
+	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo, External: r.External}
 	if err := cmp.Or(checkID(r.ID), err, c.who.checkOwns(r.ID)); err != nil {
 		return comment, err
 	}
@@ -58,6 +59,60 @@ func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
 	}
 	comment.Base, comment.Range = r.Base, review.Range{From: min(*r.From, maxOffset), To: min(*r.To, maxOffset)}
 	return comment, nil
+}
+
+type amendRequest struct {
+	Text     *string `json:"text,omitzero"`
+	External *bool   `json:"external,omitzero"`
+	ID       string  `json:"id,omitzero" jsonschema:"of this change, so that a late retry cannot undo a later one; or the header Idempotency-Key"`
+	Revision *int    `json:"revision,omitzero" jsonschema:"as it was listed: the change is refused if there has been another since"`
+	Author   string  `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+}
+
+type amendAnswer struct {
+	Version   string `json:"version"`
+	Duplicate bool   `json:"duplicate"`
+}
+
+func (s *server) amendComment(c *call) error {
+	var r amendRequest
+	if err := s.decode(c, &r); err != nil {
+		return err
+	}
+	change := review.Amendment{Key: cmp.Or(r.ID, c.r.Header.Get("Idempotency-Key")), External: r.External}
+	switch {
+	case r.Text == nil && r.External == nil:
+		return problem.New(problem.BadRequest, "a change to a comment needs text, external or both")
+	case r.Text != nil && *r.Text == "":
+		return problem.New(problem.BadRequest, "a comment needs some text: to remove it, send DELETE")
+	case len(change.Key) > longestAmendmentKey:
+		return problem.New(problem.BadRequest, "the ID of a change may have up to %d bytes", longestAmendmentKey)
+	case r.Text != nil:
+		change.Text = *r.Text
+	}
+	return s.amend(c, reviews.Amendment{Amendment: change, Revision: r.Revision}, r.Author)
+}
+
+const longestAmendmentKey = 255
+
+func (s *server) deleteComment(c *call) error {
+	return s.amend(c, reviews.Amendment{Amendment: review.Amendment{Delete: true}}, "")
+}
+
+// amend is given the author that the request's body names, if any.
+func (s *server) amend(c *call, a reviews.Amendment, author string) (err error) {
+	a.Doc = c.doc
+	if a.Remark, a.Author, err = c.subjectAndActor(); err == nil && author != "" {
+		a.Author, err = c.who.actor(author)
+	}
+	if err != nil {
+		return err
+	}
+	ack, err := reviews.AmendOp.Do(&c.req, a)
+	if err != nil {
+		return err
+	}
+	return c.reply(amendAnswer{ack.Version, ack.Duplicate})
 }
 
 type resolvedAnswer struct {

@@ -23,6 +23,8 @@ var statusOf = map[problem.Code]int{
 	problem.NotFound:         http.StatusNotFound,
 	problem.MethodNotAllowed: http.StatusMethodNotAllowed,
 	problem.IDReused:         http.StatusConflict,
+	problem.Unsettled:        http.StatusConflict,
+	problem.Changed:          http.StatusPreconditionFailed,
 	problem.AlreadyDecided:   http.StatusConflict,
 	problem.Outdated:         http.StatusConflict,
 	problem.Exists:           http.StatusConflict,

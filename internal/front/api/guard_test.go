@@ -89,6 +89,8 @@ var endpoints = []endpoint{
 	{"PUT /v1/docs/{doc}/title", "", `{"title":"Lease"}`, "em"},
 	{"GET /v1/docs/{doc}/comments", "", "", "ream"},
 	{"POST /v1/docs/{doc}/comments", "", `{"id":"$ID:5","base":"v1","from":0,"to":1,"text":"Why?"}`, "eam"},
+	{"PATCH /v1/docs/{doc}/comments/{id}", "", `{"external":true}`, "eam"},
+	{"DELETE /v1/docs/{doc}/comments/{id}", "", "", "eam"},
 	{"POST /v1/docs/{doc}/comments/{id}/resolve", "", "", "eam"},
 	{"GET /v1/docs/{doc}/history", "", "", "ream"},
 	{"GET /v1/docs/{doc}/history/text", "?version=v1", "", "ream"},

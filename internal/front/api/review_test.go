@@ -40,6 +40,9 @@ func (n *fakeNode) Suggestions(context.Context, reviews.ReviewListing) (reviews.
 func (n *fakeNode) Comment(context.Context, reviews.Comment) (docs.Ack, error) {
 	return docs.Ack{}, nil
 }
+func (n *fakeNode) Amend(ctx context.Context, _ reviews.Amendment) (docs.Ack, error) {
+	return n.Resolve(ctx, reviews.Resolution{})
+}
 func (n *fakeNode) Resolve(context.Context, reviews.Resolution) (docs.Ack, error) {
 	return docs.Ack{}, nil
 }
@@ -148,7 +151,7 @@ func TestReviewAcrossRealSites(t *testing.T) {
 	s := startSites(t)
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"rivals": checkRivals, "decisions": checkDecisions, "outdated": checkOutdated, "comments": checkComments, "pages": checkPages, "large": checkLargeSuggestion,
-		"settling":  checkSettling,
+		"settling": checkSettling, "amendments": checkAmendments, "editions": checkEditions,
 		"conflicts": checkConflicts, "history": checkHistory, "revert": checkRevert,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -285,7 +288,7 @@ func checkComments(t *testing.T, d reviewed) {
 	}
 	d.race("POST "+comments+"/ann:2/resolve", func(int) string { return "" })
 	d.sites[0].want("POST "+comments, `{"id":"bob:2","reply_to":"nobody:1","text":"?"}`, 404)
-	list := d.sites[1].want("GET "+comments+"?fresh=true", "", 200, `"text":"Too short?","from":27,"to":34,"quote":"30 days","resolved":true`)
+	list := d.sites[1].want("GET "+comments+"?fresh=true", "", 200, `"text":"Too short?","external":false,"from_file":false,"revision":0,"from":27,"to":34,"quote":"30 days","resolved":true`)
 	if strings.Count(list.body, `"author":"ann"`) != 1 || strings.Count(list.body, `"author":"bob"`) != 1 {
 		t.Errorf("copies are listed: %s", list.body)
 	}

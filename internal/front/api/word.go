@@ -22,8 +22,12 @@ const (
 )
 
 var (
-	choiceParameters    = readParameters[2:]
-	exportParameters    = slices.Concat(choiceParameters, []parameter{{"clean", "boolean", "only the agreed text, with no tracked changes and no comments"}})
+	choiceParameters = readParameters[2:]
+	exportParameters = slices.Concat(choiceParameters, []parameter{
+		{"internal", "boolean", "the firm's own copy, with internal comments, reasons and outdated suggestions"},
+		{"clean", "boolean", "only the agreed text, with no tracked changes and no comments"},
+		{"force", "boolean", "gives a clean file even while a conflict is open"},
+	})
 	structureParameters = slices.Concat(readParameters, []parameter{{"limit", "integer", "paragraphs: at most 5,000; 500 if absent"}})
 )
 
@@ -60,15 +64,17 @@ func (c *call) choice(read docs.Read) docs.Choice {
 // exportWord gives a version that was named, or else a fresh one, since a file cannot say that it is stale.
 func (s *server) exportWord(c *call) error {
 	q := c.query()
-	// clean keeps the firm's suggestions and comments from the other side. Off because colleagues need them; turn it on for whatever leaves the
-	// firm. Not measured; see journal/bugs/documents-4.md.
-	export := word.WordExport{Choice: c.choice(q.read(c.doc)), Clean: q.flag("clean")}
-	if q.err != nil {
-		return q.err
-	}
+	export := word.WordExport{Choice: c.choice(q.read(c.doc)), Force: q.flag("force")}
 	export.Fresh = export.Fresh || export.At == ""
-	if export.Clean {
-		c.detail = "clean"
+	switch clean, internal := q.flag("clean"), q.flag("internal"); {
+	case q.err != nil:
+		return q.err
+	case clean && internal:
+		return problem.New(problem.BadRequest, "a clean file has no internal matter: ask for clean or for internal, not both")
+	case clean:
+		export.Edition, c.detail = docx.Clean, "clean"
+	case internal:
+		export.Edition, c.detail = docx.Internal, "internal"
 	}
 	file, err := word.ExportOp.Do(&c.req, export)
 	if err == nil {

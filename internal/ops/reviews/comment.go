@@ -14,12 +14,13 @@ import (
 
 // Comment is a remark about a range of the text at Base, or else a reply.
 type Comment struct {
-	Doc, ID string
-	Author  docs.Author
-	Text    string
-	Base    string
-	Range   review.Range
-	ReplyTo string
+	Doc, ID  string
+	Author   docs.Author
+	Text     string
+	Base     string
+	Range    review.Range
+	ReplyTo  string
+	External bool
 }
 
 // Resolution marks a comment as dealt with.
@@ -39,8 +40,8 @@ var (
 )
 
 func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err error) {
-	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: docs.Digest(c.Text, c.Base, c.Range, c.ReplyTo)}
-	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text}
+	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: c.digest()}
+	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text, External: c.External}
 	if c.ReplyTo == "" {
 		return o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
 			comment := review.Comment{Remark: remark, Range: c.Range, Quote: review.FrozenTextOf(view.Text, view.At).Quote(c.Range)}
@@ -56,10 +57,12 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 	ack, err = o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
 		// A reply has no base of its own, so only the text can tell a retry whose record an override has given up.
 		switch made, comment, found := review.FrozenTextOf(view.Text, view.At).Reply(c.ID); {
-		case found && comment == thread.Comment && docs.IsSamePerson(made.Author, c.Author) && made.Text == c.Text:
+		case found && comment == thread.Comment && docs.IsSamePerson(made.Author, c.Author) && made.Text == c.Text && made.External == c.External:
 			return nil, errReplyMade
 		case found:
 			return nil, errReplyID
+		case thread.Deleted:
+			return nil, errNoComment
 		case thread.Replies >= maxReplies:
 			return nil, errManyReplies
 		}
@@ -69,6 +72,14 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 		return docs.Ack{Version: edit.Base, Duplicate: true}, nil
 	}
 	return ack, err
+}
+
+// digest is the same for an internal comment as for one of format 11, whose retry may still come.
+func (c Comment) digest() string {
+	if c.External {
+		return docs.Digest(c.Text, c.Base, c.Range, c.ReplyTo, c.External)
+	}
+	return docs.Digest(c.Text, c.Base, c.Range, c.ReplyTo)
 }
 
 func hasThread(id string, thread *review.Thread) func(review.Text) bool {
@@ -83,6 +94,9 @@ func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
 	version, err := o.find(ctx, r.Doc, errNoComment, hasThread(r.Comment, &thread))
 	if err != nil || thread.Resolved {
 		return docs.Ack{Version: version, Duplicate: true}, err
+	}
+	if thread.Deleted {
+		return docs.Ack{}, errNoComment
 	}
 	return o.docs.EditHere(ctx, docs.Edit{
 		Doc: r.Doc, ID: review.UniqueID(review.Resolved, thread.Comment, rand.Uint64()), Author: r.Author, Base: version,

@@ -29,14 +29,7 @@ type Conflict struct {
 func (o *Ops) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
 	var noRoom error
 	result.ReviewPage, err = o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
-		queue, weight := heavy.Renderers, f.ListingWeight()
-		if most := o.node.Answers().Limit() / 3; weight > most {
-			queue, weight = heavy.HeaviestListings, most
-		}
-		noRoom = o.work.RenderingOn(memory.WithOwner(ctx, q.Caller), queue, weight, weight, func() []memory.Piece {
-			result.List = listConflicts(f, at, q, page)
-			return nil // keepPage counts it, or refuses.
-		})
+		noRoom = o.work.WithConflicts(memory.WithOwner(ctx, q.Caller), f, func() { result.List = listConflicts(f, at, q, page) })
 	})
 	return result, o.work.KeepPage(ctx, q.Caller, &result, cmp.Or(err, noRoom))
 }

@@ -79,7 +79,10 @@ type SuggestedPatch struct {
 
 type Reply struct {
 	Byline
-	Text string `json:"text"`
+	Text     string `json:"text"`
+	External bool   `json:"external" jsonschema:"it goes to the other side in a Word file; a reply only if its comment does"`
+	FromFile bool   `json:"from_file" jsonschema:"it came in a Word file, so nobody can change it"`
+	Revision int    `json:"revision" jsonschema:"how often its author has changed it"`
 }
 
 type Thread struct {
@@ -136,7 +139,9 @@ func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Sugg
 }
 
 func (o *Ops) commentsHere(ctx context.Context, q ReviewListing) (result Comments, err error) {
-	replyOf := func(m review.Remark) Reply { return Reply{BylineOf(m.ID, m.Author, m.UnixMS), m.Text} }
+	replyOf := func(m review.Remark) Reply {
+		return Reply{BylineOf(m.ID, m.Author, m.UnixMS), m.Text, m.External, m.IsFromFile(), m.Revision}
+	}
 	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
 		for _, c := range t.Comments(page) {
 			item := Thread{Reply: replyOf(c.Remark), From: c.From, To: c.To, Quote: c.Quote, Resolved: c.Resolved}

@@ -101,7 +101,8 @@ func (im *importing) Unpack(r *wire.Reader, _ time.Time) {
 // WordExport asks for a Word file.
 type WordExport struct {
 	docs.Choice
-	Clean bool
+	Edition docx.Edition
+	Force   bool // writes a clean file even of a version that is unsettled
 }
 
 // WordFile answers a WordExport.
@@ -133,18 +134,23 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 	defer cancel()
 	var failure error
 	file.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+		if q.Edition == docx.Clean && !q.Force {
+			if err := o.checkSettled(ctx, r); err != nil {
+				return err
+			}
+		}
 		d := structure.Open(structure.At(r.Text, r.At))
 		mostBytes := heavy.StructureBytes(exportPerWeight*weightOfVersion(r), d) + d.PackageBytes()
-		if !q.Clean {
+		if q.Edition != docx.Clean {
 			mostBytes += suggestedLineBytes * countSuggestedLines(r)
 		}
 		return o.work.WithStructure(ctx, mostBytes, func() []memory.Piece {
 			out := boundedFile{room: min(emptyFileBytes+mostBytes, o.node.Answers().Largest())}
 			doc := docx.Document{Structure: d}
-			if reviewed := review.FrozenTextOf(r.Text, r.At); !q.Clean {
+			if reviewed := review.FrozenTextOf(r.Text, r.At); q.Edition != docx.Clean {
 				doc.Suggestions, doc.Comments = reviewed.Suggestions(review.Whole(), ""), reviewed.Comments(review.Whole())
 			}
-			failure = docx.Export(writing, &out, doc, q.Clean)
+			failure = docx.Export(writing, &out, doc, q.Edition)
 			file.Bytes = out.bytes
 			return file.Pieces()
 		})

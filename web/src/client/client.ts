@@ -14,6 +14,15 @@ export interface Options {
   name?: string;
 }
 
+export type WordExport = {
+  after?: string;
+  /** The firm's own copy, with internal comments, reasons and lost rewrites. */
+  internal?: boolean;
+  /** The agreed text only. That is refused as `unsettled` while a conflict is open, unless with `force`. */
+  clean?: boolean;
+  force?: boolean;
+};
+
 export interface ReadOptions {
   from?: number;
   to?: number;
@@ -166,8 +175,8 @@ export class Client {
     return this.write(doc, "docx", { method: "PUT", query: { author }, body: file });
   }
 
-  /** Gives a document as a .docx, with every edit that has been acknowledged anywhere. A clean one has no tracked changes and no comments. */
-  exportWord(doc: string, query: { after?: string; clean?: boolean } = {}, signal?: AbortSignal): Promise<Blob> {
+  /** Gives a document as a .docx, with every edit that has been acknowledged anywhere. By default it has no internal matter. */
+  exportWord(doc: string, query: WordExport = {}, signal?: AbortSignal): Promise<Blob> {
     return this.persist((link) => link.file(`${docPath(doc)}/docx`, { query }), signal);
   }
 

@@ -30,6 +30,12 @@ export interface Suggestion extends Byline {
 
 export interface Reply extends Byline {
   text: string;
+  /** Whether it goes to the other side in a Word file. A reply goes only if its comment does. */
+  external: boolean;
+  /** It came in a Word file, so nobody here is its author. */
+  from_file: boolean;
+  /** How often its author has changed it. */
+  revision: number;
 }
 
 export interface Comment extends Reply {
@@ -123,12 +129,24 @@ export class Review {
     return this.list("comments", options);
   }
 
-  comment(comment: { base: string; from: number; to: number; text: string }): Promise<{ id: string; version: string }> {
+  /** It is internal, unless it says `external`. */
+  comment(comment: { base: string; from: number; to: number; text: string; external?: boolean }): Promise<{ id: string; version: string }> {
     return this.post("comments", { ...comment, author: this.author });
   }
 
-  reply(comment: string, text: string): Promise<{ id: string; version: string }> {
-    return this.post("comments", { reply_to: comment, text, author: this.author });
+  reply(comment: string, text: string, external = false): Promise<{ id: string; version: string }> {
+    return this.post("comments", { reply_to: comment, text, external, author: this.author });
+  }
+
+  /** Rewords one's own comment or reply, as it was listed, or says who it is for. It throws `changed` if it has been changed since. */
+  amend({ id, revision }: Pick<Reply, "id" | "revision">, change: { text?: string; external?: boolean }): Promise<{ version: string }> {
+    const body = { ...change, revision, id: this.client.nextID(), author: this.author };
+    return this.client.write(this.doc, `comments/${idInPath(id)}`, { method: "PATCH", body });
+  }
+
+  /** Deletes one's own reply, or one's own comment with all its replies. */
+  deleteComment(id: string): Promise<{ version: string }> {
+    return this.client.write(this.doc, `comments/${idInPath(id)}`, { method: "DELETE", query: { author: this.author } });
   }
 
   resolve(comment: string): Promise<{ version: string }> {

@@ -85,13 +85,22 @@ async function importAs({ client, me }: Visit, doc: string, file: File): Promise
   return !(await entries.next().catch(() => ({ done: true }))).done;
 }
 
-/** The file has at least what `version` has. A clean one has no tracked changes and no comments. */
-export async function downloadWordFile({ client }: Visit, doc: string, version: string, clean: boolean): Promise<void> {
+/** The Word files that a person may choose from. Each label says what is in its file. */
+export const editions = [
+  { label: "Download for the other side: changes and shared comments", query: {}, suffix: "" },
+  { label: "Download for the other side: clean, the agreed text only", query: { clean: true }, suffix: " (clean)" },
+  { label: "Download our own copy: internal comments and reasons too", query: { internal: true }, suffix: " (internal)" },
+];
+
+export type Edition = (typeof editions)[number];
+
+/** The file has at least what `version` has. */
+export async function downloadWordFile({ client }: Visit, doc: string, version: string, { query, suffix }: Edition): Promise<void> {
   const conflicts = client.review(doc).conflicts({ fresh: true, limit: 1, signal: AbortSignal.timeout(downloadPatienceMs) });
-  const firstConflict = await conflicts.next();
-  if (!firstConflict.done && !confirm(unsettledWarning)) return;
-  const file = await client.exportWord(doc, { after: version, clean }, AbortSignal.timeout(downloadPatienceMs));
+  const isUnsettled = !(await conflicts.next()).done;
+  if (isUnsettled && !confirm(unsettledWarning)) return;
+  const file = await client.exportWord(doc, { ...query, after: version, force: isUnsettled }, AbortSignal.timeout(downloadPatienceMs));
   const href = URL.createObjectURL(file);
-  h("a", { href, download: `${doc}${clean ? " (clean)" : ""}.docx` }).click();
+  h("a", { href, download: `${doc}${suffix}.docx` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

@@ -1,26 +1,23 @@
-import { isFinal, type Reply } from "../client";
+import { isFinal } from "../client";
 import { idInPath } from "../client/path";
 import { type Child, h } from "../pages/dom";
 import { authorName, plural } from "../pages/words";
 import type { FlatText } from "../view/flat-text";
-import { type CommentMark, type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
+import { type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import type { Decision } from "./outbox";
-import { action, byline, clip, replacement } from "./parts";
+import { action, byline, card, clip, replacement } from "./parts";
+import type { Threads } from "./threads";
 
 const mostPatches = 20;
 const contextUnits = 24;
-/** A third of the API's bound in bytes, which no script can then pass. */
-const mostCommentUnits = 5000;
 
 /** What the person may do, and what does it. */
 export interface Actions {
-  mayComment: boolean;
   mayDecide: boolean;
   isOwn(mark: SuggestionMark): boolean;
   decide(decision: Decision): Promise<void>;
-  /** Is told that the cluster has confirmed a decision or a resolution. */
+  /** Is told that the cluster has confirmed a decision. */
   done(mark: Mark): void;
-  reply(mark: CommentMark, text: string): void;
   compare(mark: ConflictMark): void;
 }
 
@@ -31,17 +28,15 @@ const refusals: Record<string, string> = {
 
 /** Draws the margin's cards. */
 export class Cards {
-  /** A reply that is being written outlasts its card. */
-  private replyForms = new Map<string, HTMLElement>();
-
   constructor(
     private text: FlatText,
     private actions: Actions,
+    private threads: Threads,
   ) {}
 
   draw(mark: Mark): HTMLElement {
     if (mark.kind === "suggestions") return this.suggestion(mark);
-    return mark.kind === "comments" ? this.comment(mark) : this.conflict(mark);
+    return mark.kind === "comments" ? this.threads.draw(mark) : this.conflict(mark);
   }
 
   private suggestion(mark: SuggestionMark): HTMLElement {
@@ -89,39 +84,6 @@ export class Cards {
     return [before, ...shown, !endsParagraph && after];
   }
 
-  private comment(mark: CommentMark): HTMLElement {
-    const { actions } = this;
-    const { item } = mark;
-    const remark = (reply: Reply) => h("div", { class: "remark" }, byline(reply), h("p", {}, reply.text));
-    const replies = item.replies ?? [];
-    const resolve = async () => {
-      await actions.decide({
-        path: `comments/${idInPath(item.id)}/resolve`,
-        about: clip(item.text, 400),
-        typed: "to resolve it",
-      });
-      actions.done(mark);
-    };
-    const open = actions.mayComment && !item.resolved;
-    return card(
-      mark,
-      `Comment by ${authorName(item.author)}`,
-      remark(item),
-      mark.from === mark.to && item.quote !== "" && h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
-      ...replies.map(remark),
-      item.resolved && h("p", { class: "reason" }, "Resolved"),
-      open && this.replyForm(mark),
-      open && h("div", { class: "row resolve" }, action("Resolve", "Saving…", resolve)),
-    );
-  }
-
-  private replyForm(mark: CommentMark): HTMLElement {
-    for (const [key, form] of this.replyForms) if (!form.isConnected && !form.querySelector("textarea")!.value) this.replyForms.delete(key);
-    const form = this.replyForms.get(mark.key) ?? remarkForm("Reply", (text) => this.actions.reply(mark, text));
-    this.replyForms.set(mark.key, form);
-    return form;
-  }
-
   private conflict(mark: ConflictMark): HTMLElement {
     const names = [...new Set(mark.item.rivals.map(({ author }) => authorName(author)))];
     const who = new Intl.ListFormat("en").format(names.length > 3 ? [...names.slice(0, 2), `${names.length - 2} others`] : names);
@@ -133,22 +95,4 @@ export class Cards {
       h("div", { class: "row" }, h("button", { onclick: () => this.actions.compare(mark) }, "Compare")),
     );
   }
-}
-
-export function card({ key, kind }: { key: string; kind: string }, label: string, ...content: Child[]): HTMLElement {
-  return h("section", { class: `card of-${kind}`, tabindex: -1, "aria-label": label, "data-mark": key }, ...content);
-}
-
-/** A box for a comment or a reply. Ctrl-Enter sends it. */
-export function remarkForm(label: string, send: (text: string) => void, ...more: Child[]): HTMLElement {
-  const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: mostCommentUnits });
-  const onsubmit = (event: Event) => {
-    event.preventDefault();
-    const text = box.value.trim().toWellFormed();
-    box.value = "";
-    if (text !== "") send(text);
-  };
-  const form = h("form", { onsubmit }, box, h("div", { class: "row" }, h("button", { class: "primary" }, label), ...more));
-  box.onkeydown = (event) => void (event.key === "Enter" && (event.ctrlKey || event.metaKey) && form.requestSubmit());
-  return form;
 }

@@ -1,11 +1,12 @@
 import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
+import { tell } from "../pages/frame";
 import { moveRange, type Range } from "../view/positions";
-import { card, remarkForm } from "./cards";
 import type { Note } from "./margin";
 import type { CommentMark } from "./marks";
 import type { Outbox, Outgoing } from "./outbox";
-import { byline, clip } from "./parts";
+import { byline, card, clip } from "./parts";
+import { draftKey, RemarkForm } from "./remark-form";
 
 export const newCommentKey = "new comment";
 
@@ -15,6 +16,7 @@ export class Commenting {
   range?: Range;
 
   private dom: HTMLElement;
+  private form: RemarkForm<Range & { words: string }>;
   /** The places of comments that are not yet confirmed. They move with the text. */
   private unconfirmed = new Set<Range>();
 
@@ -24,9 +26,13 @@ export class Commenting {
     private outbox: Outbox,
     private ended: () => void,
   ) {
-    const cancel = h("button", { type: "button", onclick: () => this.end() }, "Cancel");
-    const form = remarkForm("Comment", (text) => this.send(text), cancel);
-    this.dom = card({ key: newCommentKey, kind: "comments" }, "New comment", h("div"), form);
+    this.form = new RemarkForm("Comment", draftKey(editor, newCommentKey), {
+      send: (text, external) => this.send(text, external),
+      cancel: () => this.end(),
+      mayShare: true,
+      about: () => this.range && { ...this.range, words: this.wordsOf(this.range) },
+    });
+    this.dom = card({ key: newCommentKey, kind: "comments" }, "New comment", h("div"), this.form.dom);
     editor.view.follow((changes) => {
       for (const range of [...this.unconfirmed, ...(this.range ? [this.range] : [])]) Object.assign(range, moveRange(range, changes));
     });
@@ -36,29 +42,46 @@ export class Commenting {
     return this.range && { key: newCommentKey, position: this.range.from, end: this.range.to, content: () => "", draw: () => this.dom };
   }
 
+  /** Opens the comment that was being written when the page was left, if its words are still there. */
+  resume(): void {
+    const about = this.form.draftedAbout;
+    if (!about) return;
+    const { words, ...range } = about;
+    if (range.to <= this.editor.view.text.length && this.wordsOf(range) === words) this.open(range);
+    else tell("You had begun a comment, and the text has changed since. Select its words and press Comment to go on with it.");
+  }
+
   /** Begins a comment on the selection, or on the word at the cursor. */
   begin(): void {
-    const { view, session } = this.editor;
+    const { view } = this.editor;
     view.readSelection();
     const { from, to } = view.selection;
     const [before] = /[\p{L}\p{N}]*$/u.exec(view.text.slice(Math.max(0, from - 50), from))!;
     const [after] = /^[\p{L}\p{N}]*/u.exec(view.text.slice(to, to + 50))!;
-    this.range = from < to ? { from, to } : { from: from - before.length, to: to + after.length };
-    this.dom.firstChild!.replaceWith(byline({ author: session.author ?? "" }));
+    this.open(from < to ? { from, to } : { from: from - before.length, to: to + after.length });
+  }
+
+  private open(range: Range): void {
+    this.range = range;
+    this.dom.firstChild!.replaceWith(byline({ author: this.editor.session.author ?? "" }));
+  }
+
+  private wordsOf({ from, to }: Range): string {
+    return this.editor.view.text.slice(from, Math.min(to, from + 400));
   }
 
   focus(): void {
-    this.dom.querySelector("textarea")!.focus({ preventScroll: true });
+    this.form.focus();
   }
 
-  reply({ item }: CommentMark, text: string): void {
+  reply({ item }: CommentMark, text: string, external: boolean): void {
     const { client, author } = this.editor.session;
-    const body = { reply_to: item.id, text, author };
+    const body = { reply_to: item.id, text, external, author };
     void this.outbox.send({ route: "comments", id: client.nextID(), body, about: clip(item.text, 400), typed: text });
   }
 
-  private send(text: string): void {
-    const { view, session } = this.editor;
+  private send(text: string, external: boolean): void {
+    const { session } = this.editor;
     const range = this.range!;
     const hadWords = range.from < range.to;
     const reword = () => {
@@ -66,8 +89,8 @@ export class Commenting {
       this.outbox.place(outgoing, [{ ...range, insert: "" }]);
       return true;
     };
-    const about = view.text.slice(range.from, Math.min(range.to, range.from + 400));
-    const outgoing: Outgoing = { route: "comments", id: session.client.nextID(), about, typed: text, reword };
+    const about = this.wordsOf(range);
+    const outgoing: Outgoing = { route: "comments", id: session.client.nextID(), about, typed: text, external, reword };
     reword();
     this.unconfirmed.add(range);
     void this.outbox.send(outgoing).then(() => this.unconfirmed.delete(range));

@@ -1,4 +1,4 @@
-import type { Review } from "../client";
+import type { Byline, Review } from "../client";
 import type { EditorContext } from "../editor/context";
 import { mayEdit, type Visit } from "../pages/connect";
 import { h } from "../pages/dom";
@@ -14,12 +14,13 @@ import { Commenting, newCommentKey } from "./commenting";
 import { ConflictDialog } from "./conflicts";
 import { HistoryPanel } from "./history";
 import { Margin, type Note } from "./margin";
-import { type ConflictMark, decorate, hueOf, redline, type SuggestionMark } from "./marks";
+import { byPlace, type ConflictMark, decorate, hueOf, type Mark, redline, type SuggestionMark } from "./marks";
 import { contentOf } from "./nearby";
 import { type Decision, Outbox } from "./outbox";
 import { sentence } from "./parts";
 import { touches } from "./proposal";
 import { Suggesting } from "./suggesting";
+import { Threads } from "./threads";
 import { UnsentPanel } from "./unsent";
 
 /** All that the editor's page has for suggestions, conflicts, comments and history. */
@@ -31,6 +32,7 @@ export class ReviewTools {
   private mayDecide: boolean;
   private board: Board;
   private cards: Cards;
+  private threads: Threads;
   private suggesting: Suggesting;
   private commenting: Commenting;
   // Suggesting keeps a person's typing out of the agreed text. Off because an editor's typing is meant to count; turn it on when someone else
@@ -58,16 +60,18 @@ export class ReviewTools {
       typed,
       redraw: () => this.decorateText(),
     });
-    this.commenting = new Commenting(editor, this.outbox, () => (view.focus(), redraw()));
-    this.cards = new Cards(view.text, {
+    this.commenting = new Commenting(editor, this.outbox, () => this.commentEnded());
+    const actions = {
       mayComment: mayEdit(me),
       mayDecide: this.mayDecide,
-      isOwn: (mark) => this.isOwn(mark),
-      decide: (decision) => this.outbox.decide(decision),
-      done: (mark) => this.board.hide(mark),
-      reply: (mark, text) => this.commenting.reply(mark, text),
-      compare: (mark) => this.compare(mark),
-    });
+      isOwn: ({ item }: { item: Byline }) => this.isOwn({ item }),
+      decide: (decision: Decision) => this.outbox.decide(decision),
+      done: (mark: Mark) => this.board.hide(mark),
+      reply: this.commenting.reply.bind(this.commenting),
+      compare: (mark: ConflictMark) => this.compare(mark),
+    };
+    this.threads = new Threads(editor, actions);
+    this.cards = new Cards(view.text, actions, this.threads);
     this.fillBar();
     this.listen();
     if (mayEdit(me)) this.setMode(!!me.suggest_only || sessionStorage.getItem(`suggesting ${session.doc}`) === "true");
@@ -82,6 +86,8 @@ export class ReviewTools {
     editor.addPanel("History", history.dom, () => void history.load());
     outbox.changed = () => unsent.refresh();
     outbox.adoptOthers();
+    this.commenting.resume();
+    this.redraw();
     editor.every(270, () => {
       unsent.refresh();
       this.placeCards();
@@ -103,7 +109,7 @@ export class ReviewTools {
     return this.visit.me.author ?? this.editor.session.author ?? "";
   }
 
-  private isOwn({ item }: SuggestionMark): boolean {
+  private isOwn({ item }: { item: Byline }): boolean {
     return mayEdit(this.visit.me) && item.author === this.author && !item.agent;
   }
 
@@ -183,6 +189,15 @@ export class ReviewTools {
     this.commenting.focus();
   }
 
+  /** No key that is still meant for the comment may land on its words: not a second Enter on its button, nor the next letter. */
+  private commentEnded(): void {
+    const { view } = this.editor;
+    view.select(view.selection.to, view.selection.to);
+    if (document.activeElement?.matches("button:focus-visible")) this.margin.dom.focus();
+    else view.focus();
+    this.redraw();
+  }
+
   private async step(direction: 1 | -1): Promise<void> {
     try {
       const mark = await this.board.step(direction);
@@ -244,7 +259,8 @@ export class ReviewTools {
   private placeCards(): void {
     const { board, commenting } = this;
     this.placing = false;
-    const notes = board.marks.map((mark): Note => {
+    const { marks } = board;
+    const notes = [...marks, ...this.threads.inUse(marks)].sort(byPlace).map((mark): Note => {
       const content = () => `${mark.from === mark.to} ${contentOf(mark)}`;
       return { key: mark.key, position: mark.from, end: mark.to, content, draw: () => this.cards.draw(mark) };
     });

@@ -18,7 +18,7 @@ export interface Note {
 
 /** The cards beside the text. Each stands level with its words if there is room, and the active one always does. */
 export class Margin {
-  readonly dom = h("aside", { class: "margin", hidden: true, "aria-label": "Suggestions and comments" });
+  readonly dom = h("aside", { class: "margin", hidden: true, tabindex: -1, "aria-label": "Suggestions and comments" });
 
   private cards = new Map<string, { content: string; dom: HTMLElement }>();
 
@@ -47,18 +47,18 @@ export class Margin {
     cards.forEach((card, i) => card.style.setProperty("--top", `${Math.round(tops[i])}px`));
   }
 
-  /** The active card stays, at the edge, while it has the focus: the person may be reading elsewhere to write in it. */
+  /** A card stays, at the edge, while it has the focus: the person may be reading elsewhere to write in it. */
   private onScreen(notes: Note[], active?: string): { note: Note; top: number }[] {
     const { view } = this;
     // On a phone the card takes room from the text, and must not then leave because its own words are covered.
     const screen = this.dom.parentElement!.getBoundingClientRect();
     const { from, to } = view.visible;
-    const held = active && this.card(active)?.contains(document.activeElement) ? active : undefined;
-    const near = notes.filter(({ key, position }) => key === active || (from - 200 <= position && position <= to + 200));
+    const held = notes.find(({ key }) => this.card(key)?.contains(document.activeElement))?.key;
+    const near = notes.filter(({ key, position }) => key === active || key === held || (from - 200 <= position && position <= to + 200));
     const activeIndex = near.findIndex(({ key, position }) => key === active && position <= to);
     const start = Math.max(0, activeIndex - mostCards / 4);
     return near
-      .filter(({ key }, i) => key === active || (start <= i && i < start + mostCards))
+      .filter(({ key }, i) => key === active || key === held || (start <= i && i < start + mostCards))
       .map((note) => ({ note, top: (view.coordsAt(note.position)?.top ?? (note.position < from ? -1e6 : 1e6)) - screen.top - 10 }))
       .filter(({ note, top }) => note.key === held || (top < screen.height && (top > -40 || (note.key === active && note.end > from))));
   }
@@ -81,6 +81,8 @@ export class Margin {
     if (hadFocus && document.activeElement !== focused) {
       const heir = focused!.isConnected ? focused : active && this.card(active);
       if (heir) heir.focus({ preventScroll: true });
+      else if (focused!.matches("textarea"))
+        this.dom.focus(); // The person may still be typing, and not for the contract.
       else this.view.focus();
     }
     return cards;

@@ -19,6 +19,9 @@ export interface Outgoing {
   route: "edits" | "comments" | "structure" | "decision";
   /** A decision's own route, such as `suggestions/ID/accept`. */
   path?: string;
+  method?: "PATCH" | "DELETE";
+  /** A comment goes to the other side. */
+  external?: boolean;
   id: string;
   /** Without one, it is held until the words that it is about are saved, or there is only something to withdraw. */
   body?: object;
@@ -35,8 +38,8 @@ export interface Outgoing {
   reword?(): boolean;
 }
 
-/** Accepts, rejects, resolves or settles something. Each is safe to repeat, however much later. */
-export type Decision = Required<Pick<Outgoing, "path" | "about" | "typed">> & Pick<Outgoing, "body">;
+/** Accepts, rejects, resolves, settles, amends or deletes something. Each is safe to repeat, however much later. */
+export type Decision = Required<Pick<Outgoing, "path" | "about" | "typed">> & Pick<Outgoing, "body" | "method">;
 
 /**
  * Keeps suggestions, comments and decisions in the browser until they are on two sites' disks, and sends them in order, each once.
@@ -182,9 +185,13 @@ export class Outbox {
     }
   }
 
-  private async post({ route, path, id, body, withdraws }: Outgoing): Promise<void> {
+  private async post({ route, path, method, id, body, withdraws }: Outgoing): Promise<void> {
     const { client, doc, author } = this.session;
-    if (path) return void (await client.write(doc, path, body ? { body: { ...body, id } } : { query: { author } }));
+    if (path)
+      return void (await client.write(doc, path, {
+        method: method ?? "POST",
+        ...(body ? { body: { ...body, id, author } } : { query: { author } }),
+      }));
     const ignoring = (status: number[]) => (error: unknown) => {
       if (!isFinal(error) || !status.includes(error.status)) throw error;
     };
@@ -248,9 +255,9 @@ function formattingOf(held: Operation[], places: Change[], disturbed: boolean, {
   return operations.length > 0 ? { base: sync.version, author, operations } : undefined;
 }
 
-function bodyOf({ route, typed }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
+function bodyOf({ route, typed, external }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
   const inOffsets = changes.map(({ from, to, insert }) => ({ from: sync.toOffset(from), to: sync.toOffset(to), insert }));
-  if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, author };
+  if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, external, author };
   const patches = inOffsets.filter((change) => !isEmpty(change)).map(({ from, to, insert }) => ({ at: from, delete: to - from, insert }));
   return patches.length > 0 ? { base: sync.version, mode: "suggest", author, patches } : undefined;
 }

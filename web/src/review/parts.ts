@@ -52,3 +52,7 @@ export function openDialog(title: string, subtitle: Child, buttons: Child[], bod
   close.focus();
   return dialog;
 }
+
+export function card({ key, kind }: { key: string; kind: string }, label: string, ...content: Child[]): HTMLElement {
+  return h("section", { class: `card of-${kind}`, tabindex: -1, "aria-label": label, "data-mark": key }, ...content);
+}

@@ -3,7 +3,7 @@ import { tell } from "../pages/frame";
 import type { Heading } from "../editor/headings";
 import { h } from "../pages/dom";
 import { menu } from "../pages/menu";
-import { chooseWordFile, downloadWordFile } from "../pages/word-files";
+import { chooseWordFile, downloadWordFile, type Edition, editions } from "../pages/word-files";
 import type { Visit } from "../pages/connect";
 import { Clauses } from "./clauses";
 import { Formatter } from "./formatter";
@@ -35,8 +35,7 @@ export class StructureTools {
     const printer = new Printer(editor, this.structured);
     const fileMenu = menu("File", () => ({
       ...(view.editable && { "Open a Word file…": () => chooseWordFile(visit) }),
-      "Download for Word, with changes and comments": () => void this.download(false),
-      "Download for Word, clean": () => void this.download(true),
+      ...Object.fromEntries(editions.map((edition) => [edition.label, () => void this.download(edition)])),
       Print: () => void printer.print(),
     }));
     this.dom.append(fileMenu);
@@ -74,10 +73,10 @@ export class StructureTools {
     this.structured.feed.askWithin(0);
   }
 
-  private async download(clean: boolean): Promise<void> {
+  private async download(edition: Edition): Promise<void> {
     const { sync, doc } = this.editor.session;
     if (!(await this.editor.whenSaved(() => this.othersUnsaved() || !this.structured.pending.isInText))) return;
-    await downloadWordFile(this.visit, doc, sync.version, clean).catch((error) => tell(`The download failed: ${error.message}`));
+    await downloadWordFile(this.visit, doc, sync.version, edition).catch((error) => tell(`The download failed: ${error.message}`));
   }
 
   private followReference(): boolean {

@@ -252,6 +252,16 @@ func (c *Copy) Change(name, empty string, change Change) {
 	})
 }
 
+// Amend is like Change, but leaves a part as it is, packed or missing, unless one of its elements would differ. It may ask about each twice.
+func (c *Copy) Amend(name string, change Change) error {
+	differs := false
+	err := c.from.Each(name, func(n *Node) { differs = differs || change.Child(n) != n.Raw })
+	if differs {
+		c.Change(name, "", change)
+	}
+	return err
+}
+
 // Drop leaves a part out.
 func (c *Copy) Drop(name string) { c.handled[strings.ToLower(name)] = true }
 

@@ -52,6 +52,19 @@ func (n *Node) Walk(visit func(*Node) bool) {
 	}
 }
 
+// StartTags yields those of some XML, which need not be whole, as nodes that have only a name and attributes. Each is valid until the next.
+func StartTags(xml string) iter.Seq[*Node] {
+	return func(yield func(*Node) bool) {
+		var n Node
+		for at := strings.IndexByte(xml, '<'); at >= 0; at = strings.IndexByte(xml, '<') {
+			n.Tag, xml = xml[at:], xml[at+1:] // Attrs stops at the tag's end.
+			if n.Name = xml[:nameLength(xml)]; isName(n.Name) && !yield(&n) {
+				return
+			}
+		}
+	}
+}
+
 // Local is the name without any prefix.
 func (n *Node) Local() string { return localOf(n.Name) }
 

@@ -1,0 +1,75 @@
+import type { EditorContext } from "../editor/context";
+import { h } from "../pages/dom";
+
+/** A third of the API's bound in bytes, which no script can then pass. */
+const mostCommentUnits = 5000;
+
+interface Options<About> {
+  send(text: string, external: boolean): void;
+  /** Gives the form a button for that. */
+  cancel?(): void;
+  /** Lets the person choose that the other side sees it. */
+  mayShare?: boolean;
+  /** What to keep with the draft. */
+  about?(): About | undefined;
+}
+
+/** Names what is being written in one box, by one person. */
+export const draftKey = ({ session }: EditorContext, box: string) => JSON.stringify(["remark", session.doc, session.author, box]);
+
+/** A box for a comment or a reply. Ctrl-Enter sends it. Its tab keeps the words until they are sent or cancelled, also through a reload. */
+export class RemarkForm<About = never> {
+  readonly dom: HTMLFormElement;
+  /** What the draft that the form began with was about. */
+  readonly draftedAbout?: About;
+
+  private box: HTMLTextAreaElement;
+  private shared = h("input", { type: "checkbox" });
+  private choice = h("label", {}, this.shared, "Show to the other side");
+
+  constructor(
+    label: string,
+    private key: string,
+    { send, cancel, mayShare, about }: Options<About>,
+  ) {
+    const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: mostCommentUnits });
+    const draft = JSON.parse(sessionStorage.getItem(key) ?? "{}");
+    [this.box, box.value, this.draftedAbout] = [box, draft.text ?? "", draft.about];
+    const onsubmit = (event: Event) => {
+      event.preventDefault();
+      const [text, external] = [box.value.trim().toWellFormed(), this.shared.checked];
+      this.clear();
+      if (text !== "") send(text, external);
+    };
+    const buttons = [
+      h("button", { class: "primary" }, label),
+      cancel && h("button", { type: "button", onclick: () => (this.clear(), cancel()) }, "Cancel"),
+    ];
+    this.dom = h("form", { onsubmit }, box, h("div", { class: "row" }, ...buttons));
+    this.mayShare = !!mayShare;
+    box.oninput = () =>
+      box.value ? sessionStorage.setItem(key, JSON.stringify({ text: box.value, about: about?.() })) : sessionStorage.removeItem(key);
+    box.onkeydown = (event) => void (event.key === "Enter" && (event.ctrlKey || event.metaKey) && this.dom.requestSubmit());
+  }
+
+  set mayShare(may: boolean) {
+    this.shared.checked &&= may;
+    if (!may) this.choice.remove();
+    else if (!this.choice.parentNode) this.box.after(this.choice);
+  }
+
+  get isInUse(): boolean {
+    return this.box.value !== "" || document.activeElement === this.box;
+  }
+
+  /** `words` fill the box, unless it has a draft. */
+  focus(words = ""): void {
+    this.box.value ||= words;
+    this.box.focus({ preventScroll: true });
+  }
+
+  private clear(): void {
+    [this.box.value, this.shared.checked] = ["", false];
+    sessionStorage.removeItem(this.key);
+  }
+}

@@ -1,0 +1,144 @@
+import { type Byline, isFinal, type Reply } from "../client";
+import { idInPath } from "../client/path";
+import type { EditorContext } from "../editor/context";
+import { h } from "../pages/dom";
+import { tell } from "../pages/frame";
+import { authorName } from "../pages/words";
+import type { CommentMark, Mark } from "./marks";
+import type { Decision } from "./outbox";
+import { action, byline, card, clip, sentence } from "./parts";
+import { draftKey, RemarkForm } from "./remark-form";
+
+/** What the person may do with comments, and what does it. */
+interface Actions {
+  mayComment: boolean;
+  isOwn(mark: { item: Byline }): boolean;
+  decide(decision: Decision): Promise<void>;
+  /** Is told that the cluster has confirmed that a comment is resolved or deleted. */
+  done(mark: Mark): void;
+  reply(mark: CommentMark, text: string, external: boolean): void;
+}
+
+/** The boxes of one comment. They outlast its card, which is drawn again whenever the thread changes. */
+interface Boxes {
+  mark: CommentMark;
+  reply: RemarkForm;
+  /** Those in which remarks are being reworded, by their IDs. */
+  rewording: Map<string, RemarkForm>;
+}
+
+/** Draws the cards of comments. */
+export class Threads {
+  private boxes = new Map<string, Boxes>();
+
+  constructor(
+    private editor: EditorContext,
+    private actions: Actions,
+  ) {}
+
+  /** The comments that are no longer listed, as when a colleague has resolved one, but in which the person is still writing. */
+  inUse(listed: Mark[]): CommentMark[] {
+    const keys = new Set(listed.map(({ key }) => key));
+    const unlisted = [...this.boxes].filter(([key]) => !keys.has(key));
+    for (const [key, { reply, rewording }] of unlisted) if (!reply.isInUse && rewording.size === 0) this.boxes.delete(key);
+    return unlisted.filter(([key]) => this.boxes.has(key)).map(([, { mark }]) => mark);
+  }
+
+  draw(mark: CommentMark): HTMLElement {
+    const { actions } = this;
+    const { item } = mark;
+    const boxes = this.boxesOf(mark);
+    const resolve = async () => {
+      await actions.decide({ path: `comments/${idInPath(item.id)}/resolve`, about: clip(item.text, 400), typed: "to resolve it" });
+      actions.done(mark);
+    };
+    const open = actions.mayComment && !item.resolved;
+    return card(
+      mark,
+      `Comment by ${authorName(item.author)}`,
+      this.remark(boxes, item),
+      mark.from === mark.to && item.quote !== "" && h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
+      ...(item.replies ?? []).map((reply) => this.remark(boxes, reply)),
+      item.resolved && h("p", { class: "reason" }, "Resolved"),
+      (open || boxes.reply.isInUse) && boxes.reply.dom,
+      open && h("div", { class: "row resolve" }, action("Resolve", "Saving…", resolve)),
+    );
+  }
+
+  private boxesOf(mark: CommentMark): Boxes {
+    const send = (text: string, external: boolean) => this.actions.reply(mark, text, external);
+    const boxes = this.boxes.get(mark.key) ?? {
+      mark,
+      reply: new RemarkForm("Reply", draftKey(this.editor, mark.key), { send }),
+      rewording: new Map(),
+    };
+    [boxes.mark, boxes.reply.mayShare] = [mark, mark.item.external];
+    this.boxes.set(mark.key, boxes);
+    return boxes;
+  }
+
+  private remark(boxes: Boxes, remark: Reply): HTMLElement {
+    const goesOut = remark.external && boxes.mark.item.external;
+    const audience = goesOut ? "The other side sees this" : remark.external ? "Internal, as long as its comment is" : "Internal";
+    const isOwn = !remark.from_file && this.actions.isOwn({ item: remark });
+    const rewording = boxes.rewording.get(remark.id);
+    return h(
+      "div",
+      { class: "remark", "data-remark": remark.id },
+      byline(remark),
+      h("div", { class: goesOut ? "audience external" : "audience" }, audience),
+      rewording?.dom ?? h("p", {}, remark.text),
+      isOwn && !rewording && this.ownButtons(boxes, remark),
+    );
+  }
+
+  private ownButtons(boxes: Boxes, remark: Reply): HTMLElement {
+    const { mark } = boxes;
+    const isComment = remark.id === mark.item.id;
+    const share = () => this.amend(remark, { external: !remark.external }, remark.external ? "to make it internal" : "to share it");
+    const remove = async () => {
+      const withReplies = isComment && !!mark.item.replies?.length;
+      if (!confirm(`Delete this ${isComment ? "comment" : "reply"}${withReplies ? ", and all replies to it" : ""}?`)) return;
+      await this.actions.decide({ ...subject(remark), method: "DELETE", typed: "to delete it" });
+      if (isComment) this.actions.done(mark);
+    };
+    return h(
+      "div",
+      { class: "row own" },
+      h("button", { onclick: () => this.reword(boxes, remark) }, "Edit"),
+      (mark.item.external || isComment || remark.external) && action(remark.external ? "Make internal" : "Share", "Saving…", share),
+      action("Delete", "Saving…", remove),
+    );
+  }
+
+  private reword(boxes: Boxes, remark: Reply, words = remark.text): void {
+    const latest = () => [boxes.mark.item, ...(boxes.mark.item.replies ?? [])].find(({ id }) => id === remark.id) ?? remark;
+    const redraw = () => {
+      const old = document.querySelector(`[data-remark="${CSS.escape(remark.id)}"]`);
+      old?.closest<HTMLElement>(".card")!.focus({ preventScroll: true });
+      old?.replaceWith(this.remark(boxes, latest()));
+    };
+    const close = () => (boxes.rewording.delete(remark.id), redraw());
+    const send = (text: string) => {
+      close();
+      this.amend(remark, { text }, text).catch((error) => {
+        tell(sentence(error.message));
+        this.reword(boxes, latest(), text);
+      });
+    };
+    const form = new RemarkForm("Save", draftKey(this.editor, `rewording ${remark.id}`), { send, cancel: close });
+    boxes.rewording.set(remark.id, form);
+    redraw();
+    form.focus(words);
+  }
+
+  private async amend(remark: Reply, change: { text?: string; external?: boolean }, typed: string): Promise<void> {
+    try {
+      await this.actions.decide({ ...subject(remark), method: "PATCH", body: { ...change, revision: remark.revision }, typed });
+    } catch (error) {
+      throw isFinal(error) && error.code === "changed" ? new Error("It has just been changed. Read it, and try again.") : error;
+    }
+  }
+}
+
+const subject = ({ id, text }: Reply) => ({ path: `comments/${idInPath(id)}`, about: clip(text, 400) });
