@@ -208,3 +208,8 @@ test("headings keep their places as a long text changes", () => {
   assert.equal(found.length, 601);
   for (const { from, lead, title } of found) assert.equal(text.lineAt(from).text, lead + title);
 });
+
+test("a no-break space after a clause's number still makes a heading", () => {
+  const titles = headings(new FlatText("7.\u00a0Fees\n#\u00a0Annex\n")).map(({ title }) => title);
+  assert.deepEqual(titles, ["Fees", "Annex"]);
+});

@@ -13,7 +13,7 @@ export interface Heading {
 
 export const firstClauseRank = 7;
 
-const pattern = /^(?:(#{1,6})[ \t]+|[ \t]{0,8}(\d{1,4}\.(?:\d{1,4}\.?)*)[ \t]+)(?=\S)/;
+const pattern = /^(?:(#{1,6})[\p{Zs}\t]+|[ \t]{0,8}(\d{1,4}\.(?:\d{1,4}\.?)*)[\p{Zs}\t]+)(?=\S)/u;
 
 /** How a line of a table of contents ends. */
 const pageNumber = /\t\d+\r?$/;
