@@ -57,6 +57,9 @@ func TestFilesThatWindowsSavedServeForSettingsAndKeys(test *testing.T) {
 	t.write("theirs.pem", asPowerShellSaves(string(cluster.CA)))
 	t.write("credential", asPowerShellSaves(cluster.Credential("ann", "editor")+"\n"))
 	t.says("", "list", "--ca", "theirs.pem", "--credential-file", "credential")
+	t.write("empty", "\r\n")
+	t.refuses("empty is empty", "list", "--ca", "theirs.pem", "--credential-file", "empty")
+	t.refuses("empty is empty", "list", "--ca", "empty", "--credential-file", "credential")
 
 	t.write("cluster.toml", asPowerShellSaves(`node = [
 		{site = "a", name = "a", peer = "a.example:1", url = "https://a.example:2"},

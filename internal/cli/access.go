@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,7 +21,7 @@ type Access struct {
 func (a Access) Config(urls []string) (config client.Config, err error) {
 	config = client.Config{URLs: urls, Credential: os.Getenv("QUILLMESH_CREDENTIAL")}
 	if a.CredentialFile != "" {
-		credential, err := textfile.Read(a.CredentialFile)
+		credential, err := readFilled(a.CredentialFile)
 		if err != nil {
 			return config, err
 		}
@@ -28,9 +30,18 @@ func (a Access) Config(urls []string) (config client.Config, err error) {
 	if a.CAFile == "" {
 		return config, nil
 	}
-	if config.CA, err = textfile.Read(a.CAFile); err != nil {
+	if config.CA, err = readFilled(a.CAFile); err != nil {
 		return config, err
 	}
 	config.VerifyNode, err = auth.RefuseRevoked(filepath.Dir(a.CAFile))
 	return config, err
+}
+
+// readFilled keeps the empty file that a failed command leaves from passing for none.
+func readFilled(path string) ([]byte, error) {
+	content, err := textfile.Read(path)
+	if err == nil && len(bytes.TrimSpace(content)) == 0 {
+		err = fmt.Errorf("%s is empty: make or copy it again", path)
+	}
+	return content, err
 }
