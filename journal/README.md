@@ -93,6 +93,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Agents' tools](api-agents-tools.md): searches used to share the next copy of the text; a replace must name its base.
   **Partly replaced:** the shared copy, by [searching in place](search-in-place.md).
 - [The Day load, and searching the text where it lies](search-in-place.md): a filter for each leaf, built by readers, that also holds at old versions.
+- [Quotes, spaces and line ends that look alike](alike-forms.md): searching and quoting across their forms, and a replacement that keeps them.
 - [Hidden documents](api-hidden-documents.md): named versions and revocations are ordinary documents.
   **Partly replaced:** revocations as a document, by [a set at every node](revocations.md); the zip as the way to upgrade, by [full backups](backups.md).
 - [Walls and shares](walls.md): rules that never change, in the revocations' list, and why someone behind a wall is refused whatever is about all documents.

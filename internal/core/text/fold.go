@@ -38,31 +38,31 @@ func Fold(text []byte) {
 // Unify gives each quote, space and line end of some UTF-8 its plainest form, in place. A code point stays one code point,
 // so the text may get shorter, and "\r\n" becomes two line ends.
 func Unify(text []byte) []byte {
-	read, written := 0, 0
-	for read < len(text) {
-		if len(text)-read >= 8 {
-			word := binary.LittleEndian.Uint64(text[read:])
-			if word&topBits == 0 && !hasByte(word, '\r') && !hasByte(word, '\v') {
-				binary.LittleEndian.PutUint64(text[written:], word)
-				read, written = read+8, written+8
-				continue
-			}
-		}
-		r, size := utf8.DecodeRune(text[read:])
+	unified, moved := text[:0], 0 // The text before moved is in unified.
+	for at := nextUnusual(text, 0); at < len(text); at = nextUnusual(text, at) {
+		r, size := utf8.DecodeRune(text[at:])
 		if plain := plainForm(r); plain != 0 {
-			text[written] = plain
-			written++
-		} else {
-			written += copy(text[written:], text[read:read+size])
+			unified, moved = append(append(unified, text[moved:at]...), plain), at+size
 		}
-		read += size
+		at += size
 	}
-	return text[:written]
+	if moved == 0 {
+		return text
+	}
+	return append(unified, text[moved:]...)
 }
 
-func hasByte(word uint64, b byte) bool {
-	word ^= uint64(b) * eachByte
-	return (word-eachByte)&^word&topBits != 0
+// nextUnusual passes over some bytes that begin no character with a plainer form.
+func nextUnusual(text []byte, at int) int {
+	for ; at+8 <= len(text); at += 8 {
+		word := binary.LittleEndian.Uint64(text[at:])
+		low := word &^ topBits
+		controls := (low + (0x80-'\v')*eachByte) &^ (low + (0x7f-'\r')*eachByte)
+		if unusual := (word | controls) & topBits; unusual != 0 {
+			return at + bits.TrailingZeros64(unusual)/8
+		}
+	}
+	return at
 }
 
 // plainForm is 0 for a character that has no other.
