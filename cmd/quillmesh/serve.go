@@ -21,6 +21,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/cli"
 	"quillmesh.dev/quillmesh/internal/front/api"
+	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/identity/signon"
@@ -28,6 +29,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/heap"
 	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/ops"
+	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 )
 
 // slowStart is the time within which a node should be ready.
@@ -203,11 +205,11 @@ func reportExpiry(keys *auth.Keys) {
 }
 
 func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
-	listener = api.Limit(server, listener, config != nil)
+	listener = conns.Limit(server, listener, config != nil, dispatch.AnswerWithin)
 	if config == nil {
 		return server.Serve(listener)
 	}
-	listener, server.TLSConfig = api.LimitHandshakes(listener, config)
+	listener, server.TLSConfig = conns.LimitHandshakes(listener, config)
 	return server.ServeTLS(listener, "", "")
 }
 

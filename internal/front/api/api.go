@@ -4,7 +4,6 @@ package api
 
 import (
 	"context"
-	"log"
 	"net/http"
 	"path"
 	"strings"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/front/express"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
@@ -150,12 +150,10 @@ func Server(handler http.Handler) *express.Server {
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes},
-		ErrorLog:          log.New(newSparingLog(), "", 0),
+		ErrorLog:          conns.ErrorLog(),
 	}
 	if s, ok := handler.(*server); ok && s.Verifier != nil {
-		strangers := &anonymousLimiter{size: min(anonymousSlots, fileLimit()/4), grace: anonymousGrace}
-		plain.ConnContext, plain.Handler = strangers.admit, strangers.serve(s, s.validCredential)
-		go strangers.keepSweeping(s.life)
+		conns.CountByCredential(s.life, plain, s.validCredential)
 	}
 	return express.New(plain, isEdit)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
@@ -30,7 +31,7 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 		if err := s.readBody(c, &b, maxEditBody); err != nil {
 			return err
 		}
-		giveBack, ok := borrowSlot(c.r.Context())
+		giveBack, ok := conns.BorrowSlot(c.r.Context())
 		if !ok {
 			return errNoDescriptor
 		}

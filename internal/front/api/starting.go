@@ -2,9 +2,9 @@ package api
 
 import (
 	"io"
-	"log"
 	"net/http"
 
+	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -21,7 +21,7 @@ func StartingServer() *http.Server {
 		ReadTimeout:    answerWithin,
 		WriteTimeout:   answerWithin,
 		MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog:       log.New(newSparingLog(), "", 0),
+		ErrorLog:       conns.ErrorLog(),
 	}
 	server.Protocols.SetHTTP1(true)
 	server.SetKeepAlivesEnabled(false)

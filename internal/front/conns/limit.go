@@ -1,4 +1,5 @@
-package api
+// Package conns bounds what clients' connections can take of a node: its file descriptors, its memory, and its cores for handshakes.
+package conns
 
 import (
 	"context"
@@ -22,19 +23,20 @@ const (
 // Nor can connected clients keep others out. The last eighth of the slots is for short connections: while
 // any of it is taken, idle connections are closed, and new ones end with their first answer.
 // If all of it is taken, so are those in it that have had time for one.
-func Limit(server *http.Server, listener net.Listener, secure bool) net.Listener {
+// That time is idleAfter, within which an edit in the express lane must be answered.
+func Limit(server *http.Server, listener net.Listener, secure bool, idleAfter time.Duration) net.Listener {
 	files := fileLimit()
 	own := min(ownFiles, files/4)
 	if secure {
 		own *= 2
 	}
-	l := newConnLimiter(listener, files-own, answerWithin) // An edit in the express lane is answered sooner.
-	l.attach(server)
+	l := NewLimiter(listener, files-own, idleAfter)
+	l.Attach(server)
 	return l
 }
 
-// connLimiter is a listener that bounds its open connections.
-type connLimiter struct {
+// Limiter is a listener that bounds its open connections.
+type Limiter struct {
 	net.Listener
 	slots     int
 	idleAfter time.Duration
@@ -43,16 +45,17 @@ type connLimiter struct {
 
 	mu     sync.Mutex
 	conns  map[*trackedConn]struct{}
-	lent   int       // slots: see borrowSlot
+	lent   int       // slots: see BorrowSlot
 	looked time.Time // for idle connections
 }
 
-func newConnLimiter(listener net.Listener, slots int, idleAfter time.Duration) *connLimiter {
-	return &connLimiter{Listener: listener, slots: slots, idleAfter: idleAfter, opened: time.Now(), conns: map[*trackedConn]struct{}{}}
+// NewLimiter is Limit for a given number of slots. Attach it to the server.
+func NewLimiter(listener net.Listener, slots int, idleAfter time.Duration) *Limiter {
+	return &Limiter{Listener: listener, slots: slots, idleAfter: idleAfter, opened: time.Now(), conns: map[*trackedConn]struct{}{}}
 }
 
-// attach sees every request but those in the express lane, where a connection that is at work stays.
-func (l *connLimiter) attach(server *http.Server) {
+// Attach sees every request but those in the express lane, where a connection that is at work stays.
+func (l *Limiter) Attach(server *http.Server) {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if l.isNearlyFull() {
@@ -71,9 +74,9 @@ func (l *connLimiter) attach(server *http.Server) {
 
 type limiterKey struct{}
 
-// borrowSlot is for a request that opens a connection of its own. It leaves the last eighth alone.
-func borrowSlot(request context.Context) (giveBack func(), ok bool) {
-	l, limited := request.Value(limiterKey{}).(*connLimiter)
+// BorrowSlot is for a request that opens a connection of its own. It leaves the last eighth alone.
+func BorrowSlot(request context.Context) (giveBack func(), ok bool) {
+	l, limited := request.Value(limiterKey{}).(*Limiter)
 	if !limited {
 		return func() {}, true
 	}
@@ -92,23 +95,24 @@ func borrowSlot(request context.Context) (giveBack func(), ok bool) {
 }
 
 // taken is for a caller that holds the lock.
-func (l *connLimiter) taken() int { return len(l.conns) + l.lent }
+func (l *Limiter) taken() int { return len(l.conns) + l.lent }
 
-func (l *connLimiter) isNearlyFull() bool { return l.free() < l.slots/8 }
+func (l *Limiter) isNearlyFull() bool { return l.Free() < l.slots/8 }
 
-func (l *connLimiter) free() int {
+// Free counts the slots that are not taken.
+func (l *Limiter) Free() int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.slots - l.taken()
 }
 
 // Accept makes room only once somebody wants it.
-func (l *connLimiter) Accept() (net.Conn, error) {
+func (l *Limiter) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	for l.closeIdle(); l.free() == 0; l.closeIdle() {
+	for l.closeIdle(); l.Free() == 0; l.closeIdle() {
 		time.Sleep(time.Millisecond)
 		if l.closed.Load() {
 			conn.Close()
@@ -123,19 +127,19 @@ func (l *connLimiter) Accept() (net.Conn, error) {
 	return c, nil
 }
 
-func (l *connLimiter) Close() error {
+func (l *Limiter) Close() error {
 	l.closed.Store(true)
 	return l.Listener.Close()
 }
 
 // closeIdle frees many slots at a time, since finding any may take a look at all.
-func (l *connLimiter) closeIdle() {
+func (l *Limiter) closeIdle() {
 	for _, c := range l.findIdle() {
 		c.Close()
 	}
 }
 
-func (l *connLimiter) findIdle() (idle []*trackedConn) {
+func (l *Limiter) findIdle() (idle []*trackedConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.slots-l.taken() > l.slots/8 || time.Since(l.looked) < lookEvery {
@@ -156,7 +160,7 @@ func (l *connLimiter) findIdle() (idle []*trackedConn) {
 // trackedConn is a connection that knows when it was last read or written.
 type trackedConn struct {
 	net.Conn
-	limiter  *connLimiter
+	limiter  *Limiter
 	accepted time.Time
 	short    bool         // it took one of the last slots
 	counted  *countedConn // at a secure node
@@ -171,7 +175,7 @@ type address struct {
 	conn *trackedConn
 }
 
-// trackedUnder returns nil for a connection that no connLimiter accepted.
+// trackedUnder returns nil for a connection that no Limiter accepted.
 func trackedUnder(conn net.Conn) *trackedConn {
 	from, _ := conn.RemoteAddr().(address)
 	return from.conn

@@ -1,4 +1,4 @@
-package api
+package conns
 
 import (
 	"bufio"
@@ -7,19 +7,20 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/front/express"
 )
 
-// echoBehind serves echoes through a connLimiter, and returns a way to dial it.
-func echoBehind(t *testing.T, slots int, idleAfter time.Duration) (l *connLimiter, dial func() net.Conn) {
+// echoBehind serves echoes through a Limiter, and returns a way to dial it.
+func echoBehind(t *testing.T, slots int, idleAfter time.Duration) (l *Limiter, dial func() net.Conn) {
 	plain, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	l = newConnLimiter(plain, slots, idleAfter)
+	l = NewLimiter(plain, slots, idleAfter)
 	t.Cleanup(func() { l.Close() })
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
@@ -87,9 +88,11 @@ func TestNewcomersAreAnsweredWhileOthersKeepTheirSlots(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := Server(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok") }))
-	l := newConnLimiter(plain, 16, time.Hour)
-	l.attach(server.Server)
+	ok := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ok") })
+	plainServer := &http.Server{Handler: ok, ReadHeaderTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: time.Minute}
+	server := express.New(plainServer, func(path string) bool { return strings.HasSuffix(path, "/edits") })
+	l := NewLimiter(plain, 16, time.Hour)
+	l.Attach(server.Server)
 	go server.Serve(l)
 	defer server.Close()
 	edit := func(conn net.Conn) (closes bool) {
@@ -122,14 +125,14 @@ func TestAConnectionThatAwaitsItsAnswerIsNotIdle(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := newConnLimiter(plain, 1, time.Nanosecond)
+	l := NewLimiter(plain, 1, time.Nanosecond)
 	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		if conn, err := net.Dial("tcp", plain.Addr().String()); err == nil {
 			defer conn.Close()
 		}
 		time.Sleep(4 * lookEvery)
 	})}
-	l.attach(server)
+	l.Attach(server)
 	go server.Serve(l)
 	defer server.Close()
 	answer, err := http.Get("http://" + plain.Addr().String())
@@ -156,28 +159,6 @@ func TestTheLastSlotsAreNotKeptFromANewcomer(t *testing.T) {
 	}
 }
 
-func TestAModelCallNeedsASlotForItsOwnConnection(t *testing.T) {
-	const call = "POST /v1/docs/contract/openai/v1/chat/completions"
-	l, server := newConnLimiter(nil, 8, time.Hour), &http.Server{Handler: newServer(t.Context(), newFakeNode(), Options{})}
-	l.attach(server)
-	ctx := server.BaseContext(l)
-	status := func() int {
-		method, path, _ := strings.Cut(call, " ")
-		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, "http://127.0.0.1"+path, strings.NewReader("{}"))
-		r.Header.Set("Content-Type", "application/json")
-		server.Handler.ServeHTTP(w, r)
-		return w.Code
-	}
-	if got := status(); got != http.StatusNotFound || l.free() != 8 {
-		t.Fatalf("with no provider a call gets %d, and leaves %d slots", got, l.free())
-	}
-	for _, ok := borrowSlot(ctx); ok; _, ok = borrowSlot(ctx) {
-	}
-	if got := status(); got != http.StatusServiceUnavailable || l.free() != 1 {
-		t.Errorf("at a node that is nearly full a call gets %d, and leaves %d slots", got, l.free())
-	}
-}
-
 func TestAnIdleConnectionMakesWayForAModelCall(t *testing.T) {
 	l, dial := echoBehind(t, 8, 0)
 	for range 7 {
@@ -186,7 +167,7 @@ func TestAnIdleConnectionMakesWayForAModelCall(t *testing.T) {
 		}
 	}
 	time.Sleep(2 * lookEvery)
-	if _, ok := borrowSlot(context.WithValue(t.Context(), limiterKey{}, l)); !ok {
+	if _, ok := BorrowSlot(context.WithValue(t.Context(), limiterKey{}, l)); !ok {
 		t.Error("a call was refused, though every connection was idle")
 	}
 }

@@ -1,5 +1,5 @@
 //go:build !unix
 
-package api
+package conns
 
 func fileLimit() int { return manyFiles }

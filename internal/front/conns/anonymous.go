@@ -1,16 +1,13 @@
-package api
+package conns
 
 import (
 	"container/list"
 	"context"
 	"crypto/tls"
-	"log/slog"
 	"net"
 	"net/http"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
@@ -24,6 +21,14 @@ const (
 	anonymousGrace = 2 * time.Second
 	sweepEvery     = time.Second
 )
+
+// CountByCredential has a secure server count every connection and request against a credential, or among the strangers', until ctx ends.
+// CredentialOf returns nil unless a request has a valid one.
+func CountByCredential(ctx context.Context, server *http.Server, credentialOf func(*http.Request) *auth.Credential) {
+	l := &anonymousLimiter{size: min(anonymousSlots, fileLimit()/4), grace: anonymousGrace}
+	server.ConnContext, server.Handler = l.admit, l.serve(server.Handler, credentialOf)
+	go l.keepSweeping(ctx)
+}
 
 // anonymousLimiter bounds what clients can make a secure node hold. Every connection and every open request counts
 // against a valid credential, as far as its bounds go, or else takes one of the strangers' slots. When the slots run out
@@ -215,16 +220,4 @@ func (l *anonymousLimiter) keepSweeping(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// sparingLog takes net/http's complaints, of which any stranger can cause thousands a second.
-type sparingLog struct{ sometimes rate.Sometimes }
-
-func newSparingLog() *sparingLog {
-	return &sparingLog{rate.Sometimes{First: 10, Interval: time.Second}}
-}
-
-func (s *sparingLog) Write(line []byte) (int, error) {
-	s.sometimes.Do(func() { slog.Warn("the client port", "says", string(line)) })
-	return len(line), nil
 }
