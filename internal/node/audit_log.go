@@ -13,7 +13,7 @@ func (n *Node) openOwnRecords(disk kv.Disk) (err error) {
 	n.audit, err = audit.Open(audit.Config{
 		Site:    n.Site(),
 		Disk:    disk,
-		Send:    func(to string, message []byte) { n.links.Send(to, n.stamped(topicAudit), message) },
+		Send:    func(to string, message []byte) { n.links.Send(to, topicAudit, message) },
 		Peers:   n.peersForAudit,
 		HasRoom: func(bytes int64) bool { return n.budget.replicas.Disk.HasRoomBeside(bytes, 0) },
 	})

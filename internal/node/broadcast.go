@@ -4,7 +4,7 @@ import "sync"
 
 // Broadcast offers a small message to the listeners of every node, this one included. It may be lost.
 func (n *Node) Broadcast(message []byte) {
-	tellAll(n.links, n.directory, n.clock.Now(), n.stamped(topicBroadcast), message)
+	tellAll(n.links, n.directory, n.clock.Now(), topicBroadcast, message)
 	n.listeners.hear(message)
 }
 

@@ -45,7 +45,8 @@ func (n *Node) connect(listener net.Listener) (err error) {
 	}
 	settings := n.config.settings()
 	settings["format"] = wire.Format
-	n.links, err = peer.New(peer.Config{
+	n.links.policy = n.policy
+	n.links.Mesh, err = peer.New(peer.Config{
 		Self: n.config.Self.String(), Listener: listener, Peers: addresses, TLS: n.config.TLS, Settings: settings,
 		Admit:       func(id string) bool { return n.directory.Admit(id) != nil },
 		Receive:     n.receive,
@@ -185,7 +186,7 @@ func (n *Node) linkChanged(link peer.Status) {
 
 // warm opens bulk connections in proportion to the shards that may need them. Two sites then share one link's
 // worth however many nodes they have; a handshake for every bulk connection of every link starved a start.
-func warm(links *peer.Mesh, c *directory.Peer, shards placement.Set) {
+func warm(links stampingLinks, c *directory.Peer, shards placement.Set) {
 	if shards != 0 {
 		links.Warm(c.ID, float64(shards.Len())/mesh.Shards)
 	}
@@ -222,7 +223,7 @@ func (n *Node) keepJoining(ctx context.Context) {
 }
 
 // tellAll sends to every node that is not down.
-func tellAll(links *peer.Mesh, d *directory.Directory, now mesh.Instant, topic peer.Topic, message []byte) {
+func tellAll(links stampingLinks, d *directory.Directory, now mesh.Instant, topic peer.Topic, message []byte) {
 	for _, c := range d.Peers() {
 		if !c.Down(now) {
 			links.Send(c.ID, topic, message)

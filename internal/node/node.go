@@ -86,7 +86,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
 	n.shared = replica.NewShared(n.budget.documents, n.budget.replicas)
 	n.life, n.end = context.WithCancelCause(context.Background())
-	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, n.stamped(topicCall), message) }, n.serve)
+	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
 
 	listener, err := net.Listen("tcp", config.Self.PeerListen)
 	if err != nil {
@@ -109,7 +109,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 		return nil, err
 	}
 	n.runner = loop.NewRunner(n.disk.Store, n.clock, n.budget.messages)
-	n.batching = &batching{links: n.links, disk: n.disk.Store, since: time.Now()}
+	n.batching = &batching{links: n.links.Mesh, disk: n.disk.Store, since: time.Now()}
 	n.budget.documents.Spare.Load = n.batching.load
 	n.quota = &quota{board: n.board, clock: n.clock, directory: n.directory, current: n.replicas.Current, links: n.links}
 	n.Attach(n)

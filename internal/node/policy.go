@@ -4,7 +4,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/policy"
 )
 
@@ -77,17 +76,4 @@ func (n *Node) partnersFor(shard mesh.Shard) mesh.SiteSet {
 	default:
 		return status.State.Pledge.Without(n.site)
 	}
-}
-
-// topicBits is what a stamp leaves of a peer.Topic.
-const topicBits = 64 - policy.StampBits
-
-// stamped is for the topic of any message from which a node may learn of an edit, of its commit, or of anything else that people have done.
-// The receiver then takes no notice of it until it has all the revocations, walls and shares that this node has now.
-func (n *Node) stamped(topic peer.Topic) peer.Topic {
-	return topic | peer.Topic(n.policy.Stamp())<<topicBits
-}
-
-func splitStamp(stamped peer.Topic) (peer.Topic, policy.Stamp) {
-	return stamped & (1<<topicBits - 1), policy.Stamp(stamped >> topicBits)
 }

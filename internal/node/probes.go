@@ -64,7 +64,7 @@ func (d directoryIO) SendPing(to *directory.Peer, message []byte) {
 }
 
 func (d directoryIO) SendPong(to *directory.Peer, message []byte) {
-	d.node.links.Send(to.ID, d.node.stamped(topicPong), message)
+	d.node.links.Send(to.ID, topicPong, message)
 }
 
 func (d directoryIO) Introduce(p *directory.Peer) { d.node.links.Add(p.ID, "") }

@@ -55,9 +55,9 @@ func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 			topic = topicFromLearner + peer.Topic(shard)
 		}
 		if e.Bulk {
-			n.links.SendBulk(to, n.stamped(topic), e.Data)
+			n.links.SendBulk(to, topic, e.Data)
 		} else {
-			n.links.Send(to, n.stamped(topic), e.Data)
+			n.links.Send(to, topic, e.Data)
 		}
 	}
 	return n.runner.Start(func() (*replica.Replica, error) { return replica.Open(config) }, loop.Surroundings{

@@ -9,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
-	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -27,7 +26,7 @@ type quota struct {
 	clock     *clock
 	directory *directory.Directory
 	current   func(mesh.Shard) *loop.Host
-	links     *peer.Mesh
+	links     stampingLinks
 }
 
 // keepReporting tells every node's board what this node's accounts have posted on its own.

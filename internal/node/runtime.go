@@ -11,7 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
-	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
@@ -31,7 +30,7 @@ type Runtime struct {
 	loopPulse pulse
 
 	clock    *clock
-	links    *peer.Mesh
+	links    stampingLinks
 	calls    *rpc.Exchange
 	batching *batching
 
