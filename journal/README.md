@@ -148,6 +148,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The check of the fixes](check-of-the-fixes.md): every run of an independent check under faults, and what it found. *Record.*
 - [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong. *Record.*
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
+- [Operations, and one way to them](operations-table.md): operations leave the node, and one dispatcher applies the rules that each handler had to remember.
 - [The simulator](simulator.md): seeds, scenarios and mutants, and the bugs that they found.
 - [The simulator before 0.2](simulator-at-0.2.md): every kind of seed on one build, and the five faults that they showed.
 - [A model of freshness](fresh-model.md): an independent check of probes, echoes and seconding, and the loss that it found. *Record.*
