@@ -84,7 +84,7 @@ func TestOperationsShareOneDeadlineUnlessTheyStreamOrHaveTheirOwnTime(t *testing
 		op        Op[work, None]
 		streaming bool
 		second    error
-	}{{read, false, context.DeadlineExceeded}, {read, true, nil}, {read.InOwnTime(), false, nil}, {read.Within(step+1), false, nil}} {
+	}{{read, false, context.DeadlineExceeded}, {read, true, nil}, {read.InOwnTime(), false, nil}, {read.Within(step + 1), false, nil}} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRequest(t.Context(), nil)
 			r.Streaming = c.streaming
