@@ -78,6 +78,23 @@ func TestWeightIsCloseToTheHeap(t *testing.T) {
 			}
 			return d
 		},
+		"looks":         func() *Doc { return applied(wordLike(10_000)) },
+		"looks decoded": func() *Doc { return must(Decode(applied(wordLike(10_000)).Freeze().Encode())) },
+		"looks painted": func() *Doc {
+			d := applied(wordLike(10_000))
+			for at := 0; at < 900_000; at += 50 {
+				writeValues(d, paintK(at, at+80, fmt.Sprint(at), true))
+			}
+			return d
+		},
+		"looks painted, folded and half deleted": func() *Doc {
+			d := applied(wordLike(20_000))
+			writeValues(d, paintK(0, 2e6, strings.Repeat("link", 20), true))
+			write(settled(d), Patch{Delete: 1e6})
+			return settled(d)
+		},
+		"registers":        func() *Doc { return withProperties(New(), 30_000) },
+		"registers folded": func() *Doc { return settled(withProperties(New(), 30_000)) },
 		"archived":         func() *Doc { return must(Decode(replay(short, len(short)).Freeze().Encode())) },
 		"aged":             func() *Doc { return replay(edits, aged.window) },
 		"aged and decoded": func() *Doc { return must(Decode(replay(edits, aged.window).Freeze().Encode())) },
