@@ -4,7 +4,9 @@ import "unicode/utf8"
 
 // charWalk finds where the characters of an edit's base text are stored. It only goes forwards.
 type charWalk struct {
-	*merge
+	*Doc
+	dot    dot // of the edit
+	base   versionSet
 	length int // of the base text
 
 	// The walk is before a segment of this leaf, unless the leaf is nowhere.
@@ -17,7 +19,7 @@ type charWalk struct {
 var nowhere = address{block: -1}
 
 func (m *merge) newCharWalk() charWalk {
-	return charWalk{merge: m, length: m.whole.take(&m.history, &m.base).length, leaf: nowhere}
+	return charWalk{Doc: m.Doc, dot: m.dot, base: m.base, length: m.whole.take(&m.history, &m.base).length, leaf: nowhere}
 }
 
 // findInBase returns the leaf of character k, and its index among those stored there.
@@ -70,11 +72,16 @@ func (w *charWalk) segmentEnd() int { return w.char + w.leafAt(w.leaf).segments[
 // charFinder is a charWalk for the text that an edit's author has after the edit.
 type charFinder struct {
 	charWalk
+	name  dot     // by which the edit's inserts go
 	rest  []Patch // that have not been reached
 	patch Patch   // the last that has
 	// The insert of that patch is [from, to) in the author's text.
 	from, to int
 	inInsert bool // count is of that insert's characters, and not the base text's
+}
+
+func (m *merge) newCharFinder() charFinder {
+	return charFinder{charWalk: m.newCharWalk(), name: m.insertName(), rest: m.edit.Patches}
 }
 
 // find is as findInBase.
@@ -108,11 +115,10 @@ func (f *charFinder) findInserted(k int) (address, int) {
 		}
 		f.inInsert, f.count = true, 0
 	}
-	name := f.insertName()
 	for ; ; f.leaf, f.place, f.char = f.following(f.leaf), (place{}), 0 {
 		for l := f.leafAt(f.leaf); f.segment < len(l.segments); {
 			s := &l.segments[f.segment]
-			n := s.length() * bit(l.dots[s.ins] == name)
+			n := s.length() * bit(l.dots[s.ins] == f.name)
 			if k < f.count+n {
 				return f.leaf, f.char + k - f.count
 			}

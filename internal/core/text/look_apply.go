@@ -48,7 +48,7 @@ func (m *merge) forEachInsertedRun(visit func(a address, from, to int, look Look
 	if m.edit.Values != nil {
 		runs = m.edit.Values.Looks
 	}
-	finder := charFinder{charWalk: m.newCharWalk(), rest: m.edit.Patches}
+	finder := m.newCharFinder()
 	growth := 0
 	for rest := m.edit.Patches; len(rest) > 0; {
 		var p Patch

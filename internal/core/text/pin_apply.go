@@ -85,7 +85,7 @@ func (m *merge) removePinsOfLeaf(a address, start int, wanted *unpinSet) {
 // addPins ties each of the edit's pins to a character. The patches must have been merged.
 func (m *merge) addPins() {
 	pins := m.newPins()
-	finder := charFinder{charWalk: m.newCharWalk(), rest: m.edit.Patches}
+	finder := m.newCharFinder()
 	var leaf address
 	first := 0 // of the pins that go in that leaf
 	for i := range pins {

@@ -40,8 +40,8 @@ func lookK(length int, value string) *Values {
 	return &Values{Looks: []Run{{length, Look("").With("k", value)}}}
 }
 
-// inEveryOrder applies edits to "abcde" in each order that their bases allow. It does so once without purging,
-// and once purging all that it may after each edit. An edit's Base counts from the text's own insert.
+// inEveryOrder applies edits to "abcde", if d is nil, in each order that their bases allow. After each edit it goes on
+// both without purging, and having purged all that it may. An edit's Base counts from the text's own insert.
 func inEveryOrder(d *Doc, edits []Edit, check func(*Doc)) {
 	if d == nil {
 		d = New()
@@ -83,7 +83,7 @@ func TestLooksAreTheSameInEveryOrder(t *testing.T) {
 			{Site: 0, Key: 1, Values: paintK(1, 4, "1", true)},
 			{Site: 1, Key: 2, Patches: []Patch{{At: 1, Insert: "X"}, {At: 2, Insert: "Y"}, {At: 4, Insert: "Z"}}},
 		}, "aX[bYcd 1]Ze"},
-		"or nothing": {[]Edit{
+		"a paint that does not reach leaves inserts alone": {[]Edit{
 			{Site: 0, Key: 1, Values: paintK(1, 4, "1", false)},
 			{Site: 1, Key: 2, Patches: insert(2), Values: lookK(1, "own")},
 		}, "a[b 1][X own][cd 1]e"},
@@ -106,6 +106,11 @@ func TestLooksAreTheSameInEveryOrder(t *testing.T) {
 			{Site: 1, Key: 2, Values: undo},
 			{Site: 2, Key: 3, Base: mesh.Vector{1}, Patches: insert(0)},
 		}, "X[ab undo][cde 1]"},
+		"a settled paint still loses to a concurrent paint with a greater key": {[]Edit{
+			{Site: 0, Key: 1, Values: paintK(2, 5, "1", false)},
+			{Site: 1, Key: 2, Values: paintK(0, 3, "2", false)},
+			{Site: 2, Key: 3, Base: mesh.Vector{1}, Patches: insert(0)},
+		}, "X[abc 2][de 1]"},
 		"an undo replaces what it has seen": {[]Edit{
 			{Site: 0, Key: 1, Values: paintK(2, 5, "1", false)},
 			{Site: 1, Key: 2, Base: mesh.Vector{1}, Values: undo},
@@ -115,12 +120,18 @@ func TestLooksAreTheSameInEveryOrder(t *testing.T) {
 			{Site: 1, Key: 1, Values: paintK(0, 5, "1", true)},
 			{Site: 2, Key: 3, Base: mesh.Vector{1}, Patches: insert(4), Values: undo},
 		}, "[abc undo][d 1]X[e 1]"},
+		"a copy that reaches further does so even once the other has been replaced": {[]Edit{
+			{Site: 0, Key: 1, Values: paintK(1, 3, "1", true)},
+			{Site: 1, Key: 1, Values: paintK(1, 5, "1", true)},
+			{Site: 0, Key: 2, Base: mesh.Vector{1}, Values: paintK(2, 3, "2", false)},
+			{Site: 2, Key: 3, Base: mesh.Vector{2}, Patches: insert(3)},
+		}, "a[b 1][c 2][Xde 1]"},
 		"of copies' looks the greatest holds": {[]Edit{
 			{Site: 0, Key: 1, Patches: insert(1), Values: lookK(1, "1")},
 			{Site: 1, Key: 1, Patches: insert(1), Values: lookK(1, "2")},
 			{Site: 2, Key: 1, Patches: insert(1)},
 		}, "a[X 2]bcde"},
-		"and gives way to a paint on any of them": {[]Edit{
+		"a paint on one copy's insert holds over every copy's look": {[]Edit{
 			{Site: 0, Key: 1, Patches: insert(1), Values: lookK(1, "1")},
 			{Site: 1, Key: 1, Patches: insert(1), Values: lookK(1, "2")},
 			{Site: 0, Key: 2, Base: mesh.Vector{1}, Values: paintK(1, 2, "0", false)},
@@ -189,6 +200,15 @@ func TestValuesSurviveTheirCodec(t *testing.T) {
 		if ReadValues(r); r.Err() == nil {
 			t.Fatalf("the start of %+v was read without an error", v)
 		}
+	}
+}
+
+func TestAColdLogKeepsAnEditThatHasOnlyValues(t *testing.T) {
+	var log editLog
+	log.append(&Edit{Patches: []Patch{{Insert: "Fee"}}, Values: lookK(2, "1")}, mesh.Vector{})
+	d := New()
+	if err := log.replay(d); err != nil || withLooks(d) != "[Fe 1]e" {
+		t.Errorf("the replay gives %q, and the error %v", withLooks(d), err)
 	}
 }
 
