@@ -39,7 +39,7 @@ type anchors struct {
 // totals spare those who visit every leaf from reading its claims and brackets.
 type totals struct {
 	opened     int32 // how many more open than close, whichever versions count them
-	rivalBytes int   // what the brackets point to
+	rivalBytes int32 // what the brackets point to
 }
 
 func (a *anchors) recount() {
@@ -55,7 +55,7 @@ func (a *anchors) recount() {
 func (t *totals) count(b *bracket) {
 	const bytesPerCondition = 48
 	t.opened += b.depth
-	t.rivalBytes += len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil)
+	t.rivalBytes += int32(len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil))
 }
 
 func (a *anchors) addClaim(c claim, author authorCode, pileFrom int) {
@@ -69,7 +69,7 @@ func (a *anchors) addBracket(b bracket) {
 }
 
 func (a *anchors) weight() int {
-	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + a.rivalBytes + a.looks.weight()
+	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes) + a.looks.weight()
 }
 
 func (a *anchors) isEmpty() bool {

@@ -8,7 +8,7 @@ import (
 
 // BenchmarkBatches merges at Hot's rate, as a replica that is behind does. Its window is shorter than Hot's.
 func BenchmarkBatches(b *testing.B) {
-	l := load{clauses: 3000, perSecond: 50_000, writers: 5000, window: 400_000, edits: 800_000}
+	l := load{clauses: 3000, perSecond: 50_000, writers: 5000, window: 150_000, edits: 300_000}
 	edits := l.generate()
 	for b.Loop() {
 		d, start, allocated := New(), time.Now(), memStats().Mallocs

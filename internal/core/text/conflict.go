@@ -393,7 +393,8 @@ func (m *merge) settleConflict() {
 		m.sweep.purge.putDown()
 		m.sweep.purge.folder.isCounted = false // Its depth counts brackets that no longer last.
 	}
-	for e, a := range m.endsWithin(&m.base, m.edit.Settles.From, m.edit.Settles.To) {
+	base := m.base // a copy, so that other edits need not allocate their merge
+	for e, a := range m.endsWithin(&base, m.edit.Settles.From, m.edit.Settles.To) {
 		settled := m.settlersOf(e).with(site, m.version[site])
 		if e.index < 0 {
 			notes := m.patches.notesOf(e.patch)
