@@ -34,9 +34,9 @@ func (d *draft) Text(from, to int) string {
 			out.WriteString(d.base.Text(x.base+first, x.base+end))
 			continue
 		}
-		_, words := cutRunes(x.words, first)
+		_, words := CutRunes(x.words, first)
 		if end < x.length {
-			words, _ = cutRunes(words, end-first)
+			words, _ = CutRunes(words, end-first)
 		}
 		out.WriteString(words)
 	}
@@ -54,10 +54,7 @@ func (d *draft) Runs(from, to int) iter.Seq[text.Run] {
 				continue
 			}
 			for run := range d.base.source.Runs(x.base+first, x.base+end) {
-				for key, value := range x.paints.All() {
-					run.Look = run.Look.With(key, value[len(isSet):])
-				}
-				if !yield(run) {
+				if !yield(text.Run{Length: run.Length, Look: x.painted(run.Look)}) {
 					return
 				}
 			}

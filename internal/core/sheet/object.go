@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -47,6 +48,19 @@ func (p Place) Char() int {
 type Object struct {
 	ID ID
 	Place
+}
+
+func (o Object) write(w *wire.Writer) {
+	w.Text(string(o.ID))
+	w.Byte(byte(o.State))
+	w.Count(o.At)
+	w.Byte(byte(o.Side))
+	w.Int(int64(o.Order))
+	w.Text(o.By)
+}
+
+func readObject(r *wire.Reader) Object {
+	return Object{ID(r.Text()), Place{State(r.Below(uint64(Firm) + 1)), int(r.Below(math.MaxInt32)), text.Side(r.Below(2)), int(r.Int()), r.Text()}}
 }
 
 func inTextOrder(a, b Object) int {

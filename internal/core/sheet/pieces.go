@@ -27,13 +27,21 @@ const isNew = -1
 // longestNewPiece bounds the search for a code point within a piece's words.
 const longestNewPiece = 4096
 
+// painted gives the look that one of the piece's characters has, from that which it has in the base.
+func (x *piece) painted(look text.Look) text.Look {
+	for key, value := range x.paints.All() {
+		look = look.With(key, value[len(isSet):])
+	}
+	return look
+}
+
 func charOf(pin text.Pin) int { return Place{At: pin.At, Side: pin.Side}.Char() }
 
 func (x piece) split(n int) (left, right piece) {
 	left, right = x, x
 	left.length, right.length = n, x.length-n
 	if x.base == isNew {
-		left.words, right.words = cutRunes(x.words, n)
+		left.words, right.words = CutRunes(x.words, n)
 	} else {
 		right.base += n
 	}
@@ -124,7 +132,7 @@ func (ps *pieces) remove(from, to int) {
 func (ps *pieces) insert(words string, length int, look text.Look) {
 	for ; length > longestNewPiece; length -= longestNewPiece {
 		var first string
-		first, words = cutRunes(words, longestNewPiece)
+		first, words = CutRunes(words, longestNewPiece)
 		push(&ps.left, piece{length: longestNewPiece, base: isNew, words: first, look: look})
 	}
 	push(&ps.left, piece{length: length, base: isNew, words: words, look: look})

@@ -31,6 +31,9 @@ func NewPlan(base *Sheet, edit string, key uint64) *Plan {
 // Base is the sheet that the plan began with.
 func (p *Plan) Base() *Sheet { return p.draft.base }
 
+// Edit is the ID of the edit that is being planned.
+func (p *Plan) Edit() string { return p.edit }
+
 // NewID returns one that nothing has had. It differs from any decimal number, so an import may count its own.
 func (p *Plan) NewID() ID { return ID("n" + strconv.FormatUint(p.newToken(), 36)) }
 
@@ -59,7 +62,7 @@ func (p *Plan) Replace(from, to int, s Slice) {
 	rest, end := s.Text, from
 	for _, run := range s.Runs {
 		var words string
-		words, rest = cutRunes(rest, run.Length)
+		words, rest = CutRunes(rest, run.Length)
 		p.draft.pieces.insert(words, run.Length, run.Look)
 		end += run.Length
 	}

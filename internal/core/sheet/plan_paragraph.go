@@ -24,6 +24,18 @@ func (p *Plan) setMark(line Paragraph, mark Mark) {
 	p.repaint(Span{line.To, line.To + 1, text.Look(stored)}, text.Look(mark))
 }
 
+// SetParagraph is SetMark, but the line gets just the mark's properties, even if others have been set under its IDs.
+func (p *Plan) SetParagraph(at int, mark Mark) {
+	line := p.ParagraphAt(at)
+	if line.Mark == mark {
+		return
+	}
+	p.setMark(line, mark)
+	for name, value := range Changes(p.current(mark).Props(), mark.Props()) {
+		p.SetProperty(at, name, value)
+	}
+}
+
 // Copy returns the mark of a new paragraph that is like another.
 func (p *Plan) Copy(mark Mark) Mark { return NewMark(p.NewID(), mark.Props()) }
 

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -10,15 +11,8 @@ import (
 // Restore makes the plan equal to another sheet of the same document, and changes only what differs.
 // The patches turn the plan's text into that sheet's. Any that do so give the same result.
 func (p *Plan) Restore(then *Sheet, patches []text.Patch) {
-	shift := 0
-	for _, patch := range patches {
-		at, length := patch.At+shift, utf8.RuneCountInString(patch.Insert)
-		slice := then.Slice(at, at+length)
-		slice.Objects = nil
-		p.Replace(at, at+patch.Delete, slice)
-		shift += length - patch.Delete
-	}
-	p.restoreLooks(then)
+	p.restoreWords(then, patches)
+	p.restoreLooks(then, 0, p.Len())
 	p.restoreMarks(then)
 	p.restoreObjects(then)
 	for key, value := range then.Values("") {
@@ -28,9 +22,71 @@ func (p *Plan) Restore(then *Sheet, patches []text.Patch) {
 	}
 }
 
-func (p *Plan) restoreLooks(then *Sheet) {
-	present := slices.Collect(p.Spans(0, p.Len()))
-	for wanted := range then.Spans(0, then.Len()) {
+// Along returns a plan with the same base and the same sheet as p, which gets there by other patches.
+// A guarded replacement uses it to change only the words that differ. It reads from the first change to the last.
+func (p *Plan) Along(patches []text.Patch) *Plan {
+	q := NewPlan(p.Base(), p.edit, p.key)
+	q.named = p.named
+	q.restoreWords(p.Sheet, patches)
+	var placed []ID
+	p.draft.writes.Ascend(func(w text.Write) bool {
+		if id, isPlace := strings.CutPrefix(w.Key, placePrefix); isPlace {
+			placed = append(placed, ID(id))
+		} else {
+			q.draft.write(w.Key, w.Value)
+		}
+		return true
+	})
+	from, to := p.changedRange(p.Len(), 0)
+	from, to = q.changedRange(from, to)
+	from, to = min(from, to), max(from, to)
+	q.restoreLooks(p.Sheet, from, to)
+	wanted := slices.Collect(p.Paragraphs(from, to))
+	for i, line := range slices.Collect(q.Paragraphs(from, to)) {
+		q.setMark(line, wanted[i].Mark)
+	}
+	places := map[ID]Place{}
+	for _, o := range p.Objects(from, to) {
+		placed, places[o.ID] = append(placed, o.ID), o.Place
+	}
+	for _, id := range placed {
+		place, found := places[id]
+		if !found {
+			place = p.Place(id)
+		}
+		q.SetPlace(id, place)
+	}
+	return q
+}
+
+// changedRange widens a range, so that the plan is the base's start before it and the base's end behind it.
+func (p *Plan) changedRange(from, to int) (int, int) {
+	for start, x := range p.draft.pieces.within(0, p.Len()) {
+		isAsItWas := x.base != isNew && x.paints == "" && x.pins == nil
+		if !isAsItWas || x.base != start {
+			from = min(from, start)
+		}
+		if !isAsItWas || p.Base().Len()-x.base != p.Len()-start {
+			to = max(to, start+x.length)
+		}
+	}
+	return from, to
+}
+
+func (p *Plan) restoreWords(then *Sheet, patches []text.Patch) {
+	shift := 0
+	for _, patch := range patches {
+		at, length := patch.At+shift, utf8.RuneCountInString(patch.Insert)
+		slice := then.Slice(at, at+length)
+		slice.Objects = nil
+		p.Replace(at, at+patch.Delete, slice)
+		shift += length - patch.Delete
+	}
+}
+
+func (p *Plan) restoreLooks(then *Sheet, from, to int) {
+	present := slices.Collect(p.Spans(from, to))
+	for wanted := range then.Spans(from, to) {
 		for at := wanted.From; at < wanted.To; {
 			end := min(wanted.To, present[0].To)
 			p.repaint(Span{at, end, present[0].Look}, wanted.Look)

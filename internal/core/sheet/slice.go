@@ -76,12 +76,7 @@ func (s Slice) Encode() string {
 	}
 	w.Count(len(s.Objects))
 	for _, o := range s.Objects {
-		w.Text(string(o.ID))
-		w.Byte(byte(o.State))
-		w.Count(o.At)
-		w.Byte(byte(o.Side))
-		w.Int(int64(o.Order))
-		w.Text(o.By)
+		o.write(&w)
 	}
 	return string(w)
 }
@@ -95,8 +90,7 @@ func DecodeSlice(encoded string) (s Slice, err error) {
 		s.Runs = append(s.Runs, text.Run{Length: int(r.Below(length + 1)), Look: text.Look(r.Text())})
 	}
 	for range r.Count() {
-		s.Objects = append(s.Objects, Object{ID(r.Text()),
-			Place{State(r.Byte()), int(r.Below(length + 1)), text.Side(r.Byte()), int(r.Int()), r.Text()}})
+		s.Objects = append(s.Objects, readObject(r))
 	}
 	if err := r.End(); err != nil {
 		return Slice{}, err
@@ -112,7 +106,7 @@ func (s Slice) Check() error {
 	rest := s.Text
 	for _, run := range s.Runs {
 		var words string
-		if words, rest = cutRunes(rest, run.Length); run.Length <= 0 || utf8.RuneCountInString(words) < run.Length {
+		if words, rest = CutRunes(rest, run.Length); run.Length <= 0 || utf8.RuneCountInString(words) < run.Length {
 			return errors.New("its runs do not fit its text")
 		}
 		mark, _ := splitMark(run.Look)
@@ -154,8 +148,8 @@ func (m Mark) isValid() bool {
 	return true
 }
 
-// cutRunes parts a string behind its first n code points.
-func cutRunes(s string, n int) (before, rest string) {
+// CutRunes parts a string behind its first n code points.
+func CutRunes(s string, n int) (before, rest string) {
 	for i := range s {
 		if n--; n < 0 {
 			return s[:i], s[i:]

@@ -1,0 +1,129 @@
+package sheet_test
+
+import (
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func plain(at, deleted int, insert string) func(*sheet.Plan) {
+	return func(p *sheet.Plan) { rewrite.Apply(p, []text.Patch{{At: at, Delete: deleted, Insert: insert}}) }
+}
+
+func align(at int, value string) func(*sheet.Plan) {
+	return func(p *sheet.Plan) { p.SetProperty(at, "align", value) }
+}
+
+func place(id sheet.ID, state sheet.State, at int) func(*sheet.Plan) {
+	return func(p *sheet.Plan) { p.SetPlace(id, sheet.Place{State: state, At: at}) }
+}
+
+func move(from, to, at int) func(*sheet.Plan) {
+	return func(p *sheet.Plan) {
+		slice := p.Slice(from, to)
+		p.Replace(from, to, sheet.Slice{})
+		p.Replace(at, at, slice)
+	}
+}
+
+func expect(t *testing.T, s *sheettest.Sites, want string) {
+	t.Helper()
+	s.Sync()
+	for site := range s.Docs {
+		if got := sheettest.Marked(s.Sheet(mesh.Site(site))); got != want {
+			t.Fatalf("site %d has\n%s\nwant\n%s", site, got, want)
+		}
+	}
+}
+
+func TestEditsThatMeet(t *testing.T) {
+	const start = "Pay now.^\nRent is due.\n"
+	for name, c := range map[string]struct {
+		first, second func(*sheet.Plan)
+		want          string
+	}{
+		"a format stays with the first part of a split": {plain(4, 0, "\n"), align(0, "right"), "Pay <A right>now.[1]<+>Rent is due.<B center>"},
+		"a format follows a clause that moves":          {move(0, 9, 13), align(0, "right"), "Rent is due.<B center>Pay now.[1]<A right>"},
+		"bold reaches what is typed within it": {func(p *sheet.Plan) { p.Paint(0, 7, "bold", "1") }, plain(4, 0, "it "),
+			"*Pay it now*.[1]<A>Rent is due.<B center>"},
+		"a note that is put on deleted words is listed":            {place("1", sheet.Firm, 13), plain(9, 13, ""), "Pay now.<A> loose:1"},
+		"a place wins over a removal":                              {place("1", sheet.Gone, 0), place("1", sheet.Firm, 13), "Pay now.<A>Rent[1] is due.<B center>"},
+		"a firm place wins over a guess":                           {plain(4, 4, "later"), move(0, 9, 13), "laterRent is due.<B center>Pay now.[1]<A>"},
+		"words typed into a deleted clause leave the next its own": {plain(0, 9, ""), plain(4, 0, "it "), "it Rent is due.<B center> loose:1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := sheettest.Start(sheettest.Build(start))
+			s.Edit(0, c.first)
+			s.Edit(1, c.second)
+			expect(t, s, c.want)
+		})
+	}
+}
+
+func TestAPlainParagraphKeepsWhatTwoPeopleSetAtOnce(t *testing.T) {
+	s := sheettest.Start(func(p *sheet.Plan) { p.Append(sheet.Words("Pay.\n", "")) })
+	s.Edit(0, align(0, "right"))
+	s.Edit(1, func(p *sheet.Plan) { p.SetProperty(0, "level", "2") })
+	s.Sync()
+	if props := s.Sheet(2).ParagraphAt(0).Props(); props.Get("align") != "right" || props.Get("level") != "2" {
+		t.Fatal(sheettest.Describe(s.Sheet(2)))
+	}
+}
+
+// undoable makes an edit at site 0, and returns what takes it back there.
+func undoable(s *sheettest.Sites, change func(*sheet.Plan)) (undo func()) {
+	d := s.Begin(0, s.Docs[0].Version())
+	f := &follower{sheet.NewTrail(), map[string]bool{d.Edit(): true}}
+	s.Applied = func(site mesh.Site, before mesh.Vector, e *text.Edit, change text.Change) {
+		if site == 0 {
+			f.follow(s.Docs[0], before, e, change)
+		}
+	}
+	change(d.Plan)
+	s.Log(d, text.Editing)
+	return func() {
+		d := s.Begin(0, s.Docs[0].Version())
+		d.TakeBack(f.Trail)
+		s.Applied = nil
+		s.Log(d, text.Undoing)
+	}
+}
+
+func TestUndoAfterAColleague(t *testing.T) {
+	const start = "Pay now.^\nRent is due.\n"
+	for name, c := range map[string]struct {
+		own, theirs func(*sheet.Plan)
+		want        string
+		evenUnseen  bool // the undo need not have seen their edit
+	}{
+		"an Enter, whose first part they format": {plain(4, 0, "\n"), align(0, "right"), "Pay now.[1]<A right>Rent is due.<B center>", true},
+		"a format, which they set again":         {align(0, "left"), align(0, "right"), "Pay now.[1]<A right>Rent is due.<B center>", true},
+		"a deletion, whose note they place":      {plain(0, 9, ""), place("1", sheet.Firm, 4), "Pay now.<A>Rent[1] is due.<B center>", false},
+		"a move, in whose old place they type":   {move(0, 9, 13), plain(0, 0, "The "), "Pay now.[1]<A>The Rent is due.<B center>", false},
+	} {
+		for _, hasSeen := range []bool{true, !c.evenUnseen} {
+			t.Run(name, func(t *testing.T) {
+				s := sheettest.Start(sheettest.Build(start))
+				undo := undoable(s, c.own)
+				s.Sync()
+				if s.Edit(1, c.theirs); hasSeen {
+					s.Sync()
+				}
+				undo()
+				expect(t, s, c.want)
+			})
+		}
+	}
+}
+
+func TestUndoOfAnEnterKeepsTheIDAfterAnotherEnter(t *testing.T) {
+	s := sheettest.Start(sheettest.Build("Pay it now.\n"))
+	undo := undoable(s, plain(4, 0, "\n"))
+	s.Edit(0, plain(8, 0, "\n"))
+	undo()
+	expect(t, s, "Pay it <A>now.<+>")
+}

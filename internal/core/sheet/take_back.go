@@ -1,0 +1,90 @@
+package sheet
+
+import (
+	"maps"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// TakeBack undoes a trail's own edits in a plan whose text is the last that the trail followed.
+// Each part is taken back only if it is still as they left it. Emit the plan as Undoing.
+func (p *Plan) TakeBack(t *Trail) {
+	free := map[ID]bool{}
+	for id, o := range t.objects {
+		place, token := p.choosePlace(id, p.draft.Heads(placePrefix+string(id)))
+		free[id] = o.isFree(place.State, token)
+	}
+	anchored, at := map[*trailedObject]int{}, 0
+	var strayed []*stretch
+	for s := range t.tree.all() {
+		if s.kind == own {
+			p.Replace(at, at+s.length, Slice{})
+			continue
+		}
+		for _, a := range s.anchors {
+			anchored[a.object] = at + a.offset
+		}
+		switch {
+		case s.kind == gone:
+			p.Replace(at, at, Words(s.words, s.look))
+		case s.was != "" || s.wasMark != s.isMark:
+			if !p.unpaint(at, s) {
+				strayed = append(strayed, s)
+			}
+		}
+		at += s.length
+	}
+	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
+		if w := t.writes[key]; valueOf(p.draft.Heads(key)) == w.is {
+			p.draft.write(key, w.was)
+		} else if key == endKey {
+			strayed = append(strayed, &stretch{wasMark: Mark(w.was[len(isSet):]), isMark: Mark(w.is[len(isSet):])})
+		}
+	}
+	p.renameStrayed(strayed)
+	for _, id := range slices.Sorted(maps.Keys(t.objects)) {
+		o := t.objects[id]
+		char, hasChar := anchored[o]
+		// One that others have placed on the words that just went is free too. One whose old character is gone stays as it is.
+		if (free[id] || p.stateOf(id) == Loose) && (hasChar || !o.was.State.IsPlaced()) {
+			place := o.was
+			place.At += char - o.was.Char()
+			p.SetPlace(id, place)
+		}
+	}
+}
+
+// unpaint reports whether the stretch's mark, if it had one, was still as own edits left it.
+func (p *Plan) unpaint(at int, s *stretch) (hadMark bool) {
+	hadMark = true
+	for _, run := range slices.Collect(p.draft.Runs(at, at+s.length)) {
+		mark, _ := splitMark(run.Look)
+		hadMark = hadMark && (s.wasMark == s.isMark || mark == s.isMark)
+		p.countUses(at, at+run.Length, -1)
+		p.repaint(Span{at, at + run.Length, run.Look}, s.unpainted(run.Look))
+		p.countUses(at, at+run.Length, 1)
+		at += run.Length
+	}
+	return hadMark
+}
+
+// renameStrayed is for an ID that an own edit gave to a \n, and that somebody has since handed on to another, as by pressing Enter.
+// That line gets the earlier ID, or references to it would name nothing.
+func (p *Plan) renameStrayed(strayed []*stretch) {
+	earlier := map[ID]Mark{}
+	for _, s := range strayed {
+		if id := s.wasMark.ID(); id != "" && p.Uses(id) == 0 {
+			earlier[s.isMark.ID()] = s.wasMark
+		}
+	}
+	if delete(earlier, ""); len(earlier) == 0 {
+		return
+	}
+	for _, line := range slices.Collect(p.Paragraphs(0, p.Len())) {
+		if mark, found := earlier[line.ID()]; found {
+			delete(earlier, line.ID())
+			p.setMark(line, Mark(text.Look(line.Mark).With(idKeyPrefix+string(mark.ID()), "1")))
+		}
+	}
+}

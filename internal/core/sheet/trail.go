@@ -1,0 +1,215 @@
+package sheet
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"sort"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Trail follows some edits, its own, through all that came with them and after them, so that they can be taken back.
+// It is given every change to the text in turn, from just before the first of its own. It reads no text.
+type Trail struct {
+	tree    *stretch
+	made    uint64
+	writes  map[string]rewrite
+	objects map[ID]*trailedObject
+}
+
+type trailedObject struct {
+	was   Place
+	is    State
+	token uint64
+}
+
+// Change is a patch as it was applied: At is in the text before its edit.
+type Change struct {
+	At       int
+	Deleted  int
+	Inserted int
+	Words    string // those deleted. Only an own change needs them
+}
+
+// NewTrail returns one that has followed nothing.
+func NewTrail() *Trail {
+	t := &Trail{writes: map[string]rewrite{}, objects: map[ID]*trailedObject{}}
+	t.tree = t.newStretch(stretch{length: math.MaxInt / 2}) // longer than any text
+	return t
+}
+
+// Stretches counts what it has had to keep apart, which its memory is in proportion to.
+func (t *Trail) Stretches() int { return int(t.made) }
+
+// Pass follows somebody else's edit. What that deletes is not brought back, nor are the words whose place it had taken.
+func (t *Trail) Pass(changes []Change) {
+	for _, c := range slices.Backward(changes) {
+		if t.tree.resize(c.At, c.At+c.Deleted, c.Inserted-c.Deleted) {
+			continue
+		}
+		left, right := t.cut(t.tree, c.At, text.Left)
+		if c.Deleted > 0 {
+			var deleted *stretch
+			deleted, right = t.cut(right, c.Deleted, text.Right)
+			if firstOf(deleted).kind == own && (firstOf(right).kind != own || hasForeign(deleted)) {
+				left, _ = t.cut(left, c.At, text.Right)
+			}
+		}
+		if c.Inserted > 0 {
+			left = concat(left, t.newStretch(stretch{length: c.Inserted}))
+		}
+		t.tree = concat(left, right)
+	}
+}
+
+func firstOf(tree *stretch) *stretch {
+	for tree.left != nil {
+		tree = tree.left
+	}
+	return tree
+}
+
+func hasForeign(tree *stretch) bool {
+	for s := range tree.all() {
+		if s.kind == foreign {
+			return true
+		}
+	}
+	return false
+}
+
+// Take follows an own edit. The patches since turn its base into the text that it was applied to.
+func (t *Trail) Take(changes []Change, r Replaced, since []text.Patch) {
+	survivors := survivorsOf(since)
+	for _, x := range r.repainted {
+		for from, to := range survivors.of(x.from, x.to) {
+			t.update(from, to, func(s *stretch) { s.notePaint(x.was, x.is) })
+		}
+	}
+	for _, span := range r.deleted {
+		for from, to := range survivors.of(span.From, span.To) {
+			t.update(from, to, func(s *stretch) { s.look = span.Look })
+		}
+	}
+	for _, w := range r.writes {
+		if earlier, found := t.writes[w.key]; found && earlier.is == w.was {
+			w.was = earlier.was
+		}
+		t.writes[w.key] = w
+	}
+	for _, m := range r.moves {
+		t.noteMove(m, survivors)
+	}
+	for _, c := range slices.Backward(changes) {
+		t.replace(c)
+	}
+}
+
+func (t *Trail) update(from, to int, change func(*stretch)) {
+	left, rest := t.cut(t.tree, from, text.Left)
+	middle, right := t.cut(rest, to-from, text.Right)
+	for s := range middle.all() {
+		if s.kind != gone {
+			change(s)
+		}
+	}
+	t.tree = concat(concat(left, middle), right)
+}
+
+// notePaint keeps the earlier value of a key that only own edits have set since.
+func (s *stretch) notePaint(was, is text.Look) {
+	wasMark, was := splitMark(was)
+	isMark, is := splitMark(is)
+	if wasMark != isMark {
+		if s.wasMark == s.isMark || s.isMark != wasMark {
+			s.wasMark = wasMark
+		}
+		s.isMark = isMark
+	}
+	for key, value := range Changes(was, is) {
+		if earlier := isSet + was.Get(key); s.is.Get(key) != earlier {
+			s.was = s.was.With(key, earlier)
+		}
+		s.is = s.is.With(key, isSet+value)
+	}
+}
+
+// unpainted takes back those keys of a stored look that are still as own edits left them.
+func (s *stretch) unpainted(look text.Look) text.Look {
+	for key, value := range s.is.All() {
+		if isSet+look.Get(key) == value {
+			look = look.With(key, s.was.Get(key)[len(isSet):])
+		}
+	}
+	if mark, _ := splitMark(look); mark == s.isMark {
+		look = s.wasMark.On(look)
+	}
+	return look
+}
+
+func (t *Trail) noteMove(m move, survivors survivors) {
+	if o := t.objects[m.id]; o != nil && o.isFree(m.was.State, m.wasToken) {
+		o.is, o.token = m.is, m.isToken
+		return
+	}
+	o := &trailedObject{m.was, m.is, m.isToken}
+	if t.objects[m.id] = o; m.was.State.IsPlaced() {
+		for from, to := range survivors.of(m.was.Char(), m.was.Char()+1) {
+			t.update(from, to, func(s *stretch) { s.anchors = append(slices.Clip(s.anchors), anchor{0, o}) })
+		}
+	}
+}
+
+// isFree reports whether an object is where own edits left it, or else that nobody has chosen its place.
+func (o *trailedObject) isFree(state State, token uint64) bool {
+	return state == Loose || state == Unsure || state == o.is && token == o.token
+}
+
+func (t *Trail) replace(c Change) {
+	left, rest := t.cut(t.tree, c.At, text.Left)
+	var deleted *stretch
+	if c.Deleted > 0 {
+		deleted, rest = t.cut(rest, c.Deleted, text.Right)
+	}
+	for s := range deleted.all() {
+		kept := *s
+		if s.kind != gone {
+			kept.words, c.Words = CutRunes(c.Words, s.length)
+			kept.kind, kept.look = gone, s.unpainted(s.look)
+		}
+		if s.kind != own {
+			left = concat(left, t.newStretch(kept))
+		}
+	}
+	if c.Inserted > 0 {
+		left = concat(left, t.newStretch(stretch{kind: own, length: c.Inserted}))
+	}
+	t.tree = concat(left, rest)
+}
+
+// survivors are the ranges of a base that a later text still has, in order.
+type survivors []survivor
+
+type survivor struct{ from, to, shift int }
+
+func survivorsOf(since []text.Patch) (all survivors) {
+	from, shift := 0, 0
+	for _, p := range since {
+		all = append(all, survivor{from, p.At, shift})
+		from, shift = p.At+p.Delete, shift+utf8.RuneCountInString(p.Insert)-p.Delete
+	}
+	return append(all, survivor{from, math.MaxInt, shift})
+}
+
+// of yields the ranges of the later text that are left of one in the base.
+func (all survivors) of(from, to int) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		for _, s := range all[sort.Search(len(all), func(i int) bool { return all[i].to > from }):] {
+			if s.from >= to || s.from < s.to && !yield(max(from, s.from)+s.shift, min(to, s.to)+s.shift) {
+				return
+			}
+		}
+	}
+}

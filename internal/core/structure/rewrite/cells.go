@@ -1,0 +1,106 @@
+package rewrite
+
+import (
+	"slices"
+	"sort"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+)
+
+// A line's words can be followed anywhere, but its cell belongs to its place: a cell that moved with them would tear its table.
+
+func pathOf(mark sheet.Mark) string { return mark.Props().Get(vocab.PathKey) }
+
+func isInTable(mark sheet.Mark) bool {
+	return slices.ContainsFunc(vocab.PathOf(mark.Props()), func(c grid.Container) bool { return c.Kind == grid.Cell })
+}
+
+// adoptCellsInTurn is for a table's lines that are replaced by as many. Each takes the place of one, whatever its words.
+func (c *change) adoptCellsInTurn(r region) {
+	first, last := map[int]int{}, map[int]int{} // by old line, its children in this region
+	for i := r.new.to - 1; i >= r.new.from; i-- {
+		first[c.new.lines[i].parent] = i
+	}
+	for i := r.new.from; i < r.new.to; i++ {
+		last[c.new.lines[i].parent] = i
+	}
+	last[r.old.from-1], first[r.old.to] = r.new.from-1, r.new.to
+	for k := r.old.from; k < r.old.to; k++ {
+		old := bounds{k, k}
+		for ; k < r.old.to && isInTable(c.old.lines[k].mark); k++ {
+			old.to++
+		}
+		if old.count() == 0 {
+			continue
+		}
+		// A clause beside the table that was deleted, or rewritten beyond recognition, leaves one end unknown.
+		before, hasStart := last[old.from-1]
+		behind, hasEnd := first[old.to]
+		if hasStart && hasEnd && behind-before-1 == old.count() {
+			c.pairInTurn(old, c.new.lines[before+1:behind])
+		}
+	}
+}
+
+// pairInTurn does nothing if that would part a line from words that no patch touched.
+func (c *change) pairInTurn(old bounds, lines []line) {
+	for i, l := range lines {
+		if l.isRooted && l.parent != old.from+i {
+			return
+		}
+	}
+	for i := range lines {
+		lines[i].parent = old.from + i
+	}
+}
+
+// findHolders gives each new line one of the region's cells, so that those stay in their order.
+// As many lines as can keep their model's. Any other joins the line before it.
+func (c *change) findHolders(r region) {
+	cellOf := make([]int, r.old.count()) // by old line, the first one in its cell
+	for k := range cellOf {
+		cellOf[k] = r.old.from + k
+		if k > 0 && pathOf(c.old.lines[r.old.from+k].mark) == pathOf(c.old.lines[r.old.from+k-1].mark) {
+			cellOf[k] = cellOf[k-1]
+		}
+	}
+	lines := c.new.lines[r.new.from:r.new.to]
+	var candidates, cells []int
+	for i, l := range lines {
+		if c.old.lines[l.model].region == l.region {
+			candidates, cells = append(candidates, i), append(cells, cellOf[l.model-r.old.from])
+		}
+	}
+	inOrder, holder := longestRising(cells), r.old.from
+	for i := range lines {
+		if len(inOrder) > 0 && candidates[inOrder[0]] == i {
+			holder, inOrder = cells[inOrder[0]], inOrder[1:]
+		}
+		lines[i].holder = holder
+	}
+}
+
+// longestRising returns the indexes of the longest series of values that never falls.
+func longestRising(values []int) (series []int) {
+	var ends []int // by length, the index of the least value that ends such a series
+	before := make([]int, len(values))
+	for i, value := range values {
+		n := sort.Search(len(ends), func(n int) bool { return values[ends[n]] > value })
+		if before[i] = none; n > 0 {
+			before[i] = ends[n-1]
+		}
+		if n == len(ends) {
+			ends = append(ends, i)
+		}
+		ends[n] = i
+	}
+	if len(ends) > 0 {
+		for i := ends[len(ends)-1]; i != none; i = before[i] {
+			series = append(series, i)
+		}
+	}
+	slices.Reverse(series)
+	return series
+}

@@ -1,0 +1,89 @@
+// Package rewrite is the one rule for edits whose author sees only the flat text. It runs once, when such an edit is
+// admitted, and plans the whole sheet that the patches leave. It never changes what they delete or insert.
+//
+//  1. New words look like the first that they replace, or else like their neighbour (look.go). If no patch deletes
+//     several looks or an object's character, and none deletes or writes a \n, that is all.
+//  2. Each new line gets a parent: the old line that it comes from (parents.go). Cells stay where they are (cells.go).
+//  3. Each parent is compared by words with its lines (align.go, twins.go). Equal words keep their looks and objects.
+//     The line with the parent's earliest words is its heir, and keeps its ID.
+//  4. An object whose word has gone moves to the end of the changed words, and is unsure. If its paragraph has gone,
+//     it is loose (objects.go). No object is ever destroyed.
+//  5. Whatever the words do not prove is listed (certainty.go). So is a link or a field that is left without words (ranges.go).
+package rewrite
+
+import (
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Apply makes plain patches in a plan. They are sorted, do not overlap, and lie within its text.
+func Apply(p *sheet.Plan, patches []text.Patch) {
+	patches = joinTouching(patches)
+	looks, areSimple := make([]text.Look, len(patches)), true
+	for i, patch := range patches {
+		looks[i] = lookOfInsert(p.Sheet, patch)
+		areSimple = areSimple && isSimple(p.Sheet, patch)
+	}
+	ranges := readRanges(p.Sheet, patches, looks)
+	if areSimple {
+		splice(p, patches, looks)
+	} else {
+		follow(p, patches, looks)
+	}
+	ranges.mend(p, patches)
+}
+
+// follow is steps 2 to 5.
+func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
+	c := readChange(p.Sheet, patches)
+	c.findParents()
+	c.findTwins()
+	c.findHeirs()
+	splice(p, patches, looks)
+	c.keepLooks(p)
+	c.keepParagraphs(p)
+	c.keepObjects(p)
+}
+
+// joinTouching also drops the patches that do nothing.
+func joinTouching(patches []text.Patch) (joined []text.Patch) {
+	for len(patches) > 0 {
+		patch, n := patches[0], 1
+		for ; n < len(patches) && patches[n].At == patch.At+patch.Delete; n++ {
+			patch.Delete += patches[n].Delete
+		}
+		if n > 1 {
+			var insert strings.Builder
+			for _, part := range patches[:n] {
+				insert.WriteString(part.Insert)
+			}
+			patch.Insert = insert.String()
+		}
+		if patches = patches[n:]; patch.Delete > 0 || patch.Insert != "" {
+			joined = append(joined, patch)
+		}
+	}
+	return joined
+}
+
+func isSimple(s *sheet.Sheet, patch text.Patch) bool {
+	from, to := patch.At, patch.At+patch.Delete
+	if strings.Contains(patch.Insert, "\n") {
+		return false
+	}
+	for span := range s.Spans(from, to) {
+		return span.To == to && len(s.ObjectsOn(from, to)) == 0 && !strings.Contains(s.Text(from, to), "\n")
+	}
+	return true
+}
+
+func splice(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
+	shift := 0
+	for i, patch := range patches {
+		p.Replace(patch.At+shift, patch.At+shift+patch.Delete, sheet.Words(patch.Insert, looks[i]))
+		shift += utf8.RuneCountInString(patch.Insert) - patch.Delete
+	}
+}

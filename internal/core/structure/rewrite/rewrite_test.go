@@ -1,0 +1,140 @@
+package rewrite_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// rewritten replaces quotations, which are given in order, each followed by its new words.
+func rewritten(t *testing.T, build func(*sheet.Plan), quotes ...string) *sheet.Sheet {
+	s := sheettest.Start(build)
+	whole := s.Sheet(0).Text(0, 1<<20)
+	var patches []text.Patch
+	for i, from := 0, 0; i < len(quotes); i += 2 {
+		at := strings.Index(whole[from:], quotes[i])
+		if at < 0 {
+			t.Fatalf("%q is not in %q", quotes[i], whole[from:])
+		}
+		patches = append(patches, text.Patch{At: utf8.RuneCountInString(whole[:from+at]), Delete: utf8.RuneCountInString(quotes[i]), Insert: quotes[i+1]})
+		from += at + len(quotes[i])
+	}
+	s.Edit(0, func(p *sheet.Plan) { rewrite.Apply(p, patches) })
+	return s.Sheet(0)
+}
+
+func TestRewrites(t *testing.T) {
+	const fees, rent = "The *Buyer*^ pays the fees in _Section 2_.", "Rent is due monthly.^"
+	const start = fees + "\n" + rent + "\n"
+	const plainFees, plainRent = "The Buyer pays the fees in Section 2.", "Rent is due monthly."
+	const keptFees, keptRent = "The *Buyer[1]* pays the fees in _Section 2_.<A>", "Rent is due monthly.[2]<B center>"
+	for name, c := range map[string]struct {
+		quotes []string
+		want   string
+	}{
+		"written again as it was": {[]string{plainFees + "\n", plainFees + "\n"}, keptFees + keptRent},
+		"reworded around its note and its link": {[]string{plainFees, "A Buyer shall pay all fees under Section 2 at once."},
+			"A *Buyer[1]* shall pay all fees under _Section 2_ at once.<A>" + keptRent},
+		"the noted word is replaced": {[]string{plainFees, "The Purchaser pays the fees in Section 2."},
+			"The *Purchaser[1?]* pays the fees in _Section 2_.<A>" + keptRent},
+		"a link's number is replaced": {[]string{plainFees, "The Buyer pays the fees in Section 3."},
+			"The *Buyer[1]* pays the fees in _Section 3_.<A>" + keptRent},
+		"words behind a link are outside it": {[]string{".", " hereof."}, "The *Buyer[1]* pays the fees in _Section 2_ hereof.<A>" + keptRent},
+		"a sentence is added behind the note": {[]string{plainRent, "Rent is payable monthly. It is never late."},
+			keptFees + "Rent is payable monthly.[2] It is never late.<B center>"},
+		"split":                {[]string{plainFees, "The Buyer pays\nthe fees in Section 2."}, "The *Buyer[1]* pays<A>the fees in _Section 2_.<+>" + keptRent},
+		"joined":               {[]string{"\n", " "}, "The *Buyer[1]* pays the fees in _Section 2_. " + keptRent},
+		"swapped":              {[]string{plainFees + "\n" + plainRent, plainRent + "\n" + plainFees}, keptRent + keptFees},
+		"moved by two patches": {[]string{plainFees + "\n", "", "monthly.\n", "monthly.\n" + plainFees + "\n"}, keptRent + keptFees},
+		"a clause is added before": {[]string{plainRent, "Notices are in writing.\n" + plainRent},
+			keptFees + "Notices are in writing.<+ center>" + keptRent},
+		"deleted": {[]string{plainFees + "\n", ""}, keptRent + " loose:1"},
+		"one is reworded and the next dropped, without the last end": {[]string{plainFees + "\n" + plainRent, "The Buyer pays all the fees in Section 2"},
+			"The *Buyer[1]* pays all the fees in _Section 2_<A> loose:2"},
+		"replaced beyond recognition, beside another": {[]string{plainFees + "\n" + plainRent, "Notices go by post\n" + plainRent},
+			"Notices go by post[1?]<A?>" + keptRent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := sheettest.Marked(rewritten(t, sheettest.Build(start), c.quotes...)); got != c.want {
+				t.Errorf("got\n%s\nwant\n%s", got, c.want)
+			}
+		})
+	}
+}
+
+// table has a clause, two rows of two cells, and another clause.
+func table(p *sheet.Plan) {
+	sheettest.Build("Prices follow.\nTea\n10^\nRum\n20\nThat is all.\n")(p)
+	for i, at := range []int{15, 19, 22, 26} {
+		path := []grid.Container{{Kind: grid.Table, ID: 1}, {Kind: grid.Row, ID: uint64(i / 2)}, {Kind: grid.Cell, ID: uint64(i + 1)}}
+		p.SetProperty(at, vocab.PathKey, vocab.EncodePath(path))
+	}
+}
+
+func TestCellsStayInTheirOrder(t *testing.T) {
+	for name, c := range map[string]struct {
+		quotes []string
+		want   string
+	}{
+		"values are swapped":         {[]string{"10\nRum\n20", "20\nRum\n10"}, "0 1 2 3 4 0"},
+		"rows are swapped":           {[]string{"Tea\n10\nRum\n20\n", "Rum\n20\nTea\n10\n"}, "0 1 2 3 4 0"},
+		"all is written again":       {[]string{"Prices follow.\nTea\n10\nRum\n20\nThat is all.\n", "New.\nPrices follow.\nRum\n20\nTea\n9\nThat is all.\n"}, "0 0 1 2 3 4 0"},
+		"a row is left out":          {[]string{"Tea\n10\nRum\n20\n", "Rum\n20\n"}, "0 3 4 0"},
+		"a clause moves into a cell": {[]string{"Prices follow.\n", "", "Rum", "Prices follow.\nRum"}, "1 2 3 3 4 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := rewritten(t, table, c.quotes...)
+			var cells []string
+			for line := range s.Paragraphs(0, s.Len()-1) {
+				path := append([]grid.Container{{}}, vocab.PathOf(line.Props())...)
+				cells = append(cells, fmt.Sprint(path[len(path)-1].ID))
+			}
+			if got := strings.Join(cells, " "); got != c.want {
+				t.Errorf("the lines lie in the cells %s, want %s", got, c.want)
+			}
+		})
+	}
+}
+
+// withRange has some words in a range with a content, and in grey.
+func withRange(words string, content sheet.Props) func(*sheet.Plan) {
+	return func(p *sheet.Plan) {
+		look := text.Look("").With(vocab.RangeKey("r"), vocab.Tag{Words: vocab.Fingerprint(words)}.Encode()).With("color", "808080")
+		p.SetContent("r", content)
+		p.Append(sheet.Words("Write to .\n", ""))
+		vocab.Insert(p, 9, 9, sheet.Words(words, look))
+	}
+}
+
+func TestNewWordsDoNotLinkToTheOldAddress(t *testing.T) {
+	link := sheet.Props("").With(vocab.KindKey, vocab.Link).With(vocab.TargetKey, "mailto:ann@old.example")
+	field := link.With(vocab.KindKey, vocab.Field).With(vocab.TargetKey, ` HYPERLINK "mailto:ann@old.example" `)
+	for _, content := range []sheet.Props{link, field} {
+		for _, quotes := range [][]string{{"old", "new"}, {"to ann@old.example.", "to bob@old.example."}} {
+			s := rewritten(t, withRange("ann@old.example", content), quotes...)
+			if ranges := vocab.Ranges(s, 0, s.Len()); len(ranges) > 0 || s.Place("r").By != "test:2" {
+				t.Errorf("after %q:\n%s", quotes, sheettest.Describe(s))
+			}
+		}
+	}
+	if s := rewritten(t, withRange("our counsel", link), "counsel", "lawyer"); len(vocab.Ranges(s, 0, s.Len())) != 1 {
+		t.Errorf("a link that does not spell its address went:\n%s", sheettest.Describe(s))
+	}
+}
+
+func TestAFilledPlaceholderHasTheControlsOwnLook(t *testing.T) {
+	own := text.Look("").With("bold", "true")
+	control := sheet.Props("").With(vocab.KindKey, vocab.Control).With(vocab.PlaceholderKey, "true").With(vocab.OwnLookKey, string(own))
+	s := rewritten(t, withRange("[Name]", control), "[Name]", "Acme")
+	if ranges := vocab.Ranges(s, 0, s.Len()); len(ranges) != 1 || vocab.Formatting(s.LookAt(9)) != own || s.LookAt(8) != "" {
+		t.Error(sheettest.Describe(s))
+	}
+}
