@@ -1,88 +1,30 @@
-.PHONY: word release test-alerts test-package generate permissions performance build test test-computing test-pure test-pure-race test-text test-text-race test-race test-busy test-clustered test-unhurried test-loaded test-long test-alerts-and-browsers lint soak disks attacks sim liveness mutants model
+.PHONY: build test test-long queue lint test-perf test-alerts test-package promtool word release generate permissions performance compare costs soak disks attacks sim liveness mutants model
 
 build:
 	go build -o . ./cmd/...
-
-# Tests that start clusters get as many at once as the cores can carry: a starved cluster sees its links fail.
-# More than 12 in one process can use up 20,000 file descriptors.
-CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-cores_over = $(shell n=$$(($(CORES) / $(1))); echo $$((n < 1 ? 1 : n > $(2) ? $(2) : n)))
-# The tests of open bugs belong to test-long.
-KNOWN = ^TestBug
-GO_TEST = go test -timeout 40m -skip '$(KNOWN)'
-# Go's cache of results does not know of the binary that these tests build.
-CLUSTER_TEST = $(GO_TEST) -count 1 -p $(call cores_over,8,2) -parallel $(call cores_over,2,12)
 
 # By default the race detector maps the shadow of each large allocation anew, and every page of it then interrupts all the process's cores.
 # On a virtual machine that stalls a test for seconds: see journal/race-detector.md.
 export GORACE ?= clear_shadow_mmap_threshold=67108864
 
-# These start clusters, or links with heartbeats. The slowest come first.
-CLUSTERED = $(addprefix ./internal/,check/verify check/spending check/attack node check/bench node/store node/format2 node/peer \
-	check/verify/calls check/verify/reviews lab node/deploy dev front/mcp front/gateway check/blackbox) ./cmd/quillmesh ./client
-# These do too, but mostly one at a time, so they take long and need few cores.
-UNHURRIED = ./internal/check/conformance ./internal/front/api
-# These only compute. They run twice, since the race detector leaves time for far fewer seeds.
-PURE = ./internal/check/sim ./internal/check/model/... ./internal/prose ./internal/formats/docx \
-	$(filter-out %/capacity %/chunk %/text,$(shell go list ./internal/core/...))
-HEAVY_TEXT = ColdHistoryIsSmall|OldVersions|ManyRivals|LoadIsTheSame|Forgery|TestWeight|PiecesAgree|FollowAgrees
-# In these the test's own process makes the load and carries the links, which it cannot do under the detector.
-LOADED = ASiteKilledAndWipedAtPeak|NoSplitNearTheLimit|CanSpend
-
-# First the tests that only compute, side by side. Then those that wait for real processes.
-test:
-	$(MAKE) -j$(call cores_over,2,8) --output-sync test-computing
-	$(MAKE) -j$(call cores_over,8,2) --output-sync test-unhurried test-busy
-
-test-computing: test-pure test-pure-race test-text-race test-race lint test-web test-text test-alerts-and-browsers test-package build
-
-# One after the other, since each keeps most cores busy.
-test-busy:
-	$(MAKE) -j1 test-browser test-loaded test-clustered
-
-# One after the other, since both may need apt-get.
-test-alerts-and-browsers:
-	$(MAKE) -j1 test-alerts firefox
-
-test-pure:
-	$(GO_TEST) $(PURE)
-
-test-pure-race:
-	$(GO_TEST) -race -p 2 $(filter-out %/sim,$(PURE))
-
-test-text:
-	$(GO_TEST) ./internal/core/text -seeds 160
-
-# A text has readers on other goroutines.
-test-text-race:
-	$(GO_TEST) -race ./internal/core/text -skip '$(KNOWN)|$(HEAVY_TEXT)'
-
-# Seeds that run side by side show whether replicas share anything that they should not.
-test-race:
-	$(GO_TEST) -race $(filter-out $(shell go list $(CLUSTERED) $(UNHURRIED) $(PURE) ./internal/core/text),$(shell go list ./...))
-	$(GO_TEST) -race ./internal/check/sim -seeds 20
-
-test-clustered: internal/front/mcp/testdata/node_modules/.package-lock.json internal/front/gateway/testdata/node_modules/.package-lock.json
-	$(CLUSTER_TEST) -race -skip '$(KNOWN)|$(LOADED)' $(CLUSTERED)
-
-test-unhurried:
-	$(CLUSTER_TEST) -race $(UNHURRIED)
-
-test-loaded:
-	$(CLUSTER_TEST) -run '$(LOADED)' ./internal/check/bench
-	$(CLUSTER_TEST) -tags faults -run Faults ./internal/node/store
-
-# The tests that take minutes or gigabytes, and those of the README's known issues, each of which must fail for its stated reason.
-test-long:
-	CORES=$(CORES) internal/check/long.sh
+# test-long runs the tests that take minutes or gigabytes, and those of open bugs. "make test test-long" runs both from one queue.
+# ONLY and RUN choose folders and tests, by regular expressions. RECORD=1 keeps the tests' durations, by which the queue is ordered.
+test test-long: queue
+	@:
+queue:
+	@go run ./internal/check/runner $(addprefix -,$(filter test test-long,$(MAKECMDGOALS))) -only '$(value ONLY)' -run '$(value RUN)' $(if $(RECORD),-record)
 
 lint:
-	test -z "$$(gofmt -l client cmd internal web/*.go)"
+	unformatted=$$(gofmt -l client cmd internal web/*.go) && echo "$$unformatted" && test -z "$$unformatted"
 	go vet -tags long ./...
 	go tool staticcheck -tags long ./...
 
+# perf is a module of its own.
+test-perf:
+	go test -C perf ./...
+
 # The npm MCP client and the providers' SDKs, for the tests in internal/front.
-internal/front/%/testdata/node_modules/.package-lock.json: internal/front/%/testdata/package-lock.json
+%/testdata/node_modules/.package-lock.json: %/testdata/package-lock.json
 	cd $(<D) && npm ci --ignore-scripts --no-audit --no-fund
 
 include web/web.mk
@@ -97,7 +39,8 @@ test-package: web/node_modules/.package-lock.json
 	mkdir -p .bin && node web/package-client.mjs 0.0.0 .bin
 
 PROMTOOL ?= $(or $(shell command -v promtool),.bin/promtool)
-test-alerts: $(PROMTOOL)
+promtool: $(PROMTOOL)
+test-alerts: promtool
 	$(PROMTOOL) test rules deploy/alerts_test.yml
 
 # Unpacks promtool from Debian's package. Installing that would start a server.
@@ -158,6 +101,15 @@ RUNS ?= 3
 performance:
 	perf/build.sh $(BASELINE)
 	perf/run.sh $(RUNS)
+
+# Plays Peak, and Hot at 8,000 edits/s, on the commit BASE and on the working tree in turn. About ten minutes, on eight quiet cores or more.
+# Pass more flags as COMPARE="-only hot -duration 10s".
+compare:
+	perf/compare.sh '$(BASE)' -runs $(RUNS) $(COMPARE)
+
+# Records anew what each edit allocates and does, after a change that is meant to move those counts.
+costs:
+	go test ./internal/check/cost -count 1 -record
 
 # The Go code for the .proto files is committed, so only whoever changes one needs protoc (Debian's protobuf-compiler).
 generate:

@@ -1,17 +1,23 @@
 # The browser's side. Only these targets need Node.js; the binary embeds what "make web" built.
-.PHONY: web test-web test-browser test-random bench-editor chromium firefox
+.PHONY: web test-web test-browser lint-web bundle-tests test-random bench-editor chromium firefox
 
 web: web/node_modules/.package-lock.json
 	cd web && npm run -s build
 
-test-web: web/node_modules/.package-lock.json
-	cd web && npm run -s test
+test-web:
+	$(MAKE) test ONLY='^web/test/|^lint-web'
 
-test-browser: build chromium firefox web/node_modules/.package-lock.json
-	cd web && AT_ONCE=$(call cores_over,4,8) npm run -s test-browser
+test-browser:
+	$(MAKE) test ONLY=^web/browser/
 
-test-random: build chromium firefox web/node_modules/.package-lock.json
-	cd web && npm run -s bundle-tests && node --enable-source-maps --test --test-reporter=spec .built/browser/random.test.js
+lint-web: web/node_modules/.package-lock.json
+	cd web && npm run -s lint
+
+bundle-tests: web/node_modules/.package-lock.json
+	cd web && npm run -s bundle-tests
+
+test-random: build firefox bundle-tests
+	cd web && node --enable-source-maps --test --test-reporter=spec .built/browser/random.test.js
 
 bench-editor: build chromium web/node_modules/.package-lock.json
 	cd web && npm run -s bench

@@ -101,6 +101,10 @@ func build(program string, tags []string) (string, error) {
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
 	path := filepath.Join(root, ".bin", strings.Join(append([]string{program}, tags...), "-"))
+	// The runner of "make test" names the programs that it has built.
+	if slices.Contains(strings.Fields(os.Getenv("QUILLMESH_BUILT")), filepath.Base(path)) {
+		return path, nil
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return "", err
 	}

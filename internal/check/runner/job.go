@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A job is one process: some tests of a Go package, a file of the web's tests, or a target of the Makefile.
+type job struct {
+	need
+	seconds float64 // as expected
+
+	pkg   *pkg
+	build build
+	long  bool
+	tests []string
+
+	file   string
+	target string
+	tools  []string // the targets that must be made before it
+}
+
+// A result is what a job's process did.
+type result struct {
+	job          *job
+	output       string
+	err          error
+	seconds, cpu float64
+}
+
+func (j *job) name() string {
+	if j.pkg == nil {
+		return cmp.Or(j.file, j.target)
+	}
+	return test{j.build, j.pkg.dir, j.tests[0]}.String()
+}
+
+func (j *job) logFile() string {
+	return workDir + "/" + strings.NewReplacer("/", "-", " ", "-").Replace(j.name()) + ".log"
+}
+
+func (j *job) command() (dir string, words []string) {
+	switch {
+	case j.target != "":
+		return ".", []string{"make", j.target}
+	case j.file != "":
+		bundle := ".built" + strings.TrimSuffix(strings.TrimPrefix(j.file, "web"), ".ts") + ".js"
+		return "web", []string{"node", "--enable-source-maps", "--test", "--test-timeout=1200000", "--test-reporter=spec", bundle}
+	}
+	words = []string{j.pkg.binary(j.build), "-test.v=test2json", "-test.paniconexit0", "-test.timeout=40m",
+		fmt.Sprint("-test.parallel=", j.parallel), fmt.Sprint("-test.run=", exactly(j.tests...))}
+	if !j.long {
+		words = append(words, flagsOf(j.build, j.pkg.dir)...)
+	}
+	return j.pkg.dir, words
+}
+
+// run runs the job on some cores, and tells its Go processes that they have so many processors.
+func (j *job) run(cores []int, processors int) result {
+	dir, words := j.command()
+	if j.yields {
+		words = append([]string{"nice"}, words...)
+	}
+	words = pinned(cores, words)
+	// With a pipe we would wait for any process that the job leaves behind.
+	logFile, err := os.Create(j.logFile())
+	if err != nil {
+		return result{job: j, err: err}
+	}
+	defer logFile.Close()
+	process := exec.Command(words[0], words[1:]...)
+	process.Dir, process.Stdout, process.Stderr = dir, logFile, logFile
+	process.Env = append(environment(), fmt.Sprint("GOMAXPROCS=", processors))
+	began := time.Now()
+	r := result{job: j, err: process.Run(), seconds: time.Since(began).Seconds()}
+	if state := process.ProcessState; state != nil {
+		r.cpu = (state.UserTime() + state.SystemTime()).Seconds()
+	}
+	output, err := os.ReadFile(j.logFile())
+	r.output, r.err = string(output), cmp.Or(r.err, err)
+	return r
+}
+
+// environment tells the tests which programs are built already.
+func environment() []string {
+	return append(os.Environ(), "QUILLMESH="+fromRoot(".bin/quillmesh"), "QUILLMESH_BUILT="+strings.Join(slices.Collect(maps.Keys(programs)), " "))
+}
