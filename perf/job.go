@@ -15,6 +15,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/bench"
 )
 
+// anyCores leaves a job on the cores that this program was given.
+const anyCores = ""
+
 // playIn puts a build's nodes under the final build's load, and records the outcome. A job's last output stays in NAME.log.
 // A run that breaks a promise or does not finish is a result too, and no error.
 func (j job) playIn(dir, build, cores string) error {
@@ -22,8 +25,11 @@ func (j job) playIn(dir, build, cores string) error {
 	if j.faults {
 		nodes += "-faults"
 	}
-	args := append([]string{"-c", cores, program("quillmesh-lab"), "bench"}, strings.Fields(j.args)...)
-	cmd := exec.Command("taskset", append(args, "--binary", program(nodes), "--data", dir, "--json")...)
+	words := slices.Concat([]string{program("quillmesh-lab"), "bench"}, strings.Fields(j.args), []string{"--binary", program(nodes), "--data", dir, "--json"})
+	if cores != anyCores {
+		words = append([]string{"taskset", "-c", cores}, words...)
+	}
+	cmd := exec.Command(words[0], words[1:]...)
 	var report, said bytes.Buffer
 	cmd.Stdout, cmd.Stderr = &report, &said
 	began := time.Now()

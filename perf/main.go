@@ -17,6 +17,7 @@ const usage = `usage: perf [flags] STEP
   sustain RATE holds the final build at so many edits a second for three minutes
   engine       replays the peers' trace in our text engine once
   peers        runs etcd, Hocuspocus, Yjs and Loro once
+  compare      plays Peak and Hot on both builds in turn, and prints how they differ
   report       rewrites the document's tables and plots from the results`
 
 // The two builds, in the order in which they take turns.
@@ -31,7 +32,8 @@ var (
 	age        = flag.Int("age", 3_600_000, "the `edits` by which documents are aged")
 	ageTail    = flag.Duration("age-tail", 2*time.Minute, "how much of the ageing, at its end, is at Peak's pace")
 	only       = flag.String("only", "", "the `scenarios` of a round, by their result files and with commas (default: all)")
-	runs       = flag.Int("runs", 3, "how many documents each build ages")
+	runs       = flag.Int("runs", 3, "how many documents each build ages, or how often it is compared")
+	duration   = flag.Duration("duration", 30*time.Second, "how long each run of a comparison is measured")
 )
 
 func main() {
@@ -56,6 +58,8 @@ func step(name, argument string) error {
 		return recordEngine("quillmesh", replayTrace())
 	case name == "peers":
 		return runPeers()
+	case name == "compare":
+		return compare()
 	case name == "report":
 		return writeReport()
 	}
