@@ -33,8 +33,9 @@ A store of custom XML is the exception to "referred to now". Most are bound to n
 | option | |
 | --- | --- |
 | An attribute or a part of our own | Another program need not keep it. Not tried. |
-| The author's name or initials | Word's removal of personal information resets those. Not tried. |
-| **Words at the start of the comment** | Chosen. They survived LibreOffice 7.4 in every real file that it opens, and a person who opens the copy sees them. |
+| Initials alone | Nobody sees them, and Word's removal of personal information resets them. |
+| Words at the start of the comment, alone | My first design. It leaked in one of the eight test files that LibreOffice 7.4 opens: on saving, it emptied the first paragraph of some comments, and kept their authors and their later paragraphs, one of which was a reason. |
+| **Both, and either is enough** | Chosen. A person who opens the copy sees the words. |
 
 Each reply is marked too, since a program that knows no threads turns replies into comments. A mistake falls on the safe side: a comment of theirs that has those very words is taken for internal.
 

@@ -38,11 +38,11 @@ func BenchmarkImport(b *testing.B) {
 
 func BenchmarkExport(b *testing.B) {
 	o := open(b, contract())
-	for name, clean := range map[string]bool{"tracked": false, "clean": true} {
+	for name, edition := range map[string]Edition{"tracked": Outgoing, "internal": Internal, "clean": Clean} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				o.exportAt(0, clean)
+				o.editionAt(0, edition)
 			}
 		})
 	}

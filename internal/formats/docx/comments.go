@@ -53,7 +53,7 @@ func (im *importer) readComments() (*importedComments, error) {
 		}
 		c, who := &importedComment{}, readRevision(n)
 		c.Remark = review.Remark{ID: review.ImportedCommentPrefix + strconv.Itoa(len(comments.all)+1), Author: im.author(*who), UnixMS: who.unixMS, Extra: elsewhere + id}
-		c.Text, c.External = cutInternalMark(words)
+		c.Text, c.External = cutInternalMark(words, n.Attr("initials"))
 		comments.all, comments.byID[id], byParagraph[paragraphID(n)] = append(comments.all, c), c, c
 	})
 	delete(byParagraph, "")
@@ -170,8 +170,13 @@ const (
 
 func (r *remark) xml() string {
 	var b strings.Builder
-	b.WriteString(`<w:comment` + declareW + declareW14 + ` w:id="` + ooxml.Escape(r.id) + `"` + revision{strings.TrimSuffix(r.Author.Name, fromFile), r.UnixMS}.attributes() + ">")
+	b.WriteString(`<w:comment` + declareW + declareW14 + ` w:id="` + ooxml.Escape(r.id) + `"` + revision{strings.TrimSuffix(r.Author.Name, fromFile), r.UnixMS}.attributes())
 	lines := strings.Split(r.Text, "\n")
+	if r.needsMark {
+		b.WriteString(` w:initials="` + internalInitials + `"`)
+		lines[0] = internalMark + " " + lines[0]
+	}
+	b.WriteString(">")
 	for i, line := range lines {
 		b.WriteString("<w:p")
 		if i == len(lines)-1 {
@@ -204,15 +209,13 @@ func (e *exporter) writeComments(out *ooxml.Copy) error {
 	byID, done, ids := map[string]*remark{}, map[string]bool{}, paragraphIDs{taken: map[string]bool{}}
 	for _, r := range e.remarks {
 		byID[r.id] = r
-		if e.edition == Internal && r.isInternal() {
-			r.Text, r.needsMark = internalMark+" "+r.Text, true
-		}
+		r.needsMark = e.edition == Internal && r.isInternal()
 	}
 	withheld, replaced := e.pruner.withheld, map[string]bool{} // The second has the paragraphs whose extensions go.
 	err := cmp.Or(e.file.Each(e.file.part("comments"), func(n *ooxml.Node) {
 		if r := byID[n.Attr("id")]; r != nil && !r.isNew() {
 			r.paragraph = paragraphID(n)
-			r.needsMark = r.needsMark && !strings.Contains(wordsOf(n, everybody), internalMark)
+			r.needsMark = r.needsMark && !hasBothMarks(n)
 		}
 		if withheld[n.Attr("id")] {
 			replaced[paragraphID(n)] = true

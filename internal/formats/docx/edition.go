@@ -82,12 +82,16 @@ func dropEmptyLinks(line []piece) {
 	}
 }
 
-// internalMark begins each internal remark in the firm's own copy. It is in the remark's words, since those are all that
-// every program keeps when it saves the file, and since a person who opens the copy should see it.
-const internalMark = "[Internal: do not send]"
+// An internal remark in the firm's own copy has two marks, and either is enough. A person sees the one that begins its words.
+// LibreOffice can lose a comment's first paragraph, but keeps its initials.
+const internalMark, internalInitials = "[Internal: do not send]", "INTERNAL"
 
 // cutInternalMark finds the mark even if someone has typed ahead of it.
-func cutInternalMark(words string) (rest string, isExternal bool) {
+func cutInternalMark(words, initials string) (rest string, isExternal bool) {
 	before, after, isMarked := strings.Cut(words, internalMark)
-	return before + strings.TrimPrefix(after, " "), !isMarked
+	return before + strings.TrimPrefix(after, " "), !isMarked && initials != internalInitials
+}
+
+func hasBothMarks(comment *ooxml.Node) bool {
+	return comment.Attr("initials") == internalInitials && strings.Contains(wordsOf(comment, everybody), internalMark)
 }

@@ -20,8 +20,8 @@ var (
 	// namedParts are the kinds that count only where some element names them. Others, such as the styles, count by being there.
 	namedParts = setOf(`image hdphoto hyperlink chart chartEx diagramData diagramLayout diagramQuickStyle diagramColors diagramDrawing
 		oleObject package control aFChunk subDocument audio video media model3d header footer`)
-	// commentCompanions say more about comments and their authors. Word does without them, so they stay behind if any comment does.
-	commentCompanions = setOf("commentsIds commentsExtensible people documenttasks")
+	// commentCompanions say more about comments and their authors, or may picture them. Word does without them, so they stay behind if any comment does.
+	commentCompanions = setOf("commentsIds commentsExtensible people documenttasks thumbnail")
 	// macros are in no export, since Word refuses a .docx that has them.
 	macros = setOf("vbaProject keyMapCustomizations attachedToolbars")
 
@@ -118,6 +118,7 @@ func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 
 // finish is for after the main part and the comments. It prunes the others, and returns the names of those dropped, as the content types give them.
 func (p *pruner) finish(out *ooxml.Copy, renumbered staleNotes) (dropped map[string]bool) {
+	p.begin("")
 	p.findStaleStores()
 	p.findSeparators()
 	for _, r := range p.related {
