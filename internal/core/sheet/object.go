@@ -63,7 +63,8 @@ func readObject(r *wire.Reader) Object {
 	return Object{ID(r.Text()), Place{State(r.Below(uint64(Firm) + 1)), int(r.Below(math.MaxInt32)), text.Side(r.Below(2)), int(r.Int()), r.Text()}}
 }
 
-func inTextOrder(a, b Object) int {
+// InTextOrder compares two objects that are placed.
+func InTextOrder(a, b Object) int {
 	return cmp.Or(a.At-b.At, int(a.Side)-int(b.Side), cmp.Compare(a.Order, b.Order), cmp.Compare(a.ID, b.ID))
 }
 
@@ -176,7 +177,7 @@ func (s *Sheet) Objects(from, to int) (objects []Object) {
 			objects = append(objects, Object{name.id, place})
 		}
 	}
-	slices.SortFunc(objects, inTextOrder)
+	slices.SortFunc(objects, InTextOrder)
 	return objects
 }
 

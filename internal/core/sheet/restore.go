@@ -125,7 +125,7 @@ func (p *Plan) restoreObjects(then *Sheet) {
 		present[o.ID] = o.Place
 	}
 	wanted := then.AllObjects()
-	slices.SortFunc(wanted, inTextOrder)
+	slices.SortFunc(wanted, InTextOrder)
 	for _, o := range wanted {
 		if present[o.ID] != o.Place {
 			p.SetPlace(o.ID, o.Place)

@@ -1,12 +1,12 @@
 package structure
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -23,10 +23,10 @@ type Field struct {
 	Edited bool `json:"-"`
 	End    int  `json:"-"`
 
-	imported               string   // its ItemWords
-	code                   string   // of a field proper
-	targetKey, targetLabel string   // of a reference to a number
-	sufficient             []string // the forms of that label which name the target from here, shortest first
+	imported  string              // its ItemWords
+	code      string              // of a field proper
+	targetKey string              // of a reference to a number
+	number    numbering.Reference // likewise
 
 	inNote      *NoteReference // nil for a field of the text. Otherwise From and End are those of the note's mark
 	indexInNote int
@@ -159,25 +159,11 @@ func (d *Document) noteLabels() map[int]string {
 		return d.notes
 	}
 	d.notes = map[int]string{}
-	counts, countsInSection, sections := map[string]int{}, map[string]int{}, d.sections()
+	counter := vocab.NoteCounter{Sections: d.sections()}
 	for _, it := range d.allLandmarks() {
-		kind := d.defs.value(it.def, ItemType)
-		if kind == Bookmark {
-			continue
+		if kind := d.defs.value(it.def, ItemType); kind != Bookmark {
+			d.notes[it.Order] = counter.Next(it.At, kind, d.defs.value(it.def, ItemLabel), d.defs.value(it.def, ItemFormat))
 		}
-		for ; len(sections) > 1 && it.At > sections[0].to; sections = sections[1:] {
-			clear(countsInSection)
-		}
-		if d.notes[it.Order] = d.defs.value(it.def, ItemLabel); d.notes[it.Order] != "" {
-			continue
-		}
-		counts[kind]++
-		countsInSection[kind]++
-		count, rule := counts[kind], sections[0].RuleFor(kind)
-		if rule.Restarts {
-			count = countsInSection[kind]
-		}
-		d.notes[it.Order] = numbering.Numeral(count+rule.Offset, cmp.Or(rule.Format, d.defs.value(it.def, ItemFormat)))
 	}
 	return d.notes
 }
@@ -219,35 +205,27 @@ func (r resolver) resolve(f *Field) {
 	if len(forms) == 0 {
 		return
 	}
-	f.targetKey, f.targetLabel, f.sufficient = verb+" "+bookmark, forms[len(forms)-1], forms[tooShort:]
-	shortest := r.labelsAtImport()[f.name()]
+	f.targetKey = verb + " " + bookmark
+	f.number = numbering.Reference{
+		Code: words, Words: r.wordsOf(f), Target: l, Forms: forms, TooShort: tooShort,
+		Imported: r.labelsAtImport()[f.targetKey], Shortest: r.labelsAtImport()[f.name()],
+	}
 	// A note that came with a tracked change has no record of whether the file counted as we do.
-	mayBeMiscounted := f.inNote != nil && verb == "NOTEREF" && shortest == "" && r.countsNotesOtherwise()
-	if mayBeMiscounted || r.labelsAtImport()[miscountedKey(f)] != "" {
+	mayBeMiscounted := f.inNote != nil && verb == "NOTEREF" && f.number.Shortest == "" && r.countsNotesOtherwise()
+	if f.Edited || mayBeMiscounted || r.labelsAtImport()[miscountedKey(f)] != "" {
 		return
 	}
-	keepsItsWords := strings.Count(f.targetLabel, " ") == strings.Count(r.labelsAtImport()[f.targetKey], " ") // unlike an Article that is now a Section
-	if len(f.sufficient[0]) > len(shortest) && keepsItsWords && !numbering.AreLegible(forms) {
-		shortest = ""
-	}
-	isAsImported := f.targetLabel == r.imported[f.targetKey] ||
-		f.inNote == nil && r.labelsAtImport()[settingKey(f)] == "" && runTogether(forms) == r.imported[f.targetKey]
-	if shortest != "" {
-		forms = f.sufficient
-	}
-	needsMore := shortest != "" && len(forms[0]) > len(shortest)
-	if f.Edited || isAsImported && !needsMore {
-		return
-	}
-	present, position := numbering.CutPosition(r.wordsOf(f), words)
-	former := func() []string { return append(l.AtEveryLevel(), r.labelsAtImport()[f.targetKey]) }
-	if f.Value = numbering.Rewritten(present, forms, former); f.Value != "" {
-		f.Value += position
-	}
+	f.Value, _ = f.number.Renumbered(r.isAsImported(f))
+	present, _ := numbering.CutPosition(f.number.Words, words)
 	// An import of format 8 has no fingerprints. Any number but the one that the clause had then may be a person's.
 	if f.Value != "" && len(r.fingerprintsOf(f)) == 0 && !isFormOf(present, r.labelsAtImport()[f.targetKey]) {
 		f.Value, f.Edited = "", true
 	}
+}
+
+func (r resolver) isAsImported(f *Field) bool {
+	imported := r.imported[f.targetKey]
+	return f.number.Label() == imported || f.inNote == nil && r.labelsAtImport()[settingKey(f)] == "" && runTogether(f.number.Forms) == imported
 }
 
 // runTogether gives the fullest of a label's forms as imports recorded it before format 11, with nothing between its levels.
@@ -268,10 +246,9 @@ func (d *Document) referenceLabels() Props {
 		if f.targetKey == "" {
 			continue
 		}
-		labels[f.targetKey] = f.targetLabel
-		present, _ := numbering.CutPosition(d.wordsOf(&f), strings.Fields(f.code))
-		if slices.ContainsFunc(f.sufficient, func(form string) bool { return numbering.BareNumber(form) == numbering.BareNumber(present) }) {
-			labels[f.name()] = f.sufficient[0]
+		labels[f.targetKey] = f.number.Label()
+		if shortest := f.number.ShortestForm(); shortest != "" {
+			labels[f.name()] = shortest
 		} else if d.countsNotesOtherwise() && VerbOf(f.code) == "NOTEREF" {
 			labels[miscountedKey(&f)] = "true"
 		}

@@ -50,25 +50,11 @@ func (d *Document) Label(offset int) string {
 	return d.allLabels()[indexAt(d.Paragraphs(), offset)].String()
 }
 
-// Heading is a paragraph that opens a section: one with an outline level, or a numbered one.
-type Heading struct {
-	Rank     int  // from 1, and greater for a heading that lies deeper
-	IsClause bool // it has no outline level, so its Rank is its level in a list
-	Label    string
-}
-
 // Heading reports whether the paragraph that holds an offset is one.
 func (d *Document) Heading(offset int) (h Heading, isHeading bool) {
 	i := d.IndexAt(offset)
 	p, l := &d.paragraphs[i], d.allLabels()[i]
-	h.Rank, _ = strconv.Atoi(d.effective(p, "outline"))
-	if l.IsNumber() {
-		h.Label = l.String()
-		if h.Rank <= 0 {
-			h.Rank, h.IsClause = l.Level+1, true
-		}
-	}
-	return h, h.Rank > 0 && (p.From < p.To || h.Label != "")
+	return numbering.HeadingOf(d.effective(p, "outline"), l, p.From < p.To)
 }
 
 // IndexAt is the index of the paragraph that holds an offset.

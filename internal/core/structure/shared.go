@@ -5,6 +5,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
@@ -21,6 +22,11 @@ type (
 	Styles        = catalog.Styles
 	Section       = vocab.Section
 	Catalog       = vocab.Catalog
+	Heading       = numbering.Heading
+	CellView      = grid.CellView
+	TableView     = grid.TableView
+	RunView       = read.RunView
+	Object        = read.Object
 	ContainerKind = grid.ContainerKind
 	Container     = grid.Container
 	Block         = grid.Block

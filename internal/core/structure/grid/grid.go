@@ -59,15 +59,17 @@ type Block struct {
 	Children    []*Block // the containers directly within it. Its other paragraphs lie directly in it
 
 	// For a table:
-	Widths   []int // of its columns, in twentieths of a point
-	Reshaped bool  // its columns are not those of the import
-	lines    []uint64
+	Widths     []int // of its columns, in twentieths of a point
+	Reshaped   bool  // its columns are not those of the import
+	lines      []uint64
+	hasBorders bool
 
 	// For a cell, and the first two for a row:
 	Column, Span int
 	RowSpan      int
 	Covered      bool // by a cell above
 	Unmerged     bool // the file had it covered, but it has words, which that would hide
+	shade        string
 }
 
 // Tree arranges some paragraphs, which must not begin or end within a table, in their containers.
@@ -140,6 +142,7 @@ func (defs definitions) layOut(table *Block) {
 	slices.Sort(table.lines)
 	table.lines = slices.Compact(table.lines)
 	defs.measure(table)
+	table.hasBorders = table.Def == 0 || defs(table.Def)[TableBorders] != ""
 
 	above := map[int]*Block{} // by column, the cells that reach down to the row before
 	for i, row := range rows {
@@ -147,6 +150,7 @@ func (defs definitions) layOut(table *Block) {
 		reaching := map[int]*Block{}
 		for _, cell := range row.Parts() {
 			top := above[cell.Column]
+			cell.shade = defs(cell.Def)[CellShade]
 			cell.Covered = !cell.Unmerged && top != nil && top.Span == cell.Span && !top.IsNew() && !cell.IsNew() && defs(cell.Def)[CellMerged] != ""
 			if !cell.Covered {
 				top = cell

@@ -48,10 +48,10 @@ func BareNumber(s string) string {
 	return strings.TrimRight(s[len(leadingWords.FindString(s)):], ".")
 }
 
-// Rewritten returns what a reference should read, or "" if it is right or has words that are no label's.
+// rewritten returns what a reference should read, or "" if it is right. It fails for words that are no label's.
 // Of the forms of its target's label, it takes the one that looks like the present text, or else the fullest.
 // If the target has changed its level or its list, the present text may look like one of the former labels instead.
-func Rewritten(present string, forms []string, former func() []string) string {
+func rewritten(present string, forms []string, former func() []string) (value string, ok bool) {
 	body := strings.TrimRight(strings.TrimLeft(present, directionMarks), ".")
 	with := func(old, now string) string {
 		if now == old {
@@ -61,21 +61,21 @@ func Rewritten(present string, forms []string, former func() []string) string {
 		return present[:at] + now + present[at+len(old):]
 	}
 	if slices.Contains(forms, body) {
-		return ""
+		return "", true
 	}
 	shape := shapeOf(body)
 	looksTheSame := func(label string) bool { return shapeOf(strings.TrimRight(label, ".")) == shape }
 	if i := slices.IndexFunc(forms, looksTheSame); i >= 0 {
-		return with(body, forms[i])
+		return with(body, forms[i]), true
 	}
 	if token.MatchString(shape) && slices.ContainsFunc(former(), looksTheSame) {
-		return with(body, forms[len(forms)-1])
+		return with(body, forms[len(forms)-1]), true
 	}
 
 	bare := BareNumber(body)
 	bareShape := shapeOf(bare)
 	if !strings.Contains(bareShape, "#") || token.MatchString(bareShape) || strings.ContainsAny(bareShape, " \n") {
-		return ""
+		return "", false
 	}
 	best := ""
 	for _, form := range forms {
@@ -83,11 +83,11 @@ func Rewritten(present string, forms []string, former func() []string) string {
 			break
 		}
 	}
-	return with(bare, best)
+	return with(bare, best), true
 }
 
-// AreLegible is false of a label's forms if they join its levels as "Part A2", "22" or "Article I Section 2" do.
-func AreLegible(forms []string) bool {
+// areLegible is false of a label's forms if they join its levels as "Part A2", "22" or "Article I Section 2" do.
+func areLegible(forms []string) bool {
 	for i, lower := range forms[:len(forms)-1] {
 		last, _ := utf8.DecodeLastRuneInString(strings.TrimSuffix(forms[i+1], lower))
 		first, _ := utf8.DecodeRuneInString(lower)

@@ -30,17 +30,13 @@ type Tag struct {
 	Words string
 	// Setting is the Fingerprint of the OtherWords at that time, for a reference to a number.
 	Setting string
-	// IsChecked means that its words have been confirmed or brought up to date since the import.
-	IsChecked bool
+	// Checked is the Fingerprint of its target's label when it was last confirmed or brought up to date, if it has been.
+	Checked string
 }
 
 // Encode gives the value as a look has it.
 func (t Tag) Encode() string {
-	checked := ""
-	if t.IsChecked {
-		checked = "c"
-	}
-	return strings.TrimRight(strconv.Itoa(t.Order)+","+t.Words+","+t.Setting+","+checked, ",")
+	return strings.TrimRight(strconv.Itoa(t.Order)+","+t.Words+","+t.Setting+","+t.Checked, ",")
 }
 
 // DecodeTag undoes Encode.
@@ -48,8 +44,7 @@ func DecodeTag(value string) (t Tag) {
 	order, rest, _ := strings.Cut(value, ",")
 	t.Order, _ = strconv.Atoi(order)
 	t.Words, rest, _ = strings.Cut(rest, ",")
-	t.Setting, rest, _ = strings.Cut(rest, ",")
-	t.IsChecked = rest != ""
+	t.Setting, t.Checked, _ = strings.Cut(rest, ",")
 	return t
 }
 
@@ -69,6 +64,14 @@ func RangesIn(look text.Look) iter.Seq2[sheet.ID, string] {
 			}
 		}
 	}
+}
+
+// HasRanges reports whether a look names any.
+func HasRanges(look text.Look) bool {
+	for range RangesIn(look) {
+		return true
+	}
+	return false
 }
 
 // Formatting is a look without its ranges, and without a paragraph's mark.
@@ -132,6 +135,12 @@ func CodeOf(content sheet.Props) string {
 // GivesNumber reports whether a field's code asks for the number of a clause or a note.
 func GivesNumber(code string) bool {
 	return numbering.RefersToNumber(code) || numbering.VerbOf(code) == "NOTEREF"
+}
+
+// IsComputed is false of the code of a field whose words are its own, so that changing them does it no harm.
+func IsComputed(code string) bool {
+	verb := numbering.VerbOf(code)
+	return verb != "HYPERLINK" && verb != "FORMTEXT" && verb != "TOC"
 }
 
 // OtherWords is the text of a paragraph that begins at an offset, without the words of some ranges: its references to numbers.

@@ -47,22 +47,6 @@ func Define(p *sheet.Plan, props sheet.Props) property.Def {
 	}
 }
 
-// Section is one of a file's, with its rules for numbering notes.
-type Section struct {
-	End       int                `json:",omitempty"` // the number in the first File of the paragraph that ends it, or 0 for the last section
-	IsTracked bool               `json:",omitempty"` // its end is a tracked change, and so goes with that paragraph
-	Footnotes numbering.NoteRule `json:",omitzero"`
-	Endnotes  numbering.NoteRule `json:",omitzero"`
-}
-
-// RuleFor gives that of a kind of note.
-func (s Section) RuleFor(kind string) numbering.NoteRule {
-	if kind == Endnote {
-		return s.Endnotes
-	}
-	return s.Footnotes
-}
-
 // Catalog is what a file defines.
 type Catalog struct {
 	DefaultStyle string

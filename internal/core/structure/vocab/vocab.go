@@ -52,14 +52,16 @@ const (
 	PlaceholderKey = "placeholder"
 	OwnLookKey     = "own_look"
 
-	// These say what a reference's target was at the import: its label, the shortest form of that which the reference's words
-	// would do for, and "true" if the file numbered that note otherwise than we do.
+	// TargetLabelKey is the label that a reference's target had at the import, or NoTarget. For a table of contents it is the
+	// Fingerprint of its headings. ShortestKey is the shortest form of that label which would do, if the reference read as one.
 	TargetLabelKey = "target_label"
 	ShortestKey    = "shortest"
-	MiscountedKey  = "miscounted"
 
 	opensKey, closesKey = "opening", "closing" // a range's markers: see Parts
 )
+
+// NoTarget is the TargetLabelKey of a reference that its file had already broken.
+const NoTarget = "-"
 
 // The kinds of content. Any other is like Markup.
 const (

@@ -1,0 +1,185 @@
+package read
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Item is one thing on the list To check. A person confirms, places or removes it.
+type Item struct {
+	ID     string `json:"id"`
+	Kind   string `json:"kind" jsonschema:"that of an object or a field; or bookmark, or contents for a table of those"`
+	State  string `json:"state" jsonschema:"unsure if it is in the text, or loose if it has no place"`
+	At     *int   `json:"at,omitzero" jsonschema:"absent if it is loose"`
+	Text   string `json:"text"`
+	Edit   string `json:"edit" jsonschema:"the ID of the edit that left it so; empty if no one edit did"`
+	Reason Reason `json:"reason"`
+	To     int    `json:"to,omitzero" jsonschema:"where its words end, if it has any in the text"`
+	Value  string `json:"value,omitzero" jsonschema:"what a reference would read if it followed its target"`
+}
+
+// Reason says why something is on the list.
+type Reason string
+
+const (
+	Moved      Reason = "moved"       // an edit changed the words that an object stood by, and chose a place for it
+	Lost       Reason = "lost"        // an object's place has gone, or all of a link's or a field's words
+	Retyped    Reason = "retyped"     // somebody has changed the words of a field, so it can no longer follow anything
+	Broken     Reason = "broken"      // a reference no longer names a clause, a note or a place
+	InDoubt    Reason = "doubt"       // an edit had to choose which line a reference's clause became
+	Reworded   Reason = "reworded"    // a reference is out of date, in a paragraph whose other words have changed
+	Uncomputed Reason = "uncomputed"  // a reference's target has another number, which we cannot write as it does
+	OutOfDate  Reason = "out_of_date" // the headings of a table of contents have changed
+	Rivals     Reason = "rivals"      // concurrent edits gave an object different contents
+	InText     Reason = "in_text"     // hidden words are in the text, where plain reads show them
+)
+
+// Contents is the Kind of a table of those.
+const Contents = "contents"
+
+// hiddenPrefix and an offset name hidden words that are still in the text, at one version.
+const hiddenPrefix = "H"
+
+// HiddenWordsOf returns the range that an item's ID names, if that is of hidden words in the text.
+func (d *Document) HiddenWordsOf(id string) (words sheet.Span, found bool) {
+	digits, isHidden := strings.CutPrefix(id, hiddenPrefix)
+	from, err := strconv.Atoi(digits)
+	if !isHidden || err != nil {
+		return words, false
+	}
+	all := d.HiddenWords()
+	if i, found := slices.BinarySearchFunc(all, from, func(s sheet.Span, from int) int { return s.From - from }); found {
+		return all[i], true
+	}
+	return words, false
+}
+
+// longestText is the most characters that an item quotes.
+const longestText = 1000
+
+// ToCheck goes through the whole document. It gives the items in the text's order, and then those that are loose.
+// It does not quote the words of a hidden object, since agents read the list.
+func (d *Document) ToCheck() []Item {
+	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.objectsToCheck())
+	for _, words := range d.HiddenWords() {
+		items = append(items, d.itemOn(words.From, words.To, Item{ID: hiddenPrefix + strconv.Itoa(words.From), Kind: vocab.Hidden, Reason: InText}))
+	}
+	offsetOf := func(it Item) int { return *cmp.Or(it.At, new(math.MaxInt)) }
+	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Compare(offsetOf(a), offsetOf(b)) })
+	listed := map[string]bool{}
+	return append([]Item{}, slices.DeleteFunc(items, func(it Item) bool {
+		isRepeat := listed[it.ID]
+		listed[it.ID] = true
+		return isRepeat
+	})...)
+}
+
+func (d *Document) itemOn(from, to int, it Item) Item {
+	it.State, it.At, it.To, it.Text = sheet.Unsure.String(), &from, to, d.Sheet.Text(from, min(to, from+longestText))
+	return it
+}
+
+// mostContents bounds the tables of contents that are compared with the document, each of which goes through all of it.
+// Any more are listed as Uncomputed.
+const mostContents = 20
+
+func (d *Document) fieldsToCheck() (items []Item) {
+	compared := 0
+	for _, f := range d.AllFields() {
+		it := Item{ID: string(f.ID), Kind: f.Kind, Reason: f.Reason, Value: f.proposal}
+		if f.isContents() && f.Note == "" {
+			it.Kind, it.Reason = Contents, ""
+			if compared++; compared > mostContents && f.tag.Checked == "" {
+				it.Reason = Uncomputed
+			} else if compared <= mostContents {
+				if f.label = d.headingsOf(f); !f.isAsChecked() {
+					it.Reason = OutOfDate
+				}
+			}
+		}
+		if f.Reason == InDoubt {
+			it.Edit = f.target.By
+		}
+		switch {
+		case it.Reason == "":
+		case f.Note == "":
+			items = append(items, d.itemOn(f.From, f.To, it))
+		default:
+			it.State, it.At, it.Text = sheet.Unsure.String(), new(d.Sheet.Place(f.Note).At), f.words
+			items = append(items, it)
+		}
+	}
+	return items
+}
+
+// cursorBookmark is where Word's caret was when it saved the file.
+const cursorBookmark = "_GoBack"
+
+func (d *Document) objectsToCheck() (items []Item) {
+	hasWords := d.rangesWithWords()
+	for _, o := range d.Sheet.AllObjects() {
+		content := d.Sheet.Content(o.ID)
+		kind := content.Get(vocab.KindKey)
+		it := Item{ID: string(o.ID), Kind: kind, State: o.State.String(), Edit: o.By, Reason: Moved}
+		switch {
+		case hasWords[o.ID]:
+			continue
+		case content.Get(vocab.SliceKey) != "" && len(d.Sheet.RivalContents(o.ID)) > 0 && (o.State == sheet.Firm || !vocab.IsShown(kind)):
+			it.State, it.Reason = sheet.Unsure.String(), Rivals
+		case o.State == sheet.Firm:
+			continue
+		case kind == vocab.Bookmark:
+			if _, found := d.Locate(o); found || content.Get(vocab.TargetKey) == cursorBookmark {
+				continue
+			}
+			it.Text = content.Get(vocab.TargetKey)
+		case vocab.IsListedRange(kind):
+			f := describe(vocab.Range{}, content)
+			it.Kind, it.Text = f.Kind, cmp.Or(content.Get(vocab.TextKey), f.Target)
+		case !vocab.IsShown(kind):
+			continue
+		}
+		if o.State.IsPlaced() {
+			it.At = &o.At
+		} else if it.Reason == Moved {
+			it.Reason = Lost
+		}
+		if it.Text == "" && kind != vocab.Hidden {
+			words := []rune(strings.TrimSpace(cmp.Or(vocab.SliceOf(content).Text, content.Get(vocab.TextKey))))
+			it.Text = string(words[:min(len(words), longestText)])
+		}
+		if it.Edit == vocab.NoEdit {
+			it.Edit = ""
+		}
+		items = append(items, it)
+	}
+	return items
+}
+
+// rangesWithWords has those whose words are in the text, or in hidden words that are there or on the list.
+func (d *Document) rangesWithWords() map[sheet.ID]bool {
+	hasWords := map[sheet.ID]bool{}
+	note := func(look text.Look) {
+		for id := range vocab.RangesIn(look) {
+			hasWords[id] = true
+		}
+	}
+	for span := range d.Sheet.Spans(0, d.Sheet.Len()) {
+		note(span.Look)
+	}
+	for _, o := range d.Sheet.AllObjects() {
+		if content := d.Sheet.Content(o.ID); content.Get(vocab.KindKey) == vocab.Hidden {
+			for _, run := range vocab.SliceOf(content).Runs {
+				note(run.Look)
+			}
+		}
+	}
+	return hasWords
+}

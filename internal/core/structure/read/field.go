@@ -1,0 +1,268 @@
+package read
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Field is a stretch of text that is more than its words.
+type Field struct {
+	ID       sheet.ID `json:"id"`
+	From     int      `json:"from"`
+	To       int      `json:"to"`
+	Kind     string   `json:"kind" jsonschema:"reference, link, control or field"`
+	Target   string   `json:"target,omitzero"`
+	TargetAt *int     `json:"target_at,omitzero" jsonschema:"where the bookmark that it names is"`
+	Value    string   `json:"value,omitzero" jsonschema:"what a reference should read, if its text is out of date"`
+
+	// IsRetyped means that someone has changed its words, which nothing may then overwrite.
+	IsRetyped bool `json:"-"`
+	// Note is the one that it lies in, if any. From and To then count from that note's start.
+	Note sheet.ID `json:"-"`
+	// Reason says why it is on the list To check, if it is.
+	Reason Reason `json:"-"`
+
+	tag      vocab.Tag
+	content  sheet.Props
+	words    string // unless they are too long to have a fingerprint
+	setting  string // the fingerprint of its paragraph's other words, for a reference to a number
+	bookmark string
+	target   Target
+	number   numbering.Reference // with no Forms unless its target has a number that it asks for
+	label    string              // what its words depend on: that number, a table of contents' headings, or anyPlace. Empty if that has gone
+	proposal string              // what it would read, were it not for the Reason
+
+	isMiscounted bool
+}
+
+// Reference is the Kind of a field that names a bookmark.
+const Reference = "reference"
+
+// anyPlace is the label of a bookmark, for a field that asks for no number.
+const anyPlace = "*"
+
+// Fields returns those of some whole paragraphs, the outer first, with what each reference should now read.
+func (d *Document) Fields(from, to int) []Field { return d.fieldsOf(d.Sheet, from, to, nil) }
+
+// FieldsIn is Fields for the text of a note, whose references read as if they stood at its mark.
+func (d *Document) FieldsIn(note sheet.Object) []Field {
+	slice := vocab.SliceOf(d.Sheet.Content(note.ID))
+	if !slices.ContainsFunc(slice.Runs, func(run text.Run) bool { return vocab.HasRanges(run.Look) }) {
+		return nil
+	}
+	return d.fieldsOf(slice.Open(), 0, slice.Len(), &note)
+}
+
+// AllFields returns those of the text, and then those of its notes.
+func (d *Document) AllFields() []Field {
+	fields := d.Fields(0, d.Sheet.Len())
+	for _, note := range d.allLandmarks().notes {
+		fields = append(fields, d.FieldsIn(note)...)
+	}
+	return fields
+}
+
+func (d *Document) fieldsOf(story *sheet.Sheet, from, to int, note *sheet.Object) (fields []Field) {
+	for _, r := range vocab.Ranges(story, from, to) {
+		if content := d.Sheet.Content(r.ID); vocab.IsListedRange(content.Get(vocab.KindKey)) {
+			fields = append(fields, describe(r, content))
+		}
+	}
+	paragraphAt := story.ParagraphAt
+	if note == nil {
+		paragraphAt = d.ParagraphAt
+	}
+	for rest := fields; len(rest) > 0; {
+		line := paragraphAt(rest[0].From)
+		n := sort.Search(len(rest), func(i int) bool { return rest[i].From > line.To })
+		readWords(rest[:n], story.Text(line.From, line.To), line.From)
+		rest = rest[n:]
+	}
+	contentsEnd := 0
+	for i := range fields {
+		f, at := &fields[i], fields[i].From
+		if note != nil {
+			f.Note, at = note.ID, note.At
+		}
+		d.resolve(f, at)
+		if f.From < contentsEnd {
+			f.Reason = "" // The table is listed as a whole.
+		} else if f.isContents() {
+			contentsEnd = f.To
+		}
+	}
+	return fields
+}
+
+// describe reads a field's code, or a link's address.
+func describe(r vocab.Range, content sheet.Props) Field {
+	f := Field{ID: r.ID, From: r.From, To: r.To, Kind: content.Get(vocab.KindKey), Target: content.Get(vocab.TargetKey), tag: r.Tag, content: content}
+	code, verb := strings.Fields(f.code()), ""
+	if len(code) > 1 {
+		verb = strings.ToUpper(code[0])
+	}
+	switch {
+	case verb == "REF" || verb == "NOTEREF":
+		f.bookmark = strings.Trim(code[1], `"`)
+		f.Kind, f.Target = Reference, f.bookmark
+	case verb == "HYPERLINK" && code[1] != `\l`:
+		f.Kind, f.Target = vocab.Link, strings.Trim(code[1], `"`)
+	case f.Kind == vocab.Field || f.Kind == vocab.SimpleField:
+		f.Kind, f.Target = vocab.Field, strings.TrimSpace(f.Target)
+	case f.Kind == vocab.Link && strings.HasPrefix(f.Target, "#"):
+		f.bookmark = f.Target[1:]
+	}
+	return f
+}
+
+func (f *Field) code() string     { return vocab.CodeOf(f.content) }
+func (f *Field) isContents() bool { return numbering.VerbOf(f.code()) == "TOC" }
+
+// readWords is for the fields that begin in one paragraph.
+func readWords(fields []Field, paragraph string, from int) {
+	runes := []rune(paragraph)
+	var references []vocab.Range
+	for i := range fields {
+		f := &fields[i]
+		if f.To-from <= len(runes) && f.To-f.From <= vocab.LongestFingerprinted {
+			f.words = string(runes[f.From-from : f.To-from])
+		}
+		f.IsRetyped = f.tag.Words != "" && f.tag.Words != vocab.Fingerprint(f.words)
+		if vocab.GivesNumber(f.code()) {
+			references = append(references, vocab.Range{From: f.From, To: f.To})
+		}
+	}
+	if len(references) == 0 {
+		return
+	}
+	setting := vocab.Fingerprint(vocab.OtherWords(paragraph, from, references))
+	for i := range fields {
+		if vocab.GivesNumber(fields[i].code()) {
+			fields[i].setting = setting
+		}
+	}
+}
+
+// resolve is for a field that stands at an offset of the text.
+func (d *Document) resolve(f *Field, at int) {
+	if f.bookmark != "" {
+		d.findTarget(f, at)
+	}
+	if len(f.number.Forms) > 0 {
+		f.follow(f.tag.Checked == "" && f.label == f.number.Imported)
+	}
+	switch {
+	case f.IsRetyped && f.code() != "" && vocab.IsComputed(f.code()):
+		f.Reason = Retyped
+	case f.bookmark != "" && f.label == "" && f.content.Get(vocab.TargetLabelKey) != vocab.NoTarget && !f.isAsChecked():
+		f.Reason = Broken
+	case f.Reason == "" && f.label != "" && f.target.IsUnsure:
+		f.Reason = InDoubt
+	}
+}
+
+func (d *Document) findTarget(f *Field, at int) {
+	target, found := d.Target(f.bookmark)
+	if !found {
+		return
+	}
+	f.target, f.TargetAt = target, &target.At
+	code := f.code()
+	if f.Kind != Reference || !vocab.GivesNumber(code) {
+		f.label = anyPlace
+		return
+	}
+	n := numbering.Reference{Code: strings.Fields(code), Words: f.words, Imported: f.content.Get(vocab.TargetLabelKey), Shortest: f.content.Get(vocab.ShortestKey)}
+	if n.Target = d.allLabels()[d.IndexAt(target.At)]; !numbering.RefersToNumber(code) {
+		n.Forms = slices.DeleteFunc([]string{d.noteOf(target.Bookmark)}, func(label string) bool { return label == "" })
+		// A file that has rules for its notes may count them by page. It does not, if this reference read as we count.
+		f.isMiscounted = n.Shortest == "" && d.landmarks.hasRules
+	} else if n.Target.IsNumber() {
+		n.Forms, n.TooShort = numbering.FormsFor(n.Target, d.labels[:d.IndexAt(at)+1], n.Code)
+	}
+	if len(n.Forms) > 0 {
+		f.number, f.label = n, n.Label()
+	}
+}
+
+// isAsChecked reports whether what its words depend on is as it was when they were imported, confirmed or brought up to date.
+func (f *Field) isAsChecked() bool {
+	if f.tag.Checked != "" {
+		return f.tag.Checked == vocab.Fingerprint(f.label)
+	}
+	return f.label != "" && f.label == f.content.Get(vocab.TargetLabelKey)
+}
+
+// follow keeps the one rule for references. No rule can tell what a number means in a sentence that has changed, so a reference
+// is brought up to date only if its words and its paragraph's other words are as they were recorded. Otherwise it is listed.
+func (f *Field) follow(isAsImported bool) {
+	canCompute := f.words != "" && f.To-f.From <= numbering.LongestReference && !numbering.IsSpelledOut(f.code()) && !f.isMiscounted
+	if canCompute {
+		f.proposal, canCompute = f.number.Renumbered(isAsImported)
+	}
+	switch {
+	case f.IsRetyped:
+	case !canCompute && !f.isAsChecked():
+		f.Reason = Uncomputed
+	case f.proposal != "" && f.tag.Setting != f.setting:
+		f.Reason = Reworded
+	default:
+		f.Value = f.proposal
+	}
+}
+
+// Update gives what a reference would read if somebody asked for all to be brought up to date, or "" if it would stay.
+// Unlike Value, it also corrects one that its file had wrong.
+func (f Field) Update() string {
+	if len(f.number.Forms) == 0 {
+		return ""
+	}
+	f.Value = ""
+	f.follow(false)
+	return f.Value
+}
+
+// ReadsRight reports whether a reference's words are a form of its target's label, whoever typed them.
+func (f Field) ReadsRight() bool { return len(f.number.Forms) > 0 && f.number.ShortestForm() != "" }
+
+// Bookmark is the name of the one that it names, if any.
+func (f Field) Bookmark() string { return f.bookmark }
+
+// CheckedTag is the tag of a field that has been brought up to date with some words, or confirmed with "".
+func (d *Document) CheckedTag(f Field, words string) vocab.Tag {
+	if f.isContents() {
+		f.label = d.headingsOf(f)
+	}
+	tag := vocab.Tag{Order: f.tag.Order, Setting: f.setting, Checked: vocab.Fingerprint(f.label)}
+	if words = cmp.Or(words, f.words); words != "" && f.content.Get(vocab.KindKey) != vocab.Link {
+		tag.Words = vocab.Fingerprint(words)
+	}
+	return tag
+}
+
+// RecordTargets ends an import. Its references and tables of contents are taken to be right as they are.
+func RecordTargets(p *sheet.Plan) {
+	d := Open(p.Sheet)
+	for _, f := range d.AllFields() {
+		content := f.content
+		switch {
+		case content.Get(vocab.TargetLabelKey) != "":
+		case f.isContents():
+			content = content.With(vocab.TargetLabelKey, d.headingsOf(f))
+		case len(f.number.Forms) > 0:
+			content = content.With(vocab.TargetLabelKey, f.label).With(vocab.ShortestKey, f.number.ShortestForm())
+		case f.bookmark != "" && f.label == "":
+			content = content.With(vocab.TargetLabelKey, vocab.NoTarget)
+		}
+		if content != f.content {
+			p.SetContent(f.ID, content)
+		}
+	}
+}
