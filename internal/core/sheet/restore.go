@@ -15,6 +15,11 @@ func (p *Plan) Restore(then *Sheet, patches []text.Patch) {
 	p.restoreLooks(then, 0, p.Len())
 	p.restoreMarks(then)
 	p.restoreObjects(then)
+	for id, content := range then.Contents() { // What lies within a note has one, and no place.
+		if p.Content(id) != content {
+			p.SetContent(id, content)
+		}
+	}
 	for key, value := range then.Values("") {
 		if p.Value(key) != value {
 			p.SetValue(key, value)
@@ -129,9 +134,6 @@ func (p *Plan) restoreObjects(then *Sheet) {
 	for _, o := range wanted {
 		if present[o.ID] != o.Place {
 			p.SetPlace(o.ID, o.Place)
-		}
-		if content := then.Content(o.ID); p.Content(o.ID) != content {
-			p.SetContent(o.ID, content)
 		}
 		delete(present, o.ID)
 	}

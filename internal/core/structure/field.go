@@ -23,6 +23,7 @@ type Field struct {
 	Edited bool `json:"-"`
 	End    int  `json:"-"`
 
+	start     int                 // the Order of its first item
 	imported  string              // its ItemWords
 	code      string              // of a field proper
 	targetKey string              // of a reference to a number
@@ -39,7 +40,7 @@ func fieldsOf(items []Item) (found []Field) {
 		top := len(open) - 1
 		switch kind := it.Type(); {
 		case kind == FieldStart:
-			open = append(open, Field{From: -1, Kind: "field"})
+			open = append(open, Field{From: -1, Kind: "field", start: it.Order})
 		case OpensWrapper(kind):
 			wrappers = append(wrappers, wrapperField(it))
 		case kind == WrapperEnd && len(wrappers) > 0:
@@ -68,7 +69,7 @@ func fieldsOf(items []Item) (found []Field) {
 }
 
 func wrapperField(it Item) Field {
-	f := Field{From: it.At, Kind: it.Type(), Target: JoinCode("", it.Props[ItemTarget])}
+	f := Field{From: it.At, start: it.Order, Kind: it.Type(), Target: JoinCode("", it.Props[ItemTarget])}
 	if f.Kind == SimpleField {
 		f.Kind, f.code = "field", f.Target
 	}

@@ -96,7 +96,7 @@ func (d *Document) fieldsToCheck() (items []Item) {
 		it := Item{ID: string(f.ID), Kind: f.Kind, Reason: f.Reason, Value: f.proposal}
 		if f.isContents() && f.Note == "" {
 			it.Kind, it.Reason = Contents, ""
-			if compared++; compared > mostContents && f.tag.Checked == "" {
+			if compared++; compared > mostContents && f.Tag.Checked == "" {
 				it.Reason = Uncomputed
 			} else if compared <= mostContents {
 				if f.label = d.headingsOf(f); !f.isAsChecked() {

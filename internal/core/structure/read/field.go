@@ -27,9 +27,9 @@ type Field struct {
 	// Note is the one that it lies in, if any. From and To then count from that note's start.
 	Note sheet.ID `json:"-"`
 	// Reason says why it is on the list To check, if it is.
-	Reason Reason `json:"-"`
+	Reason Reason    `json:"-"`
+	Tag    vocab.Tag `json:"-"`
 
-	tag      vocab.Tag
 	content  sheet.Props
 	words    string // unless they are too long to have a fingerprint
 	setting  string // the fingerprint of its paragraph's other words, for a reference to a number
@@ -103,7 +103,7 @@ func (d *Document) fieldsOf(story *sheet.Sheet, from, to int, note *sheet.Object
 
 // describe reads a field's code, or a link's address.
 func describe(r vocab.Range, content sheet.Props) Field {
-	f := Field{ID: r.ID, From: r.From, To: r.To, Kind: content.Get(vocab.KindKey), Target: content.Get(vocab.TargetKey), tag: r.Tag, content: content}
+	f := Field{ID: r.ID, From: r.From, To: r.To, Kind: content.Get(vocab.KindKey), Target: content.Get(vocab.TargetKey), Tag: r.Tag, content: content}
 	code, verb := strings.Fields(f.code()), ""
 	if len(code) > 1 {
 		verb = strings.ToUpper(code[0])
@@ -134,7 +134,7 @@ func readWords(fields []Field, paragraph string, from int) {
 		if f.To-from <= len(runes) && f.To-f.From <= vocab.LongestFingerprinted {
 			f.words = string(runes[f.From-from : f.To-from])
 		}
-		f.IsRetyped = f.tag.Words != "" && f.tag.Words != vocab.Fingerprint(f.words)
+		f.IsRetyped = f.Tag.Words != "" && f.Tag.Words != vocab.Fingerprint(f.words)
 		if vocab.GivesNumber(f.code()) {
 			references = append(references, vocab.Range{From: f.From, To: f.To})
 		}
@@ -156,7 +156,7 @@ func (d *Document) resolve(f *Field, at int) {
 		d.findTarget(f, at)
 	}
 	if len(f.number.Forms) > 0 {
-		f.follow(f.tag.Checked == "" && f.label == f.number.Imported)
+		f.follow(f.Tag.Checked == "" && f.label == f.number.Imported)
 	}
 	switch {
 	case f.IsRetyped && f.code() != "" && vocab.IsComputed(f.code()):
@@ -194,8 +194,8 @@ func (d *Document) findTarget(f *Field, at int) {
 
 // isAsChecked reports whether what its words depend on is as it was when they were imported, confirmed or brought up to date.
 func (f *Field) isAsChecked() bool {
-	if f.tag.Checked != "" {
-		return f.tag.Checked == vocab.Fingerprint(f.label)
+	if f.Tag.Checked != "" {
+		return f.Tag.Checked == vocab.Fingerprint(f.label)
 	}
 	return f.label != "" && f.label == f.content.Get(vocab.TargetLabelKey)
 }
@@ -211,7 +211,7 @@ func (f *Field) follow(isAsImported bool) {
 	case f.IsRetyped:
 	case !canCompute && !f.isAsChecked():
 		f.Reason = Uncomputed
-	case f.proposal != "" && f.tag.Setting != f.setting:
+	case f.proposal != "" && f.Tag.Setting != f.setting:
 		f.Reason = Reworded
 	default:
 		f.Value = f.proposal
@@ -240,7 +240,7 @@ func (d *Document) CheckedTag(f Field, words string) vocab.Tag {
 	if f.isContents() {
 		f.label = d.headingsOf(f)
 	}
-	tag := vocab.Tag{Order: f.tag.Order, Setting: f.setting, Checked: vocab.Fingerprint(f.label)}
+	tag := vocab.Tag{Order: f.Tag.Order, Setting: f.setting, Checked: vocab.Fingerprint(f.label)}
 	if words = cmp.Or(words, f.words); words != "" && f.content.Get(vocab.KindKey) != vocab.Link {
 		tag.Words = vocab.Fingerprint(words)
 	}

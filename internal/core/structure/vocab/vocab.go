@@ -121,6 +121,20 @@ func WithSlice(content sheet.Props, slice sheet.Slice) sheet.Props {
 	return content.With(SliceKey, slice.Encode())
 }
 
+// Within changes the slice that a note, a header or hidden words hold. With no ID, it changes the text.
+func Within(p *sheet.Plan, holder sheet.ID, change func(story *sheet.Plan)) {
+	if holder == "" {
+		change(p)
+		return
+	}
+	content := p.Content(holder)
+	story := sheet.NewPlan(SliceOf(content).Open(), "", 0)
+	change(story)
+	slice := story.Slice(0, story.Len())
+	slice.Objects = story.Objects(0, story.Len())
+	p.SetContent(holder, WithSlice(content, slice))
+}
+
 // Store gives properties the form that a sheet has.
 func Store(props property.Props) (stored sheet.Props) {
 	for key, value := range props {

@@ -1,0 +1,109 @@
+// Package format11 reads structure that was stored as pins, before format 12, and converts it to a sheet's values.
+//
+// A document is converted by one edit, whose base must have all the edits of older formats. The edit changes no character, and its
+// writes lose to any other. So an edit that was planned on the Sheet of an older version merges with it, and a second conversion does no harm.
+package format11
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// IsNeeded reports whether a version has structure of an older format. Any other is read as a sheet directly.
+func IsNeeded(t structure.Text) bool {
+	for range structure.AllPins(t) {
+		return true
+	}
+	return false
+}
+
+// Sheet reads such a version. It goes through the whole document, and holds all of it in memory.
+// What a file gave an ID has the same one in every version. Emit the plans that are made on it with Emit.
+func Sheet(t structure.Text, pending Pending) *sheet.Sheet { return build(t, pending).Sheet }
+
+// Convert returns the edit that gives such a version its Sheet as values, and removes its old pins. The key is the edit's.
+func Convert(t structure.Text, pending Pending, key uint64) sheet.Difference {
+	p := sheet.NewPlan(sheet.Words(t.Text(0, t.Len()), "").Open(), vocab.NoEdit, key)
+	p.Restore(Sheet(t, pending), nil)
+	d := p.Emit(text.Converting)
+	for pin := range structure.AllPins(t) {
+		d.Unpins = append(d.Unpins, text.Unpin{ID: pin.ID, At: pin.At})
+	}
+	return d
+}
+
+// Emit is Plan.Emit for a plan whose base came from Sheet.
+//
+// The conversion may be of a later version, which had lost some of what this edit names. So the edit carries those contents
+// and definitions itself. And it removes no pins, since its base does not really have any of a sheet's.
+func Emit(p *sheet.Plan, strength text.Strength) sheet.Difference {
+	d := p.Emit(strength)
+	d.Unpins = nil
+	if d.Values == nil {
+		return d
+	}
+	// A plan on an empty sheet writes all that it is given, where p would leave out what its base has.
+	c := carrier{from: p.Sheet, to: sheet.NewPlan(sheet.Empty(), "", 0)}
+	for _, run := range d.Values.Looks {
+		c.carryLook(run.Look)
+	}
+	for _, paint := range d.Values.Paints {
+		c.carryLook(text.Look("").With(paint.Key, paint.Value))
+	}
+	for _, id := range p.Placed() {
+		if p.Place(id).State != sheet.Gone {
+			c.carryContent(id)
+		}
+	}
+	if carried := c.to.Emit(strength).Values; carried != nil {
+		writes := append(d.Values.Writes, carried.Writes...)
+		slices.SortStableFunc(writes, func(a, b text.Write) int { return strings.Compare(a.Key, b.Key) })
+		d.Values.Writes = slices.CompactFunc(writes, func(a, b text.Write) bool { return a.Key == b.Key })
+	}
+	return d
+}
+
+// A carrier copies contents and definitions, with all that they name.
+type carrier struct {
+	from *sheet.Sheet
+	to   *sheet.Plan
+}
+
+func (c carrier) carryLook(look text.Look) {
+	props := sheet.Mark(look).Props()
+	c.carryDef(vocab.DefOf(look))
+	c.carryDef(vocab.DefOf(props))
+	for _, container := range vocab.PathOf(props) {
+		c.carryDef(container.Def)
+	}
+	for id := range vocab.RangesIn(look) {
+		c.carryContent(id)
+	}
+}
+
+func (c carrier) carryDef(def property.Def) { vocab.Define(c.to, vocab.Definition(c.from, def)) }
+
+func (c carrier) carryContent(id sheet.ID) {
+	content := c.from.Content(id)
+	if c.to.Content(id) == content {
+		return
+	}
+	c.to.SetContent(id, content)
+	opening, closing := vocab.Parts(content)
+	for _, part := range append(opening, closing...) {
+		c.carryDef(part.Def)
+	}
+	slice := vocab.SliceOf(content)
+	for _, run := range slice.Runs {
+		c.carryLook(run.Look)
+	}
+	for _, o := range slice.Objects {
+		c.carryContent(o.ID)
+	}
+}
