@@ -92,7 +92,7 @@ func eachDocument(t *testing.T, test func(t *testing.T, open func() old)) {
 func (o old) pinned(at mesh.Vector) structure.Text { return structure.At(o.Docs[0].Freeze(), at) }
 
 func (o old) sheet(site mesh.Site) *sheet.Sheet {
-	return sheetAt(o.Docs[site].Freeze(), o.Docs[site].Version())
+	return sheet.At(o.Docs[site].Freeze(), o.Docs[site].Version())
 }
 
 func (o old) suggestions() []*review.Suggestion {
