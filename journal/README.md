@@ -43,6 +43,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 ## Reviewing, history and Word
 
 - [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
+- [Looks and registers](looks-and-registers.md): runs in the leaves, one stack of writes for paints and registers, and a paint that reaches without keeping its ends.
 - [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, what that costs, and what made it cheaper.
 - [Reviewing in the page](reviewing-in-the-page.md): why a phrase must be one suggestion, what the screenshots showed, and titles in the document's record.
 - [The index of history](history-index.md): deleted words from a second replay, a clause followed backwards, and an expiry that stranded a wiped site.
