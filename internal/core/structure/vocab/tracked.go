@@ -1,0 +1,122 @@
+package vocab
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Tracked is what accepting a file's tracked change does, besides deleting its words. It may have no words at all, as when it adds a note.
+type Tracked struct {
+	Inserted sheet.Slice
+	// Removed are the objects and the ranges that it deletes.
+	Removed []sheet.ID
+	// Order ranks the insertion among the objects at its place, so that changes may be accepted in any order.
+	Order int
+}
+
+// Encode returns the form in which it is stored.
+func (t Tracked) Encode() string {
+	var w wire.Writer
+	w.Text(t.Inserted.Encode())
+	w.Int(int64(t.Order))
+	for _, id := range t.Removed {
+		w.Text(string(id))
+	}
+	return string(w)
+}
+
+// DecodeTracked undoes Encode.
+func DecodeTracked(encoded string) (t Tracked, err error) {
+	r := wire.NewReader([]byte(encoded))
+	t.Inserted, err = sheet.DecodeSlice(r.Text())
+	for t.Order = int(r.Int()); len(r.Rest()) > 0 && r.Err() == nil; {
+		t.Removed = append(t.Removed, sheet.ID(r.Text()))
+	}
+	return t, cmp.Or(err, r.Err())
+}
+
+// Accept makes the change, whose own words are now the characters [from, to). The objects among those stay, unless it removes them.
+// But a bookmark goes with its paragraph, as it does in Word.
+func (t Tracked) Accept(p *sheet.Plan, from, to int) {
+	lastEnd := from + len([]rune(textUpToLastEnd(p.Text(from, to))))
+	gone := map[sheet.ID]bool{}
+	for _, id := range t.Removed {
+		gone[id] = true
+	}
+	objects := slices.DeleteFunc(p.Objects(from, to), func(o sheet.Object) bool {
+		gone[o.ID] = gone[o.ID] || from <= o.Char() && o.Char() < lastEnd && KindOf(p.Sheet, o.ID) == Bookmark
+		return gone[o.ID]
+	})
+	t.put(p, from, to, objects)
+	Hold(p, t.Inserted)
+	for id, isGone := range gone {
+		if isGone {
+			p.SetPlace(id, sheet.Place{State: sheet.Gone})
+		}
+	}
+}
+
+func textUpToLastEnd(words string) string { return words[:strings.LastIndexByte(words, '\n')+1] }
+
+// Insert only adds what the change inserts, as a file shows it while it is pending.
+func (t Tracked) Insert(p *sheet.Plan, at int) { t.put(p, at, at, p.Objects(at, at)) }
+
+// put replaces a range, and gives some objects their places before and behind the new words.
+func (t Tracked) put(p *sheet.Plan, from, to int, objects []sheet.Object) {
+	length, inner := t.Inserted.Len(), t.Inserted
+	var before, behind []sheet.Object
+	for _, o := range objects {
+		if o.Order < t.Order || length == 0 {
+			before = append(before, o)
+		} else {
+			behind = append(behind, o)
+		}
+	}
+	inner.Objects = nil
+	for _, o := range t.Inserted.Objects {
+		switch o.At {
+		case 0:
+			before = append(before, o)
+		case length:
+			behind = append(behind, o)
+		default:
+			inner.Objects = append(inner.Objects, o)
+		}
+	}
+	p.Replace(from, to, inner)
+	arrange(p, from, before)
+	arrange(p, from+length, behind)
+}
+
+// arrange puts objects at one offset, on the sides that an import would give them: see Story.place.
+func arrange(p *sheet.Plan, at int, objects []sheet.Object) {
+	if len(objects) == 0 {
+		return
+	}
+	slices.SortStableFunc(objects, func(a, b sheet.Object) int { return cmp.Compare(a.Order, b.Order) })
+	onLeft, candidates := 0, objects
+	if at == 0 || p.Text(at-1, at) == "\n" {
+		candidates = nil
+	}
+	for id, tag := range RangesIn(p.LookAt(at)) {
+		if p.LookAt(at-1).Get(RangeKey(id)) == "" {
+			candidates = slices.DeleteFunc(slices.Clone(candidates), func(o sheet.Object) bool { return o.Order > DecodeTag(tag).Order })
+		}
+	}
+	for i, o := range candidates {
+		if p.Content(o.ID).Get(OpensKey) == "" {
+			onLeft = i + 1
+		}
+	}
+	for i, o := range objects {
+		if o.At, o.Side = at, text.Right; i < onLeft {
+			o.Side = text.Left
+		}
+		p.SetPlace(o.ID, o.Place)
+	}
+}
