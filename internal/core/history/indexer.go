@@ -10,7 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -226,7 +226,7 @@ func appendEffects(effects []effect, patches []text.Patch) []effect {
 // entryOf returns nil for an edit that only records a suggestion, a comment or a request.
 func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Change) (entry *Entry, err error) {
 	act, id := review.ParseID(e.ID)
-	entry = &Entry{ID: id, Author: e.Author, UnixMS: e.UnixMS, Tokens: e.Tokens, Reason: e.Reason, Formatting: change.PinKinds&structure.Kinds != 0}
+	entry = &Entry{ID: id, Author: e.Author, UnixMS: e.UnixMS, Tokens: e.Tokens, Reason: e.Reason, Formatting: stored.ChangesStructure(change)}
 	switch {
 	case act == review.Accepted:
 		if reviewer, asked := review.TextOf(x.text, before).ReviewerOf(&e.Edit); asked {

@@ -26,6 +26,8 @@ const (
 	Titled Act = "titled"
 	// Reverted records the suggestions that undo an author's work. Its subject is the request for that.
 	Reverted Act = "reverted"
+	// Converted brings a document's structure up to format 12. Its subject names the version that it converts.
+	Converted Act = "converted"
 	// Cleared removes a request that came too late, or the oldest outdated suggestions.
 	Cleared Act = "cleared"
 )

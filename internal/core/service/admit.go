@@ -101,10 +101,13 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if edit.asks() && !s.sureFor(c) {
 		return s.awaitNews(c, errUnconfirmed)
 	}
+	if s.converting[edit.Doc] {
+		return s.awaitNews(c, errConverting)
+	}
 	if fits, why := s.checkFit(c, d, edit, base); !fits {
 		return why
 	}
-	if !s.complete(c, d, edit, base.Vector) {
+	if !s.plan(c, d, edit, base.Vector) {
 		return errTravelling
 	}
 	if c.large != nil && !c.large.pushed() {
@@ -225,7 +228,7 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuseOnceFresh(c, ErrIDsGivenUp)
 	case !d.Admits(base.Vector):
 		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
-	case !c.large.pushed() && !c.completion.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
+	case !c.large.pushed() && !c.planning.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
 	case s.state.Docs.Backlogged(d):
 		return false, s.refuse(c, errBacklogged)
@@ -302,6 +305,9 @@ func checkRange(length int, edit *Edit) *problem.Error {
 			return outOfRange("a patch")
 		}
 	}
+	if !edit.Values.Fit(edit.Patches, length) {
+		return outOfRange("some formatting")
+	}
 	if len(edit.Pins) == 0 && len(edit.Unpins) == 0 {
 		return nil
 	}
@@ -324,8 +330,8 @@ func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.V
 	switch {
 	case c.large != nil:
 		e.Edit.Payload = c.large.payload
-	case c.completion.body != nil:
-		e.Edit.Edit = *c.completion.body
+	case c.planning.body != nil:
+		e.Edit.Edit = *c.planning.body
 	default:
 		e.Edit.Edit = *edit.body()
 	}

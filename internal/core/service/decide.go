@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -25,8 +25,6 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// The outdated suggestions are counted after one in this many of them, or more often if fewer are to be kept.
 	expireEvery = 256
-	// mostBytesCompletedEarly is the largest request that is decided as it is logged, in a document with structure.
-	mostBytesCompletedEarly = 8 << 10
 )
 
 // termState is what this site remembers while it is the decider. It is forgotten when the term ends.
@@ -161,7 +159,7 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 		return
 	}
 	t, _ := s.state.Docs.Text(d, d.Version())
-	if t == nil || t.MayHavePins(structure.Kinds) && c.size.Bytes() > mostBytesCompletedEarly {
+	if t == nil {
 		return
 	}
 	if logged, sure := s.hasVerdict(d.Name(), request.Edit.ID); logged || !sure {
@@ -175,8 +173,9 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 	}
 	edit := s.editOf(d.Name(), r)
 	decision := &call{key: s.signer.key(&edit, r.Base)}
-	if t.MayHavePins(structure.Kinds) && len(edit.Patches) > 0 {
-		s.completeAtOnce(decision, t, &edit, r.Base)
+	if stored.MayHaveStructure(t) && len(edit.Patches) > 0 && !s.planAtOnce(decision, t, &edit, r.Base) {
+		p.Withdraw(r.Request)
+		return
 	}
 	s.config.Log.AppendDecision(s.entryOf(decision, d, &edit, r.Base))
 	s.expireSometimes(d.Name(), p, t, r.Verdict)
@@ -262,7 +261,7 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 			s.pack(c, edit, r.Base)
 		}
 	}
-	if s.travelling(c) || !s.complete(c, d, edit, r.Base) {
+	if s.travelling(c) || !s.plan(c, d, edit, r.Base) {
 		return false
 	}
 	if c.large != nil && !c.large.pushed() {

@@ -64,7 +64,7 @@ func (s *Service) push(c *call, edit *Edit) *problem.Error {
 func (s *Service) travelling(c *call) bool {
 	l := c.large
 	if !l.pushed() {
-		return c.completion.isUnderWay() || l != nil && l.payload == nil
+		return c.planning.isUnderWay() || l != nil && l.payload == nil
 	}
 	here, elsewhere := s.config.Payloads.Saved(l.id)
 	awaited := l.pushedTo & s.config.Log.Heard() &^ elsewhere

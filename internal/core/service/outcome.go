@@ -22,11 +22,12 @@ type Change struct {
 
 // Edited is one edit's effect on the text as the edit before it left it.
 type Edited struct {
-	ID       string
-	Author   text.Author
-	Patches  []text.Patch
-	Overlap  bool
-	PinKinds text.PinKinds // that it added or removed
+	ID         string
+	Author     text.Author
+	Patches    []text.Patch
+	Overlap    bool
+	PinKinds   text.PinKinds // that it added or removed
+	SetsValues bool
 }
 
 // Applied is told of each entry that has been applied. It answers the request behind it, unless that is an edit, which must be merged first.
@@ -72,7 +73,11 @@ func (s *Service) acknowledge(e *entry.Entry, version string, overlap bool) {
 	// Each site may apply another's copy first, yet one of the racing copies was new: the one that pays.
 	ack := acknowledgement(e.Payer, e.Payer != e.Record)
 	ack.Version, ack.Overlap = version, overlap
-	s.answer(callOf(e), ack)
+	c := callOf(e)
+	if c != nil {
+		ack.ToCheck = c.planning.toCheck
+	}
+	s.answer(c, ack)
 }
 
 // Listener is to be given to the documents. It acknowledges their edits once they are merged, and reports them to watchers.
@@ -98,7 +103,7 @@ func (s listener) Merged(d *document.Document, at mesh.Vector, edits []document.
 			s.acknowledge(e, change.Version, changes[i].Overlap)
 		}
 		if repeat := tagged && e.Duplicate && len(changes[i].Patches) == 0; watched && !repeat {
-			change.Edits = append(change.Edits, Edited{edit.ID, edit.Author, changes[i].Patches, changes[i].Overlap, changes[i].PinKinds})
+			change.Edits = append(change.Edits, Edited{edit.ID, edit.Author, changes[i].Patches, changes[i].Overlap, changes[i].PinKinds, changes[i].SetsValues})
 		}
 	}
 	s.out.Changes = append(s.out.Changes, change)

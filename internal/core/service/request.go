@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -38,6 +39,10 @@ type Edit struct {
 	Pins    []text.Pin
 	Unpins  []text.Unpin
 	Settles *text.Settlement
+	Values  *text.Values
+	Before  string
+	// IsPlanned says that the edit states its whole result. Otherwise its patches are plain, and the rule for those gives it its Values and Before.
+	IsPlanned bool
 	// Digest is set for a suggestion or a comment. Their pins hold a time, and so differ between copies of one request.
 	// It is a hash of that request, and takes the place of the base and the body in telling a retry from another edit.
 	Digest string
@@ -50,13 +55,20 @@ func (edit *Edit) asks() bool {
 	return slices.ContainsFunc(edit.Pins, func(p text.Pin) bool { return review.RequestKinds.Has(p.Kind) })
 }
 
+// subject is the ID by which clients know the edit.
+func (edit *Edit) subject() string {
+	_, id := review.ParseID(edit.ID)
+	return id
+}
+
 func (edit *Edit) setBody(body *text.Edit) {
 	edit.Patches, edit.Pins, edit.Unpins, edit.Settles = body.Patches, body.Pins, body.Unpins, body.Settles
+	edit.Values, edit.Before = body.Values, body.Before
 }
 
 // body is what the edit changes.
 func (edit *Edit) body() *text.Edit {
-	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles}
+	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles, Values: edit.Values, Before: edit.Before}
 }
 
 // Read asks for a Reading of a document. A watcher that starts at a version sets Since.
@@ -122,6 +134,7 @@ type Answer struct {
 	DayKnown  bool
 	Duplicate bool // an edit's ID was known, or a document existed
 	Overlap   bool
+	ToCheck   int // what a plain edit added to that list
 
 	OnLegalHold bool
 	Verdicts    []review.Act
@@ -152,6 +165,15 @@ type Reading struct {
 
 	secret Secret
 }
+
+// KeyOf is the key of an edit that has a Digest, and so that of its plan.
+func (v *Reading) KeyOf(edit *Edit) uint64 {
+	s := signer{secret: v.secret}
+	return s.key(edit, mesh.Vector{})
+}
+
+// Open opens the version to show.
+func (v *Reading) Open() *stored.Version { return stored.At(v.Text, v.At) }
 
 // KeysOf returns the keys by which the text may know an edit, whether or not that has been applied.
 // The words of a suggestion, which has a Digest, are written by its acceptance.

@@ -120,6 +120,7 @@ type Service struct {
 	unpaid     []pool.Request // of the waiting calls
 	steerSoon  bool
 
+	converting  map[string]bool // the documents that have a conversion among the calls
 	awaited     awaited
 	term        termState
 	history     *history.Keeper
@@ -150,7 +151,7 @@ type call struct {
 	atLeast *mesh.Vector  // the version that a read must include, once it waits only for the text
 	freshAt mesh.Instant  // of atLeast, for a History
 
-	completion completion // of an edit
+	planning planning // of an edit
 }
 
 var (
@@ -169,7 +170,7 @@ var (
 
 // New returns a Service that must be given its state and its secret before its first turn.
 func New(config Config) *Service {
-	s := &Service{config: config}
+	s := &Service{config: config, converting: map[string]bool{}}
 	s.history = history.NewKeeper(history.Config{
 		Tuning: config.History, Node: config.Resources, Start: config.Start, Indexed: s.Wake, LoggedPayloads: config.LoggedPayloads,
 	})
@@ -365,20 +366,28 @@ func callOf(e *entry.Entry) *call {
 func (s *Service) Recall(e *entry.Entry) {
 	if c := callOf(e); c != nil {
 		e.Request, c.logged, c.recalled = nil, false, true
-		c.key, c.large, c.completion = 0, nil, completion{} // A payload belongs to one entry.
+		c.key, c.large, c.planning = 0, nil, planning{} // A payload belongs to one entry.
 		s.waiting, s.changed = append(s.waiting, c), true
 	}
 }
 
 // answer returns nil, so that a Request's try can end with it. The call may be nil.
 func (s *Service) answer(c *call, a Answer) *problem.Error {
-	if c != nil && !c.done {
-		c.done, a.Tag = true, c.tag
-		if a.Reading == nil {
-			a.FreshAt = s.config.Log.FreshAt()
-		}
-		s.out.Answers = append(s.out.Answers, a)
+	if c == nil || c.done {
+		return nil
 	}
+	c.done, a.Tag = true, c.tag
+	if c.planning.moot != nil {
+		c.planning.moot.Store(true)
+	}
+	if x, isOwn := c.request.(*conversion); isOwn {
+		x.end(s)
+		return nil
+	}
+	if a.Reading == nil {
+		a.FreshAt = s.config.Log.FreshAt()
+	}
+	s.out.Answers = append(s.out.Answers, a)
 	return nil
 }
 

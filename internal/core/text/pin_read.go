@@ -55,6 +55,11 @@ func (d *Doc) searchEverywhere(q *pinQuery, yield func(PlacedPin) bool) {
 	}
 }
 
+// MayHavePins is as for a Doc.
+func (f *Frozen) MayHavePins(kinds PinKinds) bool {
+	return f.pinKinds&kinds != 0 || f.coldHistory != nil && f.coldHistory.pinKinds&kinds != 0
+}
+
 // Pins is as for a Doc.
 func (f *Frozen) Pins(at mesh.Vector, from, to int, kinds PinKinds) iter.Seq[PlacedPin] {
 	return func(yield func(PlacedPin) bool) {

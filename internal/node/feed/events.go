@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -117,7 +117,7 @@ func appendSubject(b []byte, e *Edit) []byte {
 	if e.PinKinds&review.SuggestionKinds != 0 {
 		b = append(b, `"suggestions":true,`...)
 	}
-	if e.PinKinds&structure.Kinds != 0 {
+	if stored.ChangesStructure(e.Change) {
 		b = append(b, `"structure":true,`...)
 	}
 	if e.PinKinds&review.CommentKinds != 0 {

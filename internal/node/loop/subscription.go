@@ -136,7 +136,7 @@ func (o *owner) notify(jumped bool, changes []replica.Change) {
 func (s *Subscription) gather(change *replica.Change) {
 	s.mu.Lock()
 	for _, e := range change.Edits {
-		s.edits = append(s.edits, feed.Edit{ID: e.ID, Author: e.Author, Change: text.Change{Patches: e.Patches, Overlap: e.Overlap, PinKinds: e.PinKinds}})
+		s.edits = append(s.edits, feed.Edit{ID: e.ID, Author: e.Author, Change: text.Change{Patches: e.Patches, Overlap: e.Overlap, PinKinds: e.PinKinds, SetsValues: e.SetsValues}})
 	}
 	s.head = feed.Mark{Vector: change.At, Version: change.Version}
 	s.mu.Unlock()

@@ -24,19 +24,22 @@ import (
 // Edit is a client's request to change a document. The caller has checked its form:
 // the document's name, the ID, valid UTF-8, and patches that are sorted and do not overlap.
 type Edit struct {
-	Doc     string
-	ID      string
-	Base    string // the version that the patches' offsets refer to
-	Tokens  int64
-	Hold    string // the reservation that this edit settles, if any
-	Author  Author
-	Reason  string
-	Patches []Patch // kept by the node: the caller must not reuse them
-	Pins    []text.Pin
-	Unpins  []text.Unpin
-	Settles *text.Settlement
-	Digest  string   // of a suggestion or a comment: see service.Edit
-	Names   []string // is not passed between nodes
+	Doc       string
+	ID        string
+	Base      string // the version that the patches' offsets refer to
+	Tokens    int64
+	Hold      string // the reservation that this edit settles, if any
+	Author    Author
+	Reason    string
+	Patches   []Patch // kept by the node: the caller must not reuse them
+	Pins      []text.Pin
+	Unpins    []text.Unpin
+	Settles   *text.Settlement
+	Values    *text.Values
+	Before    string
+	IsPlanned bool     // see service.Edit
+	Digest    string   // of a suggestion or a comment: see service.Edit
+	Names     []string // is not passed between nodes
 }
 
 // Ack says that an edit is charged and on two sites' disks.
@@ -46,6 +49,7 @@ type Ack struct {
 	Day       time.Time // start of the pool day charged; zero if a duplicate's is not known
 	Duplicate bool
 	Overlap   bool // it conflicts with an edit that this site had applied
+	ToCheck   int  // what it added to that list
 }
 
 // Created answers Create.
@@ -127,7 +131,7 @@ func onlyDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 func (o *Ops) ackOf(a *loop.Answer) Ack {
-	ack := Ack{Version: a.Version, Tokens: a.Tokens, Duplicate: a.Duplicate, Overlap: a.Overlap}
+	ack := Ack{Version: a.Version, Tokens: a.Tokens, Duplicate: a.Duplicate, Overlap: a.Overlap, ToCheck: a.ToCheck}
 	if a.DayKnown {
 		ack.Day = a.Day.Start(o.node.Period())
 	} else if !a.Duplicate { // An edit that costs nothing belongs to the day that is open, whatever this clock says.
@@ -142,16 +146,27 @@ func (e *Edit) Pack(w *wire.Writer, _ time.Time) {
 	}
 	w.Int(e.Tokens)
 	WriteAuthor(w, e.Author)
-	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins, Settles: e.Settles}
+	w.Bool(e.IsPlanned)
+	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins, Settles: e.Settles, Values: e.Values, Before: e.Before}
 	w.Bool(document.HasPins(&body))
 	document.WriteBody(w, &body)
 }
 
 func (e *Edit) Unpack(r *wire.Reader, _ time.Time) {
-	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Reason: r.Text(), Digest: r.Text(), Tokens: r.Int(), Author: ReadAuthor(r)}
+	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Reason: r.Text(), Digest: r.Text(), Tokens: r.Int(), Author: ReadAuthor(r), IsPlanned: r.Bool()}
 	var body text.Edit
 	document.ReadBody(r, &body, r.Bool())
-	e.Patches, e.Pins, e.Unpins, e.Settles = body.Patches, body.Pins, body.Unpins, body.Settles
+	e.setBody(&body)
+}
+
+// SetPlanned gives an edit a body that states its whole result.
+func (e *Edit) SetPlanned(body *text.Edit) {
+	e.setBody(body)
+	e.IsPlanned = true
+}
+
+func (e *Edit) setBody(body *text.Edit) {
+	e.Patches, e.Pins, e.Unpins, e.Settles, e.Values, e.Before = body.Patches, body.Pins, body.Unpins, body.Settles, body.Values, body.Before
 }
 
 func WritePatches(w *wire.Writer, patches []Patch) {
@@ -176,13 +191,14 @@ func (a *Ack) Pack(w *wire.Writer, _ time.Time) {
 	w.Int(a.Tokens)
 	w.Bool(a.Duplicate)
 	w.Bool(a.Overlap)
+	w.Count(a.ToCheck)
 	if w.Bool(!a.Day.IsZero()); !a.Day.IsZero() {
 		w.Int(a.Day.UnixNano())
 	}
 }
 
 func (a *Ack) Unpack(r *wire.Reader, _ time.Time) {
-	*a = Ack{Version: r.Text(), Tokens: r.Int(), Duplicate: r.Bool(), Overlap: r.Bool()}
+	*a = Ack{Version: r.Text(), Tokens: r.Int(), Duplicate: r.Bool(), Overlap: r.Bool(), ToCheck: ReadOffset(r)}
 	if r.Bool() {
 		a.Day = time.Unix(0, r.Int()).UTC()
 	}

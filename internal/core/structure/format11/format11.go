@@ -13,7 +13,35 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
+
+// PinKinds are those that held structure.
+const PinKinds text.PinKinds = 0xffff << 16
+
+// convertedKey is that of the register in which a conversion says where it lies.
+const convertedKey = "converted"
+
+// Mark adds to a conversion the version that it converts, and the one that it makes of that.
+func Mark(conversion *text.Edit, base, result mesh.Vector) {
+	var w wire.Writer
+	w.Vector(base)
+	w.Vector(result)
+	p := sheet.NewPlan(sheet.Empty(), "", 0)
+	p.SetValue(convertedKey, string(w))
+	values := p.Emit(text.Converting).Values
+	if conversion.Values != nil {
+		values.Paints, values.Writes = conversion.Values.Paints, append(conversion.Values.Writes, values.Writes...)
+	}
+	conversion.Values = values
+}
+
+// MarkOf undoes Mark, for a version that is read as a sheet directly. If it has one, any old pins that it has count for nothing.
+func MarkOf(s *sheet.Sheet) (base, result mesh.Vector, found bool) {
+	r := wire.NewReader([]byte(s.Value(convertedKey)))
+	return r.Vector(), r.Vector(), r.Err() == nil
+}
 
 // IsNeeded reports whether a version has structure of an older format. Any other is read as a sheet directly.
 func IsNeeded(t structure.Text) bool {

@@ -1,0 +1,141 @@
+package service
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// planning is the work of giving a plain edit the structure that it leaves, which only its base can tell: see package rewrite.
+type planning struct {
+	begun bool
+	long  bool         // it is done in a job, and its payer was charged beforehand
+	ended bool         // that job has
+	moot  *atomic.Bool // the call has been answered, so that job need not start
+	planned
+}
+
+type planned struct {
+	body    *text.Edit // nil if the edit needs nothing more than it has
+	toCheck int
+}
+
+func (p *planning) isUnderWay() bool { return p.long && !p.ended }
+
+// One edit's planning must not hold up other documents. It may read and write so many characters on the loop, which takes a few milliseconds.
+const (
+	mostPlannedOnTheLoop = 64 << 10
+	timePerPlannedChar   = 50 * time.Nanosecond
+	charsPerPatch        = 64
+)
+
+// plan works once for each call, which must have its key. If the edit is not ready, it must wait.
+func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vector) (ready bool) {
+	if c.planning.begun {
+		return true
+	}
+	t, err := s.state.Docs.TextForBase(d, base)
+	if t == nil {
+		return err != nil // A decision does not wait for a text that cannot be loaded.
+	}
+	if !stored.MayHaveStructure(t) {
+		return true
+	}
+	if s.awaitConversion(d, t) {
+		return false
+	}
+	if c.planning.begun = true; edit.IsPlanned || len(edit.Patches) == 0 {
+		return true
+	}
+	if !s.planAtOnce(c, t, edit, base) {
+		s.planInJob(c, t.FreezeFor(base), edit, base)
+		return false
+	}
+	s.packPlanned(c, edit, base)
+	return !s.travelling(c)
+}
+
+// planAtOnce gives up if the work turns out to be long. It charges the payer, though the edit may yet be refused.
+func (s *Service) planAtOnce(c *call, t *text.Doc, edit *Edit, base mesh.Vector) (finished bool) {
+	v, left := stored.Live(t, base), mostPlannedOnTheLoop-charsOf(edit.Patches)
+	if left < 0 || v.IsOfFormat11() {
+		return false
+	}
+	_, cost := s.config.Resources.Measure(func() {
+		finished = v.Sheet().Within(left, func(base *sheet.Sheet) { c.planning.planned = planOn(v, base, edit, c.key) })
+	})
+	s.config.Resources.Charge(edit.payer(), cost, s.now())
+	return finished
+}
+
+func charsOf(patches []text.Patch) (chars int) {
+	for _, p := range patches {
+		chars += charsPerPatch + p.Delete + len(p.Insert)
+	}
+	return chars
+}
+
+// planInJob charges the least that it can take first, so that one payer cannot start many.
+func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.Vector) {
+	resources, key, moot := s.config.Resources, c.key, new(atomic.Bool)
+	effort := time.Duration(max(charsOf(edit.Patches), mostPlannedOnTheLoop)) * timePerPlannedChar
+	resources.Charge(edit.payer(), effort, s.now())
+	c.planning.long, c.planning.moot = true, moot
+	s.config.Start(job.Compute, func() job.Result {
+		defer frozen.Release()
+		if moot.Load() {
+			return job.Result{}
+		}
+		var result planned
+		_, cost := resources.Measure(func() {
+			v := stored.At(frozen, base)
+			result = planOn(v, v.Sheet(), edit, key)
+		})
+		return job.Result{Then: func() {
+			resources.Charge(edit.payer(), cost-effort, s.now())
+			c.planning.ended, c.planning.planned = true, result
+			s.packPlanned(c, edit, base)
+			s.Wake()
+		}}
+	})
+}
+
+// planOn is given a version's sheet. The result depends only on that and the edit, so every copy of the edit gets the same.
+func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, key uint64) planned {
+	p := sheet.NewPlan(base, edit.subject(), key)
+	rewrite.Apply(p, edit.Patches)
+	var added text.Edit
+	if v.Emit(p, text.Editing, &added); !document.HasPins(&added) {
+		return planned{}
+	}
+	body := edit.body()
+	first := min(1, len(body.Unpins)) // A decision is known by its first Unpin and its last ones.
+	body.Pins, body.Unpins = slices.Concat(body.Pins, added.Pins), slices.Concat(body.Unpins[:first], added.Unpins, body.Unpins[first:])
+	body.Values, body.Before = added.Values, added.Before
+	// A mistake about the structure must not cost the words.
+	if body.DropStrayPins(base.Len()); !body.Values.Fit(body.Patches, base.Len()) {
+		body.Values = nil
+	}
+	return planned{body, read.CountListed(p)}
+}
+
+// packPlanned packs an edit that is large with its structure, though it may not have been without. Its key stays that of what the client sent.
+func (s *Service) packPlanned(c *call, edit *Edit, base mesh.Vector) {
+	if c.planning.body == nil || c.done {
+		return
+	}
+	if c.size = document.SizeOf(c.planning.body); c.size.Bytes() >= s.config.PayloadBytes {
+		whole := *edit
+		whole.setBody(c.planning.body)
+		s.pack(c, &whole, base)
+	}
+}

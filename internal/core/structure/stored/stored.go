@@ -1,0 +1,124 @@
+// Package stored opens any usable version of a document as a sheet, whatever format its structure has, and makes edits of the plans on it.
+package stored
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Version is one version of a document. It is for one goroutine.
+type Version struct {
+	sheet     *sheet.Sheet // nil until a version of format 11 has been read
+	hasValues bool
+	old       *old // nil unless the sheet must be made from the pins of format 11
+}
+
+type old struct {
+	pinned   structure.Text
+	reviewed review.Text
+}
+
+// At opens a version of a frozen document.
+func At(f *text.Frozen, at mesh.Vector) *Version {
+	v := &Version{sheet: sheet.At(f, at), hasValues: f.MayHaveValues()}
+	if f.MayHavePins(format11.PinKinds) && !v.findConversion(at, f.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.At(f, at) }) {
+		v.findPins(structure.At(f, at), review.FrozenTextOf(f, at))
+	}
+	return v
+}
+
+// Live opens a version of a document, which must not be edited or tidied meanwhile.
+func Live(d *text.Doc, at mesh.Vector) *Version {
+	v := &Version{sheet: sheet.Live(d, at), hasValues: d.MayHaveValues()}
+	if d.MayHavePins(format11.PinKinds) && !v.findConversion(at, d.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.Live(d, at) }) {
+		v.findPins(structure.Live(d, at), review.TextOf(d, at))
+	}
+	return v
+}
+
+// findConversion also finds one of this very version, which gave it the same sheet as values.
+// That is the base of every client that read the document before its first new edit.
+func (v *Version) findConversion(at, newest mesh.Vector, open func(mesh.Vector) *sheet.Sheet) bool {
+	if _, _, found := format11.MarkOf(v.sheet); found {
+		return true
+	}
+	base, result, found := format11.MarkOf(open(newest))
+	if found && base == at {
+		v.sheet = open(result)
+	}
+	return found && base == at
+}
+
+func (v *Version) findPins(pinned structure.Text, reviewed review.Text) {
+	if format11.IsNeeded(pinned) {
+		v.sheet, v.old = nil, &old{pinned, reviewed}
+	}
+}
+
+// pendingIn finds a file's tracked changes, whose guards have pins of format 11.
+func pendingIn(reviewed review.Text) format11.Pending {
+	pending := format11.Pending{}
+	for _, s := range reviewed.Suggestions(review.Whole(), "") {
+		if s.Extra == "" {
+			continue
+		}
+		fragment := structure.Fragment{Pins: s.Guards[0].Pins}
+		for _, patch := range s.Guards[0].Patches {
+			fragment.Text = patch.Insert
+		}
+		pending[s.ID] = fragment
+	}
+	return pending
+}
+
+// MayHaveStructure is false if every usable version of a document is plain text. It costs next to nothing.
+func MayHaveStructure(d *text.Doc) bool { return d.MayHaveValues() || d.MayHavePins(format11.PinKinds) }
+
+// IsPlain is true only of plain text. It is false of a document that has had structure and lost it all.
+func (v *Version) IsPlain() bool { return !v.hasValues && v.old == nil }
+
+// IsOfFormat11 reports whether the version has structure that has not been converted. Its Sheet then goes through the whole
+// document and holds it all in memory, so that must not be asked for on a replica's loop.
+func (v *Version) IsOfFormat11() bool { return v.old != nil }
+
+// Sheet is the same one at each call.
+func (v *Version) Sheet() *sheet.Sheet {
+	if v.sheet == nil {
+		v.sheet = format11.Sheet(v.old.pinned, pendingIn(v.old.reviewed))
+	}
+	return v.sheet
+}
+
+// Plan begins the edit with an ID and a key, which has this version as its base.
+func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
+	return sheet.NewPlan(v.Sheet(), edit, key)
+}
+
+// Emit gives an edit the patches, the values and the Before of a plan on this version. Its pins and unpins follow the edit's own.
+func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	if v.old != nil {
+		format11.Emit(p, strength).Into(e)
+	} else {
+		p.Emit(strength).Into(e)
+	}
+	e.Before = p.Replaced().Encode()
+}
+
+// Conversion converts a document's newest version, which is of format 11. It must be the next edit that a site logs, and follow no other.
+func Conversion(f *text.Frozen, site mesh.Site, key uint64) *text.Edit {
+	var e text.Edit
+	base, result := f.Version(), f.Version()
+	result[site]++
+	format11.Convert(structure.At(f, base), pendingIn(review.FrozenTextOf(f, base)), key).Into(&e)
+	format11.Mark(&e, base, result)
+	return &e
+}
+
+// ChangesStructure reports whether an edit did more to it than give looks to its own words.
+func ChangesStructure(c text.Change) bool {
+	return c.SetsValues || c.PinKinds&(structure.Kinds|text.KindsOf(sheet.PinKind)) != 0
+}
