@@ -138,6 +138,9 @@ func (p *Pipeline) AwaitsRequests() bool { return len(p.early) > 0 }
 // Withdraw has a request decided again, because its decision was not logged.
 func (p *Pipeline) Withdraw(request text.PinID) { delete(p.inFlight, request) }
 
+// WithdrawEarly is Withdraw for the decision that DecideEarly has just made.
+func (p *Pipeline) WithdrawEarly() { p.early = p.early[:len(p.early)-1] }
+
 // Bar is Withdraw for a request whose suggestion has turned out to share its ID with one that has been decided.
 func (p *Pipeline) Bar(request text.PinID) {
 	p.Withdraw(request)

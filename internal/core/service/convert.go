@@ -29,7 +29,7 @@ func (s *Service) awaitConversion(d *document.Document, t *text.Doc) bool {
 	if !stored.Live(t, t.Version()).IsOfFormat11() {
 		return false
 	}
-	if !s.converting[d.Name()] {
+	if !s.converting[d.Name()] && s.config.Log.Writable() {
 		s.converting[d.Name()] = true
 		s.waiting = append(s.waiting, &call{request: &conversion{edit: Edit{Doc: d.Name()}}, arrived: s.now()})
 		s.Wake()

@@ -174,7 +174,7 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 	edit := s.editOf(d.Name(), r)
 	decision := &call{key: s.signer.key(&edit, r.Base)}
 	if stored.MayHaveStructure(t) && len(edit.Patches) > 0 && !s.planAtOnce(decision, t, &edit, r.Base) {
-		p.Withdraw(r.Request)
+		p.WithdrawEarly()
 		return
 	}
 	s.config.Log.AppendDecision(s.entryOf(decision, d, &edit, r.Base))

@@ -47,10 +47,14 @@ func (v *Version) findConversion(at, newest mesh.Vector, open func(mesh.Vector) 
 		return true
 	}
 	base, result, found := format11.MarkOf(open(newest))
-	if found && base == at {
-		v.sheet = open(result)
+	if !found || base != at {
+		return false
 	}
-	return found && base == at
+	converted := open(result)
+	if _, _, found = format11.MarkOf(converted); found {
+		v.sheet = converted
+	}
+	return found
 }
 
 func (v *Version) findPins(pinned structure.Text, reviewed review.Text) {
