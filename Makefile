@@ -90,6 +90,7 @@ liveness:
 # Takes out one safety rule at a time, and prints what notices.
 mutants:
 	go test ./internal/check/sim -run Mutants -timeout 0 -v -mutants 2000
+	go test ./internal/core/sheet -run Mutants -timeout 0 -v -mutants
 
 # The protocol's model: every state within wide bounds, ten million random walks, and a counterexample for each weakened rule.
 model:

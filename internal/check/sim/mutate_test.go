@@ -2,9 +2,7 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -14,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/mutation"
 )
 
 var mutantSeeds = flag.Int("mutants", 0, "build every mutant, and give it the scenarios and this many seeds")
@@ -28,16 +28,10 @@ type mutant struct {
 // change replaces the one occurrence of a text in a file under internal/.
 type change struct{ file, from, to string }
 
-// sources returns the changed files by their paths.
-func (m *mutant) sources(t *testing.T) map[string]string {
-	sources := map[string]string{}
+func (m *mutant) sources(t *testing.T) mutation.Sources {
+	sources := mutation.Sources{}
 	for _, c := range m.changes {
-		path := must(filepath.Abs(filepath.Join("..", "..", c.file)))
-		source := cmp.Or(sources[path], string(must(os.ReadFile(path))))
-		if n := strings.Count(source, c.from); n != 1 {
-			t.Errorf("mutant %s: %s has %d of %q: bring the table up to date, and run make mutants", m.name, c.file, n, c.from)
-		}
-		sources[path] = strings.Replace(source, c.from, c.to, 1)
+		sources.Replace(t, filepath.Join("..", "..", c.file), c.from, c.to)
 	}
 	return sources
 }
@@ -55,7 +49,7 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			overlay := m.overlay(t)
+			overlay := m.sources(t).Overlay(t)
 			binary := build(t, overlay)
 			broken, differs := failingScenarios(t, binary)
 			seed := firstFailingSeed(binary, len(broken) > 0)
@@ -77,21 +71,6 @@ func (m *mutant) expectOwnTestsToFail(t *testing.T, overlay string) {
 	} else {
 		t.Errorf("it survives")
 	}
-}
-
-// overlay writes the changed files, and returns the path of their list.
-func (m *mutant) overlay(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	write := func(name string, data []byte) string {
-		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return filepath.Join(dir, name)
-	}
-	for path, source := range m.sources(t) {
-		replace[path] = write(fmt.Sprint(len(replace), ".go"), []byte(source))
-	}
-	return write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace})))
 }
 
 func build(t *testing.T, overlay string) (binary string) {

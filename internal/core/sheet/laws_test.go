@@ -164,9 +164,8 @@ func (w *world) revertAmidOthers(site mesh.Site) {
 	w.trails[site] = nil
 	if w.Sync(); hasSeen {
 		w.check("undo spares others", w.theirWork(w.Sheet(site), sign, note) == wanted, wanted, sheettest.Describe(w.Sheet(site)))
-		return
 	}
-	// The undo did not know of the colleague's edit. Whatever that had painted, and is left, has its paint.
+	// Whatever the colleague painted, and is left, has their paint, whether or not the undo knew of it.
 	after := w.Sheet(site)
 	w.check("undo spares others", strings.ContainsRune(after.Text(0, after.Len()), sign))
 	if !painted.Includes(undone) {

@@ -1,0 +1,37 @@
+# One rule for plain rewrites
+
+**Problem.** An agent sees flat text, so its rewrite does not say which new clause is which old one. 0.2 had many guesses for that, and all failed in silence.
+The design's rule lists what it is unsure of, but within one clause it misplaced more notes than 0.2's guarded replacement: 77 of 4,000 against 10. It had to do no worse, and light rewrites had to list almost nothing.
+
+## What changed from the design
+
+- **The comparison pays for gaps.** The design took the common subsequence with the most characters, which pairs a common word across any distance. Ours gains by runs of equal words, and loses once for each place where words were added or dropped (Gotoh's method).
+- **A sign stays with the word before it.** Otherwise a note after the last full stop moves on when a sentence is added.
+- **Passages that moved are followed,** from a word that is deleted once and written once, if they have a second word.
+- **Certainty comes from rivals.** A note is firm unless an equal word that is left over has as many equal neighbours. Between lines, the design's "most of both" stays.
+- **A cell belongs to its place, not to its words.** Following the words tore tables. The cells of a region keep their order, whichever lines take them.
+- **Work is bounded by length.** Beyond 256 changed words a comparison goes by unique words, and finds fewer. That lists more, and misplaces nothing in silence.
+
+## Figures
+
+Made-up redrafts of 220 real contract paragraphs (`testdata/clauses.txt`), with 20,000 notes in each row. The rule was written against other paragraphs, from software licences.
+A redraft rewords up to 60% of a clause, and splits, drops, adds and swaps clauses. One style replaces single words. The other adds, drops, moves and repeats phrases. A note is misplaced if it is on the wrong word or in the wrong clause, or is out of the text though its clause is there.
+
+    go test ./internal/core/structure/rewrite -run Redrafts -v -notes 20000 -seed 78
+
+| style, clauses a patch | 0.2's guarded replacement: misplaced, all silent | misplaced | of those, silent | listed | light rewrites that list something |
+| --- | --- | --- | --- | --- | --- |
+| word for word, 1 | 87 | 67 | 1 | 4,369 | 1.2% |
+| word for word, 4 | 2,058 | 785 | 9 | 7,753 |  |
+| by phrases, 1 | 608 | 226 | 35 | 2,467 | 0.6% |
+| by phrases, 4 | 2,519 | 822 | 24 | 5,143 |  |
+
+None was lost. Most of the misplaced notes of four clauses belong to a dropped clause whose place a new one took; they are listed.
+
+**Under 1 in 1,000 in silence is met over all four rows, and missed where phrases are repeated.** Nearly all of those that we read are a note's own phrase written a second time nearby, where the words do not say which is the old one.
+
+We tried listing a note whenever a rival word has any equal neighbour: on the licences that cut the silent ones from 11 to 2 of 8,000, but 3.5% of light rewrites then listed something, against 1.1%.
+Caps of two, three and four neighbours lay between. Listing when the three tokens up to the note are repeated gained little. We kept the rule that has no such number.
+These variants were also run on the contracts' paragraphs, so those are held out from the comparison's design, but not from this last choice.
+
+In a contract of 3 million characters with looks and notes, on a shared core, planning and emitting take 5 µs for a keystroke, 12 for a word, and 385 for a clause that is written again. 0.2 took 25 to 30 and 310 to 540.
