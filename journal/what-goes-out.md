@@ -28,6 +28,8 @@ The random test found a leak that I had not thought of: a link whose words are d
 
 A store of custom XML is the exception to "referred to now". Most are bound to nothing, and must stay. So one goes only if it has fewer bindings than it had at the import. A stale store that comes in with a firm's copy therefore counts as that file's own.
 
+Reading every tag has a cost. For the benchmark's contract of 3 million characters, on three cores of a busy machine, three alternating runs took 588, 456 and 626 ms before, and 846, 944 and 924 ms after. The export allocates 304 MB, where it did 234. Nothing has been done about that.
+
 ## Marking a comment in the firm's copy
 
 | option | |

@@ -120,3 +120,47 @@ func TestEveryToolThatReadsSaysWhenItsSiteIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentCanShareWithholdAndDeleteItsComment(t *testing.T) {
+	here := labtest.Start(t, lab.Config{Delays: &lab.Delays{}}).Nodes[0]
+	c, err := client.New(client.Config{URLs: []string{here.URL}})
+	check(t, err)
+	base, err := c.Create(t.Context(), "lease")
+	check(t, err)
+	session, err := sdk.NewClient(&sdk.Implementation{Name: "test"}, nil).Connect(t.Context(), &sdk.StreamableClientTransport{Endpoint: here.URL + "/mcp"}, nil)
+	check(t, err)
+	defer session.Close()
+
+	var id any
+	for _, step := range []struct {
+		tool      string
+		arguments map[string]any
+		want      string
+	}{
+		{"comment", map[string]any{"base": base, "from": 0, "to": 0, "text": "Why?", "external": true}, "Why? true"},
+		{"amend_comment", map[string]any{"external": false}, "Why? false"},
+		{"amend_comment", map[string]any{"external": true, "text": "When?", "revision": 1}, "When? true"},
+		{"amend_comment", map[string]any{"external": false}, "When? false"},
+		{"amend_comment", map[string]any{"external": true, "text": "When?", "revision": 1}, "When? false"}, // a late retry
+		{"amend_comment", map[string]any{"delete": true}, ""},
+	} {
+		if step.arguments["doc"] = "lease"; id != nil {
+			step.arguments["id"] = id
+		}
+		result, err := session.CallTool(t.Context(), &sdk.CallToolParams{Name: step.tool, Arguments: step.arguments})
+		check(t, err)
+		if result.IsError {
+			t.Fatalf("%v gives %v", step.arguments, result.Content[0])
+		}
+		id = result.StructuredContent.(map[string]any)["id"]
+		listed, err := client.All(c.Comments(t.Context(), "lease", client.ReadOptions{Fresh: true}))
+		check(t, err)
+		got := ""
+		for _, comment := range listed.Items {
+			got += fmt.Sprint(comment.Text, " ", comment.External)
+		}
+		if got != step.want {
+			t.Errorf("after %v the comment is %q", step.arguments, got)
+		}
+	}
+}
