@@ -61,6 +61,9 @@ func (m Mark) ID() ID {
 // Has reports whether the paragraph answers to an ID.
 func (m Mark) Has(id ID) bool { return text.Look(m).Get(idKeyPrefix+string(id)) != "" }
 
+// WithID returns a mark that also answers to an ID.
+func (m Mark) WithID(id ID) Mark { return Mark(text.Look(m).With(idKeyPrefix+string(id), "1")) }
+
 // Props are the paragraph's properties.
 func (m Mark) Props() Props { return Props(text.Look(m).Get(propsKey)) }
 

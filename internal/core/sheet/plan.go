@@ -70,7 +70,7 @@ func (p *Plan) Replace(from, to int, s Slice) {
 	p.countUses(from, end, 1)
 	p.pins = pinIndex{}
 	for _, o := range s.Objects {
-		if o.At += from; p.stateOf(o.ID) != Firm {
+		if o.At += from; p.State(o.ID) != Firm {
 			p.SetPlace(o.ID, o.Place)
 		}
 	}
@@ -129,8 +129,8 @@ func (p *Plan) SetPlace(id ID, place Place) {
 	p.pins = pinIndex{}
 }
 
-// stateOf need not search the plan, since Replace writes the place of every object whose character it deletes.
-func (p *Plan) stateOf(id ID) State {
+// State is that of Place. It need not search the plan, since Replace writes the place of every object whose character it deletes.
+func (p *Plan) State(id ID) State {
 	if w, found := p.draft.writes.Get(text.Write{Key: placePrefix + string(id)}); found {
 		return decodePlacement(w.Value).state
 	}

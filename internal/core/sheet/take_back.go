@@ -47,7 +47,7 @@ func (p *Plan) TakeBack(t *Trail) {
 		o := t.objects[id]
 		char, hasChar := anchored[o]
 		// One that others have placed on the words that just went is free too. One whose old character is gone stays as it is.
-		if (free[id] || p.stateOf(id) == Loose) && (hasChar || !o.was.State.IsPlaced()) {
+		if (free[id] || p.State(id) == Loose) && (hasChar || !o.was.State.IsPlaced()) {
 			place := o.was
 			place.At += char - o.was.Char()
 			p.SetPlace(id, place)

@@ -10,7 +10,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -49,61 +48,20 @@ func Emit(p *sheet.Plan, strength text.Strength) sheet.Difference {
 		return d
 	}
 	// A plan on an empty sheet writes all that it is given, where p would leave out what its base has.
-	c := carrier{from: p.Sheet, to: sheet.NewPlan(sheet.Empty(), "", 0)}
-	for _, run := range d.Values.Looks {
-		c.carryLook(run.Look)
-	}
+	named, carrier := sheet.Slice{Runs: slices.Clone(d.Values.Looks)}, sheet.NewPlan(sheet.Empty(), "", 0)
 	for _, paint := range d.Values.Paints {
-		c.carryLook(text.Look("").With(paint.Key, paint.Value))
+		named.Runs = append(named.Runs, text.Run{Look: text.Look("").With(paint.Key, paint.Value)})
 	}
 	for _, id := range p.Placed() {
-		if p.Place(id).State != sheet.Gone {
-			c.carryContent(id)
+		if p.State(id) != sheet.Gone {
+			named.Objects = append(named.Objects, sheet.Object{ID: id})
 		}
 	}
-	if carried := c.to.Emit(strength).Values; carried != nil {
+	vocab.Carry(carrier, p.Sheet, named)
+	if carried := carrier.Emit(strength).Values; carried != nil {
 		writes := append(d.Values.Writes, carried.Writes...)
 		slices.SortStableFunc(writes, func(a, b text.Write) int { return strings.Compare(a.Key, b.Key) })
 		d.Values.Writes = slices.CompactFunc(writes, func(a, b text.Write) bool { return a.Key == b.Key })
 	}
 	return d
-}
-
-// A carrier copies contents and definitions, with all that they name.
-type carrier struct {
-	from *sheet.Sheet
-	to   *sheet.Plan
-}
-
-func (c carrier) carryLook(look text.Look) {
-	props := sheet.Mark(look).Props()
-	c.carryDef(vocab.DefOf(look))
-	c.carryDef(vocab.DefOf(props))
-	for _, container := range vocab.PathOf(props) {
-		c.carryDef(container.Def)
-	}
-	for id := range vocab.RangesIn(look) {
-		c.carryContent(id)
-	}
-}
-
-func (c carrier) carryDef(def property.Def) { vocab.Define(c.to, vocab.Definition(c.from, def)) }
-
-func (c carrier) carryContent(id sheet.ID) {
-	content := c.from.Content(id)
-	if c.to.Content(id) == content {
-		return
-	}
-	c.to.SetContent(id, content)
-	opening, closing := vocab.Parts(content)
-	for _, part := range append(opening, closing...) {
-		c.carryDef(part.Def)
-	}
-	slice := vocab.SliceOf(content)
-	for _, run := range slice.Runs {
-		c.carryLook(run.Look)
-	}
-	for _, o := range slice.Objects {
-		c.carryContent(o.ID)
-	}
 }

@@ -153,6 +153,12 @@ func (known Set) Names() iter.Seq[string] {
 // Has reports whether a client may set a property.
 func (known Set) Has(name string) bool { return known.index(name) >= 0 }
 
+// Allows reports whether a client could have set a property to a value.
+func (known Set) Allows(name, value string) bool {
+	parsed, err := known.Parse(known.Look(Props{name: value}))
+	return err == nil && parsed[name] == value
+}
+
 // Def names a definition: properties that an import stored once. The zero Def has none.
 type Def int64
 

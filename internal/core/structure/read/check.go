@@ -44,22 +44,8 @@ const (
 // Contents is the Kind of a table of those.
 const Contents = "contents"
 
-// hiddenPrefix and an offset name hidden words that are still in the text, at one version.
-const hiddenPrefix = "H"
-
-// HiddenWordsOf returns the range that an item's ID names, if that is of hidden words in the text.
-func (d *Document) HiddenWordsOf(id string) (words sheet.Span, found bool) {
-	digits, isHidden := strings.CutPrefix(id, hiddenPrefix)
-	from, err := strconv.Atoi(digits)
-	if !isHidden || err != nil {
-		return words, false
-	}
-	all := d.HiddenWords()
-	if i, found := slices.BinarySearchFunc(all, from, func(s sheet.Span, from int) int { return s.From - from }); found {
-		return all[i], true
-	}
-	return words, false
-}
+// HiddenID names one of the HiddenWords, at one version.
+func HiddenID(words sheet.Span) string { return "H" + strconv.Itoa(words.From) }
 
 // longestText is the most characters that an item quotes.
 const longestText = 1000
@@ -69,7 +55,7 @@ const longestText = 1000
 func (d *Document) ToCheck() []Item {
 	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.objectsToCheck())
 	for _, words := range d.HiddenWords() {
-		items = append(items, d.itemOn(words.From, words.To, Item{ID: hiddenPrefix + strconv.Itoa(words.From), Kind: vocab.Hidden, Reason: InText}))
+		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}
 	offsetOf := func(it Item) int { return *cmp.Or(it.At, new(math.MaxInt)) }
 	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Compare(offsetOf(a), offsetOf(b)) })
@@ -94,7 +80,7 @@ func (d *Document) fieldsToCheck() (items []Item) {
 	compared := 0
 	for _, f := range d.AllFields() {
 		it := Item{ID: string(f.ID), Kind: f.Kind, Reason: f.Reason, Value: f.proposal}
-		if f.isContents() && f.Note == "" {
+		if f.IsContents() && f.Note == "" {
 			it.Kind, it.Reason = Contents, ""
 			if compared++; compared > mostContents && f.Tag.Checked == "" {
 				it.Reason = Uncomputed

@@ -94,7 +94,7 @@ func (d *Document) fieldsOf(story *sheet.Sheet, from, to int, note *sheet.Object
 		d.resolve(f, at)
 		if f.From < contentsEnd {
 			f.Reason = "" // The table is listed as a whole.
-		} else if f.isContents() {
+		} else if f.IsContents() {
 			contentsEnd = f.To
 		}
 	}
@@ -122,8 +122,10 @@ func describe(r vocab.Range, content sheet.Props) Field {
 	return f
 }
 
-func (f *Field) code() string     { return vocab.CodeOf(f.content) }
-func (f *Field) isContents() bool { return numbering.VerbOf(f.code()) == "TOC" }
+func (f *Field) code() string { return vocab.CodeOf(f.content) }
+
+// IsContents reports whether it is a table of contents.
+func (f *Field) IsContents() bool { return numbering.VerbOf(f.code()) == "TOC" }
 
 // readWords is for the fields that begin in one paragraph.
 func readWords(fields []Field, paragraph string, from int) {
@@ -237,7 +239,7 @@ func (f Field) Bookmark() string { return f.bookmark }
 
 // CheckedTag is the tag of a field that has been brought up to date with some words, or confirmed with "".
 func (d *Document) CheckedTag(f Field, words string) vocab.Tag {
-	if f.isContents() {
+	if f.IsContents() {
 		f.label = d.headingsOf(f)
 	}
 	tag := vocab.Tag{Order: f.Tag.Order, Setting: f.setting, Checked: vocab.Fingerprint(f.label)}
@@ -254,7 +256,7 @@ func RecordTargets(p *sheet.Plan) {
 		content := f.content
 		switch {
 		case content.Get(vocab.TargetLabelKey) != "":
-		case f.isContents():
+		case f.IsContents():
 			content = content.With(vocab.TargetLabelKey, d.headingsOf(f))
 		case len(f.number.Forms) > 0:
 			content = content.With(vocab.TargetLabelKey, f.label).With(vocab.ShortestKey, f.number.ShortestForm())

@@ -93,7 +93,7 @@ func (t touchedRanges) mend(p *sheet.Plan, patches []text.Patch) {
 				fillIn(p, r, text.Look(content.Get(vocab.OwnLookKey)))
 			}
 		}
-		if parts[id] == nil && p.Place(id).State == sheet.Loose {
+		if parts[id] == nil && !p.State(id).IsPlaced() {
 			p.SetPlace(id, sheet.Place{State: sheet.Loose, By: p.Edit()})
 		}
 	}

@@ -285,10 +285,12 @@ func (s *Story) writeContent(i int, b *binding) (isObject bool) {
 	return !b.hasWords
 }
 
+const apartSuffix = "R"
+
 // id differs from that of the first marker, if that is an object of its own.
 func (b *binding) id(file File) sheet.ID {
 	if b.isApart {
-		return file.ItemID(b.order) + "R"
+		return file.ItemID(b.order) + apartSuffix
 	}
 	return file.ItemID(b.order)
 }

@@ -21,12 +21,17 @@ type Builder struct {
 	file  File
 	order int
 	defs  map[sheet.Props]property.Def
-	looks map[property.Def]text.Look
+	looks map[usedDef]text.Look
+}
+
+type usedDef struct {
+	property.Def
+	Use
 }
 
 // NewBuilder is for one file.
 func NewBuilder(plan *sheet.Plan, file File) *Builder {
-	return &Builder{plan: plan, file: file, defs: map[sheet.Props]property.Def{}, looks: map[property.Def]text.Look{}}
+	return &Builder{plan: plan, file: file, defs: map[sheet.Props]property.Def{}, looks: map[usedDef]text.Look{}}
 }
 
 // Define stores the properties of some runs, paragraphs or containers, with whatever an export needs to write them again.
@@ -42,23 +47,30 @@ func (b *Builder) define(props sheet.Props) property.Def {
 }
 
 // Look is that of characters which have a definition.
-func (b *Builder) Look(def property.Def) text.Look {
-	look, known := b.looks[def]
+func (b *Builder) Look(def property.Def) text.Look { return b.use(def, ForText, property.OfText) }
+
+// use returns a definition's name, and those of its properties that are in a set.
+func (b *Builder) use(def property.Def, use Use, set property.Set) text.Look {
+	look, known := b.looks[usedDef{def, use}]
 	if !known {
-		look = text.Look("").With(DefKey, encodeDef(def))
+		setUsed(b.plan, def, use)
+		look = WithDef("", def)
 		for key, value := range Definition(b.plan.Sheet, def).All() {
-			if property.OfText.Has(key) || property.OfParagraph.Has(key) {
+			if set.Has(key) {
 				look = look.With(key, value)
 			}
 		}
-		b.looks[def] = look
+		b.looks[usedDef{def, use}] = look
 	}
 	return look
 }
 
 // Mark is that of a paragraph, by its number in the file. With 0, as for a note's, it has no ID.
 func (b *Builder) Mark(number int, def property.Def, path []grid.Container) sheet.Mark {
-	props := b.Look(def).With(PathKey, EncodePath(path))
+	for _, c := range path {
+		b.use(c.Def, ForContainer(c.Kind), nil)
+	}
+	props := b.use(def, ForParagraph, property.OfParagraph).With(PathKey, EncodePath(path))
 	if number == 0 {
 		return sheet.Mark("").WithProps(props)
 	}

@@ -117,7 +117,7 @@ const NoEdit = "-"
 func Hold(p *sheet.Plan, slice sheet.Slice) {
 	for _, run := range slice.Runs {
 		for id := range RangesIn(run.Look) {
-			if p.Place(id).State == sheet.Gone && IsListedRange(KindOf(p.Sheet, id)) {
+			if p.State(id) == sheet.Gone && IsListedRange(KindOf(p.Sheet, id)) {
 				p.SetPlace(id, sheet.Place{State: sheet.Loose, By: NoEdit})
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 )
@@ -17,6 +18,7 @@ import (
 // The keys of the document's own registers. Those of a catalog.Store are there too.
 const (
 	defPrefix     = "def:"     // and the number of a definition
+	usePrefix     = "use:"     // and a Use, and the number of a definition
 	importKey     = "import"   // "=" and the default style
 	sectionsKey   = "sections" // JSON
 	breakPrefix   = "break:"   // and the ID of a paragraph
@@ -44,6 +46,28 @@ func Define(p *sheet.Plan, props sheet.Props) property.Def {
 		case props:
 			return def
 		}
+	}
+}
+
+// Use is what a definition is for. It is recorded so that a client cannot give one to something else.
+type Use byte
+
+const (
+	ForText      Use = 't'
+	ForParagraph Use = 'p'
+)
+
+// ForContainer is the Use of those of a kind.
+func ForContainer(kind grid.ContainerKind) Use { return '0' + Use(kind) }
+
+func useKey(def property.Def, use Use) string { return usePrefix + string(rune(use)) + encodeDef(def) }
+
+// IsUsed reports whether an import has used a definition so.
+func IsUsed(s *sheet.Sheet, def property.Def, use Use) bool { return s.Value(useKey(def, use)) != "" }
+
+func setUsed(p *sheet.Plan, def property.Def, use Use) {
+	if def != 0 {
+		p.SetValue(useKey(def, use), "1")
 	}
 }
 

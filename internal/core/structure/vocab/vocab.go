@@ -35,10 +35,11 @@ const (
 // The keys of a content. An importer may add its own, such as the XML to write.
 const (
 	KindKey   = "type"
-	TextKey   = "text"   // the words of a picture or the like; the first of those that a range had; a piece of a field's code
-	TargetKey = "target" // a bookmark's name, a link's address, a field's code, a control's title, a header's part, or a comment's ID
-	SliceKey  = "slice"  // what a note, a header or hidden words hold: see SliceOf
-	FileKey   = "file"   // the File whose relationships and notes its XML names. A definition may have this too
+	TextKey   = "text"    // the words of a picture or the like; the first of those that a range had; a piece of a field's code
+	TargetKey = "target"  // a bookmark's name, a link's address, a field's code, a control's title, a header's part, or a comment's ID
+	SliceKey  = "slice"   // what a note, a header or hidden words hold: see SliceOf
+	FileKey   = "file"    // the File whose relationships and notes its XML names. A definition may have this too
+	CopyKey   = "copy_of" // the ID of the object or range that this is a copy of, so that its XML has that one's IDs
 
 	LabelKey  = "label"  // a note's own mark, if it is not numbered
 	FormatKey = "format" // of a note's number, as in numbering.Level
@@ -157,6 +158,11 @@ func DefOf(stored text.Look) property.Def {
 	return property.Def(def)
 }
 
+// WithDef undoes DefOf.
+func WithDef(stored text.Look, def property.Def) text.Look {
+	return stored.With(DefKey, encodeDef(def))
+}
+
 func encodeDef(def property.Def) string {
 	if def == 0 {
 		return ""
@@ -198,6 +204,37 @@ func (f File) ItemID(order int) sheet.ID {
 		return sheet.ID(strconv.Itoa(order))
 	}
 	return sheet.ID(string(f) + "I" + strconv.Itoa(order))
+}
+
+// OrderOf undoes ItemID. It is 0 for an ID that no file gave.
+func OrderOf(id sheet.ID) int {
+	_, order := splitItemID(id)
+	return order
+}
+
+func splitItemID(id sheet.ID) (File, int) {
+	file, digits, isLater := strings.Cut(string(id), "I")
+	if !isLater {
+		file, digits = "", file
+	}
+	order, _ := strconv.Atoi(strings.TrimSuffix(digits, apartSuffix))
+	return File(file), order
+}
+
+// Around returns the objects of the bookmarks and the wordless ranges that a file had around one object and nothing else, as far as they are still beside it.
+func Around(s *sheet.Sheet, id sheet.ID, isBeside func(sheet.ID) bool) (around []sheet.ID) {
+	file, order := splitItemID(id)
+	for k := 1; k < order && isBeside(file.ItemID(order-k)); k++ {
+		start, end := file.ItemID(order-k), file.ItemID(order+k)
+		if _, closing := Parts(s.Content(start)); len(closing) > 0 && closing[0].Order == order+k {
+			around = append(around, start)
+		} else if KindOf(s, start) == Bookmark && KindOf(s, end) == Markup && isBeside(end) {
+			around = append(around, start, end)
+		} else {
+			break
+		}
+	}
+	return around
 }
 
 // Source is a paragraph's number in this file, or 0 if it is not one of that file's.

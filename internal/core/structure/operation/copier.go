@@ -1,0 +1,145 @@
+package operation
+
+import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// A copier gives new IDs to what a paste has, and the document still has elsewhere.
+type copier struct {
+	*planner
+	patches []Patch
+	inUse   map[sheet.ID]bool // the ranges that have words; nil until it is needed
+}
+
+func (p *planner) newCopier(patches []Patch) *copier { return &copier{planner: p, patches: patches} }
+
+// adapt fits a slice to the place of the characters [from, to). Its words join the ranges around that.
+func (c *copier) adapt(slice sheet.Slice, from, to int) sheet.Slice {
+	before, behind := c.LookAt(from-1), c.LookAt(to)
+	names := map[sheet.ID]sheet.ID{}
+	nameOf := func(id sheet.ID) sheet.ID {
+		name, known := names[id]
+		if key := vocab.RangeKey(id); !known {
+			if name = id; before.Get(key) == "" && behind.Get(key) == "" && c.isInUse(id) {
+				name = c.copyContent(id)
+			}
+			names[id] = name
+		}
+		return name
+	}
+	slice = restyled(slice, func(look text.Look, _ bool) text.Look {
+		for id, tag := range vocab.RangesIn(look) {
+			if look = look.With(vocab.RangeKey(id), ""); nameOf(id) != "" {
+				look = look.With(vocab.RangeKey(nameOf(id)), tag)
+			}
+		}
+		for id, tag := range vocab.RangesIn(before) {
+			if behind.Get(vocab.RangeKey(id)) != "" {
+				look = look.With(vocab.RangeKey(id), tag)
+			}
+		}
+		return look
+	})
+	objects := slices.Clone(slice.Objects)
+	for i, o := range objects {
+		if name, isRange := names[o.ID]; isRange {
+			objects[i].ID = name
+		} else if c.State(o.ID).IsPlaced() {
+			objects[i].ID = c.copyContent(o.ID)
+		}
+		if o.Side == text.Left && o.At == 0 && c.isLineStart(from) {
+			objects[i].Side = text.Right
+		}
+	}
+	slice.Objects = slices.DeleteFunc(objects, func(o sheet.Object) bool { return o.ID == "" })
+	return slice
+}
+
+// isInUse also counts the range as in use from now on.
+func (c *copier) isInUse(id sheet.ID) bool {
+	if c.inUse == nil {
+		c.inUse = map[sheet.ID]bool{}
+		kept := 0
+		for _, patch := range append(slices.Clone(c.patches), Patch{At: c.Base().Len()}) {
+			for _, r := range vocab.Ranges(c.Base(), kept, patch.At) {
+				c.inUse[r.ID] = true
+			}
+			kept = patch.At + patch.Delete
+		}
+	}
+	was := c.inUse[id]
+	c.inUse[id] = true
+	return was
+}
+
+// copyContent returns nothing for what a document can have only once: a bookmark, a comment, or a marker that is an object.
+func (c *copier) copyContent(id sheet.ID) sheet.ID {
+	content := c.Content(id)
+	kind := content.Get(vocab.KindKey)
+	if opening, _ := vocab.Parts(content); !vocab.IsShown(kind) && len(opening) == 0 {
+		if kind == vocab.Field || kind == vocab.Comment {
+			c.drop(kind)
+		}
+		return ""
+	}
+	name := c.NewID()
+	c.work += len(content) * workPerCopiedByte
+	if c.work <= maxWork {
+		c.SetContent(name, content.With(vocab.CopyKey, cmp.Or(content.Get(vocab.CopyKey), string(id))))
+	}
+	return name
+}
+
+// workPerCopiedByte bounds what a request's copies of contents add to the document, at a sixteenth of maxWork.
+const workPerCopiedByte = 16
+
+// pathsFor fits a paste's lines to where they are. Lines that came from one cell lie directly in the place. Rows that were put
+// at the start of a row of their own table are rows of that. Any other table lies within the place. A copy has its own containers.
+func (p *planner) pathsFor(x *paste, lines []sheet.Paragraph, isCopy bool) (encoded []string) {
+	paths := make([][]grid.Container, len(lines))
+	for i, line := range lines {
+		paths[i] = vocab.PathOf(line.Props())
+	}
+	shared, into := grid.SharedDepth(paths), x.into
+	table := innermost(into, grid.Table)
+	areRows := x.atRow && !x.isForeign && table != grid.Container{} &&
+		!slices.ContainsFunc(paths, func(path []grid.Container) bool { return len(path) <= shared || path[shared] != table })
+	if areRows {
+		into, shared = into[:slices.Index(into, table)+1], shared+1
+	}
+	names := map[grid.Container]uint64{}
+	for _, path := range paths {
+		own := path[shared:]
+		for i, c := range own {
+			if isCopy && names[c] == 0 {
+				names[c] = p.newContainerID()
+			}
+			own[i].ID = cmp.Or(names[c], c.ID)
+		}
+		if isCopy {
+			own = slices.DeleteFunc(own, func(c grid.Container) bool { return c.Kind == grid.BlockWrapper })
+		}
+		if len(into)+len(own) > longestPath || len(own) > 0 && len(into) >= grid.MaxPath && !areRows {
+			own = nil
+			p.dropped[droppedTable]++
+		}
+		encoded = append(encoded, vocab.EncodePath(slices.Concat(into, own)))
+	}
+	return encoded
+}
+
+// innermost is the zero Container if a path has none of a kind.
+func innermost(path []grid.Container, kind grid.ContainerKind) grid.Container {
+	for _, c := range slices.Backward(path) {
+		if c.Kind == kind {
+			return c
+		}
+	}
+	return grid.Container{}
+}

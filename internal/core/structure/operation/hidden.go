@@ -1,0 +1,163 @@
+package operation
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const hiddenKey = "hidden"
+
+// A splice changes the text, and so waits until the other operations are done. It hides or deletes the words [from, to),
+// which are within a paragraph, or it shows those of an object.
+type splice struct {
+	from, to int
+	hides    bool
+	shows    sheet.ID
+}
+
+// hide makes an object of each paragraph's words in a range. The paragraphs stay.
+func (p *planner) hide(from, to int) error {
+	lines, err := p.covered(from, to)
+	for _, line := range lines {
+		if s := (splice{from: max(from, line.From), to: min(to, line.To), hides: true}); s.from < s.to {
+			p.splices = append(p.splices, s)
+		}
+	}
+	return err
+}
+
+func (p *planner) unhide(name string) error {
+	d, id := p.current(), sheet.ID(name)
+	if words, found := d.hidden[name]; found {
+		p.Paint(words.From, words.To, hiddenKey, "false")
+		return nil
+	}
+	if vocab.KindOf(p.Sheet, id) != vocab.Hidden || !d.objects[id].State.IsPlaced() {
+		return problem.New(problem.OutOfRange, "the text at base has no hidden words %.40q: read its structure again, or place them first", name)
+	}
+	p.splices = append(p.splices, splice{from: d.objects[id].At, to: d.objects[id].At, shows: id})
+	return nil
+}
+
+// applySplices goes from the text's end to its start, so that the offsets hold.
+func (p *planner) applySplices() error {
+	slices.SortStableFunc(p.splices, func(a, b splice) int {
+		if a.shows != "" && b.shows != "" {
+			return sheet.InTextOrder(sheet.Object{ID: a.shows, Place: p.patched.objects[a.shows]}, sheet.Object{ID: b.shows, Place: p.patched.objects[b.shows]})
+		}
+		return cmp.Or(a.from-b.from, a.to-b.to)
+	})
+	p.splices = slices.Compact(p.splices)
+	for i := 1; i < len(p.splices); i++ {
+		if p.splices[i].from < p.splices[i-1].to {
+			return problem.New(problem.BadRequest, "the words that a request hides, shows or removes must not overlap")
+		}
+	}
+	copier, deleted := p.newCopier(nil), []sheet.Slice(nil)
+	for _, s := range slices.Backward(p.splices) {
+		if s.shows != "" {
+			p.show(s.shows, s.from, copier)
+		} else if words := p.takeOut(s); !s.hides {
+			deleted = append(deleted, words)
+		}
+		if err := p.spend(0, 0); err != nil {
+			return err
+		}
+	}
+	emptied := map[sheet.ID]bool{}
+	for _, words := range deleted {
+		for _, r := range vocab.Ranges(words.Open(), 0, words.Len()) {
+			emptied[r.ID] = true
+		}
+	}
+	p.release(emptied)
+	return nil
+}
+
+// takeOut leaves the objects at either end in the text, and the bookmarks, which references need.
+func (p *planner) takeOut(s splice) sheet.Slice {
+	words := p.Slice(s.from, s.to)
+	words.Objects = nil
+	var before, behind []sheet.Object
+	for _, o := range p.Objects(s.from, s.to) {
+		kind := vocab.KindOf(p.Sheet, o.ID)
+		switch {
+		case o.At == s.to || o.At > s.from && kind == vocab.Markup:
+			behind = append(behind, o)
+		case o.At == s.from || kind == vocab.Bookmark:
+			before = append(before, o)
+		default:
+			o.At -= s.from
+			words.Objects = append(words.Objects, o)
+		}
+	}
+	p.Replace(s.from, s.to, sheet.Slice{})
+	for _, o := range words.Objects {
+		p.SetPlace(o.ID, sheet.Place{State: sheet.Gone})
+	}
+	if s.hides {
+		hidden := sheet.Object{ID: p.NewID(), Place: sheet.Place{State: sheet.Firm, Side: text.Left}}
+		if len(behind) > 0 && len(before) == 0 {
+			hidden.Order = behind[0].Order - 1
+		}
+		held := restyled(words, func(look text.Look, _ bool) text.Look { return look.With(hiddenKey, "true") })
+		p.SetContent(hidden.ID, vocab.WithSlice(sheet.Props("").With(vocab.KindKey, vocab.Hidden), held))
+		before = append(before, hidden)
+	}
+	p.arrange(s.from, append(before, behind...))
+	return words
+}
+
+// arrange puts some objects at an offset, in the order given. They keep their sides and Orders as far as that allows.
+func (p *planner) arrange(at int, objects []sheet.Object) {
+	p.work += workPerThing * len(objects)
+	left := 0 // how many stay with the character before
+	for i, o := range objects {
+		if o.Side == text.Left && !p.isLineStart(at) {
+			left = i + 1
+		}
+	}
+	for i := range objects {
+		o := &objects[i]
+		if o.At, o.Side = at, text.Right; i < left {
+			o.Side = text.Left
+		}
+		if i > 0 && sheet.InTextOrder(objects[i-1], *o) > 0 {
+			o.Order = objects[i-1].Order + 1
+		}
+		p.SetPlace(o.ID, o.Place)
+	}
+}
+
+// show puts an object's words in its place.
+func (p *planner) show(id sheet.ID, at int, c *copier) {
+	beside := p.Objects(at, at)
+	i := slices.IndexFunc(beside, func(o sheet.Object) bool { return o.ID == id })
+	if i < 0 {
+		return // This request has removed it, or moved it.
+	}
+	line, content := p.lineAt(at), p.Content(id)
+	words := restyled(vocab.SliceOf(content), func(look text.Look, _ bool) text.Look {
+		if look = look.With(hiddenKey, ""); p.base.Hides(look, line.Props()) {
+			return look.With(hiddenKey, "false")
+		}
+		return look
+	})
+	if content.Get(vocab.CopyKey) != "" {
+		words = c.adapt(words, at, at)
+	}
+	p.paragraphs += strings.Count(words.Text, "\n")
+	p.SetPlace(id, sheet.Place{State: sheet.Gone})
+	vocab.Insert(p.Plan, at, at, words)
+	for _, line := range (&paste{Slice: words, from: at, first: at}).lines(p) {
+		p.settle(line, nil, 0)
+	}
+	p.arrange(at, beside[:i])
+	p.arrange(at+words.Len(), beside[i+1:])
+}
