@@ -15,6 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/sheets"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/ops/watch"
 	"quillmesh.dev/quillmesh/internal/ops/word"
@@ -29,6 +30,7 @@ type Service struct {
 	Watch   *watch.Ops
 	Reviews *reviews.Ops
 	Past    *past.Ops
+	Sheets  *sheets.Ops
 	Word    *word.Ops
 	Tokens  *tokens.Ops
 	Admin   *admin.Ops
@@ -40,7 +42,7 @@ func Start(config node.Config) (_ *Service, err error) {
 	if s.Node, err = node.Start(config, s.attach); err != nil {
 		return nil, err
 	}
-	s.Table = dispatch.NewTable(s.Node.Runtime, s.Node, s.Node.Policy(), s.Docs, s.Watch, s.Reviews, s.Past, s.Word, s.Tokens, s.Admin)
+	s.Table = dispatch.NewTable(s.Node.Runtime, s.Node, s.Node.Policy(), s.Docs, s.Watch, s.Reviews, s.Past, s.Sheets, s.Word, s.Tokens, s.Admin)
 	if !s.Table.Complete() {
 		panic("an operation was declared for a part that is not in the table")
 	}
@@ -54,6 +56,7 @@ func (s *Service) attach(n *node.Runtime) {
 	s.Watch = watch.New(n, work)
 	s.Reviews = reviews.New(n, work, s.Docs)
 	s.Past = past.New(n, work, s.Docs, s.Reviews)
+	s.Sheets = sheets.New(n, work, s.Docs)
 	s.Word = word.New(n, work, s.Docs)
 	s.Admin = admin.New(n, s.Tokens)
 }

@@ -2,8 +2,6 @@ package clause
 
 import (
 	"bytes"
-
-	"quillmesh.dev/quillmesh/internal/core/structure"
 )
 
 // A heading is what a line says of itself, or what the document's structure says of it. Its rank is 0 if it is none.
@@ -32,11 +30,14 @@ const maxParagraphs = 200_000
 
 // useStructure prepares the labels up to an offset, if the text has any. A label depends on all the paragraphs before it.
 func (t *scan) useStructure(upTo int) {
-	if t.pinned == nil || !structure.Has(t.pinned) {
+	if t.version == nil || t.version.IsPlain() || !t.spend(upTo) {
 		return
 	}
-	d := structure.OpenUpTo(t.pinned, upTo)
-	if t.spend(d.Text().Len()) && d.CountParagraphs() <= maxParagraphs {
-		t.structure = d
+	paragraphs := 0
+	for piece := range t.Pieces(0, upTo) {
+		paragraphs += bytes.Count(piece.Text, []byte{'\n'})
+	}
+	if paragraphs < maxParagraphs && t.err == nil {
+		t.structure = t.version.Labels(upTo)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -55,12 +55,12 @@ const lightWork = 256 << 10
 
 // Ask answers a question about a text. Most questions look at very little of it. One that turns
 // out to be heavy calls beginHeavy, once, which may make it wait, or end it with an error.
-// The same text with its pins gives the labels. It may be nil.
-func Ask(r *text.Reader, pinned structure.Text, q Question, beginHeavy func() error) (Answer, error) {
+// The same version with its structure gives the labels. It may be nil.
+func Ask(r *text.Reader, v *stored.Version, q Question, beginHeavy func() error) (Answer, error) {
 	if err := CheckLength(r.Len()); err != nil && q.Quotation == "" {
 		return Answer{}, err
 	}
-	t := &scan{Reader: r, pinned: pinned, beginHeavy: beginHeavy}
+	t := &scan{Reader: r, version: v, beginHeavy: beginHeavy}
 	r.Meter(t.spend)
 	from, to := min(q.From, r.Len()), min(q.To, r.Len())
 	var a Answer
@@ -81,8 +81,8 @@ func Ask(r *text.Reader, pinned structure.Text, q Question, beginHeavy func() er
 // A scan is the work on one question.
 type scan struct {
 	*text.Reader
-	pinned     structure.Text
-	structure  *structure.Document // nil for plain text, and until labels are needed
+	version    *stored.Version
+	structure  stored.Labels // nil for plain text, and until labels are needed
 	beginHeavy func() error
 	work       int
 	err        error

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
@@ -82,7 +83,7 @@ func BenchmarkSearch(b *testing.B) {
 		b.Run(words, func(b *testing.B) {
 			frozen, q := d.Freeze(), clause.Question{To: 1 << 30, Search: &clause.SearchQuery{Words: words, Limit: 10, Context: 80}}
 			for b.Loop() {
-				_, err := clause.Ask(frozen.Reader(d.Version()), structure.At(frozen, d.Version()), q, func() error { return nil })
+				_, err := clause.Ask(frozen.Reader(d.Version()), stored.At(frozen, d.Version()), q, func() error { return nil })
 				if err != nil {
 					b.Fatal(err)
 				}

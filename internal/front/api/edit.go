@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -28,6 +29,19 @@ type editTerms struct {
 type editRequest struct {
 	editTerms
 	Patches []docs.Patch `json:"patches"`
+
+	copies map[int]*operation.Copy // by the index of its patch
+}
+
+// describedEdit is an editRequest as a client sends it.
+type describedEdit struct {
+	editTerms
+	Patches []describedPatch `json:"patches"`
+}
+
+type describedPatch struct {
+	docs.Patch
+	Copy *operation.Copy `json:"copy,omitzero" jsonschema:"in the place of insert: words of this document, with their formatting and notes"`
 }
 
 type ackAnswer struct {
@@ -37,6 +51,7 @@ type ackAnswer struct {
 	Day       string           `json:"day,omitzero" jsonschema:"the start of the pool day charged; may be absent for a duplicate"`
 	Duplicate bool             `json:"duplicate"`
 	Overlap   bool             `json:"overlap,omitzero" jsonschema:"it conflicts with an edit that the site had already"`
+	ToCheck   int              `json:"to_check,omitzero" jsonschema:"the notes, pictures, links and fields that it put on that list; may be absent for a duplicate"`
 	State     reviews.State    `json:"state" jsonschema:"applied with 200. With 202 it is pending or outdated, or rejected for a retry of a suggestion that has been"`
 	Current   *reviews.Wording `json:"current,omitzero" jsonschema:"what stands at version in the place of the words of an outdated edit"`
 }
@@ -56,6 +71,9 @@ func (s *server) edit(c *call) error {
 	edit, err := c.who.checkedEdit(c.doc, request)
 	if err != nil {
 		return err
+	}
+	if request.copies != nil {
+		return s.sendStructureEdit(c, c.who.withCopies(edit, request.copies), request.mode())
 	}
 	if request.mode() != review.Merge {
 		return s.propose(c, proposalOf(edit, request.mode()))
@@ -125,6 +143,9 @@ func appendAck(b []byte, id string, ack docs.Ack, state reviews.State) []byte {
 	b = strconv.AppendBool(append(b, `,"duplicate":`...), ack.Duplicate)
 	if ack.Overlap {
 		b = append(b, `,"overlap":true`...)
+	}
+	if ack.ToCheck > 0 {
+		b = strconv.AppendInt(append(b, `,"to_check":`...), int64(ack.ToCheck), 10)
 	}
 	return append(append(append(b, `,"state":"`...), state...), '"')
 }

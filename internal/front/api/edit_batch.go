@@ -15,6 +15,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
@@ -30,7 +31,10 @@ const (
 )
 
 type batchRequest struct {
-	Edits []batchedEdit `json:"edits" jsonschema:"up to 1,000, in any documents"`
+	Edits []struct {
+		Doc string `json:"doc"`
+		describedEdit
+	} `json:"edits" jsonschema:"up to 1,000, in any documents"`
 }
 
 type batchedEdit struct {
@@ -48,6 +52,7 @@ type batchAnswer struct {
 		Day        string           `json:"day,omitzero"`
 		Duplicate  bool             `json:"duplicate,omitzero"`
 		Overlap    bool             `json:"overlap,omitzero"`
+		ToCheck    int              `json:"to_check,omitzero"`
 		State      reviews.State    `json:"state,omitzero"`
 		Current    *reviews.Wording `json:"current,omitzero"`
 		Type       string           `json:"type,omitzero"`
@@ -76,12 +81,12 @@ func (s *server) editBatch(c *call) error {
 			batch.outcomes[i].err = overRate
 			continue
 		}
-		edit, mode, err := c.who.batchedEdit(item)
+		edit, request, err := c.who.batchedEdit(item)
 		batch.outcomes[i] = outcome{doc: edit.Doc, id: edit.ID, err: err}
 		if err != nil {
 			s.recordRefusal(c, err)
 		} else {
-			batch.add(&c.req, i, edit, mode)
+			batch.add(c, i, edit, request)
 		}
 	}
 	b.recycle()
@@ -108,7 +113,7 @@ func (s *server) editBatch(c *call) error {
 	return nil
 }
 
-// batch makes its plain edits together, and meanwhile each of its suggestions apart.
+// batch makes its plain edits together, and meanwhile each of its suggestions and copies apart.
 type batch struct {
 	outcomes  []outcome
 	plain     []docs.Edit
@@ -123,15 +128,23 @@ type outcome struct {
 	err     error
 }
 
-func (b *batch) add(r *dispatch.Request, place int, edit docs.Edit, mode review.Mode) {
-	if mode == review.Merge {
+func (b *batch) add(c *call, place int, edit docs.Edit, request editRequest) {
+	mode, copies := request.mode(), request.copies
+	if mode == review.Merge && copies == nil {
 		b.plain, b.places = append(b.plain, edit), append(b.places, place)
 		return
 	}
-	o, proposal := &b.outcomes[place], proposalOf(edit, mode)
+	b.addApart(c, &b.outcomes[place], edit, mode, copies)
+}
+
+func (b *batch) addApart(c *call, o *outcome, edit docs.Edit, mode review.Mode, copies map[int]*operation.Copy) {
 	b.proposing.Go(func() {
 		defer problem.Survive(&o.err)
-		o.Proposed, o.err = reviews.ProposeOp.Do(r, proposal)
+		if copies != nil {
+			o.Proposed, _, o.err = editStructure(&c.req, c.who.withCopies(edit, copies), mode)
+		} else {
+			o.Proposed, o.err = reviews.ProposeOp.Do(&c.req, proposalOf(edit, mode))
+		}
 		if o.Current != nil && b.quoted.Add(int64(len(o.Current.Text))) > maxQuotedInBatch {
 			o.Current = nil
 		}
@@ -165,7 +178,7 @@ func (who caller) countBatch(edits int) (paid int, err error) {
 }
 
 // batchedEdit makes the checks that the route and the handler of a single edit make.
-func (who caller) batchedEdit(item []byte) (docs.Edit, review.Mode, error) {
+func (who caller) batchedEdit(item []byte) (docs.Edit, editRequest, error) {
 	request, err := parseBatchedEdit(item)
 	if err == nil {
 		err = checkName("document", request.Doc)
@@ -174,10 +187,10 @@ func (who caller) batchedEdit(item []byte) (docs.Edit, review.Mode, error) {
 		err = who.permit(toEdit, request.Doc)
 	}
 	if err != nil {
-		return docs.Edit{}, 0, err
+		return docs.Edit{}, editRequest{}, err
 	}
 	edit, err := who.checkedEdit(request.Doc, request.editRequest)
-	return edit, request.mode(), err
+	return edit, request.editRequest, err
 }
 
 // splitBatch returns the JSON of each edit, as parts of the body. It lets through

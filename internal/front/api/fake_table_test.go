@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/sheets"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/ops/watch"
 	"quillmesh.dev/quillmesh/internal/ops/word"
@@ -57,8 +58,6 @@ type fake interface {
 	Revert(ctx context.Context, r past.Reversion) (past.Reverted, error)
 	ImportWord(ctx context.Context, doc string, author docs.Author, file []byte, markNames bool) (word.Imported, error)
 	ExportWord(ctx context.Context, q word.WordExport) (word.WordFile, error)
-	Structure(ctx context.Context, q word.StructureQuery) (word.Structure, error)
-	EditStructure(ctx context.Context, edit word.StructureEdit) (docs.Ack, error)
 	Pool(ctx context.Context, day time.Time) (tokens.Pool, error)
 	SetLimit(ctx context.Context, limit int64) error
 	Charges(ctx context.Context, day time.Time, visit func(tokens.Charge) error) error
@@ -85,6 +84,8 @@ type fakeList interface {
 
 func (r *rig) list() fakeList { return fakePolicy{r.node} }
 
+func findsNothing[T any](context.Context, sheets.Query) (a sheets.Answer[T], _ error) { return a, nil }
+
 func newServer(ctx context.Context, n fake, options Options) *server {
 	t := dispatch.NewTable(nil)
 	s := assemble(ctx, n, t, n, options)
@@ -108,8 +109,13 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	past.ReadPastOp.Substitute(t, n.ReadPast)
 	past.RestoreOp.Substitute(t, n.Restore)
 	past.RevertOp.Substitute(t, n.Revert)
-	word.StructureOp.Substitute(t, n.Structure)
-	word.EditStructureOp.Substitute(t, n.EditStructure)
+	sheets.ViewOp.Substitute(t, findsNothing)
+	sheets.StylesOp.Substitute(t, findsNothing)
+	sheets.SliceOp.Substitute(t, findsNothing)
+	sheets.ToCheckOp.Substitute(t, findsNothing)
+	sheets.EditOp.Substitute(t, func(context.Context, sheets.Edit) (sheets.Edited, error) {
+		return sheets.Edited{Ack: docs.Ack{Version: "v1"}}, nil
+	})
 	tokens.PoolOp.Substitute(t, n.Pool)
 	tokens.BudgetOp.Substitute(t, n.Budget)
 	tokens.HoldsOp.Substitute(t, n.Holds)

@@ -16,11 +16,3 @@ func (*fakeNode) ImportWord(context.Context, string, docs.Author, []byte, bool) 
 func (*fakeNode) ExportWord(context.Context, word.WordExport) (word.WordFile, error) {
 	return word.WordFile{}, nil
 }
-
-func (*fakeNode) Structure(context.Context, word.StructureQuery) (word.Structure, error) {
-	return word.Structure{}, nil
-}
-
-func (*fakeNode) EditStructure(context.Context, word.StructureEdit) (docs.Ack, error) {
-	return docs.Ack{Version: "v1"}, nil
-}

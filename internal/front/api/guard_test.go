@@ -100,6 +100,8 @@ var endpoints = []endpoint{
 	{"GET /v1/docs/{doc}/docx", "", "", "ream"},
 	{"GET /v1/docs/{doc}/structure", "", "", "ream"},
 	{"POST /v1/docs/{doc}/structure", "", `{"id":"$ID:6","base":"v1","tokens":$COST,"operations":[{"op":"update_references"}]}`, "eam"},
+	{"GET /v1/docs/{doc}/slice", "", "", "ream"},
+	{"GET /v1/docs/{doc}/to-check", "", "", "ream"},
 	{"GET /v1/docs/{doc}/styles", "", "", "ream"},
 	{"PUT /v1/docs/{doc}/versions/{name}", "", `{"version":"v1"}`, "em"},
 	{"GET /v1/docs/{doc}/versions", "", "", "ream"},

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,8 +10,10 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -64,7 +67,14 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 			edit.Reason = p.text("reason")
 		case "patches":
 			for p.open('[', "patches must be an array"); p.more(']'); {
-				edit.Patches = append(edit.Patches, p.patch())
+				patch, copied := p.patch()
+				if copied != nil && edit.copies == nil {
+					edit.copies = map[int]*operation.Copy{}
+				}
+				if copied != nil {
+					edit.copies[len(edit.Patches)] = copied
+				}
+				edit.Patches = append(edit.Patches, patch)
 			}
 		default:
 			if withDoc {
@@ -87,7 +97,7 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 	return edit, nil
 }
 
-func (p *parser) patch() docs.Patch {
+func (p *parser) patch() (_ docs.Patch, copied *operation.Copy) {
 	var (
 		at, deleted int64
 		placed      bool
@@ -101,14 +111,26 @@ func (p *parser) patch() docs.Patch {
 			deleted, _ = p.number("delete")
 		case "insert":
 			inserted = p.text("insert")
+		case "copy":
+			copied = p.copy()
 		default:
-			p.skipUnknown(name, reflect.TypeFor[docs.Patch]())
+			p.skipUnknown(name, reflect.TypeFor[describedPatch]())
 		}
 	}
 	if !placed {
 		p.fail(errors.New("a patch needs at"))
 	}
-	return docs.Patch{At: int(at), Delete: int(deleted), Insert: inserted}
+	return docs.Patch{At: int(at), Delete: int(deleted), Insert: inserted}, copied
+}
+
+func (p *parser) copy() *operation.Copy {
+	v := p.value()
+	if v == nil {
+		return nil
+	}
+	copied := new(operation.Copy)
+	p.fail(cmp.Or(json.Unmarshal(v, copied), checkFieldCase(v, copied)))
+	return copied
 }
 
 // skipUnknown passes over the value of a field that the given type lacks.

@@ -13,7 +13,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
-	"quillmesh.dev/quillmesh/internal/ops/word"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -68,24 +67,7 @@ const trimSteps = 10_000_000
 func (s *server) changesOf(c *call, r replaceRequest, at int) ([]redline.Change, error) {
 	changes := redline.CompareInSteps(r.Old, *r.New, trimSteps)
 	return redline.ForEdit(r.Old, *r.New, changes, trimSteps, func(from, to int) (page []redline.Paragraph, next int, err error) {
-		choice := docs.Choice{Doc: c.doc, At: r.Base, Caller: c.who.name()}
-		// Reading paragraphs waits with the large reads, so it is done only near a table.
-		answer, err := word.StructureOp.Do(&c.req, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Styles: true})
-		if err == nil && answer.View.Structured {
-			answer, err = word.StructureOp.Do(&c.req, word.StructureQuery{Choice: choice, From: at + from, To: at + to, Limit: 5000})
-		}
-		if problem.Has(err, problem.TooLarge) || err == nil && !answer.View.Structured {
-			return nil, 0, nil // Nobody can see or export a table in it.
-		}
-		for _, p := range answer.View.Paragraphs {
-			row, cell := "", ""
-			for _, in := range p.Cells {
-				row = cell + in.Table + "/" + in.Row + "/"
-				cell = row + in.Cell + "/"
-			}
-			page = append(page, redline.Paragraph{From: p.From - at, To: p.To - at, Row: row, Cell: cell})
-		}
-		return page, max(0, answer.View.Next-at), err
+		return nil, 0, nil
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/word"
@@ -16,9 +15,6 @@ import (
 const (
 	wordMedia   media = docx.MediaType
 	maxWordFile       = 32 << 20
-	// A request with operations is parsed into maps, so it is kept smaller than a plain edit.
-	maxStructureBody = 2 << 20
-	maxOperations    = 10_000
 )
 
 var (
@@ -26,9 +22,8 @@ var (
 	exportParameters = slices.Concat(choiceParameters, []parameter{
 		{"internal", "boolean", "the firm's own copy, with internal comments, reasons and outdated suggestions"},
 		{"clean", "boolean", "only the agreed text, with no tracked changes and no comments"},
-		{"force", "boolean", "gives a clean file even while a conflict is open"},
+		{"force", "boolean", "gives a clean file even while a conflict or an item to check is open"},
 	})
-	structureParameters = slices.Concat(readParameters, []parameter{{"limit", "integer", "paragraphs: at most 5,000; 500 if absent"}})
 )
 
 type importAnswer struct {
@@ -91,93 +86,4 @@ func (s *server) exportWord(c *call) error {
 	h.Set("Quillmesh-Version", file.Of.Version)
 	c.w.Write(file.Bytes)
 	return nil
-}
-
-type structureAnswer struct {
-	state
-	structure.View
-}
-
-// paragraphBytes is about what a paragraph of an answer takes, beyond its text.
-const paragraphBytes = 512
-
-func (s *server) structure(c *call) error {
-	q := c.query()
-	read := q.read(c.doc)
-	query := word.StructureQuery{Choice: c.choice(read), To: maxOffset, Limit: q.number("limit", 500, 1, 5000)}
-	if read.Range != nil {
-		query.From, query.To = read.Range.From, read.Range.To
-	}
-	if q.err != nil {
-		return q.err
-	}
-	answer, err := word.StructureOp.Do(&c.req, query)
-	if paragraphs := answer.View.Paragraphs; err == nil && len(paragraphs) > 0 {
-		err = c.chargeAnswer(len(paragraphs)*paragraphBytes + jsonGrowth*(paragraphs[len(paragraphs)-1].To-paragraphs[0].From))
-	}
-	if err != nil {
-		return err
-	}
-	return c.reply(structureAnswer{stateOf(answer.Of, 0), answer.View})
-}
-
-type stylesAnswer struct {
-	state
-	stylesAndLists
-}
-
-// Embedded under its own name, the type would hide its field Styles from the schema.
-type stylesAndLists = structure.Styles
-
-func (s *server) styles(c *call) error {
-	q := c.query()
-	query := word.StructureQuery{Choice: c.choice(q.read(c.doc)), Styles: true}
-	if q.err != nil {
-		return q.err
-	}
-	answer, err := word.StructureOp.Do(&c.req, query)
-	if err == nil {
-		err = c.chargeAnswer((len(answer.Styles.Styles) + len(answer.Styles.Lists)) * paragraphBytes)
-	}
-	if err != nil {
-		return err
-	}
-	return c.reply(stylesAnswer{stateOf(answer.Of, 0), answer.Styles})
-}
-
-type structureRequest struct {
-	editTerms
-	Patches    []docs.Patch          `json:"patches,omitempty"`
-	Operations []structure.Operation `json:"operations,omitempty" jsonschema:"their offsets are in the text with the patches applied"`
-}
-
-func (s *server) editStructure(c *call) error {
-	var b body
-	defer s.release(&b)
-	if err := s.readBody(c, &b, maxStructureBody); err != nil {
-		return err
-	}
-	if countObjects(b.bytes) > 3*maxOperations {
-		return problem.New(problem.TooLarge, "this request may have up to %d operations and as many patches: split it into several", maxOperations)
-	}
-	var request structureRequest
-	if err := unmarshal(b.bytes, &request); err != nil {
-		return err
-	}
-	edit, err := c.who.newEdit(c.doc, request.editTerms)
-	if err == nil && request.Mode != "" && request.Mode != "merge" {
-		err = problem.New(problem.BadRequest, "a change of structure cannot be suggested: leave mode out")
-	}
-	if err == nil && (len(request.Patches) > 0 || len(request.Operations) == 0) {
-		err = checkPatches(request.Patches)
-	}
-	if err != nil {
-		return err
-	}
-	edit.Patches = request.Patches
-	ack, err := word.EditStructureOp.Do(&c.req, word.StructureEdit{Edit: edit, Caller: c.who.name(), Operations: request.Operations})
-	if err != nil {
-		return err
-	}
-	return c.acknowledge(edit.ID, ack)
 }

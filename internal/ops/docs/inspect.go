@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -59,7 +58,7 @@ func (o *Ops) inspectHere(ctx context.Context, q Inspection) (Inspected, error) 
 	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, AsOf: o.node.TimeOf(a.FreshAt)}}
 	endTurn := func() {}
 	defer func() { endTurn() }()
-	result.Answer, err = clause.Ask(reader, structure.At(a.Reading.Text, a.Reading.At), q.Question, func() (err error) {
+	result.Answer, err = clause.Ask(reader, a.Reading.Open(), q.Question, func() (err error) {
 		endTurn, err = o.work.TakeTurn(ctx, q.Caller)
 		return err
 	})

@@ -1,11 +1,15 @@
 package heavy
 
 import (
+	"bytes"
 	"context"
 	"runtime"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
@@ -129,6 +133,29 @@ func PatchesPiece(patches []text.Patch) memory.Piece {
 // StructureBytes is about the memory that it takes to go through a document's structure.
 func StructureBytes(weight int, d *structure.Document) int {
 	return weight + structure.ParagraphBytes*d.CountParagraphs()
+}
+
+// SheetBytes is about the memory that it takes to go through the sheet of a reading, which v has opened.
+func SheetBytes(r *replica.Reading, v *stored.Version) int {
+	reader, paragraphs := r.Text.Reader(r.At), 1
+	for piece := range reader.Pieces(0, reader.Len()) {
+		paragraphs += bytes.Count(piece.Text, []byte{'\n'})
+	}
+	most := r.Text.Weight() + read.ParagraphBytes*paragraphs
+	if v.IsOfFormat11() { // It is read, built as a sheet, and read again.
+		return 3 * most
+	}
+	return most
+}
+
+// BodyPieces count an edit's body for as long as it is on its way to the log.
+func BodyPieces(e *text.Edit) []memory.Piece {
+	pieces := []memory.Piece{PatchesPiece(e.Patches), PinsPiece(e.Pins), memory.String(e.Before)}
+	if v := e.Values; v != nil {
+		_, size := v.Size()
+		pieces = append(pieces, memory.Slice(v.Looks, 0), memory.Slice(v.Paints, 0), memory.Slice(v.Writes, size))
+	}
+	return pieces
 }
 
 // WithStructure counts the memory that some work on a document's structure takes.

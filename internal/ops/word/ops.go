@@ -1,4 +1,4 @@
-// Package word imports and exports Word files, and reads and edits a document's structure.
+// Package word imports and exports Word files.
 package word
 
 import (

@@ -7,14 +7,11 @@ import (
 
 // What clients can ask for.
 var (
-	ImportOp        = dispatch.Declare(dispatch.Changes, (*Ops).ImportWord).Within(importWithin)
-	ExportOp        = dispatch.AtHost(91, dispatch.Reads, func(q WordExport) string { return q.Doc }, (*Ops).exportHere).InOwnTime()
-	StructureOp     = dispatch.AtHost(92, dispatch.Reads, func(q StructureQuery) string { return q.Doc }, (*Ops).structureHere)
-	EditStructureOp = dispatch.Declare(dispatch.Changes, (*Ops).EditStructure)
+	ImportOp = dispatch.Declare(dispatch.Changes, (*Ops).ImportWord).Within(importWithin)
+	ExportOp = dispatch.AtHost(91, dispatch.Reads, func(q WordExport) string { return q.Doc }, (*Ops).exportHere).InOwnTime()
 )
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodImport        = node.Declare(90, (*Ops).importHere)
-	methodEditStructure = node.Declare(93, (*Ops).editStructureHere)
+	methodImport = node.Declare(90, (*Ops).importHere)
 )

@@ -5,6 +5,9 @@ import (
 	"context"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -18,6 +21,17 @@ func (o *Ops) checkSettled(ctx context.Context, r *replica.Reading) (refusal err
 			refusal = errConflictOpen
 			break
 		}
+	})
+	v := r.Open()
+	if err != nil || refusal != nil || v.IsPlain() {
+		return cmp.Or(err, refusal)
+	}
+	err = o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
+		if items := read.Open(v.Sheet()).ToCheck(); len(items) > 0 {
+			refusal = problem.New(problem.Unsettled, "this document's list To check is not empty, so a note or a reference may be missing or misplaced in the file: "+
+				"confirm, place or remove its items (%d), or add force=true", len(items))
+		}
+		return nil
 	})
 	return cmp.Or(err, refusal)
 }

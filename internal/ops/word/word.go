@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -18,8 +16,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -196,121 +192,4 @@ func (f *WordFile) Pack(w *wire.Writer, origin time.Time) {
 func (f *WordFile) Unpack(r *wire.Reader, origin time.Time) {
 	f.Of.Unpack(r, origin)
 	f.Bytes = bytes.Clone(r.Bytes())
-}
-
-// StructureQuery asks for some paragraphs, or for the styles.
-// Styles with a range asks only whether a table may touch that, which is quick. View.Structured then has the answer.
-type StructureQuery struct {
-	docs.Choice
-	From, To, Limit int
-	Styles          bool
-}
-
-// Structure answers a StructureQuery.
-type Structure struct {
-	Of     docs.Text // without the text itself
-	View   structure.View
-	Styles structure.Styles
-}
-
-func (s *Structure) Arrived(time.Time) { s.Of.Staleness = time.Since(s.Of.AsOf) }
-
-func (o *Ops) structureHere(ctx context.Context, q StructureQuery) (answer Structure, err error) {
-	answer.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
-		d := structure.Open(structure.At(r.Text, r.At))
-		if q.Styles && q.To > 0 {
-			answer.View.Structured = d.MayHaveTable(q.From, q.To)
-			return nil
-		}
-		if q.Styles {
-			answer.Styles = d.Styles()
-			return nil
-		}
-		return o.work.WithStructure(ctx, heavy.StructureBytes(r.Text.Weight(), d), func() []memory.Piece {
-			answer.View = d.View(q.From, q.To, q.Limit)
-			answer.View.DeletedEnds = d.DeletedEnds(answer.View)
-			return nil
-		})
-	})
-	escaped := 0 // One paragraph may be of any length.
-	for _, p := range answer.View.Paragraphs {
-		escaped += feed.EscapedLength(p.Text)
-	}
-	return answer, cmp.Or(err, o.work.CheckEscaped(escaped))
-}
-
-func (s *Structure) Pack(w *wire.Writer, origin time.Time) {
-	s.Of.Pack(w, origin)
-	node.WriteJSON(w, s.View)
-	node.WriteJSON(w, s.Styles)
-}
-
-func (s *Structure) Unpack(r *wire.Reader, origin time.Time) {
-	s.Of.Unpack(r, origin)
-	node.ReadJSON(r, &s.View)
-	node.ReadJSON(r, &s.Styles)
-}
-
-// StructureEdit is an Edit with operations, which the node that hosts the document turns into pins.
-type StructureEdit struct {
-	docs.Edit
-	Caller     string
-	Operations []structure.Operation
-}
-
-// EditStructure is like Edit.
-func (o *Ops) EditStructure(ctx context.Context, edit StructureEdit) (docs.Ack, error) {
-	if err := edit.ResolveHold(); err != nil {
-		return docs.Ack{}, err
-	}
-	ack, twice, err := methodEditStructure.ByAnyWay(ctx, o.node, mesh.ShardOf(edit.Doc), edit)
-	if twice {
-		return docs.OfSecondCopy(ack, err)
-	}
-	return ack, err
-}
-
-func (o *Ops) editStructureHere(ctx context.Context, q StructureEdit) (docs.Ack, error) {
-	var request wire.Writer
-	request.Text(q.Base)
-	docs.WritePatches(&request, q.Patches)
-	node.WriteJSON(&request, q.Operations)
-	digest := sha256.Sum256(request)
-
-	var planned structure.Edit
-	var refusal error
-	_, err := o.docs.WithReading(ctx, docs.Choice{Doc: q.Doc, At: q.Base, Caller: q.Caller}, func(ctx context.Context, r *replica.Reading) error {
-		d := structure.Open(structure.At(r.Text, r.At))
-		request := structure.Request{ID: q.ID, Patches: q.Patches, Operations: q.Operations}
-		return o.work.WithStructure(ctx, heavy.StructureBytes(r.Text.Weight(), d)+d.PlanBytes(request), func() []memory.Piece {
-			planned, refusal = d.Plan(request)
-			return []memory.Piece{heavy.PinsPiece(planned.Pins)}
-		})
-	})
-	// With a base that is too old, the edit has no content. It is recognised by its digest if it is a retry, and otherwise refused.
-	if refusal != nil || err != nil && !problem.Has(err, problem.VersionTooOld) {
-		return docs.Ack{}, cmp.Or(err, refusal)
-	}
-	edit := q.Edit
-	edit.Patches, edit.Pins, edit.Unpins, edit.Digest = planned.Patches, planned.Pins, planned.Unpins, hex.EncodeToString(digest[:16])
-	return o.docs.EditHere(ctx, edit)
-}
-
-func (e *StructureEdit) Pack(w *wire.Writer, origin time.Time) {
-	e.Edit.Pack(w, origin)
-	w.Text(e.Caller)
-	node.WriteJSON(w, e.Operations)
-}
-
-func (e *StructureEdit) Unpack(r *wire.Reader, origin time.Time) {
-	e.Edit.Unpack(r, origin)
-	e.Caller = r.Text()
-	node.ReadJSON(r, &e.Operations)
-}
-
-func (s *Structure) WordBytes() (bytes int) {
-	for _, p := range s.View.Paragraphs {
-		bytes += len(p.Text)
-	}
-	return bytes
 }

@@ -96,3 +96,12 @@ func (p *planner) release(emptied map[sheet.ID]bool) {
 		}
 	}
 }
+
+// listRemoved leaves loose whatever the plan has removed.
+func (p *planner) listRemoved() {
+	for _, id := range p.Placed() {
+		if p.State(id) == sheet.Gone && p.Base().Place(id).State != sheet.Gone {
+			p.SetPlace(id, sheet.Place{State: sheet.Loose})
+		}
+	}
+}

@@ -18,7 +18,6 @@ func (p *planner) spansOf(from, to int) ([]sheet.Span, error) {
 	return spans, p.spend(0, workPerThing*len(spans))
 }
 
-// format turns "hidden": true into a hide, since hidden words are not in the text.
 func (p *planner) format(op Operation) error {
 	set, setErr := property.OfText.Parse(op.Set)
 	expected, ifErr := property.OfText.Parse(op.If)
@@ -26,9 +25,8 @@ func (p *planner) format(op Operation) error {
 	if err := cmp.Or(setErr, ifErr, err); err != nil {
 		return err
 	}
-	hides := set[hiddenKey] == "true"
-	if hides {
-		delete(set, hiddenKey)
+	if _, names := op.Set[hiddenKey]; names {
+		return problem.New(problem.BadRequest, "hidden is no longer a property, since hidden words are not in the text: use hide and unhide")
 	}
 	if op.Clear {
 		set[vocab.DefKey] = ""
@@ -51,10 +49,7 @@ func (p *planner) format(op Operation) error {
 			p.Paint(span.From, span.To, name, set[name])
 		}
 	}
-	for i := 0; hides && i < len(where) && err == nil; i++ {
-		err = p.hide(where[i].From, where[i].To)
-	}
-	return err
+	return nil
 }
 
 func clearOthers(all property.Set, set property.Props) {

@@ -177,7 +177,7 @@ func TestAnUndoOfFormattingLosesToOthers(t *testing.T) {
 
 func TestHiddenWordsLeaveTheTextAndComeBack(t *testing.T) {
 	const shown = "a^1[1] *b*^2[2] <c>^3[3] d\n"
-	for _, hide := range []op{{Op: "hide"}, {Op: "format", Set: property.Look{"hidden": true}}} {
+	for _, hide := range []op{{Op: "hide"}} {
 		d := open(t, "a^[1] *b*^[2] <x|c>^[3] d\n")
 		d.do(d.on(" b c", hide))
 		d.want("a^1[1]~ b c~^2[3] d\n")
@@ -324,6 +324,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 			slice(operation.Slice{Text: "a", Objects: []operation.Object{{ID: "7", At: 2, Side: "left"}}}),
 			slice(operation.Slice{Text: "a", Objects: []operation.Object{{ID: "7", Side: "up"}}}),
 			{Patches: []patch{{Insert: "a", Copy: &operation.Copy{}}}}, {Patches: []patch{{At: 2}, {At: 1}}},
+			operations(op{Op: "format", To: 1, Set: property.Look{"hidden": true}}), operations(op{Op: "enter_cell"}), operations(op{Op: "move_object"}),
 			operations(op{Op: "dance"}), operations(op{Op: "set_paragraph"}), operations(op{Op: "delete_row"}, op{Op: "delete_row"}),
 			operations(op{Op: "hide", To: 3}, op{Op: "hide", From: 2, To: 4}), operations(op{Op: "paragraph", Set: property.Look{"list": "7"}}),
 		},

@@ -24,6 +24,8 @@ type Request struct {
 	Operations []Operation
 	// Undo puts slices back just as they are, makes no copies of their objects, and loses to concurrent changes.
 	Undo bool
+	// IsUnseen says that its author is an agent, or has seen only the text. It then removes no object, and lists those that it would have.
+	IsUnseen bool
 	// At reads a version that a Copy names.
 	At func(version string) (*sheet.Sheet, error)
 }
@@ -106,6 +108,9 @@ func Apply(plan *sheet.Plan, r Request) (Result, error) {
 	} else {
 		err = p.applyAll()
 	}
+	if r.IsUnseen {
+		p.listRemoved()
+	}
 	result := Result{Strength: text.Editing}
 	isUnconditional := func(op Operation) bool { return len(op.If) == 0 }
 	if r.Undo || len(r.Operations) > 0 && !slices.ContainsFunc(r.Operations, isUnconditional) {
@@ -182,6 +187,8 @@ func (p *planner) check(op Operation) error {
 		return problem.New(problem.BadRequest, "an operation with if must be in a request with no patches, or in an undo")
 	case len(op.If) > 0 && op.Op != "format" && op.Op != "paragraph":
 		return problem.New(problem.BadRequest, "only format and paragraph can have if")
+	case p.request.IsUnseen && slices.Contains([]string{"place", "confirm", "remove_object", "hide", "unhide"}, op.Op):
+		return problem.New(problem.Forbidden, "%s is for a person: ask an editor to do this", op.Op)
 	case isAlone(op.Op):
 		return problem.New(problem.BadRequest, "%s must be alone in its request, with no patches", op.Op)
 	}
@@ -210,6 +217,10 @@ func (p *planner) apply(op Operation) error {
 		return p.hide(op.From, op.To)
 	case "unhide":
 		return p.unhide(op.ID)
+	case "enter_cell", "leave_table":
+		return problem.New(problem.BadRequest, "%s has gone: give the paragraphs their cells by a slice, or by set_paragraph", op.Op)
+	case "move_object":
+		return problem.New(problem.BadRequest, "move_object has gone: use place, with id and at")
 	}
 	return problem.New(problem.BadRequest, "there is no operation %.40q: docs/structure.md lists them", op.Op)
 }

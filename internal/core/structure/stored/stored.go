@@ -6,6 +6,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -95,6 +97,20 @@ func (v *Version) Sheet() *sheet.Sheet {
 		v.sheet = format11.Sheet(v.old.pinned, pendingIn(v.old.reviewed))
 	}
 	return v.sheet
+}
+
+// Labels are the numbers and the headings of a version's paragraphs.
+type Labels interface {
+	Label(offset int) string
+	Heading(offset int) (h numbering.Heading, isHeading bool)
+}
+
+// Labels reads only as far as an offset, in either format.
+func (v *Version) Labels(upTo int) Labels {
+	if v.old != nil {
+		return structure.OpenUpTo(v.old.pinned, upTo)
+	}
+	return read.OpenUpTo(v.sheet, upTo)
 }
 
 // Plan begins the edit with an ID and a key, which has this version as its base.

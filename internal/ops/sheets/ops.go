@@ -1,0 +1,21 @@
+// Package sheets reads and edits a document's structure, and lists what is to be checked in it.
+package sheets
+
+import (
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+)
+
+// Ops carries out this package's operations at one node.
+type Ops struct {
+	node *node.Runtime
+	work *heavy.Work
+	docs *docs.Ops
+}
+
+func New(n *node.Runtime, work *heavy.Work, d *docs.Ops) *Ops {
+	o := &Ops{node: n, work: work, docs: d}
+	n.Attach(o)
+	return o
+}

@@ -1,0 +1,120 @@
+package sheets
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/feed"
+	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/ops/docs"
+	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Query asks about a range of a version. An answer that is a list has up to Limit items, after the first Skip.
+type Query struct {
+	docs.Choice
+	From, To    int
+	Skip, Limit int
+}
+
+func docOf(q Query) string { return q.Doc }
+
+// Answer is what was found in a version.
+type Answer[T any] struct {
+	Of    docs.Text // without the text itself
+	Found T
+	Bytes int // about the length of its JSON
+}
+
+func (a *Answer[T]) Arrived(time.Time) { a.Of.Staleness = time.Since(a.Of.AsOf) }
+func (a *Answer[T]) WordBytes() int    { return a.Bytes }
+
+func (a *Answer[T]) Pack(w *wire.Writer, origin time.Time) {
+	a.Of.Pack(w, origin)
+	w.Count(a.Bytes)
+	node.WriteJSON(w, a.Found)
+}
+
+func (a *Answer[T]) Unpack(r *wire.Reader, origin time.Time) {
+	a.Of.Unpack(r, origin)
+	a.Bytes = docs.ReadOffset(r)
+	node.ReadJSON(r, &a.Found)
+}
+
+// itemBytes is about what a paragraph, a style or the like takes in an answer, beyond its text.
+const itemBytes = 512
+
+// answer lets find go through the whole sheet. That also returns the Bytes of what it has found.
+func answer[T any](ctx context.Context, o *Ops, q Query, find func(*sheet.Sheet) (T, int)) (a Answer[T], err error) {
+	a.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+		v := r.Open()
+		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
+			a.Found, a.Bytes = find(v.Sheet())
+			return nil
+		})
+	})
+	return a, cmp.Or(err, o.work.CheckEscaped(a.Bytes))
+}
+
+func (o *Ops) viewHere(ctx context.Context, q Query) (Answer[read.View], error) {
+	return answer(ctx, o, q, func(s *sheet.Sheet) (view read.View, bytes int) {
+		view = read.Open(s).View(q.From, q.To, q.Limit)
+		for _, p := range view.Paragraphs {
+			bytes += itemBytes + feed.EscapedLength(p.Text)
+		}
+		return view, bytes
+	})
+}
+
+func (o *Ops) stylesHere(ctx context.Context, q Query) (Answer[catalog.Styles], error) {
+	return answer(ctx, o, q, func(s *sheet.Sheet) (catalog.Styles, int) {
+		styles := read.Open(s).Catalog.Styles()
+		return styles, itemBytes * (len(styles.Styles) + len(styles.Lists))
+	})
+}
+
+var errLongSlice = problem.New(problem.TooLarge, "a slice may have up to %d characters: take it in parts", operation.MaxCopied)
+
+func (o *Ops) sliceHere(ctx context.Context, q Query) (Answer[operation.Slice], error) {
+	const perRun = 128
+	var refusal error
+	a, err := answer(ctx, o, q, func(s *sheet.Sheet) (slice operation.Slice, bytes int) {
+		to := min(q.To, s.Len())
+		from := min(q.From, to)
+		if to-from > operation.MaxCopied {
+			refusal = errLongSlice
+			return slice, 0
+		}
+		slice = operation.SliceOf(s, q.Doc, from, to)
+		return slice, feed.EscapedLength(slice.Text) + perRun*(len(slice.Runs)+len(slice.Paragraphs)+len(slice.Objects))
+	})
+	return a, cmp.Or(err, refusal)
+}
+
+// ToCheck is a page of that list. A loose item lies in any range.
+type ToCheck struct {
+	Items []read.Item
+	More  bool
+}
+
+func (o *Ops) toCheckHere(ctx context.Context, q Query) (Answer[ToCheck], error) {
+	return answer(ctx, o, q, func(s *sheet.Sheet) (page ToCheck, bytes int) {
+		items := slices.DeleteFunc(read.Open(s).ToCheck(), func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
+		items = items[min(q.Skip, len(items)):]
+		page.Items, page.More = append([]read.Item{}, items[:min(q.Limit, len(items))]...), len(items) > q.Limit
+		for _, it := range page.Items {
+			bytes += itemBytes + feed.EscapedLength(it.Text)
+		}
+		return page, bytes
+	})
+}
