@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -25,6 +26,8 @@ type Wall struct {
 	Groups []string `json:"groups,omitempty"`
 	Reason string   `json:"reason,omitempty"`
 	By     string   `json:"by,omitempty"`
+	// Here has the first node that answers enforce it, even if its site is cut off. See Spread.
+	Here bool `json:"-"`
 }
 
 // IssuedCredential describes a credential that a node has issued or been shown.
@@ -46,22 +49,40 @@ const wallsPath = "/v1/admin/walls"
 
 // Share makes a share.
 func (c *Client) Share(ctx context.Context, doc string, s Share) error {
-	return c.call(ctx, request{method: http.MethodPut, path: sharesPath(doc) + "/" + url.PathEscape(s.ID), body: s}, nil)
+	return c.call(ctx, fenced(request{method: http.MethodPut, path: sharesPath(doc) + "/" + url.PathEscape(s.ID), body: s}, ""), nil)
 }
 
-// Unshare ends a share.
+// Unshare ends a share. If there is none, it gives an error, and a request to make one under that ID that is still on its way will fail.
 func (c *Client) Unshare(ctx context.Context, doc, id string) error {
-	return c.call(ctx, request{method: http.MethodDelete, path: sharesPath(doc) + "/" + url.PathEscape(id)}, nil)
+	return c.lift(ctx, sharesPath(doc), id)
 }
 
 // RaiseWall makes a wall. It needs an administrator, as do LiftWall, Walls and Credentials.
 func (c *Client) RaiseWall(ctx context.Context, w Wall) error {
-	return c.call(ctx, request{method: http.MethodPut, path: wallsPath + "/" + url.PathEscape(w.ID), body: w}, nil)
+	_, err := c.RaiseWallAndDescribe(ctx, w)
+	return err
+}
+
+// RaiseWallAndDescribe is RaiseWall, and returns the node's answer.
+func (c *Client) RaiseWallAndDescribe(ctx context.Context, w Wall) (spread Spread, err error) {
+	err = c.call(ctx, fenced(request{method: http.MethodPut, path: wallsPath + "/" + url.PathEscape(w.ID), query: hereIf(w.Here), body: w}, ""), &spread)
+	return spread, err
 }
 
 // LiftWall ends a wall.
-func (c *Client) LiftWall(ctx context.Context, id string) error {
-	return c.call(ctx, request{method: http.MethodDelete, path: wallsPath + "/" + url.PathEscape(id)}, nil)
+func (c *Client) LiftWall(ctx context.Context, id string) error { return c.lift(ctx, wallsPath, id) }
+
+// lift names the rule's version, so that it does nothing once the rule has been asked for again.
+func (c *Client) lift(ctx context.Context, list, id string) error {
+	r := request{method: http.MethodDelete, path: list + "/" + url.PathEscape(id)}
+	if err := r.checkPath(); err != nil {
+		return err
+	}
+	etag, err := c.versionInList(ctx, list, url.Values{"id": {id}})
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, fenced(r, cmp.Or(etag, noVersion)), nil)
 }
 
 // Shares lists all of a document's. Like the next two lists, it says whether the site that gave it is stale.

@@ -10,15 +10,36 @@ import (
 	"time"
 )
 
+const (
+	limitPath       = "/v1/pool/limit"
+	revocationsPath = "/v1/admin/revocations"
+)
+
+// Limit returns the pool's limit, as it was last set.
+func (c *Client) Limit(ctx context.Context) (limit int64, etag ETag, err error) {
+	var answer struct {
+		Limit int64 `json:"limit"`
+	}
+	etag, err = c.get(ctx, limitPath, fresh(), &answer)
+	return answer.Limit, etag, err
+}
+
 // SetLimit changes the pool's limit. It needs an administrator, as does the rest of this file.
 func (c *Client) SetLimit(ctx context.Context, limit int64) error {
-	return c.call(ctx, request{method: http.MethodPut, path: "/v1/pool/limit", body: map[string]int64{"limit": limit}}, nil)
+	return c.IfMatch("").SetLimit(ctx, limit)
+}
+
+// SetLimit is the Client's, for one version.
+func (v Conditional) SetLimit(ctx context.Context, limit int64) error {
+	return v.changeSetting(ctx, request{method: http.MethodPut, path: limitPath, body: map[string]int64{"limit": limit}})
 }
 
 // Revocation names one credential by its ID, or all that were issued to a name until now.
 type Revocation struct {
 	ID   string `json:"id,omitempty"`
 	Name string `json:"name,omitempty"`
+	// Here has the first node that answers enforce it, even if its site is cut off. See Spread.
+	Here bool `json:"-"`
 }
 
 // Revoke has every site refuse some credentials from now on.
@@ -34,8 +55,9 @@ func (c *Client) RevokeAndCheck(ctx context.Context, r Revocation) (seen bool, e
 	return revoked.Seen, err
 }
 
-// Revoked describes a revocation that has been confirmed.
+// Revoked describes a revocation that has been made.
 type Revoked struct {
+	Spread
 	// At is by the node's clock. A name's credentials that are dated later, and that no node had been shown, are not covered.
 	At time.Time `json:"at"`
 	// Seen is what RevokeAndCheck reports.
@@ -44,7 +66,13 @@ type Revoked struct {
 
 // RevokeAndDescribe is Revoke, and returns the node's answer.
 func (c *Client) RevokeAndDescribe(ctx context.Context, r Revocation) (revoked Revoked, err error) {
-	err = c.call(ctx, request{method: http.MethodPost, path: "/v1/admin/revocations", body: r}, &revoked)
+	var etag ETag
+	if r.Name != "" { // A credential's ID is never used again, so its revocation cannot come too late.
+		if etag, err = c.versionInList(ctx, revocationsPath, url.Values{"name": {r.Name}}); err != nil {
+			return Revoked{}, err
+		}
+	}
+	err = c.call(ctx, fenced(request{method: http.MethodPost, path: revocationsPath, query: hereIf(r.Here), body: r}, etag), &revoked)
 	return revoked, err
 }
 

@@ -15,6 +15,7 @@ type body struct {
 	timer    *time.Timer
 	stream   io.ReadCloser
 	stale    bool // as the answer's header says
+	etag     ETag
 }
 
 // newBody starts the wait for an answer, which cannot begin while the request is still being sent.

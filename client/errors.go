@@ -23,8 +23,8 @@ const (
 	Ambiguous      = "ambiguous"
 	AlreadyDecided = "already_decided"
 	Unsettled      = "unsettled"
-	Changed        = "changed"
 	WordsChanged   = "outdated"
+	Changed        = "changed" // it is no longer as it was read: for a setting, see ETag
 )
 
 // Error is a node's refusal.

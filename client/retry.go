@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -98,6 +99,7 @@ func pause(ctx context.Context, rounds int, cause error) bool {
 type request struct {
 	method, path string
 	query        url.Values
+	header       http.Header
 	body         any // sent as JSON unless nil
 }
 
@@ -127,9 +129,12 @@ func (c *Client) callAt(ctx context.Context, node string, r request, answer any)
 
 // open sends a request and returns the body of a successful answer.
 func (c *Client) open(ctx context.Context, node string, r request) (*body, error) {
+	if err := r.checkPath(); err != nil {
+		return nil, err
+	}
 	request, err := c.build(node, r)
 	if err != nil {
-		return nil, &Error{Status: http.StatusBadRequest, Code: "bad_request", Detail: err.Error()}
+		return nil, badRequest(err.Error())
 	}
 	b := newBody(ctx, timeToSend(request.ContentLength), c.patience)
 	response, err := c.http.Do(request.WithContext(b.ctx))
@@ -138,6 +143,7 @@ func (c *Client) open(ctx context.Context, node string, r request) (*body, error
 		return nil, err
 	}
 	b.stream, b.stale = response.Body, response.Header.Get("Quillmesh-Stale") == "true"
+	b.etag = ETag(response.Header.Get("ETag"))
 	if response.StatusCode >= 300 {
 		defer b.Close()
 		return nil, fmt.Errorf("%s: %w", node, readError(response))
@@ -150,11 +156,19 @@ func timeToSend(bytes int64) time.Duration {
 	return time.Duration(bytes) * 4 * time.Second / (256 << 10)
 }
 
-func (c *Client) build(node string, r request) (*http.Request, error) {
-	// A proxy may take such a step out. Only a POST has one rightly, as the ID of a suggestion or a comment.
+func badRequest(detail string) *Error {
+	return &Error{Status: http.StatusBadRequest, Code: "bad_request", Detail: detail}
+}
+
+// checkPath refuses a step that a proxy may take out. Only a POST has one rightly, as the ID of a suggestion or a comment.
+func (r request) checkPath() error {
 	if r.method != http.MethodPost && path.Clean(r.path) != r.path {
-		return nil, errors.New(`a name must not be empty, "." or ".."`)
+		return badRequest(`a name must not be empty, "." or ".."`)
 	}
+	return nil
+}
+
+func (c *Client) build(node string, r request) (*http.Request, error) {
 	var content bytes.Buffer
 	contentType := "application/json"
 	if raw, isRaw := r.body.(rawBody); isRaw {
@@ -169,6 +183,7 @@ func (c *Client) build(node string, r request) (*http.Request, error) {
 		return nil, err
 	}
 	request.URL.RawQuery = r.query.Encode()
+	maps.Copy(request.Header, r.header)
 	if r.body != nil {
 		request.Header.Set("Content-Type", contentType)
 	}

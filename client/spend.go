@@ -10,8 +10,8 @@ import (
 
 // Limits cap a day's tokens for a document, and for each agent in it. Nil is no cap.
 type Limits struct {
-	Limit      *int64 `json:"limit,omitempty"`
-	AgentLimit *int64 `json:"agent_limit,omitempty"`
+	Limit      *int64 `json:"limit"`
+	AgentLimit *int64 `json:"agent_limit"`
 }
 
 // Budget is a document's caps, and what it has spent or holds today.
@@ -20,23 +20,29 @@ type Budget struct {
 	Day   string `json:"day"`
 	Used  int64  `json:"used"`
 	Stale bool   `json:"stale"`
+	ETag  ETag   `json:"-"`
 }
 
 // Budget returns a document's budget.
 func (c *Client) Budget(ctx context.Context, doc string) (b Budget, err error) {
-	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/budget"}, &b)
+	b.ETag, err = c.get(ctx, docPath(doc)+"/budget", nil, &b)
 	return b, err
 }
 
-// FreshBudget is Budget with every change that was acknowledged anywhere before now. Use it to change one cap and keep the other.
+// FreshBudget is Budget with every change that was acknowledged anywhere before now. Use it, with its ETag, to change one cap and keep the other.
 func (c *Client) FreshBudget(ctx context.Context, doc string) (b Budget, err error) {
-	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/budget", query: fresh()}, &b)
+	b.ETag, err = c.get(ctx, docPath(doc)+"/budget", fresh(), &b)
 	return b, err
 }
 
 // SetBudget replaces both of a document's caps. Once it returns, no site spends beyond them.
 func (c *Client) SetBudget(ctx context.Context, doc string, limits Limits) error {
-	return c.call(ctx, request{method: http.MethodPut, path: docPath(doc) + "/budget", body: limits}, nil)
+	return c.IfMatch("").SetBudget(ctx, doc, limits)
+}
+
+// SetBudget is the Client's, for one version.
+func (v Conditional) SetBudget(ctx context.Context, doc string, limits Limits) error {
+	return v.changeSetting(ctx, request{method: http.MethodPut, path: docPath(doc) + "/budget", body: limits})
 }
 
 // SpendQuery chooses the charges to add up. The zero value is all of today's, by document, agent and model.

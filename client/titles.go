@@ -13,6 +13,7 @@ type Summary struct {
 	Name    string    `json:"name"`
 	Title   string    `json:"title,omitempty"`
 	Changed time.Time `json:"changed,omitzero"` // the latest time of any edit, suggestion, comment or title
+	ETag    ETag      `json:"-"`                // of the title, from Describe
 }
 
 // DocPage is part of the list of documents, as one site knows it.
@@ -44,11 +45,16 @@ func (c *Client) find(ctx context.Context, query url.Values, after string, limit
 
 // Describe returns a document's title, with every change acknowledged anywhere so far.
 func (c *Client) Describe(ctx context.Context, doc string) (summary Summary, err error) {
-	err = c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/title", query: fresh()}, &summary)
+	summary.ETag, err = c.get(ctx, docPath(doc)+"/title", fresh(), &summary)
 	return summary, err
 }
 
 // SetTitle gives a document a title of up to 240 bytes, or none. Its name never changes.
 func (c *Client) SetTitle(ctx context.Context, doc, title string) error {
-	return c.call(ctx, request{method: http.MethodPut, path: docPath(doc) + "/title", body: map[string]string{"title": title}}, nil)
+	return c.IfMatch("").SetTitle(ctx, doc, title)
+}
+
+// SetTitle is the Client's, for one version.
+func (v Conditional) SetTitle(ctx context.Context, doc, title string) error {
+	return v.changeSetting(ctx, request{method: http.MethodPut, path: docPath(doc) + "/title", body: map[string]string{"title": title}})
 }

@@ -54,7 +54,7 @@ func addShareCommand() {
 func addWallCommand() {
 	var wall client.Wall
 	var lift bool
-	parts := []string{"docs", "name", "group", "reason"}
+	parts := []string{"docs", "name", "group", "reason", "here"}
 	command := &cobra.Command{
 		Use: "wall [ID]", Short: "List the ethical walls, raise one, or lift one", Args: cobra.MaximumNArgs(1),
 		Long:    "A wall never changes, and its ID cannot be used again. To alter one, raise another and then lift the first.",
@@ -70,8 +70,13 @@ func addWallCommand() {
 			return c.LiftWall(ctx, args[0])
 		}
 		wall.ID = args[0]
-		return c.RaiseWall(ctx, wall)
+		spread, err := c.RaiseWallAndDescribe(ctx, wall)
+		if err == nil {
+			printSpread(spread)
+		}
+		return err
 	}).Flags()
+	addHereFlag(flags, &wall.Here)
 	flags.Func("docs", "the matter: `names`, and prefixes that end in \"*\"", addTo(&wall.Docs))
 	flags.Func("name", "a `person` or agent to keep out; may be repeated", addTo(&wall.Names))
 	flags.StringArrayVar(&wall.Groups, "group", nil, "a group to keep out; may be repeated")

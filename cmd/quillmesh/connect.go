@@ -78,6 +78,9 @@ func addClientCommand(command *cobra.Command, timeout time.Duration, run func(co
 		if err = run(ctx, c, args); errors.Is(err, context.DeadlineExceeded) {
 			return fmt.Errorf("%w\nGave up after %v. Check that the cluster is running at --url, or give a longer --timeout", err, timeout)
 		}
+		if client.Code(err) == client.Changed {
+			return fmt.Errorf("%w\nSomeone else changed it while this command ran, or an earlier command that had been given up took effect", err)
+		}
 		return err
 	}
 	root.AddCommand(command)

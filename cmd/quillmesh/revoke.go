@@ -23,15 +23,16 @@ func init() {
 		noted := false
 		if ca := command.Flag("ca").Value.String(); ca != "" && r.Name != "" {
 			noted = auth.NoteRevocation(filepath.Dir(ca), r.Name, revoked.At) == nil
-			if err := revokeIssuedAhead(ctx, c, filepath.Dir(ca), r.Name, revoked.At); err != nil {
+			if err := revokeIssuedAhead(ctx, c, filepath.Dir(ca), r, revoked.At); err != nil {
 				return err
 			}
 		}
 		if revoked.Seen {
-			fmt.Println("Revoked. A site that is cut off will hear of it when it heals.")
+			fmt.Println("Revoked.")
 		} else {
 			fmt.Printf("Revoked, but no running node has seen a credential of %q. If you expected that it had been used, check the spelling.\n", r.ID+r.Name)
 		}
+		printSpread(revoked.Spread)
 		if r.Name != "" && !noted {
 			fmt.Printf("A new credential for that name must be made with --after %s\n", auth.FormatAfter(revoked.At))
 		}
@@ -39,15 +40,16 @@ func init() {
 	}).Flags()
 	flags.StringVar(&r.ID, "id", "", "the ID of one credential")
 	flags.StringVar(&r.Name, "name", "", "revoke all that were issued to this name until now; an "+auth.RegisterFile+" beside --ca is read too")
+	addHereFlag(flags, &r.Here)
 	command.MarkFlagsOneRequired("id", "name")
 	command.MarkFlagsMutuallyExclusive("id", "name")
 }
 
 // revokeIssuedAhead revokes by ID the credentials that a fast clock dated after their name's revocation. Those of earlier builds go by their dates.
-func revokeIssuedAhead(ctx context.Context, c *client.Client, keys, name string, at time.Time) error {
-	ids, err := auth.IssuedAfter(keys, name, at)
+func revokeIssuedAhead(ctx context.Context, c *client.Client, keys string, r client.Revocation, at time.Time) error {
+	ids, err := auth.IssuedAfter(keys, r.Name, at)
 	for _, id := range ids {
-		if err := c.Revoke(ctx, client.Revocation{ID: id}); err != nil {
+		if err := c.Revoke(ctx, client.Revocation{ID: id, Here: r.Here}); err != nil {
 			return fmt.Errorf("the name is revoked, but not its credential %s, which is dated in the future: %w", id, err)
 		}
 	}

@@ -57,3 +57,30 @@ func TestARevokedNameIsGivenANewCredential(test *testing.T) {
 	admin.says("Revoked", "revoke", "--name", "ann", "--ca", filepath.Join(keys, auth.CAFile))
 	unused.refuses("revoked", "list")
 }
+
+func TestAWallAndARevocationNameASiteThatIsCutOffAndCanBeAppliedThere(test *testing.T) {
+	test.Parallel()
+	t := terminal{T: test, dir: test.TempDir()}
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
+	t.write(auth.CAFile, string(cluster.CA))
+	t = t.with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
+	admin := t.with("QUILLMESH_CREDENTIAL=" + cluster.Credential("root", auth.Administrator))
+	near, far := cluster.Nodes[0], cluster.Nodes[2]
+	t.write("lease.txt", "The rent is due.")
+	admin.at(near).says("", "import", "lease", "lease.txt")
+	changes := map[string][]string{"ann": {"wall", "w", "--docs", "lease", "--name", "ann"}, "bob": {"revoke", "--name", "bob"}}
+	readers := map[string]terminal{}
+	for name := range changes {
+		readers[name] = t.at(far).with("QUILLMESH_CREDENTIAL=" + cluster.Credential(name, auth.Reader))
+		readers[name].eventually("rent", "read", "lease")
+	}
+
+	cluster.Isolate(lab.Group{far}, lab.Reset)
+	for name, change := range changes {
+		admin.at(near).says("It has not reached "+far.Site, change...)
+		admin.at(far).says("This site enforces it", append(change, "--here")...)
+		if out, err := readers[name].try("read", "lease"); err == nil {
+			t.Errorf("%s still reads %q at the site that is cut off", name, out)
+		}
+	}
+}

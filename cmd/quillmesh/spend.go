@@ -81,7 +81,7 @@ It counts what has been spent today already. A cap that is not given stays as it
 		if err == nil && changes {
 			err = cmp.Or(changeCap(&budget.Limit, limit), changeCap(&budget.AgentLimit, agentLimit))
 			if err == nil {
-				err = c.SetBudget(ctx, args[0], budget.Limits)
+				err = c.IfMatch(budget.ETag).SetBudget(ctx, args[0], budget.Limits)
 			}
 		}
 		if err == nil {

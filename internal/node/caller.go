@@ -1,17 +1,14 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/loop"
-	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -20,31 +17,13 @@ func (n *Runtime) AskToChange(ctx context.Context, doc string, request replica.R
 	return n.Ask(ctx, mesh.ShardOf(doc), n.Guarded(ctx, doc, request))
 }
 
-// A request that replaces a setting, or erases, has no ID. While one copy of it is held up, its client may give up, make it at another site,
-// and change the setting again. So that copy must not be carried out once the client has hung up, or been told to try elsewhere.
-
-// AwaitHangUp takes a round trip, since the news that a client has gone can be just behind its request.
-func (n *Runtime) AwaitHangUp(ctx context.Context, shard mesh.Shard) error {
-	_, err := methodStaleness.On(ctx, n, shard, stalenessOf{placement.Set(0).With(shard), true})
-	return cmp.Or(err, ctx.Err())
+// WhileCallerWaits is Guarded, but also has nothing logged once the context has ended.
+func (n *Runtime) WhileCallerWaits(ctx context.Context, doc string, request replica.Request) replica.Request {
+	return &replica.Guarded{Request: request, Lapsed: func() bool { return Ended(ctx) != nil || n.bars(ctx, doc) }}
 }
 
-// AskToReplace is askToChange, but logs nothing once the context has ended, or a neighbour that passed the request on has given up.
-func (n *Runtime) AskToReplace(ctx context.Context, shard mesh.Shard, doc string, request replica.Request) (loop.Answer, error) {
-	ctx, cancel, err := n.calls.Claim(ctx)
-	if err != nil {
-		return loop.Answer{}, err
-	}
-	defer cancel()
-	a, err := n.Ask(ctx, shard, &replica.Guarded{Request: request, Lapsed: func() bool { return ended(ctx) != nil || n.bars(ctx, doc) }})
-	if err == service.ErrLapsed {
-		err = cmp.Or(ended(ctx), err)
-	}
-	return a, err
-}
-
-// ended is ctx.Err, but reads the clock: after a pause, the context's timer may not have run yet.
-func ended(ctx context.Context) error {
+// Ended is ctx.Err, but reads the clock: after a pause, the context's timer may not have run yet.
+func Ended(ctx context.Context) error {
 	if due, ok := ctx.Deadline(); ok && !time.Now().Before(due) {
 		return context.DeadlineExceeded
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // Policy is this node's copy of the list of revocations, walls and shares.
-func (n *Node) Policy() *policy.List { return n.policy }
+func (n *Runtime) Policy() *policy.List { return n.policy }
 
 func (n *Node) openPolicy(disk kv.Disk) (err error) {
 	n.policy, err = policy.Open(policy.Config{

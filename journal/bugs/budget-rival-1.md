@@ -1,4 +1,4 @@
-# budget-rival-1: a budget that had got 503 outranked a later one that got 200 (open in part)
+# budget-rival-1: a budget that had got 503 outranked a later one that got 200
 
 Suspected by a tester of the core, and shown by a tester of the fix of [slow-budget-1](slow-budget-1.md). It is older than that.
 
@@ -22,3 +22,6 @@ The loser of a race takes another round trip, and its limits are then the ones t
 ## Still open
 If two requests are stuck at one site, the second is of a later round, and cannot be told from one that has seen ours: `TestBugABudgetThatIsAnsweredIsOutrankedByTwoThatWereStuck`.
 A cure would hear from every site before it sets the budget, which takes a round trip more. That was not built.
+
+## Since 0.3
+Budgets are now [in one order](../settings.md), and the rounds are gone. A stuck request names an old version. `TestABudgetThatIsAnsweredOutranksTwoThatWereStuck`.

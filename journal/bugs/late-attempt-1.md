@@ -1,4 +1,4 @@
-# late-attempt-1: an attempt that its client had given up undid a later change (open in part)
+# late-attempt-1: an attempt that its client had given up undid a later change
 
 Found by a tester of the core.
 
@@ -22,3 +22,6 @@ A `drain` has no ID either, and was not looked into.
 
 ## Cost
 One more round trip for a lift, a limit or a budget.
+
+## Since 0.3
+A change now [names the version that it replaces](../settings.md), and our clients always do. A late copy of a request that names none is still a new request, which the API's page gives as a limit. `TestAnAttemptThatNamesItsVersionUndoesNoLaterChange` takes the place of the test that was expected to fail.

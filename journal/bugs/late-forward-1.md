@@ -23,3 +23,6 @@ The tester's two scripts now show none: 0 of 96 late requests, and 0 of 41 in do
 ## Cost
 A new kind of message within a site, and one round trip there for each of these requests. If the host dies after its claim, the 503 comes after 3.5 s and not after one.
 An erasure takes one more round trip to another site. So it gets 503 at a site whose nearest neighbour is over a second away, where that used to be two.
+
+## Since 0.3
+A request now [names a version](../settings.md#requests-that-name-no-version) before it is passed on, so the claim is gone.

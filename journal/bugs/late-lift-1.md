@@ -1,4 +1,4 @@
-# late-lift-1: a lift that had been refused ended a legal hold that was placed after it (open in part)
+# late-lift-1: a lift that had been refused ended a legal hold that was placed after it
 
 Found by a tester of the operator's tools.
 
@@ -22,3 +22,6 @@ Before, a retry that came over a round trip later got 200, on the word of the ea
 
 ## Still open
 The wait beside a slow site. `TestBugALegalHoldIsRefusedWhileASiteIsSlow` shows it, with a round trip of 4 s. No fix of this was tried.
+
+## Since 0.3
+Holds, lifts and erasures are now [in one order](../settings.md), so a hold is answered when it commits. `TestALegalHoldIsPlacedWhileASiteIsSlow`.

@@ -19,3 +19,6 @@ A site that has just been cut off does not enforce a name's revocation whose cli
 
 ## Still open
 A request that is handled before its hang-up is noticed cannot be told from a new one, as in [late-attempt-1](late-attempt-1.md#still-open). It errs on the side of shutting out.
+
+## Since 0.3
+Our clients now [name the version](../settings.md#walls-shares-and-revocations) of the name's revocations. `TestALateRevocationOfANameEndsNothingThatFollowedALaterOne`.

@@ -1,4 +1,4 @@
-# late-share-1: a revoked administrator's changes at a cut-off site took effect when it healed (open in part)
+# late-share-1: a revoked administrator's changes at a cut-off site took effect when it healed
 
 Found by a tester of the operator's tools.
 
@@ -23,3 +23,6 @@ One more round trip for each such change, before even its own node enforces it. 
 
 ## What the fix brought in
 It first waited only 0.7 s for the list. A tester of the fix showed that a site with links of 0.4 s then made no share. It now waits for as long as a list stays current: `TestSlowLinksStillCarrySharesAndWalls`.
+
+## Since 0.3
+Only [another site](../settings.md#walls-shares-and-revocations) now adds a change, once it has checked the right. `TestNoChangeOfARevokedMakerAppearsOnHealing` takes the place of the test that was expected to fail, which cut the site off when its own list grew. By then the others now have the share.

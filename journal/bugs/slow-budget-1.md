@@ -1,4 +1,4 @@
-# slow-budget-1: beside a slow site, retries of a budget stop the document's paid edits (open)
+# slow-budget-1: beside a slow site, retries of a budget stop the document's paid edits
 
 Found by a tester of the core.
 
@@ -16,3 +16,6 @@ Paid edits need not wait for a version whose limits are those that every site ke
 
 ## Test
 `TestBugABudgetIsRefusedWhileASiteIsSlow`.
+
+## Since 0.3
+A retry [no longer makes a new version](../settings.md#budgets-beside-a-slow-site) of the budget, so it gets 200 once the slow site has adopted the first. `TestABudgetIsSetWhileASiteIsSlow`.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
@@ -21,16 +20,14 @@ func startBesideASlowSite(t *testing.T) (*lab.Node, *remoteDoc) {
 	return v, d
 }
 
-func TestBugALegalHoldIsRefusedWhileASiteIsSlow(t *testing.T) {
-	known.RacyBug(t, "late-lift-1", "the hold still gets 503")
+func TestALegalHoldIsPlacedWhileASiteIsSlow(t *testing.T) {
 	v, d := startBesideASlowSite(t)
 	if a := retryFor(v, "PUT "+d.path+"/legal-hold", "", 12*time.Second); a.status != 200 {
 		t.Errorf("the hold still gets %d %s", a.status, a.body)
 	}
 }
 
-func TestBugABudgetIsRefusedWhileASiteIsSlow(t *testing.T) {
-	known.RacyBug(t, "slow-budget-1", "the budget still gets 503")
+func TestABudgetIsSetWhileASiteIsSlow(t *testing.T) {
 	v, d := startBesideASlowSite(t)
 	if a := retryFor(v, "PUT "+d.path+"/budget", `{"limit":900}`, 12*time.Second); a.status != 200 {
 		t.Errorf("the budget still gets %d %s", a.status, a.body)

@@ -11,7 +11,7 @@ import (
 	index "quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -208,7 +208,9 @@ func (s *scenario) owe(c command) {
 func (s *scenario) setLimit(c command) {
 	limit := must(strconv.ParseInt(c.words[1], 10, 64)) + s.setup.Limit - s.allotted()
 	s.limits = append(s.limits, limit)
-	s.callPool(c, pool.Request{Kind: pool.SetLimit, Tokens: limit})
+	if err := s.awaitAnswer(func(then func(replica.Answer)) { s.readAndSet(s.named(c.words[0]), limitChange(limit), then) }).Err; err != nil {
+		s.say("%s: %s refused: %s", c.words[0], c.verb, err.Code)
+	}
 }
 
 func (s *scenario) callPool(c command, request pool.Request) {
@@ -248,7 +250,7 @@ func (s *scenario) slowest(c command) {
 }
 
 func (s *scenario) legalHold(name string) {
-	a := s.call(s.named(name), scenarioDoc, &pendingRequest{request: &replica.LegalHold{Doc: scenarioDoc, Change: service.PlaceLegalHold}})
+	a := s.awaitAnswer(func(then func(replica.Answer)) { s.readAndSet(s.named(name), holdChange(scenarioDoc, true), then) })
 	if a.Err != nil {
 		s.say("%s: legal hold refused: %s", name, a.Err.Code)
 	}
@@ -256,22 +258,21 @@ func (s *scenario) legalHold(name string) {
 
 // liftLegalHold does not wait for the answer.
 func (s *scenario) liftLegalHold(name string) {
-	lift := &replica.LegalHold{Doc: scenarioDoc, Change: service.LiftLegalHold}
-	s.submit(s.named(name), scenarioDoc, &pendingRequest{request: lift, then: func(replica.Answer) {}})
+	s.readAndSet(s.named(name), holdChange(scenarioDoc, false), func(replica.Answer) {})
 }
 
 // eraseDoc does not wait for the answer.
 func (s *scenario) eraseDoc(name string) {
-	s.submit(s.named(name), scenarioDoc, &pendingRequest{request: &replica.Erase{Doc: scenarioDoc}, then: func(a replica.Answer) {
+	s.readAndErase(s.named(name), scenarioDoc, scenarioDoc, func(a replica.Answer) {
 		if a.Err != nil {
 			s.say("%s: erasure refused: %s", name, a.Err.Code)
 		}
-	}})
+	})
 }
 
 func (s *scenario) showLegalHold(name string) {
-	a := s.call(s.named(name), scenarioDoc, &pendingRequest{request: &replica.LegalHold{Doc: scenarioDoc}})
-	s.say("%s on legal hold: %v", name, a.OnLegalHold)
+	a := s.call(s.named(name), scenarioDoc, &pendingRequest{request: &replica.Get{Doc: scenarioDoc, Kind: setting.LegalHold, Fresh: true}})
+	s.say("%s on legal hold: %v", name, a.Value.On())
 }
 
 func (s *scenario) countHistory(name string) {

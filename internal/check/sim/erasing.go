@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -58,10 +59,7 @@ func (d *erasable) erasedBefore(at time.Duration) bool {
 }
 
 func (w *World) newMatter() *matter {
-	name := ""
-	for n := 0; name == "" || mesh.ShardOf(name) != mesh.ShardOf(w.setup.Docs[0]); n++ {
-		name = fmt.Sprintf("matter-%d-%d.", len(w.matters), n)
-	}
+	name := w.nameInShard(fmt.Sprint("matter-", len(w.matters)))
 	m := new(matter)
 	m.doc = &erasable{name: name, matter: m, texts: map[string]string{}}
 	m.companion = &erasable{name: name + "~v", matter: m, texts: map[string]string{}}
@@ -72,11 +70,31 @@ func (w *World) newMatter() *matter {
 // askApart sends a request that the oracle does not judge.
 func (w *World) askApart(p *process, d *erasable, request replica.Request, then func(replica.Answer)) {
 	w.submit(p, d.name, &pendingRequest{request: request, apart: true, then: func(a replica.Answer) {
-		if a.Err != nil && strings.Contains(a.Err.Detail, "has been erased") {
-			w.noteErased(d)
-		}
+		w.noteIfErased(d, a)
 		then(a)
 	}})
+}
+
+func (w *World) noteIfErased(d *erasable, a replica.Answer) {
+	if a.Err != nil && strings.Contains(a.Err.Detail, "has been erased") {
+		w.noteErased(d)
+	}
+}
+
+func holdChange(doc string, held bool) *replica.Set {
+	return &replica.Set{Doc: doc, Kind: setting.LegalHold, Value: setting.Flag(held)}
+}
+
+// readAndErase names the legal hold's version, as a node does for a request that names none. It goes on even if the read finds nothing.
+func (w *World) readAndErase(p *process, owner, doc string, then func(replica.Answer)) {
+	hold := subject{owner, setting.LegalHold}
+	w.askAbout(p, hold, &replica.Get{Doc: owner, Kind: hold.kind, Fresh: true}, func(read replica.Answer) {
+		if read.Err != nil && read.Err.Code != problem.NoSuchDocument {
+			then(read)
+			return
+		}
+		w.askAbout(p, hold, &replica.Erase{Doc: doc, Fence: service.Fence{IfMatch: []string{read.ETag}}}, then)
+	})
 }
 
 // noteErased checks the rule for legal holds: once one is acknowledged, no erasure takes effect, however early it was sent.
@@ -112,7 +130,7 @@ func (w *World) actOnMatter() {
 		w.after(w.spread(300*time.Millisecond), func() { w.placeLegalHold(w.anyProcess(), m) })
 	default:
 		m.lifted = true
-		w.askApart(p, m.doc, &replica.LegalHold{Doc: m.doc.name, Change: service.LiftLegalHold}, func(replica.Answer) {})
+		w.readAndSet(p, holdChange(m.doc.name, false), func(replica.Answer) {})
 	}
 }
 
@@ -178,7 +196,7 @@ func (w *World) erase(p *process, d *erasable) {
 		w.Erased.FoundBefore++
 	}
 	w.tracef("erase %s", d.name)
-	w.askApart(p, d, &replica.Erase{Doc: d.name}, func(a replica.Answer) {
+	w.readAndErase(p, m.doc.name, d.name, func(a replica.Answer) {
 		switch {
 		case a.Err != nil && a.Err.Code == problem.LegalHold:
 			w.Erased.RefusedByHold++
@@ -197,7 +215,8 @@ func (w *World) erase(p *process, d *erasable) {
 
 func (w *World) placeLegalHold(p *process, m *matter) {
 	wasErased := m.doc.erasedAt != 0
-	w.askApart(p, m.doc, &replica.LegalHold{Doc: m.doc.name, Change: service.PlaceLegalHold}, func(a replica.Answer) {
+	w.readAndSet(p, holdChange(m.doc.name, true), func(a replica.Answer) {
+		w.noteIfErased(m.doc, a)
 		switch {
 		case a.Err == nil && m.doc.erasedAt != 0 && !m.lifted:
 			w.failf("erased: a legal hold on %s is acknowledged after its erasure", m.doc.name)

@@ -91,9 +91,7 @@ func (p *process) spendOtherShards() {
 
 // drip raises the limit a little, or now and then lowers it, so that the pool stays all but dry.
 func (w *World) drip() {
-	limit := w.limits[len(w.limits)-1] + w.rand.Int64N(6*w.dearest) - 2*w.dearest
-	w.limits = append(w.limits, limit)
-	w.askPool(docIn[pool.LimitShard], pool.Request{Kind: pool.SetLimit, Tokens: limit}, &w.Limits)
+	w.changeLimit(w.limits[len(w.limits)-1] + w.rand.Int64N(6*w.dearest) - 2*w.dearest)
 }
 
 // useHold makes a hold, and settles it at any site: just after it is granted, or just before it expires.

@@ -75,6 +75,9 @@ func (w *World) runPhases(seed uint64) {
 	if w.setup.Erases {
 		phases = append(phases, w.eraseAlone, w.heal, w.auditErasures)
 	}
+	if w.setup.Settings {
+		phases = append(phases, w.auditSettings, w.heal)
+	}
 	for _, phase := range append(phases, func() { w.audit(!calm) }) {
 		if w.failure == nil {
 			phase()
@@ -163,6 +166,9 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	if w.setup.Erases {
 		every(20*time.Millisecond, w.actOnMatter)
 		every(200*time.Millisecond, w.checkCleanedDisks)
+	}
+	if w.setup.Settings {
+		every(100*time.Millisecond, w.actOnSetting)
 	}
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
 	if w.setup.Exits {
@@ -276,6 +282,9 @@ func (w *World) expectProgress(sites mesh.SiteSet) {
 			if err != nil {
 				w.failf("stuck: %s does not acknowledge: %v%s", siteName(s), err, w.describe())
 			}
+		}
+		if w.setup.Settings {
+			w.expectSettingsDecided(w.sites[s].process)
 		}
 	}
 }

@@ -50,6 +50,11 @@ func TestSeeds(t *testing.T) {
 	eachSeedWithCoverage(t, *seeds, allShardsEvery, Run)
 }
 
+func TestSettingsKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	eachSeedWithCoverage(t, *seeds/10, 20, RunWithSettings)
+}
+
 func TestErasingUnderFaults(t *testing.T) {
 	t.Parallel()
 	eachSeedWithCoverage(t, *seeds/5, 50, RunWithErasures)

@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -62,10 +63,11 @@ func (w *World) changeBudget(doc string) {
 	}
 	change := &budgetChange{Limits: pool.Limits{Doc: draw(40 * w.dearest), Agent: draw(20 * w.dearest)}, asked: w.now}
 	w.budgets[doc] = append(w.budgets[doc], change)
-	p, request := w.anyProcess(), pool.Request{Kind: pool.SetBudget, Spender: pool.SpenderOf(doc, ""), Limits: change.Limits}
-	w.ifGranted(p, doc, request, func(replica.Answer) {
-		request.Kind = pool.AwaitBudget
-		w.ifGranted(p, doc, request, func(replica.Answer) { change.done = w.now })
+	set := &replica.Set{Doc: doc, Kind: setting.Budget, Value: setting.Value{Numbers: [2]int64{change.Doc, change.Agent}}}
+	w.readAndSet(w.anyProcess(), set, func(a replica.Answer) {
+		if a.Err == nil {
+			change.done = w.now
+		}
 	})
 }
 

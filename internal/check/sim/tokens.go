@@ -39,9 +39,7 @@ func (w *World) totals(p *process, day pool.Day) (t pool.Totals) {
 // usePool changes the limit, or makes a hold and then settles, releases or abandons it, each at any site.
 func (w *World) usePool(doc string) {
 	if w.chance(0.15) {
-		limit := w.setup.Limit + w.rand.Int64N(w.allotted()) - w.allotted()/2
-		w.limits = append(w.limits, limit)
-		w.askPool(docIn[pool.LimitShard], pool.Request{Kind: pool.SetLimit, Tokens: limit}, &w.Limits)
+		w.changeLimit(w.setup.Limit + w.rand.Int64N(w.allotted()) - w.allotted()/2)
 		return
 	}
 	hold := w.newID()

@@ -37,6 +37,7 @@ type World struct {
 	network
 	oracle
 	erasing
+	settings
 
 	trace   io.Writer
 	failure error
@@ -49,6 +50,7 @@ type Setup struct {
 	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
 	Exits     bool     // processes are reported to have ended, truly or not
 	Erases    bool     // clients also make, hold and erase documents of their own
+	Settings  bool     // clients also race to change settings, with requests that are held back
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds
 	Calls     bool     // agents call models, and documents have budgets
 	Hostile   bool     // agents misuse the IDs of their calls

@@ -8,6 +8,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -98,8 +99,11 @@ type record struct {
 	window  window
 	forks   forks
 	// legalHold has, for each site, the number of its entry that placed a hold which is still in force, or 0.
+	// It counts only until settings has the hold.
 	legalHold mesh.Vector
 	titles    titles
+	titled    []titled
+	settings  setting.Registers
 	changedMS int64 // the latest time of any edit
 	// The manifest and the open segments together hold every edit of the version.
 	manifest Manifest
@@ -176,9 +180,10 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 		Version: pb.Numbers(r.version), Touched: pb.Numbers(r.touched), Forks: mapped(r.forks, fork.proto),
 		Manifest: r.manifest.Proto(), Weight: int64(r.weight),
 		Titles: mapped(r.titles, title.proto), ChangedUnixMilliseconds: r.changedMS,
+		Settings: r.settings.Proto(), Titled: mapped(r.titled, titled.proto),
 	}
 	r.window.writeTo(m, s, now)
-	if r.OnLegalHold() {
+	if r.legalHold != (mesh.Vector{}) {
 		m.LegalHold = pb.Numbers(r.legalHold)
 	}
 	if r.gap != nil {
@@ -194,6 +199,7 @@ func recordFrom(m *pb.Document, s session) record {
 	}
 	r.legalHold = pb.Vector(m.GetLegalHold())
 	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
+	r.settings, r.titled = setting.RegistersFrom(m.GetSettings()), mapped(m.GetTitled(), titledFrom)
 	if gap := m.GetGap(); gap != nil {
 		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text, gap.GivenUp}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -22,32 +23,71 @@ const MaxTitle = 240
 
 const (
 	titleKind text.PinKind = 15
-	// rankedMark comes before the title in its pin, from format 11 on. No title has a control character.
-	rankedMark = "\x01"
+	// These come before the title in its pin: the first in format 11, and the second since. No title has a control character.
+	rankedMark  = "\x01"
+	decidedMark = "\x02"
+	// titledKept is how many changes of the title a record remembers the versions of.
+	titledKept = 16
 )
 
 // TitlePin gives a document a title. It must be its edit's only pin.
-func TitlePin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: rankedMark + title} }
+func TitlePin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: decidedMark + title} }
 
-// titles holds each title that no other has replaced: at most one from each site, sorted by site.
-// A title replaces those that its edit had seen, so the result does not depend on the order in which edits are applied.
+// GivesTitle reports whether the edit's pin is a title.
+func (e *Edit) GivesTitle() bool { return len(e.Pins) == 1 && e.Pins[0].Kind == titleKind }
+
+// titled is the version of the text that a change of the title made.
+type titled struct {
+	tag     uint64
+	version mesh.Vector
+}
+
+func (t titled) proto() *pb.Document_Titled {
+	return &pb.Document_Titled{Tag: t.tag, Version: pb.Numbers(t.version)}
+}
+
+func titledFrom(m *pb.Document_Titled) titled { return titled{m.GetTag(), pb.Vector(m.GetVersion())} }
+
+// ShowTitle is Show for a change of the title that has been applied. For one of the latest, every site gives the same version.
+func (d *Document) ShowTitle(tag uint64) mesh.Vector {
+	newest := d.Show()
+	if i := slices.IndexFunc(d.titled, func(t titled) bool { return t.tag == tag }); i >= 0 {
+		return d.titled[i].version
+	}
+	return newest
+}
+
+// titles has one title, unless it dates from format 11 or earlier, when titles could be concurrent. It then has at most one from each site, sorted by site.
+// Such a title replaces those that its edit had seen, so the result does not depend on the order in which edits are applied.
 type titles []title
 
 type title struct {
 	site   mesh.Site
 	number uint64 // of its edit, among that site's edits of the document
 	text   string
-	// rank counts the edits in its base, which a fresh read gave. So a title outranks one that was sent, and left in doubt,
-	// before the last that was acknowledged.
+	// rank, in format 11, counts the edits in its base.
 	rank uint64
 }
 
 // summarise takes note of the edit that the version has just counted.
 func (r *record) summarise(e *Edit) {
 	r.changedMS = max(r.changedMS, e.UnixMS)
-	if len(e.Pins) != 1 || e.Pins[0].Kind != titleKind {
+	if !e.GivesTitle() {
 		return
 	}
+	words, decided := strings.CutPrefix(e.Pins[0].Data, decidedMark)
+	if !decided {
+		r.replayOldTitle(e)
+		return
+	}
+	made := e.Seen
+	made[e.Site] = r.version[e.Site]
+	r.titles = titles{{site: e.Site, number: made[e.Site], text: words}}
+	r.titled = append(r.titled[max(0, len(r.titled)+1-titledKept):], titled{e.Key, made})
+	r.settings = r.settings.With(setting.Register{Kind: setting.Title, Tag: e.Key})
+}
+
+func (r *record) replayOldTitle(e *Edit) {
 	words, ranked := strings.CutPrefix(e.Pins[0].Data, rankedMark)
 	given := title{site: e.Site, number: r.version[e.Site], text: words}
 	if ranked {
@@ -74,6 +114,8 @@ func (r *record) summary(name string) Summary {
 	}
 	return summary
 }
+
+func (d *Document) Summary() Summary { return d.summary(d.name) }
 
 // Summaries leaves out the names that have no document here. It brings no record into memory.
 func (s *Set) Summaries(names []string) (summaries []Summary, err error) {

@@ -8,9 +8,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-func TestTitlesGoByCausalOrderAndNeverByTheClock(t *testing.T) {
+func rankedPin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: rankedMark + title} }
+
+func TestTitlesOfFormat11GoByCausalOrderAndNeverByTheClock(t *testing.T) {
 	titling := func(site mesh.Site, seen mesh.Vector, unixMS int64, title string) *Edit {
-		return &Edit{Edit: text.Edit{Site: site, Seen: seen, Pins: []text.Pin{TitlePin(title)}}, UnixMS: unixMS}
+		return &Edit{Edit: text.Edit{Site: site, Seen: seen, Pins: []text.Pin{rankedPin(title)}}, UnixMS: unixMS}
 	}
 	first := titling(0, mesh.Vector{}, 900, "Draft")
 	replacing := titling(2, mesh.Vector{1}, 100, "Lease") // by a clock that is behind
@@ -39,12 +41,12 @@ func TestTitlesGoByCausalOrderAndNeverByTheClock(t *testing.T) {
 	}
 }
 
-func TestATitleThatWasLeftInDoubtDoesNotReplaceALaterOne(t *testing.T) {
+func TestATitleOfFormat11ThatWasLeftInDoubtDoesNotReplaceALaterOne(t *testing.T) {
 	titling := func(site mesh.Site, base mesh.Vector, pin text.Pin) *Edit {
 		return &Edit{Edit: text.Edit{Site: site, Base: base, Seen: base, Pins: []text.Pin{pin}}}
 	}
 	unranked := func(title string) text.Pin { return text.Pin{Kind: titleKind, Data: title} }
-	for want, pin := range map[string]func(string) text.Pin{"Final": TitlePin, "Draft": unranked} { // An older format's replay as they did.
+	for want, pin := range map[string]func(string) text.Pin{"Final": rankedPin, "Draft": unranked} { // An older format's replay as they did.
 		stuck, retry, later := titling(0, mesh.Vector{}, pin("Draft")), titling(2, mesh.Vector{}, pin("Draft")), titling(2, mesh.Vector{2: 1}, pin("Final"))
 		for _, order := range [][]*Edit{{stuck, retry, later}, {retry, stuck, later}, {retry, later, stuck}} {
 			var r record

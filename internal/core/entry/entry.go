@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -26,13 +27,15 @@ const (
 	// largeEdit is how an Edit with a payload is encoded, so that it can be told by its first byte.
 	largeEdit
 	Erase          // Doc, with its companions
-	PlaceLegalHold // on Doc
+	PlaceLegalHold // on Doc. Only logs up to format 11 have this and the next.
 	LiftLegalHold  // the holds on Doc that the entry has seen
 	// redactedEdit is how an Edit is encoded once it is Redacted.
 	redactedEdit
 	Nominate // asks the decider to appoint the one site in Members
 	Appoint  // is the decider's last entry as such: the one site in Members decides from here on
 	Decided  // is the decider's word that Doc holds no request at Edit.Base
+	Set      // changes a Setting of Doc or of the cluster, under Edit.ID, with what that does to the pool
+	Refuse   // records under Edit.ID that a change of a setting, or an erasure, was refused
 	kinds
 )
 
@@ -45,6 +48,7 @@ type Entry struct {
 	Edit document.Edit
 	// Redacted means that the edit has lost its words, because an erasure of Doc is committed.
 	Redacted bool
+	Setting  setting.Register
 
 	// Of the view that it begins.
 	View     uint64
@@ -70,6 +74,14 @@ type Local struct {
 func (e *Entry) Decides(suggestion *Entry) bool {
 	is := func(verdict review.Act) bool { return e.Edit.ID == review.VerdictID(verdict, suggestion.Edit.ID) }
 	return e.Doc == suggestion.Doc && (is(review.Accepted) || is(review.Outdated))
+}
+
+// HasID reports whether the entry leaves a dedup record.
+func (e *Entry) HasID() bool { return e.Kind == Edit || e.Kind == Set || e.Kind == Refuse }
+
+// DecidesSetting reports whether the entry answers a change of a setting, or an erasure. A title's change is an edit.
+func (e *Entry) DecidesSetting() bool {
+	return e.Kind == Set || e.Kind == Refuse || e.Kind == Erase || e.Kind == Edit && e.Edit.GivesTitle()
 }
 
 // NoOp is what remains of an edit that lost an ID conflict: its place in the log, and what the pool cannot undo.
@@ -151,6 +163,10 @@ func (e *Entry) Encode() []byte {
 	case Edit:
 		w.Text(e.Doc)
 		e.Edit.Write(&w)
+	case Set, Refuse:
+		w.Text(e.Doc)
+		w.Text(e.Edit.ID)
+		e.Setting.Write(&w)
 	}
 	return w
 }
@@ -174,6 +190,9 @@ func Decode(site mesh.Site, data []byte) (*Entry, error) {
 	case Edit:
 		e.Doc, e.Edit.Site = r.Text(), site
 		e.Edit.Read(r)
+	case Set, Refuse:
+		e.Doc, e.Edit.ID, e.Setting = r.Text(), r.Text(), setting.ReadRegister(r)
+		e.Edit.Key = e.Setting.Tag
 	}
 	if e.Kind == Begin && !e.Members.Has(site) || !utf8.ValidString(e.Doc) {
 		r.Fail()

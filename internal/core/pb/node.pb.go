@@ -999,6 +999,7 @@ type PolicyMessage struct {
 	//	*PolicyMessage_Offer_
 	//	*PolicyMessage_Saved_
 	//	*PolicyMessage_News_
+	//	*PolicyMessage_Ask_
 	Kind          isPolicyMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1086,6 +1087,15 @@ func (x *PolicyMessage) GetNews() *PolicyMessage_News {
 	return nil
 }
 
+func (x *PolicyMessage) GetAsk() *PolicyMessage_Ask {
+	if x != nil {
+		if x, ok := x.Kind.(*PolicyMessage_Ask_); ok {
+			return x.Ask
+		}
+	}
+	return nil
+}
+
 type isPolicyMessage_Kind interface {
 	isPolicyMessage_Kind()
 }
@@ -1110,6 +1120,10 @@ type PolicyMessage_News_ struct {
 	News *PolicyMessage_News `protobuf:"bytes,5,opt,name=news,proto3,oneof"`
 }
 
+type PolicyMessage_Ask_ struct {
+	Ask *PolicyMessage_Ask `protobuf:"bytes,6,opt,name=ask,proto3,oneof"`
+}
+
 func (*PolicyMessage_Compare_) isPolicyMessage_Kind() {}
 
 func (*PolicyMessage_Difference_) isPolicyMessage_Kind() {}
@@ -1119,6 +1133,8 @@ func (*PolicyMessage_Offer_) isPolicyMessage_Kind() {}
 func (*PolicyMessage_Saved_) isPolicyMessage_Kind() {}
 
 func (*PolicyMessage_News_) isPolicyMessage_Kind() {}
+
+func (*PolicyMessage_Ask_) isPolicyMessage_Kind() {}
 
 type PlacementTable_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1644,6 +1660,51 @@ func (x *PolicyMessage_Saved) GetClear() []uint64 {
 	return nil
 }
 
+// Ask has a change that its receiver is to add, if its maker has the right. It is in the form of a proposal, which is not kept.
+type PolicyMessage_Ask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proposal      []byte                 `protobuf:"bytes,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyMessage_Ask) Reset() {
+	*x = PolicyMessage_Ask{}
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyMessage_Ask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyMessage_Ask) ProtoMessage() {}
+
+func (x *PolicyMessage_Ask) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyMessage_Ask.ProtoReflect.Descriptor instead.
+func (*PolicyMessage_Ask) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{10, 5}
+}
+
+func (x *PolicyMessage_Ask) GetProposal() []byte {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
+}
+
 var File_internal_core_pb_node_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_node_proto_rawDesc = "" +
@@ -1753,7 +1814,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xcb\x06\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xa0\a\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -1761,7 +1822,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"difference\x126\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1e.quillmesh.PolicyMessage.OfferH\x00R\x05offer\x126\n" +
 	"\x05saved\x18\x04 \x01(\v2\x1e.quillmesh.PolicyMessage.SavedH\x00R\x05saved\x123\n" +
-	"\x04news\x18\x05 \x01(\v2\x1d.quillmesh.PolicyMessage.NewsH\x00R\x04news\x1ak\n" +
+	"\x04news\x18\x05 \x01(\v2\x1d.quillmesh.PolicyMessage.NewsH\x00R\x04news\x120\n" +
+	"\x03ask\x18\x06 \x01(\v2\x1c.quillmesh.PolicyMessage.AskH\x00R\x03ask\x1ak\n" +
 	"\aCompare\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
@@ -1787,7 +1849,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\bstanding\x18\x03 \x03(\x06R\bstanding\x12\x1f\n" +
 	"\vvouched_for\x18\x04 \x03(\tR\n" +
 	"vouchedFor\x12\x14\n" +
-	"\x05clear\x18\x05 \x03(\x06R\x05clearB\x06\n" +
+	"\x05clear\x18\x05 \x03(\x06R\x05clear\x1a!\n" +
+	"\x03Ask\x12\x1a\n" +
+	"\bproposal\x18\x01 \x01(\fR\bproposalB\x06\n" +
 	"\x04kindB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (
@@ -1802,7 +1866,7 @@ func file_internal_core_pb_node_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_node_proto_rawDescData
 }
 
-var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PlacementTable)(nil),           // 0: quillmesh.PlacementTable
 	(*Ping)(nil),                     // 1: quillmesh.Ping
@@ -1823,13 +1887,14 @@ var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PolicyMessage_News)(nil),       // 16: quillmesh.PolicyMessage.News
 	(*PolicyMessage_Offer)(nil),      // 17: quillmesh.PolicyMessage.Offer
 	(*PolicyMessage_Saved)(nil),      // 18: quillmesh.PolicyMessage.Saved
-	(*Status)(nil),                   // 19: quillmesh.Status
+	(*PolicyMessage_Ask)(nil),        // 19: quillmesh.PolicyMessage.Ask
+	(*Status)(nil),                   // 20: quillmesh.Status
 }
 var file_internal_core_pb_node_proto_depIdxs = []int32{
 	11, // 0: quillmesh.PlacementTable.claims:type_name -> quillmesh.PlacementTable.Claim
 	12, // 1: quillmesh.PlacementTable.loads:type_name -> quillmesh.PlacementTable.Load
 	1,  // 2: quillmesh.Pong.ping:type_name -> quillmesh.Ping
-	19, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
+	20, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
 	1,  // 4: quillmesh.Probe.ping:type_name -> quillmesh.Ping
 	4,  // 5: quillmesh.Probe.gossip:type_name -> quillmesh.Gossip
 	2,  // 6: quillmesh.ProbeReply.pong:type_name -> quillmesh.Pong
@@ -1844,11 +1909,12 @@ var file_internal_core_pb_node_proto_depIdxs = []int32{
 	17, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
 	18, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
 	16, // 17: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	19, // 18: quillmesh.PolicyMessage.ask:type_name -> quillmesh.PolicyMessage.Ask
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_node_proto_init() }
@@ -1863,6 +1929,7 @@ func file_internal_core_pb_node_proto_init() {
 		(*PolicyMessage_Offer_)(nil),
 		(*PolicyMessage_Saved_)(nil),
 		(*PolicyMessage_News_)(nil),
+		(*PolicyMessage_Ask_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1870,7 +1937,7 @@ func file_internal_core_pb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_node_proto_rawDesc), len(file_internal_core_pb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -272,9 +272,12 @@ type Document struct {
 	// Those that no other has replaced, sorted by site.
 	Titles []*Document_Title `protobuf:"bytes,30,rep,name=titles,proto3" json:"titles,omitempty"`
 	// The latest time of any edit.
-	ChangedUnixMilliseconds int64 `protobuf:"varint,31,opt,name=changed_unix_milliseconds,json=changedUnixMilliseconds,proto3" json:"changed_unix_milliseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	ChangedUnixMilliseconds int64      `protobuf:"varint,31,opt,name=changed_unix_milliseconds,json=changedUnixMilliseconds,proto3" json:"changed_unix_milliseconds,omitempty"`
+	Settings                []*Setting `protobuf:"bytes,50,rep,name=settings,proto3" json:"settings,omitempty"`
+	// The latest few, oldest first.
+	Titled        []*Document_Titled `protobuf:"bytes,51,rep,name=titled,proto3" json:"titled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -405,6 +408,89 @@ func (x *Document) GetChangedUnixMilliseconds() int64 {
 	return 0
 }
 
+func (x *Document) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Document) GetTitled() []*Document_Titled {
+	if x != nil {
+		return x.Titled
+	}
+	return nil
+}
+
+// Setting is the last change of one setting.
+type Setting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Tag           uint64                 `protobuf:"fixed64,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	First         int64                  `protobuf:"zigzag64,3,opt,name=first,proto3" json:"first,omitempty"`
+	Second        int64                  `protobuf:"zigzag64,4,opt,name=second,proto3" json:"second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Setting) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Setting) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Setting) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Setting) GetSecond() int64 {
+	if x != nil {
+		return x.Second
+	}
+	return 0
+}
+
 // Tombstone is all that is left of an erased document.
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -416,7 +502,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	mi := &file_internal_core_pb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +514,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[4]
+	mi := &file_internal_core_pb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +527,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstone) GetTouched() []uint64 {
@@ -466,14 +552,16 @@ type Checkpoint struct {
 	DedupRecords []byte             `protobuf:"bytes,9,opt,name=dedup_records,json=dedupRecords,proto3" json:"dedup_records,omitempty"`
 	Decider      *Decider           `protobuf:"bytes,12,opt,name=decider,proto3" json:"decider,omitempty"`
 	// Counts the erasures that have been taken off documents. In format 8 none were.
-	Erased        uint64 `protobuf:"varint,13,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased uint64 `protobuf:"varint,13,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Of the cluster.
+	Settings      []*Setting `protobuf:"bytes,20,rep,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[5]
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +573,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[5]
+	mi := &file_internal_core_pb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +586,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetApplied() []uint64 {
@@ -578,6 +666,13 @@ func (x *Checkpoint) GetErased() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // Decider is the site that decides a shard's suggestions, and the documents that may hold requests for it.
 type Decider struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +685,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +697,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[6]
+	mi := &file_internal_core_pb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +710,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decider) GetSite() uint32 {
@@ -654,7 +749,7 @@ type NamedDocument struct {
 
 func (x *NamedDocument) Reset() {
 	*x = NamedDocument{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +761,7 @@ func (x *NamedDocument) String() string {
 func (*NamedDocument) ProtoMessage() {}
 
 func (x *NamedDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[7]
+	mi := &file_internal_core_pb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +774,7 @@ func (x *NamedDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedDocument.ProtoReflect.Descriptor instead.
 func (*NamedDocument) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NamedDocument) GetName() string {
@@ -723,7 +818,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +830,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[8]
+	mi := &file_internal_core_pb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +843,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotRequest) GetNonce() uint64 {
@@ -789,7 +884,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +896,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[9]
+	mi := &file_internal_core_pb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +909,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetView() *View {
@@ -880,7 +975,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +987,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[10]
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1000,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetDocument() string {
@@ -948,7 +1043,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1055,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1068,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChunkRequest) GetNumber() uint64 {
@@ -1007,7 +1102,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1114,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1127,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChunkReply) GetNumber() uint64 {
@@ -1065,7 +1160,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1172,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1185,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ManifestRequest) GetNumber() uint64 {
@@ -1153,7 +1248,7 @@ type ManifestReply struct {
 
 func (x *ManifestReply) Reset() {
 	*x = ManifestReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1260,7 @@ func (x *ManifestReply) String() string {
 func (*ManifestReply) ProtoMessage() {}
 
 func (x *ManifestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1273,7 @@ func (x *ManifestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestReply.ProtoReflect.Descriptor instead.
 func (*ManifestReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ManifestReply) GetNumber() uint64 {
@@ -1233,7 +1328,7 @@ type PayloadPush struct {
 
 func (x *PayloadPush) Reset() {
 	*x = PayloadPush{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1340,7 @@ func (x *PayloadPush) String() string {
 func (*PayloadPush) ProtoMessage() {}
 
 func (x *PayloadPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1353,7 @@ func (x *PayloadPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadPush.ProtoReflect.Descriptor instead.
 func (*PayloadPush) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PayloadPush) GetChunk() *Chunk {
@@ -1279,7 +1374,7 @@ type PayloadSaved struct {
 
 func (x *PayloadSaved) Reset() {
 	*x = PayloadSaved{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1386,7 @@ func (x *PayloadSaved) String() string {
 func (*PayloadSaved) ProtoMessage() {}
 
 func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1399,7 @@ func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSaved.ProtoReflect.Descriptor instead.
 func (*PayloadSaved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PayloadSaved) GetDocument() string {
@@ -1332,7 +1427,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1439,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1452,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ArchiveRequest) GetAfter() []uint64 {
@@ -1388,7 +1483,7 @@ type ArchiveReply struct {
 
 func (x *ArchiveReply) Reset() {
 	*x = ArchiveReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1495,7 @@ func (x *ArchiveReply) String() string {
 func (*ArchiveReply) ProtoMessage() {}
 
 func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1508,7 @@ func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply.ProtoReflect.Descriptor instead.
 func (*ArchiveReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ArchiveReply) GetAfter() []uint64 {
@@ -1458,7 +1553,7 @@ type IDRow struct {
 
 func (x *IDRow) Reset() {
 	*x = IDRow{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1565,7 @@ func (x *IDRow) String() string {
 func (*IDRow) ProtoMessage() {}
 
 func (x *IDRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1578,7 @@ func (x *IDRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRow.ProtoReflect.Descriptor instead.
 func (*IDRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IDRow) GetDocument() string {
@@ -1532,7 +1627,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1639,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1652,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IDRequest) GetThrough() []uint64 {
@@ -1588,7 +1683,7 @@ type IDReply struct {
 
 func (x *IDReply) Reset() {
 	*x = IDReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1695,7 @@ func (x *IDReply) String() string {
 func (*IDReply) ProtoMessage() {}
 
 func (x *IDReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1708,7 @@ func (x *IDReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReply.ProtoReflect.Descriptor instead.
 func (*IDReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IDReply) GetThrough() []uint64 {
@@ -1653,7 +1748,7 @@ type Document_Promise struct {
 
 func (x *Document_Promise) Reset() {
 	*x = Document_Promise{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1760,7 @@ func (x *Document_Promise) String() string {
 func (*Document_Promise) ProtoMessage() {}
 
 func (x *Document_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1794,7 @@ type Document_Candidate struct {
 
 func (x *Document_Candidate) Reset() {
 	*x = Document_Candidate{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1806,7 @@ func (x *Document_Candidate) String() string {
 func (*Document_Candidate) ProtoMessage() {}
 
 func (x *Document_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1846,7 @@ type Document_Fork struct {
 
 func (x *Document_Fork) Reset() {
 	*x = Document_Fork{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1858,7 @@ func (x *Document_Fork) String() string {
 func (*Document_Fork) ProtoMessage() {}
 
 func (x *Document_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1902,7 @@ type Document_Gap struct {
 
 func (x *Document_Gap) Reset() {
 	*x = Document_Gap{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1914,7 @@ func (x *Document_Gap) String() string {
 func (*Document_Gap) ProtoMessage() {}
 
 func (x *Document_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1972,7 @@ type Document_Title struct {
 
 func (x *Document_Title) Reset() {
 	*x = Document_Title{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1984,7 @@ func (x *Document_Title) String() string {
 func (*Document_Title) ProtoMessage() {}
 
 func (x *Document_Title) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,6 +2028,59 @@ func (x *Document_Title) GetRank() uint64 {
 	return 0
 }
 
+// Titled is the version of the text that one change of the title made.
+type Document_Titled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Version       []uint64               `protobuf:"varint,2,rep,packed,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Document_Titled) Reset() {
+	*x = Document_Titled{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Document_Titled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Document_Titled) ProtoMessage() {}
+
+func (x *Document_Titled) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Document_Titled.ProtoReflect.Descriptor instead.
+func (*Document_Titled) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{3, 5}
+}
+
+func (x *Document_Titled) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *Document_Titled) GetVersion() []uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
 // Seen is what every later entry of one site will have seen.
 type Checkpoint_Seen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1943,7 +2091,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2103,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2116,7 @@ func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint_Seen.ProtoReflect.Descriptor instead.
 func (*Checkpoint_Seen) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Checkpoint_Seen) GetEntries() []uint64 {
@@ -1989,7 +2137,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2149,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2162,7 @@ func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider_Asked.ProtoReflect.Descriptor instead.
 func (*Decider_Asked) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Decider_Asked) GetDoc() string {
@@ -2041,7 +2189,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2201,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2214,7 @@ func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply_Block.ProtoReflect.Descriptor instead.
 func (*ArchiveReply_Block) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ArchiveReply_Block) GetSite() uint32 {
@@ -2104,7 +2252,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xcb\a\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xe5\b\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2123,7 +2271,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\n" +
 	"legal_hold\x18\x14 \x03(\x04R\tlegalHold\x121\n" +
 	"\x06titles\x18\x1e \x03(\v2\x19.quillmesh.Document.TitleR\x06titles\x12:\n" +
-	"\x19changed_unix_milliseconds\x18\x1f \x01(\x03R\x17changedUnixMilliseconds\x1a#\n" +
+	"\x19changed_unix_milliseconds\x18\x1f \x01(\x03R\x17changedUnixMilliseconds\x12.\n" +
+	"\bsettings\x182 \x03(\v2\x12.quillmesh.SettingR\bsettings\x122\n" +
+	"\x06titled\x183 \x03(\v2\x1a.quillmesh.Document.TitledR\x06titled\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
@@ -2141,9 +2291,17 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\fR\x04text\x12\x12\n" +
-	"\x04rank\x18\x04 \x01(\x04R\x04rank\"%\n" +
+	"\x04rank\x18\x04 \x01(\x04R\x04rank\x1a4\n" +
+	"\x06Titled\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
+	"\aversion\x18\x02 \x03(\x04R\aversion\"]\n" +
+	"\aSetting\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x12R\x05first\x12\x16\n" +
+	"\x06second\x18\x04 \x01(\x12R\x06second\"%\n" +
 	"\tTombstone\x12\x18\n" +
-	"\atouched\x18\x01 \x03(\x04R\atouched\"\xfb\x02\n" +
+	"\atouched\x18\x01 \x03(\x04R\atouched\"\xab\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
@@ -2156,7 +2314,8 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\aaccount\x18\b \x01(\fR\aaccount\x12#\n" +
 	"\rdedup_records\x18\t \x01(\fR\fdedupRecords\x12,\n" +
 	"\adecider\x18\f \x01(\v2\x12.quillmesh.DeciderR\adecider\x12\x16\n" +
-	"\x06erased\x18\r \x01(\x04R\x06erased\x1a \n" +
+	"\x06erased\x18\r \x01(\x04R\x06erased\x12.\n" +
+	"\bsettings\x18\x14 \x03(\v2\x12.quillmesh.SettingR\bsettings\x1a \n" +
 	"\x04Seen\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x04R\aentries\"\x96\x01\n" +
 	"\aDecider\x12\x12\n" +
@@ -2253,73 +2412,78 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
 	(*Manifest)(nil),           // 2: quillmesh.Manifest
 	(*Document)(nil),           // 3: quillmesh.Document
-	(*Tombstone)(nil),          // 4: quillmesh.Tombstone
-	(*Checkpoint)(nil),         // 5: quillmesh.Checkpoint
-	(*Decider)(nil),            // 6: quillmesh.Decider
-	(*NamedDocument)(nil),      // 7: quillmesh.NamedDocument
-	(*SnapshotRequest)(nil),    // 8: quillmesh.SnapshotRequest
-	(*Snapshot)(nil),           // 9: quillmesh.Snapshot
-	(*Chunk)(nil),              // 10: quillmesh.Chunk
-	(*ChunkRequest)(nil),       // 11: quillmesh.ChunkRequest
-	(*ChunkReply)(nil),         // 12: quillmesh.ChunkReply
-	(*ManifestRequest)(nil),    // 13: quillmesh.ManifestRequest
-	(*ManifestReply)(nil),      // 14: quillmesh.ManifestReply
-	(*PayloadPush)(nil),        // 15: quillmesh.PayloadPush
-	(*PayloadSaved)(nil),       // 16: quillmesh.PayloadSaved
-	(*ArchiveRequest)(nil),     // 17: quillmesh.ArchiveRequest
-	(*ArchiveReply)(nil),       // 18: quillmesh.ArchiveReply
-	(*IDRow)(nil),              // 19: quillmesh.IDRow
-	(*IDRequest)(nil),          // 20: quillmesh.IDRequest
-	(*IDReply)(nil),            // 21: quillmesh.IDReply
-	(*Document_Promise)(nil),   // 22: quillmesh.Document.Promise
-	(*Document_Candidate)(nil), // 23: quillmesh.Document.Candidate
-	(*Document_Fork)(nil),      // 24: quillmesh.Document.Fork
-	(*Document_Gap)(nil),       // 25: quillmesh.Document.Gap
-	(*Document_Title)(nil),     // 26: quillmesh.Document.Title
-	(*Checkpoint_Seen)(nil),    // 27: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 28: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 29: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 30: quillmesh.View
+	(*Setting)(nil),            // 4: quillmesh.Setting
+	(*Tombstone)(nil),          // 5: quillmesh.Tombstone
+	(*Checkpoint)(nil),         // 6: quillmesh.Checkpoint
+	(*Decider)(nil),            // 7: quillmesh.Decider
+	(*NamedDocument)(nil),      // 8: quillmesh.NamedDocument
+	(*SnapshotRequest)(nil),    // 9: quillmesh.SnapshotRequest
+	(*Snapshot)(nil),           // 10: quillmesh.Snapshot
+	(*Chunk)(nil),              // 11: quillmesh.Chunk
+	(*ChunkRequest)(nil),       // 12: quillmesh.ChunkRequest
+	(*ChunkReply)(nil),         // 13: quillmesh.ChunkReply
+	(*ManifestRequest)(nil),    // 14: quillmesh.ManifestRequest
+	(*ManifestReply)(nil),      // 15: quillmesh.ManifestReply
+	(*PayloadPush)(nil),        // 16: quillmesh.PayloadPush
+	(*PayloadSaved)(nil),       // 17: quillmesh.PayloadSaved
+	(*ArchiveRequest)(nil),     // 18: quillmesh.ArchiveRequest
+	(*ArchiveReply)(nil),       // 19: quillmesh.ArchiveReply
+	(*IDRow)(nil),              // 20: quillmesh.IDRow
+	(*IDRequest)(nil),          // 21: quillmesh.IDRequest
+	(*IDReply)(nil),            // 22: quillmesh.IDReply
+	(*Document_Promise)(nil),   // 23: quillmesh.Document.Promise
+	(*Document_Candidate)(nil), // 24: quillmesh.Document.Candidate
+	(*Document_Fork)(nil),      // 25: quillmesh.Document.Fork
+	(*Document_Gap)(nil),       // 26: quillmesh.Document.Gap
+	(*Document_Title)(nil),     // 27: quillmesh.Document.Title
+	(*Document_Titled)(nil),    // 28: quillmesh.Document.Titled
+	(*Checkpoint_Seen)(nil),    // 29: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 30: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 31: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 32: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
 	0,  // 1: quillmesh.Segment.payloads:type_name -> quillmesh.ChunkRef
 	0,  // 2: quillmesh.Manifest.image:type_name -> quillmesh.ChunkRef
 	1,  // 3: quillmesh.Manifest.tail:type_name -> quillmesh.Segment
-	22, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
-	23, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
-	24, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
+	23, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
+	24, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
+	25, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
-	25, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	26, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
-	27, // 10: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	6,  // 11: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
-	28, // 12: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
-	3,  // 13: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	4,  // 14: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	30, // 15: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	7,  // 16: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 17: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	10, // 18: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	10, // 19: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 20: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 21: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	10, // 22: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 23: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	29, // 24: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	19, // 25: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	19, // 26: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
+	27, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
+	4,  // 10: quillmesh.Document.settings:type_name -> quillmesh.Setting
+	28, // 11: quillmesh.Document.titled:type_name -> quillmesh.Document.Titled
+	29, // 12: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	7,  // 13: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	4,  // 14: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
+	30, // 15: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	3,  // 16: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	5,  // 17: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	32, // 18: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	8,  // 19: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	0,  // 20: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	11, // 21: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	11, // 22: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 23: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 24: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	11, // 25: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 26: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	31, // 27: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	20, // 28: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	20, // 29: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -2334,7 +2498,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,7 +46,8 @@ const (
 	// Settle pays a debt for an edit. It costs nothing if the debt is not open, so the caller must be sure that this site has heard of it.
 	Settle
 
-	// SetBudget sets a document's budget. It binds every site once an AwaitBudget has succeeded after it.
+	// SetBudget sets a document's budget. The caller sees to it that this log has seen every earlier change, as service.Set does.
+	// It binds every site once an AwaitBudget has succeeded after it.
 	SetBudget
 	// AwaitBudget succeeds once every member has adopted the document's budget.
 	AwaitBudget

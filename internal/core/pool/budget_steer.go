@@ -23,10 +23,13 @@ type capDemand struct {
 	lacking int64 // Of the others.
 }
 
+// priceBudget leaves a budget alone if its limits stay the same, since a new version stops all spending until it is adopted.
 func (a *Account) priceBudget(day Day, req Request) price {
-	next := a.ahead.budgets.of[req.Spender.doc].version/mesh.Sites + 1
-	b := budget{Limits: req.Limits, version: next*mesh.Sites + int64(a.self.Site)}
-	return price{op: b.op(req.Spender.doc, day)}
+	old, budgeted := a.ahead.budgets.of[req.Spender.doc]
+	if budgeted && old.Limits == req.Limits {
+		return price{}
+	}
+	return price{op: budget{Limits: req.Limits, version: old.version + 1}.op(req.Spender.doc, day)}
 }
 
 // budgetVerdict is Paid if no budget stands in a request's way.

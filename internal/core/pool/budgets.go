@@ -64,7 +64,7 @@ func decodeSpender(r *wire.Reader) Spender {
 
 type budget struct {
 	Limits
-	version int64             // Of two that race, the higher counts. No two sites choose the same.
+	version int64             // Grows with each change.
 	adopted [mesh.Sites]int64 // The highest version that each site's log has adopted.
 }
 
@@ -205,19 +205,23 @@ type BudgetUse struct {
 	Limits
 	Day     Day
 	Used    int64
-	Round   int64 // Budgets of one round have not seen each other.
-	Unknown bool  // What was drawn on this date is lost, so Used means nothing.
+	Unknown bool // What was drawn on this date is lost, so Used means nothing.
 }
 
 // Budget returns a document's budget as the applied entries have it.
 func (a *Account) Budget(v Inputs, of Spender) BudgetUse {
 	use := BudgetUse{Limits: Limits{NoLimit, NoLimit}, Day: a.day(v)}
 	if b, budgeted := a.applied.budgets.of[of.doc]; budgeted {
-		use.Limits, use.Round = b.Limits, b.version/mesh.Sites
+		use.Limits = b.Limits
 	}
 	use.Used = sum(a.applied.draws.onDate(use.Day.Date(), of.whole()))
 	use.Unknown = a.applied.history.drawsLost(use.Day.Date())
 	return use
+}
+
+// BudgetBinds reports whether every member's adoption of a document's budget has been applied.
+func (a *Account) BudgetBinds(s Spender) bool {
+	return a.applied.budgets.of[s.doc].adoptedBy(a.applied.members)
 }
 
 // Budgeted reports whether a spender's document has ever had a budget. A site's room is then known only while it may write.

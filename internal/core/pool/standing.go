@@ -9,6 +9,9 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 // Only the log that may change the limit knows that no such change is on its way. So once the clocks have gone back, it begins
 // each day with a change of nothing, and the day waits for a report that has that. Any later change is for that day, or a later one.
 
+// StandingLimit is the limit that was last set. Only LimitShard's accounts know it.
+func (a *Account) StandingLimit() int64 { return a.applied.history.standingLimit() }
+
 // applyStandingLimit gives today the limit that was last set. It returns the request for that, if it must wait like any other.
 func (a *Account) applyStandingLimit(t *turn) (waiting []Request) {
 	b := a.ahead

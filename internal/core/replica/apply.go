@@ -52,9 +52,6 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	if empty := e.Kind == entry.Begin || e.Kind == entry.Note && e.Op == (pool.Op{}); !empty && site != r.config.Site {
 		r.unseen += 1 + size/256
 	}
-	if e.Kind == entry.PlaceLegalHold && site != r.config.Site {
-		r.unseen += r.config.Tuning.ArchiveRecords // Its acknowledgement waits until it is stable.
-	}
 	r.service.Applied(e)
 	return true
 }

@@ -35,6 +35,6 @@ func (e erasures) HeardErased(doc string) {
 	}
 }
 
-func (l serviceLog) AwaitsOwn(kind entry.Kind) bool {
-	return slices.ContainsFunc(l.r.unapplied(l.r.config.Site), func(s slot) bool { return s.Entry.Kind == kind })
+func (l serviceLog) AwaitsOwn(such func(*entry.Entry) bool) bool {
+	return slices.ContainsFunc(l.r.unapplied(l.r.config.Site), func(s slot) bool { return such(s.Entry) })
 }

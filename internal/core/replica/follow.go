@@ -48,7 +48,7 @@ func (r *Replica) decodeReceived(site mesh.Site, data []byte) (e *entry.Entry, m
 // appendTo appends an entry to a site's log. An edit reserves its ID from this moment.
 func (r *Replica) appendTo(site mesh.Site, s slot) {
 	seq := r.logs.Append(site, r.redactIfErased(s))
-	if s.Entry.Kind == entry.Edit {
+	if s.Entry.HasID() {
 		r.reserveID(s.Entry, site, seq)
 	}
 }

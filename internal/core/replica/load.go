@@ -103,7 +103,7 @@ func (r *Replica) reloadEntry(dot shardlog.Dot, data []byte) (*entry.Entry, erro
 		return nil, nil
 	}
 	e, err := entry.Decode(dot.Site, data)
-	if err != nil || e.Kind != entry.Edit {
+	if err != nil || !e.HasID() {
 		return e, err
 	}
 	r.reserveID(e, dot.Site, dot.Seq)

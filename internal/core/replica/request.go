@@ -29,10 +29,10 @@ type (
 	Ledger      = service.Ledger
 	Totals      = service.Totals
 	Holds       = service.Holds
-	Budget      = service.Budget
 	PoolRequest = service.PoolRequest
 	Erase       = service.Erase
-	LegalHold   = service.LegalHold
+	Get         = service.Get
+	Set         = service.Set
 
 	Answer  = service.Answer
 	Reading = service.Reading

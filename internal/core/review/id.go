@@ -24,6 +24,9 @@ const (
 	Amended Act = "amended"
 	// Titled gives the document a title, and has no subject.
 	Titled Act = "titled"
+	// Set changes another setting, which is its subject. Refused records why a change was not made. Neither is an edit of the text.
+	Set     Act = "set"
+	Refused Act = "refused"
 	// Reverted records the suggestions that undo an author's work. Its subject is the request for that.
 	Reverted Act = "reverted"
 	// Cleared removes a request that came too late, or the oldest outdated suggestions.

@@ -349,7 +349,12 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 		s.nominate()
 	}
 	if c.logged && c.large == nil {
-		s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes()+e.Edit.Facts.Bytes())*timePerLoggedByte, s.now())
+		s.chargeTime(c, edit, e)
 	}
 	return why
+}
+
+// chargeTime is for an edit whose patches travel in the log.
+func (s *Service) chargeTime(c *call, edit *Edit, e *entry.Entry) {
+	s.config.Resources.Charge(edit.payer(), c.size.Time()+time.Duration(c.size.Bytes()+e.Edit.Facts.Bytes())*timePerLoggedByte, s.now())
 }

@@ -29,13 +29,13 @@ func TestErasingGivesBackThePlacesOfADocumentAndItsVersions(t *testing.T) {
 		t.Fatalf("%d versions filled the shard", versions)
 	}
 	for range 2 {
-		r.ask(&Erase{Doc: "lease"})
+		r.erase("lease")
 	}
 	if count := r.createAll("deed-", ""); count != 100 {
 		t.Fatalf("after the erasure there was room for %d", count)
 	}
 	for i := range 100 {
-		r.ask(&Erase{Doc: fmt.Sprint("deed-", i)})
+		r.erase(fmt.Sprint("deed-", i))
 	}
 	if count := r.createAll("will-", ""); count != 75 {
 		t.Errorf("beside 101 tombstones there was room for %d", count)

@@ -82,18 +82,19 @@ const nominateAgainAfter = 250 * time.Millisecond
 // awaitTerm is the try of a call that only the decider may log. It asks for this site to be appointed.
 func (s *Service) awaitTerm(c *call) *problem.Error {
 	c.awaitsTerm = true
-	if s.state.Decider.Site() != s.config.Site && s.now().Since(s.nominatedAt) >= nominateAgainAfter && !s.config.Log.AwaitsOwn(entry.Nominate) {
+	nominates := func(e *entry.Entry) bool { return e.Kind == entry.Nominate }
+	if s.state.Decider.Site() != s.config.Site && s.now().Since(s.nominatedAt) >= nominateAgainAfter && !s.config.Log.AwaitsOwn(nominates) {
 		s.nominatedAt = mesh.At(s.now())
 		s.config.Log.Append(&entry.Entry{Kind: entry.Nominate, Members: mesh.SiteSetOf(s.config.Site)})
 	}
 	return s.awaitNews(c, errNotAppointed)
 }
 
-// needsDecider reports whether a request about a suggestion, an import or a version's name waits for the decider.
+// needsDecider reports whether a request about a suggestion, an import, a version's name or a setting waits for the decider.
 func (s *Service) needsDecider() bool {
 	return s.state.Decider.Waiting() || slices.ContainsFunc(s.waiting, func(c *call) bool { return c.awaitsTerm })
 }
 
-var errNotAppointed = problem.New(problem.Behind, "this site cannot yet be sure that no other is taking this name: try again, or at another site")
+var errNotAppointed = problem.New(problem.Behind, "this site cannot yet be sure that no other is deciding the same thing: try again, or at another site")
 
 var errImportTooHeavy = problem.New(problem.TooLarge, "this document would take too much of a node's memory: split it, or have the operator raise --memory")

@@ -33,13 +33,12 @@ type Edited struct {
 func (s *Service) Applied(e *entry.Entry) {
 	s.changed = true
 	switch c := callOf(e); {
+	case e.Kind != entry.Erase && e.DecidesSetting():
+		s.steerSoon = s.steerSoon || e.Op != pool.Op{} // A budget is to be adopted.
+		s.Recall(e)                                    // It is answered as any other copy is.
+		s.Wake()
 	case e.Erased:
 		s.appliedToErased(e)
-	case e.Kind == entry.PlaceLegalHold && c != nil:
-		c.placedHold = s.state.Applied()[s.config.Site]
-		s.Recall(e) // It must now wait until it is stable.
-	case e.Kind == entry.LiftLegalHold:
-		s.answer(c, Answer{})
 	case e.Kind == entry.Note:
 		s.steerSoon = s.steerSoon || e.Op != pool.Op{} // What it gives may be this site's to take.
 		s.answerPool(e)

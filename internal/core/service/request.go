@@ -7,12 +7,13 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *List, *Summaries, *Ledger, *Totals, *Holds, *Budget, *PoolRequest, *Erase and *LegalHold.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *List, *Summaries, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set and *Erase.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -99,10 +100,7 @@ type Totals struct{ Day pool.Day }
 // Holds asks for this shard's open holds.
 type Holds struct{}
 
-// Budget asks for a document's budget.
-type Budget struct{ Doc string }
-
-// PoolRequest reserves or releases tokens, makes or reports a debt, or changes the limit or a budget.
+// PoolRequest reserves or releases tokens, or makes or reports a debt.
 type PoolRequest struct {
 	pool.Request
 	Doc    string // if set, the request is refused unless this document exists
@@ -123,9 +121,12 @@ type Answer struct {
 	Duplicate bool // an edit's ID was known, or a document existed
 	Overlap   bool
 
-	OnLegalHold bool
-	Verdicts    []review.Act
-	IDsGivenUp  bool // an override may have given up some of the document's, and so some of its Verdicts
+	ETag     string // a setting's version, without quotation marks
+	Value    setting.Value
+	CheckUse bool // nothing was done: see Set.UseChecked
+
+	Verdicts   []review.Act
+	IDsGivenUp bool // an override may have given up some of the document's, and so some of its Verdicts
 
 	Reading   *Reading
 	Past      *Past

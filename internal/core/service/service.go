@@ -3,6 +3,7 @@
 //
 // An edit goes through admit.go and tokens.go into the log. When its entry has been applied and merged, outcome.go answers it.
 // The deciding site answers requests about suggestions in decide.go, and every site waits for those answers in verdict.go.
+// It also orders the changes of settings, in settings.go.
 package service
 
 import (
@@ -35,8 +36,8 @@ type Log interface {
 	SpeculationCovers(pool.Op) bool
 	// Append adds an entry to this site's log, and debits it in the same step.
 	Append(*entry.Entry)
-	// AwaitsOwn reports whether this site has logged an entry of that kind, and not yet applied it.
-	AwaitsOwn(entry.Kind) bool
+	// AwaitsOwn reports whether this site has logged such an entry, and not yet applied it.
+	AwaitsOwn(such func(*entry.Entry) bool) bool
 	// AppendDecision is Append for the decider's answer to a request. Other sites may acknowledge it as soon as they have applied it.
 	AppendDecision(*entry.Entry)
 	// Overloaded reports whether committed entries arrive faster than they can be applied.
@@ -137,12 +138,11 @@ type call struct {
 	logged   bool // an entry stands for it
 	recalled bool // one did, so its ID was new here
 	unpaid   bool // it has had to wait for tokens
-	metHold  bool // it is an erasure that has found a legal hold
 	admitted bool // its document's rate limit has counted it
 	done     bool
 
 	awaitsTerm bool   // it has had to wait for this site to become the decider
-	placedHold uint64 // the number of its entry that placed a legal hold, once that is applied
+	nonce      uint64 // in the ID of a change of a setting
 
 	key     uint64        // of an edit, once it has been worked out
 	size    document.Size // likewise
@@ -352,8 +352,12 @@ func (s *Service) expireLogged() {
 
 // log appends an entry, and has the call wait for it.
 func (s *Service) log(c *call, e *entry.Entry) {
-	e.Request, c.logged, s.logged = c, true, append(s.logged, c)
+	s.awaitEntry(c, e)
 	s.config.Log.Append(e)
+}
+
+func (s *Service) awaitEntry(c *call, e *entry.Entry) {
+	e.Request, c.logged, s.logged = c, true, append(s.logged, c)
 }
 
 func callOf(e *entry.Entry) *call {

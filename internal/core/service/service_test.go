@@ -68,14 +68,14 @@ func (r *rig) Heard() mesh.SiteSet {
 	return mesh.SiteSetOf(1, 2)
 }
 
-func (r *rig) AwaitsOwn(kind entry.Kind) bool {
-	return slices.ContainsFunc(r.appended, func(e *entry.Entry) bool { return e.Kind == kind })
+func (r *rig) AwaitsOwn(such func(*entry.Entry) bool) bool {
+	return slices.ContainsFunc(r.appended, such)
 }
 
 func newRig(t *testing.T, memory int) *rig {
 	r := &rig{t: t, serving: true, answers: map[any]Answer{}}
 	disk, resources := kvtest.NewDisk(), document.NewResources(memory, func() time.Duration { return 0 })
-	r.Service = New(Config{Log: r, Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, ErasureWait: time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
+	r.Service = New(Config{Log: r, Board: pool.NewBoard(0, 1000), Resources: resources, Start: r.jobs.Start, Patience: 3 * time.Second, ErasureWait: time.Second, PayloadBytes: 1 << 30, MaxWaiting: 100})
 	r.open(disk, resources)
 	return r
 }
@@ -112,7 +112,7 @@ func (r *rig) adopt(docs ...*pb.NamedDocument) {
 }
 
 func (r *rig) apply(site mesh.Site, e *entry.Entry) {
-	if e.Kind == entry.Edit {
+	if e.HasID() {
 		r.state.ReserveID(e, site, r.state.Applied()[site]+1)
 	}
 	if err := r.state.Apply(site, e); err != nil {
@@ -380,7 +380,7 @@ func TestErasingEndsADocumentsRequestsForADecision(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.insert("w:1", "Rent")
 	r.state.Decider.Ask("lease", r.state.Docs.Get("lease").Version())
-	if a := r.ask(&Erase{Doc: "lease"}); a.Err != nil || r.state.Decider.Waiting() {
+	if a := r.erase("lease"); a.Err != nil || r.state.Decider.Waiting() {
 		t.Errorf("the decider would wait for ever: %v", a.Err)
 	}
 }
@@ -433,16 +433,6 @@ func TestAnotherContentIsNotRefusedWhileTheViewMayChange(t *testing.T) {
 	r.turn(true)
 	if got := codeOf(r.answers["rival"]); got != "id_reused" {
 		t.Errorf("once the view stands, it gets %s", got)
-	}
-}
-
-func TestAnErasureWaitsForALegalHoldThatItsSiteHasLogged(t *testing.T) {
-	r := newRig(t, 1<<30)
-	r.insert("w:1", "a")
-	r.Submit(&LegalHold{Doc: "lease", Change: PlaceLegalHold}, "hold")
-	got := codeOf(r.ask(&Erase{Doc: "lease"}))
-	if got != "legal_hold" || r.state.Docs.Erased("lease") {
-		t.Errorf("the erasure gets %s", got)
 	}
 }
 

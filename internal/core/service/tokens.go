@@ -78,8 +78,6 @@ func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Er
 		return s.refuse(c, errHoldClosed)
 	case verdict == pool.OverBound:
 		return s.refuseOnceFresh(c, errHoldBound) // another site may just have granted this very hold
-	case verdict == pool.Empty && request.Kind == pool.SetLimit:
-		return s.refuse(c, errLimitTooLow)
 	case verdict == pool.Empty && s.config.Log.HasRecentNews() && s.state.Account.Exhausted(s.PoolInputs(), request):
 		return s.refuse(c, errEmpty)
 	case verdict == pool.Empty:
@@ -95,8 +93,7 @@ func (s *Service) awaitTokens(c *call, request pool.Request, verdict pool.Verdic
 	if sure && verdict == pool.Outranked && s.now().Sub(c.arrived) >= s.config.Patience/3 {
 		return s.refuse(c, errNoHeadroom)
 	}
-	s.steerSoon = s.steerSoon || len(s.unpaid) == 0 && !c.unpaid
-	s.unpaid, c.unpaid = append(s.unpaid, request), true
+	s.steerFor(c, request)
 	switch {
 	case !sure:
 		return errUnsure // another site may have applied this very edit, or granted its hold
@@ -108,6 +105,12 @@ func (s *Service) awaitTokens(c *call, request pool.Request, verdict pool.Verdic
 		return errOverdue
 	}
 	return errNoHeadroom
+}
+
+// steerFor counts a call's request among those that wait, until the call is next tried.
+func (s *Service) steerFor(c *call, request pool.Request) {
+	s.steerSoon = s.steerSoon || len(s.unpaid) == 0 && !c.unpaid
+	s.unpaid, c.unpaid = append(s.unpaid, request), true
 }
 
 // steer moves quota towards demand, and reports whether it logged anything.
@@ -132,6 +135,9 @@ func (s *Service) Report() {
 }
 
 func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
+	if request.Kind == pool.SetLimit || request.Kind == pool.SetBudget {
+		return s.refuse(c, errInvalid) // Only a Set is put in order.
+	}
 	if why, wait := s.config.Log.Unwritable(); why != nil {
 		return s.awaitWritable(c, why, wait)
 	}
@@ -186,14 +192,6 @@ func (s *Service) granted(request *PoolRequest) (pool.Hold, bool) {
 
 func (*Holds) try(s *Service, c *call) *problem.Error {
 	return s.answer(c, Answer{Holds: s.state.Account.Holds(s.PoolInputs())})
-}
-
-func (b *Budget) try(s *Service, c *call) *problem.Error {
-	if s.state.Docs.Get(b.Doc) == nil {
-		return s.refuseMissing(c, b.Doc)
-	}
-	use := s.state.Account.Budget(s.PoolInputs(), pool.SpenderOf(b.Doc, ""))
-	return s.answer(c, Answer{Budget: &use})
 }
 
 func (t *Totals) try(s *Service, c *call) *problem.Error {

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -26,11 +27,12 @@ var ErrBadEntry = errors.New("a committed entry cannot be applied")
 
 // Machine is one replica's state. It is for one goroutine.
 type Machine struct {
-	Docs    *document.Set
-	Account *pool.Account
-	Records dedup.Recent
-	Archive *dedup.Archive
-	Decider decider.State
+	Docs     *document.Set
+	Account  *pool.Account
+	Records  dedup.Recent
+	Archive  *dedup.Archive
+	Decider  decider.State
+	Settings setting.Registers // of the cluster, in the one shard that keeps them
 
 	applied   mesh.Vector
 	seen      [mesh.Sites]mesh.Vector // what every later entry of each site will have seen
@@ -105,15 +107,19 @@ func (m *Machine) Stable() mesh.Vector {
 	return stable
 }
 
-// ReserveID notes that an edit has been logged, at the given place. Its ID is in use from this moment.
+// ReserveID notes that an entry with an ID has been logged, at the given place. Its ID is in use from this moment.
 func (m *Machine) ReserveID(e *entry.Entry, site mesh.Site, seq uint64) {
+	var charge pool.Op
+	if e.Kind == entry.Edit {
+		charge = e.Op
+	}
 	e.Record = &dedup.Record{
-		Key: dedup.Key{Doc: e.Doc, ID: e.Edit.ID}, Site: site, Seq: seq, Content: entry.Content(e.Edit.Key, e.Op.Declared()), Op: e.Op,
+		Key: dedup.Key{Doc: e.Doc, ID: e.Edit.ID}, Site: site, Seq: seq, Content: entry.Content(e.Edit.Key, charge.Declared()), Op: charge,
 	}
 	m.Records.Add(e.Record)
 }
 
-// ReleaseID undoes ReserveID, for an entry that has been cut from the log. It does nothing for other kinds than edits.
+// ReleaseID undoes ReserveID, for an entry that has been cut from the log. It does nothing for one without an ID.
 func (m *Machine) ReleaseID(e *entry.Entry) {
 	if e.Record != nil {
 		m.Records.Remove(e.Record)
@@ -144,6 +150,14 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 		m.Decider.Appoint(e.Members.First())
 	case entry.Decided:
 		m.Decider.Decided(e.Doc, e.Edit.Base)
+	case entry.Refuse:
+		m.Records.Apply(e.Record)
+	case entry.Set:
+		m.Records.Apply(e.Record)
+		if e.Doc != "" {
+			return m.applyToDocument(site, e)
+		}
+		m.Settings = m.Settings.With(e.Setting)
 	case entry.Edit, entry.OldestBase, entry.PlaceLegalHold, entry.LiftLegalHold:
 		return m.applyToDocument(site, e)
 	}
@@ -188,6 +202,8 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 		return fmt.Errorf("%w: entry %d of site %d comes before its document or its base", ErrBadEntry, m.applied[site], site)
 	case e.Kind == entry.OldestBase:
 		m.Docs.ApplyPromise(d, site, e.Edit.Base, m.members, m)
+	case e.Kind == entry.Set:
+		m.Docs.ChangeSetting(d, e.Setting, m)
 	case e.Kind == entry.PlaceLegalHold:
 		m.Docs.PlaceLegalHold(d, site, m)
 	case e.Kind == entry.LiftLegalHold:
@@ -255,7 +271,7 @@ func (m *Machine) Freeze(floor mesh.Vector) (encode func() []byte) {
 	m.Records.Write(&records)
 	checkpoint := &pb.Checkpoint{
 		Applied: pb.Numbers(m.applied), Floor: pb.Numbers(floor), View: m.view, Members: uint32(m.members), Timeline: uint32(m.timeline),
-		Documents: m.documents, Erased: m.erased, DedupRecords: records, Decider: m.Decider.Proto(),
+		Documents: m.documents, Erased: m.erased, DedupRecords: records, Decider: m.Decider.Proto(), Settings: m.Settings.Proto(),
 	}
 	for _, seen := range m.seen {
 		checkpoint.Seen = append(checkpoint.Seen, &pb.Checkpoint_Seen{Entries: pb.Numbers(seen)})
@@ -278,7 +294,7 @@ func (m *Machine) decode(data []byte) error {
 	m.documents, m.erased = checkpoint.Documents, checkpoint.Erased
 	m.view, m.members, m.timeline = checkpoint.View, mesh.SiteSet(checkpoint.Members)&mesh.Everyone, document.Timeline(checkpoint.Timeline)
 	m.Account.SetTimeline(checkpoint.Timeline)
-	m.Decider = decider.StateFrom(checkpoint.Decider)
+	m.Decider, m.Settings = decider.StateFrom(checkpoint.Decider), setting.RegistersFrom(checkpoint.Settings)
 	for site, seen := range checkpoint.Seen {
 		m.seen[site] = pb.Vector(seen.GetEntries())
 	}

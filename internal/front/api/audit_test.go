@@ -169,7 +169,7 @@ func TestActThatCannotBeRecordedIsNotDoneUnlessItShutsSomeoneOut(t *testing.T) {
 // An act that was recorded only with its answer would be missing if the node died, or the client left, in between.
 func TestNoActIsDoneBeforeItsRecordIsOnDisk(t *testing.T) {
 	r := newSecureRig(t)
-	r.wantAs(r.admin, "PUT /v1/admin/walls/contract", `{"docs":["contract"],"names":["nobody"]}`, 204)
+	r.wantAs(r.admin, "PUT /v1/admin/walls/contract", `{"docs":["contract"],"names":["nobody"]}`, 200)
 	r.node.audit.fault = problem.New(problem.Overloaded, "the disk hangs")
 	essential := []action{"retire", "override", "drain"}
 	for _, route := range r.server.routes() {

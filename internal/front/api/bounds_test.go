@@ -205,10 +205,10 @@ func TestOneAdministratorsWallsAreBounded(t *testing.T) {
 	large := `{"docs":["a"` + strings.Repeat(`,"a"`, 999) + `],"names":["ann"]}`
 	const fit = 254
 	for i := range fit {
-		r.wantAs(mallory, fmt.Sprint("PUT /v1/admin/walls/w", i), large, 204)
+		r.wantAs(mallory, fmt.Sprint("PUT /v1/admin/walls/w", i), large, 200)
 	}
-	r.wantAs(mallory, "PUT /v1/admin/walls/w0", large, 204)
+	r.wantAs(mallory, "PUT /v1/admin/walls/w0", large, 200)
 	r.wantAs(mallory, "DELETE /v1/admin/walls/w0", "", 204)
 	r.wantAs(mallory, "PUT /v1/admin/walls/more", large, 403)
-	r.wantAs(r.admin, "PUT /v1/admin/walls/more", large, 204)
+	r.wantAs(r.admin, "PUT /v1/admin/walls/more", large, 200)
 }

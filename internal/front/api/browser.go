@@ -37,12 +37,12 @@ func (s *server) admitBrowser(w http.ResponseWriter, r *http.Request) bool {
 	case r.Method == http.MethodOptions:
 		h.Set("Access-Control-Allow-Origin", origin)
 		h.Set("Access-Control-Allow-Methods", "GET, PUT, POST, PATCH, DELETE")
-		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cache-Control, Last-Event-ID")
+		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cache-Control, Last-Event-ID, If-Match, Idempotency-Key")
 		h.Set("Access-Control-Max-Age", "7200")
 		w.WriteHeader(http.StatusNoContent)
 	default:
 		h.Set("Access-Control-Allow-Origin", origin)
-		h.Set("Access-Control-Expose-Headers", "Retry-After, "+staleHeader)
+		h.Set("Access-Control-Expose-Headers", "Retry-After, ETag, "+staleHeader)
 		return true
 	}
 	return false

@@ -3,12 +3,17 @@ package api
 import (
 	"net/http"
 
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/versions"
 )
 
 func (s *server) erase(c *call) error {
-	if _, err := admin.EraseOp.Do(&c.req, c.doc); err != nil {
+	fence, err := c.fence()
+	if err != nil {
+		return err
+	}
+	if _, err := admin.EraseOp.Do(&c.req, admin.Erasure{Doc: c.doc, Fence: fence}); err != nil {
 		return err
 	}
 	c.w.WriteHeader(http.StatusNoContent)
@@ -20,8 +25,12 @@ func (s *server) deleteVersion(c *call) error {
 	if err := checkName("version", name); err != nil {
 		return err
 	}
+	fence, err := c.fence()
+	if err != nil {
+		return err
+	}
 	c.detail = name
-	if err := versions.Delete(&c.req, c.doc, name); err != nil {
+	if err := versions.Delete(&c.req, c.doc, name, fence); err != nil {
 		return err
 	}
 	c.w.WriteHeader(http.StatusNoContent)
@@ -33,16 +42,16 @@ type legalHoldAnswer struct {
 }
 
 func (s *server) onLegalHold(c *call) error {
-	held, err := admin.OnLegalHoldOp.Do(&c.req, c.doc)
+	hold, err := c.readSetting(setting.LegalHold, true)
 	if err != nil {
 		return err
 	}
-	return c.reply(legalHoldAnswer{held})
+	return c.reply(legalHoldAnswer{hold.Value.On()})
 }
 
-func (s *server) legalHold(change admin.LegalHoldChange) func(*call) error {
+func (s *server) setLegalHold(held bool) func(*call) error {
 	return func(c *call) error {
-		held, err := admin.LegalHoldOp.Do(&c.req, admin.LegalHoldRequest{Doc: c.doc, Change: change})
+		_, err := c.changeSetting(admin.SettingChange{Kind: setting.LegalHold, Value: setting.Flag(held)})
 		if err != nil {
 			return err
 		}

@@ -23,11 +23,6 @@ func (*fakeNode) RenewCall(context.Context, tokens.ModelCall, time.Duration) err
 func (*fakeNode) ReportCall(context.Context, tokens.ModelCall, int64, time.Duration) error {
 	return nil
 }
-func (*fakeNode) SetBudget(context.Context, string, tokens.Limits) error { return nil }
-
-func (*fakeNode) Budget(context.Context, string) (tokens.Budget, error) {
-	return tokens.Budget{Limits: tokens.Limits{Doc: 5000, Agent: tokens.NoLimit}, Day: fakeDay}, nil
-}
 
 func (n *fakeNode) ChargesBeside(ctx context.Context, _ string, day time.Time, visit func(tokens.Charge) error) error {
 	return n.Charges(ctx, day, visit)

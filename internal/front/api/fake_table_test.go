@@ -5,9 +5,11 @@ import (
 	"io"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -31,9 +33,7 @@ type fake interface {
 	Create(ctx context.Context, doc string) (docs.Created, error)
 	List(ctx context.Context, prefix, after string, limit int) ([]string, error)
 	Summaries(ctx context.Context, names []string) ([]docs.Summary, error)
-	SetTitle(ctx context.Context, t docs.Titling) (docs.Ack, error)
 	Erase(ctx context.Context, doc string) error
-	LegalHold(ctx context.Context, doc string, change admin.LegalHoldChange) (held bool, err error)
 	Edit(ctx context.Context, edit docs.Edit) (docs.Ack, error)
 	Edits(ctx context.Context, edits []docs.Edit) []docs.Outcome
 	Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error)
@@ -63,8 +63,6 @@ type fake interface {
 	SetLimit(ctx context.Context, limit int64) error
 	Charges(ctx context.Context, day time.Time, visit func(tokens.Charge) error) error
 	ChargesBeside(ctx context.Context, doc string, day time.Time, visit func(tokens.Charge) error) error
-	Budget(ctx context.Context, doc string) (tokens.Budget, error)
-	SetBudget(ctx context.Context, doc string, limits tokens.Limits) error
 	Reserve(ctx context.Context, r tokens.Reservation) (tokens.Hold, error)
 	Release(ctx context.Context, doc, hold, owner string) error
 	Holds(ctx context.Context, query tokens.HoldQuery) (tokens.HoldPage, error)
@@ -90,7 +88,6 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	s := assemble(ctx, n, t, n, options)
 	docs.CreateOp.Substitute(t, n.Create)
 	docs.SummariesOp.Substitute(t, n.Summaries)
-	docs.SetTitleOp.Substitute(t, n.SetTitle)
 	docs.EditOp.Substitute(t, n.Edit)
 	docs.ReadOp.Substitute(t, n.Read)
 	docs.InspectOp.Substitute(t, n.Inspect)
@@ -111,7 +108,6 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	word.StructureOp.Substitute(t, n.Structure)
 	word.EditStructureOp.Substitute(t, n.EditStructure)
 	tokens.PoolOp.Substitute(t, n.Pool)
-	tokens.BudgetOp.Substitute(t, n.Budget)
 	tokens.HoldsOp.Substitute(t, n.Holds)
 	word.ExportOp.Substitute(t, n.ExportWord)
 	tokens.ReserveOp.Substitute(t, n.Reserve)
@@ -138,27 +134,35 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 		}
 		return none{}, n.Charges(ctx, q.At, q.Visit)
 	})
-	tokens.SetLimitOp.Substitute(t, func(ctx context.Context, q int64) (none, error) { return none{}, n.SetLimit(ctx, q) })
-	tokens.SetBudgetOp.Substitute(t, func(ctx context.Context, q tokens.BudgetChange) (none, error) {
-		return none{}, n.SetBudget(ctx, q.Doc, q.Limits)
-	})
 	tokens.ReleaseOp.Substitute(t, func(ctx context.Context, q tokens.HoldRelease) (none, error) {
 		return none{}, n.Release(ctx, q.Doc, q.Handle, q.Owner)
 	})
-	admin.EraseOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Erase(ctx, q) })
-	admin.OnLegalHoldOp.Substitute(t, func(ctx context.Context, q string) (bool, error) { return n.LegalHold(ctx, q, admin.KeepLegalHold) })
-	admin.LegalHoldOp.Substitute(t, func(ctx context.Context, q admin.LegalHoldRequest) (bool, error) {
-		return n.LegalHold(ctx, q.Doc, q.Change)
+	admin.EraseOp.Substitute(t, func(ctx context.Context, q admin.Erasure) (none, error) { return none{}, n.Erase(ctx, q.Doc) })
+	admin.SettingOp.Substitute(t, func(_ context.Context, q admin.SettingQuery) (admin.Setting, error) {
+		budget := tokens.Budget{Limits: tokens.Limits{Doc: 5000, Agent: tokens.NoLimit}, Day: fakeDay}
+		summaries, err := n.Summaries(context.Background(), []string{q.Doc})
+		read := admin.Setting{ETag: "1", Budget: budget}
+		if len(summaries) > 0 {
+			read.Summary = summaries[0]
+		}
+		return read, err
+	})
+	admin.ChangeSettingOp.Substitute(t, func(ctx context.Context, q admin.SettingChange) (_ admin.Setting, err error) {
+		if q.Kind == setting.Limit {
+			err = n.SetLimit(ctx, q.Value.Numbers[0])
+		}
+		return admin.Setting{ETag: "2"}, err
 	})
 	admin.RetireOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Retire(ctx, q) })
 	admin.OverrideOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Override(ctx, q) })
 	admin.DrainOp.Substitute(t, func(ctx context.Context, q bool) (none, error) { return none{}, n.Drain(ctx, q) })
 	admin.CopyDiskOp.Substitute(t, func(ctx context.Context, q io.Writer) (none, error) { return none{}, n.CopyDisk(ctx, q) })
-	admin.ChangeRuleOp.Substitute(t, func(ctx context.Context, q access.Change) (none, error) {
-		return none{}, s.policy.(fakeList).Change(ctx, q)
+	admin.ChangeRuleOp.Substitute(t, func(ctx context.Context, q admin.PolicyRequest) (admin.PolicyOutcome, error) {
+		return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true}}, s.policy.(fakeList).Change(ctx, *q.Change)
 	})
-	admin.RevokeOp.Substitute(t, func(ctx context.Context, q admin.Revocation) (bool, error) {
-		return s.policy.(fakeList).Revoke(q.On(ctx), q.Revocation)
+	admin.RevokeOp.Substitute(t, func(ctx context.Context, q admin.PolicyRequest) (admin.PolicyOutcome, error) {
+		seen, err := s.policy.(fakeList).Revoke(q.On(ctx), q.Revocation)
+		return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true, Seen: seen, Revocation: q.Revocation}}, err
 	})
 	return s
 }

@@ -23,7 +23,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/node/policy"
-	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/ops/watch"
@@ -347,6 +346,8 @@ func (l fakePolicy) RevokedSinceVersion01(name string) bool {
 	return l.byCallers.Has("", name, time.Time{})
 }
 
+func (l fakePolicy) Version(policy.Subject) string { return "0" }
+
 func (l fakePolicy) Access() *access.Table { return &l.access }
 
 func (l fakePolicy) Change(_ context.Context, c access.Change) error {
@@ -405,7 +406,3 @@ func (*fakeNode) Bodies() *memory.Pool { return memory.NewPool(128 << 20) }
 
 // Erasing is tested on real nodes. Here only its guard is.
 func (f *fakeNode) Erase(context.Context, string) error { return nil }
-
-func (f *fakeNode) LegalHold(_ context.Context, _ string, change admin.LegalHoldChange) (bool, error) {
-	return change == admin.PlaceLegalHold, nil
-}

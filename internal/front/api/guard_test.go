@@ -120,6 +120,7 @@ var endpoints = []endpoint{
 	{"GET /v1/pool/charges", "", "", "ream"},
 	{"GET /v1/pool/holds", "", "", "ream"},
 	{"GET /v1/pool/usage", "", "", "ream"},
+	{"GET /v1/pool/limit", "", "", "ream"},
 	{"PUT /v1/pool/limit", "", `{"limit":5000}`, "m"},
 	{"GET /v1/docs/{doc}/shares", "", "", "ream"},
 	{"PUT /v1/docs/{doc}/shares/{id}", "", `{"name":"nobody","role":"reader"}`, "em"},

@@ -46,7 +46,7 @@ func TestACarelessHandlerCannotChangeAnythingUnrecordedOrOnAReadersRight(t *test
 			return nil
 		}}, Options{})
 		shred := func(c *call) error {
-			if _, err := admin.EraseOp.Do(&c.req, "evidence"); err != nil {
+			if _, err := admin.EraseOp.Do(&c.req, admin.Erasure{Doc: "evidence"}); err != nil {
 				return err
 			}
 			return c.replyNothing()

@@ -73,6 +73,9 @@ var (
 	contextParameter = parameter{"context", "integer", "characters to give on each side, at most 1,000; 60 if absent"}
 )
 
+// header is the kind of a parameter that is a header, and not in the query.
+const header = "header"
+
 const ledgerMedia media = "application/x-ndjson"
 
 type object = map[string]any
@@ -124,7 +127,11 @@ func (r route) operation() object {
 		parameters = append(parameters, object{"in": "path", "name": match[1], "required": true, "schema": object{"type": "string"}})
 	}
 	for _, p := range r.query {
-		parameters = append(parameters, object{"in": "query", "name": p.name, "description": p.about, "schema": object{"type": p.kind}})
+		in, kind := "query", p.kind
+		if kind == header {
+			in, kind = header, "string"
+		}
+		parameters = append(parameters, object{"in": in, "name": p.name, "description": p.about, "schema": object{"type": kind}})
 	}
 	responses := object{"default": object{"$ref": "#/components/responses/problem"}}
 	switch r.answer.(type) {
@@ -135,6 +142,9 @@ func (r route) operation() object {
 		responses["200"] = object{"description": "It existed", "content": contentOf(r.answer)}
 	case importAnswer:
 		responses["201"] = object{"description": "Created", "content": contentOf(r.answer)}
+	case spreadAnswer, revokeAnswer:
+		responses["200"] = object{"description": "Confirmed", "content": contentOf(r.answer)}
+		responses["202"] = object{"description": "With here: this site enforces it", "content": contentOf(r.answer)}
 	case ackAnswer:
 		responses["200"] = object{"description": "Applied", "content": contentOf(r.answer)}
 		responses["202"] = object{"description": "Recorded as a suggestion", "content": contentOf(r.answer)}

@@ -79,7 +79,7 @@ func kindOf(pattern, may string) string {
 
 // The list of holds keeps to the caller's scope, as that of documents does.
 func namesEveryDoc(pattern string) bool {
-	return strings.HasPrefix(pattern, "GET /v1/pool/") && pattern != "GET /v1/pool/holds"
+	return strings.HasPrefix(pattern, "GET /v1/pool/") && pattern != "GET /v1/pool/holds" && pattern != "GET /v1/pool/limit"
 }
 
 // TestEveryRouteAgainstEveryRoleScopeAndWall takes its rows from the router, so a new route cannot be left out.
@@ -195,7 +195,7 @@ func TestSharesAreMadeRetriedAndEnded(t *testing.T) {
 func TestWallEndsAWatchBeforeItsNextEvent(t *testing.T) {
 	r := newSecureRig(t)
 	stream := r.open("GET /v1/docs/contract/watch", nil, r.as("Ann", auth.Reader, "*"))
-	r.wantAs(r.admin, "PUT /v1/admin/walls/w", `{"docs":["contract"],"names":["ANN"]}`, 204)
+	r.wantAs(r.admin, "PUT /v1/admin/walls/w", `{"docs":["contract"],"names":["ANN"]}`, 200)
 	r.wantAs(r.admin, edits, `{"id":"root:1","base":"v1","patches":[{"at":0,"insert":"PRIVILEGED"}]}`, 200)
 	defer time.AfterFunc(20*time.Second, func() { stream.Body.Close() }).Stop()
 	events, err := io.ReadAll(stream.Body)

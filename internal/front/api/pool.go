@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/setting"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -107,19 +109,33 @@ type limitRequest struct {
 	Limit *int64 `json:"limit"`
 }
 
+type limitAnswer struct {
+	Limit int64 `json:"limit"`
+	Stale bool  `json:"stale"`
+}
+
+func (s *server) limit(c *call) error {
+	limit, err := c.readSetting(setting.Limit, false)
+	if err != nil {
+		return err
+	}
+	return c.reply(limitAnswer{limit.Value.Numbers[0], c.stale()})
+}
+
 func (s *server) setLimit(c *call) error {
 	var request limitRequest
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
 	if request.Limit == nil {
-		return problem.New(problem.BadRequest, "limit is required")
+		return problem.New(problem.BadRequest, "limit is required: the pool always has one")
 	}
 	if err := checkTokens("limit", *request.Limit, 0); err != nil {
 		return err
 	}
 	c.detail = strconv.FormatInt(*request.Limit, 10)
-	if _, err := tokens.SetLimitOp.Do(&c.req, *request.Limit); problem.Has(err, problem.NoHeadroom) {
+	change := admin.SettingChange{Kind: setting.Limit, Value: setting.Value{Numbers: [2]int64{*request.Limit}}}
+	if _, err := c.changeSetting(change); problem.Has(err, problem.NoHeadroom) {
 		// The contract keeps 429 for tokens that a client wants to spend.
 		return problem.New(problem.CutOff, "this site could not gather the unspent tokens in time: send the same request again")
 	} else if err != nil {

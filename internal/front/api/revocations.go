@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 type Policy interface {
 	Revocations() []auth.Revocation
 	Access() *access.Table
+	Version(policy.Subject) string
 	Complete() bool
 	Current() bool
 	AwaitCurrent(context.Context) error
@@ -42,60 +44,78 @@ type revokeRequest struct {
 
 type revokeAnswer struct {
 	auth.Revocation
+	spreadAnswer
 	Seen bool `json:"seen" jsonschema:"false if no running node has been shown such a credential since it started: check for a typing mistake"`
 }
+
+var (
+	revokeParameters      = slices.Concat(fenceParameters, []parameter{hereParameter})
+	revocationsParameters = []parameter{freshParameter, {"name", "string", "only this name's, and their ETag"}}
+)
 
 func (s *server) revoke(c *call) error {
 	var request revokeRequest
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	revoked := auth.Revocation{ID: request.ID, Name: request.Name, At: time.Now().UTC()}
-	if err := revoked.Check(); err != nil {
+	offer, err := c.policyRequest()
+	if err != nil {
+		return err
+	}
+	offer.Revocation = s.datedLast(auth.Revocation{ID: request.ID, Name: request.Name, At: time.Now().UTC()})
+	if err := offer.Revocation.Check(); err != nil {
 		return problem.New(problem.BadRequest, "%v", err)
 	}
-	ctx, cancel := c.req.Deadline()
-	defer cancel()
-	c.detail = revoked.ID + revoked.Name
-	var offers errgroup.Group
-	var seen bool
-	offers.Go(func() (err error) {
-		seen, err = admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: revoked})
+	if request.Name == "" {
+		offer.Fence = policy.Fence{} // An ID is never used again.
+	}
+	c.detail = request.ID + request.Name
+	ahead, aheadErr := s.issuedAhead(offer.Revocation)
+	outcome, err := admin.RevokeOp.Do(&c.req, offer)
+	// What follows would end the credentials that were issued since, if this is a late copy.
+	if !outcome.Repeated && !problem.Has(err, problem.Changed) {
+		more := admin.PolicyRequest{Request: policy.Request{Here: offer.Here}, AfterOwn: strings.EqualFold(request.Name, c.who.name())}
+		err = cmp.Or(err, revokeEach(c, more, ahead, offer.Revocation.At), aheadErr)
+		outcome.Seen = outcome.Seen || len(ahead) > 0
+		// Now that it is confirmed, the list has every earlier revocation.
+		if more.Revocation = s.datedLast(offer.Revocation); err == nil && more.Revocation != offer.Revocation {
+			outcome.Revocation = more.Revocation
+			_, err = admin.RevokeOp.Do(&c.req, more)
+		}
+	}
+	if err != nil {
 		return err
-	})
-	ahead, err := s.issuedAhead(revoked)
-	own := strings.EqualFold(revoked.Name, c.who.name())
-	for _, id := range ahead {
+	}
+	if s.SignOn != nil && request.Name != "" {
+		ctx, cancel := c.req.Deadline()
+		defer cancel()
+		signon.AwaitLaterLogins(ctx, outcome.Revocation.At)
+	}
+	return c.replySpread(outcome, revokeAnswer{outcome.Revocation, spreadOf(outcome), outcome.Seen})
+}
+
+func revokeEach(c *call, request admin.PolicyRequest, ids []string, at time.Time) error {
+	var offers errgroup.Group
+	for _, id := range ids {
 		offers.Go(func() error {
-			_, err := admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: auth.Revocation{ID: id, At: revoked.At}, AfterOwn: own})
+			one := request
+			one.Revocation = auth.Revocation{ID: id, At: at}
+			_, err := admin.RevokeOp.Do(&c.req, one)
 			return err
 		})
 	}
-	if err := cmp.Or(offers.Wait(), err); err != nil {
-		return err
-	}
-	if revoked, err = s.makeLatest(c, revoked, own); err != nil {
-		return err
-	}
-	if s.SignOn != nil && revoked.Name != "" {
-		signon.AwaitLaterLogins(ctx, revoked.At)
-	}
-	return c.reply(revokeAnswer{revoked, seen || len(ahead) > 0})
+	return offers.Wait()
 }
 
-// makeLatest revokes a name again if a faster clock dated an earlier revocation after this one, since credentials may have been made to follow that.
-// Call it once r is confirmed: the list then has every earlier one.
-func (s *server) makeLatest(c *call, r auth.Revocation, own bool) (auth.Revocation, error) {
+// datedLast puts a name's revocation after any that a faster clock has dated later, since credentials may have been made to follow that.
+func (s *server) datedLast(r auth.Revocation) auth.Revocation {
 	if s.Verifier == nil || r.Name == "" {
-		return r, nil
+		return r
 	}
-	last := s.Verifier.LastRevocation(r.Name)
-	if !last.After(r.At) {
-		return r, nil
+	if last := s.Verifier.LastRevocation(r.Name); last.After(r.At) {
+		r.At = last.Add(time.Millisecond)
 	}
-	r.At = last.Add(time.Millisecond)
-	_, err := admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: r, AfterOwn: own})
-	return r, err
+	return r
 }
 
 // issuedAhead returns the IDs of a name's credentials that some node has been shown already, and that say they
@@ -121,6 +141,12 @@ type revocationsAnswer struct {
 func (s *server) listRevocations(c *call) error {
 	if !s.policy.Complete() {
 		return errPolicyUnknown
+	}
+	q := c.query()
+	if name := q.Get("name"); name != "" {
+		c.setETag(s.policy.Version(policy.NameSubject(name)))
+		ofOthers := func(r auth.Revocation) bool { return !strings.EqualFold(r.Name, name) }
+		return c.reply(revocationsAnswer{slices.DeleteFunc(s.policy.Revocations(), ofOthers), c.stale()})
 	}
 	return c.reply(revocationsAnswer{s.policy.Revocations(), c.stale()})
 }

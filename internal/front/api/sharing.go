@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -83,7 +84,10 @@ func (s *server) share(c *call) error {
 	if _, err := docs.ReadOp.Do(&c.req, docs.Read{Doc: c.doc, Range: &docs.Range{}}); err != nil {
 		return err
 	}
-	return s.makeRule(c, rule)
+	if _, err := s.makeRule(c, rule); err != nil {
+		return err
+	}
+	return c.replyNothing()
 }
 
 func (s *server) raiseWall(c *call) error {
@@ -96,7 +100,11 @@ func (s *server) raiseWall(c *call) error {
 		return errWallsUnderWay
 	}
 	defer s.wallsUnderWay.Give(c.who.name(), rule.Weight())
-	return s.makeRule(c, rule)
+	outcome, err := s.makeRule(c, rule)
+	if err != nil {
+		return err
+	}
+	return c.replySpread(outcome, spreadOf(outcome))
 }
 
 func describeRule(r access.Rule) string {
@@ -104,34 +112,52 @@ func describeRule(r access.Rule) string {
 }
 
 // makeRule offers a rule that this node already has once more, since that may not yet be on disk at two sites.
-func (s *server) makeRule(c *call, rule access.Rule) error {
+// Under a new key that is a record of its own, so that a lift which was sent before it does not end the rule.
+func (s *server) makeRule(c *call, rule access.Rule) (none admin.PolicyOutcome, _ error) {
 	rule.ID = c.r.PathValue("id")
 	if err := checkName("share or wall", rule.ID); err != nil {
-		return err
+		return none, err
 	}
 	if err := rule.Check(); err != nil {
-		return problem.New(problem.BadRequest, "%v", err)
+		return none, problem.New(problem.BadRequest, "%v", err)
 	}
+	request, err := c.policyRequest()
+	if err != nil {
+		return none, err
+	}
+	request.Here = request.Here && rule.Doc == ""
 	known := s.policy.Access().Find(rule.Doc, rule.ID)
 	same := slices.IndexFunc(known, func(k access.Change) bool { return !k.Lifts && k.Equal(rule) })
-	own, all := s.policy.Access().CountShares(c.who.name())
 	change := access.Change{Rule: rule, By: c.who.name(), At: time.Now().UTC()}
-	switch {
-	case same >= 0:
-		change = known[same]
-	case len(known) > 0:
-		return problem.New(problem.IDReused, "%s was made with other terms, or has been lifted: choose a new ID", rule.ID)
+	switch full := s.checkRoomForRule(c); {
+	case same >= 0 && (request.Key == "" || full != nil):
+		change, request.Fence = known[same], policy.Fence{}
+	case same < 0 && len(known) > 0:
+		return none, problem.New(problem.IDReused, "%s was made with other terms, or has been lifted: choose a new ID", rule.ID)
+	case full != nil:
+		return none, full
+	}
+	return changeRule(c, request, change)
+}
+
+// checkRoomForRule is for a share of the route's document, or a wall if it has none.
+func (s *server) checkRoomForRule(c *call) error {
+	switch own, all := s.policy.Access().CountShares(c.who.name()); {
 	case !c.who.isAdministrator() && (own >= sharesPerName || all >= sharesInAll):
 		return problem.New(problem.Forbidden, "a name may make %d shares, and all together %d: ask an administrator to make this one", sharesPerName, sharesInAll)
-	case rule.Doc == "" && change.By != "" && s.policy.Access().WeighWalls(change.By) >= wallBytesPerName:
+	case c.doc == "" && c.who.name() != "" && s.policy.Access().WeighWalls(c.who.name()) >= wallBytesPerName:
 		return problem.New(problem.Forbidden, "this name's walls, with those that were lifted, have all the memory that one name's may: raise this one under another administrator's name")
 	}
-	return s.changeRules(c, change)
+	return nil
 }
 
 // liftRule ends a document's share, or a wall if the route has no document.
 // Copies of a request take turns, so that the later ones offer the first's record again, and add none of their own.
 func (s *server) liftRule(c *call) error {
+	request, err := c.policyRequest()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := c.req.Deadline()
 	defer cancel()
 	endTurn, err := s.lifts.Take(ctx, c.who.name()+"\n"+c.doc+"\n"+c.r.PathValue("id"))
@@ -139,22 +165,26 @@ func (s *server) liftRule(c *call) error {
 		return err
 	}
 	defer endTurn()
-	changes, err := s.findRule(c)
+	changes, err := s.findRule(c, request.Key != "")
 	if err != nil {
 		return err
 	}
-	for i, known := range changes {
-		if !known.Lifts {
-			changes[i] = access.Change{Rule: known.Rule, Lifts: true, By: c.who.name(), At: time.Now().UTC()}
+	for _, change := range changes {
+		var lift admin.PolicyRequest
+		if !change.Lifts {
+			change, lift.IfMatch = access.Change{Rule: change.Rule, Lifts: true, By: c.who.name(), At: time.Now().UTC()}, request.IfMatch
+		}
+		if _, err := changeRule(c, lift, change); err != nil {
+			return err
 		}
 	}
-	return s.changeRules(c, changes...)
+	return c.replyNothing()
 }
 
-// findRule says that there is no such rule only if the node can be sure.
-func (s *server) findRule(c *call) ([]access.Change, error) {
+// findRule says that there is no such rule only if the node can be sure. With closes, it first sees to it that there never will be.
+func (s *server) findRule(c *call, closes bool) ([]access.Change, error) {
 	id := c.r.PathValue("id")
-	if known := s.policy.Access().Find(c.doc, id); len(known) > 0 {
+	if known := s.rulesUnder(c.doc, id); len(known) > 0 {
 		return known, nil
 	}
 	ctx, cancel := c.req.Deadline()
@@ -162,24 +192,37 @@ func (s *server) findRule(c *call) ([]access.Change, error) {
 	if err := s.policy.AwaitFresh(ctx); err != nil {
 		return nil, err
 	}
-	if known := s.policy.Access().Find(c.doc, id); len(known) > 0 {
+	unused := len(s.policy.Access().Find(c.doc, id)) == 0
+	if closes && unused && checkName("share or wall", id) == nil && s.checkRoomForRule(c) == nil {
+		closing := access.Change{Rule: access.Closing(c.doc, id), Lifts: true, By: c.who.name(), At: time.Now().UTC()}
+		if _, err := changeRule(c, admin.PolicyRequest{}, closing); err != nil {
+			return nil, err
+		}
+	}
+	if known := s.rulesUnder(c.doc, id); len(known) > 0 {
 		return known, nil
 	}
 	return nil, problem.New(problem.NotFound, "there is no share or wall with that ID: see the list")
 }
 
-func (s *server) changeRules(c *call, changes ...access.Change) error {
-	for _, change := range changes {
-		c.detail = describeRule(change.Rule)
-		if _, err := admin.ChangeRuleOp.Do(&c.req, change); err != nil {
-			return err
-		}
-	}
-	return c.replyNothing()
+// rulesUnder gives the last word on each rule that has been made under an ID.
+func (s *server) rulesUnder(doc, id string) []access.Change {
+	return slices.DeleteFunc(s.policy.Access().Find(doc, id), access.Change.IsClosing)
 }
+
+func changeRule(c *call, request admin.PolicyRequest, change access.Change) (admin.PolicyOutcome, error) {
+	c.detail, request.Change = describeRule(change.Rule), &change
+	return admin.ChangeRuleOp.Do(&c.req, request)
+}
+
+var rulesParameters = slices.Concat(listParameters, []parameter{freshParameter, {"id", "string", "only the one with this ID, and its ETag"}})
 
 func (s *server) listRules(c *call) (page []access.Change, next string, err error) {
 	q := c.query()
+	if q.Has("id") {
+		c.setETag(s.policy.Version(policy.RuleSubject(c.doc, q.Get("id"))))
+		return slices.DeleteFunc(s.rulesUnder(c.doc, q.Get("id")), func(r access.Change) bool { return r.Lifts }), "", q.err
+	}
 	page, next = s.policy.Access().List(c.doc, q.Get("after"), q.pageSize())
 	return page, next, q.err
 }

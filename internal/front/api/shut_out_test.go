@@ -82,7 +82,7 @@ func (f *firm) freshText(n *lab.Node, doc string) string {
 
 func (f *firm) raiseWall(n *lab.Node, doc, name string) {
 	f.Helper()
-	f.definitely(n, f.admin, "PUT /v1/admin/walls/"+doc, fmt.Sprintf(`{"docs":[%q],"names":[%q]}`, doc, name), 204)
+	f.definitely(n, f.admin, "PUT /v1/admin/walls/"+doc, fmt.Sprintf(`{"docs":[%q],"names":[%q]}`, doc, name), 200)
 }
 
 func (f *firm) revoke(n *lab.Node, name string) {
@@ -365,7 +365,7 @@ func TestWallConfirmedBesideARetiredSiteOutlivesADisk(t *testing.T) {
 	f.Isolate(lab.Group{b}, lab.Silent)
 	f.must(retired.Start())
 	time.Sleep(2 * time.Second)
-	hasWall := f.once(a, f.admin, "PUT /v1/admin/walls/acme", `{"docs":["acme*"],"names":["walled"]}`).StatusCode == 204
+	hasWall := f.once(a, f.admin, "PUT /v1/admin/walls/acme", `{"docs":["acme*"],"names":["walled"]}`).StatusCode == 200
 	hasRevoked := f.once(a, f.admin, "POST /v1/admin/revocations", `{"name":"leaver"}`).StatusCode == 200
 	lab.Group{retired, a}.Kill()
 	f.must(a.Wipe())

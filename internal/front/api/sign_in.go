@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/identity/signon"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -97,7 +98,7 @@ func (s *server) signOut(c *call) error {
 		return c.replyNothing()
 	}
 	revocation := auth.Revocation{ID: credential.ID, At: time.Now().UTC(), Until: credential.Issued.Add(auth.MaxSignOnLife).UTC()}
-	if _, err := admin.RevokeOp.Do(&c.req, admin.Revocation{Revocation: revocation}); err != nil {
+	if _, err := admin.RevokeOp.Do(&c.req, admin.PolicyRequest{Request: policy.Request{Revocation: revocation}}); err != nil {
 		return err
 	}
 	return c.replyNothing()

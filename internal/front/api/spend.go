@@ -1,14 +1,20 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/front/spend"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 const (
@@ -139,21 +145,32 @@ func (c *call) writeSpendCSV(query spend.Query, ledger spend.Ledger) error {
 }
 
 type budgetLimits struct {
-	Limit      *int64 `json:"limit,omitzero" jsonschema:"the document's tokens a day; no cap if absent"`
-	AgentLimit *int64 `json:"agent_limit,omitzero" jsonschema:"each agent's tokens a day in this document; no cap if absent"`
+	Limit      *int64 `json:"limit,omitzero" jsonschema:"the document's tokens a day; no cap if null or absent"`
+	AgentLimit *int64 `json:"agent_limit,omitzero" jsonschema:"each agent's tokens a day in this document; no cap if null or absent"`
 }
 
 type budgetAnswer struct {
 	budgetLimits
 	Day   time.Time `json:"day"`
-	Used  int64     `json:"used" jsonschema:"what the document has spent or holds today"`
+	Used  *int64    `json:"used,omitzero" jsonschema:"what the document has spent or holds today"`
 	Stale bool      `json:"stale"`
 }
 
+var budgetParameters = []parameter{freshParameter, {"used", "boolean", "false leaves out used, and so answers even if the site cannot tell that"}}
+
 func (s *server) budget(c *call) error {
-	budget, err := tokens.BudgetOp.Do(&c.req, c.doc)
+	q := c.query()
+	withUse := !q.Has("used") || q.flag("used")
+	if q.err != nil {
+		return q.err
+	}
+	read, err := c.readSetting(setting.Budget, false)
 	if err != nil {
 		return err
+	}
+	budget := read.Budget
+	if withUse && budget.Unknown {
+		return problem.New(problem.Recovering, "this site cannot tell what the document has spent today, so it spends nothing under a cap: ask another site, or tomorrow")
 	}
 	shown := func(limit int64) *int64 {
 		if limit == tokens.NoLimit {
@@ -161,30 +178,49 @@ func (s *server) budget(c *call) error {
 		}
 		return &limit
 	}
-	return c.reply(budgetAnswer{budgetLimits{shown(budget.Doc), shown(budget.Agent)}, budget.Day.UTC(), budget.Used, budget.Stale})
+	answer := budgetAnswer{budgetLimits: budgetLimits{shown(budget.Doc), shown(budget.Agent)}, Day: budget.Day.UTC(), Stale: budget.Stale}
+	if withUse {
+		answer.Used = &budget.Used
+	}
+	return c.reply(answer)
 }
 
-func (s *server) setBudget(c *call) (err error) {
-	var request budgetLimits
+// givenCap tells a cap that is null from one that is absent.
+type givenCap struct {
+	given  bool
+	tokens *int64
+}
+
+func (g *givenCap) UnmarshalJSON(value []byte) error {
+	g.given = true
+	return json.Unmarshal(value, &g.tokens)
+}
+
+func (g givenCap) checked(name string) (int64, error) {
+	if g.tokens == nil {
+		return tokens.NoLimit, nil
+	}
+	return *g.tokens, checkTokens(name, *g.tokens, 0)
+}
+
+func (s *server) setBudget(c *call) error {
+	var request struct {
+		Limit      givenCap `json:"limit"`
+		AgentLimit givenCap `json:"agent_limit"`
+	}
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	var limits tokens.Limits
-	if limits.Doc, err = checkedLimit("limit", request.Limit); err != nil {
+	if !request.Limit.given && !request.AgentLimit.given {
+		return problem.New(problem.BadRequest, `give limit, agent_limit or both: {"limit": null} removes every cap`)
+	}
+	whole, wholeErr := request.Limit.checked("limit")
+	each, eachErr := request.AgentLimit.checked("agent_limit")
+	if err := cmp.Or(wholeErr, eachErr); err != nil {
 		return err
 	}
-	if limits.Agent, err = checkedLimit("agent_limit", request.AgentLimit); err != nil {
+	if _, err := c.changeSetting(admin.SettingChange{Kind: setting.Budget, Value: setting.Value{Numbers: [2]int64{whole, each}}}); err != nil {
 		return err
 	}
-	if _, err := tokens.SetBudgetOp.Do(&c.req, tokens.BudgetChange{Doc: c.doc, Limits: limits}); err != nil {
-		return err
-	}
-	return c.reply(request)
-}
-
-func checkedLimit(name string, limit *int64) (int64, error) {
-	if limit == nil {
-		return tokens.NoLimit, nil
-	}
-	return *limit, checkTokens(name, *limit, 0)
+	return c.reply(budgetLimits{request.Limit.tokens, request.AgentLimit.tokens})
 }

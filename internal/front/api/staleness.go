@@ -61,11 +61,22 @@ func (s *server) markFreshness(c *call, rule freshness) error {
 	case onlyFresh:
 		return c.markAsOfNow(true)
 	case byPolicy:
-		c.restsOn(time.Since(s.policy.AsOf()))
+		return s.markAsOfPolicy(c)
 	case byLinks:
 		c.w.Header().Set(staleHeader, strconv.FormatBool(!s.policy.Current()))
 	}
 	return nil
+}
+
+func (s *server) markAsOfPolicy(c *call) error {
+	q := c.query()
+	if q.flag("fresh") {
+		if err := s.policy.AwaitFresh(c.r.Context()); err != nil {
+			return err
+		}
+	}
+	c.restsOn(time.Since(s.policy.AsOf()))
+	return q.err
 }
 
 func (c *call) markAsOfNow(fresh bool) error {

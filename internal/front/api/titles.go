@@ -6,6 +6,8 @@ import (
 	"time"
 	"unicode"
 
+	"quillmesh.dev/quillmesh/internal/core/setting"
+	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -46,14 +48,11 @@ func (s *server) title(c *call) error {
 	if err != nil {
 		return err
 	}
-	summaries, err := docs.SummariesOp.Do(&c.req, []string{c.doc})
+	title, err := c.readSetting(setting.Title, false) // The read has made it as fresh as it must be.
 	if err != nil {
 		return err
 	}
-	if len(summaries) == 0 {
-		return problem.New(problem.NoSuchDocument, "this document has just been erased")
-	}
-	return c.reply(describedAnswer{listedOf(summaries[0]), c.stale()})
+	return c.reply(describedAnswer{listedOf(title.Summary), c.stale()})
 }
 
 var titleParameters = []parameter{
@@ -62,8 +61,8 @@ var titleParameters = []parameter{
 }
 
 type titleRequest struct {
-	Title  string `json:"title" jsonschema:"up to 240 bytes; empty for none"`
-	Author string `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
+	Title  *string `json:"title" jsonschema:"up to 240 bytes; empty for none"`
+	Author string  `json:"author,omitzero" jsonschema:"with security on, only the credential's name"`
 }
 
 type titleAnswer struct {
@@ -75,16 +74,19 @@ func (s *server) setTitle(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	if len(request.Title) > docs.MaxTitle || strings.ContainsFunc(request.Title, unicode.IsControl) {
+	if request.Title == nil {
+		return problem.New(problem.BadRequest, `title is required: give "" for none`)
+	}
+	if len(*request.Title) > docs.MaxTitle || strings.ContainsFunc(*request.Title, unicode.IsControl) {
 		return problem.New(problem.BadRequest, "title must be at most %d bytes, with no control characters", docs.MaxTitle)
 	}
 	author, err := c.who.actor(request.Author)
 	if err != nil {
 		return err
 	}
-	ack, err := docs.SetTitleOp.Do(&c.req, docs.Titling{Doc: c.doc, Title: request.Title, Author: author})
+	titled, err := c.changeSetting(admin.SettingChange{Kind: setting.Title, Value: setting.Value{Text: *request.Title}, Author: author})
 	if err != nil {
 		return err
 	}
-	return c.reply(titleAnswer{ack.Version})
+	return c.reply(titleAnswer{titled.Version})
 }

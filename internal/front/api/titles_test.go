@@ -15,8 +15,6 @@ func (n *fakeNode) Summaries(_ context.Context, names []string) (summaries []doc
 	return summaries, nil
 }
 
-func (n *fakeNode) SetTitle(context.Context, docs.Titling) (docs.Ack, error) { return docs.Ack{}, nil }
-
 func TestTitlesAndSearchAcrossRealSites(t *testing.T) {
 	t.Parallel()
 	s := startSites(t)

@@ -37,6 +37,12 @@ type Change struct {
 	At time.Time `json:"at"`
 }
 
+// Closing is the lift of a rule that was never made. It has no terms, and only keeps a late request from using the ID.
+func Closing(doc, id string) Rule { return Rule{ID: id, Doc: doc} }
+
+// IsClosing reports whether Closing made the rule.
+func (r Rule) IsClosing() bool { return len(r.Names)+len(r.Groups) == 0 }
+
 const (
 	maxInWall  = 1000 // of documents, and of names and groups
 	maxInShare = 1

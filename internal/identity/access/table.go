@@ -54,7 +54,7 @@ func (t *Table) Apply(c Change) {
 		t.indexWall(t.rules[""][i])
 	}
 	switch {
-	case c.Lifts:
+	case c.Lifts && !c.IsClosing():
 	case c.Doc == "":
 		t.wallsBy[c.By] += c.Weight()
 	default:
@@ -148,6 +148,11 @@ func (t *Table) Find(doc, id string) (found []Change) {
 		}
 	}
 	return found
+}
+
+// Closed reports whether an ID was lifted before any rule had it.
+func (t *Table) Closed(doc, id string) bool {
+	return slices.ContainsFunc(t.Find(doc, id), func(c Change) bool { return c.IsClosing() })
 }
 
 // List returns a page of a document's shares or, for "", of the walls. A page never ends between rules that have one ID.

@@ -79,7 +79,7 @@ func (l *List) awaitAsOf(ctx context.Context, t time.Time, patience time.Duratio
 	signal(l.toCompare)
 	for {
 		l.mu.Lock()
-		advanced := l.advanced
+		changed := l.changed
 		l.mu.Unlock()
 		switch {
 		case l.Complete() && !l.AsOf().Before(t):
@@ -88,7 +88,7 @@ func (l *List) awaitAsOf(ctx context.Context, t time.Time, patience time.Duratio
 			return errAlone
 		}
 		select {
-		case <-advanced:
+		case <-changed:
 		case <-ctx.Done():
 			return errOld
 		}
@@ -183,8 +183,7 @@ func (l *List) advanceTo(asked time.Duration) {
 		}
 		l.decide()
 		l.gate.setWhole(l.AsOf())
-		close(l.advanced)
-		l.advanced = make(chan struct{})
+		l.wake()
 	}
 }
 

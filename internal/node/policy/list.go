@@ -12,6 +12,8 @@
 //   - A node knows up to when its list is whole, from comparisons with such a pair of any one shard (compare.go).
 //     It honours no credential until that is after its start, and allows no change unless it is recent.
 //     Until then, what shuts someone out is only proposed (proposal.go).
+//
+// Two more keep its changes in order: only another site adds a caller's change (witness.go), and only if nothing has overtaken it (versions.go).
 package policy
 
 import (
@@ -101,8 +103,9 @@ type List struct {
 	unsaved   map[digest]record
 	enforcer  Enforcer
 	answers   map[string]answer
-	answered  map[string]time.Time       // when this node last answered each peer's comparison
-	advanced  chan struct{}              // closed when asOf moves
+	answered  map[string]time.Time // when this node last answered each peer's comparison
+	changed   chan struct{}        // closed when the list grows, or asOf moves
+	histories map[Subject]*history
 	offers    map[*offer]digest          // a retry may offer a record while the first attempt still does
 	owed      map[digest]map[string]bool // the peers to tell once a record is on disk
 
@@ -117,7 +120,7 @@ func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
 func Open(config Config) (*List, error) {
 	l := &List{
 		config: config, run: rand.Uint64(), opened: time.Now(),
-		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), advanced: make(chan struct{}),
+		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), changed: make(chan struct{}), histories: map[Subject]*history{},
 		unsaved: map[digest]record{}, undecided: map[digest]*pending{}, answers: map[string]answer{}, answered: map[string]time.Time{},
 		revokedBy: map[string]int{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
 	}
@@ -221,6 +224,13 @@ func (l *List) add(records ...record) {
 	}
 	l.announce(added)
 	l.decide()
+	l.wake()
+}
+
+// wake has those who wait look again. The caller holds the lock.
+func (l *List) wake() {
+	close(l.changed)
+	l.changed = make(chan struct{})
 }
 
 // take reports whether the record is new.
@@ -228,6 +238,7 @@ func (l *List) take(r record) bool {
 	if !l.records.add(r) {
 		return false
 	}
+	l.noteVersion(r)
 	if change := r.change(); change != nil {
 		l.access.Apply(*change)
 	}

@@ -81,6 +81,12 @@ type network struct {
 	pair    mesh.SiteSet // that has retired the third site
 
 	undropped mesh.SiteSet // silent, and still in the views
+	lost      []lostMessage
+}
+
+type lostMessage struct {
+	from, to string
+	message  []byte
 }
 
 func run(t *testing.T, names []string, scenario func(*network)) {
@@ -121,6 +127,8 @@ func (n *network) start(names ...string) {
 			time.AfterFunc(40*time.Millisecond+time.Duration(n.slower.Load()), func() {
 				if l := n.reach(name, to); l != nil {
 					l.Hear(name, message)
+				} else {
+					n.with(func() { n.lost = append(n.lost, lostMessage{name, to, message}) })
 				}
 			})
 		}

@@ -39,6 +39,11 @@ func (l *List) Hear(from string, message []byte) {
 		if err == nil {
 			l.hearOffer(from, offered)
 		}
+	case *pb.PolicyMessage_Ask_:
+		proposed, err := decodeRecord(kind.Ask.Proposal)
+		if err == nil && proposed.proposal != nil {
+			l.hearAsk(from, proposed)
+		}
 	case *pb.PolicyMessage_Saved_:
 		saved, err := l.read(kind.Saved.Record)
 		if err == nil {
@@ -67,6 +72,11 @@ func newsMessage(before, after Stamp, records []record) []byte {
 func offerMessage(r record) []byte {
 	offer := &pb.PolicyMessage_Offer{Record: r.encoded}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Offer_{Offer: offer}})
+}
+
+func askMessage(proposed record) []byte {
+	ask := &pb.PolicyMessage_Ask{Proposal: proposed.encoded}
+	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Ask_{Ask: ask}})
 }
 
 func savedMessage(r record, given receipt) []byte {

@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -35,19 +36,63 @@ type receipt struct {
 	vouchedFor []string
 }
 
-// Revoke enforces a revocation here and offers it to every other node. It returns once that is confirmed, and every node
+// Request is a revocation, or else the making or lifting of a wall or a share.
+type Request struct {
+	Revocation auth.Revocation
+	Change     *access.Change
+	Fence
+	// Here accepts that only this node may have it, as at a site that is cut off. The Outcome is then not Confirmed.
+	Here bool
+}
+
+// Outcome describes a record that this node enforces.
+type Outcome struct {
+	Confirmed bool
+	Waiting   mesh.SiteSet // the sites that are not known to have it
+	Seen      bool         // some node that has it has been shown a credential that it revokes
+	// Repeated says that an earlier copy of the request made the record. Revocation has that copy's date.
+	Repeated   bool
+	Revocation auth.Revocation
+}
+
+// Offer has a change enforced at every node. It returns once that is confirmed, and every node
 // either has it, or no longer takes its list for current and can have nothing committed that it logged meanwhile.
-// Seen says whether any node that has it has been shown a credential that it revokes.
-// After an error the revocation still stands, and still spreads, unless the context's caller has been shut out.
-func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
-	c := content{Revocation: revocation}
-	if by := access.CallerIn(ctx); by != nil {
+// After a 5xx, what shuts someone out is still enforced here, and still spreads, unless the context's caller has been shut out.
+func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
+	c := content{Revocation: request.Revocation, Change: request.Change, Fence: request.Fence}
+	if by := access.CallerIn(ctx); by != nil && c.revokes() {
 		c.By = by.Name
 		if l.revocationsBy(by.Name) >= maxRevocations {
-			return false, problem.New(problem.Forbidden, "%s has made %d revocations, which every node keeps for ever: use an administrator's credential in another name", by.Name, maxRevocations)
+			return Outcome{}, problem.New(problem.Forbidden, "%s has made %d revocations, which every node keeps for ever: use an administrator's credential in another name", by.Name, maxRevocations)
 		}
 	}
-	return l.offer(ctx, c)
+	r, err := encodeRecord(c)
+	if err != nil {
+		return Outcome{}, err
+	}
+	start, outcome := time.Now(), Outcome{Revocation: request.Revocation, Waiting: mesh.Everyone.Without(l.config.Site)}
+	earlier, repeated := l.earlierCopy(r)
+	if !repeated {
+		err = l.admit(ctx, r, request.Here)
+	}
+	if err == errOvertaken { // Perhaps by another copy of itself.
+		earlier, repeated = l.earlierCopy(r)
+	}
+	if outcome.Repeated = repeated; repeated {
+		r, err = earlier, nil
+	}
+	if r.revocation != nil {
+		outcome.Revocation = *r.revocation
+	}
+	if err == nil {
+		var p progress
+		p, err = l.confirm(ctx, r, start)
+		outcome.Confirmed, outcome.Waiting, outcome.Seen = err == nil, p.waiting, p.seen
+	}
+	if request.Here && (err == errOnlyProposed || err == errNotDurable || err == errNotDropped) {
+		err = nil
+	}
+	return outcome, err
 }
 
 // maxRevocations take about 30 MB. The bound is on each name, since one on all would let an administrator prevent its own.
@@ -59,33 +104,10 @@ func (l *List) revocationsBy(name string) int {
 	return l.revokedBy[name]
 }
 
-// Change makes or lifts a wall or a share, in just the way that Revoke revokes.
-func (l *List) Change(ctx context.Context, change access.Change) error {
-	_, err := l.offer(ctx, content{Change: &change})
-	return err
-}
-
-func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
-	r, err := encodeRecord(c)
-	if err != nil {
-		return false, err
-	}
-	start := time.Now()
-	if err := l.admit(ctx, r); err != nil {
-		return false, err
-	}
-	o := &offer{savedBy: map[string]receipt{}, changed: make(chan struct{}, 1)}
-	l.mu.Lock()
-	l.offers[o] = r.digest
-	o.seen = l.hasSeen(r)
-	l.add(r)
-	l.mu.Unlock()
-	defer func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		delete(l.offers, o)
-	}()
-
+// confirm adds a record that has been admitted, and offers it to every other node.
+func (l *List) confirm(ctx context.Context, r record, start time.Time) (progress, error) {
+	o := l.beginOffer(r)
+	defer l.endOffer(o)
 	retry := time.NewTicker(retryEvery)
 	defer retry.Stop()
 	var durableSince time.Time
@@ -96,11 +118,11 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 		}
 		switch late := time.Since(start) >= awaitDurableFor; {
 		case p.durable && !p.stranded && (!p.awaiting || time.Since(durableSince) >= currentFor):
-			return p.seen, nil
+			return p, nil
 		case late && !p.durable:
-			return p.seen, errNotDurable
+			return p, errNotDurable
 		case late && p.stranded:
-			return p.seen, errNotDropped
+			return p, errNotDropped
 		case send:
 			l.sendOffer(r)
 		}
@@ -110,7 +132,48 @@ func (l *List) offer(ctx context.Context, c content) (seen bool, err error) {
 		case <-o.changed:
 			send = false
 		case <-ctx.Done():
-			return false, ctx.Err()
+			return p, ctx.Err()
+		}
+	}
+}
+
+// beginOffer adds a record, and collects the other nodes' receipts for it until endOffer.
+func (l *List) beginOffer(r record) *offer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	o := &offer{savedBy: map[string]receipt{}, seen: l.hasSeen(r), changed: make(chan struct{}, 1)}
+	l.offers[o] = r.digest
+	l.add(r)
+	return o
+}
+
+func (l *List) endOffer(o *offer) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.offers, o)
+}
+
+// awaitOwnSite returns once a record is on the disk of this node, and of each of its neighbours that answers.
+func (l *List) awaitOwnSite(ctx context.Context, r record) error {
+	o := l.beginOffer(r)
+	defer l.endOffer(o)
+	for retry := time.Tick(retryEvery); ; {
+		l.sendOffer(r)
+		select {
+		case <-retry:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		peers := l.cluster().Peers
+		l.mu.Lock()
+		_, unsaved := l.unsaved[r.digest]
+		awaited := slices.ContainsFunc(peers, func(peer Peer) bool {
+			_, saved := o.savedBy[peer.Name]
+			return peer.Site == l.config.Site && peer.Answering && !saved
+		})
+		l.mu.Unlock()
+		if !unsaved && !awaited {
+			return nil
 		}
 	}
 }
@@ -137,13 +200,14 @@ type progress struct {
 	durable, seen bool
 	awaiting      bool // a node has not saved it, and may still allow changes by its old list
 	stranded      bool // such a node may have logged changes that the record forbids, and they could still be committed
+	waiting       mesh.SiteSet
 }
 
 func (l *List) progressOf(r record, o *offer) progress {
 	cluster := l.cluster()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	p := progress{seen: o.seen}
+	p := progress{seen: o.seen, waiting: o.waiting(l.config.Site, cluster.Peers)}
 	vouchedFor := l.vouchedFor()
 	for _, receipt := range o.savedBy {
 		vouchedFor = append(vouchedFor, receipt.vouchedFor...)
@@ -163,6 +227,19 @@ func (l *List) progressOf(r record, o *offer) progress {
 	p.durable = savers.confirms()
 	p.stranded = !savers.allHosts && r.shutsOut && !o.allClear(cluster.Clear)
 	return p
+}
+
+// waiting is the sites at which no node has saved the record, or some node that may still answer clients has not.
+func (o *offer) waiting(own mesh.Site, peers []Peer) mesh.SiteSet {
+	unheard, lacking := mesh.Everyone.Without(own), mesh.SiteSet(0)
+	for _, peer := range peers {
+		if _, saved := o.savedBy[peer.Name]; saved {
+			unheard = unheard.Without(peer.Site)
+		} else if peer.Answering || peer.Hosts {
+			lacking = lacking.With(peer.Site)
+		}
+	}
+	return unheard | lacking
 }
 
 // allClear reports whether each site is clear in every shard, on the word of this node or of one that has saved the record.

@@ -1,8 +1,10 @@
 package policy
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/access"
@@ -12,7 +14,7 @@ import (
 
 // A node that is cut off must be able to shut someone out, but it cannot tell whether whoever asks still has the right.
 // So it adds only a proposal, which is enforced, and spreads, like the record that it holds. A node that knows the proposer
-// to be shut out adds a withdrawal. One whose list is whole up to a later time, and does not, adds the record itself.
+// to be shut out, or the change to be overtaken, adds a withdrawal. One whose list is whole up to a later time, and does not, adds the record itself.
 // If two nodes do one each, the record stands: it was made before its proposer's own end was confirmed.
 
 // proposal is a record that shuts someone out, from a caller whose right could not be checked.
@@ -23,6 +25,7 @@ type proposal struct {
 
 // pending is a proposal that has yet to be decided, read once, since each is looked at whenever the list grows.
 type pending struct {
+	proposed   record
 	by         *access.Caller
 	record     record
 	change     *access.Change // of the record, or nil
@@ -33,11 +36,22 @@ type pending struct {
 func newPending(proposed record) *pending {
 	r, _ := decodeRecord(proposed.proposal.Record) // One that cannot be read does nothing.
 	withdrawal, _ := encodeRecord(content{Withdraws: proposed.digest[:]})
-	return &pending{&proposed.proposal.By, r, r.change(), withdrawal, time.Now()}
+	return &pending{proposed, &proposed.proposal.By, r, r.change(), withdrawal, time.Now()}
 }
 
-// void reports whether the proposer has been shut out. Signing out afterwards is no sign that the proposal was wrong.
-func (l *List) void(p *pending) bool {
+// objection says why a proposal's record must not be added, if it must not. The caller holds the lock.
+func (l *List) objection(p *pending) error {
+	switch {
+	case l.shutOut(p):
+		return errBarred
+	case l.overtaken(p.record):
+		return errOvertaken
+	}
+	return nil
+}
+
+// shutOut reports whether the proposer has been. Signing out afterwards is no sign that the proposal was wrong.
+func (l *List) shutOut(p *pending) bool {
 	if p.change == nil {
 		return l.Bars(p.by, "")
 	}
@@ -51,55 +65,33 @@ var (
 		"but it cannot reach enough other sites: send it again, to another site")
 )
 
-// admit returns once a record may be added on the right of the context's caller, if that has one.
-// Nothing takes a record back, so a list that is merely current will not do: its site may have been cut off a second ago.
-func (l *List) admit(ctx context.Context, r record) error {
-	by := access.CallerIn(ctx)
-	awaitFresh := func() error { return l.awaitAsOf(ctx, time.Now(), currentFor) } // No slower link keeps a list current.
-	var err error
-	switch {
-	case by == nil:
-		return nil
-	case r.shutsOut:
-		if !l.Current() || awaitFresh() != nil {
-			return l.propose(ctx, by, r)
-		}
-	case r.revocation == nil:
-		err = awaitFresh()
-	case !l.Current(): // To sign out harms nobody else.
-		err = l.AwaitCurrent(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if l.Bars(by, r.doc) {
-		return errBarred
-	}
-	return nil
-}
-
 // propose returns nil once the record itself, or one with the same effect, is in the list.
-func (l *List) propose(ctx context.Context, by *access.Caller, r record) error {
-	// A caller that has hung up may have revoked the name elsewhere since, and given it a credential that this would end.
-	if r.revocation != nil && r.revocation.Name != "" && ctx.Err() == context.Canceled {
+// With here, it waits only until this site has the proposal.
+func (l *List) propose(ctx context.Context, proposed record, here bool) error {
+	p := newPending(proposed)
+	// A caller that named no version, and has hung up, may have revoked the name elsewhere since, and given it a credential that this would end.
+	if p.record.subject.name != "" && len(p.record.fence.IfMatch) == 0 && ctx.Err() == context.Canceled {
 		return ctx.Err()
 	}
-	p, err := l.addProposal(by, r)
-	if err != nil {
+	if err := l.checkVersion(p.record); err != nil {
 		return err
+	}
+	p = l.addProposal(p)
+	if here {
+		return cmp.Or(l.awaitOwnSite(ctx, p.proposed), error(errOnlyProposed))
 	}
 	for giveUp := time.After(awaitDurableFor); ; {
 		l.mu.Lock()
-		accepted, withdrawn, advanced := l.records.has(p.record), l.records.has(p.withdrawal), l.advanced
+		accepted, withdrawn, objection, changed := l.records.has(p.record), l.records.has(p.withdrawal), l.objection(p), l.changed
 		l.mu.Unlock()
 		switch {
 		case accepted:
 			return nil
 		case withdrawn:
-			return errBarred
+			return cmp.Or(objection, error(errBarred))
 		}
 		select {
-		case <-advanced:
+		case <-changed:
 		case <-giveUp:
 			return errOnlyProposed
 		case <-ctx.Done():
@@ -108,23 +100,29 @@ func (l *List) propose(ctx context.Context, by *access.Caller, r record) error {
 	}
 }
 
-// addProposal lets the first of a caller's equal changes, which differ only in their dates, stand for them all.
-// Otherwise any editor could grow the list without bound.
-func (l *List) addProposal(by *access.Caller, r record) (*pending, error) {
-	change := r.change()
-	proposed, err := encodeRecord(content{Proposal: &proposal{*by, r.encoded}})
-	if err != nil {
-		return nil, err
-	}
+// addProposal lets the first of a caller's equal changes stand for them all. Otherwise any editor could grow the list without bound.
+func (l *List) addProposal(p *pending) *pending {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, p := range l.undecided {
-		if p.by.ID == by.ID && p.change != nil && change != nil && p.change.ID == change.ID && p.change.Equal(change.Rule) {
-			return p, nil
+	for _, first := range l.undecided {
+		if first.equals(p) {
+			return first
 		}
 	}
-	l.add(proposed)
-	return newPending(proposed), nil
+	l.add(p.proposed)
+	return p
+}
+
+// equals takes no notice of dates.
+func (p *pending) equals(other *pending) bool {
+	a, b := p.record, other.record
+	switch {
+	case p.by.ID != other.by.ID || a.subject != b.subject || !slices.Equal(a.fence.IfMatch, b.fence.IfMatch):
+		return false
+	case p.change != nil:
+		return other.change != nil && p.change.Equal(other.change.Rule)
+	}
+	return a.fence.Key != "" && a.fence.Key == b.fence.Key
 }
 
 // proposed forgets the proposals that have been decided, and returns what the others are to have enforced. The caller holds the lock.
@@ -133,7 +131,7 @@ func (l *List) proposed() (revocations []auth.Revocation, changes []access.Chang
 		switch {
 		case l.records.has(p.record) || l.records.has(p.withdrawal):
 			delete(l.undecided, d)
-		case l.void(p):
+		case l.objection(p) != nil:
 		case p.record.revocation != nil:
 			revocations = append(revocations, *p.record.revocation)
 		case p.change != nil:
@@ -147,9 +145,9 @@ func (l *List) proposed() (revocations []auth.Revocation, changes []access.Chang
 func (l *List) decide() {
 	var decisions []record
 	for _, p := range l.undecided {
-		switch {
-		case l.void(p):
-			slog.Warn("withdrawing what a site that was cut off took from someone who has been shut out", "by", p.by.Name, "record", string(p.record.encoded))
+		switch objection := l.objection(p); {
+		case objection != nil:
+			slog.Warn("withdrawing what a site took while it was cut off", "why", objection, "by", p.by.Name, "record", string(p.record.encoded))
 			decisions = append(decisions, p.withdrawal)
 		case l.Complete() && l.AsOf().After(p.heard):
 			decisions = append(decisions, p.record)

@@ -5,10 +5,21 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/identity/access"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
+
+// Revoke is Offer for a revocation without a fence.
+func (l *List) Revoke(ctx context.Context, revocation auth.Revocation) (seen bool, err error) {
+	outcome, err := l.Offer(ctx, Request{Revocation: revocation})
+	return outcome.Seen, err
+}
+
+// Change is Offer for one without a fence.
+func (l *List) Change(ctx context.Context, change access.Change) error {
+	_, err := l.Offer(ctx, Request{Change: &change})
+	return err
+}
 
 func (n *network) as(name string) context.Context {
 	return access.WithCaller(n.Context(), &access.Caller{ID: name, Name: name, Docs: []string{"*"}})
@@ -163,19 +174,6 @@ func TestSlowLinksStillCarrySharesAndWalls(t *testing.T) {
 				n.Error(err)
 			}
 		}
-	})
-}
-
-func TestBugAShareThatACutOvertakesOutlivesItsMakersRevocation(t *testing.T) {
-	known.Bug(t, "late-share-1", "the share holds at a1: true")
-	run(t, three, func(n *network) {
-		go func(list *List, before Stamp) {
-			for list.Stamp() == before && n.Context().Err() == nil {
-				time.Sleep(time.Millisecond)
-			}
-			n.with(func() { n.cut["c1"] = true })
-		}(n.lists["c1"], n.lists["c1"].Stamp())
-		n.shareAtASiteThatFails()
 	})
 }
 

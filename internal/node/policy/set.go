@@ -16,6 +16,7 @@ type digest [sha256.Size]byte
 // content is a revocation, unless it has one of the other fields.
 type content struct {
 	auth.Revocation
+	Fence
 	By        string         `json:"by,omitempty"` // whose bound a revocation counts against
 	Change    *access.Change `json:"change,omitempty"`
 	Proposal  *proposal      `json:"proposal,omitempty"`
@@ -41,6 +42,9 @@ type record struct {
 	by         string
 	doc        string // that a share is about. All other records are about "", which stands for every one.
 	shutsOut   bool
+	lifts      bool
+	subject    Subject // or the zero one
+	fence      Fence
 	encoded    []byte
 	digest     digest
 }
@@ -58,12 +62,12 @@ func decodeRecord(encoded []byte) (record, error) {
 	var c content
 	err := json.Unmarshal(encoded, &c)
 	if c.revokes() {
-		r.revocation = &c.Revocation
+		r.revocation, r.subject = &c.Revocation, NameSubject(c.Name)
 	}
 	if c.Change != nil {
-		r.doc = c.Change.Doc
+		r.doc, r.lifts, r.subject = c.Change.Doc, c.Change.Lifts, RuleSubject(c.Change.Doc, c.Change.ID)
 	}
-	r.proposal, r.by, r.shutsOut = c.Proposal, c.By, c.shutsOut()
+	r.proposal, r.by, r.shutsOut, r.fence = c.Proposal, c.By, c.shutsOut(), c.Fence
 	return r, err
 }
 

@@ -21,7 +21,6 @@ const maxCalls = 1 << 15
 var (
 	// ErrUnreachable ends a call whose outcome is unknown.
 	ErrUnreachable = problem.New(problem.Recovering, "the node of this site that hosts the shard is not answering, and a neighbour will take over: send the request again, to another site")
-	errGivenUp     = problem.New(problem.Recovering, "the node that passed this request on has stopped waiting for it: send it again, to any site")
 	errBusy        = problem.New(problem.Overloaded, "too many requests are being passed between this site's nodes: send the request again shortly, to any site")
 )
 
@@ -29,7 +28,6 @@ const (
 	kindRequest byte = iota
 	kindAnswer
 	kindRefusal
-	kindClaim
 )
 
 // Handler reads a request and writes its answer.
@@ -48,16 +46,8 @@ type Exchange struct {
 }
 
 type waiter struct {
-	to      string
-	result  chan result
-	due     time.Time // when the call gives up
-	claimed bool      // the handler has been told that it will not give up sooner
-}
-
-// origin names the call that a handler serves. It is its own key in the handler's context.
-type origin struct {
-	from string
-	id   uint64
+	to     string
+	result chan result
 }
 
 type result struct {
@@ -73,19 +63,12 @@ func New(ctx context.Context, send func(to string, message []byte), handle Handl
 
 // Call sends what write writes, and waits for the answer.
 func (x *Exchange) Call(ctx context.Context, to string, write func(*wire.Writer)) (*wire.Reader, error) {
-	return x.call(ctx, kindRequest, to, write)
-}
-
-func (x *Exchange) call(ctx context.Context, kind byte, to string, write func(*wire.Writer)) (*wire.Reader, error) {
-	w := waiter{to: to, result: make(chan result, 1), due: time.Now().Add(Within)}
-	if due, ok := ctx.Deadline(); ok && due.Before(w.due) {
-		w.due = due
-	}
+	w := waiter{to: to, result: make(chan result, 1)}
 	id, ok := x.await(w)
 	if !ok {
 		return nil, errBusy
 	}
-	message := begin(kind, id)
+	message := begin(kindRequest, id)
 	write(&message)
 	x.send(to, message)
 	timer := time.NewTimer(Within)
@@ -102,48 +85,12 @@ func (x *Exchange) call(ctx context.Context, kind byte, to string, write func(*w
 	}
 }
 
-// Claim is for a handler that must not act once its caller has given up. It takes a round trip, and returns a context
-// whose deadline comes before the caller can. A context that is not a handler's keeps its own deadline.
-func (x *Exchange) Claim(ctx context.Context) (context.Context, context.CancelFunc, error) {
-	o, forwarded := ctx.Value(origin{}).(origin)
-	if !forwarded {
-		ctx, cancel := context.WithCancel(ctx)
-		return ctx, cancel, nil
-	}
-	asked := time.Now()
-	r, err := x.call(ctx, kindClaim, o.from, func(w *wire.Writer) { w.Fixed64(o.id) })
-	if err != nil {
-		return nil, nil, err
-	}
-	left := time.Duration(r.Int())
-	ctx, cancel := context.WithDeadline(ctx, asked.Add(left-left/50)) // The two clocks may run at different rates.
-	return ctx, cancel, nil
-}
-
-// grant answers a claim with how much longer the call will wait.
-func (x *Exchange) grant(to string, id, claimed uint64) {
-	x.mu.Lock()
-	w, waits := x.waiting[claimed]
-	if waits = waits && w.to == to; waits {
-		w.claimed = true
-		x.waiting[claimed] = w
-	}
-	x.mu.Unlock()
-	if !waits {
-		x.refuse(to, id, errGivenUp)
-		return
-	}
-	answer := begin(kindAnswer, id)
-	answer.Int(int64(time.Until(w.due)))
-	x.send(to, answer)
-}
-
-// Abandon fails the calls to a node that has died or fallen silent, but for those that it has claimed.
+// Abandon fails the calls to a node that has died or fallen silent.
 func (x *Exchange) Abandon(node string) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for id, w := range x.waiting {
-		if w.to == node && !w.claimed {
+		if w.to == node {
 			delete(x.waiting, id)
 			w.result <- result{err: ErrUnreachable}
 		}
@@ -160,8 +107,6 @@ func (x *Exchange) Receive(from string, message []byte) {
 		x.end(id, from, result{answer: r})
 	case kind == kindRefusal:
 		x.end(id, from, result{err: ReadError(r)})
-	case kind == kindClaim:
-		x.grant(from, id, r.Fixed64())
 	case kind == kindRequest:
 		select {
 		case x.serving <- struct{}{}:
@@ -174,8 +119,8 @@ func (x *Exchange) Receive(from string, message []byte) {
 
 func (x *Exchange) serve(from string, id uint64, request *wire.Reader) {
 	defer func() { <-x.serving }()
-	ctx, answer := context.WithValue(x.ctx, origin{}, origin{from, id}), begin(kindAnswer, id)
-	if err := problem.Surviving(func() error { return x.handle(ctx, request, &answer) }); err != nil {
+	answer := begin(kindAnswer, id)
+	if err := problem.Surviving(func() error { return x.handle(x.ctx, request, &answer) }); err != nil {
 		x.refuse(from, id, err)
 		return
 	}

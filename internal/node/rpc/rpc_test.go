@@ -59,7 +59,6 @@ func TestCalls(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte(append(begin(kindRequest, 1), 7)))
 	f.Add([]byte(append(begin(kindRefusal, 1), 1, 'a', 0)))
-	f.Add([]byte(append(begin(kindClaim, 1), 7)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		New(t.Context(), func(string, []byte) {}, double).Receive("b", message)
 	})
@@ -71,46 +70,5 @@ func TestPanicFailsOnlyItsCall(t *testing.T) {
 	b = New(t.Context(), func(_ string, m []byte) { a.Receive("b", m) }, func(context.Context, *wire.Reader, *wire.Writer) error { panic("a bug") })
 	if _, err := a.Call(t.Context(), "b", func(*wire.Writer) {}); !problem.Has(err, problem.Internal) {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestAHandlerActsOnlyWhileItsCallerWaits(t *testing.T) {
-	const never = time.Hour
-	for name, k := range map[string]struct {
-		heldUp, abandonedAt, deadline time.Duration
-		claims                        bool
-		fails                         time.Duration
-	}{
-		"abandoned before the claim": {2 * time.Second, time.Second, never, false, time.Second},
-		"abandoned after the claim":  {time.Second, 2 * time.Second, never, true, Within},
-		"out of time":                {2 * Within, never, never, false, Within},
-		"with a nearer deadline":     {time.Second, never, 2 * time.Second, true, 2 * time.Second},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var a, b *Exchange
-			mayActUntil := make(chan time.Time, 1)
-			a = New(t.Context(), func(_ string, m []byte) { b.Receive("a", m) }, double)
-			b = New(t.Context(), func(_ string, m []byte) { a.Receive("b", m) }, func(ctx context.Context, _ *wire.Reader, _ *wire.Writer) error {
-				time.Sleep(k.heldUp)
-				if claim, cancel, err := b.Claim(ctx); err == nil {
-					defer cancel()
-					due, _ := claim.Deadline()
-					mayActUntil <- due
-				}
-				close(mayActUntil)
-				<-ctx.Done()
-				return nil
-			})
-			start := time.Now()
-			defer time.AfterFunc(k.abandonedAt, func() { a.Abandon("b") }).Stop()
-			ctx, cancel := context.WithTimeout(t.Context(), k.deadline)
-			defer cancel()
-			_, err := a.Call(ctx, "b", func(*wire.Writer) {})
-			failed := time.Since(start)
-			due, claimed := <-mayActUntil
-			if err == nil || failed != k.fails || claimed != k.claims || claimed && due.Sub(start) >= failed {
-				t.Errorf("%s: the call failed after %v (%v), and the claim is %v, until %v", name, failed, err, claimed, due.Sub(start))
-			}
-		})
 	}
 }

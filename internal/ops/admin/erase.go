@@ -2,23 +2,35 @@ package admin
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
+
+// Erasure names a document, and a version of its legal hold.
+type Erasure = replica.Erase
 
 // Erase removes a document with its companions, or one companion alone, and ends the document's holds.
 // When it returns, any site that has not heard of that says that it is stale. It takes ErasureWait longer than other calls.
-func (o *Ops) Erase(ctx context.Context, doc string) error {
+func (o *Ops) Erase(ctx context.Context, erasure Erasure) error {
+	doc, fence := erasure.Doc, erasure.Fence
 	shard := mesh.ShardOf(doc)
-	if err := o.node.AwaitHangUp(ctx, shard); err != nil {
-		return err
+	if len(fence.IfMatch) == 0 {
+		owner, _, _ := strings.Cut(doc, mesh.VersionMark)
+		// A document that is not found may be one that an earlier attempt has erased.
+		if err := o.implyVersion(ctx, &fence, owner, setting.LegalHold); err != nil && !problem.Has(err, problem.NoSuchDocument) {
+			return err
+		}
 	}
-	if _, err := methodErase.On(ctx, o.node, shard, doc); err != nil {
+	if _, err := methodErase.On(ctx, o.node, shard, Erasure{Doc: doc, Fence: fence}); problem.Has(err, problem.Changed) && fence.Implied {
+		return errOvertaken
+	} else if err != nil {
 		return err
 	}
 	select {
@@ -30,8 +42,8 @@ func (o *Ops) Erase(ctx context.Context, doc string) error {
 	return err
 }
 
-func (o *Ops) eraseHere(ctx context.Context, doc string) (struct{}, error) {
-	_, err := o.node.AskToReplace(ctx, mesh.ShardOf(doc), doc, &replica.Erase{Doc: doc})
+func (o *Ops) eraseHere(ctx context.Context, erase Erasure) (struct{}, error) {
+	_, err := o.node.Ask(ctx, mesh.ShardOf(erase.Doc), o.guarded(ctx, erase.Doc, erase.Fence, &erase))
 	return struct{}{}, err
 }
 
@@ -40,39 +52,4 @@ func (o *Ops) releaseAllHere(ctx context.Context, doc string) (struct{}, error) 
 		heldFor, _, _ := tokens.SplitHoldKey(hold.ID)
 		return heldFor == doc
 	})
-}
-
-// LegalHoldChange is what LegalHold is to do first.
-type LegalHoldChange = service.HoldChange
-
-const (
-	KeepLegalHold  = service.KeepLegalHold
-	PlaceLegalHold = service.PlaceLegalHold
-	LiftLegalHold  = service.LiftLegalHold
-)
-
-// LegalHoldRequest names a document, and a change to its legal hold.
-type LegalHoldRequest = replica.LegalHold
-
-func (o *Ops) onLegalHold(ctx context.Context, doc string) (bool, error) {
-	return o.LegalHold(ctx, LegalHoldRequest{Doc: doc, Change: KeepLegalHold})
-}
-
-// LegalHold reports whether a document is on legal hold, after the change. Once a hold has been placed, no erasure succeeds until it is lifted.
-func (o *Ops) LegalHold(ctx context.Context, request LegalHoldRequest) (bool, error) {
-	if request.Change == LiftLegalHold {
-		if err := o.node.AwaitHangUp(ctx, mesh.ShardOf(request.Doc)); err != nil {
-			return false, err
-		}
-	}
-	return methodLegalHold.On(ctx, o.node, mesh.ShardOf(request.Doc), request)
-}
-
-func (o *Ops) legalHoldHere(ctx context.Context, request replica.LegalHold) (bool, error) {
-	if request.Change == KeepLegalHold {
-		a, err := o.node.AskToChange(ctx, request.Doc, &request)
-		return a.OnLegalHold, err
-	}
-	a, err := o.node.AskToReplace(ctx, mesh.ShardOf(request.Doc), request.Doc, &request)
-	return a.OnLegalHold, err
 }

@@ -1,4 +1,4 @@
-// Package admin is what administrators do: erase documents, keep legal holds, shut people out, and mend the cluster.
+// Package admin is what administrators do: change settings, erase documents, shut people out, and mend the cluster.
 package admin
 
 import (

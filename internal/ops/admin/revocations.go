@@ -12,20 +12,30 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
-// Revocation ends a credential, or all of a name's.
-type Revocation struct {
-	auth.Revocation
+// PolicyRequest is a revocation, or the making or lifting of a wall or a share.
+type PolicyRequest struct {
+	policy.Request
 	// AfterOwn is for a caller who has just ended their own right, and is still finishing that request.
 	AfterOwn bool
 }
 
-// revoke reports whether any running node has been shown such a credential.
-func revoke(list *policy.List, ctx context.Context, r Revocation) (seen bool, err error) {
-	return list.Revoke(r.On(ctx), r.Revocation)
+// PolicyOutcome also names the sites that are waiting.
+type PolicyOutcome struct {
+	policy.Outcome
+	WaitingSites []string
 }
 
-// On gives the context on whose caller's right the revocation is made.
-func (r Revocation) On(ctx context.Context) context.Context {
+func (o *Ops) offer(ctx context.Context, r PolicyRequest) (PolicyOutcome, error) {
+	outcome, err := o.node.Policy().Offer(r.On(ctx), r.Request)
+	named := PolicyOutcome{Outcome: outcome}
+	for site := range outcome.Waiting.All() {
+		named.WaitingSites = append(named.WaitingSites, o.node.SiteName(site))
+	}
+	return named, err
+}
+
+// On gives the context on whose caller's right the change is made.
+func (r PolicyRequest) On(ctx context.Context) context.Context {
 	if r.AfterOwn {
 		return access.WithCaller(ctx, nil)
 	}

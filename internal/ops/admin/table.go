@@ -2,18 +2,17 @@ package admin
 
 import (
 	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
 )
 
 // What clients can ask for.
 var (
-	EraseOp       = dispatch.Declare(dispatch.Changes, dispatch.NoAnswer((*Ops).Erase))
-	OnLegalHoldOp = dispatch.Declare(dispatch.Reads, (*Ops).onLegalHold)
-	LegalHoldOp   = dispatch.Declare(dispatch.Changes, (*Ops).LegalHold)
+	EraseOp         = dispatch.Declare(dispatch.Changes, dispatch.NoAnswer((*Ops).Erase))
+	SettingOp       = dispatch.Declare(dispatch.Reads, (*Ops).Setting)
+	ChangeSettingOp = dispatch.Declare(dispatch.Changes, (*Ops).ChangeSetting)
 
-	RevokeOp     = dispatch.Declare(dispatch.Repairs, revoke)
-	ChangeRuleOp = dispatch.Declare(dispatch.Changes, dispatch.NoAnswer((*policy.List).Change))
+	RevokeOp     = dispatch.Declare(dispatch.Repairs, (*Ops).offer)
+	ChangeRuleOp = dispatch.Declare(dispatch.Changes, (*Ops).offer)
 
 	RetireOp   = dispatch.Declare(dispatch.Repairs, dispatch.NoAnswer((*node.Node).Retire))
 	OverrideOp = dispatch.Declare(dispatch.Repairs, dispatch.NoAnswer((*node.Node).Override))
@@ -23,7 +22,8 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodErase      = node.Declare(50, (*Ops).eraseHere)
-	methodLegalHold  = node.Declare(51, (*Ops).legalHoldHere)
-	methodReleaseAll = node.Declare(52, (*Ops).releaseAllHere)
+	methodErase         = node.Declare(50, (*Ops).eraseHere)
+	methodReleaseAll    = node.Declare(52, (*Ops).releaseAllHere)
+	methodSetting       = node.Declare(58, (*Ops).settingHere)
+	methodChangeSetting = node.Declare(59, (*Ops).changeSettingHere)
 )

@@ -10,7 +10,6 @@ var (
 	CreateOp    = dispatch.Declare(dispatch.Changes, (*Ops).Create)
 	ListOp      = dispatch.Declare(dispatch.Reads, (*Ops).List)
 	SummariesOp = dispatch.Declare(dispatch.Reads, (*Ops).Summaries)
-	SetTitleOp  = dispatch.Declare(dispatch.Changes, (*Ops).SetTitle)
 
 	// EditOp has the replica's own bound on its wait, which spares it a timer.
 	EditOp = dispatch.Declare(dispatch.Changes, (*Ops).Edit).InOwnTime()
@@ -31,7 +30,6 @@ var (
 	methodRead      = node.Declare(3, (*Ops).ReadHere)
 	methodList      = node.Declare(7, (*Ops).listHere)
 	methodSummaries = node.Declare(120, (*Ops).summariesHere)
-	methodSetTitle  = node.Declare(121, (*Ops).setTitleHere)
 	methodChanges   = node.Declare(14, (*Ops).changesHere)
 	methodCatchUp   = node.Declare(16, (*Ops).catchUpHere)
 	methodInspect   = node.Declare(40, (*Ops).inspectHere)

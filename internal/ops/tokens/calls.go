@@ -10,7 +10,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // ModelCall names one call to a model, and so the hold that is owed for it.
@@ -81,60 +80,15 @@ const NoLimit = pool.NoLimit
 // Budget is a document's caps, and how much it has spent or holds today, as this site knows.
 type Budget struct {
 	Limits
-	Day   time.Time
-	Used  int64
-	Stale bool
+	Day     time.Time
+	Used    int64
+	Unknown bool // this site cannot tell what was used
+	Stale   bool
 }
 
-// BudgetChange gives a document new limits.
-type BudgetChange struct {
-	Doc    string
-	Limits Limits
-}
-
-// SetBudget returns once no site can spend on the document beyond the new limits.
-func (o *Ops) SetBudget(ctx context.Context, change BudgetChange) error {
-	if err := o.node.AwaitHangUp(ctx, mesh.ShardOf(change.Doc)); err != nil {
-		return err
-	}
-	_, err := methodSetBudget.On(ctx, o.node, mesh.ShardOf(change.Doc), change)
-	return err
-}
-
-func (o *Ops) setBudgetHere(ctx context.Context, change BudgetChange) (struct{}, error) {
-	step := func(kind pool.RequestKind) *replica.PoolRequest {
-		return &replica.PoolRequest{Request: pool.Request{Kind: kind, Spender: pool.SpenderOf(change.Doc, ""), Limits: change.Limits}, Doc: change.Doc}
-	}
-	// An earlier request that was stuck at another site may outrank this one. It has arrived by the time that site's adoption has.
-	// One of a later round may have seen this one, and so must stand.
-	for {
-		before, err := o.node.Ask(ctx, mesh.ShardOf(change.Doc), &replica.Budget{Doc: change.Doc})
-		if err != nil {
-			return struct{}{}, err
-		}
-		if _, err := o.node.AskToReplace(ctx, mesh.ShardOf(change.Doc), change.Doc, step(pool.SetBudget)); err != nil {
-			return struct{}{}, err
-		}
-		if _, err := o.node.AskToChange(ctx, change.Doc, step(pool.AwaitBudget)); err != nil {
-			return struct{}{}, err
-		}
-		standing, err := o.node.Ask(ctx, mesh.ShardOf(change.Doc), &replica.Budget{Doc: change.Doc})
-		if err != nil || standing.Budget.Limits == change.Limits || standing.Budget.Round > before.Budget.Round+1 {
-			return struct{}{}, err
-		}
-	}
-}
-
-func (o *Ops) budgetHere(ctx context.Context, doc string) (Budget, error) {
-	answer, err := o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Budget{Doc: doc})
-	if err != nil {
-		return Budget{}, err
-	}
-	use := answer.Budget
-	if use.Unknown {
-		return Budget{}, problem.New(problem.Recovering, "this site cannot tell what the document has spent today, so it spends nothing under a cap: ask another site, or tomorrow")
-	}
-	return Budget{use.Limits, use.Day.Start(o.node.Period()), use.Used, o.node.Now().Sub(answer.FreshAt) > node.StaleAfter}, nil
+// BudgetOf describes a replica's answer.
+func (o *Ops) BudgetOf(use *pool.BudgetUse, freshAt mesh.Instant) Budget {
+	return Budget{use.Limits, use.Day.Start(o.node.Period()), use.Used, use.Unknown, o.node.Now().Sub(freshAt) > node.StaleAfter}
 }
 
 // chargeOf names a model call that was charged without an edit by its own document and ID.

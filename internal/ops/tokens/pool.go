@@ -69,28 +69,8 @@ func (o *Ops) Pool(ctx context.Context, at time.Time) (Pool, error) {
 	return Pool{day.Start(o.node.Period()), sum.Limit, sum.Spent, sum.Held, bySite, sum.Stale, sum.Owed, sum.Overrun, sum.Unrecovered}, nil
 }
 
-// SetLimit changes the pool's limit, never to below what is spent or held.
-func (o *Ops) SetLimit(ctx context.Context, limit int64) error {
-	if err := o.node.AwaitHangUp(ctx, pool.LimitShard); err != nil {
-		return err
-	}
-	for {
-		refusal := o.askPool(ctx, pool.LimitShard, pool.Request{Kind: pool.SetLimit, Tokens: limit})
-		if !problem.Has(refusal, problem.LimitTooLow) {
-			return refusal
-		}
-		// That was by the other shards' last reports, which may count a hold that has been released.
-		switch used, err := o.freshUse(ctx); {
-		case err != nil:
-			return err
-		case used > limit:
-			return refusal
-		}
-	}
-}
-
-// freshUse is what is spent or held today, with all that was acknowledged before the call.
-func (o *Ops) freshUse(ctx context.Context) (int64, error) {
+// FreshUse is what is spent or held today, with all that was acknowledged before the call.
+func (o *Ops) FreshUse(ctx context.Context) (int64, error) {
 	if _, err := o.node.Staleness(ctx, "", true); err != nil {
 		return 0, err
 	}
@@ -106,10 +86,6 @@ func (o *Ops) askPool(ctx context.Context, shard mesh.Shard, request pool.Reques
 func (o *Ops) poolHere(ctx context.Context, q poolRequest) (struct{}, error) {
 	request := &replica.PoolRequest{Request: q.Request}
 	request.Hold, _, request.OfCall = service.SplitReceipt(q.Hold)
-	if q.Kind == pool.SetLimit { // The rest end holds, which must happen whoever is shut out.
-		_, err := o.node.AskToReplace(ctx, q.Shard, "", request)
-		return struct{}{}, err
-	}
 	_, err := o.node.Ask(ctx, q.Shard, request)
 	return struct{}{}, err
 }

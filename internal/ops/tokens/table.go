@@ -7,12 +7,8 @@ import (
 
 // What clients can ask for.
 var (
-	PoolOp     = dispatch.Declare(dispatch.Reads, (*Ops).Pool)
-	ChargesOp  = dispatch.Declare(dispatch.Reads, dispatch.NoAnswer((*Ops).Charges)).InOwnTime()
-	SetLimitOp = dispatch.Declare(dispatch.Changes, dispatch.NoAnswer((*Ops).SetLimit))
-
-	BudgetOp    = dispatch.AtHost(62, dispatch.Reads, func(doc string) string { return doc }, (*Ops).budgetHere)
-	SetBudgetOp = dispatch.Declare(dispatch.Changes, dispatch.NoAnswer((*Ops).SetBudget))
+	PoolOp    = dispatch.Declare(dispatch.Reads, (*Ops).Pool)
+	ChargesOp = dispatch.Declare(dispatch.Reads, dispatch.NoAnswer((*Ops).Charges)).InOwnTime()
 
 	// ReserveOp holds tokens, as durably as an edit. It counts the holder's other holds and then has its full wait, and a client that hangs up stays counted meanwhile.
 	ReserveOp = dispatch.AtHost(20, dispatch.Changes, func(q Reservation) string { return q.Doc }, (*Ops).reserveHere).Outlasting()
@@ -22,12 +18,11 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodPool      = node.Declare(8, (*Ops).poolHere)
-	methodTotals    = node.Declare(9, (*Ops).totalsHere)
-	methodLedger    = node.Declare(10, (*Ops).ledgerHere)
-	methodCharges   = node.Declare(11, (*Ops).chargesHere)
-	methodUsage     = node.Declare(21, (*Ops).usageHere)
-	methodHolds     = node.Declare(22, (*Ops).holdsHere)
-	methodCallStep  = node.Declare(60, (*Ops).callStepHere)
-	methodSetBudget = node.Declare(61, (*Ops).setBudgetHere)
+	methodPool     = node.Declare(8, (*Ops).poolHere)
+	methodTotals   = node.Declare(9, (*Ops).totalsHere)
+	methodLedger   = node.Declare(10, (*Ops).ledgerHere)
+	methodCharges  = node.Declare(11, (*Ops).chargesHere)
+	methodUsage    = node.Declare(21, (*Ops).usageHere)
+	methodHolds    = node.Declare(22, (*Ops).holdsHere)
+	methodCallStep = node.Declare(60, (*Ops).callStepHere)
 )

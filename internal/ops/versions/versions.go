@@ -13,6 +13,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
@@ -263,11 +264,11 @@ func eachCopy(r *dispatch.Request, doc string) iter.Seq2[string, error] {
 }
 
 // Delete erases the copy. The index of labels holds no text, and speaks only for copies that exist.
-func Delete(r *dispatch.Request, doc, name string) error {
-	if _, err := admin.OnLegalHoldOp.Do(r, doc); err != nil { // only to find the document, without loading its text
+func Delete(r *dispatch.Request, doc, name string, fence admin.Fence) error {
+	if _, err := admin.SettingOp.Do(r, admin.SettingQuery{Doc: doc, Kind: setting.LegalHold, Fresh: true}); err != nil { // only to find the document, without loading its text
 		return err
 	}
-	_, err := admin.EraseOp.Do(r, doc+versionMark+name)
+	_, err := admin.EraseOp.Do(r, admin.Erasure{Doc: doc + versionMark + name, Fence: fence})
 	if problem.Has(err, problem.NoSuchDocument) {
 		return noSuchVersion(doc, name)
 	}

@@ -2,7 +2,7 @@ import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link, type Query } from "./link";
 import { docPath, idInPath } from "./path";
-import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, WatchEvent } from "./protocol";
+import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
 import { isFinal, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 
@@ -51,10 +51,21 @@ type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 const mostVersions = 4;
 const homeEveryMs = 30_000;
 
+const wallsPath = "/v1/admin/walls";
+/** An ETag that matches none. */
+const noVersion = '"none"';
+
+const randomText = (length: number) =>
+  Array.from(crypto.getRandomValues(new Uint8Array(length)), (byte) => (byte % 36).toString(36)).join("");
+
 /** A writer that nobody has used before. */
 export function newWriter(name: string): string {
-  const random = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => (byte % 36).toString(36));
-  return `${name}/${random.join("")}`;
+  return `${name}/${randomText(12)}`;
+}
+
+/** Gives a call a key, which all its attempts share, and the version that it may replace. */
+function fenced(call: Call, ifMatch?: string): Call {
+  return { ...call, headers: { ...call.headers, "Idempotency-Key": randomText(24), ...(ifMatch && { "If-Match": ifMatch }) } };
 }
 
 /**
@@ -113,9 +124,35 @@ export class Client {
     return this.write(doc, "", { method: "PUT" });
   }
 
-  /** Erases a document for good, with its history. It is for an administrator. */
-  async erase(doc: string): Promise<void> {
-    await this.call(docPath(doc), { method: "DELETE" });
+  /**
+   * Changes a setting at the path where it is read: a title, a budget, a legal hold or the limit. `ifMatch` is the ETag of the version to replace,
+   * by default the present one. The refusal `changed` means that it has changed since. So a call that was given up never undoes a later one.
+   */
+  async changeSetting<T>(path: string, call: Call, ifMatch?: string, signal?: AbortSignal): Promise<T> {
+    return this.call(path, fenced(call, ifMatch ?? (await this.etagOf(path, signal))), signal);
+  }
+
+  private async etagOf(path: string, signal?: AbortSignal): Promise<string> {
+    let etag = noVersion;
+    await this.call(path, { query: { fresh: true }, onETag: (read) => (etag = read) }, signal);
+    return etag;
+  }
+
+  /** The version of a share, a wall or a name's revocations. If no node can be sure of it, any node's will do. */
+  private async versionInList(path: string, query: Query): Promise<string> {
+    let [etag, tries] = [noVersion, 0];
+    const onETag = (read: string) => (etag = read);
+    await this.persist((link) => link.json(path, { query: { ...query, fresh: tries++ < this.nodes.length || undefined }, onETag }));
+    return etag;
+  }
+
+  /** Erases a document for good, with its history. It is for an administrator. `ifMatch` is the ETag of its legal hold, by default the present one. */
+  async erase(doc: string, ifMatch?: string): Promise<void> {
+    ifMatch ??= await this.etagOf(`${docPath(doc)}/legal-hold`).catch((error) => {
+      if (isFinal(error) && error.code === "no_such_document") return noVersion; // To erase it again is no error.
+      throw error;
+    });
+    await this.call(docPath(doc), fenced({ method: "DELETE" }, ifMatch));
     this.written.set(doc, []);
   }
 
@@ -124,14 +161,21 @@ export class Client {
     return this.items("/v1/docs", "docs", { q: search, fresh: this.written.size > 0 || undefined }, undefined, onStale);
   }
 
-  describe(doc: string, after?: string): Promise<Listed> {
-    return this.including(doc, after ? [after] : (this.written.get(doc) ?? []), (link, query) =>
-      link.json(`${docPath(doc)}/title`, { query }),
+  async describe(doc: string, after?: string): Promise<Listed & { etag?: string }> {
+    let etag: string | undefined;
+    const listed = await this.including<Listed>(doc, after ? [after] : (this.written.get(doc) ?? []), (link, query) =>
+      link.json(`${docPath(doc)}/title`, { query, onETag: (read) => (etag = read) }),
     );
+    return { ...listed, etag };
   }
 
-  setTitle(doc: string, title: string, author?: string): Promise<{ version: string }> {
-    return this.write(doc, "title", { method: "PUT", body: { title, author } });
+  /** `ifMatch` is as for `changeSetting`. The answer has the new title's ETag. */
+  async setTitle(doc: string, title: string, author?: string, ifMatch?: string): Promise<{ version: string; etag?: string }> {
+    let etag: string | undefined;
+    const call: Call = { method: "PUT", body: { title, author }, onETag: (made) => (etag = made) };
+    const { version } = await this.changeSetting<{ version: string }>(`${docPath(doc)}/title`, call, ifMatch);
+    this.noteWritten(doc, version);
+    return { version, etag };
   }
 
   /** A document's suggestions, conflicts, comments and history. Without security, `author` says who acts. */
@@ -140,11 +184,30 @@ export class Client {
   }
 
   share(doc: string, share: Share): Promise<void> {
-    return this.call(`${docPath(doc)}/shares/${idInPath(share.id)}`, { method: "PUT", body: share });
+    return this.call(`${docPath(doc)}/shares/${idInPath(share.id)}`, fenced({ method: "PUT", body: share }));
   }
 
   unshare(doc: string, id: string): Promise<void> {
-    return this.call(`${docPath(doc)}/shares/${idInPath(id)}`, { method: "DELETE" });
+    return this.lift(`${docPath(doc)}/shares`, id);
+  }
+
+  raiseWall({ id, ...wall }: Wall): Promise<Spread> {
+    return this.call(`${wallsPath}/${idInPath(id)}`, fenced({ method: "PUT", body: wall }));
+  }
+
+  liftWall(id: string): Promise<void> {
+    return this.lift(wallsPath, id);
+  }
+
+  /** It names the rule's version, so that it does nothing once the rule has been asked for again. */
+  private async lift(list: string, id: string): Promise<void> {
+    return this.call(`${list}/${idInPath(id)}`, fenced({ method: "DELETE" }, await this.versionInList(list, { id })));
+  }
+
+  /** Has every site refuse one credential, or all that were issued to a name until now. */
+  async revoke(whom: { id: string } | { name: string }): Promise<Spread & { at: string; seen: boolean }> {
+    const path = "/v1/admin/revocations";
+    return this.call(path, fenced({ body: whom }, "name" in whom ? await this.versionInList(path, whom) : undefined));
   }
 
   shares(doc: string, onStale?: () => void): Promise<Share[]> {

@@ -12,6 +12,9 @@ export interface Call {
   keepalive?: boolean;
   /** Is called if the answer's header says that the site is stale. */
   onStale?: () => void;
+  headers?: Record<string, string>;
+  /** Is given the answer's ETag, if it has one. */
+  onETag?: (etag: string) => void;
 }
 
 /** A node answers every request within 5 seconds. */
@@ -99,6 +102,7 @@ export class Link {
       headers: {
         ...(this.credential && { Authorization: `Bearer ${this.credential}` }),
         ...(typeof body === "string" && { "Content-Type": "application/json" }),
+        ...call.headers,
       },
       body,
       cache: "no-store",
@@ -107,6 +111,8 @@ export class Link {
     });
     if (!response.ok) throw await toProblem(response);
     if (response.headers.get("Quillmesh-Stale") === "true") call.onStale?.();
+    const etag = response.headers.get("ETag");
+    if (etag) call.onETag?.(etag);
     return response;
   }
 

@@ -183,6 +183,22 @@ export interface Usage {
   agents: { name: string; spent: number }[] | null;
 }
 
+/** Keeps names and groups out of some documents. Its ID is the caller's choice, and cannot be used again. */
+export interface Wall {
+  id: string;
+  docs: string[];
+  names?: string[];
+  groups?: string[];
+  reason?: string;
+  by?: string;
+}
+
+/** How far a wall or a revocation has got. */
+export interface Spread {
+  /** The sites that do not have it yet. One that is cut off goes on serving what it had. */
+  waiting: string[];
+}
+
 /** An answer other than success. After a 4xx nothing was applied or charged, unless it is an `Uncertain`. */
 export class Problem extends Error {
   constructor(

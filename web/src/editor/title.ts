@@ -11,7 +11,9 @@ export class Title {
   private input?: HTMLInputElement;
   private shown = "";
   private outdated = true;
-  /** Titles are sent one at a time, or the retry of an earlier one could land last. */
+  /** Of the title that was last shown or saved, which is the one that the next replaces. */
+  private etag?: string;
+  /** Titles are sent one at a time, since each names the one before. */
   private saving: Promise<unknown> = Promise.resolve();
   private unanswered = 0;
 
@@ -50,7 +52,10 @@ export class Title {
     this.outdated = false;
     const listed = await client.describe(doc, sync.version).catch(() => undefined);
     if (listed && this.isBeingChanged) this.outdated = true;
-    else if (listed) this.show(listed.title ?? doc);
+    else if (listed) {
+      this.etag = listed.etag;
+      this.show(listed.title ?? doc);
+    }
   }
 
   private show(title: string): void {
@@ -68,9 +73,10 @@ export class Title {
     this.show(title || doc);
     this.unanswered++;
     this.saving = this.saving
-      .then(() => client.setTitle(doc, title, author))
+      .then(async () => (this.etag = (await client.setTitle(doc, title, author, this.etag)).etag))
       .catch((error) => {
-        tell(`The title was not saved: ${error.message}`);
+        const why = error.code === "changed" ? `someone else has renamed the document meanwhile. Yours was “${title}”.` : error.message;
+        tell(`The title was not saved: ${why}`);
         this.outdated = true;
       })
       .finally(() => this.unanswered--);

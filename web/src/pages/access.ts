@@ -1,19 +1,10 @@
 // The administrator's page: ethical walls, credentials, and the audit log.
 
-import type { Client } from "../client";
+import type { Client, Spread, Wall } from "../client";
 import type { Visit } from "./connect";
 import { type Child, h } from "./dom";
 import { showPage } from "./frame";
 import { staleNote } from "./stale";
-
-interface Wall {
-  id: string;
-  docs: string[];
-  names?: string[];
-  groups?: string[];
-  reason?: string;
-  by: string;
-}
 
 interface Credential {
   id: string;
@@ -51,17 +42,39 @@ function section(title: string, columns: string[]) {
   const [body, complaint] = [h("tbody"), h("p", { class: "complaint", role: "alert" })];
   const table = h("table", {}, h("thead", {}, h("tr", {}, ...columns.map((column) => h("th", {}, column)))), body);
   const stale = staleNote();
-  const dom = h("section", { class: "access" }, h("h2", {}, title), complaint, stale.dom, table);
+  const waiting = h("p", { class: "complaint", role: "status", hidden: true });
+  const dom = h("section", { class: "access" }, h("h2", {}, title), complaint, waiting, stale.dom, table);
+  const showSpread = (spread: Spread, command: string) => {
+    waiting.hidden = spread.waiting.length === 0;
+    waiting.replaceChildren(
+      `This has not reached ${spread.waiting.join(" and ")}. A site that is cut off goes on serving the text that it had, until it heals. `,
+      "To apply it there now, run this with the URL of one of that site's nodes: ",
+      h("code", {}, `quillmesh ${command} --here --url URL`),
+    );
+  };
   const attempt = (work: () => Promise<unknown>) => (event?: Event) => {
     event?.preventDefault();
     complaint.textContent = "";
     work().catch((error) => (complaint.textContent = error.message));
   };
-  return { dom, body, table, stale, attempt };
+  return { dom, body, table, stale, attempt, showSpread };
+}
+
+/** The arguments with which the command raises the same wall. */
+function wallCommand({ id, docs, names = [], groups = [], reason }: Wall): string {
+  const flag = (name: string) => (value: string) => `--${name} '${value.replaceAll("'", "'\\''")}'`;
+  const reasons = reason ? [reason] : [];
+  return [
+    `wall ${id}`,
+    ...docs.map(flag("docs")),
+    ...names.map(flag("name")),
+    ...groups.map(flag("group")),
+    ...reasons.map(flag("reason")),
+  ].join(" ");
 }
 
 function walls(client: Client): HTMLElement {
-  const { dom, body, stale, attempt } = section("Ethical walls", ["Documents", "Kept out", "Reason", "Raised by", ""]);
+  const { dom, body, stale, attempt, showSpread } = section("Ethical walls", ["Documents", "Kept out", "Reason", "Raised by", ""]);
   const [docs, names, groups, reason] = [
     field("Documents, such as acme-*", { required: true }),
     field("Names"),
@@ -73,7 +86,7 @@ function walls(client: Client): HTMLElement {
     const rows = (await client.listAll<Wall>("/v1/admin/walls", "walls", stale.renew())).map((wall) => {
       const out = [...(wall.names ?? []), ...(wall.groups ?? []).map((group) => `the group ${group}`)].join(", ");
       const lift = attempt(async () => {
-        if (confirm(`Let ${out} see these documents again?`)) await client.call(`/v1/admin/walls/${wall.id}`, { method: "DELETE" });
+        if (confirm(`Let ${out} see these documents again?`)) await client.liftWall(wall.id);
         await load();
       });
       return row(wall.docs.join(", "), out, wall.reason, wall.by, h("button", { class: "link", onclick: lift }, "Lift"));
@@ -82,8 +95,8 @@ function walls(client: Client): HTMLElement {
   }
 
   const onsubmit = attempt(async () => {
-    const wall = { docs: items(docs), names: items(names), groups: items(groups), reason: reason.value };
-    await client.call(`/v1/admin/walls/${crypto.randomUUID()}`, { method: "PUT", body: wall });
+    const wall = { id: crypto.randomUUID(), docs: items(docs), names: items(names), groups: items(groups), reason: reason.value };
+    showSpread(await client.raiseWall(wall), wallCommand(wall));
     form.reset();
     await load();
   });
@@ -102,7 +115,7 @@ function walls(client: Client): HTMLElement {
 }
 
 function credentials(client: Client): HTMLElement {
-  const { dom, body, stale, attempt } = section("Credentials in force", ["Name", "Role", "Documents", "Expires", ""]);
+  const { dom, body, stale, attempt, showSpread } = section("Credentials in force", ["Name", "Role", "Documents", "Expires", ""]);
 
   async function load(): Promise<void> {
     const all = await client.listAll<Credential>("/v1/admin/credentials", "credentials", stale.renew());
@@ -110,7 +123,7 @@ function credentials(client: Client): HTMLElement {
       .filter((c) => !c.revoked && Date.parse(c.expires) > Date.now())
       .map((c) => {
         const revoke = attempt(async () => {
-          if (confirm(`Revoke this credential of ${c.name}?`)) await client.call("/v1/admin/revocations", { body: { id: c.id } });
+          if (confirm(`Revoke this credential of ${c.name}?`)) showSpread(await client.revoke({ id: c.id }), `revoke --id ${c.id}`);
           await load();
         });
         const name = c.real_name ? `${c.real_name} (${c.name})` : c.name;
