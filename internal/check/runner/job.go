@@ -45,7 +45,7 @@ func (j *job) logFile() string {
 	return workDir + "/" + strings.NewReplacer("/", "-", " ", "-").Replace(j.name()) + ".log"
 }
 
-func (j *job) command() (dir string, words []string) {
+func (j *job) command(processors int) (dir string, words []string) {
 	switch {
 	case j.target != "":
 		return ".", []string{"make", j.target}
@@ -53,17 +53,18 @@ func (j *job) command() (dir string, words []string) {
 		bundle := ".built" + strings.TrimSuffix(strings.TrimPrefix(j.file, "web"), ".ts") + ".js"
 		return "web", []string{"node", "--enable-source-maps", "--test", "--test-timeout=1200000", "--test-reporter=spec", bundle}
 	}
-	words = []string{j.pkg.binary(j.build), "-test.v=test2json", "-test.paniconexit0", "-test.timeout=40m",
-		fmt.Sprint("-test.parallel=", j.parallel), fmt.Sprint("-test.run=", exactly(j.tests...))}
+	parallel, flags := j.parallel, []string(nil)
 	if !j.long {
-		words = append(words, flagsOf(j.build, j.pkg.dir)...)
+		// On a small machine each cluster needs two cores.
+		parallel, flags = min(parallel, max(1, processors/2)), flagsOf(j.build, j.pkg.dir)
 	}
-	return j.pkg.dir, words
+	return j.pkg.dir, append([]string{j.pkg.binary(j.build), "-test.v=test2json", "-test.paniconexit0", "-test.timeout=40m",
+		fmt.Sprint("-test.parallel=", parallel), fmt.Sprint("-test.run=", exactly(j.tests...))}, flags...)
 }
 
 // run runs the job on some cores, and tells its Go processes that they have so many processors.
 func (j *job) run(cores []int, processors int) result {
-	dir, words := j.command()
+	dir, words := j.command(processors)
 	if j.yields {
 		words = append([]string{"nice"}, words...)
 	}
