@@ -49,7 +49,7 @@ var declared = []rule{
 	these(quiet(8), `^plain internal/check/bench .*(`+loaded+`)`),
 	these(quiet(4), `^race internal/node/peer `, `ASlow(Import|Export)IsAnswered`, `AConflictOfManyPatchesIsListedInTime`),
 	these(quiet(2), `LostSnapshot`, `ALostRequestForChunks`, `PurgingOneConflict`, `ASiteWhoseLoopHangs`, `ASiteWithA(Full|Hung)Disk`,
-		`ANeighbourTakesTheShards`, `ANodeThatIsSlowToOpenItsDisk`, `IsRefusedWhileASiteIsSlow`, `ACutOffSiteServesReadsBeside`),
+		`ANeighbourTakesTheShards`, `ANodeThatIsSlowToOpenItsDisk`, `WhileASiteIsSlow`, `ACutOffSiteServesReadsBeside`),
 	these(need{cores: 2, busy: 2, parallel: 1}, `^race internal/(node/feed|lab) `, `SalvageDoesNotLinger`, `TestReadOutlivesAKill`, `NoNodeAllowsChangesByAnOldList`,
 		`ALargeReadDoesNotWaitBehind`, `EditThatWaitsInItsReplica`, `ThePoolIsNotStaleWhileAShardMoves`, `EditsThatCrowdShareRequests`, `AnEditCostsANodesHandlers`),
 
