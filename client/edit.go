@@ -42,7 +42,9 @@ type Ack struct {
 	Day       string `json:"day"`       // the pool day that was charged
 	Duplicate bool   `json:"duplicate"` // the site already knew the ID; Tokens and Day may then be missing
 	Overlap   bool   `json:"overlap"`   // someone else rewrote the same words at the same time
-	State     State  `json:"state,omitempty"`
+	// ToCheck counts the notes, pictures, links and fields that it put on that list.
+	ToCheck int   `json:"to_check,omitempty"`
+	State   State `json:"state,omitempty"`
 	// Current is what now stands in the place of the words of an edit that is outdated, at Version.
 	Current *Wording `json:"current,omitempty"`
 }

@@ -106,18 +106,8 @@ type Replacement struct {
 }
 
 // Replace is Edit for a Replacement. An Ambiguous refusal lists the places in its Matches.
-func (c *Client) Replace(ctx context.Context, doc string, r Replacement) (ack Ack, err error) {
-	if r.ID == "" {
-		if r.ID, err = c.NextID(ctx); err != nil {
-			return Ack{}, err
-		}
-	}
-	ack, err = c.write(ctx, doc, r.Base, func(node string) (ack Ack, err error) {
-		err = c.callAt(ctx, node, request{method: http.MethodPost, path: docPath(doc) + "/replace", body: r}, &ack)
-		return ack, err
-	})
-	ack.ID = r.ID
-	return ack, err
+func (c *Client) Replace(ctx context.Context, doc string, r Replacement) (Ack, error) {
+	return c.post(ctx, doc, "/replace", &r.ID, r.Base, &r)
 }
 
 // Hold is tokens set aside for one edit.

@@ -34,7 +34,7 @@ func (c *Client) ImportWord(ctx context.Context, doc string, file []byte) (repor
 type WordOptions struct {
 	// Internal gives the firm's own copy, with internal comments, reasons and outdated suggestions too.
 	Internal bool
-	// Clean gives the agreed text only. While a conflict is open, the refusal is Unsettled, unless Force is set.
+	// Clean gives the agreed text only. While a conflict or an item to check is open, the refusal is Unsettled, unless Force is set.
 	Clean, Force bool
 }
 

@@ -44,6 +44,11 @@ func (s server) addTools() {
 		sdk.ToolAnnotations{IdempotentHint: true}), rewrite)
 	add(s, tool("replace", "Replace quoted words at once, whoever else has changed them, and pay for it. Prefer rewrite. Repeating the very same call is safe.",
 		sdk.ToolAnnotations{IdempotentHint: true}), replace)
+	add(s, tool("move", "Move a range, such as a whole clause, and pay for it. It keeps its formatting, its notes and the references to it, "+
+		"which deleting it and writing it again may not. Repeating the very same call is safe.", sdk.ToolAnnotations{IdempotentHint: true}), move)
+	add(s, tool("to_check", "List the notes, links and references that edits have left unsure of their place, or with none.", reads), toCheck)
+	add(s, tool("check", "Confirm, place or remove an item of to_check, as a person has told you to. An agent's own credential may not.",
+		sdk.ToolAnnotations{IdempotentHint: true}), check)
 	add(s, tool("review", "List the suggestions, conflicts and comments that begin in a range of a document.", reads), review)
 	add(s, tool("history", "List the latest changes that made a range of a document, deletions included: who, when and why.", reads), history)
 	add(s, tool("comment", "Comment on a range, or reply to a comment. It changes no text, and is internal unless you say otherwise. Repeating the very same call is safe.",
