@@ -39,7 +39,7 @@ func move(ctx context.Context, c *client.Client, in moveInput) (client.Ack, erro
 
 // badInput refuses a call for which no request was sent.
 func badInput(detail string) error {
-	return &client.Error{Status: 400, Code: client.BadRequest, Detail: detail}
+	return &client.Error{Status: 400, Code: "bad_request", Detail: detail}
 }
 
 type toCheckOutput struct {
