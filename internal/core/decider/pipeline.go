@@ -1,6 +1,7 @@
 package decider
 
 import (
+	"cmp"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -25,7 +26,7 @@ type Pipeline struct {
 
 // effect is what a decision will do once it reaches the text.
 type effect struct {
-	subject          string
+	subject          string // For a suggestion on top of another it is that other, so that they are decided in turn.
 	accepts, settles bool
 }
 
@@ -71,7 +72,7 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 		}
 		r.Barred, r.Lapsed = p.barred[r.ID], p.lapsed[r.ID]
 		decision := review.Decide(d, r, usable)
-		f := effect{decision.Subject, decision.Verdict == review.Accepted, decision.Settles != nil}
+		f := effect{cmp.Or(decision.On, decision.Subject), decision.Verdict == review.Accepted, decision.Settles != nil}
 		if busy.subjects[f.subject] || f.settles && busy.settling {
 			p.putOff = true
 			continue

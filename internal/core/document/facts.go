@@ -18,6 +18,8 @@ const (
 	FactDeleted = iota
 	// FactReviewer is set if a person asked for this verdict. It is one byte, since they may have no name, and then that name.
 	FactReviewer
+	// FactTakesBack says which edits an accepted revert took back.
+	FactTakesBack
 	factKinds
 )
 

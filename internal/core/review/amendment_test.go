@@ -20,7 +20,7 @@ type sent struct {
 
 // amendedBy is a site that has one comment, and has heard of some amendments in some order.
 func amendedBy(first Remark, all []sent, heard []int) Text {
-	s := newSheet("Pay now.")
+	s := newPaper("Pay now.")
 	s.edit(text.Edit{Pins: (&Comment{Remark: first}).Pins()})
 	for _, i := range heard {
 		s.edit(text.Edit{Pins: []text.Pin{all[i].pin}})
@@ -97,7 +97,7 @@ func TestARemarkOfAnEarlierFormatIsExternalOnlyIfItCameFromAFile(t *testing.T) {
 			if w.EmptyExtension(); follows > 0 {
 				w.Count(follows)
 			}
-			if m, _ := decodeRemark(string(w)); m.External != (extra != "") || m.Follows != follows {
+			if m, _, _ := decodeRemark(string(w)); m.External != (extra != "") || m.Follows != follows {
 				t.Errorf("with the extra %q, it is %+v", extra, m)
 			}
 		}

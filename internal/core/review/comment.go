@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -35,6 +36,7 @@ type Comment struct {
 	Quote    string // the words as its author saw them
 	Replies  []Remark
 	Resolved bool
+	Cover    sheet.ID   // names the key that its characters have in their looks. Without one, it goes by pins: see gone.go
 	Pin      text.PinID // its first, once it has been read from a text
 }
 
@@ -47,8 +49,11 @@ func (t Text) Quote(r Range) string { return t.slice(t.at, r.From, min(r.To, r.F
 // Pins records a comment, with any replies. They must be added by one edit, one after the other.
 func (c *Comment) Pins() []text.Pin {
 	bounds := around(c.Range, commentStart, commentEnd)
-	bounds[0].Data = c.encode(c.ID, c.Quote)
+	bounds[0].Data = c.encode(c.ID, c.Quote, c.Cover)
 	pins := bounds[:]
+	if c.Cover != "" {
+		pins = pins[:1] // It is its place while it has no words.
+	}
 	for _, reply := range c.Replies {
 		pins = append(pins, ReplyPin(c.ID, reply))
 	}
@@ -60,7 +65,7 @@ func (c *Comment) Pins() []text.Pin {
 
 // ReplyPin records a reply. Replies that follow equally many are listed by their times, and those that one edit adds at one time stay in order.
 func ReplyPin(comment string, reply Remark) text.Pin {
-	return text.Pin{Kind: commentReply, Data: reply.encode(comment, "")}
+	return text.Pin{Kind: commentReply, Data: reply.encode(comment, "", "")}
 }
 
 // ResolvedPin marks a comment as resolved.
@@ -101,8 +106,8 @@ func (t Text) Thread(id string) (thread Thread, found bool) {
 // comment finds one as it was first written.
 func (t Text) comment(id string) (comment Remark, found bool) {
 	for start := range t.pinsFrom(0, commentStart) {
-		if !isCover(start) && commentOf(start) == id {
-			comment, _ = decodeRemark(start.Data)
+		if !marksAcceptedWords(start) && commentOf(start) == id {
+			comment, _, _ = decodeRemark(start.Data)
 			return comment, true
 		}
 	}
@@ -112,7 +117,7 @@ func (t Text) comment(id string) (comment Remark, found bool) {
 // Reply finds a reply as it was first written, and the ID of its comment.
 func (t Text) Reply(id string) (reply Remark, comment string, found bool) {
 	for pin := range t.pins(t.at, 0, 0, text.KindsOf(commentReply)) {
-		reply, _ := decodeRemark(pin.Data)
+		reply, _, _ := decodeRemark(pin.Data)
 		if reply.ID == id {
 			return reply, commentOf(pin), true
 		}
@@ -138,23 +143,21 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	for pin := range t.replies() {
 		replyBytes[strings.Clone(commentOf(pin))] += len(pin.Data)
 	}
-	for start := range t.pins(t.at, page.Within.From, page.Within.To, text.KindsOf(commentStart)) {
-		if isCover(start) || amended.ofComment(commentOf(start)).isDeleted() {
-			continue
-		}
-		taken := page.takes(start)
+	for _, start := range t.commentStarts(page.Within, amended) {
+		taken := page.takes(start.PlacedPin)
 		if page.More {
 			break
 		}
 		if !taken {
 			continue
 		}
-		c := &Comment{Range: Range{start.At, start.At}, Pin: start.ID}
-		c.Remark, c.Quote = decodeRemark(start.Data)
+		c := &Comment{Range: start.covered, Pin: start.ID}
+		c.Remark, c.Quote, c.Cover = decodeRemark(start.Data)
 		c.Remark = amended.ofComment(c.ID).applyTo(c.Remark)
 		page.Bytes += replyBytes[c.ID]
-		list, byEnd[start.ID+1], byID[c.ID] = append(list, c), c, c
-		lostFirst[c] = start.Dead
+		if list, byID[c.ID] = append(list, c), c; c.Cover == "" {
+			byEnd[start.ID+1], lostFirst[c] = c, start.Dead
+		}
 	}
 	var frayed []*Comment
 	for end := range t.pinsFrom(page.Within.From, commentEnd) {
@@ -172,7 +175,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	}
 	slices.SortFunc(frayed, func(a, b *Comment) int { return a.From - b.From })
 	t.closeIfGone(frayed)
-	t.addCovered(byID)
+	t.addAcceptedWords(byID)
 	t.addReplies(byID, amended)
 	if page.MarkNames {
 		for _, c := range list {
@@ -196,7 +199,7 @@ func (t Text) addReplies(comments map[string]*Comment, amended amendmentsByRemar
 			c.Resolved = c.Resolved || !isAmendment(pin)
 			continue
 		}
-		reply, _ := decodeRemark(pin.Data)
+		reply, _, _ := decodeRemark(pin.Data)
 		if own := amended[remarkID{c.ID, reply.ID}]; !own.isDeleted() {
 			c.Replies = append(c.Replies, own.applyTo(reply))
 		}

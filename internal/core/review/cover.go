@@ -1,45 +1,74 @@
 package review
 
 import (
+	"cmp"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// A file's comment may be about words that are only suggested, and so not in the text yet. Their acceptance adds a cover:
-// a pin at either end of them, which has the kind of a comment's start and names the comment.
+// A comment's characters have its Cover as a key of their looks, so whatever brings them back brings the comment too.
+// It reaches from the first that has the key to the last. While none has, it lies at its pin.
 
-// coverID is no comment's, since clients may not use that prefix and an import adds a number to it.
-const coverID = ImportedCommentPrefix
+// MaxCovers bounds the ranges that a comment may find on one character. Each look among its words gets a copy of its key,
+// so without a bound a few small requests could fill the memory. A comment that would pass it goes by pins: see gone.go.
+const MaxCovers = 32
 
-// CoverPins adds a range, which is not empty, to a comment's.
-func CoverPins(comment string, r Range) []text.Pin {
-	var w wire.Writer
-	writeShort(&w, coverID)
-	pins := around(r, commentStart, commentStart)
-	pins[0].Data, pins[1].Data = string(w)+comment, string(w)+comment
-	return pins[:]
+// HasRoomForCover reports whether a comment on a range may be a key of its characters' looks.
+func (t Text) HasRoomForCover(r Range) bool {
+	for run := range t.runs(t.at, r.From, r.To) {
+		covers := 0
+		for range vocab.RangesIn(run.Look) {
+			covers++
+		}
+		if covers >= MaxCovers {
+			return false
+		}
+	}
+	return r.From < r.To
 }
 
-func isCover(start text.PlacedPin) bool { return commentOf(start) == coverID }
+// A startOfComment is its first pin. If it has a Cover, covered is its whole range.
+type startOfComment struct {
+	text.PlacedPin
+	covered Range
+}
 
-// addCovered stretches the ranges of some comments over what is left of their covers.
-func (t Text) addCovered(comments map[string]*Comment) {
-	starts := map[text.PinID]int{}
+// commentStarts lists the comments that begin within a range and have not been deleted, in the order of the text.
+func (t Text) commentStarts(within Range, amended amendmentsByRemark) (starts []startOfComment) {
+	byCover := map[sheet.ID]int{}
 	for pin := range t.pinsFrom(0, commentStart) {
-		if !isCover(pin) {
+		if marksAcceptedWords(pin) || amended.ofComment(commentOf(pin)).isDeleted() {
 			continue
 		}
-		_, id := cutShort(pin.Data)
-		from, hasStarted := starts[pin.ID-1]
-		switch c := comments[id]; {
-		case c == nil:
-		case pin.Side == text.Right:
-			starts[pin.ID] = pin.At
-		case !hasStarted || from == pin.At:
-		case c.From == c.To:
-			c.Range = Range{from, pin.At}
-		default:
-			c.Range = Range{min(c.From, from), max(c.To, pin.At)}
+		if _, _, cover := decodeRemark(pin.Data); cover != "" {
+			byCover[cover] = len(starts)
 		}
+		starts = append(starts, startOfComment{pin, Range{pin.At, pin.At}})
+	}
+	if len(byCover) > 0 {
+		t.findCovered(starts, byCover)
+	}
+	starts = slices.DeleteFunc(starts, func(s startOfComment) bool { return s.covered.From < within.From || s.covered.From > within.To })
+	slices.SortStableFunc(starts, func(a, b startOfComment) int { return cmp.Compare(a.covered.From, b.covered.From) })
+	return starts
+}
+
+// findCovered goes through all the looks of the text, since a comment's words may have been moved anywhere.
+func (t Text) findCovered(starts []startOfComment, byCover map[sheet.ID]int) {
+	at := 0
+	for run := range t.runs(t.at, 0, t.length(t.at)) {
+		for id := range vocab.RangesIn(run.Look) {
+			if i, found := byCover[id]; found {
+				covered := &starts[i].covered
+				if covered.From == covered.To {
+					covered.From = at
+				}
+				covered.To = at + run.Length
+			}
+		}
+		at += run.Length
 	}
 }

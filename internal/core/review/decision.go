@@ -41,7 +41,7 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	if s.isOldInsertion() {
 		pins[0].At += s.Guards[0].Offset
 	}
-	if s.isRankedInsertion() || s.isOldInsertion() {
+	if s.isRankedInsertion() || s.isOldInsertion() || s.On != "" {
 		pins[0].Side, pins[1].Side = text.Left, text.Right // It must wait for any acceptance in its group, however that grows.
 	}
 	return pins[:]
@@ -84,12 +84,13 @@ func RequestsMadeBy(d *text.Doc, old mesh.Vector) map[text.PinID]bool {
 // Decision is the edit that answers a request. It lacks its Site, Seen and Key.
 type Decision struct {
 	text.Edit
-	Verdict Act        // Accepted, Rejected, Outdated or Cleared
-	Subject string     // the ID of the suggestion
-	Reason  string     // of one that is accepted
-	Applies text.PinID // the first pin of the edit that recorded one that is accepted, which tells it from others under its ID
-	Order   Order      // of one that is accepted; it shapes its Key
-	Request text.PinID // that it answers; zero if it only expires suggestions
+	Verdict Act         // Accepted, Rejected, Outdated or Cleared
+	Subject string      // the ID of the suggestion
+	On      string      // the ID of the suggestion that this one is on top of, if any
+	Accepts *Suggestion // as it lies at the Base, for its Plan; nil for any other verdict
+	Applies text.PinID  // the first pin of the edit that recorded one that is accepted, which tells it from others under its ID
+	Order   Order       // of one that is accepted; it shapes its Key
+	Request text.PinID  // that it answers; zero if it only expires suggestions
 	// Asked means that a person asked for this acceptance. They have no name if there is no security.
 	Asked    bool
 	Reviewer string
@@ -108,19 +109,18 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 	named := t.Named(id)
 	for _, s := range named {
 		t.placeMargins(s)
+		t.findTops(s)
 		if asked.marks {
 			s.MarkAuthor()
 		}
 	}
 	switch {
+	case len(named) == 1 && named[0].isOrphan:
+		return reject(named, reviewer).answering(r, t.at)
 	case len(named) == 0, r.Lapsed, wanted == Accepted && named[0].head.Kind == outdatedHead:
 		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	case wanted == Rejected:
-		decision := Decision{Verdict: Rejected, Subject: id, Edit: text.Edit{Author: reviewer}}
-		for _, s := range named {
-			decision.Unpins = append(decision.Unpins, s.unpins()...)
-		}
-		return decision.answering(r, t.at)
+		return reject(named, reviewer).answering(r, t.at)
 	case len(named) > 1: // Nothing says which of them the reviewer has read.
 		return named[0].outdate().answering(r, t.at)
 	case t.needsCheckingAgain(d, named[0], asked.checkedAt, usable):
@@ -130,6 +130,18 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 	decision := t.acceptIfUnchanged(d, r, named[0], usable)
 	if decision.Verdict == Accepted {
 		decision.Asked, decision.Reviewer = true, reviewer.Name
+	}
+	return decision
+}
+
+// reject removes all the suggestions that have one ID. Each that is on top of them needs a verdict of its own, so it asks for those.
+func reject(named []*Suggestion, reviewer text.Author) Decision {
+	decision := Decision{Verdict: Rejected, Subject: named[0].ID, On: named[0].On, Edit: text.Edit{Author: reviewer}}
+	for _, s := range named {
+		decision.Unpins = slices.Concat(decision.Unpins, s.unpins(), s.unpinsOfAccepted())
+		for _, top := range s.tops {
+			decision.Pins = append(decision.Pins, top.RequestPins(Rejected, reviewer)...)
+		}
 	}
 	return decision
 }
@@ -237,11 +249,14 @@ func (s *Suggestion) atBase() *Suggestion {
 
 // decision removes the suggestion, and does nothing else yet.
 func (s *Suggestion) decision(verdict Act) Decision {
-	return Decision{Verdict: verdict, Subject: s.ID, Edit: text.Edit{Author: s.Author, Unpins: s.unpins()}}
+	return Decision{Verdict: verdict, Subject: s.ID, On: s.On, Edit: text.Edit{Author: s.Author, Unpins: s.unpins()}}
 }
 
 func (s *Suggestion) unpins() []text.Unpin {
 	unpins := []text.Unpin{{ID: s.head.ID, At: s.head.At}}
+	if s.On != "" {
+		return unpins
+	}
 	for i, g := range s.Guards {
 		unpins = append(unpins, text.Unpin{ID: s.boundID(i), At: g.From}, text.Unpin{ID: s.boundID(i) + 1, At: g.To})
 	}
@@ -254,12 +269,17 @@ func (s *Suggestion) unpins() []text.Unpin {
 // accept applies the patches in the name of their author.
 func (s *Suggestion) accept() Decision {
 	decision := s.decision(Accepted)
-	decision.Reason, decision.Applies = s.Reason, s.firstPin()
+	decision.Accepts, decision.Applies = s, s.firstPin()
+	if s.On != "" {
+		return s.acceptOnTop(decision)
+	}
+	decision.Unpins = append(decision.Unpins, s.unpinsOfAccepted()...)
 	growth, end := 0, 0
 	for _, g := range s.Guards {
 		for _, pin := range g.Pins {
-			pin.At += g.From + g.Offset + growth
-			decision.Pins = append(decision.Pins, pin)
+			if pin.At += g.From + g.Offset + growth; Kinds.Has(pin.Kind) { // The others held structure, which its Plan gives.
+				decision.Pins = append(decision.Pins, pin)
+			}
 		}
 		for _, p := range g.Patches {
 			p.At += g.From + g.Offset
@@ -271,14 +291,21 @@ func (s *Suggestion) accept() Decision {
 			end = p.At + p.Delete
 		}
 	}
-	decision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)
+	if len(s.tops) > 0 {
+		s.lowerTops(&decision)
+	} else {
+		decision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)
+	}
 	return decision
 }
 
 func (s *Suggestion) outdate() Decision {
 	decision := s.decision(Outdated)
 	outdated := *s
-	outdated.hasMargins = false
+	if outdated.hasMargins = false; s.asRecorded != nil {
+		outdated.Guards = []Guard{s.Guards[0]}
+		outdated.Guards[0].Patches, outdated.Guards[0].Tracked = s.asRecorded.Patches, s.asRecorded.Tracked
+	}
 	decision.Pins = outdated.pinsAs(outdatedHead, outdatedBound)
 	return decision
 }
@@ -316,6 +343,7 @@ func (t Text) Expire(keep int) (decision Decision, tooMany bool) {
 	decision = Decision{Verdict: Cleared, Edit: text.Edit{Base: t.at}}
 	for _, s := range expired {
 		decision.Unpins = append(decision.Unpins, s.unpins()...)
+		decision.Unpins = append(decision.Unpins, s.unpinsOfAccepted()...)
 	}
 	return decision, true
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -14,19 +16,26 @@ import (
 type header struct {
 	mode       Mode
 	id, author string
+	on         string
+	length     int
 }
+
+// isOnTop is a flag beside the mode.
+const isOnTop = 0x80
 
 // maxShort is the longest ID or name. Longer ones are cut, which only an imported file can cause.
 const maxShort = 255
 
 func headerOf(data string) header {
-	h := header{mode: Mode(data[0])}
-	h.id, data = cutShort(data[1:])
-	h.author, _ = cutShort(data)
+	h, rest := header{mode: Mode(data[0] &^ isOnTop)}, data[1:]
+	h.id, rest = cutShort(rest)
+	h.author, rest = cutShort(rest)
+	if data[0]&isOnTop != 0 {
+		h.on, rest = cutShort(rest)
+	}
+	h.length = len(data) - len(rest)
 	return h
 }
-
-func (h header) length() int { return 3 + len(h.id) + len(h.author) }
 
 func cutShort(data string) (short, rest string) {
 	end := 1 + int(data[0])
@@ -45,6 +54,10 @@ func (s *Suggestion) encode() string {
 	w := wire.Writer{byte(s.Mode)}
 	writeShort(&w, s.ID)
 	writeShort(&w, s.Author.Name)
+	if s.On != "" {
+		w[0] |= isOnTop
+		writeShort(&w, s.On)
+	}
 	w.Bool(s.Author.Agent)
 	w.Int(s.UnixMS)
 	w.Text(s.Reason)
@@ -63,12 +76,38 @@ func (s *Suggestion) encode() string {
 	w.EmptyExtension()
 	w.Count(s.Rank)
 	w.Bool(s.hasMargins)
+	if s.HasStructure() || s.TakesBack != "" {
+		s.writeStructure(&w)
+	}
 	return string(w)
+}
+
+// writeStructure adds the fields of format 12, which a plain suggestion does without.
+func (s *Suggestion) writeStructure(w *wire.Writer) {
+	w.Count(s.Within + s.withdrawnBefore)
+	w.Count(s.piece)
+	w.Text(s.TakesBack)
+	for _, g := range s.Guards {
+		w.Text(g.Effect)
+		if w.Bool(g.Tracked != nil); g.Tracked != nil {
+			w.Text(g.Tracked.Encode())
+		}
+	}
+}
+
+func (s *Suggestion) readStructure(r *wire.Reader) {
+	s.Within, s.piece, s.TakesBack = int(r.Uint()), int(r.Uint()), r.Text()
+	for i := range s.Guards {
+		if s.Guards[i].Effect = r.Text(); r.Bool() {
+			tracked, _ := vocab.DecodeTracked(r.Text())
+			s.Guards[i].Tracked = &tracked
+		}
+	}
 }
 
 // timeOf reads only the time from the data of a suggestion's head.
 func timeOf(data string) int64 {
-	r := readerOfStart(data[headerOf(data).length():])
+	r := readerOfStart(data[headerOf(data).length:])
 	r.Bool()
 	return r.Int()
 }
@@ -76,9 +115,9 @@ func timeOf(data string) int64 {
 // decodeSuggestion leaves the guards without their ranges.
 func decodeSuggestion(head text.PlacedPin) *Suggestion {
 	h := headerOf(head.Data)
-	r := wire.NewReader([]byte(head.Data[h.length():]))
+	r := wire.NewReader([]byte(head.Data[h.length:]))
 	s := &Suggestion{
-		ID: h.id, Mode: h.mode, Author: text.Author{Name: h.author, Agent: r.Bool()}, UnixMS: r.Int(),
+		ID: h.id, Mode: h.mode, On: h.on, Author: text.Author{Name: h.author, Agent: r.Bool()}, UnixMS: r.Int(),
 		Reason: r.Text(), Extra: r.Text(), Base: r.Vector(), Conflict: text.ConflictID(r.Uint()), head: head,
 	}
 	s.Guards = make([]Guard, r.Count())
@@ -93,11 +132,14 @@ func decodeSuggestion(head text.PlacedPin) *Suggestion {
 	if len(r.Rest()) > 0 { // Format 8 ends with the extension.
 		s.Rank, s.hasMargins = int(r.Uint()), r.Bool()
 	}
+	if len(r.Rest()) > 0 {
+		s.readStructure(r)
+	}
 	return s
 }
 
 // encode begins with the ID of the comment that the remark belongs to, so that a search need not decode the rest.
-func (m *Remark) encode(comment, quote string) string {
+func (m *Remark) encode(comment, quote string, cover sheet.ID) string {
 	var w wire.Writer
 	writeShort(&w, comment)
 	w.Text(m.ID)
@@ -110,11 +152,12 @@ func (m *Remark) encode(comment, quote string) string {
 	w.EmptyExtension()
 	w.Count(m.Follows)
 	w.Bool(m.External)
+	w = append(w, cover...)
 	return string(w)
 }
 
 // decodeRemark copies none of the words: a thread may have 8 MB of them, and a reader may ask for it again and again.
-func decodeRemark(data string) (m Remark, quote string) {
+func decodeRemark(data string) (m Remark, quote string, cover sheet.ID) {
 	_, rest := cutShort(data)
 	m.ID, rest = cutText(rest)
 	m.Author.Name, rest = cutText(rest)
@@ -126,13 +169,13 @@ func decodeRemark(data string) (m Remark, quote string) {
 	quote, rest = cutText(rest)
 	_, rest = cutText(rest)     // the extension
 	m.External = m.IsFromFile() // Up to format 11, a remark does not say.
-	if r = readerOfStart(rest); len(r.Rest()) > 0 {
+	if r = wire.NewReader([]byte(rest)); len(r.Rest()) > 0 {
 		m.Follows = int(r.Uint())
 	}
 	if len(r.Rest()) > 0 {
 		m.External = r.Bool()
 	}
-	return m, quote
+	return m, quote, sheet.ID(r.Rest())
 }
 
 // readerOfStart has enough of some data for a flag and a number.

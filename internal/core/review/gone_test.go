@@ -11,7 +11,7 @@ import (
 
 // commentedAfter gives what a comment on all of some words is on, after some patches.
 func commentedAfter(words string, witnessed bool, patches ...text.Patch) string {
-	s, comment := newSheet(words), Comment{Range: Range{0, len([]rune(words))}, Quote: words}
+	s, comment := newPaper(words), Comment{Range: Range{0, len([]rune(words))}, Quote: words}
 	pins := comment.Pins()
 	if witnessed {
 		pins = append(pins, comment.Witnesses()...)
@@ -63,7 +63,7 @@ func TestALongCommentKnowsItsOwnCharacters(t *testing.T) {
 }
 
 func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
-	s := newSheet(invoiced)
+	s := newPaper(invoiced)
 	for _, r := range []Range{{0, 20}, {5, 40}, {8, 18}, {45, 55}} {
 		c := Comment{Remark: Remark{ID: fmt.Sprint(r)}, Range: r, Quote: invoiced[r.From:r.To]}
 		s.edit(text.Edit{Pins: append(c.Pins(), c.Witnesses()...)})

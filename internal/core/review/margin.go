@@ -118,7 +118,7 @@ func (s *Suggestion) marginsAtBase() (margins []text.PlacedPin) {
 // Surroundings is for a suggestion of format 8, and is empty for any that has margins or a rank. For each end of a guard that
 // a patch reaches, it gives the empty range there, and the character beyond it.
 func (s *Suggestion) Surroundings() (places []Range) {
-	if s.hasMargins || s.Rank > 0 {
+	if s.hasMargins || s.Rank > 0 || s.On != "" {
 		return nil
 	}
 	for _, g := range s.Guards {

@@ -23,9 +23,14 @@ import (
 // It is outdated if the character of either has been deleted, or if anything has come between the two.
 // A deletion or a replacement has margins around its group, and finds its neighbours in the same way.
 
+// A rank is a change's Rank. An accepted insertion that had others on top of it is in several pieces, which are counted from 1.
+type rank struct{ change, piece int }
+
+func (r rank) compare(other rank) int { return cmp.Or(r.change-other.change, r.piece-other.piece) }
+
 // An edge is a pin that stays with the first or the last character of a change's words.
 type edge struct {
-	rank  int
+	rank  rank
 	words edgeWords
 	text.PlacedPin
 }
@@ -39,20 +44,25 @@ const (
 	noWords // a deletion has been accepted
 )
 
-func (s *Suggestion) isRankedInsertion() bool { return s.Rank > 0 && s.Guards[0].Words == "" }
+func (s *Suggestion) isRankedInsertion() bool {
+	return s.Rank > 0 && s.Guards[0].Words == "" && s.On == ""
+}
 
 // edges returns those of some words of a suggestion, if it has a rank.
 func (s *Suggestion) edges(words edgeWords, r Range) []text.Pin {
-	return edgePins(cmp.Or(s.Rank, s.oldRank()), words, r)
+	return edgePins(rank{cmp.Or(s.Rank, s.oldRank()), s.piece}, words, r)
 }
 
-func edgePins(rank int, words edgeWords, r Range) []text.Pin {
-	if rank == 0 {
+func edgePins(rank rank, words edgeWords, r Range) []text.Pin {
+	if rank.change == 0 {
 		return nil
 	}
 	var w wire.Writer
-	w.Count(rank)
+	w.Count(rank.change)
 	w.Byte(byte(words))
+	if rank.piece > 0 {
+		w.Count(rank.piece)
+	}
 	pins := around(r, rankEdge, rankEdge)
 	pins[0].Data, pins[1].Data = string(w), string(w)
 	return pins[:]
@@ -79,14 +89,17 @@ func (s *Suggestion) edgesAtAcceptance(patches []text.Patch) []text.Pin {
 
 // edgesIn returns those that count, by rank, and each start before its end.
 func (t Text) edgesIn(group Range) (edges []edge) {
-	latest := map[int]edgeWords{}
+	latest := map[rank]edgeWords{}
 	for pin := range t.pins(t.at, group.From, group.To, text.KindsOf(rankEdge)) {
 		r := wire.NewReader([]byte(pin.Data))
-		e := edge{int(r.Uint()), edgeWords(r.Byte()), pin}
+		e := edge{rank{change: int(r.Uint())}, edgeWords(r.Byte()), pin}
+		if len(r.Rest()) > 0 {
+			e.rank.piece = int(r.Uint())
+		}
 		edges, latest[e.rank] = append(edges, e), max(latest[e.rank], e.words)
 	}
 	edges = slices.DeleteFunc(edges, func(e edge) bool { return e.words != latest[e.rank] || e.words == noWords })
-	slices.SortFunc(edges, func(a, b edge) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Or(a.rank.compare(b.rank), cmp.Compare(a.ID, b.ID)) })
 	return edges
 }
 
@@ -101,11 +114,12 @@ func (s *Suggestion) placeAmong(before, after text.PlacedPin, edges []edge) (unc
 // A live edge at the very end is another group's, which has come there because all between the two has been deleted.
 func (s *Suggestion) neighboursAmong(start, end text.PlacedPin, edges []edge) (before, after text.PlacedPin) {
 	before, after = start, end
-	lower := sort.Search(len(edges), func(i int) bool { return edges[i].rank >= s.Rank })
+	own := rank{s.Rank, s.piece}
+	lower := sort.Search(len(edges), func(i int) bool { return edges[i].rank.compare(own) >= 0 })
 	if lower > 0 && (edges[lower-1].Dead || edges[lower-1].At > start.At) {
 		before = edges[lower-1].PlacedPin
 	}
-	higher := sort.Search(len(edges), func(i int) bool { return edges[i].rank > s.Rank })
+	higher := sort.Search(len(edges), func(i int) bool { return edges[i].rank.compare(own) > 0 })
 	if higher < len(edges) && (edges[higher].Dead || edges[higher].At < end.At) {
 		after = edges[higher].PlacedPin
 	}
@@ -114,7 +128,7 @@ func (s *Suggestion) neighboursAmong(start, end text.PlacedPin, edges []edge) (b
 
 // oldRank is for a change that a build of format 8 imported, which has only its ID to order it. It is 0 for any other.
 func (s *Suggestion) oldRank() int {
-	if s.Extra == "" || s.Rank > 0 || s.hasMargins || len(s.Guards[0].Patches) == 0 {
+	if s.Extra == "" || s.Rank > 0 || s.hasMargins || s.Guards[0].Tracked != nil || len(s.Guards[0].Patches) == 0 {
 		return 0
 	}
 	return rankOfID(s.ID)
@@ -135,7 +149,7 @@ func (t Text) placeOldInsertion(s *Suggestion) {
 	g := &s.Guards[0]
 	for at, rank := g.From, s.oldRank(); ; {
 		edges := t.edgesIn(Range{at, at})
-		i := slices.IndexFunc(edges, func(e edge) bool { return e.rank > rank && e.Side == text.Left && t.startOf(e) < at })
+		i := slices.IndexFunc(edges, func(e edge) bool { return e.rank.change > rank && e.Side == text.Left && t.startOf(e) < at })
 		if i < 0 {
 			g.Offset = at - g.From
 			return
@@ -159,7 +173,7 @@ func (t Text) MissingEdges(s *Suggestion, origin func(char int) (id, words strin
 		if r.From < 0 || t.slice(t.at, r.From, r.To) != words {
 			return nil, false
 		}
-		pins, at = append(pins, edgePins(rankOfID(id), newWords, r)...), r.From
+		pins, at = append(pins, edgePins(rank{change: rankOfID(id)}, newWords, r)...), r.From
 	}
 	return pins, true
 }

@@ -10,7 +10,7 @@
 // A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
 // That site answers each request with one edit, a decision, which removes the request (decision.go).
 //
-// A comment is a pair of pins, with witnesses between them (gone.go). Replies, and the marks that resolve a comment
+// A comment is a pin, and a key in the looks of its characters (cover.go). Replies, and the marks that resolve a comment
 // or amend a remark (amendment.go), are pins at the start of the text.
 package review
 
@@ -54,16 +54,19 @@ type Text struct {
 	pins   func(at mesh.Vector, from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
 	slice  func(at mesh.Vector, from, to int) string
 	length func(at mesh.Vector) int
+	runs   func(at mesh.Vector, from, to int) iter.Seq[text.Run]
 
 	isAllBy func(author string, from, to int) bool // For a Doc it reads the newest text, which is the one that requests are decided on.
 }
 
 // TextOf is for the goroutine that owns the document.
-func TextOf(d *text.Doc, at mesh.Vector) Text { return Text{at, d.Pins, d.Slice, d.Len, d.IsAllBy} }
+func TextOf(d *text.Doc, at mesh.Vector) Text {
+	return Text{at, d.Pins, d.Slice, d.Len, d.Runs, d.IsAllBy}
+}
 
 // FrozenTextOf is for any goroutine.
 func FrozenTextOf(f *text.Frozen, at mesh.Vector) Text {
-	return Text{at, f.Pins, f.Text, f.Len, func(author string, from, to int) bool {
+	return Text{at, f.Pins, f.Text, f.Len, f.Runs, func(author string, from, to int) bool {
 		return !slices.ContainsFunc(f.Passages(at, from, to), func(p text.Passage) bool { return p.Author.Name != author })
 	}}
 }

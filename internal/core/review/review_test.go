@@ -14,26 +14,26 @@ import (
 
 // Deciding is tested in package decider, which drives it.
 
-type sheet struct {
+type paper struct {
 	*text.Doc
 	keys uint64
 }
 
-func newSheet(words string) *sheet {
-	s := &sheet{Doc: text.New()}
+func newPaper(words string) *paper {
+	s := &paper{Doc: text.New()}
 	s.edit(text.Edit{Patches: []text.Patch{{Insert: words}}})
 	return s
 }
 
-func (s *sheet) edit(e text.Edit) {
+func (s *paper) edit(e text.Edit) {
 	s.keys++
 	e.Key, e.Base, e.Seen = s.keys, s.Version(), s.Version()
 	s.Apply(&e)
 }
 
-func (s *sheet) newest() Text { return TextOf(s.Doc, s.Version()) }
+func (s *paper) newest() Text { return TextOf(s.Doc, s.Version()) }
 
-func (s *sheet) suggest(id string, patches ...text.Patch) {
+func (s *paper) suggest(id string, patches ...text.Patch) {
 	suggestion := Suggestion{ID: id, Mode: Suggest, Author: text.Author{Name: "Åsa"}, Reason: "why", Guards: s.newest().Guards(patches)}
 	s.edit(text.Edit{Pins: suggestion.Pins()})
 }
@@ -53,7 +53,7 @@ func TestASuggestionFollowsItsWordsUntilTheyChange(t *testing.T) {
 		{"a rival insert at the start", text.Patch{Insert: "1"}, text.Patch{Insert: "2"}, 0, true},
 		{"a rival insert at the end", text.Patch{At: 11, Insert: "."}, text.Patch{At: 11, Insert: "!"}, 11, true},
 	} {
-		s := newSheet("påy 30 days")
+		s := newPaper("påy 30 days")
 		s.suggest("bot:1", c.suggested)
 		s.edit(text.Edit{Patches: []text.Patch{c.later}})
 		found := s.newest().Find("bot:1", Everywhere)
@@ -65,7 +65,7 @@ func TestASuggestionFollowsItsWordsUntilTheyChange(t *testing.T) {
 }
 
 func TestAPageOfCommentsHasTheirRepliesInOrder(t *testing.T) {
-	s := newSheet("one two three")
+	s := newPaper("one two three")
 	for i, r := range []Range{{8, 13}, {0, 3}, {4, 7}} {
 		comment := Comment{Remark: Remark{ID: fmt.Sprint("c", i)}, Range: r, Quote: s.newest().Quote(r)}
 		s.edit(text.Edit{Pins: comment.Pins()})
@@ -89,7 +89,7 @@ func TestAPageOfCommentsHasTheirRepliesInOrder(t *testing.T) {
 func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T) {
 	for author, want := range map[string]Act{"Åsa": Accepted, "bob": Outdated} {
 		for _, beside := range []text.Patch{{At: 6, Insert: "0"}, {At: 6, Delete: 5, Insert: " weeks"}, {At: 4, Insert: "1"}} {
-			s := newSheet("påy 30 days")
+			s := newPaper("påy 30 days")
 			old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "Åsa"}, Base: s.Version()}
 			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
 			s.edit(text.Edit{Pins: old.Pins()})
@@ -107,7 +107,7 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T
 }
 
 func TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut(t *testing.T) {
-	s, ann := newSheet("pay 30 days"), text.Author{Name: "ann"}
+	s, ann := newPaper("pay 30 days"), text.Author{Name: "ann"}
 	old := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version()}
 	old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
 	s.edit(text.Edit{Pins: old.Pins()})
@@ -121,7 +121,7 @@ func TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut(t *t
 
 func TestBugAnOldSuggestionIsAcceptedWhereAnEditHasLeftNothing(t *testing.T) {
 	known.Bug(t, "documents-new-5", "it is accepted")
-	s, bob := newSheet("pay 30 days"), text.Author{Name: "bob"}
+	s, bob := newPaper("pay 30 days"), text.Author{Name: "bob"}
 	old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "ann"}, Base: s.Version()}
 	old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
 	s.edit(text.Edit{Pins: old.Pins()})
@@ -145,7 +145,7 @@ func TestAnAcceptLapsesIfADoubtArisesAfterItsCheck(t *testing.T) {
 		{"zzz", "bob", text.Patch{At: 4, Delete: 1}, Cleared},
 		{"zzz", "bob", text.Patch{Delete: 1}, Accepted},
 	} {
-		s, ann := newSheet("pay 30 days"), text.Author{Name: "ann"}
+		s, ann := newPaper("pay 30 days"), text.Author{Name: "ann"}
 		old := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version()}
 		old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
 		s.edit(text.Edit{Pins: old.Pins()})
@@ -165,7 +165,7 @@ func TestAnAcceptLapsesIfADoubtArisesAfterItsCheck(t *testing.T) {
 // Bob has two inserts at one place in flight, and Åsa has seen the first. The second lands on one side of it.
 func TestAnOldSuggestionIsOutdatedByAnUnseenInsertOnlyOnItsOwnSide(t *testing.T) {
 	for _, at := range []int{1, 2} {
-		s, bob := newSheet("[]"), text.Author{Name: "bob"}
+		s, bob := newPaper("[]"), text.Author{Name: "bob"}
 		empty := s.Version()
 		s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: 1, Insert: "a"}}})
 		old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "Åsa"}, Base: s.Version()}
@@ -186,7 +186,7 @@ func TestAnOldSuggestionIsOutdatedByAnUnseenInsertOnlyOnItsOwnSide(t *testing.T)
 }
 
 func TestASettlementAwaitsItsDecision(t *testing.T) {
-	s := newSheet("påy 30 days")
+	s := newPaper("påy 30 days")
 	settlement := Suggestion{ID: "a:1", Mode: Settle, Base: s.Version(), Guards: s.newest().Guards([]text.Patch{{At: 4, Delete: 2}})}
 	s.edit(text.Edit{Pins: settlement.Pins()})
 	before := s.newest().AwaitsSettling("a:1")
@@ -213,7 +213,7 @@ func TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft(t *testing.T) {
 		{"收到发票之日起三十天内", "工作", false, Range{}, ""},
 		{"收到发票之日起三十天内", "工作", false, Range{7, 9}, "工作三十"},
 	} {
-		s, length := newSheet(c.words), len([]rune(c.words))
+		s, length := newPaper(c.words), len([]rune(c.words))
 		comment := Comment{Range: Range{0, length}, Quote: c.words}
 		pins := comment.Pins()
 		if c.witnessed {
@@ -251,7 +251,7 @@ func TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck(t *testing.T)
 		{middle, text.Patch{At: 7, Insert: "working "}, Accepted},
 		{middle, text.Patch{Delete: 3, Insert: "owe"}, Accepted},
 	} {
-		s := newSheet("påy 30 days")
+		s := newPaper("påy 30 days")
 		s.suggest("a:1", c.suggested)
 		checked := s.newest().Find("a:1", Everywhere)
 		checked.CheckedAt = s.Version()
@@ -266,7 +266,7 @@ func TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck(t *testing.T)
 func TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord(t *testing.T) {
 	for _, beside := range []text.Patch{{At: 6, Delete: 5}, {At: 3, Delete: 1}} {
 		for _, want := range []Act{Accepted, Outdated, Cleared} {
-			s, author := newSheet("påy 30 days."), text.Author{Name: "Åsa"}
+			s, author := newPaper("påy 30 days."), text.Author{Name: "Åsa"}
 			old := Suggestion{ID: "a:1", Mode: Suggest, Author: author, Base: s.Version()}
 			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
 			s.edit(text.Edit{Pins: old.Pins()})
@@ -290,7 +290,7 @@ func TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord(t *
 
 // acceptAmidTyping records a suggestion, applies some typing, and accepts it. It returns the text, and what the list of suggestions had promised.
 func acceptAmidTyping(random *rand.Rand, guards func(Text) []Guard, typing ...text.Patch) (got, promised string) {
-	s, ann := newSheet("pay 30 days"), text.Author{Name: "ann"}
+	s, ann := newPaper("pay 30 days"), text.Author{Name: "ann"}
 	suggestion := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version(), Guards: guards(s.newest())}
 	s.edit(text.Edit{Pins: suggestion.Pins()})
 	for _, p := range typing {
@@ -353,7 +353,7 @@ func TestARewriteLandsBetweenWhatItsAuthorTypedAtBothItsEnds(t *testing.T) {
 
 func TestAnAcceptanceFollowsTheWordsOfAnEarlierOne(t *testing.T) {
 	for _, hashes := range [][2]uint64{{100, 200}, {200, 100}} {
-		s, ann := newSheet("We pay 30 now"), text.Author{Name: "ann"}
+		s, ann := newPaper("We pay 30 now"), text.Author{Name: "ann"}
 		for i, patches := range [][]text.Patch{{{Delete: 2, Insert: "I"}, {At: 7, Insert: "$"}}, {{At: 7, Delete: 2, Insert: "45"}}} {
 			suggestion := Suggestion{ID: fmt.Sprint("a:", i), Mode: Suggest, Author: ann, Base: s.Version(), Guards: s.newest().Guards(patches)}
 			s.edit(text.Edit{Pins: suggestion.Pins()})
@@ -372,7 +372,7 @@ func TestAnAcceptanceFollowsTheWordsOfAnEarlierOne(t *testing.T) {
 }
 
 // acceptAsListed accepts a suggestion. It returns the text, what the list had promised, and whether the acceptance has a rival.
-func (s *sheet) acceptAsListed(id string, hash uint64) (got, promised string, overlaps bool) {
+func (s *paper) acceptAsListed(id string, hash uint64) (got, promised string, overlaps bool) {
 	words := func() string { return s.newest().Quote(Range{0, s.Len(s.Version())}) }
 	found, promised := s.newest().Find(id, Everywhere), words()
 	s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
@@ -387,7 +387,7 @@ func (s *sheet) acceptAsListed(id string, hash uint64) (got, promised string, ov
 	return words(), promised, overlaps
 }
 
-func (s *sheet) suggestAs(id, author string, guards []Guard) {
+func (s *paper) suggestAs(id, author string, guards []Guard) {
 	suggestion := Suggestion{ID: id, Mode: Suggest, Author: text.Author{Name: author}, Base: s.Version(), Guards: guards}
 	s.edit(text.Edit{Pins: suggestion.Pins()})
 }
@@ -395,7 +395,7 @@ func (s *sheet) suggestAs(id, author string, guards []Guard) {
 func TestSuggestionsThatTouchLandWhereTheyWereListed(t *testing.T) {
 	const words = "pay ab30cd days"
 	for seed := range uint64(5000) {
-		random, s, letter := rand.New(rand.NewPCG(seed, 1)), newSheet(words), 'A'
+		random, s, letter := rand.New(rand.NewPCG(seed, 1)), newPaper(words), 'A'
 		fresh := func() string { letter++; return string(letter) }
 		author := func() string { return []string{"ann", "bob"}[random.IntN(2)*int(seed%2)] }
 		// With two authors, or with deletions, no suggestion both changes a start and appends: see accept-order-1.
@@ -425,8 +425,8 @@ func TestSuggestionsThatTouchLandWhereTheyWereListed(t *testing.T) {
 }
 
 // typedAtBothEnds has Ann's suggestion of 1305 for 30, and brackets that she has then typed around the 30.
-func typedAtBothEnds() *sheet {
-	s := newSheet("pay 30 days")
+func typedAtBothEnds() *paper {
+	s := newPaper("pay 30 days")
 	s.suggestAs("a:1", "ann", rewriteOf30(text.Patch{Insert: "1"}, text.Patch{At: 2, Insert: "5"})(s.newest()))
 	s.keys = 1 << 63
 	s.edit(text.Edit{Author: text.Author{Name: "ann"}, Patches: []text.Patch{{At: 4, Insert: "("}, {At: 6, Insert: ")"}}})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -32,6 +33,12 @@ type Suggestion struct {
 	Rank int
 	// Group is for recording a file's tracked change that deletes words. It reaches over that change and those that touch it.
 	Group *Range
+	// On is the ID of a file's tracked insertion, some of whose words this one deletes: see on_top.go.
+	// Its one guard has those Words, and the Range and the Offset of that insertion. Within is where they start in its new words.
+	On     string
+	Within int
+	// TakesBack is set by a revert, and means nothing here. It says which edits an acceptance takes back, and is logged with that.
+	TakesBack string
 
 	// Outdated means that its words have changed, so that it cannot be accepted. It is set when a suggestion is read.
 	Outdated bool
@@ -48,15 +55,28 @@ type Suggestion struct {
 	hasMargins bool
 	markedLate bool
 	margins    []text.PlacedPin // once the deciding site has placed them
+	piece      int              // see rank
+
+	accepted   []*Suggestion // on top of it
+	asRecorded *Guard        // before those took their words out
+	tops       []*Suggestion // that are undecided, once the deciding site has found them
+
+	withdrawnBefore int  // how far those accepted on the one beneath have moved Within
+	isOrphan        bool // the one beneath is gone
 }
 
 // Guard is some words that must not have changed if a suggestion is to be applied, and what it does to them.
 type Guard struct {
 	Range
 	Words string // as the author saw them
-	// Patches and Pins are what acceptance adds. Their offsets count from the start of the range.
+	// Patches are what acceptance does to the words. Their offsets count from the start of the range.
 	Patches []text.Patch
-	Pins    []text.Pin
+	// What it does to the rest of the sheet is the Effect of a sheet.Part, or else a file's Tracked change, which has one patch at most.
+	// If a suggestion's guards have neither, the rule for plain edits decides.
+	Effect  string
+	Tracked *vocab.Tracked
+	// Pins are what stood for those up to format 11.
+	Pins []text.Pin
 	// Offset is to be added to those. It is where an imported insertion belongs in its group, and is set when that is read.
 	Offset int
 
@@ -113,6 +133,9 @@ func (s *Suggestion) Span() Range {
 // Pins records a new suggestion. Unless it waits for a person, it comes with its own request.
 // They must be added by one edit, one after the other.
 func (s *Suggestion) Pins() []text.Pin {
+	if s.On != "" {
+		return s.pinsAs(openHead, openBound)
+	}
 	for i := range s.Guards {
 		s.Guards[i].atBase = s.Guards[i].From
 	}
@@ -130,6 +153,9 @@ func (s *Suggestion) Pins() []text.Pin {
 }
 
 func (s *Suggestion) pinsAs(head, bound text.PinKind) []text.Pin {
+	if s.On != "" {
+		return []text.Pin{{At: s.Guards[0].From + s.Guards[0].Offset, Side: text.Right, Kind: head, Data: s.encode()}}
+	}
 	pins := make([]text.Pin, 1, 1+2*len(s.Guards))
 	for _, g := range s.Guards {
 		bounds := around(g.Range, bound, bound)
@@ -157,7 +183,11 @@ type Change struct {
 }
 
 // Changes lists the patches, at the version from which the suggestion was read. If it is outdated, their offsets only say roughly where.
+// One on top of another changes nothing in the text, and says only where that lies.
 func (s *Suggestion) Changes() []Change {
+	if s.On != "" {
+		return []Change{{At: s.Guards[0].From + s.Guards[0].Offset}}
+	}
 	var changes []Change
 	for _, g := range s.Guards {
 		rest, passed := g.Words, 0
@@ -186,7 +216,7 @@ func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
 		kinds = text.KindsOf(openHead)
 	}
 	for head := range t.pins(t.at, page.Within.From, page.Within.To, kinds) {
-		if headerOf(head.Data).mode != Settle && (author == "" || page.authorOf(head) == author) && page.takes(head) {
+		if headerOf(head.Data).mode != Settle && (author == "" || page.authorOf(head) == author) && !t.isOrphan(head) && page.takes(head) {
 			s := decodeSuggestion(head)
 			if list = append(list, s); page.MarkNames {
 				s.MarkAuthor()
@@ -238,6 +268,23 @@ func (t Text) AwaitsSettling(id string) bool {
 
 // place finds the guards of some suggestions, which are in the order of the text, and compares their words.
 func (t Text) place(list ...*Suggestion) {
+	isOnTop := func(s *Suggestion) bool { return s.On != "" }
+	if !slices.ContainsFunc(list, isOnTop) {
+		t.placeInText(list)
+		return
+	}
+	inText, placed := slices.DeleteFunc(slices.Clone(list), isOnTop), map[string]*Suggestion{}
+	t.placeInText(inText)
+	for _, s := range list {
+		if isOnTop(s) {
+			t.placeOnTop(s, placed)
+		} else {
+			placed[s.ID] = s
+		}
+	}
+}
+
+func (t Text) placeInText(list []*Suggestion) {
 	if len(list) == 0 {
 		return
 	}
@@ -245,6 +292,9 @@ func (t Text) place(list ...*Suggestion) {
 	for _, s := range list {
 		for i := range s.Guards {
 			s.Guards[i].Range = Range{bounds[s.boundID(i)].At, bounds[s.boundID(i)+1].At}
+		}
+		if s.Guards[0].Tracked != nil {
+			t.withdraw(s)
 		}
 		if s.isOldInsertion() {
 			t.placeOldInsertion(s)

@@ -172,8 +172,9 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 		return
 	}
 	edit := s.editOf(d.Name(), r)
-	decision := &call{key: s.signer.key(&edit, r.Base)}
-	if stored.MayHaveStructure(t) && len(edit.Patches) > 0 && !s.planAtOnce(decision, t, &edit, r.Base) {
+	decision := &call{key: s.signer.key(&edit, r.Base), planning: planning{accepts: r.Accepts}}
+	needsPlan := stored.MayHaveStructure(t) && len(edit.Patches) > 0 || decision.planning.statesStructure()
+	if needsPlan && !s.planAtOnce(decision, t, &edit, r.Base) {
 		p.WithdrawEarly()
 		return
 	}
@@ -215,14 +216,14 @@ func (s *Service) expireSometimes(doc string, p *pipeline, t *text.Doc, verdict 
 }
 
 func (s *Service) addDecision(doc string, p *pipeline, r review.Decision) {
-	s.term.unlogged = append(s.term.unlogged, &unloggedDecision{Decision: r, pipeline: p, edit: s.editOf(doc, r)})
+	s.term.unlogged = append(s.term.unlogged, &unloggedDecision{Decision: r, pipeline: p, edit: s.editOf(doc, r), call: call{planning: planning{accepts: r.Accepts}}})
 }
 
 func (s *Service) editOf(doc string, r review.Decision) Edit {
-	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author, Reason: r.Reason}
+	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author}
 	edit.setBody(&r.Edit)
 	if r.Verdict == review.Accepted {
-		edit.Digest = digestOfAcceptance(r.Applies)
+		edit.Digest, edit.Reason = digestOfAcceptance(r.Applies), r.Accepts.Reason
 	}
 	if id, digest, settles := review.ParseSettlementID(r.Subject); settles && r.Verdict == review.Accepted {
 		edit.ID, edit.Digest = id, digest
@@ -271,6 +272,7 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 	e := s.entryOf(c, d, edit, r.Base)
 	if r.Asked {
 		e.Edit.SetReviewer(r.Reviewer)
+		e.Edit.Facts[document.FactTakesBack] = r.Accepts.TakesBack
 	}
 	s.config.Log.AppendDecision(e)
 	return true

@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
@@ -17,10 +18,11 @@ import (
 
 // planning is the work of giving a plain edit the structure that it leaves, which only its base can tell: see package rewrite.
 type planning struct {
-	begun bool
-	long  bool         // it is done in a job, and its payer was charged beforehand
-	ended bool         // that job has
-	moot  *atomic.Bool // the call has been answered, so that job need not start
+	accepts *review.Suggestion // that a decision applies, which plans it in its own way
+	begun   bool
+	long    bool         // it is done in a job, and its payer was charged beforehand
+	ended   bool         // that job has
+	moot    *atomic.Bool // the call has been answered, so that job need not start
 	planned
 }
 
@@ -28,6 +30,9 @@ type planned struct {
 	body    *text.Edit // nil if the edit needs nothing more than it has
 	toCheck int
 }
+
+// statesStructure is true of an acceptance that needs a plan even if it has no patches, and even in plain text.
+func (p *planning) statesStructure() bool { return p.accepts != nil && p.accepts.HasStructure() }
 
 func (p *planning) isUnderWay() bool { return p.long && !p.ended }
 
@@ -47,13 +52,13 @@ func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vect
 	if t == nil {
 		return err != nil // A decision does not wait for a text that cannot be loaded.
 	}
-	if !stored.MayHaveStructure(t) {
+	if !stored.MayHaveStructure(t) && !c.planning.statesStructure() {
 		return true
 	}
 	if s.awaitConversion(d, t) {
 		return false
 	}
-	if c.planning.begun = true; edit.IsPlanned || len(edit.Patches) == 0 {
+	if c.planning.begun = true; edit.IsPlanned || len(edit.Patches) == 0 && !c.planning.statesStructure() {
 		return true
 	}
 	if !s.planAtOnce(c, t, edit, base) {
@@ -71,7 +76,7 @@ func (s *Service) planAtOnce(c *call, t *text.Doc, edit *Edit, base mesh.Vector)
 		return false
 	}
 	_, cost := s.config.Resources.Measure(func() {
-		finished = v.Sheet().Within(left, func(base *sheet.Sheet) { c.planning.planned = planOn(v, base, edit, c.key) })
+		finished = v.Sheet().Within(left, func(base *sheet.Sheet) { c.planning.planned = planOn(v, base, edit, c.planning.accepts, c.key) })
 	})
 	s.config.Resources.Charge(edit.payer(), cost, s.now())
 	return finished
@@ -86,7 +91,7 @@ func charsOf(patches []text.Patch) (chars int) {
 
 // planInJob charges the least that it can take first, so that one payer cannot start many.
 func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.Vector) {
-	resources, key, moot := s.config.Resources, c.key, new(atomic.Bool)
+	resources, accepts, key, moot := s.config.Resources, c.planning.accepts, c.key, new(atomic.Bool)
 	effort := time.Duration(max(charsOf(edit.Patches), mostPlannedOnTheLoop)) * timePerPlannedChar
 	resources.Charge(edit.payer(), effort, s.now())
 	c.planning.long, c.planning.moot = true, moot
@@ -98,7 +103,7 @@ func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.
 		var result planned
 		_, cost := resources.Measure(func() {
 			v := stored.At(frozen, base)
-			result = planOn(v, v.Sheet(), edit, key)
+			result = planOn(v, v.Sheet(), edit, accepts, key)
 		})
 		return job.Result{Then: func() {
 			resources.Charge(edit.payer(), cost-effort, s.now())
@@ -110,11 +115,10 @@ func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.
 }
 
 // planOn is given a version's sheet. The result depends only on that and the edit, so every copy of the edit gets the same.
-func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, key uint64) planned {
-	p := sheet.NewPlan(base, edit.subject(), key)
-	rewrite.Apply(p, edit.Patches)
+func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint64) planned {
+	p, strength := planOf(base, edit, accepts, key)
 	var added text.Edit
-	if v.Emit(p, text.Editing, &added); !document.HasPins(&added) {
+	if v.Emit(p, strength, &added); !document.HasPins(&added) {
 		return planned{}
 	}
 	body := edit.body()
@@ -126,6 +130,18 @@ func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, key uint64) planne
 		body.Values = nil
 	}
 	return planned{body, read.CountListed(p)}
+}
+
+func planOf(base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint64) (*sheet.Plan, text.Strength) {
+	if accepts != nil {
+		return accepts.Plan(base, key), accepts.Strength()
+	}
+	p := sheet.NewPlan(base, edit.ID, key)
+	if edit.IsComparison {
+		return rewrite.ApplyAlong(p, []text.Patch{rewrite.Whole(base, edit.Patches)}, edit.Patches), text.Editing
+	}
+	rewrite.Apply(p, edit.Patches)
+	return p, text.Editing
 }
 
 // packPlanned packs an edit that is large with its structure, though it may not have been without. Its key stays that of what the client sent.

@@ -44,6 +44,8 @@ type Edit struct {
 	Before  string
 	// IsPlanned says that the edit states its whole result. Otherwise its patches are plain, and the rule for those gives it its Values and Before.
 	IsPlanned bool
+	// IsComparison says that its plain patches come from comparing two texts, so that the rule is to take all between the first and the last as written anew.
+	IsComparison bool
 	// Digest is set for a suggestion or a comment. Their pins hold a time, and so differ between copies of one request.
 	// It is a hash of that request, and takes the place of the base and the body in telling a retry from another edit.
 	Digest string
@@ -54,12 +56,6 @@ type Edit struct {
 // asks reports whether the edit adds a request for the deciding site.
 func (edit *Edit) asks() bool {
 	return slices.ContainsFunc(edit.Pins, func(p text.Pin) bool { return review.RequestKinds.Has(p.Kind) })
-}
-
-// subject is the ID by which clients know the edit.
-func (edit *Edit) subject() string {
-	_, id := review.ParseID(edit.ID)
-	return id
 }
 
 func (edit *Edit) setBody(body *text.Edit) {

@@ -31,6 +31,10 @@ func NewPlan(base *Sheet, edit string, key uint64) *Plan {
 // Base is the sheet that the plan began with.
 func (p *Plan) Base() *Sheet { return p.draft.base }
 
+// Showing has Spans and LookAt give only part of each look, until it is called with nil.
+// So a planner neither copies the other keys to new words, nor takes them from those that it keeps.
+func (p *Plan) Showing(part func(text.Look) text.Look) { p.shown = part }
+
 // Edit is the ID of the edit that is being planned.
 func (p *Plan) Edit() string { return p.edit }
 

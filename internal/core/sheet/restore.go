@@ -31,7 +31,7 @@ func (p *Plan) Restore(then *Sheet, patches []text.Patch) {
 // A guarded replacement uses it to change only the words that differ. It reads from the first change to the last.
 func (p *Plan) Along(patches []text.Patch) *Plan {
 	q := NewPlan(p.Base(), p.edit, p.key)
-	q.named = p.named
+	q.named, q.shown = p.named, p.shown
 	q.restoreWords(p.Sheet, patches)
 	var placed []ID
 	p.draft.writes.Ascend(func(w text.Write) bool {

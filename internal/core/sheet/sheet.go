@@ -34,6 +34,7 @@ type Source interface {
 type Sheet struct {
 	source Source
 	pins   pinIndex
+	shown  func(text.Look) text.Look // see Plan.Showing
 }
 
 // Open reads nothing yet.
@@ -59,7 +60,7 @@ func (s *Sheet) Spans(from, to int) iter.Seq[Span] {
 	return func(yield func(Span) bool) {
 		span := Span{From: max(from, 0), To: max(from, 0)}
 		for run := range s.source.Runs(from, to) {
-			_, look := splitMark(run.Look)
+			look := s.lookOf(run.Look)
 			if look != span.Look && span.From < span.To {
 				if !yield(span) {
 					return
@@ -76,7 +77,14 @@ func (s *Sheet) Spans(from, to int) iter.Seq[Span] {
 
 // LookAt is that of one character, without a paragraph's mark. There is none beyond the text.
 func (s *Sheet) LookAt(at int) text.Look {
-	_, look := splitMark(s.storedLook(at))
+	return s.lookOf(s.storedLook(at))
+}
+
+func (s *Sheet) lookOf(stored text.Look) text.Look {
+	_, look := splitMark(stored)
+	if s.shown != nil && look != "" {
+		return s.shown(look)
+	}
 	return look
 }
 

@@ -24,22 +24,23 @@ import (
 // Edit is a client's request to change a document. The caller has checked its form:
 // the document's name, the ID, valid UTF-8, and patches that are sorted and do not overlap.
 type Edit struct {
-	Doc       string
-	ID        string
-	Base      string // the version that the patches' offsets refer to
-	Tokens    int64
-	Hold      string // the reservation that this edit settles, if any
-	Author    Author
-	Reason    string
-	Patches   []Patch // kept by the node: the caller must not reuse them
-	Pins      []text.Pin
-	Unpins    []text.Unpin
-	Settles   *text.Settlement
-	Values    *text.Values
-	Before    string
-	IsPlanned bool     // see service.Edit
-	Digest    string   // of a suggestion or a comment: see service.Edit
-	Names     []string // is not passed between nodes
+	Doc          string
+	ID           string
+	Base         string // the version that the patches' offsets refer to
+	Tokens       int64
+	Hold         string // the reservation that this edit settles, if any
+	Author       Author
+	Reason       string
+	Patches      []Patch // kept by the node: the caller must not reuse them
+	Pins         []text.Pin
+	Unpins       []text.Unpin
+	Settles      *text.Settlement
+	Values       *text.Values
+	Before       string
+	IsPlanned    bool     // see service.Edit
+	IsComparison bool     // likewise
+	Digest       string   // of a suggestion or a comment: see service.Edit
+	Names        []string // is not passed between nodes
 }
 
 // Ack says that an edit is charged and on two sites' disks.
@@ -147,13 +148,14 @@ func (e *Edit) Pack(w *wire.Writer, _ time.Time) {
 	w.Int(e.Tokens)
 	WriteAuthor(w, e.Author)
 	w.Bool(e.IsPlanned)
+	w.Bool(e.IsComparison)
 	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins, Settles: e.Settles, Values: e.Values, Before: e.Before}
 	w.Bool(document.HasPins(&body))
 	document.WriteBody(w, &body)
 }
 
 func (e *Edit) Unpack(r *wire.Reader, _ time.Time) {
-	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Reason: r.Text(), Digest: r.Text(), Tokens: r.Int(), Author: ReadAuthor(r), IsPlanned: r.Bool()}
+	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Reason: r.Text(), Digest: r.Text(), Tokens: r.Int(), Author: ReadAuthor(r), IsPlanned: r.Bool(), IsComparison: r.Bool()}
 	var body text.Edit
 	document.ReadBody(r, &body, r.Bool())
 	e.setBody(&body)

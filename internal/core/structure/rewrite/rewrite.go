@@ -12,15 +12,20 @@
 package rewrite
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // Apply makes plain patches in a plan. They are sorted, do not overlap, and lie within its text.
+// New words are in no comment, even where they read as its own did.
 func Apply(p *sheet.Plan, patches []text.Patch) {
+	p.Showing(vocab.WithoutComments(p.Base()))
+	defer p.Showing(nil)
 	patches = joinTouching(patches)
 	looks, areSimple := make([]text.Look, len(patches)), true
 	for i, patch := range patches {
@@ -34,6 +39,34 @@ func Apply(p *sheet.Plan, patches []text.Patch) {
 		follow(p, patches, looks)
 	}
 	ranges.mend(p, patches)
+}
+
+// ApplyAlong is for a writer who wrote whole passages anew, though only what differs is to change. The rule is given what was written.
+// The plan that it returns gets the same sheet by the trimmed patches. Those keep more characters, and so more of the comments on them.
+func ApplyAlong(p *sheet.Plan, written, trimmed []text.Patch) *sheet.Plan {
+	if Apply(p, written); slices.Equal(written, trimmed) {
+		return p
+	}
+	p.Showing(vocab.WithoutComments(p.Base()))
+	along := p.Along(trimmed)
+	along.Showing(nil)
+	return along
+}
+
+// Whole is the one patch that does what some do. It reaches from the first to the last.
+func Whole(s *sheet.Sheet, patches []text.Patch) text.Patch {
+	last := patches[len(patches)-1]
+	from, to := patches[0].At, last.At+last.Delete
+	var words strings.Builder
+	rest, passed := s.Text(from, to), from
+	for _, patch := range patches {
+		kept, behind := sheet.CutRunes(rest, patch.At-passed)
+		words.WriteString(kept)
+		words.WriteString(patch.Insert)
+		_, rest = sheet.CutRunes(behind, patch.Delete)
+		passed = patch.At + patch.Delete
+	}
+	return text.Patch{At: from, Delete: to - from, Insert: words.String()}
 }
 
 // follow is steps 2 to 5.

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -69,7 +70,7 @@ func (v *Version) findPins(pinned structure.Text, reviewed review.Text) {
 func pendingIn(reviewed review.Text) format11.Pending {
 	pending := format11.Pending{}
 	for _, s := range reviewed.Suggestions(review.Whole(), "") {
-		if s.Extra == "" {
+		if s.Extra == "" || s.Guards[0].Tracked != nil {
 			continue
 		}
 		fragment := structure.Fragment{Pins: s.Guards[0].Pins}
@@ -125,6 +126,7 @@ func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 	} else {
 		p.Emit(strength).Into(e)
 	}
+	vocab.SpareComments(p.Sheet, e.Values)
 	e.Before = p.Replaced().Encode()
 }
 

@@ -1,0 +1,43 @@
+package vocab
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// A comment is a range like a link, but it is about just the characters that its author chose.
+// So only a slice of those brings it to new words, and no edit takes it from one that stays.
+
+// Cover puts some characters in the range of a new comment, which has an ID.
+func Cover(p *sheet.Plan, from, to int, comment string) sheet.ID {
+	id := p.NewID()
+	p.SetContent(id, sheet.Props("").With(KindKey, Comment).With(TargetKey, comment))
+	p.Paint(from, to, RangeKey(id), Tag{}.Encode())
+	return id
+}
+
+// WithoutComments returns a function that takes them out of a sheet's looks.
+func WithoutComments(s *sheet.Sheet) func(text.Look) text.Look {
+	return func(look text.Look) text.Look {
+		for id := range RangesIn(look) {
+			if KindOf(s, id) == Comment {
+				look = look.With(RangeKey(id), "")
+			}
+		}
+		return look
+	}
+}
+
+// SpareComments drops the paints that would take a comment from its characters, as restoring a version from before it would.
+func SpareComments(s *sheet.Sheet, values *text.Values) {
+	if values == nil {
+		return
+	}
+	values.Paints = slices.DeleteFunc(values.Paints, func(paint text.Paint) bool {
+		id, isRange := strings.CutPrefix(paint.Key, RangePrefix)
+		return isRange && paint.Value == "" && KindOf(s, sheet.ID(id)) == Comment
+	})
+}
