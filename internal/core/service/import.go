@@ -24,13 +24,14 @@ type Import struct {
 	Author text.Author
 	Text   string
 	Pins   []text.Pin
+	Values *text.Values
 }
 
 var errExists = problem.New(problem.Exists, "a document of this name exists: choose another name. If an earlier attempt got no answer, that attempt may have made it")
 
 func (im *Import) try(s *Service, c *call) *problem.Error {
 	log, resources := s.config.Log, s.config.Resources
-	edit := &Edit{Doc: im.Doc, ID: review.ImportID, Author: im.Author, Pins: im.Pins}
+	edit := &Edit{Doc: im.Doc, ID: review.ImportID, Author: im.Author, Pins: im.Pins, Values: im.Values, IsPlanned: true}
 	if im.Text != "" {
 		edit.Patches = []text.Patch{{Insert: im.Text}}
 	}

@@ -60,7 +60,8 @@ func (s *Sheet) Slice(from, to int) Slice {
 
 // Open reads the slice as a document of its own, whose objects have no contents.
 func (s Slice) Open() *Sheet {
-	p := NewPlan(Empty(), "", 0)
+	const key = 1<<64 - 1 // A plan on it must have another, and 0 is the usual choice.
+	p := NewPlan(Empty(), "", key)
 	p.Replace(0, 0, s)
 	return p.Sheet
 }

@@ -9,7 +9,9 @@ import (
 	"sync"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
@@ -49,19 +51,12 @@ func BenchmarkExport(b *testing.B) {
 	}
 }
 
-// counted opens the document as a node does, which first finds out what memory it needs.
-func (o opened) counted() *structure.Document {
-	d := o.Open(0)
-	d.CountParagraphs()
-	return d
-}
-
 // BenchmarkView is what an editor asks for: 60,000 characters around its screen.
 func BenchmarkView(b *testing.B) {
 	o := open(b, contract())
 	b.ReportAllocs()
 	for b.Loop() {
-		o.counted().View(1_500_000, 1_560_000, 500)
+		o.Open(0).View(1_500_000, 1_560_000, 500)
 	}
 }
 
@@ -95,7 +90,8 @@ func BenchmarkSearch(b *testing.B) {
 func BenchmarkPlan(b *testing.B) {
 	o := open(b, contract())
 	for b.Loop() {
-		o.Open(0).Plan(structure.Request{Operations: []structure.Operation{{Op: "format", From: 1000, To: 1010, Set: structure.Look{"bold": true}}}})
+		bold := operation.Operation{Op: "format", From: 1000, To: 1010, Set: property.Look{"bold": true}}
+		operation.Apply(sheet.NewPlan(o.Open(0).Sheet, "bench", 1), operation.Request{Operations: []operation.Operation{bold}})
 	}
 }
 
@@ -105,12 +101,12 @@ func BenchmarkMemory(b *testing.B) {
 	images := func() (plain, word []byte) {
 		imported, _ := Import(context.Background(), contract(), false, unlimited)
 		b.ReportMetric(float64(len(imported.Pins)), "pins")
-		encode := func(pins []text.Pin) []byte {
+		encode := func(pins []text.Pin, values *text.Values) []byte {
 			d := text.New()
-			d.Apply(&text.Edit{Key: 1, Patches: []text.Patch{{Insert: imported.Text}}, Pins: pins})
+			d.Apply(&text.Edit{Key: 1, Patches: []text.Patch{{Insert: imported.Text}}, Pins: pins, Values: values})
 			return d.Freeze().Encode()
 		}
-		return encode(nil), encode(imported.Pins)
+		return encode(nil, nil), encode(imported.Pins, imported.Values)
 	}
 	held := func(image []byte) (bytes float64, weight int) {
 		before := liveHeap()

@@ -8,7 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
@@ -22,26 +23,29 @@ type bodyReader struct {
 	lastSection    string // the properties of the section that no paragraph ends
 	noteReferences int    // recorded so far, for all marks
 
-	path       []*container
-	containers uint64
-	strays     []stray  // since the last paragraph
-	bookmarks  []string // that begin in those
-	tracked    tracking // of the row or cell
-	results    []int    // for each open field, the token at which its words begin
-	words      strings.Builder
-	wordsToken token
+	path           []*container
+	containers     uint64
+	strays         []stray  // since the last paragraph
+	bookmarks      []string // that begin in those
+	tracked        tracking // of the row or cell
+	fields         []readField
+	withinFields   []int // the indexes of the tokens of words, and of paragraphs' ends, that lie in fields and in no code
+	paragraphHides bool  // by its style
+	words          strings.Builder
+	wordsToken     token
 
-	runDefs, paragraphDefs map[string]structure.Def // by their XML
+	runDefs, paragraphDefs map[string]property.Def // by their XML
 }
 
 // A container's definition is complete only when its table has ended.
 type container struct {
-	structure.Container
-	props structure.Props
+	grid.Container
+	props property.Props
 
 	members []*container // a table's rows
 	column  int          // where a row's next cell starts
 	starts  map[int]bool // a table's columns in which a cell starts
+	hides   bool         // a table's style hides its text
 }
 
 func (im *importer) readBody() (*bodyReader, error) {
@@ -49,7 +53,7 @@ func (im *importer) readBody() (*bodyReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &bodyReader{importer: im, stream: s, runDefs: map[string]structure.Def{}, paragraphDefs: map[string]structure.Def{}}
+	b := &bodyReader{importer: im, stream: s, runDefs: map[string]property.Def{}, paragraphDefs: map[string]property.Def{}}
 	prologue, root := s.Root()
 	namespace, err := checkRoot(root, s.Prefix())
 	if err != nil {
@@ -106,39 +110,46 @@ func hasWords(holder *ooxml.Node) (found bool) {
 	return found
 }
 
+const formatChanges = "tracked change of formatting"
+
 func (b *bodyReader) countFormatChanges(xml string) {
-	if n := strings.Count(xml, "PrChange "); n > 0 {
-		b.kept["tracked change of formatting"] += n
+	if !strings.Contains(xml, "Change ") && !strings.Contains(xml, "cellMerge ") {
+		return
+	}
+	for n := range ooxml.StartTags(xml) {
+		if strings.HasSuffix(n.Name, "Change") && n.Local() != "clrChange" || n.Local() == "cellMerge" {
+			b.kept[formatChanges]++
+		}
 	}
 }
 
 // kindOf says what sort of container an element is, if it may be one here.
-func (b *bodyReader) kindOf(name string) structure.ContainerKind {
+func (b *bodyReader) kindOf(name string) grid.ContainerKind {
 	within := b.innermost()
 	switch {
 	case name == "sdt" || name == "sdtContent" || name == "customXml":
-		return structure.BlockWrapper
-	case name == "tbl" && within != structure.Table && within != structure.Row:
-		return structure.Table
-	case name == "tr" && within == structure.Table:
-		return structure.Row
-	case name == "tc" && within == structure.Row:
-		return structure.Cell
+		return grid.BlockWrapper
+	case name == "tbl" && within != grid.Table && within != grid.Row:
+		return grid.Table
+	case name == "tr" && within == grid.Table:
+		return grid.Row
+	case name == "tc" && within == grid.Row:
+		return grid.Cell
 	}
 	return 0
 }
 
 // innermost is the kind of the nearest container that is not a wrapper, or 0 in the body.
-func (b *bodyReader) innermost() structure.ContainerKind {
+func (b *bodyReader) innermost() grid.ContainerKind {
 	for _, c := range slices.Backward(b.path) {
-		if c.Kind != structure.BlockWrapper {
+		if c.Kind != grid.BlockWrapper {
 			return c.Kind
 		}
 	}
 	return 0
 }
 
-func (b *bodyReader) nearest(kind structure.ContainerKind) *container {
+func (b *bodyReader) nearest(kind grid.ContainerKind) *container {
 	for _, c := range slices.Backward(b.path) {
 		if c.Kind == kind {
 			return c
@@ -149,7 +160,7 @@ func (b *bodyReader) nearest(kind structure.ContainerKind) *container {
 
 func (b *bodyReader) isBlock(name string) bool {
 	within := b.innermost()
-	return b.kindOf(name) != 0 || name == "p" && within != structure.Table && within != structure.Row
+	return b.kindOf(name) != 0 || name == "p" && within != grid.Table && within != grid.Row
 }
 
 // blocks reads the rest of the body or of a container.
@@ -190,22 +201,22 @@ func (b *bodyReader) takeStrays(depth int) string {
 
 const containerBytes = 1 << 10
 
-func (b *bodyReader) container(kind structure.ContainerKind) {
-	if kind == structure.Table {
+func (b *bodyReader) container(kind grid.ContainerKind) {
+	if kind == grid.Table {
 		b.keepMark(false)
 	}
 	b.afford(containerBytes)
 	b.containers++
-	c := &container{Container: structure.Container{Kind: kind, ID: b.containers}}
+	c := &container{Container: grid.Container{Kind: kind, ID: b.containers}}
 	tag, outerTracking, before := strings.Clone(b.stream.Enter().Tag), b.tracked, len(b.origin.sources)
 	b.path = append(b.path, c)
 	head := b.until(b.isBlock)
-	c.props = structure.Props{keyOpen: tag, keyXML: head}
+	c.props = property.Props{keyOpen: tag, keyXML: head}
 	b.begin(c, ooxml.Parse(head))
 	b.blocks()
 	tail := b.takeStrays(len(b.path))
 	c.props[keyClose] = strings.Clone(b.stream.Leave())
-	if kind == structure.Cell && len(b.origin.sources) > before && b.tracked == (tracking{}) {
+	if kind == grid.Cell && len(b.origin.sources) > before && b.tracked == (tracking{}) {
 		b.keepMark(true)
 	}
 	b.path, b.tracked = b.path[:len(b.path)-1], outerTracking
@@ -219,16 +230,16 @@ func (b *bodyReader) container(kind structure.ContainerKind) {
 		last.after = append(last.after, stray{len(b.path) + 1, tail})
 	}
 	switch kind {
-	case structure.BlockWrapper:
+	case grid.BlockWrapper:
 		c.props[keyParagraphs] = strconv.Itoa(len(b.origin.sources) - before)
-	case structure.Table:
+	case grid.Table:
 		b.endTable(c)
-	case structure.Row:
-		table := b.nearest(structure.Table)
+	case grid.Row:
+		table := b.nearest(grid.Table)
 		table.members = append(table.members, c)
 		return
-	case structure.Cell:
-		b.nearest(structure.Table).starts[c.column] = true
+	case grid.Cell:
+		b.nearest(grid.Table).starts[c.column] = true
 	}
 	b.finish(c)
 }
@@ -250,7 +261,7 @@ func count(holder *ooxml.Node, name string) int {
 func (b *bodyReader) begin(c *container, head *ooxml.Node) {
 	var properties *ooxml.Node
 	switch c.Kind {
-	case structure.Table:
+	case grid.Table:
 		c.starts = map[int]bool{}
 		var widths []string
 		for column := range head.Child("tblGrid").Children() {
@@ -258,21 +269,24 @@ func (b *bodyReader) begin(c *container, head *ooxml.Node) {
 				widths = append(widths, strconv.Itoa(max(0, width)))
 			}
 		}
-		c.column, c.props[structure.TableWidths] = len(widths), strings.Join(widths, " ")
-		c.props[structure.TableBorders] = trueIf(b.catalog.tableHasBorders(head.Child("tblPr")))
-	case structure.Row:
+		c.column, c.props[grid.TableWidths] = len(widths), strings.Join(widths, " ")
+		c.props[grid.TableBorders] = trueIf(b.catalog.tableHasBorders(head.Child("tblPr")))
+		var hidesPart bool
+		c.hides, hidesPart = b.catalog.tableStyleHides(head.Child("tblPr").Val("tblStyle"))
+		b.kept["table whose style hides some rows or columns"] += oneIf(hidesPart)
+	case grid.Row:
 		properties = head.Child("trPr")
 		c.column = count(properties, "gridBefore")
 		if c.column > 0 {
-			c.props[structure.RowStart] = strconv.Itoa(c.column)
+			c.props[grid.RowStart] = strconv.Itoa(c.column)
 		}
-	case structure.Cell:
+	case grid.Cell:
 		properties = head.Child("tcPr")
-		row, span := b.nearest(structure.Row), max(1, count(properties, "gridSpan"))
+		row, span := b.nearest(grid.Row), max(1, count(properties, "gridSpan"))
 		b.afford(16 * span)
-		c.column, c.Line, row.column = row.column, structure.LineOf(row.column), row.column+span
-		c.props[keySpan], c.props[structure.CellShade] = strconv.Itoa(span), hexColor.FindString(properties.Child("shd").Attr("fill"))
-		c.props[structure.CellMerged] = trueIf(properties.Child("vMerge") != nil && properties.Val("vMerge") != "restart")
+		c.column, c.Line, row.column = row.column, grid.LineOf(row.column), row.column+span
+		c.props[keySpan], c.props[grid.CellShade] = strconv.Itoa(span), hexColor.FindString(properties.Child("shd").Attr("fill"))
+		c.props[grid.CellMerged] = trueIf(properties.Child("vMerge") != nil && properties.Val("vMerge") != "restart")
 	}
 	if own := b.trackingOf(properties); own != (tracking{}) {
 		b.tracked, c.props[keyTracked] = own.within(b.tracked), "true"
@@ -292,17 +306,17 @@ func (b *bodyReader) endTable(table *container) {
 	for _, row := range table.members {
 		columns = max(columns, row.column)
 	}
-	table.props[structure.TableWidths] += strings.Repeat(" 0", columns-table.column)
+	table.props[grid.TableWidths] += strings.Repeat(" 0", columns-table.column)
 	var hidden []string
 	for column := range columns {
 		if !table.starts[column] {
 			hidden = append(hidden, strconv.Itoa(column))
 		}
 	}
-	table.props[structure.TableLines] = strings.Join(hidden, " ")
+	table.props[grid.TableLines] = strings.Join(hidden, " ")
 	for _, row := range table.members {
 		if row.column < columns {
-			row.props[structure.RowEnd] = strconv.Itoa(row.column)
+			row.props[grid.RowEnd] = strconv.Itoa(row.column)
 		}
 		b.finish(row)
 	}

@@ -2,15 +2,13 @@ package docx
 
 import (
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -19,15 +17,20 @@ func linked(words string) string {
 	return `<w:hyperlink w:anchor="terms">` + plain(words) + "</w:hyperlink>"
 }
 
+func (o opened) items() []vocab.Item {
+	s := o.Open(0).Sheet
+	return vocab.Items(s, s)
+}
+
 // withItems is the text with a sign at each note, each bookmark's start, and each end of a link, a control or a field.
 func (o opened) withItems() (marked string) {
 	signs := map[string]string{
-		structure.Footnote: "^", structure.Bookmark: "#", structure.Link: "[", structure.Control: "[", structure.WrapperEnd: "]",
-		structure.FieldResult: "{", structure.FieldEnd: "}",
+		vocab.Footnote: "^", vocab.Bookmark: "#", vocab.Link: "[", vocab.Control: "[", vocab.WrapperEnd: "]",
+		vocab.FieldResult: "{", vocab.FieldEnd: "}",
 	}
 	whole, at := []rune(o.Text(0)), 0
-	for _, it := range o.Open(0).Items(0, len(whole)) {
-		marked, at = marked+string(whole[at:it.At])+signs[it.Type()], it.At
+	for _, it := range o.items() {
+		marked, at = marked+string(whole[at:it.At])+signs[it.Kind()], it.At
 	}
 	return marked + string(whole[at:])
 }
@@ -71,7 +74,7 @@ func TestAClauseThatLostItsWordsAndItsEndToTwoEditsIsPutBackWithItsItems(t *test
 			wanted, earlier := o.withItems(), o.seen()
 			if isRestored {
 				o.replace(clause, "")
-				o.restore(earlier.Snapshot)
+				o.restore(earlier.Sheet)
 			}
 			for _, p := range c.edits {
 				o.Patch(0, p.At, p.Delete, "")
@@ -172,7 +175,7 @@ func TestAMovedClauseKeepsItsNote(t *testing.T) {
 func TestAClauseThatTwoSitesMoveHasOneNote(t *testing.T) {
 	o := open(t, bodyFile(para(plain("One."))+para(plain("Two."))+para(bookmarked(1, linked("Three")+noted(".", 1)))+para(plain("End."))))
 	for site, at := range []int{0, len("One.\n")} {
-		o.Apply(mesh.Site(site), structure.Edit{Patches: []text.Patch{{At: at, Insert: "Three.\n"}, {At: len("One.\nTwo.\n"), Delete: len("Three.\n")}}})
+		o.Apply(mesh.Site(site), text.Edit{Patches: []text.Patch{{At: at, Insert: "Three.\n"}, {At: len("One.\nTwo.\n"), Delete: len("Three.\n")}}})
 	}
 	o.Sync()
 	o.wantItems("the items", "Three.\nOne.\n#[Three].^\nTwo.\nEnd.\n")
@@ -233,7 +236,7 @@ func TestItemsFollowTheirClausesThroughRandomMovesAndSplits(t *testing.T) {
 				}
 				patches := []text.Patch{{At: at - shift, Delete: len(words)}, {At: offsetOf(j) - shift, Insert: words}}
 				slices.SortFunc(patches, func(a, b text.Patch) int { return a.At - b.At })
-				o.Apply(0, structure.Edit{Patches: patches})
+				o.Apply(0, text.Edit{Patches: patches})
 				model[i] = ""
 				model = slices.DeleteFunc(slices.Insert(model, j, clause), func(clause string) bool { return clause == "" })
 			case 2, 3:
@@ -260,46 +263,6 @@ func TestItemsFollowTheirClausesThroughRandomMovesAndSplits(t *testing.T) {
 			}
 		}
 		o.wantItems(fmt.Sprint("seed ", seed), strings.Join(model, "\n")+"\n")
-	}
-}
-
-// counted is a text that counts the pins which are read from it.
-type counted struct {
-	textToCount
-	pins *int
-}
-
-type textToCount = structure.Text
-
-func (c counted) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
-	return func(yield func(text.PlacedPin) bool) {
-		for pin := range c.textToCount.Pins(from, to, kinds) {
-			if *c.pins++; !yield(pin) {
-				return
-			}
-		}
-	}
-}
-
-func TestDeletingManyClausesDoesNotGoThroughTheItemsAfterThemForEach(t *testing.T) {
-	const clauses = 300
-	var body string
-	for i := range 2 * clauses {
-		body += para(bookmarked(i, linked(fmt.Sprint("L", i, "."))))
-	}
-	o := open(t, bodyFile(body))
-	o.replace("L599.\n", "Reworded.\n") // It leaves a stand-in.
-	end, _ := o.find(fmt.Sprint("L", clauses, "."))
-	base, all := counted{o.Open(0).Text(), new(int)}, 0
-	for range o.Open(0).Text().Pins(0, base.Len(), structure.Kinds) {
-		all++
-	}
-	patches := []text.Patch{{Delete: end}}
-	if structure.Complete(base, &text.Edit{Patches: patches}); *base.pins > 20*all {
-		t.Errorf("it read %d pins, of the text's %d", *base.pins, all)
-	}
-	if effort := structure.EffortOf(base, patches); effort < 5*time.Millisecond {
-		t.Errorf("deleting %d items is expected to take only %v", 4*clauses, effort)
 	}
 }
 

@@ -9,25 +9,30 @@ import (
 	"strconv"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
 // catalogReader gathers the styles and the lists of a file. Each may refer to the other.
 type catalogReader struct {
-	defaults  structure.Style
-	styles    map[string]*style
-	abstracts map[string]*abstractList
-	lists     map[string]*concreteList
-	catalog   structure.Catalog
+	defaults          catalog.Style
+	styles            map[string]*style
+	abstracts         map[string]*abstractList
+	lists             map[string]*concreteList
+	catalog           vocab.Catalog
+	defaultTableStyle string
 }
 
 type style struct {
-	structure.Style
-	basedOn string
-	isTable bool
-	isShown bool // it is for paragraphs or for text
-	borders bool
+	catalog.Style
+	basedOn   string
+	isTable   bool
+	isShown   bool // it is for paragraphs or for text
+	borders   bool
+	hidesPart bool // of a table, such as its first row
 }
 
 type abstractList struct {
@@ -42,7 +47,7 @@ type concreteList struct {
 }
 
 type level struct {
-	structure.Level
+	numbering.Level
 	style string
 }
 
@@ -58,7 +63,7 @@ func (im *importer) readCatalog() error {
 		}
 	}
 	err := cmp.Or(im.Each(im.part("styles"), read), im.Each(im.part("numbering"), read))
-	c.catalog.Styles, c.catalog.Lists = map[string]*structure.Style{}, map[string]*structure.List{}
+	c.catalog.Styles, c.catalog.Lists = map[string]*catalog.Style{}, map[string]*numbering.List{}
 	for id, s := range c.styles {
 		if s.isShown && im.refusal == nil {
 			c.catalog.Styles[id] = c.resolveStyle(id)
@@ -91,7 +96,7 @@ func (c *catalogReader) read(n *ooxml.Node) {
 	case "style":
 		kind := cmp.Or(n.Attr("type"), "paragraph")
 		s := &style{basedOn: n.Val("basedOn"), isTable: kind == "table", isShown: kind == "paragraph" || kind == "character", borders: hasBorders(n.Child("tblPr"))}
-		s.Style = structure.Style{
+		s.Style = catalog.Style{
 			Name: cmp.Or(n.Val("name"), n.Attr("styleId")), ForText: kind == "character",
 			Paragraph: shortened(readParagraphProperties(n.Child("pPr"))), Text: shortened(readRunProperties(n.Child("rPr"))),
 		}
@@ -99,8 +104,14 @@ func (c *catalogReader) read(n *ooxml.Node) {
 			s.Paragraph["outline"] = strings.Trim(number, "abcdefghijklmnopqrstuvwxyz0")
 		}
 		c.styles[n.Attr("styleId")] = s
-		if isDefault := n.Attr("default"); kind == "paragraph" && (isDefault == "1" || isDefault == "true") {
+		for part := range n.Children() {
+			s.hidesPart = s.hidesPart || part.Name == "tblStylePr" && readRunProperties(part.Child("rPr"))["hidden"] == "true"
+		}
+		switch isDefault := n.Attr("default") == "1" || n.Attr("default") == "true"; {
+		case isDefault && kind == "paragraph":
 			c.catalog.DefaultStyle = n.Attr("styleId")
+		case isDefault && s.isTable:
+			c.defaultTableStyle = n.Attr("styleId")
 		}
 	case "abstractNum":
 		c.abstracts[n.Attr("abstractNumId")] = &abstractList{readLevels(n), n.Val("numStyleLink")}
@@ -122,7 +133,7 @@ const longestName = 100
 
 func shorten(s string) string { return strings.ToValidUTF8(s[:min(len(s), longestName)], "") }
 
-func shortened(p structure.Props) structure.Props {
+func shortened(p property.Props) property.Props {
 	for key, value := range p {
 		p[key] = shorten(value)
 	}
@@ -145,7 +156,7 @@ func readLevels(holder *ooxml.Node) map[int]level {
 		if n.Name != "lvl" || !ok {
 			continue
 		}
-		l := level{style: n.Val("pStyle"), Level: structure.Level{Format: "decimal", Text: shorten(n.Val("lvlText"))}}
+		l := level{style: n.Val("pStyle"), Level: numbering.Level{Format: "decimal", Text: shorten(n.Val("lvlText"))}}
 		n.Walk(func(format *ooxml.Node) bool { // The last one is the fallback, if there is a choice.
 			if format.Name == "numFmt" {
 				l.Format = shorten(format.Attr("val"))
@@ -161,7 +172,7 @@ func readLevels(holder *ooxml.Node) map[int]level {
 		}
 		l.AllArabic = readMappings(n, []mapping{{"legal", "isLgl", toggle}})["legal"] == "true"
 		all := readParagraphProperties(n.Child("pPr"))
-		l.Paragraph = lasting(structure.Props{"indent": all["indent"], "first_line": all["first_line"]})
+		l.Paragraph = lasting(property.Props{"indent": all["indent"], "first_line": all["first_line"]})
 		levels[index] = l
 	}
 	return levels
@@ -178,10 +189,10 @@ func (c *catalogReader) ancestry(id string) (styles []*style) {
 	return styles
 }
 
-func (c *catalogReader) resolveStyle(id string) *structure.Style {
+func (c *catalogReader) resolveStyle(id string) *catalog.Style {
 	resolved := c.defaults
 	if c.styles[id].ForText {
-		resolved = structure.Style{ForText: true}
+		resolved = catalog.Style{ForText: true}
 	}
 	resolved.Name = c.styles[id].Name
 	for _, s := range c.ancestry(id) {
@@ -190,9 +201,9 @@ func (c *catalogReader) resolveStyle(id string) *structure.Style {
 	// A list's level names the style that it is for, rather than the style its level.
 	if list := c.lists[resolved.Paragraph["list"]]; list != nil {
 		_, levels := c.levelsOf(list)
-		for index := range len(structure.List{}.Levels) {
+		for index := range len(numbering.List{}.Levels) {
 			if levels[index].style == id {
-				resolved.Paragraph = resolved.Paragraph.With(structure.Props{"level": strconv.Itoa(index)})
+				resolved.Paragraph = resolved.Paragraph.With(property.Props{"level": strconv.Itoa(index)})
 				break
 			}
 		}
@@ -209,7 +220,7 @@ func (c *catalogReader) levelsOf(list *concreteList) (abstract string, levels ma
 		}
 	}
 	levels = map[int]level{}
-	for index := range len(structure.List{}.Levels) {
+	for index := range len(numbering.List{}.Levels) {
 		l, overridden := list.levels[index]
 		if a := c.abstracts[abstract]; !overridden && a != nil {
 			l = a.levels[index]
@@ -219,9 +230,9 @@ func (c *catalogReader) levelsOf(list *concreteList) (abstract string, levels ma
 	return abstract, levels
 }
 
-func (c *catalogReader) resolveList(list *concreteList) *structure.List {
+func (c *catalogReader) resolveList(list *concreteList) *numbering.List {
 	abstract, levels := c.levelsOf(list)
-	resolved := &structure.List{Counter: "#" + shorten(abstract)}
+	resolved := &numbering.List{Counter: "#" + shorten(abstract)}
 	for index := range resolved.Levels {
 		l := levels[index].Level
 		if start, ok := list.starts[index]; ok {
@@ -236,9 +247,29 @@ func (c *catalogReader) tableHasBorders(tblPr *ooxml.Node) bool {
 	return hasBorders(tblPr) || slices.ContainsFunc(c.ancestry(tblPr.Val("tblStyle")), func(s *style) bool { return s.isTable && s.borders })
 }
 
+func (c *catalogReader) textStyleHides(id string) bool {
+	s := c.catalog.Styles[id]
+	return s != nil && s.Text["hidden"] == "true"
+}
+
+// paragraphStyleHides goes by the default style if the file has none of that name.
+func (c *catalogReader) paragraphStyleHides(id string) bool {
+	return cmp.Or(c.catalog.Styles[id], c.catalog.Styles[c.catalog.DefaultStyle], &c.defaults).Text["hidden"] == "true"
+}
+
+func (c *catalogReader) tableStyleHides(id string) (all, part bool) {
+	for _, s := range c.ancestry(cmp.Or(id, c.defaultTableStyle)) {
+		if own := s.Text["hidden"]; own != "" {
+			all = own == "true"
+		}
+		part = part || s.hidesPart
+	}
+	return all, part
+}
+
 // styleXML defines one of the built-in styles. Only in a new file may it be the default, which would restyle the paragraphs that name none.
-func styleXML(id string, doc *structure.Document) string {
-	s := structure.BuiltInStyles[id]
+func styleXML(id string, doc *catalog.Catalog) string {
+	s := catalog.BuiltInStyles[id]
 	attrs, basedOn := "", valued("basedOn", doc.DefaultStyle())+valued("next", doc.DefaultStyle())
 	if id == "Normal" {
 		basedOn = ""
@@ -257,7 +288,7 @@ func styleXML(id string, doc *structure.Document) string {
 // listXML defines one of the built-in lists, under a number that serves for both its halves.
 func listXML(id string, number int) (abstract, concrete string) {
 	abstract = fmt.Sprintf(`<w:abstractNum%s w:abstractNumId="%d"><w:multiLevelType w:val="multilevel"/>`, declareW, number)
-	for index, l := range structure.BuiltInList(id).Levels {
+	for index, l := range numbering.BuiltInList(id).Levels {
 		abstract += fmt.Sprintf(`<w:lvl w:ilvl="%d">`, index) + valued("start", "1") + valued("numFmt", l.Format) + valued("lvlText", l.Text) + valued("lvlJc", "left") +
 			wrapped("pPr", paragraphProperties(nil, l.Paragraph, nil).String()) + "</w:lvl>"
 	}

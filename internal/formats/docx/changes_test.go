@@ -9,7 +9,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/decider"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -67,13 +66,13 @@ func (o opened) decideAtRandom(r *rand.Rand, verdictOf func(*review.Suggestion) 
 	for requests := 0; len(left)+requests > 0; {
 		if len(left) > 0 && r.IntN(3) > 0 {
 			s := review.TextOf(d, d.Version()).Find(left[0].ID, review.Everywhere)
-			o.Apply(0, structure.Edit{Pins: s.RequestPins(verdictOf(s), text.Author{Name: "partner"})})
+			o.Apply(0, text.Edit{Pins: s.RequestPins(verdictOf(s), text.Author{Name: "partner"})})
 			left = left[1:]
 		} else if len(inFlight) > 0 {
 			if inFlight[0].Verdict == review.Outdated {
 				o.Fatalf("%s is outdated", inFlight[0].Subject)
 			}
-			o.Merge(0, inFlight[0].Edit)
+			o.Merge(0, inFlight[0])
 			inFlight = inFlight[1:]
 		}
 		var decisions []review.Decision

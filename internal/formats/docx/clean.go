@@ -7,7 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -39,16 +40,15 @@ type scrubber struct {
 	err          error
 }
 
-func newScrubber(f file, doc *structure.Document) *scrubber {
-	s := &scrubber{file: f, sieves: map[string]*sieve{}, hiddenStyles: map[string]bool{}, notes: map[[2]string]bool{}, noteAuthors: map[[2]string]string{}}
+func newScrubber(f file, doc *read.Document) *scrubber {
+	s := &scrubber{file: f, sieves: map[string]*sieve{}, notes: map[[2]string]bool{}, noteAuthors: map[[2]string]string{}}
 	s.stale, s.tableStyles = staleNotesOf(doc), map[string]bool{}
-	for _, style := range doc.Styles().Styles {
-		if hides, says := style.Text["hidden"].(bool); says {
-			s.hiddenStyles[style.ID] = hides
-		}
+	hides := map[string]bool{"": doc.Catalog.Hides("", "", "")}
+	for _, style := range doc.Catalog.Styles().Styles {
+		hides[style.ID] = style.Text["hidden"] == true
 	}
-	if s.hiddenStyles[doc.DefaultStyle()] {
-		s.hiddenStyles[""] = true
+	if slices.Contains(slices.Collect(maps.Values(hides)), true) {
+		s.hiddenStyles = hides
 	}
 	return s
 }
@@ -58,7 +58,7 @@ func (s *scrubber) acceptNotes(lines []line) {
 	for _, l := range lines {
 		for _, p := range l.pieces {
 			if author := p.item[keyAuthor]; author != "" {
-				s.noteAuthors[[2]string{p.item[structure.ItemType], p.item[keyNote]}] = author
+				s.noteAuthors[[2]string{p.item[vocab.KindKey], p.item[keyNote]}] = author
 			}
 		}
 	}
@@ -221,13 +221,13 @@ func (f file) nameDrawings(part string, named map[string]bool) error {
 }
 
 // finish is for after the main part. It rewrites and drops the others, and returns the names of those dropped, as the content types give them.
-func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
+func (s *scrubber) finish(out *ooxml.Copy, withCopies func(rewriter) rewriter) (dropped map[string]bool) {
 	s.err = cmp.Or(s.err, s.nameDrawings(s.main, s.sieveOf(s.main).named))
 	for _, r := range s.related {
 		if !slices.Contains(rewrittenParts, r.Type) || !s.Has(r.Target) || !s.keeps(s.main, r) {
 			continue
 		}
-		out.Change(r.Target, "", ooxml.Change{Bare: true, Child: func(n *ooxml.Node) string { return s.siftChild(r, n) }})
+		out.Change(r.Target, "", ooxml.Change{Bare: true, Child: withCopies(func(n *ooxml.Node) string { return s.siftChild(r, n) })})
 		s.err = cmp.Or(s.err, s.nameDrawings(r.Target, s.sieveOf(r.Target).named))
 		s.writeRelationships(out, r.Target)
 	}

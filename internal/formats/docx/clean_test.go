@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -216,7 +214,7 @@ func TestANoteGoesWithADeletedClauseAndStaysWithARewrittenOne(t *testing.T) {
 		o.replace("Old clause.\n", "New clause.\n")
 		o.wantInExport(true, map[string]bool{"Net of tax": true})
 		from, to := o.find("New clause.\n")
-		o.Apply(0, structure.Edit{Patches: []text.Patch{{At: from, Insert: "Newer clause.\n"}, {At: from, Delete: to - from}}})
+		o.Apply(0, text.Edit{Patches: []text.Patch{{At: from, Insert: "Newer clause.\n"}, {At: from, Delete: to - from}}})
 		o.wantInExport(true, map[string]bool{"Net of tax": true})
 		o.replace("Newer clause.\n", "")
 		o.wantInExport(true, map[string]bool{"Net of tax": false})
@@ -272,7 +270,7 @@ func TestMarkedNamesGoOutAsTheyCame(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}
+	o := opened{TB: t, sites: start(imported.edit())}
 	o.want("author", o.at(0).Suggestions[0].Author, text.Author{Name: "Ann [Word]"})
 	o.replace("It", "Rent")
 	o.wantInExport(false, map[string]bool{`w:author="Ann"`: true})

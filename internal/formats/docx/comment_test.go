@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -132,15 +131,15 @@ func TestANewCommentLeavesThoseOfAnEarlierExportAlone(t *testing.T) {
 	}
 	o := open(t, bodyFile(para(plain("Pay in 30 days."))))
 	comment := &review.Comment{Remark: remark("Too long"), Range: review.Range{From: 7, To: 9}, Replies: []review.Remark{remark("We refuse")}}
-	o.Apply(0, structure.Edit{Pins: comment.Pins()})
-	o.Apply(0, structure.Edit{Pins: []text.Pin{review.ResolvedPin(comment.ID)}})
+	o.Apply(0, text.Edit{Pins: comment.Pins()})
+	o.Apply(0, text.Edit{Pins: []text.Pin{review.ResolvedPin(comment.ID)}})
 
 	parts := partsOf(t, o.export(false))
 	for _, name := range []string{mainPart, "word/comments.xml"} { // The other side's program numbers them from 0.
 		parts[name] = strings.NewReplacer(`w:id="1"`, `w:id="0"`, `w:id="2"`, `w:id="1"`).Replace(parts[name])
 	}
 	o = open(t, zipOf(parts))
-	o.Apply(0, structure.Edit{Pins: (&review.Comment{Remark: remark("Why?"), Range: review.Range{From: 10, To: 14}}).Pins()})
+	o.Apply(0, text.Edit{Pins: (&review.Comment{Remark: remark("Why?"), Range: review.Range{From: 10, To: 14}}).Pins()})
 	var threads []string
 	for _, c := range open(t, o.export(false)).at(0).Comments {
 		threads = append(threads, fmt.Sprint(c.Text, " ", len(c.Replies), c.Resolved))

@@ -3,13 +3,13 @@ package docx
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
@@ -22,16 +22,14 @@ const (
 type importedComments struct {
 	all  []*importedComment
 	byID map[string]*importedComment
-	open []*importedComment // those that have begun and not ended, at the place that the import has reached
 }
-
-// mostOpen bounds the comments that are told of one insertion. The latest to begin are.
-const mostOpen = 32
 
 type importedComment struct {
 	review.Comment
 	parent           *importedComment
 	hasStart, hasEnd bool
+	willEnd          bool // the body has its end or its reference
+	uncover          func()
 }
 
 // paragraphID is that of a comment's last paragraph, by which Word's extensions name the comment.
@@ -64,21 +62,29 @@ func (im *importer) readComments() (*importedComments, error) {
 	}))
 }
 
+// findEnds keeps a comment that has only a start from covering the rest of the body.
+func (comments *importedComments) findEnds(tokens []token) {
+	for _, t := range tokens {
+		if c := comments.byID[t.comment]; c != nil && t.comment != "" {
+			c.willEnd = t.itemType != commentStart
+		}
+	}
+}
+
 // anchor notes where in the text an item puts its comment.
-func (comments *importedComments) anchor(t token, at int) {
+func (comments *importedComments) anchor(t token, body *vocab.Story) {
 	c := comments.byID[t.comment]
 	if c == nil || t.comment == "" {
 		return
 	}
 	if !c.hasStart {
-		c.From, c.hasStart = at, true
-		comments.open = append(comments.open[max(0, len(comments.open)+1-mostOpen):], c)
-	}
-	if t.itemType != commentStart {
-		comments.open = slices.DeleteFunc(comments.open, func(other *importedComment) bool { return other == c })
+		c.From, c.hasStart = body.Len(), true
+		c.Cover, c.uncover = body.Cover(c.ID)
 	}
 	if !c.hasEnd {
-		c.To, c.hasEnd = at, t.itemType != commentStart
+		if c.To, c.hasEnd = body.Len(), t.itemType != commentStart || !c.willEnd; c.hasEnd {
+			c.uncover()
+		}
 	}
 	if t.itemType == commentReference {
 		c.Extra = inBody + c.Extra[1:]
@@ -150,9 +156,9 @@ func listRemarks(threads []*review.Comment, withheld map[string]bool) (all []*re
 }
 
 // anchorItem is one of the three marks that place a comment.
-func (r *remark) anchorItem(kind string) structure.Props {
+func (r *remark) anchorItem(kind string) property.Props {
 	element := map[string]string{commentStart: "commentRangeStart", commentEnd: "commentRangeEnd", commentReference: "commentReference"}[kind]
-	return structure.Props{structure.ItemType: kind, keyXML: "<w:" + element + ` w:id="` + ooxml.Escape(r.id) + `"/>`, keyRun: trueIf(kind == commentReference)}
+	return property.Props{vocab.KindKey: kind, keyXML: "<w:" + element + ` w:id="` + ooxml.Escape(r.id) + `"/>`, keyRun: trueIf(kind == commentReference)}
 }
 
 func (r revision) attributes() string {
@@ -170,7 +176,7 @@ const (
 
 func (r *remark) xml() string {
 	var b strings.Builder
-	b.WriteString(`<w:comment` + declareW + declareW14 + ` w:id="` + ooxml.Escape(r.id) + `"` + revision{strings.TrimSuffix(r.Author.Name, fromFile), r.UnixMS}.attributes())
+	b.WriteString(`<w:comment` + declareW + declareW14 + ` w:id="` + ooxml.Escape(r.id) + `"` + revision{author: strings.TrimSuffix(r.Author.Name, fromFile), unixMS: r.UnixMS}.attributes())
 	lines := strings.Split(r.Text, "\n")
 	if r.needsMark {
 		b.WriteString(` w:initials="` + internalInitials + `"`)

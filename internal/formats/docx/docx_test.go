@@ -14,8 +14,10 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 	"quillmesh.dev/quillmesh/internal/prose"
@@ -72,7 +74,7 @@ func TestOneEditAltersOneParagraph(t *testing.T) {
 		o := open(t, file)
 		before, r := paragraphsOf(partsOf(t, file)[mainPart]), rand.New(rand.NewPCG(1, 1))
 		for i := range 5 {
-			at := r.IntN(o.Open(0).Text().Len())
+			at := r.IntN(o.Open(0).Sheet.Len())
 			if slices.ContainsFunc(o.at(0).Suggestions, func(s *review.Suggestion) bool { return s.Span().Touches(review.Range{From: at, To: at}) }) {
 				continue
 			}
@@ -96,13 +98,17 @@ func withoutIDs(xml string) string { return regexp.MustCompile(`w:id="\d+"`).Rep
 // summary is all that a client can see of a document, without the IDs that an import gives out.
 func (o opened) summary() (lines []string) {
 	d := o.at(0)
-	for _, p := range d.Structure.View(0, 1<<30, 1<<20).Paragraphs {
+	for _, p := range o.Open(0).View(0, 1<<30, 1<<20).Paragraphs {
 		for i := range p.Objects {
 			p.Objects[i].ID = ""
 		}
 		for i := range p.Cells {
 			p.Cells[i].Table, p.Cells[i].Row, p.Cells[i].Cell = "", "", ""
 		}
+		for i := range p.Fields {
+			p.Fields[i].ID = ""
+		}
+		p.ID = ""
 		delete(p.Format, "list")
 		encoded, _ := json.Marshal(p)
 		lines = append(lines, string(encoded))
@@ -132,9 +138,9 @@ func (o opened) wantSameAfterACycle(clean bool) opened {
 func TestRewrittenParagraphsLoseNothing(t *testing.T) {
 	eachFile(t, func(t *testing.T, file []byte) {
 		o := open(t, file)
-		length := o.Open(0).Text().Len()
-		err := o.Request(0, nil, structure.Operation{Op: "format", To: length, Set: structure.Look{"highlight": "cyan"}},
-			structure.Operation{Op: "paragraph", To: length, Set: structure.Look{"after": 7.5}})
+		length := o.Open(0).Sheet.Len()
+		err := o.Request(0, nil, operation.Operation{Op: "format", To: length, Set: property.Look{"highlight": "cyan"}},
+			operation.Operation{Op: "paragraph", To: length, Set: property.Look{"after": 7.5}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -156,7 +162,7 @@ func TestDecidingEverythingLeavesNoTrackedChanges(t *testing.T) {
 		for _, verdict := range []review.Act{review.Accepted, review.Rejected} {
 			o := open(t, file)
 			o.decideAll(verdict)
-			o.Request(0, nil, structure.Operation{Op: "update_references"})
+			o.Request(0, nil, operation.Operation{Op: "update_references"})
 			exported := o.export(false)
 			if left := anyReview.FindString(partsOf(t, exported)[mainPart]); left != "" && !strings.Contains(fmt.Sprint(o.report.Kept), "in an object") {
 				t.Errorf("with everything %s there is still %s", verdict, left)
@@ -172,7 +178,7 @@ func TestACleanExportHasNoTrackedChangesAndNoComments(t *testing.T) {
 	eachFile(t, func(t *testing.T, file []byte) {
 		o := open(t, file)
 		o.suggest("bot", text.Patch{Insert: "Secret."})
-		o.Apply(0, structure.Edit{Pins: (&review.Comment{Remark: review.Remark{ID: "c", Text: "Secret."}}).Pins()})
+		o.Apply(0, text.Edit{Pins: (&review.Comment{Remark: review.Remark{ID: "c", Text: "Secret."}}).Pins()})
 		exported := o.export(true)
 		for name, content := range partsOf(t, exported) {
 			left := regexp.MustCompile(`Secret\.|w:author=|<w:comment|comments\w*\.xml`).FindString(name + content)
@@ -201,12 +207,12 @@ func stormy(t *testing.T, file []byte, seed uint64) []byte {
 	o, r := open(t, file), rand.New(rand.NewPCG(seed, 0))
 	for range 3 {
 		o.Storm(r, 30)
-		length := o.Open(0).Text().Len()
+		length := o.Open(0).Sheet.Len()
 		at := r.IntN(length + 1)
 		o.suggest("bot", text.Patch{At: at, Delete: min(r.IntN(30), length-at), Insert: "better\nwords"})
 	}
 	o.Sync()
-	o.Request(0, nil, structure.Operation{Op: "update_references"})
+	o.Request(0, nil, operation.Operation{Op: "update_references"})
 	o.Sync()
 	for _, clean := range []bool{true, false} {
 		file = o.export(clean)
@@ -243,7 +249,7 @@ func onlyAddsBreaks(was, now string) bool {
 
 func nasty(t *testing.T) opened { return open(t, bodyFile(readFile(t, "testdata/nasty.xml"))) }
 
-func (o opened) paragraph(words string) structure.ParagraphView {
+func (o opened) paragraph(words string) read.ParagraphView {
 	o.Helper()
 	from, _ := o.find(words)
 	return o.Open(0).View(from, from, 1).Paragraphs[0]
@@ -267,13 +273,13 @@ func TestWhatAnImportShows(t *testing.T) {
 	note := o.paragraph("Payment").Objects[0]
 	o.want("note", []string{note.Kind, note.Label, note.Text}, []string{"footnote", "1", "Net of tax."})
 	o.want("spans", []int{o.paragraph("tall").Cells[0].RowSpan, o.paragraph("wide").Cells[0].ColumnSpan, len(o.paragraph("inner").Cells), o.paragraph("ragged").Cells[0].Column}, []int{2, 2, 2, 1})
-	o.want("kept", o.report.Kept, []structure.Kept{{What: "tracked change in a header, footer or note", Count: 2}, {What: "tracked change of formatting", Count: 1}})
+	o.want("kept", o.report.Kept, []catalog.Kept{{What: "tracked change in a header, footer or note", Count: 2}, {What: "tracked change of formatting", Count: 1}})
 	first := o.at(0).Suggestions[0]
 	o.want("suggestion", fmt.Sprint(first.Author.Name, " ", first.UnixMS, first.Changes()[0].New), "Ann 1767258000000one ")
 
 	o.decideAll(review.Accepted)
 	o.want("touching", o.paragraph("Touching").Text, "Touching: one two five six end.")
-	o.want("its formatting", o.paragraph("Touching").Runs[0].Format, structure.Look{"italic": true})
+	o.want("its formatting", o.paragraph("Touching").Runs[0].Format, property.Look{"italic": true})
 	clause := o.paragraph("A new clause")
 	o.want("new clause", []string{clause.Label, clause.Objects[0].Label, clause.Objects[0].Text, clause.Fields[0].Target}, []string{"1.4", "2", "In euros.", "_RefPay"})
 	o.want("joined", []any{o.paragraph("Joined").Text, len(o.paragraph("Joined").Fields)}, []any{"Joined together.", 0})
@@ -285,7 +291,7 @@ func TestPlainEditsOfAWordFile(t *testing.T) {
 	o.replace("Buyer", "Purchaser")
 	o.replace("[name]", "Åsa")
 	from, to := o.find("Purchaser")
-	o.want("bold", o.paragraph("Payment").Runs, []structure.RunView{{From: from, To: to, Format: structure.Look{"bold": true}}})
+	o.want("bold", o.paragraph("Payment").Runs, []read.RunView{{From: from, To: to, Format: property.Look{"bold": true}}})
 	from, to = o.find("Åsa")
 	o.want("control", []int{o.paragraph("Åsa").Fields[0].From, o.paragraph("Åsa").Fields[0].To}, []int{from, to})
 
@@ -307,7 +313,7 @@ func TestReferencesFollowTheirClause(t *testing.T) {
 	const updated = "See 1.2 and 1.2(a), and the stale 1.2."
 	o.want("exported", open(t, o.export(false)).paragraph("See ").Text, updated)
 	o.want("shown", o.paragraph("See ").Fields[1].Value, "1.2(a)")
-	o.Request(0, nil, structure.Operation{Op: "update_references"})
+	o.Request(0, nil, operation.Operation{Op: "update_references"})
 	o.want("written", o.paragraph("See ").Text, updated)
 	o.replace("Invoices.\n", "")
 	o.want("and back", o.paragraph("See ").Fields[0].Value, "1.1")
@@ -315,7 +321,7 @@ func TestReferencesFollowTheirClause(t *testing.T) {
 
 func TestSuggestionsAndCommentsGoOutAndComeBack(t *testing.T) {
 	for name, o := range map[string]opened{
-		"plain":    {TB: t, Sites: structuretest.Start("This is the first.\nAnd the next document\n", nil)},
+		"plain":    openText(t, "This is the first.\nAnd the next document\n"),
 		"threaded": open(t, []byte(readFile(t, "testdata/adeu-threaded-comments.docx"))),
 	} {
 		t.Log(name)
@@ -324,15 +330,15 @@ func TestSuggestionsAndCommentsGoOutAndComeBack(t *testing.T) {
 			return review.Remark{ID: id, Author: text.Author{Name: "Åsa"}, UnixMS: 1_800_000_000_000, Text: "Why " + id + "?\nSay."}
 		}
 		comment := &review.Comment{Remark: remark("c"), Range: review.Range{From: 5, To: 7}, Replies: []review.Remark{remark("r")}}
-		o.Apply(0, structure.Edit{Pins: comment.Pins()})
+		o.Apply(0, text.Edit{Pins: comment.Pins()})
 		last := o.at(0).Comments[len(o.at(0).Comments)-1].ID
-		o.Apply(0, structure.Edit{Pins: []text.Pin{review.ResolvedPin(last)}})
+		o.Apply(0, text.Edit{Pins: []text.Pin{review.ResolvedPin(last)}})
 		o.wantSameAfterACycle(false)
 	}
 }
 
 func TestARivalSuggestionGoesOutAsAComment(t *testing.T) {
-	o := opened{TB: t, Sites: structuretest.Start("within 30 days\n", nil)}
+	o := openText(t, "within 30 days\n")
 	o.suggest("one", text.Patch{At: 7, Delete: 2, Insert: "45"})
 	o.suggest("two", text.Patch{At: 7, Delete: 7, Insert: "a month"})
 	again := open(t, o.export(false)).at(0)
@@ -342,12 +348,12 @@ func TestARivalSuggestionGoesOutAsAComment(t *testing.T) {
 }
 
 func TestADocumentThatNeverWasAWordFile(t *testing.T) {
-	o := opened{TB: t, Sites: structuretest.Start("Terms\nPay <now>\na\nb\nend\n", nil)}
+	o := openText(t, "Terms\nPay <now>\na\nb\nend\n")
 	err := o.Request(0, nil,
-		structure.Operation{Op: "paragraph", Set: structure.Look{"style": "Heading1", "list": "legal"}},
-		structure.Operation{Op: "paragraph", From: 6, To: 6, Set: structure.Look{"list": "legal", "level": 1.0, "align": "justify"}},
-		structure.Operation{Op: "format", From: 6, To: 9, Set: structure.Look{"underline": true, "size": 12.5, "font": "Arial", "script": "super"}},
-		structure.Operation{Op: "make_table", From: 16, To: 20, Columns: 2})
+		operation.Operation{Op: "paragraph", Set: property.Look{"style": "Heading1", "list": "legal"}},
+		operation.Operation{Op: "paragraph", From: 6, To: 6, Set: property.Look{"list": "legal", "level": 1.0, "align": "justify"}},
+		operation.Operation{Op: "format", From: 6, To: 9, Set: property.Look{"underline": true, "size": 12.5, "font": "Arial", "script": "super"}},
+		operation.Operation{Op: "make_table", From: 16, To: 20, Columns: 2})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -358,7 +364,7 @@ func TestAnotherPrefixForWordsNamespace(t *testing.T) {
 	xml := "<x:document" + strings.Replace(declareW, ":w", ":x", 1) + `><x:body><x:p><x:r><x:rPr><x:b x:val="1"/></x:rPr><x:t>Buyer</x:t></x:r></x:p></x:body></x:document>`
 	o := open(t, prose.Zip(map[string]string{mainPart: xml}))
 	o.Patch(0, 5, 0, "s")
-	o.Request(0, nil, structure.Operation{Op: "format", To: 6, Set: structure.Look{"italic": true}})
+	o.Request(0, nil, operation.Operation{Op: "format", To: 6, Set: property.Look{"italic": true}})
 	o.want("runs", open(t, o.export(false)).Text(0), "Buyers\n")
 }
 

@@ -4,7 +4,8 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
@@ -26,7 +27,7 @@ func (doc Document) narrowedTo(edition Edition, f file) (Document, error) {
 	case Internal:
 		return doc, nil
 	case Clean:
-		return Document{Structure: doc.Structure}, nil
+		return Document{Sheet: doc.Sheet}, nil
 	}
 	doc.Suggestions, doc.Comments = review.OutgoingSuggestions(doc.Suggestions), review.OutgoingComments(doc.Comments)
 	doc.withheld = map[string]bool{}
@@ -53,7 +54,7 @@ func dropEmptyLinks(line []piece) {
 	lastShown := -1
 	end := func(all []opened, last int) (rest []opened) {
 		rest, o := all[:len(all)-1], all[len(all)-1]
-		if o.parts[0] > lastShown && structure.VerbOf(o.code) == "HYPERLINK" {
+		if o.parts[0] > lastShown && numbering.VerbOf(o.code) == "HYPERLINK" {
 			for _, i := range append(o.parts, last) {
 				line[i] = piece{}
 			}
@@ -61,22 +62,22 @@ func dropEmptyLinks(line []piece) {
 		return rest
 	}
 	for i, p := range line {
-		switch kind, top := p.item[structure.ItemType], len(fields)-1; {
-		case kind == structure.Link:
+		switch kind, top := p.item[vocab.KindKey], len(fields)-1; {
+		case kind == vocab.Link:
 			wrappers = append(wrappers, opened{[]int{i}, "HYPERLINK"})
-		case kind == structure.SimpleField:
-			wrappers = append(wrappers, opened{[]int{i}, p.item[structure.ItemTarget]})
-		case structure.OpensWrapper(kind):
+		case kind == vocab.SimpleField:
+			wrappers = append(wrappers, opened{[]int{i}, p.item[vocab.TargetKey]})
+		case vocab.OpensWrapper(kind):
 			wrappers = append(wrappers, opened{parts: []int{i}})
-		case kind == structure.WrapperEnd && len(wrappers) > 0:
+		case kind == vocab.WrapperEnd && len(wrappers) > 0:
 			wrappers = end(wrappers, i)
-		case kind == structure.FieldStart:
+		case kind == vocab.FieldStart:
 			fields = append(fields, opened{parts: []int{i}})
-		case top >= 0 && (kind == structure.FieldCode || kind == structure.FieldResult):
-			fields[top] = opened{append(fields[top].parts, i), structure.JoinCode(fields[top].code, p.item[structure.ItemText])}
-		case top >= 0 && kind == structure.FieldEnd:
+		case top >= 0 && (kind == vocab.FieldCode || kind == vocab.FieldResult):
+			fields[top] = opened{append(fields[top].parts, i), vocab.JoinCode(fields[top].code, p.item[vocab.TextKey])}
+		case top >= 0 && kind == vocab.FieldEnd:
 			fields = end(fields, i)
-		case p.text != "" || structure.IsObject(kind):
+		case p.isShown():
 			lastShown = i
 		}
 	}

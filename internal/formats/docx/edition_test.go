@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -28,12 +27,12 @@ type firm struct {
 func (f *firm) reviewed() review.Text { return review.TextOf(f.Docs[0], f.Docs[0].Version()) }
 
 func (f *firm) anyRange() review.Range {
-	length := f.Open(0).Text().Len()
+	length := f.Open(0).Sheet.Len()
 	from := f.IntN(length)
 	return review.Range{From: from, To: min(from+1+f.IntN(12), length)}
 }
 
-func (f *firm) pin(pins ...text.Pin) { f.Apply(0, structure.Edit{Pins: pins}) }
+func (f *firm) pin(pins ...text.Pin) { f.Apply(0, text.Edit{Pins: pins}) }
 
 // remark writes one, and may then change its mind. It reports where the remark ends up.
 func (f *firm) remark(mayGoOut bool, pins func(review.Remark) []text.Pin) (id string, goesOut, isDeleted bool) {
@@ -247,7 +246,7 @@ func TestAnInternalCommentLeavesNoTraceInAFileThatWordHasSaved(t *testing.T) {
 	f.parts["_rels/.rels"] = relationships(relationship("a", "officeDocument", mainPart) + relationship("b", "thumbnail", "docProps/thumbnail.emf"))
 	f.parts["docProps/thumbnail.emf"] = f.word(private)
 	o := open(t, f.assembled(t, para(plain("Pay."), anchors("1"), anchors("3"), `<w:r><w:footnoteReference w:id="1"/></w:r>`)))
-	o.Apply(0, structure.Edit{Pins: (&review.Comment{Remark: review.Remark{ID: "new", Text: f.word(public), External: true}}).Pins()})
+	o.Apply(0, text.Edit{Pins: (&review.Comment{Remark: review.Remark{ID: "new", Text: f.word(public), External: true}}).Pins()})
 	o.wantOnly("the outgoing file", o.editionAt(0, Outgoing), f.public, f.private)
 	own := o.editionAt(0, Internal)
 	o.wantOnly("the firm's copy", own, slices.Concat(f.public, f.private), nil)

@@ -18,14 +18,19 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Document is one version of a document, with all its undecided suggestions and all its comments.
 type Document struct {
-	Structure   *structure.Document
+	Sheet       *sheet.Sheet
 	Suggestions []*review.Suggestion
 	Comments    []*review.Comment
 
@@ -36,19 +41,18 @@ type Document struct {
 func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) error {
 	origin, bytes := &origin{prologue: blankPrologue, epilogue: blankEpilogue}, blankFile()
 	var err error
-	if doc.Structure.IsImported() {
-		origin, bytes, err = unpack(doc.Structure.Package())
+	if vocab.OpenCatalog(doc.Sheet).IsImported() {
+		origin, bytes, err = unpack(vocab.Package(doc.Sheet, ""))
 	}
 	if err != nil {
 		return err
 	}
 	f, err := openFile(bytes, func(int) bool { return ctx.Err() == nil }) // The import has said what memory that takes: see PackageBytes.
 	if err == nil {
-		doc.disownRivals()
 		doc, err = doc.narrowedTo(edition, f)
 	}
 	if err == nil {
-		err = newExporter(doc, f, origin, edition).write(ctx, w)
+		err = newExporter(ctx, doc, f, origin, edition).write(w)
 	}
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -56,26 +60,8 @@ func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) err
 	return nil
 }
 
-// disownRivals has the suggestions and comments of an import that lost a race written as new ones, since their file is not the one that was kept.
-func (doc Document) disownRivals() {
-	for _, s := range doc.Suggestions {
-		if doc.Structure.IsFromRival(s.Pin()) {
-			s.Extra = ""
-		}
-	}
-	for _, c := range doc.Comments {
-		if !doc.Structure.IsFromRival(c.Pin) {
-			continue
-		}
-		c.Extra = ""
-		for i := range c.Replies {
-			c.Replies[i].Extra = ""
-		}
-	}
-}
-
 type exporter struct {
-	doc      *structure.Document
+	doc      *read.Document
 	file     file
 	origin   *origin
 	clean    bool // its edition is Clean
@@ -85,14 +71,15 @@ type exporter struct {
 	prefix   string    // of the main part's root
 	decided  bool      // the file had tracked changes, and none is still pending
 
-	alterations []*alteration
-	deletedRows map[uint64]*revision
+	weave       *weave
+	trackedRows map[uint64]tracking
 	lines       []line
 	remarks     []*remark
+	copies      noteCopies
 	orphans     []orphan        // that have yet to be written
 	omitted     map[marker]bool // from what lies outside the paragraphs
 
-	runXML     map[structure.Def]string
+	runXML     map[text.Look]string
 	written    map[uint64]bool // containers, by ID
 	usedStyles map[string]bool // built-in ones
 	usedLists  []string        // built-in ones, which are numbered from firstList on
@@ -113,34 +100,46 @@ type exporter struct {
 // firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
 const firstRevision = 900_000_000
 
-func newExporter(doc Document, f file, origin *origin, edition Edition) *exporter {
+// continuingIDs is added to the IDs of a suggestion's later parts, so that an import can make one suggestion of them again.
+const continuingIDs = 1_000_000_000
+
+func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
-		doc: doc.Structure, file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
-		runXML: map[structure.Def]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{},
+		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
+		runXML: map[text.Look]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{},
 	}
 	if e.clean {
-		e.scrubber = newScrubber(f, doc.Structure)
+		e.scrubber = newScrubber(f, e.doc)
 	} else {
 		e.pruner = newPruner(f, doc.withheld, edition == Internal)
 	}
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
-	alterations, rivals := alterationsOf(doc.Structure, doc.Suggestions)
-	e.alterations, e.remarks = alterations, listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
-	e.deletedRows = deletedRows(alterations)
+	alterations, rivals := alterationsOf(ctx, e.doc, doc.Suggestions)
+	e.weave, e.remarks = newWeave(e.doc, alterations, !e.clean), listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
+	e.trackedRows = trackedRows(alterations)
 	e.layOut()
 	return e
 }
 
 // layOut works out the paragraphs to write.
 func (e *exporter) layOut() {
-	e.lines, e.orphans = compose(e.doc, slices.Clone(e.alterations), e.remarks), nil
+	e.lines, e.orphans = e.weave.compose(e.remarks, e.clean), nil
 	for i := range e.lines {
-		e.lines[i].section = e.sourceOf(&e.lines[i]).section
+		l := &e.lines[i]
+		l.section = e.sourceOf(l).section
+		if i > 0 && l.source == 0 && l.mark.inserted == nil && e.lines[i-1].isContinuedBy(l) {
+			l.section, e.lines[i-1].section = e.lines[i-1].section, ""
+		}
 		if e.edition == Outgoing {
 			dropEmptyLinks(e.lines[i].pieces)
 		}
 	}
 	e.adopt()
+}
+
+// isContinuedBy reports whether a new line is a later part of the paragraph that this one was.
+func (l *line) isContinuedBy(next *line) bool {
+	return vocab.DefOf(l.props) == vocab.DefOf(next.props) && samePath(l.props, next.props)
 }
 
 // Edits can make a file that is far larger than the one they started from. These bound the memory and the time that it takes.
@@ -156,7 +155,7 @@ var (
 )
 
 func (e *exporter) sourceOf(l *line) *source {
-	if number := l.paragraph.Source(); number > 0 && number <= len(e.origin.sources) {
+	if number := l.source; number > 0 && number <= len(e.origin.sources) {
 		return &e.origin.sources[number-1]
 	}
 	return &source{}
@@ -170,9 +169,8 @@ func (e *exporter) hashSources() {
 	}
 }
 
-func (e *exporter) write(ctx context.Context, w io.Writer) error {
-	e.ctx = ctx
-	if err := e.completeRanges(); err != nil {
+func (e *exporter) write(w io.Writer) error {
+	if err := cmp.Or(e.ctx.Err(), e.completeRanges(), e.numberCopies()); err != nil {
 		return err
 	}
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
@@ -181,7 +179,7 @@ func (e *exporter) write(ctx context.Context, w io.Writer) error {
 		e.firstList = max(e.firstList, abstract, concrete)
 	})
 	e.firstList++
-	if !e.doc.IsImported() {
+	if !e.doc.Catalog.IsImported() {
 		e.usedStyles["Normal"] = true
 	}
 	if e.clean {
@@ -193,14 +191,14 @@ func (e *exporter) write(ctx context.Context, w io.Writer) error {
 	e.writeLists(out)
 	var dropped map[string]bool
 	if e.clean {
-		dropped = e.scrubber.finish(out)
+		dropped = e.scrubber.finish(out, e.withCopies)
 		err = cmp.Or(err, e.scrubber.err, e.scrubber.checkTableStyles())
 	} else {
 		err = cmp.Or(err, e.writeComments(out))
-		dropped = e.pruner.finish(out, staleNotesOf(e.doc))
+		dropped = e.pruner.finish(out, staleNotesOf(e.doc), e.withCopies)
 		err = cmp.Or(err, e.pruner.err)
 	}
-	return cmp.Or(err, e.writeIndexes(out, dropped), out.Close())
+	return cmp.Or(err, e.err, e.writeIndexes(out, dropped), out.Close())
 }
 
 // copyNode is for the styles or the numbering.
@@ -214,12 +212,9 @@ func (e *exporter) copyNode(kind string, n *ooxml.Node) string {
 func (e *exporter) writeBody(w *bufio.Writer) error {
 	e.out = w
 	e.original, e.err = e.file.Open(e.file.main)
-	paragraphs := make([]structure.Paragraph, len(e.lines))
-	for i, l := range e.lines {
-		paragraphs[i] = l.paragraph
-	}
+	pathOf := func(i int) []grid.Container { return e.lines[i].path }
 	end := e.writePrologue()
-	e.writeBlock(e.doc.Tree(paragraphs, 0, len(paragraphs)-1, e.hasWordsToShow), nil, 0)
+	e.writeBlock(grid.Tree(0, len(e.lines)-1, pathOf, e.hasWordsToShow, e.doc.Definition), nil, 0)
 	e.writeOrphans(len(e.lines))
 	e.writeKept(e.origin.epilogue) // A sieve stops at the body's end tag.
 	w.WriteString(end)
@@ -280,7 +275,7 @@ func (e *exporter) writeStrays(strays []stray, depth int) {
 }
 
 // writeBlock writes what a container holds.
-func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
+func (e *exporter) writeBlock(b, table *grid.Block, depth int) {
 	children := b.Children
 	for i := b.First; i <= b.Last && e.err == nil; i++ {
 		if depth == 0 {
@@ -289,7 +284,7 @@ func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
 		e.writeStrays(e.sourceOf(&e.lines[i]).before, depth)
 		if len(children) > 0 && children[0].First == i {
 			child, within := children[0], table
-			if child.Kind == structure.Table {
+			if child.Kind == grid.Table {
 				within = child
 			}
 			tag, head, end := e.tagsOf(child, within)
@@ -301,7 +296,7 @@ func (e *exporter) writeBlock(b, table *structure.Block, depth int) {
 			e.writeBlock(child, within, depth+1)
 			e.out.WriteString(end)
 			i, children = child.Last, children[1:]
-			if b.Kind == structure.Cell && child.Kind == structure.Table && i == b.Last {
+			if b.Kind == grid.Cell && child.Kind == grid.Table && i == b.Last {
 				e.out.WriteString("<w:p" + e.origin.declare + "/>") // A cell must end with a paragraph.
 			}
 		} else {
@@ -355,8 +350,11 @@ func (e *exporter) withFreshIDs(xml string) string {
 			return b.String()
 		}
 		e.revisions++
-		b.WriteString(strconv.Itoa(e.revisions))
-		xml = after
+		id := e.revisions
+		if xml, found = strings.CutPrefix(after, continuing); found && id <= continuingIDs {
+			id += continuingIDs
+		}
+		b.WriteString(strconv.Itoa(id))
 	}
 }
 
@@ -365,7 +363,7 @@ func (e *exporter) numberOf(list string) string {
 	if list == "none" {
 		return "0"
 	}
-	if structure.BuiltInList(list) == nil {
+	if numbering.BuiltInList(list) == nil {
 		return list
 	}
 	if _, isUsed := e.listIndex[list]; !isUsed {
@@ -401,7 +399,7 @@ func (e *exporter) writeStyles(out *ooxml.Copy) {
 		},
 		End: func() (xml string) {
 			for _, id := range slices.Sorted(maps.Keys(e.usedStyles)) {
-				xml += styleXML(id, e.doc)
+				xml += styleXML(id, e.doc.Catalog)
 			}
 			return xml
 		},

@@ -16,8 +16,8 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/prose"
@@ -67,7 +67,7 @@ func bodyFile(body string) []byte {
 // opened is a document at three sites. Unless it says otherwise, it works at the first.
 type opened struct {
 	testing.TB
-	*structuretest.Sites
+	sites
 	report    Report
 	unordered bool // the file itself had properties out of order, as some generators leave them
 }
@@ -80,12 +80,20 @@ func open(t testing.TB, file []byte) opened {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return opened{t, structuretest.Start(imported.Text, imported.Pins), imported.Report, checkFile(partsOf(t, file), false) != nil}
+	return opened{t, start(imported.edit()), imported.Report, checkFile(partsOf(t, file), false) != nil}
+}
+
+func (im *Imported) edit() text.Edit {
+	return text.Edit{Patches: []text.Patch{{Insert: im.Text}}, Pins: im.Pins, Values: im.Values}
+}
+
+func openText(t testing.TB, words string) opened {
+	return opened{TB: t, sites: start(text.Edit{Patches: []text.Patch{{Insert: words}}})}
 }
 
 func (o opened) at(site mesh.Site) Document {
 	reviewed := review.TextOf(o.Docs[site], o.Docs[site].Version())
-	return Document{Structure: o.Open(site), Suggestions: reviewed.Suggestions(review.Whole(), ""), Comments: reviewed.Comments(review.Whole())}
+	return Document{Sheet: o.Open(site).Sheet, Suggestions: reviewed.Suggestions(review.Whole(), ""), Comments: reviewed.Comments(review.Whole())}
 }
 
 // exportAt gives the firm's own copy, or else the clean one.
@@ -131,7 +139,21 @@ func (o opened) replace(old, new string) {
 func (o opened) suggest(author string, patch text.Patch) {
 	s := &review.Suggestion{ID: fmt.Sprint(author, o.Docs[0].Version()), Author: text.Author{Name: author}, UnixMS: 1_800_000_000_000, Mode: review.Suggest}
 	s.Guards = review.TextOf(o.Docs[0], o.Docs[0].Version()).Guards([]text.Patch{patch})
-	o.Apply(0, structure.Edit{Pins: s.Pins()})
+	o.Apply(0, text.Edit{Pins: s.Pins()})
+}
+
+// cut is a plain deletion. It returns the slice that a revert or an undo would put back.
+func (o opened) cut(from, to int) sheet.Slice {
+	slice := o.Open(0).Sheet.Slice(from, to)
+	o.Patch(0, from, to-from, "")
+	return slice
+}
+
+func (o opened) putBack(at int, slice sheet.Slice) {
+	_ = o.Plan(0, text.Edit{}, func(p *sheet.Plan) error {
+		vocab.Insert(p, at, at, slice)
+		return nil
+	})
 }
 
 func (o opened) suggestion(id string) *review.Suggestion {
@@ -142,12 +164,12 @@ func (o opened) suggestion(id string) *review.Suggestion {
 func (o opened) decide(id string, verdict review.Act) {
 	o.Helper()
 	d, s := o.Docs[0], o.suggestion(id)
-	o.Apply(0, structure.Edit{Pins: s.RequestPins(verdict, text.Author{Name: "partner"})})
+	o.Apply(0, text.Edit{Pins: s.RequestPins(verdict, text.Author{Name: "partner"})})
 	decision := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true })
 	if decision.Verdict != verdict {
 		o.Fatalf("%+v was %s", s.Changes(), decision.Verdict)
 	}
-	o.Merge(0, decision.Edit)
+	o.Merge(0, decision)
 }
 
 func (o opened) decideAll(verdict review.Act) {

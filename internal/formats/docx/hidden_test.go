@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -122,7 +122,7 @@ func TestACleanExportHasJustTheVisibleWordsThroughRandomMoves(t *testing.T) {
 			all := o.Open(0).Paragraphs()
 			i, k := r.IntN(5), r.IntN(7)
 			p, next, to := all[i], all[i+1], all[k].From
-			words := func(p structure.Paragraph) string { return o.Open(0).Text().Text(p.From, p.To) }
+			words := func(p sheet.Paragraph) string { return o.Open(0).Sheet.Text(p.From, p.To) }
 			own := words(p)
 			cut, paste := text.Patch{At: p.From, Delete: p.To + 1 - p.From}, text.Patch{At: to, Insert: own + "\n"}
 			var edits [][]text.Patch
@@ -144,7 +144,7 @@ func TestACleanExportHasJustTheVisibleWordsThroughRandomMoves(t *testing.T) {
 				edits = [][]text.Patch{{{At: []int{p.From, p.To}[r.IntN(2)], Insert: "New."}}}
 			}
 			for _, patches := range edits {
-				if o.Apply(0, structure.Edit{Patches: patches}); r.IntN(4) == 0 {
+				if o.Apply(0, text.Edit{Patches: patches}); r.IntN(4) == 0 {
 					o.Age(0, 0)
 				}
 			}

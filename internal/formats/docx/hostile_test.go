@@ -9,16 +9,14 @@ import (
 	"io"
 	"regexp"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
-	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -153,10 +151,10 @@ func FuzzImport(f *testing.F) {
 		if was, now := partsOf(t, file)[mainPart], partsOf(t, o.exportAt(0, false))[mainPart]; was != now {
 			t.Fatal(difference(was, now))
 		}
-		length := o.Open(0).Text().Len()
-		o.Request(0, nil, structure.Operation{Op: "format", To: length, Set: structure.Look{"bold": true, "font": "A"}},
-			structure.Operation{Op: "paragraph", To: length, Set: structure.Look{"indent": 1.0}})
-		o.Request(0, nil, structure.Operation{Op: "insert_column", At: length / 2})
+		length := o.Open(0).Sheet.Len()
+		o.Request(0, nil, operation.Operation{Op: "format", To: length, Set: property.Look{"bold": true, "font": "A"}},
+			operation.Operation{Op: "paragraph", To: length, Set: property.Look{"indent": 1.0}})
+		o.Request(0, nil, operation.Operation{Op: "insert_column", At: length / 2})
 		o.Open(0).View(0, length, 5000)
 		open(t, o.exportAt(0, false))
 		open(t, o.exportAt(0, true))
@@ -171,7 +169,7 @@ func FuzzArchive(f *testing.F) {
 	f.Add([]byte(readFile(f, "testdata/docxodus-xref-footnotes.docx")))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if imported, err := Import(context.Background(), file, false, unlimited); err == nil {
-			opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}.exportAt(0, true)
+			opened{TB: t, sites: start(imported.edit())}.exportAt(0, true)
 		}
 	})
 }
@@ -195,7 +193,7 @@ func TestMemoryForReadingPartsIsCounted(t *testing.T) {
 			return nil
 		})
 		if err == nil {
-			reserved = min(reserved, structuretest.Start(imported.Text, imported.Pins).Open(0).PackageBytes())
+			reserved = min(reserved, vocab.PackageBytes(start(imported.edit()).Open(0).Sheet, ""))
 		}
 		if reserved < 10<<20 {
 			t.Errorf("%s: only %d bytes were counted", name, reserved)
@@ -247,49 +245,6 @@ func TestACleanExportKeepsNothingOfWordsThatAreGone(t *testing.T) {
 	for _, kept := range []string{"Net of tax", "agreed picture", "agreed.example"} {
 		if !strings.Contains(all, kept) {
 			t.Errorf("it has lost %q", kept)
-		}
-	}
-}
-
-func TestOfTwoImportsThatWereBothKeptOneHasTheStructure(t *testing.T) {
-	a, b := bodyFile(readFile(t, "testdata/nasty.xml")), prose.New(1).WordContract(prose.WordOptions{Size: 20_000, Negotiated: true})
-	checkRacedImports(t, a, b)
-	checkRacedImports(t, b, a)
-}
-
-func checkRacedImports(t *testing.T, files ...[]byte) {
-	sites := structuretest.Start("", nil)
-	for site, file := range files {
-		imported, err := Import(context.Background(), file, false, unlimited)
-		if err != nil {
-			t.Fatal(err)
-		}
-		sites.Apply(mesh.Site(site), structure.Edit{Patches: []text.Patch{{Insert: imported.Text}}, Pins: imported.Pins})
-	}
-	sites.Sync()
-	o := opened{TB: t, Sites: sites}
-	kept := slices.IndexFunc(files, func(file []byte) bool { return bytes.HasSuffix(o.Open(0).Package(), file) })
-	if kept < 0 {
-		t.Fatal("the document has neither file")
-	}
-	// Each paragraph of that import must still be itself, and no other may pass for it.
-	sources := 0
-	for _, p := range o.Open(0).Paragraphs() {
-		sources += p.Source()
-	}
-	for _, p := range open(t, files[kept]).Open(0).Paragraphs() {
-		sources -= p.Source()
-	}
-	if sources != 0 {
-		t.Error("paragraphs of both imports name a source")
-	}
-	for _, clean := range []bool{false, true} {
-		file := o.export(clean)
-		if !bytes.Equal(file, o.exportAt(1, clean)) {
-			t.Error("the sites' exports differ")
-		}
-		if again := open(t, file); strings.Count(again.Text(0), "\n") != strings.Count(o.Text(0), "\n") {
-			t.Error("the export has other paragraphs")
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package docx turns a Word file into a text with pins, and any text with pins into a Word file. docs/word.md says what it does.
+// Package docx turns a Word file into a sheet, and any sheet into a Word file. docs/word.md says what it does.
 //
 // An import keeps the file itself, and for each paragraph a hash of the XML that an export would write for it.
 // An export writes every paragraph afresh, and wherever the hash is the same it copies the file's own bytes instead.
@@ -15,7 +15,11 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -31,15 +35,17 @@ const (
 type Imported struct {
 	Text   string
 	Pins   []text.Pin
+	Values *text.Values
 	Report Report
 }
 
 // Report says what an import found.
 type Report struct {
-	Paragraphs  int              `json:"paragraphs"`
-	Suggestions int              `json:"suggestions" jsonschema:"made from tracked changes"`
-	Comments    int              `json:"comments"`
-	Kept        []structure.Kept `json:"kept" jsonschema:"what will be exported as it came, but cannot be shown or edited"`
+	Paragraphs  int            `json:"paragraphs"`
+	Suggestions int            `json:"suggestions" jsonschema:"made from tracked changes"`
+	Comments    int            `json:"comments"`
+	Hidden      int            `json:"hidden" jsonschema:"the stretches of words that Word would not show. They are objects, and not in the text"`
+	Kept        []catalog.Kept `json:"kept" jsonschema:"what will be exported as it came, but cannot be shown or edited"`
 }
 
 // Reserve is asked for more memory as the work goes on. Its error ends the work.
@@ -79,7 +85,8 @@ func (f file) part(kind string) string {
 
 type importer struct {
 	file
-	builder       *structure.Builder
+	plan          *sheet.Plan
+	builder       *vocab.Builder
 	catalog       *catalogReader
 	links         map[string]string // addresses, by the ID of their relationship
 	notes         map[[2]string]note
@@ -99,8 +106,9 @@ type importer struct {
 // Import reads a Word file. Its errors are the context's, or problems that a client may be told.
 // Where authors are known by their credentials, markNames keeps the names in the file from passing for theirs.
 func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) (*Imported, error) {
+	plan := sheet.NewPlan(sheet.Empty(), review.ImportID, 0)
 	im := &importer{
-		builder: structure.NewBuilder(), markNames: markNames, ctx: ctx, reserve: reserve,
+		plan: plan, builder: vocab.NewBuilder(plan, ""), markNames: markNames, ctx: ctx, reserve: reserve,
 		links: map[string]string{}, notes: map[[2]string]note{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
 	}
 	imported, err := im.run(bytes)
@@ -114,9 +122,6 @@ func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) 
 	}
 	return imported, nil
 }
-
-// A few bytes of a file make a comment on many characters, so only so many of those get a pin. One takes witnessBytes during the import.
-const mostWitnesses, witnessBytes = 200_000, 150
 
 const fromFile = review.FromFile
 
@@ -149,15 +154,19 @@ func (im *importer) affordAgain(bytes int) bool {
 const definitionCopies = 4
 
 // keep makes a definition, unless its memory is refused. All go through here, since a few bytes of a file can repeat a long one.
-func (im *importer) keep(props structure.Props) structure.Def {
+func (im *importer) keep(props property.Props) property.Def {
+	if !im.affordCopies(props) {
+		return 0
+	}
+	return im.builder.Define(props)
+}
+
+func (im *importer) affordCopies(props property.Props) bool {
 	bytes := 0
 	for _, value := range props {
 		bytes += len(value)
 	}
-	if !im.afford(definitionCopies * bytes) {
-		return 0
-	}
-	return im.builder.Define(props)
+	return im.afford(definitionCopies * bytes)
 }
 
 func (im *importer) run(bytes []byte) (_ *Imported, err error) {
@@ -177,36 +186,43 @@ func (im *importer) run(bytes []byte) (_ *Imported, err error) {
 	if err != nil || im.refusal != nil {
 		return nil, err
 	}
-	changes := im.build(body.tokens, comments)
-	im.catalog.catalog.Sections = im.sectionsOf(body)
+	changes := im.build(withHiddenFolded(body.tokens), comments)
+	defined := im.catalog.catalog
+	defined.Sections, defined.PackageBytes = im.sectionsOf(body), im.again
+	for _, what := range slices.Sorted(maps.Keys(im.kept)) {
+		if im.kept[what] > 0 {
+			defined.Kept = append(defined.Kept, catalog.Kept{What: what, Count: im.kept[what]})
+		}
+	}
 	if im.refusal != nil {
 		return nil, nil
 	}
+	vocab.AddCatalog(im.plan, "", defined)
+	read.RecordTargets(im.plan)
 
-	catalog := im.catalog.catalog
-	catalog.PackageBytes = im.again
-	for _, what := range slices.Sorted(maps.Keys(im.kept)) {
-		catalog.Kept = append(catalog.Kept, structure.Kept{What: what, Count: im.kept[what]})
-	}
-	whole := im.builder.Finish(catalog)
-	doc := Document{Structure: whole.Open(), Suggestions: changes.suggestions, Comments: comments.threads()}
+	doc := Document{Sheet: im.plan.Sheet, Suggestions: changes.suggestions, Comments: comments.threads()}
 	body.origin.hadSuggestions = len(doc.Suggestions) > 0
-	newExporter(doc, im.file, &body.origin, Internal).hashSources()
+	newExporter(im.ctx, doc, im.file, &body.origin, Internal).hashSources()
+	vocab.SetPackage(im.plan, "", body.origin.pack(bytes))
 
-	pins := slices.Concat(whole.WithPackage(body.origin.pack(bytes)).Pins, changes.pins())
-	witnessed := 0
-	for _, comment := range doc.Comments {
-		comment.Quote = doc.Structure.Text().Text(comment.From, min(comment.To, comment.From+review.MaxQuote))
-		witnesses := comment.Witnesses()
-		if witnessed += len(witnesses); witnessed > mostWitnesses {
-			witnesses = nil
-		}
-		if !im.afford(2*len(comment.Quote) + witnessBytes*len(witnesses)) {
-			return nil, nil
-		}
-		pins = append(pins, slices.Insert(comment.Pins(), 2, witnesses...)...)
+	edit := im.plan.Emit(text.Editing)
+	pins := slices.Concat(edit.Pins, changes.pins(), im.commentPins(doc.Comments))
+	if !im.afford(0) {
+		return nil, nil
 	}
-	return &Imported{whole.Text, pins, Report{len(body.origin.sources), len(doc.Suggestions), len(doc.Comments), catalog.Kept}}, nil
+	report := Report{len(body.origin.sources), len(doc.Suggestions), len(doc.Comments), changes.hidden, defined.Kept}
+	return &Imported{changes.text, pins, edit.Values, report}, nil
+}
+
+func (im *importer) commentPins(comments []*review.Comment) (pins []text.Pin) {
+	for _, comment := range comments {
+		comment.Quote = im.plan.Text(comment.From, min(comment.To, comment.From+review.MaxQuote))
+		if !im.afford(2 * len(comment.Quote)) {
+			return nil
+		}
+		pins = append(pins, comment.Pins()...)
+	}
+	return pins
 }
 
 // readOtherParts takes what the body needs from them, counts what they hold, and checks all that an export may have to rewrite.
@@ -247,43 +263,6 @@ func (im *importer) readOtherParts() error {
 	return err
 }
 
-// A note that was added with changes tracked has its words in insertions of their own.
-type note struct {
-	agreed   reading
-	author   string  // of its first insertion, if it has one
-	accepted reading // with that author's changes
-}
-
-// A reading is a note's ItemText and ItemReferences.
-type reading struct {
-	words, references string
-	referenceCount    int
-}
-
-func readingOf(note *ooxml.Node, author string) reading {
-	var references []structure.NoteReference
-	for _, f := range referencesIn(note, author) {
-		references = append(references, f.NoteReference)
-	}
-	return reading{strings.Clone(strings.TrimSpace(wordsOf(note, only(author)))), structure.EncodeReferences(references), len(references)}
-}
-
-func (r reading) bytes() int { return len(r.words) + len(r.references) }
-
-func (im *importer) readNote(holder *ooxml.Node) {
-	read := note{agreed: readingOf(holder, "")}
-	holder.Walk(func(n *ooxml.Node) bool {
-		if read.author == "" && isInsertion(n.Name) {
-			read.author = authorOf(n)
-			read.accepted = readingOf(holder, read.author)
-		}
-		return read.author == ""
-	})
-	if im.afford(tokenBytes + 2*read.agreed.bytes() + 2*read.accepted.bytes()) {
-		im.notes[[2]string{strings.Clone(holder.Name), strings.Clone(holder.Attr("id"))}] = read
-	}
-}
-
 func (im *importer) countRevisions(n *ooxml.Node, what string) {
 	n.Walk(func(n *ooxml.Node) bool {
 		if isInsertion(n.Name) || isDeletion(n.Name) {
@@ -301,63 +280,6 @@ func everybody(string) bool { return true }
 
 // only accepts nobody if it is given "", since every change has an author.
 func only(author string) func(string) bool { return func(other string) bool { return other == author } }
-
-// wordsOf is the text of a note, a comment or an object, with the tracked changes of some authors accepted, and the others' rejected.
-func wordsOf(holder *ooxml.Node, accepts func(author string) bool) string {
-	var b strings.Builder
-	holder.Walk(func(n *ooxml.Node) bool {
-		words, goesOn := shownBy(n, b.Len() == 0, accepts)
-		b.WriteString(words)
-		return goesOn
-	})
-	return b.String()
-}
-
-// shownBy gives what one node adds to such a text, and whether those within it may add more.
-func shownBy(n *ooxml.Node, atStart bool, accepts func(author string) bool) (words string, goesOn bool) {
-	switch {
-	case n.Name == "br" || n.Name == "p" && !atStart:
-		words = "\n"
-	case n.Name != "" && n.Local() == "t":
-		words = n.Text()
-	case isInsertion(n.Name) || isDeletion(n.Name):
-		return "", isInsertion(n.Name) == accepts(authorOf(n))
-	default:
-		words = charactersOf(n)
-	}
-	return words, charactersOf(n) == "" && n.Name != "pPr" && n.Name != "rPr" && !strings.HasSuffix(n.Name, ":Fallback")
-}
-
-var lineEndsToSpaces = strings.NewReplacer("\r\n", " ", "\n", " ", "\r", " ")
-
-// charactersOf is what an element within a run stands for in the text, if anything.
-func charactersOf(n *ooxml.Node) string {
-	switch n.Name {
-	case "t", "delText":
-		s := n.Text()
-		if strings.ContainsAny(s, "\r\n") {
-			return lineEndsToSpaces.Replace(s)
-		}
-		return s
-	case "tab":
-		return "\t"
-	case "cr":
-		return "\v"
-	case "br":
-		if kind := n.Attr("type"); kind == "" || kind == "textWrapping" {
-			return "\v"
-		}
-	case "noBreakHyphen":
-		return "\u2011"
-	case "softHyphen":
-		return "\u00ad"
-	case "mc:AlternateContent": // Word writes an emoji as a symbol, with its text to fall back on.
-		if !hasWords(n.Child("mc:Choice")) {
-			return charactersOf(cmp.Or(n.Child("mc:Fallback").Child("t"), &ooxml.Node{}))
-		}
-	}
-	return ""
-}
 
 func checkRoot(root *ooxml.Node, prefix string) (namespace string, err error) {
 	for name, value := range root.Attrs() {

@@ -8,15 +8,15 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // withNotes is the text with a ^ at each footnote.
 func (o opened) withNotes() (marked string) {
 	whole, at := o.Text(0), 0
-	for _, it := range o.Open(0).Items(0, len(whole)) {
-		if it.Type() == structure.Footnote {
+	for _, it := range o.items() {
+		if it.Kind() == vocab.Footnote {
 			marked, at = marked+whole[at:it.At]+"^", it.At
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -14,7 +14,7 @@ func TestANoteIsMovedWithItsBookmark(t *testing.T) {
 	o := open(t, bodyFile(para(plain("The fee"), note, noted(" is due", 2))+para(plain("End"))))
 	id := o.paragraph("The fee").Objects[0].ID
 	move := func(site mesh.Site, id string) {
-		o.want("the error", o.Request(site, nil, structure.Operation{Op: "move_object", ID: id, From: 6, To: 7, After: true}), nil)
+		o.want("the error", o.Request(site, nil, operation.Operation{Op: "place", ID: id, At: 7}), nil)
 	}
 	o.replace("fee is", "")
 	o.Patch(0, len("The "), 0, "fee is")
@@ -40,10 +40,9 @@ func TestANoteIsMovedWithItsBookmark(t *testing.T) {
 func moveNoteBeside(t *testing.T, patches ...text.Patch) opened {
 	o := open(t, bodyFile(para(plain("Terms"))+para(noted("Pay rent", 1), plain(" now."))+para(plain("Repair"))+para(plain("End"))))
 	o.Sync()
-	move := structure.Operation{Op: "move_object", ID: o.paragraph("Pay").Objects[0].ID, From: len("Terms\nPay")}
-	move.To = move.From
+	move := operation.Operation{Op: "place", ID: o.paragraph("Pay").Objects[0].ID, At: len("Terms\nPay")}
 	o.want("the error", o.Request(0, nil, move), nil)
-	o.Apply(1, structure.Edit{Patches: patches})
+	o.Apply(1, text.Edit{Patches: patches})
 	o.Sync()
 	return o
 }

@@ -4,17 +4,31 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
 // mostNoteReferences bounds those that an import records, since every export resolves them all. A note's count for each mark that names it.
 const mostNoteReferences = 20_000
 
-// A noteField is a reference within a note, with the elements that hold its words.
+// A noteReference is a field within a note that gives the number of a clause or of another note.
+type noteReference struct {
+	at          int // where its words begin among the note's, in bytes
+	words, code string
+}
+
+func (r noteReference) canFollow() bool {
+	return vocab.GivesNumber(r.code) && r.words != "" && utf8.RuneCountInString(r.words) <= numbering.LongestReference && !strings.Contains(r.words, "\n")
+}
+
+// A noteField is one with the elements that hold its words.
 type noteField struct {
-	structure.NoteReference
+	noteReference
 	holders []*ooxml.Node
 }
 
@@ -35,7 +49,7 @@ func referencesIn(note *ooxml.Node, author string) (found []noteField) {
 	}
 	end := func(f openField) {
 		if f.hasResult && !f.isLeftOut {
-			if f.Words = words.String()[f.At:]; f.CanFollow() {
+			if f.words = words.String()[f.at:]; f.canFollow() {
 				found = append(found, f.noteField)
 			}
 		}
@@ -47,17 +61,17 @@ func referencesIn(note *ooxml.Node, author string) (found []noteField) {
 		switch top, part := len(open)-1, n.Attr("fldCharType"); {
 		case n.Name == "fldSimple":
 			begin(n)
-			open[top+1].Code, open[top+1].At, open[top+1].hasResult = structure.JoinCode("", n.Attr("instr")), words.Len(), true
+			open[top+1].code, open[top+1].at, open[top+1].hasResult = vocab.JoinCode("", n.Attr("instr")), words.Len(), true
 		case part == "begin":
 			begin(n)
 		case top < 0:
 		case part == "separate":
-			open[top].At, open[top].holders, open[top].hasResult = words.Len(), nil, true
+			open[top].at, open[top].holders, open[top].hasResult = words.Len(), nil, true
 		case part == "end":
 			end(open[top])
 			open = open[:top]
 		case n.Name == "instrText" || n.Name == "delInstrText":
-			open[top].Code = structure.JoinCode(open[top].Code, n.Text())
+			open[top].code = vocab.JoinCode(open[top].code, n.Text())
 		case shown != "" && open[top].hasResult:
 			open[top].holders = append(open[top].holders, n)
 		}
@@ -74,26 +88,38 @@ func referencesIn(note *ooxml.Node, author string) (found []noteField) {
 	read(note)
 	blank := words.Len() - len(strings.TrimLeftFunc(words.String(), unicode.IsSpace)) // which a note's words begin without
 	for i := range found {
-		found[i].At = max(0, found[i].At-blank)
+		found[i].at = max(0, found[i].at-blank)
 	}
 	return found
 }
 
 // A staleNote has references that are out of date.
 type staleNote struct {
-	author  string // whose tracked changes in it were accepted with its mark
-	changes []structure.Renumbering
+	author string         // whose tracked changes in it were accepted with its mark
+	values map[int]string // by where their words begin
 }
 
 // staleNotes are by their kind and ID.
 type staleNotes map[[2]string]staleNote
 
-func staleNotesOf(doc *structure.Document) staleNotes {
-	items := doc.Items(0, doc.Text().Len())
-	stale, changes := staleNotes{}, doc.Renumberings(items)
-	for _, it := range items {
-		if len(changes[it.Order]) > 0 {
-			stale[[2]string{it.Type(), it.Props[keyNote]}] = staleNote{it.Props[keyAuthor], changes[it.Order]}
+func staleNotesOf(doc *read.Document) staleNotes {
+	stale := staleNotes{}
+	for _, o := range doc.Sheet.Objects(0, doc.Sheet.Len()) {
+		content := doc.Sheet.Content(o.ID)
+		if content.Get(keyNote) == "" {
+			continue
+		}
+		note := staleNote{content.Get(keyAuthor), map[int]string{}}
+		whole := vocab.SliceOf(content).Text
+		rest, passed := whole, 0
+		for _, f := range doc.FieldsIn(o) {
+			if _, rest = sheet.CutRunes(rest, f.From-passed); f.Value != "" {
+				note.values[len(whole)-len(rest)] = f.Value
+			}
+			passed = f.From
+		}
+		if len(note.values) > 0 {
+			stale[[2]string{content.Get(vocab.KindKey), content.Get(keyNote)}] = note
 		}
 	}
 	return stale
@@ -105,12 +131,9 @@ func (stale staleNotes) updated(n *ooxml.Node) string {
 	if !isStale {
 		return n.Raw
 	}
-	values, words := map[structure.NoteReference]string{}, map[*ooxml.Node]string{}
-	for _, c := range note.changes {
-		values[c.NoteReference] = c.Value
-	}
+	words := map[*ooxml.Node]string{}
 	for _, f := range referencesIn(n, note.author) {
-		if value := values[f.NoteReference]; value != "" {
+		if value := note.values[f.at]; value != "" {
 			f.share(value, words)
 		}
 	}
@@ -121,7 +144,7 @@ func (stale staleNotes) updated(n *ooxml.Node) string {
 
 // share divides a field's new words among its holders. What stays the same stays in its own run, which may be hidden.
 func (f noteField) share(value string, words map[*ooxml.Node]string) {
-	old, now := []rune(f.Words), []rune(value)
+	old, now := []rune(f.words), []rune(value)
 	from, to := 0, len(old)
 	for from < min(len(old), len(now))-1 && old[from] == now[from] {
 		from++

@@ -7,7 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
 const footnotesPart = "word/footnotes.xml"
@@ -83,7 +83,7 @@ func TestARelativeReferenceInANoteIsReadFromItsMark(t *testing.T) {
 	o := open(t, withNotes(listParts(t, "decimal %1.|lowerLetter (%2)", body), reference(`\r`, "(a)")))
 	o.setLevel("Other.", 0)
 	o.wantNote("the note", "Fees.", "See 1(a)")
-	o.Request(0, nil, structure.Operation{Op: "update_references"})
+	o.Request(0, nil, operation.Operation{Op: "update_references"})
 	o.setLevel("Other.", 1)
 	o.wantNote("the note, back in the same clause", "Fees.", "See (a)")
 }
@@ -110,8 +110,8 @@ func TestManyMarksOfOneNoteDoNotMultiplyItsReferencesWithoutBound(t *testing.T) 
 	o := open(t, withNotes(listParts(t, "decimal %1.", body), strings.Repeat(reference(`\r`, "2"), each)))
 	o.replace("Caps.", "New.\nCaps.")
 	doc, resolved := o.Open(0), 0
-	for _, changes := range doc.Renumberings(doc.Items(0, doc.Text().Len())) {
-		resolved += len(changes)
+	for _, f := range doc.AllFields() {
+		resolved += oneIf(f.Value != "")
 	}
 	o.want("the references that are resolved", fmt.Sprint(resolved), fmt.Sprint(mostNoteReferences))
 	o.want("the exported note", fmt.Sprint(strings.Count(partsOf(t, o.export(false))[footnotesPart], ">3<")), fmt.Sprint(each))

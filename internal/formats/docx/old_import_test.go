@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -29,11 +29,11 @@ import (
 func openOldImport(t *testing.T) opened { return openStored(t, "testdata/imported-in-format-8.gob") }
 
 func openStored(t *testing.T, path string) opened {
-	var imported structure.Fragment
+	var imported Imported
 	if err := gob.NewDecoder(strings.NewReader(readFile(t, path))).Decode(&imported); err != nil {
 		t.Fatal(err)
 	}
-	return opened{TB: t, Sites: structuretest.Start(imported.Text, imported.Pins)}
+	return opened{TB: t, sites: start(imported.edit())}
 }
 
 func TestAnOldImportCanBeDecidedAndExported(t *testing.T) {
@@ -77,7 +77,7 @@ func TestAnAcceptedNoteOfAnOldImportStopsTheCleanExport(t *testing.T) {
 	if err := Export(t.Context(), io.Discard, o.at(0), Clean); !problem.Has(err, problem.OutOfRange) || !strings.Contains(err.Error(), "Net of tax") {
 		t.Errorf("the clean export's error is %v", err)
 	}
-	if err := o.Request(0, nil, structure.Operation{Op: "remove_object", ID: o.paragraph("The price").Objects[0].ID}); err != nil {
+	if err := o.Request(0, nil, operation.Operation{Op: "remove_object", ID: o.paragraph("The price").Objects[0].ID}); err != nil {
 		t.Fatal(err)
 	}
 	o.wantInExport(true, map[string]bool{"footnoteReference": false})
@@ -88,7 +88,7 @@ func TestAReferenceOfAnOldImportStillFollowsItsClause(t *testing.T) {
 	for _, number := range []string{"2", "3"} {
 		o.Patch(0, o.paragraph("Fees").From, 0, "A new clause.\n")
 		o.wantInExport(true, map[string]bool{">" + number + "<": true, "REF fees": true})
-		if err := o.Request(0, nil, structure.Operation{Op: "update_references"}); err != nil {
+		if err := o.Request(0, nil, operation.Operation{Op: "update_references"}); err != nil {
 			t.Fatal(err)
 		}
 		o.find("See clause " + number)
@@ -106,11 +106,11 @@ func TestACorrectedReferenceOfAnOldImportIsKept(t *testing.T) {
 func TestAnInsertionOfAnOldImportGoesBeforeOneThatWasAcceptedBeforeTheUpgrade(t *testing.T) {
 	o := openOldImport(t)
 	o.decide("word-change:1", review.Accepted)
-	o.Apply(0, structure.Edit{Pins: o.suggestion("word-change:3").RequestPins(review.Accepted, text.Author{Name: "partner"})})
+	o.Apply(0, text.Edit{Pins: o.suggestion("word-change:3").RequestPins(review.Accepted, text.Author{Name: "partner"})})
 	d := o.Docs[0]
-	accepted := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true }).Edit
+	accepted := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true })
 	// A build of format 8 left no edges.
-	accepted.Pins = slices.DeleteFunc(accepted.Pins, func(pin text.Pin) bool { return !structure.Kinds.Has(pin.Kind) })
+	accepted.Pins = nil
 	o.Merge(0, accepted)
 	five, _ := o.find("5 days")
 	history := func(words string) func(int) (string, string) {
@@ -124,7 +124,7 @@ func TestAnInsertionOfAnOldImportGoesBeforeOneThatWasAcceptedBeforeTheUpgrade(t 
 	_, hasPlace := review.TextOf(d, d.Version()).MissingEdges(o.suggestion("word-change:2"), history("75"))
 	o.want("whether it has a place before words that have changed", hasPlace, false)
 	edges, _ := review.TextOf(d, d.Version()).MissingEdges(o.suggestion("word-change:2"), history("5"))
-	o.Apply(0, structure.Edit{Pins: edges})
+	o.Apply(0, text.Edit{Pins: edges})
 	o.decide("word-change:2", review.Accepted)
 	o.find("within 15 days")
 }
@@ -141,7 +141,7 @@ func TestTheAuthorOfAnOldImportIsMarkedWhenListedOrAccepted(t *testing.T) {
 	o.want("how many the colleague has", len(listedBy("alice")), 0)
 	listed := listedBy("alice" + fromFile)
 	o.want("how many the file has", len(listed), 5)
-	o.Apply(0, structure.Edit{Pins: listed[3].RequestPins(review.Accepted, text.Author{Name: "partner"})})
+	o.Apply(0, text.Edit{Pins: listed[3].RequestPins(review.Accepted, text.Author{Name: "partner"})})
 	decision := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true })
 	o.want("the decision", fmt.Sprint(decision.Verdict, " ", decision.Author.Name), "accepted alice"+fromFile)
 }
@@ -149,7 +149,7 @@ func TestTheAuthorOfAnOldImportIsMarkedWhenListedOrAccepted(t *testing.T) {
 // acceptInFormat8 does so for the "not " of an old import.
 func (o opened) acceptInFormat8() {
 	d := o.Docs[0]
-	o.Apply(0, structure.Edit{Pins: o.suggestion("word-change:4").RequestPins(review.Accepted, text.Author{Name: "partner"})})
+	o.Apply(0, text.Edit{Pins: o.suggestion("word-change:4").RequestPins(review.Accepted, text.Author{Name: "partner"})})
 	accepted := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true }).Edit
 	accepted.Seen, accepted.Key, accepted.OfFormat8 = d.Version(), 8, true
 	d.Apply(&accepted)
@@ -204,7 +204,7 @@ func TestWordsThatWereAcceptedInFormat8KeepTheMarkUnderOtherFormatting(t *testin
 	o := openOldImport(t)
 	o.acceptInFormat8()
 	from, to := o.find("shall not ")
-	for _, op := range []structure.Operation{{Op: "format", From: from, To: to, Clear: true}, {Op: "paragraph", Set: structure.Look{"align": "center"}}} {
+	for _, op := range []operation.Operation{{Op: "format", From: from, To: to, Clear: true}, {Op: "paragraph", Set: property.Look{"align": "center"}}} {
 		if err := o.Request(0, nil, op); err != nil {
 			t.Fatal(err)
 		}

@@ -98,3 +98,5 @@ func unpack(kept []byte) (o *origin, file []byte, err error) {
 	}
 	return o, all.Rest(), errors.Join(err, r.End())
 }
+
+func readInt(r *wire.Reader) int { return int(r.Below(1 << 31)) }

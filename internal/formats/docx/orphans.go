@@ -13,7 +13,7 @@ func (e *exporter) adopt() {
 	for to := 0; to <= len(e.lines); to++ {
 		next := len(e.origin.sources) + 1
 		if to < len(e.lines) {
-			next = e.lines[to].paragraph.Source()
+			next = e.lines[to].source
 		}
 		if next > previous && next <= len(e.origin.sources)+1 {
 			gone := e.origin.sources[previous : next-1]
@@ -32,7 +32,7 @@ func (e *exporter) adoptSections(gone []source, from, to int) {
 			continue
 		}
 		for ; i >= max(0, from-1); i-- {
-			if l := &e.lines[i]; l.mark == (tracking{}) && len(l.paragraph.Path()) == 0 && l.section == "" {
+			if l := &e.lines[i]; l.mark == (tracking{}) && len(l.path) == 0 && l.section == "" {
 				l.section = gone[k].section
 				break
 			}

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -16,6 +18,8 @@ import (
 type revision struct {
 	author string
 	unixMS int64 // 0 if the file does not say
+	// continues means that it is a later part of the suggestion which that author and date made last: see continuingIDs.
+	continues bool
 }
 
 // tracking says whether something is a pending insertion or deletion. It is both if one author has deleted what another inserted.
@@ -25,7 +29,9 @@ func (t tracking) within(outer tracking) tracking {
 	return tracking{cmp.Or(t.inserted, outer.inserted), cmp.Or(t.deleted, outer.deleted)}
 }
 
-func sameRevision(a, b *revision) bool { return a == b || a != nil && b != nil && *a == *b }
+func sameRevision(a, b *revision) bool {
+	return a == b || a != nil && b != nil && a.author == b.author && a.unixMS == b.unixMS
+}
 
 func (t tracking) same(u tracking) bool {
 	return sameRevision(t.inserted, u.inserted) && sameRevision(t.deleted, u.deleted)
@@ -48,8 +54,12 @@ func readRevision(n *ooxml.Node) *revision {
 
 func (b *bodyReader) revision(n *ooxml.Node) *revision {
 	id, _ := n.Int("id")
+	r := readRevision(n)
+	if r.continues = id > firstRevision+continuingIDs && id <= 2*continuingIDs; r.continues {
+		id -= continuingIDs
+	}
 	b.origin.lastRevision = max(b.origin.lastRevision, id)
-	return readRevision(n)
+	return r
 }
 
 // trackingOf reads the marks among the properties of a row, a cell or a paragraph's end.
@@ -76,15 +86,22 @@ const (
 type token struct {
 	kind tokenKind
 	tracking
-	text   string
-	format structure.Def // of the text, or of the paragraph's end
-	def    structure.Def // of the item or the paragraph
-	source int           // the paragraph that it lies in
+	text     string
+	format   property.Def // of the text, or of the paragraph's end
+	def      property.Def // of the paragraph
+	source   int          // the paragraph that it lies in
+	isHidden bool         // Word would not show it
+
+	props   property.Props // of an item, until it is added
+	content sheet.Props
+	note    *reading
+	held    []token // by hidden words
 
 	itemType, comment string
 	rangeName         string // of the start or the end of a bookmark, or the like
 	words             string // the start of those of a note or an object that is inserted
-	opens, inRun      bool
+	inRun             bool
+	isApart           bool // it is a part of a field, and is deleted without the rest
 	path              []*container
 }
 
@@ -95,16 +112,19 @@ func (b *bodyReader) add(t token) {
 	b.flushWords()
 	t.source = len(b.origin.sources)
 	if b.afford(tokenBytes) {
+		if t.kind != itemToken && len(b.fields) > 0 {
+			b.withinFields = append(b.withinFields, len(b.tokens))
+		}
 		b.tokens = append(b.tokens, t)
 	}
 }
 
 // addWords joins runs that have one format.
-func (b *bodyReader) addWords(words string, format structure.Def, t tracking) {
-	if format != b.wordsToken.format || !t.same(b.wordsToken.tracking) {
+func (b *bodyReader) addWords(words string, format property.Def, isHidden bool, t tracking) {
+	if format != b.wordsToken.format || isHidden != b.wordsToken.isHidden || !t.same(b.wordsToken.tracking) {
 		b.flushWords()
 	}
-	b.wordsToken = token{kind: textToken, tracking: t, format: format}
+	b.wordsToken = token{kind: textToken, tracking: t, format: format, isHidden: isHidden}
 	b.words.WriteString(words)
 }
 
@@ -140,13 +160,18 @@ func (b *bodyReader) paragraph() {
 		b.catalog.catalog.Breaks = append(b.catalog.catalog.Breaks, len(b.origin.sources))
 	}
 	for _, name := range b.bookmarks {
-		b.addItem(structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: name, structure.ItemOpens: "true"}, tracking{})
+		b.addItem(property.Props{vocab.KindKey: vocab.Bookmark, vocab.TargetKey: name, vocab.OpensKey: "true"}, tracking{})
 	}
 	b.bookmarks = nil
 	b.countFormatChanges(p.Raw)
+	b.paragraphHides = b.catalog.paragraphStyleHides(pPr.Val("pStyle"))
 	b.inline(p, b.tracked)
 	mark := pPr.Child("rPr")
-	b.add(token{kind: endToken, tracking: b.trackingOf(mark).within(b.tracked), def: b.paragraphDef(pPr), format: b.runDef(mark), path: slices.Clone(b.path)})
+	format := b.runDef(mark)
+	if b.hides(mark) { // What is typed into an empty paragraph is meant to be read.
+		format = b.variant(format, property.Props{"hidden": "false"})
+	}
+	b.add(token{kind: endToken, tracking: b.trackingOf(mark).within(b.tracked), def: b.paragraphDef(pPr), format: format, path: slices.Clone(b.path)})
 }
 
 // isBare is true of a paragraph that has only properties and bookmarks.
@@ -160,7 +185,8 @@ func isBare(p *ooxml.Node) bool {
 }
 
 // freshID stands in the XML for the ID of a tracked change, which must differ each time that the XML is written.
-const freshID = "\x00"
+// It is followed by continuing in a later part of a suggestion.
+const freshID, continuing = "\x00", "+"
 
 var changeID = regexp.MustCompile(`(PrChange\s(?:[^>]*\s)?\w+:id=")-?\d*"`)
 
@@ -190,42 +216,56 @@ func (b *bodyReader) checkProperties(holder *ooxml.Node) bool {
 	return b.refusal == nil
 }
 
-func (b *bodyReader) define(cache map[string]structure.Def, holder *ooxml.Node, read func(*ooxml.Node) structure.Props) structure.Def {
+func (b *bodyReader) define(cache map[string]property.Def, holder *ooxml.Node, read func(*ooxml.Node) property.Props) property.Def {
 	if holder == nil || !b.checkProperties(holder) {
 		return 0
 	}
 	def, known := cache[holder.Raw]
 	if !known && b.afford(tokenBytes+len(holder.Raw)) {
-		def = b.keep(read(holder).With(structure.Props{keyXML: withoutMarks(holder)}))
+		def = b.keep(read(holder).With(property.Props{keyXML: withoutMarks(holder)}))
 		cache[strings.Clone(holder.Raw)] = def
 	}
 	return def
 }
 
-func (b *bodyReader) runDef(rPr *ooxml.Node) structure.Def {
+func (b *bodyReader) runDef(rPr *ooxml.Node) property.Def {
 	return b.define(b.runDefs, rPr, readRunProperties)
 }
 
-func (b *bodyReader) paragraphDef(pPr *ooxml.Node) structure.Def {
-	return b.define(b.paragraphDefs, pPr, readParagraphProperties)
-}
-
-func (b *bodyReader) addItem(props structure.Props, t tracking) {
-	words := ""
-	if t.inserted != nil && structure.IsObject(props[structure.ItemType]) {
-		words = excerpt(props[structure.ItemText])
-		b.afford(characterBytes * len(words))
-	}
-	b.add(token{
-		kind: itemToken, tracking: t, words: words, def: b.keep(props), itemType: props[structure.ItemType],
-		comment: strings.Clone(props[keyComment]), opens: props[structure.ItemOpens] != "", inRun: props[keyRun] != "",
-		rangeName: rangeNameOf(props),
+func (b *bodyReader) paragraphDef(pPr *ooxml.Node) property.Def {
+	return b.define(b.paragraphDefs, pPr, func(pPr *ooxml.Node) property.Props {
+		return readParagraphProperties(pPr).With(property.Props{keyEndsSection: trueIf(pPr.Child("sectPr") != nil)})
 	})
 }
 
+// variant is a run's definition with some changes.
+func (b *bodyReader) variant(def property.Def, changes property.Props) property.Def {
+	props := vocab.Load(vocab.Definition(b.plan.Sheet, def))
+	return b.keep(props.With(changes).With(property.Props{keyXML: runElements(props, props.With(changes)).String()}))
+}
+
+func (b *bodyReader) addItem(props property.Props, t tracking) {
+	b.addToken(token{props: props, tracking: t})
+}
+
+// addToken completes an item's.
+func (b *bodyReader) addToken(t token) {
+	if !b.affordCopies(t.props) {
+		return
+	}
+	props := t.props
+	t.kind, t.props, t.content, t.itemType = itemToken, nil, vocab.Store(props), props[vocab.KindKey]
+	t.comment, t.inRun, t.rangeName = strings.Clone(props[keyComment]), props[keyRun] != "", rangeNameOf(props)
+	if t.inserted != nil && vocab.IsShown(t.itemType) {
+		t.words = excerpt(cmp.Or(t.note, &reading{words: props[vocab.TextKey]}).words)
+		b.afford(characterBytes * len(t.words))
+	}
+	b.add(t)
+}
+
 // rangeNameOf is the same for the two ends of a range. It is "" for any other item.
-func rangeNameOf(item structure.Props) string {
-	if kind := item[structure.ItemType]; kind != structure.Bookmark && kind != structure.Markup || item[keyXML] == "" {
+func rangeNameOf(item property.Props) string {
+	if kind := item[vocab.KindKey]; kind != vocab.Bookmark && kind != vocab.Markup || item[keyXML] == "" {
 		return ""
 	}
 	n := ooxml.Scan(item[keyXML], "w:").Next()
@@ -233,7 +273,7 @@ func rangeNameOf(item structure.Props) string {
 }
 
 func excerpt(words string) string {
-	if short := head(words, longestReason/4); short != words {
+	if short, _ := sheet.CutRunes(words, longestReason/4); short != words {
 		return short + "…"
 	}
 	return words
@@ -249,7 +289,7 @@ const (
 // inline reads the content of a paragraph, or of a wrapper within one.
 func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 	for n := range holder.Children() {
-		item := structure.Props(nil)
+		item := property.Props(nil)
 		switch name := n.Name; {
 		case b.refusal != nil:
 			return
@@ -264,13 +304,13 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 		case wrapperTypes[name] != "":
 			b.wrapper(n, t)
 		case name == "bookmarkStart":
-			item = structure.Props{structure.ItemType: structure.Bookmark, structure.ItemTarget: n.Attr("name"), structure.ItemOpens: "true"}
+			item = property.Props{vocab.KindKey: vocab.Bookmark, vocab.TargetKey: n.Attr("name"), vocab.OpensKey: "true"}
 		case name == "commentRangeStart":
-			item = structure.Props{structure.ItemType: commentStart, keyComment: n.Attr("id"), structure.ItemOpens: "true"}
+			item = property.Props{vocab.KindKey: commentStart, keyComment: n.Attr("id"), vocab.OpensKey: "true"}
 		case name == "commentRangeEnd":
-			item = structure.Props{structure.ItemType: commentEnd, keyComment: n.Attr("id")}
+			item = property.Props{vocab.KindKey: commentEnd, keyComment: n.Attr("id")}
 		case strings.HasSuffix(name, "Start") || strings.HasSuffix(name, "End"):
-			item = structure.Props{structure.ItemType: structure.Markup, structure.ItemOpens: trueIf(strings.HasSuffix(name, "Start"))}
+			item = property.Props{vocab.KindKey: vocab.Markup, vocab.OpensKey: trueIf(strings.HasSuffix(name, "Start"))}
 		default:
 			item = b.object(n)
 		}
@@ -282,8 +322,8 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 }
 
 var wrapperTypes = map[string]string{
-	"hyperlink": structure.Link, "sdt": structure.Control, "fldSimple": structure.SimpleField,
-	"smartTag": structure.Wrapper, "customXml": structure.Wrapper, "dir": structure.Wrapper, "bdo": structure.Wrapper,
+	"hyperlink": vocab.Link, "sdt": vocab.Control, "fldSimple": vocab.SimpleField,
+	"smartTag": vocab.Wrapper, "customXml": vocab.Wrapper, "dir": vocab.Wrapper, "bdo": vocab.Wrapper,
 }
 
 func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
@@ -303,11 +343,16 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 			target += "#" + anchor
 		}
 	}
-	b.addItem(structure.Props{structure.ItemType: wrapperTypes[n.Name], structure.ItemTarget: target, keyXML: open, keyClose: end, structure.ItemOpens: "true"}, t)
-	first, closing := len(b.tokens), structure.Props{structure.ItemType: structure.WrapperEnd}
+	start := property.Props{vocab.KindKey: wrapperTypes[n.Name], vocab.TargetKey: target, keyXML: open, keyClose: end, vocab.OpensKey: "true"}
+	if own := n.Child("sdtPr"); readMappings(own, []mapping{{"prompts", "showingPlcHdr", toggle}})["prompts"] == "true" {
+		start[vocab.PlaceholderKey], start[vocab.OwnLookKey] = "true", string(b.builder.Look(b.runDef(own.Child("rPr"))))
+	}
+	b.addItem(start, t)
+	first, closing := len(b.tokens), property.Props{vocab.KindKey: vocab.WrapperEnd}
 	b.inline(content, t)
-	if n.Name == "sdt" || n.Name == "fldSimple" {
-		closing[structure.ItemWords] = b.fingerprint(first, t)
+	if b.flushWords(); n.Name == "fldSimple" && !hasWords(n) {
+		rPr := n.Child("r").Child("rPr")
+		closing[keyImplied] = trueIf(b.addImplied(b.impliedBy(target, nil), rPr, t))
 	}
 	b.addItem(closing, t)
 	if n.Name == "hyperlink" && b.refusal == nil {
@@ -321,120 +366,4 @@ func trackWithContent(link []token) {
 	if len(content) > 0 && !slices.ContainsFunc(content, func(t token) bool { return !t.same(content[0].tracking) }) {
 		link[0].tracking, link[len(link)-1].tracking = content[0].tracking, content[0].tracking
 	}
-}
-
-// fingerprint is that of the words from a token on, as the text will have them while it has the item that follows. Long ones have none.
-func (b *bodyReader) fingerprint(first int, item tracking) string {
-	b.flushWords()
-	if len(b.tokens)-first > mostFingerprinted {
-		return ""
-	}
-	var words strings.Builder
-	for _, t := range b.tokens[first:] {
-		if t.kind == endToken || words.Len()+len(t.text) > structure.LongestFingerprinted {
-			return ""
-		}
-		if t.inserted == nil || t.deleted == nil && sameRevision(t.inserted, item.inserted) {
-			words.WriteString(t.text)
-		}
-	}
-	return structure.Fingerprint(words.String())
-}
-
-// mostFingerprinted is in tokens. It keeps fields within fields from taking quadratic time.
-const mostFingerprinted = 100
-
-// fieldPart describes a fldChar. It keeps track of where the words of each open field begin.
-func (b *bodyReader) fieldPart(n *ooxml.Node, t tracking) structure.Props {
-	kind, top := cmp.Or(fieldParts[n.Attr("fldCharType")], structure.Markup), len(b.results)-1
-	item := structure.Props{structure.ItemType: kind, structure.ItemOpens: trueIf(kind != structure.FieldEnd)}
-	b.flushWords()
-	switch {
-	case kind == structure.FieldStart:
-		b.results = append(b.results, len(b.tokens))
-	case kind == structure.FieldResult && top >= 0:
-		b.results[top] = len(b.tokens)
-	case kind == structure.FieldEnd && top >= 0:
-		item[structure.ItemWords], b.results = b.fingerprint(b.results[top], t), b.results[:top]
-	}
-	return item
-}
-
-var fieldParts = map[string]string{"begin": structure.FieldStart, "separate": structure.FieldResult, "end": structure.FieldEnd}
-
-func (b *bodyReader) run(r *ooxml.Node, t tracking) {
-	rPr := r.Child("rPr")
-	for n := range r.Children() {
-		if !b.checkProperties(rPr) {
-			return
-		}
-		if words := charactersOf(n); words != "" {
-			b.addWords(words, b.runDef(rPr), t)
-			continue
-		}
-		item := structure.Props{}
-		switch n.Name {
-		case "", "rPr", "t", "delText", "lastRenderedPageBreak":
-			continue
-		case "fldChar":
-			item = b.fieldPart(n, t)
-		case "instrText", "delInstrText":
-			item[structure.ItemType], item[structure.ItemText], item[structure.ItemOpens] = structure.FieldCode, n.Text(), "true"
-		case "footnoteReference", "endnoteReference":
-			item = b.note(n, t)
-		case "commentReference":
-			item[structure.ItemType], item[keyComment] = commentReference, n.Attr("id")
-		case "br":
-			item[structure.ItemType] = "page_break"
-		default:
-			item = b.object(n)
-		}
-		item[keyRun], item[keyRunXML] = "true", wrapped("rPr", withoutMarks(rPr))
-		if item[structure.ItemType] != structure.FieldCode {
-			item[keyXML] = n.Raw
-		}
-		b.addItem(item, t)
-	}
-}
-
-func (b *bodyReader) note(reference *ooxml.Node, t tracking) structure.Props {
-	kind := structure.Footnote
-	if reference.Name == "endnoteReference" {
-		kind = structure.Endnote
-	}
-	id := reference.Attr("id")
-	note := b.notes[[2]string{kind, id}]
-	item := structure.Props{structure.ItemType: kind, structure.ItemFormat: b.formats[kind]}
-	read := note.agreed
-	if t.inserted != nil && t.inserted.author == note.author {
-		read, item[keyNote], item[keyAuthor] = note.accepted, id, note.author
-	}
-	item[structure.ItemText] = read.words
-	isFollowed := read.referenceCount > 0 && b.noteReferences+read.referenceCount <= mostNoteReferences
-	if isFollowed && b.affordAgain(tokenBytes*read.referenceCount+len(read.references)) {
-		b.noteReferences += read.referenceCount
-		item[structure.ItemReferences], item[keyNote] = read.references, id
-	}
-	if own := reference.Attr("customMarkFollows"); own == "1" || own == "true" {
-		item[structure.ItemLabel] = "*"
-	}
-	return item
-}
-
-// object describes something that we keep without understanding it.
-func (b *bodyReader) object(n *ooxml.Node) structure.Props {
-	kind := "object"
-	switch {
-	case strings.HasPrefix(n.Local(), "oMath"):
-		kind = "equation"
-	case n.Name == "sym":
-		kind = "symbol"
-	case strings.Contains(n.Raw, "txbxContent"):
-		kind = "text_box"
-	case n.Name == "drawing" || n.Name == "pict" || n.Local() == "AlternateContent":
-		kind = "picture"
-	}
-	b.kept[strings.ReplaceAll(kind, "_", " ")]++
-	b.countRevisions(n, "tracked change in an object")
-	return structure.Props{structure.ItemType: kind, structure.ItemText: wordsOf(n, nobody)}
 }

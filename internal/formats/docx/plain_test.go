@@ -8,7 +8,10 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -157,7 +160,7 @@ func TestNewWordsAreNotHiddenAtTheEndOfALongHiddenStretch(t *testing.T) {
 	annex := strings.Repeat("aside ", 20_000) + "[ask]"
 	imported := open(t, bodyFile(para(plain("Pay "), "<w:r><w:rPr><w:vanish/></w:rPr><w:t>"+annex+"</w:t></w:r>", plain(" now."))))
 	formatted := open(t, bodyFile(para(plain("Pay "+annex+" now."))))
-	if err := formatted.Request(0, nil, structure.Operation{Op: "format", From: 4, To: 4 + len(annex), Set: structure.Look{"hidden": true}}); err != nil {
+	if err := formatted.Request(0, nil, operation.Operation{Op: "format", From: 4, To: 4 + len(annex), Set: property.Look{"hidden": true}}); err != nil {
 		t.Fatal(err)
 	}
 	for how, o := range map[string]opened{"imported": imported, "formatted": formatted} {
@@ -169,26 +172,26 @@ func TestNewWordsAreNotHiddenAtTheEndOfALongHiddenStretch(t *testing.T) {
 }
 
 // Two sites may each admit a copy of one edit. One has purged its text, one works on a frozen text, and only one has heard of later edits.
-func TestEverySiteGivesAnEditTheSamePins(t *testing.T) {
+func TestEverySiteGivesAnEditTheSameValues(t *testing.T) {
 	_, file := newMarkedFile(t, 8)
 	for seed := range uint64(10) {
 		o, r := open(t, file), rand.New(rand.NewPCG(seed, 5))
 		for range 10 {
 			o.Storm(r, 10)
 			o.Age(0, 1)
-			base, length := o.Docs[0].Version(), o.Open(0).Text().Len()
+			base, length := o.Docs[0].Version(), o.Open(0).Sheet.Len()
 			var patches []text.Patch
 			for at := r.IntN(length/2 + 1); at+40 < length && len(patches) < 20; at += 1 + r.IntN(20) {
 				p := text.Patch{At: at, Delete: r.IntN(40), Insert: []string{"", "words", "one\ntwo\n"}[r.IntN(3)]}
 				patches, at = append(patches, p), at+p.Delete
 			}
 			o.Patch(2, 0, length/2, "Later.\n")
-			var copies []text.Edit
-			for _, at := range []structure.Text{structure.Live(o.Docs[0], base), structure.At(o.Docs[1].FreezeFor(base), base), structure.Live(o.Docs[2], base)} {
-				e := text.Edit{Key: 7, Patches: patches}
-				structure.Complete(at, &e)
-				if copies = append(copies, e); !reflect.DeepEqual(e, copies[0]) {
-					t.Fatalf("seed %d: one copy is\n%+v\nand another\n%+v", seed, copies[0], e)
+			var copies []sheet.Difference
+			for _, at := range []*sheet.Sheet{sheet.Live(o.Docs[0], base), sheet.At(o.Docs[1].FreezeFor(base), base), sheet.Live(o.Docs[2], base)} {
+				p := sheet.NewPlan(at, "copy", 7)
+				rewrite.Apply(p, patches)
+				if copies = append(copies, p.Emit(text.Editing)); !reflect.DeepEqual(copies[len(copies)-1], copies[0]) {
+					t.Fatalf("seed %d: one copy is\n%+v\nand another\n%+v", seed, copies[0], copies[len(copies)-1])
 				}
 			}
 			o.Patch(2, 0, 0, strings.Repeat("Another clause.\n", 20))
@@ -207,7 +210,7 @@ func TestAnImportedCommentKnowsItsOwnCharacters(t *testing.T) {
 	}
 	o := open(t, zipOf(parts))
 	o.Patch(0, 14, 0, "days ")
-	o.Apply(0, structure.Edit{Patches: []text.Patch{{At: 7, Delete: 7}, {At: 19, Delete: 4}}})
+	o.Apply(0, text.Edit{Patches: []text.Patch{{At: 7, Delete: 7}, {At: 19, Delete: 4}}})
 	o.want("the comment's range", o.at(0).Comments[0].Range, review.Range{From: 7, To: 7})
 }
 

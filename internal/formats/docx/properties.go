@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
@@ -26,7 +26,12 @@ const (
 	keySpan    = "span"
 	keyTracked = "tracked" // "true" for a row or a cell whose insertion or deletion is tracked
 
-	keyParagraphs = "paragraphs" // how many a wrapper of blocks held
+	keyParagraphs  = "paragraphs"   // how many a wrapper of blocks held
+	keyEndsSection = "ends_section" // "true" for a paragraph that does, which tells its later parts from the next section's paragraphs
+	keyImplied     = "implied"      // "true" for the end of a field whose words Word works out from its start, and which the file does not hold
+
+	// A run's definition may have one character that the file wrote as an element, such as a symbol.
+	keyCharacter, keyCharacterXML = "character", "character_xml"
 )
 
 // The schema fixes the order of properties, and Word refuses a file that has another.
@@ -165,8 +170,8 @@ func (m mapping) translate(word string, side int) string {
 	return ""
 }
 
-func readMappings(holder *ooxml.Node, mappings []mapping) structure.Props {
-	p := structure.Props{}
+func readMappings(holder *ooxml.Node, mappings []mapping) property.Props {
+	p := property.Props{}
 	for _, m := range mappings {
 		if n := holder.Child(m.element); n != nil {
 			p[m.key] = m.translate(n.Attr("val"), 0)
@@ -175,7 +180,7 @@ func readMappings(holder *ooxml.Node, mappings []mapping) structure.Props {
 	return p
 }
 
-func (e *elements) writeMappings(mappings []mapping, was, now structure.Props) {
+func (e *elements) writeMappings(mappings []mapping, was, now property.Props) {
 	for _, m := range mappings {
 		if now[m.key] != was[m.key] {
 			e.setVal(m.element, m.translate(now[m.key], 1))
@@ -204,7 +209,7 @@ func inUnits(points string, units float64) string {
 var hexColor = regexp.MustCompile(`^[0-9A-Fa-f]{6}$`)
 
 // lasting drops the empty properties, and copies the others out of the part's window.
-func lasting(p structure.Props) structure.Props {
+func lasting(p property.Props) property.Props {
 	for key, value := range p {
 		p[key] = strings.Clone(value)
 	}
@@ -212,14 +217,18 @@ func lasting(p structure.Props) structure.Props {
 	return p
 }
 
-func readRunProperties(rPr *ooxml.Node) structure.Props {
+func readRunProperties(rPr *ooxml.Node) property.Props {
 	p := readMappings(rPr, runMappings)
 	p["size"], p["font"], p["color"] = points(rPr.Child("sz"), 2, "val"), rPr.Child("rFonts").Attr("ascii"), hexColor.FindString(rPr.Val("color"))
 	return lasting(p)
 }
 
 // runProperties changes only the elements whose properties differ from those of the import.
-func runProperties(was, now structure.Props) string {
+func runProperties(was, now property.Props) string {
+	return wrapped("rPr", runElements(was, now).String())
+}
+
+func runElements(was, now property.Props) *elements {
 	e := elementsOf(ooxml.Parse(was[keyXML]), runOrder)
 	e.writeMappings(runMappings, was, now)
 	if now["size"] != was["size"] {
@@ -232,13 +241,13 @@ func runProperties(was, now structure.Props) string {
 	if now["color"] != was["color"] {
 		e.setVal("color", now["color"])
 	}
-	return wrapped("rPr", e.String())
+	return e
 }
 
-func readParagraphProperties(pPr *ooxml.Node) structure.Props {
+func readParagraphProperties(pPr *ooxml.Node) property.Props {
 	p := readMappings(pPr, paragraphMappings)
-	numbering, indent, spacing := pPr.Child("numPr"), pPr.Child("ind"), pPr.Child("spacing")
-	p["list"], p["level"] = numbering.Val("numId"), numbering.Val("ilvl")
+	numPr, indent, spacing := pPr.Child("numPr"), pPr.Child("ind"), pPr.Child("spacing")
+	p["list"], p["level"] = numPr.Val("numId"), numPr.Val("ilvl")
 	if p["list"] == "0" {
 		p["list"] = "none"
 	}
@@ -252,7 +261,7 @@ func readParagraphProperties(pPr *ooxml.Node) structure.Props {
 }
 
 // paragraphProperties is like runProperties. It is given the number by which Word knows each list.
-func paragraphProperties(was, now structure.Props, numberOf func(list string) string) *elements {
+func paragraphProperties(was, now property.Props, numberOf func(list string) string) *elements {
 	e := elementsOf(ooxml.Parse(was[keyXML]), paragraphOrder)
 	differs := func(key string) bool { return was[key] != now[key] }
 	e.writeMappings(paragraphMappings, was, now)

@@ -117,14 +117,14 @@ func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 }
 
 // finish is for after the main part and the comments. It prunes the others, and returns the names of those dropped, as the content types give them.
-func (p *pruner) finish(out *ooxml.Copy, renumbered staleNotes) (dropped map[string]bool) {
+func (p *pruner) finish(out *ooxml.Copy, renumbered staleNotes, withCopies func(rewriter) rewriter) (dropped map[string]bool) {
 	p.begin("")
 	p.findStaleStores()
 	p.findSeparators()
 	for _, r := range p.related {
 		switch {
 		case r.Type == "footnotes" || r.Type == "endnotes":
-			p.writeNotes(out, r.Target, renumbered)
+			p.writeNotes(out, r.Target, renumbered, withCopies)
 		case (r.Type == "header" || r.Type == "footer") && p.keeps(p.main, r):
 			p.err = cmp.Or(p.err, out.Amend(r.Target, ooxml.Change{Child: func(n *ooxml.Node) string { return p.withoutAnchors(n.Raw) }}))
 		}
@@ -133,14 +133,14 @@ func (p *pruner) finish(out *ooxml.Copy, renumbered staleNotes) (dropped map[str
 	return p.dropUnreached(out)
 }
 
-func (p *pruner) writeNotes(out *ooxml.Copy, part string, renumbered staleNotes) {
+func (p *pruner) writeNotes(out *ooxml.Copy, part string, renumbered staleNotes, withCopies func(rewriter) rewriter) {
 	p.begin(part)
-	err := out.Amend(part, ooxml.Change{Child: func(n *ooxml.Node) string {
+	err := out.Amend(part, ooxml.Change{Child: withCopies(func(n *ooxml.Node) string {
 		if p.isLeftOver(n) {
 			return ""
 		}
 		return p.pass(part, renumbered.updated(n))
-	}})
+	})})
 	p.err = cmp.Or(p.err, err)
 }
 

@@ -9,7 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
@@ -82,7 +83,7 @@ func (e *exporter) completeRanges() error {
 		case !whole[half.start()]:
 		case !half.isEnd && half.line < len(e.lines):
 			xml := "<w:" + half.kind + `End w:id="` + ooxml.Escape(half.id) + `"/>`
-			ends[half.line] = append(ends[half.line], piece{item: structure.Props{structure.ItemType: structure.Markup, keyXML: xml}})
+			ends[half.line] = append(ends[half.line], piece{item: property.Props{vocab.KindKey: vocab.Markup, keyXML: xml}})
 		case half.piece != nil:
 			*half.piece = piece{}
 		default:
@@ -137,14 +138,14 @@ func (e *exporter) markers() iter.Seq[placedMarker] {
 				}
 			}
 			visitStrays(e.sourceOf(l).before, i-1)
-			for _, c := range l.paragraph.Path() {
+			for _, c := range l.path {
 				if !c.IsNew() && !begun[c.ID] {
 					visit(e.doc.Definition(c.Def)[keyXML], i, nil)
 				}
 				begun[c.ID] = true
 			}
 			for j, p := range l.pieces {
-				if p.item[keyRun] == "" && !structure.OpensWrapper(p.item[structure.ItemType]) {
+				if p.item[keyRun] == "" && !vocab.OpensWrapper(p.item[vocab.KindKey]) {
 					visit(p.item[keyXML], i, &l.pieces[j])
 				}
 			}
@@ -156,11 +157,11 @@ func (e *exporter) markers() iter.Seq[placedMarker] {
 
 // hasPlaceFor reports whether there is a gap at a stray's depth between its line and a neighbour of that.
 func (e *exporter) hasPlaceFor(s stray, line, neighbour int) bool {
-	path := e.lines[line].paragraph.Path()
+	path := e.lines[line].path
 	if s.depth >= len(path) || neighbour < 0 || neighbour == len(e.lines) {
 		return s.depth <= len(path)
 	}
-	other := e.lines[neighbour].paragraph.Path()
+	other := e.lines[neighbour].path
 	return s.depth >= len(other) || !slices.Equal(path[:s.depth+1], other[:s.depth+1])
 }
 
@@ -200,19 +201,19 @@ func (e *exporter) bringInBookmarks() {
 	}
 	isBefore := func(b outside, i int) bool {
 		if b.endsContainer {
-			return i > 0 && e.lines[i-1].paragraph.Source() == b.source-1 && e.hasPlaceFor(b.within, i-1, i)
+			return i > 0 && e.lines[i-1].source == b.source-1 && e.hasPlaceFor(b.within, i-1, i)
 		}
-		return e.lines[i].paragraph.Source() == b.source && e.hasPlaceFor(b.within, i, i-1)
+		return e.lines[i].source == b.source && e.hasPlaceFor(b.within, i, i-1)
 	}
 	for i, l := range e.lines {
 		for j, p := range l.pieces {
-			b, found := byName[p.item[structure.ItemTarget]]
+			b, found := byName[p.item[vocab.TargetKey]]
 			switch {
-			case !found || p.item[structure.ItemType] != structure.Bookmark || p.item[keyXML] != "":
+			case !found || p.item[vocab.KindKey] != vocab.Bookmark || p.item[keyXML] != "":
 			case isBefore(b, i):
 				delete(e.omitted, b.marker)
 			default:
-				l.pieces[j].item = p.item.With(structure.Props{keyXML: b.xml})
+				l.pieces[j].item = p.item.With(property.Props{keyXML: b.xml})
 			}
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -80,7 +80,7 @@ func TestAnExportHasBothEndsOfEachBookmarkAndComment(t *testing.T) {
 func TestARangeThatBeginsAtTheHeadOfATableOutlivesANewColumn(t *testing.T) {
 	cell := "<w:tc>" + commentOpens + para(plain("Rent"), commentCloses) + "</w:tc>"
 	o := openCommented(t, "</w:p><w:tbl><w:tr>", cell, "</w:tr></w:tbl><w:p>")
-	if err := o.Request(0, nil, structure.Operation{Op: "insert_column", At: 1}); err != nil {
+	if err := o.Request(0, nil, operation.Operation{Op: "insert_column", At: 1}); err != nil {
 		t.Fatal(err)
 	}
 	o.wantWholeRanges("with a new column")

@@ -9,7 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 )
 
 func bookmarked(id int, content string) string {
@@ -183,7 +183,7 @@ func TestReferencesKeepTheirClausesThroughRandomEdits(t *testing.T) {
 	}
 }
 
-func randomClauseEdit(r *rand.Rand, whole string, p structure.Paragraph, fresh string) (from, to int, words string) {
+func randomClauseEdit(r *rand.Rand, whole string, p sheet.Paragraph, fresh string) (from, to int, words string) {
 	old := whole[p.From:p.To]
 	next, _, _ := strings.Cut(whole[p.To+1:], "\n")
 	_, rest, _ := strings.Cut(old, " ")

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -23,7 +23,7 @@ func moveFees(paragraph int) []text.Patch {
 func TestARemovedNoteStaysAwayThoughOtherEditsPinItAnew(t *testing.T) {
 	removals := map[string]func(o opened) error{
 		"remove_object": func(o opened) error {
-			return o.Request(0, nil, structure.Operation{Op: "remove_object", ID: "1"})
+			return o.Request(0, nil, operation.Operation{Op: "remove_object", ID: "1"})
 		},
 		"the editor's deletion": func(o opened) error {
 			before, _, _ := strings.Cut(o.withItems(), "^")
@@ -34,16 +34,16 @@ func TestARemovedNoteStaysAwayThoughOtherEditsPinItAnew(t *testing.T) {
 		for _, rival := range []string{"move", "restore"} {
 			for _, areSeen := range []bool{false, true} {
 				o := openFees(t)
-				earlier := o.Open(0).Snapshot()
+				earlier := o.Open(0).Sheet
 				if rival == "restore" {
 					o.replace("fee", "big fee")
 				}
 				o.Sync()
 				for site := mesh.Site(1); site <= 2; site++ {
 					if rival == "restore" {
-						o.Apply(site, o.restoration(site, earlier))
+						o.restoreAt(site, earlier)
 					} else {
-						o.Apply(site, structure.Edit{Patches: moveFees(int(site) - 1)})
+						o.Apply(site, text.Edit{Patches: moveFees(int(site) - 1)})
 					}
 				}
 				if areSeen {

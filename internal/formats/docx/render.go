@@ -8,7 +8,11 @@ import (
 	"strconv"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
@@ -38,7 +42,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 		lastAgreed--
 	}
 	for i, p := range l.pieces {
-		switch kind := p.item[structure.ItemType]; {
+		switch kind := p.item[vocab.KindKey]; {
 		case len(b) > longestLine:
 			e.err = errTooLong
 			return b
@@ -48,24 +52,24 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 			}
 			retrack(p.tracking)
 			b = append(append(b, "<w:r>"...), e.runProperties(p.format)...)
-			b = append(appendCharacters(b, p.text, elementFor(p.tracking, "w:t", "w:delText")), "</w:r>"...)
+			b = append(e.appendWords(b, p), "</w:r>"...)
 		case p.item[keyRun] != "":
 			retrack(p.tracking)
 			b = append(b, "<w:r>"+p.item[keyRunXML]+p.item[keyXML]...)
-			if kind == structure.FieldCode {
-				b = appendElement(b, elementFor(p.tracking, "w:instrText", "w:delInstrText"), p.item[structure.ItemText])
+			if kind == vocab.FieldCode {
+				b = appendElement(b, elementFor(p.tracking, "w:instrText", "w:delInstrText"), p.item[vocab.TextKey])
 			}
 			b = append(b, "</w:r>"...)
 		case kind == "equation":
 			retrack(p.tracking)
 			b = append(b, p.item[keyXML]...)
-		case kind == structure.WrapperEnd:
+		case kind == vocab.WrapperEnd:
 			retrack(tracking{})
 			b, wrappers = append(b, wrappers[len(wrappers)-1]...), wrappers[:len(wrappers)-1]
 		case p.item[keyXML] != "":
 			retrack(tracking{})
 			b = append(b, p.item[keyXML]...)
-			if structure.OpensWrapper(kind) {
+			if vocab.OpensWrapper(kind) {
 				wrappers = append(wrappers, p.item[keyClose])
 			}
 		}
@@ -84,12 +88,20 @@ func elementFor(t tracking, kept, deleted string) string {
 // revisionTags begins the elements that track something. They end as given: "/>" for marks, or ">" to hold runs.
 func revisionTags(t tracking, end string) (xml string) {
 	if t.inserted != nil {
-		xml = `<w:ins w:id="` + freshID + `"` + t.inserted.attributes() + end
+		xml = "<w:ins" + t.inserted.withID() + end
 	}
 	if t.deleted != nil {
-		xml += `<w:del w:id="` + freshID + `"` + t.deleted.attributes() + end
+		xml += "<w:del" + t.deleted.withID() + end
 	}
 	return xml
+}
+
+// withID gives all the attributes of a tracked change.
+func (r *revision) withID() string {
+	if r.continues {
+		return ` w:id="` + freshID + continuing + `"` + r.attributes()
+	}
+	return ` w:id="` + freshID + `"` + r.attributes()
 }
 
 func revisionEnds(t tracking) (xml string) {
@@ -103,6 +115,19 @@ func revisionEnds(t tracking) (xml string) {
 }
 
 var characterElements = map[rune]string{'\t': "<w:tab/>", '\v': "<w:br/>", '\f': `<w:br w:type="page"/>`, '\r': "<w:br/>", '\u2011': "<w:noBreakHyphen/>", '\u00ad': "<w:softHyphen/>"}
+
+// appendWords writes a symbol, or the like, as the file had it.
+func (e *exporter) appendWords(b []byte, p piece) []byte {
+	element, def := elementFor(p.tracking, "w:t", "w:delText"), e.doc.Definition(vocab.DefOf(p.format.look))
+	for def[keyCharacter] != "" && len(b) <= longestLine {
+		before, after, found := strings.Cut(p.text, def[keyCharacter])
+		if !found {
+			break
+		}
+		b, p.text = append(appendCharacters(b, before, element), def[keyCharacterXML]...), after
+	}
+	return appendCharacters(b, p.text, element)
+}
 
 // appendCharacters writes the content of a run.
 func appendCharacters(b []byte, s, element string) []byte {
@@ -128,27 +153,50 @@ func appendElement(b []byte, element, text string) []byte {
 	return append(append(append(b, "</"...), element...), '>')
 }
 
-func (e *exporter) runProperties(f *structure.Format) string {
-	xml, known := e.runXML[f.Def]
-	if known && len(f.Changes) == 0 {
-		return xml
+// propertiesOf gives those of the definition that a look or a paragraph began as, and those that it has now.
+func (e *exporter) propertiesOf(stored text.Look, known property.Set) (was, now property.Props) {
+	was, own := e.doc.Definition(vocab.DefOf(stored)), property.Props{}
+	for name := range known.Names() {
+		if value := stored.Get(name); value != was[name] {
+			own[name] = value
+		}
 	}
-	xml = runProperties(e.doc.Definition(f.Def), e.doc.TextProps(*f))
-	if len(f.Changes) == 0 {
-		e.runXML[f.Def] = xml
+	return was, was.With(own)
+}
+
+func (e *exporter) runProperties(f format) string {
+	if f.by != nil {
+		rPr, former := runElements(e.propertiesOf(f.proposed, property.OfText)), runElements(e.propertiesOf(f.look, property.OfText))
+		former.set("rPrChange", "")
+		rPr.set("rPrChange", formatChange("rPr", f.by, former))
+		return wrapped("rPr", rPr.String())
+	}
+	xml, known := e.runXML[f.look]
+	if !known {
+		xml = runProperties(e.propertiesOf(f.look, property.OfText))
+		e.runXML[f.look] = xml
 	}
 	return xml
 }
 
+// formatChange says what some properties were before a tracked change.
+func formatChange(name string, by *revision, former *elements) string {
+	return "<w:" + name + `Change w:id="0"` + by.attributes() + "><w:" + name + ">" + former.String() + "</w:" + name + "></w:" + name + "Change>"
+}
+
 func (e *exporter) lineProperties(l *line) string {
-	was, now := e.doc.Definition(l.paragraph.Def()), e.doc.Props(&l.paragraph)
-	if structure.BuiltInStyles[now["style"]] != nil && now["style"] != was["style"] {
-		e.usedStyles[now["style"]] = true
-	}
-	if maps.Equal(was, now) && l.mark == (tracking{}) && l.section == "" {
+	was, now := e.propertiesOf(l.props, property.OfParagraph)
+	if maps.Equal(was, now) && l.mark == (tracking{}) && l.section == "" && l.restyle == nil {
 		return wrapped("pPr", was[keyXML])
 	}
-	pPr := paragraphProperties(was, now, e.numberOf)
+	pPr := e.paragraphProperties(was, now)
+	if l.restyle != nil {
+		former := pPr
+		pPr = e.paragraphProperties(e.propertiesOf(l.restyle.props, property.OfParagraph))
+		former.set("rPr", "")
+		former.set("pPrChange", "")
+		pPr.set("pPrChange", formatChange("pPr", l.restyle.by, former))
+	}
 	if l.mark != (tracking{}) {
 		pPr.set("rPr", wrapped("rPr", revisionTags(l.mark, "/>")+elementsOf(pPr.get("rPr"), nil).String()))
 	}
@@ -156,8 +204,16 @@ func (e *exporter) lineProperties(l *line) string {
 	return wrapped("pPr", pPr.String())
 }
 
+// paragraphProperties also notes the styles and the lists that the file must be given.
+func (e *exporter) paragraphProperties(was, now property.Props) *elements {
+	if catalog.BuiltInStyles[now["style"]] != nil && now["style"] != was["style"] {
+		e.usedStyles[now["style"]] = true
+	}
+	return paragraphProperties(was, now, e.numberOf)
+}
+
 // tagsOf returns a container's start tag, what comes before its blocks, and its end tag.
-func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
+func (e *exporter) tagsOf(b, table *grid.Block) (tag, before, end string) {
 	isCopy := b.IsNew() || e.written[b.ID] // A concurrent edit may have cut a container in two.
 	e.written[b.ID] = true
 	tag, before, end = e.shapedTagsOf(b, table, isCopy)
@@ -168,16 +224,16 @@ func (e *exporter) tagsOf(b, table *structure.Block) (tag, before, end string) {
 			before += markers
 		}
 	}
-	if by := e.deletedRows[b.ID]; by != nil && b.Kind == structure.Row && e.isPending(b) {
-		before = e.asDeleted(before, by)
+	if t, isTracked := e.trackedRows[b.ID]; isTracked && b.Kind == grid.Row && e.isPending(b) {
+		before = e.asTracked(before, t)
 	}
 	return tag, before, end
 }
 
 // shapedTagsOf may lose or repeat the markers that came before the container's blocks.
-func (e *exporter) shapedTagsOf(b, table *structure.Block, isCopy bool) (tag, before, end string) {
+func (e *exporter) shapedTagsOf(b, table *grid.Block, isCopy bool) (tag, before, end string) {
 	props := e.doc.Definition(b.Def)
-	if b.Kind == structure.BlockWrapper || !isCopy && !table.Reshaped && !b.Unmerged && (b.Kind != structure.Cell || b.Span == props.Number(keySpan)) {
+	if b.Kind == grid.BlockWrapper || !isCopy && !table.Reshaped && !b.Unmerged && (b.Kind != grid.Cell || b.Span == props.Number(keySpan)) {
 		head := props[keyXML]
 		if isCopy || props[keyTracked] != "" && !e.keepsItsMarks(b) {
 			head = e.unmarked(b, isCopy)
@@ -192,38 +248,38 @@ func (e *exporter) shapedTagsOf(b, table *structure.Block, isCopy bool) (tag, be
 	if isCopy || !e.keepsItsMarks(b) {
 		head = ooxml.Parse(e.unmarked(b, isCopy))
 	}
-	name := map[structure.ContainerKind]string{structure.Table: "tbl", structure.Row: "tr", structure.Cell: "tc"}[b.Kind]
+	name := map[grid.ContainerKind]string{grid.Table: "tbl", grid.Row: "tr", grid.Cell: "tc"}[b.Kind]
 	all := elementsOf(head, strings.Fields("tblPrEx tblPr tblGrid trPr tcPr *"))
 	if isCopy {
 		all.nodes = slices.DeleteFunc(all.nodes, func(n *ooxml.Node) bool { return !slices.Contains(all.order, n.Local()) })
 	}
 	switch b.Kind {
-	case structure.Table:
+	case grid.Table:
 		shapeTable(all, b)
-	case structure.Row:
+	case grid.Row:
 		trPr := elementsOf(all.get("trPr"), rowOrder)
 		trPr.setVal("gridBefore", positive(b.Column))
 		trPr.setVal("gridAfter", positive(len(table.Widths)-b.Column-b.Span))
 		all.set("trPr", wrapped("trPr", trPr.String()))
-	case structure.Cell:
+	case grid.Cell:
 		all.set("tcPr", cellProperties(all.get("tcPr"), b, table))
 	}
 	return "<w:" + name + e.origin.declare + ">", all.String(), "</w:" + name + ">"
 }
 
 // isUntouched reports whether a wrapper holds just what it did. If the count of its paragraphs is 0, that is not known.
-func (e *exporter) isUntouched(b *structure.Block, paragraphs int) bool {
+func (e *exporter) isUntouched(b *grid.Block, paragraphs int) bool {
 	isChanged := func(l line) bool { return !e.render(&l) }
 	return (paragraphs == 0 || paragraphs == b.Last+1-b.First) && !slices.ContainsFunc(e.lines[b.First:b.Last+1], isChanged)
 }
 
 // isPending reports whether all that a container holds is a tracked change. Only then may Word take it away with one.
-func (e *exporter) isPending(b *structure.Block) bool {
+func (e *exporter) isPending(b *grid.Block) bool {
 	return e.holdsOnly(b, func(t tracking) bool { return t != tracking{} })
 }
 
 // keepsItsMarks reports whether a container is still the insertion, or the deletion, that the file marked it as.
-func (e *exporter) keepsItsMarks(b *structure.Block) bool {
+func (e *exporter) keepsItsMarks(b *grid.Block) bool {
 	head, wasInserted, wasDeleted := ooxml.Parse(e.doc.Definition(b.Def)[keyXML]), false, false
 	for n := range cmp.Or(head.Child("trPr"), head.Child("tcPr")).Children() {
 		wasInserted, wasDeleted = wasInserted || isInsertion(n.Name), wasDeleted || isDeletion(n.Name)
@@ -234,7 +290,7 @@ func (e *exporter) keepsItsMarks(b *structure.Block) bool {
 }
 
 // unmarked is what came before the blocks of a container that does not keep its marks. A row that had both may still be an insertion.
-func (e *exporter) unmarked(b *structure.Block, isCopy bool) string {
+func (e *exporter) unmarked(b *grid.Block, isCopy bool) string {
 	xml := e.doc.Definition(b.Def)[keyXML]
 	head := ooxml.Parse(xml)
 	insertion, deletion := head.Child("trPr").Child("ins"), head.Child("trPr").Child("del")
@@ -244,7 +300,7 @@ func (e *exporter) unmarked(b *structure.Block, isCopy bool) string {
 	return untracked(head)
 }
 
-func (e *exporter) holdsOnly(b *structure.Block, fits func(tracking) bool) bool {
+func (e *exporter) holdsOnly(b *grid.Block, fits func(tracking) bool) bool {
 	isOther := func(p piece) bool { return p.text != "" && !fits(p.tracking) }
 	return !slices.ContainsFunc(e.lines[b.First:b.Last+1], func(l line) bool { return !fits(l.mark) || slices.ContainsFunc(l.pieces, isOther) })
 }
@@ -256,7 +312,7 @@ func positive(n int) string {
 	return strconv.Itoa(n)
 }
 
-func shapeTable(head *elements, table *structure.Block) {
+func shapeTable(head *elements, table *grid.Block) {
 	if head.get("tblPr") == nil {
 		borders := ""
 		for _, side := range strings.Fields("top left bottom right insideH insideV") {
@@ -272,7 +328,7 @@ func shapeTable(head *elements, table *structure.Block) {
 	head.set("tblGrid", wrapped("tblGrid", grid.String()))
 }
 
-func cellProperties(old *ooxml.Node, cell, table *structure.Block) string {
+func cellProperties(old *ooxml.Node, cell, table *grid.Block) string {
 	tcPr, width := elementsOf(old, cellOrder), 0
 	for _, w := range table.Widths[cell.Column : cell.Column+cell.Span] {
 		width += w

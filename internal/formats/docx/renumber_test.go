@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 )
 
 func atLevel(level int, content ...string) string {
@@ -33,14 +34,14 @@ func reference(switches, words string) string {
 
 func (o opened) setLevel(words string, level int) {
 	at, _ := o.find(words)
-	o.Request(0, nil, structure.Operation{Op: "paragraph", From: at, To: at, Set: structure.Look{"level": float64(level)}})
+	o.Request(0, nil, operation.Operation{Op: "paragraph", From: at, To: at, Set: property.Look{"level": float64(level)}})
 }
 
 // wantReference looks at the clean export, and then at the text once it has been updated.
 func (o opened) wantReference(what, words string) {
 	o.Helper()
 	o.want(what+", exported", open(o.TB, o.export(true)).paragraph("See ").Text, "See "+words)
-	o.Request(0, nil, structure.Operation{Op: "update_references"})
+	o.Request(0, nil, operation.Operation{Op: "update_references"})
 	o.want(what+", updated", o.paragraph("See ").Text, "See "+words)
 }
 
@@ -141,7 +142,7 @@ func TestARelativeReferenceNamesItsClauseWhateverLevelsChange(t *testing.T) {
 		o, r := open(t, file), rand.New(rand.NewPCG(seed, 7))
 		for range 6 {
 			if o.setLevel(fmt.Sprint("p", 2+r.IntN(4)), r.IntN(3)); r.IntN(4) == 0 {
-				o.Request(0, nil, structure.Operation{Op: "update_references"})
+				o.Request(0, nil, operation.Operation{Op: "update_references"})
 			}
 			exported := open(t, o.export(true))
 			var names, parents []string

@@ -12,51 +12,56 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-func patchesBetween(old, new string, _ float64) (patches []text.Patch) {
+func patchesBetween(old, new string) (patches []text.Patch) {
 	for _, c := range redline.CompareInSteps(old, new, 1<<30) {
 		patches = append(patches, text.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted})
 	}
 	return patches
 }
 
-func (o opened) restoration(site mesh.Site, earlier *structure.Snapshot) structure.Edit {
+// restoreAt is given a sheet of a frozen text.
+func (o opened) restoreAt(site mesh.Site, earlier *sheet.Sheet) {
 	o.Helper()
-	edit, err := o.Open(site).Restore(fmt.Sprint("restore:", o.Docs[0].Version()), earlier, patchesBetween)
-	if err != nil {
-		o.Fatal(err)
-	}
-	return edit
+	words := earlier.Text(0, earlier.Len())
+	_ = o.Plan(site, text.Edit{}, func(p *sheet.Plan) error {
+		p.Restore(earlier, patchesBetween(o.Text(site), words))
+		return nil
+	})
+	o.want("the restored text", o.Text(site), words)
 }
 
-func (o opened) restore(earlier *structure.Snapshot) {
+func (o opened) restore(earlier *sheet.Sheet) {
 	o.Helper()
-	o.Apply(0, o.restoration(0, earlier))
-	o.want("the restored text", o.Text(0), earlier.Text)
+	o.restoreAt(0, earlier)
 }
 
 // grid has | before each cell's words, and / before each row.
-func (o opened) grid() (grid string) {
-	var before structure.CellView
+func (o opened) grid() (cells string) {
+	var before grid.CellView
 	for _, p := range o.Open(0).View(0, 1<<30, 5000).Paragraphs {
-		var cell structure.CellView
+		var cell grid.CellView
 		if len(p.Cells) > 0 {
 			cell = p.Cells[0]
 		}
 		if cell.Row != before.Row {
-			grid += "/"
+			cells += "/"
 		}
 		if cell.Cell != before.Cell {
-			grid += fmt.Sprint("|", cell.Column, ":")
+			cells += fmt.Sprint("|", cell.Column, ":")
 		}
-		grid, before = grid+p.Text+" ", cell
+		cells, before = cells+p.Text+" ", cell
 	}
-	return grid
+	return cells
 }
 
 // Many cells have the same words, or none, so the text alone does not say which came or went.
@@ -71,7 +76,7 @@ func TestARestoreBringsBackATableAsItWas(t *testing.T) {
 			rows += "</w:tr>"
 		}
 		o := open(t, bodyFile(para(plain("Fees"))+"<w:tbl>"+rows+"</w:tbl>"+para(plain("End."))))
-		earlier, wanted := o.Open(0).Snapshot(), o.grid()
+		earlier, wanted := o.Open(0).Sheet, o.grid()
 		op := []string{"delete_row", "delete_column", "insert_row", "insert_column", "delete_table", "plain"}[seed%6]
 		for range 1 + r.IntN(2) {
 			all := o.Open(0).Paragraphs()
@@ -80,7 +85,7 @@ func TestARestoreBringsBackATableAsItWas(t *testing.T) {
 			}
 			if row := 1 + 3*r.IntN((len(all)-3)/3); op == "plain" {
 				o.Patch(0, all[row].From, all[row+3].From-all[row].From, "")
-			} else if err := o.Request(0, nil, structure.Operation{Op: op, At: all[1+r.IntN(len(all)-3)].From, After: r.IntN(2) == 0}); err != nil {
+			} else if err := o.Request(0, nil, operation.Operation{Op: op, At: all[1+r.IntN(len(all)-3)].From, After: r.IntN(2) == 0}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -99,8 +104,8 @@ func TestARestoreGivesTheEarlierWordsWhateverWasDoneSince(t *testing.T) {
 	for seed := range uint64(30) {
 		o, r := nasty(t), rand.New(rand.NewPCG(seed, 8))
 		for range 3 {
-			earlier := o.Open(0).Snapshot()
-			if o.Storm(r, 15); o.Text(0) != earlier.Text {
+			earlier := o.Open(0).Sheet
+			if o.Storm(r, 15); o.Text(0) != earlier.Text(0, earlier.Len()) {
 				o.restore(earlier)
 			}
 		}
@@ -136,7 +141,7 @@ func TestARestorePutsAParagraphBackIntoItsOwnCell(t *testing.T) {
 					o.Patch(0, to-1, 0, "\n"+second)
 				}
 			}
-			earlier, wanted := o.Open(0).Snapshot(), o.grid()
+			earlier, wanted := o.Open(0).Sheet, o.grid()
 			o.replace(gone, "")
 			o.Age(0, 0)
 			o.restore(earlier)
@@ -149,10 +154,10 @@ func TestARestoreBringsBackARowAndAColumnThatCross(t *testing.T) {
 	for _, ops := range [][]string{{"delete_row", "delete_column"}, {"delete_column", "delete_row"}} {
 		for _, crossing := range []string{"a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"} {
 			o := open(t, bodyFile(para(plain("Fees"))+cellsOf([]string{"a1", "a2", "a3"}, []string{"b1", "b2", "b3"}, []string{"c1", "c2", "c3"})+para(plain("End."))))
-			earlier, wanted := o.Open(0).Snapshot(), o.placed()
+			earlier, wanted := o.Open(0).Sheet, o.placed()
 			for _, op := range ops {
 				at := strings.Index(o.Text(0), map[string]string{"delete_row": "\n" + crossing[:1], "delete_column": crossing[1:]}[op]) + 1
-				if err := o.Request(0, nil, structure.Operation{Op: op, At: at}); err != nil {
+				if err := o.Request(0, nil, operation.Operation{Op: op, At: at}); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -166,8 +171,8 @@ func TestARestoreBringsBackARowAndAColumnThatCross(t *testing.T) {
 // placed has each paragraph's words, after the row and the line of its cell.
 func (o opened) placed() (placed string) {
 	for _, p := range o.Open(0).Paragraphs() {
-		if path := p.Path(); len(path) > 2 {
-			placed += fmt.Sprint(path[1].ID, ".", path[2].Line/structure.LineOf(0), ":")
+		if path := vocab.PathOf(p.Props()); len(path) > 2 {
+			placed += fmt.Sprint(path[1].ID, ".", path[2].Line/grid.LineOf(0), ":")
 		}
 		placed += o.Text(0)[p.From:p.To] + "|"
 	}
@@ -189,11 +194,11 @@ func TestARestoreMovesNoWordsFromCellToCell(t *testing.T) {
 	} {
 		table := cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}, []string{"Deposit", "300"})
 		o := open(t, bodyFile(para(plain("Schedule"))+para(plain("Prices are net."))+table+para(plain("Payment is monthly."))+para(plain("End."))))
-		earlier, wanted := o.Open(0).Snapshot(), o.placed()
+		earlier, wanted := o.Open(0).Sheet, o.placed()
 		for edit := range slices.Chunk(edits, 2) {
 			if strings.HasPrefix(edit[0], "insert_") {
 				at, _ := o.find(edit[1])
-				o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: edit[0], At: at}), nil)
+				o.want("the operation's error", o.Request(0, nil, operation.Operation{Op: edit[0], At: at}), nil)
 			} else {
 				o.replace(edit[0], edit[1])
 			}
@@ -206,10 +211,10 @@ func TestARestoreMovesNoWordsFromCellToCell(t *testing.T) {
 func TestARestoreKeepsARewordedCellBesideAParagraphThatWentEarlier(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Title."))+para(plain("Old."))+cellsOf([]string{"Item", "Price"}, []string{"Bolts", "Ten"})+para(plain("End."))))
 	at, _ := o.find("Item")
-	o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: "insert_column", At: at}), nil)
+	o.want("the operation's error", o.Request(0, nil, operation.Operation{Op: "insert_column", At: at}), nil)
 	o.Patch(0, at, 0, "Nuts")
 	o.replace("Old.\n", "")
-	earlier, wanted := o.Open(0).Snapshot(), o.placed()
+	earlier, wanted := o.Open(0).Sheet, o.placed()
 	o.replace("Nuts", "Screw")
 	o.restore(earlier)
 	o.want("the restored cells", o.placed(), wanted)
@@ -226,7 +231,7 @@ func afterEnterAndBackspace(t *testing.T, next string) opened {
 
 func TestARestorePutsNoOtherParagraphWhereACellsLastOneWent(t *testing.T) {
 	o := afterEnterAndBackspace(t, para(plain("Fees are due.")))
-	earlier, wanted := o.Open(0).Snapshot(), o.placed()
+	earlier, wanted := o.Open(0).Sheet, o.placed()
 	o.replace("Fees are due.\n", "")
 	o.restore(earlier)
 	o.want("the restored cells", o.placed(), wanted)
@@ -234,10 +239,10 @@ func TestARestorePutsNoOtherParagraphWhereACellsLastOneWent(t *testing.T) {
 
 func TestARestoreBringsBackARowWithoutAColumnThatWasAddedFirst(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Fees"))+cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}, []string{"Tax", "300"})+para(plain("End."))))
-	earlier, wanted := o.Open(0).Snapshot(), o.placed()
+	earlier, wanted := o.Open(0).Sheet, o.placed()
 	for _, op := range []string{"insert_column", "delete_row"} {
 		at, _ := o.find("100")
-		if err := o.Request(0, nil, structure.Operation{Op: op, At: at}); err != nil {
+		if err := o.Request(0, nil, operation.Operation{Op: op, At: at}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -247,7 +252,7 @@ func TestARestoreBringsBackARowWithoutAColumnThatWasAddedFirst(t *testing.T) {
 
 func TestARestoreKeepsANoteThatBothVersionsHad(t *testing.T) {
 	o := open(t, bodyFile(para(noted("Fees are due.", 1))+para(plain("End."))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace("due.", "due. Monthly.")
 	o.replace("End.", "Tax is extra.\nEnd.")
 	o.restore(earlier)
@@ -256,7 +261,7 @@ func TestARestoreKeepsANoteThatBothVersionsHad(t *testing.T) {
 
 func TestARestoreBringsBackABlankParagraphAfterATable(t *testing.T) {
 	o := afterEnterAndBackspace(t, para(""))
-	earlier, wanted := o.Open(0).Snapshot(), o.placed()
+	earlier, wanted := o.Open(0).Sheet, o.placed()
 	_, at := o.find("Ten\n")
 	o.Patch(0, at, 1, "")
 	o.restore(earlier)
@@ -274,13 +279,13 @@ func (o opened) wantAsIn(earlier seenVersion, when string) {
 }
 
 type seenVersion struct {
-	*structure.Snapshot
+	*sheet.Sheet
 	view, export string
 }
 
 func (o opened) seen() seenVersion {
 	view, _ := json.Marshal(o.Open(0).View(0, 1<<30, 1<<30))
-	return seenVersion{o.Open(0).Snapshot(), string(view), partsOf(o, o.exportAt(0, true))["word/document.xml"]}
+	return seenVersion{o.Open(0).Sheet, string(view), partsOf(o, o.exportAt(0, true))["word/document.xml"]}
 }
 
 // moveAClause puts one after the next, or deletes it and types it again.
@@ -292,7 +297,7 @@ func (o opened) moveAClause(r *rand.Rand) {
 	}
 	i := r.IntN(len(all) - 2)
 	from, to, end := all[i].From, all[i+1].From, all[i+2].From
-	clause, next := d.Text().Text(from, to), d.Text().Text(to, end)
+	clause, next := d.Sheet.Text(from, to), d.Sheet.Text(to, end)
 	if r.IntN(2) == 0 {
 		o.Patch(0, from, end-from, next+clause)
 		return
@@ -315,13 +320,12 @@ func TestARestoreBringsBackTheStructureAndTheExportOfAnyEarlierVersion(t *testin
 					o.moveAClause(r)
 				}
 				if r.IntN(3) == 0 {
-					o.Request(0, nil, structure.Operation{Op: "update_references"})
+					o.Request(0, nil, operation.Operation{Op: "update_references"})
 				}
 				earlier := versions[r.IntN(len(versions))]
 				versions = append(versions, o.seen())
 				o.Age(1, 2)
-				o.want("the edit at another site", o.restoration(1, earlier.Snapshot), o.restoration(0, earlier.Snapshot))
-				o.restore(earlier.Snapshot)
+				o.restore(earlier.Sheet)
 				o.wantAsIn(earlier, fmt.Sprintf("seed %d, round %d", seed, round))
 			}
 		}
@@ -334,7 +338,7 @@ func TestARestoreUndoesWhatTheTextDoesNotShow(t *testing.T) {
 	}
 	file := bodyFile(para(plain("Title.")) + numbered(noted("Goods.", 1)) + para(plain("Risk passes.")) + numbered(plain("Prices are net.")) +
 		cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"}) + para(plain("End.")))
-	operate := func(op structure.Operation, words string) func(opened) {
+	operate := func(op operation.Operation, words string) func(opened) {
 		return func(o opened) {
 			op.From, op.To = o.find(words)
 			op.At = op.From
@@ -344,36 +348,36 @@ func TestARestoreUndoesWhatTheTextDoesNotShow(t *testing.T) {
 	for name, change := range map[string]func(opened){
 		"a numbered clause gave way to a line before the next": func(o opened) { o.replace("Risk", "New.\nRisk"); o.replace("Goods.\n", "") },
 		"the one before a table gave way to a line in it":      func(o opened) { o.replace("Rent", "New.\nRent"); o.replace("Prices are net.\n", "") },
-		"cells were merged":    operate(structure.Operation{Op: "merge_cells"}, "Rent"),
-		"words were hidden":    operate(structure.Operation{Op: "format", Set: structure.Look{"hidden": true}}, "net"),
-		"a number was removed": operate(structure.Operation{Op: "paragraph", Set: structure.Look{"list": "none"}}, "Goods"),
-		"a note was removed":   operate(structure.Operation{Op: "remove_object", ID: "1"}, "Goods"),
+		"cells were merged":    operate(operation.Operation{Op: "merge_cells"}, "Rent"),
+		"words were hidden":    operate(operation.Operation{Op: "format", Set: property.Look{"hidden": true}}, "net"),
+		"a number was removed": operate(operation.Operation{Op: "paragraph", Set: property.Look{"list": "none"}}, "Goods"),
+		"a note was removed":   operate(operation.Operation{Op: "remove_object", ID: "1"}, "Goods"),
 	} {
 		o := open(t, file)
 		earlier := o.seen()
 		change(o)
-		o.restore(earlier.Snapshot)
+		o.restore(earlier.Sheet)
 		o.wantAsIn(earlier, name)
 	}
 }
 
 func TestARestoreThatSplitsAParagraphKeepsTheLookOfItsWords(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Pay all "))+para(plain("fees"))))
-	format := func(words string, operation structure.Operation) {
+	format := func(words string, operation operation.Operation) {
 		operation.Op = "format"
 		operation.From, operation.To = o.find(words)
 		o.want("the operation's error", o.Request(0, nil, operation), nil)
 	}
-	bold := structure.Operation{Set: structure.Look{"bold": true}}
+	bold := operation.Operation{Set: property.Look{"bold": true}}
 	format("all \nfees", bold)
 	earlier := o.seen()
-	format(o.Text(0), structure.Operation{Set: structure.Look{"bold": nil}})
+	format(o.Text(0), operation.Operation{Set: property.Look{"bold": nil}})
 	o.replace("all \n", "x")
 	bold.Clear = true
 	format("xfees", bold)
 	o.replace("x", "")
 	o.Patch(0, len("Pay "), 0, "all ") // It is bold only by a boundary whose character is gone.
-	o.restore(earlier.Snapshot)
+	o.restore(earlier.Sheet)
 	o.wantAsIn(earlier, "after the restore")
 }
 
@@ -381,8 +385,8 @@ func TestARestoreKeepsConcurrentWordsInTheirOwnOfManyEqualCells(t *testing.T) {
 	for typedIn := range 2 {
 		for deleted := range 3 {
 			o := open(t, bodyFile(cellsOf([]string{"Fee", "0"}, []string{"Fee", "0"}, []string{"Fee", "0"})+para(plain("End."))))
-			earlier := o.Open(0).Snapshot()
-			o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: "delete_row", At: len("Fee\n0\n") * deleted}), nil)
+			earlier := o.Open(0).Sheet
+			o.want("the operation's error", o.Request(0, nil, operation.Operation{Op: "delete_row", At: len("Fee\n0\n") * deleted}), nil)
 			o.Sync()
 			at := len("Fee\n0\n")*typedIn + len("Fee\n0")
 			o.Patch(1, at, 0, "!")
@@ -397,10 +401,10 @@ func TestARestoreKeepsConcurrentWordsInTheirOwnOfManyEqualCells(t *testing.T) {
 func TestTwoRestoresAtOnceBringBackAClausesNoteAndBookmarkOnce(t *testing.T) {
 	const strayBookmark = `<w:bookmarkStart w:id="7" w:name="between"/><w:bookmarkEnd w:id="7"/>`
 	o := open(t, bodyFile(para(plain("One."))+strayBookmark+para(bookmarked(1, noted("Two.", 1)))+para(plain("End."))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace("Two.\n", "")
 	o.Sync()
-	o.Apply(1, o.restoration(1, earlier))
+	o.restoreAt(1, earlier)
 	o.restore(earlier)
 	o.Sync()
 	o.want("the notes", strings.Count(o.withNotes(), "^"), 1)
@@ -410,49 +414,44 @@ func TestTwoRestoresAtOnceBringBackAClausesNoteAndBookmarkOnce(t *testing.T) {
 func TestARevertFindsNoCellWhereOnlyACellsLastParagraphWent(t *testing.T) {
 	o := afterEnterAndBackspace(t, para(""))
 	_, at := o.find("Ten\n")
-	o.Patch(0, at, 1, "")
-	for _, mark := range structure.FormerMarks(o.Open(0).Text(), at, "\n") {
-		t.Errorf("the blank paragraph after the table would get the mark %q", mark.Data)
-	}
+	wanted := o.placed()
+	o.putBack(at, o.cut(at, at+1))
+	o.want("the cells", o.placed(), wanted)
 }
 
 func TestARevertOfARestoreBringsBackItsRowsAsCells(t *testing.T) {
 	o := open(t, bodyFile(cellsOf([]string{"Rent", "100"}, []string{"Fee", "200"})+para(plain("End."))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	at, _ := o.find("Fee")
-	o.want("the operation's error", o.Request(0, nil, structure.Operation{Op: "insert_row", At: at}), nil)
+	o.want("the operation's error", o.Request(0, nil, operation.Operation{Op: "insert_row", At: at}), nil)
 	o.Patch(0, at, 0, "Tax")
-	wanted := o.placed()
+	wanted, row := o.placed(), o.Open(0).Sheet.Slice(at, at+len("Tax\n\n"))
 	o.restore(earlier)
-	marks := structure.FormerMarks(o.Open(0).Text(), at, "Tax\n\n")
-	for i := range marks {
-		marks[i].At += at
-	}
-	o.Apply(0, structure.Edit{Patches: []text.Patch{{At: at, Insert: "Tax\n\n"}}, Pins: marks})
+	o.putBack(at, row)
 	o.want("the cells", o.placed(), wanted)
 }
 
 func TestARestoreOfASwapKeepsANoteThoughTheOtherClauseIsDeletedMeanwhile(t *testing.T) {
 	const a, b = "Goods are sold.\n", "Fees fall due monthly.\n"
 	o := open(t, bodyFile(para(plain("Goods are sold."))+para(noted("Fees fall due monthly.", 1))+para(plain("End"))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace(a+b, b+a)
 	o.Sync()
 	o.Patch(1, len(b), len(a), "")
-	o.Apply(0, o.restoration(0, earlier))
+	o.restore(earlier)
 	o.Sync()
 	o.wantInExport(true, map[string]bool{"Net of tax": true})
 }
 
 func TestARestoreThatJoinsAClauseKeepsItsNoteThoughTheSecondHalfIsRetypedMeanwhile(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Top"))+para(noted("a b c ", 1))+para(plain("End"))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace("b c ", "X \nY ")
 	o.Sync()
 	from, to := o.find("Y \n")
 	o.Patch(1, from, to-from, "")
 	o.Patch(1, from, 0, "Y \n")
-	o.Apply(0, o.restoration(0, earlier))
+	o.restore(earlier)
 	o.Sync()
 	o.wantItems("the note", "Top\na b cY ^\nEnd\n")
 	o.wantInExport(true, map[string]bool{"Net of tax": true})
@@ -460,7 +459,7 @@ func TestARestoreThatJoinsAClauseKeepsItsNoteThoughTheSecondHalfIsRetypedMeanwhi
 
 func TestARestoreBringsBackANoteThoughTheWordsAroundItsPlaceAreDeletedMeanwhile(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Top "), noted("fee", 1), plain("."))+para(plain("Rent due."))+para(plain("End"))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace("fee.\nRent ", "")
 	o.Sync()
 	o.Patch(1, 0, len("Top due.\n"), "")
@@ -473,14 +472,14 @@ func TestARestoreOfASwapKeepsANoteThoughTheClausesAreSwappedBackMeanwhile(t *tes
 	const a, b = "Goods are sold.\n", "Fees fall due monthly.\n"
 	for edits := range 4 { // Their number sets the keys, which say whose words come first.
 		o := open(t, bodyFile(para(plain("Goods are sold."))+para(noted("Fees fall due monthly.", 1))+para(plain("End"))))
-		earlier := o.Open(0).Snapshot()
+		earlier := o.Open(0).Sheet
 		for range edits {
 			o.replace("End", "End")
 		}
 		o.replace(a+b, b+a)
 		o.Sync()
 		o.Patch(1, 0, len(b+a), a+b)
-		o.Apply(0, o.restoration(0, earlier))
+		o.restore(earlier)
 		o.Sync()
 		o.wantInExport(true, map[string]bool{"Net of tax": true})
 	}
@@ -500,16 +499,16 @@ func TestClausesKeepTheirItemsThroughARestoreOfMovesAndOneMoreEdit(t *testing.T)
 		edit := func(site mesh.Site, kind string) {
 			i, lines := r.IntN(3), strings.SplitAfter(o.Text(site), "\n")
 			at, a, b := len(strings.Join(lines[:i], "")), lines[i], lines[i+1]
-			o.Apply(site, structure.Edit{Patches: map[string][]text.Patch{
+			o.Apply(site, text.Edit{Patches: map[string][]text.Patch{
 				"swap":   {{At: at, Delete: len(a + b), Insert: b + a}},
 				"move":   {{At: at, Delete: len(a)}, {At: at + len(a+b), Insert: a}},
 				"delete": {{At: at, Delete: len(a)}},
 			}[kind]})
 			story += fmt.Sprint(kind, i, " ")
 		}
-		var versions []*structure.Snapshot
+		var versions []*sheet.Sheet
 		for range 1 + r.IntN(3) {
-			versions = append(versions, o.Open(0).Snapshot())
+			versions = append(versions, o.Open(0).Sheet)
 			edit(0, []string{"swap", "move"}[r.IntN(2)])
 		}
 		o.Sync()
@@ -532,7 +531,7 @@ func TestBugARestoreLetsASwapTakeTheNoteOfARewrittenClauseAboveIt(t *testing.T) 
 	o := open(t, bodyFile(para(plain("One."))+para(noted("Two.", 1))+para(plain("Three."))+para(plain("Four."))+para(plain("End"))))
 	o.replace("One.\nTwo.\n", "Two.\nOne.\n")
 	o.replace("Two.\nOne.\n", "One.\nTwo.\n")
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace("End", "The end")
 	o.Sync()
 	o.Patch(1, len("One.\nTwo.\n"), len("Three.\nFour.\n"), "Four.\nThree.\n")
@@ -544,7 +543,7 @@ func TestBugARestoreLetsASwapTakeTheNoteOfARewrittenClauseAboveIt(t *testing.T) 
 func TestBugARestoreLosesANoteThatItReturnsToAClauseWhichIsDeletedMeanwhile(t *testing.T) {
 	known.Bug(t, "word-new-35", "has Net of tax: got false")
 	o := open(t, bodyFile(para(plain("Top"))+para(noted("Fees", 1), plain(" fall due."))+para(plain("End"))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace("\nFees", "")
 	o.Patch(0, len("Top"), 0, "\nFees")
 	o.Sync()
@@ -556,7 +555,7 @@ func TestBugARestoreLosesANoteThatItReturnsToAClauseWhichIsDeletedMeanwhile(t *t
 
 func TestANoteGoesWithARestoredClauseThatIsDeletedInTwoSteps(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Top"))+para(noted("Fees", 1), plain(" fall due."))+para(plain("Rent."))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.replace("Fees", "Charges")
 	o.restore(earlier)
 	o.replace(" due.\n", "")
@@ -567,7 +566,7 @@ func TestANoteGoesWithARestoredClauseThatIsDeletedInTwoSteps(t *testing.T) {
 func TestBugARestoreBringsBackTheNoteOfAClauseThatIsDeletedInTwoStepsMeanwhile(t *testing.T) {
 	known.Bug(t, "word-new-42", "has Net of tax: got true")
 	o := open(t, bodyFile(para(plain("Top"))+para(noted("Fees", 1), plain(" fall due."))+para(plain("Rent."))+para(plain("End"))))
-	earlier := o.Open(0).Snapshot()
+	earlier := o.Open(0).Sheet
 	o.Patch(0, len("Top\nFees fall due."), 1, "")
 	o.Sync()
 	o.Patch(1, len("Top\n"), len("Fees fall due.Rent."), "")

@@ -5,9 +5,9 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/formats/redline"
 )
 
 // rewordClauses changes only the words that differ, as a guarded replacement does.
@@ -19,13 +19,11 @@ func rewordClauses(t *testing.T, old, new string) opened {
 
 // rewriteStart changes the text's first words as a guarded replacement does.
 func (o opened) rewriteStart(old, new string) {
-	var patches []text.Patch
-	noCells := func(int, int) ([]redline.Paragraph, int, error) { return nil, 0, nil }
-	changes, _ := redline.ForEdit(old, new, redline.CompareInSteps(old, new, 1<<20), 1<<20, noCells)
-	for _, c := range changes {
-		patches = append(patches, text.Patch{At: c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted})
-	}
-	o.Apply(0, structure.Edit{Patches: patches})
+	_ = o.Plan(0, text.Edit{}, func(p *sheet.Plan) error {
+		rewrite.Apply(p, []text.Patch{{Delete: utf8.RuneCountInString(old), Insert: new}})
+		*p = *p.Along(patchesBetween(old, new))
+		return nil
+	})
 }
 
 func TestARewordedClauseKeepsItsNoteWhenTheNextComesOrGoes(t *testing.T) {

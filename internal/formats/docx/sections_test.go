@@ -81,7 +81,7 @@ func TestNotesAreNumberedByTheSectionsThatAnExportHas(t *testing.T) {
 		o := open(t, file)
 		o.Storm(rand.New(rand.NewPCG(seed, 4)), 25)
 		var shown, counted []string
-		for _, p := range o.Open(0).View(0, o.Open(0).Text().Len(), 1000).Paragraphs {
+		for _, p := range o.Open(0).View(0, o.Open(0).Sheet.Len(), 1000).Paragraphs {
 			for _, note := range p.Objects {
 				shown = append(shown, note.Label)
 			}

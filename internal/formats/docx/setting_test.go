@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -40,7 +40,7 @@ func TestAReferenceThatHasBecomeASumIsNotOverwritten(t *testing.T) {
 		want := c.newBefore + c.reads + c.newAfter
 		exported, _, _ := strings.Cut(open(t, o.export(true)).Text(0), "|")
 		o.want("the export", exported, want)
-		if err := o.Request(0, nil, structure.Operation{Op: "update_references"}); err != nil {
+		if err := o.Request(0, nil, operation.Operation{Op: "update_references"}); err != nil {
 			t.Fatal(err)
 		}
 		updated, _, _ := strings.Cut(o.Text(0), "|")
@@ -111,15 +111,15 @@ func quotedOften(t *testing.T) opened {
 	for i := range 1000 {
 		patches = append(patches, text.Patch{At: (i + 1) * (len(words) + 1), Delete: len(words), Insert: "See clause 2 too."})
 	}
-	o.Apply(0, structure.Edit{Patches: patches})
+	o.Apply(0, text.Edit{Patches: patches})
 	return o
 }
 
 func TestQuotationsDoNotAddToTheStructureWithoutEnd(t *testing.T) {
 	o := quotedOften(t)
 	pins := func() int {
-		all := o.Open(0).Text()
-		return len(slices.Collect(all.Pins(0, all.Len(), structure.Kinds)))
+		d := o.Docs[0]
+		return len(slices.Collect(d.Pins(d.Version(), 0, d.Len(d.Version()), text.AllPinKinds)))
 	}
 	before := pins()
 	o.replace("Cf. clause 2 now.", "Cf. clause 2 too.")

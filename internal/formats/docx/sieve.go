@@ -6,7 +6,9 @@ import (
 	"strings"
 	"unicode"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
@@ -50,7 +52,7 @@ func setOf(names string) map[string]bool {
 
 // A sieve rewrites one part for a clean export, some whole elements at a time. It holds no tree, so a paragraph may be of any length.
 type sieve struct {
-	hiddenStyles map[string]bool    // those that say either, and under "" the default one if it hides
+	hiddenStyles map[string]bool    // whether each style hides, with the default one under "". It is nil if none does
 	tableStyles  map[string]bool    // those of the tables that have gone out, with "" for the default one
 	notes        map[[2]string]bool // those whose references have gone out, by kind and ID
 	named        map[string]bool    // the IDs of the relationships that have gone out
@@ -68,10 +70,7 @@ type sieve struct {
 type span struct{ from, to int }
 
 // hiding says whether the text at some place is hidden, and whether that of its paragraph's style is.
-type hiding struct {
-	run, paragraph bool
-	isNamed        bool // the paragraph names its style
-}
+type hiding struct{ run, paragraph bool }
 
 // within is for the start of an element's content.
 func (s *sieve) within(name string, outer hiding) hiding {
@@ -248,17 +247,11 @@ func (s *sieve) hidingAfter(name string, xml []byte, hidden hiding) hiding {
 		properties = ooxml.Scan(properties.Raw, s.prefix).Next()
 	}
 	if name == "pPr" {
-		style := properties.Val("pStyle")
-		return hiding{paragraph: s.hiddenStyles[style], isNamed: style != ""}
+		hides, isDefined := s.hiddenStyles[properties.Val("pStyle")]
+		return hiding{paragraph: hides || !isDefined && s.hiddenStyles[""]}
 	}
-	if style := properties.Val("rStyle"); style != "" {
-		if hides, says := s.hiddenStyles[style]; says {
-			hidden.run = hides || hidden.run && hidden.isNamed
-		}
-	}
-	if own := readMappings(properties, runMappings)["hidden"]; own != "" {
-		hidden.run = own == "true"
-	}
+	style := properties.Val("rStyle")
+	hidden.run = catalog.IsHidden(readMappings(properties, runMappings)["hidden"], style != "" && s.hiddenStyles[style], hidden.paragraph)
 	return hidden
 }
 
@@ -292,7 +285,7 @@ func (s *sieve) mark() {
 func (s *sieve) wrapper(hidden hiding) {
 	n, from, shown := s.in.Enter(), len(s.out), s.shown
 	s.write(n.TagWith(func(local, value string) (string, bool) {
-		if local == "instr" && structure.VerbOf(n.Attr("instr")) == "HYPERLINK" {
+		if local == "instr" && numbering.VerbOf(n.Attr("instr")) == "HYPERLINK" {
 			value = ooxml.Escape(new(tipFilter).pass(n.Attr("instr")))
 		}
 		return value, attributes[local]
@@ -312,8 +305,8 @@ func (s *sieve) wrapper(hidden hiding) {
 }
 
 func staysLive(code string, hasWords bool) bool {
-	verb := structure.VerbOf(code)
-	return structure.RefersToNumber(code) || liveFields[verb] && (hasWords || verb != "HYPERLINK")
+	verb := numbering.VerbOf(code)
+	return numbering.RefersToNumber(code) || liveFields[verb] && (hasWords || verb != "HYPERLINK")
 }
 
 // An openField has begun and not yet ended. It is written, and cut out again if its code or its words turn out to call for that.
@@ -329,28 +322,35 @@ type openField struct {
 	tips      tipFilter
 }
 
-// A tipFilter empties the screen tip in a link's code, which may come in pieces.
+// A tipFilter empties the screen tip in a link's code, which may come in pieces. One without quotation marks becomes an empty one with them.
 type tipFilter struct {
 	before    [2]rune // the last two characters outside quotation marks, without spaces
 	isQuoted  bool
 	isEscaped bool
+	isBare    bool // it is passing a tip without quotation marks
 }
 
 func (t *tipFilter) pass(code string) string {
-	return strings.Map(func(r rune) rune {
-		isContent := t.isQuoted && (r != '"' || t.isEscaped)
-		t.isEscaped = isContent && r == '\\' && !t.isEscaped
+	var kept strings.Builder
+	for _, r := range code {
+		isTip, isContent := t.before == [2]rune{'\\', 'o'}, t.isQuoted && (r != '"' || t.isEscaped)
+		t.isEscaped, t.isBare = isContent && r == '\\' && !t.isEscaped, t.isBare && r != ' '
 		switch {
-		case isContent && t.before == [2]rune{'\\', 'o'}:
-			return -1
+		case isContent && isTip, t.isBare:
+			continue
 		case isContent || r == ' ':
 		case r == '"' && !t.isQuoted:
 			t.isQuoted = true
+		case isTip && !t.isQuoted && r != '\\':
+			t.isBare, t.before = true, [2]rune{}
+			kept.WriteString(`""`)
+			continue
 		default:
 			t.isQuoted, t.before = false, [2]rune{t.before[1], unicode.ToLower(r)}
 		}
-		return r
-	}, code)
+		kept.WriteRune(r)
+	}
+	return kept.String()
 }
 
 func (s *sieve) fieldPart(n *ooxml.Node, hidden hiding) {
@@ -378,8 +378,8 @@ func (s *sieve) fieldPart(n *ooxml.Node, hidden hiding) {
 		s.write(s.in.Leave())
 	default:
 		code := s.in.Next().Text()
-		f.code = structure.JoinCode(f.code, code)
-		if tipless := f.tips.pass(code); structure.VerbOf(f.code) == "HYPERLINK" {
+		f.code = vocab.JoinCode(f.code, code)
+		if tipless := f.tips.pass(code); numbering.VerbOf(f.code) == "HYPERLINK" {
 			code = tipless
 		}
 		s.element(n, "instrText", code)
@@ -400,7 +400,7 @@ func (s *sieve) fieldPart(n *ooxml.Node, hidden hiding) {
 // settle is for when a field ends, or its first paragraph does.
 func (s *sieve) settle(f *openField) {
 	hasWords := s.shown > f.shown
-	isHidden := !f.isVisible && !hasWords && selfContainedFields[structure.VerbOf(f.code)]
+	isHidden := !f.isVisible && !hasWords && selfContainedFields[numbering.VerbOf(f.code)]
 	if !f.isSettled && (isHidden || !staysLive(f.code, hasWords)) {
 		f.isCut, s.cuts = true, append(s.cuts, f.parts...)
 	}

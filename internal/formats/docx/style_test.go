@@ -5,7 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 )
 
 func TestABuiltInStyleIsTheFilesOwnOfThatName(t *testing.T) {
@@ -15,21 +16,21 @@ func TestABuiltInStyleIsTheFilesOwnOfThatName(t *testing.T) {
 		parts := partsOf(t, bodyFile(para(plain("Fees."))+para(plain("End."))))
 		parts["word/styles.xml"] = "<w:styles" + declareW + ">" + styles + "</w:styles>"
 		o := open(t, zipOf(parts))
-		o.Request(0, nil, structure.Operation{Op: "paragraph", Set: structure.Look{"style": given}})
+		o.Request(0, nil, operation.Operation{Op: "paragraph", Set: property.Look{"style": given}})
 		o.want("the style", o.paragraph("Fees").Format["style"], wanted)
 
 		again := o.wantSameAfterACycle(false)
 		o.want("the label", again.paragraph("Fees").Label, map[string]string{"Heading1": "1."}[given])
-		o.want("the default", again.Open(0).Styles().DefaultStyle, "Standard")
+		o.want("the default", again.Open(0).Catalog.Styles().DefaultStyle, "Standard")
 		o.want("whether a style is based on one that is missing", strings.Contains(partsOf(t, o.export(true))["word/styles.xml"], `basedOn w:val="Normal"`), false)
 		var names []string
-		for _, style := range again.Open(0).Styles().Styles {
+		for _, style := range again.Open(0).Catalog.Styles().Styles {
 			names = append(names, style.Name)
 		}
 		slices.Sort(names)
 		o.want("the styles", names, []string{"Normal", "Title", "heading 1", "heading 2", "heading 3", "heading 4"})
 
-		o.Request(0, nil, structure.Operation{Op: "paragraph", Set: structure.Look{"style": "Title"}, If: structure.Look{"style": given}})
+		o.Request(0, nil, operation.Operation{Op: "paragraph", Set: property.Look{"style": "Title"}, If: property.Look{"style": given}})
 		o.want("the style after a condition", o.paragraph("Fees").Format["style"], "Title")
 	}
 }

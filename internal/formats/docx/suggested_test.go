@@ -8,7 +8,10 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -24,7 +27,7 @@ func openTerms(t *testing.T) opened {
 	o := open(t, bodyFile(para(plain("Term"))+para(plain("It lasts."))+para(plain("Price"))+para(plain("It costs."))+para(plain("End"))))
 	for i, words := range []string{"Term", "It lasts.", "Price", "It costs."} {
 		from, to := o.find(words)
-		o.want("the error", o.Request(0, nil, structure.Operation{Op: "paragraph", From: from, To: to, Set: structure.Look{"list": "legal", "level": float64(i % 2)}}), nil)
+		o.want("the error", o.Request(0, nil, operation.Operation{Op: "paragraph", From: from, To: to, Set: property.Look{"list": "legal", "level": float64(i % 2)}}), nil)
 	}
 	return o
 }
@@ -98,22 +101,23 @@ func TestASuggestionInATableIsTrackedWhereWordCanDoTheSame(t *testing.T) {
 }
 
 // suggestBack does as a revert does.
-func (o opened) suggestBack(at int, words string) {
-	s := &review.Suggestion{ID: "revert", Author: text.Author{Name: "ann"}, Mode: review.Suggest}
-	s.Guards = review.TextOf(o.Docs[0], o.Docs[0].Version()).Guards([]text.Patch{{At: at, Insert: words}})
-	for _, pin := range structure.FormerMarks(structure.Live(o.Docs[0], o.Docs[0].Version()), at, words) {
-		pin.At += s.Guards[0].Patches[0].At
-		s.Guards[0].Pins = append(s.Guards[0].Pins, pin)
-	}
-	o.Apply(0, structure.Edit{Pins: s.Pins()})
+func (o opened) suggestBack(at int, deleted sheet.Slice) {
+	o.suggestPlan(func(p *sheet.Plan) { vocab.Insert(p, at, at, deleted) })
+}
+
+func (o opened) suggestPlan(steps func(*sheet.Plan)) {
+	p := sheet.NewPlan(o.Open(0).Sheet, "planned", o.nextKey())
+	steps(p)
+	s := &review.Suggestion{ID: "planned", Author: text.Author{Name: "ann"}, Mode: review.Suggest}
+	s.Guards = review.TextOf(o.Docs[0], o.Docs[0].Version()).GuardsOf(p.Parts())
+	o.Apply(0, text.Edit{Pins: s.Pins()})
 }
 
 func TestTheRevertOfADeletionIsExportedAsItWouldBeAccepted(t *testing.T) {
-	for words, isTracked := range map[string]bool{"Prices\n": true, "These:\n": true, "Term\n": true, "Yearly\n": true, "Deposit\n200\n": false} {
+	for words, isTracked := range map[string]bool{"Prices\n": true, "These:\n": true, "Term\n": true, "Yearly\n": true, "Deposit\n200\n": true} {
 		o := openPrices(t)
 		from, to := o.find(words)
-		o.Patch(0, from, to-from, "")
-		o.suggestBack(from, words)
+		o.suggestBack(from, o.cut(from, to))
 		o.want(words+", tracked", o.wantSameInWord(words), isTracked)
 	}
 }
@@ -121,9 +125,10 @@ func TestTheRevertOfADeletionIsExportedAsItWouldBeAccepted(t *testing.T) {
 func TestBugTheRevertOfADeletedRowIsExportedAsAComment(t *testing.T) {
 	known.Bug(t, "suggested-look-1", "a tracked change")
 	o := openPrices(t)
-	from, _ := o.find("Deposit")
-	o.want("the error", o.Request(0, nil, structure.Operation{Op: "delete_row", At: from}), nil)
-	o.suggestBack(from, "Deposit\n200\n")
+	from, to := o.find("Deposit\n200\n")
+	row := o.Open(0).Sheet.Slice(from, to)
+	o.want("the error", o.Request(0, nil, operation.Operation{Op: "delete_row", At: from}), nil)
+	o.suggestBack(from, row)
 	o.want("a tracked change", o.wantSameInWord("the row"), true)
 }
 
@@ -167,8 +172,7 @@ func TestARandomSuggestionLeavesTheSameParagraphsHereAndInTheExport(t *testing.T
 			before, p = o.Text(0), randomPatch()
 			o.suggest("ann", p)
 		case 2:
-			o.Patch(0, p.At, max(1, p.Delete), "")
-			o.suggestBack(p.At, before[p.At:p.At+max(1, p.Delete)])
+			o.suggestBack(p.At, o.cut(p.At, p.At+max(1, p.Delete)))
 		}
 		o.wantSameInWord(fmt.Sprintf("seed %d: %q with %+v", seed, before, p))
 	}
@@ -184,7 +188,7 @@ func TestASecondRewriteOfSeveralCellsLeavesTheOneBeforeThemApart(t *testing.T) {
 		if inOneEdit.At += from; inOneEdit.Delete > 0 {
 			patches = []text.Patch{inOneEdit, patches[0]}
 		}
-		o.Apply(0, structure.Edit{Patches: patches})
+		o.Apply(0, text.Edit{Patches: patches})
 		o.want(fmt.Sprint("the cells after ", patches), o.grid(), wanted)
 	}
 }

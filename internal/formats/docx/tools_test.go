@@ -14,8 +14,8 @@ import (
 	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
-	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
@@ -163,7 +163,7 @@ func (j judge) wantLabels(what string, o opened, lines []string) {
 		for _, field := range p.Fields {
 			plain = min(plain, field.From-p.From)
 		}
-		first, _, _ := strings.Cut(head(p.Text, plain), "\v")
+		first, _, _ := strings.Cut(string([]rune(p.Text)[:plain]), "\v")
 		isOurs := func(line string) bool { return strings.HasPrefix(squeezed(line), squeezed(p.Label+first)) }
 		i := slices.IndexFunc(lines, func(line string) bool { return isOurs(line) || numberedLine.MatchString(line) })
 		if i < 0 || !isOurs(lines[i]) {
@@ -207,7 +207,7 @@ func TestByOutsideTools(t *testing.T) {
 	})
 	t.Run("plain", func(t *testing.T) {
 		t.Parallel()
-		judgeFile(t, opened{TB: t, Sites: structuretest.Start(prose.New(3).Contract(5000), nil)}.export(false))
+		judgeFile(t, openText(t, prose.New(3).Contract(5000)).export(false))
 	})
 }
 
@@ -221,7 +221,7 @@ func judgeFile(t *testing.T, file []byte) {
 	agreed, accepted := open(t, file), open(t, file)
 	accepted.decideAll(review.Accepted)
 	rewritten := open(t, file)
-	rewritten.Request(0, nil, structure.Operation{Op: "format", To: rewritten.Open(0).Text().Len(), Set: structure.Look{"highlight": "cyan"}})
+	rewritten.Request(0, nil, operation.Operation{Op: "format", To: rewritten.Open(0).Sheet.Len(), Set: property.Look{"highlight": "cyan"}})
 	rewritten.suggest("bot", text.Patch{Insert: "SUGGESTED"})
 	exports := map[string]string{
 		"clean": j.save("clean", agreed.export(true)), "accepted": j.save("accepted", accepted.export(false)),

@@ -3,7 +3,8 @@ package docx
 import (
 	"slices"
 
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // mostRepeated bounds the bytes that the copies of split wrappers add to an export. Each counts as at least leastRepeated.
@@ -18,10 +19,10 @@ func splitWrappers(lines []line) {
 	var open []place
 	for i, l := range lines {
 		for j, p := range l.pieces {
-			switch kind, top := p.item[structure.ItemType], len(open)-1; {
-			case structure.OpensWrapper(kind):
+			switch kind, top := p.item[vocab.KindKey], len(open)-1; {
+			case vocab.OpensWrapper(kind):
 				open = append(open, place{i, j})
-			case kind == structure.WrapperEnd && top >= 0:
+			case kind == vocab.WrapperEnd && top >= 0:
 				if open[top].line < i {
 					s.split(open[top], place{i, j})
 				}
@@ -46,7 +47,7 @@ type splitter struct {
 func (s *splitter) split(from, to place) {
 	ownStart, ownEnd := &s.lines[from.line].pieces[from.piece], &s.lines[to.line].pieces[to.piece]
 	start, end := *ownStart, *ownEnd
-	*ownStart, *ownEnd, end.edited = piece{}, piece{}, true
+	*ownStart, *ownEnd, start.edited = piece{}, piece{}, true
 	for i := from.line; i <= to.line && s.spare > 0; i++ {
 		s.spare -= leastRepeated + len(start.item[keyXML])
 		within := s.lines[i].pieces
@@ -55,7 +56,7 @@ func (s *splitter) split(from, to place) {
 		} else if i == to.line {
 			within = within[:to.piece]
 		}
-		if !slices.ContainsFunc(within, func(p piece) bool { return p.text != "" || structure.IsObject(p.item[structure.ItemType]) }) {
+		if !slices.ContainsFunc(within, piece.isShown) {
 			continue
 		}
 		if i == from.line {
@@ -68,8 +69,8 @@ func (s *splitter) split(from, to place) {
 		} else {
 			s.ends[i] = append(s.ends[i], end)
 		}
-		if start.item[structure.ItemType] == structure.Control {
-			start.item = start.item.With(structure.Props{keyXML: controlWithout(setOf("id"), start.item[keyXML])})
+		if start.item[vocab.KindKey] == vocab.Control {
+			start.item = start.item.With(property.Props{keyXML: controlWithout(setOf("id"), start.item[keyXML])})
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -55,7 +55,7 @@ func (o *Ops) ImportWord(ctx context.Context, q WordImport) (Imported, error) {
 	if err != nil {
 		return Imported{}, err
 	}
-	version, err := methodImport.On(ctx, o.node, mesh.ShardOf(q.Doc), importing{Doc: q.Doc, Author: q.Author, Text: content.Text, Pins: content.Pins})
+	version, err := methodImport.On(ctx, o.node, mesh.ShardOf(q.Doc), importing{Doc: q.Doc, Author: q.Author, Text: content.Text, Pins: content.Pins, Values: content.Values})
 	return Imported{version, content.Report}, err
 }
 
@@ -84,14 +84,14 @@ func (im *importing) Pack(w *wire.Writer, _ time.Time) {
 	w.Text(im.Doc)
 	docs.WriteAuthor(w, im.Author)
 	w.Text(im.Text)
-	document.WriteBody(w, &text.Edit{Pins: im.Pins})
+	document.WriteBody(w, &text.Edit{Pins: im.Pins, Values: im.Values})
 }
 
 func (im *importing) Unpack(r *wire.Reader, _ time.Time) {
 	*im = importing{Doc: r.Text(), Author: docs.ReadAuthor(r), Text: r.Text()}
 	var body text.Edit
 	document.ReadBody(r, &body, true)
-	im.Pins = body.Pins
+	im.Pins, im.Values = body.Pins, body.Values
 }
 
 // WordExport asks for a Word file.
@@ -114,12 +114,25 @@ const exportPerWeight = 6
 
 // weightOfVersion leaves out the deleted words and the other versions, which are most of a busy document's weight.
 func weightOfVersion(r *replica.Reading) int {
-	const perPin = 200
+	const perPin, perRun, perRegister = 200, 100, 100
 	length, whole := r.Text.Len(r.At), r.Text.Weight()
 	weight := utf8.UTFMax * length
 	for pin := range r.Text.Pins(r.At, 0, length, text.AllPinKinds) {
 		if weight += perPin + len(pin.Data); weight >= whole {
-			break
+			return whole
+		}
+	}
+	for run := range r.Text.Runs(r.At, 0, length) {
+		if weight += perRun + len(run.Look); weight >= whole {
+			return whole
+		}
+	}
+	for key, heads := range r.Text.Registers(r.At, "") {
+		for _, head := range heads {
+			weight += perRegister + len(key) + len(head.Value)
+		}
+		if weight >= whole {
+			return whole
 		}
 	}
 	return min(weight, whole)
@@ -135,14 +148,14 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 				return err
 			}
 		}
-		d := structure.Open(structure.At(r.Text, r.At))
-		mostBytes := heavy.StructureBytes(exportPerWeight*weightOfVersion(r), d) + d.PackageBytes()
+		v := r.Open()
+		mostBytes := exportPerWeight*weightOfVersion(r) + heavy.SheetBytes(r, v) - r.Text.Weight() + v.PackageBytes()
 		if q.Edition != docx.Clean {
 			mostBytes += suggestedLineBytes * countSuggestedLines(r)
 		}
 		return o.work.WithStructure(ctx, mostBytes, func() []memory.Piece {
 			out := boundedFile{room: min(emptyFileBytes+mostBytes, o.node.Answers().Largest())}
-			doc := docx.Document{Structure: d}
+			doc := docx.Document{Sheet: v.Sheet()}
 			if reviewed := review.FrozenTextOf(r.Text, r.At); q.Edition != docx.Clean {
 				doc.Suggestions, doc.Comments = reviewed.Suggestions(review.Whole(), ""), reviewed.Comments(review.Whole())
 			}
@@ -155,7 +168,7 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 }
 
 // suggestedLineBytes is the memory that an export takes for a paragraph that is not in the agreed text.
-const suggestedLineBytes = 2 * structure.ParagraphBytes
+const suggestedLineBytes = 2 * read.ParagraphBytes
 
 // countSuggestedLines is at least the paragraphs of the suggestions and the comments. It decodes none of them.
 func countSuggestedLines(r *replica.Reading) (lines int) {

@@ -77,6 +77,15 @@ func (c *Catalog) Style(id string) *Style {
 	return style
 }
 
+// Hides is IsHidden for a run with some style, or none, in a paragraph with another. That has the default one if there is none of its name.
+func (c *Catalog) Hides(own, textStyle, paragraphStyle string) bool {
+	paragraph := c.Style(paragraphStyle)
+	if paragraph.Name == "" {
+		paragraph = c.Style("")
+	}
+	return IsHidden(own, textStyle != "" && c.Style(textStyle).Text["hidden"] == "true", paragraph.Text["hidden"] == "true")
+}
+
 // StyleFor is the style that a paragraph gets when it is given one. For a built-in style, that is the file's own of the same name,
 // if it has one: Word translates IDs but not names, and takes two styles of one name to be the same.
 func (c *Catalog) StyleFor(id string) string {

@@ -55,3 +55,14 @@ type ListView struct {
 	ID     string   `json:"id"`
 	Labels []string `json:"labels"`
 }
+
+// IsHidden is Word's rule. A run's own property decides, if it has one. Otherwise each style that hides text turns that on, or off again.
+func IsHidden(own string, byStyles ...bool) (isHidden bool) {
+	if own != "" {
+		return own == "true"
+	}
+	for _, hides := range byStyles {
+		isHidden = isHidden != hides
+	}
+	return isHidden
+}

@@ -127,12 +127,7 @@ func orderInNote(note, index int) int { return 1<<52 + note<<20 + 2*index }
 func (b *builder) note(it structure.Item) sheet.Slice {
 	story, words, done := b.NewStory(), it.Props[structure.ItemText], 0
 	write := func(to int) {
-		for line := range strings.Lines(words[done:to]) {
-			line, ends := strings.CutSuffix(line, "\n")
-			if story.Text(line, ""); ends {
-				story.EndParagraph("", "")
-			}
-		}
+		story.Lines(words[done:to])
 		done = to
 	}
 	for i, r := range structure.NoteReferences(it.Props[structure.ItemReferences]) {

@@ -212,9 +212,5 @@ func (d *Document) HiddenWords() (hidden []sheet.Span) {
 
 // Hides reports whether Word would hide a character of a paragraph.
 func (d *Document) Hides(look text.Look, paragraph sheet.Props) bool {
-	if own := look.Get("hidden"); own != "" {
-		return own == "true"
-	}
-	style := look.Get("style")
-	return style != "" && d.Catalog.Style(style).Text["hidden"] == "true" || d.Catalog.Style(paragraph.Get("style")).Text["hidden"] == "true"
+	return d.Catalog.Hides(look.Get("hidden"), look.Get("style"), paragraph.Get("style"))
 }

@@ -114,6 +114,14 @@ func (v *Version) Labels(upTo int) Labels {
 	return read.OpenUpTo(v.sheet, upTo)
 }
 
+// PackageBytes is the memory that it takes to read the file from which the document came. It does not read a version of format 11 whole.
+func (v *Version) PackageBytes() int {
+	if v.old != nil {
+		return structure.Open(v.old.pinned).PackageBytes()
+	}
+	return vocab.PackageBytes(v.sheet, "")
+}
+
 // Plan begins the edit with an ID and a key, which has this version as its base.
 func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 	return sheet.NewPlan(v.Sheet(), edit, key)

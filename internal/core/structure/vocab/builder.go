@@ -1,6 +1,7 @@
 package vocab
 
 import (
+	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -183,6 +184,16 @@ func (s *Strand) EndParagraph(mark sheet.Mark, look text.Look) {
 	s.atStart = true
 }
 
+// Lines adds plain text, whose paragraphs have no marks.
+func (s *Strand) Lines(words string) {
+	for line := range strings.Lines(words) {
+		line, ends := strings.CutSuffix(line, "\n")
+		if s.Text(line, ""); ends {
+			s.EndParagraph("", "")
+		}
+	}
+}
+
 // Item adds an object with its content, or a marker. The ID is the object's, or that of the range which the marker begins.
 // The content of such a range is the kind and the TargetKey, PlaceholderKey and OwnLookKey of that marker.
 // A marker whose other end never comes is an object.
@@ -205,6 +216,9 @@ func (s *Strand) Hidden() *Strand {
 	hidden.hiddenAs = s.story.builder.order
 	return hidden
 }
+
+// Holder is the object that holds a strand of hidden words.
+func (s *Strand) Holder() sheet.ID { return s.story.builder.file.ItemID(s.hiddenAs) }
 
 // Insertion begins a tracked one, whose slice may later go where this strand now ends. Its Order ranks it among the items there.
 // It may be made in another insertion. The ranges around it also hold its words.

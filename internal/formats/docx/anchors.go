@@ -1,0 +1,80 @@
+package docx
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+)
+
+// placeComments anchors the remarks that are new, or whose own anchors went with a deleted paragraph or a rejected insertion,
+// or no longer hold just their range. An end comes before all else at its offset in the agreed text, and a start after.
+func (w *weave) placeComments(events []event, remarks []*remark) []event {
+	anchors := map[string]map[string]int{commentStart: {}, commentEnd: {}, commentReference: {}} // their offsets, by type and ID
+	for _, e := range events {
+		if byID := anchors[e.item[vocab.KindKey]]; byID != nil {
+			byID[e.item[keyComment]] = w.agreedOffset(e.at)
+		}
+	}
+	agreed := w.agreed.Sheet
+	for _, r := range remarks {
+		from, to := r.thread.From, r.thread.To
+		if to > 0 && (to > from || to == agreed.Len()) && agreed.Text(to-1, to) == "\n" {
+			from, to = min(from, to-1), to-1
+		}
+		r.reanchored = r.anchorsToPlace(anchors, from, to)
+		for _, kind := range r.reanchored {
+			e := event{at: w.behind(to - 1), rank: rankCommentEnd, piece: piece{item: r.anchorItem(kind)}}
+			switch {
+			case kind == commentStart && from == to && len(r.reanchored) == 1: // It must come before the file's own end.
+			case kind == commentStart || from == to:
+				e.at, e.rank = w.behind(from)-1, rankCommentStart
+			}
+			events = append(events, e)
+		}
+	}
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Or(a.at-b.at, a.rank-b.rank) })
+	return events
+}
+
+// anchorsToPlace gives the types of those that the file's own cannot serve for. Of a range that has only grown, an end that is
+// still right stays, since it may hold a tracked insertion.
+func (r *remark) anchorsToPlace(own map[string]map[string]int, from, to int) []string {
+	all := []string{commentStart, commentEnd, commentReference}
+	ownFrom, hasStart := own[commentStart][r.id]
+	ownTo, hasEnd := own[commentEnd][r.id]
+	reference, hasReference := own[commentReference][r.id]
+	switch {
+	case r.isNew() || r.lostAnchor:
+		return all
+	case strings.HasPrefix(r.Extra, elsewhere):
+		return nil
+	case !hasReference, hasStart && hasEnd && from < to && (ownFrom > from || ownTo < to):
+		return all
+	}
+	ownTo = min(ownTo, reference) // An import ends the range at the first of them.
+	switch {
+	case !hasStart || !hasEnd || ownFrom >= ownTo, ownFrom >= from && ownTo <= r.thread.To:
+		return nil
+	case ownFrom == from:
+		return all[1:]
+	case ownTo == to:
+		return all[:1]
+	}
+	return all
+}
+
+// dropComments removes the file's own anchors of the comments that have been given others, or of all if there are to be none.
+func dropComments(lines []line, remarks []*remark) {
+	stale := map[string][]string{}
+	for _, r := range remarks {
+		stale[r.id] = r.reanchored
+	}
+	for i := range lines {
+		lines[i].pieces = slices.DeleteFunc(lines[i].pieces, func(p piece) bool {
+			id := p.item[keyComment]
+			return id != "" && (slices.Contains(stale[id], p.item[vocab.KindKey]) || len(remarks) == 0)
+		})
+	}
+}

@@ -1,0 +1,148 @@
+package docx
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+)
+
+// A readField has begun, and not yet ended.
+type readField struct {
+	start     int // the index of its first token
+	code      string
+	form      *ooxml.Node // its ffData, if it has one
+	hasResult bool
+	shown     int // how many tokens of words lay within fields when its result began
+}
+
+var fieldParts = map[string]string{"begin": vocab.FieldStart, "separate": vocab.FieldResult, "end": vocab.FieldEnd}
+
+// fieldPart describes a fldChar.
+func (b *bodyReader) fieldPart(n, rPr *ooxml.Node, t tracking) property.Props {
+	kind, top := cmp.Or(fieldParts[n.Attr("fldCharType")], vocab.Markup), len(b.fields)-1
+	item := property.Props{vocab.KindKey: kind, vocab.OpensKey: trueIf(kind != vocab.FieldEnd)}
+	b.flushWords()
+	switch {
+	case kind == vocab.FieldStart:
+		f := readField{start: len(b.tokens)}
+		if form := n.Child("ffData"); form != nil && b.afford(definitionCopies*len(form.Raw)) {
+			f.form = ooxml.Scan(strings.Clone(form.Raw), b.stream.Prefix()).Next()
+		}
+		b.fields = append(b.fields, f)
+	case top < 0:
+	case kind == vocab.FieldResult && !b.fields[top].hasResult:
+		b.hideCode(b.fields[top])
+		b.fields[top].hasResult, b.fields[top].shown = true, len(b.withinFields)
+	case kind == vocab.FieldEnd:
+		item[keyImplied] = trueIf(b.endField(b.fields[top], rPr, t))
+		b.fields = b.fields[:top]
+	}
+	return item
+}
+
+func (b *bodyReader) fieldCode(n *ooxml.Node, t tracking) property.Props {
+	if top := len(b.fields) - 1; top >= 0 {
+		b.fields[top].code = vocab.JoinCode(b.fields[top].code, strings.Clone(n.Text()))
+	}
+	return property.Props{vocab.KindKey: vocab.FieldCode, vocab.TextKey: n.Text(), vocab.OpensKey: "true"}
+}
+
+// hideCode is for a field whose code has just ended. Word shows nothing of that, not even a paragraph's end.
+func (b *bodyReader) hideCode(f readField) {
+	for last := len(b.withinFields) - 1; last >= 0 && b.withinFields[last] > f.start; last-- {
+		t := &b.tokens[b.withinFields[last]]
+		endsMore := t.kind == endToken && (!slices.Equal(t.path, b.path) || b.origin.sources[t.source-1].section != "")
+		t.isHidden, b.withinFields = !endsMore, b.withinFields[:last]
+	}
+}
+
+// endField gives one that has no result the words that Word shows for it, and reports whether there are any.
+func (b *bodyReader) endField(f readField, rPr *ooxml.Node, t tracking) (isImplied bool) {
+	if !f.hasResult {
+		b.hideCode(f)
+	} else if len(b.withinFields) > f.shown {
+		return false
+	}
+	words := b.impliedBy(f.code, f.form)
+	if words != "" && !f.hasResult {
+		b.addItem(property.Props{vocab.KindKey: vocab.FieldResult, vocab.OpensKey: "true"}, t)
+	}
+	return b.addImplied(words, rPr, t)
+}
+
+func (b *bodyReader) addImplied(words string, rPr *ooxml.Node, t tracking) bool {
+	if words != "" {
+		b.addWords(lineEndsToSpaces.Replace(words), b.runDef(rPr), b.hides(rPr), t)
+		b.flushWords()
+	}
+	return words != ""
+}
+
+// silentFields show nothing in their place.
+var silentFields = setOf("XE TC TA RD SET ASK PRINT PRIVATE ADVANCE NEXT NEXTIF SKIPIF IF FORMTEXT HYPERLINK ADDIN")
+
+var (
+	symbolField = regexp.MustCompile(`(?i)^\s*SYMBOL\s+(\S+)`)
+	fontSwitch  = regexp.MustCompile(`(?i)\\f\s*(?:"([^"]*)"|(\S+))`)
+	buttonField = regexp.MustCompile(`(?is)^\s*\S+\s+\S+\s+(.*\S)`)
+)
+
+// impliedBy gives the words of a field whose result is not in the file. If Word would show some that we cannot know, it lists the field.
+func (b *bodyReader) impliedBy(code string, form *ooxml.Node) (words string) {
+	verb := numbering.VerbOf(code)
+	switch verb {
+	case "FORMDROPDOWN":
+		return chosenEntry(form.Child("ddList"))
+	case "FORMCHECKBOX":
+		state := readMappings(form.Child("checkBox"), []mapping{{"now", "checked", toggle}, {"first", "default", toggle}})
+		return map[bool]string{true: "☒", false: "☐"}[cmp.Or(state["now"], state["first"]) == "true"]
+	case "MACROBUTTON", "GOTOBUTTON":
+		if match := buttonField.FindStringSubmatch(code); match != nil {
+			words = match[1]
+		}
+	case "SYMBOL":
+		words = symbolOfField(code)
+	}
+	if words == "" && verb != "" && !silentFields[verb] {
+		b.kept["field whose value is not in the file"]++
+	}
+	return words
+}
+
+func chosenEntry(list *ooxml.Node) string {
+	chosen, _ := cmp.Or(list.Child("result"), list.Child("default")).Int("val")
+	for entry := range list.Children() {
+		if entry.Name != "listEntry" {
+			continue
+		}
+		if chosen == 0 {
+			return entry.Attr("val")
+		}
+		chosen--
+	}
+	return ""
+}
+
+func symbolOfField(code string) string {
+	number := symbolField.FindStringSubmatch(code)
+	if number == nil {
+		return ""
+	}
+	character, err := strconv.ParseUint(number[1], 0, 21)
+	if err != nil {
+		return ""
+	}
+	font := ""
+	if name := fontSwitch.FindStringSubmatch(code); name != nil {
+		font = name[1] + name[2]
+	}
+	return symbolOf(font, fmt.Sprintf("%04X", character))
+}

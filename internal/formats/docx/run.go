@@ -1,0 +1,179 @@
+package docx
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+)
+
+// run reads one. A tracked change of its formatting that would hide its words, or show them, is read as what it is to a reader:
+// the words as they were are deleted, and the words as they would be are inserted.
+func (b *bodyReader) run(r *ooxml.Node, t tracking) {
+	rPr := r.Child("rPr")
+	if !b.checkProperties(rPr) {
+		return
+	}
+	change := rPr.Child("rPrChange")
+	former := change.Child("rPr")
+	if change == nil || b.hides(former) == b.hides(rPr) {
+		b.runContent(r, rPr, t)
+		return
+	}
+	by := b.revision(change)
+	proposed := ooxml.Scan(strings.Replace(rPr.Raw, change.Raw, "", 1), b.stream.Prefix()).Next()
+	for n := range r.Children() {
+		if charactersOf(n) == "" || t.deleted != nil {
+			b.runChild(n, former, t)
+			continue
+		}
+		b.addCharacters(n, former, tracking{t.inserted, by})
+		b.addCharacters(n, proposed, tracking{inserted: by})
+	}
+	if hasWords(r) && t.deleted == nil {
+		b.kept[formatChanges]--
+	}
+}
+
+func (b *bodyReader) runContent(r, rPr *ooxml.Node, t tracking) {
+	for n := range r.Children() {
+		b.runChild(n, rPr, t)
+	}
+}
+
+// hides reports whether Word would hide a run of the paragraph that is being read.
+func (b *bodyReader) hides(rPr *ooxml.Node) bool {
+	own := ""
+	if vanish := rPr.Child("vanish"); vanish != nil {
+		own = mapping{words: toggle}.translate(vanish.Attr("val"), 0)
+	}
+	table := b.nearest(grid.Table)
+	return catalog.IsHidden(own, b.catalog.textStyleHides(rPr.Val("rStyle")), b.paragraphHides, table != nil && table.hides)
+}
+
+func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
+	if b.refusal != nil {
+		return
+	}
+	if charactersOf(n) != "" {
+		b.addCharacters(n, rPr, t)
+		return
+	}
+	var item token
+	switch n.Name {
+	case "", "rPr", "t", "delText", "lastRenderedPageBreak":
+		return
+	case "ruby":
+		b.ruby(n, rPr, t)
+		return
+	case "fldChar":
+		item.props = b.fieldPart(n, rPr, t)
+	case "instrText", "delInstrText":
+		item.props = b.fieldCode(n, t)
+	case "footnoteReference", "endnoteReference":
+		item = b.note(n, t)
+	case "commentReference":
+		item.props = property.Props{vocab.KindKey: commentReference, keyComment: n.Attr("id")}
+	case "br":
+		item.props = property.Props{vocab.KindKey: vocab.PageBreak}
+	default:
+		item.props = b.object(n)
+	}
+	kind := item.props[vocab.KindKey]
+	item.tracking, item.isHidden = t, vocab.IsShown(kind) && b.hides(rPr)
+	item.props[keyRun], item.props[keyRunXML] = "true", wrapped("rPr", withoutMarks(rPr))
+	if kind != vocab.FieldCode {
+		item.props[keyXML] = n.Raw
+	}
+	b.addToken(item)
+}
+
+// addCharacters gives a character that the file has written in a way of its own a definition which says how.
+func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
+	words, format, isHidden := charactersOf(n), b.runDef(rPr), b.hides(rPr)
+	written := func(character, xml string) {
+		b.addWords(character, b.variant(format, property.Props{keyCharacter: character, keyCharacterXML: xml}), isHidden, t)
+	}
+	font := rPr.Child("rFonts").Attr("ascii")
+	switch {
+	case n.Name == "sym" || n.Name == "ptab" || n.Name == "br" && n.Attr("clear") != "":
+		written(words, n.Raw)
+	case symbolFonts[font] != nil && (n.Name == "t" || n.Name == "delText"):
+		for _, r := range words {
+			code := fmt.Sprintf("%04X", r)
+			if symbol := symbolOf(font, code); symbol != "" && symbol != string(r) && b.refusal == nil {
+				written(symbol, `<w:sym w:font="`+font+`" w:char="F0`+code[2:]+`"/>`)
+			} else {
+				b.kept["character of a symbol font"] += oneIf(symbol == "" && isPrivate(r))
+				b.addWords(string(r), format, isHidden, t)
+			}
+		}
+	default:
+		b.addWords(words, format, isHidden, t)
+	}
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// ruby takes the words that have a guide above them into the text. The guide stays in the wrapper around them.
+func (b *bodyReader) ruby(n, rPr *ooxml.Node, t tracking) {
+	base := cmp.Or(n.Child("rubyBase"), ooxml.Parse("<w:rubyBase/>").Child("rubyBase"))
+	guide, _, _ := strings.Cut(n.Raw[len(n.Tag):], base.Raw)
+	guide = strings.TrimSuffix(guide, n.Close())
+	open := "<w:r>" + wrapped("rPr", withoutMarks(rPr)) + n.Open() + guide + base.Open()
+	b.kept["phonetic guide"]++
+	b.addItem(property.Props{vocab.KindKey: vocab.Wrapper, keyXML: open, keyClose: base.Close() + n.Close() + "</w:r>", vocab.OpensKey: "true"}, t)
+	b.inline(base, t)
+	b.addItem(property.Props{vocab.KindKey: vocab.WrapperEnd}, t)
+}
+
+// unshownCharacters are what Word works out when it lays out the page, by the names under which an import lists them.
+var unshownCharacters = map[string]string{
+	"pgNum": "page number", "dayShort": "date", "dayLong": "date", "monthShort": "date", "monthLong": "date", "yearShort": "date", "yearLong": "date",
+	"subDoc": "linked document",
+}
+
+// object describes something that we keep without understanding it.
+func (b *bodyReader) object(n *ooxml.Node) property.Props {
+	kind := "object"
+	switch {
+	case strings.HasPrefix(n.Local(), "oMath"):
+		kind = "equation"
+	case n.Name == "sym":
+		kind = "symbol"
+	case strings.Contains(n.Raw, "txbxContent"):
+		kind = "text_box"
+	case n.Name == "drawing" || n.Name == "pict" || n.Local() == "AlternateContent":
+		kind = "picture"
+	}
+	b.kept[cmp.Or(unshownCharacters[n.Name], strings.ReplaceAll(kind, "_", " "))]++
+	b.countRevisions(n, "tracked change in an object")
+	return property.Props{vocab.KindKey: kind, vocab.TextKey: wordsOf(n, nobody)}
+}
+
+// withHiddenFolded makes one item of each stretch of hidden tokens that are tracked alike.
+func withHiddenFolded(tokens []token) []token {
+	folded := tokens[:0]
+	for i := 0; i < len(tokens); {
+		first, end := tokens[i], i+1
+		if first.isHidden {
+			for end < len(tokens) && tokens[end].isHidden && tokens[end].same(first.tracking) {
+				end++
+			}
+			first = token{kind: itemToken, tracking: first.tracking, itemType: vocab.Hidden, inRun: true, held: slices.Clone(tokens[i:end])}
+		}
+		folded, i = append(folded, first), end
+	}
+	return folded
+}

@@ -1,0 +1,182 @@
+package docx
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strconv"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// A weave is the sheet that a file has: the agreed one, with all that is pending or hidden written into it.
+// Keys of its own in the looks say which characters those are.
+type weave struct {
+	*sheet.Plan
+	agreed *read.Document
+
+	revisions []*revision           // that the keys name, by their index
+	objects   map[sheet.ID]tracking // of those that are tracked
+	restyles  map[int]*restyle      // by the ends of their paragraphs in the agreed text
+	added     []addition            // in order
+}
+
+const (
+	insertedKey = "%i"
+	deletedKey  = "%d"
+	paintedKey  = "%p" // who would give it other properties,
+	paintPrefix = "%=" // and each of those, behind a "="
+	replacedKey = "%r" // it is the old text of a reference
+	hiddenKey   = "%h"
+	addedKey    = "%a" // it is not in the agreed text
+)
+
+// unloggedKey is for the plans that an export only looks at. It differs from the key of an import, which is 0.
+const unloggedKey = 1
+
+// An addition is some characters of a weave that the agreed text lacks.
+type addition struct{ from, to, agreedAt int }
+
+// newWeave leaves out hidden words unless it is asked for them.
+func newWeave(agreed *read.Document, alterations []*alteration, withHidden bool) *weave {
+	w := &weave{Plan: sheet.NewPlan(agreed.Sheet, "", unloggedKey), agreed: agreed, objects: map[sheet.ID]tracking{}, restyles: map[int]*restyle{}}
+	w.locateBookmarks()
+	for _, a := range alterations {
+		w.markAgreed(a)
+	}
+	growth := 0
+	for _, a := range alterations {
+		growth += w.insert(a, a.to+growth)
+	}
+	if withHidden {
+		w.insertHidden()
+	}
+	if added := 0; w.Len() > agreed.Sheet.Len() {
+		for span := range w.Spans(0, w.Len()) {
+			if span.Look.Get(addedKey) != "" {
+				w.added = append(w.added, addition{span.From, span.To, span.From - added})
+				added += span.To - span.From
+			}
+		}
+	}
+	return w
+}
+
+// locateBookmarks takes those that name a paragraph to where that now is.
+func (w *weave) locateBookmarks() {
+	for _, o := range w.agreed.Sheet.AllObjects() {
+		if w.Content(o.ID).Get(vocab.ParagraphKey) == "" {
+			continue
+		}
+		if target, found := w.agreed.Locate(o); found && (!o.State.IsPlaced() || target.At != o.At) {
+			w.SetPlace(o.ID, sheet.Place{State: sheet.Firm, At: target.At, Side: text.Right, Order: o.Order})
+		}
+	}
+}
+
+func (w *weave) name(by *revision) string {
+	w.revisions = append(w.revisions, by)
+	return strconv.Itoa(len(w.revisions) - 1)
+}
+
+func (w *weave) named(look text.Look, key string) *revision {
+	if i, err := strconv.Atoi(cmp.Or(look.Get(key), "-1")); err == nil && i >= 0 {
+		return w.revisions[i]
+	}
+	return nil
+}
+
+func (w *weave) trackingOf(look text.Look) tracking {
+	return tracking{w.named(look, insertedKey), w.named(look, deletedKey)}
+}
+
+func (w *weave) markAgreed(a *alteration) {
+	if a.by == nil {
+		w.Paint(a.from, a.to, replacedKey, "true")
+		return
+	}
+	w.delete(withdrawal{a.from, a.to, a.Removed, a.by}, 0)
+	for _, id := range a.twins {
+		w.SetPlace(id, sheet.Place{State: sheet.Gone})
+	}
+	if a.restyle != nil {
+		w.restyles[a.restyle.end] = a.restyle
+	}
+	for _, paint := range a.paints {
+		w.Paint(paint.From, paint.To, paintedKey, w.name(a.by))
+		w.Paint(paint.From, paint.To, paintPrefix+paint.Key, "="+paint.Value)
+	}
+}
+
+func (w *weave) delete(d withdrawal, shift int) {
+	if d.from < d.to && shift+d.to <= w.Len() {
+		w.Paint(shift+d.from, shift+d.to, deletedKey, w.name(d.by))
+	}
+	for _, id := range d.removed {
+		w.objects[id] = tracking{w.objects[id].inserted, d.by}
+	}
+}
+
+// insert returns how many characters it has added.
+func (w *weave) insert(a *alteration, at int) int {
+	length := a.Inserted.Len()
+	if length+len(a.Inserted.Objects) > 0 {
+		a.Insert(w.Plan, at)
+		w.markAdded(at, a.Inserted, tracking{inserted: a.by})
+	}
+	for _, d := range a.withdrawn {
+		w.delete(d, at)
+	}
+	return length
+}
+
+func (w *weave) markAdded(at int, added sheet.Slice, t tracking) {
+	end := at + added.Len()
+	w.Paint(at, end, addedKey, "true")
+	if t.inserted != nil {
+		w.Paint(at, end, insertedKey, w.name(t.inserted))
+	}
+	if t.deleted != nil {
+		w.Paint(at, end, deletedKey, w.name(t.deleted))
+	}
+	for _, o := range added.Objects {
+		w.objects[o.ID] = t
+	}
+}
+
+// insertHidden goes from the end, so that no offset changes before it is used.
+func (w *weave) insertHidden() {
+	for _, o := range slices.Backward(w.Objects(0, w.Len())) {
+		content := w.Content(o.ID)
+		if content.Get(vocab.KindKey) != vocab.Hidden {
+			continue
+		}
+		hidden := vocab.Tracked{Inserted: vocab.SliceOf(content), Order: o.Order}
+		end := o.At + hidden.Inserted.Len()
+		w.SetPlace(o.ID, sheet.Place{State: sheet.Gone})
+		hidden.Insert(w.Plan, o.At)
+		w.markAdded(o.At, hidden.Inserted, w.objects[o.ID])
+		w.Paint(o.At, end, hiddenKey, "true")
+	}
+}
+
+// agreedOffset is where one of the weave's lies in the agreed text.
+func (w *weave) agreedOffset(at int) int {
+	i := sort.Search(len(w.added), func(i int) bool { return w.added[i].from > at })
+	if i == 0 {
+		return at
+	}
+	return w.added[i-1].agreedAt + max(0, at-w.added[i-1].to)
+}
+
+// behind is the offset in the weave that follows a character of the agreed text.
+func (w *weave) behind(char int) int {
+	i := sort.Search(len(w.added), func(i int) bool { return w.added[i].agreedAt > char })
+	if i == 0 {
+		return char + 1
+	}
+	return w.added[i-1].to + char - w.added[i-1].agreedAt + 1
+}
