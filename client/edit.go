@@ -32,6 +32,9 @@ type Edit struct {
 	Mode Mode `json:"mode,omitempty"`
 	// Reason is for reviewers, and for the history.
 	Reason string `json:"reason,omitempty"`
+	// Compared says that the patches come from comparing two texts. Formatting and notes then follow the words as if
+	// all from the first patch to the last had been written anew, whichever characters the comparison happened to keep.
+	Compared bool `json:"compared,omitempty"`
 }
 
 // Ack says that an edit is charged, and on the disks of two sites.

@@ -227,11 +227,7 @@ func (w *rewriter) edit(ctx context.Context, edit client.Edit) (client.Ack, erro
 // rewrite bases every deletion on seen, so it cannot touch what others have written since.
 func (w *rewriter) rewrite(ctx context.Context, seen client.Document, text string) error {
 	w.version = seen.Version
-	changes, err := differences(seen, text, w.paragraphsAt(ctx, seen.Version))
-	if err != nil {
-		return err
-	}
-	for len(changes) > 0 {
+	for changes := differences(seen, text); len(changes) > 0; {
 		patches, rest := fitPatches(changes)
 		if err := w.send(ctx, seen.Version, patches, rest); err != nil {
 			return err
@@ -241,36 +237,18 @@ func (w *rewriter) rewrite(ctx context.Context, seen client.Document, text strin
 	return nil
 }
 
-func (w *rewriter) paragraphsAt(ctx context.Context, version string) redline.Paragraphs {
-	return func(from, to int) (page []redline.Paragraph, next int, err error) {
-		layout, err := w.client.Layout(ctx, w.doc, 5000, client.ReadOptions{At: version, Range: &client.Range{From: from, To: to}})
-		if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Code == client.TooLarge || err == nil && !layout.Structured {
-			return nil, 0, nil // Nobody can see or export a table in it.
-		}
-		for _, p := range layout.Paragraphs {
-			row, cell := "", ""
-			for _, in := range p.Cells {
-				row = cell + in.Table + "/" + in.Row + "/"
-				cell = row + in.Cell + "/"
-			}
-			page = append(page, redline.Paragraph{From: p.From, To: p.To, Row: row, Cell: cell})
-		}
-		return page, layout.Next, err
-	}
-}
-
 // compareSteps take a few seconds.
 const compareSteps = 500_000_000
 
-func differences(seen client.Document, text string, read redline.Paragraphs) ([]redline.Change, error) {
+func differences(seen client.Document, text string) []redline.Change {
 	added, onlyAdds := strings.CutPrefix(text, seen.Text)
 	switch {
 	case !onlyAdds:
-		return redline.ForEdit(seen.Text, text, redline.Compare(seen.Text, text, 0, time.Now().Add(5*time.Second)), compareSteps, read)
+		return redline.Compare(seen.Text, text, 0, time.Now().Add(5*time.Second))
 	case added != "":
-		return []redline.Change{{At: seen.Length, Inserted: added}}, nil
+		return []redline.Change{{At: seen.Length, Inserted: added}}
 	}
-	return nil, nil
+	return nil
 }
 
 // fitPatches takes as many changes as one edit holds. rest is what it had no room for of the last one's insert.
@@ -291,7 +269,7 @@ func fitPatches(changes []redline.Change) (patches []client.Patch, rest string) 
 // send makes an edit, and then as many more as it takes to put rest directly after its last insert.
 func (w *rewriter) send(ctx context.Context, base string, patches []client.Patch, rest string) error {
 	for {
-		edit := client.Edit{ID: w.nextID(rest), Base: base, Patches: patches}
+		edit := client.Edit{ID: w.nextID(rest), Base: base, Patches: patches, Compared: true}
 		ack, err := w.edit(ctx, edit)
 		if err != nil {
 			return err

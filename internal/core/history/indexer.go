@@ -235,7 +235,7 @@ func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Chan
 		entry.Tokens, err = x.tokens.swap(x.lastBlock(), id, 0)
 	case act == review.Rejected, act == review.Outdated:
 		return x.refusal(e, act, id)
-	case act != "":
+	case act != "", len(e.Patches) == 0 && id != review.ImportID && change.PinKinds&review.CommentKinds != 0:
 		return nil, nil
 	case len(e.Patches) == 0 && !entry.Formatting:
 		if e.Tokens > 0 && change.PinKinds&review.SuggestionKinds != 0 {

@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // A comment's characters have its Cover as a key of their looks, so whatever brings them back brings the comment too.
@@ -16,9 +17,14 @@ import (
 // so without a bound a few small requests could fill the memory. A comment that would pass it goes by pins: see gone.go.
 const MaxCovers = 32
 
-// HasRoomForCover reports whether a comment on a range may be a key of its characters' looks.
-func (t Text) HasRoomForCover(r Range) bool {
-	for run := range t.runs(t.at, r.From, r.To) {
+// HasRoomForCover reports whether a comment on a range of some version may be a key of its characters' looks.
+// It counts those that they have in the newest text, which an old base would hide.
+func HasRoomForCover(f *text.Frozen, at mesh.Vector, r Range) bool {
+	if r.From == r.To {
+		return false
+	}
+	from, to := f.Follow(at, f.Version(), r.From, r.To)
+	for run := range f.Runs(f.Version(), from, to) {
 		covers := 0
 		for range vocab.RangesIn(run.Look) {
 			covers++
@@ -27,7 +33,7 @@ func (t Text) HasRoomForCover(r Range) bool {
 			return false
 		}
 	}
-	return r.From < r.To
+	return from < to
 }
 
 // A startOfComment is its first pin. If it has a Cover, covered is its whole range.

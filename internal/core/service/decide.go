@@ -9,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -173,8 +172,7 @@ func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entr
 	}
 	edit := s.editOf(d.Name(), r)
 	decision := &call{key: s.signer.key(&edit, r.Base), planning: planning{accepts: r.Accepts}}
-	needsPlan := stored.MayHaveStructure(t) && len(edit.Patches) > 0 || decision.planning.statesStructure()
-	if needsPlan && !s.planAtOnce(decision, t, &edit, r.Base) {
+	if decision.planning.isNeeded(t, r.Base, &edit) && !s.planAtOnce(decision, t, &edit, r.Base) {
 		p.WithdrawEarly()
 		return
 	}

@@ -34,6 +34,10 @@ type planned struct {
 // statesStructure is true of an acceptance that needs a plan even if it has no patches, and even in plain text.
 func (p *planning) statesStructure() bool { return p.accepts != nil && p.accepts.HasStructure() }
 
+func (p *planning) isNeeded(t *text.Doc, base mesh.Vector, edit *Edit) bool {
+	return p.statesStructure() || stored.MayHaveStructure(t) && stored.NeedsPlan(t, base, edit.Patches)
+}
+
 func (p *planning) isUnderWay() bool { return p.long && !p.ended }
 
 // One edit's planning must not hold up other documents. It may read and write so many characters on the loop, which takes a few milliseconds.
@@ -58,7 +62,7 @@ func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vect
 	if s.awaitConversion(d, t) {
 		return false
 	}
-	if c.planning.begun = true; edit.IsPlanned || len(edit.Patches) == 0 && !c.planning.statesStructure() {
+	if c.planning.begun = true; edit.IsPlanned || !c.planning.isNeeded(t, base, edit) {
 		return true
 	}
 	if !s.planAtOnce(c, t, edit, base) {
@@ -118,7 +122,12 @@ func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.
 func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint64) planned {
 	p, strength := planOf(base, edit, accepts, key)
 	var added text.Edit
-	if v.Emit(p, strength, &added); !document.HasPins(&added) {
+	if accepts != nil && accepts.HasStructure() {
+		v.Emit(p, strength, &added)
+	} else {
+		v.EmitPlain(p, strength, &added)
+	}
+	if !document.HasPins(&added) {
 		return planned{}
 	}
 	body := edit.body()

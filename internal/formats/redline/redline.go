@@ -50,19 +50,12 @@ func compare(old, new string, context int, e *effort) []Change {
 	if old == new {
 		return nil
 	}
-	return changesOf(old, new, spansOf(old, new, wordByWord, e), context)
+	return changesOf(old, new, spansOf(old, new, e), context)
 }
 
-// A narrowing finds about most differences within lines that differ.
-type narrowing func(old, new string, lines span, most int, e *effort) []span
-
-func wordByWord(old, new string, lines span, most int, e *effort) []span {
-	return differences(old, new, lines, words, most, e)
-}
-
-func spansOf(old, new string, narrow narrowing, e *effort) (spans []span) {
+func spansOf(old, new string, e *effort) (spans []span) {
 	for _, lines := range differences(old, new, withoutCommonLines(old, new), strings.Lines, maxChanges, e) {
-		for _, s := range narrow(old, new, lines, maxChanges-len(spans), e) {
+		for _, s := range differences(old, new, lines, words, maxChanges-len(spans), e) {
 			// One rewritten phrase reads better than its words one by one.
 			if n := len(spans) - 1; n >= 0 && old[spans[n].oldEnd:s.oldStart] == " " {
 				spans[n].oldEnd, spans[n].newEnd = s.oldEnd, s.newEnd

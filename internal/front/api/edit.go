@@ -28,7 +28,8 @@ type editTerms struct {
 
 type editRequest struct {
 	editTerms
-	Patches []docs.Patch `json:"patches"`
+	Patches  []docs.Patch `json:"patches"`
+	Compared bool         `json:"compared"`
 
 	copies map[int]*operation.Copy // by the index of its patch
 }
@@ -36,7 +37,8 @@ type editRequest struct {
 // describedEdit is an editRequest as a client sends it.
 type describedEdit struct {
 	editTerms
-	Patches []describedPatch `json:"patches"`
+	Patches  []describedPatch `json:"patches"`
+	Compared bool             `json:"compared,omitzero" jsonschema:"the patches come from comparing two texts, so what they keep is no proof of where formatting and notes belong"`
 }
 
 type describedPatch struct {
@@ -94,7 +96,10 @@ func (who caller) checkedEdit(doc string, request editRequest) (docs.Edit, error
 	if err != nil {
 		return docs.Edit{}, err
 	}
-	edit.Patches = request.Patches
+	if request.Compared && (request.mode() != review.Merge || request.copies != nil) {
+		return docs.Edit{}, problem.New(problem.BadRequest, "an edit with compared must be in the mode merge, and have no copy: use a replace, which compares by itself")
+	}
+	edit.Patches, edit.IsComparison = request.Patches, request.Compared
 	return edit, checkPatches(edit.Patches)
 }
 

@@ -65,6 +65,8 @@ func parseFields(body []byte, withDoc bool) (edit batchedEdit, err error) {
 			edit.Mode = p.text("mode")
 		case "reason":
 			edit.Reason = p.text("reason")
+		case "compared":
+			edit.Compared = p.flag("compared")
 		case "patches":
 			for p.open('[', "patches must be an array"); p.more(']'); {
 				patch, copied := p.patch()
@@ -180,6 +182,14 @@ func (p *parser) value() jsontext.Value {
 func (p *parser) name() []byte { return p.unquote(p.value(), "a name") }
 
 func (p *parser) text(field string) string { return wire.String(p.unquote(p.value(), field)) }
+
+func (p *parser) flag(field string) bool {
+	v := p.value()
+	if v != nil && v.Kind() != 't' && v.Kind() != 'f' {
+		p.fail(fmt.Errorf("%s must be true or false", field))
+	}
+	return v.Kind() == 't'
+}
 
 func (p *parser) unquote(v jsontext.Value, field string) []byte {
 	switch {

@@ -197,11 +197,9 @@ func (who caller) withCopies(edit docs.Edit, copies map[int]*operation.Copy) she
 }
 
 func editStructure(r *dispatch.Request, edit sheets.Edit, mode review.Mode) (reviews.Proposed, []operation.Dropped, error) {
-	if mode != review.Merge {
-		return reviews.Proposed{}, nil, problem.New(problem.BadRequest, "a change of structure cannot be suggested: leave mode out")
-	}
+	edit.Mode = mode
 	edited, err := sheets.EditOp.Do(r, edit)
-	return reviews.Proposed{Ack: edited.Ack, State: reviews.Applied}, edited.Dropped, err
+	return edited.Proposed, edited.Dropped, err
 }
 
 // sendStructureEdit answers with a structureAck.

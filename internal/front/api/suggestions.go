@@ -45,10 +45,6 @@ func proposalOf(edit docs.Edit, mode review.Mode) reviews.Proposal {
 // proposeReplacement guards all the quoted words, and changes only those that differ.
 func (s *server) proposeReplacement(c *call, edit docs.Edit, request replaceRequest) error {
 	at, found, err := s.locate(c, request)
-	var changes []redline.Change
-	if err == nil {
-		changes, err = s.changesOf(c, found, at)
-	}
 	if isBaseGone(err) {
 		at, err = maxOffset, nil // Only a retry can succeed now, and that is known by its digest.
 	}
@@ -57,19 +53,12 @@ func (s *server) proposeReplacement(c *call, edit docs.Edit, request replaceRequ
 	}
 	edit.Digest = docs.Digest(request.mode(), request.Base, request.Old, request.New, request.From, request.To)
 	edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
+	changes := redline.CompareInSteps(found.Old, *found.New, trimSteps)
 	return s.propose(c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(found.Old, *found.New, changes)})
 }
 
 // trimSteps bounds the search for small differences, to some tens of milliseconds. Larger ones are as exact.
 const trimSteps = 10_000_000
-
-// changesOf compares a replacement's words, which lie at an offset. If it cannot tell where the tables are, it fails.
-func (s *server) changesOf(c *call, r replaceRequest, at int) ([]redline.Change, error) {
-	changes := redline.CompareInSteps(r.Old, *r.New, trimSteps)
-	return redline.ForEdit(r.Old, *r.New, changes, trimSteps, func(from, to int) (page []redline.Paragraph, next int, err error) {
-		return nil, 0, nil
-	})
-}
 
 // trimmed returns patches that turn old into new, given the changes between them. They always change something inside the old words,
 // so that a rival which quotes the same words is outdated, even if this one only adds to their end or leaves them as they are.

@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -43,9 +44,9 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 	edit := docs.Edit{Doc: c.Doc, ID: c.ID, Author: c.Author, Base: c.Base, Digest: c.digest()}
 	remark := review.Remark{ID: c.ID, Author: c.Author, UnixMS: o.node.StampMS(), Text: c.Text, External: c.External}
 	if c.ReplyTo == "" {
-		return o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
-			comment := review.Comment{Remark: remark, Range: c.Range, Quote: review.FrozenTextOf(view.Text, view.At).Quote(c.Range)}
-			return append(comment.Pins(), comment.Witnesses()...), nil
+		return o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
+			anchor(review.Comment{Remark: remark, Range: c.Range}, view, edit)
+			return nil
 		})
 	}
 	var thread review.Thread
@@ -54,24 +55,36 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 		return docs.Ack{}, err
 	}
 	remark.Follows = thread.Replies
-	ack, err = o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
+	ack, err = o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
 		// A reply has no base of its own, so only the text can tell a retry whose record an override has given up.
 		switch made, comment, found := review.FrozenTextOf(view.Text, view.At).Reply(c.ID); {
 		case found && comment == thread.Comment && docs.IsSamePerson(made.Author, c.Author) && made.Text == c.Text && made.External == c.External:
-			return nil, errReplyMade
+			return errReplyMade
 		case found:
-			return nil, errReplyID
+			return errReplyID
 		case thread.Deleted:
-			return nil, errNoComment
+			return errNoComment
 		case thread.Replies >= maxReplies:
-			return nil, errManyReplies
+			return errManyReplies
 		}
-		return []text.Pin{review.ReplyPin(thread.Comment, remark)}, nil
+		edit.Pins = []text.Pin{review.ReplyPin(thread.Comment, remark)}
+		return nil
 	})
 	if err == errReplyMade {
 		return docs.Ack{Version: edit.Base, Duplicate: true}, nil
 	}
 	return ack, err
+}
+
+// anchor gives an edit what ties a new comment to its words. Admission refuses a range that is not in the text.
+func anchor(c review.Comment, view *replica.Reading, edit *docs.Edit) {
+	c.Quote = review.FrozenTextOf(view.Text, view.At).Quote(c.Range)
+	if c.To > view.Text.Len(view.At) || !review.HasRoomForCover(view.Text, view.At, c.Range) {
+		edit.Pins = append(c.Pins(), c.Witnesses()...)
+		return
+	}
+	c.Cover, edit.Values = stored.Cover(view.Text, view.At, c.From, c.To, c.ID, view.KeyOf((*replica.Edit)(edit)))
+	edit.Pins = c.Pins()
 }
 
 // digest is the same for an internal comment as for one of format 11, whose retry may still come.

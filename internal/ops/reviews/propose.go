@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -25,6 +26,8 @@ type Proposal struct {
 	Trimmed []docs.Patch
 	// Conflict is for the mode Settle. The edit then has one patch, which gives only the text.
 	Conflict text.ConflictID
+	// Parts is for an edit with structure, and takes the place of its patches. It is not passed between nodes: see ProposeHere.
+	Parts func() ([]sheet.Part, error)
 }
 
 // State is what has become of a Proposal.
@@ -66,6 +69,7 @@ const (
 
 var (
 	errHugeSuggestion = problem.New(problem.TooLarge, "a suggestion may have up to %d patches, and %d bytes of old and new words: split it", maxGuards, MaxGuardedBytes)
+	errNoChange       = problem.New(problem.BadRequest, "this would change nothing, so there is nothing to suggest: read the structure again")
 )
 
 // Propose records a suggestion. Unless that is for a person, it also waits a while for the decision.
@@ -76,7 +80,8 @@ func (o *Ops) Propose(ctx context.Context, p Proposal) (Proposed, error) {
 	return methodPropose.On(ctx, o.node, mesh.ShardOf(p.Edit.Doc), p)
 }
 
-func (o *Ops) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
+// ProposeHere is Propose at the node that hosts the document.
+func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	if p.Mode == review.Settle {
 		return o.settleHere(ctx, p)
 	}
@@ -84,13 +89,13 @@ func (o *Ops) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	var span *review.Range // at the base
 	borrowed := o.work.Loan(history.LoginOf(edit.Author.Name))
 	defer borrowed.Repay()
-	ack, err := o.record(ctx, edit, func(view *replica.Reading) ([]text.Pin, error) {
+	ack, err := o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
 		s, err := o.suggestionOf(p, view, &borrowed)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		span = new(s.Span())
-		return s.Pins(), nil
+		span, edit.Pins = new(s.Span()), s.Pins()
+		return nil
 	})
 	if err != nil {
 		return Proposed{}, err
@@ -113,13 +118,13 @@ func (o *Ops) proposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	return result, nil
 }
 
-// record makes an edit of pins alone, which it builds from the text at the edit's base. The edit must have its Digest.
-// A retry is acknowledged even if they can no longer be built.
-func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Reading) ([]text.Pin, error)) (docs.Ack, error) {
+// record makes an edit with no patches, which build completes from the text at its base. The edit must have its Digest.
+// A retry is acknowledged even if that can no longer be done.
+func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Reading, *docs.Edit) error) (docs.Ack, error) {
 	a, refusal := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
 	if refusal == nil {
 		edit.Patches = nil
-		edit.Pins, refusal = build(a.Reading)
+		refusal = build(a.Reading, &edit)
 		a.Reading.Text.Release()
 	} else if !problem.Has(refusal, problem.VersionTooOld) && !problem.Has(refusal, problem.NoSuchDocument) {
 		return docs.Ack{}, refusal
@@ -130,35 +135,69 @@ func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Re
 	return docs.AckIfApplied(ctx, edit, refusal, o.docs.EditHere)
 }
 
-func (o *Ops) suggestionOf(p Proposal, view *replica.Reading, borrowed *heavy.Loan) (*review.Suggestion, error) {
-	edit, deleted, inserted := &p.Edit, 0, 0
-	for _, patch := range edit.Patches {
-		deleted += min(patch.Delete, MaxGuardedBytes+1)
-		inserted += len(patch.Insert)
-	}
-	last, length := edit.Patches[len(edit.Patches)-1], view.Text.Len(view.At)
-	switch {
-	case last.At+last.Delete > length:
-		return nil, problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: count offsets in code points of that version", length)
-	case len(edit.Patches) > maxGuards || deleted+inserted > MaxGuardedBytes:
-		return nil, errHugeSuggestion
-	}
-	if deleted > fewGuarded { // The request did not bring these words, so its body was not counted for them.
-		if err := borrowed.CoverWords(heavy.TextBytes(view.Text, deleted)); err != nil {
-			return nil, err
-		}
-	}
+func (o *Ops) suggestionOf(p Proposal, view *replica.Reading, borrowed *heavy.Loan) (s *review.Suggestion, err error) {
+	edit := &p.Edit
 	if err := o.openSuggestions.admit(edit, p.Mode, view.Text); err != nil {
 		return nil, err
 	}
-	s := &review.Suggestion{
-		ID: edit.ID, Author: edit.Author, UnixMS: o.node.StampMS(), Reason: edit.Reason, Mode: p.Mode, Base: view.At,
-		Guards: review.FrozenTextOf(view.Text, view.At).Guards(edit.Patches),
+	s = &review.Suggestion{ID: edit.ID, Author: edit.Author, UnixMS: o.node.StampMS(), Reason: edit.Reason, Mode: p.Mode, Base: view.At}
+	if p.Parts != nil {
+		s.Guards, err = p.guardParts(view, borrowed)
+	} else {
+		s.Guards, err = p.guardPatches(view, borrowed)
 	}
+	return s, err
+}
+
+func (p *Proposal) guardPatches(view *replica.Reading, borrowed *heavy.Loan) ([]review.Guard, error) {
+	patches, deleted, inserted := p.Edit.Patches, 0, 0
+	for _, patch := range patches {
+		deleted += min(patch.Delete, MaxGuardedBytes+1)
+		inserted += len(patch.Insert)
+	}
+	if last, length := patches[len(patches)-1], view.Text.Len(view.At); last.At+last.Delete > length {
+		return nil, problem.New(problem.OutOfRange, "a patch reaches past the end of the base text, which has %d characters: count offsets in code points of that version", length)
+	}
+	if err := makeRoom(len(patches), deleted, inserted, view, borrowed); err != nil {
+		return nil, err
+	}
+	guards := review.FrozenTextOf(view.Text, view.At).Guards(patches)
 	if p.Trimmed != nil {
-		s.Guards[0].Patches = p.Trimmed
+		guards[0].Patches = p.Trimmed
 	}
-	return s, nil
+	return guards, nil
+}
+
+func (p *Proposal) guardParts(view *replica.Reading, borrowed *heavy.Loan) ([]review.Guard, error) {
+	parts, err := p.Parts()
+	if err == nil && len(parts) == 0 {
+		err = errNoChange
+	}
+	if err != nil {
+		return nil, err
+	}
+	guarded, added := 0, 0
+	for _, part := range parts {
+		guarded, added = guarded+part.To-part.From, added+len(part.Effect)
+		for _, patch := range part.Patches {
+			added += len(patch.Insert)
+		}
+	}
+	if err := makeRoom(len(parts), guarded, added, view, borrowed); err != nil {
+		return nil, err
+	}
+	return review.FrozenTextOf(view.Text, view.At).GuardsOf(parts), nil
+}
+
+// makeRoom is given the characters that a suggestion is to guard, and the bytes that it would add.
+func makeRoom(guards, guarded, added int, view *replica.Reading, borrowed *heavy.Loan) error {
+	if guards > maxGuards || guarded+added > MaxGuardedBytes {
+		return errHugeSuggestion
+	}
+	if guarded > fewGuarded { // The request did not bring these words, so its body was not counted for them.
+		return borrowed.CoverWords(heavy.TextBytes(view.Text, guarded))
+	}
+	return nil
 }
 
 // recallState is for what may be a retry, as it may even if this site has only now heard of it. Another may have given the verdict already.

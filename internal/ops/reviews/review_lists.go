@@ -6,6 +6,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -66,15 +68,20 @@ func BylineOf(id string, author docs.Author, unixMS int64) Byline {
 
 type Suggestion struct {
 	Byline
-	State   State            `json:"state" jsonschema:"pending, or outdated if its words have changed"`
-	Reason  string           `json:"reason"`
-	Patches []SuggestedPatch `json:"patches"`
+	State   State             `json:"state" jsonschema:"pending, or outdated if its words have changed"`
+	Reason  string            `json:"reason"`
+	Patches []SuggestedPatch  `json:"patches"`
+	On      *Beneath          `json:"on,omitzero" jsonschema:"it deletes some of another suggestion's new words, and its own patch is empty"`
+	Formats []SuggestedFormat `json:"formats,omitempty"`
+	Objects []SuggestedObject `json:"objects,omitempty"`
+	Cut     bool              `json:"cut,omitzero" jsonschema:"some of its slices, formats or objects are left out"`
 }
 
 type SuggestedPatch struct {
-	At  int    `json:"at"`
-	Old string `json:"old"`
-	New string `json:"new"`
+	At    int              `json:"at"`
+	Old   string           `json:"old"`
+	New   string           `json:"new"`
+	Slice *operation.Slice `json:"slice,omitzero" jsonschema:"the new words with their structure, if the suggestion states any"`
 }
 
 type Reply struct {
@@ -94,10 +101,14 @@ type Thread struct {
 	Replies  []Reply `json:"replies"`
 }
 
+func (q *ReviewListing) page() review.Page {
+	return review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, OnlyOpen: q.OnlyOpen, MarkNames: q.MarkNames, MaxBytes: heavy.PageBytes}
+}
+
 // ReadReview is readPage for a list that is made of pins.
 func (o *Ops) ReadReview(ctx context.Context, q ReviewListing, list func(review.Text, *review.Page)) (ReviewPage, error) {
 	return o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
-		filled := review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, OnlyOpen: q.OnlyOpen, MarkNames: q.MarkNames, MaxBytes: heavy.PageBytes}
+		filled := q.page()
 		list(review.FrozenTextOf(f, at), &filled)
 		page.More, page.Bytes = filled.More, filled.Bytes
 	})
@@ -123,17 +134,18 @@ func (o *Ops) readPage(ctx context.Context, q ReviewListing, fill func(*text.Fro
 }
 
 func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Suggestions, err error) {
-	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
-		for _, s := range t.Suggestions(page, q.Author) {
-			item := Suggestion{Byline: BylineOf(s.ID, s.Author, s.UnixMS), State: Pending, Reason: s.Reason}
-			if s.Outdated {
-				item.State = Outdated
-			}
-			for _, c := range s.Changes() {
-				item.Patches = append(item.Patches, SuggestedPatch(c))
+	result.ReviewPage, err = o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
+		filled, version := q.page(), stored.At(f, at)
+		for _, s := range review.FrozenTextOf(f, at).Suggestions(&filled, q.Author) {
+			item := itemOf(s)
+			if s.HasStructure() && !s.Outdated {
+				if item.Cut = version.IsOfFormat11() || ctx.Err() != nil; !item.Cut {
+					item.describe(s, version.Sheet(), q.Doc)
+				}
 			}
 			result.List = append(result.List, item)
 		}
+		page.More, page.Bytes = filled.More, filled.Bytes
 	})
 	return result, o.work.KeepPage(ctx, q.Caller, &result, err)
 }

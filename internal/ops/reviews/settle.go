@@ -28,7 +28,10 @@ func (o *Ops) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 	id, request := review.SettlementID(edit.ID, edit.Digest), edit
 	request.ID = review.VerdictID(review.AskedToSettle, id)
-	pins := func(view *replica.Reading) ([]text.Pin, error) { return o.settlementPins(id, p, view) }
+	pins := func(view *replica.Reading, request *docs.Edit) (err error) {
+		request.Pins, err = o.settlementPins(id, p, view)
+		return err
+	}
 	ack, err := o.record(ctx, request, pins)
 	if err == nil && ack.Duplicate && o.hasLapsed(ctx, edit, id, ack.Version) {
 		request.ID = review.UniqueID(review.AskedToSettle, id, rand.Uint64())

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
@@ -20,6 +21,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -33,6 +35,7 @@ type Edit struct {
 // Change is the rest of an Edit: see operation.Request.
 type Change struct {
 	Caller     string
+	Mode       review.Mode
 	Patches    []operation.Patch
 	Operations []operation.Operation
 	Undo       bool
@@ -41,7 +44,7 @@ type Change struct {
 
 // Edited answers an Edit.
 type Edited struct {
-	Ack     docs.Ack
+	reviews.Proposed
 	Dropped []operation.Dropped
 }
 
@@ -59,7 +62,10 @@ func (o *Ops) Edit(ctx context.Context, edit Edit) (Edited, error) {
 
 func (o *Ops) editHere(ctx context.Context, q Edit) (edited Edited, err error) {
 	edit, toCheck := q.Terms, 0
-	edit.Digest = q.digest()
+	if edit.Digest = q.digest(); q.Mode != review.Merge {
+		return o.proposeHere(ctx, edit, q.Change)
+	}
+	edited.State = reviews.Applied
 	err = o.withPlan(ctx, &edit, q.Change, func(v *stored.Version, p *sheet.Plan, result operation.Result) []memory.Piece {
 		var body text.Edit
 		v.Emit(p, result.Strength, &body)
@@ -74,6 +80,22 @@ func (o *Ops) editHere(ctx context.Context, q Edit) (edited Edited, err error) {
 		edited.Ack, err = o.docs.EditHere(ctx, edit)
 		edited.Ack.ToCheck = toCheck
 	}
+	return edited, err
+}
+
+// proposeHere records a change as a suggestion, which keeps the parts of its plan.
+func (o *Ops) proposeHere(ctx context.Context, edit docs.Edit, c Change) (edited Edited, err error) {
+	edit.Digest = docs.Digest(c.Mode, edit.Digest)
+	edited.Proposed, err = o.reviews.ProposeHere(ctx, reviews.Proposal{Edit: edit, Mode: c.Mode, Parts: func() (parts []sheet.Part, err error) {
+		err = o.withPlan(ctx, &edit, c, func(_ *stored.Version, p *sheet.Plan, result operation.Result) (held []memory.Piece) {
+			parts, edited.Dropped = p.Parts(), result.Dropped
+			for _, part := range parts {
+				held = append(held, memory.String(part.Effect), heavy.PatchesPiece(part.Patches))
+			}
+			return held
+		})
+		return parts, err
+	}})
 	return edited, err
 }
 

@@ -5,17 +5,19 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 )
 
 // Ops carries out this package's operations at one node.
 type Ops struct {
-	node *node.Runtime
-	work *heavy.Work
-	docs *docs.Ops
+	node    *node.Runtime
+	work    *heavy.Work
+	docs    *docs.Ops
+	reviews *reviews.Ops
 }
 
-func New(n *node.Runtime, work *heavy.Work, d *docs.Ops) *Ops {
-	o := &Ops{node: n, work: work, docs: d}
+func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, r *reviews.Ops) *Ops {
+	o := &Ops{node: n, work: work, docs: d, reviews: r}
 	n.Attach(o)
 	return o
 }

@@ -19,10 +19,10 @@ type copier struct {
 
 func (p *planner) newCopier(patches []Patch) *copier { return &copier{planner: p, patches: patches} }
 
-// adapt fits a slice to the place of the characters [from, to). Its words join the ranges around that.
+// adapt fits a slice to the place of the characters [from, to). Its words join the ranges around that, but for comments.
 func (c *copier) adapt(slice sheet.Slice, from, to int) sheet.Slice {
 	before, behind := c.LookAt(from-1), c.LookAt(to)
-	names := map[sheet.ID]sheet.ID{}
+	joined, names := vocab.WithoutComments(c.Sheet)(before), map[sheet.ID]sheet.ID{}
 	nameOf := func(id sheet.ID) sheet.ID {
 		name, known := names[id]
 		if key := vocab.RangeKey(id); !known {
@@ -39,7 +39,7 @@ func (c *copier) adapt(slice sheet.Slice, from, to int) sheet.Slice {
 				look = look.With(vocab.RangeKey(nameOf(id)), tag)
 			}
 		}
-		for id, tag := range vocab.RangesIn(before) {
+		for id, tag := range vocab.RangesIn(joined) {
 			if behind.Get(vocab.RangeKey(id)) != "" {
 				look = look.With(vocab.RangeKey(id), tag)
 			}

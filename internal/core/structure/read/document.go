@@ -73,13 +73,14 @@ func (d *Document) Find(id sheet.ID) (p sheet.Paragraph, found bool) {
 	return all[i], found
 }
 
-// IsStructured is false if the whole document is plain text.
+// IsStructured is false if the whole document is plain text, which may have comments.
 func (d *Document) IsStructured() bool {
 	if d.Catalog.IsImported() {
 		return true
 	}
+	withoutComments := vocab.WithoutComments(d.Sheet)
 	for span := range d.Sheet.Spans(0, d.Sheet.Len()) {
-		if span.Look != "" {
+		if withoutComments(span.Look) != "" {
 			return true
 		}
 	}

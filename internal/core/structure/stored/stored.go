@@ -85,8 +85,8 @@ func pendingIn(reviewed review.Text) format11.Pending {
 // MayHaveStructure is false if every usable version of a document is plain text. It costs next to nothing.
 func MayHaveStructure(d *text.Doc) bool { return d.MayHaveValues() || d.MayHavePins(format11.PinKinds) }
 
-// IsPlain is true only of plain text. It is false of a document that has had structure and lost it all.
-func (v *Version) IsPlain() bool { return !v.hasValues && v.old == nil }
+// IsPlain is true only of plain text, which may have comments. It is false of a document that has had structure and lost it all.
+func (v *Version) IsPlain() bool { return v.old == nil && (!v.hasValues || hasOnlyComments(v.sheet)) }
 
 // IsOfFormat11 reports whether the version has structure that has not been converted. Its Sheet then goes through the whole
 // document and holds it all in memory, so that must not be asked for on a replica's loop.
@@ -129,6 +129,12 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 
 // Emit gives an edit the patches, the values and the Before of a plan on this version. Its pins and unpins follow the edit's own.
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	noteStructure(p)
+	v.EmitPlain(p, strength, e)
+}
+
+// EmitPlain is Emit for a plan that only the rule for plain edits has changed. That gives plain text no structure.
+func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 	if v.old != nil {
 		format11.Emit(p, strength).Into(e)
 	} else {

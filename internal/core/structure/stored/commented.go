@@ -1,0 +1,68 @@
+package stored
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// A comment is a key of its characters' looks, but plain text with comments is still plain, and must stay as cheap to edit and to search.
+// Two registers tell so without a search. Neither is ever removed, so it does not matter in which order concurrent edits set them.
+const (
+	commentedKey  = "commented"  // A comment has given plain text its first values.
+	structuredKey = "structured" // An edit has stated more than comments.
+)
+
+func hasOnlyComments(s *sheet.Sheet) bool {
+	if s.Value(commentedKey) == "" || s.Value(structuredKey) != "" {
+		return false
+	}
+	_, _, isConverted := format11.MarkOf(s)
+	return !isConverted
+}
+
+// Cover returns the ID of a new comment's range, and the values by which an edit with a key puts some characters in it.
+// It reads only those characters' looks, even in format 11.
+func Cover(f *text.Frozen, at mesh.Vector, from, to int, comment string, key uint64) (sheet.ID, *text.Values) {
+	p := sheet.NewPlan(sheet.At(f, at), comment, key)
+	if At(f, at).IsPlain() {
+		p.SetValue(commentedKey, "1")
+	}
+	id := vocab.Cover(p, from, to, comment)
+	return id, p.Emit(text.Editing).Values
+}
+
+// noteStructure is for a plan that may bring the document's first.
+func noteStructure(p *sheet.Plan) {
+	if p.Value(structuredKey) != "" {
+		return
+	}
+	values, withoutComments := p.Emit(text.Editing).Values, vocab.WithoutComments(p.Sheet)
+	if values.IsEmpty() {
+		return
+	}
+	hasLook := slices.ContainsFunc(values.Looks, func(run text.Run) bool { return withoutComments(run.Look) != "" })
+	paintsLook := slices.ContainsFunc(values.Paints, func(paint text.Paint) bool { return withoutComments(text.Look("").With(paint.Key, "1")) != "" })
+	if hasLook || paintsLook || len(values.Writes) > 0 {
+		p.SetValue(structuredKey, "1")
+	}
+}
+
+// NeedsPlan is false of plain patches that meet no structure, and delete none of a comment's words. It reads nothing but what they delete.
+func NeedsPlan(d *text.Doc, base mesh.Vector, patches []text.Patch) bool {
+	if !Live(d, base).IsPlain() {
+		return len(patches) > 0
+	}
+	for _, p := range patches {
+		for run := range d.Runs(base, p.At, p.At+p.Delete) {
+			if run.Look != "" {
+				return true
+			}
+		}
+	}
+	return false
+}
