@@ -111,7 +111,7 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	sheets.SliceOp.Substitute(t, findsNothing)
 	sheets.ToCheckOp.Substitute(t, findsNothing)
 	sheets.EditOp.Substitute(t, func(context.Context, sheets.Edit) (sheets.Edited, error) {
-		return sheets.Edited{Ack: docs.Ack{Version: "v1"}}, nil
+		return sheets.Edited{Proposed: reviews.Proposed{Ack: docs.Ack{Version: "v1"}, State: reviews.Applied}}, nil
 	})
 	tokens.PoolOp.Substitute(t, n.Pool)
 	tokens.HoldsOp.Substitute(t, n.Holds)

@@ -2,6 +2,7 @@ package reviews
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ func WritePage(w *wire.Writer, page any) {
 	var words []string
 	room := 64 // for the counts, and the end of the message
 	byIndex := json.MarshalToFunc(func(e *jsontext.Encoder, s string) error {
+		if isAtName(e.StackIndex(e.StackDepth())) {
+			return errors.ErrUnsupported
+		}
 		words, room = append(words, s), room+len(s)+binary.MaxVarintLen32
 		return e.WriteToken(jsontext.Int(int64(len(words) - 1)))
 	})
@@ -54,12 +58,18 @@ func WritePage(w *wire.Writer, page any) {
 	w.Bytes(rest)
 }
 
+// isAtName is given what holds the next token, and how many it has had. A map's key must stay a string.
+func isAtName(holder jsontext.Kind, tokens int64) bool { return holder == '{' && tokens%2 == 0 }
+
 func ReadPageInto(r *wire.Reader, page any) {
 	var words []string
 	for range r.Count() {
 		words = append(words, r.Text())
 	}
 	byIndex := json.UnmarshalFromFunc(func(d *jsontext.Decoder, s *string) error {
+		if isAtName(d.StackIndex(d.StackDepth())) {
+			return errors.ErrUnsupported
+		}
 		var i uint
 		if json.UnmarshalDecode(d, &i) != nil || i >= uint(len(words)) {
 			return wire.ErrMalformed
