@@ -18,7 +18,7 @@ const (
 	FactDeleted = iota
 	// FactReviewer is set if a person asked for this verdict. It is one byte, since they may have no name, and then that name.
 	FactReviewer
-	// FactTakesBack says which edits an accepted revert took back.
+	// FactTakesBack says which edits a restore or an accepted revert took back: see history.TakenBack.
 	FactTakesBack
 	factKinds
 )

@@ -103,11 +103,18 @@ func (b *block) add(edit *document.Edit, effects []effect, e *Entry) {
 		b.firstMS = e.UnixMS
 	}
 	b.earliestMS = min(b.earliestMS, e.UnixMS)
-	if hash := authorHash(e.Author.Name); !bytes.Contains(b.authors, hash) {
-		b.authors = append(b.authors, hash...)
+	b.addAuthor(e.Author.Name)
+	if e.forRevert != nil && e.forRevert.fact != "" {
+		b.addAuthor(takerBack)
 	}
 	encoded := e.encode(b.firstMS)
 	b.entries, b.bytes = append(b.entries, encoded), b.bytes+len(encoded)
+}
+
+func (b *block) addAuthor(name string) {
+	if hash := authorHash(name); !bytes.Contains(b.authors, hash) {
+		b.authors = append(b.authors, hash...)
+	}
 }
 
 // authorHash is sought anywhere in a summary's hashes, even across two. A false match costs only time.
@@ -254,7 +261,9 @@ func (b *block) heading(index int) heading {
 	return readHeading(wire.NewReader(b.encoded(index)), b.firstMS)
 }
 
-func (b *block) entry(index int) *Entry { return decodeEntry(b.encoded(index), b.firstMS) }
+func (b *block) entry(index int) *Entry {
+	return readEntry(wire.NewReader(b.encoded(index)), b.firstMS)
+}
 
 // copiesOf finds the block's last entry with an ID, and gives its number at its site together with those of its earlier copies.
 func (b *block) copiesOf(id string, s *steps) (copies mesh.Vector) {

@@ -48,8 +48,8 @@ type Entry struct {
 	// Rivals may have deleted some of its words first. Removed is then what was left for it to delete.
 	hadRivals bool
 	removed   string
-	// In a range's history: it inserted some of that range, and did not only delete there.
-	wroteInRange bool
+	// forRevert is set only on its way into the index.
+	forRevert *forRevert
 }
 
 // Patch is some words as their author saw them, and what took their place.
@@ -61,6 +61,9 @@ type Patch struct {
 // Bytes is about the size of an entry's text.
 func (e *Entry) Bytes() int {
 	bytes := 200 + len(e.Reason)
+	if e.forRevert != nil {
+		bytes += len(e.forRevert.before)
+	}
 	for _, p := range e.Patches {
 		bytes += 32 + len(p.Deleted) + len(p.Inserted)
 	}
@@ -117,6 +120,9 @@ func (e *Entry) encode(blockMS int64) []byte {
 	if e.hadRivals {
 		w.Text(e.removed)
 	}
+	if e.forRevert != nil {
+		e.forRevert.write(&w)
+	}
 	return w
 }
 
@@ -150,8 +156,7 @@ func (h heading) repeats(version mesh.Vector) bool {
 
 func (h heading) state() State { return State(h.flags >> stateShift & 3) }
 
-func decodeEntry(data []byte, blockMS int64) *Entry {
-	r := wire.NewReader(data)
+func readEntry(r *wire.Reader, blockMS int64) *Entry {
 	h := readHeading(r, blockMS)
 	e := &Entry{
 		Author: text.Author{Name: string(h.author), Agent: h.flags&byAgent != 0}, UnixMS: h.unixMS, State: h.state(),

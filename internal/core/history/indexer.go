@@ -187,6 +187,7 @@ func (x *indexer) add(e *document.Edit) (err error) {
 	}
 	before := x.text.Version()
 	began := x.stopwatch()
+	forRevert := forRevertOf(e, x.text)
 	change := x.text.Apply(&e.Edit)
 	took := x.stopwatch() - began
 	x.effects = appendEffects(x.effects[:0], change.Patches)
@@ -196,6 +197,8 @@ func (x *indexer) add(e *document.Edit) (err error) {
 	}
 	if entry != nil && x.wordless {
 		entry.Patches, entry.removed, entry.Reason = nil, "", ""
+	} else if entry != nil && !e.IsBeforeFormat12() {
+		entry.forRevert = &forRevert
 	}
 	x.lastBlock().add(e, x.effects, entry)
 	// Some edits cost far more than their size suggests, such as a pin among thousands. The stopwatch also counts waiting, so it is half believed.

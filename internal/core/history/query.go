@@ -237,9 +237,6 @@ func (s *search) take(words *block, edit *step) (err error) {
 	}
 	e := words.entry(edit.entry)
 	e.Version = version
-	e.wroteInRange = slices.ContainsFunc(s.steps.effectsOf(*edit), func(f effect) bool {
-		return f.inserted > 0 && f.at < s.Page.Range.To && f.at+f.inserted > s.Page.Range.From
-	})
 	if mayBeCutForOthers {
 		err = s.readWordsAgain(e, edit.site)
 	}

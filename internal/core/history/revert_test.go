@@ -2,16 +2,32 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 func (r *rig) undoing(author string) ([]text.Patch, error) {
-	return r.reader().Undo(author, 0, func(from, to int) string { return r.text.Slice(r.text.Version(), from, to) })
+	return r.patchesToUndo(r.reader(), author, 0)
+}
+
+func (r *rig) patchesToUndo(reader *Reader, author string, sinceMS int64) ([]text.Patch, error) {
+	undoing, err := reader.Undo(author, sinceMS)
+	if err != nil {
+		return nil, err
+	}
+	p, err := undoing.Plan(sheet.NewPlan(sheet.Live(r.text, r.text.Version()), "undo", 1))
+	if err != nil {
+		return nil, err
+	}
+	return p.Patches(), nil
 }
 
 func TestUndoingPutsBackWordsUnlessOthersDeletedAllThatTookTheirPlace(t *testing.T) {
@@ -66,6 +82,15 @@ func TestUndoingPutsBackWordsUnlessOthersDeletedAllThatTookTheirPlace(t *testing
 	}
 }
 
+// takeBack makes a restore, or accepts a revert.
+func (r *rig) takeBack(taken TakenBack, patches ...text.Patch) {
+	r.pass(time.Second)
+	now := r.text.Version()
+	r.apply(document.Edit{UnixMS: r.clock.Wall.UnixMilli(), Facts: document.Facts{document.FactTakesBack: taken.Encode()}, Edit: text.Edit{
+		ID: fmt.Sprint("ann:", len(r.versions)), Author: text.Author{Name: "ann"}, Key: r.rand.Uint64(), Base: now, Seen: now, Patches: patches,
+	}})
+}
+
 // wantNothingToUndo has somebody take back the author's edit by one that changes only what differs, as a restore does.
 func wantNothingToUndo(t *testing.T, was string, bot text.Patch, restore ...text.Patch) {
 	r := newRig(t, 0)
@@ -85,9 +110,36 @@ func TestUndoingSparesWordsThatAreBackWithSomeOfTheAuthorsCharacters(t *testing.
 		text.Patch{At: 3, Delete: 10, Insert: "Liability"}, text.Patch{At: 17, Delete: 6, Insert: "capped"})
 }
 
-func TestBugUndoingSparesAnInsertThatARestoreKeptInPlaceOfItsLike(t *testing.T) {
-	known.Bug(t, "revert-restored-1", `into "Fees andcosts."`)
-	wantNothingToUndo(t, "Fees and costs.", text.Patch{At: 9, Insert: "all "}, text.Patch{At: 8, Delete: 4})
+func TestUndoingSparesAnInsertThatARestoreKeptInPlaceOfItsLike(t *testing.T) {
+	r := newRig(t, 0)
+	r.write("ann", r.text.Version(), text.Patch{Insert: "Fees and costs."})
+	kept := r.text.Version()
+	r.write("bot", kept, text.Patch{At: 9, Insert: "all "})
+	r.takeBack(TakenBack{Base: r.text.Version(), Kept: kept}, text.Patch{At: 8, Delete: 4})
+	r.write("bot", r.text.Version(), text.Patch{Insert: "Since: "})
+	if got := r.undone("bot", 0); got != "Fees and costs." {
+		t.Errorf("undoing gives %q", got)
+	}
+}
+
+func TestRevertsSinceDifferentTimesPutEachWordBackOnce(t *testing.T) {
+	const was = "one two three four"
+	for _, isLaterFirst := range []bool{false, true} {
+		r := newRig(t, 0)
+		r.write("ann", r.text.Version(), text.Patch{Insert: was})
+		r.write("bot", r.text.Version(), text.Patch{At: 4, Delete: 4})
+		times := []int64{0, r.clock.Wall.UnixMilli() + 1}
+		r.write("bot", r.text.Version(), text.Patch{At: 4, Delete: 6})
+		if isLaterFirst {
+			slices.Reverse(times)
+		}
+		patches, err := r.patchesToUndo(r.reader(), "bot", times[0])
+		r.must(err)
+		r.takeBack(TakenBack{Author: "bot", SinceMS: times[0]}, patches...)
+		if got := r.undone("bot", times[1]); got != was {
+			t.Errorf("a second revert, since %d, gives %q", times[1], got)
+		}
+	}
 }
 
 // modelDeletion follows one of the author's deletions by the rules of docs/history.md.
@@ -184,7 +236,7 @@ func TestUndoingAgreesWithAModel(t *testing.T) {
 			} else if !isFirst {
 				t.Fatalf("seed %d: a revert that was accepted whole leaves something to undo", seed)
 			}
-			r.write("ann", r.text.Version(), patches...)
+			r.takeBack(TakenBack{Author: "bot"}, patches...)
 		}
 		if last := r.textAt(r.text.Version()); last != withoutLetters(undone, withoutLetters(deleted, last)) {
 			t.Fatalf("seed %d: several reverts give something that one does not", seed)

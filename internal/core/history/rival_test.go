@@ -77,7 +77,7 @@ func TestARevertLeavesWordsThatAreBackBesideADeletionThatARivalHadMadeToo(t *tes
 	r.write("ann", r.text.Version(), text.Patch{Insert: "You shall, as agreed, not pay."})
 	r.write("bot", r.text.Version(), text.Patch{At: 21, Delete: 4})
 	base, aside := r.text.Version(), text.Patch{At: 9, Delete: 12}
-	r.write("ann", base, text.Patch{At: 13, Insert: " also"}, text.Patch{At: 22, Insert: "not "})
+	r.write("ann", base, text.Patch{At: 13, Insert: " also"}, text.Patch{At: 21, Insert: " not"})
 	r.write("carol", base, aside)
 	r.write("bot", base, aside)
 	if got := r.undone("bot", 0); got != "You shall also not pay." {

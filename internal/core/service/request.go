@@ -46,6 +46,8 @@ type Edit struct {
 	IsPlanned bool
 	// IsComparison says that its plain patches come from comparing two texts, so that the rule is to take all between the first and the last as written anew.
 	IsComparison bool
+	// TakesBack is set by a restore, and logged as document.FactTakesBack.
+	TakesBack string
 	// Digest is set for a suggestion or a comment. Their pins hold a time, and so differ between copies of one request.
 	// It is a hash of that request, and takes the place of the base and the body in telling a retry from another edit.
 	Digest string

@@ -46,6 +46,12 @@ func (p *Plan) Emit(strength text.Strength) Difference {
 	return d
 }
 
+// Patches are those that Emit would give.
+func (p *Plan) Patches() []text.Patch {
+	patches, _ := p.patches()
+	return patches
+}
+
 func (p *Plan) patches() (patches []text.Patch, looks []text.Run) {
 	var insert strings.Builder
 	next := 0 // the first character of the base that has been neither kept nor deleted

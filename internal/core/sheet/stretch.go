@@ -12,10 +12,14 @@ type stretch struct {
 	priority    uint64
 	total       int // the present characters of its subtree
 
-	kind   stretchKind
-	length int    // of its words, which are in the present text unless they are gone
-	words  string // if they are gone
-	look   text.Look
+	kind    stretchKind
+	length  int    // of its words, which are in the present text unless they are gone
+	words   string // if they are gone
+	look    text.Look
+	partOf  *replacement // nil for foreign words, and for gone ones that nothing took the place of
+	when    int64        // if they are gone: that of the change which deleted them
+	isPlain bool         // that of the change which deleted them, or wrote them
+	isLater bool         // somebody else has written them beside words that were own or gone by then
 
 	// was and is have the keys that were painted, before the first time and after the last. Each value begins with isSet.
 	was, is         text.Look
@@ -48,6 +52,9 @@ func (s *stretch) isBare() bool {
 	return s.kind == foreign && s.was == "" && s.wasMark == s.isMark && s.anchors == nil
 }
 
+// isFollowed is false of nothing, and of foreign words that have nothing to do with an own change.
+func (s *stretch) isFollowed() bool { return s != nil && (s.kind != foreign || s.isLater) }
+
 func widthOf(tree *stretch) int {
 	if tree == nil {
 		return 0
@@ -62,7 +69,7 @@ func (s *stretch) recount() *stretch {
 
 // newStretch makes a tree of one.
 func (t *Trail) newStretch(s stretch) *stretch {
-	t.made++
+	t.made, t.count = t.made+1, t.count+1
 	s.left, s.right, s.priority = nil, nil, uint64(text.PinIDOf(t.made, 0))
 	return s.recount()
 }

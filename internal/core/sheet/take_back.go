@@ -9,7 +9,9 @@ import (
 
 // TakeBack undoes a trail's own edits in a plan whose text is the last that the trail followed.
 // Each part is taken back only if it is still as they left it. Emit the plan as Undoing.
-func (p *Plan) TakeBack(t *Trail) {
+//
+// It leaves the words of the plain changes to the caller, and returns the patches that take those back in the text as it then is.
+func (p *Plan) TakeBack(t *Trail) (plain []text.Patch) {
 	free := map[ID]bool{}
 	for id, o := range t.objects {
 		place, token := p.choosePlace(id, p.draft.Heads(placePrefix+string(id)))
@@ -18,6 +20,13 @@ func (p *Plan) TakeBack(t *Trail) {
 	anchored, at := map[*trailedObject]int{}, 0
 	var strayed []*stretch
 	for s := range t.tree.all() {
+		if s.isOverruled() {
+			continue
+		}
+		if s.isPlain {
+			plain, at = append(plain, text.Patch{At: at, Delete: s.width(), Insert: s.words}), at+s.width()
+			continue
+		}
 		if s.kind == own {
 			p.Replace(at, at+s.length, Slice{})
 			continue
@@ -53,6 +62,7 @@ func (p *Plan) TakeBack(t *Trail) {
 			p.SetPlace(id, place)
 		}
 	}
+	return plain
 }
 
 // unpaint reports whether the stretch's mark, if it had one, was still as own edits left it.

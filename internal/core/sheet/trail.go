@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -15,6 +14,7 @@ import (
 type Trail struct {
 	tree    *stretch
 	made    uint64
+	count   int // of the stretches in the tree
 	writes  map[string]rewrite
 	objects map[ID]*trailedObject
 }
@@ -30,7 +30,11 @@ type Change struct {
 	At       int
 	Deleted  int
 	Inserted int
-	Words    string // those deleted. Only an own change needs them
+
+	// Only an own change needs these.
+	Words   string // those deleted
+	When    int64  // see PassRevert
+	IsPlain bool   // what it replaced of the structure is not known: see TakeBack
 }
 
 // NewTrail returns one that has followed nothing.
@@ -41,26 +45,52 @@ func NewTrail() *Trail {
 }
 
 // Stretches counts what it has had to keep apart, which its memory is in proportion to.
-func (t *Trail) Stretches() int { return int(t.made) }
+func (t *Trail) Stretches() int { return t.count }
 
-// Pass follows somebody else's edit. What that deletes is not brought back, nor are the words whose place it had taken.
-func (t *Trail) Pass(changes []Change) {
+// Pass follows somebody else's edit. What that deletes is not brought back. Nor are words on both sides of which it deletes,
+// or those of whose replacement it deletes the last.
+func (t *Trail) Pass(changes []Change) { t.PassKnowing(changes, nil) }
+
+// PassKnowing is Pass for an edit that can be asked whether one of its patches has written just some words.
+func (t *Trail) PassKnowing(changes []Change, hasWritten func(words string) bool) {
 	for _, c := range slices.Backward(changes) {
 		if t.tree.resize(c.At, c.At+c.Deleted, c.Inserted-c.Deleted) {
 			continue
 		}
-		left, right := t.cut(t.tree, c.At, text.Left)
-		if c.Deleted > 0 {
-			var deleted *stretch
-			deleted, right = t.cut(right, c.Deleted, text.Right)
-			if firstOf(deleted).kind == own && (firstOf(right).kind != own || hasForeign(deleted)) {
-				left, _ = t.cut(left, c.At, text.Right)
-			}
+		if t.isPutBackBy(c, hasWritten) {
+			t.passPutBack(c, anyTime)
+			continue
 		}
-		if c.Inserted > 0 {
-			left = concat(left, t.newStretch(stretch{length: c.Inserted}))
+		t.pass(c)
+	}
+}
+
+func (t *Trail) pass(c Change) {
+	left, right := t.cut(t.tree, c.At, text.Left)
+	var deleted *stretch
+	if c.Deleted > 0 {
+		deleted, right = t.cut(right, c.Deleted, text.Right)
+	}
+	isLater := lastOf(left).isFollowed() || firstOf(right).isFollowed()
+	t.drop(deleted)
+	for s := range deleted.all() {
+		s.lose(true)
+		isLater = isLater || s.isFollowed()
+	}
+	for s := range deleted.all() {
+		if s.kind == gone && s.isReplaced() {
+			left = concat(left, t.newStretch(*s))
 		}
-		t.tree = concat(left, right)
+	}
+	if c.Inserted > 0 {
+		left = concat(left, t.newStretch(stretch{length: c.Inserted, isLater: isLater}))
+	}
+	t.tree = concat(left, right)
+}
+
+func (t *Trail) drop(tree *stretch) {
+	for range tree.all() {
+		t.count--
 	}
 }
 
@@ -71,17 +101,15 @@ func firstOf(tree *stretch) *stretch {
 	return tree
 }
 
-func hasForeign(tree *stretch) bool {
-	for s := range tree.all() {
-		if s.kind == foreign {
-			return true
-		}
+func lastOf(tree *stretch) *stretch {
+	for tree != nil && tree.right != nil {
+		tree = tree.right
 	}
-	return false
+	return tree
 }
 
-// Take follows an own edit. The patches since turn its base into the text that it was applied to.
-func (t *Trail) Take(changes []Change, r Replaced, since []text.Patch) {
+// Take follows an own edit. The changes since turn its base into the text that it was applied to.
+func (t *Trail) Take(changes []Change, r Replaced, since []Change) {
 	survivors := survivorsOf(since)
 	for _, x := range r.repainted {
 		for from, to := range survivors.of(x.from, x.to) {
@@ -168,25 +196,48 @@ func (o *trailedObject) isFree(state State, token uint64) bool {
 }
 
 func (t *Trail) replace(c Change) {
+	var made *replacement
+	if c.Inserted > 0 {
+		made = &replacement{length: c.Inserted}
+	}
 	left, rest := t.cut(t.tree, c.At, text.Left)
 	var deleted *stretch
 	if c.Deleted > 0 {
 		deleted, rest = t.cut(rest, c.Deleted, text.Right)
+	} else {
+		left = t.takeInEnd(left, made)
+		made.takeIn(firstOf(rest))
 	}
+	t.drop(deleted)
 	for s := range deleted.all() {
+		made.takeIn(s)
+		s.lose(false)
 		kept := *s
 		if s.kind != gone {
 			kept.words, c.Words = CutRunes(c.Words, s.length)
 			kept.kind, kept.look = gone, s.unpainted(s.look)
+			kept.when, kept.isPlain, kept.partOf = c.When, c.IsPlain, made
 		}
 		if s.kind != own {
 			left = concat(left, t.newStretch(kept))
 		}
 	}
 	if c.Inserted > 0 {
-		left = concat(left, t.newStretch(stretch{kind: own, length: c.Inserted}))
+		left = concat(left, t.newStretch(stretch{kind: own, length: c.Inserted, isPlain: c.IsPlain, partOf: made}))
 	}
 	t.tree = concat(left, rest)
+}
+
+// takeInEnd has a replacement take in what is own at the end of a tree, and the words that are gone from there.
+func (t *Trail) takeInEnd(tree *stretch, r *replacement) *stretch {
+	present, atEnd := t.cut(tree, widthOf(tree), text.Right)
+	if present != nil {
+		r.takeIn(lastOf(present))
+	}
+	for s := range atEnd.all() {
+		r.takeIn(s)
+	}
+	return concat(present, atEnd)
 }
 
 // survivors are the ranges of a base that a later text still has, in order.
@@ -194,11 +245,11 @@ type survivors []survivor
 
 type survivor struct{ from, to, shift int }
 
-func survivorsOf(since []text.Patch) (all survivors) {
+func survivorsOf(since []Change) (all survivors) {
 	from, shift := 0, 0
 	for _, p := range since {
 		all = append(all, survivor{from, p.At, shift})
-		from, shift = p.At+p.Delete, shift+utf8.RuneCountInString(p.Insert)-p.Delete
+		from, shift = p.At+p.Deleted, shift+p.Inserted-p.Deleted
 	}
 	return append(all, survivor{from, math.MaxInt, shift})
 }

@@ -213,5 +213,9 @@ func (f *follower) follow(d *text.Doc, before mesh.Vector, e *text.Edit, change 
 	if err != nil {
 		panic(err)
 	}
-	f.Take(changes, replaced, d.Freeze().Diff(e.Base, before))
+	var since []sheet.Change
+	for _, p := range d.Freeze().Diff(e.Base, before) {
+		since = append(since, sheet.Change{At: p.At, Deleted: p.Delete, Inserted: utf8.RuneCountInString(p.Insert)})
+	}
+	f.Take(changes, replaced, since)
 }

@@ -39,6 +39,7 @@ type Edit struct {
 	Before       string
 	IsPlanned    bool     // see service.Edit
 	IsComparison bool     // likewise
+	TakesBack    string   // likewise, and is not passed between nodes
 	Digest       string   // of a suggestion or a comment: see service.Edit
 	Names        []string // is not passed between nodes
 }

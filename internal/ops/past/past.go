@@ -10,9 +10,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -55,47 +57,45 @@ func (o *Ops) readPastHere(ctx context.Context, read PastRead) (t docs.Text, err
 
 var wholeText = docs.Range{From: 0, To: math.MaxInt32}
 
-// An oldVersion has a structure only if that was asked for, and it had any.
+// An oldVersion has its whole document only if its structure was asked for.
 type oldVersion struct {
-	text      docs.Text
-	structure *structure.Snapshot
+	text  docs.Text
+	at    mesh.Vector
+	whole *text.Frozen
+	// isReplayed says that nothing else counts the memory of that document.
+	isReplayed bool
 }
 
 // Pieces are what it is counted as.
 func (old *oldVersion) Pieces() []memory.Piece {
-	if old.structure == nil {
+	if !old.isReplayed {
 		return old.text.Pieces()
 	}
-	return append(old.text.Pieces(), memory.Slice(old.structure.Paragraphs(), old.structure.Bytes()))
+	return append(old.text.Pieces(), memory.Object(old.whole, old.whole.Weight()))
 }
 
-// readWithStructure is for a version of any age.
-func (o *Ops) readWithStructure(ctx context.Context, doc, caller, version string) (old oldVersion, err error) {
-	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
+func (old *oldVersion) open() *stored.Version { return stored.At(old.whole, old.at) }
+
+func (old *oldVersion) sheetBytes(v *stored.Version) int {
+	return heavy.SheetBytes(&replica.Reading{Text: old.whole, At: old.at}, v)
+}
+
+// readWithStructure is for a version of any age. Unless it fails, call release.
+func (o *Ops) readWithStructure(ctx context.Context, doc, caller, version string) (old oldVersion, release func(), err error) {
+	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, caller), node.ReadWithin)
 	defer cancel()
-	_, err = o.docs.WithReading(ctx, docs.Choice{Doc: doc, At: version, Caller: caller}, func(ctx context.Context, r *replica.Reading) error {
-		return o.takeSnapshot(ctx, &old, structure.At(r.Text, r.At), r.Text.Weight())
-	})
-	if err == nil && old.structure == nil {
-		old.text, err = o.docs.ReadHere(ctx, docs.Read{Doc: doc, At: version})
+	var a loop.Answer
+	if old.text, err = o.docs.ReadHere(ctx, docs.Read{Doc: doc, At: version}); err == nil {
+		a, err = o.node.Ask(ctx, mesh.ShardOf(doc), &replica.Read{Doc: doc, At: version, Brief: true})
 	}
-	if !problem.Has(err, problem.VersionTooOld) {
-		return old, err
+	if problem.Has(err, problem.VersionTooOld) {
+		old, err = o.replayed(ctx, replayKey{doc: doc, caller: caller, version: version, part: wholeText, withStructure: true})
+		return old, func() {}, err
+	} else if err != nil {
+		return old, nil, node.InTime(err)
 	}
-	return o.replayed(ctx, replayKey{doc: doc, caller: caller, version: version, part: wholeText, withStructure: true})
-}
-
-// takeSnapshot does nothing for a text without structure.
-func (o *Ops) takeSnapshot(ctx context.Context, old *oldVersion, t structure.Text, weight int) error {
-	if !structure.Has(t) {
-		return nil
-	}
-	d := structure.Open(t)
-	return o.work.WithStructure(memory.WithHeld(ctx, old.Pieces()), weight+structure.ParagraphBytes*d.CountParagraphs(), func() []memory.Piece {
-		old.structure = d.Snapshot()
-		old.text.Text = old.structure.Text
-		return old.Pieces()
-	})
+	old.whole, old.at = a.Reading.Text, a.Reading.At
+	return old, old.whole.Release, nil
 }
 
 // replayed makes a version from the history, or waits for that.
@@ -209,11 +209,11 @@ func (o *Ops) replayText(ctx context.Context, key replayKey, past *service.Past,
 			return nil
 		}
 		old.text = docs.Text{Text: replayed.Slice(past.After, key.part.From, key.part.To), Length: replayed.Len(past.After), Version: key.version, AsOf: time.Now()}
-		return old.text.Pieces()
+		if key.withStructure {
+			old.whole, old.at, old.isReplayed = replayed.FreezeFor(past.After), past.After, true
+		}
+		return old.Pieces()
 	})
-	if err == nil && failure == nil && key.withStructure {
-		err = o.takeSnapshot(ctx, &old, structure.At(replayed.Freeze(), past.After), 2*replayed.Weight())
-	}
 	if ctx.Err() != nil {
 		return oldVersion{}, errReplaying
 	}

@@ -1,0 +1,117 @@
+package sheet
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// Words that own edits deleted may have been put back already. A Trail must then not bring them a second time.
+
+// PassRevert follows an edit that has taken back, at its own places, the own changes whose When is since or later.
+func (t *Trail) PassRevert(changes []Change, since int64) {
+	for _, c := range slices.Backward(changes) {
+		t.passPutBack(c, since)
+	}
+}
+
+func (t *Trail) passPutBack(c Change, since int64) {
+	left, rest := t.cut(t.tree, c.At, text.Right)
+	place, right := t.cut(rest, c.Deleted, text.Left)
+	inserted := stretch{length: c.Inserted}
+	insert := func() {
+		if inserted.length > 0 {
+			left, inserted.length = concat(left, t.newStretch(inserted)), 0
+		}
+	}
+	for s := range place.all() {
+		s.lose(true)
+		if t.count--; s.kind == gone && s.when < since {
+			left = concat(left, t.newStretch(*s))
+		} else if s.kind == gone {
+			insert()
+		}
+	}
+	insert()
+	t.tree = concat(left, right)
+}
+
+// isPutBackBy reports whether somebody else's change writes just the words that own edits deleted at its place.
+func (t *Trail) isPutBackBy(c Change, hasWritten func(words string) bool) bool {
+	if c.Inserted == 0 || hasWritten == nil {
+		return false
+	}
+	left, rest := t.cut(t.tree, c.At, text.Right)
+	place, right := t.cut(rest, c.Deleted, text.Left)
+	var words []string
+	length := 0
+	for s := range place.all() {
+		if s.kind == gone && !s.isOverruled() {
+			words, length = append(words, s.words), length+s.length
+		}
+	}
+	t.tree = concat(concat(left, place), right)
+	return length == c.Inserted && hasWritten(strings.Join(words, ""))
+}
+
+// SpareWhatIsBack is for the end of a trail, whose text a sheet has. It leaves alone each place where others have written since,
+// and that now reads as it did. Where their words are the old ones by themselves, only the own words are still taken out.
+func (t *Trail) SpareWhatIsBack(s *Sheet) {
+	var tree *stretch
+	var place []stretch
+	start := 0
+	flush := func() {
+		for _, x := range spareIfBack(place, s, start) {
+			tree, start = concat(tree, t.newStretch(x)), start+x.width()
+		}
+		place = place[:0]
+	}
+	for x := range t.tree.all() {
+		if t.count--; !x.isFollowed() {
+			flush()
+			tree, start = concat(tree, t.newStretch(*x)), start+x.length
+		} else if !x.isOverruled() {
+			place = append(place, *x)
+		}
+	}
+	flush()
+	t.tree = tree
+}
+
+func spareIfBack(place []stretch, s *Sheet, start int) []stretch {
+	isGone := func(x stretch) bool { return x.kind == gone }
+	var was strings.Builder
+	length, theirs := 0, 0
+	for _, x := range place {
+		if length += x.width(); x.kind == foreign {
+			theirs += x.length
+		} else if x.kind == gone {
+			was.WriteString(x.words)
+		}
+	}
+	switch old := utf8.RuneCountInString(was.String()); {
+	case theirs == 0:
+	case old == length && s.Text(start, start+length) == was.String():
+		return []stretch{{length: length}}
+	case old == theirs && foreignWords(place, s, start) == was.String():
+		return slices.DeleteFunc(place, isGone)
+	}
+	return place
+}
+
+func foreignWords(place []stretch, s *Sheet, start int) string {
+	var words strings.Builder
+	for _, x := range place {
+		if x.kind == foreign {
+			words.WriteString(s.Text(start, start+x.length))
+		}
+		start += x.width()
+	}
+	return words.String()
+}
+
+// anyTime is before every When.
+const anyTime = math.MinInt64

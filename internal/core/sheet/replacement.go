@@ -1,0 +1,46 @@
+package sheet
+
+// A replacement is what own edits wrote in one place, with all that they later wrote over it, in it or at its edge.
+// Others' edits can cut it into many stretches. The words that it replaced come back unless somebody else deletes the last of it.
+type replacement struct {
+	length    int          // of what is left
+	overruled bool         // somebody else deleted the last of it
+	joinedTo  *replacement // which then holds the other fields for both
+}
+
+func (r *replacement) whole() *replacement {
+	for r.joinedTo != nil {
+		if next := r.joinedTo.joinedTo; next != nil {
+			r.joinedTo = next
+		}
+		r = r.joinedTo
+	}
+	return r
+}
+
+// takeIn makes a stretch part of the replacement, with any other that it is part of.
+func (r *replacement) takeIn(s *stretch) {
+	if r == nil || s.kind == foreign || s.isOverruled() {
+		return
+	}
+	if s.isReplaced() && s.partOf.whole() != r {
+		other := s.partOf.whole()
+		r.length, other.joinedTo = r.length+other.length, r
+	}
+	s.partOf = r
+}
+
+// lose counts an own stretch as deleted.
+func (s *stretch) lose(byOthers bool) {
+	if s.kind == own {
+		r := s.partOf.whole()
+		r.length -= s.length
+		r.overruled = r.length == 0 && byOthers
+	}
+}
+
+// isReplaced reports whether a stretch is part of a replacement of which anything is left.
+func (s *stretch) isReplaced() bool { return s.partOf != nil && s.partOf.whole().length > 0 }
+
+// isOverruled is true of gone words that are not to come back.
+func (s *stretch) isOverruled() bool { return s.partOf != nil && s.partOf.whole().overruled }
