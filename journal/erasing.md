@@ -19,6 +19,8 @@ A redacted edit can be fetched by a site that has not reached the erasure. If th
 
 ## The legal hold
 
+This was the design of 0.2. Holds and erasures are now [put in one order](settings.md).
+
 Sites write without asking each other, so an erasure and a hold can both be committed without having seen each other. The erasure cannot be undone, so one of the two must wait.
 
 | option | |

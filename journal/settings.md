@@ -16,6 +16,7 @@ The fact that they all lacked was what the client had seen. [The protocol](../do
 | **The site takes the decider's role, as for an import** | Chosen. It needs no new state, and nothing is logged for a request that is given up before its turn. |
 
 A change at a site that is not the decider costs a nomination and an appointment before its own entry. The role goes back to the middle site with the next suggestion.
+On the standard links, in one run, a title or a hold took 85 to 165 ms at the decider, and 330 to 510 ms elsewhere. A limit took 500 to 750 ms where it had to fetch both rights, and an erasure 2.4 to 2.6 s, with its wait of two.
 The limit keeps the pool's own right to adjust it, which midnights need too. A site gathers that right and the tokens first, and only then asks for the role. In the other order, two sites could take the role from each other for ever.
 
 ## Where the first answer is kept
@@ -60,3 +61,4 @@ These must work while a shard is stalled, so they cannot use a decider.
 
 The model (`internal/check/model/settings`) has 2,346 states for three clients, and a counterexample for each of six weakened rules.
 The simulator's `TestSettingsKeepTheirOrder` sends up to three copies of each change to any site, up to ten seconds late, under all its faults.
+Each of 13 mutants, one for each rule, fails within 20 seeds.

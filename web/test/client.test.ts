@@ -145,7 +145,7 @@ test("a watch does not start at a site that lacks the client's edit", async (t) 
 });
 
 test("no name takes a request to another path", async (t) => {
-  const only = await node(t, ...Array.from({ length: 5 }, (): Reply => [200, {}]));
+  const only = await node(t, ...Array.from({ length: 10 }, (): Reply => [200, {}]));
   const client = new Client({ urls: [only.url] });
   await client.unshare("lease", "../../lease");
   await client.unshare("lease", "..");
@@ -153,10 +153,15 @@ test("no name takes a request to another path", async (t) => {
   await client.erase("lease?old");
   await client.erase("old/../lease");
   assert.deepEqual(only.asked, [
+    "/v1/docs/lease/shares?id=..%2F..%2Flease&fresh=true",
     "/v1/docs/lease/shares/..%2F..%2Flease",
+    "/v1/docs/lease/shares?id=..&fresh=true",
     "/v1/docs/lease/shares/%00..",
+    "/v1/docs/lease%232/shares?id=s&fresh=true",
     "/v1/docs/lease%232/shares/s",
+    "/v1/docs/lease%3Fold/legal-hold?fresh=true",
     "/v1/docs/lease%3Fold",
+    "/v1/docs/old%2F..%2Flease/legal-hold?fresh=true",
     "/v1/docs/old%2F..%2Flease",
   ]);
 });
@@ -193,3 +198,31 @@ for (const [what, status, ask] of [
     assert.equal(await Promise.race([outcome, setImmediate("still waiting")]), "left");
   });
 }
+
+test("a change of a setting keeps its version and its key at the next site, and is not made again if that has changed", async (t) => {
+  const sent: string[] = [];
+  const siteThatAnswers = async (status: number, code: string) => {
+    const server = createServer(({ method, headers }, response) => {
+      if (method === "GET") return void response.writeHead(200, { Connection: "close", ETag: '"read"' }).end("{}");
+      sent.push(`${headers["if-match"]} ${headers["idempotency-key"]}`);
+      response.writeHead(status, { Connection: "close" }).end(JSON.stringify({ code }));
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    t.after(() => server.close());
+    return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  };
+  const urls = [await siteThatAnswers(503, "cut_off"), await siteThatAnswers(412, "changed")];
+  const changes: ((client: Client) => Promise<unknown>)[] = [
+    (client) => client.setTitle("lease", "Final"),
+    (client) => client.erase("lease"),
+    (client) => client.unshare("lease", "s"),
+    (client) => client.liftWall("w"),
+    (client) => client.revoke({ name: "ann" }),
+  ];
+  for (const change of changes) {
+    sent.length = 0;
+    await assert.rejects(change(new Client({ urls })), { code: "changed" });
+    assert.match(sent[0], /^"read" \w{24}$/);
+    assert.deepEqual(sent, [sent[0], sent[0]]);
+  }
+});

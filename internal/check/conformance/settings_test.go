@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -234,4 +235,69 @@ func TestWhatOurClientGaveUpOnUndoesNoLaterChange(t *testing.T) {
 			t.Errorf("change %d arrives late, and gets %v", i, statuses)
 		}
 	}
+}
+
+// Each client adds one to a cap by reading it and writing it back. So the cap ends at the number of changes that were acknowledged,
+// unless one was lost, applied twice, or applied though it was refused.
+func TestACountKeptInABudgetSurvivesFaultsAmidSpending(t *testing.T) {
+	t.Parallel()
+	const path, start = "/v1/docs/d/budget", 1_000_000
+	c, v, k, n := startFallible(t, lab.Config{})
+	base := create(t, v, "d")
+	sendFenced(v, "PUT "+path, fmt.Sprintf(`{"limit":%d}`, start), "*", "start")
+	working, stop := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	var acknowledged, spent atomic.Int64
+	for i := range 6 {
+		anywhere := func(request, body string, headers ...string) (a answer) {
+			for try := i; (a.status == 0 || a.status >= 500) && t.Context().Err() == nil; try++ {
+				a = tryAsk(c.Nodes[try%3], request, body, headers...)
+			}
+			return a
+		}
+		clients.Go(func() {
+			for round := 0; working.Err() == nil; round++ {
+				read := anywhere("GET "+path, "")
+				a := anywhere("PUT "+path, fmt.Sprintf(`{"limit":%d}`, read.Limit+1), "If-Match: "+read.header.Get("ETag"), fmt.Sprint("Idempotency-Key: ", i, "-", round))
+				if a.status == 200 {
+					acknowledged.Add(1)
+				} else if a.status != 412 {
+					t.Error(a.body)
+				}
+			}
+		})
+		clients.Go(func() {
+			for round := 1; working.Err() == nil; round++ {
+				if anywhere(edits, edit(fmt.Sprint("w", i, ":", round), base, 1, insertX)).status == 200 {
+					spent.Add(1)
+				}
+			}
+		})
+	}
+	progress := func(what string) {
+		from := acknowledged.Load()
+		eventually(t, "changes "+what, func() bool { return acknowledged.Load() >= from+10 })
+	}
+	progress("at first")
+	c.Isolate(lab.Group{v}, lab.Reset)
+	progress("with a site cut off")
+	c.Heal()
+	awaitWholeCluster(t, c)
+	k.Kill()
+	progress("with a site killed")
+	must(t, k.Start())
+	awaitWholeCluster(t, c)
+	n.Pause()
+	from := acknowledged.Load()
+	comesTrueWithin(2*time.Second, func() bool { return acknowledged.Load() >= from+10 })
+	n.Resume()
+	progress("after a pause")
+	stop()
+	clients.Wait()
+	for _, site := range c.Nodes {
+		if got := retryFor(site, "GET "+path+"?fresh=true", "", time.Minute); got.Limit != start+acknowledged.Load() || !strings.Contains(got.body, fmt.Sprintf(`"used":%d,`, spent.Load())) {
+			t.Errorf("after %d changes and %d tokens: %s", acknowledged.Load(), spent.Load(), got.body)
+		}
+	}
+	t.Logf("%d changes amid %d paid edits", acknowledged.Load(), spent.Load())
 }

@@ -13,11 +13,15 @@ import (
 func startBesideASlowSite(t *testing.T) (*lab.Node, *remoteDoc) {
 	c, v, k, n := startFallible(t, lab.Config{})
 	d := plainDoc(t, v, "The fee is due.")
+	slowDown(c, n, v, k)
+	return v, d
+}
+
+func slowDown(c *lab.Cluster, n, v, k *lab.Node) {
 	for step := range time.Duration(10) {
 		c.Slow(lab.Group{v, k}, lab.Group{n}, (step+1)*200*time.Millisecond)
 		time.Sleep(300 * time.Millisecond)
 	}
-	return v, d
 }
 
 func TestALegalHoldIsPlacedWhileASiteIsSlow(t *testing.T) {
@@ -31,5 +35,15 @@ func TestABudgetIsSetWhileASiteIsSlow(t *testing.T) {
 	v, d := startBesideASlowSite(t)
 	if a := retryFor(v, "PUT "+d.path+"/budget", `{"limit":900}`, 12*time.Second); a.status != 200 {
 		t.Errorf("the budget still gets %d %s", a.status, a.body)
+	}
+}
+
+func TestALegalHoldIsPlacedWhileTheDecidingSiteIsSlow(t *testing.T) {
+	c, v, k, n := startFallible(t, lab.Config{})
+	d := plainDoc(t, v, "The fee is due.")
+	want(t, n, "DELETE "+d.path+"/legal-hold", "", "200") // That makes it the decider.
+	slowDown(c, n, v, k)
+	if a := retryFor(v, "PUT "+d.path+"/legal-hold", "", time.Minute); a.status != 200 {
+		t.Errorf("the hold still gets %d %s", a.status, a.body)
 	}
 }
