@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -106,9 +107,14 @@ func (n pinName) encode() string {
 	return string(w)
 }
 
+// decodePinName copies nothing, since a view decodes all of a document's. An ID's length takes one byte.
 func decodePinName(data string) pinName {
-	r := wire.NewReader([]byte(data))
-	return pinName{ID(r.Text()), r.Uint()}
+	if data == "" || int(data[0]) >= len(data) {
+		return pinName{}
+	}
+	end := 1 + int(data[0])
+	token, _ := binary.Uvarint([]byte(data[end:]))
+	return pinName{ID(data[1:end]), token}
 }
 
 // pinIndex has the pins that have been read so far, so that work on a short range need not read the rest.

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"iter"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -100,19 +101,23 @@ func (s *Sheet) Paragraphs(from, to int) iter.Seq[Paragraph] {
 	return func(yield func(Paragraph) bool) {
 		length := s.Len()
 		from, to := min(max(from, 0), length), min(max(to, from), length)
-		start := s.lineStart(from)
+		start, current := s.lineStart(from), s.current
+		if to-from > longestRead {
+			current = s.currentOfMany()
+		}
+		var looks lookCursor
 		for at, size := from, firstRead; at < length; at, size = at+size, min(2*size, longestRead) {
 			words, offset := s.Text(at, at+size), at
 			if !strings.Contains(words, "\n") {
 				continue
 			}
-			looks := collectLooks(s.source.Runs(at, at+size), at)
+			looks.read(s.source.Runs(at, at+size), at)
 			for line := range strings.Lines(words) {
-				if offset += utf8.RuneCountInString(line); !strings.HasSuffix(line, "\n") {
+				if offset += text.CountRunes([]byte(line)); !strings.HasSuffix(line, "\n") {
 					break
 				}
 				mark, _ := splitMark(looks.advanceTo(offset - 1))
-				if !yield(Paragraph{start, offset - 1, s.current(mark)}) || offset > to {
+				if !yield(Paragraph{start, offset - 1, current(mark)}) || offset > to {
 					return
 				}
 				start = offset
@@ -138,25 +143,22 @@ func (s *Sheet) lineStart(at int) int {
 // lookCursor gives the looks of rising offsets.
 type lookCursor struct {
 	runs  []text.Run
-	start int // of the first run
+	next  int // the first that has not been passed
+	start int // of that one
 }
 
-func collectLooks(runs iter.Seq[text.Run], start int) *lookCursor {
-	c := &lookCursor{start: start}
-	for run := range runs {
-		c.runs = append(c.runs, run)
-	}
-	return c
+func (c *lookCursor) read(runs iter.Seq[text.Run], start int) {
+	c.runs, c.next, c.start = slices.AppendSeq(c.runs[:0], runs), 0, start
 }
 
 func (c *lookCursor) advanceTo(at int) text.Look {
-	for len(c.runs) > 0 && c.start+c.runs[0].Length <= at {
-		c.start, c.runs = c.start+c.runs[0].Length, c.runs[1:]
+	for ; c.next < len(c.runs) && c.start+c.runs[c.next].Length <= at; c.next++ {
+		c.start += c.runs[c.next].Length
 	}
-	if len(c.runs) == 0 {
+	if c.next == len(c.runs) {
 		return ""
 	}
-	return c.runs[0].Look
+	return c.runs[c.next].Look
 }
 
 // storedEnd has the IDs that any head gives the last paragraph, as a \n would.
@@ -167,6 +169,9 @@ func (s *Sheet) storedEnd() Mark {
 	}
 	mark := text.Look(strings.TrimPrefix(heads[0].Value, isSet))
 	for _, head := range heads[1:] {
+		if head.Strength == text.Converting {
+			break // It says only what the paragraph was before any other.
+		}
 		for id := range Mark(strings.TrimPrefix(head.Value, isSet)).IDs() {
 			mark = mark.With(idKeyPrefix+string(id), "1")
 		}
@@ -188,6 +193,23 @@ func (s *Sheet) current(stored Mark) Mark {
 		}
 	}
 	return stored.WithProps(props)
+}
+
+// currentOfMany returns current for a long read. It first finds the IDs under which anything has been set, so that it need not look up the rest.
+func (s *Sheet) currentOfMany() func(stored Mark) Mark {
+	isChanged := map[ID]bool{}
+	for key := range s.source.Registers(propertyPrefix) {
+		id, _, _ := strings.Cut(key[len(propertyPrefix):], "/")
+		isChanged[ID(id)] = true
+	}
+	return func(stored Mark) Mark {
+		for id := range stored.IDs() {
+			if isChanged[id] {
+				return s.current(stored)
+			}
+		}
+		return stored
+	}
 }
 
 // setUnder yields the properties that have been set under an ID. An empty value removes one.

@@ -90,6 +90,10 @@ func (l Look) first() (key, value string, rest Look) {
 
 // field gives nothing if the look is cut short.
 func (l Look) field() (string, Look) {
+	if l != "" && l[0] < 0x80 && int(l[0]) < len(l) { // Nearly all are so short.
+		end := 1 + int(l[0])
+		return string(l[1:end]), l[end:]
+	}
 	n, size := binary.Uvarint([]byte(l[:min(len(l), binary.MaxVarintLen32)]))
 	if size <= 0 || n > uint64(len(l)-size) {
 		return "", ""

@@ -70,6 +70,7 @@ func eachDocument(t *testing.T, test func(t *testing.T, open func() old)) {
 		})
 	}
 	run("generated", func(t *testing.T) old { return importFile(t, contract(20_000)) })
+	run("crafted", func(t *testing.T) old { return importFile(t, crafted()) })
 	run("typed", func(t *testing.T) old { return old{t, structuretest.Start(prose.New(1).Contract(2_000), nil)} })
 	for _, path := range append(paths, stored...) {
 		run(filepath.Base(path), func(t *testing.T) old {
@@ -129,11 +130,25 @@ func (o old) shake(seed uint64) {
 		d := o.Open(0)
 		line := d.Paragraphs()[r.IntN(len(d.Paragraphs()))]
 		o.Patch(0, line.From, 0, "A new clause.\n")
+		o.disturbField(r)
 		if r.IntN(4) == 0 {
 			_ = o.Request(0, nil, structure.Operation{Op: "update_references"})
 		}
 	}
 	o.Sync()
+}
+
+// disturbField retypes one, or the word before it.
+func (o old) disturbField(r *rand.Rand) {
+	d := o.Open(0)
+	if fields := d.Fields(d.Items(0, d.Text().Len())); len(fields) > 0 {
+		f := fields[r.IntN(len(fields))]
+		if before := min(f.From, 7); r.IntN(2) == 0 {
+			o.Patch(0, f.From-before, before, "pay EUR ")
+		} else {
+			o.Patch(0, f.From, f.To-f.From, "9")
+		}
+	}
 }
 
 // linesOf gives a view as JSON, a paragraph to a line, without what only one of the two formats has.
@@ -279,6 +294,9 @@ func BenchmarkContract(b *testing.B) {
 	_, size := d.Values.Size()
 	b.Logf("%d paints, %d writes, %d pins; values of %d bytes; the text weighs %d, and weighed %d",
 		len(d.Values.Paints), len(d.Values.Writes), len(d.Pins), size, o.Docs[1].Freeze().Weight(), o.Docs[0].Freeze().Weight())
+	for site := range 2 { // Both are read from their images, as on a node that has loaded them.
+		o.Docs[site], _ = text.Decode(o.Docs[site].Freeze().Encode())
+	}
 	const from, to = 1_500_000, 1_560_000
 	run("old view", func() { o.Open(0).View(from, to, 500) })
 	run("new view", func() { read.Open(o.sheet(1)).View(from, to, 500) })

@@ -84,6 +84,7 @@ func (c Change) Accept(p *sheet.Plan, from, to int) {
 	for _, id := range c.Removed {
 		p.SetPlace(id, sheet.Place{State: sheet.Gone})
 	}
+	vocab.RereadCode(p, end)
 }
 
 // rangesAround are those that hold all the words that go, or both the characters beside an insertion.

@@ -24,7 +24,7 @@ func (p *planner) liftObjects(patches []Patch, pastes []*paste) [][]spared {
 	for i, patch := range patches {
 		from, to := patch.At, patch.At+patch.Delete
 		for _, o := range p.Base().ObjectsOn(from, to) {
-			if !p.goes(o, from, to, patch.Cut || isPasted[o.ID]) {
+			if isPutBack := p.request.Undo && isPasted[o.ID]; !isPutBack && !p.goes(o, from, to, patch.Cut || isPasted[o.ID]) {
 				all[i] = append(all[i], spared{o, o.At == from || o.At < to && o.Side == text.Right})
 			}
 			p.SetPlace(o.ID, sheet.Place{State: sheet.Gone})

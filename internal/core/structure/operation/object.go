@@ -118,8 +118,8 @@ func (p *planner) confirmField(id sheet.ID) {
 		if f.Reason != "" || f.IsContents() {
 			p.tag(f, d.CheckedTag(f, "").Encode())
 		}
-		if target, found := d.Target(f.Bookmark()); found && target.IsUnsure {
-			p.SetProperty(target.At, vocab.DoubtKey, "")
+		if target, isUnsure := f.Doubt(); isUnsure {
+			p.SetProperty(p.lineAt(target.At).From, vocab.DoubtKey, "")
 			if place := d.objects[target.Bookmark.ID]; place.State == sheet.Unsure {
 				place.State = sheet.Firm
 				p.setPlace(target.Bookmark.ID, place)

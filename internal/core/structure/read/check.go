@@ -109,8 +109,9 @@ func (d *Document) fieldsToCheck() (items []Item) {
 const cursorBookmark = "_GoBack"
 
 func (d *Document) objectsToCheck() (items []Item) {
-	hasWords := d.rangesWithWords()
-	for _, o := range d.Sheet.AllObjects() {
+	all := d.Sheet.AllObjects()
+	hasWords := d.rangesWithWords(all)
+	for _, o := range all {
 		content := d.Sheet.Content(o.ID)
 		kind := content.Get(vocab.KindKey)
 		it := Item{ID: string(o.ID), Kind: kind, State: o.State.String(), Edit: o.By, Reason: Moved}
@@ -150,7 +151,7 @@ func (d *Document) objectsToCheck() (items []Item) {
 }
 
 // rangesWithWords has those whose words are in the text, or in hidden words that are there or on the list.
-func (d *Document) rangesWithWords() map[sheet.ID]bool {
+func (d *Document) rangesWithWords(objects []sheet.Object) map[sheet.ID]bool {
 	hasWords := map[sheet.ID]bool{}
 	note := func(look text.Look) {
 		for id := range vocab.RangesIn(look) {
@@ -160,7 +161,7 @@ func (d *Document) rangesWithWords() map[sheet.ID]bool {
 	for span := range d.Sheet.Spans(0, d.Sheet.Len()) {
 		note(span.Look)
 	}
-	for _, o := range d.Sheet.AllObjects() {
+	for _, o := range objects {
 		if content := d.Sheet.Content(o.ID); content.Get(vocab.KindKey) == vocab.Hidden {
 			for _, run := range vocab.SliceOf(content).Runs {
 				note(run.Look)

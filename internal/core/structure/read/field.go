@@ -64,7 +64,7 @@ func (d *Document) FieldsIn(note sheet.Object) []Field {
 func (d *Document) AllFields() []Field {
 	fields := d.Fields(0, d.Sheet.Len())
 	for _, note := range d.allLandmarks().notes {
-		fields = append(fields, d.FieldsIn(note)...)
+		fields = append(fields, d.FieldsIn(note.Object)...)
 	}
 	return fields
 }
@@ -233,6 +233,9 @@ func (f Field) Update() string {
 
 // ReadsRight reports whether a reference's words are a form of its target's label, whoever typed them.
 func (f Field) ReadsRight() bool { return len(f.number.Forms) > 0 && f.number.ShortestForm() != "" }
+
+// Doubt returns its target, if a plain edit had to choose that.
+func (f Field) Doubt() (t Target, isUnsure bool) { return f.target, f.target.IsUnsure }
 
 // Bookmark is the name of the one that it names, if any.
 func (f Field) Bookmark() string { return f.bookmark }

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"slices"
 	"sort"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -9,38 +10,38 @@ import (
 
 // landmarks are the objects that matter far from where they are: notes, which are counted, and bookmarks.
 type landmarks struct {
-	notes     []sheet.Object // in the text's order
-	labels    map[sheet.ID]string
-	bookmarks map[string]sheet.Object // by name. Of several, the last in the text
-	loose     map[string]sheet.Object // likewise; nil until one is missed
-	hasRules  bool                    // for numbering its notes
+	notes     []note                // those that are placed, in the text's order
+	hasRules  bool                  // for numbering the notes
+	bookmarks map[string][]sheet.ID // by name. Only those that are asked for are looked up
 }
 
 func (d *Document) allLandmarks() *landmarks {
 	if d.landmarks != nil {
 		return d.landmarks
 	}
-	l := &landmarks{labels: map[sheet.ID]string{}, bookmarks: map[string]sheet.Object{}}
-	counter := vocab.NoteCounter{Sections: d.Sections()}
-	l.hasRules = len(counter.Sections) > 0
-	for _, o := range d.Sheet.Objects(0, d.Sheet.Len()) {
-		content := d.Sheet.Content(o.ID)
+	l := &landmarks{bookmarks: map[string][]sheet.ID{}}
+	for id, content := range d.Sheet.Contents() {
 		if kind := content.Get(vocab.KindKey); kind == vocab.Bookmark {
-			l.bookmarks[content.Get(vocab.TargetKey)] = o
+			name := content.Get(vocab.TargetKey)
+			l.bookmarks[name] = append(l.bookmarks[name], id)
 		} else if vocab.IsNote(kind) {
-			l.notes = append(l.notes, o)
-			l.labels[o.ID] = counter.Next(o.At, kind, content.Get(vocab.LabelKey), content.Get(vocab.FormatKey))
+			l.notes = append(l.notes, note{Object: sheet.Object{ID: id, Place: d.Sheet.Place(id)}, content: content})
 		}
 	}
-	d.landmarks = l
+	l.notes = slices.DeleteFunc(l.notes, func(n note) bool { return !n.State.IsPlaced() })
+	slices.SortFunc(l.notes, func(a, b note) int { return sheet.InTextOrder(a.Object, b.Object) })
+	counter := vocab.NoteCounter{Sections: d.Sections()}
+	for i, n := range l.notes {
+		l.notes[i].label = counter.Next(n.At, n.content.Get(vocab.KindKey), n.content.Get(vocab.LabelKey), n.content.Get(vocab.FormatKey))
+	}
+	l.hasRules, d.landmarks = len(counter.Sections) > 0, l
 	return l
 }
 
-func (d *Document) noteLabel(id sheet.ID, kind string) string {
-	if !vocab.IsNote(kind) {
-		return ""
-	}
-	return d.allLandmarks().labels[id]
+type note struct {
+	sheet.Object
+	content sheet.Props
+	label   string
 }
 
 // Target is where a bookmark is.
@@ -52,29 +53,31 @@ type Target struct {
 	By       string
 }
 
-// Target finds a bookmark by its name.
+// Target finds a bookmark by its name. Of several, it takes the last in the text.
 func (d *Document) Target(name string) (t Target, found bool) {
-	l := d.allLandmarks()
-	o, found := l.bookmarks[name]
-	if !found && l.loose == nil {
-		l.loose = map[string]sheet.Object{}
-		for _, o := range d.Sheet.AllObjects() {
-			if content := d.Sheet.Content(o.ID); o.State == sheet.Loose && content.Get(vocab.KindKey) == vocab.Bookmark {
-				l.loose[content.Get(vocab.TargetKey)] = o
-			}
+	if name == "" {
+		return t, false
+	}
+	ids := d.allLandmarks().bookmarks[name]
+	for _, id := range ids {
+		bookmark := sheet.Object{ID: id, Place: d.Sheet.Place(id)}
+		if other, isThere := d.Locate(bookmark); isThere && (!found || sheet.InTextOrder(t.Bookmark, bookmark) < 0) {
+			t, found = other, true
 		}
 	}
-	if !found {
-		o, found = l.loose[name]
+	if len(ids) > 1 && found {
+		d.landmarks.bookmarks[name] = []sheet.ID{t.Bookmark.ID}
+	} else if len(ids) > 1 {
+		d.landmarks.bookmarks[name] = nil
 	}
-	if !found || name == "" {
-		return Target{}, false
-	}
-	return d.Locate(o)
+	return t, found
 }
 
 // Locate says where a bookmark is to be shown and exported. A clause's is at the start of its paragraph, unless it has a place within that.
 func (d *Document) Locate(bookmark sheet.Object) (t Target, found bool) {
+	if bookmark.State == sheet.Gone {
+		return t, false
+	}
 	t = Target{Bookmark: bookmark, At: bookmark.At}
 	line, id := d.ParagraphAt(bookmark.At), sheet.ID(d.Sheet.Content(bookmark.ID).Get(vocab.ParagraphKey))
 	isPlaced := bookmark.State.IsPlaced()
@@ -92,12 +95,12 @@ func (d *Document) Locate(bookmark sheet.Object) (t Target, found bool) {
 	return t, namesLine || isPlaced
 }
 
-// noteOf gives the label of the note that a bookmark holds, or "".
-func (d *Document) noteOf(bookmark sheet.Object) string {
+// noteOf gives the label of a note, or of the note that a bookmark holds, or "".
+func (d *Document) noteOf(o sheet.Object) string {
 	notes := d.allLandmarks().notes
-	i := sort.Search(len(notes), func(i int) bool { return sheet.InTextOrder(notes[i], bookmark) > 0 })
-	if !bookmark.State.IsPlaced() || i == len(notes) || notes[i].At != bookmark.At {
+	i := sort.Search(len(notes), func(i int) bool { return sheet.InTextOrder(notes[i].Object, o) >= 0 })
+	if !o.State.IsPlaced() || i == len(notes) || notes[i].At != o.At {
 		return ""
 	}
-	return d.landmarks.labels[notes[i].ID]
+	return notes[i].label
 }

@@ -102,7 +102,11 @@ func (d *Document) View(from, to, limit int) View {
 	for _, o := range d.Sheet.Objects(from, to) {
 		if kind := vocab.KindOf(d.Sheet, o.ID); vocab.IsShown(kind) {
 			p := &v.Paragraphs[page(v.Paragraphs).indexAt(o.At)]
-			p.Objects = append(p.Objects, Object{string(o.ID), o.At, kind, d.noteLabel(o.ID, kind), d.wordsOf(o)})
+			object := Object{ID: string(o.ID), At: o.At, Kind: kind, Text: d.wordsOf(o)}
+			if vocab.IsNote(kind) {
+				object.Label = d.noteOf(o)
+			}
+			p.Objects = append(p.Objects, object)
 		}
 	}
 	return v

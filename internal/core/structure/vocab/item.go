@@ -1,6 +1,7 @@
 package vocab
 
 import (
+	"cmp"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -142,6 +143,28 @@ func (f *flattener) addObjects(comesFirst func(sheet.Object) bool) {
 			f.items = append(f.items, Item{o.ID, f.at, o.Order, content})
 		} else if !f.hasWords[o.ID] {
 			f.addParts(o.ID, opening[0].Order, append(opening, closing...))
+		}
+	}
+}
+
+// RereadCode is for an offset at which a tracked change may have altered the markers of a field, which are then objects.
+// It gives that field's range the code that they now have.
+func RereadCode(p *sheet.Plan, at int) {
+	objects := p.Objects(at, at)
+	slices.SortStableFunc(objects, func(a, b sheet.Object) int { return cmp.Compare(a.Order, b.Order) })
+	var field sheet.ID
+	var code string
+	for _, o := range objects {
+		switch content := p.Content(o.ID); content.Get(KindKey) {
+		case FieldStart:
+			field, code = o.ID+apartSuffix, ""
+		case FieldCode:
+			code = JoinCode(code, content.Get(TextKey))
+		case FieldResult:
+			if was := p.Content(field); was != "" && was.Get(TargetKey) != code {
+				p.SetContent(field, was.With(TargetKey, code).With(TargetLabelKey, "").With(ShortestKey, ""))
+			}
+			field = ""
 		}
 	}
 }
