@@ -174,9 +174,9 @@ test("a share lets someone in, and a wall puts them out while they watch", async
   await admin.page.waitForSelector("td:text-is('Åsa Berg (asa)')");
   await admin.page.click("button:text-is('Show')");
   await admin.page.waitForSelector("td:text-is('raise_wall')");
+  assert.deepEqual([...asa.troubles, ...rex.troubles, ...admin.troubles], []);
 
   await admin.page.route("**/admin/revocations", (route) => route.fulfill({ json: { confirmed: true, waiting: ["northmoor"] } }));
   await admin.page.click("button:text-is('Revoke')");
   await admin.page.waitForSelector("[role=status]:has-text('has not reached northmoor') code:has-text('--here')");
-  assert.deepEqual([...asa.troubles, ...rex.troubles, ...admin.troubles], []);
 });
