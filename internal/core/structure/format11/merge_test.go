@@ -7,15 +7,12 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
-	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab/vocabtest"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // change makes some plain or structured edit, and returns whether it could.
@@ -38,73 +35,65 @@ func change(r *rand.Rand, p *sheet.Plan) bool {
 }
 
 func TestAnEditOfTheOldVersionMergesWithItsConversions(t *testing.T) {
-	eachDocument(t, func(t *testing.T, open func() old) {
-		for seed := range *seeds {
-			o, r := open(), rand.New(rand.NewPCG(seed, 1))
-			o.shake(seed)
-			base, pending := o.Docs[0].Version(), o.pending()
-			p := sheet.NewPlan(format11.Sheet(o.pinned(base), pending), "late", 7)
+	eachRecord(t, func(t *testing.T, records []record) {
+		for seed, record := range records {
+			d, r := load(t, record), rand.New(rand.NewPCG(uint64(seed-1), 1))
+			base := d.Version()
+			p := sheet.NewPlan(d.reading(base), "late", 7)
 			if !change(r, p) {
 				continue
 			}
-			o.convert(0, base, pending)
-			o.convert(1, base, pending)
-			o.merge(2, base, format11.Emit(p, text.Editing))
-			o.Sync()
-			o.wantSame(fmt.Sprint("seed ", seed), describe(o.sheet(0)), describe(p.Sheet))
+			d.convert(0, base)
+			d.convert(1, base)
+			d.merge(2, base, format11.Emit(p, text.Editing))
+			wantSame(t, fmt.Sprint("record ", seed), describe(d.sheet()), describe(p.Sheet))
 
 			// Nor does a conversion that comes after later edits take any of them back.
 			for key := range uint64(5) {
-				if p := sheet.NewPlan(o.sheet(0), "later", 100+key); change(r, p) {
-					o.merge(0, o.Docs[0].Version(), p.Emit(text.Strength(-r.IntN(2))))
+				if p := sheet.NewPlan(d.sheet(), "later", 100+key); change(r, p) {
+					d.merge(0, d.Version(), p.Emit(text.Strength(-r.IntN(2))))
 				}
 			}
-			want := describe(o.sheet(0))
-			o.convert(2, base, pending)
-			o.Age(0, 1)
-			for site := range mesh.Site(mesh.Sites) {
-				o.wantSame(fmt.Sprint("seed ", seed, ", converted again"), describe(o.sheet(site)), want)
-			}
+			want := describe(d.sheet())
+			d.convert(2, base)
+			d.age()
+			wantSame(t, fmt.Sprint("record ", seed, ", converted again"), describe(d.sheet()), want)
 		}
 	})
 }
 
-func (o old) find(words string) (from, to int) {
-	return vocabtest.Find(sheet.Words(o.Text(0), "").Open(), words)
-}
-
 func TestAnEditOfAnOlderVersionBringsWhatTheConversionLacks(t *testing.T) {
-	o := importFile(t, crafted())
-	older, pending := o.Docs[0].Version(), o.pending()
-	from, to := o.find("See clause 2 and note i, not 9\n")
-	price, _ := o.find("Then")
-	o.Patch(0, from, to-from, "")
-	_ = o.Request(0, nil, structure.Operation{Op: "format", From: price - (to - from), To: price - (to - from) + 4, Set: structure.Look{"bold": true}})
-	o.convert(0, o.Docs[0].Version(), pending)
+	d := load(t, readRecords(t, "testdata/crafted.zst")[0])
+	older := d.Version()
+	p := sheet.NewPlan(d.reading(older), "late", 7)
+	from, to := vocabtest.Find(p.Sheet, "See clause 2 and note i, not 9\n")
+	then, _ := vocabtest.Find(p.Sheet, "Then")
+	d.merge(0, older, sheet.Difference{Patches: []text.Patch{{At: from, Delete: to - from}}}) // An edit of format 11.
+	d.convert(0, d.Version())
+	if shown := vocabtest.Show(d.sheet()); strings.Contains(shown, "See note") {
+		t.Fatalf("the conversion has the note:\n%s", shown)
+	}
 
-	p := sheet.NewPlan(format11.Sheet(o.pinned(older), pending), "late", 7)
 	_, err := operation.Apply(p, operation.Request{
-		Patches:    []operation.Patch{{At: from, Delete: to - from}, {At: price, Slice: new(operation.SliceOf(p.Base(), "", from, to))}},
-		Operations: []operation.Operation{{Op: "paragraph", From: price, To: price, Set: property.Look{"list": "decimal"}}},
+		Patches:    []operation.Patch{{At: from, Delete: to - from}, {At: then, Slice: new(operation.SliceOf(p.Base(), "", from, to))}},
+		Operations: []operation.Operation{{Op: "paragraph", From: then, To: then, Set: property.Look{"list": "decimal"}}},
 	})
-	o.merge(0, older, format11.Emit(p, text.Editing))
-	const want = "\nSee clause {2} and note {i}, not {9}^iii[See note i and 1\nMore.]\n1. *Then* {noon}\n"
-	if shown := vocabtest.Show(o.sheet(0)); err != nil || !strings.Contains(shown, want) {
+	d.merge(0, older, format11.Emit(p, text.Editing))
+	const want = "\nSee clause {2} and note {i}, not {9}^iii[See note i and 1\nMore.]\n1. Then {noon}\n"
+	if shown := vocabtest.Show(d.sheet()); err != nil || !strings.Contains(shown, want) {
 		t.Errorf("%v: the document lacks %q:\n%s", err, want, shown)
 	}
 }
 
 func TestAnOldVersionIsRestoredWhole(t *testing.T) {
-	eachDocument(t, func(t *testing.T, open func() old) {
-		o := open()
-		pending := o.pending()
-		then := format11.Sheet(o.pinned(o.Docs[0].Version()), pending)
-		o.shake(1)
-		o.convert(0, o.Docs[0].Version(), pending)
-		p := sheet.NewPlan(o.sheet(0), "restore", 7)
+	eachRecord(t, func(t *testing.T, records []record) {
+		first, d := load(t, records[0]), load(t, records[1])
+		then := first.reading(first.Version())
+		d.convert(0, d.Version())
+		p := sheet.NewPlan(d.sheet(), "restore", 7)
 		p.Restore(then, []text.Patch{{Delete: p.Len(), Insert: then.Text(0, then.Len())}})
-		o.merge(0, o.Docs[0].Version(), p.Emit(text.Editing))
-		o.wantSame("the view", linesOf(read.Open(o.sheet(0)).View(0, all, all)), linesOf(read.Open(then).View(0, all, all)))
-		o.wantSame("the items", newItems(o.sheet(0)), newItems(then))
+		d.merge(0, d.Version(), p.Emit(text.Editing))
+		wantSame(t, "the view", viewOf(d.sheet()), records[0].View)
+		wantSame(t, "the items", itemsOf(d.sheet()), records[0].Items)
 	})
 }

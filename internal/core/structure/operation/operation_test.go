@@ -356,3 +356,24 @@ func TestASliceCannotMisuseWhatTheDocumentHas(t *testing.T) {
 		t.Errorf("the look is %s", sheettest.Look(d.Sheet(0).LookAt(0)))
 	}
 }
+
+func TestAnUndoPutsBackABookmarkThatItsDeletionSpared(t *testing.T) {
+	d := open(t, "# «a:Term»\n")
+	d.patch(patch{Insert: "ab"})
+	was, slice := describe(d.Sheet(0)), d.slice("bTe")
+	d.patch(patch{At: 1, Delete: 3, Insert: "x"})
+	d.must(operation.Request{Undo: true, Patches: []patch{{At: 1, Delete: 1, Slice: slice}}})
+	if got := describe(d.Sheet(0)); !slices.Equal(got, was) {
+		t.Error(difference(got, was))
+	}
+}
+
+func TestALinkThatOutlivedItsDeletionIsListedWhenAPlainEditTakesTheRest(t *testing.T) {
+	d := open(t, "a <x.org|bc> d\n")
+	d.patch(d.deletion("bc"))
+	d.Edit(1, func(p *sheet.Plan) { rewrite.Apply(p, []text.Patch{{At: 3, Insert: "x"}}) })
+	d.Sync()
+	d.want("a <x> d\n")
+	d.rewrite("x", "")
+	d.want("a  d\n? link loose lost \"bc\"\n")
+}

@@ -42,20 +42,11 @@ func (s *Sites) Apply(site mesh.Site, e structure.Edit) {
 }
 
 // Merge makes an edit of the version that it names.
-func (s *Sites) Merge(site mesh.Site, e text.Edit) { s.merge(site, e, true) }
-
-// Put is Merge for an edit that states its whole result.
-func (s *Sites) Put(site mesh.Site, e text.Edit) {
-	s.merge(site, e, false)
-}
-
-func (s *Sites) merge(site mesh.Site, e text.Edit, completes bool) {
+func (s *Sites) Merge(site mesh.Site, e text.Edit) {
 	s.edits++
 	d, edit := s.Docs[site], &e
 	e.Site, e.Seen, e.Key, e.Author = site, d.Version(), uint64(text.PinIDOf(uint64(s.edits), 0)), text.Author{Name: fmt.Sprint("author", site)}
-	if completes {
-		structure.Complete(structure.Live(d, e.Base), edit)
-	}
+	structure.Complete(structure.Live(d, e.Base), edit)
 	if d.Apply(edit).Rejected {
 		panic(fmt.Sprintf("an edit does not fit: %+v", e))
 	}
