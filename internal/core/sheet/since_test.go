@@ -26,7 +26,9 @@ func placeAfter(changes []sheet.Change, char int) int {
 func TestSinceFollowsTheCharactersThatAnEditNames(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		sites := sheettest.Start(func(p *sheet.Plan) { p.Append(sheet.Words(strings.Repeat("a", 60), text.Look("").With("bold", "true"))) })
+		sites := sheettest.Start(func(p *sheet.Plan) {
+			p.Append(sheet.Words(strings.Repeat("a", 60), text.Look("").With("bold", "true")))
+		})
 		d := sites.Docs[0]
 		base := d.Version()
 		for range r.IntN(12) {
