@@ -54,7 +54,7 @@ WORD_TOOLS = pandoc python3-docx libreoffice-writer-nogui
 word:
 	(command -v pandoc && command -v soffice && /usr/bin/python3 -c 'import docx') >/dev/null || (apt-get update && apt-get install -y --no-install-recommends $(WORD_TOOLS))
 	go test ./internal/formats/docx -timeout 30m -parallel 6 -tools -storms 10 -folder "$(abspath $(FILES))"
-	go test ./internal/core/structure -timeout 30m -seeds 500
+	go test ./internal/front/api -timeout 30m -run GiveBackTheWholeDocument -histories 20 -files "$(abspath $(FILES))"
 
 # An hour of faults at Peak, judged every six minutes. Pass more flags as SOAK="--seed 7 --nodes 3 --docs 40".
 soak:

@@ -10,9 +10,9 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -168,7 +168,7 @@ func (o opened) replaceAs(author, old, new string, shift int) {
 // signed gives the passages by people, as a read with security on does.
 func (o opened) signed(from, to int) (signed string) {
 	f, version := o.Docs[0].Freeze(), o.Docs[0].Version()
-	for _, p := range structure.MarkAccepted(f, version, f.Passages(version, from, to), fromFile) {
+	for _, p := range stored.MarkAccepted(f, version, f.Passages(version, from, to), fromFile) {
 		if p.Author.Name != "author0" {
 			signed += fmt.Sprintf("%s(%s)", p.Author.Name, o.Text(0)[p.From:p.To])
 		}

@@ -12,7 +12,6 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure/structuretest"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
@@ -111,7 +110,8 @@ func TestRepliesCountTowardsAPageOfComments(t *testing.T) {
 		comment := review.Comment{Remark: review.Remark{ID: fmt.Sprint(i)}, Replies: []review.Remark{{Text: strings.Repeat("a", 600)}}}
 		pins = append(pins, comment.Pins()...)
 	}
-	doc, page := structuretest.Start("a", pins).Docs[0], review.Page{Within: review.Everywhere, Limit: 10, MaxBytes: 1000}
+	doc, page := text.New(), review.Page{Within: review.Everywhere, Limit: 10, MaxBytes: 1000}
+	doc.Apply(&text.Edit{Patches: []text.Patch{{Insert: "a"}}, Pins: pins})
 	if listed := review.TextOf(doc, doc.Version()).Comments(&page); len(listed) != 2 || !page.More {
 		t.Errorf("a page of 1,000 bytes has %d threads of 600", len(listed))
 	}

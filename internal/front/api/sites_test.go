@@ -23,6 +23,22 @@ func startSites(t *testing.T) (s sites) {
 	return s
 }
 
+// startQuickSites has no delay between them.
+func startQuickSites(t *testing.T) (s sites) {
+	for _, n := range labtest.Start(t, lab.Config{Delays: &lab.Delays{}}).Nodes {
+		s = append(s, &rig{T: t, url: n.URL})
+	}
+	return s
+}
+
+// of gives the same sites to another test.
+func (s sites) of(t *testing.T) (own sites) {
+	for _, r := range s {
+		own = append(own, &rig{T: t, url: r.url})
+	}
+	return own
+}
+
 // race sends a request to all sites at once, each again for as long as its outcome is unknown.
 func (s sites) race(request string, body func(site int) string) []answer {
 	answers := make([]answer, len(s))

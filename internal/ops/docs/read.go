@@ -6,7 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
@@ -100,7 +100,7 @@ func (o *Ops) render(ctx context.Context, a loop.Answer, from, to int, read Read
 			t.Passages = view.Text.Passages(view.At, from, to)
 		}
 		if read.Passages && read.MarkNames {
-			t.Passages = structure.MarkAccepted(view.Text, view.At, t.Passages, review.FromFile)
+			t.Passages = stored.MarkAccepted(view.Text, view.At, t.Passages, review.FromFile)
 		}
 		return t.Pieces()
 	})

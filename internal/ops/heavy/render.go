@@ -7,7 +7,6 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -128,11 +127,6 @@ func PatchesPiece(patches []text.Patch) memory.Piece {
 		inserted += len(p.Insert)
 	}
 	return memory.Slice(patches, inserted)
-}
-
-// StructureBytes is about the memory that it takes to go through a document's structure.
-func StructureBytes(weight int, d *structure.Document) int {
-	return weight + structure.ParagraphBytes*d.CountParagraphs()
 }
 
 // SheetBytes is about the memory that it takes to go through the sheet of a reading, which v has opened.

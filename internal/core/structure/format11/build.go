@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/format11/pins"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
@@ -14,14 +14,14 @@ import (
 // A builder makes the sheet of one version in memory.
 type builder struct {
 	*vocab.Builder
-	old   *structure.Document
+	old   *pins.Document
 	plan  *sheet.Plan
 	defs  map[property.Def]property.Def // the new, by the old
 	apart map[int]bool                  // by Order, the parts of fields that a pending change removes by themselves
 }
 
-func build(t structure.Text, pending Pending) *sheet.Plan {
-	b := &builder{old: structure.Open(t), plan: sheet.NewPlan(sheet.Empty(), vocab.NoEdit, 0), defs: map[property.Def]property.Def{}}
+func build(t pins.Text, pending Pending) *sheet.Plan {
+	b := &builder{old: pins.Open(t), plan: sheet.NewPlan(sheet.Empty(), vocab.NoEdit, 0), defs: map[property.Def]property.Def{}}
 	b.Builder = vocab.NewBuilder(b.plan, "")
 	if b.old.IsImported() {
 		vocab.AddCatalog(b.plan, "", b.old.Catalog())
@@ -42,9 +42,9 @@ func build(t structure.Text, pending Pending) *sheet.Plan {
 // slice also returns the mark of the last paragraph, which has no \n.
 //
 // Only a paragraph of the import gets an ID. Any other has none that every version would agree on.
-func (b *builder) slice(d *structure.Document, items []structure.Item) (_ sheet.Slice, last sheet.Mark) {
+func (b *builder) slice(d *pins.Document, items []pins.Item) (_ sheet.Slice, last sheet.Mark) {
 	length, story, taken := d.Text().Len(), b.NewStory(), map[int]bool{}
-	markOf := func(p *structure.Paragraph) sheet.Mark {
+	markOf := func(p *pins.Paragraph) sheet.Mark {
 		source := p.Source()
 		if taken[source] {
 			source = 0
@@ -87,7 +87,7 @@ func (b *builder) define(old property.Def) property.Def {
 	return def
 }
 
-func (b *builder) look(f structure.Format) text.Look {
+func (b *builder) look(f pins.Format) text.Look {
 	look := b.Look(b.define(f.Def))
 	for key, value := range f.Changes {
 		look = look.With(key, value)
@@ -95,7 +95,7 @@ func (b *builder) look(f structure.Format) text.Look {
 	return look
 }
 
-func (b *builder) mark(d *structure.Document, p *structure.Paragraph, source int) sheet.Mark {
+func (b *builder) mark(d *pins.Document, p *pins.Paragraph, source int) sheet.Mark {
 	path := p.Path()
 	for i := range path {
 		path[i].Def = b.define(path[i].Def)
@@ -108,8 +108,8 @@ func (b *builder) mark(d *structure.Document, p *structure.Paragraph, source int
 	return mark.WithProps(props)
 }
 
-func (b *builder) addItem(story *vocab.Story, it structure.Item) {
-	props := vocab.Store(it.Props).With(structure.ItemWords, "")
+func (b *builder) addItem(story *vocab.Story, it pins.Item) {
+	props := vocab.Store(it.Props).With(pins.ItemWords, "")
 	if vocab.IsNote(it.Type()) {
 		props = vocab.WithSlice(props.With(vocab.TextKey, ""), b.note(it))
 	}
@@ -124,13 +124,13 @@ func (b *builder) addItem(story *vocab.Story, it structure.Item) {
 func orderInNote(note, index int) int { return 1<<52 + note<<20 + 2*index }
 
 // note has only the words and the references, since that is all that an import read.
-func (b *builder) note(it structure.Item) sheet.Slice {
-	story, words, done := b.NewStory(), it.Props[structure.ItemText], 0
+func (b *builder) note(it pins.Item) sheet.Slice {
+	story, words, done := b.NewStory(), it.Props[pins.ItemText], 0
 	write := func(to int) {
 		story.Lines(words[done:to])
 		done = to
 	}
-	for i, r := range structure.NoteReferences(it.Props[structure.ItemReferences]) {
+	for i, r := range pins.NoteReferences(it.Props[pins.ItemReferences]) {
 		if done <= r.At && r.At <= len(words) && strings.HasPrefix(words[r.At:], r.Words) {
 			write(r.At)
 			b.SetOrder(orderInNote(it.Order, i+1))
@@ -149,7 +149,7 @@ const unknown = "?"
 // recordFields has each field go on as it would have: one that would be brought up to date still is, and no other.
 // The builder has taken all their words and paragraphs to be as they should.
 func (b *builder) recordFields() {
-	records := map[sheet.ID]structure.FieldRecord{}
+	records := map[sheet.ID]pins.FieldRecord{}
 	for _, r := range b.old.FieldRecords() {
 		if r.Index > 0 {
 			r.Start = orderInNote(r.Start, r.Index)

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/format11/pins"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -36,15 +36,15 @@ func Mark(conversion *text.Edit, base, result mesh.Vector) {
 	conversion.Values = values
 }
 
-// MarkOf undoes Mark, for a version that is read as a sheet directly. If it has one, any old pins that it has count for nothing.
+// MarkOf undoes Mark, for a version that is read as a sheet directly. If it has one, any old pins that it has are no part of its sheet.
 func MarkOf(s *sheet.Sheet) (base, result mesh.Vector, found bool) {
 	r := wire.NewReader([]byte(s.Value(convertedKey)))
 	return r.Vector(), r.Vector(), r.Err() == nil
 }
 
 // IsNeeded reports whether a version has structure of an older format. Any other is read as a sheet directly.
-func IsNeeded(t structure.Text) bool {
-	for range structure.AllPins(t) {
+func IsNeeded(t pins.Text) bool {
+	for range pins.AllPins(t) {
 		return true
 	}
 	return false
@@ -52,15 +52,18 @@ func IsNeeded(t structure.Text) bool {
 
 // Sheet reads such a version. It goes through the whole document, and holds all of it in memory.
 // What a file gave an ID has the same one in every version. Emit the plans that are made on it with Emit.
-func Sheet(t structure.Text, pending Pending) *sheet.Sheet { return build(t, pending).Sheet }
+func Sheet(t pins.Text, pending Pending) *sheet.Sheet { return build(t, pending).Sheet }
 
 // Convert returns the edit that gives such a version its Sheet as values, and removes its old pins. The key is the edit's.
-func Convert(t structure.Text, pending Pending, key uint64) sheet.Difference {
+func Convert(t pins.Text, pending Pending, key uint64) sheet.Difference {
 	p := sheet.NewPlan(sheet.Words(t.Text(0, t.Len()), "").Open(), vocab.NoEdit, key)
 	p.Restore(Sheet(t, pending), nil)
 	d := p.Emit(text.Converting)
-	for pin := range structure.AllPins(t) {
-		d.Unpins = append(d.Unpins, text.Unpin{ID: pin.ID, At: pin.At})
+	stays := pins.ForMarkAccepted(t)
+	for pin := range pins.AllPins(t) {
+		if !stays[pin.ID] {
+			d.Unpins = append(d.Unpins, text.Unpin{ID: pin.ID, At: pin.At})
+		}
 	}
 	return d
 }

@@ -17,8 +17,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/core/structure/format11/pins"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -44,9 +44,7 @@ type acceptance struct {
 	View     []string
 }
 
-var eachRecord = eachStoredRecord
-
-func eachStoredRecord(t *testing.T, test func(t *testing.T, all []record)) {
+func eachRecord(t *testing.T, test func(t *testing.T, all []record)) {
 	paths, _ := filepath.Glob("testdata/*.zst")
 	if len(paths) == 0 {
 		t.Fatal("there are no records")
@@ -85,7 +83,7 @@ func load(t testing.TB, r record) *document {
 	return &document{Doc: d, t: t, pending: r.Pending}
 }
 
-func (d *document) pinned(at mesh.Vector) structure.Text { return structure.At(d.Freeze(), at) }
+func (d *document) pinned(at mesh.Vector) pins.Text { return pins.At(d.Freeze(), at) }
 func (d *document) reading(at mesh.Vector) *sheet.Sheet {
 	return format11.Sheet(d.pinned(at), d.pending)
 }

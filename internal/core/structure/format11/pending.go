@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
-	"quillmesh.dev/quillmesh/internal/core/structure"
+	"quillmesh.dev/quillmesh/internal/core/structure/format11/pins"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -14,7 +14,7 @@ import (
 
 // Pending has a file's tracked changes that nobody has decided, by their suggestions' IDs: the words and the pins of each one's guard.
 // Those pins name definitions that the conversion removes. So it keeps a Change for each.
-type Pending map[string]structure.Fragment
+type Pending map[string]pins.Fragment
 
 // Change is what accepting a tracked change does, besides deleting its words.
 type Change struct {
@@ -26,7 +26,7 @@ type Change struct {
 // changePrefix and a suggestion's ID make the key of one of the document's registers.
 const changePrefix = "format11:"
 
-func (b *builder) addPending(pending Pending, items []structure.Item) {
+func (b *builder) addPending(pending Pending, items []pins.Item) {
 	b.apart = map[int]bool{}
 	kinds := map[int]string{}
 	for _, it := range items {

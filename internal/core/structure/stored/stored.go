@@ -4,8 +4,8 @@ package stored
 import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
-	"quillmesh.dev/quillmesh/internal/core/structure"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/core/structure/format11/pins"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
@@ -21,7 +21,7 @@ type Version struct {
 }
 
 type old struct {
-	pinned   structure.Text
+	pinned   pins.Text
 	reviewed review.Text
 }
 
@@ -29,7 +29,7 @@ type old struct {
 func At(f *text.Frozen, at mesh.Vector) *Version {
 	v := &Version{sheet: sheet.At(f, at), hasValues: f.MayHaveValues()}
 	if f.MayHavePins(format11.PinKinds) && !v.findConversion(at, f.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.At(f, at) }) {
-		v.findPins(structure.At(f, at), review.FrozenTextOf(f, at))
+		v.findPins(pins.At(f, at), review.FrozenTextOf(f, at))
 	}
 	return v
 }
@@ -38,7 +38,7 @@ func At(f *text.Frozen, at mesh.Vector) *Version {
 func Live(d *text.Doc, at mesh.Vector) *Version {
 	v := &Version{sheet: sheet.Live(d, at), hasValues: d.MayHaveValues()}
 	if d.MayHavePins(format11.PinKinds) && !v.findConversion(at, d.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.Live(d, at) }) {
-		v.findPins(structure.Live(d, at), review.TextOf(d, at))
+		v.findPins(pins.Live(d, at), review.TextOf(d, at))
 	}
 	return v
 }
@@ -60,7 +60,7 @@ func (v *Version) findConversion(at, newest mesh.Vector, open func(mesh.Vector) 
 	return found
 }
 
-func (v *Version) findPins(pinned structure.Text, reviewed review.Text) {
+func (v *Version) findPins(pinned pins.Text, reviewed review.Text) {
 	if format11.IsNeeded(pinned) {
 		v.sheet, v.old = nil, &old{pinned, reviewed}
 	}
@@ -73,7 +73,7 @@ func pendingIn(reviewed review.Text) format11.Pending {
 		if s.Extra == "" || s.Guards[0].Tracked != nil {
 			continue
 		}
-		fragment := structure.Fragment{Pins: s.Guards[0].Pins}
+		fragment := pins.Fragment{Pins: s.Guards[0].Pins}
 		for _, patch := range s.Guards[0].Patches {
 			fragment.Text = patch.Insert
 		}
@@ -109,7 +109,7 @@ type Labels interface {
 // Labels reads only as far as an offset, in either format.
 func (v *Version) Labels(upTo int) Labels {
 	if v.old != nil {
-		return structure.OpenUpTo(v.old.pinned, upTo)
+		return pins.OpenUpTo(v.old.pinned, upTo)
 	}
 	return read.OpenUpTo(v.sheet, upTo)
 }
@@ -117,7 +117,7 @@ func (v *Version) Labels(upTo int) Labels {
 // PackageBytes is the memory that it takes to read the file from which the document came. It does not read a version of format 11 whole.
 func (v *Version) PackageBytes() int {
 	if v.old != nil {
-		return structure.Open(v.old.pinned).PackageBytes()
+		return pins.Open(v.old.pinned).PackageBytes()
 	}
 	return vocab.PackageBytes(v.sheet, "")
 }
@@ -149,12 +149,18 @@ func Conversion(f *text.Frozen, site mesh.Site, key uint64) *text.Edit {
 	var e text.Edit
 	base, result := f.Version(), f.Version()
 	result[site]++
-	format11.Convert(structure.At(f, base), pendingIn(review.FrozenTextOf(f, base)), key).Into(&e)
+	format11.Convert(pins.At(f, base), pendingIn(review.FrozenTextOf(f, base)), key).Into(&e)
 	format11.Mark(&e, base, result)
 	return &e
 }
 
 // ChangesStructure reports whether an edit did more to it than give looks to its own words.
 func ChangesStructure(c text.Change) bool {
-	return c.SetsValues || c.PinKinds&(structure.Kinds|text.KindsOf(sheet.PinKind)) != 0
+	return c.SetsValues || c.PinKinds&(pins.Kinds|text.KindsOf(sheet.PinKind)) != 0
+}
+
+// MarkAccepted ends the author's name with a mark, in those of a version's passages that a tracked insertion of format 8 wrote.
+func MarkAccepted(f *text.Frozen, at mesh.Vector, passages []text.Passage, mark string) []text.Passage {
+	_, _, isConverted := format11.MarkOf(sheet.At(f, at))
+	return pins.MarkAccepted(f, at, passages, mark, isConverted)
 }
