@@ -17,8 +17,6 @@ var (
 	moreFiles = flag.String("files", "", "a folder with more Word files")
 )
 
-type object = map[string]any
-
 // drafted is a document that one author edits at random, at any site.
 type drafted struct {
 	sites
