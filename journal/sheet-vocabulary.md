@@ -44,3 +44,4 @@ These came from seeded random requests at three sites.
 | --- | --- |
 | One person deleted a link while another typed in it. It had words and was Gone, so a plain edit could take those in silence. | The plain rule lists any range whose last words it takes. |
 | A deletion left a bookmark before the words typed in its place. The undo brought it back in its slice, and then spared it again, one character early. Seed 160. | An undo spares nothing that its slices have. |
+| New words over several cells moved a paragraph to another cell, by a write under its ID. That outlived the undo, whose slice only gave the paragraph its first properties. Seeds 241 and 622. | A slice of an undo, and a stated paragraph that changes its line, set the cell and the doubt. Other properties that were set since still hold. |

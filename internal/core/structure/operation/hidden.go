@@ -156,7 +156,7 @@ func (p *planner) show(id sheet.ID, at int, c *copier) {
 	p.SetPlace(id, sheet.Place{State: sheet.Gone})
 	vocab.Insert(p.Plan, at, at, words)
 	for _, line := range (&paste{Slice: words, from: at, first: at}).lines(p) {
-		p.settle(line, nil, 0)
+		p.part(line)
 	}
 	p.arrange(at, beside[:i])
 	p.arrange(at+words.Len(), beside[i+1:])

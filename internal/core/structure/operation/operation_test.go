@@ -377,3 +377,13 @@ func TestALinkThatOutlivedItsDeletionIsListedWhenAPlainEditTakesTheRest(t *testi
 	d.rewrite("x", "")
 	d.want("a  d\n? link loose lost \"bc\"\n")
 }
+
+func TestAnUndoPutsEachLineBackInItsCell(t *testing.T) {
+	d := table(t)
+	was, slice := describe(d.Sheet(0)), d.slice("b\nc\n")
+	d.patch(d.deletion("b\nc\n"), patch{At: d.at("after") + 6, Slice: d.slice("b\n")})
+	d.must(operation.Request{Undo: true, Patches: []patch{{At: 9, Slice: slice}, {At: d.at("after") + 6, Delete: 2}}})
+	if got := describe(d.Sheet(0)); !slices.Equal(got, was) {
+		t.Error(difference(got, was))
+	}
+}

@@ -2,6 +2,7 @@ package operation
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -188,18 +189,33 @@ func (p *planner) settleParagraphs(pastes []*paste) error {
 	for _, x := range pastes {
 		lines := x.lines(p)
 		isCopy := x.isForeign || slices.ContainsFunc(lines, p.isDouble)
+		isUndo := p.request.Undo && !x.isForeign
 		var paths []string
-		if !p.request.Undo || x.isForeign {
+		var own []sheet.Paragraph
+		if isUndo {
+			own = slices.Collect(x.Open().Paragraphs(0, x.Len()))
+		} else {
 			paths = p.pathsFor(x, lines, isCopy)
 		}
 		for i, line := range lines {
-			if _, isStated := slices.BinarySearch(stated, line.To); !isStated {
-				p.settle(line, paths, i)
+			if _, isStated := stated[line.To]; isStated {
+				continue
+			}
+			if p.part(line); isUndo {
+				p.keepPosition(line.From, own[i].Mark)
+			} else {
+				p.SetProperty(line.From, vocab.PathKey, paths[i])
 			}
 		}
 	}
-	for _, end := range stated {
-		p.settle(p.lineAt(end), nil, 0)
+	ends := slices.Sorted(maps.Keys(stated))
+	for _, end := range ends {
+		p.part(p.lineAt(end))
+	}
+	for _, end := range ends {
+		if stated[end].hasMoved {
+			p.keepPosition(end, stated[end].Mark)
+		}
 	}
 	return p.spend(0, 0)
 }
@@ -219,19 +235,30 @@ func (p *planner) isDouble(line sheet.Paragraph) bool {
 	return false
 }
 
-// settle also gives a line the ith of some paths, if there are any.
-func (p *planner) settle(line sheet.Paragraph, paths []string, i int) {
+// part gives a line a new ID, if another has its own.
+func (p *planner) part(line sheet.Paragraph) {
 	if p.isDouble(line) {
 		p.SetMark(line.From, p.copyOf(line.Mark))
 	}
-	if paths != nil {
-		p.SetProperty(line.From, vocab.PathKey, paths[i])
+}
+
+// keepPosition is for a paragraph that is put back on a line. What others have set under its ID holds. But its cell and its doubt
+// follow from which line it is, so the edit that moved it may have set those, and they are as its mark has them.
+func (p *planner) keepPosition(at int, mark sheet.Mark) {
+	for _, name := range []string{vocab.PathKey, vocab.DoubtKey} {
+		p.SetProperty(at, name, mark.Props().Get(name))
 	}
 }
 
-// stateParagraphs returns where those lines end, in order.
-func (p *planner) stateParagraphs() (ends []int, err error) {
-	c := checker{planner: p}
+// A statement is what a set_paragraph has made of a line.
+type statement struct {
+	sheet.Mark
+	hasMoved bool // the line had another ID
+}
+
+// stateParagraphs returns the statements, by where their lines end.
+func (p *planner) stateParagraphs() (map[int]statement, error) {
+	c, stated := checker{planner: p}, map[int]statement{}
 	for _, op := range p.request.Operations {
 		if op.Op != "set_paragraph" {
 			continue
@@ -243,11 +270,11 @@ func (p *planner) stateParagraphs() (ends []int, err error) {
 		if err := cmp.Or(p.check(op), markErr, p.spend(1, 0)); err != nil {
 			return nil, err
 		}
-		ends = append(ends, p.lineAt(op.From).To)
+		line := p.lineAt(op.From)
+		stated[line.To] = statement{mark, line.ID() != mark.ID()}
 		p.SetMark(op.From, mark)
 	}
-	slices.Sort(ends)
-	return slices.Compact(ends), nil
+	return stated, nil
 }
 
 // restoreProperties is the rest of a set_paragraph, once its line has an ID of its own. What was set under that ID holds, but for what Was names.
