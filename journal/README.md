@@ -176,3 +176,6 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The check of release 0.2](check-of-0.2.md): the contract sentence by sentence, faults on one machine and on several, a stop that hung, and what is still open. *Record.*
 - [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes. *Record.*
 - [How long the tests take](test-time.md): the race detector only where goroutines meet, and a flake that was a sign-in which never closed.
+  **Partly replaced:** its stages, by [one queue](test-queue.md).
+- [One queue for the tests](test-queue.md): longest first, with quiet cores only for the tests that judge time, and a verdict wanted from every test.
+- [A guard for speed](speed-guard.md): counts of allocations and of statements for each edit, in place of a clock.

@@ -21,8 +21,12 @@ import (
 // from TLS and the credential to the hand-over to the loop, and the answer.
 func TestAnEditCostsANodesHandlersWhatIsRecorded(t *testing.T) {
 	const warmUp, edits = 50, 2000
-	c := labtest.StartWithClient(t, lab.Config{Secure: true, Delays: &lab.Delays{}, Env: []string{"GODEBUG=memprofilerate=1"}})
+	c := labtest.StartWithClient(t, lab.Config{Secure: true, Delays: &lab.Delays{}})
 	node, agent := c.Nodes[0], c.Credential("agent", auth.Agent)
+	// To sample every allocation makes a node many times slower. So only this one does, once the cluster is founded.
+	node.Env = append(node.Env, "GODEBUG=memprofilerate=1")
+	must(t, node.Restart())
+	labtest.WaitReady(t, c.Nodes)
 	version, sent := c.Do(node, c.Admin, "PUT /v1/docs/"+doc, "").Version, 0
 	send := func(count int) {
 		for range count {

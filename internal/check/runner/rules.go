@@ -47,11 +47,11 @@ func these(n need, patterns ...string) rule {
 var declared = []rule{
 	// These judge a time limit, or keep up a rate. So may any long test that is not named here, which gets four quiet cores.
 	these(quiet(8), `^plain internal/check/bench .*(`+loaded+`)`),
-	these(quiet(4), `^race internal/node/peer `, `ASlow(Import|Export)IsAnswered`, `AConflictOfManyPatchesIsListedInTime`),
-	these(quiet(2), `LostSnapshot`, `ALostRequestForChunks`, `PurgingOneConflict`, `ASiteWhoseLoopHangs`, `ASiteWithA(Full|Hung)Disk`,
+	these(quiet(4), `^race internal/node/peer `, `ASlow(Import|Export)IsAnswered`, `AConflictOfManyPatchesIsListedInTime`, `AnEditCostsANodesHandlers`),
+	these(quiet(2), `PurgingOneConflict`, `ASiteWhoseLoopHangs`, `ASiteWithA(Full|Hung)Disk`,
 		`ANeighbourTakesTheShards`, `ANodeThatIsSlowToOpenItsDisk`, `WhileASiteIsSlow`, `ACutOffSiteServesReadsBeside`),
 	these(need{cores: 2, busy: 2, parallel: 1}, `^race internal/(node/feed|lab) `, `SalvageDoesNotLinger`, `TestReadOutlivesAKill`, `NoNodeAllowsChangesByAnOldList`,
-		`ALargeReadDoesNotWaitBehind`, `EditThatWaitsInItsReplica`, `ThePoolIsNotStaleWhileAShardMoves`, `EditsThatCrowdShareRequests`, `AnEditCostsANodesHandlers`),
+		`ALargeReadDoesNotWaitBehind`, `EditThatWaitsInItsReplica`, `ThePoolIsNotStaleWhileAShardMoves`, `EditsThatCrowdShareRequests`),
 
 	// Long tests that judge memory under a flood.
 	these(shared(3, 6), `^plain internal/check/spending .*(ToTheMemoryBudget|AndTheMemoryBudget)`),
