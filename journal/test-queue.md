@@ -47,4 +47,4 @@ The first run had no failure. The second had three:
 | --- | --- | --- |
 | `TestModelCalls` | It lifted a budget with `{}`, which is now refused. | It sends `{"limit": null}`. |
 | `TestAnEditCostsANodesHandlersWhatIsRecorded` | Three nodes that sample every allocation did not found a cluster in a minute, on two crowded cores. | One node samples, after the founding, on four cores. |
-| `TestALostSnapshotIsSentAgainInTime` | 6.5 s against its 3 s, on two cores that other work shared: a job that only computes got 0.3 of such a core. Starving is likely, but not proven. It passed on two quiet cores, on four, and on two beside four busy loops. | The tests of that limit have four cores again, as in the first run. |
+| `TestALostSnapshotIsSentAgainInTime` | 6.5 s against its 3 s, on two cores that other work shared: a job that only computes got 0.3 of such a core. The cause is not known. Views went on changing for 6 s after the reset. It passed five times afterwards, three of them starved on purpose, so the system may be at fault. | The tests of that limit have four cores again, as in the first run. |
