@@ -84,13 +84,21 @@ type Conflict struct {
 	To       int     `json:"to"`
 	Original string  `json:"original"`
 	Rivals   []Rival `json:"rivals"`
-	// Cut means that words may be missing from Original or from a rival's Text. Settling with those would delete them.
+	// Wordings are what to choose from when settling.
+	Wordings []SideWording `json:"wordings"`
+	// Cut means that words may be missing from Original, a wording or a rival's Text. Settling with those would delete them.
 	Cut bool `json:"cut,omitzero"`
 }
 
 // Rival is what one of those edits inserted.
 type Rival struct {
 	ID     string `json:"id"`
+	Author string `json:"author"`
+	Text   string `json:"text"`
+}
+
+// SideWording is a conflict's whole range, as it would read had only one side written. A side is one author's edits, each based on the one before.
+type SideWording struct {
 	Author string `json:"author"`
 	Text   string `json:"text"`
 }

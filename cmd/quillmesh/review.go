@@ -136,8 +136,8 @@ func init() {
 		}
 		return printList(c.Conflicts(ctx, args[0], now), asJSON, func(conflict client.Conflict) {
 			fmt.Printf("%s, from %d to %d, was %q\n", conflict.ID, conflict.From, conflict.To, conflict.Original)
-			for _, rival := range conflict.Rivals {
-				fmt.Printf("  %q wrote %q\n", rival.Author, rival.Text)
+			for _, wording := range conflict.Wordings {
+				fmt.Printf("  %q wrote %q\n", wording.Author, wording.Text)
 			}
 			if conflict.Cut {
 				fmt.Println("  Some of these words are cut short: the history has them all.")

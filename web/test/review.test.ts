@@ -4,7 +4,6 @@ import { idInPath } from "../src/client/path";
 import { differingParagraphs } from "../src/review/compare";
 import { stack } from "../src/review/margin";
 import { acceptedAt, disturbs, extend, remainder, shorten } from "../src/review/proposal";
-import { wordings } from "../src/review/wordings";
 import { FlatText } from "../src/view/flat-text";
 
 test("a suggestion grows at either end, and Backspace takes whole characters off its new words", () => {
@@ -31,60 +30,6 @@ test("once a shorter suggestion is accepted, a longer one keeps only what differ
   assert.deepEqual(rest(7, 9, "ten working"), [{ from: 10, to: 10, insert: " working" }]);
   assert.deepEqual(rest(7, 14, "two"), [{ from: 8, to: 15, insert: "wo" }]);
   assert.deepEqual(rest(4, 9, "ten")[0], { from: 4, to: 7, insert: "" });
-});
-
-const rival = (id: string, deleted: string, text: string) => ({ id, author: id.slice(0, 3), deleted, text });
-
-/** The original and each rival, or null for one that cannot be chosen. */
-function offered(listed: string, edits: ReturnType<typeof rival>[], now: string): (string | null)[] {
-  const { original, isWhole, rivals } = wordings({ id: "", from: 0, to: 0, original: listed, rivals: edits }, now);
-  return [isWhole ? original : null, ...rivals.map((w) => ("inserted" in w && w.isWhole ? w.before + w.inserted + w.after : null))];
-}
-
-test("a rival's wording has the rest of the original, and a person's keystrokes are one wording", () => {
-  const keys = [rival("ada:1", "0", ""), rival("ada:2", "3", "1"), rival("ada:3", "", "4")];
-  const rivals = [rival("bot:1", "30 days", "a week"), ...keys, rival("cat:1", "days", "hours")];
-  assert.deepEqual(offered("30 days", rivals, "a week14hours"), ["30 days", "a week", null, "30 hours"]);
-  assert.deepEqual(offered("30", [...keys, rival("bot:1", "30", "60")], "1460"), ["30", "14", "60"]);
-});
-
-test("a conflict offers only wordings that somebody wrote", () => {
-  const typing = (...keys: string[][]) => keys.map(([deleted, text], i) => rival(`ada:${i}`, deleted, text));
-  const bot = rival("bot:1", "9", "200");
-  const withTypo = typing(["9", "1"], ["", "6"], ["6", ""], ["", "5"], ["", "0"]);
-  assert.deepEqual(offered("9 … 6", [...withTypo, bot], "150200"), ["9", "150", "200"]);
-  assert.deepEqual(offered("9", [...typing(["9", "5"], ["", "0"], ["", "1"]), bot], "150200"), ["9", null, "200"]);
-  const latest = typing(...Array(19).fill(["", "0"]));
-  assert.deepEqual(offered("9", [...latest, bot], `15${"0".repeat(19)}200`), ["9", null, null]); // Either may have typed more.
-  const twoPlaces = [rival("ada:1", "Tenant", "Bob"), rival("ada:2", "", "not "), rival("bot:1", "Tenant is liable", "none")];
-  assert.deepEqual(offered("Tenant is liable", twoPlaces, "Bobnot none"), ["Tenant is liable", null, "none"]);
-  const moved = [{ ...rival("ada:1", "not ", "not "), scattered: true }, rival("bot:1", "not pay, or repair", "leave")];
-  assert.deepEqual(offered("not pay, or repair", moved, "leavenot "), ["not pay, or repair", null, "leave"]);
-  const thenPasted = [rival("ada:1", "thirty", "ten"), rival("ada:2", "", " English business"), rival("bot:1", "thirty", "sixty")];
-  assert.deepEqual(offered("thirty", thenPasted, "ten English businesssixty"), ["thirty", null, null, "sixty"]);
-  const insert = [rival("ada:1", "", "not "), rival("bot:1", "is liable", "must repair")];
-  assert.deepEqual(offered("is liable", insert, "must repairnot "), ["is liable", null, "must repair"]);
-  assert.deepEqual(offered("3 … 0", [...typing(["0", ""], ["3", ""]), rival("bot:1", "3", "6")], "6"), [null, null, null]);
-});
-
-test("keys that were typed out of order are not offered in order, whatever a rival wrote", () => {
-  const numbers = [2, 3, 4].flatMap((n) => Array.from({ length: 2 ** n }, (_, i) => i.toString(2).padStart(n, "0").replaceAll("1", "5")));
-  const hers = (keys: string, theirs: string, now: string) => {
-    const typing = [...keys].map((key, i) => rival(`ada:${i}`, i === 0 ? "9" : "", key));
-    return offered("9", [...typing, rival("bot:1", "9", theirs)], now)[1];
-  };
-  assert.deepEqual([hers("500", "5000", "0505000"), hers("500", "5000", "5005000")], [null, "500"]);
-  const letters = (words: string) => [...words].sort().join("");
-  for (const written of numbers) {
-    for (const keys of numbers.filter((keys) => letters(keys) === letters(written))) {
-      for (const theirs of numbers) {
-        for (let at = 0; at <= written.length; at++) {
-          const now = written.slice(0, at) + theirs + written.slice(at);
-          assert.equal(hers(keys, theirs, now) ?? written, written, `${keys} and ${theirs} in ${now}`);
-        }
-      }
-    }
-  }
 });
 
 test("cards never overlap, and the active one stays level with its words", () => {

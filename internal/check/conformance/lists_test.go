@@ -21,6 +21,7 @@ type reviewLists struct {
 	Conflicts []struct {
 		ID, Original string
 		From, To     int
+		Cut          bool
 		Rivals       []struct{ ID, Text string }
 	}
 	Comments []struct {

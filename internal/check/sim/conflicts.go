@@ -52,6 +52,11 @@ func (e *edit) meets(other *edit) bool {
 	return slices.ContainsFunc(e.sides(), func(side rune) bool { return slices.Contains(theirs, side) })
 }
 
+// replacesSameAs is the rule for two edits of one author.
+func (e *edit) replacesSameAs(other *edit) bool {
+	return len(e.inserts) > 0 && len(other.inserts) > 0 && slices.ContainsFunc(e.deletes, func(c rune) bool { return slices.Contains(other.deletes, c) })
+}
+
 // mayCover reports whether one of another edit's neighbours lies between an edit's own, and is missing from its base.
 // Either somebody has deleted that character, or the other edit has straddled this one's words.
 func (d *history) mayCover(e, other *edit, r *reading) bool {
@@ -104,7 +109,7 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 				w.checkSideBySide(r, k, i)
 				continue
 			}
-			if a.request.Author.Name == b.request.Author.Name {
+			if a.request.Author.Name == b.request.Author.Name && !a.replacesSameAs(b) {
 				w.conflictsSeen.SameAuthorsMet++
 				continue
 			}
@@ -181,7 +186,7 @@ func (r *reading) isCovered(at int, e, other *edit) bool {
 		(other.left == 0 || slices.Contains(r.text[:at], other.left)) && (other.right == 0 || slices.Contains(r.text[at:], other.right))
 }
 
-// checkRival requires that a listed edit was sent as it is listed, and that some other author's edit meets it.
+// checkRival requires that a listed edit was sent as it is listed, and that some other edit is its rival.
 func (w *World) checkRival(d *history, r *reading, c text.Conflict, rival text.Rival) {
 	i := slices.IndexFunc(d.edits, func(e *edit) bool {
 		scattered := rival.Scattered && len(e.request.Patches) > 1
@@ -196,8 +201,12 @@ func (w *World) checkRival(d *history, r *reading, c text.Conflict, rival text.R
 		w.failf("conflict: the original %q lacks what edit %s deleted", c.Original, rival.ID)
 	}
 	couldBeRival := func(other *edit) bool {
-		areStrangers := other.request.Author.Name != rival.Author && !e.sawAnyOf(other) && !other.sawAnyOf(e)
-		return areStrangers && (e.meets(other) || d.mayCover(e, other, r) || d.mayCover(other, e, r))
+		if other == e || e.sawAnyOf(other) || other.sawAnyOf(e) {
+			return false
+		} else if other.request.Author.Name == rival.Author {
+			return e.replacesSameAs(other)
+		}
+		return e.meets(other) || d.mayCover(e, other, r) || d.mayCover(other, e, r)
 	}
 	if !slices.ContainsFunc(d.edits, couldBeRival) {
 		w.failf("conflict: edit %s is listed, and has no rival", rival.ID)

@@ -249,7 +249,8 @@ var mutants = []mutant{
 	}},
 	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/decision.go", "case hasBase, t.isTouched(s):", "case hasBase:"),
 	one("bug-request-before-acknowledged-edits", "core/service/admit.go", "if edit.asks() && !s.sureFor(c) {", "if false {"),
-	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author.isSameAuthor(own.author) || ", "case "),
+	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author.isSameAuthor(own.author) && ", "case false && "),
+	one("conflict-never-with-oneself", "core/text/claim_apply.go", " && (other.traits&own.traits&replaces == 0 || !deletesSame()):", ":"),
 
 	// Suggestions, decisions and comments.
 	one("review-any-site-decides", "core/service/decide.go", "state.Site() != s.config.Site || ", ""),

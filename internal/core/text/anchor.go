@@ -33,6 +33,7 @@ type anchors struct {
 	brackets []bracket // in no particular order
 	pins     pinList
 	looks    *leafLooks
+	scene    *scene
 	totals
 }
 
@@ -69,18 +70,18 @@ func (a *anchors) addBracket(b bracket) {
 }
 
 func (a *anchors) weight() int {
-	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes) + a.looks.weight()
+	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes) + a.looks.weight() + a.scene.weight()
 }
 
 func (a *anchors) isEmpty() bool {
-	return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() && a.looks == nil
+	return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() && a.looks == nil && a.scene == nil
 }
 
 func (a *anchors) clone() anchors {
 	c := *a
 	c.pins.pins, c.brackets = slices.Clone(a.pins.pins), slices.Clone(a.brackets)
 	c.claims = claimList{cloneWithRoom(a.claims.spread, 2*bit(len(a.claims.spread) > 0)), slices.Clone(a.claims.piles)}
-	c.looks = a.looks.clone()
+	c.looks, c.scene = a.looks.clone(), a.scene.clone()
 	return c
 }
 
@@ -98,6 +99,7 @@ func (l *leaf) makeRoomAt(p place, count int) {
 	l.looks.makeRoom(at.char(), count)
 	l.pins.makeRoom(at, distance)
 	l.claims.makeRoom(at, distance)
+	l.scene.makeRoom(at, distance)
 	for i := range l.brackets {
 		l.brackets[i].slot += slot(bit(l.brackets[i].slot >= at)) * distance
 	}
@@ -137,7 +139,7 @@ func (a *anchors) shareAmong(pieces []*leaf) {
 			to = endSlot
 		}
 		l.takePoints(a, from, to, -start)
-		l.claims = a.claims.share(from, to)
+		l.claims, l.scene = a.claims.share(from, to), a.scene.share(from, to)
 		l.looks = a.looks.cut(start.char(), start.char()+l.stored)
 		l.recount()
 		from, start = to, to
@@ -150,6 +152,7 @@ func joinedAnchors(l, r *leaf) anchors {
 	joined.takePoints(&r.anchors, startSlot, endSlot, start)
 	joined.claims.join(&r.claims, start)
 	joined.looks = l.looks.joined(l.stored, r.looks)
+	joined.scene = l.scene.joined(start, r.scene)
 	joined.recount()
 	return joined
 }
@@ -176,6 +179,7 @@ func (runs purgedRuns) after(s slot) slot {
 // closeUp moves the anchors for characters that are purged.
 func (a *anchors) closeUp(runs purgedRuns) {
 	a.looks = a.looks.closedUp(runs)
+	a.scene.closeUp(runs)
 	for i := range a.pins.pins {
 		a.pins.pins[i].slot = runs.after(a.pins.pins[i].slot)
 	}

@@ -151,7 +151,7 @@ func (w *twins) compare() {
 			w.Fatalf("the twins' values differ at %v", v)
 		}
 		if !reflect.DeepEqual(slices.Collect(got.Conflicts(v, 0)), slices.Collect(want.Conflicts(v, 0))) {
-			w.Fatalf("the twins' conflicts differ at %v", v)
+			w.Fatalf("the twins' conflicts differ at %v:\n%+v\n%+v", v, slices.Collect(got.Conflicts(v, 0)), slices.Collect(want.Conflicts(v, 0)))
 		}
 	}
 	for _, b := range w.twin.blocks {

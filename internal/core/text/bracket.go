@@ -13,12 +13,22 @@ import (
 //
 // A slot is in conflict if more claims open before it than close. So brackets need no names, and a
 // sweep can fold them together a leaf at a time. What is left is bounded by the text.
+// It does so only if their conflict is crowded (scene.go). Until then each rival has two brackets of its own.
 type bracket struct {
 	slot   slot
 	depth  int32      // how many claims open here, or if it is negative, close
 	when   *condition // nil if every usable version counts it
 	rivals string     // a packed rivalSet, which belongs to the conflict that the bracket is in
+	span   ConflictID // the one rival that opens here, if the leaf's scene has its span
+	// passedBy is nil unless a settlement has passed it by: see Doc.passBy.
+	passedBy *firsts
 }
+
+// isFolded reports whether a bracket stands for rivals whose spans are not kept.
+func (b *bracket) isFolded() bool { return b.span == 0 && (b.depth > 0 || b.rivals != "") }
+
+// noRivals is an empty set, packed.
+var noRivals = new(rivalSet).pack(new(wire.Writer))
 
 // condition says which versions count a bracket. It never changes.
 type condition struct {
@@ -52,6 +62,8 @@ type folder struct {
 	oldest    patchID // no claim in them is older
 	carried   members // of the conflict that goes on beyond them. See putDown.
 
+	stage   stage
+	crowded []run // of this leaf
 	set     rivalSet
 	lasting []end
 	room    wire.Writer
@@ -59,7 +71,9 @@ type folder struct {
 
 func (d *Doc) newFolder() *folder {
 	log := &d.patches.log
-	return &folder{end: log.endOf(d.sweep.target), unread: log.page(0).first, details: d.patches.newReader(0)}
+	f := &folder{end: log.endOf(d.sweep.target), unread: log.page(0).first, details: d.patches.newReader(0)}
+	f.stage.cast = d.newCast(d.version, f.details)
+	return f
 }
 
 // These take about as long as so many segments.
@@ -77,8 +91,10 @@ func (p *purge) prepareFolding(budget int) (work int) {
 	}
 	if !f.isCounted {
 		f.isCounted, f.depth, f.oldest = true, 0, p.patches.end()
+		f.stage = stage{cast: f.stage.cast}
 		for a := (address{}); a.before(p.sweep.next); a = p.following(a) {
 			f.pass(p.leafAt(a), p.sweep.target)
+			p.passScene(p.leafAt(a))
 		}
 	}
 	return work
@@ -103,11 +119,11 @@ func (f *folder) needsFolding(b bracket, target mesh.Vector) bool {
 }
 
 // settleClaims turns a leaf's settled claims into brackets, and folds those. It returns the work done, in segments.
-func (p *purge) settleClaims(a address) (work int) {
+func (p *purge) settleClaims(a address) (work int, wasFolded bool) {
 	l, f, target := p.leafAt(a), p.folder, p.sweep.target
 	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return f.needsFolding(b, target) }) {
 		f.pass(l, target)
-		return 0
+		return 0, false
 	}
 	own := p.ownAnchors(a)
 	f.lasting = f.lasting[:0]
@@ -137,7 +153,7 @@ func (p *purge) settleClaims(a address) (work int) {
 	own.brackets = shrinkToFit(own.brackets)
 	own.recount()
 	f.oldest = own.claims.oldest(f.oldest)
-	return work
+	return work, true
 }
 
 // keepEnds keeps the ends of a settled claim, if its patch has rivals. It can get no more now.
@@ -155,16 +171,23 @@ func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
 			}
 		}
 	}
+	record := p.patches.record(c.patch())
+	if record.traits&hasScene != 0 {
+		f.stage.ends = p.patches.appendEndsOf(f.stage.ends, c)
+	}
 	keep := func(s slot, depth int32) {
 		e := end{bracket{slot: s, depth: depth, when: when}, -1, c.patch()}
+		if depth > 0 && record.traits&hasScene != 0 {
+			e.span = record.id()
+			if passedBy := p.patches.notesOf(c.patch()).passedBy; passedBy != (firsts{}) {
+				e.passedBy = &passedBy
+			}
+		}
 		if when == nil {
 			f.lasting = append(f.lasting, e)
-			return
+		} else {
+			own.brackets = append(own.brackets, p.alone(e))
 		}
-		var alone members
-		alone.add(e)
-		e.rivals, _ = p.pack(&alone)
-		own.brackets = append(own.brackets, e.bracket)
 	}
 	if c.is(opens) {
 		keep(c.from, 1)
@@ -174,32 +197,84 @@ func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
 	}
 }
 
-// fold gives a leaf at most two lasting brackets for each conflict. A conflict's rivals go to the one that ends it.
-// Those of a conflict that goes on are carried to the next leaf.
+// alone gives the bracket of one rival's end.
+func (p *purge) alone(e end) bracket {
+	if e.index < 0 && e.depth > 0 {
+		e.rivals, _ = p.pack(&members{patches: []patchID{e.patch}})
+	}
+	return e.bracket
+}
+
+// fold goes through a leaf's lasting ends, a conflict at a time.
 func (p *purge) fold(own *anchors) (work int) {
 	f := p.folder
 	slices.SortFunc(f.lasting, func(a, b end) int { return compareBrackets(a.bracket, b.bracket) })
 	first, before := 0, f.depth // the first end of the conflict in hand, and the depth before it
+	beginsCrowded := !f.carried.isEmpty() || f.depth > f.stage.countLasting()
+	f.crowded = f.crowded[:0]
+	if beginsCrowded && f.depth > 0 {
+		f.crowded = append(f.crowded, run{from: startSlot, to: endSlot})
+	}
 	for i, e := range f.lasting {
-		f.depth += e.depth
-		f.carried.add(e)
-		if f.depth > 0 && i < len(f.lasting)-1 {
+		if f.depth += e.depth; f.depth > 0 && i < len(f.lasting)-1 {
 			continue
 		}
-		start := f.lasting[first].slot
-		if f.depth > 0 {
-			if f.depth != before {
-				own.brackets = append(own.brackets, bracket{start, f.depth - before, nil, ""})
+		if ends := f.lasting[first : i+1]; beginsCrowded || p.areCrowded(ends) {
+			work += p.foldCrowded(own, ends, before)
+			if first > 0 || len(f.crowded) == 0 {
+				f.crowded = append(f.crowded, run{from: ends[0].slot, to: endSlot})
 			}
-			break
+			if f.depth <= 0 {
+				f.crowded[len(f.crowded)-1].to = e.slot
+			}
+		} else {
+			for _, e := range ends {
+				e.when = nil
+				own.brackets = append(own.brackets, p.alone(e))
+			}
 		}
-		if before <= 0 {
-			own.brackets, before = append(own.brackets, bracket{start, 1, nil, ""}), 1
-		}
-		rivals, packing := p.pack(&f.carried)
-		own.brackets, work = append(own.brackets, bracket{e.slot, -before, nil, rivals}), work+packing
-		first, before = i+1, 0
+		first, before, beginsCrowded = i+1, 0, false
 	}
+	// A rival that opens in a crowded conflict joins that, or else its settlement passes the rival by. Either way it needs no scene.
+	for i, b := range own.brackets {
+		if b.span != 0 && slices.ContainsFunc(f.crowded, func(r run) bool { return r.from <= b.slot && b.slot <= r.to }) && b.when != nil {
+			own.brackets[i].span = 0
+		}
+	}
+	return work
+}
+
+// areCrowded reports whether some of a conflict's ends are enough to make it crowded.
+func (p *purge) areCrowded(ends []end) bool {
+	var m members
+	for _, e := range ends {
+		if e.isFolded() {
+			return true
+		}
+		m.add(e)
+	}
+	limits, rivals := p.limits.scene, len(m.patches)+len(m.spans)
+	return rivals > limits.edits || rivals > limits.authors && m.countAuthors(p.folder.details, limits.authors) > limits.authors
+}
+
+// foldCrowded gives a leaf at most two brackets for a conflict. Its rivals go to the one that ends it.
+// Those of a conflict that goes on are carried to the next leaf.
+func (p *purge) foldCrowded(own *anchors, ends []end, before int32) (work int) {
+	f, start := p.folder, ends[0].slot
+	for _, e := range ends {
+		f.carried.add(e)
+	}
+	if f.depth > 0 {
+		if f.depth != before {
+			own.brackets = append(own.brackets, bracket{slot: start, depth: f.depth - before})
+		}
+		return 0
+	}
+	if before <= 0 {
+		own.brackets, before = append(own.brackets, bracket{slot: start, depth: 1}), 1
+	}
+	rivals, work := p.pack(&f.carried)
+	own.brackets = append(own.brackets, bracket{slot: ends[len(ends)-1].slot, depth: -before, rivals: cmp.Or(rivals, noRivals)})
 	return work
 }
 

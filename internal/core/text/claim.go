@@ -161,6 +161,19 @@ func (l *claimList) oldest(than patchID) patchID {
 	return than
 }
 
+// anyBefore reports whether a function returns true for any claim of the patches before one.
+func (l *claimList) anyBefore(end patchID, is func(claim) bool) bool {
+	if l.oldest(end) == end {
+		return false
+	}
+	for c := range l.all {
+		if c.patch().before(end) && is(c) {
+			return true
+		}
+	}
+	return false
+}
+
 // remove drops the claims, of patches before end, for which a function returns true.
 func (l *claimList) remove(end patchID, goes func(claim) bool) {
 	n := 0

@@ -41,7 +41,7 @@ func (m *merge) claimPatches() {
 		if p.Delete == 0 && p.Insert == "" {
 			continue
 		}
-		id := m.recordPatch(index)
+		id := m.recordPatch(index, m.edit.traitsOf(p, rest))
 		m.claim(x, id, p)
 		m.tellRivals(x, id, index, p)
 		index++
@@ -51,12 +51,15 @@ func (m *merge) claimPatches() {
 	}
 }
 
-func (m *merge) recordPatch(index int) patchID {
+func (m *merge) recordPatch(index int, traits patchTraits) patchID {
 	id, name := m.patches.end(), nameOfPatch(m.edit.Key, index, codeOfAuthor(m.edit.Author.Name, m.edit.OfFormat8))
 	if m.edit.Settles != nil {
 		name.author = settlingAuthor(uint32(PinIDOf(m.edit.Key, 0))) // A late rival must meet it, even one by the same author.
 	}
-	m.patches.records.push(patchRecord{m.dot, name, noDots}, &m.generations)
+	if name.id() == 0 {
+		traits &^= hasScene // A bracket could not name its span.
+	}
+	m.patches.records.push(patchRecord{m.dot, name, noDots, traits}, &m.generations)
 	return id
 }
 
@@ -181,7 +184,7 @@ func (s *claimSearch) search(l *claimList, runs []run) {
 	for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(s.oldest); i-- {
 		c := l.spread[i]
 		if bit(c.from <= to)&bit(c.to >= from) != 0 && !s.canPass(c.claimant) && c.meets(runs, s.isSolid) {
-			s.judge(c.claimant)
+			s.judge(c.claimant, func() bool { return s.deletesSame(c, runs) })
 		}
 	}
 	for i := range l.piles {
@@ -197,13 +200,13 @@ func (s *claimSearch) search(l *claimList, runs []run) {
 			if c.patch().before(s.oldest) || s.canPass(c) {
 				break
 			}
-			s.judge(c)
+			s.judge(c, func() bool { return false }) // One slot is only a side of a character.
 		}
 	}
 }
 
 // judge notes another patch that this one meets, if it is a rival or a copy.
-func (s *claimSearch) judge(c claimant) {
+func (s *claimSearch) judge(c claimant, deletesSame func() bool) {
 	m, x, own, id := s.merge, s.found, s.own, c.patch()
 	other := m.patches.record(id)
 	isCopy := other.patchName == own.patchName
@@ -214,7 +217,8 @@ func (s *claimSearch) judge(c claimant) {
 		if !slices.Contains(x.copies, id) {
 			x.copies = append(x.copies, id)
 		}
-	case other.author.isSameAuthor(own.author) || m.base.hasAny(m.patches.copiesOf(id)):
+	case other.author.isSameAuthor(own.author) && (other.traits&own.traits&replaces == 0 || !deletesSame()):
+	case m.base.hasAny(m.patches.copiesOf(id)):
 	case len(x.rivals) == 0 || x.rivals[len(x.rivals)-1].patch() != id:
 		x.rivals = append(x.rivals, metRival{c, other.dot})
 		x.isBorn = x.isBorn || m.seen.has(other.dot)
@@ -256,8 +260,7 @@ func (m *merge) withoutSuccessors(rivals []metRival, copies []patchID) []metRiva
 		if r.patch().before(earlier.first) {
 			return false
 		}
-		other := details.get(r.patch())
-		base := versionSetOf(other.wording().base)
+		base := versionSetOf(details.baseOf(r.patch()))
 		return base.hasAny(earlier.copies)
 	})
 }

@@ -241,8 +241,7 @@ func (s *coverSearch) baseOf(id patchID) mesh.Vector {
 		s.details, s.bases = s.patches.newReader(readerBytes), map[patchID]mesh.Vector{}
 	}
 	if _, known := s.bases[id]; !known {
-		row := s.details.get(id)
-		s.bases[id] = row.wording().base
+		s.bases[id] = s.details.baseOf(id)
 	}
 	return s.bases[id]
 }

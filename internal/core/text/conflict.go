@@ -1,6 +1,7 @@
 package text
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -10,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Two patches are rivals if their authors' names differ, neither's base has the other, and their claims meet (claim.go).
+// Two patches are rivals if neither's base has the other, and their claims meet (claim.go). If they have one author, both must also replace a same character.
 // A version has a conflict wherever it has a patch and one of its rivals, unless it also has an edit that settled that
 // patch. The conflict covers all that lies between the patch's two neighbours in its base text, and those that touch are one.
 
@@ -29,9 +30,12 @@ func ParseConflictID(s string) (id ConflictID, ok bool) {
 type Conflict struct {
 	ID       ConflictID
 	From, To int
-	Original string  // what the rivals deleted
-	Rivals   []Rival // the latest 20, earliest first
-	Cut      bool    // some words may be missing from Original, or from what a rival inserted or deleted
+	Original string    // what the rivals deleted
+	Rivals   []Rival   // the latest 20, earliest first
+	Wordings []Wording // of the latest 20 sides, in the order of their rivals
+	Before   string    // the range as it read before any side wrote, unless it is Crowded
+	Crowded  bool      // it has no scene
+	Cut      bool      // some words may be missing from Original, from a wording, or from what a rival inserted or deleted
 }
 
 // Rival is one of the edits in a conflict.
@@ -62,9 +66,7 @@ func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 		flush := func() (more bool) {
 			r.details.keep(patches)
 			for i := range pending {
-				set := r.gather(&pending[i])
-				set.readBack(r.Frozen, at, pending[i].from, pending[i].to)
-				if !yield(pending[i].describe(set)) {
+				if !yield(r.describe(&pending[i])) {
 					return false
 				}
 			}
@@ -76,7 +78,7 @@ func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 			if s.from < from {
 				continue
 			}
-			pending = append(pending, extent{s.from, s.to, members{slices.Clone(s.patches), slices.Clone(s.packed)}})
+			pending = append(pending, extent{s.from, s.to, s.clone()})
 			patches, count = append(patches, s.patches...), count+1
 			isDue := count == firstConflicts || len(pending)+len(patches) >= passPatches
 			if isDue && !flush() {
@@ -98,8 +100,7 @@ func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
 		for e, offset := range r.placedEnds(l, &r.at, start) {
 			// The whole conflict's set forgets most IDs, so each part is asked for its own.
 			if e.index < 0 && slices.Contains(patches, e.patch) || id.isAmong(e.rivals) {
-				s := r.extentAt(offset)
-				return s.describe(r.gather(s)), true
+				return r.describe(r.extentAt(offset)), true
 			}
 		}
 	}
@@ -158,7 +159,8 @@ func (f *Frozen) ListingWeight() int {
 	if long > 0 {
 		long += min(f.Len(f.version), maxReadBack) // for the inserts that are read back
 	}
-	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes) + copies*long
+	wordings := min(long*(maxRivals+1), 4*maxListedDeletions)
+	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes) + copies*long + wordings
 }
 
 // longQuoteBytes adds up the quotes that are far longer than usual. They may all be in one conflict.
@@ -191,6 +193,9 @@ type end struct {
 func (r *metadata) openEnds(l *leaf, v *versionSet) iter.Seq[end] {
 	return func(yield func(end) bool) {
 		for i, b := range l.brackets {
+			if b.passedBy != nil && b.passedBy.anyIn(v.vector) {
+				b.span = 0
+			}
 			if b.when.holdsAt(v.vector) && !yield(end{bracket: b, index: i}) {
 				return
 			}
@@ -310,16 +315,18 @@ func (r *conflictReader) depthBefore(first *leaf) (depth int) {
 	return depth
 }
 
-// gather's result holds until its next call.
-func (r *conflictReader) gather(s *extent) *rivalSet {
-	r.set.gather(&s.members, &r.at, r.details)
-	return &r.set
-}
-
-func (s *extent) describe(set *rivalSet) Conflict {
+func (r *conflictReader) describe(s *extent) Conflict {
+	set := &r.set
+	set.gather(&s.members, &r.at, r.details)
+	set.readBack(r.Frozen, r.at.vector, s.from, s.to)
 	c := Conflict{From: s.from, To: s.to, Original: set.original(), Rivals: set.rivals(), Cut: set.mayBeCut()}
 	if ids := set.ids(); len(ids) > 0 {
 		c.ID = ids[0]
+	}
+	if lines, hasScene := r.scriptOf(s); hasScene {
+		lines.describe(&c, set.latest)
+	} else {
+		set.describeCrowded(&c, func() map[string]int { return r.charsByAuthor(s.from, s.to) })
 	}
 	return c
 }
@@ -394,6 +401,7 @@ func (m *merge) settleConflict() {
 		m.sweep.purge.folder.isCounted = false // Its depth counts brackets that no longer last.
 	}
 	base := m.base // a copy, so that other edits need not allocate their merge
+	m.passBy(&base, site, *m.edit.Settles)
 	for e, a := range m.endsWithin(&base, m.edit.Settles.From, m.edit.Settles.To) {
 		settled := m.settlersOf(e).with(site, m.version[site])
 		if e.index < 0 {
@@ -410,6 +418,39 @@ func (m *merge) settleConflict() {
 	}
 }
 
+// passBy notes the patches that a site's newest edit, which is a settlement, has seen in its range but not in conflict. A late rival may yet bring them into one.
+// That has no scene, since a sweep keeps none within a crowded conflict, and every site must list the same whether or not it has swept.
+func (d *Doc) passBy(base *versionSet, site mesh.Site, settled Settlement) {
+	for a, start := range d.addressesAround(base, settled.From, settled.To) {
+		l := d.leafAt(a)
+		var opening []end
+		for i, b := range l.brackets {
+			if b.span != 0 && !b.when.holdsAt(base.vector) {
+				opening = append(opening, end{bracket: b, index: i})
+			}
+		}
+		for c := range l.claims.all {
+			if c.is(opens) && base.hasAny(d.patches.copiesOf(c.patch())) && !d.patches.isOpenAt(base, c.patch()) {
+				opening = append(opening, end{bracket{slot: c.from}, -1, c.patch()})
+			}
+		}
+		slices.SortFunc(opening, func(a, b end) int { return cmp.Compare(a.slot, b.slot) })
+		slots := d.readSlots(l, base, start)
+		for _, e := range opening {
+			if at, _ := slots.read(e.slot); at < settled.From || at > settled.To {
+				continue
+			}
+			if e.index >= 0 {
+				d.ownAnchors(a).brackets[e.index].passedBy = new(cmp.Or(e.passedBy, &firsts{}).with(site, d.version[site]))
+				continue
+			}
+			notes := d.patches.notesOf(e.patch)
+			notes.passedBy = notes.passedBy.with(site, d.version[site])
+			d.patches.ownNotes(&d.generations)[e.patch] = notes
+		}
+	}
+}
+
 // IgnoreConflicts makes d forget its conflicts and look for no more, which saves over half of its memory.
 // It is for a copy that is replayed to read its words. Neither it nor its images may ever serve as the document.
 func (d *Doc) IgnoreConflicts() {
@@ -417,7 +458,7 @@ func (d *Doc) IgnoreConflicts() {
 	own.ignoresConflicts = true
 	d.limits, d.sweep.purge = &own, nil
 	for a := (address{}); a.block < len(d.blocks); a = d.following(a) {
-		if l := d.leafAt(a); len(l.brackets) > 0 || !l.claims.isEmpty() {
+		if l := d.leafAt(a); len(l.brackets) > 0 || !l.claims.isEmpty() || l.scene != nil {
 			x := d.ownAnchors(a)
 			*x = anchors{pins: x.pins, looks: x.looks}
 		}

@@ -47,7 +47,7 @@ const flagFollows = 1 << claimFlags
 // pagesInPart keeps a part of the patch log to about half a megabyte.
 const pagesInPart = 24
 
-// conflictParts is a head, and then the patch log, the patch records, and the claims and brackets of each group of leaves.
+// conflictParts is a head, and then the patch log, the patch records, the claims and brackets of each group of leaves, and their scenes.
 func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	t := &f.patches
 	parts = append(parts, func(w *columnWriter) []byte { return t.encodeHead(w, groups) })
@@ -60,7 +60,7 @@ func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(w *columnWriter) []byte { return encodeClaims(w, leaves, t.first()) })
 	}
-	return parts
+	return append(parts, f.sceneParts(groups)...)
 }
 
 func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
@@ -298,7 +298,7 @@ func (t *patchTable) decodeClaims(p part, leaves []*leaf, oldest patchID) error 
 }
 
 // decodeConflicts reads what conflictParts wrote.
-func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
+func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf, hasScenes bool) {
 	t := &d.patches
 	var records, pages int
 	var groups [][]*leaf
@@ -322,6 +322,9 @@ func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
 		r.fail(wire.ErrMalformed)
 	}
 	r.decodeParts(uint64(len(groups)), claimColumns, func(i int, p part) error { return t.decodeClaims(p, groups[i], t.log.page(0).first) })
+	if hasScenes && r.err == nil {
+		d.decodeScenes(r, groups)
+	}
 	if r.err == nil {
 		t.restoreStreak()
 	}

@@ -17,14 +17,15 @@ type modelPatch struct {
 	edit  *Edit
 	index int
 	Patch
-	left, right       *item
-	deleted           []*item
-	copies            []stamp
-	stamps            []uint64 // of each of copies
-	isBorn            []bool   // likewise
-	rivals            []*modelPatch
-	covers, coveredBy []*modelPatch
-	settlers          []stamp
+	replaces           bool
+	left, right        *item
+	deleted            []*item
+	copies             []stamp
+	stamps             []uint64 // of each of copies
+	isBorn             []bool   // likewise
+	rivals             []*modelPatch
+	covers, coveredBy  []*modelPatch
+	settlers, passedBy []stamp
 }
 
 // sides lists, as ranks, the sides of characters that a patch claims.
@@ -44,12 +45,16 @@ func (m *model) ends(p *modelPatch) (from, to int) {
 
 func (m *model) areStrangers(p, q *modelPatch) bool {
 	sameAuthor := p.edit.Author.Name == q.edit.Author.Name && p.edit.Settles == nil && q.edit.Settles == nil
-	return !sameAuthor && p.edit.Key != q.edit.Key && !anyIn(p.copies, q.edit.Base) && !anyIn(q.copies, p.edit.Base)
+	return !sameAuthor && areConcurrent(p, q)
+}
+
+func areConcurrent(p, q *modelPatch) bool {
+	return p.edit.Key != q.edit.Key && !anyIn(p.copies, q.edit.Base) && !anyIn(q.copies, p.edit.Base)
 }
 
 func (m *model) areRivals(p, q *modelPatch) bool {
 	if !m.areStrangers(p, q) {
-		return false
+		return areConcurrent(p, q) && p.replaces && q.replaces && slices.ContainsFunc(p.deleted, func(x *item) bool { return slices.Contains(q.deleted, x) })
 	}
 	theirs := m.sides(q)
 	return slices.ContainsFunc(m.sides(p), func(rank int) bool { return slices.Contains(theirs, rank) })
@@ -99,6 +104,12 @@ func (m *model) straddles(q, p *modelPatch) bool {
 // applyPatches reports whether a new edit has rivals.
 func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 	if e.Settles != nil {
+		for _, p := range m.applied {
+			from, _ := m.ends(p)
+			if at := offsetOfRank(base, from); anyIn(p.copies, e.Base) && !p.hasRivalIn(e.Base) && e.Settles.From <= at && at <= e.Settles.To {
+				p.passedBy = append(p.passedBy, me)
+			}
+		}
 		for _, c := range m.conflictsAt(e.Base) {
 			for _, p := range c.patches {
 				if c.from == e.Settles.From {
@@ -120,6 +131,8 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 		if p.Delete == 0 && p.Insert == "" {
 			continue
 		}
+		insertsNext := len(rest) > 0 && rest[0].At == p.At+p.Delete && rest[0].Insert != ""
+		p.replaces = p.Delete > 0 && (p.Insert != "" || insertsNext) && !e.OfFormat11
 		padded := slices.Concat([]*item{nil}, base, []*item{nil})[p.At:]
 		p.left, p.deleted, p.right = padded[0], padded[1:1+p.Delete], padded[1+p.Delete]
 		for _, q := range m.applied {
@@ -165,19 +178,22 @@ func (m *model) conflictsAt(v mesh.Vector) (conflicts []modelConflict) {
 }
 
 // describe gives all of a conflict's patches to a rivalSet at once. A Doc folds them a few at a time.
-func (c modelConflict) describe(v mesh.Vector) (Conflict, []ConflictID) {
+func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Conflict, []ConflictID) {
 	var set rivalSet
 	for _, p := range c.patches {
 		e := p.edit
-		words := wording{base: e.Base, at: p.At, editID: e.ID, author: e.Author.Name, inserted: p.Insert}
+		words := excerpt{base: e.Base, at: p.At, editID: e.ID, author: e.Author.Name, inserted: p.Insert}
+		if p.Delete == 0 {
+			words.at = 0
+		}
 		for _, x := range p.deleted {
 			words.deleted += string(x.char)
 		}
 		var body wire.Writer
 		words.write(&body)
 		r := rival{id: ConflictID(PinIDOf(e.Key, p.index)), index: p.index, stamp: 1<<64 - 1, body: string(body)}
-		if r.wording() != words {
-			panic(fmt.Sprintf("%+v is read back as %+v", words, r.wording()))
+		if r.excerpt() != words {
+			panic(fmt.Sprintf("%+v is read back as %+v", words, r.excerpt()))
 		}
 		for i := range p.copies {
 			if anyIn(p.copies[i:i+1], v) {
@@ -190,10 +206,21 @@ func (c modelConflict) describe(v mesh.Vector) (Conflict, []ConflictID) {
 		set.latest = append(set.latest, r)
 	}
 	set.trim()
-	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals(), set.mayBeCut()}
+	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals(), nil, "", false, set.mayBeCut()}
+	if lines, hasScene := m.scriptOf(c, v, limits); hasScene {
+		lines.describe(&described, set.latest)
+	} else {
+		set.describeCrowded(&described, func() map[string]int {
+			chars := map[string]int{}
+			for _, x := range m.visible(v)[c.from:c.to] {
+				chars[x.edit.Author.Name]++
+			}
+			return chars
+		})
+	}
 	for _, r := range set.latest {
-		if !strings.Contains(described.Original, r.wording().deleted) {
-			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.wording().deleted))
+		if !strings.Contains(described.Original, r.excerpt().deleted) {
+			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.excerpt().deleted))
 		}
 	}
 	return described, set.ids()
@@ -204,7 +231,7 @@ func (w *world) sometimesSettle(s mesh.Site, e *Edit) {
 		return
 	}
 	if conflicts := w.sites[s].model.conflictsAt(e.Base); len(conflicts) > 0 {
-		c, _ := conflicts[w.IntN(len(conflicts))].describe(e.Base)
+		c, _ := w.sites[s].model.describe(conflicts[w.IntN(len(conflicts))], e.Base, w.limits.scene)
 		e.Settles, e.Pins = &Settlement{c.ID, c.From, c.To}, nil
 		e.Patches = []Patch{{c.From, c.To - c.From, "settled"[:w.IntN(3)]}}
 		if c.To-c.From > 1 && w.IntN(2) == 0 {
@@ -223,7 +250,7 @@ func (w *world) readConflicts(s mesh.Site, v mesh.Vector, from int) func(*Frozen
 			w.Fatalf("SettledSince(%v, %d, %d) is not %v", v, c.from, c.to, settled)
 		}
 		if c.from >= from/2 {
-			described, ids := c.describe(v)
+			described, ids := w.sites[s].model.describe(c, v, w.limits.scene)
 			want, lastIDs = append(want, described), append(lastIDs, ids[len(ids)-1])
 		}
 	}

@@ -54,9 +54,9 @@ func decode(in io.Reader, limits *limits) (*Doc, error) {
 		return nil, err
 	}
 	if imageFormat > 2 {
-		d.decodeAnchors(r, leaves)
+		d.decodeAnchors(r, leaves, imageFormat)
 	}
-	if imageFormat > plainFormat {
+	if imageFormat > 3 && r.uint() != 0 {
 		d.decodeValues(r, leaves)
 	}
 	if err := r.end(); err != nil {
@@ -122,9 +122,9 @@ func (r *imageReader) decodePart(columns int, decode func(part) error) {
 }
 
 // decodeAnchors reads all that follows the leaves.
-func (d *Doc) decodeAnchors(r *imageReader, leaves []*leaf) {
+func (d *Doc) decodeAnchors(r *imageReader, leaves []*leaf, imageFormat byte) {
 	r.decodePart(pinColumns, func(p part) error { return decodePins(p, leaves) })
-	d.decodeConflicts(r, leaves)
+	d.decodeConflicts(r, leaves, imageFormat > 3)
 }
 
 func (d *Doc) decodeNames(p part) error {

@@ -11,6 +11,7 @@
 //
 // Some things are tied to a leaf's characters, and outlast them (anchor.go): pins (pin.go), the claims by which
 // a patch finds its rivals (claim.go), and the brackets that keep their conflicts once they have settled (bracket.go).
+// Where a conflict is open, a leaf also keeps who wrote and deleted what (scene.go), from which its wordings are read (wording.go).
 //
 // Characters have looks, and the document has registers (values.go). A leaf keeps looks as runs (run_list.go, leaf_looks.go).
 // Paints and writes wait in stacks (stack.go) until a sweep folds them into the runs and the registers (register.go).

@@ -16,7 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-type trace struct {
+type transcript struct {
 	Kind, StartContent, EndContent string
 	Txns                           []struct {
 		Agent   mesh.Site
@@ -25,7 +25,7 @@ type trace struct {
 	}
 }
 
-func readTrace(t *testing.T, name string) (tr trace) {
+func readTrace(t *testing.T, name string) (tr transcript) {
 	f, err := os.Open("../../../../shared/data/" + name + ".json.gz")
 	if errors.Is(err, fs.ErrNotExist) {
 		t.Skip("the editing traces are not in ../shared/data")
@@ -64,7 +64,7 @@ func TestRealTraces(t *testing.T) {
 				}
 			}
 			if f := must(Decode(d.Freeze().Encode())).Freeze(); f.Text(f.Version(), 0, 1<<30) != tr.EndContent {
-				t.Error("the text differs from the trace's")
+				t.Error("the text differs from the transcript's")
 			}
 		})
 	}

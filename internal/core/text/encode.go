@@ -24,15 +24,14 @@ import (
 //	leaves       a count, and that many parts
 //	pins         one part
 //	conflicts    see conflictParts
-//	values       see valueParts
+//	values       0 if the document has never had any; otherwise 1, and valueParts
 //	checksum     CRC-32C of all the above
 //
 // A part is a set of compressed columns that can be written and read by itself. Its length comes
 // before it. Histories are not stored. Format 1 has no cold history, and one part of names with no count.
-// Formats 1 and 2 end with the leaves. Format 3 has no values, and is still that of a document that has never had any.
+// Formats 1 and 2 end with the leaves. Format 3 has no scenes and no values.
 const (
 	format        = 4
-	plainFormat   = 3
 	namesInPart   = 1 << 13
 	recordsInPart = 1 << 17
 	bytesInPart   = 1 << 19
@@ -139,6 +138,7 @@ func (f *Frozen) parts() (parts []partEncoder) {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodeLeaves(w, leaves) })
 	}
 	parts = append(append(parts, f.encodePins), f.conflictParts(groups)...)
+	count(bit(f.hasValues))
 	if f.hasValues {
 		parts = append(parts, f.valueParts()...)
 	}
@@ -212,10 +212,7 @@ func encodeInParallel(parts []partEncoder) int {
 }
 
 func (f *Frozen) head() []byte {
-	w := wire.Writer{plainFormat}
-	if f.hasValues {
-		w[0] = format
-	}
+	w := wire.Writer{format}
 	for _, v := range []mesh.Vector{f.version, f.watermark, f.sweep.target, f.sweep.done, f.sweep.previous} {
 		w.Vector(v)
 	}

@@ -220,12 +220,17 @@ func (w *patchWriter) finish() []Patch {
 }
 
 // Passages says who wrote a range of the text at a version. It divides passages where conflicts begin and end.
-func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
+func (f *Frozen) Passages(at mesh.Vector, from, to int) []Passage {
 	f = f.holding(at)
 	v := versionSetOf(at)
-	for l, start := range f.between(&v, from, to) {
+	return f.markConflicts(at, f.authorsOf(&v, from, to))
+}
+
+// authorsOf is Passages without a look for conflicts.
+func (f *Frozen) authorsOf(v *versionSet, from, to int) (passages []Passage) {
+	for l, start := range f.between(v, from, to) {
 		for s, body := range l.all() {
-			end := start + f.lengthAt(&v, l.dots, s, body)
+			end := start + f.lengthAt(v, l.dots, s, body)
 			p := Passage{From: max(start, from), To: min(end, to)}
 			if start = end; p.From >= p.To {
 				continue
@@ -234,7 +239,7 @@ func (f *Frozen) Passages(at mesh.Vector, from, to int) (passages []Passage) {
 			passages = appendPassage(passages, p)
 		}
 	}
-	return f.markConflicts(at, passages)
+	return passages
 }
 
 // appendPassage extends the last passage instead, if nothing tells the two apart.

@@ -23,6 +23,7 @@ type item struct {
 	left, right *item // nil at the ends of the document
 	edit        *Edit
 	ins, del    []stamp
+	firstDel    []stamp // those whose sites had seen no other
 	index       int
 }
 
@@ -75,6 +76,8 @@ func (m *model) passages(v mesh.Vector, from, to int) (passages []Passage) {
 }
 
 func (m *model) apply(e *Edit) (overlap bool) {
+	seen := e.Seen.Join(e.Base)
+	seen[e.Site] = m.version[e.Site]
 	m.version[e.Site]++
 	me := stamp{e.Site, m.version[e.Site], e.Key}
 	base := m.visible(e.Base)
@@ -84,6 +87,9 @@ func (m *model) apply(e *Edit) (overlap bool) {
 	for _, p := range e.Patches {
 		inserts[p.At] += p.Insert
 		for _, x := range base[p.At : p.At+p.Delete] {
+			if !anyIn(x.del, seen) {
+				x.firstDel = append(x.firstDel, me)
+			}
 			x.del = append(x.del, me)
 		}
 	}

@@ -89,7 +89,7 @@ func (d *Doc) assignDot(s *lookup) {
 	d.records[e.Site].push(recordOf(e.Key*uint64(bit(e.Patches[0].Insert != "")), 0), &d.generations)
 	if !s.partial.rejected && !d.limits.ignoresConflicts {
 		m := s.merge(d)
-		s.partial.patch = m.recordPatch(0)
+		s.partial.patch = m.recordPatch(0, e.traitsOf(e.Patches[0], nil))
 	}
 }
 

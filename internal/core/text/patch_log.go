@@ -87,7 +87,7 @@ func (l *patchLog) append(e *Edit, author authorCode, seen mesh.Vector, index in
 		r.reopens, r.isSettling = e.Settles.ID, true
 	}
 	at := p.At * bit(len(deleted) > 0) // It is only for placing the deleted words.
-	r.writeRow(&page.rows, &wording{e.Base, at, e.ID, e.Author.Name, e.quoteDeletion(p, deleted), e.quoteInsert(p)})
+	r.writeRow(&page.rows, &excerpt{e.Base, at, e.ID, e.Author.Name, e.quoteDeletion(p, deleted), e.quoteInsert(p)})
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
@@ -146,9 +146,9 @@ func (p *patchPage) readBase() {
 	for i, start := range open.starts {
 		row := readRow(wire.NewReader(open.rows[start:]), 0)
 		if i == 0 {
-			p.base = row.wording().base
+			p.base = row.excerpt().base
 		}
-		p.base = p.base.Meet(row.wording().base)
+		p.base = p.base.Meet(row.excerpt().base)
 	}
 	p.lacksBase = false
 }
@@ -273,6 +273,11 @@ func (r *patchLogReader) get(id patchID) rival {
 		details.body = strings.Clone(details.body) // so that the page can go
 	}
 	return details
+}
+
+func (r *patchLogReader) baseOf(id patchID) mesh.Vector {
+	details := r.get(id)
+	return details.excerpt().base
 }
 
 // rivalAt is get for a version. A patch ranks as the earliest of its copies that the version has.

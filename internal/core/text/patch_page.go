@@ -41,7 +41,7 @@ func compressRows(out *columnWriter, rows []byte) []byte {
 	var lastBase mesh.Vector
 	for in := wire.NewReader(rows); len(in.Rest()) > 0; {
 		r := readRow(in, 0)
-		x := r.wording()
+		x := r.excerpt()
 		editID, hasName := strings.CutPrefix(x.editID, x.author)
 		c[colPageIndexes].Count(r.index<<2 | bit(hasName)<<1 | bit(r.isSettling))
 		if r.isSettling {
@@ -82,7 +82,7 @@ func decompressRows(columns []byte, count int) openPage {
 	rows := make(wire.Writer, 0, size)
 	take := func(i int) []byte { return c[min(colPageAuthors+i, colPageTexts)].Take(c[colPageSizes+i].Uint()) }
 	var r rival
-	var x wording
+	var x excerpt
 	var names []byte
 	for i := range starts {
 		index := int(c[colPageIndexes].Below(1 << 31))

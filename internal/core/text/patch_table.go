@@ -30,12 +30,31 @@ type patchRecord struct {
 	dot dot
 	patchName
 	rivals dots // by site. A version that has the patch has one of its rivals if it has any of these.
+	traits patchTraits
+}
+
+// patchTraits are none for a patch from before format 12.
+type patchTraits uint8
+
+const (
+	hasScene  = 1 << iota // its conflict may have one
+	replaces              // it deletes, and writes new words in that place
+	allTraits = 1<<iota - 1
+)
+
+// traitsOf is for a patch that has the rest of its edit's after it.
+func (e *Edit) traitsOf(p Patch, rest []Patch) patchTraits {
+	if e.IsBeforeFormat12() {
+		return 0
+	}
+	inserts := p.Insert != "" || len(rest) > 0 && rest[0].At == p.At+p.Delete && rest[0].Insert != ""
+	return patchTraits(hasScene | bit(p.Delete > 0 && inserts)*replaces)
 }
 
 // patchName is the same for the copies of a patch.
 type patchName struct {
 	author        authorCode
-	idHigh, idLow uint32 // the ID that it would give a conflict, in halves, to keep a record at 32 bytes
+	idHigh, idLow uint32 // the ID that it would give a conflict, in halves, to keep a record small
 }
 
 func nameOfPatch(key uint64, index int, author authorCode) patchName {
@@ -75,10 +94,11 @@ var noDots = dots{never, never, never}
 // patchNotes are for a patch that has copies, or whose conflict has been settled.
 // Copies have a record each, and the first to arrive speaks for all.
 type patchNotes struct {
-	first   patchID
-	copies  dots
-	stamps  [mesh.Sites]uint64 // of each of copies but the first; see rival
-	settled firsts
+	first    patchID
+	copies   dots
+	stamps   [mesh.Sites]uint64 // of each of copies but the first; see rival
+	settled  firsts
+	passedBy firsts // see Doc.passBy
 	// bornCopies has a bit for each of copies but the first that is born in conflict. The first says so in its claims.
 	bornCopies uint8
 }

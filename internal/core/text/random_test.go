@@ -87,7 +87,7 @@ func runHistory(t *testing.T, seed uint64, adjust func(*limits)) {
 
 func newWorld(t testing.TB, seed uint64) *world {
 	w := &world{TB: t, Rand: rand.New(rand.NewPCG(seed, 0))}
-	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, modelSolidDelete, w.pick(0, 2, 256), w.pick(1, 100, 16<<10), seed % 2 << 19, 1 + int(seed%7), coldLimits{}, false}
+	w.limits = limits{w.pick(4, 9, 1000), w.pick(2, 4, 8, 40), w.pick(60, 4000), 0, w.pick(2, 4, 8, 96), w.pick(1, 20, 500), 2000, 0, 0, 0, modelSolidDelete, w.pick(0, 2, 256), w.pick(1, 100, 16<<10), modelScenes[seed/7%4], seed % 2 << 19, 1 + int(seed%7), coldLimits{}, false}
 	if seed%3 == 0 {
 		w.limits.densePatches = 1 + int(seed%2)
 	}
@@ -191,7 +191,7 @@ func (w *world) request(s mesh.Site) Edit {
 		e.Patches = append(e.Patches, p)
 		at = min(length, at+p.Delete+w.pick(0, 1, 7))
 	}
-	e.ID = fmt.Sprint("edit-", len(w.requests))
+	e.ID, e.OfFormat11 = fmt.Sprint("edit-", len(w.requests)), w.habits.staleness == 10 && e.Key%13 == 0
 	w.addPins(s, &e)
 	w.sometimesSettle(s, &e)
 	e.Values = w.someValues(e.Patches, length)

@@ -53,7 +53,7 @@ func cutSeal(quote string) (short, seal string) {
 func (s *rivalSet) readBack(f *Frozen, at mesh.Vector, from, to int) {
 	within, left := "", maxReadBack
 	for _, r := range s.latest {
-		quote := r.wording().inserted
+		quote := r.excerpt().inserted
 		_, seal := cutSeal(quote)
 		if seal == "" || to-from > maxReadBack {
 			continue

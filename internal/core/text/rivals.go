@@ -20,11 +20,11 @@ type rival struct {
 	isSettling bool
 	reopens    ConflictID // the one that it settled
 
-	body string // an encoded wording, which is copied far more often than it is read
+	body string // an encoded excerpt, which is copied far more often than it is read
 }
 
-// wording is the part of a rival that has no bearing on its rank.
-type wording struct {
+// excerpt is the part of a rival that has no bearing on its rank.
+type excerpt struct {
 	base mesh.Vector
 	at   int
 
@@ -40,8 +40,8 @@ func (r *rival) writeRank(w *wire.Writer) {
 	w.Uint(r.stamp)
 }
 
-// writeRow writes all but a rival's ID, with a wording in the place of its body.
-func (r *rival) writeRow(w *wire.Writer, words *wording) {
+// writeRow writes all but a rival's ID, with an excerpt in the place of its body.
+func (r *rival) writeRow(w *wire.Writer, words *excerpt) {
 	r.writeRank(w)
 	start := len(*w)
 	words.write(w)
@@ -60,7 +60,7 @@ func readRow(in *wire.Reader, id ConflictID) rival {
 	return r
 }
 
-func (x *wording) write(w *wire.Writer) {
+func (x *excerpt) write(w *wire.Writer) {
 	w.Vector(x.base)
 	w.Count(x.at)
 	// An edit's ID usually begins with its author's name, and then the two share their bytes.
@@ -72,8 +72,8 @@ func (x *wording) write(w *wire.Writer) {
 	*w = append(*w, x.inserted...)
 }
 
-// wording's strings lie in the body.
-func (r *rival) wording() (x wording) {
+// excerpt's strings lie in the body.
+func (r *rival) excerpt() (x excerpt) {
 	in := wire.NewReader(readOnly(r.body))
 	x.base, x.at = in.Vector(), int(in.Below(1<<40))
 	author, names := in.Uint(), view(in.Bytes())
@@ -121,13 +121,16 @@ const (
 type members struct {
 	patches []patchID
 	packed  []string
+	// The packed ones have these spans in a scene, unless some are folded.
+	spans    []ConflictID
+	isFolded bool
 }
 
 func (m *members) isEmpty() bool { return len(m.patches)+len(m.packed) == 0 }
 
 func (m *members) reset() {
 	clear(m.packed)
-	*m = members{m.patches[:0], m.packed[:0]}
+	*m = members{patches: m.patches[:0], packed: m.packed[:0], spans: m.spans[:0]}
 }
 
 func (m *members) add(e end) {
@@ -136,6 +139,31 @@ func (m *members) add(e end) {
 	} else if e.rivals != "" {
 		m.packed = append(m.packed, e.rivals)
 	}
+	if e.index >= 0 && e.span != 0 {
+		m.spans = append(m.spans, e.span)
+	}
+	m.isFolded = m.isFolded || e.index >= 0 && e.isFolded()
+}
+
+func (m *members) clone() members {
+	return members{slices.Clone(m.patches), slices.Clone(m.packed), slices.Clone(m.spans), m.isFolded}
+}
+
+// countAuthors is for members of which none is folded. It stops once there are more than most.
+func (m *members) countAuthors(details *patchLogReader, most int) int {
+	authors := map[string]bool{}
+	for i := 0; i < len(m.packed) && len(authors) <= most; i++ {
+		var alone rivalSet
+		alone.addPacked(m.packed[i])
+		for _, r := range alone.latest {
+			authors[r.excerpt().author] = true
+		}
+	}
+	for i := 0; i < len(m.patches) && len(authors) <= most; i++ {
+		r := details.get(m.patches[i])
+		authors[r.excerpt().author] = true
+	}
+	return len(authors)
 }
 
 // gather makes s the trimmed set of some members, as a version ranks them.
@@ -214,7 +242,7 @@ func sortedNames(names []conflictName) []conflictName {
 }
 
 func (r *rival) appendQuote(quotes []quote) []quote {
-	words := r.wording()
+	words := r.excerpt()
 	if words.deleted == "" {
 		return quotes
 	}
@@ -306,15 +334,20 @@ func (s *rivalSet) ids() (ids []ConflictID) {
 	return ids
 }
 
-// original joins what a trimmed set's patches deleted. Pieces that were not next to each other have an ellipsis between them.
-func (s *rivalSet) original() string {
+// allQuotes gives all that a trimmed set's patches deleted, as far as it is kept.
+func (s *rivalSet) allQuotes() []quote {
 	quotes := slices.Clone(s.quotes)
 	for i := range s.latest {
 		quotes = s.latest[i].appendQuote(quotes)
 	}
+	return joinQuotes(quotes, len(quotes))
+}
+
+// original joins what a trimmed set's patches deleted. Pieces that were not next to each other have an ellipsis between them.
+func (s *rivalSet) original() string {
 	var pieces []string
 	seen := map[string]bool{}
-	for _, q := range joinQuotes(quotes, len(quotes)) {
+	for _, q := range s.allQuotes() {
 		if !seen[q.text] {
 			pieces, seen[q.text] = append(pieces, q.text), true
 		}
@@ -355,7 +388,7 @@ func (s *rivalSet) mayBeCut() bool {
 		}
 	}
 	for _, r := range s.latest {
-		words := r.wording()
+		words := r.excerpt()
 		deleted += len(words.deleted)
 		if _, cut := s.inserted(words.inserted); cut || mayBeCut(words.deleted) {
 			return true
@@ -374,7 +407,7 @@ func (s *rivalSet) rivals() (rivals []Rival) {
 		return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
 	}
 	for i, r := range s.latest {
-		words := r.wording()
+		words := r.excerpt()
 		whole, _ := s.inserted(words.inserted)
 		inserted, deleted = append(inserted, whole), append(deleted, words.deleted)
 		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {

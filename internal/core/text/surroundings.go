@@ -27,6 +27,9 @@ func (d *Doc) MayHaveRival(base mesh.Vector, author string, p Patch) bool {
 	if s.lostNeighbour { // Whoever covers that may have no claim here.
 		return true
 	}
+	if !d.Unchanged(base, p.At, p.At+p.Delete) { // Its own author may have replaced those words.
+		return true
+	}
 	for in := range s.unseenInserts() {
 		if d.names.get(uint32(d.authorOf(in))).Name != author {
 			return true

@@ -108,13 +108,20 @@ func (d *Doc) worthSweeping() bool {
 // nextLeaf advances the sweep by one leaf, and returns the work done, in segments.
 func (p *purge) nextLeaf() (work int) {
 	a := p.sweep.next
+	work, wasFolded := p.settleClaims(a)
+	oldScene := p.leafAt(a).scene
+	work += p.keepScene(a, wasFolded)
+	isNewScene := p.leafAt(a).scene != oldScene && p.leafAt(a).scene != nil
 	if l := p.leafAt(a); l.touched != noLatest {
-		work = len(l.segments) + len(l.data)/64
+		work += len(l.segments) + len(l.data)/64
 		p.leaf(a)
 	} else {
 		p.sweep.behind, p.sweep.ahead = near, never
 	}
-	work += p.settleClaims(a) + p.foldPaints(a)
+	if isNewScene {
+		p.ownAnchors(a).scene = p.leafAt(a).scene.withoutNeedlessEnds()
+	}
+	work += p.foldPaints(a)
 	if l := p.leafAt(a); l.pins.hasRemoved {
 		work += len(l.pins.pins) / 4
 		p.ownLeaf(a).pins.dropRemoved(p.sweep.target)

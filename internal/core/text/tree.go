@@ -20,6 +20,7 @@ type limits struct {
 	solidDelete    int // A deletion of more code points has a solid claim. All sites must agree on this.
 	pileFrom       int // claims in a leaf
 	patchPageBytes int
+	scene          sceneLimits
 
 	cachedWindow uint64 // of edits, beyond which lengths are worth remembering
 
@@ -33,6 +34,7 @@ var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
 	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
 	solidDelete: 1000, pileFrom: 256, patchPageBytes: 64 << 10, recentAuthors: 8000,
+	scene:       sceneLimits{authors: 8, edits: 1000, bytes: maxListedDeletions},
 	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 80 << 20, maxLogWeight: 8 << 20},
 }
 
@@ -187,6 +189,9 @@ func (d *Doc) joinLeaves(a address) bool {
 	before := address{a.block, a.leaf - 1}
 	l, r := d.leafAt(before), d.leafAt(a)
 	if d.limits.fill(len(l.segments)+len(r.segments), len(l.data)+len(r.data), len(l.dots)+len(r.dots)-fixedRefs) > 70 {
+		return false
+	}
+	if l.scene.hasWordsAt(slotOf(l.stored, purgedBefore)) || r.scene.hasWordsAt(slotOf(0, purgedBefore)) {
 		return false
 	}
 	b := d.ownBlock(a.block)

@@ -220,7 +220,7 @@ func TestAPlainDocumentStoresNoValues(t *testing.T) {
 			t.Fatal("a leaf has looks")
 		}
 	}
-	if d.MayHaveValues() || d.Freeze().Encode()[0] != plainFormat {
+	if d.MayHaveValues() {
 		t.Error("it counts as having values")
 	}
 }

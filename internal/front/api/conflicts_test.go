@@ -20,11 +20,13 @@ func checkConflicts(t *testing.T, d reviewed) {
 	}
 	for _, r := range d.sites {
 		first := r.want("GET "+d.path+"/conflicts?fresh=true&limit=1", "", 200,
-			`"from":29,"to":37,"original":"30 days","rivals":[{"id":"bob:1","author":"bob","text":"45","deleted":"30"},{"id":"cat:1","author":"cat","text":"a week","deleted":"30 days"}]}]`)
+			`"from":29,"to":37,"original":"30 days","rivals":[{"id":"bob:1","author":"bob","text":"45","deleted":"30"},{"id":"cat:1","author":"cat","text":"a week","deleted":"30 days"}]`,
+			`"wordings":[{"author":"bob","text":"45 days"},{"author":"cat","text":"a week"}],"before":"30 days"}]`)
 		var page struct{ Next string }
 		json.Unmarshal([]byte(first.body), &page)
 		second := r.want("GET "+d.path+"/conflicts?limit=1&after="+page.Next, "", 200,
-			`"from":53,"to":59,"original":"not ","rivals":[{"id":"bob:2","author":"bob","text":"never "},{"id":"cat:2","author":"cat","text":"","deleted":"not "}]}]`)
+			`"from":53,"to":59,"original":"not ","rivals":[{"id":"bob:2","author":"bob","text":"never "},{"id":"cat:2","author":"cat","text":"","deleted":"not "}]`,
+			`"wordings":[{"author":"bob","text":"never not "},{"author":"cat","text":""}],"before":"not "}]`)
 		page.Next = ""
 		if json.Unmarshal([]byte(second.body), &page); page.Next != "" {
 			t.Errorf("there is a third page: %s", second.body)

@@ -80,6 +80,9 @@ func (out *reviewOutput) shortenConflict(c *client.Conflict) int {
 	for i := range c.Rivals {
 		words = append(words, &c.Rivals[i].Text)
 	}
+	for i := range c.Wordings {
+		words = append(words, &c.Wordings[i].Text)
+	}
 	bytes := cut(words, mostReviewedWords, &c.Cut)
 	out.Truncated = out.Truncated || c.Cut
 	return bytes

@@ -18,12 +18,14 @@ type Conflicts struct {
 }
 
 type Conflict struct {
-	ID       string       `json:"id"`
-	From     int          `json:"from"`
-	To       int          `json:"to"`
-	Original string       `json:"original" jsonschema:"the words that the rivals deleted, with an ellipsis between pieces"`
-	Rivals   []text.Rival `json:"rivals" jsonschema:"the latest 20 edits, earliest first, with what each inserted"`
-	Cut      bool         `json:"cut,omitzero" jsonschema:"words may be missing from original or from a rival, so do not settle with those"`
+	ID       string         `json:"id"`
+	From     int            `json:"from"`
+	To       int            `json:"to"`
+	Original string         `json:"original" jsonschema:"the words that the rivals deleted, with an ellipsis between pieces"`
+	Rivals   []text.Rival   `json:"rivals" jsonschema:"the latest 20 edits, earliest first, with what each inserted"`
+	Wordings []text.Wording `json:"wordings" jsonschema:"the whole range as it would read had only one side written, for each of the latest 20 sides"`
+	Before   *string        `json:"before,omitzero" jsonschema:"the whole range as it read before any side wrote, unless the conflict is crowded"`
+	Cut      bool           `json:"cut,omitzero" jsonschema:"words may be missing from original, a rival or a wording, so do not settle with those"`
 }
 
 func (o *Ops) conflictsHere(ctx context.Context, q ReviewListing) (result Conflicts, err error) {
@@ -47,8 +49,15 @@ func listConflicts(f *text.Frozen, at mesh.Vector, q ReviewListing, page *Review
 		for i := range rivals {
 			_, rivals[i].ID = review.ParseID(rivals[i].ID)
 		}
-		list = append(list, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals, c.Cut})
-		page.Bytes += len(c.Original)
+		var before *string
+		if !c.Crowded {
+			before = new(c.Before)
+		}
+		list = append(list, Conflict{c.ID.String(), c.From, c.To, c.Original, rivals, c.Wordings, before, c.Cut})
+		page.Bytes += len(c.Original) + len(c.Before)
+		for _, w := range c.Wordings {
+			page.Bytes += len(w.Author) + len(w.Text)
+		}
 		for _, r := range c.Rivals {
 			page.Bytes += len(r.ID) + len(r.Author) + len(r.Text) + len(r.Deleted)
 		}

@@ -52,7 +52,11 @@ export interface Conflict {
   to: number;
   original: string;
   rivals: { id: string; author: string; text: string; deleted?: string; scattered?: boolean }[];
-  /** Words may be missing from `original` or from a rival. Settling with those would delete them. */
+  /** The whole range as it would read had only one side written: one author's edits, each based on the one before. */
+  wordings: { author: string; text: string }[];
+  /** The whole range as it read before any side wrote. A crowded conflict lacks it. */
+  before?: string;
+  /** Words may be missing from `original`, a rival or a wording. Settling with those would delete them. */
   cut?: boolean;
 }
 

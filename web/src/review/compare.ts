@@ -69,7 +69,8 @@ function inOrder(pairs: Pair[]): Pair[] {
   return longest.reverse();
 }
 
-function trimWords(oldLine: string, newLine: string): Difference {
+/** Sets apart the whole words that two lines have in common at either end. */
+export function trimWords(oldLine: string, newLine: string): Difference {
   const [olds, news] = [oldLine, newLine].map((line) => line.split(/(?<= )/));
   const most = Math.min(olds.length, news.length);
   let [head, tail] = [0, 0];

@@ -2,10 +2,10 @@ import { isFinal } from "../client";
 import type { EditorContext } from "../editor/context";
 import { type Child, h } from "../pages/dom";
 import { plural } from "../pages/words";
+import { trimWords } from "./compare";
 import type { ConflictMark } from "./marks";
 import type { Decision } from "./outbox";
 import { action, byline, clip, openDialog, replacement, sentence } from "./parts";
-import { wordings } from "./wordings";
 
 /** How many characters are shown on either side of a conflict. */
 const contextPoints = 140;
@@ -74,19 +74,18 @@ export class ConflictDialog {
       const button = this.source.mayDecide && !cut && words !== false && h("button", { onclick: choose }, "Use this");
       return h("section", { class: "card" }, heading, inContext(h("mark", { class: "words" }, ...shown)), button);
     };
-    const { original, isWhole, rivals } = wordings(mark.item, text);
+    const { wordings, original: pieces, before: whole } = mark.item;
+    const original = whole ?? pieces;
     const choices = [
-      choice(h("div", { class: "byline" }, h("b", {}, "Original")), isWhole && original, original || h("i", {}, "(nothing)")),
-      ...rivals.map((rival) => {
-        if (!("inserted" in rival)) return choice(byline(rival), false, h("i", {}, "(several changes: see the words below)"));
-        const { before, deleted, inserted, after, isWhole } = rival;
-        const [start, end] = isWhole ? [before, after] : ["… ", " …"];
-        return choice(byline(rival), isWhole && before + inserted + after, start, ...replacement(deleted, inserted), end);
+      choice(h("div", { class: "byline" }, h("b", {}, "Original")), whole ?? false, original || h("i", {}, "(nothing)")),
+      ...wordings.map((wording) => {
+        const { before, old, now, after } = trimWords(original, wording.text);
+        return choice(byline(wording), wording.text, before, ...replacement(old, now), after);
       }),
     ];
     const settle = action("Settle", "Saving…", () => this.settle(mark, text), true);
-    this.status.textContent = `${plural(rivals.length, "change")} met in these words. All are in the text until someone chooses.`;
-    if (cut) this.status.textContent += " They are too long to show whole, so edit the words below. The history has them all.";
+    this.status.textContent = `${plural(wordings.length, "change")} met in these words. All are in the text until someone chooses.`;
+    if (cut) this.status.textContent += " They are too long or too many to show whole, so edit the words below. The history has them all.";
     this.body.replaceChildren(h("div", { class: "choices" }, ...choices), h("h3", {}, "The text will read"), inContext(result));
     if (this.source.mayDecide) this.body.append(h("div", { class: "row" }, box, settle));
   }

@@ -1,0 +1,192 @@
+package text
+
+import (
+	"maps"
+	"slices"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// The columns of a part of scenes.
+const (
+	colSceneNumbers = iota
+	colSceneActors
+	colSceneWords // text
+	sceneColumns
+)
+
+// sceneParts is what format 3 lacks of the patch table, and then the scenes of each group of leaves, with their brackets' spans.
+func (f *Frozen) sceneParts(groups [][]*leaf) (parts []partEncoder) {
+	t := &f.patches
+	parts = append(parts, func(out *columnWriter) []byte {
+		for n := range t.records.count {
+			out.columns[0].Byte(byte(t.record(t.first().plus(n)).traits))
+		}
+		for _, id := range slices.Sorted(maps.Keys(t.notes)) {
+			out.columns[0].Vector(mesh.Vector(t.notes[id].passedBy))
+		}
+		return out.pack(1, 0)
+	})
+	for _, leaves := range groups {
+		parts = append(parts, func(out *columnWriter) []byte {
+			e := sceneEncoder{out, map[actor]int{}, map[ConflictID]int{}}
+			for _, l := range leaves {
+				e.leaf(l)
+			}
+			return out.pack(colSceneWords, 1)
+		})
+	}
+	return parts
+}
+
+type sceneEncoder struct {
+	*columnWriter
+	actors map[actor]int
+	spans  map[ConflictID]int
+}
+
+func (e *sceneEncoder) leaf(l *leaf) {
+	w, s := &e.columns[colSceneNumbers], l.scene.orEmpty()
+	for _, b := range l.brackets {
+		if w.Bool(b.span != 0); b.span != 0 {
+			e.span(b.span)
+			if w.Bool(b.passedBy != nil); b.passedBy != nil {
+				w.Vector(mesh.Vector(*b.passedBy))
+			}
+		}
+	}
+	var inserters runList[*actor]
+	for _, r := range s.inserters {
+		if last := len(inserters) - 1; last >= 0 && r.value != nil && inserters[last].value != nil && *r.value == *inserters[last].value {
+			r.value = inserters[last].value // Different sweeps made them.
+		}
+		inserters = inserters.extended(int(r.end), r.value)
+	}
+	w.Count(len(inserters))
+	for i, r := range inserters {
+		w.Count(int(r.end) - inserters.start(i))
+		e.actor(r.value)
+	}
+	w.Count(len(s.traces))
+	last := startSlot
+	for _, t := range s.traces {
+		w.Count(int(t.slot - last))
+		w.Count(int(t.depth + 1))
+		e.actor(t.by)
+		if last = t.slot; t.depth != 0 {
+			e.span(t.span)
+			continue
+		}
+		e.columns[colSceneWords].Text(t.purged.text)
+		w.Count(len(t.purged.deleters))
+		for _, d := range t.purged.deleters {
+			e.actor(d)
+		}
+	}
+}
+
+func (e *sceneEncoder) span(id ConflictID) {
+	if writeUse(&e.columns[colSceneNumbers], e.spans, id) {
+		e.columns[colSceneActors].Fixed64(uint64(id))
+	}
+}
+
+func (e *sceneEncoder) actor(a *actor) {
+	w := &e.columns[colSceneActors]
+	if e.columns[colSceneNumbers].Bool(a != nil); a != nil && writeUse(&e.columns[colSceneNumbers], e.actors, *a) {
+		e.span(a.edit)
+		e.columns[colSceneWords].Text(a.author)
+		w.Vector(a.base)
+		w.Vector(mesh.Vector(a.copies))
+	}
+}
+
+// decodeScenes reads what sceneParts wrote.
+func (d *Doc) decodeScenes(r *imageReader, groups [][]*leaf) {
+	t := &d.patches
+	r.decodePart(1, func(p part) error {
+		for n := range t.records.count {
+			id := t.first().plus(n)
+			record := t.record(id)
+			record.traits = patchTraits(p[0].Below(allTraits + 1))
+			t.records.set(t.index(id), record, &d.generations)
+		}
+		for _, id := range slices.Sorted(maps.Keys(t.notes)) {
+			notes := t.notes[id]
+			notes.passedBy = firsts(p[0].Vector())
+			t.notes[id] = notes
+		}
+		return p.end()
+	})
+	r.decodeParts(uint64(len(groups)), sceneColumns, func(i int, p part) error {
+		dec := sceneDecoder{part: p}
+		for _, l := range groups[i] {
+			dec.leaf(l)
+		}
+		return p.end()
+	})
+}
+
+type sceneDecoder struct {
+	part
+	actors []*actor
+	spans  []ConflictID
+}
+
+func (dec *sceneDecoder) leaf(l *leaf) {
+	r := dec.part[colSceneNumbers]
+	for i := range l.brackets {
+		if r.Bool() {
+			if l.brackets[i].span = dec.span(); r.Bool() {
+				l.brackets[i].passedBy = new(firsts(r.Vector()))
+			}
+		}
+	}
+	var inserters runList[*actor]
+	for range r.Count() {
+		inserters = inserters.extended(inserters.end()+int(r.Below(uint64(l.stored-inserters.end()+1))), dec.actor())
+	}
+	traces, last := make([]trace, r.Count()), startSlot
+	for i := range traces {
+		last = readSlot(r, last, l.lastSlot())
+		traces[i] = dec.trace(last)
+	}
+	l.scene = newScene(inserters.packed(), traces)
+	for _, b := range l.brackets {
+		if b.span != 0 && !slices.ContainsFunc(traces, func(t trace) bool { return t.span == b.span && t.depth > 0 && t.by != nil }) {
+			dec.fail()
+		}
+	}
+}
+
+func (dec *sceneDecoder) trace(at slot) trace {
+	r := dec.part[colSceneNumbers]
+	t := trace{slot: at, depth: int8(r.Below(3)) - 1, by: dec.actor()}
+	if t.depth != 0 {
+		t.span = dec.span()
+		return t
+	}
+	t.purged = &purgedWords{dec.part[colSceneWords].Text(), make([]*actor, r.Below(mesh.Sites+1))}
+	for i := range t.purged.deleters {
+		t.purged.deleters[i] = dec.actor()
+	}
+	if !utf8.ValidString(t.purged.text) {
+		dec.fail()
+	}
+	return t
+}
+
+func (dec *sceneDecoder) span() ConflictID {
+	return readUse(dec.part[colSceneNumbers], &dec.spans, func() ConflictID { return ConflictID(dec.part[colSceneActors].Fixed64()) })
+}
+
+func (dec *sceneDecoder) actor() *actor {
+	if !dec.part[colSceneNumbers].Bool() {
+		return nil
+	}
+	return readUse(dec.part[colSceneNumbers], &dec.actors, func() *actor {
+		r := dec.part[colSceneActors]
+		return &actor{dec.span(), dec.part[colSceneWords].Text(), r.Vector(), firsts(r.Vector())}
+	})
+}

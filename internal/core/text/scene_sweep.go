@@ -1,0 +1,203 @@
+package text
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// stage is the state that one sweep needs for keeping scenes.
+type stage struct {
+	cast     *cast
+	open     spans      // at the end of the leaves that have been swept. Their rivals have settled, and some usable version has them in conflict.
+	tally    tally      // of what has been kept for the lasting ones among those
+	isMarked bool       // a bracket says that they are crowded
+	ends     []claimEnd // of the claims that are leaving this leaf
+}
+
+// lasting returns the open spans that every usable version has in conflict.
+func (s *stage) lasting() spans {
+	if int(s.countLasting()) == len(s.open) {
+		return s.open
+	}
+	return slices.DeleteFunc(slices.Clone(s.open), func(x span) bool { return !x.lasts })
+}
+
+func (s *stage) countLasting() (n int32) {
+	for _, x := range s.open {
+		n += int32(bit(x.lasts))
+	}
+	return n
+}
+
+func (s *stage) close(id ConflictID) *actor {
+	by := s.open.close(id)
+	if by != nil && s.countLasting() == 0 {
+		s.tally, s.isMarked = tally{}, false
+	}
+	return by
+}
+
+// passScene goes over a leaf's scene without a look at its characters. It reports whether any of it is of no more use.
+func (p *purge) passScene(l *leaf) (isStale bool) {
+	if l.scene == nil {
+		return false
+	}
+	s := &p.folder.stage
+	isStale = len(s.open) == 0 && len(l.scene.traces) == 0
+	for _, t := range l.scene.traces {
+		switch {
+		case t.depth == 0:
+			isStale = len(s.open) == 0 || p.crowdsOut(words{t.purged.text, t.by, t.purged.deleters}) || isStale
+		case t.by == nil:
+		case t.depth > 0:
+			b := l.bracketOf(t.span)
+			s.open = append(s.open, span{t.span, t.by, b != nil && b.when.lastsFrom(p.sweep.target)})
+		default:
+			isStale = s.close(t.span) == nil || isStale
+		}
+	}
+	return isStale
+}
+
+func (a *anchors) bracketOf(span ConflictID) *bracket {
+	if i := slices.IndexFunc(a.brackets, func(b bracket) bool { return b.span == span }); i >= 0 {
+		return &a.brackets[i]
+	}
+	return nil
+}
+
+// keepScene brings a leaf's scene up to date, after its claims have been folded and before it is purged. It returns the work done, in segments.
+func (p *purge) keepScene(a address, wasFolded bool) (work int) {
+	l, s := p.leafAt(a), &p.folder.stage
+	defer func() { s.ends = s.ends[:0] }()
+	if !wasFolded && !slices.ContainsFunc(l.dots, func(d dot) bool { return d.real() && p.target.has(d) }) {
+		before := *s
+		before.open = slices.Clone(s.open)
+		if !p.passScene(l) {
+			return len(l.scene.orEmpty().traces)
+		}
+		*s = before
+	}
+	opensHere := func(c claim) bool { return c.is(opens) && p.waitsForCopy(c.patch()) }
+	long := p.longReplacements(l)
+	if l.scene == nil && len(s.open)+len(long) == 0 && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.span != 0 }) &&
+		!l.claims.anyBefore(p.folder.end, opensHere) {
+		return 0
+	}
+	p.findPurged(l)
+	isPurged := func(s slot) bool { return p.runs.after(s).isPurged() }
+	for c := range l.claims.all {
+		losesPlace := c.is(opens) && isPurged(c.from) || c.is(closes) && isPurged(c.to)
+		if losesPlace || c.is(opens|closes) && c.patch().before(p.folder.end) && p.waitsForCopy(c.patch()) {
+			s.ends = p.patches.appendEndsOf(s.ends, c)
+		}
+	}
+	own := p.ownAnchors(a)
+	own.scene = p.writeScene(p.leafAt(a), long)
+	return len(l.segments) + 4*len(s.ends)
+}
+
+// findPurged lists the runs of a leaf's characters that the sweep is about to remove.
+func (p *purge) findPurged(l *leaf) {
+	p.runs = append(p.runs[:0], purgedRun{from: startSlot, to: startSlot})
+	char, gone := 0, 0
+	for s, body := range l.all() {
+		if s.del != refNever && s.length() > 0 && p.target.hasAny(l.dots.deletions(s, body)) {
+			p.runs, gone = append(p.runs, purgedRun{slotOf(char, 0), slotOf(char+s.length(), 0), slotOf(gone, 0)}), gone+s.length()
+		}
+		char += s.length()
+	}
+}
+
+// waitsForCopy is true of a rival that has settled, but keeps its claims until its other copies have too.
+func (p *purge) waitsForCopy(id patchID) bool {
+	notes, hasNotes := p.patches.notes[id]
+	if !hasNotes {
+		return false
+	}
+	record := p.patches.record(id)
+	return record.traits&hasScene != 0 && record.rivals != noDots && p.target.hasAny(notes.copies) && !notes.settled.anyIn(p.sweep.target)
+}
+
+func (p *purge) writeScene(l *leaf, long spans) *scene {
+	s := &p.folder.stage
+	s.cast.version = p.version
+	var inserters runList[*actor]
+	var traces []trace
+	for x := range l.strands(l.scene.withEnds(s.ends)) {
+		if x.depth != 0 {
+			traces = p.appendEnd(traces, l, x.trace)
+			continue
+		}
+		if len(s.open)+len(long) == 0 || x.segment != nil && !p.inserted(&p.target, l.dots.insertion(x.segment)) {
+			continue
+		}
+		var w words
+		staysStored := x.segment != nil && !p.target.hasAny(l.dots.deletions(x.segment, x.body))
+		if staysStored {
+			w = s.cast.insertedWords(&x, l, s.open)
+		} else {
+			w = s.cast.wordsOf(&x, l, s.open)
+		}
+		matters := s.open.matter(w, p.sweep.target)
+		if matters && p.crowdsOut(w) {
+			if matters = false; !s.isMarked {
+				l.addBracket(bracket{slot: x.slot, rivals: noRivals})
+				s.isMarked = true
+			}
+		}
+		if !matters || !s.open.involve(w.inserter) {
+			w.inserter = nil
+		}
+		switch {
+		case x.segment == nil && matters:
+			traces = append(traces, x.trace)
+		case x.segment == nil:
+		case staysStored:
+			if by := cmp.Or(w.inserter, s.cast.unseenInserter(&x, l, long)); by != nil {
+				inserters = inserters.extended(x.slot.char(), nil).extended(x.slot.char()+x.length, by)
+			}
+		case matters:
+			traces = append(traces, trace{slot: x.slot, by: w.inserter, purged: &purgedWords{strings.Clone(w.text), w.deleters}})
+		}
+	}
+	return newScene(inserters.packed(), traces)
+}
+
+// appendEnd opens or closes a span, if it is one that must be kept.
+func (p *purge) appendEnd(traces []trace, l *leaf, t trace) []trace {
+	s := &p.folder.stage
+	claimed := func() int { return slices.IndexFunc(s.ends, func(e claimEnd) bool { return e.span == t.span }) }
+	wasKept := t.by != nil
+	if t.depth < 0 {
+		t.by = s.close(t.span)
+	} else if b := l.bracketOf(t.span); b != nil {
+		if !wasKept {
+			t.by = s.cast.ofPatch(s.ends[claimed()].patch)
+		}
+		s.open = append(s.open, span{t.span, t.by, b.when == nil})
+	} else if i := claimed(); i >= 0 && p.waitsForCopy(s.ends[i].patch) && l.claims.has(s.ends[i].patch) {
+		t.by = s.cast.ofPatch(s.ends[i].patch)
+		s.open = append(s.open, span{t.span, t.by, false})
+	} else {
+		t.by = nil
+	}
+	if t.by == nil && claimed() < 0 {
+		return traces
+	}
+	return append(traces, t)
+}
+
+// crowdsOut counts some words, and reports whether they are of no use, because every usable version finds their conflict crowded.
+func (p *purge) crowdsOut(w words) bool {
+	s := &p.folder.stage
+	lasting := s.lasting()
+	if !lasting.matter(w, p.version) || !lasting.matter(w, p.sweep.target) {
+		return false
+	}
+	if !s.tally.exceeds(p.limits.scene) {
+		s.tally.add(w, lasting)
+	}
+	return s.tally.exceeds(p.limits.scene) && len(lasting) == len(s.open)
+}

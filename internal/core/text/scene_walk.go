@@ -1,0 +1,262 @@
+package text
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// strand is a trace, or some of a segment's characters that have no trace among them and one inserter.
+type strand struct {
+	trace
+	segment *segment // nil for a trace
+	body    []byte   // the segment's
+	text    []byte
+	length  int
+}
+
+// claimEnd is an end of a claim, as a trace that has no actor yet.
+type claimEnd struct {
+	trace
+	patch patchID
+}
+
+func (t *patchTable) appendEndsOf(ends []claimEnd, c claim) []claimEnd {
+	if c.is(opens) {
+		ends = append(ends, claimEnd{trace{slot: c.from, depth: 1, span: t.record(c.patch()).id()}, c.patch()})
+	}
+	if c.is(closes) {
+		ends = append(ends, claimEnd{trace{slot: c.to, depth: -1, span: t.record(c.patch()).id()}, c.patch()})
+	}
+	return ends
+}
+
+// withEnds returns a scene's traces, together with those of some ends that they lack.
+func (s *scene) withEnds(ends []claimEnd) []trace {
+	type name struct {
+		span  ConflictID
+		depth int8
+	}
+	kept := s.orEmpty().traces
+	if len(ends) == 0 {
+		return kept
+	}
+	isKept := map[name]bool{}
+	for _, t := range kept {
+		isKept[name{t.span, t.depth}] = true
+	}
+	var opening, closing []trace
+	for _, e := range ends {
+		if isKept[name{e.span, e.depth}] {
+			continue
+		} else if e.depth > 0 {
+			opening = append(opening, e.trace)
+		} else {
+			closing = append(closing, e.trace)
+		}
+	}
+	traces := slices.Concat(opening, kept, closing) // One span's two ends may have been purged to the same slot.
+	slices.SortStableFunc(traces, func(a, b trace) int { return cmp.Compare(a.slot, b.slot) })
+	return traces
+}
+
+// strands yields a leaf's characters, and some traces among them, in the order of the text.
+func (l *leaf) strands(traces []trace) iter.Seq[strand] {
+	return func(yield func(strand) bool) {
+		inserters, char := l.scene.orEmpty().inserters, 0
+		yieldThrough := func(last slot) (more bool) {
+			for ; len(traces) > 0 && traces[0].slot <= last; traces = traces[1:] {
+				if !yield(strand{trace: traces[0]}) {
+					return false
+				}
+			}
+			return true
+		}
+		for s, body := range l.all() {
+			for text, end := s.text(body), char+s.length(); char < end; {
+				if !yieldThrough(slotOf(char, leftSide)) {
+					return
+				}
+				next := min(end, inserters.endAt(char))
+				if len(traces) > 0 {
+					next = min(next, firstCharAfter(traces[0].slot))
+				}
+				size := byteOffset(text, end-char, next-char)
+				if !yield(strand{trace{slot: slotOf(char, leftSide), by: inserters.at(char)}, s, body, text[:size], next - char}) {
+					return
+				}
+				text, char = text[size:], next
+			}
+		}
+		yieldThrough(endSlot)
+	}
+}
+
+// span is that of a rival.
+type span struct {
+	id ConflictID
+	by *actor
+	// lasts means that every usable version has the rival in conflict. Only a sweep sets it.
+	lasts bool
+}
+
+// spans are those that are open at some place.
+type spans []span
+
+func (s spans) index(id ConflictID) int {
+	return slices.IndexFunc(s, func(x span) bool { return x.id == id })
+}
+
+// close returns the span's actor, or nil if it was not open.
+func (s *spans) close(id ConflictID) *actor {
+	i := s.index(id)
+	if i < 0 {
+		return nil
+	}
+	by := (*s)[i].by
+	*s = slices.Delete(*s, i, i+1)
+	return by
+}
+
+// involve reports whether an edit, which may be nil, takes part here.
+func (s spans) involve(a *actor) bool {
+	return a != nil && slices.ContainsFunc(s, func(x span) bool { return x.by.edit == a.edit || x.by.isIn(a.base) })
+}
+
+// words are characters with the edits that inserted and deleted them. An edit that cannot take part may be nil.
+type words struct {
+	text     string
+	inserter *actor
+	deleters []*actor
+}
+
+// matter reports whether some wording could show words that a version does not, or leave out some that it shows.
+func (s spans) matter(w words, v mesh.Vector) bool {
+	if s.involve(w.inserter) {
+		return true
+	}
+	isDeleted := false
+	for _, d := range w.deleters {
+		if d == nil || d.isIn(v) {
+			if !s.involve(d) {
+				return false
+			}
+			isDeleted = true
+		}
+	}
+	return isDeleted
+}
+
+// cast finds the actors of the edits in the window.
+type cast struct {
+	*metadata
+	version mesh.Vector // the newest
+	details *patchLogReader
+	byDot   map[dot]*actor
+	patchOf map[dot]patchID // one of each edit's, for the pages of the log that have been searched
+}
+
+func (r *metadata) newCast(version mesh.Vector, details *patchLogReader) *cast {
+	return &cast{r, version, details, map[dot]*actor{}, map[dot]patchID{}}
+}
+
+func (c *cast) numberOf(d dot) uint64 { return c.version[d.site()] - d.age(c.version) }
+
+func (c *cast) ofPatch(id patchID) *actor {
+	own := c.patches.record(id).dot
+	if c.byDot[own] == nil {
+		details := c.details.get(id)
+		excerpt := details.excerpt()
+		a := &actor{edit: details.edit(), author: strings.Clone(excerpt.author), base: excerpt.base}
+		for _, d := range c.patches.copiesOf(id) {
+			if d != never {
+				a.copies[d.site()] = c.numberOf(d)
+			}
+		}
+		c.byDot[own] = a
+	}
+	return c.byDot[own]
+}
+
+// ofDot gives nil for an edit that cannot take part within some spans, since it has settled or they had all seen it.
+func (c *cast) ofDot(d dot, open spans) *actor {
+	if !d.real() {
+		return nil
+	}
+	site, number := d.site(), c.numberOf(d)
+	if !slices.ContainsFunc(open, func(s span) bool { return s.by.base[site] < number }) {
+		return nil
+	}
+	if a, known := c.byDot[d]; known {
+		return a
+	}
+	if _, isKnown := c.patchOf[d]; !isKnown {
+		log := &c.patches.log
+		page := log.page(sort.Search(len(log.full), func(i int) bool { return log.full[i].upTo[site] >= number }))
+		for i := range int(page.count) {
+			if id := page.first.plus(i); !id.before(c.patches.first()) {
+				c.patchOf[c.patches.record(id).dot] = id
+			}
+		}
+	}
+	if id, found := c.patchOf[d]; found {
+		return c.ofPatch(id)
+	}
+	c.byDot[d] = nil
+	return nil
+}
+
+// wordsOf is for a strand that has characters. Its text lies in the leaf.
+func (c *cast) wordsOf(s *strand, l *leaf, open spans) words {
+	if s.segment == nil {
+		return words{s.purged.text, s.by, s.purged.deleters}
+	}
+	w := c.insertedWords(s, l, open)
+	for _, d := range l.dots.deletions(s.segment, s.body) {
+		if d != never {
+			w.deleters = append(w.deleters, c.ofDot(d, open))
+		}
+	}
+	return w
+}
+
+// insertedWords is wordsOf for a strand of a segment, without its deleters.
+func (c *cast) insertedWords(s *strand, l *leaf, open spans) words {
+	if s.by != nil {
+		return words{text: view(s.text), inserter: s.by}
+	}
+	return words{text: view(s.text), inserter: c.ofDot(l.dots[s.segment.ins], open)}
+}
+
+// unseenInserter gives the inserter of a strand of a segment, unless some spans had all seen it.
+func (c *cast) unseenInserter(s *strand, l *leaf, open spans) *actor {
+	by := c.insertedWords(s, l, open).inserter
+	if by == nil || !slices.ContainsFunc(open, func(x span) bool { return !by.isIn(x.by.base) }) {
+		return nil
+	}
+	return by
+}
+
+// tally measures the words that matter to a conflict.
+type tally struct {
+	inserters map[ConflictID]bool
+	bytes     int
+}
+
+func (t *tally) add(w words, open spans) {
+	t.bytes += len(w.text)
+	if open.involve(w.inserter) {
+		if t.inserters == nil {
+			t.inserters = map[ConflictID]bool{}
+		}
+		t.inserters[w.inserter.edit] = true
+	}
+}
+
+func (t *tally) exceeds(limits sceneLimits) bool {
+	return len(t.inserters) > limits.edits || t.bytes > limits.bytes
+}

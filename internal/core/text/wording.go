@@ -1,0 +1,176 @@
+package text
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Wording is a conflict's whole range, as it would read had only one side written.
+type Wording struct {
+	Author string `json:"author"`
+	Text   string `json:"text"`
+}
+
+// side is one author's edits in a conflict, each based on the one before. The first is a rival.
+type side []*actor
+
+// includes reports whether an edit is one of the side's, or was seen by its first.
+func (s side) includes(a *actor) bool {
+	return len(s) > 0 && (a.isIn(s[0].base) || a.author == s[0].author && s.has(a.edit))
+}
+
+func (s side) has(edit ConflictID) bool {
+	return slices.ContainsFunc(s, func(a *actor) bool { return a.edit == edit })
+}
+
+// script is a conflict at one version: the ends of its rivals' spans, and all the words that some wording may show, in order.
+type script []line
+
+type line struct {
+	span  span // that opens or closes, if depth is not 0
+	depth int8
+	words // An inserter that does not take part is nil. The deleters all take part.
+}
+
+// describe gives a conflict the wordings of its latest sides, in the order of their rivals that are listed.
+func (lines script) describe(c *Conflict, listed []rival) {
+	sides := lines.sides()
+	rank := func(s side) int { return slices.IndexFunc(listed, func(r rival) bool { return s.has(r.edit()) }) }
+	slices.SortStableFunc(sides, func(a, b side) int { return cmp.Compare(rank(a), rank(b)) })
+	left := allowance(2 * maxListedDeletions)
+	for _, side := range sides[max(0, len(sides)-maxRivals):] {
+		whole := lines.read(side)
+		text := left.take([]string{whole})[0]
+		c.Wordings, c.Cut = append(c.Wordings, Wording{side[0].author, text}), c.Cut || text != whole
+	}
+	c.Before = lines.read(nil)
+}
+
+// scriptOf fails for a conflict that is crowded.
+func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
+	limits := r.limits.scene
+	lacksScene := func(id patchID) bool {
+		return r.patches.record(id).traits&hasScene == 0 || r.patches.notesOf(id).passedBy.anyIn(r.at.vector)
+	}
+	if s.isFolded || len(s.patches)+len(s.spans) > limits.edits || slices.ContainsFunc(s.patches, lacksScene) {
+		return nil, false
+	}
+	if s.countAuthors(r.details, limits.authors) > limits.authors {
+		return nil, false
+	}
+	cast, rivals := r.newCast(r.version, r.details), map[ConflictID]*actor{}
+	for _, id := range s.spans {
+		rivals[id] = nil // Its trace has the actor.
+	}
+	for _, id := range s.patches {
+		rivals[r.patches.record(id).id()] = cast.ofPatch(id)
+	}
+	var open spans
+	var total tally
+	for l := range r.around(&r.at, s.from, s.to) {
+		var ends []claimEnd
+		for c := range l.claims.all {
+			if !c.is(opens | closes) {
+				continue
+			}
+			if _, isRival := rivals[r.patches.record(c.patch()).id()]; isRival {
+				ends = r.patches.appendEndsOf(ends, c)
+			}
+		}
+		for x := range l.strands(l.scene.withEnds(ends)) {
+			by, isRival := rivals[x.span]
+			switch {
+			case x.depth > 0 && isRival:
+				open = append(open, span{id: x.span, by: cmp.Or(by, x.by)})
+				lines = append(lines, line{span: open[len(open)-1], depth: 1})
+			case x.depth < 0 && open.close(x.span) != nil:
+				lines = append(lines, line{span: span{id: x.span}, depth: -1})
+			case x.depth != 0 || len(open) == 0:
+			case x.segment == nil || r.inserted(&r.at, l.dots.insertion(x.segment)):
+				lines = r.appendWords(lines, cast.wordsOf(&x, l, open), open, &total)
+			}
+			if total.exceeds(limits) {
+				return nil, false
+			}
+		}
+	}
+	return lines, true
+}
+
+func (r *conflictReader) appendWords(lines script, w words, open spans, total *tally) script {
+	if open.matter(w, r.at.vector) {
+		total.add(w, open)
+	}
+	if !open.involve(w.inserter) {
+		w.inserter = nil
+	}
+	w.deleters = slices.DeleteFunc(slices.Clone(w.deleters), func(d *actor) bool { return d != nil && !d.isIn(r.at.vector) })
+	if slices.ContainsFunc(w.deleters, func(d *actor) bool { return !open.involve(d) }) {
+		if w.inserter == nil {
+			return lines
+		}
+		w.text, w.deleters = "", nil // No wording has them, but their edit may join two others in a side.
+	}
+	return append(lines, line{words: w})
+}
+
+// sides puts each edit in a side whose last edit it had seen. If there are several, it is the one whose words it follows, or else the latest.
+func (lines script) sides() (sides []side) {
+	actors, isRival, follows := map[ConflictID]*actor{}, map[ConflictID]bool{}, map[ConflictID]ConflictID{}
+	var inserters []*actor
+	for _, l := range lines {
+		if l.depth > 0 {
+			actors[l.span.by.edit], isRival[l.span.by.edit] = l.span.by, true
+		}
+		for _, d := range l.deleters {
+			actors[d.edit] = d
+		}
+		if a := l.inserter; a != nil && !slices.ContainsFunc(inserters, func(b *actor) bool { return b.edit == a.edit }) {
+			for _, before := range slices.Backward(inserters) {
+				if before.author == a.author && before.isIn(a.base) {
+					follows[a.edit] = before.edit
+					break
+				}
+			}
+			actors[a.edit], inserters = a, append(inserters, a)
+		}
+	}
+	inOrder := func(a, b *actor) int {
+		return cmp.Or(cmp.Compare(a.base.Sum(), b.base.Sum()), cmp.Compare(a.edit, b.edit))
+	}
+	for _, a := range slices.SortedFunc(maps.Values(actors), inOrder) {
+		chosen := -1
+		for i, s := range sides {
+			if last := s[len(s)-1]; last.author == a.author && last.isIn(a.base) && (chosen < 0 || !sides[chosen].has(follows[a.edit])) {
+				chosen = i
+			}
+		}
+		if chosen >= 0 {
+			sides[chosen] = append(sides[chosen], a)
+		} else if isRival[a.edit] {
+			sides = append(sides, side{a})
+		}
+	}
+	return sides
+}
+
+// read gives one side's wording. That of an empty side is what was there before any wrote.
+func (lines script) read(s side) string {
+	var text strings.Builder
+	var replacing spans // those that the side includes
+	for _, l := range lines {
+		wasReplaced := func(x span) bool { return l.inserter == nil || l.inserter.isIn(x.by.base) }
+		switch {
+		case l.depth > 0 && s.includes(l.span.by):
+			replacing = append(replacing, l.span)
+		case l.depth != 0:
+			replacing.close(l.span.id)
+		case l.inserter != nil && !s.includes(l.inserter):
+		case !slices.ContainsFunc(l.deleters, s.includes) && !slices.ContainsFunc(replacing, wasReplaced):
+			text.WriteString(l.text)
+		}
+	}
+	return text.String()
+}

@@ -1,0 +1,181 @@
+package text
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// at applies an edit at a site that has seen only its base, and returns the version that has just that and the edit.
+func (r rivalry) at(site mesh.Site, author string, base mesh.Vector, patches ...Patch) mesh.Vector {
+	n := r.Version().Sum()
+	r.Apply(&Edit{Site: site, Base: base, Seen: base, Key: n, ID: fmt.Sprint(author, ":", n), Author: Author{Name: author}, Patches: patches})
+	base[site] = r.Version()[site]
+	return base
+}
+
+// wantWordings checks them in the window, and again once that has been purged. Each conflict is its words before, and then its sides'.
+func (r *rivalry) wantWordings(t *testing.T, want string) {
+	t.Helper()
+	for _, when := range []string{"in the window", "once purged"} {
+		var got []string
+		for _, c := range r.conflicts() {
+			before := "?"
+			if !c.Crowded {
+				before = c.Before
+			}
+			got = append(got, fmt.Sprint(before, " ", c.Wordings, strings.Repeat(" cut", bit(c.Cut))))
+		}
+		if strings.Join(got, "; ") != want {
+			t.Errorf("%s the wordings are %s\nwant %s", when, strings.Join(got, "; "), want)
+		}
+		r.purgeAndRestart()
+	}
+}
+
+func TestARunOfKeystrokesIsOneWording(t *testing.T) {
+	r := newRivalry("in 30 days")
+	ann := r.at(1, "ann", firstVersion, Patch{At: 3, Delete: 2, Insert: "4"})
+	bob := r.at(2, "bob", firstVersion, Patch{At: 3, Delete: 2, Insert: "6"})
+	both := ann.Join(bob)
+	after := func(key string, v mesh.Vector) int { return strings.Index(r.Slice(v, 0, 99), key) + 1 }
+	ann = r.at(1, "ann", both, Patch{At: after("4", both), Insert: "7"})
+	ann = r.at(1, "ann", ann, Patch{At: after("7", ann) - 1, Delete: 1})
+	ann = r.at(1, "ann", ann, Patch{At: after("4", ann), Insert: "5"})
+	r.at(2, "bob", ann, Patch{At: after("6", ann), Insert: "0"})
+	r.wantWordings(t, "30 [{ann 45} {bob 60}]")
+
+	r.at(0, "cat", r.Version(), Patch{At: 3, Delete: 4, Insert: "90"})
+	r.wantWordings(t, "30 [{ann 45} {bob 60}]")
+}
+
+func TestALongRunOfKeystrokesIsWhole(t *testing.T) {
+	const typed = "within a reasonable time, and in any case before the next quarter day"
+	r := newRivalry("Pay now.")
+	r.at(2, "bob", firstVersion, Patch{At: 4, Delete: 3, Insert: "soon"})
+	ann := r.at(1, "ann", firstVersion, Patch{At: 4, Delete: 3})
+	for i, key := range typed {
+		ann = r.at(1, "ann", ann, Patch{At: 4 + i, Insert: string(key)})
+	}
+	r.wantWordings(t, "now [{bob soon} {ann "+typed+"}]")
+}
+
+func TestAWordingHasWhatOnlyOthersReplacedWhateverTheirBases(t *testing.T) {
+	r := newRivalry("a fee, a fee, a fee or a fine")
+	later := r.at(0, "cat", firstVersion, Patch{Insert: "Pay "})
+	r.at(1, "ann", firstVersion, Patch{At: 2, Delete: 10, Insert: "toll"})
+	r.at(2, "bob", later, Patch{At: 13, Delete: 10, Insert: "due"}, Patch{At: 23, Insert: "s"})
+	r.at(0, "dan", later, Patch{At: 13, Insert: "big "})
+	r.wantWordings(t, "fee, a fee, a fee [{ann toll, a fee} {bob fee, a dues} {dan fee, a big fee, a fee}]")
+}
+
+func TestOneAuthorConflictsWithThemselfOnlyByReplacingACharacterTwice(t *testing.T) {
+	long := strings.Repeat("x", defaultLimits.solidDelete)
+	for _, c := range []struct {
+		first, second []Patch
+		conflicts     int
+	}{
+		{[]Patch{{3, 2, "45"}}, []Patch{{3, 2, "60"}}, 1},
+		{[]Patch{{3, 2, "45"}}, []Patch{{4, 6, "1 weeks"}}, 1},
+		{[]Patch{{3, 2, "45"}}, []Patch{{3, 2, ""}, {5, 0, "60"}}, 1},
+		{[]Patch{{3, 2, "45"}}, []Patch{{5, 5, " weeks"}}, 0},
+		{[]Patch{{3, 2, "45"}}, []Patch{{3, 2, ""}}, 0},
+		{[]Patch{{3, 2, "45"}}, []Patch{{4, 0, "6"}}, 0},
+		{[]Patch{{3, 0, "4"}}, []Patch{{3, 0, "6"}}, 0},
+		{[]Patch{{0, 1005, "a"}}, []Patch{{1004, 1005, "b"}}, 1},
+		{[]Patch{{0, 1005, "a"}}, []Patch{{1005, 1005, "b"}}, 0},
+	} {
+		for _, order := range [][2][]Patch{{c.first, c.second}, {c.second, c.first}} {
+			r := newRivalry("in 30 days" + long + long)
+			r.at(1, "bot", firstVersion, order[0]...)
+			r.at(2, "bot", firstVersion, order[1]...)
+			if got := len(r.conflicts()); got != c.conflicts {
+				t.Errorf("%v has %d conflicts", order, got)
+			}
+		}
+	}
+}
+
+func TestTwoRunsOfOneAuthorAreTwoSides(t *testing.T) {
+	r := newRivalry("in 30 days")
+	r.at(1, "bot", firstVersion, Patch{At: 3, Delete: 2, Insert: "4"})
+	r.at(2, "bot", firstVersion, Patch{At: 3, Delete: 2, Insert: "6"})
+	for _, keys := range []string{"45", "60"} {
+		r.at(0, "bot", r.Version(), Patch{At: strings.IndexByte(r.Slice(r.Version(), 0, 99), keys[0]) + 1, Insert: keys[1:]})
+	}
+	r.wantWordings(t, "30 [{bot 45} {bot 60}]")
+}
+
+func TestAnEditOfAnEarlierFormatIsInNoConflictWithItsAuthors(t *testing.T) {
+	r := newRivalry("in 30 days")
+	r.Apply(&Edit{Base: firstVersion, Key: 9, Author: Author{Name: "bot"}, Patches: []Patch{{3, 2, "45"}}, OfFormat11: true})
+	r.at(1, "bot", firstVersion, Patch{3, 2, "60"})
+	r.wantWordings(t, "")
+	r.Apply(&Edit{Base: r.Version(), Key: 10, Author: Author{Name: "ann"}, Patches: []Patch{{0, 2, "by"}}, OfFormat11: true})
+	base := r.Version()
+	base[0]--
+	r.at(1, "bob", base, Patch{1, 2, "t"})
+	r.wantWordings(t, "? [{ann by } {bob it}]")
+}
+
+func TestARivalThatTheSettlerHadNotSeenHasItsOwnWording(t *testing.T) {
+	r := newRivalry("in 30 days")
+	r.edit("ann", firstVersion, Patch{3, 2, "45"}, nil)
+	r.edit("bob", firstVersion, Patch{3, 2, "60"}, nil)
+	c := r.conflicts()[0]
+	r.edit("eve", r.Version(), Patch{3, 4, "50"}, &Settlement{c.ID, c.From, c.To})
+	r.edit("cat", firstVersion, Patch{3, 7, "a week"}, nil)
+	r.wantWordings(t, r.Slice(mesh.Vector{3}, 3, 99)+" [{eve 50 days} {cat a week}]")
+}
+
+func TestACrowdedConflictHasWordingsOrSaysThatTheyAreCut(t *testing.T) {
+	for _, hasTwoBases := range []bool{false, true} {
+		r := newRivalry("in 30 days")
+		later := r.at(0, "cat", firstVersion, Patch{Insert: "Pay "})
+		var want []Wording
+		for i := range defaultLimits.scene.authors {
+			r.edit(fmt.Sprint("a", i), firstVersion, Patch{3, 2, fmt.Sprint(i)}, nil)
+			want = append(want, Wording{fmt.Sprint("a", i), fmt.Sprint(i, " days")})
+		}
+		if !hasTwoBases {
+			r.edit("bob", firstVersion, Patch{4, 6, "1 weeks"}, nil)
+			r.wantWordings(t, fmt.Sprint("? ", append(want, Wording{"bob", "31 weeks"})))
+			continue
+		}
+		r.edit("bob", later, Patch{8, 6, "1 weeks"}, nil)
+		if c := r.conflicts()[0]; !c.Cut || len(c.Wordings) != len(want)+1 {
+			t.Errorf("on two bases it is %+v", c)
+		}
+	}
+}
+
+func TestAnOpenConflictKeepsBoundedWordsAndASettledOneNone(t *testing.T) {
+	r := newRivalry("in 30 days")
+	r.edit("ann", firstVersion, Patch{3, 2, "45"}, nil)
+	r.edit("bob", firstVersion, Patch{3, 2, "60"}, nil)
+	sceneWeight := func() (n int) {
+		r.purgeAndRestart()
+		for l := range r.Freeze().leaves() {
+			n += l.scene.weight()
+		}
+		return n
+	}
+	most := 0
+	for round := range 12 {
+		for range defaultLimits.scene.edits / 2 {
+			r.edit("cat", r.Version(), Patch{3, 2, "77"}, nil)
+		}
+		if weight := sceneWeight(); round < 4 {
+			most = max(most, weight)
+		} else if weight > most {
+			t.Fatalf("after %d rounds it weighs %d bytes, and had %d", round, weight, most)
+		}
+	}
+	c := r.conflicts()[0]
+	r.edit("eve", r.Version(), Patch{3, 4, "50"}, &Settlement{c.ID, c.From, c.To})
+	if weight := sceneWeight(); weight != 0 {
+		t.Errorf("%d bytes are kept of a settled conflict", weight)
+	}
+}
