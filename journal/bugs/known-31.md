@@ -23,3 +23,6 @@ But part 2 says that everything "works at any site", and for those minutes this 
 
 ## Test
 `TestBugHistoryWaitsForItsWholeIndex`.
+
+## Lists from the log
+Entries now [carry what they deleted](../history-from-the-log.md), so a list that has no range no longer waits for the index. A range's history and a revert still do.

@@ -23,9 +23,9 @@ The comparison also found [range-history-2](range-history-2.md). The new marks a
 ## Cost
 The index has a new layout number, so each document's is made afresh once, and a large one's history answers 503 meanwhile. A mark takes one more byte. An edit that had rivals can take about 16 KiB more of the index. One that had that many marks took 26 ms to index, and 11 ms before, on a crowded machine.
 
-## Still open
-If an edit deleted over 4,096 characters, a piece in the middle of a patch can be missed when it is shorter than a 4,096th of them. To mark every piece would let each of many tiny edits on an old base cost the disk as much as a document.
-`TestBugARangeLacksAShortPieceOfALongDeletionThatARivalHadMadeToo` shows it.
+## The short pieces
+Sampling could miss a piece that was shorter than a 4,096th of a long deletion. The bisection now goes down to single characters, and stops after 4,096 marks. One more mark then covers the rest of the patch, so such an edit may be listed once too often, and never too seldom.
+A long deletion also notes all that its marks could lie within, so that a query at a version which lacks some edit takes a replay there. `TestARangeHasAShortPieceOfALongDeletionThatARivalHadMadeToo` fails without it.
 
 ## After a tester's check
 After 960 rival deletions across 4,000 scattered inserts, every list that followed an edit got 503 for 6 s. The time for the new marks did not count towards ending a job, so each job indexed those edits again. It now counts. That has no test of its own.

@@ -21,6 +21,6 @@ The site also replays if a mark touches the range on the way, or if the range's 
 ## Cost
 More queries about a range at such a version take a replay, which is 503 if it outlasts the request. Those about the present text are as before.
 
-## Still open
-The third cause. The traces do not say which edits were affected so. To replay always would be right, but would make every such query slow on a busy document, and was not tried.
-`TestBugARangesHistoryDependsOnADeletionNearbyThatItsVersionLacks` shows it.
+## The third cause
+An edit that the version lacks can shape a later edit's effect only by touching that effect. So the search also follows the whole of each effect that has touched its range, and replays if a lacking edit touches that.
+To replay always would be simpler, but the editor asks at its own version, which on a busy document nearly always lacks some edit. `TestNoRangesHistoryDependsOnAnEditThatItsVersionLacks` checks every character of 200 random sets of three concurrent edits.

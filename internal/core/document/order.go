@@ -43,18 +43,22 @@ func (o *Order) Watermark() mesh.Vector { return o.watermark }
 
 // Next gives an edit with its body. There must be one left. The error is ErrNotHeld at a hole in the history.
 func (o *Order) Next() (*Edit, error) {
+	e, err := o.nextWithoutBody()
+	if err != nil {
+		return nil, err
+	}
+	return e, o.past.ReadBody(e)
+}
+
+func (o *Order) nextWithoutBody() (*Edit, error) {
 	e, err := o.choose()
 	if err != nil {
 		return nil, err
 	}
-	whole, err := e.whole(o.past.Tables.Chunks(), o.past.Name)
-	if err != nil {
-		return nil, holeIfMissing(err)
-	}
 	if s := &o.sites[e.Site].segment; o.version.Includes(s.From) {
 		o.watermark = o.watermark.Join(s.Watermark)
 	}
-	e.Edit, o.sites[e.Site].next = *whole, nil
+	o.sites[e.Site].next = nil
 	o.version[e.Site]++
 	return e, nil
 }

@@ -70,7 +70,13 @@ type effect struct {
 	at, inserted, deleted int
 	// A further mark is for a piece of a patch's deletion that others' words have parted from its start.
 	further bool
+	// One may stand for all the pieces in so many characters. With onlyBounds it stands for none, and only says where the patch's marks could be.
+	covers     int
+	onlyBounds bool
 }
+
+// end is in the text after its edit.
+func (f effect) end() int { return f.at + f.inserted + f.covers }
 
 func (f effect) isMark() bool { return f.inserted == 0 && f.deleted == 0 }
 
@@ -92,7 +98,7 @@ func (b *block) add(edit *document.Edit, effects []effect, e *Entry) {
 		b.trace.Count(f.inserted)
 		b.trace.Count(f.deleted)
 		if f.isMark() {
-			b.trace.Uint(uint64(flag(f.further, 1)))
+			b.trace.Count(f.covers<<2 | int(flag(f.onlyBounds, 2)|flag(f.further, 1)))
 		}
 		last = f.at
 	}
@@ -150,7 +156,10 @@ func (s *steps) decode(trace []byte) {
 		for range min(head>>effectsShift, len(trace)) {
 			at += number()
 			f := effect{at: at, inserted: number(), deleted: number()}
-			f.further = f.isMark() && number() != 0
+			if f.isMark() {
+				kind := number()
+				f.covers, f.onlyBounds, f.further = kind>>2, kind&2 != 0, kind&1 != 0
+			}
 			s.effects = append(s.effects, f)
 		}
 		edit.end = len(s.effects)
@@ -178,6 +187,13 @@ type rows struct {
 	disk   kv.Reader
 	table  kv.Table
 	afford func(bytes int) error // may be nil
+}
+
+func (r rows) askFor(bytes int) error {
+	if r.afford == nil {
+		return nil
+	}
+	return r.afford(bytes)
 }
 
 func (r rows) of(letter byte) kv.Table { return append(slices.Clip(r.table), letter) }
@@ -210,8 +226,8 @@ func (r rows) deleteFrom(batch *kv.Batch, position uint64) error {
 // words reads a block's entries, and nothing else of it.
 func (r rows) words(s span) (*block, error) {
 	row, err := r.disk.Get(r.of(wordsRows).Key(s.position()))
-	if err == nil && r.afford != nil {
-		err = r.afford(chunk.UnpackedSize(row))
+	if err == nil {
+		err = r.askFor(chunk.UnpackedSize(row))
 	}
 	if err != nil {
 		return nil, err

@@ -20,7 +20,9 @@ type detour struct {
 	makers  map[dot]bool // the edits on the way that made the range
 	reached mesh.Vector
 	place   review.Range // in the text there
-	byIndex bool         // and not by a replay of the version's own edits
+	// near has place, and the whole of each effect that has touched that. An edit that the version lacks may have shaped those effects.
+	near    review.Range
+	byIndex bool // and not by a replay of the version's own edits
 }
 
 // dot names an edit by its site, and its number there.
@@ -87,7 +89,7 @@ func (r *Reader) around(version mesh.Vector) (leaves departure, rejoins mesh.Vec
 }
 
 func (r *Reader) detourByIndex(version mesh.Vector, leaves departure, rejoins mesh.Vector, place review.Range) (*detour, error) {
-	d := &detour{makers: map[dot]bool{}, reached: rejoins, place: place, byIndex: true}
+	d := &detour{makers: map[dot]bool{}, reached: rejoins, place: place, near: place, byIndex: true}
 	return d, r.rows.backwards(traceRows, leaves.block.Sum(), rejoins.Sum(), func(b span, trace []byte) (bool, error) {
 		if b.to != d.reached {
 			return false, errDisturbed // by a hole
@@ -107,7 +109,7 @@ func (r *Reader) detourByReplay(version mesh.Vector, leaves departure, place rev
 		tuning: Tuning{BlockEdits: math.MaxUint64}, stopwatch: func() time.Duration { return 0 }, wordless: true,
 	}
 	err = document.Contain(func() error { return x.addAll(r.past.InOrder(leaves.block, version), version) })
-	d := &detour{makers: map[dot]bool{}, reached: version, place: place}
+	d := &detour{makers: map[dot]bool{}, reached: version, place: place, near: place}
 	for i := len(x.blocks) - 1; i >= 0 && err == nil; i-- {
 		r.steps.decode(x.blocks[i].trace)
 		err = d.goBack(&r.steps, version, leaves.point)
@@ -117,10 +119,8 @@ func (r *Reader) detourByReplay(version mesh.Vector, leaves departure, place rev
 
 // textToReplay makes the text at one version, if there is memory to take it on to another.
 func (r *Reader) textToReplay(from, to mesh.Vector) (*text.Doc, error) {
-	if r.rows.afford != nil {
-		if err := r.rows.afford(r.Weight(to)); err != nil {
-			return nil, err
-		}
+	if err := r.rows.askFor(r.Weight(to)); err != nil {
+		return nil, err
 	}
 	return r.TextAt(from)
 }
@@ -164,7 +164,7 @@ func (x *indexer) addAll(order *document.Order, version mesh.Vector) (err error)
 
 // goBack undoes the edits of a block at whose end it is, but goes no further than a point.
 func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
-	touches := func(f effect) bool { return f.at <= d.place.To && f.at+f.inserted >= d.place.From }
+	touches := func(f effect) bool { return f.at <= d.near.To && f.end() >= d.near.From }
 	for _, edit := range slices.Backward(s.list) {
 		if d.reached == point {
 			break
@@ -181,7 +181,28 @@ func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
 		if d.place = earlier; made {
 			d.makers[name] = true
 		}
+		d.near = undoAround(s.effectsOf(edit), d.near)
 		d.reached[edit.site]--
 	}
 	return nil
+}
+
+// undoAround says where a range of the text after an edit lay before it, together with all that the effects which touch it deleted.
+func undoAround(effects []effect, r review.Range) review.Range {
+	earlier, growth := r, 0
+	for _, f := range effects {
+		if f.at > r.To {
+			break
+		} else if f.isMark() {
+			continue
+		}
+		wasAt := f.at - growth
+		growth += f.inserted - f.deleted
+		if f.end() < r.From {
+			earlier = review.Range{From: r.From - growth, To: r.To - growth}
+		} else {
+			earlier = review.Range{From: min(earlier.From, wasAt), To: max(r.To-growth, wasAt+f.deleted)}
+		}
+	}
+	return earlier
 }

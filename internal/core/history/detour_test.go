@@ -2,11 +2,11 @@ package history
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -83,7 +83,15 @@ func TestAnEntryIsCutOnlyForTheRivalsThatItsVersionHas(t *testing.T) {
 // wantOneHistory makes one edit at each site on a first text, and asks about a range at the version that lacks the second site's.
 func wantOneHistory(t *testing.T, first string, place review.Range, edits [mesh.Sites]text.Edit) {
 	t.Helper()
-	behind, ahead := newRig(t, 0), newRig(t, 0)
+	behind, ahead := withAndWithoutTheSecond(t, first, edits)
+	q := Query{Within: behind.text.Version(), Range: &place, Limit: 10}
+	for range 8 { // Some queries cannot follow the range, and take a replay.
+		ahead.wantEntries(listAcross(q, ahead), listAcross(q, behind))
+	}
+}
+
+func withAndWithoutTheSecond(t *testing.T, first string, edits [mesh.Sites]text.Edit) (behind, ahead *rig) {
+	behind, ahead = newRig(t, 0), newRig(t, 0)
 	for _, r := range []*rig{behind, ahead} {
 		r.apply(document.Edit{UnixMS: 1, Edit: text.Edit{ID: "first", Key: 9, Patches: []text.Patch{{Insert: first}}}})
 		base := r.text.Version()
@@ -93,10 +101,7 @@ func wantOneHistory(t *testing.T, first string, place review.Range, edits [mesh.
 			}
 		}
 	}
-	q := Query{Within: behind.text.Version(), Range: &place, Limit: 10}
-	for range 8 { // Some queries cannot follow the range, and take a replay.
-		ahead.wantEntries(listAcross(q, ahead), listAcross(q, behind))
-	}
+	return behind, ahead
 }
 
 func editOf(key uint64, patches ...text.Patch) text.Edit {
@@ -116,11 +121,34 @@ func TestARangesHistoryDoesNotDependOnItsDeletionThatItsVersionLacks(t *testing.
 	})
 }
 
-func TestBugARangesHistoryDependsOnADeletionNearbyThatItsVersionLacks(t *testing.T) {
-	known.Bug(t, "range-history-2", "entry 0 is first")
+func TestARangesHistoryDoesNotDependOnADeletionNearbyThatItsVersionLacks(t *testing.T) {
 	wantOneHistory(t, "abcdefgh", review.Range{From: 1, To: 2}, [...]text.Edit{
 		editOf(1, text.Patch{At: 8, Insert: "."}),
 		editOf(2, text.Patch{At: 4, Delete: 2}),
 		editOf(3, text.Patch{At: 2, Delete: 2}, text.Patch{At: 6, Insert: "new"}),
 	})
+}
+
+func TestNoRangesHistoryDependsOnAnEditThatItsVersionLacks(t *testing.T) {
+	const first = "abcdefgh"
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var edits [mesh.Sites]text.Edit
+		for site := range edits {
+			edits[site] = editOf(uint64(site + 1))
+			for at := random.IntN(len(first)); at <= len(first); at += random.IntN(6) + 1 {
+				p := text.Patch{At: at, Delete: min(random.IntN(4), len(first)-at), Insert: "NEW"[:random.IntN(3)]}
+				if at += p.Delete; p.Delete > 0 || p.Insert != "" {
+					edits[site].Patches = append(edits[site].Patches, p)
+				}
+			}
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			behind, ahead := withAndWithoutTheSecond(t, first, edits)
+			for from := range behind.text.Len(behind.text.Version()) {
+				q := Query{Within: behind.text.Version(), Range: &review.Range{From: from, To: from + 1}, Limit: 10}
+				ahead.wantEntries(listAcross(q, ahead), listAcross(q, behind))
+			}
+		})
+	}
 }

@@ -1,8 +1,8 @@
 // Package history answers for every change to a document: who made it, when, and with which words.
 //
-// The segments that package document keeps have only offsets and lengths. So this package replays them into a second
-// text, apart from the main job, and writes an index of what each edit did there (indexer.go). The index is derived:
-// it is never copied between sites, and a site that lacks it makes it again.
+// The segments that package document keeps say what nearly every edit deleted, so a list of changes can be read from those alone (from_log.go).
+// They do not say where an edit's words are now. So this package also replays them into a second text, apart from the main job, and writes
+// an index of what each edit did there (indexer.go). The index is derived: it is never copied between sites, and a site that lacks it makes it again.
 //
 // The index is a row of blocks (block.go), in the one order that all sites agree on (document.Order). A query reads them backwards (query.go).
 // A Keeper decides when to index, and when old history expires (keeper.go, expire.go).
@@ -41,7 +41,11 @@ type Entry struct {
 	Truncated  bool
 	Patches    []Patch
 	Version    mesh.Vector // just after it, in the order of the version that is listed
+	// A run of typing (runs.go) is listed as its last edit. It has so many, the first of them at this time.
+	Edits   int
+	SinceMS int64
 
+	wordEnds wordEnds
 	// A retry may be logged at several sites. Each copy has an entry, and is listed only for a version that lacks the earlier ones.
 	// These are their numbers at their sites, or zero.
 	earlier mesh.Vector
@@ -117,6 +121,10 @@ func (e *Entry) encode(blockMS int64) []byte {
 	if e.hadRivals {
 		w.Text(e.removed)
 	}
+	if e.wordEnds != (wordEnds{}) {
+		w.Text(e.wordEnds.before)
+		w.Text(e.wordEnds.after)
+	}
 	return w
 }
 
@@ -164,6 +172,9 @@ func decodeEntry(data []byte, blockMS int64) *Entry {
 	}
 	if e.hadRivals {
 		e.removed = r.Text()
+	}
+	if len(r.Rest()) > 0 {
+		e.wordEnds = wordEnds{r.Text(), r.Text()}
 	}
 	return e
 }

@@ -38,6 +38,7 @@ type rig struct {
 	made       []*Entry      // what the history should say, oldest first
 	leftOfWall []*Entry      // those of them that have a patch there
 	letter     rune
+	quotes     bool // its entries say what they deleted
 }
 
 func (r *rig) Applied() mesh.Vector                                                     { return r.text.Version() }
@@ -51,7 +52,7 @@ func (r *rig) Available()                                                       
 const keep = 1000 * time.Second
 
 func newRig(t *testing.T, seed uint64) *rig {
-	r := &rig{T: t, rand: rand.New(rand.NewPCG(seed, 0)), text: text.New(), versions: []mesh.Vector{{}}, letter: 0x10000}
+	r := &rig{T: t, rand: rand.New(rand.NewPCG(seed, 0)), text: text.New(), versions: []mesh.Vector{{}}, letter: 0x10000, quotes: seed%3 != 2}
 	r.tables = document.Tables{
 		Disk: kvtest.NewDisk(), Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"),
 		Index: kv.Table("I"), Tombstones: kv.Table("x"), Erasing: kv.Table("y"),
@@ -149,6 +150,9 @@ func (r *rig) edit(author string, lag int) {
 const window = 30
 
 func (r *rig) apply(e document.Edit) {
+	if !e.IsBeforeFormat12() && r.quotes {
+		e.Quote(r.text)
+	}
 	r.text.Apply(&e.Edit)
 	r.docs.Apply(r.doc, &e, nil, r)
 	r.versions = append(r.versions, r.text.Version())

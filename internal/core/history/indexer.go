@@ -56,7 +56,7 @@ const (
 	// maxSeenAgain bounds the words that an entry repeats because a rival deleted them first.
 	// Otherwise each of many tiny edits on an old base could cost the disk a whole document.
 	maxSeenAgain = 16 << 10
-	// maxFurtherMarks bounds an edit's further marks, beyond one for each patch, for the same reason.
+	// maxFurtherMarks bounds an edit's further marks, for the same reason. Beyond it, one mark covers all the rest of a patch.
 	maxFurtherMarks = 4 << 10
 	// jobBytes of entries end a job.
 	jobBytes = 8 << 20
@@ -227,9 +227,12 @@ func appendEffects(effects []effect, patches []text.Patch) []effect {
 func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Change) (entry *Entry, err error) {
 	act, id := review.ParseID(e.ID)
 	entry = &Entry{ID: id, Author: e.Author, UnixMS: e.UnixMS, Tokens: e.Tokens, Reason: e.Reason, Formatting: change.PinKinds&structure.Kinds != 0}
+	if formatting, isSure := formats(e, act); isSure {
+		entry.Formatting = formatting
+	}
 	switch {
 	case act == review.Accepted:
-		if reviewer, asked := review.TextOf(x.text, before).ReviewerOf(&e.Edit); asked {
+		if reviewer, asked := x.reviewerOf(e, before); asked {
 			entry.State, entry.DecidedBy = Accepted, reviewer
 		}
 		entry.Tokens, err = x.tokens.swap(x.lastBlock(), id, 0)
@@ -246,7 +249,24 @@ func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Chan
 		entry.earlier, err = x.earlierCopies(e)
 	}
 	x.addWords(entry, e, before)
+	if entry.isKeystroke() && len(x.effects) == 1 && !entry.hadRivals {
+		entry.wordEnds = wordEndsOf(x.text, x.effects[0], entry.Patches[0])
+	}
 	return entry, err
+}
+
+// formats reports whether an edit changes the structure, if its entry tells. The entry does not say of which kind the pins are that it removes.
+func formats(e *document.Edit, act review.Act) (formatting, isSure bool) {
+	formatting = slices.ContainsFunc(e.Pins, func(p text.Pin) bool { return structure.Kinds.Has(p.Kind) }) ||
+		e.Values != nil && len(e.Values.Paints)+len(e.Values.Writes) > 0
+	return formatting, !e.IsBeforeFormat12() && (formatting || len(e.Patches) > 0 || len(e.Unpins) == 0 || act != "")
+}
+
+func (x *indexer) reviewerOf(decision *document.Edit, before mesh.Vector) (name string, asked bool) {
+	if decision.IsBeforeFormat12() {
+		return review.TextOf(x.text, before).ReviewerOf(&decision.Edit)
+	}
+	return decision.Reviewer()
 }
 
 // suggestionOf finds the suggestion that a decision removes. Its head is the first pin to go.
@@ -342,28 +362,30 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
 		growth += f.inserted - f.deleted
 	}
 	entry.hadRivals, entry.removed = true, words.String()
-	stride := (seen + maxFurtherMarks - 1) / maxFurtherMarks
+	left := maxFurtherMarks
 	for _, p := range e.Patches {
 		if isCopy || p.Insert == "" && p.Delete > 0 {
 			x.effects = append(x.effects, effect{at: x.placeNow(e.Base, p.At)})
 		}
 		if p.Delete > 1 {
-			x.markFurtherPieces(e.Base, p, stride)
+			left -= x.markFurtherPieces(e.Base, p, left, seen > maxFurtherMarks)
 		}
 	}
 	slices.SortStableFunc(x.effects, func(a, b effect) int { return a.at - b.at })
 }
 
-// markFurtherPieces marks each place but the first at which a patch's deleted characters lie. It looks at one in every stride, and at the last.
-// Which those are must depend on the edit alone, or edits that a version lacks could change its history.
-func (x *indexer) markFurtherPieces(base mesh.Vector, p text.Patch, stride int) {
-	placeOf := func(i int) int { return x.placeNow(base, p.At+min(i*stride, p.Delete-1)) }
+// markFurtherPieces marks each place but the first at which a patch's deleted characters lie, up to so many, and returns how many.
+// Whether there are more depends on edits that some version may lack. So if there could be, it also notes all that they lie within.
+func (x *indexer) markFurtherPieces(base mesh.Vector, p text.Patch, most int, mayHaveMore bool) (marks int) {
+	placeOf := func(i int) int { return x.placeNow(base, p.At+i) }
+	start, end := placeOf(0), placeOf(p.Delete-1)
+	marked := start
 	var bisect func(first, last, firstPlace, lastPlace int)
 	bisect = func(first, last, firstPlace, lastPlace int) {
 		switch {
-		case firstPlace == lastPlace:
+		case firstPlace == lastPlace || marks == most:
 		case first+1 == last:
-			x.effects = append(x.effects, effect{at: lastPlace, further: true})
+			x.effects, marks, marked = append(x.effects, effect{at: lastPlace, further: true}), marks+1, lastPlace
 		default:
 			middle := (first + last) / 2
 			place := placeOf(middle)
@@ -371,8 +393,14 @@ func (x *indexer) markFurtherPieces(base mesh.Vector, p text.Patch, stride int) 
 			bisect(middle, last, place, lastPlace)
 		}
 	}
-	last := (p.Delete - 1 + stride - 1) / stride
-	bisect(0, last, placeOf(0), placeOf(last))
+	bisect(0, p.Delete-1, start, end)
+	if marked < end {
+		x.effects = append(x.effects, effect{at: marked, further: true, covers: end - marked})
+	}
+	if mayHaveMore && start < end {
+		x.effects = append(x.effects, effect{at: start, further: true, covers: end - start, onlyBounds: true})
+	}
+	return marks
 }
 
 // saveImage keeps the text as it is now.

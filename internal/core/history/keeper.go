@@ -123,6 +123,15 @@ func (k *Keeper) Has(doc *document.Document, version mesh.Vector) (bool, error) 
 	return false, err
 }
 
+// IsFarFrom reports whether a document's index may need more than one job to include a version. Call Has first.
+func (k *Keeper) IsFarFrom(name string, version mesh.Vector) bool {
+	var indexed uint64
+	if i := k.get(name).indexed; i != nil {
+		indexed = i.Sum()
+	}
+	return version.Sum() > indexed+uint64(k.config.Tuning.JobEdits)
+}
+
 // Remake has a document's index made afresh, because one of its rows is damaged.
 func (k *Keeper) Remake(name string) {
 	d := k.get(name)

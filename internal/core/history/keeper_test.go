@@ -71,7 +71,7 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 }
 
 // A request can wait for some six jobs, of half a second each. After a flood or a refill, the index needs one for every JobEdits of the whole history.
-func TestBugHistoryWaitsForItsWholeIndex(t *testing.T) {
+func TestBugARangesHistoryWaitsForItsWholeIndex(t *testing.T) {
 	known.Bug(t, "known-31", "the first query had to wait for")
 	r := newRig(t, 0)
 	r.setLoad(document.Busy)

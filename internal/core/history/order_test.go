@@ -60,6 +60,7 @@ func writeApart(t *testing.T, seed uint64) (*logs, [mesh.Sites]*rig) {
 			continue
 		}
 		e.Site, e.Seen, e.UnixMS = site, seen, int64(n/2)+int64(site)*int64(seed%3)*3
+		e.Quote(r.text)
 		l[site], last = append(l[site], e), e
 		if random.IntN(3) == 0 {
 			r.reader()

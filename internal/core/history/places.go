@@ -17,8 +17,15 @@ func placesOf(trace []byte) []byte {
 	var s steps
 	s.decode(trace)
 	var places []effect
-	for _, f := range s.effects {
-		places = join(places, f)
+	for _, edit := range s.list {
+		for _, f := range s.effectsOf(edit) {
+			places = join(places, f)
+		}
+		for _, f := range s.effectsOf(edit) {
+			if f.covers > 0 { // It counts characters that the edit's later effects have left.
+				places = join(places, effect{at: f.at, inserted: f.covers, deleted: f.covers})
+			}
+		}
 	}
 	var w wire.Writer
 	end := 0

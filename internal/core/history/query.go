@@ -65,6 +65,7 @@ func (r *Reader) Version() mesh.Vector { return r.head.version.Vector }
 type Query struct {
 	Author   string
 	Refusals bool // also the suggestions that were not applied
+	Runs     bool // a person's run of typing as one entry, in whole words. The end of a page ends a run.
 	// Within has the edits that are to be looked at. It is the Reader's version for a first page, and any site's Next for another.
 	Within mesh.Vector
 	// Range, unless it is nil, picks the changes that made part of the text at RangeAt.
@@ -100,6 +101,9 @@ type search struct {
 	// With a floor it takes no entries. It goes back only so far, and sets More if one on the way is not by the Author.
 	floor  *mesh.Vector
 	detour *detour // says which edits made the range, until the search has come to its end
+
+	runs []*typingRun // that may have earlier edits
+	own  *typingRun   // that the edit in hand is in
 }
 
 // List goes through the blocks that have the author, or for a range through the places of all.
@@ -127,14 +131,14 @@ func (s *search) run() (Page, error) {
 	mayHaveAuthor := mayHave(q.Author)
 	err := r.rows.backwards(letter, r.head.first, s.Reached.Sum(), func(b span, rest []byte) (bool, error) {
 		var err error
-		switch {
+		switch s.endPausedRuns(b); {
 		case s.floor != nil && s.floor.Includes(s.Reached):
 			return false, nil
 		case q.Range != nil && !b.to.Includes(s.Reached):
 			return false, nil // The range cannot be followed across a hole.
 		case q.Range != nil:
 			err = s.follow(b, rest)
-		case q.Author == "" || mayHaveAuthor(rest):
+		case q.Author == "" || mayHaveAuthor(rest) || len(s.runs) > 0:
 			s.Reached = s.Reached.Meet(b.to)
 			err = s.visit(b)
 		default:
@@ -171,7 +175,7 @@ func (s *search) onDetour() bool { return s.detour != nil && !s.detour.reached.I
 // follow takes the range back through one block.
 func (s *search) follow(b span, places []byte) error {
 	earlier, touches := passBy(places, s.Page.Range)
-	if touches || s.Reached != b.to || s.onDetour() {
+	if touches || s.Reached != b.to || s.onDetour() || len(s.runs) > 0 {
 		return s.visit(b)
 	}
 	s.Page.Range, s.Reached = earlier, b.from
@@ -207,6 +211,7 @@ func (s *search) visit(b span) error {
 				return err
 			}
 		}
+		s.passRuns(s.steps.effectsOf(*edit))
 		s.Page.Range = earlier
 		s.Reached[edit.site]--
 	}
@@ -229,6 +234,9 @@ func (s *search) take(words *block, edit *step) (err error) {
 	if byAnother || hidden || h.repeats(s.Within) {
 		return nil
 	}
+	if len(s.runs) > 0 && s.Bytes < s.MaxBytes && s.joinRun(words.entry(edit.entry), s.steps.effectsOf(*edit)) {
+		return nil
+	}
 	version := s.Reached.Meet(s.Within)
 	mayBeCutForOthers := h.flags&truncated != 0 && h.flags&hadRivals != 0 && version != s.Reached
 	isFull := s.Bytes+len(words.encoded(edit.entry)) > s.MaxBytes || mayBeCutForOthers && s.Tired != nil && s.Tired()
@@ -242,6 +250,9 @@ func (s *search) take(words *block, edit *step) (err error) {
 	})
 	if mayBeCutForOthers {
 		err = s.readWordsAgain(e, edit.site)
+	}
+	if s.Runs {
+		s.beginRun(e, s.steps.effectsOf(*edit))
 	}
 	s.Entries, s.Bytes = append(s.Entries, e), s.Bytes+e.Bytes()
 	return err
@@ -260,7 +271,7 @@ func undo(effects []effect, r review.Range, skipsFurtherMarks bool) (earlier rev
 		growth += f.inserted - f.deleted
 		switch {
 		case f.isMark(): // A mark moves nothing, and may lie inside the insert before it.
-			marked = marked || f.at >= r.From && !(f.further && skipsFurtherMarks)
+			marked = marked || f.end() >= r.From && !f.onlyBounds && !(f.further && skipsFurtherMarks)
 		case f.inserted == 0 && f.at >= r.From, f.at < r.To && end > r.From:
 			touched = true
 			earlier.From, earlier.To = min(earlier.From, wasAt), max(r.To-growth, wasAt+f.deleted)

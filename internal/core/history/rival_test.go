@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -50,8 +49,7 @@ func TestARangeHasEachPieceOfADeletionThatARivalHadMadeToo(t *testing.T) {
 	}
 }
 
-func TestBugARangeLacksAShortPieceOfALongDeletionThatARivalHadMadeToo(t *testing.T) {
-	known.Bug(t, "range-history-1", "lacks the deletion")
+func TestARangeHasAShortPieceOfALongDeletionThatARivalHadMadeToo(t *testing.T) {
 	deleteAroundTyping(t, 100_000, []int{50_001, 50_011}, "", "first", "second").wantDeletionBetweenTyping("second")
 }
 
@@ -65,11 +63,17 @@ func TestADeletionThatARivalHadMadeTooHasFewMarks(t *testing.T) {
 	reader := r.reader()
 	r.must(reader.rows.backwards(traceRows, 0, reader.Version().Sum(), func(_ span, trace []byte) (bool, error) {
 		reader.steps.decode(trace)
-		if last := reader.steps.list[len(reader.steps.list)-1]; last.end-last.start > maxFurtherMarks+2 {
+		if last := reader.steps.list[len(reader.steps.list)-1]; last.end-last.start > maxFurtherMarks+3 {
 			t.Errorf("it has %d", last.end-last.start)
 		}
 		return false, nil
 	}))
+	for _, at := range []int{2, 6 * maxFurtherMarks, 5*length - 10} {
+		entries := r.list(reader, Query{Range: &review.Range{From: at, To: at + 6}})
+		if !slices.ContainsFunc(entries, func(e *Entry) bool { return e.Author.Name == "second" }) {
+			t.Errorf("the history at %d lacks it", at)
+		}
+	}
 }
 
 func TestARevertLeavesWordsThatAreBackBesideADeletionThatARivalHadMadeToo(t *testing.T) {

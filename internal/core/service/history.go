@@ -15,13 +15,16 @@ type History struct {
 	After     string // a version of any age, which it must include
 	Fresh     bool
 	Unindexed bool // only a text is wanted, which needs no index
+	// OrFromLog means that the log will do, if the index is far behind.
+	OrFromLog bool
 }
 
 // Past is a document's history. It may be used on any goroutine.
 type Past struct {
 	*document.Past
-	After   mesh.Vector  // of History.After
-	Indexed mesh.Vector  // at least
+	After   mesh.Vector // of History.After
+	Indexed mesh.Vector // at least, unless FromLog is set
+	FromLog bool
 	FreshAt mesh.Instant // when Indexed was last known to hold every acknowledged edit
 
 	secret Secret
@@ -94,15 +97,17 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 	} else if past == nil {
 		return errCopyingHistory
 	}
+	fromLog := false
 	if !h.Unindexed {
 		indexed, err := s.history.Has(d, *c.atLeast)
-		if err != nil {
+		fromLog = !indexed && h.OrFromLog && s.history.IsFarFrom(d.Name(), *c.atLeast)
+		if err != nil && !fromLog {
 			return s.refuse(c, problem.New(problem.Recovering, "this site cannot index this document's history: try another site, and tell the operator. %v", err))
-		} else if !indexed {
+		} else if !indexed && !fromLog {
 			return errIndexing
 		}
 	}
-	return s.answer(c, Answer{Past: &Past{Past: past, After: after, Indexed: *c.atLeast, FreshAt: c.freshAt, secret: s.signer.secret}})
+	return s.answer(c, Answer{Past: &Past{Past: past, After: after, Indexed: *c.atLeast, FromLog: fromLog, FreshAt: c.freshAt, secret: s.signer.secret}})
 }
 
 // RemakeIndex has the index of a document's history made afresh.

@@ -18,6 +18,7 @@ var (
 		{"to", "integer", "the end of that range"},
 		{"at", "string", "the history as of this version, which from and to then refer to"},
 		{"suggestions", "boolean", "also the suggestions that were rejected or found outdated"},
+		{"runs", "boolean", "list a person's run of typing as one change, in whole words"},
 		{"after", "string", "the next of the page before, or a version that the list must include"},
 		freshParameter,
 		pageSizeParameter,
@@ -43,7 +44,8 @@ func (s *server) history(c *call) error {
 		// suggestions adds what was proposed and never applied. Off because that did not change the text; turn it on to see all that an author tried.
 		// Not measured; journal/history-index.md is about the history.
 		Choice: c.choice(read), Author: q.Get("author"), Range: read.Range, Refusals: q.flag("suggestions"), Limit: q.pageSize(),
-		MarkNames: c.who.credential != nil,
+		// runs is for a list that people read. Off because a program that traces an edit looks for its ID, and a run has only its last edit's.
+		Runs: q.flag("runs"), MarkNames: c.who.credential != nil,
 	}
 	if q.err != nil {
 		return q.err

@@ -48,7 +48,7 @@ func (h *Work) WithHistory(ctx context.Context, caller string, request replica.H
 		}
 		return borrowed.CoverWords(bytes)
 	})
-	if !request.Unindexed && !r.Version().Includes(a.Past.Indexed) {
+	if !request.Unindexed && !a.Past.FromLog && !r.Version().Includes(a.Past.Indexed) {
 		return asOf, errIndexRemade
 	}
 	return asOf, HistoryError(work(ctx, a.Past, r))
@@ -57,7 +57,7 @@ func (h *Work) WithHistory(ctx context.Context, caller string, request replica.H
 func HistoryError(err error) error {
 	_, isProblem := errors.AsType[*problem.Error](err)
 	switch {
-	case err == nil, isProblem, errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+	case err == nil, isProblem, errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled), errors.Is(err, history.ErrNeedsIndex):
 		return node.InTime(err)
 	case errors.Is(err, document.ErrNotHeld):
 		return errNotHeld

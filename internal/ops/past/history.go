@@ -2,6 +2,7 @@ package past
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -25,6 +27,7 @@ type HistoryQuery struct {
 	Author   string
 	Range    *docs.Range
 	Refusals bool // also the suggestions that were rejected or outdated
+	Runs     bool // a run of typing as one entry
 	Limit    int
 
 	MarkNames bool // for Author: see review.FromFile
@@ -46,6 +49,8 @@ type HistoryEntry struct {
 	Formatting bool            `json:"formatting,omitzero" jsonschema:"it changed the document's structure"`
 	Truncated  bool            `json:"truncated,omitzero" jsonschema:"some of its words are left out"`
 	Version    string          `json:"version" jsonschema:"the document just after it"`
+	Edits      int             `json:"edits,omitzero" jsonschema:"with runs: how many edits this run of typing has"`
+	Since      time.Time       `json:"since,omitzero" jsonschema:"with runs: the time of its first"`
 	Patches    []history.Patch `json:"patches"`
 }
 
@@ -84,7 +89,17 @@ func parseHistoryCursor(after string) (*historyCursor, error) {
 	return c, nil
 }
 
-func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPage, err error) {
+func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (HistoryPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
+	defer cancel()
+	page, err := o.listHistory(ctx, q, q.Range == nil && !q.Refusals && !q.Runs)
+	if errors.Is(err, history.ErrNeedsIndex) {
+		return o.listHistory(ctx, q, false)
+	}
+	return page, err
+}
+
+func (o *Ops) listHistory(ctx context.Context, q HistoryQuery, orFromLog bool) (page HistoryPage, err error) {
 	came := time.Now()
 	cursor, err := parseHistoryCursor(q.After)
 	if err != nil {
@@ -96,9 +111,13 @@ func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPage
 	if q.At != "" {
 		q.After = q.At
 	}
-	asOf, err := o.work.WithHistory(ctx, q.Caller, replica.History{Doc: q.Doc, After: q.After, Fresh: q.Fresh}, func(ctx context.Context, past *service.Past, r *history.Reader) error {
+	request := replica.History{Doc: q.Doc, After: q.After, Fresh: q.Fresh, OrFromLog: orFromLog}
+	asOf, err := o.work.WithHistory(ctx, q.Caller, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
 		r.MarkNames(q.MarkNames)
-		listed := r.Version()
+		listed, list := r.Version(), r.List
+		if past.FromLog {
+			listed, list = past.Indexed, r.ListFromLog
+		}
 		if q.At != "" {
 			listed = past.After
 		}
@@ -106,7 +125,7 @@ func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPage
 		if err != nil {
 			return err
 		}
-		found, err := r.List(query)
+		found, err := list(query)
 		page.Version, page.More, page.Bytes = past.NameOf(listed), found.More, found.Bytes
 		if found.More {
 			page.Next = historyCursor{page.Version, found.Next, found.Reached, found.Range}.String()
@@ -115,7 +134,10 @@ func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPage
 		for i, e := range found.Entries {
 			page.Entries[i] = HistoryEntry{
 				Byline: reviews.BylineOf(e.ID, e.Author, e.UnixMS), Tokens: e.Tokens, Reason: e.Reason, State: e.State.String(), DecidedBy: e.DecidedBy,
-				Formatting: e.Formatting, Truncated: e.Truncated, Version: past.NameOf(e.Version), Patches: e.Patches,
+				Formatting: e.Formatting, Truncated: e.Truncated, Version: past.NameOf(e.Version), Patches: e.Patches, Edits: e.Edits,
+			}
+			if e.Edits > 0 {
+				page.Entries[i].Since = time.UnixMilli(e.SinceMS).UTC()
 			}
 		}
 		return err
@@ -129,7 +151,7 @@ func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (page HistoryPage
 func (o *Ops) historyQueryOf(ctx context.Context, q HistoryQuery, cursor *historyCursor, listed mesh.Vector, past *service.Past, r *history.Reader) (history.Query, error) {
 	deadline := time.Now().Add(searchWithin)
 	query := history.Query{
-		Author: q.Author, Refusals: q.Refusals, Within: listed, Limit: q.Limit, MaxBytes: heavy.PageBytes,
+		Author: q.Author, Refusals: q.Refusals, Runs: q.Runs, Within: listed, Limit: q.Limit, MaxBytes: heavy.PageBytes,
 		Tired: func() bool { return time.Now().After(deadline) },
 	}
 	if cursor != nil {

@@ -66,6 +66,8 @@ export interface HistoryEntry extends Byline {
   decided_by?: string;
   reason?: string;
   formatting?: boolean;
+  /** With `runs`: the time of the first edit of a run of typing. */
+  since?: string;
   /** The document just after this change, for `textAt` and `restore`. */
   version: string;
   patches: { deleted: string; inserted: string }[] | null;
@@ -157,8 +159,8 @@ export class Review {
     return this.act(`comments/${idInPath(comment)}/resolve`);
   }
 
-  /** Changes, newest first. `suggestions` adds those that were rejected or outdated. */
-  history({ signal, onStale, ...query }: ListOptions & { author?: string; suggestions?: boolean } = {}): AsyncGenerator<HistoryEntry> {
+  /** Changes, newest first. `suggestions` adds those that were rejected or outdated. `runs` joins each run of typing. */
+  history({ signal, onStale, ...query }: ListOptions & { author?: string; suggestions?: boolean; runs?: boolean } = {}): AsyncGenerator<HistoryEntry> {
     return this.client.items(`${docPath(this.doc)}/history`, "entries", this.withOwnWrites({ limit: 100, ...query }), signal, onStale);
   }
 

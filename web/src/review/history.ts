@@ -8,12 +8,6 @@ import { action, byline, clip, openDialog, replacement, sentence } from "./parts
 
 const entriesAtOnce = 100;
 const mostParagraphs = 300;
-/** Small edits of one person's that are no further apart than this are shown as one. */
-const sameTypingMs = 60_000;
-const keystrokeUnits = 20;
-
-/** Newest first, as the history is. */
-type Run = HistoryEntry[];
 
 /** Who changed a clause or the whole document, and when, with the ways back. */
 export class HistoryPanel {
@@ -50,7 +44,7 @@ export class HistoryPanel {
     const whole = this.scope.value === "all";
     this.loading.abort();
     const { signal } = (this.loading = new AbortController());
-    const entries = this.review().history({ signal, ...(!whole && { ...editor.offsets(clause), at: editor.session.sync.version }) });
+    const entries = this.review().history({ signal, runs: true, ...(!whole && { ...editor.offsets(clause), at: editor.session.sync.version }) });
     this.shownClause = clause.text;
     this.subject.textContent = whole ? "" : `“${clip(clause.text.trim(), 90)}”`;
     list.replaceChildren();
@@ -64,7 +58,7 @@ export class HistoryPanel {
         page.push(next.value);
       }
       signal.throwIfAborted();
-      list.append(...gather(page).map((run) => this.card(run)));
+      list.append(...page.map((entry) => this.card(entry)));
       more.hidden = page.length < entriesAtOnce;
       if (!list.firstChild) list.append(h("p", { class: "empty" }, "No changes are recorded here."));
     };
@@ -80,19 +74,16 @@ export class HistoryPanel {
     return { from, to, text: text.slice(from, Math.min(to, from + 1000)) };
   }
 
-  private card(run: Run): HTMLElement {
-    const [entry] = run;
-    const patches = run.toReversed().flatMap((each) => each.patches ?? []);
-    const words = patches
-      .slice(0, 200)
-      .flatMap((patch, i) => [i > 0 && run.length === 1 && " … ", ...replacement(patch.deleted, patch.inserted, 300)]);
+  private card(entry: HistoryEntry): HTMLElement {
+    const patches = (entry.patches ?? []).slice(0, 200);
+    const words = patches.flatMap((patch, i) => [i > 0 && " … ", ...replacement(patch.deleted, patch.inserted, 300)]);
     const name = authorName(entry.author);
     const notes = [
       entry.decided_by && `Accepted by ${authorName(entry.decided_by)}`,
       entry.tokens > 0 && plural(entry.tokens, "token"),
       entry.formatting && "Formatting",
     ].filter(Boolean);
-    const revert = action("Undo from here…", "Saving…", () => this.revert(entry.author, run.at(-1)!.time));
+    const revert = action("Undo from here…", "Saving…", () => this.revert(entry.author, entry.since ?? entry.time));
     revert.title = `Suggest undoing this and every later change by ${name}`;
     return h(
       "section",
@@ -146,18 +137,4 @@ export class HistoryPanel {
       : `Restoring the whole document to this would change ${changes}. Its formatting would be as it was then, too.`;
     const dialog = openDialog(`After ${authorName(author)}'s change, ${when(time)}`, subtitle, buttons, body);
   }
-}
-
-/** Joins each run of keystrokes. A larger change stands alone, so that the version before it can be restored. */
-function gather(entries: HistoryEntry[]): Run[] {
-  const isKeystroke = ({ agent, state, patches }: HistoryEntry) =>
-    !agent && state === "applied" && patches?.length === 1 && patches[0].deleted.length + patches[0].inserted.length <= keystrokeUnits;
-  const runs: Run[] = [];
-  for (const entry of entries) {
-    const later = runs.at(-1)?.at(-1);
-    const continues = later?.author === entry.author && Math.abs(Date.parse(later.time) - Date.parse(entry.time)) < sameTypingMs;
-    if (continues && isKeystroke(entry) && isKeystroke(later)) runs.at(-1)!.push(entry);
-    else runs.push([entry]);
-  }
-  return runs;
 }
