@@ -95,6 +95,7 @@ mutants:
 # The protocol's model: every state within wide bounds, ten million random walks, and a counterexample for each weakened rule.
 model:
 	go test ./internal/check/model -v -timeout 0 -long -walks 10000000
+	go test ./internal/check/model/marks -v -timeout 0 -seeds 100000 -length 1 -entries 3
 
 # Takes the figures of docs/performance.md afresh. BASELINE is a commit, or a folder with its source.
 BASELINE ?= 834a5a7

@@ -52,7 +52,7 @@ func (p *purge) passScene(l *leaf) (isStale bool) {
 		case t.by == nil:
 		case t.depth > 0:
 			b := l.bracketOf(t.span)
-			s.open = append(s.open, span{t.span, t.by, b != nil && b.when.lastsFrom(p.sweep.target)})
+			s.open = append(s.open, span{t.span, t.by, b != nil && b.when.lastsFrom(p.sweep.target), nil})
 		default:
 			isStale = s.close(t.span) == nil || isStale
 		}
@@ -125,9 +125,10 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 	s.cast.version = p.version
 	var inserters runList[*actor]
 	var traces []trace
+	ends := s.endsIn(l)
 	for x := range l.strands(l.scene.withEnds(s.ends)) {
 		if x.depth != 0 {
-			traces = p.appendEnd(traces, l, x.trace)
+			traces = p.appendEnd(traces, l, ends, x.trace)
 			continue
 		}
 		if len(s.open)+len(long) == 0 || x.segment != nil && !p.inserted(&p.target, l.dots.insertion(x.segment)) {
@@ -165,28 +166,60 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 	return newScene(inserters.packed(), traces)
 }
 
-// appendEnd opens or closes a span, if it is one that must be kept.
-func (p *purge) appendEnd(traces []trace, l *leaf, t trace) []trace {
-	s := &p.folder.stage
-	claimed := func() int { return slices.IndexFunc(s.ends, func(e claimEnd) bool { return e.span == t.span }) }
-	wasKept := t.by != nil
-	if t.depth < 0 {
-		t.by = s.close(t.span)
-	} else if b := l.bracketOf(t.span); b != nil {
-		if !wasKept {
-			t.by = s.cast.ofPatch(s.ends[claimed()].patch)
+// leafEnds says, by their spans, what a leaf has of the ends that are among its traces.
+type leafEnds struct {
+	claims   map[ConflictID]patchID
+	brackets map[ConflictID]int
+}
+
+func (s *stage) endsIn(l *leaf) leafEnds {
+	ends := leafEnds{make(map[ConflictID]patchID, len(s.ends)), map[ConflictID]int{}}
+	for _, e := range s.ends {
+		ends.claims[e.span] = e.patch
+	}
+	for i, b := range l.brackets {
+		if b.span != 0 {
+			ends.brackets[b.span] = i
 		}
-		s.open = append(s.open, span{t.span, t.by, b.when == nil})
-	} else if i := claimed(); i >= 0 && p.waitsForCopy(s.ends[i].patch) && l.claims.has(s.ends[i].patch) {
-		t.by = s.cast.ofPatch(s.ends[i].patch)
-		s.open = append(s.open, span{t.span, t.by, false})
-	} else {
+	}
+	return ends
+}
+
+// appendEnd opens or closes a span, if it is one that must be kept.
+func (p *purge) appendEnd(traces []trace, l *leaf, ends leafEnds, t trace) []trace {
+	s := &p.folder.stage
+	patch, isClaimed := ends.claims[t.span]
+	i, hasBracket := ends.brackets[t.span]
+	switch {
+	case t.depth < 0:
+		t.by = s.close(t.span)
+	case hasBracket && s.isAmidCrowd(l.brackets[i].when, p.limits.scene):
+		t.by, l.brackets[i].span = nil, 0
+	case hasBracket:
+		if t.by == nil {
+			t.by = s.cast.ofPatch(patch)
+		}
+		s.open = append(s.open, span{t.span, t.by, l.brackets[i].when == nil, l.brackets[i].when})
+	case isClaimed && p.waitsForCopy(patch) && l.claims.has(patch):
+		t.by = s.cast.ofPatch(patch)
+		s.open = append(s.open, span{id: t.span, by: t.by})
+	default:
 		t.by = nil
 	}
-	if t.by == nil && claimed() < 0 {
+	if t.by == nil && !isClaimed {
 		return traces
 	}
 	return append(traces, t)
+}
+
+// isAmidCrowd reports whether so many open spans have a condition that any version which counts one more finds their conflict crowded.
+func (s *stage) isAmidCrowd(when *condition, limits sceneLimits) bool {
+	alike := 0
+	for i := 0; i < len(s.open) && len(s.open) >= limits.edits; i++ {
+		x := s.open[i]
+		alike += bit(when == nil && x.lasts || when != nil && x.when != nil && *when == *x.when)
+	}
+	return alike >= limits.edits
 }
 
 // crowdsOut counts some words, and reports whether they are of no use, because every usable version finds their conflict crowded.

@@ -102,6 +102,7 @@ type span struct {
 	by *actor
 	// lasts means that every usable version has the rival in conflict. Only a sweep sets it.
 	lasts bool
+	when  *condition // of its bracket, if it has one and does not last. Only a sweep sets it.
 }
 
 // spans are those that are open at some place.

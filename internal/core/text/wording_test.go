@@ -2,6 +2,7 @@ package text
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -177,5 +178,25 @@ func TestAnOpenConflictKeepsBoundedWordsAndASettledOneNone(t *testing.T) {
 	r.edit("eve", r.Version(), Patch{3, 4, "50"}, &Settlement{c.ID, c.From, c.To})
 	if weight := sceneWeight(); weight != 0 {
 		t.Errorf("%d bytes are kept of a settled conflict", weight)
+	}
+}
+
+// The rival has yet to settle, so the sweep cannot tell that every version has these in conflict.
+func TestASweepKeepsFewSpansOfAFloodWithALateRival(t *testing.T) {
+	r := newRivalry("in 30 days")
+	for range 5 * defaultLimits.scene.edits {
+		r.edit("bot", firstVersion, Patch{At: 3, Insert: "x"}, nil)
+	}
+	flooded := r.Version()
+	r.edit("ann", firstVersion, Patch{At: 3, Insert: "y"}, nil)
+	want := r.conflicts()
+	r.Settle(flooded)
+	tidyAll(r.Doc)
+	traces := 0
+	for l := range r.Freeze().leaves() {
+		traces += len(l.scene.orEmpty().traces)
+	}
+	if got := r.conflicts(); traces > 2*defaultLimits.scene.edits || !reflect.DeepEqual(got, want) {
+		t.Errorf("there are %d traces, and the list is the same: %v", traces, reflect.DeepEqual(got, want))
 	}
 }

@@ -160,7 +160,11 @@ export class Review {
   }
 
   /** Changes, newest first. `suggestions` adds those that were rejected or outdated. `runs` joins each run of typing. */
-  history({ signal, onStale, ...query }: ListOptions & { author?: string; suggestions?: boolean; runs?: boolean } = {}): AsyncGenerator<HistoryEntry> {
+  history({
+    signal,
+    onStale,
+    ...query
+  }: ListOptions & { author?: string; suggestions?: boolean; runs?: boolean } = {}): AsyncGenerator<HistoryEntry> {
     return this.client.items(`${docPath(this.doc)}/history`, "entries", this.withOwnWrites({ limit: 100, ...query }), signal, onStale);
   }
 

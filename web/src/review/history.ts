@@ -44,7 +44,11 @@ export class HistoryPanel {
     const whole = this.scope.value === "all";
     this.loading.abort();
     const { signal } = (this.loading = new AbortController());
-    const entries = this.review().history({ signal, runs: true, ...(!whole && { ...editor.offsets(clause), at: editor.session.sync.version }) });
+    const entries = this.review().history({
+      signal,
+      runs: true,
+      ...(!whole && { ...editor.offsets(clause), at: editor.session.sync.version }),
+    });
     this.shownClause = clause.text;
     this.subject.textContent = whole ? "" : `“${clip(clause.text.trim(), 90)}”`;
     list.replaceChildren();

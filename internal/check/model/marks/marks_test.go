@@ -6,13 +6,14 @@ import (
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 1500, "how many random histories to check")
-	length = flag.Int("length", 1, "of the first text, in the exhaustive search")
+	seeds   = flag.Uint64("seeds", 200, "how many random histories to check")
+	length  = flag.Int("length", 3, "of the first text, in the exhaustive search")
+	entries = flag.Int("entries", 2, "in each of its histories")
 )
 
 func TestEverySmallHistoryListsJustItsConflicts(t *testing.T) {
 	t.Parallel()
-	states, err := Explore(Rules{}, *length, 3)
+	states, err := Explore(Rules{}, *length, *entries)
 	if t.Log(states, "states"); err != nil {
 		t.Error(err)
 	}
@@ -29,16 +30,18 @@ func TestRandomHistoriesListJustTheirConflicts(t *testing.T) {
 
 func TestEachRuleIsNeeded(t *testing.T) {
 	t.Parallel()
-	for name, rules := range map[string]Rules{
-		"a second stamp": {OneStamp: true}, "stamps on replaced characters": {NoSelfStamps: true}, "telling": {UntoldUnborn: true},
-		"a rival from each site": {OneRival: true}, "born patches that stay": {BornLeaveAtOnce: true}, "a settler apart": {SettlerIsAnAuthor: true},
-		"inheriting": {NoInheriting: true}, "pooling": {NoPooling: true}, "a fence": {NoFence: true},
+	for _, c := range []struct {
+		without Rules
+		seed    uint64 // the first whose history shows it
+	}{
+		{Rules{OneStamp: true}, 4900}, {Rules{NoSelfStamps: true}, 1}, {Rules{UntoldUnborn: true}, 0}, {Rules{OneRival: true}, 0},
+		{Rules{BornLeaveAtOnce: true}, 0}, {Rules{SettlerIsAnAuthor: true}, 0}, {Rules{NoInheriting: true}, 0}, {Rules{NoPooling: true}, 0}, {Rules{NoFence: true}, 347},
 	} {
-		seed := uint64(0)
-		for ; seed < 20_000 && Run(rules, seed) == nil; seed++ {
+		if err := Run(Rules{}, c.seed); err != nil {
+			t.Errorf("seed %d: %v", c.seed, err)
 		}
-		if t.Log(name, "fails at seed", seed); seed == 20_000 {
-			t.Errorf("no history needs %s", name)
+		if Run(c.without, c.seed) == nil {
+			t.Errorf("seed %d passes with %+v", c.seed, c.without)
 		}
 	}
 }

@@ -1,0 +1,44 @@
+# Each side's whole wording
+
+**Problem.** Two people retyped "30" as "45" and "60". Only their first keys were rivals, so the editor offered "4" and "6". It pieced wordings together from the rivals' words, and gave up where those did not say enough.
+A conflict must give its whole range as each side wrote it, and one version must have one list at every site, however long ago the conflict arose.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Align the rivals' deleted words, by offset or by matching | Offsets agree only on one base, and matching guesses in "a fee, a fee". Keys that follow a rival are no rivals, and are not recorded at all. It is kept for crowded conflicts, where it says `cut` when in doubt. |
+| Take a side's living characters, by author | It is free, but wrong once somebody deletes the garble by hand, and for two runs of one author. |
+| Replay the log when somebody asks | Seconds for each conflict of a busy document, and nothing after expiry. |
+| Work them out as strings just before a sweep | A later rival can widen the range, and sites that had swept at different times would then differ. |
+| **Keep who inserted and deleted each character, where a conflict is open** | Chosen. One reading serves the window and what is kept of it, so sweeping cannot change an answer. |
+
+A leaf's *scene* has its rivals' ends, the inserters of its settled characters, and the purged words that a wording could show. A conflict is *crowded* beyond 8 authors, 1,000 edits or 8 MiB, and then has none.
+Those counts only grow, so a sweep that has seen enough of them may drop the scene, and a site that has not swept comes to the same answer.
+
+## What it costs
+
+`BenchmarkPeak`'s edits, 900,000 of them. These are single runs on a loaded machine, so times are shares of the processor's time for `Apply` in the same run. Nearly all of Peak's text is in conflict. A document with none pays four bytes for each patch in its window.
+
+| | no scenes | first draft | as built | with at most 4 authors |
+| --- | --- | --- | --- | --- |
+| sweeping, against merging | 0.30 | 1.69 | 0.61 | 0.62 |
+| heap, MB | 76 | 97 | 93 | 86 |
+| image, MB | 23.0 | 25.8 | 25.3 | 24.4 |
+| garbage, bytes an edit | 1,164 | 11,516 | 2,690 | 2,166 |
+
+**So at Peak the engine does about a quarter more work, all of it in sweeps, and holds 17 MB more.** We took that for right answers. [Marks](conflict-marks.md) should win it back, and would let a scene take the place of a calm conflict's quotes.
+
+The first draft kept a scene for every patch whose only rival had yet to settle, which is much of a busy clause. One that opens in a crowded conflict needs it only if that conflict is settled by someone who has not seen its rival.
+So a settlement now notes the patches that it passes by, at every site, and a conflict that a late rival makes with one of those counts as crowded. The draft also looked up every deleter, and every claim's ends, in each leaf.
+
+## One author
+
+Two patches of one author are rivals if both replace a same character. A claim has both sides of each character that its patch deleted, so that is a test of slots.
+A deletion of over 1,000 characters claims its whole span instead, and must be asked what its base showed. A sweep may have forgotten who inserted a character by then, so the scene keeps that too, for as long as such a claim is in the window.
+Edits from before format 12 keep the old rule and have no scenes, because some sites have them only in an image.
+
+## How we know
+
+`TestAgreesWithModel` reads each conflict from characters that it never purges, with bounds so small that histories cross them. It found a closing end that was missed in the middle of a sweep, and an image that did not encode the same twice.
+It shares the last step with the text, the reading of sides from a script. `wording_test.go` checks that by examples.
