@@ -52,7 +52,11 @@ export interface Conflict {
   to: number;
   original: string;
   rivals: { id: string; author: string; text: string; deleted?: string; scattered?: boolean }[];
-  /** Words may be missing from `original` or from a rival. Settling with those would delete them. */
+  /** The whole range as it would read had only one side written: one author's edits, each based on the one before. */
+  wordings: { author: string; text: string }[];
+  /** The whole range as it read before any side wrote. A crowded conflict lacks it. */
+  before?: string;
+  /** Words may be missing from `original`, a rival or a wording. Settling with those would delete them. */
   cut?: boolean;
 }
 
@@ -62,6 +66,8 @@ export interface HistoryEntry extends Byline {
   decided_by?: string;
   reason?: string;
   formatting?: boolean;
+  /** With `runs`: the time of the first edit of a run of typing. */
+  since?: string;
   /** The document just after this change, for `textAt` and `restore`. */
   version: string;
   patches: { deleted: string; inserted: string }[] | null;
@@ -153,8 +159,12 @@ export class Review {
     return this.act(`comments/${idInPath(comment)}/resolve`);
   }
 
-  /** Changes, newest first. `suggestions` adds those that were rejected or outdated. */
-  history({ signal, onStale, ...query }: ListOptions & { author?: string; suggestions?: boolean } = {}): AsyncGenerator<HistoryEntry> {
+  /** Changes, newest first. `suggestions` adds those that were rejected or outdated. `runs` joins each run of typing. */
+  history({
+    signal,
+    onStale,
+    ...query
+  }: ListOptions & { author?: string; suggestions?: boolean; runs?: boolean } = {}): AsyncGenerator<HistoryEntry> {
     return this.client.items(`${docPath(this.doc)}/history`, "entries", this.withOwnWrites({ limit: 100, ...query }), signal, onStale);
   }
 

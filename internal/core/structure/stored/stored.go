@@ -154,9 +154,12 @@ func Conversion(f *text.Frozen, site mesh.Site, key uint64) *text.Edit {
 	return &e
 }
 
+// PinKinds are those by which an edit of any format changes the structure.
+const PinKinds = pins.Kinds | 1<<sheet.PinKind
+
 // ChangesStructure reports whether an edit did more to it than give looks to its own words.
 func ChangesStructure(c text.Change) bool {
-	return c.SetsValues || c.PinKinds&(pins.Kinds|text.KindsOf(sheet.PinKind)) != 0
+	return c.SetsValues || c.PinKinds&PinKinds != 0
 }
 
 // MarkAccepted ends the author's name with a mark, in those of a version's passages that a tracked insertion of format 8 wrote.
