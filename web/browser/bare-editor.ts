@@ -10,9 +10,9 @@ import { Structured } from "../src/structure/structured";
 import type { Change } from "../src/sync/change";
 import { Sync } from "../src/sync/sync";
 import { FlatText } from "../src/view/flat-text";
-import { type Action, History, type Travel } from "../src/view/history";
+import { type Action, History, type Move, type Travel } from "../src/view/history";
 import type { Range } from "../src/view/positions";
-import type { Follower, Layout, TextView } from "../src/view/text-view";
+import type { Follower, Intent, Layout, TextView } from "../src/view/text-view";
 
 /** What any bare editor has told its person. */
 export const notices: string[] = [];
@@ -24,8 +24,6 @@ const element = () => ({
 });
 Object.assign(globalThis, {
   document: { hidden: true, createElement: element, querySelector: () => null, body: element() },
-  // Whoever is asked does not delete what undo could not bring back.
-  confirm: () => false,
 });
 
 /** As much of a TextView as the structure needs. */
@@ -40,7 +38,7 @@ class BareView {
 
   constructor(private session: Session) {
     this.text = new FlatText(session.sync.view());
-    this.history = new History(this.text, (range) => this.layout.remember?.(range));
+    this.history = new History(this.text);
   }
 
   get selectedRanges(): Range[] {
@@ -55,18 +53,25 @@ class BareView {
     this.selection = { anchor: from, head: to, from, to };
   }
 
-  replace([range]: Range[], insert: string): boolean {
-    const changes = this.layout.restrict!([{ ...range, insert }]).filter(({ from, to, insert }) => from < to || insert !== "");
+  chosenRanges = () => [this.selectedRanges];
+  hasUnseen = () => false;
+
+  replace(ranges: Range[], insert: string | string[], kind?: string, intent?: Intent): boolean {
+    const changes = ranges.map((range, i) => ({ ...range, insert: [insert].flat()[i] ?? "" }));
+    return this.type(changes, kind, intent);
+  }
+
+  type(wanted: Change[], _kind?: string, intent: Intent = {}): boolean {
+    const changes = (intent.reshapes ? wanted : this.layout.restrict!(wanted)).filter(({ from, to, insert }) => from < to || insert !== "");
     if (changes.length === 0) return false;
-    this.history.record(changes, false);
-    this.steps++;
-    this.applyOwn(changes, false);
+    if (!intent.continues) this.steps++;
+    this.applyOwn(this.history.record(changes, !!intent.continues), intent);
     return true;
   }
 
   show(changes: Change[]): void {
     this.history.follow(changes);
-    this.apply(changes, false, false);
+    this.apply(changes, false);
   }
 
   /** Counts the steps that have been begun. */
@@ -82,19 +87,22 @@ class BareView {
   readSelection() {}
   redraw() {}
 
-  private travel({ changes, finish }: Travel): void {
-    if (changes.length > 0) this.applyOwn(changes, true);
+  private travel(travel: Travel | undefined): void {
+    if (travel?.changes.length) this.applyOwn(travel);
+    travel?.finish();
+  }
+
+  private applyOwn(move: Move, intent: Intent = {}): void {
+    const changes = move.changes.map(({ from, to, insert }) => ({ from, to, insert }));
+    const finish = this.layout.prepare!(move, intent);
+    this.apply(changes.toReversed(), true);
+    this.session.type(changes);
     finish();
   }
 
-  private applyOwn(changes: Change[], replayed: boolean): void {
-    this.apply(changes.toReversed(), true, replayed);
-    this.session.type(changes);
-  }
-
-  private apply(changes: Change[], own: boolean, replayed: boolean): void {
+  private apply(changes: Change[], own: boolean): void {
     for (const change of changes) this.text.replace(change);
-    for (const follower of this.followers) follower(changes, own, replayed);
+    for (const follower of this.followers) follower(changes, own);
   }
 }
 
@@ -112,10 +120,15 @@ export async function openBare(client: Client, doc: string) {
   structured.looks = new Looks(await client.call<Styles>(`/v1/docs/${doc}/styles`));
   void session.run();
 
+  /** Waits until the editor has the cluster's newest text, but not its structure. */
+  async function heard(): Promise<void> {
+    while (session.sync.version !== (await client.read(doc, { to: 0 })).version) await pause(5);
+  }
+
   /** Waits until all is saved, and the editor has the cluster's newest text. */
   async function save(): Promise<void> {
     do await pause(5);
-    while (!session.sync.settled || !structured.pending.isInText || session.sync.version !== (await client.read(doc, { to: 0 })).version);
+    while (!session.sync.settled || session.sync.version !== (await client.read(doc, { to: 0 })).version);
   }
 
   /** The same, and until it has that text's structure. */
@@ -134,8 +147,28 @@ export async function openBare(client: Client, doc: string) {
     return () => ((session.sync.outgoing = outgoing), session.type([]));
   }
 
+  /** Puts the selection on a clipboard, and gives the way to paste that in any editor. */
+  function copy(cuts = false): (into?: Structured, intent?: Intent) => void {
+    const types = new Map([["text/plain", view.text.slice(view.selection.from, view.selection.to)]]);
+    const data = { getData: (type: string) => types.get(type) ?? "", setData: types.set.bind(types) } as unknown as DataTransfer;
+    structured.copy(data, view.chosenRanges());
+    if (cuts) view.replace(view.selectedRanges, "", undefined, { cut: true });
+    return (into = structured, intent = {}) => void into.paste(data, intent);
+  }
+
   await settle();
-  return { view, structured, formatter: new Formatter(editor, structured), save, settle, holdTyping, close: () => session.close() };
+  return {
+    editor,
+    view,
+    structured,
+    copy,
+    heard,
+    formatter: new Formatter(editor, structured),
+    save,
+    settle,
+    holdTyping,
+    close: () => session.close(),
+  };
 }
 
 export type BareEditor = Awaited<ReturnType<typeof openBare>>;

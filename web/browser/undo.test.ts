@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, describe, test, type TestContext } from "node:test";
+import type { ItemToCheck } from "../src/client";
 import { pause } from "../src/client/client";
-import { type Clip, clipOf } from "../src/structure/clip";
+import { clipOfMarked, type Marked } from "../src/structure/clip";
+import { hideSelection } from "../src/structure/hidden";
 import type { Operation, Structure } from "../src/structure/protocol";
-import { knownBug } from "../test/known";
 import { Random } from "../test/model";
 import { type BareEditor, notices, openBare } from "./bare-editor";
 import { type Cluster, createDocument, startCluster } from "./cluster";
@@ -35,7 +36,7 @@ const looks: Operation[] = [
 ];
 
 /** As the editor reads pasted HTML. */
-function pasted(text: string, formats: object[], ...more: Operation[]): Clip {
+function pasted(text: string, formats: object[], ...more: Operation[]): Marked {
   const ends = [...text.matchAll(/\n/g)].map(({ index }) => index);
   const paragraphs = ends.map((end, i): Operation => ({ op: "paragraph", from: end, to: end + 1, set: formats[i] ?? {}, clear: true }));
   return { text, operations: [{ op: "format", from: 0, to: 1, set: { bold: true }, clear: true }, ...paragraphs, ...more] };
@@ -43,7 +44,7 @@ function pasted(text: string, formats: object[], ...more: Operation[]): Clip {
 const twoParagraphs = pasted("12\n34\n", [{ style: "Heading2" }]);
 const table = pasted("5\n6\n7\n8\n", [], { op: "make_table", from: 0, to: 8, columns: 2 });
 
-async function colleague(doc: string, operations: Operation[], patches: object[] = []): Promise<void> {
+async function colleague(doc: string, operations: object[], patches: object[] = []): Promise<void> {
   const [{ client }] = cluster.sites;
   const { version: base } = await client.read(doc);
   await client.write(doc, operations.length > 0 ? "structure" : "edits", {
@@ -75,6 +76,11 @@ async function saved(doc: string) {
   }));
 }
 
+async function toCheck(doc: string): Promise<string[]> {
+  const items = await cluster.sites[0].client.listAll<ItemToCheck>(`/v1/docs/${doc}/to-check`, "items");
+  return items.filter(({ kind }) => kind !== "reference").map(({ id, state }) => `${id} ${state}`);
+}
+
 function act({ view, structured, formatter }: BareEditor, random: Random): string {
   const text = view.text.toString();
   const edges = [...text.matchAll(/\n/g)].flatMap(({ index }) => [index, index + 1]);
@@ -87,8 +93,8 @@ function act({ view, structured, formatter }: BareEditor, random: Random): strin
     enter: () => view.replace(view.selectedRanges, "\n"),
     type: () => view.replace(view.selectedRanges, "0"),
     "paste lines": () => view.replace(view.selectedRanges, "9\n9"),
-    "paste paragraphs": () => structured.insert(twoParagraphs),
-    "paste a table": () => structured.insert(table),
+    "paste paragraphs": () => structured.clipboard.insert(clipOfMarked(twoParagraphs)),
+    "paste a table": () => structured.clipboard.insert(clipOfMarked(table)),
     "insert a table": () => formatter.insertTable(1, 2),
     bold: () => from < to && formatter.toggle("bold"),
     clear: () => formatter.clearText(),
@@ -213,7 +219,7 @@ describe("undo", { concurrency: 8 }, () => {
   test("of a pasted table leaves nothing for the next Enter to bring back", async (t) => {
     const { view, structured, settle } = await open(t, "leftover");
     view.select(at("K"));
-    structured.insert(table);
+    structured.clipboard.insert(clipOfMarked(table));
     await settle();
     view.undo();
     await settle();
@@ -225,14 +231,13 @@ describe("undo", { concurrency: 8 }, () => {
 });
 
 test("a table that is cut and pasted arrives as a table", async (t) => {
-  const { view, structured, settle } = await open(t, "moved");
-  const range = { from: at("K"), to: at("U") };
-  const clip = clipOf([range], view.text, structured.excerpt, structured.looks);
+  const { view, copy, settle } = await open(t, "moved");
   const was = await saved("moved");
-  view.replace([range], "");
+  view.select(at("K"), at("U"));
+  const paste = copy(true);
   await settle();
   view.select(0);
-  structured.insert(clip);
+  paste();
   await settle();
   assert.deepEqual(await saved("moved"), [...was.slice(3, 8), ...was.slice(0, 3), ...was.slice(8)]);
 });
@@ -240,13 +245,13 @@ test("a table that is cut and pasted arrives as a table", async (t) => {
 test("keys in a table that is not saved yet move no words into other cells", async (t) => {
   const { view, structured, settle } = await open(t, "unsaved");
   view.select(0);
-  structured.insert(table);
+  structured.clipboard.insert(clipOfMarked(table));
   view.replace([{ from: 5, to: 5 }], "\n0");
   view.replace([{ from: 3, to: 4 }], "");
   view.replace([{ from: 1, to: 1 }], "\n9");
   await settle();
-  const cells = (await saved("unsaved")).slice(0, 5).map(({ text, cells }) => `${cells} ${text}`);
-  assert.deepEqual(cells, ["0+1 5\v9", "1+1 6", "0+1 7\v0", "1+1 8", " Abc"]);
+  const cells = (await saved("unsaved")).slice(0, 7).map(({ text, cells }) => `${cells} ${text}`);
+  assert.deepEqual(cells, ["0+1 5", "0+1 9", "1+1 6", "0+1 7", "0+1 0", "1+1 8", " Abc"]);
 });
 
 /** Ada's editor on a Word file, and the place of a footnote that has words before it in its clause. */
@@ -258,6 +263,12 @@ async function openAtNote(t: TestContext, doc: string) {
   const notes = () => ada.structured.excerpt.objects.filter(({ kind }) => kind === "footnote").map(({ at }) => at);
   const [note] = notes();
   return { ...ada, note, notes };
+}
+
+/** Deletes a range by two keys, neither of which has the note within it. */
+function deleteAround(view: BareEditor["view"], from: number, note: number, to: number): void {
+  view.replace([{ from: note, to }], "");
+  view.replace([{ from, to: note }], "");
 }
 
 test("keys that are saved together remove no footnote that each alone would leave", async (t) => {
@@ -298,8 +309,6 @@ for (const [what, words] of Object.entries({ "three lines": "1\n2\n3", "an empty
       const ada = await openAtNote(t, `handed-note-${words.length}-${waits}`);
       const { view, settle, note, notes } = ada;
       const [was, { from, to }] = [notes(), view.text.lineAt(note)];
-      // The question is about its cross-references.
-      t.mock.method(globalThis, "confirm", () => true);
       assert.ok(view.replace([{ from, to }], words));
       await ada[waits]();
       view.undo();
@@ -322,23 +331,17 @@ test("undo puts a cell's first paragraph back, though the one before its table w
 });
 
 test("undoing several Deletes behind a footnote as one step leaves the note before them all", async (t) => {
-  const { view, structured, settle, note, notes } = await openAtNote(t, "deletes-behind");
-  const [key, words] = [{ from: note, to: note + 1 }, view.text.slice(note, note + 2)];
-  const restorers = [...words].map(() => {
-    const restorer = structured.remember(key)!;
-    view.replace([key], "");
-    return restorer;
-  });
+  const { view, settle, note, notes } = await openAtNote(t, "deletes-behind");
+  for (const continues of [false, true]) view.replace([{ from: note, to: note + 1 }], "", "delete", { continues });
   await settle();
-  view.replace([{ from: note, to: note }], words);
-  restorers.forEach((restore, i) => restore({ from: 0, to: 1 }, note + i));
+  view.undo();
   await settle();
   assert.equal(notes()[0], note);
 });
 
 test("an undo that waits to be saved leaves a footnote in the clause that a colleague moves meanwhile", async (t) => {
   const { view, settle, holdTyping, note, notes } = await openAtNote(t, "moved-meanwhile");
-  view.replace([{ from: note - 2, to: note + 2 }], "");
+  view.replace([{ from: note - 2, to: note }], "");
   await settle();
   const { from, text } = view.text.lineAt(note);
   const resume = holdTyping();
@@ -358,7 +361,7 @@ test("an undo that waits to be saved leaves a footnote in the clause that a coll
 
 test("undo leaves a footnote in the clause that a colleague has moved", async (t) => {
   const { view, settle, note, notes } = await openAtNote(t, "moved-clause");
-  view.replace([{ from: note - 2, to: note + 2 }], "");
+  view.replace([{ from: note - 2, to: note }], "");
   await settle();
   const { from, text } = view.text.lineAt(note);
   await colleague(
@@ -400,11 +403,12 @@ test("Enter where a table was deleted makes no cell", async (t) => {
 });
 
 test("paragraphs that were pasted offline into what has become a table's first cell stay in that cell", async (t) => {
-  const { view, structured, settle, holdTyping } = await open(t, "first-cell");
+  const { view, structured, settle, heard, holdTyping } = await open(t, "first-cell");
   const release = holdTyping();
   view.select(at("e"));
-  structured.insert(twoParagraphs);
+  structured.clipboard.insert(clipOfMarked(twoParagraphs));
   await colleague("first-cell", [{ op: "make_table", from: at("D"), to: at("K"), columns: 2 }]);
+  await heard();
   release();
   await settle();
   const cells = (await saved("first-cell")).slice(1, 5).map(({ text, cells }) => `${cells} ${text}`);
@@ -435,7 +439,6 @@ for (const [into, waits] of [
     const ada = await openAtNote(t, `parted-paste-${waits}`);
     const { view, settle, note, notes } = ada;
     const [{ length }, { from, to, text }] = [notes(), view.text.lineAt(note)];
-    t.mock.method(globalThis, "confirm", () => true);
     view.replace([{ from, to }], `${text}0\n12`);
     await ada[waits]();
     await colleague(`parted-paste-${waits}`, [], [{ at: to + 2 + into, insert: "x" }]);
@@ -450,8 +453,7 @@ for (const words of ["\nMore", "\n\nMore", "\n"]) {
   test(`undoing ${JSON.stringify(words)} keeps an object that is alone on its line, with its bookmark`, async (t) => {
     const { view, structured, settle, note, notes } = await openAtNote(t, `lone-note-${words.length}`);
     const [{ length }, { from, to }] = [notes(), view.text.lineAt(note)];
-    t.mock.method(globalThis, "confirm", () => true);
-    view.replace([{ from, to }], "");
+    deleteAround(view, from, note, to);
     await settle();
     assert.equal(notes().length, length);
     const state = () => [view.text.toString(), notes(), structured.excerpt.fields.map(({ target_at }) => target_at)];
@@ -469,7 +471,7 @@ test("Enter where a footnote's words and its paragraph's end were deleted keeps 
   const { length } = notes();
   const { to } = view.text.lineAt(note);
   view.replace([{ from: to, to: to + 1 }], "");
-  view.replace([{ from: note - 1, to }], "");
+  deleteAround(view, note - 1, note, to);
   await settle();
   view.replace([{ from: note - 1, to: note - 1 }], "\n");
   await settle();
@@ -479,8 +481,7 @@ test("Enter where a footnote's words and its paragraph's end were deleted keeps 
 test("undoing two pastes at once keeps the note, though the later replaced a paragraph's end", async (t) => {
   const { view, settle, note, notes } = await openAtNote(t, "two-pastes");
   const [{ length }, { from, to }] = [notes(), view.text.lineAt(note)];
-  t.mock.method(globalThis, "confirm", () => true);
-  view.replace([{ from, to }], "");
+  deleteAround(view, from, note, to);
   await settle();
   view.replace([{ from, to: from }], "12\n34");
   await settle();
@@ -493,32 +494,29 @@ test("undoing two pastes at once keeps the note, though the later replaced a par
 });
 
 test("undoing an Enter keeps a colleague's formatting that the page has not shown yet", async (t) => {
-  const { view, structured, save, settle } = await open(t, "undrawn-enter");
+  const { view, save, settle } = await open(t, "undrawn-enter");
   view.replace([{ from: at("f"), to: at("f") }], "\n");
   await settle();
   await colleague("undrawn-enter", [paragraph(at("D"), { align: "right" })]);
   await save();
-  const fetchFormat = t.mock.method(structured.feed, "fetchFormat");
   view.undo();
-  await fetchFormat.mock.calls[0]?.result;
   await settle();
   assert.equal((await saved("undrawn-enter"))[1].format.align, "right", "the colleague's alignment has gone");
 });
 
-test("a key keeps a note that it does not ask about, though the page has not heard which line has that", async (t) => {
-  const { view, save, settle, notes } = await openAtNote(t, "unheard-line");
-  const [{ length }, note] = [notes(), notes().at(-1)!];
-  view.replace([{ from: note - 1, to: note + 1 }], "\n1");
+test("a key lists a note that the page has not shown yet, and does not remove it", async (t) => {
+  const { view, structured, save, settle } = await openAtNote(t, "unheard-line");
+  const [{ id }] = structured.excerpt.objects;
+  await colleague("unheard-line", [{ op: "place", id, at: 3 }]);
   await save();
-  view.replace([{ from: note - 2, to: note }], "");
+  view.replace([{ from: 1, to: 5 }], "\n");
   await settle();
-  assert.equal(notes().length, length, "a note has gone");
+  assert.deepEqual(await toCheck("unheard-line"), [`${id} loose`]);
 });
 
 test("undoing a deletion and a paste at once keeps a note that lay just before them", async (t) => {
   const { view, settle, note, notes } = await openAtNote(t, "two-steps");
   const [{ length }, { from }] = [notes(), view.text.lineAt(note)];
-  t.mock.method(globalThis, "confirm", () => true);
   view.replace([{ from, to: note }], "");
   await settle();
   view.replace([{ from: from + 1, to: from + 1 }], "1\n23");
@@ -547,116 +545,85 @@ test("undoing a paste of lines and the deletion of a line's end at once keeps th
   }
 });
 
-test(
-  "undoing words that were typed in the place of a clause keeps the note that its deletion left",
-  knownBug("undo-note-8", /a note has gone/, async (t) => {
-    const { view, settle, holdTyping, notes } = await openAtNote(t, "left-note");
-    const [{ length }, note] = [notes(), notes()[2]];
-    const release = holdTyping();
-    view.replace([{ from: note - 1, to: note }], "");
-    const { from, to } = view.text.lineAt(note);
-    t.mock.method(globalThis, "confirm", () => true);
-    view.replace([{ from, to: to + 1 }], "");
-    view.replace([{ from, to: from }], "12");
-    release();
-    await settle();
-    assert.equal(notes().length, length);
+test("undoing words that were typed in the place of a clause leaves its note to come back with it", async (t) => {
+  const { view, settle, holdTyping, notes } = await openAtNote(t, "left-note");
+  const [{ length }, note] = [notes(), notes()[2]];
+  const release = holdTyping();
+  view.replace([{ from: note - 1, to: note }], "");
+  const { from, to } = view.text.lineAt(note);
+  view.replace([{ from, to: to + 1 }], "");
+  view.replace([{ from, to: from }], "12");
+  release();
+  await settle();
+  for (const count of [length - 1, length - 1, length]) {
+    assert.equal(notes().length, count);
     view.undo();
     await settle();
-    assert.equal(notes().length, length, "a note has gone");
-  }),
-);
+  }
+  assert.equal(notes()[2], note);
+});
 
-test(
-  "redoing deletions around a note and an Enter at once keeps the note",
-  knownBug("undo-note-9", /a note has gone/, async (t) => {
-    const { view, settle, notes } = await openAtNote(t, "redone-together");
-    const [{ length }, at] = [notes(), notes()[2] - 1];
-    view.replace([{ from: at, to: at }], "\n");
+test("redoing deletions around a note and an Enter at once keeps the note", async (t) => {
+  const { view, settle, notes } = await openAtNote(t, "redone-together");
+  const [{ length }, at] = [notes(), notes()[2] - 1];
+  view.replace([{ from: at, to: at }], "\n");
+  await settle();
+  const { to: end } = view.text.lineAt(at + 1);
+  for (const [from, to, insert] of [
+    [at + 1, at + 2, ""],
+    [at, at + 1, ""],
+    [at, end - 1, ""],
+    [at, at, "\n"],
+  ] as const) {
+    assert.ok(view.replace([{ from, to }], insert));
     await settle();
-    const { to: end } = view.text.lineAt(at + 1);
-    for (const [from, to, insert] of [
-      [at + 1, at + 2, ""],
-      [at, at + 1, ""],
-      [at, end - 1, ""],
-      [at, at, "\n"],
-    ] as const) {
-      assert.ok(view.replace([{ from, to }], insert));
-      await settle();
-    }
-    for (let i = 0; i < 4; i++) view.undo();
-    await settle();
-    assert.equal(notes().length, length);
-    for (let i = 0; i < 4; i++) view.redo();
-    await settle();
-    assert.equal(notes().length, length, "a note has gone");
-  }),
-);
+  }
+  for (let i = 0; i < 4; i++) view.undo();
+  await settle();
+  assert.equal(notes().length, length);
+  for (let i = 0; i < 4; i++) view.redo();
+  await settle();
+  assert.equal(notes().length, length, "a note has gone");
+});
 
-test(
-  "words that are typed behind a waiting paste have its look, but are hidden only in the midst of hidden words",
-  knownBug("hidden-typed-1", /the typed words are hidden/, async (t) => {
-    const { view, structured, settle, holdTyping } = await openAtNote(t, "typed-behind-hidden");
-    const release = holdTyping();
-    structured.insert({
-      text: "onetwo",
-      operations: [
-        { op: "format", from: 0, to: 3, set: { hidden: true }, clear: true },
-        { op: "format", from: 3, to: 6, set: { hidden: true, italic: true }, clear: true },
-      ],
-    });
-    view.replace([{ from: 6, to: 6 }], " more");
-    view.replace([{ from: 3, to: 3 }], "-");
-    release();
-    await settle();
-    const runs = structured.excerpt.runsIn({ from: 0, to: 12 }).map(({ from, to, format }) => [view.text.slice(from, to), format]);
-    assert.deepEqual(
-      runs,
-      [
-        ["one-", { hidden: true }],
-        ["two", { hidden: true, italic: true }],
-        [" more", { italic: true }],
-      ],
-      "the typed words are hidden",
-    );
-  }),
-);
-
-test(
-  "words that are typed behind hidden ones, while those are being hidden, stay visible",
-  knownBug("hidden-typed-1", /the typed words are hidden/, async () => {
-    const [{ client }, doc] = [cluster.sites[0], "typed-while-hiding"];
-    await createDocument(cluster, doc, "Pay. Note\n");
-    const { version: base } = await client.read(doc);
-    const operations = [{ op: "format", from: 5, to: 9, set: { hidden: true } }];
-    await client.write(doc, "structure", { body: { id: "ada:1", base, operations } });
-    await client.write(doc, "edits", { body: { id: "ada:2", base, patches: [{ at: 9, insert: " more" }] } });
-    const { paragraphs } = await client.call<Structure>(`/v1/docs/${doc}/structure`);
-    assert.equal(paragraphs![0].runs![0].to, 9, "the typed words are hidden");
-  }),
-);
+test("words that are typed where others are being hidden stay visible", async (t) => {
+  const { editor, view, structured, settle, holdTyping } = await open(t, "typed-behind-hidden");
+  const release = holdTyping();
+  view.select(at("e"), at("g"));
+  await hideSelection(editor, structured);
+  view.replace([{ from: at("e"), to: at("e") }], "1");
+  await colleague("typed-behind-hidden", [], [{ at: at("g"), insert: "2" }]);
+  release();
+  await settle();
+  const hidden = structured.excerpt.objects.map(({ kind, text }) => `${kind} ${text}`);
+  const runs = structured.excerpt.runsIn(view.text.lineAt(at("D")));
+  assert.deepEqual([view.text.lineAt(at("D")).text, hidden, runs.some(({ format }) => format.hidden)], ["D12g", ["hidden ef"], false]);
+});
 
 test("deleting an unsaved line that replaced the end before a footnote keeps the note", async (t) => {
   const { view, settle, note, notes } = await openAtNote(t, "unsaved-line");
   const [{ length }, { from }] = [notes(), view.text.lineAt(note)];
-  t.mock.method(globalThis, "confirm", () => true, { times: 1 });
   view.replace([{ from, to: note }], "");
   await settle();
-  assert.ok(view.replace([{ from: from - 1, to: from + 1 }], "1\n"));
+  assert.ok(view.replace([{ from: from - 1, to: from }], "1\n"));
   assert.ok(view.replace([{ from: from - 1, to: from + 1 }], ""));
   await settle();
   assert.equal(notes().length, length, "a note has gone");
 });
 
-test("deleting a new line that may have been handed a footnote is asked about", async (t) => {
-  const { view, save, notes } = await openAtNote(t, "doubtful-line");
+test("deleting a line takes only the notes that the page shows in it, and undo brings those back", async (t) => {
+  const { view, save, settle, notes } = await openAtNote(t, "doubtful-line");
   const note = notes().at(-1)!;
   view.replace([{ from: note - 1, to: note + 1 }], "\n1");
   await save();
-  const { from, to } = view.text.lineAt(note - 1);
-  const confirm = t.mock.method(globalThis, "confirm", () => false);
+  const [was, { from, to }] = [notes(), view.text.lineAt(note - 1)];
   view.replace([{ from, to: to + 1 }], "");
-  assert.match(String(confirm.mock.calls[0]?.arguments[0]), /footnotes/);
+  const { length } = notes();
+  await settle();
+  assert.equal(notes().length, length);
+  view.undo();
+  await settle();
+  assert.deepEqual(notes(), was);
 });
 
 test("undoing two pastes at once keeps a note that the first undo is yet to move", async (t) => {
@@ -690,7 +657,6 @@ test("undo brings a clause back with its references, though it was deleted just 
   const state = () => [notes(), structured.excerpt.fields.map(({ target_at }) => target_at)];
   const [was, clause] = [state(), view.text.lineAt(notes().at(-1)!)];
   const next = view.text.lineAt(clause.to + 1);
-  t.mock.method(globalThis, "confirm", () => true);
   view.replace([{ from: next.from, to: next.to + 1 }], "");
   view.replace([{ from: next.from, to: next.from }], `${next.text}\n`);
   view.replace([{ from: clause.from, to: next.from }], "");
@@ -703,7 +669,6 @@ test("undo brings a clause back with its references, though it was deleted just 
 test("undoing and redoing two steps at once leaves a footnote in its line", async (t) => {
   const { view, settle, notes } = await openAtNote(t, "there-and-back");
   const from = notes()[2] - 1;
-  t.mock.method(globalThis, "confirm", () => true);
   view.replace([{ from, to: from }], "4\n\n5");
   view.replace([{ from: from + 2, to: view.text.lineAt(from + 3).to }], "");
   await settle();
@@ -718,9 +683,9 @@ test("undoing a paste takes its style away, though lines were then pasted into a
   view.select(at("w"));
   formatter.insertTable(1, 2);
   view.select(at("j"));
-  structured.insert(twoParagraphs);
+  structured.clipboard.insert(clipOfMarked(twoParagraphs));
   view.select(view.text.toString().indexOf("w") + 2);
-  structured.insert(pasted("5\n", []));
+  structured.clipboard.insert(clipOfMarked(pasted("5\n", [])));
   await settle();
   await colleague("pasted-style", [paragraph(at("A"), { after: 20 })]);
   await settle();
@@ -745,7 +710,7 @@ test("a pasted table stays outside the next, though the paragraph between them i
   const { view, structured, settle } = await open(t, "two-tables");
   const was = await saved("two-tables");
   view.select(at("O") - 1);
-  structured.insert(table);
+  structured.clipboard.insert(clipOfMarked(table));
   const cell = view.text.toString().indexOf("O");
   view.replace([{ from: cell - 2, to: cell + 2 }], "");
   await settle();
@@ -805,118 +770,96 @@ test("redo gives back a table that was undone just after the deletion of the par
   assert.deepEqual(await saved("redone-table"), was);
 });
 
-describe("open bugs", () => {
-  test(
-    "redoing new lines and the deletion of a clause at once takes its footnote again",
-    knownBug("undo-note-7", /the note has stayed/, async (t) => {
-      const { view, settle, notes } = await openAtNote(t, "redone-cut");
-      const note = notes()[2];
-      t.mock.method(globalThis, "confirm", () => true);
-      view.replace([{ from: note, to: note + 4 }], "4\n\n5");
-      await settle();
-      const { from, to } = view.text.lineAt(note);
-      view.replace([{ from, to: to + 1 }], "");
-      await settle();
-      const was = notes();
-      view.undo();
-      await settle();
-      for (const way of ["undo", "redo", "redo"] as const) view[way]();
-      await settle();
-      assert.deepEqual(notes(), was, "the note has stayed");
-    }),
-  );
+describe("however steps are saved together", () => {
+  test("redoing new lines and the deletion of a clause at once takes its footnote again", async (t) => {
+    const { view, settle, notes } = await openAtNote(t, "redone-cut");
+    const note = notes()[2];
+    view.replace([{ from: note, to: note + 4 }], "4\n\n5");
+    await settle();
+    const { from, to } = view.text.lineAt(note);
+    view.replace([{ from, to: to + 1 }], "");
+    await settle();
+    const was = notes();
+    view.undo();
+    await settle();
+    for (const way of ["undo", "redo", "redo"] as const) view[way]();
+    await settle();
+    assert.deepEqual(notes(), was, "the note has stayed");
+  });
 
-  test(
-    "undoing two pastes that were saved together gives a clause its look back, though a colleague has formatted another",
-    knownBug("undo-format-11", /the clause has another look/, async (t) => {
-      const { view, structured, settle } = await open(t, "meeting-pastes", false);
-      const clause = async () => (await saved("meeting-pastes")).find(({ text }) => text === "BCE");
-      const was = await clause();
-      view.replace([{ from: at("E"), to: at("G") }], "9\n9");
-      view.select(at("D"), at("E") + 1);
-      structured.insert(twoParagraphs);
-      await settle();
-      await colleague("meeting-pastes", [paragraph(at("A"), { after: 20 })]);
-      await settle();
-      for (let n = 2; n > 0; n--) (view.undo(), await settle());
-      assert.deepEqual(await clause(), was, "the clause has another look");
-    }),
-  );
+  test("undoing two pastes that were saved together gives a clause its look back, though a colleague has formatted another", async (t) => {
+    const { view, structured, settle } = await open(t, "meeting-pastes", false);
+    const clause = async () => (await saved("meeting-pastes")).find(({ text }) => text === "BCE");
+    const was = await clause();
+    view.replace([{ from: at("E"), to: at("G") }], "9\n9");
+    view.select(at("D"), at("E") + 1);
+    structured.clipboard.insert(clipOfMarked(twoParagraphs));
+    await settle();
+    await colleague("meeting-pastes", [paragraph(at("A"), { after: 20 })]);
+    await settle();
+    for (let n = 2; n > 0; n--) (view.undo(), await settle());
+    assert.deepEqual(await clause(), was, "the clause has another look");
+  });
 
-  test(
-    "undoing a join and a paste keeps a colleague's formatting of the joined paragraph",
-    knownBug("undo-format-10", /the colleague's spacing has gone/, async (t) => {
-      const { view, settle } = await open(t, "joined-paste");
-      view.replace([{ from: at("K"), to: at("K") }], "1\n");
-      view.replace([{ from: at("K") - 1, to: at("K") }], "");
-      await settle();
-      await colleague("joined-paste", [paragraph(at("H"), { after: 20 })]);
-      await settle();
-      for (let n = 2; n > 0; n--) (view.undo(), await settle());
-      assert.equal((await saved("joined-paste"))[2].format.after, 20, "the colleague's spacing has gone");
-    }),
-  );
+  test("undoing a join and a paste keeps a colleague's formatting of the joined paragraph", async (t) => {
+    const { view, settle } = await open(t, "joined-paste");
+    view.replace([{ from: at("K"), to: at("K") }], "1\n");
+    view.replace([{ from: at("K") - 1, to: at("K") }], "");
+    await settle();
+    await colleague("joined-paste", [paragraph(at("H"), { after: 20 })]);
+    await settle();
+    for (let n = 2; n > 0; n--) (view.undo(), await settle());
+    assert.equal((await saved("joined-paste"))[2].format.after, 20, "the colleague's spacing has gone");
+  });
 
-  test(
-    "redo gives lines that replaced a table and all after it the cells that they had",
-    knownBug("undo-table-8", /the cells differ/, async (t) => {
-      const { view, settle } = await open(t, "lines-over-table", false);
-      view.replace([{ from: at("O"), to: contract.length }], "9\n9");
-      await settle();
-      const was = await saved("lines-over-table");
-      for (const way of ["undo", "redo"] as const) (view[way](), await settle());
-      assert.deepEqual(await saved("lines-over-table"), was, "the cells differ");
-    }),
-  );
+  test("redo gives lines that replaced a table and all after it the cells that they had", async (t) => {
+    const { view, settle } = await open(t, "lines-over-table", false);
+    view.replace([{ from: at("O"), to: contract.length }], "9\n9");
+    await settle();
+    const was = await saved("lines-over-table");
+    for (const way of ["undo", "redo"] as const) (view[way](), await settle());
+    assert.deepEqual(await saved("lines-over-table"), was, "the cells differ");
+  });
 
-  test(
-    "redoing a table and an Enter in one of its cells at once gives back the table",
-    knownBug("undo-table-4", /the table has gone/, async (t) => {
-      const { view, structured, settle } = await open(t, "two-redos");
-      view.select(0);
-      structured.insert(table);
-      await settle();
-      view.replace([{ from: 3, to: 3 }], "\n");
-      await settle();
-      const [was, told] = [await saved("two-redos"), notices.length];
-      for (let n = 2; n > 0; n--) (view.undo(), await settle());
-      view.redo();
-      view.redo();
-      await settle();
-      assert.deepEqual(await saved("two-redos"), was, `the table has gone: ${notices.splice(told)}`);
-    }),
-  );
+  test("redoing a table and an Enter in one of its cells at once gives back the table", async (t) => {
+    const { view, structured, settle } = await open(t, "two-redos");
+    view.select(0);
+    structured.clipboard.insert(clipOfMarked(table));
+    await settle();
+    view.replace([{ from: 3, to: 3 }], "\n");
+    await settle();
+    const [was, told] = [await saved("two-redos"), notices.length];
+    for (let n = 2; n > 0; n--) (view.undo(), await settle());
+    view.redo();
+    view.redo();
+    await settle();
+    assert.deepEqual(await saved("two-redos"), was, `the table has gone: ${notices.splice(told)}`);
+  });
 
-  test(
-    "undoing an Enter keeps a colleague's formatting that the page has not heard of",
-    knownBug("undo-format-5", /the colleague's alignment has gone/, async (t) => {
-      const { view, holdTyping, settle } = await open(t, "unheard-enter");
-      view.replace([{ from: at("f"), to: at("f") }], "\n");
-      await settle();
-      const resume = holdTyping();
-      view.undo();
-      await colleague("unheard-enter", [paragraph(at("D"), { align: "right" })]);
-      resume();
-      await settle();
-      assert.equal((await saved("unheard-enter"))[1].format.align, "right", "the colleague's alignment has gone");
-    }),
-  );
+  test("undoing an Enter keeps a colleague's formatting that the page has not heard of", async (t) => {
+    const { view, holdTyping, settle } = await open(t, "unheard-enter");
+    view.replace([{ from: at("f"), to: at("f") }], "\n");
+    await settle();
+    const resume = holdTyping();
+    view.undo();
+    await colleague("unheard-enter", [paragraph(at("D"), { align: "right" })]);
+    resume();
+    await settle();
+    assert.equal((await saved("unheard-enter"))[1].format.align, "right", "the colleague's alignment has gone");
+  });
 
-  test(
-    "undoing unsaved keys between two footnotes leaves each in its place",
-    knownBug("undo-note-1", /a note has moved/, async (t) => {
-      const { view, structured, settle, note, notes } = await openAtNote(t, "two-notes");
-      const [, { id }] = structured.excerpt.objects.filter(({ kind }) => kind === "footnote");
-      await colleague("two-notes", [{ op: "move_object", id, from: note - 2, to: note - 1, after: true }]);
-      await settle();
-      const was = notes();
-      view.replace([{ from: note - 1, to: note - 1 }], "\n");
-      for (const from of [note, note - 1, note - 1]) view.replace([{ from, to: from + 1 }], "");
-      for (let left = view.steps; left > 0; left--) view.undo();
-      await settle();
-      assert.deepEqual(notes(), was, "a note has moved");
-    }),
-  );
+  test("undoing unsaved keys between two footnotes leaves each in its place", async (t) => {
+    const { view, structured, settle, note, notes } = await openAtNote(t, "two-notes");
+    const [, { id }] = structured.excerpt.objects.filter(({ kind }) => kind === "footnote");
+    await colleague("two-notes", [{ op: "place", id, at: note - 1 }]);
+    await settle();
+    const was = notes();
+    view.replace([{ from: note - 1, to: note - 1 }], "\n");
+    for (const from of [note, note - 1, note - 1]) view.replace([{ from, to: from + 1 }], "");
+    for (let left = view.steps; left > 0; left--) view.undo();
+    await settle();
+    assert.deepEqual(notes(), was, "a note has moved");
+  });
 });
 
 test("no change was refused", () => assert.deepEqual(notices, []));

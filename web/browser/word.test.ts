@@ -154,7 +154,6 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await choose("Table", "Delete the row");
       const final = [...clauses, "0,0|Set-up", "0,1|", "0,2|9", "1,0|", "1,1|", "1,2|", "End.", ""];
       await holds(doc, ...final);
-      assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
 
       await choose("File", "Download for the other side: clean, the agreed text only");
       const file = await eventually(async () => {
@@ -204,7 +203,6 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await ada.select("Item");
       await choose("Delete the row");
       await holds(doc, ...clauses, "0,0|Set-up", "0,1|", "0,2|", "End.", "");
-      assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
     });
 
     test("deleting a row spares another, into which someone's rewrite reaches that is not drawn yet", async (t) => {
@@ -228,7 +226,6 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await page.click(".menu >> text=Delete the row");
       await page.waitForSelector("text=so nothing was done");
       await holds(doc, "0,0|Item", "0,1|Price", "1,0|Start", "1,1|100", "End.", "");
-      assert.match(ada.troubles.pop()!, /^dialog: Delete this row/);
     });
 
     test("after a lost answer and a reload, formatting is applied once and in its order", async (t) => {
@@ -265,25 +262,30 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       const note = `[Go to "4m" & <less>\vif one = 😀.]`;
       await createDocument(cluster, source, `Pay 5m${note} now.\n`);
       await createDocument(cluster, target, "Terms: \n");
-      const operations = [{ op: "format", from: 6, to: 6 + [...note].length, set: { hidden: true } }];
+      const operations = [{ op: "hide", from: 6, to: 6 + [...note].length }];
       const { version: base } = await client.read(source);
       await client.write(source, "structure", { body: { id: "hider:1", base, operations } });
       const ada = await arrive(t, "Ada", 0, source);
       await ada.page.bringToFront();
-      await ada.page.waitForSelector(".hidden-text");
+      await ada.page.waitForSelector("[data-kind=hidden]");
       await ada.select("Pay");
       await ada.press("Control+a", "Shift+ArrowLeft", "Control+c");
       await ada.open(`${cluster.sites[0].url}/d/${target}`);
       await ada.select("Terms: ");
       await ada.press("Control+v");
-      await holds(target, ...`Terms: Pay 5m${note} now.`.split("\v"), ""); // A plain text has no line breaks.
+      await holds(target, "Terms: Pay 5m now.", "");
+      const { paragraphs } = await client.call<Paragraphs>(`/v1/docs/${target}/structure`, { query: { fresh: true } });
+      assert.deepEqual(
+        paragraphs[0].objects?.map(({ kind, at, text }) => [kind, at, text]),
+        [["hidden", 13, note]],
+      );
       await eventually(async () => {
         const file = Buffer.from(await (await client.exportWord(target, { clean: true })).arrayBuffer());
         assert.equal(unzip(file, "word/document.xml").replace(/<[^>]*>|\n/g, ""), "Terms: Pay 5m now.");
       });
     });
 
-    test("references follow a new clause, formatting waits for a connection, and a footnote is not deleted unasked", async (t) => {
+    test("references follow a new clause, formatting waits for a connection, and undo brings back all that was deleted", async (t) => {
       const doc = `contract-${engine.toLowerCase()}`;
       const { client } = cluster.sites[0];
       await client.importWord(doc, await client.exportWord("contract"));
@@ -308,9 +310,13 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await page.click("text=Update references");
       await eventually(async () => assert.match((await firstReference())!, /^2\./));
 
+      await ada.indicates("saved");
+      const whole = () => client.slice(doc, { from: 0, to: 10_000_000 });
+      const was = await whole();
       await ada.press("Control+a", "Delete");
       await eventually(async () => assert.equal((await client.read(doc)).text, "\n"));
-      assert.match(ada.troubles.pop()!, /^dialog: These paragraphs have footnotes/);
+      await ada.press("Control+z");
+      await eventually(async () => assert.deepEqual(await whole(), was));
     });
 
     test("after random keys, with an agent writing in the same cells, the screen has the cluster's text, labels and table", async (t) => {

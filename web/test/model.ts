@@ -126,7 +126,7 @@ export class Cluster {
   }
 
   private patches(before: Filter, after: Filter): Patch[] {
-    const patches: Required<Patch>[] = [];
+    const patches: Required<Pick<Patch, "at" | "delete" | "insert">>[] = [];
     let at = 0;
     for (const item of this.items) {
       const [was, is] = [before(item), after(item)];

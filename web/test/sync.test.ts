@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { general, type Stated } from "../src/sync/statement";
 import { type Merge, Sync } from "../src/sync/sync";
 
 function open(text: string) {
@@ -249,38 +250,49 @@ test("what is held on unsaved words moves with them through a reload, and has of
   assert.ok(Sync.resume(stored(resumed), { version: "9", text: "" }).held[0].lost);
 });
 
-test("a character that spares an object is deleted after the paragraph's end beside it, also after a reload", () => {
-  const { sync, type } = open("ab😀c\nd");
-  type("c", "\n", "");
-  type("😀", "c", "");
-  sync.spare(3);
-  type("b", "😀", "");
-  type("a", "b", "");
-  const resumed = Sync.resume(stored(sync), { version: "0", text: "ab😀c\nd" });
-  resumed.caughtUp({ version: "0", others: [], own: [], own_deleted: [] });
-  const deleting = (at: number, length: number) => ({ at, delete: length });
-  const { id, patches } = resumed.outgoing(true)!;
-  assert.deepEqual(patches, [deleting(1, 1), deleting(3, 2)]);
-  resumed.receive({ version: "1", edits: [{ id, patches }] });
-  assert.deepEqual([resumed.view(), resumed.outgoing(true)!.patches], ["ad", [deleting(1, 1)]]);
+const bold = (from: number, to: number): Stated[] => [
+  { from, to, statement: { is: "look", setting: { set: { bold: "true" } } } },
+  general({ is: "manner", manner: "stated" }),
+];
+
+test("formatting stays on its characters through a reload and others' changes, and travels with the words", () => {
+  const { sync, type } = open("😀 one two");
+  sync.state(bold(3, 10));
+  type("one", "", "!");
+  const resumed = Sync.resume(stored(sync), { version: "0", text: "😀 one two" });
+  resumed.caughtUp({ version: "1", others: [{ at: 7, delete: 1, insert: "WW" }], own: [], own_deleted: [] });
+  const { patches, operations, exact } = resumed.outgoing(true)!;
+  const ranges = operations!.map(({ op, from, to }) => `${op} ${from}-${to}`);
+  assert.deepEqual([patches, ranges, exact], [[{ at: 5, insert: "!" }], ["format 2-5", "format 6-8", "format 10-11"], true]);
 });
 
-test("an LF that spares an object is not deleted while its line is empty, also after a reload", () => {
-  let text = "a\n\nbc\n";
-  let { sync } = open(text);
-  for (const at of [2, 3]) sync.spare(at);
-  sync.type([{ from: 2, to: 5, insert: "" }]);
-  const texts: string[] = [];
+test("formatting whose answer is lost keeps its ID in the draft when more follows", () => {
+  const { sync } = open("One two");
+  sync.state(bold(0, 3));
+  const first = sync.outgoing(true)!;
+  sync.state(bold(4, 7));
+  const resumed = Sync.resume(stored(sync), { version: "0", text: "One two" });
+  assert.equal(JSON.stringify(resumed.outgoing(true)), JSON.stringify(first));
+});
+
+test("structure that the cluster refuses does not keep the words from it", () => {
+  const { sync, type } = open("a.");
+  type("a", "", "b");
+  sync.state(bold(0, 2));
+  const first = sync.outgoing(true)!;
+  sync.refused(first, "bad_request");
+  sync.caughtUp({ version: "1", others: [], own: [], own_deleted: [] });
+  assert.deepEqual(sync.outgoing(true), { id: first.id, base: "1", patches: [{ at: 1, insert: "b" }] });
+});
+
+test("more than one request with structure can have is sent in several", () => {
+  const [{ sync }, words] = [open(""), "word ".repeat(300_000)];
+  sync.type([{ from: 0, to: 0, insert: words }]);
+  sync.state(bold(0, words.length));
+  const sent: string[] = [];
   for (let edit; (edit = sync.outgoing(true));) {
-    const version = String(texts.length + 1);
-    for (const { at, delete: length = 0, insert = "" } of edit.patches.toReversed())
-      text = text.slice(0, at) + insert + text.slice(at + length);
-    texts.push(text);
-    sync.receive({ version, edits: [edit] });
-    assert.equal(sync.view(), "a\n\n");
-    if (sync.settled) break;
-    sync = Sync.resume(stored(sync), { version, text });
-    sync.caughtUp({ version, others: [], own: [], own_deleted: [] });
+    assert.ok(JSON.stringify(edit).length < 2 ** 21 / 3 && edit.operations!.length === 1);
+    sync.receive({ version: String(sent.push(edit.patches[0].insert!)), edits: [edit] });
   }
-  assert.deepEqual(texts, ["a\n \nb\n", "a\n b\n", "a\n\n"]);
+  assert.ok(sent.join("") === words && sync.settled);
 });

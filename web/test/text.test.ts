@@ -138,26 +138,23 @@ test("undo takes back only the person's own text, even from around someone else'
   owned.type({ from: 0, to: 0, insert: "mine" });
   owned.receive({ from: 2, to: 2, insert: "THEIRS" });
   owned.receive({ from: 11, to: 11, insert: "!" });
-  owned.apply(owned.history.undo().changes);
+  owned.apply(owned.history.undo()!.changes);
   assert.equal(owned.text.toString(), "THEIRS.!");
 });
 
-test("undo brings back deleted paragraphs in one piece, even just after a key among them", () => {
-  for (const key of [
-    { from: 3, to: 3, insert: "Z" },
-    { from: 2, to: 3, insert: "" },
-  ]) {
-    const owned = new Owned("a\nb\nc\n");
-    const restored: unknown[] = [];
-    owned.history = new History(owned.text, () => (part) => restored.push(part));
-    owned.type(key);
-    const all = { from: 0, to: owned.text.length };
-    owned.type({ ...all, insert: key.insert }, true);
-    const { changes, finish } = owned.history.undo();
-    owned.apply(changes);
-    finish();
-    assert.deepEqual(restored, [all]);
-  }
+test("undo says which parts of what was hidden it shows again, though several keys hid them", () => {
+  const owned = new Owned("abcd");
+  const memories = [
+    { from: 2, to: 3 },
+    { from: 1, to: 3 },
+  ].map((range, i) => {
+    const [change] = owned.history.record([{ ...range, insert: "" }], i > 0).changes;
+    owned.apply([change]);
+    return change.hidden;
+  });
+  const [{ insert, shown }] = owned.history.undo()!.changes;
+  const parts = shown.map(({ memory, from, to }) => [memories.indexOf(memory), from, to]);
+  assert.deepEqual([insert, parts.join(" ")], ["bcd", "1,0,1 0,0,1 1,1,2"]);
 });
 
 test("undo and redo delete only what the person typed, deleted or brought back, however alike the letters are", () => {
@@ -171,7 +168,7 @@ test("undo and redo delete only what the person typed, deleted or brought back, 
       else if (action === 1) owned.receive(change);
       else
         assert.ok(
-          !owned.apply(action === 2 ? owned.history.undo().changes : owned.history.redo().changes).includes("others"),
+          !owned.apply((action === 2 ? owned.history.undo() : owned.history.redo())?.changes ?? []).includes("others"),
           `seed ${seed}`,
         );
     }
@@ -190,7 +187,7 @@ test("alone, undo and redo go through exactly the texts that there were", () => 
         owned.type(owned.randomChange(random, String(step).repeat(random.below(2))));
         texts.splice(++now, Infinity, owned.text.toString());
       } else {
-        owned.apply(action === 1 ? owned.history.undo().changes : owned.history.redo().changes);
+        owned.apply((action === 1 ? owned.history.undo() : owned.history.redo())?.changes ?? []);
         now = action === 1 ? Math.max(0, now - 1) : Math.min(texts.length - 1, now + 1);
       }
       assert.equal(owned.text.toString(), texts[now], `seed ${seed}`);

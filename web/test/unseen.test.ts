@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CellTarget } from "../src/structure/cell-target";
 import { Arrivals } from "../src/view/arrivals";
 import { changeAt } from "../src/view/typing";
 
@@ -51,13 +50,4 @@ test("an input method changes only what it composed, though the letters beside t
   assert.deepEqual(changeAt("aaaa", "aaa", range(1, 2)), { from: 1, to: 2, insert: "" });
   assert.deepEqual(changeAt("Soci´ for", "Socié for", range(4, 5)), { from: 4, to: 5, insert: "é" });
   assert.deepEqual(changeAt("teh end", "the end", range(7)), { from: 1, to: 3, insert: "he" });
-});
-
-test("a table command keeps its cell when a row is put above it, and notices new words in the table", () => {
-  const target = new CellTarget(10, range(5, 20));
-  target.follow([insert(10, "\n\n"), insert(0, "Before. ")]);
-  target.follow([insert(4, "mine")]);
-  assert.deepEqual([target.end, target.gone, target.written], [24, false, false]);
-  target.follow([insert(25, "theirs"), { ...range(20, 25), insert: "" }]);
-  assert.deepEqual([target.gone, target.written], [true, true]);
 });

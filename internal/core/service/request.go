@@ -175,7 +175,7 @@ func (v *Reading) KeyOf(edit *Edit) uint64 {
 func (v *Reading) Open() *stored.Version { return stored.At(v.Text, v.At) }
 
 // KeysOf returns the keys by which the text may know an edit, whether or not that has been applied.
-// The words of a suggestion, which has a Digest, are written by its acceptance.
+// One with a Digest is an edit of structure, or else a suggestion, whose words are written by its acceptance.
 func (v *Reading) KeysOf(edit *Edit) ([]uint64, error) {
 	s := signer{secret: v.secret}
 	base, ok := s.parse(edit.Doc, edit.Base)
@@ -183,7 +183,7 @@ func (v *Reading) KeysOf(edit *Edit) ([]uint64, error) {
 		return nil, errForged
 	}
 	if edit.Digest != "" {
-		return s.keysOfDecision(s.acceptanceOf(edit)), nil
+		return append(s.keysOfDecision(s.acceptanceOf(edit)), s.key(edit, base.Vector)), nil
 	}
 	return []uint64{s.key(edit, base.Vector)}, nil
 }

@@ -17,6 +17,8 @@ type catchUpRequest struct {
 	Since string        `json:"since" jsonschema:"the version that the client has"`
 	After string        `json:"after,omitzero" jsonschema:"a version that the answer must include, such as an acknowledgement's"`
 	Own   []editRequest `json:"own,omitzero" jsonschema:"the client's edits that since lacks, exactly as they were sent; they are not applied"`
+
+	OwnStructure []structureRequest `json:"own_structure,omitzero" jsonschema:"likewise, those that it sent to the structure"`
 }
 
 type catchUpAnswer struct {
@@ -43,7 +45,7 @@ func (s *server) catchUp(c *call) error {
 	if err := unmarshal(b.bytes, &request); err != nil {
 		return err
 	}
-	if request.Since == "" || len(request.Own) > maxOwnEdits {
+	if request.Since == "" || len(request.Own)+len(request.OwnStructure) > maxOwnEdits {
 		return problem.New(problem.BadRequest, "a catch-up needs since, and takes at most %d edits in own", maxOwnEdits)
 	}
 	question := docs.CatchUp{Doc: c.doc, Since: request.Since, After: request.After}
@@ -60,6 +62,13 @@ func (s *server) catchUp(c *call) error {
 			edit = proposalOf(edit, own.mode()).Edit
 		}
 		question.Own = append(question.Own, edit)
+	}
+	for _, own := range request.OwnStructure {
+		edit, err := c.who.checkedStructureEdit(c.doc, own)
+		if err != nil {
+			return err
+		}
+		question.Own = append(question.Own, edit.AsLogged())
 	}
 	answer, err := docs.CatchUpOp.Do(&c.req, question)
 	if err != nil {

@@ -128,6 +128,7 @@ type structureRequest struct {
 	Patches    []operation.Patch     `json:"patches,omitempty"`
 	Operations []operation.Operation `json:"operations,omitempty" jsonschema:"their offsets are in the text with the patches applied"`
 	Undo       bool                  `json:"undo,omitzero" jsonschema:"puts slices back just as they are, and loses to concurrent changes"`
+	Exact      bool                  `json:"exact,omitzero" jsonschema:"it states its whole result, so nothing is fitted or handed on for it"`
 }
 
 type structureAck struct {
@@ -169,7 +170,7 @@ func (who caller) checkedStructureEdit(doc string, r structureRequest) (sheets.E
 	if len(r.Patches) > 0 || len(r.Operations) == 0 {
 		err = checkRichPatches(r.Patches)
 	}
-	change := sheets.Change{Caller: who.name(), Patches: r.Patches, Operations: r.Operations, Undo: r.Undo, IsUnseen: terms.Author.Agent}
+	change := sheets.Change{Caller: who.name(), Patches: r.Patches, Operations: r.Operations, Undo: r.Undo, IsExact: r.Exact, IsUnseen: terms.Author.Agent}
 	return sheets.Edit{Terms: terms, Change: change}, err
 }
 

@@ -39,6 +39,7 @@ type Change struct {
 	Patches    []operation.Patch
 	Operations []operation.Operation
 	Undo       bool
+	IsExact    bool
 	IsUnseen   bool
 }
 
@@ -99,6 +100,13 @@ func (o *Ops) proposeHere(ctx context.Context, edit docs.Edit, c Change) (edited
 	return edited, err
 }
 
+// AsLogged gives its terms with the digest by which the text knows it, for a catch-up.
+func (q *Edit) AsLogged() docs.Edit {
+	edit := q.Terms
+	edit.Digest = q.digest()
+	return edit
+}
+
 // digest is what it was in format 11, for a request that could be made then.
 func (q *Edit) digest() string {
 	var request wire.Writer
@@ -113,6 +121,9 @@ func (q *Edit) digest() string {
 	if q.Undo || slices.ContainsFunc(q.Patches, func(p operation.Patch) bool { return p.Slice != nil || p.Copy != nil || p.Cut }) {
 		request.Bool(q.Undo)
 		node.WriteJSON(&request, q.Patches)
+	}
+	if q.IsExact {
+		request.Text("exact")
 	}
 	digest := sha256.Sum256(request)
 	return hex.EncodeToString(digest[:16])
@@ -140,7 +151,7 @@ func (o *Ops) withPlan(ctx context.Context, edit *docs.Edit, c Change, use func(
 			p := base.Plan(edit.ID, r.KeyOf((*replica.Edit)(edit)))
 			var result operation.Result
 			result, refusal = operation.Apply(p, operation.Request{
-				Document: edit.Doc, Patches: c.Patches, Operations: c.Operations, Undo: c.Undo, IsUnseen: c.IsUnseen,
+				Document: edit.Doc, Patches: c.Patches, Operations: c.Operations, Undo: c.Undo, IsExact: c.IsExact, IsUnseen: c.IsUnseen,
 				At: func(version string) (*sheet.Sheet, error) { return versions[version].Sheet(), nil },
 			})
 			if refusal != nil {

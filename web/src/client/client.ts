@@ -3,8 +3,9 @@ import { EventParser } from "./events";
 import { type Call, Link, type Query } from "./link";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { isFinal, Uncertain } from "./protocol";
+import { isFinal, routeOf, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
+import type { Slice } from "./structure";
 
 export interface Options {
   /** Nodes to try, the preferred one first. `discover` adds the rest. */
@@ -255,13 +256,20 @@ export class Client {
 
   /**
    * Makes an edit under the next ID, or again under its `id`. It is applied and charged once, however often it has to be sent.
-   * Edits that are made together share requests.
+   * Plain edits that are made together share requests. One with slices or operations goes to the structure.
    */
   async edit(doc: string, edit: Unnumbered<Edit>, signal?: AbortSignal): Promise<Ack> {
     const numbered = { ...edit, id: edit.id ?? this.nextID() };
+    if (routeOf(numbered) === "structure") return this.write(doc, "structure", { body: numbered }, signal);
     const ack = await this.persistWrite(() => this.batcher.send(doc, numbered), numbered.id, signal);
     this.noteWritten(doc, ack.version, edit.base);
     return ack;
+  }
+
+  /** A range with its looks, paragraphs and objects, for a patch to insert. Without `at`, it has this client's own writes. */
+  async slice(doc: string, range: { from: number; to: number; at?: string }, signal?: AbortSignal): Promise<Slice> {
+    const query = { ...(!range.at && this.afterOwnWrites(doc)), ...range };
+    return (await this.call<{ slice: Slice }>(`${docPath(doc)}/slice`, { query }, signal)).slice;
   }
 
   replace(doc: string, replacement: Unnumbered<Replacement>, signal?: AbortSignal): Promise<Ack> {

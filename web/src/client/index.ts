@@ -2,6 +2,7 @@
 export { Client, newWriter, type RangeOptions, type WordExport } from "./client";
 export * from "./protocol";
 export * from "./review";
+export * from "./structure";
 export { type Host, Session } from "./session";
 export type { Held } from "../sync/held";
 export type { SetAside } from "../sync/set-aside";

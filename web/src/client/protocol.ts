@@ -1,9 +1,14 @@
 // The shapes of the HTTP API (docs/api.md). Every offset here counts code points.
 
+import type { Slice, StructureOperation } from "./structure";
+
 export interface Patch {
   at: number;
   delete?: number;
   insert?: string;
+  /** In an edit of structure, either of these may take the place of `insert`. */
+  slice?: Slice;
+  copy?: { version: string; from: number; to: number };
 }
 
 /** How an edit meets the changes that its author has not seen: see docs/review.md. */
@@ -18,10 +23,18 @@ export interface Edit {
   author?: string;
   mode?: Mode;
   reason?: string;
+  /** These make it an edit of structure: see docs/structure.md. */
+  operations?: StructureOperation[];
+  exact?: boolean;
+  undo?: boolean;
 }
 
+/** Where an edit is sent, within its document. */
+export const routeOf = ({ operations, undo, patches }: Pick<Edit, "operations" | "undo" | "patches">) =>
+  operations || undo || patches.some(({ slice, copy }) => slice || copy) ? "structure" : "edits";
+
 /** An edit by quotation. `old` must occur once in the text at `base`, or once between `from` and `to`. */
-export interface Replacement extends Omit<Edit, "patches"> {
+export interface Replacement extends Omit<Edit, "patches" | "operations" | "exact" | "undo"> {
   old: string;
   new: string;
   from?: number;
@@ -37,6 +50,10 @@ export interface Ack {
   /** What stands in the place of an outdated edit's words, at `version`. */
   current?: { from: number; to: number; text: string };
   overlap?: boolean;
+  /** How many items it added to the list To check. */
+  to_check?: number;
+  /** What its slices had, and could not bring. */
+  dropped?: { what: string; count: number }[];
   tokens?: number;
   day?: string;
 }

@@ -4,6 +4,7 @@ import type { Client } from "./client";
 import type { Query } from "./link";
 import { docPath, idInPath } from "./path";
 import type { Ack, Snapshot } from "./protocol";
+import type { ItemToCheck, StructureOperation } from "./structure";
 
 export interface Page<T> {
   /** The same for all the pages of a document's list. */
@@ -125,6 +126,36 @@ export class Review {
     return this.post(`conflicts/${encodeURIComponent(id)}/settle`, { base: version, text, author: this.author }, signal);
   }
 
+  /** What edits have left unsure of its place, in the order of the text, and then what has none. */
+  toCheck(options: ListOptions = {}): AsyncGenerator<AtVersion<ItemToCheck>> {
+    return this.list("to-check", options, "items");
+  }
+
+  /** Takes items off that list as they are. They must have been listed at one version. */
+  confirm(items: AtVersion<ItemToCheck>[], signal?: AbortSignal): Promise<Ack> {
+    const operations = items.map(({ id }) => ({ op: "confirm", id }));
+    return this.operate(items[0].version, operations, signal);
+  }
+
+  /** Gives an item a place in the text at `base`: an offset or, for a link or a field, some words. */
+  place({ id }: Pick<ItemToCheck, "id">, base: string, { from, to }: { from: number; to: number }, signal?: AbortSignal): Promise<Ack> {
+    return this.operate(base, [{ op: "place", id, at: from, from, to }], signal);
+  }
+
+  /** A link or a field leaves its words. */
+  remove({ id, version }: AtVersion<Pick<ItemToCheck, "id">>, signal?: AbortSignal): Promise<Ack> {
+    return this.operate(version, [{ op: "remove_object", id }], signal);
+  }
+
+  /** Takes a range of the text at `base` out of it, into an object that agents and clean exports do not get. */
+  hide(base: string, from: number, to: number): Promise<Ack> {
+    return this.operate(base, [{ op: "hide", from, to }]);
+  }
+
+  unhide(base: string, id: string): Promise<Ack> {
+    return this.operate(base, [{ op: "unhide", id }]);
+  }
+
   comments(options: ListOptions = {}): AsyncGenerator<AtVersion<Comment>> {
     return this.list("comments", options);
   }
@@ -173,15 +204,19 @@ export class Review {
     return this.post("revert", { author, since, by: this.author });
   }
 
-  private async *list<T>(key: string, { signal, onStale, ...query }: ListOptions): AsyncGenerator<AtVersion<T>> {
+  private async *list<T>(route: string, { signal, onStale, ...query }: ListOptions, key = route): AsyncGenerator<AtVersion<T>> {
     for await (const { version, items } of this.client.pages<T>(
-      `${docPath(this.doc)}/${key}`,
+      `${docPath(this.doc)}/${route}`,
       key,
       this.withOwnWrites(query),
       signal,
       onStale,
     ))
       for (const item of items) yield { ...item, version };
+  }
+
+  private operate(base: string, operations: StructureOperation[], signal?: AbortSignal): Promise<Ack> {
+    return this.post("structure", { base, operations, author: this.author }, signal);
   }
 
   private withOwnWrites(query: Query): Query {

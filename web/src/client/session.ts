@@ -2,11 +2,12 @@ import { type Change, countPoints } from "../sync/change";
 import type { Held } from "../sync/held";
 import type { Overlap } from "../sync/overlap";
 import type { SetAside } from "../sync/set-aside";
+import type { Stated } from "../sync/statement";
 import { type Draft, Sync } from "../sync/sync";
 import { type Client, newWriter, pause } from "./client";
 import { docPath } from "./path";
 import type { Ack, CatchUp, CatchUpRequest, ChangeEvent, Cursor, Edit, Snapshot, Status, WatchEvent } from "./protocol";
-import { isFinal, isUnknownVersion } from "./protocol";
+import { isFinal, isUnknownVersion, routeOf } from "./protocol";
 
 /** What a session needs from the page that shows it. */
 export interface Host {
@@ -103,6 +104,13 @@ export class Session {
     this.advance();
   }
 
+  /** Records what the person has done to the structure. */
+  state(statements: readonly Stated[]): void {
+    this.sync.state(statements);
+    this.keep();
+    this.advance();
+  }
+
   /** Forgets a change that was set aside, once the person has placed or discarded it. */
   dismiss(change: SetAside): void {
     this.sync.setAside = this.sync.setAside.filter((other) => other !== change);
@@ -154,7 +162,7 @@ export class Session {
     const edit = await this.until(() => sync.outgoing(this.live, this.author));
     this.keep();
     try {
-      const ack = await this.client.call<Ack>(`${docPath(this.doc)}/edits`, { body: edit }, this.closed.signal);
+      const ack = await this.client.call<Ack>(`${docPath(this.doc)}/${routeOf(edit)}`, { body: edit }, this.closed.signal);
       this.refusal = undefined;
       sync.acknowledged(edit, ack.version);
       void this.expectEcho(edit.id);
@@ -178,9 +186,10 @@ export class Session {
     const signal = AbortSignal.any([this.closed.signal, AbortSignal.timeout(searchMs)]);
     const entries = this.client.review(this.doc).history({ author, fresh: true, signal });
     const entry = await findAmong(entries, mostSearched, (other) => other.id === id).catch(() => undefined);
-    if (!entry?.patches) return undefined;
-    const inserted = entry.patches.map((patch) => patch.inserted).join("") === patches.map((patch) => patch.insert ?? "").join("");
-    const deleted = countPoints(entry.patches.map((patch) => patch.deleted).join(""));
+    if (!entry) return undefined;
+    const [made, words] = [entry.patches ?? [], patches.map((patch) => patch.slice?.text ?? patch.insert ?? "").join("")];
+    const inserted = made.map((patch) => patch.inserted).join("") === words;
+    const deleted = countPoints(made.map((patch) => patch.deleted).join(""));
     return inserted && deleted === patches.reduce((sum, patch) => sum + (patch.delete ?? 0), 0) ? entry.version : undefined;
   }
 
@@ -239,7 +248,9 @@ export class Session {
     this.keep();
   }
 
-  private async askCatchUp(body: CatchUpRequest): Promise<CatchUp | undefined> {
+  private async askCatchUp({ own, ...request }: CatchUpRequest): Promise<CatchUp | undefined> {
+    const sentTo = (route: string) => own.filter((edit) => routeOf(edit) === route);
+    const body = { ...request, own: sentTo("edits"), own_structure: sentTo("structure") };
     try {
       return await this.client.call<CatchUp>(`${docPath(this.doc)}/catch-up`, { body }, this.closed.signal);
     } catch (error) {

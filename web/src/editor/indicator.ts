@@ -17,7 +17,6 @@ export class Indicator {
 
   constructor(
     private session: Session,
-    private formatting: { unsaved: boolean; unstored: boolean },
     private outbox: Outbox,
     private otherTabs: OtherTabs,
     private title: { unsaved: boolean },
@@ -32,13 +31,10 @@ export class Indicator {
 
   private describe(): [State, string, string] {
     const { client, sync, refusal, stalenessMs, silentMs } = this.session;
-    const unsavedHere = sync.unsaved || this.formatting.unsaved || this.outbox.waiting || this.title.unsaved;
+    const unsavedHere = sync.unsaved || this.outbox.waiting || this.title.unsaved;
     const unsaved = unsavedHere || this.otherTabs.unsaved;
     const stored = this.stored && this.outbox.stored;
-    const danger =
-      (this.formatting.unstored && "your formatting is not stored") ||
-      (!stored && "your changes are too large to store") ||
-      (this.title.unsaved && "the new title is not saved");
+    const danger = (!stored && "your changes are too large to store") || (this.title.unsaved && "the new title is not saved");
     const kept = danger ? `Keep this page open: ${danger}` : "Your changes are kept on this computer";
     const site = siteName(client.link.node.site);
     if (refusal) return ["refused", unsaved ? "Not saved" : "Disconnected", refusal.message];

@@ -72,7 +72,7 @@ class EditorPage implements Host {
       overlaps: (overlaps) => this.overlaps.add(overlaps),
       adopt: (finished) => this.adopt(finished),
     });
-    this.indicator = new Indicator(this.session, this.structure, this.review.outbox, this.otherTabs, this.title);
+    this.indicator = new Indicator(this.session, this.review.outbox, this.otherTabs, this.title);
     this.outline = new Outline(this.view, () => this.structure.headings());
     this.presence = new Presence(this.view, this.session);
     this.authors = new Authors(this.editor);
@@ -180,7 +180,7 @@ class EditorPage implements Host {
 
   /** Whether closing the page would lose something. */
   private get hasUnstored(): boolean {
-    return !this.indicator.stored || !this.review.outbox.stored || this.structure.unstored || this.title.unsaved;
+    return !this.indicator.stored || !this.review.outbox.stored || this.title.unsaved;
   }
 
   private watchSession(): void {

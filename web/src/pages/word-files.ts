@@ -14,6 +14,9 @@ const forbiddenName =
 const unsettledWarning =
   "This document has conflicts that nobody has settled. The rival wordings will run together in the file, with nothing to mark them. " +
   "To settle them, cancel and press Conflicts.\n\nDownload it anyway?";
+const uncheckedWarning =
+  "This document has notes, links or references that an edit has moved or left without a place. One that has no place will not be in the file. " +
+  "To deal with them, cancel and press To check.\n\nDownload it anyway?";
 
 /** Lets a Word file be dropped anywhere on the page. It becomes a new document. */
 export function acceptWordFiles(visit: Visit): void {
@@ -96,9 +99,10 @@ export type Edition = (typeof editions)[number];
 
 /** The file has at least what `version` has. */
 export async function downloadWordFile({ client }: Visit, doc: string, version: string, { query, suffix }: Edition): Promise<void> {
-  const conflicts = client.review(doc).conflicts({ fresh: true, limit: 1, signal: AbortSignal.timeout(downloadPatienceMs) });
-  const isUnsettled = !(await conflicts.next()).done;
-  if (isUnsettled && !confirm(unsettledWarning)) return;
+  const [review, first] = [client.review(doc), { fresh: true, limit: 1, signal: AbortSignal.timeout(downloadPatienceMs) }];
+  const [conflict, item] = await Promise.all([review.conflicts(first).next(), review.toCheck(first).next()]);
+  if ((!conflict.done && !confirm(unsettledWarning)) || (!item.done && !confirm(uncheckedWarning))) return;
+  const isUnsettled = !conflict.done || !item.done;
   const file = await client.exportWord(doc, { ...query, after: version, force: isUnsettled }, AbortSignal.timeout(downloadPatienceMs));
   const href = URL.createObjectURL(file);
   h("a", { href, download: `${doc}${suffix}.docx` }).click();

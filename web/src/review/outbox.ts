@@ -1,17 +1,13 @@
-import { type Held, isFinal, type Me, type Session } from "../client";
+import { type Held, isFinal, type Me, type Session, type StructureOperation } from "../client";
 import { pause } from "../client/client";
-import type { CatchUp } from "../client/protocol";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
-import { tell } from "../pages/frame";
-import { anchored, forCluster, moveOperations, needsAnchor, tableSpoilt, trim, withinText } from "../structure/operations";
-import type { Operation } from "../structure/protocol";
 import type { Change } from "../sync/change";
-import { FlatText } from "../view/flat-text";
 import { isEmpty } from "./proposal";
 
 const afterSignOutMs = 2000;
 /** Browsers finish a request of up to 64 kB for a page that has closed. */
 const keepaliveUnits = 16_000;
+const obsolete = "An earlier version of the editor left this formatting unsaved. The words are saved: check their tables and their look.";
 const placeLost = "The document has changed too much since, so its place is lost.";
 
 /** A suggestion, a comment, a decision or an earlier page's formatting that the cluster has yet to confirm. */
@@ -25,8 +21,8 @@ export interface Outgoing {
   id: string;
   /** Without one, it is held until the words that it is about are saved, or there is only something to withdraw. */
   body?: object;
-  /** The formatting, one operation for each range of its place. */
-  operations?: Operation[];
+  /** Formatting that a page of 0.2 left, one operation for each range of its place. */
+  operations?: StructureOperation[];
   /** The person's earlier suggestion, which this one takes the place of. */
   withdraws?: string;
   /** For showing to the person: the words that it is about, and those that they typed. */
@@ -167,6 +163,8 @@ export class Outbox {
   private async deliver(item: Outgoing): Promise<void> {
     for (;;) {
       await this.waitForOffsets(item);
+      if (isObsolete(item)) item.refusal = obsolete;
+      this.store();
       if (item.refusal) return this.changed();
       try {
         await this.post(item);
@@ -195,11 +193,6 @@ export class Outbox {
     const ignoring = (status: number[]) => (error: unknown) => {
       if (!isFinal(error) || !status.includes(error.status)) throw error;
     };
-    // If its base is too old for that, its own answer says whether it had been applied.
-    if (body && route === "structure") {
-      const formatting = (await onNewestText(this.session, body as Formatting).catch(ignoring([400, 410, 413]))) ?? (body as Formatting);
-      body = formatting.operations.length > 0 ? { ...formatting, operations: formatting.operations.map(forCluster) } : undefined;
-    }
     // A 409 means that an earlier wording got through.
     const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };
     if (body) await client.write(doc, route, call).catch(ignoring([409]));
@@ -212,47 +205,26 @@ export class Outbox {
   }
 }
 
-interface Formatting {
-  base: string;
-  operations: Operation[];
-}
-
-/** An earlier page's formatting must have a base with all that the page sent before it. Otherwise either might win. */
-async function onNewestText({ client, doc }: Session, formatting: Formatting): Promise<Formatting> {
-  const { version: after } = await client.read(doc, { fresh: true, to: 0 });
-  const { version, others } = await client.call<CatchUp>(`/v1/docs/${doc}/catch-up`, { body: { since: formatting.base, after, own: [] } });
-  // The operations count code points, so each character is given one unit.
-  const narrow = (text: string) => text.replace(/[^\n]/gu, " ");
-  const changes = (others ?? []).map(({ at, delete: length = 0, insert = "" }) => ({ from: at, to: at + length, insert: narrow(insert) }));
-  if (changes.length === 0) return { ...formatting, base: version };
-  const textAt = async (at: string) => new FlatText(narrow((await client.read(doc, { at })).text));
-  const [text, before] = [await textAt(version), formatting.operations.some(needsAnchor) && (await textAt(formatting.base))];
-  const copies = formatting.operations.flatMap((operation) =>
-    before && needsAnchor(operation) ? withinText([anchored(operation, before)], before) : [{ ...operation }],
-  );
-  const operations = moveOperations(copies, changes.reverse(), false, text, () => tell(tableSpoilt));
-  return { ...formatting, base: version, operations };
-}
-
 const heldIn = ({ sync }: Session) => sync.held as readonly Held<Outgoing>[];
 
 /** Gives an item that was held its body, now that its words are saved, or else its refusal. */
 function complete({ what: item, changes, disturbed, lost }: Held<Outgoing>, session: Session): Outgoing {
   if (lost) item.refusal = placeLost;
-  else if (disturbed && item.route === "edits") item.refusal = "Its words were changed before it could be saved.";
-  else if (item.operations) item.body = formattingOf(item.operations, changes, !!disturbed, session);
+  else if (disturbed && item.route !== "comments") item.refusal = "Its words were changed before it could be saved.";
+  else if (item.operations) item.body = formattingOf(item.operations, changes, session);
   else item.body = bodyOf(item, changes, session);
   return item;
 }
 
-function formattingOf(held: Operation[], places: Change[], disturbed: boolean, { sync, author }: Session): object | undefined {
-  const text = disturbed ? new FlatText(sync.view()) : undefined;
-  const operations = held.flatMap((operation, i) => {
-    const placed = { ...operation, from: places[i].from, to: places[i].to };
-    const isGone = text && operation.from < operation.to && !trim(placed, text, () => tell(tableSpoilt));
-    return isGone ? [] : [{ ...placed, from: sync.toOffset(placed.from), to: sync.toOffset(placed.to) }];
-  });
-  return operations.length > 0 ? { base: sync.version, author, operations } : undefined;
+function formattingOf(held: StructureOperation[], places: Change[], { sync, author }: Session): object {
+  const operations = held.map((operation, i) => ({ ...operation, from: sync.toOffset(places[i].from), to: sync.toOffset(places[i].to) }));
+  return { base: sync.version, author, operations };
+}
+
+/** Whether it has formatting that 0.2 could send, and the cluster no longer takes as it was meant. */
+function isObsolete({ body, operations }: Outgoing): boolean {
+  const all = operations ?? (body as Pick<Outgoing, "operations"> | undefined)?.operations ?? [];
+  return all.some(({ op, set }) => ["enter_cell", "leave_table", "move_object"].includes(op) || (set as { hidden?: boolean })?.hidden);
 }
 
 function bodyOf({ route, typed, external }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {

@@ -6,8 +6,8 @@ import type { Change } from "../sync/change";
 import type { FlatText, Line } from "../view/flat-text";
 import type { Range } from "../view/positions";
 import { paragraphNode, schema } from "../view/schema";
-import type { Properties, StructureExcerpt } from "./excerpt";
-import { colour, type Looks } from "./looks";
+import type { StructureExcerpt } from "./excerpt";
+import { colour, type Drawn, type Looks } from "./looks";
 import type { Cell } from "./protocol";
 
 interface Item {
@@ -24,13 +24,13 @@ export function drawBlocks(lines: Line[], text: FlatText, excerpt: StructureExce
   // A Word file's last paragraph ends with an LF like any other, and no paragraph follows it.
   const shown = looks.styles.word && text.length > 0 && lines.at(-1)!.from === text.length ? lines.slice(0, -1) : lines;
   const items = shown.map((line) => {
-    const properties = excerpt.paragraphAt(line.to) ?? { end: line.to, format: {}, cells: [] };
+    const properties: Drawn = excerpt.paragraphAt(line.to) ?? { format: {}, cells: [] };
     return { node: drawParagraph(line, text, properties, excerpt, looks), cells: properties.cells };
   });
   return nest(items, 0, excerpt);
 }
 
-function drawParagraph(line: Line, text: FlatText, properties: Properties, excerpt: StructureExcerpt, looks: Looks): Node {
+function drawParagraph(line: Line, text: FlatText, properties: Drawn, excerpt: StructureExcerpt, looks: Looks): Node {
   const runs = excerpt.runsIn(line);
   if (looks.isPlain(properties)) {
     const own = runs.map(({ from, to, format }) => ({ from, to, attributes: looks.run(format) }));
@@ -60,7 +60,7 @@ function nest(items: Item[], depth: number, excerpt: StructureExcerpt): Node[] {
 
 /** A cell that spans rows is drawn as several with no rule between them, so that any of a table's rows can be drawn alone. */
 function drawTable(items: Item[], depth: number, excerpt: StructureExcerpt): Node {
-  const { widths = [], borders } = excerpt.tables.get(items[0].cells[depth].table) ?? {};
+  const { widths = [], borders } = excerpt.tables.get(items[0].cells[depth].table) ?? { borders: true };
   const filler = (colspan: number) =>
     schema.nodes.table_cell.create({ colspan, attributes: { class: "filler" } }, schema.nodes.paragraph.create({ filler: true }));
   const rows = group(items, (item) => item.cells[depth].row).map((row) => {
@@ -102,10 +102,8 @@ export function wholeRows({ from, to }: Range, excerpt: StructureExcerpt): Range
  * They go only with their whole table.
  */
 export function sparingCells(change: Change, excerpt: StructureExcerpt): Change[] {
-  const goesWhole = ({ table }: Cell) => {
-    const range = excerpt.tables.get(table);
-    return !!range && change.from <= range.from && range.to <= change.to;
-  };
+  const left = [excerpt.paragraphAt(change.from - 1), excerpt.paragraphAt(change.to)].flatMap((paragraph) => paragraph?.cells ?? []);
+  const goesWhole = ({ table }: Cell) => !left.some((cell) => cell.table === table);
   const remaining = (cells: Cell[] = []) => JSON.stringify(cells.filter((cell) => !goesWhole(cell)).map((c) => [c.table, c.row, c.cell]));
   const spared = excerpt.paragraphsIn(change).filter(({ start, end, cells }) => {
     if (end < change.from || end >= change.to) return false;

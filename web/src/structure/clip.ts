@@ -1,118 +1,107 @@
-// Formatted text that is on its way from one place to another: through the clipboard, or through undo.
+// Formatted text that is on its way through the clipboard.
 
-import { splitsPair } from "../sync/change";
+import type { Slice } from "../client";
+import { type Character, lookWith, type Mark, toValues, withValues } from "../sync/statement";
 import type { FlatText } from "../view/flat-text";
 import type { Range } from "../view/positions";
+import { charactersOf, markOf, plainCharacter, positionsOfLF, withProps } from "./characters";
 import type { StructureExcerpt } from "./excerpt";
 import type { Looks } from "./looks";
-import type { Cell, Operation, ParagraphFormat, Settings } from "./protocol";
+import { encodePath, lineStep, newContainer, pathOf, sharedDepth } from "./path";
+import type { Operation } from "./protocol";
 
-/** The operations give the text its formatting. Their positions count from its start. */
 export interface Clip {
   text: string;
+  /** One for each unit of the text. They are absent until they have been fetched. */
+  characters?: Character[];
+  /** Settles once that has been tried, if they come from the cluster. */
+  arrival?: Promise<unknown>;
+  /** The paragraph whose words it is, all but the LF. */
+  paragraph?: Mark;
+  /** It has no formatting, and goes into a plain text. */
+  isPlain?: boolean;
+  /** It comes from another document. */
+  isForeign?: boolean;
+  /** None of its paragraphs and objects is in the text. */
+  isAbsent?: boolean;
+  /** Of its ranges, by ID, if it comes from another page. */
+  kinds?: Record<string, string>;
+  /** Counts what its source had, and it lacks. */
+  dropped?: Record<string, number>;
+}
+
+/** Words with the operations that format them, as HTML is read. Their positions count from its start. */
+export interface Marked extends Pick<Clip, "text" | "dropped"> {
   operations: Operation[];
 }
+
+/** The type under which the clipboard has a Carried. Only a browser reads it, so no other program gets hidden words. */
+export const sliceType = "application/x-quillmesh+json";
+
+/** A slice, or where to fetch one that was far from the screen. */
+export type Carried = { document: string } & ({ slice: Slice } | { at: string; from: number; to: number });
 
 export const shift = (operations: readonly Operation[], by: number): Operation[] =>
   operations.map((operation) => ({ ...operation, from: operation.from + by, to: operation.to + by }));
 
-/** The operations for a part of a clip's text, counted from that part's start. Only a whole table is made. */
-export function partOf(operations: readonly Operation[], { from, to }: Range): Operation[] {
-  const within = operations.flatMap((operation) => {
-    const part = { ...operation, from: Math.max(from, operation.from), to: Math.min(to, operation.to) };
-    const isWhole = part.from === operation.from && part.to === operation.to;
-    return part.from < part.to && (isWhole || part.op === "format") ? [part] : [];
+export const clipOfSlice = (slice: Slice): Clip => ({ text: slice.text, characters: charactersOf(slice), kinds: slice.kinds });
+
+export function clipOfMarked({ text, operations, dropped }: Marked): Clip {
+  const characters = new Array<Character>(text.length).fill(plainCharacter);
+  for (const operation of operations)
+    if (operation.op === "format") characters.fill({ look: lookWith({}, { set: toValues(operation.set) }) }, operation.from, operation.to);
+  for (const end of positionsOfLF(text)) characters[end] = { ...characters[end], mark: markOf({}) };
+  for (const operation of operations) {
+    if (operation.op === "format") continue;
+    const lines = characters.slice(operation.from, operation.to).filter(({ mark }) => mark);
+    let [table, row] = [newContainer("table"), newContainer("row")];
+    lines.forEach((line, i) => {
+      if (operation.op === "paragraph") return void (line.mark = markOf({ props: withValues(line.mark!.props, toValues(operation.set)) }));
+      const column = i % operation.columns;
+      if (column === 0) row = newContainer("row");
+      line.mark = withProps(line.mark!, { in: encodePath([table, row, newContainer("cell", BigInt(column + 1) * lineStep)]) });
+    });
+  }
+  return { text, characters, dropped };
+}
+
+/** Fills in a clip of some ranges, one after the other. */
+export function fill(clip: Clip, ranges: readonly Range[], excerpt: StructureExcerpt): void {
+  if (!ranges.every((range) => excerpt.covers({ from: range.from, to: range.to - 1 }))) return;
+  clip.characters = ranges.flatMap(({ from, to }) => excerpt.slice(from, to));
+  const [{ from, to }] = ranges;
+  if (ranges.length === 1 && excerpt.isLineStart(from) && excerpt.lineEnd(from) === to) clip.paragraph = excerpt.at(to)!.mark;
+}
+
+/** The paths of a clip's paragraphs. */
+export const pathsIn = ({ characters = [] }: Clip) => characters.flatMap(({ mark }) => (mark ? [pathOf(mark.props)] : []));
+
+/** The words of each cell, row by row, if a clip is a table and nothing else. */
+export function gridOf(clip: Clip): Clip[][] | undefined {
+  const paths = pathsIn(clip);
+  const depth = sharedDepth(paths);
+  const places = paths.map((path) => path.slice(depth).filter(({ kind }) => kind !== "wrapper"));
+  if (!clip.text.endsWith("\n") || places.length === 0 || places.some(([table]) => !table || table.id !== places[0][0].id))
+    return undefined;
+  const rows: Clip[][] = [];
+  let start = 0;
+  positionsOfLF(clip.text).forEach((end, i) => {
+    if (places[i][1].id !== places[i - 1]?.[1].id) rows.push([]);
+    if (places[i][2].id === places[i + 1]?.[2].id) return;
+    rows
+      .at(-1)!
+      .push({
+        ...clip,
+        text: clip.text.slice(start, end),
+        characters: clip.characters!.slice(start, end),
+        dropped: start === 0 ? clip.dropped : {},
+      });
+    start = end + 1;
   });
-  return shift(within, -from);
-}
-
-/** Sets all that the editor knows of a paragraph. Unlike `clear`, it leaves what else a Word file has put there. */
-export function exactly(format: ParagraphFormat): Settings<ParagraphFormat> {
-  const unset = {
-    style: null,
-    align: null,
-    list: null,
-    level: null,
-    indent: null,
-    first_line: null,
-    before: null,
-    after: null,
-    outline: null,
-  };
-  return { ...unset, ...format };
-}
-
-/** The tables that lie wholly in a range. Those that the API can make, with one paragraph in each place of a grid, have `columns`. */
-export function tablesIn(range: Range, excerpt: StructureExcerpt): Map<string, Range & { columns?: number }> {
-  const found = new Map<string, Range & { columns?: number }>();
-  for (const [id, { from, to, widths = [] }] of excerpt.tables) {
-    if (from < range.from || range.to < to || from === to) continue;
-    const paths = excerpt.paragraphsIn({ from, to }).map(({ cells }) => cells);
-    const isInPlace = ([{ table, cell, column = 0, covered }, ...inner]: Cell[], i: number) =>
-      table === id && inner.length === 0 && !covered && column === i % widths.length && cell !== paths[i - 1]?.[0].cell;
-    const isRegular = paths.length % widths.length === 0 && paths.every((path, i) => path.length > 0 && isInPlace(path, i));
-    if (paths.some((path) => path.some(({ table }) => table === id)))
-      found.set(id, { from, to, ...(isRegular && { columns: widths.length }) });
-  }
-  return found;
-}
-
-/** The operations that make plain text look like a range. A paragraph's properties go with its LF. */
-export function formattingOf(range: Range, excerpt: StructureExcerpt): Operation[] {
-  const paragraphs = excerpt.paragraphsIn(range).filter(({ end }) => end < range.to);
-  const operations: Operation[] = [
-    ...excerpt.runsIn(range).map(({ from, to, format }): Operation => ({ op: "format", from, to, set: format, clear: true })),
-    ...paragraphs.map(({ end, format }): Operation => ({ op: "paragraph", from: end, to: end + 1, set: exactly(format) })),
-  ];
-  const tables = tablesIn(range, excerpt);
-  // A new LF would lie in the cell that follows it, even if that has been deleted.
-  for (const { end, cells } of paragraphs) {
-    if (cells.length === 0 || tables.has(cells[0].table)) operations.push({ op: "leave_table", from: end, to: end + 1 });
-  }
-  // Or outside its cell, if the paragraph before the table has been deleted too. Each follows the one after it in.
-  for (const { end, cells } of paragraphs.toReversed()) {
-    const id = cells.findLast(({ table }) => !tables.has(table))?.cell;
-    if (id) operations.push({ op: "enter_cell", id, from: end, to: end + 1 });
-  }
-  for (const { from, to, columns } of tables.values()) if (columns) operations.push({ op: "make_table", from, to, columns });
-  return shift(operations, -range.from);
-}
-
-/** The operations that put objects back beside their characters, once a range has been deleted and written again. */
-export function placesOfObjects({ from, to }: Range, text: FlatText, excerpt: StructureExcerpt): Operation[] {
-  const unitsBefore = (at: number) => (splitsPair(text.slice(at - 1, at), 0) ? 2 : 1);
-  const objects = excerpt.objects.filter(({ at }) => from <= at && at <= to);
-  return objects.map(({ id, at }) =>
-    at > from
-      ? { op: "move_object", id, from: at - unitsBefore(at) - from, to: at - from, after: true }
-      : { op: "move_object", id, from: 0, to: unitsBefore(from + 2) },
-  );
-}
-
-/** The operations that keep a range's last words hidden, if that is by the style of a paragraph whose LF stays behind. */
-function hidingOfEnd(range: Range, excerpt: StructureExcerpt, looks: Looks): Operation[] {
-  const last = excerpt.paragraphsIn(range).at(-1);
-  if (!last || last.end < range.to || !looks.textFormat({}, last.format).hidden) return [];
-  const runs = excerpt.runsIn({ from: Math.max(last.start, range.from), to: range.to });
-  const hidden = runs.filter(({ format }) => looks.textFormat(format, last.format).hidden);
-  return hidden.map(({ from, to }) => ({ op: "format", from: from - range.from, to: to - range.from, set: { hidden: true } }));
-}
-
-/** Some ranges, one after the other. */
-export function clipOf(ranges: readonly Range[], text: FlatText, excerpt: StructureExcerpt, looks: Looks): Clip {
-  const clip: Clip = { text: "", operations: [] };
-  for (const range of ranges) {
-    const operations = [...formattingOf(range, excerpt), ...hidingOfEnd(range, excerpt, looks)];
-    clip.operations = clip.operations.concat(shift(operations, clip.text.length));
-    clip.text += text.slice(range.from, range.to);
-  }
-  return clip;
+  return rows;
 }
 
 const escape = (text: string) => text.replace(/[&<>"=]/g, (character) => `&#${character.charCodeAt(0)};`);
-
-/** Hidden words travel in this attribute of an empty element. Our own paste reads it, and no other program shows it. */
-export const hiddenWords = "data-hidden-words";
 
 /** A range as simple HTML, for other programs. Clause numbers become text, which our own paste leaves out again. */
 export function toHTML(range: Range, text: FlatText, excerpt: StructureExcerpt, looks: Looks): string {
@@ -121,7 +110,7 @@ export function toHTML(range: Range, text: FlatText, excerpt: StructureExcerpt, 
       const { bold, italic, underline, strike, hidden } = looks.textFormat(run.format, format);
       const tags = [bold && "b", italic && "i", underline && "u", strike && "s"].filter((tag) => !!tag);
       const words = escape(text.slice(run.from, run.to));
-      const content = hidden ? `<span ${hiddenWords}="${words}"></span>` : words.replaceAll("\v", "<br>");
+      const content = hidden ? "" : words.replaceAll("\v", "<br>");
       return tags.reduce((html, tag) => `<${tag}>${html}</${tag}>`, content);
     });
     if (!label || start < range.from || end >= range.to) return `<p style="white-space: pre-wrap">${runs.join("")}</p>`;

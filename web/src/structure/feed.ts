@@ -1,11 +1,11 @@
-import { type ChangeEvent, isCatchUp, type Session } from "../client";
+import { type ChangeEvent, isCatchUp, type Session, type Slice } from "../client";
 import { inNextLull } from "../editor/lull";
-import type { Change } from "../sync/change";
+import { type Change, countUnits, growth, snap } from "../sync/change";
+import { general, type Stated } from "../sync/statement";
 import { movePosition, type Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
 import { StructureExcerpt } from "./excerpt";
-import type { PendingOperations } from "./pending";
-import type { ParagraphFormat, Structure } from "./protocol";
+import type { Structure } from "./protocol";
 
 /** How much is held beyond what is drawn. More is asked for when less than a third of that is left. */
 const marginUnits = 12_000;
@@ -14,61 +14,102 @@ const pageParagraphs = 5000;
 const urgentMs = 300;
 const routineMs = 2000;
 
+/** Something that the person does. It is worked out on the excerpt as it was just then, though perhaps later. */
+export interface Job {
+  /** Its sorted changes to the text, which the view has yet to make. */
+  changes: readonly Change[];
+  /** What the excerpt has to cover. It is fetched if need be. */
+  needs?: Range;
+  /** What else has to arrive first. */
+  awaits?: Promise<unknown>;
+  /** Makes the changes in the excerpt, and applies and gives the statements about the result. If it cannot, it does nothing. */
+  plan(excerpt: StructureExcerpt): Stated[] | undefined;
+}
+
+/** A question that is on its way. Its answer will be of the view as it was when that was asked. */
+interface Question {
+  /** What has happened to the view since, for the answer to go through. */
+  since: ((excerpt: StructureExcerpt) => void)[];
+  /** The jobs that wait for it, each with the changes that came after it and, in the end, its statements. */
+  jobs?: { job: Job; later: Change[]; statements?: Stated[] }[];
+}
+
+const blind = [general({ is: "manner", manner: "blind" })];
+
 /** Keeps the structure of the text around the screen, by asking the cluster when it may have changed. */
 export class StructureFeed {
-  excerpt: StructureExcerpt;
   /** Counts the changes that may have renumbered clauses. */
   renumberings = 0;
+  /** Of the links, fields and comments that have been in any excerpt, by ID. */
+  readonly kinds = new Map<string, string>();
+  excerpt = new StructureExcerpt(this.kinds);
 
-  /** Counts others' edits that may have changed the cells, and how many of those the excerpt has. */
-  private reshapings = { heard: 0, drawn: 0 };
   /** How long after the last question the next is due. */
   private dueMs = 0;
   private askedAt = -Infinity;
   private busy = false;
+  private question?: Question;
+  /** Settles once no job waits. */
+  private jobsDone: Promise<unknown> = Promise.resolve();
   /** Ranges that move with the text while their structure is on its way. */
   private wanted = new Set<Range>();
 
   constructor(
     private view: TextView,
     private session: Session,
-    private pending: PendingOperations,
     /** Whether the document is known to have structure. If not, typing cannot change any. */
     private hasStructure: () => boolean,
-  ) {
-    this.excerpt = new StructureExcerpt(view.text);
-  }
+  ) {}
 
-  /** Whether someone else's edit may have left words in other cells than those in which they are drawn. */
-  get mayMisplaceWords(): boolean {
-    return this.reshapings.drawn < this.reshapings.heard;
-  }
-
-  /** Counts others' edits that may have changed any paragraph's properties. */
-  get othersReshapings(): number {
-    return this.reshapings.heard;
-  }
-
+  /** Takes in changes that the person did not make, each to the result of the one before. */
   follow(changes: readonly Change[]): void {
     const { range } = this.excerpt;
-    if (changes.some((change) => change.from <= range.to && change.to >= range.from) && this.hasStructure()) this.askWithin(routineMs);
-    this.excerpt.follow(changes);
-    for (const wanted of this.wanted)
-      [wanted.from, wanted.to] = [movePosition(wanted.from, changes, -1), movePosition(wanted.to, changes, 1)];
+    const near = this.hasStructure() ? changes.filter((change) => change.from <= range.to && change.to >= range.from) : [];
+    if (near.length > 0) this.askWithin(near.some((change) => this.excerpt.objectsOn(change).length > 0) ? urgentMs : routineMs);
+    this.moveAlong(changes);
+    this.everywhere((excerpt) => excerpt.follow(changes));
+  }
+
+  /**
+   * Does a job, and gives what to call once the session has its changes. If the job has to wait for an answer, so do all
+   * that come after it, and nothing is sent meanwhile. So the slice of a distant range is fetched before its deletion is sent.
+   */
+  run(job: Job): () => void {
+    const { session } = this;
+    const changes = job.changes.toReversed();
+    const lacks = !!job.awaits || (!!job.needs && !this.excerpt.covers(job.needs));
+    if (lacks && !this.question?.jobs) this.jobsDone = this.askForJobs(job.needs);
+    this.moveAlong(changes);
+    if (this.question?.jobs) {
+      const waiting: NonNullable<Question["jobs"]>[number] = { job, later: [] };
+      this.question.jobs.push(waiting);
+      this.question.since.push((excerpt) => (waiting.statements = job.plan(excerpt)) ?? excerpt.follow(changes));
+      this.excerpt.follow(changes);
+      return () => {};
+    }
+    const statements = job.plan(this.excerpt);
+    if (statements) this.question?.since.push((excerpt) => replay(excerpt, changes, statements));
+    else this.everywhere((excerpt) => excerpt.follow(changes));
+    return () => void ((statements || this.hasStructure()) && session.state(statements ?? blind));
+  }
+
+  /** Makes statements that need nothing of the excerpt. */
+  state(statements: Stated[]): void {
+    const plan = (excerpt: StructureExcerpt) => (replay(excerpt, [], statements), statements);
+    if (this.question?.jobs) plan(this.excerpt);
+    this.run({ changes: [], plan })();
   }
 
   /** The stream does not say what a deletion took, so any deletion may have taken a clause. */
   heard({ edits }: Pick<ChangeEvent, "edits">): void {
     for (const edit of edits) {
       const { patches } = edit;
-      // Our own operations are drawn even if their conditions failed, and they then changed nothing.
-      const structure = edit.structure || isCatchUp(edit) || this.pending.has(edit.id);
+      const structure = edit.structure || isCatchUp(edit);
       const splits = this.hasStructure() && patches?.some((patch) => patch.insert?.includes("\n"));
+      const isOwn = edit.id?.startsWith(`${this.session.sync.writer}:`);
       const deletes = this.hasStructure() && patches?.some((patch) => patch.delete);
-      const isOwn = this.pending.has(edit.id) || edit.id?.startsWith(`${this.session.sync.writer}:`);
-      if ((structure || splits) && !isOwn) this.reshapings.heard++;
-      if (structure || splits) this.askWithin(urgentMs);
-      else if (deletes) this.askWithin(routineMs);
+      if (structure || splits || edit.comments) this.askWithin(urgentMs);
+      else if (deletes || (isOwn && this.hasStructure())) this.askWithin(routineMs);
       if (structure || splits || deletes) this.renumberings++;
     }
   }
@@ -77,52 +118,49 @@ export class StructureFeed {
     this.dueMs = Math.min(this.dueMs, ms);
   }
 
+  /** Forgets what was tied to positions in a text that has been replaced. */
+  startOver(): void {
+    this.question = undefined;
+    this.excerpt = Object.assign(new StructureExcerpt(this.kinds), { structured: this.excerpt.structured });
+    this.session.sync.stating = false;
+    this.askWithin(0);
+  }
+
   /** Asks again if that is due, and draws the answer. */
   async refresh(): Promise<void> {
-    const { view } = this;
-    const sinceMs = performance.now() - this.askedAt;
-    if (this.busy || (this.excerpt.covers(this.around(marginUnits / 3)) && sinceMs < this.dueMs)) return;
+    const isDue = !this.excerpt.covers(this.around(marginUnits / 3)) || performance.now() - this.askedAt >= this.dueMs;
+    if (this.busy || this.question || !isDue) return;
     this.busy = true;
     this.askedAt = performance.now();
     this.dueMs = Infinity;
-    const forgetIncluded = this.pending.asking();
-    const { heard } = this.reshapings;
-    const isSaved = this.session.sync.settled && this.pending.isInText;
-    const answered = new Set(isSaved ? this.excerpt.objects.map(({ doubt }) => doubt) : []);
-    const loaded = await this.load(this.around(marginUnits), (excerpt) => {
-      forgetIncluded();
-      const doubts = new Map(this.excerpt.objects.filter(({ doubt }) => !answered.has(doubt)).map(({ id, doubt }) => [id, doubt]));
-      for (const object of excerpt.objects) object.doubt = doubts.get(object.id);
-      this.reshapings.drawn = heard;
-      this.excerpt = excerpt;
-    });
-    if (loaded) view.redraw();
-    else this.askWithin(0);
-    setTimeout(() => (this.busy = false), loaded ? 0 : 1000);
+    const loaded = await this.load(this.around(marginUnits), { since: [] });
+    if (!loaded) this.askWithin(0);
+    setTimeout(() => (this.busy = false), loaded || this.question ? 0 : 1000);
   }
 
-  /** Calls `use` with the structure of a range, wherever that is and however long. Reports whether it could. */
+  /** Calls `use` once the excerpt has a range, wherever that is and however long. Reports whether it could. */
   async withRange(range: Range, use: (excerpt: StructureExcerpt, range: Range) => void): Promise<boolean> {
-    if (this.excerpt.covers(range)) {
-      use(this.excerpt, range);
-      return true;
-    }
     const wanted = { from: range.from, to: range.to };
-    this.wanted.add(wanted);
-    let excerpt: StructureExcerpt | undefined;
-    const loaded = await this.load(wanted, (answer) => (excerpt = answer));
-    this.wanted.delete(wanted);
-    if (excerpt) use(excerpt, wanted);
-    return loaded;
+    if (this.question?.jobs || !this.excerpt.covers(wanted)) {
+      this.wanted.add(wanted);
+      while (this.question?.jobs) await this.jobsDone;
+      const loaded = this.excerpt.covers(wanted) || (await this.load(this.besides(wanted), { since: [] }));
+      this.wanted.delete(wanted);
+      if (!loaded || !this.excerpt.covers(wanted)) return false;
+    }
+    use(this.excerpt, wanted);
+    return true;
   }
 
-  /** Asks for the properties of the paragraph that a saved LF ends, in the version that the page has now. */
-  async fetchFormat(end: number): Promise<ParagraphFormat | undefined> {
-    const { client, doc, sync } = this.session;
-    if (!sync.hasOffsets({ from: end, to: end + 1 })) return undefined;
-    const query = { at: sync.version, from: sync.toOffset(end), limit: 1 };
-    const page = await client.link.json<Structure>(`/v1/docs/${doc}/structure`, { query }).catch(() => undefined);
-    return page?.paragraphs?.[0] && (page.paragraphs[0].format ?? {});
+  private everywhere(change: (excerpt: StructureExcerpt) => void): void {
+    change(this.excerpt);
+    this.question?.since.push(change);
+  }
+
+  private moveAlong(changes: readonly Change[]): void {
+    for (const { later } of this.question?.jobs ?? []) for (const change of changes) later.push(change);
+    for (const wanted of this.wanted)
+      [wanted.from, wanted.to] = [movePosition(wanted.from, changes, -1), movePosition(wanted.to, changes, 1)];
   }
 
   private around(margin: number): Range {
@@ -130,22 +168,105 @@ export class StructureFeed {
     return { from: Math.max(0, viewport.from - margin), to: Math.min(text.length, viewport.to + margin) };
   }
 
-  /** `take` gets the excerpt before the operations that are still pending are laid over it. */
-  private async load(range: Range, take: (excerpt: StructureExcerpt) => void): Promise<boolean> {
-    const { client, doc, sync } = this.session;
-    const query = { at: sync.version, from: sync.toOffset(range.from), to: sync.toOffset(range.to), limit: pageParagraphs };
-    const pages: Structure[] = [];
-    for (let from: number | undefined = query.from; from !== undefined; from = pages.at(-1)!.next) {
-      const page = await client.link.json<Structure>(`/v1/docs/${doc}/structure`, { query: { ...query, from } }).catch(() => undefined);
-      if (!page) return false;
-      pages.push(page);
-    }
-    await new Promise<void>(inNextLull);
-    const position = sync.positionsAt(query.at);
-    if (!position) return false;
-    const excerpt = new StructureExcerpt(this.view.text).load(pages, position);
-    take(excerpt);
-    for (const operation of this.pending.operations) excerpt.apply(operation);
+  /** A range that also has what is around the screen. The next answer will be short again. */
+  private besides(range?: Range): Range {
+    const near = this.around(marginUnits);
+    this.askWithin(routineMs);
+    const { from, to } = range ?? near;
+    return { from: Math.max(0, Math.min(near.from, from - 1)), to: Math.min(this.view.text.length, Math.max(near.to, to + 1)) };
+  }
+
+  private async askForJobs(range?: Range): Promise<void> {
+    const { session } = this;
+    const question: Required<Question> = { since: [], jobs: [] };
+    session.sync.stating = true;
+    await this.load(this.besides(range), question, () => {
+      session.sync.stating = false;
+      session.state(question.jobs.flatMap(({ statements = blind, later }) => statements.flatMap((stated) => moved(stated, later))));
+    });
+  }
+
+  /** Replaces the excerpt, unless a later question takes the place of this one. Jobs wait for their answer for as long as it takes. */
+  private async load(range: Range, question: Question, ended = () => {}): Promise<boolean> {
+    const { sync } = this.session;
+    const [version, unsent, shared] = [sync.version, sync.unsent(), sync.toShared(range.from)];
+    const offsets = { from: sync.toOffset(range.from), to: sync.toOffset(range.to) };
+    this.question = question;
+    const answer = await this.fetch(version, offsets, !!question.jobs).catch(() => undefined);
+    for (let i = 0; i < (question.jobs?.length ?? 0); i++) await question.jobs![i].job.awaits;
+    if (!question.jobs) await new Promise<void>(inNextLull);
+    if (this.question !== question) return false;
+    this.question = undefined;
+    const position = sync.positionsAt(version);
+    if (!answer || (!position && !question.jobs)) return (ended(), false);
+
+    const { pages, slice } = answer;
+    for (const [id, kind] of Object.entries(slice.kinds ?? {})) this.kinds.set(id, kind);
+    const start = shared - countUnits(slice.text, offsets.from - pages[0].paragraphs![0].from);
+    const excerpt = new StructureExcerpt(this.kinds).load(pages, slice, start);
+    replay(excerpt, unsent.changes.toReversed(), unsent.statements);
+    for (const happening of question.since) happening(excerpt);
+    if (position) excerpt.loadExtents(pages, position, (offset) => this.behindUnsaved(position, offset));
+    excerpt.structured ||= this.excerpt.structured && !sync.settled;
+    this.excerpt = excerpt;
+    ended();
+    this.view.redraw();
     return true;
   }
+
+  /** The position of the character at an offset. `position` gives that of any unsaved text before it. */
+  private behindUnsaved(position: (offset: number) => number, offset: number): number {
+    const [before, next] = [position(offset), position(offset + 1)];
+    return next - before <= 1 ? before : before + snap(this.view.text.slice(before, next), next - before - 1);
+  }
+
+  private async fetch(at: string, { from, to }: Range, insists: boolean): Promise<{ pages: Structure[]; slice: Slice }> {
+    const { client, doc } = this.session;
+    const get = <T>(route: string, query: object) => {
+      const [path, call] = [`/v1/docs/${doc}/${route}`, { query: { at, ...query } }];
+      return insists ? client.call<T>(path, call) : client.link.json<T>(path, call);
+    };
+    const [pages, slices]: [Structure[], Slice[]] = [[], []];
+    for (let next: number | undefined = from; next !== undefined; next = pages.at(-1)!.next) {
+      const page: Structure = await get<Structure>("structure", { from: next, to, limit: pageParagraphs });
+      const paragraphs = page.paragraphs!;
+      const whole = { from: paragraphs[0].from, to: Math.min(paragraphs.at(-1)!.to + 1, page.length) };
+      slices.push((await get<{ slice: Slice }>("slice", whole)).slice);
+      pages.push(page);
+    }
+    return { pages, slice: joined(slices) };
+  }
+}
+
+/** Makes the person's changes, each to the result of the one before, just as they were stated. */
+function replay(excerpt: StructureExcerpt, changes: readonly Change[], statements: readonly Stated[]): void {
+  for (const change of changes) excerpt.replace(change);
+  for (const stated of statements) excerpt.apply(stated);
+}
+
+/** A statement on those of its characters that some changes leave. */
+function moved(stated: Stated, changes: readonly Change[]): Stated[] {
+  let parts = [stated];
+  for (const change of stated.from < stated.to ? changes : []) {
+    parts = parts.flatMap((part) => {
+      const behind = { ...part, from: Math.max(part.from, change.to) + growth(change), to: part.to + growth(change) };
+      return [{ ...part, to: Math.min(part.to, change.from) }, behind].filter(({ from, to }) => from < to);
+    });
+  }
+  return parts;
+}
+
+/** Consecutive slices as one. */
+function joined(slices: Slice[]): Slice {
+  if (slices.length === 1) return slices[0];
+  const lengths = slices.map(({ runs = [] }) => runs.reduce((sum, { length }) => sum + length, 0));
+  const startOf = (i: number) => lengths.slice(0, i).reduce((sum, length) => sum + length, 0);
+  return {
+    text: slices.map(({ text }) => text).join(""),
+    runs: slices.flatMap(({ runs = [] }) => runs),
+    paragraphs: slices.flatMap(({ paragraphs = [] }) => paragraphs),
+    last: slices.at(-1)!.last,
+    objects: slices.flatMap(({ objects = [] }, i) => objects.map((object) => ({ ...object, at: object.at + startOf(i) }))),
+    kinds: Object.assign({}, ...slices.map(({ kinds }) => kinds)),
+  };
 }

@@ -1,23 +1,26 @@
 import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
-import type { Range } from "../view/positions";
-import { CellTarget, gridOf } from "./cell-target";
+import { general, toValues } from "../sync/statement";
+import { movePosition, type Range } from "../view/positions";
+import { type Clip, clipOfMarked } from "./clip";
+import { newList } from "./clipboard";
 import type { StructureExcerpt } from "./excerpt";
-import type { Command, Operation, ParagraphFormat, Settings, Structure, TextFormat } from "./protocol";
-import { newList, type Structured } from "./structured";
+import { isOutdated } from "./objects";
+import type { Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
+import type { Formatting } from "./steps";
+import type { Structured } from "./structured";
+import { type TableCommand, TableGrid } from "./tables";
+
+type Setting = Exclude<Operation, { op: "make_table" }>;
 
 export type Emphasis = "bold" | "italic" | "underline";
 
 const mostLevel = 8;
 const indentPoints = 36;
-const mostParagraphs = 5000;
-const gridPatienceMs = 10_000;
 
 /** What the toolbar and the formatting keys do to the selection. */
 export class Formatter {
-  /** The cells of the table commands that wait for the typing to be saved. */
-  private targets = new Set<CellTarget>();
   /** What was chosen at a cursor, for the words that are typed there next. */
   private ahead?: { at: number; set: TextFormat };
 
@@ -25,7 +28,8 @@ export class Formatter {
     private editor: EditorContext,
     private structured: Structured,
   ) {
-    editor.view.follow((changes, own) => this.follow(changes, own));
+    editor.view.follow((_, own) => own || (this.ahead &&= { ...this.ahead, at: editor.view.selection.head }));
+    structured.afterKey = (changes) => this.formatAhead(changes);
     editor.view.onSelect(() => {
       if (this.ahead?.at !== editor.view.selection.head) this.ahead = undefined;
     });
@@ -91,7 +95,7 @@ export class Formatter {
   /** Moves each clause one level down or up, and indents other paragraphs. */
   indent(step: 1 | -1): void {
     void this.change((range, excerpt) =>
-      excerpt.paragraphsIn(range).map(({ start, end, label, format }): Operation => {
+      excerpt.paragraphsIn(range).map(({ start, end, label, format }): Setting => {
         const { list, level = 0, indent = 0 } = this.structured.looks.paragraphFormat(format);
         const deeper = { list, level: Math.min(Math.max(level + step, 0), mostLevel), indent: null, first_line: null };
         return { op: "paragraph", from: start, to: end, set: label ? deeper : { indent: Math.max(0, indent + step * indentPoints) } };
@@ -99,65 +103,74 @@ export class Formatter {
     );
   }
 
+  /** The table goes before an empty paragraph, and after any other. */
   insertTable(rows: number, columns: number): void {
     const { view } = this.editor;
-    const cells = rows * columns;
-    const operations: Operation[] = [
-      { op: "paragraph", from: 0, to: cells, set: {}, clear: true },
-      { op: "make_table", from: 0, to: cells, columns },
-    ];
+    const { excerpt, clipboard, looks } = this.structured;
+    const text = "\n".repeat(rows * columns);
+    const clip = clipOfMarked({ text, operations: [{ op: "make_table", from: 0, to: text.length, columns }] });
     const { from, to } = view.text.lineAt(view.selection.to);
-    view.select(to);
-    this.structured.insert({ text: "\n".repeat(cells), operations });
+    const isLast = to >= view.text.length - Number(looks.styles.word);
+    const nextIsBeside = !isLast && excerpt.paragraphAt(to + 1)?.props.in === excerpt.paragraphAt(to)?.props.in;
+    view.select(from < to && nextIsBeside ? to + 1 : to);
+    clipboard.insert(clip);
+    // Where a new paragraph has to follow the table, it is not a clause.
+    const end = to + 1 + text.length;
+    const unnumbered = { set: { style: "", list: "none", level: "", indent: "", first_line: "" } };
+    if (from < to && !nextIsBeside && excerpt.paragraphAt(end)?.label)
+      this.structured.steps.format([{ of: "props", from: end, to: end, setting: unnumbered }]);
     view.select(from === to ? to : to + 1);
   }
 
-  /** Has the cluster update the references or remove a note. It acts on the text that is there when it is sent, so it is never kept for later. */
-  async command(command: Command): Promise<void> {
-    if (await this.whenSaved()) await this.structured.pending.command(command);
+  /** Writes each reference's new number into the text, as one step of undo. */
+  async updateReferences(): Promise<void> {
+    const { view } = this.editor;
+    const done = await this.structured.feed.withRange({ from: 0, to: view.text.length }, (excerpt) => {
+      const outdated = excerpt.fields.filter(
+        (field) => isOutdated(field, view.text) && field.from < field.to && !field.value!.includes("\n"),
+      );
+      const fields = outdated.filter((field, i) => i === 0 || outdated[i - 1].to <= field.from);
+      const clips = fields.map(({ id, from, value: text = "" }): Clip => {
+        return { text, characters: new Array(text.length).fill({ look: excerpt.at(from)!.look, confirms: id }) };
+      });
+      const { anchor, head } = view.selection;
+      const changes = fields.map(({ from, to, value = "" }) => ({ from, to, insert: value }));
+      if (view.type(changes, undefined, { clips, reshapes: true }))
+        view.select(movePosition(anchor, changes.toReversed(), -1), movePosition(head, changes.toReversed(), -1), "nearest");
+    });
+    if (!done) tell("The references cannot be updated without a connection.");
   }
 
-  /** Has the cluster change the table, at the cell that has the cursor now. That too is never kept for later. */
-  async changeTable(command: Command): Promise<void> {
-    const { view, session } = this.editor;
-    const { excerpt, pending, feed } = this.structured;
-    const end = view.text.lineAt(view.selection.from).to;
-    const table = excerpt.tables.get(excerpt.paragraphAt(end)?.cells[0]?.table ?? "") ?? { from: 0, to: view.text.length };
-    const known = { from: Math.max(table.from, excerpt.range.from), to: Math.min(table.to, excerpt.range.to) };
-    const drawn = gridOf(excerpt.paragraphsIn({ ...known, to: known.to + 1 }));
-    const deletes = command.op.startsWith("delete_");
-    // A merge changes no character, yet it puts other words into a column. A row keeps its words, whatever becomes of the columns.
-    const mustCompare = command.op === "delete_column" || (deletes && feed.mayMisplaceWords);
-    const target = new CellTarget(end, table, known);
-    this.targets.add(target);
-    const saved = await this.whenSaved();
-    this.targets.delete(target);
-    if (!saved) return;
-    const [base, at] = [session.sync.version, session.sync.toOffset(target.end)];
-    const regrouped = mustCompare && (await this.savedGrid(target.known)) !== drawn;
-    if (target.gone || regrouped || (deletes && target.written))
-      return tell("The table has just been changed, or cannot be reached, so nothing was done. Look at it, and try again.");
-    await pending.command({ ...command, at }, base);
-  }
-
-  /** The cells of a range at the session's version. What is drawn may be older. */
-  private async savedGrid(range: Range): Promise<string | undefined> {
-    const { client, doc, sync } = this.editor.session;
-    const { from, to } = this.editor.offsets(range);
-    const query = { at: sync.version, from, to: to + 1, limit: mostParagraphs };
-    const asking = client.call<Structure>(`/v1/docs/${doc}/structure`, { query }, AbortSignal.timeout(gridPatienceMs));
-    return asking.then(
-      ({ paragraphs }) => gridOf((paragraphs ?? []).filter((paragraph) => paragraph.from <= to)),
-      () => undefined,
-    );
-  }
-
-  private whenSaved(): Promise<boolean> {
-    return this.editor.whenSaved(() => !this.structured.pending.isInText);
+  /** Changes the table at the cell that has the cursor. It deletes only if nobody writes in the table while the rest of that is fetched. */
+  async changeTable(command: TableCommand, after = false): Promise<void> {
+    const { view } = this.editor;
+    const { excerpt: near, feed, steps } = this.structured;
+    const cursor = view.selection.from;
+    const { from, to } = near.tables.get(near.paragraphAt(cursor)?.cells[0]?.table ?? "") ?? { from: cursor, to: cursor };
+    const whole = { from: Math.min(from, cursor), to: Math.min(Math.max(to, cursor), view.text.length) };
+    const words = view.text.slice(whole.from, whole.to);
+    const done = await feed.withRange(whole, (excerpt, now) => {
+      const isSame =
+        view.text.slice(now.from, now.to) === words && !excerpt.paragraphsIn(now).some(({ isGuess, cells }) => isGuess && cells.length > 0);
+      const reshaping = isSame ? TableGrid.at(excerpt, cursor + now.from - whole.from)?.reshape(command, after) : undefined;
+      if (typeof reshaping !== "object")
+        return tell(reshaping ?? "The table has just been changed, so nothing was done. Look at it, and try again.");
+      if ("moves" in reshaping) {
+        view.beginStep();
+        steps.format(reshaping.moves);
+        return view.redraw();
+      }
+      const changes = reshaping.changes.map(({ from, to, insert }) => ({ from, to: Math.min(to, view.text.length), insert }));
+      if (command.startsWith("delete") && changes.some((change) => view.hasUnseen(change)))
+        return tell("Someone else has just written in the table, so nothing was done. Look at it, and try again.");
+      const kept = movePosition(view.selection.from, changes.toReversed(), changes.some(({ from }) => from === cursor) ? 1 : -1);
+      if (view.type(changes, undefined, { clips: reshaping.clips, reshapes: true })) view.select(kept, kept, "nearest");
+    });
+    if (!done) tell("So long a table cannot be changed without a connection.");
   }
 
   /** Formats the selection as one step of undo. */
-  private async change(make: (range: Range, excerpt: StructureExcerpt) => Operation | Operation[]): Promise<void> {
+  private async change(make: (range: Range, excerpt: StructureExcerpt) => Setting | Setting[]): Promise<void> {
     const { view } = this.editor;
     if (!this.enabled) return;
     view.readSelection();
@@ -165,19 +178,21 @@ export class Formatter {
     const done = await this.structured.feed.withRange({ from: ranges[0].from, to: ranges.at(-1)!.to }, (excerpt, whole) => {
       view.beginStep();
       const operations = (ranges.length === 1 ? [whole] : ranges).flatMap((range) => make(range, excerpt));
-      this.structured.steps.perform(operations, excerpt);
+      this.structured.steps.format(operations.map(formattingOf));
       view.redraw();
     });
     if (!done) tell("So much cannot be formatted without a connection.");
   }
 
-  private follow(changes: readonly Change[], own: boolean): void {
-    for (const target of this.targets) target.follow(changes);
+  private formatAhead([{ from, insert }]: readonly Change[]): void {
     const { ahead } = this;
-    if (!ahead) return;
-    if (!own) return void (ahead.at = this.editor.view.selection.head);
-    const [{ from, insert }] = changes;
     this.ahead = undefined;
-    if (from === ahead.at && insert !== "") this.structured.perform([{ op: "format", from, to: from + insert.length, set: ahead.set }]);
+    if (from !== ahead?.at || insert === "") return;
+    const statement = { is: "look", setting: { set: toValues(ahead.set) } } as const;
+    this.structured.feed.state([{ from, to: from + insert.length, statement }, general({ is: "manner", manner: "stated" })]);
   }
+}
+
+function formattingOf({ op, from, to, set, clear }: Setting): Formatting {
+  return { of: op === "format" ? "look" : "props", from, to, setting: { set: toValues(set), clear } };
 }

@@ -11,6 +11,7 @@ import { Notes } from "./notes";
 import { Printer } from "./print";
 import type { Styles } from "./protocol";
 import { Structured } from "./structured";
+import { ToCheck } from "./to-check";
 import { Toolbar } from "./toolbar";
 
 /** All that the editor's page has for structure and Word files. */
@@ -45,20 +46,11 @@ export class StructureTools {
     this.dom.append(this.toolbar.dom);
   }
 
-  /** Whether some formatting is not yet on two sites' disks. */
-  get unsaved(): boolean {
-    return this.structured.pending.unsaved;
-  }
-
-  /** Whether some of that is kept only in this page. */
-  get unstored(): boolean {
-    return this.structured.pending.unstored;
-  }
-
   start(styles: Promise<Styles>): Promise<void> {
     return this.structured.start(styles, () => {
       this.toolbar?.listStyles();
-      if (this.structured.looks.styles.word) new Notes(this.editor, this.structured, this.formatter);
+      new Notes(this.editor, this.structured, this.formatter);
+      new ToCheck(this.editor, this.structured, this.formatter);
     });
   }
 
@@ -68,14 +60,12 @@ export class StructureTools {
 
   /** Forgets what was tied to positions in a text that has been replaced. */
   startOver(): void {
-    if (this.unsaved) tell("Your latest formatting was not saved: the document has changed too much since.");
-    this.structured.pending.clear();
-    this.structured.feed.askWithin(0);
+    this.structured.feed.startOver();
   }
 
   private async download(edition: Edition): Promise<void> {
     const { sync, doc } = this.editor.session;
-    if (!(await this.editor.whenSaved(() => this.othersUnsaved() || !this.structured.pending.isInText))) return;
+    if (!(await this.editor.whenSaved(this.othersUnsaved))) return;
     await downloadWordFile(this.visit, doc, sync.version, edition).catch((error) => tell(`The download failed: ${error.message}`));
   }
 

@@ -1,8 +1,11 @@
 // Word's properties as CSS. A length in points is scaled by --pt, and an indent by --indent, which is less on a narrow screen.
 
+import type { Mark } from "../sync/statement";
 import type { Attributes } from "../view/schema";
-import type { Properties } from "./excerpt";
 import type { ParagraphFormat, Style, Styles, TextFormat } from "./protocol";
+
+/** How a paragraph is drawn. */
+export type Drawn = Pick<Mark, "label" | "format" | "cells">;
 
 /** What a document has before the cluster has said. */
 export const noStyles: Styles = { word: false, default_style: "Normal", styles: [], lists: [] };
@@ -38,6 +41,16 @@ export class Looks {
     return this.byID.get(format.style ?? "") ?? this.byID.get(this.styles.default_style);
   }
 
+  has(style: string): boolean {
+    return this.byID.has(style);
+  }
+
+  /** The ID that this document has for a style of another's. Word names "Heading1" "heading 1", whatever its ID. */
+  localStyle(style = ""): string | undefined {
+    return (this.byID.get(style) ?? this.styles.styles.find(({ name }) => name.replaceAll(" ", "").toLowerCase() === style.toLowerCase()))
+      ?.id;
+  }
+
   paragraphFormat(format: ParagraphFormat): ParagraphFormat {
     return { ...this.styleOf(format)?.paragraph, ...format };
   }
@@ -48,13 +61,13 @@ export class Looks {
   }
 
   /** Whether a paragraph is only a line of a plain text. */
-  isPlain({ label, format, cells }: Properties): boolean {
+  isPlain({ label, format, cells }: Drawn): boolean {
     const isDefault = (format.style ?? this.styles.default_style) === this.styles.default_style;
     return !this.styles.word && isDefault && !label && cells.length === 0 && !format.align && !format.indent;
   }
 
   /** The label and the spacing of lines take after `main`, the format of its longest run. */
-  paragraph({ label, format }: Properties, main: TextFormat): Attributes {
+  paragraph({ label, format }: Drawn, main: TextFormat): Attributes {
     const { align, indent = 0, first_line = 0, before = 0, after = 0, outline } = this.paragraphFormat(format);
     const { size, font, color, bold } = this.textFormat(main, format);
     const start = Math.max(0, indent);

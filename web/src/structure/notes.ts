@@ -1,15 +1,17 @@
 import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { plural } from "../pages/words";
+import type { PlacedObject } from "./excerpt";
 import type { Formatter } from "./formatter";
+import { unhide } from "./hidden";
 import { drawNote, isNote } from "./objects";
-import type { Embedded } from "./protocol";
 import type { Structured } from "./structured";
 
-/** A panel with the footnotes of the text around the screen, and what the Word file has that cannot be shown. */
+/** A panel with the footnotes and the hidden words of the text around the screen, and what the Word file has that cannot be shown. */
 export class Notes {
   private list = h("div");
   private dom = h("aside", { class: "panel", "aria-label": "Notes" }, h("h2", {}, "Notes"), this.list);
+  private button: HTMLElement;
   private drawn?: string;
 
   constructor(
@@ -21,23 +23,42 @@ export class Notes {
     const items = kept.map(({ what, count }) => h("li", {}, plural(count, what.replaceAll("_", " "))));
     const explanation = "These are not shown here. They are in every download, just as they came.";
     if (kept.length > 0) this.dom.append(h("h2", {}, "Also in the Word file"), h("p", {}, explanation), h("ul", {}, ...items));
-    const button = editor.addPanel("Notes", this.dom, () => this.refresh());
-    editor.every(470, () => this.dom.hidden || this.refresh());
+    const button = (this.button = editor.addPanel("Notes", this.dom, () => this.refresh()));
+    button.hidden = !structured.looks.styles.word;
+    editor.every(470, () => this.refresh());
     editor.view.dom.addEventListener(
       "click",
-      ({ target }) => (target as Element).closest(".note-mark") && this.dom.hidden && button.click(),
+      ({ target }) => (target as Element).closest(".note-mark, [data-kind=hidden]") && this.dom.hidden && button.click(),
     );
   }
 
-  private draw(note: Embedded): HTMLElement {
-    const remove = () =>
-      confirm("Remove this note? Undo cannot bring it back.") && this.formatter.command({ op: "remove_object", id: note.id });
-    return h("div", {}, drawNote(note), this.editor.view.editable && h("button", { class: "link", onclick: remove }, "Remove"));
+  private draw(note: PlacedObject): HTMLElement {
+    const { editor, structured, formatter } = this;
+    const button = (label: string, act: (object: PlacedObject) => void) => {
+      const onclick = () => {
+        const object = structured.excerpt.objects.find(({ id }) => id === note.id);
+        if (object && formatter.enabled) act(object);
+        editor.view.focus();
+        this.refresh();
+      };
+      return editor.view.editable && h("button", { class: "link", onclick }, label);
+    };
+    const remove = button("Remove", ({ at: _, on, ...object }) => {
+      editor.view.beginStep();
+      structured.steps.setObjects([{ on, object }], false);
+      editor.view.redraw();
+    });
+    if (isNote(note)) return h("div", {}, drawNote(note), remove);
+    const words = h("p", { class: "footnote" }, h("em", {}, "Hidden: "), note.text ?? "");
+    const show = button("Unhide", (object) => unhide(editor, structured, object));
+    return h("div", {}, words, h("div", { class: "row" }, show, remove));
   }
 
   private refresh(): void {
+    if (this.dom.hidden && !this.button.hidden) return;
     const { from, to } = this.editor.view.viewport;
-    const notes = this.structured.excerpt.objects.filter((object) => isNote(object) && from <= object.at && object.at <= to);
+    const notes = this.structured.excerpt.objectsOn({ from, to: to + 1 }).filter((object) => isNote(object) || object.kind === "hidden");
+    if (notes.length > 0) this.button.hidden = false;
     const key = JSON.stringify(notes.map(({ id, label, text }) => [id, label, text]));
     if (key === this.drawn) return;
     this.drawn = key;

@@ -4,7 +4,7 @@ import { h } from "../pages/dom";
 import type { Decoration } from "../view/decorations";
 import type { FlatText } from "../view/flat-text";
 import type { Range } from "../view/positions";
-import type { StructureExcerpt } from "./excerpt";
+import { isShown, type StructureExcerpt } from "./excerpt";
 import type { Embedded, Field } from "./protocol";
 
 export const isNote = ({ kind }: Embedded) => kind === "footnote" || kind === "endnote";
@@ -14,7 +14,7 @@ export const isOutdated = (field: Field, text: FlatText) => field.value !== unde
 
 export function decorateObjects({ from, to }: Range, text: FlatText, excerpt: StructureExcerpt): Decoration[] {
   const fields = excerpt.fields.filter((field) => field.to > from && field.from < to);
-  const objects = excerpt.objects.filter((object) => from <= object.at && object.at < to);
+  const objects = excerpt.objectsOn({ from: from - 1, to }).filter((object) => isShown(object) && from <= object.at && object.at < to);
   const widgets = objects.map((object): Decoration => {
     const key = JSON.stringify([object.id, object.label, object.text]);
     return { at: object.at, key, side: -1, draw: () => drawObject(object) };
@@ -50,6 +50,7 @@ function decorateField(field: Field, text: FlatText): Decoration[] {
 function drawObject(object: Embedded): HTMLElement {
   const { kind, label = "*", text } = object;
   if (isNote(object)) return h("sup", { class: "note-mark", title: text }, label);
+  if (kind === "hidden") return h("span", { class: "object", "data-kind": kind, title: `Hidden words: ${text ?? ""}` }, "hidden");
   const name = kind.replace("_", " ");
   const title = kind === "page_break" ? undefined : `Kept in the Word file, but not shown here. ${text ?? ""}`;
   return h("span", { class: "object", "data-kind": kind, title }, name);

@@ -2,7 +2,7 @@
 // kept. Fonts, sizes and colours are not: pasted words should look like the contract that they go into.
 
 import { trusted } from "../pages/dom";
-import { type Clip, hiddenWords, shift } from "./clip";
+import { type Marked, shift } from "./clip";
 import type { Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
 
 /** Names the list for pasted items. Those with the same `source` were one list. */
@@ -11,6 +11,13 @@ export type ListChooser = (bulleted: boolean, source: string) => string;
 const blockTags = /^(P|DIV|H[1-6]|LI|UL|OL|BLOCKQUOTE|PRE|DT|DD|SECTION|ARTICLE|TR|TD|TH|TABLE)$/;
 const skippedTags = /^(HEAD|SCRIPT|TEMPLATE|NOSCRIPT|DEL|svg|XML)$/;
 const skippedStyles = /display:\s*none|mso-element:\s*(comment|footnote|endnote)|mso-special-character|mso-(foot|end)note-id/i;
+/** What cannot be made here, so that the person has to be told. */
+const unreadable = {
+  link: "a[href]:not([href^='#'])",
+  footnote: "[data-style*='mso-element:footnote']:not([data-style*='footnote-list'])",
+  endnote: "[data-style*='mso-element:endnote']:not([data-style*='endnote-list'])",
+  picture: "img",
+};
 const tagFormats: Record<string, TextFormat> = {
   B: { bold: true },
   STRONG: { bold: true },
@@ -35,20 +42,22 @@ const styleOf = (element: Element) => element.getAttribute("data-style") ?? "";
 const isLabel = (element: Element) =>
   element.tagName === "SPAN" && (element.getAttribute("data-label") === "" || /mso-list:\s*ignore/i.test(styleOf(element)));
 
-export function parseHTML(html: string, chooseList: ListChooser): Clip {
+export function parseHTML(html: string, chooseList: ListChooser): Marked {
   const reader = new Reader(chooseList);
-  reader.children(new DOMParser().parseFromString(inertHTML(html), "text/html").body, {});
-  return reader.finish();
+  const { body } = new DOMParser().parseFromString(inertHTML(html), "text/html");
+  reader.children(body, {});
+  const counts = Object.entries(unreadable).map(([kind, selector]) => [kind, body.querySelectorAll(selector).length] as const);
+  return { ...reader.finish(), dropped: Object.fromEntries(counts.filter(([, count]) => count > 0)) };
 }
 
 /** HTML cannot say whether a space at the edge of some words was copied with them. The clipboard's plain text does. */
-export function withEdgeSpaces(clip: Clip, plain: string): Clip {
+export function withEdgeSpaces(clip: Marked, plain: string): Marked {
   const { text } = clip;
   if (text.includes("\n") || plain.trim() !== text.trim() || text.trim() === "") return clip;
   // Where the HTML has a no-break space, the plain text may have an ordinary one.
   const lead = /^\s/.test(text) ? "" : /^ */.exec(plain)![0];
   const tail = /\s$/.test(text) ? "" : plain.slice(plain.trimEnd().length);
-  return { text: lead + text + (/^ +$/.test(tail) ? tail : ""), operations: shift(clip.operations, lead.length) };
+  return { ...clip, text: lead + text + (/^ +$/.test(tail) ? tail : ""), operations: shift(clip.operations, lead.length) };
 }
 
 class Reader {
@@ -66,7 +75,7 @@ class Reader {
   constructor(private chooseList: ListChooser) {}
 
   /** A single paragraph is pasted as words, into the paragraph that has the cursor. */
-  finish(): Clip {
+  finish(): Marked {
     this.endParagraph();
     const isWords = this.text.indexOf("\n") === this.text.length - 1;
     if (!isWords) return { text: this.text, operations: this.operations };
@@ -87,7 +96,6 @@ class Reader {
     if (isLabel(element)) return;
     const format = { ...inherited, ...tagFormats[tagName], ...styleFormat(style) };
     if (tagName === "BR") this.add("\v", format);
-    else if (element.hasAttribute(hiddenWords)) this.add(element.getAttribute(hiddenWords)!, { ...format, hidden: true });
     else if (/mso-tab-count/.test(style)) this.add("\t", format);
     else if (tagName === "TABLE" && !this.inCell) this.table(element as HTMLTableElement, format);
     else if (blockTags.test(tagName)) this.block(element, format);

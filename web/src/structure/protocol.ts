@@ -35,6 +35,7 @@ export interface Run extends Range {
 }
 
 export interface Field extends Range {
+  id: string;
   kind: "reference" | "link" | "control" | "field";
   target?: string;
   target_at?: number;
@@ -82,7 +83,6 @@ export interface Structure {
   next?: number;
   paragraphs: Paragraph[] | null;
   tables?: Record<string, Table>;
-  deleted_ends?: { at: number; alike?: boolean }[];
 }
 
 export interface Style {
@@ -104,38 +104,13 @@ export interface Styles {
 /** Properties to set. Null goes back to the style's. */
 export type Settings<Format> = { [Key in keyof Format]?: Format[Key] | null };
 
-/** Its range is in offsets when it is sent, and until then in the view's positions. */
-export type Operation = Range & {
-  /** Not sent: its range has been widened to whole lines. */
-  anchored?: boolean;
-} & (
-    | { op: "format"; set: Settings<TextFormat>; clear?: boolean; if?: Settings<TextFormat> }
-    | { op: "paragraph"; set: Settings<ParagraphFormat>; clear?: boolean; if?: Settings<ParagraphFormat> }
-    /** `cells` is not sent: it counts the LFs that the table is meant to have. */
-    | { op: "make_table"; columns: number; cells?: number }
-    /** If they were `parted` from the next paragraph, they stay in a table that has been made around that. */
-    | { op: "leave_table"; parted?: boolean }
-    /** They are put into the cell with this ID, if the next paragraph lies in it. */
-    | { op: "enter_cell"; id: string }
-    /** Its range is one character, which the object is put before or after. */
-    | { op: "move_object"; id: string; after?: boolean }
+/** What the toolbar does, or what pasted HTML says. */
+export type Operation = Range &
+  (
+    | { op: "format"; set: Settings<TextFormat>; clear?: boolean }
+    | { op: "paragraph"; set: Settings<ParagraphFormat>; clear?: boolean }
+    | { op: "make_table"; columns: number }
   );
-
-/** An operation for which the cluster works out the patches. */
-export interface Command {
-  op:
-    | "insert_row"
-    | "insert_column"
-    | "delete_row"
-    | "delete_column"
-    | "delete_table"
-    | "merge_cells"
-    | "update_references"
-    | "remove_object";
-  /** The object to remove. */
-  id?: string;
-  after?: boolean;
-}
 
 export interface OutlinePage {
   next?: number;

@@ -2,11 +2,13 @@ import type { EditorContext } from "../editor/context";
 import { h, svg } from "../pages/dom";
 import { menu } from "../pages/menu";
 import type { Emphasis, Formatter } from "./formatter";
+import { hideSelection } from "./hidden";
 import { isOutdated } from "./objects";
-import type { Command } from "./protocol";
 import type { Structured } from "./structured";
+import type { TableCommand } from "./tables";
 
 const icons = {
+  hide: "M2 9c4-6 10-6 14 0-4 6-10 6-14 0M9 8v2M3.5 14.5l11-11",
   numbered: "M7 4h8M7 9h8M7 14h8M2.5 3l1-.5v4M2 11.5c1.8-1.4 3 .3 0 3.5h2.5",
   bulleted: "M7 4h8M7 9h8M7 14h8M3 4h.5M3 9h.5M3 14h.5",
   promote: "M9 4h6M9 9h6M9 14h6M5.5 6l-3 3 3 3",
@@ -44,12 +46,13 @@ export class Toolbar {
         () => formatter.has(name),
       );
     const isNumbered = () => /[\p{L}\p{N}…]/u.test(formatter.paragraph.label);
-    this.update = this.button("Update references", "Update references", () => void formatter.command({ op: "update_references" }));
+    this.update = this.button("Update references", "Update references", () => void formatter.updateReferences());
     this.dom.append(
       styles,
       emphasis("bold", "b", "Bold (Ctrl-B)"),
       emphasis("italic", "i", "Italic (Ctrl-I)"),
       emphasis("underline", "u", "Underline (Ctrl-U)"),
+      this.button(icon(icons.hide), "Hide the selected words", () => void hideSelection(editor, structured)),
       this.button(icon(icons.numbered), "Numbering", () => formatter.toggleList(false), isNumbered),
       this.button(
         icon(icons.bulleted),
@@ -120,18 +123,16 @@ export class Toolbar {
     const insert = (columns: number) => () => this.act(() => formatter.insertTable(3, columns));
     if (!formatter.paragraph.inTable)
       return Object.fromEntries([2, 3, 4, 5].map((columns) => [`Insert a table of ${columns} columns`, insert(columns)]));
-    const run = (op: Command["op"], after?: boolean) => () => this.act(() => void formatter.changeTable({ op, after }));
-    const remove = (what: "row" | "column" | "table") => () =>
-      confirm(`Delete this ${what} and its words? Undo cannot bring it back.`) && run(`delete_${what}`)();
+    const run = (command: TableCommand, after?: boolean) => () => this.act(() => void formatter.changeTable(command, after));
     return {
       "Insert a row above": run("insert_row", false),
       "Insert a row below": run("insert_row", true),
       "Insert a column to the left": run("insert_column", false),
       "Insert a column to the right": run("insert_column", true),
       "Merge with the cell to the right": run("merge_cells"),
-      "Delete the row": remove("row"),
-      "Delete the column": remove("column"),
-      "Delete the table": remove("table"),
+      "Delete the row": run("delete_row"),
+      "Delete the column": run("delete_column"),
+      "Delete the table": run("delete_table"),
     };
   }
 }

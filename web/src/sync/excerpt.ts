@@ -3,7 +3,7 @@
 
 import { splitsPair } from "./change";
 import { Layer } from "./layer";
-import { isPlain, type Piece, shared, sum, tidy } from "./pieces";
+import { isUntouched, type Piece, shared, sum, tidy } from "./pieces";
 
 /** A stretch of the shared text from `at`, with the person's changes to it. */
 export interface Excerpt {
@@ -21,7 +21,7 @@ export function takeExcerpts(layer: Layer): Excerpt[] {
   let lead = 0;
   for (const [piece, at] of layer.placed()) {
     const end = at + piece.length;
-    if (!isPlain(piece)) {
+    if (!isUntouched(piece)) {
       if (!open) excerpts.push((open = { at: at - lead, text: "", pieces: [{ length: lead }] }));
       open.pieces.push({ ...piece });
     } else if (open && piece.length <= 2 * context + 2) {

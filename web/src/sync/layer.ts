@@ -1,7 +1,12 @@
 import { lastIndex } from "../view/positions";
-import { type Change, splitsPair } from "./change";
-import { isPlain, type Piece, sent, shared, split, splitAll, type Stage, sum, tidy, visible } from "./pieces";
+import { type Change, snap } from "./change";
+import { isPlain, isUntouched, type Piece, type Said, sent, shared, split, splitAll, type Stage, sum, tidy, visible } from "./pieces";
+import { isPlainEdit } from "./request";
 import { Rope } from "./rope";
+import { type General, isGeneral, isSame, type Stated } from "./statement";
+
+/** About how many bytes a request with structure may have, and how many a unit of its text and a statement take at most. */
+const [requestBytes, unitBytes, statementBytes] = [1_500_000, 3, 400];
 
 /**
  * The person's unsaved changes, laid over the shared text. Every character keeps its identity
@@ -12,6 +17,9 @@ import { Rope } from "./rope";
  */
 export class Layer {
   readonly text: Rope;
+  /** The statements about the text's end, which has the last paragraph's mark. */
+  end: Said = {};
+  general: Record<Stage, readonly General[]> = { sent: [], typed: [] };
 
   constructor(
     text: string,
@@ -21,7 +29,7 @@ export class Layer {
   }
 
   get isEmpty(): boolean {
-    return this.pieces.every(isPlain);
+    return this.pieces.every(isUntouched) && !this.end.sent && !this.end.typed;
   }
 
   view(): string {
@@ -41,15 +49,41 @@ export class Layer {
     this.pieces = tidy(this.pieces);
   }
 
-  /** Notes that the character with the unit at a position of the view `spares` an object. It must be deleted next. */
-  spare(position: number): void {
-    const start = split(this.pieces, visible, position);
-    const index = this.pieces.findIndex((piece, i) => i >= start && !piece.removed);
-    const [piece, at] = [this.pieces[index], sum(this.pieces, shared, index)];
-    const units = piece.text ?? this.text.slice(at, at + 2);
-    const [from, to] = splitsPair(units, 0) ? [position - 1, position + 1] : [position, position + (splitsPair(units, 1) ? 2 : 1)];
-    const [first, end] = [split(this.pieces, visible, from), split(this.pieces, visible, to)];
-    for (const part of this.pieces.slice(first, end)) if (!part.removed) part.spares = true;
+  /** Records statements about the view as it is now. */
+  state(all: readonly Stated[]): void {
+    const length = sum(this.pieces, visible);
+    const edges = all.flatMap(({ from, to }) => [from, to]).sort((a, b) => a - b);
+    this.pieces = splitAll(this.pieces, visible, edges);
+    const shown = this.pieces.filter(visible);
+    let at = 0;
+    const ends = shown.map((piece) => (at += piece.length));
+    const generals = [...this.general.typed];
+    for (const { from, to, statement } of all) {
+      if (isGeneral(statement)) {
+        if (statement.is === "removed" || !generals.some((other) => isSame(other, statement))) generals.push(statement);
+        continue;
+      }
+      const within: Said[] = shown.slice(lastIndex(ends, (end) => end <= from) + 1, lastIndex(ends, (end) => end <= to) + 1);
+      for (const said of to > length ? [...within, this.end] : within) said.typed = [...(said.typed ?? []), statement];
+    }
+    this.pieces = tidy(this.pieces);
+    this.general.typed = this.isEmpty ? [] : generals;
+  }
+
+  /** The statements that the shared text does not have yet, in the view's positions. */
+  statements(): Stated[] {
+    let at = 0;
+    return [...this.pieces, { ...this.end, length: 1 }].flatMap((piece: Piece) => {
+      const [from, to] = [at, (at += visible(piece))];
+      return from < to ? [...(piece.sent ?? []), ...(piece.typed ?? [])].map((statement) => ({ from, to, statement })) : [];
+    });
+  }
+
+  /** Leaves only the words of the sent changes. */
+  forgetSentStatements(): void {
+    for (const said of [...this.pieces, this.end]) delete said.sent;
+    this.general.sent = [];
+    this.pieces = tidy(this.pieces);
   }
 
   /** Takes in someone else's change to the shared text. At a tie, the person's text goes first: they may be mid-word. */
@@ -91,56 +125,41 @@ export class Layer {
     return changes;
   }
 
-  /**
-   * Makes the typed changes the sent ones. The cluster removes the objects within a deletion that takes an LF and writes none,
-   * however many keys made it. So a character there that `spares` one is left for the next edit, and the object is then within neither.
-   * An LF that spares one waits only for an empty line beside it to be filled, which would otherwise go with all that it holds.
-   * If nothing is written there, a space is, which the person never sees and which is deleted last.
-   * It is deleted apart even if a neighbouring change writes an LF, since the cluster might find no line for its objects.
-   */
+  /** Makes the typed changes the sent ones, as far as one request has room for them. */
   send(): void {
-    const ends = this.isolateSparingEnds();
-    const isJoin = ({ from, to, insert }: Change) =>
-      insert.includes("\n") ? ends.some((end) => from <= end && end < to) : this.text.slice(from, to).includes("\n");
-    // Undo and redo can together write the same lines again, which joins nothing.
-    const differs = ({ from, to, insert }: Change) => insert !== this.text.slice(from, to);
-    const joins = this.pieces.some(({ spares }) => spares) ? this.changes("typed").filter(isJoin).filter(differs) : [];
-    for (const join of joins) if (join.insert.endsWith("\n")) this.writeBehindSparing(join);
-    const isLF = (at: number) => at < 0 || this.text.slice(at, at + 1) === "\n";
-    const pieces: Piece[] = [];
-    let emptyLines: number[] = [];
-    for (const [piece, at] of this.placed()) {
-      const join = joins[lastIndex(joins, ({ from }) => from <= at)];
-      let waits = !!piece.spares && !!join && at < join.to;
-      if (waits && isLF(at)) {
-        emptyLines = [...(isLF(at - 1) ? [at] : []), ...(isLF(at + 1) && isLF(join.from - 1) ? [at + 1] : [])];
-        waits = emptyLines.length > 0;
-      }
-      if (emptyLines.includes(at) && !piece.added && !pieces.at(-1)?.added)
-        pieces.push({ length: 1, text: " ", added: "sent", removed: "typed", spares: true });
+    const isPlainText = isPlainEdit(this.general.typed);
+    const count = isPlainText ? this.pieces.length : this.fitInRequest();
+    const isAll = count === this.pieces.length;
+    const going: (Said & Partial<Piece>)[] = isAll ? [...this.pieces, this.end] : this.pieces.slice(0, count);
+    for (const piece of going) {
       if (piece.added) piece.added = "sent";
-      if (piece.removed && !waits) piece.removed = "sent";
-      pieces.push(piece);
+      if (piece.removed) piece.removed = "sent";
+      if (piece.typed) piece.sent = piece.typed;
+      delete piece.typed;
     }
-    this.pieces = tidy(pieces);
+    this.general = { sent: this.general.typed, typed: isAll ? [] : this.general.typed };
+    this.pieces = tidy(this.pieces);
   }
 
   /** Makes the sent changes typed ones again. */
   unsend(): void {
-    for (const piece of this.pieces) {
+    for (const piece of [...this.pieces, this.end] as Partial<Piece>[]) {
       if (piece.added) piece.added = "typed";
       if (piece.removed) piece.removed = "typed";
+      if (piece.sent) piece.typed = [...piece.sent, ...(piece.typed ?? [])];
     }
-    this.pieces = tidy(this.pieces);
+    this.general.typed = [...this.general.sent, ...this.general.typed];
+    this.forgetSentStatements();
   }
 
   /** Makes the sent changes part of the shared text, just where they are shown. */
   commit(): void {
     for (const change of this.changes("sent").toReversed()) this.text.replace(change);
     const kept = this.pieces.filter((piece) => piece.removed !== "sent");
-    this.pieces = tidy(
-      kept.map((piece) => (piece.added === "sent" ? { length: piece.length, removed: piece.removed, spares: piece.spares } : piece)),
+    this.pieces = kept.map((piece) =>
+      piece.added === "sent" ? { length: piece.length, removed: piece.removed, typed: piece.typed } : piece,
     );
+    this.forgetSentStatements();
   }
 
   /** Whether `actual`, the cluster's account of an edit, inserts and deletes just the characters that were sent. */
@@ -204,25 +223,17 @@ export class Layer {
     }
   }
 
-  /**
-   * Moves the lines that a change writes behind what it deletes, if a character there `spares` an object. Otherwise that
-   * character would be all that is left of a paragraph whose LF has gone, and its deletion would take the object.
-   */
-  private writeBehindSparing({ from, to }: Change): void {
-    const within = [...this.placed()].filter(([, at]) => from <= at && at < to);
-    if (!within.some(([piece, at]) => piece.spares && this.textOf(piece, at) !== "\n")) return;
-    const written = new Set(within.map(([piece]) => piece).filter(({ added }) => added));
-    this.pieces = this.pieces.filter((piece) => !written.has(piece));
-    this.pieces.splice(split(this.pieces, shared, to), 0, ...written);
-  }
-
-  /** Makes a piece of each LF that `spares` an object, and gives their positions in the shared text. */
-  private isolateSparingEnds(): number[] {
-    const sparing = [...this.placed()].filter(([{ spares }]) => spares);
-    const ends = sparing.flatMap(([piece, at]) => [...this.textOf(piece, at).matchAll(/\n/g)].map(({ index }) => at + index));
-    const edges = ends.flatMap((end) => [end, end + 1]);
-    this.pieces = splitAll(this.pieces, shared, edges);
-    return ends;
+  /** How many of the pieces fit in a request with structure. It cuts a long one. */
+  private fitInRequest(): number {
+    let room = requestBytes;
+    for (const [i, { text = "", typed = [] }] of this.pieces.entries()) {
+      const units = snap(text, Math.floor(room / unitBytes));
+      room -= unitBytes * text.length + statementBytes * typed.length;
+      if (room >= 0) continue;
+      if (units <= 0 || units >= text.length) return Math.max(i, 1);
+      return split(this.pieces, visible, sum(this.pieces, visible, i) + units);
+    }
+    return this.pieces.length;
   }
 
   /** For each of the person's pieces, its true position in the shared text. */

@@ -1,18 +1,21 @@
+import { isSame, type Statement } from "./statement";
+
 /** How far a change of the person's has got: in the one edit that is on its way, or waiting behind it. */
 export type Stage = "sent" | "typed";
+
+/** The statements about some characters, in order, by their stage. */
+export type Said = Partial<Record<Stage, readonly Statement[]>>;
 
 /**
  * A run of characters with one history. A piece without `added` is the cluster's: in order, such
  * pieces make up the shared text. The pieces without `removed` make up what the person sees.
  */
-export interface Piece {
+export interface Piece extends Said {
   length: number;
   added?: Stage;
   removed?: Stage;
   /** Present with `added`. */
   text?: string;
-  /** It lies beside an object, such as a footnote, that its deletion must not take. */
-  spares?: boolean;
 }
 
 export type Measure = (piece: Piece) => number;
@@ -22,6 +25,11 @@ export const visible: Measure = (piece) => (piece.removed ? 0 : piece.length);
 export const sent: Measure = (piece) => (piece.added === "sent" ? piece.length : 0);
 
 export const isPlain = (piece: Piece) => !piece.added && !piece.removed;
+
+export const isUntouched = (piece: Piece) => isPlain(piece) && !piece.sent && !piece.typed;
+
+const areSame = (a: readonly Statement[] = [], b: readonly Statement[] = []) =>
+  a.length === b.length && a.every((statement, i) => isSame(statement, b[i]));
 
 /** Cuts the pieces at a position, and returns the first index that has so much before it. */
 export function split(pieces: Piece[], measure: Measure, position: number): number {
@@ -71,7 +79,8 @@ export function tidy(pieces: readonly Piece[]): Piece[] {
   for (const piece of pieces) {
     if (piece.length === 0 || (piece.added === "typed" && piece.removed)) continue;
     const last = result.at(-1);
-    if (last && last.added === piece.added && last.removed === piece.removed && last.spares === piece.spares) {
+    const isAlike = last && last.added === piece.added && last.removed === piece.removed;
+    if (isAlike && areSame(last.sent, piece.sent) && areSame(last.typed, piece.typed)) {
       last.length += piece.length;
       if (last.added) last.text += piece.text!;
     } else {

@@ -14,8 +14,10 @@ import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
 import { type Collision, findOverlaps, intersect, intersectOrTouch, type Overlap } from "./overlap";
-import { isPlain, sum, visible } from "./pieces";
+import { isPlain, isUntouched, sum, visible } from "./pieces";
+import { contentOf } from "./request";
 import { type SetAside, setAside } from "./set-aside";
+import type { Stated } from "./statement";
 import { Trail } from "./trail";
 
 /** The edit that is on its way. */
@@ -43,6 +45,8 @@ export interface Draft {
   exactlyAt?: string;
   sent?: Sent;
   excerpts: Excerpt[];
+  /** The statements that are on none of their characters. */
+  rest?: Pick<Layer, "end" | "general">;
   setAside?: readonly SetAside[];
   held?: readonly Held[];
 }
@@ -52,6 +56,8 @@ export interface Merge {
   changes: Change[];
   overlaps: Overlap[];
 }
+
+const isEmpty = ({ patches, operations = [] }: Edit) => patches.length + operations.length === 0;
 
 export class Sync {
   /** The version of the shared text. */
@@ -64,6 +70,9 @@ export class Sync {
   setAside: readonly SetAside[] = [];
   /** What waits for the typing to be saved. It moves with the view. */
   held: readonly Held[] = [];
+
+  /** The page is fetching what it needs to state the latest changes. No new edit starts meanwhile. */
+  stating = false;
 
   private layer: Layer;
   private trail: Trail;
@@ -95,7 +104,7 @@ export class Sync {
     sync.setAside = draft.setAside ?? [];
     sync.held = draft.held ?? [];
     if (snapshot.version === draft.exactlyAt) {
-      sync.layer = restoreLayer(draft.excerpts, snapshot.text);
+      sync.layer = Object.assign(restoreLayer(draft.excerpts, snapshot.text), structuredClone(draft.rest));
       sync.sent = draft.sent;
       sync.reserved = draft.reserved ?? (sync.hasTyped ? `${draft.writer}:${++sync.count}` : undefined);
       sync.interrupted();
@@ -116,7 +125,8 @@ export class Sync {
   }
 
   private get hasTyped(): boolean {
-    return this.layer.pieces.some(({ added, removed }) => added === "typed" || removed === "typed");
+    const { pieces, end } = this.layer;
+    return !!end.typed || pieces.some(({ added, removed, typed }) => added === "typed" || removed === "typed" || typed);
   }
 
   /** Whether everything typed is in the text at `version`. */
@@ -137,14 +147,15 @@ export class Sync {
   /** The position in the view just after the last unsaved change. */
   get lastChange(): number {
     const { pieces } = this.layer;
-    return sum(pieces, visible, pieces.findLastIndex((piece) => !isPlain(piece)) + 1);
+    return sum(pieces, visible, pieces.findLastIndex((piece) => !isUntouched(piece)) + 1);
   }
 
   draft(): Draft | undefined {
     if (!this.unsaved && this.setAside.length === 0 && this.held.length === 0) return undefined;
     const { writer, count, reserved, sent, setAside, held } = this;
     const exactlyAt = this.lost ? undefined : this.version;
-    return { writer, count, reserved, exactlyAt, sent, excerpts: takeExcerpts(this.layer), setAside, held };
+    const { end, general } = this.layer;
+    return { writer, count, reserved, exactlyAt, sent, excerpts: takeExcerpts(this.layer), rest: { end, general }, setAside, held };
   }
 
   /** Records sorted changes that the person made to the view. */
@@ -153,9 +164,14 @@ export class Sync {
     for (const held of this.held) moveHeld(held, changes.toReversed());
   }
 
-  /** Says that the next `type` deletes the character at a position, but not the object beside it, such as a footnote. */
-  spare(position: number): void {
-    this.layer.spare(position);
+  /** Records what the person has done to the structure of the view as it is now. */
+  state(statements: readonly Stated[]): void {
+    this.layer.state(statements);
+  }
+
+  /** All that the view has and the text at `version` lacks: sorted changes to that text, and then statements about the result. */
+  unsent(): { changes: Change[]; statements: Stated[] } {
+    return { changes: this.layer.changes(), statements: this.layer.statements() };
   }
 
   /**
@@ -165,10 +181,11 @@ export class Sync {
    */
   outgoing(live: boolean, author?: string): Edit | undefined {
     if (this.settled) this.reserved = undefined;
-    if (live && !this.sent && !this.adrift && !this.layer.isEmpty) {
+    if (live && !this.sent && !this.adrift && !this.stating && !this.layer.isEmpty) {
       this.layer.send();
       this.sent = { copies: [this.word(this.reserved ?? `${this.writer}:${++this.count}`, author)] };
       this.reserved = undefined;
+      if (isEmpty(this.sent.copies[0])) this.giveUpEmpty();
     }
     return this.sent?.saved || this.sent?.outdated ? undefined : this.sent?.copies[0];
   }
@@ -205,6 +222,8 @@ export class Sync {
       this.reserved = edit.id;
       this.sent = undefined;
     } else if (code !== "unauthenticated" && code !== "forbidden") {
+      // Structure that the cluster cannot take must not keep the words from it.
+      if (code === "bad_request" || code === "out_of_range") this.layer.forgetSentStatements();
       sent.outdated = this.adrift = true;
     }
   }
@@ -298,6 +317,11 @@ export class Sync {
     return this.layer.text.toPoints(this.layer.toShared(position));
   }
 
+  /** Converts a position in the view to one in the text at `version`. */
+  toShared(position: number): number {
+    return this.layer.toShared(position);
+  }
+
   /** Converts the API's offsets at a version to positions in the view, if the stream passed through it lately. */
   positionsAt(version: string): ((offset: number) => number) | undefined {
     const carry = this.trail.since(version);
@@ -345,11 +369,17 @@ export class Sync {
   private redo(copies: Edit[]): void {
     const edit = this.word(copies[0].id, copies[0].author);
     const earlier = copies.filter((copy) => copy.base !== edit.base);
-    this.sent = edit.patches.length > 0 ? { copies: [edit, ...earlier] } : undefined;
+    this.sent = { copies: [edit, ...earlier] };
+    if (isEmpty(edit)) this.giveUpEmpty();
+  }
+
+  /** Others have deleted all that the edit was about. */
+  private giveUpEmpty(): void {
+    this.layer.commit();
+    this.sent = undefined;
   }
 
   private word(id: string, author?: string): Edit {
-    const patches = this.layer.changes("sent").map((change) => this.layer.text.toPatch(change));
-    return { id, base: this.version, patches, ...(author && { author }) };
+    return { id, base: this.version, ...contentOf(this.layer), ...(author && { author }) };
   }
 }

@@ -13,26 +13,39 @@ export interface Noted<Note> extends Range {
 export interface Action<Note = unknown> {
   /** Sorted, and not overlapping. The last line counts as having an LF. */
   notes: Noted<Note>[];
-  /** Is called before undo makes its changes to the text, and may give what to do once it has. */
-  beforeUndo?(changes: readonly Change[], places: Noted<Note>[]): (() => void) | undefined;
-  /** Is called once undo or redo has made them. `places` says where the notes are now, until the promise resolves. */
-  flip?(undone: boolean, places: () => Noted<Note>[]): Promise<void>;
+  /** Is called once undo or redo has made its changes to the text, with where the notes are then. */
+  flip(undone: boolean, places: Noted<Note>[]): void;
 }
 
-/** Gives a part of a text that has been brought back, at a position, the look that it had. `part` counts from the text's start. */
-export type Restorer = (part: Range, position: number) => void;
+/** Stands for some characters that were hidden together. The layout keeps their slice under it. */
+export interface Memory {
+  /** Counts up in the order in which they were hidden. */
+  readonly order: number;
+}
 
-/** Sorted changes for the caller to make, and what to call once it has. */
-export interface Travel {
-  changes: Change[];
+/** A change, with the names of what it hides and of what it shows again. */
+export interface Replacement extends Change {
+  hidden: Memory;
+  /** The parts of `insert`, in order. Each range counts from the start of its memory. */
+  shown: (Range & { memory: Memory })[];
+}
+
+/** Sorted changes that the person makes, by a key or by going through the history. */
+export interface Move {
+  /** The same for all the keys of a step, and for its undo and its redo. */
+  step: object;
+  way: "do" | "undo" | "redo";
+  changes: Replacement[];
+}
+
+/** A move for the caller to make, and what to call once it has. */
+export interface Travel extends Move {
   finish(): void;
 }
 
 interface Step {
   undone: boolean;
   actions: Action[];
-  /** How many flips of its actions are under way. */
-  busy: number;
 }
 
 interface Tag {
@@ -47,8 +60,8 @@ interface Piece {
   removed?: Step;
   /** Present while the piece is hidden. */
   text?: string;
-  /** How it looked, and how far it lay from the start of all that was hidden with it. */
-  look?: { restore: Restorer; offset: number };
+  /** What it was hidden with, and how far it lay from the start of that. */
+  within?: { memory: Memory; offset: number };
   tags?: readonly Tag[];
 }
 
@@ -62,30 +75,27 @@ export class History {
   private pieces: Piece[];
   /** Oldest first. Those that are undone are at the end. */
   private steps: Step[] = [];
+  private memories = 0;
 
   /** The caller changes `text`, after it has told the history. */
-  constructor(
-    private text: FlatText,
-    private remember: (range: Range) => Restorer | undefined = () => undefined,
-  ) {
+  constructor(private text: FlatText) {
     this.pieces = [{ length: text.length + 1 }];
   }
 
   /** Records sorted changes that the person is about to make, as a new step or as more of the last. */
-  record(changes: readonly Change[], continues: boolean): void {
+  record(changes: readonly Change[], continues: boolean): Move {
     const last = this.steps.at(-1);
-    // A table comes back only in one piece, which it is not if the same step has changed a cell.
-    const takesParagraphs = ({ from, to }: Change) => to - from > 1 && this.text.slice(from, to).includes("\n");
-    const step = continues && !changes.some(takesParagraphs) && last && !last.undone ? last : this.begin();
-    for (const { from, to, insert } of changes.toReversed()) {
+    const step = continues && last && !last.undone ? last : this.begin();
+    const made = changes.toReversed().map(({ from, to, insert }): Replacement => {
       const start = this.split(from);
       const end = this.split(to);
       const removed = this.pieces.slice(start, end).filter(shown);
       for (const piece of removed) piece.removed = step;
-      this.hide(removed, { from, to });
       this.pieces.splice(start, 0, { length: insert.length, added: step });
-    }
+      return { from, to, insert, hidden: this.hide(removed, { from, to }), shown: [] };
+    });
     this.tidy();
+    return { step, way: "do", changes: made.reverse() };
   }
 
   /** Adds to the latest step. The history must already have that step's changes. */
@@ -123,52 +133,41 @@ export class History {
     }
   }
 
-  undo(): Travel {
+  undo(): Travel | undefined {
     return this.flip(this.steps.findLast((step) => !step.undone));
   }
 
-  redo(): Travel {
+  redo(): Travel | undefined {
     return this.flip(this.steps.find((step) => step.undone));
   }
 
-  private flip(step: Step | undefined): Travel {
-    if (!step) return { changes: [], finish: () => {} };
+  private flip(step: Step | undefined): Travel | undefined {
+    if (!step) return undefined;
     step.undone = !step.undone;
-    const changes: (Change & { hides: Piece[] })[] = [];
-    const shows: Piece[] = [];
-    const restored: (Range & { restore: Restorer; position: number })[] = [];
-    let [before, after] = [0, 0];
+    const found: (Omit<Replacement, "hidden"> & { hides: Piece[] })[] = [];
+    let at = 0;
     for (const piece of this.pieces) {
-      const from = before;
-      before += shown(piece);
+      const from = at;
+      at += shown(piece);
       const belongsHidden = !!piece.added?.undone || (!!piece.removed && !piece.removed.undone);
-      if (belongsHidden !== !shown(piece)) {
-        if (changes.at(-1)?.to !== from) changes.push({ from, to: from, insert: "", hides: [] });
-        changes.at(-1)!.to = before;
-        changes.at(-1)!.insert += piece.text ?? "";
-        (belongsHidden ? changes.at(-1)!.hides : shows).push(piece);
-        if (piece.look) {
-          const [{ restore, offset }, last] = [piece.look, restored.at(-1)];
-          const continues = last?.restore === restore && last.to === offset && last.position + last.to - last.from === after;
-          if (continues) last.to += piece.length;
-          else restored.push({ restore, from: offset, to: offset + piece.length, position: after });
-        }
+      if (belongsHidden === !shown(piece)) continue;
+      if (found.at(-1)?.to !== from) found.push({ from, to: from, insert: "", shown: [], hides: [] });
+      const change = found.at(-1)!;
+      change.to = at;
+      if (belongsHidden) {
+        change.hides.push(piece);
+      } else {
+        const { memory, offset } = piece.within!;
+        change.insert += piece.text;
+        change.shown.push({ memory, from: offset, to: offset + piece.length });
+        piece.text = piece.within = undefined;
       }
-      if (!belongsHidden) after += piece.length;
     }
-    const actions = step.undone ? step.actions.toReversed() : step.actions;
-    const sequels = step.undone ? actions.map((action) => action.beforeUndo?.(changes, this.placesOf(action))) : [];
-    for (const change of changes) this.hide(change.hides, change);
-    for (const piece of shows) piece.text = piece.look = undefined;
+    const changes = found.map(({ hides, ...change }) => ({ ...change, hidden: this.hide(hides, change) }));
     const finish = () => {
-      for (const { restore, from, to, position } of restored) restore({ from, to }, position);
-      for (const sequel of sequels) sequel?.();
-      for (const action of actions.filter(({ flip }) => flip)) {
-        step.busy++;
-        void action.flip!(step.undone, () => this.placesOf(action)).finally(() => step.busy--);
-      }
+      for (const action of step.undone ? step.actions.toReversed() : step.actions) action.flip(step.undone, this.placesOf(action));
     };
-    return { changes: changes.map(({ from, to, insert }) => ({ from, to, insert })), finish };
+    return { step, way: step.undone ? "undo" : "redo", changes, finish };
   }
 
   private placesOf(action: Action): Noted<unknown>[] {
@@ -188,28 +187,28 @@ export class History {
     return this.pieces[index];
   }
 
-  /** Hides the pieces that make up a range. Its look is remembered as a whole, since a table may span several. */
-  private hide(pieces: readonly Piece[], { from, to }: Range): void {
-    if (from === to) return;
-    const [text, restore] = [this.text.slice(from, to), this.remember({ from, to })];
+  /** Hides the pieces that make up a range. */
+  private hide(pieces: readonly Piece[], { from, to }: Range): Memory {
+    const [text, memory] = [this.text.slice(from, to), { order: this.memories++ }];
     let offset = 0;
     for (const piece of pieces) {
       piece.text = text.slice(offset, offset + piece.length);
-      piece.look = restore && { restore, offset };
+      piece.within = { memory, offset };
       offset += piece.length;
     }
+    return memory;
   }
 
   /** Starts a step. Those that were undone can no longer be redone, and the oldest can no longer be undone. */
   begin(): Step {
-    const step: Step = { undone: false, actions: [], busy: 0 };
+    const step: Step = { undone: false, actions: [] };
     this.steps = [...this.steps.filter((other) => !other.undone), step].slice(-mostSteps);
     const kept = new Set<Step | undefined>(this.steps);
     this.pieces = this.pieces.filter((piece) => shown(piece) || (kept.has(piece.removed) && !piece.added?.undone));
     for (const piece of this.pieces) {
       if (!kept.has(piece.added)) piece.added = undefined;
       if (!kept.has(piece.removed)) piece.removed = undefined;
-      piece.tags &&= piece.tags.filter((tag) => kept.has(tag.step) || tag.step.busy > 0);
+      piece.tags &&= piece.tags.filter((tag) => kept.has(tag.step));
     }
     return step;
   }

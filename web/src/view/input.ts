@@ -7,7 +7,7 @@ import { goToNextCell } from "prosemirror-tables";
 import type { EditorProps, EditorView } from "prosemirror-view";
 import { Places } from "./places";
 import type { Range, Side } from "./positions";
-import type { TextView } from "./text-view";
+import type { Intent, TextView } from "./text-view";
 import { deletedRange, lineEndAt } from "./typing";
 
 /** Key names, as ProseMirror writes them, and what each does. Returning false leaves the key to the next. */
@@ -70,30 +70,46 @@ function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void
   else if (type.startsWith("insert") && data !== "") view.replace(ranges, data, "type");
 }
 
-function copy(view: TextView, event: ClipboardEvent): void {
+/** Puts the selection on a clipboard, and reports whether there was any. */
+function put(view: TextView, data: DataTransfer | null, cuts: boolean): boolean {
   view.readSelection();
-  event.preventDefault();
   // What a cut leaves in the text must not be pasted as well.
-  const ranges = event.type === "cut" ? view.chosenRanges() : view.selectedRanges.map((range) => [range]);
+  const ranges = cuts ? view.chosenRanges() : view.selectedRanges.map((range) => [range]);
   const text = ranges.map((parts) => parts.map(({ from, to }) => view.text.slice(from, to)).join("")).join("\n");
-  if (text === "" || !event.clipboardData) return;
-  event.clipboardData.setData("text/plain", text);
-  view.layout.copy?.(event.clipboardData, ranges.flat());
-  if (event.type === "cut") view.replaceSelection("");
+  if (text === "" || !data) return false;
+  data.setData("text/plain", text);
+  view.layout.copy?.(data, ranges);
+  return true;
 }
 
-function paste(view: TextView, data: DataTransfer | null): void {
-  if (!data || view.layout.paste?.(data)) return;
-  const text = data.getData("text/plain");
-  if (text !== "") view.replaceSelection(text.replace(/\r?\n/g, lineEndAt(view.text, view.selection.from)));
+const cutSelection = (view: TextView) => view.replace(view.selectedRanges, "", undefined, { cut: true });
+
+function copy(view: TextView, event: ClipboardEvent): void {
+  event.preventDefault();
+  if (put(view, event.clipboardData, event.type === "cut") && event.type === "cut") cutSelection(view);
 }
 
-function drop(view: TextView, drawn: EditorView, event: DragEvent): void {
+function paste(view: TextView, data: DataTransfer | null, intent: Intent = {}): void {
+  if (!data || view.layout.paste?.(data, intent)) return;
+  const text = data.getData("text/plain").replace(/\r?\n/g, lineEndAt(view.text, view.selection.from));
+  if (text !== "") view.replace(view.selectedRanges, text, undefined, intent);
+}
+
+/** The selection that is being dragged is moved, as one step of undo. With Ctrl or Alt it is copied. */
+function drop(view: TextView, drawn: EditorView, event: DragEvent, isSelection: boolean): void {
   const at = drawn.posAtCoords({ left: event.clientX, top: event.clientY });
   if (!at || event.dataTransfer?.files.length) return;
   event.preventDefault();
-  view.select(Places.of(drawn.state.doc).toFlat(at.pos));
-  paste(view, event.dataTransfer);
+  let [position, data] = [Places.of(drawn.state.doc).toFlat(at.pos), event.dataTransfer];
+  const { from, to } = view.selection;
+  const moves = isSelection && !event.ctrlKey && !event.altKey;
+  if (moves && from <= position && position <= to) return;
+  const { length } = view.text;
+  // The text may have changed since the drag began, so what is moved is read now.
+  if (moves && !(put(view, (data = new DataTransfer()), true) && (cutSelection(view) || view.intercept))) return;
+  if (position > to) position += view.text.length - length;
+  view.select(position);
+  paste(view, data, { continues: moves });
   view.focus();
 }
 
@@ -105,6 +121,7 @@ export function inputHandlers(view: TextView): EditorProps["handleDOMEvents"] {
       handle(event, drawn);
       return true;
     };
+  let dragging = false;
   return {
     keypress: () => true,
     beforeinput: instead((event, drawn) => beforeInput(view, drawn, event)),
@@ -115,8 +132,14 @@ export function inputHandlers(view: TextView): EditorProps["handleDOMEvents"] {
       event.preventDefault();
       paste(view, event.clipboardData);
     }),
-    drop: instead((event, drawn) => drop(view, drawn, event)),
-    // The browser would move only the part of a selection that is drawn.
-    dragstart: (_, event) => event.preventDefault(),
+    drop: instead((event, drawn) => drop(view, drawn, event, dragging)),
+    // The browser would move only the part of a selection that is drawn, and delete it by itself.
+    dragstart: instead((event) => {
+      event.dataTransfer?.clearData();
+      dragging = put(view, event.dataTransfer, false);
+      if (dragging) event.dataTransfer!.effectAllowed = "copy";
+      else event.preventDefault();
+    }),
+    dragend: instead(() => (dragging = false)),
   };
 }

@@ -3,13 +3,14 @@ import type { EditorState, Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
+import type { Clip } from "../structure/clip";
 import { type Change, growth, snap } from "../sync/change";
 import { Arrivals } from "./arrivals";
 import { Canvas, flatRanges, type Selection, toFlatSelection } from "./canvas";
 import { type Decoration, Decorations, type Decorator } from "./decorations";
 import { Drag } from "./drag";
 import { FlatText, type Line } from "./flat-text";
-import { type Action, History, type Restorer, type Travel } from "./history";
+import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
@@ -25,19 +26,28 @@ export interface Layout {
   widen?(range: Range): Range;
   /** Leaves out of the person's changes what must not be deleted, such as the end of a cell. */
   restrict?(changes: Change[]): Change[];
-  /** Notes how a range that is about to be deleted looks, for undo. */
-  remember?(range: Range): Restorer | undefined;
-  /** Adds to the plain text of the ranges that are being copied. */
-  copy?(data: DataTransfer, ranges: Range[]): void;
+  /** Is told of the person's move before the text has it. Its result is called once the session has it too. */
+  prepare?(move: Move, intent: Intent): () => void;
+  /** Adds to the plain text of the ranges that are being copied: for each of `selectedRanges`, its parts. */
+  copy?(data: DataTransfer, ranges: Range[][]): void;
   /** Reports whether it has dealt with what is pasted. */
-  paste?(data: DataTransfer): boolean;
+  paste?(data: DataTransfer, intent: Intent): boolean;
 }
 
-/**
- * Is told of changes, each to the result of the one before, once the text has them and before they are drawn.
- * The person's own are `replayed` if undo or redo makes them.
- */
-export type Follower = (changes: readonly Change[], own: boolean, replayed: boolean) => void;
+/** What the person means by some changes, besides their words. */
+export interface Intent {
+  /** The objects at either end of the deleted words go with them. */
+  cut?: boolean;
+  /** They change a table, so the ends of its cells may go. */
+  reshapes?: boolean;
+  /** What the changes that insert anything put there, in order. */
+  clips?: Clip[];
+  /** They are part of the latest step of undo. */
+  continues?: boolean;
+}
+
+/** Is told of changes, each to the result of the one before, once the text has them and before they are drawn. */
+export type Follower = (changes: readonly Change[], own: boolean) => void;
 
 /** Keys of one kind in quick succession are undone together. */
 type Kind = "type" | "delete";
@@ -87,7 +97,7 @@ export class TextView {
     private typed: (changes: Change[]) => void,
   ) {
     this.text = new FlatText(text);
-    this.history = this.newHistory();
+    this.history = new History(this.text);
     const attributes = { role: "textbox", "aria-multiline": "true", "aria-label": "Document", tabindex: "0", spellcheck: "true" };
     this.canvas = new Canvas(this.dom, this.decorations, {
       attributes: { ...attributes, "aria-readonly": String(!editable) },
@@ -183,30 +193,36 @@ export class TextView {
   }
 
   /** Makes sorted changes as the person, and puts the cursor after the first. Reports whether they were made. */
-  type(wanted: Change[], kind?: Kind): boolean {
+  type(wanted: Change[], kind?: Kind, intent: Intent = {}): boolean {
     const whole = wanted.map((change) => wholePoints(this.text, change));
-    const changes = (this.layout.restrict?.(whole) ?? whole).filter(({ from, to, insert }) => from < to || insert !== "");
+    const allowed = intent.reshapes ? whole : (this.layout.restrict?.(whole) ?? whole);
+    const changes = allowed.filter(({ from, to, insert }) => from < to || insert !== "");
     if (!this.editable || changes.length === 0 || this.intercept?.(changes)) return false;
-    this.record(changes, kind);
-    this.applyOwn(changes);
+    this.applyOwn(this.record(changes, kind, intent.continues), intent);
     this.scrollTo(this.selected.head, "nearest");
     return true;
   }
 
-  /** Deletes what the person chose of sorted ranges, and puts `insert` in the place of the first. */
-  replace(ranges: Range[], insert: string, kind?: Kind): boolean {
-    const chosen = ranges.flatMap(this.chooser(ranges));
-    const changes = chosen.map(({ from, to }, i) => ({ from, to, insert: i === 0 ? insert : "" }));
-    if (lengthOf(chosen) < lengthOf(ranges)) {
+  /** Deletes what the person chose of sorted ranges, and puts `insert` in the place of the first, or one of several in each. */
+  replace(ranges: Range[], insert: string | string[], kind?: Kind, intent?: Intent): boolean {
+    const chosen = ranges.map(this.chooser(ranges));
+    const inserts = Array.isArray(insert) ? insert : [insert];
+    const changes = chosen.flatMap((parts, i) => parts.map(({ from, to }, j) => ({ from, to, insert: (j === 0 && inserts[i]) || "" })));
+    if (lengthOf(chosen.flat()) < lengthOf(ranges)) {
       tell("Someone else has just changed the text there. Their words were kept.");
       this.scrollTo(this.selected.head, "nearest");
     }
-    return this.type(changes, kind);
+    return this.type(changes, kind, intent);
   }
 
   /** What deleting the selection would take: for each of `selectedRanges`, the parts that the person chose. */
   chosenRanges(): Range[][] {
     return this.selectedRanges.map(this.chooser(this.selectedRanges));
+  }
+
+  /** Whether others have written in a range too lately for the person to have read it. */
+  hasUnseen(range: Range): boolean {
+    return lengthOf(this.arrivals.chosen(range)) < lengthOf([range]);
   }
 
   replaceSelection(insert: string): void {
@@ -250,7 +266,7 @@ export class TextView {
     // The cursor is no longer by the words that the person put it by, so their next key must not land there.
     this.canvas.view.dom.blur();
     this.apply([{ from: 0, to: this.text.length, insert: text }], false);
-    this.history = this.newHistory();
+    this.history = new History(this.text);
     this.arrivals.clear();
     this.select(cursor, cursor, "center");
   }
@@ -316,8 +332,7 @@ export class TextView {
       return;
     }
     const changes = [wholePoints(this.text, change)];
-    this.record(changes, "type");
-    this.applyOwn(changes);
+    this.applyOwn(this.record(changes, "type"));
     this.composed &&= takingIn(this.composed, changes[0]);
     if (tr.getMeta("composition")) this.selected = toFlatSelection(state);
     if (view.composing) view.updateState(state);
@@ -360,42 +375,43 @@ export class TextView {
     if (composed !== "") this.replace([{ from: this.selected.head, to: this.selected.head }], composed, "type");
   }
 
-  private record(changes: Change[], kind?: Kind): void {
+  private record(changes: Change[], kind?: Kind, continues = false): Move {
     const [{ from, to, insert }] = changes;
     const last = this.lastKey;
     const time = Date.now();
-    const continues = !!kind && last?.kind === kind && from <= last.cursor && last.cursor <= to && time - last.time < sameStepMs;
-    this.history.record(changes, continues);
+    const follows = !!kind && last?.kind === kind && from <= last.cursor && last.cursor <= to && time - last.time < sameStepMs;
+    // A run of keys joins paragraphs at most once, so that undo can tell which LF to give a mark back to.
+    const joins = changes.some((change) => this.text.slice(change.from, change.to).includes("\n"));
     this.lastKey = { kind, cursor: from + insert.length, time };
+    return this.history.record(changes, continues || (follows && !joins));
   }
 
-  private newHistory(): History {
-    return new History(this.text, (range) => this.layout.remember?.(range));
-  }
-
-  private travel({ changes, finish }: Travel): void {
+  private travel(travel: Travel | undefined): void {
     this.lastKey = undefined;
-    if (changes.length > 0) this.applyOwn(changes, true);
-    finish();
+    if (travel?.changes.length) this.applyOwn(travel);
+    travel?.finish();
     this.scrollTo(this.selected.head, "nearest");
   }
 
-  private applyOwn(changes: Change[], replayed = false): void {
+  private applyOwn(move: Move, intent: Intent = {}): void {
+    const changes = move.changes.map(({ from, to, insert }) => ({ from, to, insert }));
+    const finish = this.layout.prepare?.(move, intent);
     this.arrivals.follow(changes.toReversed());
-    this.apply(changes.toReversed(), true, replayed);
+    this.apply(changes.toReversed(), true);
     const cursor = changes[0].to + growth(changes[0]);
     this.selected = { anchor: cursor, head: cursor };
     this.typed(changes);
+    finish?.();
     this.announceSelection();
   }
 
-  private apply(changes: readonly Change[], own: boolean, replayed = false): void {
+  private apply(changes: readonly Change[], own: boolean): void {
     for (const change of changes) this.text.replace(change);
     this.selected = moveSelection(this.selected, changes);
     this.window.follow(changes);
     this.drag.follow(changes);
     this.decorations.follow(changes);
-    for (const follower of this.followers) follower(changes, own, replayed);
+    for (const follower of this.followers) follower(changes, own);
   }
 
   private announceSelection(): void {

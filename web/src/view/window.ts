@@ -25,7 +25,9 @@ export class TextWindow implements Range {
   }
 
   follow(changes: readonly Change[]): void {
-    [this.from, this.top, this.to] = [this.from, this.top, this.to].map((position) => movePosition(position, changes, 1));
+    // What is written at the window's start is within it.
+    [this.from, this.top] = [this.from, this.top].map((position) => movePosition(position, changes, -1));
+    this.to = movePosition(this.to, changes, 1);
     if (this.to - this.from > mostUnits) this.centre(this.top);
   }
 

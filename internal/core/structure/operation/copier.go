@@ -27,7 +27,7 @@ func (c *copier) adapt(slice sheet.Slice, from, to int) sheet.Slice {
 		name, known := names[id]
 		if key := vocab.RangeKey(id); !known {
 			if name = id; before.Get(key) == "" && behind.Get(key) == "" && c.isInUse(id) {
-				name = c.copyContent(id)
+				name = c.copyContentAs(id, c.NewID)
 			}
 			names[id] = name
 		}
@@ -51,7 +51,7 @@ func (c *copier) adapt(slice sheet.Slice, from, to int) sheet.Slice {
 		if name, isRange := names[o.ID]; isRange {
 			objects[i].ID = name
 		} else if c.State(o.ID).IsPlaced() {
-			objects[i].ID = c.copyContent(o.ID)
+			objects[i].ID = c.copyContentAs(o.ID, c.NewID)
 		}
 		if o.Side == text.Left && o.At == 0 && c.isLineStart(from) {
 			objects[i].Side = text.Right
@@ -78,20 +78,20 @@ func (c *copier) isInUse(id sheet.ID) bool {
 	return was
 }
 
-// copyContent returns nothing for what a document can have only once: a bookmark, a comment, or a marker that is an object.
-func (c *copier) copyContent(id sheet.ID) sheet.ID {
-	content := c.Content(id)
+// copyContentAs returns nothing for what a document can have only once: a bookmark, a comment, or a marker that is an object.
+func (p *planner) copyContentAs(id sheet.ID, newID func() sheet.ID) sheet.ID {
+	content := p.Content(id)
 	kind := content.Get(vocab.KindKey)
 	if opening, _ := vocab.Parts(content); !vocab.IsShown(kind) && len(opening) == 0 {
 		if kind == vocab.Field || kind == vocab.Comment {
-			c.drop(kind)
+			p.drop(kind)
 		}
 		return ""
 	}
-	name := c.NewID()
-	c.work += len(content) * workPerCopiedByte
-	if c.work <= maxWork {
-		c.SetContent(name, content.With(vocab.CopyKey, cmp.Or(content.Get(vocab.CopyKey), string(id))))
+	name := newID()
+	p.work += len(content) * workPerCopiedByte
+	if p.work <= maxWork {
+		p.SetContent(name, content.With(vocab.CopyKey, cmp.Or(content.Get(vocab.CopyKey), string(id))))
 	}
 	return name
 }

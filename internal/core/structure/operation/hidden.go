@@ -106,12 +106,16 @@ func (p *planner) takeOut(s splice) sheet.Slice {
 		if len(behind) > 0 && len(before) == 0 {
 			hidden.Order = behind[0].Order - 1
 		}
-		held := restyled(words, func(look text.Look, _ bool) text.Look { return look.With(hiddenKey, "true") })
-		p.SetContent(hidden.ID, vocab.WithSlice(sheet.Props("").With(vocab.KindKey, vocab.Hidden), held))
+		p.SetContent(hidden.ID, hiddenContent(words))
 		before = append(before, hidden)
 	}
 	p.arrange(s.from, append(before, behind...))
 	return words
+}
+
+func hiddenContent(words sheet.Slice) sheet.Props {
+	held := restyled(words, func(look text.Look, _ bool) text.Look { return look.With(hiddenKey, "true") })
+	return vocab.WithSlice(sheet.Props("").With(vocab.KindKey, vocab.Hidden), held)
 }
 
 // arrange puts some objects at an offset, in the order given. They keep their sides and Orders as far as that allows.

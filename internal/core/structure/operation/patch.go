@@ -79,7 +79,7 @@ func (p *planner) readPastes(patches []Patch) ([]*paste, error) {
 		case patch.Slice != nil && patch.Copy != nil || patch.Insert != "" && (patch.Slice != nil || patch.Copy != nil):
 			return nil, problem.New(problem.BadRequest, "a patch can have only one of insert, slice and copy")
 		case patch.Slice != nil:
-			pastes[i] = &paste{isForeign: patch.Slice.Document != p.request.Document, hasMarks: patch.Slice.Paragraphs != nil}
+			pastes[i] = &paste{isForeign: p.isForeign(patch.Slice), hasMarks: patch.Slice.Paragraphs != nil}
 			pastes[i].Slice, err = p.checkSlice(patch.Slice)
 		case patch.Copy != nil:
 			pastes[i] = &paste{hasMarks: true}

@@ -24,6 +24,8 @@ type Request struct {
 	Operations []Operation
 	// Undo puts slices back just as they are, makes no copies of their objects, and loses to concurrent changes.
 	Undo bool
+	// IsExact says that it states its whole result: see exact.go.
+	IsExact bool
 	// IsUnseen says that its author is an agent, or has seen only the text. It then removes no object, and lists those that it would have.
 	IsUnseen bool
 	// At reads a version that a Copy names.
@@ -60,6 +62,13 @@ type Copy struct {
 //	remove_object      ID of an object or an item to check. A link or a field leaves its words
 //	hide, unhide       From and To; ID. They change the text, and so apply after all others
 //
+// An exact request can have these too:
+//
+//	copy_object  ID, Of: a new object or range, like another
+//	take         ID, and At or Deleted: removes an object from that character, or from any that the patches delete
+//	put          Object, after every take
+//	set_props    From, To, Props, Was
+//
 // With Was, only the keys in which it differs from the Look or the Paragraph are set, and only where they still have its values.
 // These make their own patches, and must be alone in their request:
 //
@@ -83,6 +92,12 @@ type Operation struct {
 	Look      Values     `json:"look,omitzero"`
 	Paragraph *Paragraph `json:"paragraph,omitzero"`
 	Was       Values     `json:"was,omitzero"`
+
+	Of      string     `json:"of,omitzero"`
+	Deleted bool       `json:"deleted,omitzero"`
+	Object  *Object    `json:"object,omitzero"`
+	Props   Values     `json:"props,omitzero"`
+	Seen    *Paragraph `json:"seen,omitzero" jsonschema:"for set_paragraph in an exact request, what the client took that line to be"`
 }
 
 // Result is what Apply has to say besides the plan.
@@ -163,7 +178,11 @@ func (p *planner) lineAt(at int) sheet.Paragraph {
 func (p *planner) isLineStart(at int) bool { return at == 0 || p.Text(at-1, at) == "\n" }
 
 func (p *planner) applyAll() error {
-	if err := p.patch(p.request.Patches); err != nil {
+	patch := p.patch
+	if p.request.IsExact {
+		patch = p.patchExactly
+	}
+	if err := patch(p.request.Patches); err != nil {
 		return err
 	}
 	for _, op := range p.request.Operations {
@@ -196,6 +215,9 @@ func (p *planner) check(op Operation) error {
 }
 
 func (p *planner) apply(op Operation) error {
+	if p.request.IsExact && slices.Contains(exactOperations, op.Op) {
+		return nil
+	}
 	switch op.Op {
 	case "format":
 		return p.format(op)
@@ -207,6 +229,8 @@ func (p *planner) apply(op Operation) error {
 		return p.stateLook(op)
 	case "set_paragraph":
 		return p.restoreProperties(op)
+	case "set_props":
+		return p.setProps(op)
 	case "place":
 		return p.place(op)
 	case "confirm":

@@ -39,6 +39,7 @@ type Run struct {
 type Paragraph struct {
 	IDs   []sheet.ID `json:"ids,omitempty" jsonschema:"usually one"`
 	Props Values     `json:"props,omitempty"`
+	Like  sheet.ID   `json:"like,omitzero" jsonschema:"in an exact request, the paragraph that this one was modelled on"`
 }
 
 // Object is one that stays with a character of the slice.
@@ -48,14 +49,25 @@ type Object struct {
 	Side     string   `json:"side" jsonschema:"left or right: which neighbouring character it stays with"`
 	Order    int64    `json:"order,omitzero"`
 	UnsureBy string   `json:"unsure_by,omitzero" jsonschema:"the edit that left it unsure of its place, if one did"`
+	Holds    *Slice   `json:"holds,omitzero" jsonschema:"the words of a hidden object"`
 }
 
 var sideNames = [...]string{text.Left: "left", text.Right: "right"}
 
 // SliceOf returns the characters [from, to) of a document with some name.
 func SliceOf(s *sheet.Sheet, document string, from, to int) Slice {
-	stored := s.Slice(from, to)
-	slice := Slice{Document: document, Text: stored.Text, Last: new(ParagraphOf(s.ParagraphAt(to).Mark)), Kinds: map[string]string{}}
+	slice := describe(s, document, s.Slice(from, to))
+	slice.Last = new(ParagraphOf(s.ParagraphAt(to).Mark))
+	for i, o := range slice.Objects {
+		if slice.Kinds[string(o.ID)] == vocab.Hidden {
+			slice.Objects[i].Holds = new(describe(s, document, vocab.SliceOf(s.Content(o.ID))))
+		}
+	}
+	return slice
+}
+
+func describe(s *sheet.Sheet, document string, stored sheet.Slice) Slice {
+	slice := Slice{Document: document, Text: stored.Text, Kinds: map[string]string{}}
 	var previous text.Look
 	for words, look := range runsOf(stored) {
 		mark, look := look.Split(sheet.FirstKey)
@@ -71,7 +83,7 @@ func SliceOf(s *sheet.Sheet, document string, from, to int) Slice {
 		}
 	}
 	for _, o := range stored.Objects {
-		slice.Objects = append(slice.Objects, Object{o.ID, o.At, sideNames[o.Side], int64(o.Order), o.By})
+		slice.Objects = append(slice.Objects, Object{ID: o.ID, At: o.At, Side: sideNames[o.Side], Order: int64(o.Order), UnsureBy: o.By})
 		slice.Kinds[string(o.ID)] = vocab.KindOf(s, o.ID)
 	}
 	return slice
@@ -81,7 +93,7 @@ func SliceOf(s *sheet.Sheet, document string, from, to int) Slice {
 func ParagraphOf(mark sheet.Mark) Paragraph {
 	props := mark.Props()
 	props = props.With(vocab.PathKey, base64.RawURLEncoding.EncodeToString([]byte(props.Get(vocab.PathKey))))
-	return Paragraph{slices.Collect(mark.IDs()), Values(vocab.Load(props))}
+	return Paragraph{IDs: slices.Collect(mark.IDs()), Props: Values(vocab.Load(props))}
 }
 
 // runsOf yields all of a slice's words, with their looks.

@@ -47,8 +47,23 @@ type checker struct {
 	counted   map[string]bool   // the objects and ranges that have been dropped
 }
 
+// isForeign is false of the slices of an exact request, whose client has fitted them to this document.
+func (p *planner) isForeign(s *Slice) bool { return s.Document != p.request.Document && !p.request.IsExact }
+
+func (o *Object) place() (sheet.Place, error) {
+	side := slices.Index(sideNames[:], o.Side)
+	if side < 0 || len(o.UnsureBy) > longestWord {
+		return sheet.Place{}, malformed("an object's side must be left or right, and its unsure_by the ID of an edit")
+	}
+	place := sheet.Place{State: sheet.Firm, At: o.At, Side: text.Side(side), Order: int(o.Order), By: o.UnsureBy}
+	if o.UnsureBy != "" {
+		place.State = sheet.Unsure
+	}
+	return place, nil
+}
+
 func (p *planner) checkSlice(s *Slice) (slice sheet.Slice, err error) {
-	c := checker{p, s.Document != p.request.Document, s.Kinds, map[string]bool{}}
+	c := checker{p, p.isForeign(s), s.Kinds, map[string]bool{}}
 	if lines := strings.Count(s.Text, "\n"); len(s.Paragraphs) != lines && s.Paragraphs != nil {
 		return slice, malformed("it has %d line ends, and %d paragraphs", lines, len(s.Paragraphs))
 	}
@@ -61,13 +76,9 @@ func (p *planner) checkSlice(s *Slice) (slice sheet.Slice, err error) {
 		slice.Runs = append(slice.Runs, text.Run{Length: run.Length, Look: look})
 	}
 	for _, o := range s.Objects {
-		side := slices.Index(sideNames[:], o.Side)
-		if side < 0 || len(o.UnsureBy) > longestWord {
-			return slice, malformed("an object's side must be left or right, and its unsure_by the ID of an edit")
-		}
-		place := sheet.Place{State: sheet.Firm, At: o.At, Side: text.Side(side), Order: int(o.Order), By: o.UnsureBy}
-		if o.UnsureBy != "" {
-			place.State = sheet.Unsure
+		place, err := o.place()
+		if err != nil {
+			return slice, err
 		}
 		slice.Objects = append(slice.Objects, sheet.Object{ID: o.ID, Place: place})
 	}

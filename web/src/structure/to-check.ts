@@ -1,0 +1,156 @@
+import { type AtVersion, isFinal, type ItemToCheck } from "../client";
+import type { EditorContext } from "../editor/context";
+import { h, setText } from "../pages/dom";
+import { tell } from "../pages/frame";
+import { authorName, number } from "../pages/words";
+import type { Decoration } from "../view/decorations";
+import { movePosition, type Range } from "../view/positions";
+import type { Formatter } from "./formatter";
+import type { Structured } from "./structured";
+
+interface Item extends AtVersion<ItemToCheck> {
+  /** In the view, unless it is loose. */
+  place?: Range;
+}
+
+/** The list reads the whole document, so that of a long one is asked for less often. */
+const leastMs = 1000;
+const unitsPerMs = 300;
+const mostItems = 200;
+const patienceMs = 10_000;
+
+const kinds: Record<string, string> = {
+  reference: "cross-reference",
+  control: "form field",
+  contents: "table of contents",
+  hidden: "hidden words",
+};
+
+const reasons: Record<ItemToCheck["reason"], string> = {
+  moved: "The words beside it were changed. Is it still in the right place?",
+  lost: "Its words have gone, so it has no place in the text.",
+  retyped: "Its words were retyped, so it no longer follows its clause.",
+  broken: "What it referred to has gone. Put the cursor in the right clause, and place it.",
+  doubt: "Its clause was rewritten. Does it still name the right one?",
+  reworded: "It is out of date, and the words around it have changed. Confirm it to let it follow its clause.",
+  uncomputed: "What it refers to has another number, which has to be written by hand.",
+  out_of_date: "The headings have changed. Update it in Word.",
+  rivals: "It was changed in two ways at once. This is the one that is kept.",
+  in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
+};
+
+const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken"].includes(reason);
+
+/** The list To check, grouped by the edit that caused each item, and a mark on each that is in the text. */
+export class ToCheck {
+  private list = h("div");
+  private dom = h("aside", { class: "panel to-check", "aria-label": "To check" }, h("h2", {}, "To check"), this.list);
+  private button: HTMLElement;
+  private items: Item[] = [];
+  private isDue = true;
+  private askedAt = -Infinity;
+  private drawn?: string;
+
+  constructor(
+    private editor: EditorContext,
+    structured: Structured,
+    private formatter: Formatter,
+  ) {
+    this.button = editor.addPanel("To check", this.dom, () => void this.ask());
+    this.button.hidden = true;
+    editor.onEdits(() => (this.isDue = true));
+    editor.view.follow((changes) => {
+      for (const { place } of this.items)
+        if (place) [place.from, place.to] = [place.from, place.to].map((at) => movePosition(at, changes, -1));
+    });
+    editor.every(310, () => {
+      const waitMs = leastMs + editor.view.text.length / unitsPerMs;
+      if (this.isDue && structured.hasStructure && performance.now() - this.askedAt > waitMs) void this.ask();
+    });
+  }
+
+  private async ask(): Promise<void> {
+    this.askedAt = performance.now();
+    this.isDue = false;
+    const placed = await this.editor.read<{ version: string; items: ItemToCheck[]; next?: string }>("to-check", undefined, {
+      limit: mostItems,
+    });
+    if (!placed) return void (this.isDue = true);
+    const { answer, position } = placed;
+    this.items = answer.items.map((item) => {
+      const place = item.at === undefined ? undefined : { from: position(item.at), to: position(item.to ?? item.at) };
+      return { ...item, version: answer.version, place };
+    });
+    const { length } = this.items;
+    setText(this.button, length > 0 ? `To check (${number(length)}${answer.next ? "+" : ""})` : "To check");
+    this.button.hidden = length === 0 && !!this.dom.hidden;
+    this.editor.view.decorate("to-check", this.items.flatMap(markOf));
+    this.draw();
+  }
+
+  private draw(): void {
+    const key = JSON.stringify(this.items.map(({ id, reason, text, edit, value }) => [id, reason, text, edit, value]));
+    if (key === this.drawn) return;
+    this.drawn = key;
+    const edits = [...new Set(this.items.map(({ edit }) => edit))];
+    const groups = edits.map((edit) => this.group(this.items.filter((item) => item.edit === edit)));
+    this.list.replaceChildren(...(groups.length > 0 ? groups : [h("p", { class: "empty" }, "There is nothing to check.")]));
+  }
+
+  private group(items: Item[]): HTMLElement {
+    const [{ edit }] = items;
+    const title = edit ? `After an edit by ${authorName(edit.replace(/:[^:]*$/, ""))}` : "In the document";
+    const unsure = items.filter(({ state }) => state === "unsure");
+    const all = unsure.length > 1 && this.action("Confirm all", unsure, (now) => this.review.confirm(now, AbortSignal.timeout(patienceMs)));
+    return h("section", {}, h("header", { class: "row" }, h("h3", { title: edit }, title), all), ...items.map((item) => this.card(item)));
+  }
+
+  private card(item: Item): HTMLElement {
+    const { view, session } = this.editor;
+    const signal = () => AbortSignal.timeout(patienceMs);
+    const show = () => {
+      const place = this.items.find(({ id }) => id === item.id)?.place;
+      if (place) (view.select(place.from, place.to, "center"), view.focus());
+    };
+    const place = () => this.review.place(item, session.sync.version, this.editor.offsets(view.selection), signal());
+    const buttons = [
+      item.place && h("button", { onclick: show }, "Show"),
+      item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
+      canBePlaced(item) && this.action("Place here", [item], place),
+      this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
+    ];
+    const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
+    const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
+    const about = h("p", { class: "why" }, reasons[item.reason]);
+    return h("div", { class: "card" }, h("h4", {}, kind), words, about, h("div", { class: "row" }, ...buttons));
+  }
+
+  private get review() {
+    const { client, doc, author } = this.editor.session;
+    return client.review(doc, author);
+  }
+
+  /** A button that acts on some items as they were last listed. The selection is drawn only while the text has the focus. */
+  private action(label: string, items: Item[], act: (items: Item[]) => Promise<{ version: string }>): HTMLElement | false {
+    const onclick = async () => {
+      if (!this.formatter.enabled) return tell("That cannot be suggested. Leave Suggest first.");
+      if (!(await this.editor.whenSaved(() => false))) return;
+      const listed = this.items.filter(({ id }) => items.some((item) => item.id === id));
+      this.editor.view.readSelection();
+      try {
+        if (listed.length > 0) await act(listed);
+      } catch (error) {
+        tell(isFinal(error) ? `That was not done: ${error.message}` : "No site has answered. Look at the list again when one does.");
+      }
+      [this.isDue, this.askedAt] = [true, -Infinity];
+    };
+    return this.editor.view.editable && h("button", { onmousedown: (event: Event) => event.preventDefault(), onclick }, label);
+  }
+}
+
+function markOf({ id, reason, place }: Item): Decoration[] {
+  if (!place) return [];
+  const attributes = { class: "unsure", title: `To check. ${reasons[reason]}` };
+  if (place.from < place.to) return [{ ...place, attributes }];
+  return [{ at: place.from, key: `unsure ${id} ${reason}`, draw: () => h("sup", { ...attributes, class: "unsure-mark" }, "?") }];
+}
