@@ -48,7 +48,9 @@ type checker struct {
 }
 
 // isForeign is false of the slices of an exact request, whose client has fitted them to this document.
-func (p *planner) isForeign(s *Slice) bool { return s.Document != p.request.Document && !p.request.IsExact }
+func (p *planner) isForeign(s *Slice) bool {
+	return s.Document != p.request.Document && !p.request.IsExact
+}
 
 func (o *Object) place() (sheet.Place, error) {
 	side := slices.Index(sideNames[:], o.Side)
