@@ -49,7 +49,7 @@ type restyle struct {
 
 // alterationsOf returns those that Word can show. It cannot show rivals, so a suggestion that is
 // outdated, or that overlaps an older one, becomes a comment. So does one that would give a table other columns, and any reason.
-func alterationsOf(ctx context.Context, doc *read.Document, suggestions []*review.Suggestion) (shown []*alteration, comments []*review.Comment) {
+func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field, suggestions []*review.Suggestion) (shown []*alteration, comments []*review.Comment) {
 	suggestions = slices.Clone(suggestions)
 	isNew := func(s *review.Suggestion) int64 { return s.UnixMS * int64(1-min(1, len(s.Extra))) }
 	slices.SortStableFunc(suggestions, func(a, b *review.Suggestion) int {
@@ -91,7 +91,7 @@ func alterationsOf(ctx context.Context, doc *read.Document, suggestions []*revie
 			}
 		}
 	}
-	shown = append(shown, updatesOf(doc, taken)...)
+	shown = append(shown, updatesOf(doc, fields, taken)...)
 	keepOutOfNewRows(doc, shown)
 	slices.SortStableFunc(shown, func(a, b *alteration) int { return cmp.Or(a.to-b.to, a.from-b.from, cmp.Compare(a.Order, b.Order)) })
 	markContinuations(shown, owners)
@@ -112,8 +112,8 @@ func markContinuations(sorted []*alteration, owners map[*alteration]*review.Sugg
 }
 
 // updatesOf brings up to date the references that no suggestion changes.
-func updatesOf(doc *read.Document, taken []*alteration) (updates []*alteration) {
-	for _, f := range doc.Fields(0, doc.Sheet.Len()) {
+func updatesOf(doc *read.Document, fields []read.Field, taken []*alteration) (updates []*alteration) {
+	for _, f := range fields {
 		a := &alteration{from: f.From, to: f.To}
 		if f.Value == "" || overlaps(taken, a) || len(updates) > 0 && updates[len(updates)-1].to > f.From {
 			continue
@@ -172,7 +172,7 @@ func ownAlterations(doc *read.Document, s *review.Suggestion) (reach, parts []*a
 		if g.Tracked != nil {
 			a.Tracked, a.twins = *g.Tracked, decodeTwins(s.Extra)
 		} else {
-			oldAlteration(doc.Sheet, s, a)
+			a.completeOld(doc.Sheet, s)
 		}
 		parts = append(parts, a)
 	}

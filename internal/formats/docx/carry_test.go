@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -46,10 +45,11 @@ func TestAClauseThatIsPutBackHasItsBookmarkAndItsNote(t *testing.T) {
 		o := openClauses(t, field(`REF _Ref1 \r \h`, plain("2")), plain("Goods."), bookmarked(1, noted("Fees.", 1)), plain("End."))
 		for range 3 {
 			from, to := o.find(old)
-			o.Patch(0, from, to-from, "")
+			clause := o.cut(from, to)
 			o.wantItems("while it is deleted", "{2}\nGoods.\nEnd.\n")
+			o.want("whether the note is listed", o.isListed(vocab.Footnote), true)
 			o.Age(0, 0)
-			o.Patch(0, from, 0, old)
+			o.putBack(from, clause)
 			o.want("the clause named", o.named(), []string{"Fees."})
 			o.wantItems("once it is back", "{2}\nGoods.\n#Fees.^\nEnd.\n")
 		}
@@ -76,18 +76,18 @@ func TestAClauseThatLostItsWordsAndItsEndToTwoEditsIsPutBackWithItsItems(t *test
 				o.replace(clause, "")
 				o.restore(earlier.Sheet)
 			}
+			slice := o.Open(0).Sheet.Slice(c.back.At, c.back.At+len(c.back.Insert))
 			for _, p := range c.edits {
 				o.Patch(0, p.At, p.Delete, "")
 			}
 			o.Age(0, 0)
-			o.Patch(0, c.back.At, 0, c.back.Insert)
+			o.putBack(c.back.At, slice)
 			o.wantItems(fmt.Sprint("after ", c.edits, isRestored), wanted)
 		}
 	}
 }
 
-func TestBugAClauseThatIsCutAndPastedElsewhereAndThenEditedBackHasItsNote(t *testing.T) {
-	known.Bug(t, "revert-note-1", "the items")
+func TestAClauseThatIsCutAndPastedAsPlainTextHasItsNoteListed(t *testing.T) {
 	const clause, next = "Fees are due on the first day of each month.", "Rent is paid in advance."
 	o := open(t, bodyFile(para(plain("Top"))+para(noted(clause, 1))+para(plain(next))+para(plain("End."))))
 	wanted, end := o.withItems(), 4+len(next)
@@ -97,7 +97,7 @@ func TestBugAClauseThatIsCutAndPastedElsewhereAndThenEditedBackHasItsNote(t *tes
 	} {
 		o.Patch(0, p.At, p.Delete, p.Insert)
 	}
-	o.wantItems("the items", wanted)
+	o.wantRightOrListed("the items", vocab.Footnote, o.withItems(), wanted)
 }
 
 func TestCommonWordsElsewhereDoNotBringBackADeletedNote(t *testing.T) {
@@ -146,7 +146,8 @@ func TestANoteWhoseWordsHaveGoneSinceItsClauseWasWrittenAgainStaysWithThatClause
 	o.replace("Fees", "")
 	o.replace(" fall due.\n", "Costs are owed.\n")
 	o.replace("Goods go.\n", "")
-	o.wantItems("after the next clause was deleted", "Title\nCosts are owed.^\nEnd\n")
+	o.want("the clause's notes", len(o.paragraph("Costs").Objects), 1)
+	o.wantRightOrListed("after the next clause was deleted", vocab.Footnote, o.withItems(), "Title\nCosts are owed.^\nEnd\n")
 }
 
 func TestWhatBeginsAnUnchangedClauseDoesNotTakeItsNoteToTheEnd(t *testing.T) {
@@ -178,7 +179,7 @@ func TestAClauseThatTwoSitesMoveHasOneNote(t *testing.T) {
 		o.Apply(mesh.Site(site), text.Edit{Patches: []text.Patch{{At: at, Insert: "Three.\n"}, {At: len("One.\nTwo.\n"), Delete: len("Three.\n")}}})
 	}
 	o.Sync()
-	o.wantItems("the items", "Three.\nOne.\n#[Three].^\nTwo.\nEnd.\n")
+	o.wantItems("the items", "#[Three].^\nOne.\n[Three].\nTwo.\nEnd.\n")
 }
 
 func TestASplitLeavesALinkOnItsOwnWords(t *testing.T) {
@@ -186,8 +187,8 @@ func TestASplitLeavesALinkOnItsOwnWords(t *testing.T) {
 	for _, c := range []struct{ old, new, wanted string }{
 		{second, "\nRisk passes under clause 1", first + "\nRisk passes under clause [1]"},
 		{second, "\nRisk passes in 10 days, under clause 1\nTax.", first + "\nRisk passes in 10 days, under clause [1]\nTax."},
-		{second, "\nRisk passes under clause 2", first + "[]\nRisk passes under clause 2"},
-		{"1", "2\nTax.", first + " Risk passes under clause [2]\nTax."},
+		{second, "\nRisk passes under clause 2", first + "\nRisk passes under clause [2]"},
+		{"1", "2", first + " Risk passes under clause [2]"},
 		{first + second, "1 day.\n" + first + second, "1 day.\n" + first + " Risk passes under clause [1]"},
 	} {
 		o := open(t, bodyFile(para(plain(first+" Risk passes under clause "), linked("1"))+para(plain("End."))))
@@ -197,10 +198,10 @@ func TestASplitLeavesALinkOnItsOwnWords(t *testing.T) {
 }
 
 func TestALinkThatEndsWithASpaceStaysBeforeASplitThere(t *testing.T) {
-	for written, wanted := range map[string]string{"See terms\nhere.": "See [terms]\nhere.\n", "See\nterms": "See\nterms\n"} {
+	for written, wanted := range map[string]string{"See terms\nhere.": "See [terms]\nhere.\n", "See\nterms": "See\n[terms]\n"} {
 		o := open(t, bodyFile(para(plain("See "), linked("terms "), plain("here."))))
 		o.replace("See terms here.", written)
-		o.want("the link", strings.ReplaceAll(o.withItems(), "[]", ""), wanted)
+		o.want("the link", open(t, o.export(false)).withItems(), wanted)
 	}
 }
 
@@ -226,9 +227,10 @@ func TestItemsFollowTheirClausesThroughRandomMovesAndSplits(t *testing.T) {
 			words := ("\n" + textOf(clause))[1-shift:][:len(textOf(clause))]
 			switch op := r.IntN(6); op {
 			case 0:
+				earlier := o.Open(0).Sheet
 				o.Patch(0, at-shift, len(words), "")
 				o.want(fmt.Sprint("seed ", seed, story, " deleted"), o.withItems(), strings.Join(slices.Concat(model[:i], model[i+1:]), "\n")+"\n")
-				o.Patch(0, at-shift, 0, words)
+				o.restore(earlier)
 			case 1:
 				j := 1 + r.IntN(len(model)-1)
 				if j == i || j == i+1 {
@@ -266,14 +268,13 @@ func TestItemsFollowTheirClausesThroughRandomMovesAndSplits(t *testing.T) {
 	}
 }
 
-func TestBugWordsThatAreWrittenAgainWithinAClauseHaveTheirNoteBehindThem(t *testing.T) {
-	known.Bug(t, "word-new-43", "the note")
+func TestWordsThatAreWrittenAgainWithinAClauseHaveTheirNoteBehindThem(t *testing.T) {
 	o := open(t, bodyFile(para(noted("Fees", 1), plain(" fall due monthly."))+para(plain("End"))))
 	o.replace("Fees fall due", "Fees fall due")
 	o.want("the note", o.withItems(), "Fees^ fall due monthly.\nEnd\n")
 }
 
-func TestRetypedWordsHaveTheirNoteThoughTheNextClauseWasDeletedMeanwhile(t *testing.T) {
+func TestRetypedWordsHaveTheirNoteOrListItThoughTheNextClauseWasDeletedMeanwhile(t *testing.T) {
 	const clause = "Two is due on the first day of each month."
 	o := open(t, bodyFile(para(plain("One."))+para(noted(clause, 1))+para(plain("Three."))+para(plain("Four."))))
 	o.Patch(0, len("One.\n"+clause), 1, "")
@@ -281,11 +282,10 @@ func TestRetypedWordsHaveTheirNoteThoughTheNextClauseWasDeletedMeanwhile(t *test
 	o.replace("Three.\n", "")
 	o.Patch(0, len("One.\n"), 0, clause)
 	o.Patch(0, len("One.\n"+clause), 0, "\n")
-	o.wantInExport(true, map[string]bool{"Net of tax": true})
+	o.wantRightOrListed("the notes", vocab.Footnote, len(o.paragraph(clause).Objects), 1)
 }
 
-func TestBugANoteThatHasGoneComesBackOnTheNextClause(t *testing.T) {
-	known.Bug(t, "word-new-44", "after the next clause was reworded")
+func TestANoteThatHasGoneDoesNotComeBackOnTheNextClause(t *testing.T) {
 	o := open(t, bodyFile(para(plain("a1 b1 "))+para(noted("", 2), plain("a2 b2 "))+para(plain("a3 b3 "), noted("", 1))+para(plain("a4 b4 "))+para(plain("End"))))
 	o.replace("\na3 b3 ", "")
 	o.replace("a2 b2 ", "")

@@ -83,14 +83,14 @@ func (d *proposal) splitByCell(h hunk) (parts []hunk, fits bool) {
 			add(hunk{to: was.To + 1, newTo: newFrom})
 			news = 0
 		case len(cellOf(now)) == 0 && news < len(new) && d.canWriteAbove(from): // or come there.
-			add(hunk{to: from, newTo: now.To + 1})
+			add(hunk{to: from, newTo: now.To + 1, isAbove: true})
 			olds = 0
 		case wholeRow(above, old, new) > 0:
 			olds, news = wholeRow(above, old, new), 0
 			add(hunk{to: old[olds-1].To + 1, newTo: newFrom, row: rowsOf(was)[0]})
 		case wholeRow(above, new, old) > 0 && isBetweenRows(above, old[0]):
 			olds, news = 0, wholeRow(above, new, old)
-			add(hunk{to: from, newTo: new[news-1].To + 1, row: rowsOf(now)[0]})
+			add(hunk{to: from, newTo: new[news-1].To + 1, row: rowsOf(now)[0], isAbove: true})
 		default:
 			return nil, false
 		}

@@ -213,7 +213,8 @@ func TestUntrackedWordsInAnInsertedRowAreSuggestedWithIt(t *testing.T) {
 	deleted := "<w:del" + by(2) + "><w:r><w:delText>old </w:delText></w:r></w:del>"
 	row := "<w:tr><w:trPr><w:ins" + by(1) + "/></w:trPr><w:tc>" + para(plain("untracked "), deleted, plain("words")) + "</w:tc></w:tr>"
 	o := open(t, bodyFile("<w:tbl><w:tr><w:tc>"+para(plain("Head"))+"</w:tc></w:tr>"+row+"</w:tbl>"+para(plain("End."))))
-	o.want("what is suggested", o.suggestion("word-change:1").Changes()[0].New, "untracked words\n")
+	o.want("what is suggested", o.suggestion("word-change:1").Changes()[0].New, "untracked old words\n")
+	o.want("what is suggested on top of that", o.suggestion("word-change:2").Guards[0].Words, "old ")
 	o.wantInExport(false, map[string]bool{"untracked ": true, "old ": true})
 	o.decideAll(review.Accepted)
 	o.wantInExport(true, map[string]bool{"untracked words": true, "old ": false})
@@ -289,7 +290,7 @@ func TestInsertionsAtAParagraphsStartKeepTheirFormatsInAnyOrder(t *testing.T) {
 		}
 		o := open(t, bodyFile(tracked+plain("End.")+"</w:p>"))
 		o.decideAtRandom(r, acceptEach)
-		o.want(fmt.Sprint("seed ", seed, ": ", tracked), o.summary(), open(t, bodyFile(accepted+plain("End.")+"</w:p>")).summary())
+		o.want(fmt.Sprint("seed ", seed, ": ", tracked), open(t, o.export(false)).summary(), open(t, bodyFile(accepted+plain("End.")+"</w:p>")).summary())
 	}
 }
 

@@ -23,6 +23,8 @@ func shownBy(n *ooxml.Node, atStart bool, accepts func(author string) bool) (wor
 	switch {
 	case n.Name == "br" || n.Name == "p" && !atStart:
 		words = "\n"
+	case n.Name == "r" && ownHiding(n.Child("rPr")) == "true":
+		return "", false
 	case n.Name != "" && n.Local() == "t":
 		words = n.Text()
 	case isInsertion(n.Name) || isDeletion(n.Name):
@@ -31,6 +33,14 @@ func shownBy(n *ooxml.Node, atStart bool, accepts func(author string) bool) (wor
 		words = charactersOf(n)
 	}
 	return words, charactersOf(n) == "" && n.Name != "pPr" && n.Name != "rPr" && !strings.HasSuffix(n.Name, ":Fallback")
+}
+
+// ownHiding is what a run's properties say of that, if anything.
+func ownHiding(rPr *ooxml.Node) string {
+	if vanish := rPr.Child("vanish"); vanish != nil {
+		return mapping{words: toggle}.translate(vanish.Attr("val"), 0)
+	}
+	return ""
 }
 
 var lineEndsToSpaces = strings.NewReplacer("\r\n", " ", "\n", " ", "\r", " ")

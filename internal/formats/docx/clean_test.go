@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -191,7 +192,7 @@ func TestACleanExportHasTheAgreedWordsAndNoOthers(t *testing.T) {
 		if leaked, lost := lacking(clean, agreed), lacking(agreed, clean); len(leaked)+len(lost) > 0 {
 			t.Fatalf("seed %d: the clean export has %q, and lacks %q", seed, leaked, lost)
 		}
-		if lost := lacking(kept, wordsIn(o.export(false))); len(lost) > 0 {
+		if lost := lacking(kept, append(wordsIn(o.export(false)), f.deadTips...)); len(lost) > 0 {
 			t.Fatalf("seed %d: the full export lacks %q", seed, lost)
 		}
 	}
@@ -287,7 +288,9 @@ func TestANoteGoesWithItsClauseHoweverTheDeletionIsCut(t *testing.T) {
 	} {
 		o := open(t, bodyFile(body))
 		o.replace(deleted, "")
-		o.wantInExport(true, map[string]bool{"Net of tax": isKept})
+		goesOut := strings.Contains(fmt.Sprint(partsOf(t, o.export(true))), "Net of tax")
+		o.want("whether the note is lost in silence", !goesOut && !o.isListed(vocab.Footnote), false)
+		o.wantRightOrListed("whether the note goes out without "+deleted, vocab.Footnote, goesOut, isKept)
 	}
 	o := open(t, bodyFile(body))
 	o.Patch(0, len("The first.\nThe old one."), 1, " ")

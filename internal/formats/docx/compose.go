@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
 )
 
 // A line is a paragraph as Word shows it, with the tracked changes in it.
@@ -69,8 +70,13 @@ func (w *weave) compose(remarks []*remark, isClean bool) []line {
 // events gives the objects, and the markers of the ranges.
 func (w *weave) events() (events []event) {
 	edited, begun := map[sheet.ID]bool{}, map[sheet.Props]bool{}
-	for _, f := range w.agreed.Fields(0, w.agreed.Sheet.Len()) {
-		first := sheet.ID(strings.TrimSuffix(string(f.ID), "R")) // If its markers are objects, its first has that ID.
+	isUncomputed, addresses := map[sheet.ID]bool{}, map[sheet.ID]string{}
+	for _, f := range w.fields {
+		first := vocab.FirstMarker(f.ID)
+		isUncomputed[first] = f.Reason == read.Uncomputed
+		if f.IsRedirected {
+			addresses[f.ID] = f.Target
+		}
 		edited[first] = edited[first] || f.IsRetyped || f.Kind == vocab.Control && f.Tag.Words == ""
 	}
 	markers, loaded := w.trackedMarkers(), map[sheet.Props]property.Props{}
@@ -84,6 +90,12 @@ func (w *weave) events() (events []event) {
 		} else {
 			p.tracking = w.objects[it.ID]
 		}
+		if isUncomputed[it.ID] && (it.Kind() == vocab.FieldStart || it.Kind() == vocab.SimpleField) {
+			p.item = p.item.With(property.Props{keyXML: asDirty(p.item[keyXML])})
+		}
+		if address := addresses[it.ID]; address != "" {
+			p.item = redirected(it.Kind(), address)
+		}
 		if it.Kind() == vocab.Control {
 			if begun[it.Props] { // It is a copy, or a later piece.
 				p.item = p.item.With(property.Props{keyXML: controlWithout(setOf("id"), p.item[keyXML])})
@@ -93,6 +105,26 @@ func (w *weave) events() (events []event) {
 		events = append(events, event{at: it.At, piece: p})
 	}
 	return events
+}
+
+// redirected takes the place of a marker of a link that has another address than the file gave it.
+func redirected(kind, address string) property.Props {
+	switch code := `HYPERLINK "` + address + `"`; {
+	case kind == vocab.FieldStart || vocab.OpensWrapper(kind):
+		return property.Props{vocab.KindKey: vocab.SimpleField, vocab.TargetKey: code, keyXML: `<w:fldSimple w:instr="` + ooxml.Escape(code) + `">`, keyClose: "</w:fldSimple>"}
+	case kind == vocab.FieldEnd || kind == vocab.WrapperEnd:
+		return property.Props{vocab.KindKey: vocab.WrapperEnd}
+	}
+	return nil
+}
+
+// asDirty is for the start of a field. Word brings such a one up to date when it opens the file.
+func asDirty(xml string) string {
+	name := strings.IndexAny(xml, " \t\r\n")
+	if name < 0 || strings.Contains(xml, "dirty=") {
+		return xml
+	}
+	return xml[:name] + ` w:dirty="true"` + xml[name:]
 }
 
 type rangeEnd struct {

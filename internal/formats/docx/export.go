@@ -114,8 +114,9 @@ func newExporter(ctx context.Context, doc Document, f file, origin *origin, edit
 		e.pruner = newPruner(f, doc.withheld, edition == Internal)
 	}
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
-	alterations, rivals := alterationsOf(ctx, e.doc, doc.Suggestions)
-	e.weave, e.remarks = newWeave(e.doc, alterations, !e.clean), listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
+	fields := e.doc.Fields(0, doc.Sheet.Len())
+	alterations, rivals := alterationsOf(ctx, e.doc, fields, doc.Suggestions)
+	e.weave, e.remarks = newWeave(e.doc, fields, alterations, !e.clean), listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
 	e.trackedRows = trackedRows(alterations)
 	e.layOut()
 	return e
@@ -127,7 +128,7 @@ func (e *exporter) layOut() {
 	for i := range e.lines {
 		l := &e.lines[i]
 		l.section = e.sourceOf(l).section
-		if i > 0 && l.source == 0 && l.mark.inserted == nil && e.lines[i-1].isContinuedBy(l) {
+		if i > 0 && l.source == 0 && l.mark.inserted == nil && e.lines[i-1].section != "" && vocab.ContinuesSection(e.doc.Sheet, e.lines[i-1].props, l.props) {
 			l.section, e.lines[i-1].section = e.lines[i-1].section, ""
 		}
 		if e.edition == Outgoing {
@@ -135,11 +136,6 @@ func (e *exporter) layOut() {
 		}
 	}
 	e.adopt()
-}
-
-// isContinuedBy reports whether a new line is a later part of the paragraph that this one was.
-func (l *line) isContinuedBy(next *line) bool {
-	return vocab.DefOf(l.props) == vocab.DefOf(next.props) && samePath(l.props, next.props)
 }
 
 // Edits can make a file that is far larger than the one they started from. These bound the memory and the time that it takes.

@@ -17,6 +17,8 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -147,6 +149,36 @@ func (o opened) cut(from, to int) sheet.Slice {
 	slice := o.Open(0).Sheet.Slice(from, to)
 	o.Patch(0, from, to-from, "")
 	return slice
+}
+
+// paste makes patches whose copies are all of one version.
+func (o opened) paste(source *sheet.Sheet, patches ...operation.Patch) {
+	o.Helper()
+	request := operation.Request{Patches: patches, At: func(string) (*sheet.Sheet, error) { return source, nil }}
+	o.want("the error", o.Plan(0, text.Edit{}, func(p *sheet.Plan) error {
+		_, err := operation.Apply(p, request)
+		return err
+	}), nil)
+}
+
+// listed gives the kinds of the items to check, and their states.
+func (o opened) listed() (items []string) {
+	for _, item := range o.Open(0).ToCheck() {
+		items = append(items, item.Kind+" "+item.State)
+	}
+	return items
+}
+
+func (o opened) isListed(kind string) bool {
+	return slices.ContainsFunc(o.Open(0).ToCheck(), func(item read.Item) bool { return item.Kind == kind })
+}
+
+// wantRightOrListed is for what a plain edit need not know.
+func (o opened) wantRightOrListed(what, kind string, got, wanted any) {
+	o.Helper()
+	if !o.isListed(kind) {
+		o.want(what+", which is not listed", got, wanted)
+	}
 }
 
 func (o opened) putBack(at int, slice sheet.Slice) {

@@ -6,8 +6,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 const vanish = "<w:rPr><w:vanish/></w:rPr>"
@@ -45,7 +43,7 @@ func TestACleanExportLeavesOutEveryKindOfHiddenTextAndNoOther(t *testing.T) {
 		"an equation's control": {"", para(math(wrapped("sdt", wrapped("sdtPr", vanish)+wrapped("sdtContent", term(vanish, "SECRET")+term("", "KEEP"))) + term("", "KEEP")))},
 		"an equation's link":    {"", para(math(wrapped("hyperlink", term(vanish, "SECRET")+term("", "KEEP"))))},
 		"an equation's style":   {"", para(named("Aside"), math(term("", "SECRET")+term(shown, "KEEP"))) + para(math(term("", "KEEP")))},
-		"the default style": {hiddenDefault, para(plain("SECRET"), run(shown, "<w:t>KEEP</w:t>"), run(wrapped("rPr", valued("rStyle", "Shown")), "<w:t>KEEP</w:t>")) +
+		"the default style": {hiddenDefault, para(plain("SECRET"), run(shown, "<w:t>KEEP</w:t>"), run(wrapped("rPr", valued("rStyle", "Shown")), "<w:t>SECRET</w:t>")) +
 			para(wrapped("pPr", valued("jc", "left")), plain("SECRET")) + para(named("Body"), plain("KEEP"))},
 		"a list to choose from": {"", para(list(vanish, "SECRET"), list("", "KEEP"))},
 		"a screen tip":          {"", para(field(`HYPERLINK "c:\\o" \o "a \"SECRET\" \\" \l "KEEP"`, plain("KEEP")))},
@@ -81,23 +79,20 @@ func TestACleanExportIsRefusedIfATablesStyleHidesText(t *testing.T) {
 	}
 }
 
-func TestBugACleanExportHasNoNameOfWhatHoldsOnlyHiddenWords(t *testing.T) {
-	known.Bug(t, "hidden-kinds-1", "whether the export")
+func TestACleanExportHasNoNameOfWhatHoldsOnlyHiddenWords(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Price."), `<w:bookmarkStart w:id="1" w:name="floor_4m"/>`, vanished("x"), `<w:bookmarkEnd w:id="1"/>`,
 		wrapped("sdt", wrapped("sdtPr", valued("alias", "Fallback price"))+wrapped("sdtContent", vanished("y"))))))
 	o.wantInExport(true, map[string]bool{"floor_4m": false, "Fallback price": false})
 }
 
-func TestBugACleanExportLeavesOutTheRarestKindsOfHiddenText(t *testing.T) {
-	known.Bug(t, "hidden-kinds-1", "whether the export")
+func TestACleanExportLeavesOutTheRarestKindsOfHiddenText(t *testing.T) {
 	o := openStyled(t, styleOfKind("paragraph", "Normal", `w:default="1"`, vanish)+styleOfKind("paragraph", "Body", "", ""),
 		para(wrapped("pPr", valued("pStyle", "Body")), field(`HYPERLINK "a" \o Unquoted`, plain("Link")), `<w:fldSimple w:instr="EQ Simple">`, vanished("x"), "</w:fldSimple>")+
 			para(wrapped("pPr", valued("pStyle", "Unknown")), plain("Undefined")))
 	o.wantInExport(true, map[string]bool{"Unquoted": false, "EQ Simple": false, "Undefined": false})
 }
 
-func TestBugACleanExportHasAllTheWordsThatWordShows(t *testing.T) {
-	known.Bug(t, "hidden-kinds-1", "whether the export")
+func TestACleanExportHasAllTheWordsThatWordShows(t *testing.T) {
 	o := openStyled(t, styleOfKind("paragraph", "Aside", "", vanish)+styleOfKind("character", "Again", "", vanish),
 		para(wrapped("pPr", valued("pStyle", "Aside")), wrapped("r", wrapped("rPr", valued("rStyle", "Again"))+"<w:t>Twice hidden</w:t>"))+
 			para(field("MACROBUTTON NoMacro Placeholder", "")))

@@ -3,14 +3,14 @@ package docx
 import (
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
-	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -20,148 +20,130 @@ func vanished(words string) string {
 
 func (o opened) cleanText() string { return open(o.TB, o.export(true)).Text(0) }
 
-func TestHiddenWordsThatAreWrittenAgainStayHidden(t *testing.T) {
-	const note, term = "[We would go down to 60.]", "The term is five years.\n"
-	const price = "The price is 100." + note + "\n"
-	for _, edits := range [][]string{
-		{price + term, term + price},
-		{"100." + note, "90." + note},
-		{price, note + "The price is 100.\n"},
-		{note, note, "100." + note, "90." + note},
-		{price, "", "The term", price + "The term"},
-		{price, "", "End.", price + "End."},
-		{note, "", "\nThe term", note + "\nThe term"},
-	} {
-		o := open(t, bodyFile(para(plain("Start."))+para(plain("The price is 100."), vanished(note))+para(plain(term[:len(term)-1]))+para(plain("End."))))
-		for edit := range slices.Chunk(edits, 2) {
-			from, to := o.find(edit[0])
-			if added, isInsertion := strings.CutSuffix(edit[1], edit[0]); isInsertion && added != "" {
-				o.Patch(0, from, 0, added)
-			} else {
-				o.Patch(0, from, to-from, edit[1])
+// hidden gives the words of each hidden object in the text.
+func (o opened) hidden() (words []string) {
+	for _, it := range o.items() {
+		if it.Kind() == vocab.Hidden {
+			words = append(words, vocab.SliceOf(it.Props).Text)
+		}
+	}
+	return words
+}
+
+var hidingStyles = styleOfKind("character", "Aside", "", vanish) + styleOfKind("character", "Based", "", valued("basedOn", "Aside")) +
+	styleOfKind("paragraph", "Guidance", "", vanish) + styleOfKind("table", "Workings", "", vanish) + styleOfKind("paragraph", "Body", "", "")
+
+func styledRun(properties, words string) string {
+	return wrapped("r", wrapped("rPr", properties)+`<w:t xml:space="preserve">`+words+"</w:t>")
+}
+
+// Each body hides "[ask]".
+func hidingBodies() []string {
+	guidance, aside := wrapped("pPr", valued("pStyle", "Guidance")), valued("rStyle", "Aside")
+	inTable := func(p string) string {
+		return wrapped("tbl", wrapped("tblPr", valued("tblStyle", "Workings"))+wrapped("tr", wrapped("tc", p)))
+	}
+	return []string{
+		para(plain("Pay "), vanished("[ask]"), plain("now.")),
+		para(plain("Pay "), styledRun(aside, "[a"), styledRun(valued("rStyle", "Based"), "sk]"), styledRun(aside+valued("vanish", "0"), "now.")),
+		para(guidance, styledRun(aside, "Pay "), plain("[ask]"), styledRun(valued("vanish", "false"), "now.")),
+		inTable(para(styledRun(aside, "Pay "), plain("[ask]"), styledRun(aside, "now."))),
+		inTable(para(guidance, plain("Pay "), styledRun(aside, "[ask]"), plain("now."))),
+	}
+}
+
+func TestAnImportHidesWhatWordWould(t *testing.T) {
+	for _, body := range hidingBodies() {
+		o := openStyled(t, hidingStyles, body+para(plain("End.")))
+		o.want(body, []any{o.Text(0), o.hidden(), o.report.Hidden}, []any{"Pay now.\nEnd.\n", []string{"[ask]"}, 1})
+		o.replace("Pay", "Settle")
+		again := open(t, o.export(false))
+		o.want("the export of "+body, []any{again.Text(0), again.hidden()}, []any{o.Text(0), o.hidden()})
+	}
+}
+
+func TestWordsThatAreWrittenBesideHiddenOnesAreRead(t *testing.T) {
+	for _, body := range []string{hidingBodies()[0], hidingBodies()[1], para(vanished("[ask]")), para(wrapped("pPr", valued("pStyle", "Guidance")), plain("[ask]"))} {
+		for _, words := range []string{"NEW", "NEW\n", "\nNEW"} {
+			for _, isSuggested := range []bool{false, true} {
+				o := openStyled(t, hidingStyles, para(plain("One."))+body+para(plain("End.")))
+				p := text.Patch{At: o.items()[0].At, Insert: words}
+				if isSuggested {
+					o.suggest("ann", p)
+					o = open(t, o.export(false))
+					o.decideAll(review.Accepted)
+				} else {
+					o.Patch(0, p.At, 0, words)
+				}
+				o.want(body+", the clean export", o.cleanText(), o.Text(0))
+				o.wantInExport(true, map[string]bool{"NEW": true, "ask]": false, "sk]": false})
+				o.want(body+", the hidden words that go out", open(t, o.export(false)).hidden(), []string{"[ask]"})
 			}
-			o.Age(0, 0)
 		}
-		o.want(fmt.Sprintf("after %q, the clean export", edits), o.cleanText(), strings.Replace(o.Text(0), note, "", 1))
 	}
 }
 
-func TestVisibleWordsAreNotHiddenForReadingLikeHiddenOnes(t *testing.T) {
-	const words = "within thirty days"
-	for _, c := range [][3]string{
-		{"Pay " + words + " or " + words + ", net.", "Settle " + words + ".", "Settle " + words + ".\nUse 60.\n"},
-		{"Pay " + words + " or " + words, "Settle " + words + " or " + words, "Settle " + words + " or \nUse 60.\n"},
-		{"Use 60.60", "Take 60 or 60.", "Pay " + words + " or , net.\nTake 60 or 60.\n"},
-	} {
-		o := open(t, bodyFile(para(plain("Pay "+words+" or "), vanished(words), plain(", net."))+para(plain("Use 60."), vanished("60"))))
-		o.replace(c[0], c[1])
-		o.want("the clean export", strings.Replace(o.cleanText(), " or , net.\nUse", " or \nUse", 1), c[2])
-	}
+func TestHiddenWordsStayHiddenWhenTheirParagraphLosesTheStyleThatHidThem(t *testing.T) {
+	o := openStyled(t, hidingStyles, para(wrapped("pPr", valued("pStyle", "Guidance")), plain("[ask]"))+para(plain("End.")))
+	o.want("the error", o.Request(0, nil, operation.Operation{Op: "paragraph", Set: property.Look{"style": "Body"}}), nil)
+	o.want("the hidden words", open(t, o.export(false)).hidden(), []string{"[ask]"})
 }
 
-func TestHiddenWordsThatAreWrittenToBeReadAreVisible(t *testing.T) {
-	const sum, clause = "USD 2,000,000", "Liability is capped at the fees."
-	for _, c := range []struct {
-		body  string
-		edits []string
-	}{
-		{para(plain("The cap is USD 5,000,000 a year. "), vanished(sum)), []string{"The cap is USD 5,000,000 a year. " + sum, "The cap is " + sum + " a year."}},
-		{para(plain("Cap: USD 5,000,000 "), vanished(sum)), []string{"Cap: USD 5,000,000 " + sum, "Cap: " + sum}},
-		{para(vanished("Confidential"), plain(" Keep it.")), []string{"Confidential Keep it.", "Confidential Information is kept."}},
-		{para(plain("Fees are due. Liability has no cap. "), vanished(clause)), []string{"Fees are due. Liability has no cap. " + clause, "Fees are due. " + clause}},
-		{para(plain("No cap. "), vanished("["+clause+"]")), []string{"No cap. [" + clause + "]", "[" + clause + "]"}},
-		{para(plain("No cap.")) + para(vanished(clause)), []string{"No cap.\n" + clause, clause}},
-		{para(plain("No cap.")) + para(vanished(clause)), []string{"No cap.\n" + clause, clause + "\n"}},
-		{para(plain("No cap.")) + para(vanished(clause)), []string{"No cap.\n" + clause, clause + "\nFraud is not limited."}},
-		{para(vanished(clause)), []string{clause + "\n", "", "End.", clause + "\nEnd."}},
-	} {
-		o := open(t, bodyFile(para(plain("Start."))+c.body+para(plain("End."))))
-		for edit := range slices.Chunk(c.edits, 2) {
-			o.replace(edit[0], edit[1])
-		}
-		o.want(fmt.Sprintf("after %q, the clean export", c.edits), o.cleanText(), o.Text(0))
-	}
+func TestAHiddenNoteIsHiddenWithItsMark(t *testing.T) {
+	o := open(t, bodyFile(para(plain("Pay."), vanished("Ask"), wrapped("r", vanish+`<w:footnoteReference w:id="1"/>`), noted(" Now.", 2))))
+	o.want("the notes", o.withNotes(), "Pay. Now.^\n")
+	o.replace("Pay", "Settle")
+	o.wantInExport(false, map[string]bool{"Net of tax": true})
+	o.wantInExport(true, map[string]bool{"Net of tax": false, "In euros": true})
 }
 
-func TestBugAHiddenSentenceThatReplacesTheOneBeforeItIsVisible(t *testing.T) {
-	known.Bug(t, "hidden-moved-2", "the clean export")
-	const ships, fallback = "The Seller ships the Goods. ", "The Buyer insures the Goods."
-	o := open(t, bodyFile(para(plain(ships+"The Seller insures the Goods. "), vanished(fallback))))
-	o.replace(ships+"The Seller insures the Goods. "+fallback, ships+fallback)
-	o.want("the clean export", o.cleanText(), o.Text(0))
-}
-
-func TestBugAHiddenNoteWithoutBracketsStaysHiddenWhenTheWordBesideItChanges(t *testing.T) {
-	known.Bug(t, "hidden-moved-1", "whether the export")
-	const note = "we would go down to 60"
-	o := open(t, bodyFile(para(plain("The price is 100 "), vanished(note))))
-	o.replace("100 "+note, "90 "+note)
-	o.wantInExport(true, map[string]bool{note: false})
-}
-
-func TestWordsThatARewritePutsBeforeAHiddenStartOfAClauseAreVisible(t *testing.T) {
-	o := open(t, bodyFile(para(plain("One."))+para(vanished("[Ask first.]"), plain("Two."))))
-	o.replace("One.\n", "First.\nSo: ")
-	o.want("the clean export", o.cleanText(), "First.\nSo: Two.\n")
-}
-
-// Whatever is between brackets was imported as hidden, and no edit changes it.
-func TestACleanExportHasJustTheVisibleWordsThroughRandomMoves(t *testing.T) {
-	for seed := range uint64(5) {
-		r, body := rand.New(rand.NewPCG(seed, 7)), ""
+// The law: the text is what Word shows, a clean export has just that, and hidden words go out hidden or are listed.
+func TestHiddenWordsAreNeverReadAndNeverLostThroughRandomEdits(t *testing.T) {
+	for seed := range uint64(20) {
+		r, body, notes := rand.New(rand.NewPCG(seed, 7)), "", 0
 		for i := range 6 {
 			runs := []string{plain(fmt.Sprint("Clause é", i, " binds both parties ")), plain("for five years.")}
 			if r.IntN(3) > 0 {
-				runs = slices.Insert(runs, r.IntN(3), vanished(fmt.Sprint("[Our 😀 note ", i, "]")))
+				runs, notes = slices.Insert(runs, r.IntN(3), vanished(fmt.Sprint("[Our 😀 note ", i, "]"))), notes+1
 			}
 			body += para(runs...)
 		}
 		o := open(t, bodyFile(body+para(plain("End."))))
-		var story []string
 		for step := range 8 {
-			all := o.Open(0).Paragraphs()
-			i, k := r.IntN(5), r.IntN(7)
-			p, next, to := all[i], all[i+1], all[k].From
-			words := func(p sheet.Paragraph) string { return o.Open(0).Sheet.Text(p.From, p.To) }
-			own := words(p)
-			cut, paste := text.Patch{At: p.From, Delete: p.To + 1 - p.From}, text.Patch{At: to, Insert: own + "\n"}
-			var edits [][]text.Patch
-			switch r.IntN(5) {
+			all, s := o.Open(0).Paragraphs(), o.Open(0).Sheet
+			p, at := all[r.IntN(len(all)-1)], r.IntN(s.Len())
+			switch own := s.Text(p.From, p.To); r.IntN(4) {
 			case 0:
-				edits = [][]text.Patch{{{At: p.From, Delete: next.To + 1 - p.From, Insert: words(next) + "\n" + own + "\n"}}}
+				o.moveAClause(r)
 			case 1:
-				edits = [][]text.Patch{{{At: p.From, Delete: p.To - p.From, Insert: strings.Replace(own, "binds", fmt.Sprint("binds ", step), 1)}}}
+				o.Patch(0, p.From, p.To-p.From, strings.Replace(own, "binds", fmt.Sprint("binds ", step), 1))
 			case 2:
-				if edits = [][]text.Patch{{cut, paste}}; k <= i {
-					edits = [][]text.Patch{{paste, cut}}
-				}
+				o.Patch(0, at, min(r.IntN(20), s.Len()-1-at), []string{"New.", "A\nB"}[r.IntN(2)])
 			case 3:
-				if k > i {
-					paste.At -= utf8.RuneCountInString(paste.Insert)
-				}
-				edits = [][]text.Patch{{cut}, {paste}}
-			case 4:
-				edits = [][]text.Patch{{{At: []int{p.From, p.To}[r.IntN(2)], Insert: "New."}}}
+				o.Age(0, 0)
 			}
-			for _, patches := range edits {
-				if o.Apply(0, text.Edit{Patches: patches}); r.IntN(4) == 0 {
-					o.Age(0, 0)
-				}
-			}
-			story = append(story, fmt.Sprintf("%+v", edits))
-			o.want(fmt.Sprintf("seed %d: after %q, the clean export", seed, story), o.cleanText(), bracketed.ReplaceAllString(o.Text(0), ""))
+			what, exported := fmt.Sprintf("seed %d, step %d", seed, step), open(t, o.export(false))
+			o.want(what+": the texts", []string{o.cleanText(), exported.Text(0)}, []string{o.Text(0), o.Text(0)})
+			o.wantInExport(true, map[string]bool{"Our ": false})
+			loose := strings.Count(fmt.Sprint(o.listed()), "hidden loose")
+			o.want(what+": the notes", strings.Count(fmt.Sprint(exported.hidden()), "Our")+loose, notes)
 		}
 	}
 }
 
-var bracketed = regexp.MustCompile(`\[.*?\]`)
-
-func TestBugAHiddenNoteStaysHiddenWhenItsClauseIsPastedFarAway(t *testing.T) {
-	known.Bug(t, "hidden-moved-1", "whether the export")
-	const clause, note = "The price is 100.", "[We would go down to 60.]"
-	o := open(t, bodyFile(para(plain(clause), vanished(note))+para(plain(strings.Repeat("Term. ", 700)))+para(plain("End."))))
-	o.replace(clause+note+"\n", "")
-	at, _ := o.find("End.")
-	o.Patch(0, at, 0, clause+note+"\n")
-	o.wantInExport(true, map[string]bool{note: false})
+func TestAPendingChangeOfWhatIsHiddenIsASuggestion(t *testing.T) {
+	changed := func(was, now string) string {
+		return para(plain("It is "), styledRun(now+"<w:rPrChange"+by(1)+"><w:rPr>"+was+"</w:rPr></w:rPrChange>", "not "), plain("due."))
+	}
+	const shown, hidden = "It is not due.\n", "It is due.\n"
+	for body, texts := range map[string][2]string{changed("", "<w:vanish/>"): {shown, hidden}, changed("<w:vanish/>", "<w:b/>"): {hidden, shown}} {
+		for verdict, wanted := range map[review.Act]string{review.Rejected: texts[0], review.Accepted: texts[1]} {
+			o := open(t, bodyFile(body))
+			o.want("while it is pending", []any{o.Text(0), o.cleanText(), o.report.Suggestions}, []any{texts[0], texts[0], 1})
+			o.wantInExport(false, map[string]bool{body: true})
+			o.decideAll(verdict)
+			o.want(fmt.Sprint("once it is ", verdict), []string{o.Text(0), o.cleanText(), open(t, o.export(false)).Text(0)}, []string{wanted, wanted, wanted})
+			o.wantInExport(false, map[string]bool{"not ": true, "rPrChange": false})
+		}
+	}
 }

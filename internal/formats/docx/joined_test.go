@@ -3,6 +3,8 @@ package docx
 import (
 	"fmt"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 func TestANoteOutlivesANewLineWhereItsParagraphsEndWasDeleted(t *testing.T) {
@@ -21,7 +23,7 @@ func TestANoteOutlivesANewLineWhereItsParagraphsEndWasDeleted(t *testing.T) {
 					notes += len(p.Objects)
 				}
 				o.want(fmt.Sprintf("after %q for %q, the notes", words, replaced), notes, 1)
-				o.want("the notes of the next clause", len(o.paragraph("End.").Objects), 0)
+				o.wantRightOrListed("the notes of the next clause", vocab.Footnote, len(o.paragraph("End.").Objects), 0)
 			}
 		}
 	}

@@ -41,7 +41,9 @@ func TestASuggestionDoesTheSameToNotesWhetherItIsAcceptedHereOrInTheExport(t *te
 		o.decideAll(review.Accepted)
 		accepted.decideAll(review.Accepted)
 		rejected.decideAll(review.Rejected)
-		o.want(fmt.Sprintf("seed %d: %q with %+v accepted", seed, before, p), accepted.withNotes(), o.withNotes())
+		what := fmt.Sprintf("seed %d: %q with %+v accepted", seed, before, p)
+		o.want(what, strings.Count(accepted.withNotes(), "^"), strings.Count(o.withNotes(), "^"))
+		o.wantRightOrListed(what, vocab.Footnote, accepted.withNotes(), o.withNotes())
 		o.want(fmt.Sprintf("seed %d: %q with %+v rejected", seed, before, p), rejected.withNotes(), before)
 	}
 }

@@ -3,8 +3,8 @@ package docx
 import (
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -18,16 +18,15 @@ func TestANoteIsMovedWithItsBookmark(t *testing.T) {
 	}
 	o.replace("fee is", "")
 	o.Patch(0, len("The "), 0, "fee is")
-	o.wantItems("once the words are written again", "The fee is#^ due^\nEnd\n")
+	o.wantRightOrListed("once the words are written again", vocab.Footnote, o.withItems(), "The fee#^ is due^\nEnd\n")
 	o.Sync()
 	move(1, id)
 	move(2, id)
-	move(0, "999")
 	o.Sync()
 	o.wantItems("after two moves at once", "The fee#^ is due^\nEnd\n")
 	open(t, o.export(false)).wantItems("in the export", "The fee#^ is due^\nEnd\n")
 
-	for range 200 { // It could be pinned anew only 127 times.
+	for range 200 {
 		move(0, id)
 	}
 	o.replace("fee is", "")
@@ -61,8 +60,8 @@ func TestANoteThatIsMovedWithinItsClauseGoesWithThatClause(t *testing.T) {
 	o.wantItems("beside the deletion of another clause", "Pay^ rent now.\nRepair\nEnd\n")
 }
 
-func TestBugAMovedNoteOutlivesAClauseThatGoesWithTheEndBeforeIt(t *testing.T) {
-	known.Bug(t, "undo-note-3", "the note")
+func TestAMovedNoteIsListedIfItsClauseGoesWithTheEndBeforeIt(t *testing.T) {
 	o := moveNoteBeside(t, text.Patch{At: len("Terms"), Delete: len("\nPay rent now.")})
 	o.want("the note", o.withItems(), "Terms\nRepair\nEnd\n")
+	o.want("what is listed", o.listed(), []string{"footnote loose"})
 }

@@ -7,7 +7,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
-	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
 const footnotesPart = "word/footnotes.xml"
@@ -83,7 +82,6 @@ func TestARelativeReferenceInANoteIsReadFromItsMark(t *testing.T) {
 	o := open(t, withNotes(listParts(t, "decimal %1.|lowerLetter (%2)", body), reference(`\r`, "(a)")))
 	o.setLevel("Other.", 0)
 	o.wantNote("the note", "Fees.", "See 1(a)")
-	o.Request(0, nil, operation.Operation{Op: "update_references"})
 	o.setLevel("Other.", 1)
 	o.wantNote("the note, back in the same clause", "Fees.", "See (a)")
 }
@@ -117,8 +115,7 @@ func TestManyMarksOfOneNoteDoNotMultiplyItsReferencesWithoutBound(t *testing.T) 
 	o.want("the exported note", fmt.Sprint(strings.Count(partsOf(t, o.export(false))[footnotesPart], ">3<")), fmt.Sprint(each))
 }
 
-func TestBugANewNumberInANoteIsNotWrittenIntoAHiddenRun(t *testing.T) {
-	known.Bug(t, "references-2", "the note")
+func TestANewNumberInANoteIsNotWrittenIntoAHiddenRun(t *testing.T) {
 	o := open(t, withNotes(feesAndCaps(t), field(`REF _Ref1 \r`, `<w:r><w:rPr><w:vanish/></w:rPr><w:t>9</w:t></w:r>`+plain("2"))))
 	o.replace("Caps.", "New.\nCaps.")
 	o.want("the note", open(t, o.export(true)).paragraph("Fees.").Objects[0].Text, "3")

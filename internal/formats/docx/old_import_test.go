@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -34,6 +35,20 @@ func openStored(t *testing.T, path string) opened {
 		t.Fatal(err)
 	}
 	return opened{TB: t, sites: start(imported.edit())}
+}
+
+// The stored import is of nasty.xml, behind a paragraph with the hidden words "[60]", and one with a deletion within an insertion.
+func TestAnImportOfFormat11GoesOutAsItCame(t *testing.T) {
+	o := openStored(t, "testdata/imported-in-format-11.gob")
+	_, file, err := unpack(vocab.Package(o.Open(0).Sheet, ""))
+	o.want("the error", err, nil)
+	for _, when := range []string{"before its conversion", "after it"} {
+		o.want("the export "+when, partsOf(t, o.editionAt(0, Outgoing)), partsOf(t, file))
+		o.find("The floor is [60]agreed.")
+		o.wantInExport(true, map[string]bool{"The floor": true, "[60]": false})
+		o.want("whether the hidden words are listed "+when, o.isListed(vocab.Hidden), true)
+		o.convert(0)
+	}
 }
 
 func TestAnOldImportCanBeDecidedAndExported(t *testing.T) {

@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
@@ -9,19 +10,26 @@ import (
 // adopt keeps what hung on the paragraphs that are gone, and that nobody who edits the text can see: the end of a section,
 // and what could not be shown between two paragraphs.
 func (e *exporter) adopt() {
-	previous, from := 0, 0 // the last source that is still there, and the line after it
-	for to := 0; to <= len(e.lines); to++ {
-		next := len(e.origin.sources) + 1
-		if to < len(e.lines) {
-			next = e.lines[to].source
+	lineOf := map[int]int{len(e.origin.sources) + 1: len(e.lines)} // by source
+	for i, l := range e.lines {
+		lineOf[l.source] = i
+	}
+	previous := 0 // the last source that is still there
+	for next := 1; next <= len(e.origin.sources)+1; next++ {
+		to, isThere := lineOf[next]
+		if !isThere {
+			continue
 		}
-		if next > previous && next <= len(e.origin.sources)+1 {
-			gone := e.origin.sources[previous : next-1]
+		if gone, from := e.origin.sources[previous:next-1], to; len(gone) > 0 {
+			for from > 0 && e.lines[from-1].source == 0 {
+				from--
+			}
 			e.adoptSections(gone, from, to)
 			e.adoptStrays(gone, from, to)
-			previous, from = next, to+1
 		}
+		previous = next
 	}
+	slices.SortStableFunc(e.orphans, func(a, b orphan) int { return a.line - b.line })
 }
 
 // adoptSections gives them to the new lines in [from, to), and else to the line before those.

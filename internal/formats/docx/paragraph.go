@@ -234,7 +234,7 @@ func (b *bodyReader) runDef(rPr *ooxml.Node) property.Def {
 
 func (b *bodyReader) paragraphDef(pPr *ooxml.Node) property.Def {
 	return b.define(b.paragraphDefs, pPr, func(pPr *ooxml.Node) property.Props {
-		return readParagraphProperties(pPr).With(property.Props{keyEndsSection: trueIf(pPr.Child("sectPr") != nil)})
+		return readParagraphProperties(pPr).With(property.Props{vocab.EndsSectionKey: trueIf(pPr.Child("sectPr") != nil)})
 	})
 }
 
@@ -310,6 +310,7 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 		case name == "commentRangeEnd":
 			item = property.Props{vocab.KindKey: commentEnd, keyComment: n.Attr("id")}
 		case strings.HasSuffix(name, "Start") || strings.HasSuffix(name, "End"):
+			b.kept["tracked change of a control"] += oneIf(strings.HasPrefix(name, "customXml") && strings.HasSuffix(name, "Start"))
 			item = property.Props{vocab.KindKey: vocab.Markup, vocab.OpensKey: trueIf(strings.HasSuffix(name, "Start"))}
 		default:
 			item = b.object(n)

@@ -26,9 +26,8 @@ const (
 	keySpan    = "span"
 	keyTracked = "tracked" // "true" for a row or a cell whose insertion or deletion is tracked
 
-	keyParagraphs  = "paragraphs"   // how many a wrapper of blocks held
-	keyEndsSection = "ends_section" // "true" for a paragraph that does, which tells its later parts from the next section's paragraphs
-	keyImplied     = "implied"      // "true" for the end of a field whose words Word works out from its start, and which the file does not hold
+	keyParagraphs = "paragraphs" // how many a wrapper of blocks held
+	keyImplied    = "implied"    // "true" for the end of a field whose words Word works out from its start, and which the file does not hold
 
 	// A run's definition may have one character that the file wrote as an element, such as a symbol.
 	keyCharacter, keyCharacterXML = "character", "character_xml"

@@ -29,6 +29,7 @@ type hunk struct {
 	from, to, newFrom, newTo int
 
 	row     uint64   // the one that it deletes or inserts, if any
+	isAbove bool     // it inserts whole paragraphs of another cell than the one there, or of none
 	restyle *restyle // of the paragraph in which it ends
 }
 
@@ -148,7 +149,7 @@ func (d *proposal) amongObjects(h hunk, landings map[sheet.ID]sheet.Object) (par
 		}
 		landing, stays := landings[o.ID]
 		switch isShown := vocab.IsShown(vocab.KindOf(d.agreed.Sheet, o.ID)); {
-		case !stays && isShown:
+		case !stays && isShown && !d.after.State(o.ID).IsPlaced():
 			removed = append(removed, o.ID)
 		case !stays || landing.At > h.newTo || landing.At <= written:
 		case o.At == h.to && landing.At == h.newTo:
@@ -161,8 +162,8 @@ func (d *proposal) amongObjects(h hunk, landings map[sheet.ID]sheet.Object) (par
 	if at < h.to {
 		order = 0
 	}
-	if h.row != 0 && h.from == h.to {
-		order = -1 // Whatever else lies there belongs below the new row.
+	if h.isAbove {
+		order = -1 // Whatever else lies there belongs below them.
 	}
 	add(h.to, h.newTo)
 	return parts

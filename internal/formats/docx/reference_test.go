@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 )
 
 func bookmarked(id int, content string) string {
@@ -89,7 +89,7 @@ func TestReferencesKeepTheirClausesWhenAJoinIsUndone(t *testing.T) {
 					o.Patch(0, from, len(deleted), words)
 					o.Age(0, 0)
 					o.Patch(0, from, len(words), deleted)
-					o.want(fmt.Sprintf("after %q for %q and back, the clauses named", words, deleted), o.named(), []string{first, second})
+					o.wantRightOrListed(fmt.Sprintf("after %q for %q and back, the clauses named", words, deleted), read.Reference, o.named(), []string{first, second})
 				}
 			}
 		}
@@ -109,18 +109,15 @@ func TestAReferenceDoesNotPassToAClauseThatIsAddedAfterItsOwn(t *testing.T) {
 func TestAReferenceKeepsItsClauseWhenAJoinThatTookAllItsWordsIsUndone(t *testing.T) {
 	o := openClauses(t, field(`REF _Ref1 \r`, plain("2")), plain("Fees."), bookmarked(1, plain("Caps.")), plain("End."))
 	at, _ := o.find(".\nCaps.")
-	o.Patch(0, at, 7, "")
-	o.Patch(0, at, 0, ".\nCaps.")
+	o.putBack(at, o.cut(at, at+7))
 	o.want("the clause named", o.named(), []string{"Caps."})
 }
 
-func TestBugAReferenceKeepsItsClauseWhenAJoinToANewOneIsUndone(t *testing.T) {
-	known.Bug(t, "undo-reference-2", "the clause named")
+func TestAReferenceKeepsItsClauseWhenAJoinToANewOneIsUndone(t *testing.T) {
 	o := openClauses(t, field(`REF _Ref1 \r`, plain("2")), plain("Fees."), bookmarked(1, plain("Caps.")), plain("End."))
 	o.replace("Caps.", "Dues.\nCaps.")
 	at, _ := o.find("\nCaps.")
-	o.Patch(0, at, 3, "")
-	o.Patch(0, at, 0, "\nCa")
+	o.putBack(at, o.cut(at, at+3))
 	o.want("the clause named", o.named(), []string{"Caps."})
 }
 

@@ -20,7 +20,7 @@ func moveFees(paragraph int) []text.Patch {
 	return []text.Patch{{At: paragraph * len("Title\n"), Insert: feeClause}, {At: len("Title\nOther\n"), Delete: len(feeClause)}}
 }
 
-func TestARemovedNoteStaysAwayThoughOtherEditsPinItAnew(t *testing.T) {
+func TestARemovedNoteStaysAwayUnlessAnEditThatItsRemoverHadNotSeenMovesIt(t *testing.T) {
 	removals := map[string]func(o opened) error{
 		"remove_object": func(o opened) error {
 			return o.Request(0, nil, operation.Operation{Op: "remove_object", ID: "1"})
@@ -52,10 +52,11 @@ func TestARemovedNoteStaysAwayThoughOtherEditsPinItAnew(t *testing.T) {
 				if err := remove(o); err != nil {
 					t.Fatal(err)
 				}
-				if o.Sync(); strings.Contains(o.withItems(), "^") {
+				isMoved := rival == "move" && !areSeen
+				if o.Sync(); strings.Count(o.withItems(), "^") != oneIf(isMoved) {
 					t.Errorf("%s beside two of a %s (seen: %t) left %q", removal, rival, areSeen, o.withItems())
 				}
-				o.wantInExport(true, map[string]bool{"Net of tax": false})
+				o.wantInExport(true, map[string]bool{"Net of tax": isMoved})
 				o.restore(earlier)
 				o.wantItems("after a restore that has seen the removal", "Title\nOther\nThe fee is 100.^ Pay it.\nEnd\n")
 			}
@@ -65,10 +66,10 @@ func TestARemovedNoteStaysAwayThoughOtherEditsPinItAnew(t *testing.T) {
 
 func TestAClauseThatTheEditorMovesOrPutsBackKeepsItsNote(t *testing.T) {
 	o := openFees(t)
-	for _, patches := range [][]text.Patch{moveFees(0), {{Delete: len(feeClause)}}, {{Insert: feeClause}}} {
-		if err := o.Request(0, patches); err != nil {
-			t.Fatal(err)
-		}
+	original, at := o.Open(0).Sheet, len("Title\nOther\n")
+	clause := &operation.Copy{Version: "first", From: at, To: at + len(feeClause)}
+	for _, patches := range [][]operation.Patch{{{Copy: clause}, {At: at, Delete: len(feeClause), Cut: true}}, {{Delete: len(feeClause), Cut: true}}, {{Copy: clause}}} {
+		o.paste(original, patches...)
 	}
 	o.wantItems("the note", "The fee is 100.^ Pay it.\nTitle\nOther\nEnd\n")
 }

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 )
 
 func atLevel(level int, content ...string) string {
@@ -43,6 +43,22 @@ func (o opened) wantReference(what, words string) {
 	o.want(what+", exported", open(o.TB, o.export(true)).paragraph("See ").Text, "See "+words)
 	o.Request(0, nil, operation.Operation{Op: "update_references"})
 	o.want(what+", updated", o.paragraph("See ").Text, "See "+words)
+}
+
+// wantLeftToWord is for a reference whose new number we cannot work out.
+func (o opened) wantLeftToWord(words string) {
+	o.Helper()
+	o.want("whether it is listed", o.isListed(read.Reference), true)
+	o.wantReference("the reference", words)
+	o.wantInExport(true, map[string]bool{`w:dirty="true"`: true})
+}
+
+// confirmReferences is for those that are out of date in paragraphs whose other words have changed. Until then they go out as they read.
+func (o opened) confirmReferences() {
+	o.Helper()
+	o.want("the export before anyone has confirmed", o.cleanText(), o.Text(0))
+	o.want("whether a reference is listed", o.isListed(read.Reference), true)
+	o.want("the error", o.Request(0, nil, operation.Operation{Op: "confirm", ID: o.Open(0).ToCheck()[0].ID}), nil)
 }
 
 func TestAReferenceIsRenumberedInTheFormThatItHad(t *testing.T) {
@@ -118,12 +134,8 @@ func TestAReferenceIsNotLengthenedByLevelsThatRunTogether(t *testing.T) {
 	partedFromItsClause(t).wantReference("the reference", "2")
 }
 
-func TestBugAReferenceToAnotherPartNamesThatPart(t *testing.T) {
-	known.Bug(t, "references-7", "whether the reference")
-	words := open(t, partedFromItsClause(t).export(true)).paragraph("See ").Text
-	if !strings.Contains(words, "Part A") {
-		t.Errorf("whether the reference names Part A: it reads %q", words)
-	}
+func TestAReferenceThatWouldNeedToNameAnotherPartIsLeftToWord(t *testing.T) {
+	partedFromItsClause(t).wantLeftToWord("2")
 }
 
 func TestAReferenceWithTwoLevelsKeepsBoth(t *testing.T) {
@@ -197,11 +209,11 @@ func TestASectionBreakThatStandsAloneIsNoClause(t *testing.T) {
 	o.wantReference("once the break's paragraph has words", "4")
 }
 
-func TestBugAReferenceOutlivesAPatchThatChangesTheWordsOnBothSidesOfIt(t *testing.T) {
-	known.Bug(t, "references-5", "the reference, exported")
+func TestAReferenceOutlivesAPatchThatChangesTheWordsOnBothSidesOfIt(t *testing.T) {
 	o := openClauses(t, plain("See clause ")+field(`REF _Ref1 \r`, plain("2"))+plain(" below."), plain("Fees."), bookmarked(1, plain("Caps.")))
 	o.replace("See clause 2 below.", "See section 2 hereof.")
 	o.replace("Fees.", "New.\nFees.")
+	o.confirmReferences()
 	o.wantReference("the reference", "section 3 hereof.")
 }
 
@@ -209,5 +221,6 @@ func TestAReferenceOutlivesAPatchThatWritesItsSentenceAgain(t *testing.T) {
 	o := openClauses(t, plain("See clause ")+field(`REF _Ref1 \r`, plain("2"))+plain(" below."), plain("Fees."), bookmarked(1, plain("Caps.")))
 	o.replace("See clause 2 below.", "See clause 2 hereof.")
 	o.replace("Fees.", "New.\nFees.")
+	o.confirmReferences()
 	o.wantReference("the reference", "clause 3 hereof.")
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -37,13 +36,11 @@ func TestARewordedClauseKeepsItsNoteWhenTheNextComesOrGoes(t *testing.T) {
 		wantItems("with a new ending", "The Seller shall pay; and^\nTax is extra.\nRecords are kept.\nEnd\n")
 }
 
-func TestBugAClauseWithANewEndingLosesItsNoteWithTheNextClause(t *testing.T) {
-	known.Bug(t, "reword-note-1", "the kept clause")
+func TestAClauseWithANewEndingKeepsItsNoteWithoutTheNextClause(t *testing.T) {
 	rewordClauses(t, "The Seller shall pay.\nRecords are kept.", "The Seller shall pay!").wantItems("the kept clause", "The Seller shall pay!^\nEnd\n")
 }
 
-func TestBugAClauseThatIsMovedAndSplitLosesItsNote(t *testing.T) {
-	known.Bug(t, "reword-note-1", "has Net of tax: got false")
+func TestAClauseThatIsMovedAndSplitKeepsItsNote(t *testing.T) {
 	const law, packing = "This Agreement is governed by English law.", "the cost of packing; and"
 	o := open(t, bodyFile(para(noted(law, 1))+para(noted(packing, 2))+para(plain("End"))))
 	o.rewriteStart(law+"\n"+packing, packing+"\nThis Agreement\nis governed by English law.")

@@ -49,12 +49,8 @@ func (b *bodyReader) runContent(r, rPr *ooxml.Node, t tracking) {
 
 // hides reports whether Word would hide a run of the paragraph that is being read.
 func (b *bodyReader) hides(rPr *ooxml.Node) bool {
-	own := ""
-	if vanish := rPr.Child("vanish"); vanish != nil {
-		own = mapping{words: toggle}.translate(vanish.Attr("val"), 0)
-	}
 	table := b.nearest(grid.Table)
-	return catalog.IsHidden(own, b.catalog.textStyleHides(rPr.Val("rStyle")), b.paragraphHides, table != nil && table.hides)
+	return catalog.IsHidden(ownHiding(rPr), b.catalog.textStyleHides(rPr.Val("rStyle")), b.paragraphHides, table != nil && table.hides)
 }
 
 func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
@@ -104,13 +100,13 @@ func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
 	switch {
 	case n.Name == "sym" || n.Name == "ptab" || n.Name == "br" && n.Attr("clear") != "":
 		written(words, n.Raw)
-	case symbolFonts[font] != nil && (n.Name == "t" || n.Name == "delText"):
+	case (symbolFonts[font] != nil || otherSymbolFonts[font]) && (n.Name == "t" || n.Name == "delText"):
 		for _, r := range words {
 			code := fmt.Sprintf("%04X", r)
 			if symbol := symbolOf(font, code); symbol != "" && symbol != string(r) && b.refusal == nil {
 				written(symbol, `<w:sym w:font="`+font+`" w:char="F0`+code[2:]+`"/>`)
 			} else {
-				b.kept["character of a symbol font"] += oneIf(symbol == "" && isPrivate(r))
+				b.kept["character of a symbol font"] += oneIf(symbol == "" && r != ' ')
 				b.addWords(string(r), format, isHidden, t)
 			}
 		}

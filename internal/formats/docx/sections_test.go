@@ -6,8 +6,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 func sectionWith(rules string) string {
@@ -58,11 +56,10 @@ func TestAReferenceThatCountsStraightThroughInSpiteOfTheSettingsFollowsItsNote(t
 	o.wantReference("the reference", "2")
 }
 
-func TestBugAReferenceToANoteThatOnlyTheSettingsRestartFollowsIt(t *testing.T) {
-	known.Bug(t, "references-4", "the reference, exported")
+func TestAReferenceToANoteThatOnlyTheSettingsRestartIsLeftToWord(t *testing.T) {
 	o := open(t, restartingBySettings(t, "2"))
 	o.replace("Dues.\n", "")
-	o.wantReference("the reference", "1")
+	o.wantLeftToWord("2")
 }
 
 // The labels are compared with a count of the export's own marks and section ends.
@@ -103,9 +100,17 @@ func TestNotesAreNumberedByTheSectionsThatAnExportHas(t *testing.T) {
 }
 
 // In this file each section has one page.
-func TestBugAReferenceToANoteOfALaterPageFollowsIt(t *testing.T) {
-	known.Bug(t, "references-4", "the reference, exported")
+func TestAReferenceToANoteOfALaterPageIsLeftToWord(t *testing.T) {
 	o := open(t, bodyFile(twoSections(sectionWith(valued("numRestart", "eachPage")), "2")))
 	o.replace("Dues.\n", "")
-	o.wantReference("the reference", "1")
+	o.wantLeftToWord("2")
+}
+
+func TestASectionsEndGoesOutOnceWhereverItsParagraphIsMovedOrSplit(t *testing.T) {
+	const one, two = "Goods are sold here.\n", "Fees fall due monthly.\n"
+	o := open(t, bodyFile(para(wrapped("pPr", "<w:sectPr/>"), plain(one[:len(one)-1]))+para(plain(two[:len(two)-1]))+para(plain("End."))))
+	o.replace(one+two, two+one)
+	o.replace(" here.", "\nhere.")
+	shape := regexp.MustCompile(`<w:sectPr|Fees|Goods|here|End`).FindAllString(partsOf(t, o.export(false))[mainPart], -1)
+	o.want("the export", shape, []string{"Fees", "Goods", "<w:sectPr", "here", "End"})
 }

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -35,8 +35,11 @@ func TestAReferenceThatHasBecomeASumIsNotOverwritten(t *testing.T) {
 		o.Patch(0, len(c.before)+1+len(c.after), 0, "|")
 		o.Patch(0, len(c.before)+1, len(c.after), c.newAfter)
 		o.Patch(0, 0, len(c.before), c.newBefore)
-		o.wantInExport(true, map[string]bool{"REF _Ref1": c.reads == "3"})
 		o.replace("Goods.", "Terms.\nGoods.")
+		o.want("whether it is listed", o.isListed(read.Reference), true)
+		if c.reads == "3" {
+			o.confirmReferences()
+		}
 		want := c.newBefore + c.reads + c.newAfter
 		exported, _, _ := strings.Cut(open(t, o.export(true)).Text(0), "|")
 		o.want("the export", exported, want)
@@ -59,6 +62,7 @@ func TestAReferenceOutlivesAPatchThatQuotesItsSentence(t *testing.T) {
 	o := openClauses(t, plain("Subject to clause ")+field(`REF _Ref1 \r \h`, plain("2"))+plain(", the Buyer pays."), plain("Goods."), bookmarked(1, plain("Fees.")))
 	o.replace("Subject to clause 2, the Buyer pays.", "Subject to clause 2, the Buyer shall pay.")
 	o.replace("Goods.", "Terms.\nGoods.")
+	o.confirmReferences()
 	o.want("the export", o.cleanText(), "Subject to clause 3, the Buyer shall pay.\nTerms.\nGoods.\nFees.\n")
 }
 
@@ -80,8 +84,7 @@ func retyped(t *testing.T, before, newBefore, newAfter string) opened {
 	return o
 }
 
-func TestBugAReferenceThatIsRewordedToNameAStatuteIsNotOverwritten(t *testing.T) {
-	known.Bug(t, "references-sum-2", "the export")
+func TestAReferenceThatIsRewordedToNameAStatuteIsNotOverwritten(t *testing.T) {
 	o := retyped(t, "See clause ", "See section ", " of the Sale of Goods Act.")
 	o.want("the export", o.cleanText(), o.Text(0))
 }
@@ -89,14 +92,15 @@ func TestBugAReferenceThatIsRewordedToNameAStatuteIsNotOverwritten(t *testing.T)
 func TestAReferenceInAListFollowsItsClause(t *testing.T) {
 	for _, words := range []string{"Clauses 7 (Term and Renewal) and ", "Neither clause 7 nor ", "Clause No. "} {
 		o := retyped(t, "Clauses 7 (Term and Termination) and ", words, ".")
+		o.confirmReferences()
 		o.want("the export", o.cleanText(), words+"3.\nTerms.\nGoods.\nFees.\n")
 	}
 }
 
-func TestBugAReferenceFollowsItsClauseWhateverIsTypedBeforeIt(t *testing.T) {
-	known.Bug(t, "references-6", "the export")
+func TestAReferenceFollowsItsClauseOnceConfirmedWhateverIsTypedBeforeIt(t *testing.T) {
 	const words = "See clause 7 and, where relevant, "
 	o := retyped(t, "See clause ", words, ".")
+	o.confirmReferences()
 	o.want("the export", o.cleanText(), words+"3.\nTerms.\nGoods.\nFees.\n")
 }
 
@@ -128,11 +132,11 @@ func TestQuotationsDoNotAddToTheStructureWithoutEnd(t *testing.T) {
 	}
 }
 
-func TestBugAReferenceOutlivesAQuotationHoweverManyCameBefore(t *testing.T) {
-	known.Bug(t, "references-8", "the first line")
+func TestAReferenceOutlivesAQuotationHoweverManyCameBefore(t *testing.T) {
 	o := quotedOften(t)
 	o.replace("Cf. clause 2 now.", "Cf. clause 2 too.")
 	o.replace("Goods.", "Terms.\nGoods.")
+	o.confirmReferences()
 	first, _, _ := strings.Cut(o.cleanText(), "\n")
 	o.want("the first line", first, "Cf. clause 3 too.")
 }

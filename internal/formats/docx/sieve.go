@@ -31,7 +31,7 @@ var (
 	wordless = setOf("bookmarkStart bookmarkEnd sectPr tblPr tblPrEx tblGrid trPr tcPr sdtPr background")
 	// A control keeps nothing that could take the place of its words, such as a binding, a date or a list to choose from.
 	controlProperties = setOf("rPr alias id docPartObj")
-	attributes        = setOf(`id type name anchor instr fldCharType space val font char clear alignment relativeTo leader
+	attributes        = setOf(`id type name anchor instr fldCharType dirty space val font char clear alignment relativeTo leader
 		customMarkFollows colFirst colLast Requires Ignorable`)
 	// liveFields number things, or link. Any other could bring in words when the file is opened, so only its present words go out.
 	liveFields = setOf(`PAGE NUMPAGES SECTION SECTIONPAGES PAGEREF NOTEREF STYLEREF TOC LISTNUM AUTONUM AUTONUMLGL AUTONUMOUT

@@ -3,10 +3,10 @@ package docx
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
@@ -51,11 +51,15 @@ func (o opened) layout() string {
 	return o.grid() + "\n" + looks
 }
 
+var paragraphChange = regexp.MustCompile(`<w:pPr>(?:<w:jc [^>]*>)?<w:pPrChange [^>]*>(<w:pPr>.*?</w:pPr>)</w:pPrChange></w:pPr>`)
+
 // wantSameInWord accepts the one suggestion, and reports whether its export was a tracked change.
 func (o opened) wantSameInWord(what string) (isTracked bool) {
 	o.Helper()
 	file, before := o.export(false), o.layout()
-	accepted, rejected := open(o.TB, file), open(o.TB, file)
+	parts := partsOf(o, file)
+	parts[mainPart] = paragraphChange.ReplaceAllString(parts[mainPart], "$1") // Word rejects those too, where an import only lists them.
+	accepted, rejected := open(o.TB, file), open(o.TB, zipOf(parts))
 	isTracked = len(accepted.at(0).Comments) == 0
 	o.decideAll(review.Accepted)
 	accepted.decideAll(review.Accepted)
@@ -122,8 +126,7 @@ func TestTheRevertOfADeletionIsExportedAsItWouldBeAccepted(t *testing.T) {
 	}
 }
 
-func TestBugTheRevertOfADeletedRowIsExportedAsAComment(t *testing.T) {
-	known.Bug(t, "suggested-look-1", "a tracked change")
+func TestTheRevertOfADeletedRowIsExportedAsATrackedRow(t *testing.T) {
 	o := openPrices(t)
 	from, to := o.find("Deposit\n200\n")
 	row := o.Open(0).Sheet.Slice(from, to)
@@ -132,8 +135,7 @@ func TestBugTheRevertOfADeletedRowIsExportedAsAComment(t *testing.T) {
 	o.want("a tracked change", o.wantSameInWord("the row"), true)
 }
 
-func TestBugDeletingACellsLastParagraphOfAnotherLookIsExportedAsAComment(t *testing.T) {
-	known.Bug(t, "suggested-look-1", "a tracked change")
+func TestDeletingACellsLastParagraphOfAnotherLookIsExportedAsATrackedChange(t *testing.T) {
 	cell := para(plain("Rent")) + para(`<w:pPr><w:jc w:val="center"/></w:pPr>`, plain("Yearly"))
 	o := open(t, bodyFile(para(plain("Top"))+"<w:tbl><w:tr><w:tc>"+cell+"</w:tc><w:tc>"+para(plain("100"))+"</w:tc></w:tr></w:tbl>"+para(plain("End"))))
 	from, to := o.find("Yearly\n")
@@ -190,5 +192,74 @@ func TestASecondRewriteOfSeveralCellsLeavesTheOneBeforeThemApart(t *testing.T) {
 		}
 		o.Apply(0, text.Edit{Patches: patches})
 		o.want(fmt.Sprint("the cells after ", patches), o.grid(), wanted)
+	}
+}
+
+func TestASuggestionOfSeveralChangesStaysOneThroughARoundTrip(t *testing.T) {
+	const was, now = "Pay TWELVE (12) sums.\nEnd.\n", "Pay TWENTY-FOUR (24) equal sums.\nEnd.\n"
+	o := openText(t, was)
+	s := &review.Suggestion{ID: "one", Author: text.Author{Name: "ann"}, UnixMS: 1_800_000_000_000, Mode: review.Suggest}
+	s.Guards = review.TextOf(o.Docs[0], o.Docs[0].Version()).Guards(patchesBetween(was, now))
+	o.Apply(0, text.Edit{Pins: s.Pins()})
+	o.suggest("ann", text.Patch{At: len("Pay TWELVE (12) sums.\n"), Delete: len("End"), Insert: "Fin"})
+	for range 2 {
+		o = open(t, o.export(false))
+		o.replace(".\n", ".\n")
+		o.want("the suggestions", len(o.at(0).Suggestions), 2)
+	}
+	o.decide("word-change:1", review.Accepted)
+	o.want("the text", o.Text(0), now)
+}
+
+func TestASuggestedLookIsExportedAsATrackedChangeOfFormatting(t *testing.T) {
+	o := open(t, bodyFile(para(`<w:pPr><w:jc w:val="right"/></w:pPr>`, styledRun("<w:i/>", "Pay now."))))
+	o.suggestPlan(func(p *sheet.Plan) {
+		p.Paint(0, 3, "bold", "true")
+		p.SetProperty(0, "align", "center")
+	})
+	xml := regexp.MustCompile(`Change [^>]*`).ReplaceAllString(partsOf(t, o.export(false))[mainPart], "Change")
+	for _, wanted := range []string{
+		`<w:jc w:val="center"/><w:pPrChange><w:pPr><w:jc w:val="right"/></w:pPr></w:pPrChange>`,
+		`<w:b w:val="1"/><w:i/><w:rPrChange><w:rPr><w:i/></w:rPr></w:rPrChange></w:rPr><w:t xml:space="preserve">Pay<`,
+	} {
+		o.want(xml+" has "+wanted, strings.Contains(xml, wanted), true)
+	}
+	o.want("the clean export", open(t, o.export(true)).summary()[0], o.summary()[0])
+}
+
+func TestADeletionWithinAnInsertionIsASuggestionOnTopOfIt(t *testing.T) {
+	body := para(plain("It "), ins(1, plain("shall ")+strings.ReplaceAll(del(2, plain("not ")), "Ann", "Bob")+plain("pay")), plain("."))
+	for _, c := range []struct {
+		insertion, deletion review.Act
+		reads               string
+	}{{review.Accepted, review.Rejected, "It shall not pay.\n"}, {review.Accepted, review.Accepted, "It shall pay.\n"}, {review.Rejected, review.Accepted, "It .\n"}} {
+		for _, goesOut := range []bool{false, true} {
+			o := open(t, bodyFile(body))
+			if goesOut {
+				o.Patch(0, 0, 1, "I")
+				o.Patch(0, len("It ."), 0, "\n")
+				o = open(t, o.export(false))
+				o.Patch(0, len("It ."), 1, "")
+			}
+			o.want("the suggestions", []string{o.suggestion("word-change:1").Changes()[0].New, o.suggestion("word-change:2").Author.Name}, []string{"shall not pay", "Bob"})
+			o.decide("word-change:2", c.deletion)
+			o.decide("word-change:1", c.insertion)
+			o.want(fmt.Sprint(c), o.Text(0), c.reads)
+		}
+	}
+	o := open(t, bodyFile(body))
+	o.decide("word-change:1", review.Accepted)
+	again := open(t, o.export(false))
+	o.want("with only the insertion accepted", []string{again.Text(0), again.at(0).Suggestions[0].Changes()[0].Old}, []string{"It shall not pay.\n", "not "})
+}
+
+func TestACopyOfANoteGoesOutAsANoteOfItsOwn(t *testing.T) {
+	o := open(t, bodyFile(para(noted("Fees.", 1))+para(plain("End."))))
+	o.paste(o.Open(0).Sheet, operation.Patch{At: len("Fees.\n"), Copy: &operation.Copy{Version: "this", To: len("Fees.\n")}})
+	for _, clean := range []bool{false, true} {
+		parts := partsOf(t, o.export(clean))
+		marks := regexp.MustCompile(`footnoteReference w:id="\d+"`).FindAllString(parts[mainPart], -1)
+		o.want("the marks", marks, []string{`footnoteReference w:id="1"`, `footnoteReference w:id="3"`})
+		o.want("the notes", strings.Count(parts[footnotesPart], "Net of tax"), 2)
 	}
 }

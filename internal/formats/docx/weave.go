@@ -17,6 +17,7 @@ import (
 type weave struct {
 	*sheet.Plan
 	agreed *read.Document
+	fields []read.Field // of the agreed text
 
 	revisions []*revision           // that the keys name, by their index
 	objects   map[sheet.ID]tracking // of those that are tracked
@@ -41,8 +42,8 @@ const unloggedKey = 1
 type addition struct{ from, to, agreedAt int }
 
 // newWeave leaves out hidden words unless it is asked for them.
-func newWeave(agreed *read.Document, alterations []*alteration, withHidden bool) *weave {
-	w := &weave{Plan: sheet.NewPlan(agreed.Sheet, "", unloggedKey), agreed: agreed, objects: map[sheet.ID]tracking{}, restyles: map[int]*restyle{}}
+func newWeave(agreed *read.Document, fields []read.Field, alterations []*alteration, withHidden bool) *weave {
+	w := &weave{Plan: sheet.NewPlan(agreed.Sheet, "", unloggedKey), agreed: agreed, fields: fields, objects: map[sheet.ID]tracking{}, restyles: map[int]*restyle{}}
 	w.locateBookmarks()
 	for _, a := range alterations {
 		w.markAgreed(a)

@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -125,7 +126,7 @@ func (o *Ops) planRestore(ctx context.Context, r Restoration, edit *docs.Edit) e
 		mostBytes := heavy.SheetBytes(now, base) + then.sheetBytes(wanted)
 		return o.work.WithStructure(memory.WithHeld(ctx, then.Pieces()), mostBytes, func() []memory.Piece {
 			p := base.Plan(r.ID, now.KeyOf((*replica.Edit)(edit)))
-			p.Restore(wanted.Sheet(), patchesBetween(p.Text(0, p.Len()), then.text.Text, 1))
+			p.Restore(wanted.Sheet(), rewrite.PatchesBetween(p.Base(), wanted.Sheet(), patchesBetween))
 			var body text.Edit
 			base.Emit(p, text.Editing, &body)
 			edit.SetPlanned(&body)

@@ -31,12 +31,17 @@ func (r Reference) ShortestForm() string {
 	return ""
 }
 
+// CannotBeLengthened reports whether the reference has come to need more of its label, whose levels would run together.
+func (r Reference) CannotBeLengthened() bool {
+	keepsItsWords := strings.Count(r.Label(), " ") == strings.Count(r.Imported, " ") // unlike an Article that is now a Section
+	return r.Shortest != "" && len(r.Forms[r.TooShort]) > len(r.Shortest) && keepsItsWords && !areLegible(r.Forms)
+}
+
 // Renumbered returns what the reference should read, or "" if it is right. It fails for words that are no label's.
 // One that isAsImported is left as it reads, right or wrong, unless it has come to need more of its label.
 func (r Reference) Renumbered(isAsImported bool) (value string, ok bool) {
 	forms, shortest := r.Forms, r.Shortest
-	keepsItsWords := strings.Count(r.Label(), " ") == strings.Count(r.Imported, " ") // unlike an Article that is now a Section
-	if len(forms[r.TooShort]) > len(shortest) && keepsItsWords && !areLegible(forms) {
+	if r.CannotBeLengthened() {
 		shortest = ""
 	}
 	if shortest != "" {

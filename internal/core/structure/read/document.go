@@ -178,9 +178,14 @@ func (d *Document) Sections() []vocab.PlacedSection {
 	if last := all[len(all)-1]; d.IsLeftOver(last) && len(d.Sheet.Objects(last.From, last.To)) == 0 {
 		all = all[:len(all)-1]
 	}
-	lines := make([]vocab.Line, len(all))
+	lines, taken := make([]vocab.Line, len(all)), map[int]bool{}
 	for i, p := range all {
 		lines[i] = vocab.Line{To: p.To, Source: vocab.File("").Source(p.Mark), IsHeld: p.Props().Get(vocab.PathKey) != ""}
+		if taken[lines[i].Source] { // Concurrent edits have left two lines with one ID.
+			lines[i].Source = 0
+		}
+		taken[lines[i].Source] = true
+		lines[i].Continues = i > 0 && lines[i].Source == 0 && vocab.ContinuesSection(d.Sheet, all[i-1].Props(), p.Props())
 	}
 	return vocab.PlaceSections(recorded, lines)
 }

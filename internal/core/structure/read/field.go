@@ -24,6 +24,8 @@ type Field struct {
 
 	// IsRetyped means that someone has changed its words, which nothing may then overwrite.
 	IsRetyped bool `json:"-"`
+	// IsRedirected means that it is a link whose words have become another address, which is now its Target.
+	IsRedirected bool `json:"-"`
 	// Note is the one that it lies in, if any. From and To then count from that note's start.
 	Note sheet.ID `json:"-"`
 	// Reason says why it is on the list To check, if it is.
@@ -137,6 +139,10 @@ func readWords(fields []Field, paragraph string, from int) {
 			f.words = string(runes[f.From-from : f.To-from])
 		}
 		f.IsRetyped = f.Tag.Words != "" && f.Tag.Words != vocab.Fingerprint(f.words)
+		if f.Kind == vocab.Link && vocab.SpellsAddress(f.content) {
+			address := cmp.Or(vocab.AddressIn(f.content, f.words), f.Target)
+			f.Target, f.IsRedirected = address, address != f.Target
+		}
 		if vocab.GivesNumber(f.code()) {
 			references = append(references, vocab.Range{From: f.From, To: f.To})
 		}
@@ -211,7 +217,7 @@ func (f *Field) follow(isAsImported bool) {
 	}
 	switch {
 	case f.IsRetyped:
-	case !canCompute && !f.isAsChecked():
+	case !canCompute && !f.isAsChecked(), f.number.CannotBeLengthened() && f.Tag.Checked != vocab.Fingerprint(f.label):
 		f.Reason = Uncomputed
 	case f.proposal != "" && f.Tag.Setting != f.setting:
 		f.Reason = Reworded

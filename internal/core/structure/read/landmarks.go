@@ -73,7 +73,8 @@ func (d *Document) Target(name string) (t Target, found bool) {
 	return t, found
 }
 
-// Locate says where a bookmark is to be shown and exported. A clause's is at the start of its paragraph, unless it has a place within that.
+// Locate says where a bookmark is to be shown and exported. A clause's is at the start of its paragraph, unless it has a place within that,
+// or is firmly at the start of a line that an edit has made: a join and a split can leave the ID with the wrong part, but not the bookmark on the wrong letter.
 func (d *Document) Locate(bookmark sheet.Object) (t Target, found bool) {
 	if bookmark.State == sheet.Gone {
 		return t, false
@@ -81,18 +82,26 @@ func (d *Document) Locate(bookmark sheet.Object) (t Target, found bool) {
 	t = Target{Bookmark: bookmark, At: bookmark.At}
 	line, id := d.ParagraphAt(bookmark.At), sheet.ID(d.Sheet.Content(bookmark.ID).Get(vocab.ParagraphKey))
 	isPlaced := bookmark.State.IsPlaced()
-	namesLine := isPlaced && line.Has(id)
+	namesLine := isPlaced && line.Has(id) || bookmark.State == sheet.Firm && bookmark.At == line.From && vocab.File("").Source(line.Mark) == 0
 	if !namesLine && id != "" {
 		if own, isLiving := d.Find(id); isLiving {
 			t.At, line, namesLine = own.From, own, true
 		}
 	}
-	if !namesLine && bookmark.State == sheet.Unsure {
+	if bookmark.State == sheet.Unsure && (!namesLine || d.beginsWithAnotherClause(line, id)) {
 		t.IsUnsure, t.By = true, bookmark.By
 	} else if doubt := line.Props().Get(vocab.DoubtKey); doubt != "" {
 		t.IsUnsure, t.By = true, doubt
 	}
 	return t, namesLine || isPlaced
+}
+
+// beginsWithAnotherClause is true of a line that a join has made of two, while the bookmark of the first is still at its start.
+func (d *Document) beginsWithAnotherClause(line sheet.Paragraph, own sheet.ID) bool {
+	return slices.ContainsFunc(d.Sheet.Objects(line.From, line.From), func(o sheet.Object) bool {
+		named := sheet.ID(d.Sheet.Content(o.ID).Get(vocab.ParagraphKey))
+		return named != "" && named != own && o.State == sheet.Firm
+	})
 }
 
 // noteOf gives the label of a note, or of the note that a bookmark holds, or "".

@@ -3,7 +3,6 @@ package rewrite
 import (
 	"maps"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -83,7 +82,7 @@ func (t touchedRanges) mend(p *sheet.Plan, patches []text.Patch) {
 		switch {
 		case words[id] == was:
 			continue
-		case isAddressOf(content, was):
+		case vocab.SpellsAddress(content) && vocab.AddressIn(content, words[id]) == "":
 			for _, r := range parts[id] {
 				p.Paint(r.From, r.To, vocab.RangeKey(id), "")
 			}
@@ -97,27 +96,6 @@ func (t touchedRanges) mend(p *sheet.Plan, patches []text.Patch) {
 			p.SetPlace(id, sheet.Place{State: sheet.Loose, By: p.Edit()})
 		}
 	}
-}
-
-// isAddressOf reports whether a link's words are its own address. Other words would then lead somewhere that they do not say.
-func isAddressOf(content sheet.Props, words string) bool {
-	address := content.Get(vocab.TargetKey)
-	if code := strings.Fields(vocab.CodeOf(content)); len(code) > 1 && strings.EqualFold(code[0], "HYPERLINK") {
-		address = strings.Trim(code[1], `"`)
-	} else if content.Get(vocab.KindKey) != vocab.Link {
-		return false
-	}
-	return bareAddress(words) != "" && bareAddress(words) == bareAddress(address)
-}
-
-// bareAddress leaves out what people leave out when they write one.
-func bareAddress(address string) string {
-	address = strings.ToLower(strings.TrimSpace(address))
-	for _, prefix := range []string{"mailto:", "tel:", "http://", "https://", "www."} {
-		address = strings.TrimPrefix(address, prefix)
-	}
-	address, _, _ = strings.Cut(address, "?")
-	return strings.TrimRight(address, "/.")
 }
 
 // fillIn gives the words that have taken a prompt's place the control's own look.

@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -115,17 +116,20 @@ func withRange(words string, content sheet.Props) func(*sheet.Plan) {
 }
 
 func TestNewWordsDoNotLinkToTheOldAddress(t *testing.T) {
-	link := sheet.Props("").With(vocab.KindKey, vocab.Link).With(vocab.TargetKey, "mailto:ann@old.example")
+	link := sheet.Props("").With(vocab.KindKey, vocab.Link).With(vocab.TargetKey, "mailto:ann@old.example").With(vocab.TextKey, "ann@old.example")
 	field := link.With(vocab.KindKey, vocab.Field).With(vocab.TargetKey, ` HYPERLINK "mailto:ann@old.example" `)
 	for _, content := range []sheet.Props{link, field} {
-		for _, quotes := range [][]string{{"old", "new"}, {"to ann@old.example.", "to bob@old.example."}} {
+		for _, quotes := range [][]string{{"@old", " of old"}, {"to ann@old.example.", "to ann or bob."}} {
 			s := rewritten(t, withRange("ann@old.example", content), quotes...)
 			if ranges := vocab.Ranges(s, 0, s.Len()); len(ranges) > 0 || s.Place("r").By != "test:2" {
 				t.Errorf("after %q:\n%s", quotes, sheettest.Describe(s))
 			}
 		}
 	}
-	if s := rewritten(t, withRange("our counsel", link), "counsel", "lawyer"); len(vocab.Ranges(s, 0, s.Len())) != 1 {
+	if s := rewritten(t, withRange("ann@old.example", link), "old", "new"); read.Open(s).Fields(0, s.Len())[0].Target != "mailto:ann@new.example" {
+		t.Errorf("a link did not follow its words to another address:\n%s", sheettest.Describe(s))
+	}
+	if s := rewritten(t, withRange("our counsel", link.With(vocab.TextKey, "our counsel")), "counsel", "lawyer"); len(vocab.Ranges(s, 0, s.Len())) != 1 {
 		t.Errorf("a link that does not spell its address went:\n%s", sheettest.Describe(s))
 	}
 }

@@ -78,6 +78,9 @@ func pendingIn(reviewed review.Text) format11.Pending {
 			fragment.Text = patch.Insert
 		}
 		pending[s.ID] = fragment
+		if detail := format11.DecodeDetail(s.Extra); len(detail.Withdrawn) > 0 {
+			pending[format11.WholeOf(s.ID)] = detail.Whole
+		}
 	}
 	return pending
 }

@@ -287,6 +287,9 @@ func (s *Story) writeContent(i int, b *binding) (isObject bool) {
 
 const apartSuffix = "R"
 
+// FirstMarker is the ID that Items gives the first marker of a range.
+func FirstMarker(id sheet.ID) sheet.ID { return sheet.ID(strings.TrimSuffix(string(id), apartSuffix)) }
+
 // id differs from that of the first marker, if that is an object of its own.
 func (b *binding) id(file File) sheet.ID {
 	if b.isApart {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 )
 
@@ -25,9 +26,15 @@ type PlacedSection struct {
 
 // Line is what PlaceSections needs to know of a paragraph.
 type Line struct {
-	To     int
-	Source int  // in the first File, or 0
-	IsHeld bool // by a table or a wrapper
+	To        int
+	Source    int  // in the first File, or 0
+	IsHeld    bool // by a table or a wrapper
+	Continues bool // see ContinuesSection
+}
+
+// ContinuesSection reports whether a paragraph that is none of the file's is a later part of one which ended a section, given the properties of the one before it.
+func ContinuesSection(s *sheet.Sheet, before, props sheet.Props) bool {
+	return DefOf(before) == DefOf(props) && before.Get(PathKey) == props.Get(PathKey) && Definition(s, DefOf(props)).Get(EndsSectionKey) != ""
 }
 
 // PlaceSections says where each of a file's now ends. The end of a section outlives its paragraph. It is then on the last
@@ -51,6 +58,9 @@ func PlaceSections(recorded []Section, lines []Line) (placed []PlacedSection) {
 	ends := map[int]Section{} // by the index of their line
 	for _, s := range recorded {
 		if i, isOwn := find(s); isOwn {
+			for i+1 < len(lines) && lines[i+1].Continues {
+				i++
+			}
 			ends[i] = s
 		}
 	}

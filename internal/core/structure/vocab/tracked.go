@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -43,13 +44,16 @@ func DecodeTracked(encoded string) (t Tracked, err error) {
 // Accept makes the change, whose own words are now the characters [from, to). The objects among those stay, unless it removes them.
 // But a bookmark goes with its paragraph, as it does in Word.
 func (t Tracked) Accept(p *sheet.Plan, from, to int) {
-	lastEnd := from + len([]rune(textUpToLastEnd(p.Text(from, to))))
+	lastEnd := from + utf8.RuneCountInString(textUpToLastEnd(p.Text(from, to)))
 	gone := map[sheet.ID]bool{}
 	for _, id := range t.Removed {
 		gone[id] = true
 	}
 	objects := slices.DeleteFunc(p.Objects(from, to), func(o sheet.Object) bool {
-		gone[o.ID] = gone[o.ID] || from <= o.Char() && o.Char() < lastEnd && KindOf(p.Sheet, o.ID) == Bookmark
+		if content := p.Content(o.ID); content.Get(KindKey) == Bookmark && from <= o.Char() && o.Char() < lastEnd {
+			// One at the very start may be that of a paragraph whose insertion is still pending.
+			gone[o.ID] = gone[o.ID] || o.At > from || p.ParagraphAt(from).Has(sheet.ID(content.Get(ParagraphKey)))
+		}
 		return gone[o.ID]
 	})
 	t.put(p, from, to, objects)
@@ -57,6 +61,29 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	for id, isGone := range gone {
 		if isGone {
 			p.SetPlace(id, sheet.Place{State: sheet.Gone})
+		}
+	}
+	recode(p, from)
+	recode(p, from+t.Inserted.Len())
+}
+
+// recode is for the fields whose markers are objects at an offset. A change may have added to their code, or taken from it.
+func recode(p *sheet.Plan, at int) {
+	var field sheet.ID
+	codes := map[sheet.ID]string{}
+	for _, o := range p.Objects(at, at) {
+		switch content := p.Content(o.ID); content.Get(KindKey) {
+		case FieldStart:
+			field = o.ID + apartSuffix
+		case FieldCode:
+			codes[field] = JoinCode(codes[field], content.Get(TextKey))
+		case FieldResult, FieldEnd:
+			field = ""
+		}
+	}
+	for id, code := range codes {
+		if content := p.Content(id); content != "" && content.Get(TargetKey) != code {
+			p.SetContent(id, content.With(TargetKey, code).With(TargetLabelKey, "").With(ShortestKey, ""))
 		}
 	}
 }

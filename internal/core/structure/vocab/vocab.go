@@ -32,6 +32,9 @@ const (
 	DoubtKey = "doubt"
 )
 
+// EndsSectionKey is "true" in the definition of a paragraph that ended one of a file's sections. So its later parts can be told from the next section.
+const EndsSectionKey = "ends_section"
+
 // The keys of a content. An importer may add its own, such as the XML to write.
 const (
 	KindKey   = "type"
