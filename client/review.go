@@ -49,12 +49,41 @@ type Suggestion struct {
 	State   State            `json:"state"`
 	Reason  string           `json:"reason"`
 	Patches []SuggestedPatch `json:"patches"`
+	// On is set if it deletes some of another suggestion's new words. Its own patch is then empty.
+	On *Beneath `json:"on,omitempty"`
+	// Formats and Objects are what it changes besides the words.
+	Formats []SuggestedFormat `json:"formats,omitempty"`
+	Objects []SuggestedObject `json:"objects,omitempty"`
+}
+
+// Beneath names the words that begin at an offset in another suggestion's new ones.
+type Beneath struct {
+	ID  string `json:"id"`
+	At  int    `json:"at"`
+	Old string `json:"old"`
+}
+
+// SuggestedFormat has the keys that change in the look of some words, or in the paragraph that ends at From. An empty value removes one.
+type SuggestedFormat struct {
+	From      int               `json:"from"`
+	To        int               `json:"to"`
+	Look      map[string]string `json:"look,omitempty"`
+	Paragraph map[string]string `json:"paragraph,omitempty"`
+}
+
+// SuggestedObject is a note, a picture, a link or the like.
+type SuggestedObject struct {
+	ID     string `json:"id"`
+	Kind   string `json:"kind"`
+	Change string `json:"change"` // "added", "moved" or "removed"
 }
 
 type SuggestedPatch struct {
 	At  int    `json:"at"`
 	Old string `json:"old"`
 	New string `json:"new"`
+	// Slice is New with its structure, if the suggestion states any.
+	Slice *Slice `json:"slice,omitempty"`
 }
 
 // Remark is a comment or a reply.

@@ -70,7 +70,11 @@ func (out *reviewOutput) shortenSuggestion(s *client.Suggestion) int {
 	var words []*string
 	s.Patches = fewOf(s.Patches, &out.Truncated)
 	for i := range s.Patches {
-		words = append(words, &s.Patches[i].Old, &s.Patches[i].New)
+		words, s.Patches[i].Slice = append(words, &s.Patches[i].Old, &s.Patches[i].New), nil
+	}
+	s.Formats, s.Objects = fewOf(s.Formats, &out.Truncated), fewOf(s.Objects, &out.Truncated)
+	if s.On != nil {
+		words = append(words, &s.On.Old)
 	}
 	return cut(words, mostReviewedWords, &out.Truncated)
 }

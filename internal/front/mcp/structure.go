@@ -37,6 +37,39 @@ func move(ctx context.Context, c *client.Client, in moveInput) (client.Ack, erro
 	return ack, err
 }
 
+type additionInput struct {
+	Doc         string      `json:"doc"`
+	Base        string      `json:"base" jsonschema:"the version that the offsets came from"`
+	At          int         `json:"at" jsonschema:"the start of the line that is to follow them"`
+	Paragraphs []client.NewParagraph `json:"paragraphs"`
+	Tokens      int64       `json:"tokens" jsonschema:"what the work truly cost"`
+	Reservation string      `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
+	Mode        client.Mode `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
+	Reason      string      `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
+}
+
+// mostAdded bounds the reads that one call makes.
+const mostAdded = 200
+
+func addParagraphs(ctx context.Context, c *client.Client, in additionInput) (client.Ack, error) {
+	if in.Base == "" || len(in.Paragraphs) > mostAdded {
+		return client.Ack{}, badInput(fmt.Sprintf("give a base, and at most %d paragraphs", mostAdded))
+	}
+	mode := cmp.Or(in.Mode, client.IfUnchanged)
+	id, author, err := identify(ctx, c, fmt.Sprintf("add %q %d %#v %s", in.Base, in.At, in.Paragraphs, mode))
+	if err != nil {
+		return client.Ack{}, err
+	}
+	ack, err := c.AddParagraphs(ctx, in.Doc, client.Addition{
+		ID: id, Author: author, Mode: mode, Reason: in.Reason,
+		Base: in.Base, At: in.At, Paragraphs: in.Paragraphs, Tokens: in.Tokens, Reservation: in.Reservation,
+	})
+	if errors.Is(err, client.ErrAddition) {
+		err = badInput(err.Error())
+	}
+	return ack, err
+}
+
 // badInput refuses a call for which no request was sent.
 func badInput(detail string) error {
 	return &client.Error{Status: 400, Code: "bad_request", Detail: detail}

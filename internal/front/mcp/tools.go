@@ -46,6 +46,8 @@ func (s server) addTools() {
 		sdk.ToolAnnotations{IdempotentHint: true}), replace)
 	add(s, tool("move", "Move a range, such as a whole clause, and pay for it. It keeps its formatting, its notes and the references to it, "+
 		"which deleting it and writing it again may not. Repeating the very same call is safe.", sdk.ToolAnnotations{IdempotentHint: true}), move)
+	add(s, tool("add_paragraphs", "Add whole paragraphs, such as a new clause's heading and its body, and pay for them. Each is formatted and numbered like one that you point to, "+
+		"which new lines in a replacement are not. Repeating the very same call is safe.", sdk.ToolAnnotations{IdempotentHint: true}), addParagraphs)
 	add(s, tool("to_check", "List the notes, links and references that edits have left unsure of their place, or with none.", reads), toCheck)
 	add(s, tool("check", "Confirm, place or remove an item of to_check, as a person has told you to. An agent's own credential may not.",
 		sdk.ToolAnnotations{IdempotentHint: true}), check)
