@@ -85,7 +85,7 @@ func (s *Suggestion) planUnstated(p *sheet.Plan) *sheet.Plan {
 	for _, g := range s.Guards {
 		patches := g.placedPatches()
 		if trimmed = append(trimmed, patches...); s.Mode != Settle && !g.isInsert() {
-			patches = []text.Patch{rewrite.Whole(p.Sheet, slices.Concat([]text.Patch{{At: g.From}}, patches, []text.Patch{{At: g.To}}))}
+			patches = []text.Patch{rewrite.Whole(p.Sheet, g.From, g.To, patches)}
 		}
 		written = append(written, patches...)
 	}

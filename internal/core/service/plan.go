@@ -147,7 +147,7 @@ func planOf(base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint6
 	}
 	p := sheet.NewPlan(base, edit.ID, key)
 	if edit.IsComparison {
-		return rewrite.ApplyAlong(p, []text.Patch{rewrite.Whole(base, edit.Patches)}, edit.Patches), text.Editing
+		return rewrite.ApplyCompared(p, edit.Patches), text.Editing
 	}
 	rewrite.Apply(p, edit.Patches)
 	return p, text.Editing

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -72,9 +73,34 @@ func (w *world) applied(site mesh.Site, version mesh.Vector, e *text.Edit, chang
 // log also checks that the edit gives its planner's sheet, if nothing has come between.
 func (w *world) log(d sheettest.Draft, strength text.Strength) {
 	planned, isNewest := sheettest.Describe(d.Sheet), d.Version == w.Docs[d.Site].Version()
+	w.redo(d.Plan, planned)
 	if w.Log(d, strength); isNewest {
 		w.same("as planned", sheettest.Describe(w.Sheet(d.Site)), planned)
 	}
+}
+
+// redo checks that a plan's parts give its sheet, all at once, and also group by group in any order.
+func (w *world) redo(p *sheet.Plan, planned string) {
+	again := sheet.NewPlan(p.Base(), p.Edit(), 1)
+	again.Redo(p.Parts())
+	w.same("redone", sheettest.Describe(again.Sheet), planned)
+
+	groups, done, again := sheet.Group(p.Parts()), []sheet.Part(nil), sheet.NewPlan(p.Base(), p.Edit(), 1)
+	for _, i := range rand.New(rand.NewPCG(uint64(len(w.story)), 1)).Perm(len(groups)) {
+		moved := slices.Clone(groups[i])
+		for k, part := range groups[i] {
+			for _, earlier := range done {
+				for _, patch := range earlier.Patches {
+					if growth := utf8.RuneCountInString(patch.Insert) - patch.Delete; earlier.From < part.From {
+						moved[k].From, moved[k].To = moved[k].From+growth, moved[k].To+growth
+					}
+				}
+			}
+		}
+		again.Redo(moved)
+		done = append(done, groups[i]...)
+	}
+	w.same("redone in groups", sheettest.Describe(again.Sheet), planned)
 }
 
 // judgeRewrite knows only the two sheets. An object that is not listed is on the same letter, and lines that the patches left alone are unchanged.

@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -55,7 +54,7 @@ const nowhere = -1
 func (p *Plan) Parts() []Part {
 	patches, _ := p.patches()
 	changes := slices.Concat(p.patchChanges(patches), p.paintChanges(), p.placeChanges(patches), p.writeChanges())
-	slices.SortStableFunc(changes, func(a, b *partBuilder) int { return cmp.Or(a.from-b.from, b.to-a.to) })
+	slices.SortStableFunc(changes, func(a, b *partBuilder) int { return a.from - b.from })
 
 	var joined, unplaced []*partBuilder
 	for _, c := range changes {

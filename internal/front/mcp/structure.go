@@ -38,14 +38,14 @@ func move(ctx context.Context, c *client.Client, in moveInput) (client.Ack, erro
 }
 
 type additionInput struct {
-	Doc         string      `json:"doc"`
-	Base        string      `json:"base" jsonschema:"the version that the offsets came from"`
-	At          int         `json:"at" jsonschema:"the start of the line that is to follow them"`
-	Paragraphs []client.NewParagraph `json:"paragraphs"`
-	Tokens      int64       `json:"tokens" jsonschema:"what the work truly cost"`
-	Reservation string      `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
-	Mode        client.Mode `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
-	Reason      string      `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
+	Doc         string                `json:"doc"`
+	Base        string                `json:"base" jsonschema:"the version that the offsets came from"`
+	At          int                   `json:"at" jsonschema:"the start of the line that is to follow them"`
+	Paragraphs  []client.NewParagraph `json:"paragraphs"`
+	Tokens      int64                 `json:"tokens" jsonschema:"what the work truly cost"`
+	Reservation string                `json:"reservation,omitempty" jsonschema:"the hold that this settles"`
+	Mode        client.Mode           `json:"mode,omitempty" jsonschema:"if_unchanged if absent; suggest leaves the text as it is, for a person to decide"`
+	Reason      string                `json:"reason,omitempty" jsonschema:"why, in a sentence, for whoever reviews it"`
 }
 
 // mostAdded bounds the reads that one call makes.

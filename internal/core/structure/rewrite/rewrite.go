@@ -53,10 +53,16 @@ func ApplyAlong(p *sheet.Plan, written, trimmed []text.Patch) *sheet.Plan {
 	return along
 }
 
-// Whole is the one patch that does what some do. It reaches from the first to the last.
-func Whole(s *sheet.Sheet, patches []text.Patch) text.Patch {
+// ApplyCompared is for patches that come from comparing two texts. What they keep proves nothing, so all their lines,
+// from the first to the last, count as written anew.
+func ApplyCompared(p *sheet.Plan, patches []text.Patch) *sheet.Plan {
 	last := patches[len(patches)-1]
-	from, to := patches[0].At, last.At+last.Delete
+	whole := Whole(p.Sheet, p.ParagraphAt(patches[0].At).From, p.ParagraphAt(last.At+last.Delete).To, patches)
+	return ApplyAlong(p, []text.Patch{whole}, patches)
+}
+
+// Whole is the patch that replaces the characters [from, to) by what some patches among them leave.
+func Whole(s *sheet.Sheet, from, to int, patches []text.Patch) text.Patch {
 	var words strings.Builder
 	rest, passed := s.Text(from, to), from
 	for _, patch := range patches {
@@ -66,7 +72,7 @@ func Whole(s *sheet.Sheet, patches []text.Patch) text.Patch {
 		_, rest = sheet.CutRunes(behind, patch.Delete)
 		passed = patch.At + patch.Delete
 	}
-	return text.Patch{At: from, Delete: to - from, Insert: words.String()}
+	return text.Patch{At: from, Delete: to - from, Insert: words.String() + rest}
 }
 
 // follow is steps 2 to 5.
