@@ -91,7 +91,7 @@ func TestAnAgentProposesANumberedClauseWithAHeadingAndABody(t *testing.T) {
 		if state := add(); mode == client.Suggest {
 			for _, n := range c.Nodes { // One of them passes the list on from its neighbour.
 				listed := d.at(n).suggestions()
-				if slice := listed[0].Patches[0].Slice; state != client.Pending || d.text() != before || slice == nil || slice.Runs[0].Look["bold"] != "true" || len(slice.Paragraphs) != 2 {
+				if slice := listed[0].Patches[0].Slice; state != client.StatePending || d.text() != before || slice == nil || slice.Runs[0].Look["bold"] != "true" || len(slice.Paragraphs) != 2 {
 					t.Fatalf("it is %s, and listed as %s", state, toJSON(listed))
 				}
 			}
@@ -103,7 +103,7 @@ func TestAnAgentProposesANumberedClauseWithAHeadingAndABody(t *testing.T) {
 			d.replace("ann", "All fees are", "Fees are")
 		}
 		wanted := []string{"1. Fees", "Fees are due.", "2. Audit", "Books are open.", "3. Liability", "It is capped."}
-		if got := d.at(b).labelled(); !slices.Equal(got, wanted) || add() != client.Applied {
+		if got := d.at(b).labelled(); !slices.Equal(got, wanted) || add() != client.StateApplied {
 			t.Errorf("in the mode %s, the paragraphs are %q, and a retry is %s", mode, got, add())
 		}
 	}
@@ -123,7 +123,7 @@ func TestFormattingCanBeSuggestedInPlainText(t *testing.T) {
 
 	listed := d.at(b).suggestions()
 	const formats = `[{"from":15,"to":17,"look":{"bold":"true"}},{"from":7,"to":8,"paragraph":{"align":"center"}}]`
-	if len(listed) != 2 || toJSON(listed[0].Formats) != formats || listed[1].State != client.Outdated || strings.Contains(d.get("/structure").body, "bold") {
+	if len(listed) != 2 || toJSON(listed[0].Formats) != formats || listed[1].State != client.StateOutdated || strings.Contains(d.get("/structure").body, "bold") {
 		t.Fatalf("they are listed as %s", toJSON(listed))
 	}
 	if first, second := d.at(b).decide(listed[0].ID, "accept"), d.decide(listed[1].ID, "accept"); first.status != 200 || second.outcome() != "409 outdated" {

@@ -120,7 +120,7 @@ func (o *Ops) planRestore(ctx context.Context, r Restoration, edit *docs.Edit) e
 	_, err = o.docs.WithReading(ctx, docs.Choice{Doc: r.Doc, At: r.Base, Caller: r.Caller}, func(ctx context.Context, now *replica.Reading) error {
 		edit.TakesBack = history.TakenBack{Base: now.At, Kept: then.at}.Encode()
 		base, wanted := now.Open(), then.open()
-		if isPlain = base.IsPlain() && wanted.IsPlain(); isPlain {
+		if isPlain = base.HasOnlyWords() && wanted.HasOnlyWords(); isPlain {
 			return nil
 		}
 		mostBytes := heavy.SheetBytes(now, base) + then.sheetBytes(wanted)

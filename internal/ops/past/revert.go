@@ -195,14 +195,14 @@ func (o *Ops) guardsOf(ctx context.Context, r Reversion, view *replica.Reading, 
 	plan := func() []memory.Piece {
 		var p *sheet.Plan
 		key := view.KeyOf(&replica.Edit{ID: r.ID, Author: r.By, Digest: string(review.Reverted)})
-		if p, refusal = undoing.Plan(v.Plan(r.ID, key)); refusal == nil && v.IsPlain() {
+		if p, refusal = undoing.Plan(v.Plan(r.ID, key)); refusal == nil && v.HasOnlyWords() {
 			patches = p.Patches()
 		} else if refusal == nil {
 			parts = p.Parts()
 		}
 		return nil
 	}
-	if v.IsPlain() {
+	if v.HasOnlyWords() {
 		plan()
 	} else {
 		err = o.work.WithStructure(ctx, heavy.SheetBytes(view, v), plan)

@@ -91,6 +91,9 @@ func MayHaveStructure(d *text.Doc) bool { return d.MayHaveValues() || d.MayHaveP
 // IsPlain is true only of plain text, which may have comments. It is false of a document that has had structure and lost it all.
 func (v *Version) IsPlain() bool { return v.old == nil && (!v.hasValues || hasOnlyComments(v.sheet)) }
 
+// HasOnlyWords is true only of plain text that has never had a comment in its looks. Words alone can then bring back all that was deleted.
+func (v *Version) HasOnlyWords() bool { return v.old == nil && !v.hasValues }
+
 // IsOfFormat11 reports whether the version has structure that has not been converted. Its Sheet then goes through the whole
 // document and holds it all in memory, so that must not be asked for on a replica's loop.
 func (v *Version) IsOfFormat11() bool { return v.old != nil }
