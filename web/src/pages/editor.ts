@@ -64,7 +64,7 @@ class EditorPage implements Host {
     this.session = new Session(visit.client, doc, opened.sync, this, visit.me.secure ? visit.me.name : displayName(visit.me));
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
     this.editor = new EditorContext(this.view, this.session);
-    this.find = new Find(this.view);
+    this.find = new Find(this.view, () => this.structure.notes());
     this.structure = new StructureTools(this.editor, visit, () => this.review.flush());
     this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
     this.title = new Title(this.editor, mayEdit(visit.me) && !visit.me.suggest_only);

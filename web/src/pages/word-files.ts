@@ -23,9 +23,10 @@ export function acceptWordFiles(visit: Visit): void {
   const hasFiles = (event: DragEvent) => !!event.dataTransfer?.types.includes("Files");
   addEventListener("dragover", (event) => hasFiles(event) && event.preventDefault());
   addEventListener("drop", (event) => {
-    const [file] = event.dataTransfer?.files ?? [];
+    const [file, ...more] = event.dataTransfer?.files ?? [];
     if (!file) return;
     event.preventDefault();
+    if (more.length > 0) return tell("Each file becomes a document, which then opens. Drop them one at a time.");
     void openWordFile(visit, file);
   });
 }

@@ -49,11 +49,13 @@ export class Clipboard {
     feed.run({ changes: [], needs: whole, plan: (excerpt) => (fill(clip, ranges, excerpt), []) })();
 
     const document = session.doc;
-    const carried: Carried = clip.characters
-      ? { document, slice: sliceOf(clip.text, clip.characters, feed.kinds) }
-      : { document, at: session.sync.version, ...this.editor.offsets(whole), ...(ranges.length === 1 && this.editor.offsets(ranges[0])) };
+    const place: Carried = { document, at: session.sync.version, ...this.editor.offsets(ranges[0]) };
+    const carried = clip.characters ? { document, slice: sliceOf(clip.text, clip.characters, feed.kinds) } : place;
     data.setData(sliceType, JSON.stringify(carried));
-    if (clip.characters && ranges.length === 1) data.setData("text/html", toHTML(ranges[0], view.text, feed.excerpt, looks));
+    if (!clip.characters || ranges.length > 1) return;
+    // Firefox keeps no type of ours. Other programs read the HTML, so that says only where the slice is.
+    const source = `<span data-source="${encodeURIComponent(JSON.stringify(place))}"></span>`;
+    data.setData("text/html", toHTML(ranges[0], view.text, feed.excerpt, looks) + (session.sync.hasOffsets(ranges[0]) ? source : ""));
   }
 
   /** Reports whether there was more to paste than plain text. */
@@ -111,14 +113,15 @@ export class Clipboard {
   private read(data: DataTransfer): Clip | undefined {
     const plain = data.getData("text/plain");
     if (this.copied && isCopyOf(plain, this.copied.plain)) return this.copied.clip;
-    return this.readCarried(data.getData(sliceType), plain) ?? this.readHTML(data.getData("text/html"), plain);
+    const html = data.getData("text/html");
+    return this.readCarried(data.getData(sliceType), html, plain) ?? this.readHTML(html, plain);
   }
 
   /** Any page can write to the clipboard, so it may have anything. The cluster checks what is made of it. */
-  private readCarried(json: string, plain: string): Clip | undefined {
+  private readCarried(json: string, html: string, plain: string): Clip | undefined {
     const { client, doc } = this.editor.session;
     try {
-      const carried: Carried = JSON.parse(json);
+      const carried: Carried = JSON.parse(json || decodeURIComponent(/<span data-source="([^"]*)"/.exec(html)![1]));
       const isForeign = carried.document !== doc;
       if ("slice" in carried)
         return isCopyOf(plain.replace(/\r?\n$/, ""), carried.slice.text.replace(/\r?\n$/, ""))
@@ -129,8 +132,8 @@ export class Clipboard {
         if (!isCopyOf(clip.text, slice.text)) throw new Error("other words");
         Object.assign(clip, { characters: charactersOf(slice), kinds: slice.kinds });
       };
-      const { document, ...range } = carried;
-      const fetching = client.slice(document, range, AbortSignal.timeout(slicePatienceMs));
+      const { document, at, from, to } = carried;
+      const fetching = client.slice(document, { at, from, to }, AbortSignal.timeout(slicePatienceMs));
       clip.arrival = fetching
         .then(take)
         .catch(() => tell("Only the words were pasted. Copy them again to bring their formatting and notes."));

@@ -9,7 +9,7 @@ import type { Structure } from "./protocol";
 
 /** How much is held beyond what is drawn. More is asked for when less than a third of that is left. */
 const marginUnits = 12_000;
-const pageParagraphs = 5000;
+export const pageParagraphs = 5000;
 /** The least time between two questions: after a change of structure or of the paragraphs, and after a change of words. */
 const urgentMs = 300;
 const routineMs = 2000;

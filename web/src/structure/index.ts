@@ -6,10 +6,12 @@ import { menu } from "../pages/menu";
 import { chooseWordFile, downloadWordFile, type Edition, editions } from "../pages/word-files";
 import type { Visit } from "../pages/connect";
 import { Clauses } from "./clauses";
+import { pageParagraphs } from "./feed";
 import { Formatter } from "./formatter";
 import { Notes } from "./notes";
+import { isNote } from "./objects";
 import { Printer } from "./print";
-import type { Styles } from "./protocol";
+import type { Structure, Styles } from "./protocol";
 import { Structured } from "./structured";
 import { ToCheck } from "./to-check";
 import { Toolbar } from "./toolbar";
@@ -56,6 +58,21 @@ export class StructureTools {
 
   headings(): Heading[] {
     return this.clauses.list();
+  }
+
+  /** The words of all the notes, or of none if the cluster does not answer. */
+  async notes(): Promise<string[]> {
+    const words: string[] = [];
+    const { client, doc, sync } = this.editor.session;
+    const query = { at: sync.version, limit: pageParagraphs };
+    for (let from = this.structured.looks.styles.word ? 0 : undefined; from !== undefined;) {
+      const page: Structure | undefined = await client.link
+        .json<Structure>(`/v1/docs/${doc}/structure`, { query: { ...query, from } })
+        .catch(() => undefined);
+      for (const { objects = [] } of page?.paragraphs ?? []) words.push(...objects.filter(isNote).map(({ text = "" }) => text));
+      from = page?.next;
+    }
+    return words;
   }
 
   /** Forgets what was tied to positions in a text that has been replaced. */

@@ -230,7 +230,8 @@ export class Layer {
       const units = snap(text, Math.floor(room / unitBytes));
       room -= unitBytes * text.length + statementBytes * typed.length;
       if (room >= 0) continue;
-      if (units <= 0 || units >= text.length) return Math.max(i, 1);
+      if (units <= 0) return i;
+      if (units >= text.length) return i + 1;
       return split(this.pieces, visible, sum(this.pieces, visible, i) + units);
     }
     return this.pieces.length;

@@ -1,0 +1,218 @@
+// The laws of undo, by random keys, selections, the clipboard and table commands in a Word file with notes and references.
+// Undo and redo give the whole earlier sheet, undo spares a colleague who types, and no object vanishes.
+//
+// A seed fixes the choices, but not which of them are saved together. SEED=n starts from another, and SEEDS=n runs so many.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, before, describe, test } from "node:test";
+import type { Browser } from "playwright-core";
+import type { ItemToCheck } from "../src/client";
+import { pause } from "../src/client/client";
+import type { Structure } from "../src/structure/protocol";
+import { Random } from "../test/model";
+import { type Cluster, startCluster } from "./cluster";
+import { eventually, launch, Person } from "./person";
+
+let browser: Browser;
+let cluster: Cluster;
+
+before(async () => ([browser, cluster] = await Promise.all([launch(), startCluster("--size=2000")])));
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+const actsPerSeed = 8;
+/** No act makes more steps of undo. */
+const stepsPerAct = 4;
+const theirLetter = "Ж";
+
+/** All that is stored of each character and paragraph, and what is worked out from that. */
+async function sheetOf(doc: string) {
+  const [{ client }] = cluster.sites;
+  const { version: at, length } = await client.read(doc, { fresh: true, to: 0 });
+  const { paragraphs } = await client.call<Structure>(`/v1/docs/${doc}/structure`, { query: { at, limit: 5000 } });
+  const items = await client.listAll<ItemToCheck>(`/v1/docs/${doc}/to-check`, "items");
+  return {
+    ...(await client.slice(doc, { at, from: 0, to: length })),
+    labels: paragraphs!.map(({ label }) => label),
+    targets: paragraphs!.flatMap(({ fields = [] }) => fields.map(({ target_at }) => target_at)),
+    notes: paragraphs!.flatMap(({ objects = [] }) => objects.map(({ id, text }) => ({ id, text }))),
+    listed: items.map(({ id, state }) => `${id} ${state}`),
+  };
+}
+
+async function createContract(doc: string): Promise<void> {
+  const [{ client }] = cluster.sites;
+  await client.importWord(doc, new Blob([readFileSync("../internal/formats/docx/testdata/docxodus-xref-footnotes.docx")]));
+  const { version: base, text } = await client.read(doc);
+  const at = text.indexOf("\n") + 1;
+  const operations = [{ op: "make_table", from: at, to: at + 20, columns: 2 }];
+  await client.edit(doc, { base, patches: [{ at, insert: "Item\nFee\nSet-up\n100\n" }], operations });
+}
+
+class Lawyer {
+  readonly story: string[] = [];
+  /** The notes in the paragraphs that she has had selected, or deleted from a table. */
+  readonly chosen = new Set<string>();
+
+  constructor(
+    private person: Person,
+    private random: Random,
+  ) {}
+
+  async act(): Promise<void> {
+    const pressing =
+      (...keys: string[]) =>
+      () =>
+        this.press(...keys);
+    const acts = {
+      type: () => this.person.type("ab"),
+      enter: pressing("Enter"),
+      backspace: pressing("Backspace", "Backspace"),
+      delete: pressing("Delete"),
+      bold: pressing("Control+b"),
+      indent: pressing("Control+]"),
+      hide: () => this.person.page.click("[aria-label='Hide the selected words']"),
+      move: () => this.carry("Control+x"),
+      "move again": () => this.carry("Control+x"),
+      copy: () => this.carry("Control+c"),
+      table: () => this.changeTable(),
+      "table again": () => this.changeTable(),
+      references: () => this.person.page.dispatchEvent("[aria-label='Update references']", "click"),
+    };
+    const [name, act] = this.pick(Object.entries(acts));
+    await this.select(name.startsWith("table") && !this.random.oneIn(4) ? "td p" : "p");
+    this.story.push(name);
+    await act();
+    await (this.random.oneIn(3) ? this.saved() : pause(this.random.below(60)));
+  }
+
+  async travel(key: "Control+z" | "Control+y"): Promise<void> {
+    for (let n = actsPerSeed * stepsPerAct; n > 0; n--) {
+      await this.person.press(key);
+      if (this.random.oneIn(8)) await this.saved();
+    }
+    await this.saved();
+  }
+
+  async saved(): Promise<void> {
+    await this.person.indicates("saved");
+  }
+
+  private pick<T>(all: T[]): T {
+    return all[this.random.below(all.length)];
+  }
+
+  private async press(...keys: string[]): Promise<void> {
+    await this.person.press(...keys);
+  }
+
+  private async carry(key: string): Promise<void> {
+    await this.press(key);
+    await this.select("p", "cursor");
+    await this.press("Control+v");
+  }
+
+  private async select(
+    selector: string,
+    how = this.pick(["cursor", "cursor", "words", "lines", "triple-click", "triple-click"]),
+  ): Promise<void> {
+    const { page } = this.person;
+    const all = page.locator(`.ProseMirror ${(await page.locator(`.ProseMirror ${selector}`).count()) > 0 ? selector : "p"}`);
+    const withNotes = page.locator(".ProseMirror p:has(.note-mark)");
+    const among = selector === "p" && this.random.oneIn(2) && (await withNotes.count()) > 0 ? withNotes : all;
+    const index = this.random.below(await among.count());
+    const times = (key: string, most: number) => Array<string>(this.random.below(most)).fill(key);
+    const moves = [...this.pick([["Home"], ["End"], times("Control+ArrowRight", 12)])];
+    if (how === "words") moves.push(...times(this.pick(["Control+Shift+ArrowRight", "Control+Shift+ArrowLeft"]), 9));
+    if (how === "lines") moves.push(...times(this.pick(["Shift+ArrowDown", "Shift+ArrowUp"]), 6));
+    this.story.push(
+      `(${how} in ${JSON.stringify((await among.nth(index).textContent())!.slice(0, 20))} ${how === "triple-click" ? "" : moves})`,
+    );
+    // Clicks in quick succession at one place would count as one.
+    await among.nth(index).click({ clickCount: how === "triple-click" ? 3 : 1, position: { x: 2 + (this.story.length % 2) * 12, y: 6 } });
+    if (how !== "triple-click") await this.press(...moves);
+    await this.noteChosen("p");
+  }
+
+  private async noteChosen(around: "p" | "table"): Promise<void> {
+    const notes = await this.person.page.$$eval(
+      ".ProseMirror :is(.note-mark, .object)",
+      (marks, around) => {
+        const range = getSelection()!.getRangeAt(0);
+        const isIn = (holder: Element | null) => !!holder && range.intersectsNode(holder) && (around === "table" || !range.collapsed);
+        return marks
+          .filter((mark) => mark.closest(".selectedCell") || isIn(mark.closest(around)))
+          .map((mark) => mark.getAttribute("title")!);
+      },
+      around,
+    );
+    for (const note of notes) this.chosen.add(note);
+  }
+
+  private async changeTable(): Promise<void> {
+    const { page } = this.person;
+    await this.noteChosen("table");
+    await page.click(`.toolbar button:text-is("Table")`);
+    const commands = page.locator(".menu:popover-open button");
+    const command = commands.nth(this.random.below(await commands.count()));
+    this.story.push(`"${await command.textContent()}"`);
+    await command.click();
+  }
+}
+
+describe("random work", { concurrency: 2 }, () => {
+  const first = Number(process.env.SEED ?? 1);
+  for (let seed = first; seed < first + Number(process.env.SEEDS ?? 6); seed++) {
+    test(`is undone and redone exactly, spares a colleague, and loses no object (seed ${seed})`, async (t) => {
+      const [doc, random, [{ client, url }]] = [`laws-${seed}`, new Random(seed), cluster.sites];
+      await createContract(doc);
+      const person = await Person.arrive(browser, "Ada");
+      t.after(() => person.computer.close());
+      await person.open(`${url}/d/${doc}`);
+      const ada = new Lawyer(person, random);
+      const same = <T>(actual: T, expected: T, law: string) => {
+        try {
+          assert.deepEqual(actual, expected);
+        } catch (error) {
+          assert.fail(`${law}: ${ada.story.join(" ")}\n${(error as Error).message}`);
+        }
+      };
+
+      const start = await sheetOf(doc);
+      for (let n = 0; n < actsPerSeed; n++) await ada.act();
+      await ada.saved();
+      const end = await sheetOf(doc);
+      const isKept = ({ id }: { id: string }) => JSON.stringify(end.objects ?? []).includes(`"id":"${id}"`);
+      same(
+        start.notes.filter((note) => !isKept(note) && !ada.chosen.has(note.text!)),
+        [],
+        "an object has vanished",
+      );
+      same(
+        end.listed.filter((item) => item.endsWith("loose")),
+        [],
+        "her own work has left something to check",
+      );
+
+      await ada.travel("Control+z");
+      same(await sheetOf(doc), start, "undo");
+      await ada.travel("Control+y");
+      same(await sheetOf(doc), end, "redo");
+
+      const { version: base, length } = await client.read(doc);
+      const places = [0, 1, 2].map(() => random.below(length)).sort((a, b) => a - b);
+      await client.edit(doc, { base, patches: places.map((at) => ({ at, insert: theirLetter })) });
+      if (random.oneIn(2)) await eventually(async () => assert.ok((await person.text()).includes(theirLetter)));
+      await ada.travel("Control+z");
+      const { text, notes, listed } = await sheetOf(doc);
+      const spared = [
+        text.replaceAll(theirLetter, ""),
+        text.length - start.text.length,
+        notes,
+        listed.filter((item) => item.endsWith("loose")),
+      ];
+      same(spared, [start.text, places.length, start.notes, []], "undo beside a colleague");
+      same(person.troubles, [], "the page had trouble");
+    });
+  }
+});
