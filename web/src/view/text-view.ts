@@ -466,11 +466,13 @@ export class TextView {
 
 const lengthOf = (ranges: Range[]) => ranges.reduce((length, { from, to }) => length + to - from, 0);
 
-/** A selection never grows to take in what replaces its words. */
+/** A selection never grows to take in what replaces its words. If they all go it ends before that, since its author may be typing on behind. */
 function moveSelection(selection: Selection, changes: readonly Change[]): Selection {
   const { anchor, head, cells } = selection;
   if (anchor === head || cells) return { anchor: movePosition(anchor, changes, -1), head: movePosition(head, changes, -1), cells };
   const { from, to } = moveRange({ from: Math.min(anchor, head), to: Math.max(anchor, head) }, changes);
+  const start = movePosition(Math.min(anchor, head), changes, -1);
+  if (from === to) return { anchor: start, head: start };
   return anchor < head ? { anchor: from, head: to } : { anchor: to, head: from };
 }
 
