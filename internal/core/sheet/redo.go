@@ -14,7 +14,7 @@ func (p *Plan) Redo(parts []Part) {
 		effects[i] = decodeEffect(part.Effect)
 		for _, x := range effects[i].placings {
 			place, token := p.choosePlace(x.ID, p.draft.Heads(placePrefix+string(x.ID)))
-			free[x.ID] = (&trailedObject{is: x.was, token: x.wasToken}).isFree(place.State, token)
+			free[x.ID] = place.State.isUnchosen() || place.State == x.was && token == x.wasToken
 		}
 	}
 	starts, shift := make([]int, len(parts)), 0

@@ -45,10 +45,10 @@ func (p *Plan) TakeBack(t *Trail) (plain []text.Patch) {
 		at += s.length
 	}
 	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
-		if w := t.writes[key]; valueOf(p.draft.Heads(key)) == w.is {
+		if w := t.writes[key]; slices.Contains(w.heads, valueOf(p.draft.Heads(key))) {
 			p.draft.write(key, w.was)
 		} else if key == endKey {
-			strayed = append(strayed, &stretch{wasMark: Mark(w.was[len(isSet):]), isMark: Mark(w.is[len(isSet):])})
+			strayed = append(strayed, &stretch{wasMark: Mark(w.was[len(isSet):]), isMark: Mark(w.heads[len(w.heads)-1][len(isSet):])})
 		}
 	}
 	p.renameStrayed(strayed)

@@ -15,13 +15,25 @@ type Trail struct {
 	tree    *stretch
 	made    uint64
 	count   int // of the stretches in the tree
-	writes  map[string]rewrite
+	writes  map[string]*trailedRegister
 	objects map[ID]*trailedObject
 }
 
+// A trailedRegister is one that own edits have written. Several of those may have been concurrent.
+type trailedRegister struct {
+	was   string
+	seen  map[string]bool // that value, and all that they wrote
+	heads []string        // those that none of them has replaced
+}
+
 type trailedObject struct {
-	was   Place
-	is    State
+	was Place
+	// seen has that placement, and all that own edits have made since. Several of those may have been concurrent.
+	seen map[placementName]bool
+}
+
+type placementName struct {
+	state State
 	token uint64
 }
 
@@ -39,7 +51,7 @@ type Change struct {
 
 // NewTrail returns one that has followed nothing.
 func NewTrail() *Trail {
-	t := &Trail{writes: map[string]rewrite{}, objects: map[ID]*trailedObject{}}
+	t := &Trail{writes: map[string]*trailedRegister{}, objects: map[ID]*trailedObject{}}
 	t.tree = t.newStretch(stretch{length: math.MaxInt / 2}) // longer than any text
 	return t
 }
@@ -122,10 +134,7 @@ func (t *Trail) Take(changes []Change, r Replaced, since []Change) {
 		}
 	}
 	for _, w := range r.writes {
-		if earlier, found := t.writes[w.key]; found && earlier.is == w.was {
-			w.was = earlier.was
-		}
-		t.writes[w.key] = w
+		t.noteWrite(w)
 	}
 	for _, m := range r.moves {
 		t.noteMove(m, survivors)
@@ -133,6 +142,19 @@ func (t *Trail) Take(changes []Change, r Replaced, since []Change) {
 	for _, c := range slices.Backward(changes) {
 		t.replace(c)
 	}
+}
+
+func (t *Trail) noteWrite(w rewrite) {
+	r := t.writes[w.key]
+	switch {
+	case r != nil && r.seen[w.was]:
+	case r != nil && w.key == endKey && len(r.heads) > 1: // It reads as all its heads together.
+		r.heads = nil
+	default: // Any earlier own write has been replaced by somebody else's.
+		r = &trailedRegister{was: w.was, seen: map[string]bool{w.was: true}}
+		t.writes[w.key] = r
+	}
+	r.seen[w.is], r.heads = true, append(slices.DeleteFunc(r.heads, func(head string) bool { return head == w.was || head == w.is }), w.is)
 }
 
 func (t *Trail) update(from, to int, change func(*stretch)) {
@@ -179,10 +201,10 @@ func (s *stretch) unpainted(look text.Look) text.Look {
 
 func (t *Trail) noteMove(m move, survivors survivors) {
 	if o := t.objects[m.id]; o != nil && o.isFree(m.was.State, m.wasToken) {
-		o.is, o.token = m.is, m.isToken
+		o.seen[placementName{m.is, m.isToken}] = true
 		return
 	}
-	o := &trailedObject{m.was, m.is, m.isToken}
+	o := &trailedObject{m.was, map[placementName]bool{{m.was.State, m.wasToken}: true, {m.is, m.isToken}: true}}
 	if t.objects[m.id] = o; m.was.State.IsPlaced() {
 		for from, to := range survivors.of(m.was.Char(), m.was.Char()+1) {
 			t.update(from, to, func(s *stretch) { s.anchors = append(slices.Clip(s.anchors), anchor{0, o}) })
@@ -192,7 +214,11 @@ func (t *Trail) noteMove(m move, survivors survivors) {
 
 // isFree reports whether an object is where own edits left it, or else that nobody has chosen its place.
 func (o *trailedObject) isFree(state State, token uint64) bool {
-	return state == Loose || state == Unsure || state == o.is && token == o.token
+	return state.isUnchosen() || o.seen[placementName{state, token}]
+}
+
+func (s State) isUnchosen() bool {
+	return s == Loose || s == Unsure
 }
 
 func (t *Trail) replace(c Change) {

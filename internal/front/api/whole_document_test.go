@@ -23,7 +23,7 @@ type drafted struct {
 	*testing.T
 	*rand.Rand
 	path, author string
-	versions     []string // the author's acknowledgements, after the version that they began with
+	versions     []string // the one that the author began with, and that after each edit
 	story        []string
 }
 
@@ -91,7 +91,7 @@ func (d *drafted) edit() {
 	d.story = append(d.story, fmt.Sprintf("%d %s %.400s", a.StatusCode, route, encoded(request)))
 	switch a.StatusCode {
 	case 200:
-		d.versions = append(d.versions, a.version())
+		d.versions = append(d.versions, d.site().want("GET "+d.path+"?fresh=true&to=0", "", 200).version())
 	case 202, 422: // It is outdated, or there is no table there.
 	default:
 		d.Fatalf("%s\n%s", d.story[len(d.story)-1], a.body)

@@ -113,6 +113,7 @@ func checkReads(ctx context.Context, t *testing.T, n *lab.Node, stamp string) {
 		return
 	}
 	for path, want := range decoded(must(data, err)).(map[string]any) {
+		delete(want.(map[string]any), "deleted_ends") // Structure no longer depends on deleted characters.
 		if got := ask(ctx, n, "GET", path, ""); !includes(got, want) {
 			t.Errorf("%s answers %s with\n%s\nand not\n%s", n, path, must(json.Marshal(got)), must(json.Marshal(want)))
 		}

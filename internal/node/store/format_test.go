@@ -190,4 +190,11 @@ func checkSample(t *testing.T, stamp string) {
 			t.Errorf("%s could not read its disk:\n%s", n, said)
 		}
 	}
+	for _, doc := range []string{savedMatter, loggedMatter} {
+		checkConversion(ctx, t, c.Nodes, doc)
+	}
+	if _, err := os.Stat(sampleReads(stamp)); err == nil {
+		checkConversion(ctx, t, c.Nodes, savedDeal)
+		checkConversion(ctx, t, c.Nodes, loggedDeal)
+	}
 }
