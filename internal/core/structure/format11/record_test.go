@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -274,10 +275,25 @@ func BenchmarkContract(b *testing.B) {
 		len(d.Values.Paints), len(d.Values.Writes), len(d.Pins), size, is.Freeze().Weight(), o.Docs[0].Freeze().Weight())
 	o.Docs[0], _ = text.Decode(o.Docs[0].Freeze().Encode()) // Both are read from their images, as on a node that has loaded them.
 	const from, to = 1_500_000, 1_560_000
-	run("old view", func() { o.Open(0).View(from, to, 500) })
-	run("new view", func() { read.Open(is.sheet()).View(from, to, 500) })
-	run("old label", func() { o.Open(0).Label(2_900_000) })
-	run("new label", func() { read.Open(is.sheet()).Label(2_900_000) })
+	// Memory is shared with whatever else the machine does, so the two take turns, and each has its median.
+	compare := func(name string, old, new func()) {
+		b.Run(name, func(b *testing.B) {
+			var times [2][]time.Duration
+			for b.Loop() {
+				for i, work := range []func(){old, new} {
+					start := time.Now()
+					work()
+					times[i] = append(times[i], time.Since(start))
+				}
+			}
+			for i, unit := range []string{"pins-ms", "sheet-ms"} {
+				slices.Sort(times[i])
+				b.ReportMetric(times[i][len(times[i])/2].Seconds()*1000, unit)
+			}
+		})
+	}
+	compare("view", func() { o.Open(0).View(from, to, 500) }, func() { read.Open(is.sheet()).View(from, to, 500) })
+	compare("label", func() { o.Open(0).Label(2_900_000) }, func() { read.Open(is.sheet()).Label(2_900_000) })
 	for name, op := range map[string]operation.Operation{
 		"format":     {Op: "format", From: from, To: from + 20, Set: property.Look{"bold": true}},
 		"paragraph":  {Op: "paragraph", From: from, To: from, Set: property.Look{"align": "right"}},
@@ -285,10 +301,9 @@ func BenchmarkContract(b *testing.B) {
 		"all right":  {Op: "paragraph", To: 2_900_000, Set: property.Look{"align": "right"}},
 		"references": {Op: "update_references"},
 	} {
-		run("old "+name, func() {
+		compare(name, func() {
 			_, _ = o.Open(0).Plan(structure.Request{Operations: []structure.Operation{{Op: op.Op, From: op.From, To: op.To, Set: op.Set}}})
-		})
-		run("new "+name, func() { plan(b, is.sheet(), operation.Request{Operations: []operation.Operation{op}}) })
+		}, func() { plan(b, is.sheet(), operation.Request{Operations: []operation.Operation{op}}) })
 	}
 	run("to check", func() { read.Open(is.sheet()).ToCheck() })
 }
