@@ -137,8 +137,11 @@ func (s *Sheet) readPins(from, to int) (names []pinName) {
 
 func (s *Sheet) findPin(name pinName) (text.PlacedPin, bool) {
 	if _, found := s.pins.byName[name]; !found && !s.pins.isWhole {
-		s.readPins(0, s.Len())
-		s.pins.isWhole = true
+		all := slices.Collect(s.source.Pins(0, s.Len())) // Counting them first is quicker than growing the map.
+		s.pins = pinIndex{make(map[pinName]text.PlacedPin, len(all)), true}
+		for _, pin := range all {
+			s.pins.byName[decodePinName(pin.Data)] = pin
+		}
 	}
 	pin, found := s.pins.byName[name]
 	return pin, found

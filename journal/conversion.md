@@ -1,0 +1,50 @@
+# Converting pins to values
+
+## The problem
+
+Documents of formats 8 to 11 keep their structure as pins, and what those mean depends on deleted characters. They must open whole in format 12, with the same text and the same views.
+Clients may hold versions from before the upgrade, two sites may both decide to convert, and a file's tracked changes may still be pending.
+
+## What is done
+
+`internal/core/structure/format11` reads a version with the old code, and feeds what that shows to the builder that imports use. So there is one way to make a sheet from markers.
+The conversion is then a restore of that sheet onto the bare text, with the weakest strength, and the removal of the old pins. Its base must have all the edits of older formats: one that came later would have words with no look.
+
+| question | chosen | what lost, and why |
+| --- | --- | --- |
+| Which paragraphs get IDs? | Only the import's, by their numbers. Any other keeps its properties without one, until an edit needs to name it. | IDs by position: an edit that was planned on an older version would name another paragraph than the conversion's. |
+| What of an edit on an older version, which names a note that had gone before the conversion? | The edit carries the contents and definitions that it names. | Writing only what the present version lacks: two copies of one edit could then differ. Converting everything that the import ever had: deleted items have no pins left to say what they were. |
+| Pending tracked changes? | Each is converted at once, and kept in a register under its suggestion's ID. | Converting it when it is accepted: its pins name definitions by the old numbers, which the conversion removes. |
+| References? | Each goes on as it would have. One that the old rules would bring up to date is recorded with its present words and paragraph. One that they took for a person's gets a record that nothing matches, and so is listed. | Recording all as they are now would let an export overwrite what someone typed. |
+
+Some facts were never stored. A table of contents is taken to be right at the conversion. A note has only its words and its references, and no formatting.
+
+## Checks
+
+The new view, headings, styles and stream of markers were compared with the old for 12 real files, two stored imports of earlier builds, a generated contract, a typed text and a file made to have the rare things.
+Each was tried as imported and after 100 seeded histories of about 50 edits at three sites. None differed. The same texts took two conversions, an edit planned on the old version, later edits and a third conversion.
+The repository keeps five texts of each file that it has, with their old views, so the tests outlive the code that wrote them.
+
+| found | change |
+| --- | --- |
+| The text's end answers to the IDs of all its concurrent writes. A late conversion gave it back the ID that an edit had moved to another line. | A conversion's write counts there only if there is no other. |
+| Accepting a tracked change of a field's code changed its markers, and not the code that readers see. | The code is read again from the markers. |
+
+## Figures
+
+For the generated contract of 3 million characters, on eight cores of a busy machine. Pins and sheets were timed in turns, and these are the ranges of three runs' medians, in ms.
+
+| | pins | sheet |
+| --- | --- | --- |
+| a view of 500 paragraphs | 14-16 | 23-29 |
+| a label near the end | 6.2-6.5 | 10-11 |
+| planning a `format` | 11-14 | 0.06-0.07 |
+| planning a `paragraph` | 12-13 | 8-10 |
+| the same, for every paragraph | 23-29 | 260-350 |
+| planning `update_references` | 95-147 | 73-115 |
+
+The list To check takes 180 to 280 ms, reading an old version 0.6 to 1.1 s, and the conversion 0.9 to 2.0 s. That edit has 124,000 paints, 40,000 writes and 14,000 pins, in 6.7 MB of values. The text then weighs 22.7 MB, and weighed 14.3.
+
+**A view is slower than it was.** It first took 58 ms. Looking up each paragraph's registers only if any have been set, and each bookmark's place only if it is named, halved that. Sizing the index of pins beforehand then took the ratio to pins from 1.8 to between 1.6 and 1.7, after the table was taken.
+What is left is mostly misses of the cache: 20,000 contents are read to find the notes and the bookmarks, and 14,000 pins to place them, where the old format gave those a kind of pin of their own.
+Two cures have not been tried: such a kind here too, or keeping the labels and the notes between the views of one version.
