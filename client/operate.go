@@ -27,6 +27,25 @@ func (c *Client) Drain(ctx context.Context, drain bool) error {
 	return c.command(ctx, "drain", map[string]bool{"drain": drain})
 }
 
+// UnconfirmedRestores names the restores of the whole cluster after which only administrators get in. It waits for a node that can tell.
+func (c *Client) UnconfirmedRestores(ctx context.Context) (ids []string, err error) {
+	var status struct {
+		Restores []string `json:"restores"`
+	}
+	err = c.retry(ctx, func(node string) error {
+		if err := c.callAt(ctx, node, request{method: http.MethodGet, path: "/v1/me"}, nil); err != nil { // The status comes sooner than the node knows.
+			return err
+		}
+		return c.callAt(ctx, node, request{method: http.MethodGet, path: "/v1/status"}, &status)
+	})
+	return status.Restores, err
+}
+
+// Reopen lets everyone in after those restores. It confirms that the revocations, walls, legal holds and erasures since the backup have been made again.
+func (c *Client) Reopen(ctx context.Context, restores []string) error {
+	return c.call(ctx, request{method: http.MethodPost, path: "/v1/admin/reopen", body: map[string][]string{"restores": restores}}, nil)
+}
+
 // command makes one attempt at one node, because it would mean something else at another.
 func (c *Client) command(ctx context.Context, name string, body any) error {
 	return c.callAt(ctx, c.pick(), request{method: http.MethodPost, path: "/v1/admin/" + name, body: body}, nil)

@@ -26,7 +26,8 @@ To take one, run "disk save" for one node of each site. To restore one, stop all
 "disk restore" on each with its site's copy, and start them all with the same command lines as before.
 
 The edits since the backup are then gone, and so are their charges. A version from that lost
-time gets 410, and credentials revoked in it work until revoked again.`,
+time gets 410, and its revocations, walls, legal holds and erasures are undone. So a secure cluster
+lets in only administrators, until one has made those again and has run "quillmesh reopen".`,
 	}
 	var file backupFile
 	save := addClientCommand(&cobra.Command{

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -113,6 +114,7 @@ func RestoreDiskFrom(dir, folder string, converters ...store.Converter) error {
 
 func markRestored(restored kv.Disk) (err error) {
 	var batch kv.Batch
+	policy.MarkRestored(&batch)
 	for shard := range placement.All.Each() {
 		err = errors.Join(err, replica.MarkRestored(&batch, restored, shard))
 	}

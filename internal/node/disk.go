@@ -15,6 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
@@ -88,7 +89,13 @@ func (d *disk) read(config Config) (found contents, err error) {
 			found.copies = found.copies.With(shard)
 		}
 	}
-	return found, d.checkIdentity(config, found.table.Founded|found.copies != 0)
+	joined := found.table.Founded|found.copies != 0
+	if !joined {
+		if err := policy.MarkBlank(d.Store); err != nil {
+			return found, err
+		}
+	}
+	return found, d.checkIdentity(config, joined)
 }
 
 func (d *disk) loadTable() (*placement.Table, error) {

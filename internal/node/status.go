@@ -28,6 +28,8 @@ type Status struct {
 	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving,
 	// and their nodes and this one have fetched the audit log.
 	Backfilled bool `json:"backfilled"`
+	// Restores are those of the whole cluster that keep out everyone but administrators, until one confirms them.
+	Restores []string `json:"restores,omitempty"`
 	// Memory and Disk are those of the node that answers.
 	Memory MemoryStatus `json:"memory"`
 	Disk   DiskStatus   `json:"disk"`

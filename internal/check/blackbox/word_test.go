@@ -68,6 +68,7 @@ func TestARestoredBackupHasNoImportThatWasRefused(t *testing.T) {
 	if !r.startAll("restored") {
 		t.Fatal("the restored cluster did not open")
 	}
+	check(r.reopen())
 	for i, race := range races {
 		text := r.at(get("read", "ann", fmt.Sprint("deal-", i), "?fresh=true"), r.nodes[0]).Body.str("text")
 		if strings.Contains(text, race[0].Meta.str("text")) && strings.Contains(text, race[1].Meta.str("text")) && race[0].Status != race[1].Status {

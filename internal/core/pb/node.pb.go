@@ -1398,7 +1398,9 @@ type PolicyMessage_Difference struct {
 	// Of the sender's whole list.
 	Stamp uint64 `protobuf:"varint,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// How long the sender's process has run.
-	Running       int64 `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
+	Running int64 `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
+	// Until the sender's list is first complete: "blank", or the ID of the restore that made its disk.
+	Origin        string `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1475,13 @@ func (x *PolicyMessage_Difference) GetRunning() int64 {
 		return x.Running
 	}
 	return 0
+}
+
+func (x *PolicyMessage_Difference) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
 }
 
 // News has the records by which the stamp of its sender's list has just changed.
@@ -1814,7 +1823,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xa0\a\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xb8\a\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -1828,7 +1837,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\asummary\x18\x03 \x03(\x04R\asummary\x12\x14\n" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x18\n" +
-	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\xa0\x01\n" +
+	"\acovered\x18\x05 \x01(\x04R\acoveredJ\x04\b\x02\x10\x03\x1a\xb8\x01\n" +
 	"\n" +
 	"Difference\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
@@ -1836,7 +1845,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\x12\x1a\n" +
 	"\bstanding\x18\x05 \x03(\x06R\bstanding\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\x04R\x05stamp\x12\x18\n" +
-	"\arunning\x18\a \x01(\x03R\arunningJ\x04\b\x02\x10\x03\x1aN\n" +
+	"\arunning\x18\a \x01(\x03R\arunning\x12\x16\n" +
+	"\x06origin\x18\b \x01(\tR\x06originJ\x04\b\x02\x10\x03\x1aN\n" +
 	"\x04News\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +

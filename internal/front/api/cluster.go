@@ -28,7 +28,7 @@ func (s *server) readyz(c *call) error {
 	return s.healthz(c)
 }
 
-func (s *server) status(c *call) error { return c.reply(s.node.Status(c.r.Context())) }
+func (s *server) status(c *call) error { return c.reply(s.statusOfNode(c.r.Context())) }
 
 type member struct {
 	Site string `json:"site"`
@@ -121,7 +121,7 @@ type nodeSummary struct {
 }
 
 func (s *server) cluster(c *call) error {
-	status := s.node.Status(c.r.Context())
+	status := s.statusOfNode(c.r.Context())
 	answer := clusterAnswer{Site: status.Site, Node: status.Node, Ready: status.Ready, Backfilled: status.Backfilled, Waiting: status.Waiting, Clocks: status.Clocks}
 	for _, site := range status.Sites {
 		answer.Sites = append(answer.Sites, summarise(status, site))

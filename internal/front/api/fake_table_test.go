@@ -160,6 +160,9 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	admin.ChangeRuleOp.Substitute(t, func(ctx context.Context, q admin.PolicyRequest) (admin.PolicyOutcome, error) {
 		return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true}}, s.policy.(fakeList).Change(ctx, *q.Change)
 	})
+	admin.ReopenOp.Substitute(t, func(context.Context, admin.PolicyRequest) (admin.PolicyOutcome, error) {
+		return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true}}, nil
+	})
 	admin.RevokeOp.Substitute(t, func(ctx context.Context, q admin.PolicyRequest) (admin.PolicyOutcome, error) {
 		seen, err := s.policy.(fakeList).Revoke(q.On(ctx), q.Revocation)
 		return admin.PolicyOutcome{Outcome: policy.Outcome{Confirmed: true, Seen: seen, Revocation: q.Revocation}}, err

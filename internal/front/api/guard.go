@@ -95,6 +95,9 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	if !listed && !needs.early {
 		return caller{}, errPolicyUnknown
 	}
+	if s.isClosedTo(credential, needs) {
+		return caller{}, errClosed
+	}
 	if doubtful {
 		if err := s.checkNew(credential); err != nil {
 			return caller{}, err

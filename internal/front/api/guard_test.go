@@ -138,6 +138,7 @@ var endpoints = []endpoint{
 	{"GET /v1/status", "", "", "ream"},
 	{"POST /v1/admin/retire", "", `{"site":"west"}`, "m"},
 	{"POST /v1/admin/override", "", `{"site":"west"}`, "m"},
+	{"POST /v1/admin/reopen", "", `{"restores":["R"]}`, "m"},
 	{"POST /v1/admin/drain", "", `{"drain":true}`, "m"},
 	{"GET /v1/admin/backup", "", "", "m"},
 	{"POST /v1/admin/restore/{doc}/edits", "", `{"id":"$ID:40","base":"v1","author":"alice","patches":[{"at":0}]}`, "m"},

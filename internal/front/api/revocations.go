@@ -29,6 +29,7 @@ type Policy interface {
 	AwaitFresh(context.Context) error
 	AsOf() time.Time
 	DoubtfulUntil() (time.Time, error)
+	UnconfirmedRestores() []string
 	Enforce(policy.Enforcer)
 }
 

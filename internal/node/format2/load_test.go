@@ -70,7 +70,7 @@ func checkRestoreUnderLoad(t *testing.T, binary string, nodes int) {
 	began := time.Now()
 	f.restore(dir)
 	restored := time.Now()
-	f.startOn(tuesday.Add(time.Hour))
+	f.reopenOn(tuesday.Add(time.Hour))
 	ready, first := time.Now(), f.quota()
 	left := f.checkKept(promised)
 	f.eventually("the accounts' quota", left, func() any { return f.quota() })

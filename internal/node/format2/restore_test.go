@@ -200,7 +200,7 @@ func TestBudgetsAndHoldersCountWhatVersion01Spent(t *testing.T) {
 	const spent, held = 150_000 + 48*240 + 200_000, 5000
 	f := newFirm(t, labtest.Binary(t), 1, sampleFacts())
 	f.restore("testdata")
-	f.startOn(tuesday.Add(5 * time.Minute))
+	f.reopenOn(tuesday.Add(5 * time.Minute))
 	for node := range f.Nodes {
 		for doc, want := range map[string]int64{"minutes": spent, "late": 70_000, "contract": held} {
 			if used := must(f.as("admin", node).FreshBudget(f.ctx, doc)).Used; used != want {

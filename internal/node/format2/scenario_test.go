@@ -130,6 +130,15 @@ func (f *firm) restore(dir string) {
 	}
 }
 
+// reopenOn starts a cluster that has just been restored, and lets everyone in.
+func (f *firm) reopenOn(day time.Time) {
+	f.startOn(day)
+	admin := f.as("admin", 0)
+	if restores := must(admin.UnconfirmedRestores(f.ctx)); len(restores) > 0 { // An upgrade in place has none.
+		must(0, admin.Reopen(f.ctx, restores))
+	}
+}
+
 // get asks again while the answer is 503.
 func (f *firm) get(n *lab.Node, name, path string) (status int, body []byte) {
 	web := http.Client{Transport: &http.Transport{TLSClientConfig: f.TLS, DisableKeepAlives: true}}
@@ -273,7 +282,7 @@ const spentOnTuesday = 150_000 + 48*240 + 200_000 + 70_000
 
 // audit checks a cluster that has just been restored against the facts.
 func (f *firm) audit() {
-	f.startOn(tuesday.Add(time.Hour))
+	f.reopenOn(tuesday.Add(time.Hour))
 	for i, n := range f.Nodes {
 		for _, revoked := range []string{"bot", "rogue"} {
 			if status, body := f.get(n, revoked, "/v1/docs/contract"); status != http.StatusUnauthorized {

@@ -26,6 +26,7 @@ type answer struct {
 	asked    time.Duration // since the list was opened
 	standing Standing
 	started  time.Time // its process, at the latest
+	origin   origin
 }
 
 // Complete reports whether the list has every record that was confirmed before this node started.
@@ -134,7 +135,7 @@ func (l *List) hearCompare(from string, asked round, theirs summary, covered Sta
 		l.answeredAtLength[from] = time.Now()
 	}
 	l.answered[from] = time.Now()
-	l.config.Send(from, differenceMessage(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), records))
+	l.config.Send(from, differenceMessage(asked, time.Since(l.opened), l.cluster().Standing, l.Stamp(), l.origin, records))
 }
 
 // longAnswer is the records from which an answer to a comparison takes a link some time.
@@ -159,7 +160,7 @@ func (l *List) vouchedFor() (peers []string) {
 	return peers
 }
 
-func (l *List) hearDifference(from string, asked round, running time.Duration, standing Standing, theirs Stamp, records []record) {
+func (l *List) hearDifference(from string, asked round, running time.Duration, standing Standing, theirs Stamp, o origin, records []record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.add(records...)
@@ -168,7 +169,7 @@ func (l *List) hearDifference(from string, asked round, running time.Duration, s
 	}
 	l.gate.learn(from, theirs)
 	if asked.asked > l.answers[from].asked {
-		l.answers[from] = answer{asked.asked, standing, time.Now().Add(-running)}
+		l.answers[from] = answer{asked.asked, standing, time.Now().Add(-running), o}
 		l.advanceTo(asked.asked)
 	}
 }
@@ -177,6 +178,7 @@ func (l *List) hearDifference(from string, asked round, running time.Duration, s
 func (l *List) advanceTo(asked time.Duration) {
 	answered := func(peer string) (Standing, bool) { return l.answers[peer].standing, l.answers[peer].asked >= asked }
 	if int64(asked) > l.asOf.Load() && newQuorum(l.config.Site, l.cluster(), answered).vouches() {
+		l.settleOrigin()
 		l.asOf.Store(int64(asked))
 		if l.awaitsImported() {
 			signal(l.toSave)

@@ -14,9 +14,11 @@
 //     Until then, what shuts someone out is only proposed (proposal.go).
 //
 // Two more keep its changes in order: only another site adds a caller's change (witness.go), and only if nothing has overtaken it (versions.go).
+// The list also says whether the whole cluster was restored from a backup, and has yet to be reopened (restores.go).
 package policy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -94,6 +96,7 @@ type List struct {
 	revoked   atomic.Pointer[auth.RevocationSet] // without what is only proposed
 	byCallers auth.RevocationSet                 // those that say who made them, as none from version 0.1 does
 	gate      gate
+	restores  restores
 
 	mu        sync.Mutex
 	records   set
@@ -110,6 +113,9 @@ type List struct {
 	owed      map[digest]map[string]bool // the peers to tell once a record is on disk
 
 	answeredAtLength map[string]time.Time
+
+	origin        origin
+	isOriginSaved bool // the disk has a note of one that is not inUse
 }
 
 var keyPrefix = []byte("n/policy/")
@@ -125,6 +131,7 @@ func Open(config Config) (*List, error) {
 		revokedBy: map[string]int{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
 	}
 	l.revoked.Store(new(auth.RevocationSet))
+	l.restores.isConfirmed = map[string]bool{}
 	err := config.Disk.Scan(keyPrefix, kv.After(keyPrefix), func(_, value []byte) bool {
 		r, err := decodeRecord(value)
 		if err != nil {
@@ -137,7 +144,7 @@ func Open(config Config) (*List, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
-	if err := l.loadTrust(); err != nil {
+	if err := cmp.Or(l.loadTrust(), l.loadOrigin()); err != nil {
 		return nil, fmt.Errorf("reading the revocations, walls and shares: %w", err)
 	}
 	l.enforce()
@@ -239,6 +246,7 @@ func (l *List) take(r record) bool {
 		return false
 	}
 	l.noteVersion(r)
+	l.restores.note(r)
 	if change := r.change(); change != nil {
 		l.access.Apply(*change)
 	}
@@ -318,7 +326,11 @@ func (l *List) save() error {
 		saved = append(saved, r)
 	}
 	gathered := l.awaitsImported() && l.Complete()
+	settled := l.isOriginSaved && l.origin == inUse
 	l.mu.Unlock()
+	if settled { // In one write with the record of a restore, if there was one.
+		batch.Delete(keyOrigin)
+	}
 	if gathered {
 		batch.Delete(keyImportedIn)
 	}
@@ -334,6 +346,7 @@ func (l *List) save() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.isOriginSaved = l.isOriginSaved && !settled
 	for _, r := range saved {
 		delete(l.unsaved, r.digest)
 		l.confirmSaved(r)

@@ -27,7 +27,7 @@ func (l *List) Hear(from string, message []byte) {
 		d := kind.Difference
 		records, err := l.readAll(d.Records)
 		if err == nil {
-			l.hearDifference(from, round{d.Run, time.Duration(d.Asked)}, time.Duration(d.Running), decodeStanding(d.Standing), Stamp(d.Stamp), records)
+			l.hearDifference(from, round{d.Run, time.Duration(d.Asked)}, time.Duration(d.Running), decodeStanding(d.Standing), Stamp(d.Stamp), origin(d.Origin), records)
 		}
 	case *pb.PolicyMessage_News_:
 		records, err := l.readAll(kind.News.Records)
@@ -57,9 +57,10 @@ func compareMessage(r round, ours summary, covered Stamp) []byte {
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Compare_{Compare: compare}})
 }
 
-func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, records []record) []byte {
+func differenceMessage(r round, running time.Duration, standing Standing, stamp Stamp, o origin, records []record) []byte {
 	difference := &pb.PolicyMessage_Difference{
 		Run: r.run, Asked: int64(r.asked), Running: int64(running), Standing: standing.encode(), Stamp: uint64(stamp), Records: encodeRecords(records),
+		Origin: string(o),
 	}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Difference_{Difference: difference}})
 }

@@ -36,10 +36,11 @@ type receipt struct {
 	vouchedFor []string
 }
 
-// Request is a revocation, or else the making or lifting of a wall or a share.
+// Request is a revocation, the making or lifting of a wall or a share, or the confirmation of restores.
 type Request struct {
-	Revocation auth.Revocation
-	Change     *access.Change
+	Revocation       auth.Revocation
+	Change           *access.Change
+	ConfirmsRestores []string
 	Fence
 	// Here accepts that only this node may have it, as at a site that is cut off. The Outcome is then not Confirmed.
 	Here bool
@@ -59,7 +60,10 @@ type Outcome struct {
 // either has it, or no longer takes its list for current and can have nothing committed that it logged meanwhile.
 // After a 5xx, what shuts someone out is still enforced here, and still spreads, unless the context's caller has been shut out.
 func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
-	c := content{Revocation: request.Revocation, Change: request.Change, Fence: request.Fence}
+	if err := l.checkRestores(ctx, request.ConfirmsRestores); err != nil {
+		return Outcome{}, err
+	}
+	c := content{Revocation: request.Revocation, Change: request.Change, Confirms: request.ConfirmsRestores, Fence: request.Fence}
 	if by := access.CallerIn(ctx); by != nil && c.revokes() {
 		c.By = by.Name
 		if l.revocationsBy(by.Name) >= maxRevocations {

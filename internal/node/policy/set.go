@@ -21,6 +21,8 @@ type content struct {
 	Change    *access.Change `json:"change,omitempty"`
 	Proposal  *proposal      `json:"proposal,omitempty"`
 	Withdraws []byte         `json:"withdraws,omitempty"` // the digest of a proposal
+	Restore   string         `json:"restore,omitempty"`   // the ID of a restore of the whole cluster
+	Confirms  []string       `json:"confirms,omitempty"`  // such IDs
 }
 
 // shutsOut reports whether it takes a right from someone who did not ask for that, as those who sign out do.
@@ -45,6 +47,8 @@ type record struct {
 	lifts      bool
 	subject    Subject // or the zero one
 	fence      Fence
+	restore    string
+	confirms   []string
 	encoded    []byte
 	digest     digest
 }
@@ -68,6 +72,7 @@ func decodeRecord(encoded []byte) (record, error) {
 		r.doc, r.lifts, r.subject = c.Change.Doc, c.Change.Lifts, RuleSubject(c.Change.Doc, c.Change.ID)
 	}
 	r.proposal, r.by, r.shutsOut, r.fence = c.Proposal, c.By, c.shutsOut(), c.Fence
+	r.restore, r.confirms = c.Restore, c.Confirms
 	return r, err
 }
 

@@ -12,7 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
-// PolicyRequest is a revocation, or the making or lifting of a wall or a share.
+// PolicyRequest is a change of the list of revocations, walls and shares.
 type PolicyRequest struct {
 	policy.Request
 	// AfterOwn is for a caller who has just ended their own right, and is still finishing that request.

@@ -13,6 +13,7 @@ var (
 
 	RevokeOp     = dispatch.Declare(dispatch.Repairs, (*Ops).offer)
 	ChangeRuleOp = dispatch.Declare(dispatch.Changes, (*Ops).offer)
+	ReopenOp     = dispatch.Declare(dispatch.Changes, (*Ops).offer)
 
 	RetireOp   = dispatch.Declare(dispatch.Repairs, dispatch.NoAnswer((*node.Node).Retire))
 	OverrideOp = dispatch.Declare(dispatch.Repairs, dispatch.NoAnswer((*node.Node).Override))

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func init() {
+	var sure bool
+	// --yes lets everyone in. Off because a restore brings back revoked credentials and erased documents; turn it on once they have been revoked and
+	// erased again. Not measured; see journal/closed-after-a-restore.md.
+	addClientCommand(&cobra.Command{
+		Use: "reopen", Short: "Let everyone in again, after a restore of the whole cluster", Args: cobra.NoArgs,
+		Long: `After a full backup has been restored at every site, a secure cluster lets in only administrators.
+All that was done since the backup is undone, so first do these again:
+
+  revoke the credentials that were revoked, and end the shares that were ended
+  raise the walls that were raised
+  place the legal holds that were placed
+  erase the documents and named versions that were erased
+
+A copy of the audit log that was kept apart lists them. Then confirm it with "quillmesh reopen --yes".`,
+	}, usualTimeout, func(ctx context.Context, c *client.Client, _ []string) error {
+		restores, err := c.UnconfirmedRestores(ctx)
+		switch {
+		case err != nil:
+			return err
+		case len(restores) == 0:
+			fmt.Println("The cluster is open: no restore waits for a confirmation.")
+			return nil
+		case !sure:
+			return errors.New("this confirms that the revocations, walls, legal holds and erasures since the backup have been made again: " +
+				"read quillmesh reopen --help, then add --yes")
+		}
+		if err := c.Reopen(ctx, restores); err != nil {
+			return err
+		}
+		fmt.Println("The cluster is open.")
+		return nil
+	}).Flags().BoolVar(&sure, "yes", false, "confirm that all of that has been done")
+}

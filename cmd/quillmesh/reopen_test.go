@@ -1,0 +1,56 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+)
+
+func TestARestoredClusterLetsInOnlyAdministratorsUntilItIsReopened(test *testing.T) {
+	test.Parallel()
+	t := terminal{T: test, dir: test.TempDir()}
+	cluster := labtest.Start(test, lab.Config{Delays: &lab.Delays{}, Secure: true})
+	nodes := cluster.Nodes
+	t.write(auth.CAFile, string(cluster.CA))
+	t = t.at(nodes[0]).with("QUILLMESH_CA=" + filepath.Join(t.dir, auth.CAFile))
+	as := func(name string, role auth.Role) terminal {
+		return t.with("QUILLMESH_CREDENTIAL=" + cluster.Credential(name, role))
+	}
+	root, ann, leaver := as("root", auth.Administrator), as("ann", auth.Editor), as("leaver", auth.Editor)
+	t.write("sale.txt", agreement)
+	ann.says("", "import", "contract", "sale.txt")
+	for _, n := range nodes {
+		root.at(n).says("", "disk", "save", n.Name+".tar.zst")
+	}
+	restore := func(restored, blank lab.Group) {
+		t.check(restored.Wipe())
+		t.check(blank.Wipe())
+		for _, n := range restored {
+			t.says("", "disk", "restore", n.Name+".tar.zst", n.Data)
+		}
+		t.check(restored.Start())
+		t.check(blank.Start())
+		labtest.WaitReady(test, nodes)
+	}
+
+	restore(nodes[:1], nil)
+	ann.says(agreement, "read", "contract")
+	root.says("no restore waits", "reopen")
+
+	restore(nodes[:2], nodes[2:])
+	for _, n := range nodes {
+		leaver.at(n).refuses("only administrators", "read", "contract", "--timeout", "2s")
+		ann.at(n).says("quillmesh reopen", "status")
+	}
+	root.says(agreement, "read", "contract")
+	root.says("Revoked", "revoke", "--name", "leaver")
+	root.refuses("--yes", "reopen")
+	root.says("The cluster is open.", "reopen", "--yes")
+	for _, n := range nodes {
+		ann.at(n).says(agreement, "read", "contract")
+		leaver.at(n).refuses("revoked", "read", "contract")
+	}
+}

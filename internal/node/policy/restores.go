@@ -1,0 +1,116 @@
+package policy
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// A restore of the whole cluster loses the revocations and walls that came after the backup, and nothing that is left can tell which.
+// So a list becomes complete only from a list that has stayed in use, or else together with a record of the restore.
+// That record spreads like any other, and stands until an administrator's confirmation names it.
+
+// origin says where a list came from, until it is first complete. It is the ID of a restore, or one of the constants.
+type origin string
+
+const (
+	inUse origin = ""
+	blank origin = "blank"
+)
+
+var keyOrigin = []byte("n/policy-origin")
+
+// MarkRestored adds to a batch the note that a disk, on which no List is open, comes from a backup.
+func MarkRestored(batch *kv.Batch) { batch.Set(keyOrigin, []byte(rand.Text())) }
+
+// MarkBlank notes that a disk, on which no List is open, has never been part of a cluster.
+func MarkBlank(disk kv.Disk) error {
+	if mark, err := disk.Get(keyOrigin); mark != nil || err != nil {
+		return err
+	}
+	var batch kv.Batch
+	batch.Set(keyOrigin, []byte(blank))
+	return disk.Commit(batch)
+}
+
+// restores is those of the whole cluster that a list knows of.
+type restores struct {
+	isConfirmed map[string]bool
+	unconfirmed atomic.Pointer[[]string]
+}
+
+// note takes records in any order. The caller holds the list's lock.
+func (rs *restores) note(r record) {
+	if r.restore == "" && len(r.confirms) == 0 {
+		return
+	}
+	if _, known := rs.isConfirmed[r.restore]; !known && r.restore != "" {
+		rs.isConfirmed[r.restore] = false
+	}
+	for _, id := range r.confirms {
+		rs.isConfirmed[id] = true
+	}
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(rs.isConfirmed)), func(id string) bool { return rs.isConfirmed[id] })
+	rs.unconfirmed.Store(&ids)
+}
+
+// UnconfirmedRestores returns the IDs of the restores of the whole cluster that no administrator has confirmed.
+// Ask Complete first: until then there may be more. It never waits, and the caller must not change the answer.
+func (l *List) UnconfirmedRestores() []string {
+	if ids := l.restores.unconfirmed.Load(); ids != nil {
+		return *ids
+	}
+	return nil
+}
+
+// checkRestores keeps a confirmation that was meant for a restore which has since been undone from passing for one of the present restore.
+func (l *List) checkRestores(ctx context.Context, ids []string) error {
+	if l.checkKnown(ids) == nil {
+		return nil
+	}
+	return cmp.Or(l.AwaitFresh(ctx), l.checkKnown(ids))
+}
+
+func (l *List) checkKnown(ids []string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range ids {
+		if _, known := l.restores.isConfirmed[id]; !known {
+			return problem.New(problem.Changed, "this cluster has had no restore %.32q, so nothing was done: GET /v1/status lists those that wait", id)
+		}
+	}
+	return nil
+}
+
+func (l *List) loadOrigin() error {
+	mark, err := l.config.Disk.Get(keyOrigin)
+	l.origin, l.isOriginSaved = origin(mark), len(mark) > 0
+	return err
+}
+
+// settleOrigin is called just before the list becomes complete. The caller holds the lock.
+func (l *List) settleOrigin() {
+	if l.origin == inUse {
+		return
+	}
+	origins := []origin{l.origin}
+	for _, a := range l.answers {
+		origins = append(origins, a.origin)
+	}
+	l.origin = inUse
+	signal(l.toSave)
+	restored := slices.DeleteFunc(origins, func(o origin) bool { return o == blank })
+	if len(restored) == 0 || slices.Contains(restored, inUse) {
+		return
+	}
+	r, _ := encodeRecord(content{Restore: string(slices.Min(restored))}) // Nodes that hear the same disks make the same record.
+	l.add(r)
+	slog.Warn("the whole cluster was restored from a backup: with security on, only administrators get in until one runs `quillmesh reopen`")
+}
