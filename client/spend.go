@@ -61,6 +61,9 @@ type SpendRow struct {
 	Model   string `json:"model,omitempty"`
 	Tokens  int64  `json:"tokens"`
 	Charges int64  `json:"charges"`
+	// Tokens is the sum of what the gateway Measured, and what agents only Declared.
+	Measured int64 `json:"measured"`
+	Declared int64 `json:"declared"`
 }
 
 func (q SpendQuery) request(more url.Values) request {

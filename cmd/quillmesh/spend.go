@@ -20,6 +20,8 @@ func init() {
 	)
 	command := &cobra.Command{
 		Use: "spend [DOC]", Short: "Add up the tokens spent, by day, document, agent and model", Args: cobra.MaximumNArgs(1),
+		Long: `Add up the tokens spent, by day, document, agent and model.
+MEASURED is what the gateway charged for model calls. DECLARED is the rest, for which there is only an agent's word.`,
 		Example: `  quillmesh spend --days 30 --by doc
   quillmesh spend merger --days 7 --csv > merger.csv`,
 	}
@@ -52,14 +54,16 @@ func printSpend(ctx context.Context, c *client.Client, query client.SpendQuery) 
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "DAY\tDOC\tAGENT\tMODEL\tTOKENS\tCHARGES")
+	fmt.Fprintln(table, "DAY\tDOC\tAGENT\tMODEL\tTOKENS\tCHARGES\tMEASURED\tDECLARED")
 	var all client.SpendRow
 	for _, row := range rows {
 		model := strconv.Quote(cmp.Or(row.Model, "-")) // An agent chose it, so it may hold a terminal's escapes.
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\n", row.Day, cmp.Or(row.Doc, "-"), cmp.Or(row.Agent, "-"), model[1:len(model)-1], row.Tokens, row.Charges)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%d\t%d\n",
+			row.Day, cmp.Or(row.Doc, "-"), cmp.Or(row.Agent, "-"), model[1:len(model)-1], row.Tokens, row.Charges, row.Measured, row.Declared)
 		all.Tokens, all.Charges = all.Tokens+row.Tokens, all.Charges+row.Charges
+		all.Measured, all.Declared = all.Measured+row.Measured, all.Declared+row.Declared
 	}
-	fmt.Fprintf(table, "total\t\t\t\t%d\t%d\n", all.Tokens, all.Charges)
+	fmt.Fprintf(table, "total\t\t\t\t%d\t%d\t%d\t%d\n", all.Tokens, all.Charges, all.Measured, all.Declared)
 	return table.Flush()
 }
 

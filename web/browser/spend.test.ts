@@ -31,6 +31,7 @@ test("the spend page shows what each document, agent and model has cost", async 
   };
   await page.goto(`${url}/spend`);
   assert.deepEqual(await rows("lease"), ["lease", total]);
+  assert.match(await page.locator(".sources").innerText(), new RegExp(`measured ${tokens} of these tokens. For the other 1,200 `));
   await page.getByLabel("Document", { exact: true }).selectOption("lease");
   assert.deepEqual(await rows("checker"), ["checker", "1,200", "drafter", String(tokens)]);
   assert.match(await page.locator(".lede").innerText(), new RegExp(`used ${total} of its 9,000 tokens. Each agent may use 5,000`));
@@ -39,5 +40,5 @@ test("the spend page shows what each document, agent and model has cost", async 
   assert.equal(await page.locator(".chart rect").count(), 2);
 
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Download CSV").click()]);
-  assert.match(readFileSync(await download.path(), "utf8"), new RegExp(`,lease,drafter,<b>small</b>,${tokens},1\n`));
+  assert.match(readFileSync(await download.path(), "utf8"), new RegExp(`,lease,drafter,<b>small</b>,${tokens},1,${tokens},0\n`));
 });

@@ -83,7 +83,7 @@ func (s *server) spend(c *call) error {
 
 // ledgerFor reads the charges that a caller sees and has asked for. Callers take turns, a day at a time.
 func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
-	return func(day time.Time, visit func(spend.Key, int64)) error {
+	return func(day time.Time, visit func(spend.Key, spend.Charge)) error {
 		c.req.Streaming = c.out.begun // Each further day of a file has its own time.
 		inTime, cancel := c.req.Deadline()
 		defer cancel()
@@ -97,7 +97,7 @@ func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
 			key := spend.Key{Doc: charge.Doc, Agent: s.agentOf(charge), Model: charge.Model}
 			wanted := (c.doc == "" || key.Doc == c.doc) && (only.Agent == "" || key.Agent == only.Agent) && (only.Model == "" || key.Model == only.Model)
 			if wanted && c.who.sees(charge.Doc) {
-				visit(key, charge.Tokens)
+				visit(key, spend.Charge{Tokens: charge.Tokens, IsMeasured: charge.Call != ""})
 			}
 			return nil
 		}

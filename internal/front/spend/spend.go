@@ -30,19 +30,24 @@ func (k Key) compare(o Key) int {
 type Row struct {
 	Day time.Time `json:"day"`
 	Key
-	Tokens  int64 `json:"tokens"`
-	Charges int64 `json:"charges" jsonschema:"how many rows of the ledger this adds up"`
+	Tokens   int64 `json:"tokens"`
+	Charges  int64 `json:"charges" jsonschema:"how many rows of the ledger this adds up"`
+	Measured int64 `json:"measured" jsonschema:"the tokens that the gateway charged for model calls"`
+	Declared int64 `json:"declared" jsonschema:"the rest of the tokens, for which there is only an agent's word"`
 }
 
 // Columns are the heading of a CSV file.
-var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges"}
+var Columns = []string{"day", "doc", "agent", "model", "tokens", "charges", "measured", "declared"}
 
 // formula finds the start of one in a cell, or after a character at which some spreadsheets split a cell.
 var formula = regexp.MustCompile(`(^|[;,\t\r\n])([ "]*[-=+@])`)
 
 // Cells are a row's line in a CSV file. A spreadsheet takes none of them for a formula, though agents choose the models' names.
 func (r Row) Cells() []string {
-	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model, strconv.FormatInt(r.Tokens, 10), strconv.FormatInt(r.Charges, 10)}
+	cells := []string{r.Day.Format(time.RFC3339Nano), r.Doc, r.Agent, r.Model}
+	for _, count := range []int64{r.Tokens, r.Charges, r.Measured, r.Declared} {
+		cells = append(cells, strconv.FormatInt(count, 10))
+	}
 	for i, cell := range cells {
 		cells[i] = formula.ReplaceAllString(cell, "$1'$2")
 		if strings.IndexAny(cell, "\t\r") == 0 {
@@ -52,8 +57,14 @@ func (r Row) Cells() []string {
 	return cells
 }
 
+// Charge is what one row of a ledger cost.
+type Charge struct {
+	Tokens     int64
+	IsMeasured bool // by the gateway
+}
+
 // Ledger visits one day's charges.
-type Ledger func(day time.Time, visit func(key Key, tokens int64)) error
+type Ledger func(day time.Time, visit func(Key, Charge)) error
 
 // Grouping says which fields of a Key tell rows apart. Days always do.
 type Grouping struct{ doc, agent, model bool }
@@ -110,10 +121,10 @@ func (q Query) Page(ledger Ledger) (rows []Row, next string, err error) {
 			continue
 		}
 		sums := firstRows{wanted: q.Limit + 1 - len(rows), rows: map[Key]Row{}}
-		err := ledger(day, func(key Key, tokens int64) {
+		err := ledger(day, func(key Key, charge Charge) {
 			key = q.By.of(key)
 			if day.After(after.Day) || key.compare(after.Key) > 0 {
-				sums.add(day, key, tokens)
+				sums.add(day, key, charge)
 			}
 		})
 		if err != nil {
@@ -137,12 +148,18 @@ type firstRows struct {
 	highest *Key // that can still be among them, once some have been forgotten
 }
 
-func (f *firstRows) add(day time.Time, key Key, tokens int64) {
+func (f *firstRows) add(day time.Time, key Key, charge Charge) {
 	if f.highest != nil && key.compare(*f.highest) > 0 {
 		return
 	}
 	row := f.rows[key]
-	f.rows[key] = Row{day, key, row.Tokens + tokens, row.Charges + 1}
+	row.Day, row.Key, row.Tokens, row.Charges = day, key, row.Tokens+charge.Tokens, row.Charges+1
+	if charge.IsMeasured {
+		row.Measured += charge.Tokens
+	} else {
+		row.Declared += charge.Tokens
+	}
+	f.rows[key] = row
 	if len(f.rows) > 2*f.wanted {
 		highest := f.sorted()[f.wanted-1].Key
 		maps.DeleteFunc(f.rows, func(key Key, _ Row) bool { return key.compare(highest) > 0 })

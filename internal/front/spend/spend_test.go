@@ -10,10 +10,11 @@ import (
 
 func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
-	ledger := func(day time.Time, visit func(Key, int64)) error {
+	ledger := func(day time.Time, visit func(Key, Charge)) error {
 		random := rand.New(rand.NewPCG(uint64(day.Unix()), 0))
 		for range 2000 {
-			visit(Key{fmt.Sprint("d", random.IntN(9)), fmt.Sprint("a", random.IntN(5)), []string{"", "m"}[random.IntN(2)]}, 3)
+			key := Key{fmt.Sprint("d", random.IntN(9)), fmt.Sprint("a", random.IntN(5)), []string{"", "m"}[random.IntN(2)]}
+			visit(key, Charge{3, key.Model != ""})
 		}
 		return nil
 	}
@@ -43,9 +44,9 @@ func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 
 func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
-	ledger := func(day time.Time, visit func(Key, int64)) error {
+	ledger := func(day time.Time, visit func(Key, Charge)) error {
 		if day != days[1] {
-			visit(Key{}, 3)
+			visit(Key{}, Charge{Tokens: 3})
 		}
 		return nil
 	}
@@ -55,9 +56,22 @@ func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 		rows, q.After, _ = q.Page(ledger)
 		pages = append(pages, rows)
 	}
-	want := [][]Row{{{days[0], Key{}, 3, 1}}, nil, {{days[2], Key{}, 3, 1}}}
+	want := [][]Row{{{days[0], Key{}, 3, 1, 0, 3}}, nil, {{days[2], Key{}, 3, 1, 0, 3}}}
 	if !slices.EqualFunc(pages, want, slices.Equal) {
 		t.Errorf("the pages are %v, want %v", pages, want)
+	}
+}
+
+func TestARowKeepsMeasuredTokensApartFromDeclaredOnes(t *testing.T) {
+	ledger := func(_ time.Time, visit func(Key, Charge)) error {
+		visit(Key{Agent: "a", Model: "m"}, Charge{500, true})
+		visit(Key{Agent: "a"}, Charge{20, true}) // A call need not name its model.
+		visit(Key{Agent: "a"}, Charge{1, false})
+		return nil
+	}
+	rows, _, _ := Query{Days: []time.Time{time.Unix(0, 0).UTC()}, By: Grouping{agent: true}, Limit: 10}.Page(ledger)
+	if want := []string{"1970-01-01T00:00:00Z", "", "a", "", "521", "3", "520", "1"}; len(rows) != 1 || !slices.Equal(rows[0].Cells(), want) {
+		t.Errorf("the rows are %v, want %v", rows, want)
 	}
 }
 

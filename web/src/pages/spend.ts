@@ -10,6 +10,8 @@ type Grouping = keyof typeof groupings;
 interface Row extends Partial<Record<Grouping, string>> {
   day: string;
   tokens: number;
+  measured: number;
+  declared: number;
 }
 
 interface Spend {
@@ -89,12 +91,18 @@ export async function showSpend({ client, me }: Visit): Promise<void> {
       ),
       drawBars(spend.days, parts),
       tableOf(parts, groupings[by]),
+      parts.length > 0 && h("p", { class: "sources" }, describeSources(spend.rows)),
     ),
   );
 }
 
 const describePool = (pool: { limit: number; spent: number; held: number }) =>
   `Today ${number(pool.spent)} of the pool's ${number(pool.limit)} tokens are spent, and ${number(pool.held)} are held.`;
+
+function describeSources(rows: Row[]): string {
+  const total = (source: "measured" | "declared") => number(rows.reduce((sum, row) => sum + row[source], 0));
+  return `The gateway measured ${total("measured")} of these tokens. For the other ${total("declared")} there is only the agents' word.`;
+}
 
 function describeBudget({ limit, agent_limit, used }: Budget): string {
   const whole = limit === undefined ? `${number(used)} tokens, and has no budget` : `${number(used)} of its ${number(limit)} tokens`;
