@@ -17,7 +17,8 @@ Facts are added by the site that logs an edit, after its key is known, so copies
 The agreed order is defined forwards, and a list goes backwards. From any version that a site held, the order may take some edits too soon. But once it comes to an edit that is stamped later than all of that version's, it has taken just what the true order has.
 Each segment knows a time that none of its edits is later than. So a list orders the last segment or two, keeps what is sure, and goes on from there. Once a page is full it reads on a little, for earlier copies of its edits and for what its accepted suggestions cost.
 
-The index is still quicker for an author who is rare, so the log is read only while that is more than one job behind. `TestTheLogAndTheIndexGiveOneListForEachVersion` compares the two, with clocks that differ. We have not timed it on a refilled node.
+The index is still quicker for an author who is rare, so the log is read only while that is more than one job behind. `TestTheLogAndTheIndexGiveOneListForEachVersion` compares the two, with clocks that differ.
+After a flood of 400,000 edits, with Peak running on the same 8 cores, a site's first page of an author took at most 96 ms, and its first of a clause 22 s (`bench history`, one run). We have not timed it on a refilled node.
 
 **The second text stays.** A range's history and a revert need each edit's effect in the agreed order. An entry's offsets refer to its base, and only a merge turns one into the other.
 

@@ -29,6 +29,9 @@ Those counts only grow, so a sweep that has seen enough of them may drop the sce
 
 **So at Peak the engine does about a quarter more work, all of it in sweeps, and holds 17 MB more.** We took that for right answers. [Marks](conflict-marks.md) should win it back, and would let a scene take the place of a calm conflict's quotes.
 
+Reusing the sweep's memory then took the cost check's allocations from 19 an edit to 12, where they had been 6. Of 9,000 conflicts, 2,444 were crowded, and all of those were cut.
+A first page of 100 takes 104 ms, against 88, and listing them all 5.6 s of a processor, against 1.8.
+
 The first draft kept a scene for every patch whose only rival had yet to settle, which is much of a busy clause. One that opens in a crowded conflict needs it only if that conflict is settled by someone who has not seen its rival.
 So a settlement now notes the patches that it passes by, at every site, and a conflict that a late rival makes with one of those counts as crowded. The draft also looked up every deleter, and every claim's ends, in each leaf.
 

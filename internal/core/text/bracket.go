@@ -63,7 +63,8 @@ type folder struct {
 	carried   members // of the conflict that goes on beyond them. See putDown.
 
 	stage   stage
-	crowded []run // of this leaf
+	few     members // reused
+	crowded []run   // of this leaf
 	set     rivalSet
 	lasting []end
 	room    wire.Writer
@@ -180,7 +181,7 @@ func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
 		if depth > 0 && record.traits&hasScene != 0 {
 			e.span = record.id()
 			if passedBy := p.patches.notesOf(c.patch()).passedBy; passedBy != (firsts{}) {
-				e.passedBy = &passedBy
+				e.passedBy = new(passedBy)
 			}
 		}
 		if when == nil {
@@ -200,7 +201,8 @@ func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
 // alone gives the bracket of one rival's end.
 func (p *purge) alone(e end) bracket {
 	if e.index < 0 && e.depth > 0 {
-		e.rivals, _ = p.pack(&members{patches: []patchID{e.patch}})
+		p.folder.few.add(e)
+		e.rivals, _ = p.pack(&p.folder.few)
 	}
 	return e.bracket
 }
@@ -246,7 +248,8 @@ func (p *purge) fold(own *anchors) (work int) {
 
 // areCrowded reports whether some of a conflict's ends are enough to make it crowded.
 func (p *purge) areCrowded(ends []end) bool {
-	var m members
+	m := &p.folder.few
+	defer m.reset()
 	for _, e := range ends {
 		if e.isFolded() {
 			return true

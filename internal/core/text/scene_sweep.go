@@ -13,6 +13,16 @@ type stage struct {
 	tally    tally      // of what has been kept for the lasting ones among those
 	isMarked bool       // a bracket says that they are crowded
 	ends     []claimEnd // of the claims that are leaving this leaf
+	room     stageRoom
+}
+
+// stageRoom is reused from leaf to leaf.
+type stageRoom struct {
+	open      spans
+	list      traceList
+	traces    []trace
+	inserters runList[*actor]
+	ends      leafEnds
 }
 
 // lasting returns the open spans that every usable version has in conflict.
@@ -72,12 +82,12 @@ func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 	l, s := p.leafAt(a), &p.folder.stage
 	defer func() { s.ends = s.ends[:0] }()
 	if !wasFolded && !slices.ContainsFunc(l.dots, func(d dot) bool { return d.real() && p.target.has(d) }) {
-		before := *s
-		before.open = slices.Clone(s.open)
+		s.room.open = append(s.room.open[:0], s.open...)
+		tally, isMarked := s.tally, s.isMarked
 		if !p.passScene(l) {
 			return len(l.scene.orEmpty().traces)
 		}
-		*s = before
+		s.open, s.tally, s.isMarked = append(s.open[:0], s.room.open...), tally, isMarked
 	}
 	opensHere := func(c claim) bool { return c.is(opens) && p.waitsForCopy(c.patch()) }
 	long := p.longReplacements(l)
@@ -123,10 +133,8 @@ func (p *purge) waitsForCopy(id patchID) bool {
 func (p *purge) writeScene(l *leaf, long spans) *scene {
 	s := &p.folder.stage
 	s.cast.version = p.version
-	var inserters runList[*actor]
-	var traces []trace
-	ends := s.endsIn(l)
-	for x := range l.strands(l.scene.withEnds(s.ends)) {
+	inserters, traces, ends := s.room.inserters[:0], s.room.traces[:0], s.endsIn(l)
+	for x := range l.strands(s.room.list.of(l.scene, s.ends)) {
 		if x.depth != 0 {
 			traces = p.appendEnd(traces, l, ends, x.trace)
 			continue
@@ -163,7 +171,8 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 			traces = append(traces, trace{slot: x.slot, by: w.inserter, purged: &purgedWords{strings.Clone(w.text), w.deleters}})
 		}
 	}
-	return newScene(inserters.packed(), traces)
+	s.room.inserters, s.room.traces = inserters, traces
+	return newScene(slices.Clone(inserters).packed(), slices.Clone(traces))
 }
 
 // leafEnds says, by their spans, what a leaf has of the ends that are among its traces.
@@ -173,7 +182,12 @@ type leafEnds struct {
 }
 
 func (s *stage) endsIn(l *leaf) leafEnds {
-	ends := leafEnds{make(map[ConflictID]patchID, len(s.ends)), map[ConflictID]int{}}
+	if s.room.ends.claims == nil {
+		s.room.ends = leafEnds{map[ConflictID]patchID{}, map[ConflictID]int{}}
+	}
+	ends := s.room.ends
+	clear(ends.claims)
+	clear(ends.brackets)
 	for _, e := range s.ends {
 		ends.claims[e.span] = e.patch
 	}

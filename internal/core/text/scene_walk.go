@@ -35,33 +35,41 @@ func (t *patchTable) appendEndsOf(ends []claimEnd, c claim) []claimEnd {
 	return ends
 }
 
-// withEnds returns a scene's traces, together with those of some ends that they lack.
-func (s *scene) withEnds(ends []claimEnd) []trace {
-	type name struct {
-		span  ConflictID
-		depth int8
-	}
+// traceList is a scene's traces, together with those of some ends that they lack. Its memory serves one leaf after another.
+type traceList struct {
+	traces []trace
+	isKept map[endName]bool
+}
+
+type endName struct {
+	span  ConflictID
+	depth int8
+}
+
+func (l *traceList) of(s *scene, ends []claimEnd) []trace {
 	kept := s.orEmpty().traces
 	if len(ends) == 0 {
 		return kept
 	}
-	isKept := map[name]bool{}
-	for _, t := range kept {
-		isKept[name{t.span, t.depth}] = true
+	if clear(l.isKept); l.isKept == nil {
+		l.isKept = map[endName]bool{}
 	}
-	var opening, closing []trace
-	for _, e := range ends {
-		if isKept[name{e.span, e.depth}] {
-			continue
-		} else if e.depth > 0 {
-			opening = append(opening, e.trace)
-		} else {
-			closing = append(closing, e.trace)
+	for _, t := range kept {
+		l.isKept[endName{t.span, t.depth}] = true
+	}
+	addEnds := func(depth int8) {
+		for _, e := range ends {
+			if e.depth == depth && !l.isKept[endName{e.span, depth}] {
+				l.traces = append(l.traces, e.trace)
+			}
 		}
 	}
-	traces := slices.Concat(opening, kept, closing) // One span's two ends may have been purged to the same slot.
-	slices.SortStableFunc(traces, func(a, b trace) int { return cmp.Compare(a.slot, b.slot) })
-	return traces
+	l.traces = l.traces[:0]
+	addEnds(1) // One span's two ends may have been purged to the same slot.
+	l.traces = append(l.traces, kept...)
+	addEnds(-1)
+	slices.SortStableFunc(l.traces, func(a, b trace) int { return cmp.Compare(a.slot, b.slot) })
+	return l.traces
 }
 
 // strands yields a leaf's characters, and some traces among them, in the order of the text.

@@ -69,6 +69,7 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 	}
 	var open spans
 	var total tally
+	var list traceList
 	for l := range r.around(&r.at, s.from, s.to) {
 		var ends []claimEnd
 		for c := range l.claims.all {
@@ -79,7 +80,7 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 				ends = r.patches.appendEndsOf(ends, c)
 			}
 		}
-		for x := range l.strands(l.scene.withEnds(ends)) {
+		for x := range l.strands(list.of(l.scene, ends)) {
 			by, isRival := rivals[x.span]
 			switch {
 			case x.depth > 0 && isRival:
