@@ -45,6 +45,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 
 - [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
 - [Sheets](sheets.md): looks on characters and IDs on things, in place of guessing; where the build left its model, and the laws.
+- [Suggestions and comments on sheets](suggested-structure.md): the parts of a plan, one suggestion on top of another, and what a comment costs plain text.
 - [What a sheet's keys mean](sheet-vocabulary.md): ranges without ends, one rule for references, and what is listed to check.
 - [Converting pins to values](conversion.md): one edit that changes no character and loses to any other, and edits that were planned before it.
 - [One rule for plain rewrites](plain-rule.md): how a flat edit keeps notes and looks, how often it is wrong, and whether it says so.

@@ -45,6 +45,8 @@ It costs about 18 bytes of memory for each commented character, and the comment 
 | 1,000 on 2,000 | 2 ms | 39 ms | 137 ms |
 
 ## What is left
+A new comment is now [a key of its characters' looks](../suggested-structure.md#comments), which is exact at any length (`TestACommentOfAnyLengthKnowsItsOwnCharacters`). The rest is about those that still go by pins.
+
 For a longer comment, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestBugAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
 
 - A pin for each character of any range was tried on 3 million characters. One comment then weighed 49 MB, and took 0.4 s to merge and 0.16 s to list.

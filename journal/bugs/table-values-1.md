@@ -41,7 +41,10 @@ The same check found that every guarded rewrite which moved a line waited with t
 The node is now first asked whether a table may touch the range, and reads only the marks there (`TestATableIsFoundOnlyNearItsCells`). Rewrites that move lines in or beside a table still wait.
 That is a real cost. With 400 agents whose every guarded rewrite spanned a table of a 2.6 MB file and moved a line, a tenth as many were applied as before, and most got 503. With 100, a fifth as many.
 
-## Still open
+## Fixed on sheets
+The comparison no longer looks at cells. [The plain rule is given all the lines](../suggested-structure.md#guarded-replacements), and as many lines keep their cells: `TestValuesAndRowsThatChangePlacesLeaveTheTableWhole`.
+
+## What was open before that
 Where those conditions fail, the ordinary comparison is used, as in 1863579b, and can merge cells. Plain text does not say whether a row or its values moved, and the wrong guess misplaces a colleague's work.
 `TestBugValuesThatChangePlacesBesideANewLabelMergeCells` shows it.
 

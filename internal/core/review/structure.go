@@ -5,7 +5,6 @@ import (
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
-	"quillmesh.dev/quillmesh/internal/core/structure/format11"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -75,11 +74,8 @@ func (g Guard) replaced() Range {
 
 // planUnstated is for a suggestion that does not itself say what sheet it leaves. For a file's change of format 11, the conversion does.
 func (s *Suggestion) planUnstated(p *sheet.Plan) *sheet.Plan {
-	if s.Extra != "" {
-		if change, found := format11.ChangeOf(p.Base(), s.ID); found {
-			change.Accept(p, s.Guards[0].replaced().From, s.Guards[0].replaced().To)
-			return p
-		}
+	if s.Extra != "" && s.acceptOldChange(p) {
+		return p
 	}
 	var written, trimmed []text.Patch
 	for _, g := range s.Guards {
@@ -89,7 +85,9 @@ func (s *Suggestion) planUnstated(p *sheet.Plan) *sheet.Plan {
 		}
 		written = append(written, patches...)
 	}
-	return rewrite.ApplyAlong(p, written, trimmed)
+	p = rewrite.ApplyAlong(p, written, trimmed)
+	s.restoreOldCells(p)
+	return p
 }
 
 // placedPatches have offsets in the text.

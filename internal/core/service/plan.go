@@ -75,7 +75,7 @@ func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vect
 
 // planAtOnce gives up if the work turns out to be long. It charges the payer, though the edit may yet be refused.
 func (s *Service) planAtOnce(c *call, t *text.Doc, edit *Edit, base mesh.Vector) (finished bool) {
-	v, left := stored.Live(t, base), mostPlannedOnTheLoop-charsOf(edit.Patches)
+	v, left := stored.Live(t, base), mostPlannedOnTheLoop-charsOf(edit)
 	if left < 0 || v.IsOfFormat11() {
 		return false
 	}
@@ -86,8 +86,11 @@ func (s *Service) planAtOnce(c *call, t *text.Doc, edit *Edit, base mesh.Vector)
 	return finished
 }
 
-func charsOf(patches []text.Patch) (chars int) {
-	for _, p := range patches {
+func charsOf(edit *Edit) (chars int) {
+	if edit.IsComparison { // All between its patches is read, and written again.
+		chars = 2 * (edit.Patches[len(edit.Patches)-1].At - edit.Patches[0].At)
+	}
+	for _, p := range edit.Patches {
 		chars += charsPerPatch + p.Delete + len(p.Insert)
 	}
 	return chars
@@ -96,7 +99,7 @@ func charsOf(patches []text.Patch) (chars int) {
 // planInJob charges the least that it can take first, so that one payer cannot start many.
 func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.Vector) {
 	resources, accepts, key, moot := s.config.Resources, c.planning.accepts, c.key, new(atomic.Bool)
-	effort := time.Duration(max(charsOf(edit.Patches), mostPlannedOnTheLoop)) * timePerPlannedChar
+	effort := time.Duration(max(charsOf(edit), mostPlannedOnTheLoop)) * timePerPlannedChar
 	resources.Charge(edit.payer(), effort, s.now())
 	c.planning.long, c.planning.moot = true, moot
 	s.config.Start(job.Compute, func() job.Result {

@@ -164,3 +164,30 @@ func TestAnAgentCanShareWithholdAndDeleteItsComment(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentProposesWholeParagraphs(t *testing.T) {
+	here := labtest.Start(t, lab.Config{Delays: &lab.Delays{}}).Nodes[0]
+	c, err := client.New(client.Config{URLs: []string{here.URL}})
+	check(t, err)
+	empty, err := c.Create(t.Context(), "lease")
+	check(t, err)
+	ack, err := c.Edit(t.Context(), "lease", client.Edit{Base: empty, Patches: []client.Patch{{Insert: "Fees\nEnd\n"}}})
+	check(t, err)
+	session, err := sdk.NewClient(&sdk.Implementation{Name: "test"}, nil).Connect(t.Context(), &sdk.StreamableClientTransport{Endpoint: here.URL + "/mcp"}, nil)
+	check(t, err)
+	defer session.Close()
+
+	for _, at := range []int{2, 5, 5} { // It is refused within a line, and a retry adds nothing.
+		result, err := session.CallTool(t.Context(), &sdk.CallToolParams{Name: "add_paragraphs", Arguments: map[string]any{
+			"doc": "lease", "base": ack.Version, "at": at, "tokens": 0, "mode": "suggest",
+			"paragraphs": []client.NewParagraph{{Text: "Audit"}, {Text: "Books are open.", Like: 5}},
+		}})
+		if check(t, err); result.IsError != (at == 2) {
+			t.Errorf("at %d it gives %v", at, result.Content[0])
+		}
+	}
+	listed, err := client.All(c.Suggestions(t.Context(), "lease", "", client.ReadOptions{Fresh: true}))
+	if check(t, err); len(listed.Items) != 1 || listed.Items[0].Patches[0] != (client.SuggestedPatch{At: 5, New: "Audit\nBooks are open.\n"}) {
+		t.Errorf("the suggestions are %+v", listed.Items)
+	}
+}

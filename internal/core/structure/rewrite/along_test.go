@@ -112,3 +112,18 @@ func TestAComparedClauseKeepsItsParagraphAndItsNote(t *testing.T) {
 		}
 	}
 }
+
+func TestAComparisonLeavesTheLinesBetweenItsChangesAsTheyAre(t *testing.T) {
+	lines := []string{"\n", "*Reserved.*\n", "Reserved.^\n", "The Seller^ shall pay.\n", "The _Buyer_ shall pay.^\n", "1\n"}
+	for seed := range uint64(300) {
+		r, middle := rand.New(rand.NewPCG(seed, 1)), ""
+		for range r.IntN(40) {
+			middle += lines[r.IntN(len(lines))]
+		}
+		base := sheettest.Start(sheettest.Build("This is the old top\n" + middle + "This is the old end\n")).Sheet(0)
+		p := compared(base, strings.ReplaceAll(base.Text(0, base.Len()), "old", "new"))
+		if got, want := sheettest.Describe(p.Sheet), strings.ReplaceAll(sheettest.Describe(base), " old", " new"); got != want {
+			t.Fatalf("seed %d: got\n%swant\n%s", seed, got, want)
+		}
+	}
+}

@@ -78,8 +78,6 @@ func BenchmarkAPlainEdit(b *testing.B) {
 					v.EmitPlain(p, text.Editing, &e)
 				}
 				logAt(d, 0, base, e)
-				d.Settle(base)
-				d.Tidy()
 			}
 		})
 	}

@@ -2,6 +2,8 @@
 package stored
 
 import (
+	"maps"
+
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
@@ -66,18 +68,11 @@ func (v *Version) findPins(pinned pins.Text, reviewed review.Text) {
 	}
 }
 
-// pendingIn finds a file's tracked changes, whose guards have pins of format 11.
+// pendingIn finds the guards that have pins of format 11: those of a file's tracked changes, and of a revert that brings back cells.
 func pendingIn(reviewed review.Text) format11.Pending {
 	pending := format11.Pending{}
 	for _, s := range reviewed.Suggestions(review.Whole(), "") {
-		if s.Extra == "" || s.Guards[0].Tracked != nil {
-			continue
-		}
-		fragment := pins.Fragment{Pins: s.Guards[0].Pins}
-		for _, patch := range s.Guards[0].Patches {
-			fragment.Text = patch.Insert
-		}
-		pending[s.ID] = fragment
+		maps.Insert(pending, s.Fragments())
 		if detail := format11.DecodeDetail(s.Extra); len(detail.Withdrawn) > 0 {
 			pending[format11.WholeOf(s.ID)] = detail.Whole
 		}
