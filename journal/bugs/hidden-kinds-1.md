@@ -1,4 +1,4 @@
-# hidden-kinds-1: some kinds of hidden text went out in a clean export (partly open)
+# hidden-kinds-1: some kinds of hidden text went out in a clean export
 
 Found by a tester of the clients and connectors, with files that were imported and not edited.
 
@@ -42,3 +42,6 @@ A tester of the fix found these too, in the builds before and after it. No fix w
 `TestBugACleanExportHasAllTheWordsThatWordShows` shows what wrongly stays behind:
 - words that both their paragraph's style and their character style hide. In Word the two cancel out.
 - the words that a `MACROBUTTON` field shows. They are in its code, and so not in the agreed text.
+
+## Since 0.3
+An import [decides once](../word-on-sheets.md) what is hidden, by Word's rule, and a clean export leaves out the bookmarks and controls that hold nothing else. The three tests pass, without `Bug` in their names.

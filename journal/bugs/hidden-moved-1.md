@@ -35,3 +35,6 @@ A note is visible after a patch that quotes it whole and changes a word in it, a
 The first cannot be told from new words written over a note, which must go out. For the second, each insertion would have to look through the whole text, which was not tried.
 
 Since [hidden-moved-2](hidden-moved-2.md), a note that is no sentence in square brackets is also visible if it is written again beside other words, or deleted alone and put back: `TestBugAHiddenNoteWithoutBracketsStaysHiddenWhenTheWordBesideItChanges`. The first fix hid those, and agreed words with them.
+
+## Since 0.3
+Hidden words are [not in the text](../word-on-sheets.md), so no patch can write them again. `TestHiddenWordsAreNeverReadAndNeverLostThroughRandomEdits`.

@@ -1,4 +1,4 @@
-# hidden-moved-2: agreed words were hidden, and missing from a clean export (open in part)
+# hidden-moved-2: agreed words were hidden, and missing from a clean export
 
 A tester of the fix of [hidden-moved-1](hidden-moved-1.md) found it. That fix caused it.
 
@@ -22,3 +22,6 @@ More of hidden-moved-1 is open again. Of its 1,000 random histories, which shuff
 ## Still open
 The rule judges words: hidden ones that are written again between the same neighbours stay hidden, whatever their writer meant, as they do if the edit leaves them untouched. So does a sentence in square brackets.
 `TestBugAHiddenSentenceThatReplacesTheOneBeforeItIsVisible` is expected to fail. The first fix was kept all the same: without it, any move of a clause sends its hidden note to the other side.
+
+## Since 0.3
+Hidden words are [not in the text](../word-on-sheets.md), so whatever a patch writes is visible. `TestWordsThatAreWrittenBesideHiddenOnesAreRead`.

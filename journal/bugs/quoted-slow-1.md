@@ -1,4 +1,4 @@
-# quoted-slow-1: replacements get slower with each one that has kept a reference (open)
+# quoted-slow-1: replacements get slower with each one that has kept a reference
 
 Found by a tester of the fix of [references-lost-1](references-lost-1.md), which caused it.
 
@@ -17,3 +17,6 @@ The modes `if_unchanged` and `suggest` change only what differs, and so should s
 
 ## Test
 `TestBugAReplacementReadsMoreWithEachOtherThatHasKeptAReference` counts the pins that are read.
+
+## Since 0.3
+The rule for plain edits reads only the lines that it touches, and the code that this was about is gone.

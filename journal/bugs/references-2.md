@@ -45,3 +45,6 @@ Those did not record what number the clause had. An export could find the field,
 
 If a reference in a note begins with a hidden digit, its new number is written into that hidden run, and a clean export shows no number: `TestBugANewNumberInANoteIsNotWrittenIntoAHiddenRun`.
 A tester of the second fix found it. Before that fix the old number was shown. The code that divides the words among the runs does not know which are hidden, and no fix was tried.
+
+## Since 0.3
+A note's hidden runs are no longer among its words, so a new number is visible. The references of an earlier import's notes are still not brought up to date.

@@ -1,4 +1,4 @@
-# references-4: references to notes that are numbered afresh in each section (partly open)
+# references-4: references to notes that are numbered afresh in each section
 
 Found by a tester of the clients and connectors.
 
@@ -36,3 +36,6 @@ Those rules are again not applied: `TestAReferenceThatCountsStraightThroughInSpi
 Notes that only the settings restart: `TestBugAReferenceToANoteThatOnlyTheSettingsRestartFollowsIt`. Such a reference keeps its number. Following both kinds would take choosing the rules by the file's references, which was not tried.
 Notes that restart on each page: `TestBugAReferenceToANoteOfALaterPageFollowsIt`. Their numbers depend on where Word breaks the pages, which the text does not tell. Such a reference keeps its number until Word updates it.
 Documents that earlier builds imported have no record of their sections, and are as before. Exporting one and importing that as a new document records them.
+
+## Since 0.3
+We still have no pages. Such a reference is listed, and marked for Word to update. `TestAReferenceToANoteOfALaterPageIsLeftToWord`.

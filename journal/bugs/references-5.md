@@ -1,4 +1,4 @@
-# references-5: a patch that writes a sentence again removes its references (open in part)
+# references-5: a patch that writes a sentence again removes its references
 
 Found by a tester of the clients and connectors.
 
@@ -14,3 +14,6 @@ See [references-lost-1](references-lost-1.md), and `TestAReferenceOutlivesAPatch
 ## Still open
 The field is still lost if the words on both sides of it change: `TestBugAReferenceOutlivesAPatchThatChangesTheWordsOnBothSidesOfIt`. A first attempt followed the words alone, which can match by chance.
 Since [references-sum-2](references-sum-2.md), a reference to a number is also lost if the word before it changes.
+
+## Since 0.3
+Equal words keep their looks, of which a field is a key. `TestAReferenceOutlivesAPatchThatChangesTheWordsOnBothSidesOfIt`.

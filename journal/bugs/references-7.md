@@ -1,4 +1,4 @@
-# references-7: references that nobody had renumbered were rewritten (open in part)
+# references-7: references that nobody had renumbered were rewritten
 
 A tester of the fixes of [references-1](references-1.md) and [references-2](references-2.md) found it. Those fixes caused it.
 
@@ -20,3 +20,6 @@ A tester of the fixes of [references-1](references-1.md) and [references-2](refe
 ## Still open
 The first two keep their words, as they did before those fixes, and so can name the wrong clause until Word updates them. `TestBugAReferenceToAnotherPartNamesThatPart` shows the first.
 A reference that `update_references` has made "Article I.Section 1", in a list that says "ARTICLE", also keeps those words when its clause becomes an Article again.
+
+## Since 0.3
+Such a reference is listed, and marked for Word to update. `TestAReferenceThatWouldNeedToNameAnotherPartIsLeftToWord`.

@@ -1,4 +1,4 @@
-# references-8: each replacement made the next one slower (open in part)
+# references-8: each replacement made the next one slower
 
 A tester of the fix of [references-lost-1](references-lost-1.md) found it. That fix caused it.
 
@@ -16,3 +16,6 @@ A quotation is not followed in a text that has 1,000 mementos (`mostMementos`). 
 
 ## Still open
 Past that limit, references-lost-1 is back: `TestBugAReferenceOutlivesAQuotationHoweverManyCameBefore`. An edit would have to find an item's memento without reading the others. That was not tried.
+
+## Since 0.3
+There is no limit any more. `TestAReferenceOutlivesAQuotationHoweverManyCameBefore`.

@@ -1,4 +1,4 @@
-# references-sum-2: an export changed a number that was no longer a reference (open in part)
+# references-sum-2: an export changed a number that was no longer a reference
 
 A tester of the fixes of [references-lost-1](references-lost-1.md) and [references-sum-1](references-sum-1.md) found it.
 
@@ -20,3 +20,6 @@ More of [references-5](references-5.md#still-open) is open again. Of the 400 ran
 ## Still open
 A number that an edit leaves untouched is still overwritten in "section 2 of the Sale of Goods Act", "version 2.1", or with "1." typed before it. So is one that is quoted with the word before it. `TestBugAReferenceThatIsRewordedToNameAStatuteIsNotOverwritten` shows the first.
 Both fixes judge by lists of words. Each stricter rule also stops true references from following their clauses ([references-6](references-6.md)).
+
+## Since 0.3
+A reference in a paragraph that has been reworded is listed, and not overwritten. `TestAReferenceThatIsRewordedToNameAStatuteIsNotOverwritten`.

@@ -1,4 +1,4 @@
-# reword-note-1: rewording a clause and dropping the next destroyed its footnote (open in part)
+# reword-note-1: rewording a clause and dropping the next destroyed its footnote
 
 Found by a tester of the clients and connectors.
 
@@ -29,3 +29,6 @@ Lines are not paired if they share under a third of their words, among over a hu
 
 ## Cost
 A replacement of several lines is compared twice, and if the results differ it asks whether a table is near.
+
+## Since 0.3
+The rule for plain edits gives each new line a parent, and never destroys a note. `TestAClauseWithANewEndingKeepsItsNoteWithoutTheNextClause`, `TestAClauseThatIsMovedAndSplitKeepsItsNote`.

@@ -27,3 +27,6 @@ Tracked insertions of rows were not built: the items and the other suggestions a
 A tester of the fix found that a suggestion within one cell is such a comment too, if it deletes or moves the cell's last paragraph with its `\n`, and the new last one looks different.
 Before the fix that was a tracked change, whose acceptance in Word silently gave the wrong look, so the fix was kept. Tracking the change of look as well was not tried.
 `TestBugDeletingACellsLastParagraphOfAnotherLookIsExportedAsAComment` shows it.
+
+## Since 0.3
+A suggestion goes out as [the difference of two sheets](../word-on-sheets.md), with tracked rows and properties of paragraphs. Word cannot track a column, so those stay comments.

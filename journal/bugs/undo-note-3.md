@@ -1,4 +1,4 @@
-# undo-note-3: undo puts a footnote in the wrong place (open in part)
+# undo-note-3: undo puts a footnote in the wrong place
 
 ## How it showed
 Found by a tester of the fix of [undo-note-1](undo-note-1.md), which brought in all three cases.
@@ -25,3 +25,6 @@ If the operation is dropped, or the page is reloaded before it is sent, the note
 ## Still open
 The second case remains if the other edit deletes the LF before the clause and not its own: `TestBugAMovedNoteOutlivesAClauseThatGoesWithTheEndBeforeIt`. It was also seen when that edit was planned as a structure request. By reading, it remains too for a note with no source, as after a move of its clause.
 The copy would have to record the name that it came from, and go when that is cut. That was not built, for lack of time. `move_object` was kept, since without it every undo over a note misplaces it.
+
+## Since 0.3
+The note is on the list *To check*. `TestAMovedNoteIsListedIfItsClauseGoesWithTheEndBeforeIt`.

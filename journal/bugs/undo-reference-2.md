@@ -14,3 +14,6 @@ It also changed which part is named when words and an LF are typed before a clau
 
 ## Tests
 `TestBugAReferenceKeepsItsClauseWhenAJoinToANewOneIsUndone`, which is expected to fail.
+
+## Since 0.3
+An undo puts back the paragraph's ID and the bookmark. `TestAReferenceKeepsItsClauseWhenAJoinToANewOneIsUndone`.

@@ -1,4 +1,4 @@
-# word-new-35: a restore that joined a split clause could lose its note (open in part)
+# word-new-35: a restore that joined a split clause could lose its note
 
 ## How it showed
 
@@ -33,3 +33,6 @@ A fix was tried, and undone. A restore gave that byte to every object that it pi
 No note was then lost in 24,000 random histories, against 14 in 10,000 before. But a tester of the fix found a commoner bug in it, with nothing concurrent.
 A clause that is deleted in two edits, its `\n` first, makes no cut. So after any restore that had touched it, its note went to the next clause, in 20 of 24 cases.
 `TestANoteGoesWithARestoredClauseThatIsDeletedInTwoSteps` guards against that.
+
+## Since 0.3
+The note is on the list *To check*. `TestANoteThatARestoreReturnsToAClauseWhichIsDeletedMeanwhileIsListed`.

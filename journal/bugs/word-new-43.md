@@ -1,4 +1,4 @@
-# word-new-43: a clause that was written again unchanged had its notes at its end (open in part)
+# word-new-43: a clause that was written again unchanged had its notes at its end
 
 ## How it showed
 
@@ -34,3 +34,6 @@ Its stand-in lay dead at the paragraph's start, where every such one was taken f
 In 400 of the tester's random histories that also ended all seven older cases of a lost or moved note.
 
 An object at a paragraph's very start has used up its copies after 127 unchanged rewrites, and a cut and paste of the clause then loses it. We kept that, since before, the first such rewrite moved it.
+
+## Since 0.3
+Equal words keep their objects. `TestWordsThatAreWrittenAgainWithinAClauseHaveTheirNoteBehindThem`.

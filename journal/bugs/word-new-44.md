@@ -1,4 +1,4 @@
-# word-new-44: a note that has gone comes back on the next clause (open)
+# word-new-44: a note that has gone comes back on the next clause
 
 Found by a tester of the fix of [word-new-43](word-new-43.md), in 2 of 852 random histories. 1863579 has it too.
 
@@ -15,3 +15,6 @@ But a tester of the fix found that it lost the note for good, if the next clause
 
 ## Test
 `TestBugANoteThatHasGoneComesBackOnTheNextClause` is expected to fail.
+
+## Since 0.3
+A note whose character has gone is loose, and listed. `TestANoteThatHasGoneDoesNotComeBackOnTheNextClause`.

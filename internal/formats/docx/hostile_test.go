@@ -318,3 +318,33 @@ func TestWorkOnAFileEndsWithItsContext(t *testing.T) {
 		t.Errorf("an export gave %v", err)
 	}
 }
+
+func TestManyThingsAtOnePlaceDoNotMultiplyTheWork(t *testing.T) {
+	for name, thing := range map[string]func(i int) string{
+		"hidden words":  func(i int) string { return bookmarked(i, vanished("x")) },
+		"insertions":    func(i int) string { return bookmarked(i, "") + ins(i, noted("x", 1)) },
+		"deletions":     func(i int) string { return ins(1, plain("x")+del(i+2, plain("y"))) },
+		"nested fields": func(int) string { return fieldMark("begin", "") + plain("x") },
+		"forms":         func(int) string { return bareField("FORMCHECKBOX", "") + symbol("Symbol", "F0A3") },
+	} {
+		allocated := func(count int) uint64 {
+			var body strings.Builder
+			for i := range count {
+				body.WriteString(thing(i))
+			}
+			file := bodyFile(para(body.String(), strings.Repeat(fieldMark("end", ""), count)))
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			imported, err := Import(context.Background(), file, false, unlimited)
+			if err != nil {
+				t.Fatal(err)
+			}
+			opened{TB: t, sites: start(imported.edit())}.editionAt(0, Outgoing)
+			runtime.ReadMemStats(&after)
+			return after.TotalAlloc - before.TotalAlloc
+		}
+		if small, large := allocated(500), allocated(2000); large > 6*small {
+			t.Errorf("%s take %d bytes, and %d at four times the size", name, small, large)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
@@ -95,8 +94,8 @@ func referencesIn(note *ooxml.Node, author string) (found []noteField) {
 
 // A staleNote has references that are out of date.
 type staleNote struct {
-	author string         // whose tracked changes in it were accepted with its mark
-	values map[int]string // by where their words begin
+	author string               // whose tracked changes in it were accepted with its mark
+	values map[[2]string]string // by their code and their words
 }
 
 // staleNotes are by their kind and ID.
@@ -109,14 +108,11 @@ func staleNotesOf(doc *read.Document) staleNotes {
 		if content.Get(keyNote) == "" {
 			continue
 		}
-		note := staleNote{content.Get(keyAuthor), map[int]string{}}
-		whole := vocab.SliceOf(content).Text
-		rest, passed := whole, 0
+		note, words := staleNote{content.Get(keyAuthor), map[[2]string]string{}}, []rune(vocab.SliceOf(content).Text)
 		for _, f := range doc.FieldsIn(o) {
-			if _, rest = sheet.CutRunes(rest, f.From-passed); f.Value != "" {
-				note.values[len(whole)-len(rest)] = f.Value
+			if f.Value != "" {
+				note.values[[2]string{vocab.CodeOf(doc.Sheet.Content(f.ID)), string(words[f.From:f.To])}] = f.Value
 			}
-			passed = f.From
 		}
 		if len(note.values) > 0 {
 			stale[[2]string{content.Get(vocab.KindKey), content.Get(keyNote)}] = note
@@ -133,7 +129,7 @@ func (stale staleNotes) updated(n *ooxml.Node) string {
 	}
 	words := map[*ooxml.Node]string{}
 	for _, f := range referencesIn(n, note.author) {
-		if value := note.values[f.at]; value != "" {
+		if value := note.values[[2]string{f.code, f.words}]; value != "" {
 			f.share(value, words)
 		}
 	}

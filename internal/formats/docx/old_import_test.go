@@ -163,9 +163,13 @@ func TestTheAuthorOfAnOldImportIsMarkedWhenListedOrAccepted(t *testing.T) {
 
 // acceptInFormat8 does so for the "not " of an old import.
 func (o opened) acceptInFormat8() {
-	d := o.Docs[0]
-	o.Apply(0, text.Edit{Pins: o.suggestion("word-change:4").RequestPins(review.Accepted, text.Author{Name: "partner"})})
+	d, s := o.Docs[0], o.suggestion("word-change:4")
+	d.Apply(&text.Edit{Base: d.Version(), Seen: d.Version(), Key: 7, Pins: s.RequestPins(review.Accepted, text.Author{Name: "partner"})})
 	accepted := review.Decide(d, review.TextOf(d, d.Version()).Requests()[0], func(mesh.Vector) bool { return true }).Edit
+	for _, pin := range s.Guards[0].Pins { // They held its formatting.
+		pin.At += accepted.Patches[0].At
+		accepted.Pins = append(accepted.Pins, pin)
+	}
 	accepted.Seen, accepted.Key, accepted.OfFormat8 = d.Version(), 8, true
 	d.Apply(&accepted)
 }

@@ -48,14 +48,16 @@ func newWeave(agreed *read.Document, fields []read.Field, alterations []*alterat
 	for _, a := range alterations {
 		w.markAgreed(a)
 	}
-	growth := 0
-	for _, a := range alterations {
-		growth += w.insert(a, a.to+growth)
+	for growth := 0; len(alterations) > 0; {
+		n := sort.Search(len(alterations), func(i int) bool { return alterations[i].to > alterations[0].to })
+		growth += w.insert(alterations[:n], alterations[0].to+growth)
+		alterations = alterations[n:]
 	}
 	if withHidden {
 		w.insertHidden()
 	}
-	if added := 0; w.Len() > agreed.Sheet.Len() {
+	if w.Len() > agreed.Sheet.Len() {
+		added := 0
 		for span := range w.Spans(0, w.Len()) {
 			if span.Look.Get(addedKey) != "" {
 				w.added = append(w.added, addition{span.From, span.To, span.From - added})
@@ -121,17 +123,26 @@ func (w *weave) delete(d withdrawal, shift int) {
 	}
 }
 
-// insert returns how many characters it has added.
-func (w *weave) insert(a *alteration, at int) int {
-	length := a.Inserted.Len()
-	if length+len(a.Inserted.Objects) > 0 {
-		a.Insert(w.Plan, at)
-		w.markAdded(at, a.Inserted, tracking{inserted: a.by})
+// insert is for all the alterations that end at one offset. It returns how many characters it has added.
+func (w *weave) insert(alterations []*alteration, at int) (added int) {
+	var changes []vocab.Tracked
+	for _, a := range alterations {
+		if a.Inserted.Text != "" || len(a.Inserted.Objects) > 0 {
+			changes = append(changes, a.Tracked)
+		}
 	}
-	for _, d := range a.withdrawn {
-		w.delete(d, at)
+	if len(changes) == 0 {
+		return 0
 	}
-	return length
+	vocab.InsertAll(w.Plan, at, changes...)
+	for _, a := range alterations {
+		w.markAdded(at+added, a.Inserted, tracking{inserted: a.by})
+		for _, d := range a.withdrawn {
+			w.delete(d, at+added)
+		}
+		added += a.Inserted.Len()
+	}
+	return added
 }
 
 func (w *weave) markAdded(at int, added sheet.Slice, t tracking) {
@@ -148,19 +159,23 @@ func (w *weave) markAdded(at int, added sheet.Slice, t tracking) {
 	}
 }
 
-// insertHidden goes from the end, so that no offset changes before it is used.
+// insertHidden puts in the place of each such object the words that it holds.
 func (w *weave) insertHidden() {
-	for _, o := range slices.Backward(w.Objects(0, w.Len())) {
-		content := w.Content(o.ID)
-		if content.Get(vocab.KindKey) != vocab.Hidden {
-			continue
+	objects := slices.DeleteFunc(w.Objects(0, w.Len()), func(o sheet.Object) bool { return vocab.KindOf(w.Sheet, o.ID) != vocab.Hidden })
+	for growth := 0; len(objects) > 0; {
+		n := sort.Search(len(objects), func(i int) bool { return objects[i].At > objects[0].At })
+		held := make([]vocab.Tracked, n)
+		for i, o := range objects[:n] {
+			held[i] = vocab.Tracked{Inserted: vocab.SliceOf(w.Content(o.ID)), Order: o.Order}
+			w.SetPlace(o.ID, sheet.Place{State: sheet.Gone})
 		}
-		hidden := vocab.Tracked{Inserted: vocab.SliceOf(content), Order: o.Order}
-		end := o.At + hidden.Inserted.Len()
-		w.SetPlace(o.ID, sheet.Place{State: sheet.Gone})
-		hidden.Insert(w.Plan, o.At)
-		w.markAdded(o.At, hidden.Inserted, w.objects[o.ID])
-		w.Paint(o.At, end, hiddenKey, "true")
+		vocab.InsertAll(w.Plan, objects[0].At+growth, held...)
+		for i, o := range objects[:n] {
+			w.markAdded(o.At+growth, held[i].Inserted, w.objects[o.ID])
+			w.Paint(o.At+growth, o.At+growth+held[i].Inserted.Len(), hiddenKey, "true")
+			growth += held[i].Inserted.Len()
+		}
+		objects = objects[n:]
 	}
 }
 

@@ -56,7 +56,8 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 		}
 		return gone[o.ID]
 	})
-	t.put(p, from, to, objects)
+	p.Replace(from, to, sheet.Slice{})
+	insertAmong(p, from, objects, t)
 	Hold(p, t.Inserted)
 	for id, isGone := range gone {
 		if isGone {
@@ -90,42 +91,48 @@ func recode(p *sheet.Plan, at int) {
 
 func textUpToLastEnd(words string) string { return words[:strings.LastIndexByte(words, '\n')+1] }
 
-// Insert only adds what the change inserts, as a file shows it while it is pending.
-func (t Tracked) Insert(p *sheet.Plan, at int) { t.put(p, at, at, p.Objects(at, at)) }
-
-// put replaces a range, and gives some objects their places before and behind the new words.
-func (t Tracked) put(p *sheet.Plan, from, to int, objects []sheet.Object) {
-	length, inner := t.Inserted.Len(), t.Inserted
-	var before, behind []sheet.Object
-	for _, o := range objects {
-		if o.Order < t.Order || length == 0 {
-			before = append(before, o)
-		} else {
-			behind = append(behind, o)
-		}
-	}
-	inner.Objects = nil
-	for _, o := range t.Inserted.Objects {
-		switch o.At {
-		case 0:
-			before = append(before, o)
-		case length:
-			behind = append(behind, o)
-		default:
-			inner.Objects = append(inner.Objects, o)
-		}
-	}
-	p.Replace(from, to, inner)
-	arrange(p, from, before)
-	arrange(p, from+length, behind)
+// InsertAll only adds what some changes insert at one offset, as a file shows them while they are pending.
+func InsertAll(p *sheet.Plan, at int, changes ...Tracked) {
+	insertAmong(p, at, p.Objects(at, at), changes...)
 }
+
+// insertAmong gives some objects their places between the new words. It places each once, however many changes there are.
+func insertAmong(p *sheet.Plan, at int, objects []sheet.Object, changes ...Tracked) {
+	slices.SortStableFunc(objects, inOrder)
+	var gap []sheet.Object // those that lie at the offset
+	for _, t := range changes {
+		for ; len(objects) > 0 && objects[0].Order < t.Order; objects = objects[1:] {
+			gap = append(gap, objects[0])
+		}
+		length, inner := t.Inserted.Len(), sheet.Slice{Text: t.Inserted.Text, Runs: t.Inserted.Runs}
+		var behind []sheet.Object
+		for _, o := range t.Inserted.Objects {
+			switch o.At {
+			case 0:
+				gap = append(gap, o)
+			case length:
+				behind = append(behind, o)
+			default:
+				inner.Objects = append(inner.Objects, o)
+			}
+		}
+		if length > 0 {
+			p.Replace(at, at, inner)
+			arrange(p, at, gap)
+			at, gap = at+length, behind
+		}
+	}
+	arrange(p, at, append(gap, objects...))
+}
+
+func inOrder(a, b sheet.Object) int { return cmp.Compare(a.Order, b.Order) }
 
 // arrange puts objects at one offset, on the sides that an import would give them: see Story.place.
 func arrange(p *sheet.Plan, at int, objects []sheet.Object) {
 	if len(objects) == 0 {
 		return
 	}
-	slices.SortStableFunc(objects, func(a, b sheet.Object) int { return cmp.Compare(a.Order, b.Order) })
+	slices.SortStableFunc(objects, inOrder)
 	onLeft, candidates := 0, objects
 	if at == 0 || p.Text(at-1, at) == "\n" {
 		candidates = nil
