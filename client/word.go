@@ -14,6 +14,7 @@ type WordReport struct {
 	Paragraphs  int    `json:"paragraphs"`
 	Suggestions int    `json:"suggestions"` // made from tracked changes
 	Comments    int    `json:"comments"`
+	Hidden      int    `json:"hidden"` // stretches of words that Word would not show, and that are not in the text
 	// Kept is what will be exported as it came, but cannot be shown or edited.
 	Kept []struct {
 		What  string `json:"what"`

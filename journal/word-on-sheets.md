@@ -34,4 +34,4 @@ FIGURES
 ## Not built
 
 Tracked changes in notes and headers are listed, and are not suggestions. A tracked change of a paragraph's properties goes out, but an import only lists it. Changes of columns are still comments.
-A hidden paragraph leaves an empty line. A control that holds whole paragraphs keeps its prompt's look. The symbol tables were written from memory of the fonts, and only those of Symbol were compared with another reader's.
+A hidden paragraph leaves an empty line. The symbol tables were written from memory of the fonts, and only those of Symbol were compared with another reader's, pandoc's. They differ in five codes, by equivalent characters, and in six that it leaves out.

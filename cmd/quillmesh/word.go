@@ -27,6 +27,9 @@ func importWord(ctx context.Context, c *client.Client, doc, path string) error {
 	}
 	fmt.Printf("%s is at version %s. Paragraphs: %d. Tracked changes, now suggestions: %d. Comments: %d.\n",
 		doc, report.Version, report.Paragraphs, report.Suggestions, report.Comments)
+	if report.Hidden > 0 {
+		fmt.Printf("Passages of hidden text: %d. They are not in the text, and go out in every export but a clean one.\n", report.Hidden)
+	}
 	if len(report.Kept) > 0 {
 		fmt.Println("These will be exported as they came, but cannot be shown or edited here:")
 	}

@@ -100,6 +100,9 @@ func unbound(xml string) string { return controlWithout(bindings, xml) }
 
 // controlWithout takes some properties out of the XML that begins a control.
 func controlWithout(properties map[string]bool, xml string) string {
+	if xml == "" {
+		return xml
+	}
 	at := max(0, strings.LastIndexByte(xml[:max(0, strings.Index(xml, "sdtPr"))], '<'))
 	if all := ooxml.Scan(xml[at:], "w:").Next(); all.Local() == "sdtPr" {
 		kept := elementsOf(all, nil)

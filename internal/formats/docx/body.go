@@ -42,10 +42,11 @@ type container struct {
 	grid.Container
 	props property.Props
 
-	members []*container // a table's rows
-	column  int          // where a row's next cell starts
-	starts  map[int]bool // a table's columns in which a cell starts
-	hides   bool         // a table's style hides its text
+	members []*container   // a table's rows
+	column  int            // where a row's next cell starts
+	starts  map[int]bool   // a table's columns in which a cell starts
+	prompt  property.Props // what a control that shows one says of that
+	hides   bool           // a table's style hides its text
 }
 
 func (im *importer) readBody() (*bodyReader, error) {
@@ -117,7 +118,7 @@ func (b *bodyReader) countFormatChanges(xml string) {
 		return
 	}
 	for n := range ooxml.StartTags(xml) {
-		if strings.HasSuffix(n.Name, "Change") && n.Local() != "clrChange" || n.Local() == "cellMerge" {
+		if isFormatChange(strings.TrimPrefix(n.Name, b.stream.Prefix())) {
 			b.kept[formatChanges]++
 		}
 	}
@@ -273,7 +274,9 @@ func (b *bodyReader) begin(c *container, head *ooxml.Node) {
 		c.props[grid.TableBorders] = trueIf(b.catalog.tableHasBorders(head.Child("tblPr")))
 		var hidesPart bool
 		c.hides, hidesPart = b.catalog.tableStyleHides(head.Child("tblPr").Val("tblStyle"))
-		b.kept["table whose style hides some rows or columns"] += oneIf(hidesPart)
+		b.kept["partly hidden table"] += oneIf(hidesPart)
+	case grid.BlockWrapper:
+		c.prompt = b.promptOf(head.Child("sdtPr"))
 	case grid.Row:
 		properties = head.Child("trPr")
 		c.column = count(properties, "gridBefore")

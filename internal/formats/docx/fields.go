@@ -112,7 +112,7 @@ func (b *bodyReader) impliedBy(code string, form *ooxml.Node) (words string) {
 		words = symbolOfField(code)
 	}
 	if words == "" && verb != "" && !silentFields[verb] {
-		b.kept["field whose value is not in the file"]++
+		b.kept["computed field"]++
 	}
 	return words
 }

@@ -265,7 +265,7 @@ func (im *importer) readOtherParts() error {
 
 func (im *importer) countRevisions(n *ooxml.Node, what string) {
 	n.Walk(func(n *ooxml.Node) bool {
-		if isInsertion(n.Name) || isDeletion(n.Name) {
+		if isInsertion(n.Name) || isDeletion(n.Name) || isFormatChange(n.Name) {
 			im.kept[what]++
 		}
 		return true
@@ -274,6 +274,10 @@ func (im *importer) countRevisions(n *ooxml.Node, what string) {
 
 func isInsertion(name string) bool { return name == "ins" || name == "moveTo" || name == "cellIns" }
 func isDeletion(name string) bool  { return name == "del" || name == "moveFrom" || name == "cellDel" }
+
+func isFormatChange(name string) bool {
+	return strings.HasSuffix(name, "Change") && !strings.Contains(name, ":") || name == "cellMerge"
+}
 
 func nobody(string) bool    { return false }
 func everybody(string) bool { return true }

@@ -165,11 +165,13 @@ func (b *bodyReader) paragraph() {
 	b.bookmarks = nil
 	b.countFormatChanges(p.Raw)
 	b.paragraphHides = b.catalog.paragraphStyleHides(pPr.Val("pStyle"))
-	b.inline(p, b.tracked)
+	b.content(p)
+	b.kept[formatChanges] += oneIf(pPr.Child("numPr").Child("ins") != nil)
 	mark := pPr.Child("rPr")
 	format := b.runDef(mark)
 	if b.hides(mark) { // What is typed into an empty paragraph is meant to be read.
 		format = b.variant(format, property.Props{"hidden": "false"})
+		b.kept["hidden paragraph mark"]++
 	}
 	b.add(token{kind: endToken, tracking: b.trackingOf(mark).within(b.tracked), def: b.paragraphDef(pPr), format: format, path: slices.Clone(b.path)})
 }
@@ -310,7 +312,7 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 		case name == "commentRangeEnd":
 			item = property.Props{vocab.KindKey: commentEnd, keyComment: n.Attr("id")}
 		case strings.HasSuffix(name, "Start") || strings.HasSuffix(name, "End"):
-			b.kept["tracked change of a control"] += oneIf(strings.HasPrefix(name, "customXml") && strings.HasSuffix(name, "Start"))
+			b.kept["tracked control"] += oneIf(strings.HasPrefix(name, "customXml") && strings.HasSuffix(name, "Start"))
 			item = property.Props{vocab.KindKey: vocab.Markup, vocab.OpensKey: trueIf(strings.HasSuffix(name, "Start"))}
 		default:
 			item = b.object(n)
@@ -345,10 +347,7 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 		}
 	}
 	start := property.Props{vocab.KindKey: wrapperTypes[n.Name], vocab.TargetKey: target, keyXML: open, keyClose: end, vocab.OpensKey: "true"}
-	if own := n.Child("sdtPr"); readMappings(own, []mapping{{"prompts", "showingPlcHdr", toggle}})["prompts"] == "true" {
-		start[vocab.PlaceholderKey], start[vocab.OwnLookKey] = "true", string(b.builder.Look(b.runDef(own.Child("rPr"))))
-	}
-	b.addItem(start, t)
+	b.addItem(start.With(b.promptOf(n.Child("sdtPr"))), t)
 	first, closing := len(b.tokens), property.Props{vocab.KindKey: vocab.WrapperEnd}
 	b.inline(content, t)
 	if b.flushWords(); n.Name == "fldSimple" && !hasWords(n) {
@@ -359,6 +358,26 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 	if n.Name == "hyperlink" && b.refusal == nil {
 		trackWithContent(b.tokens[first-1:])
 	}
+}
+
+// promptOf gives the look that words should have which replace a control's prompt, if it shows one.
+func (b *bodyReader) promptOf(sdtPr *ooxml.Node) property.Props {
+	if readMappings(sdtPr, []mapping{{"prompts", "showingPlcHdr", toggle}})["prompts"] != "true" {
+		return nil
+	}
+	return property.Props{vocab.PlaceholderKey: "true", vocab.OwnLookKey: string(b.builder.Look(b.runDef(sdtPr.Child("rPr"))))}
+}
+
+// content reads that of a paragraph. If it is the prompt of a control around the paragraph, its words get a range that has no XML.
+func (b *bodyReader) content(p *ooxml.Node) {
+	i := slices.IndexFunc(b.path, func(c *container) bool { return c.prompt != nil })
+	if i < 0 {
+		b.inline(p, b.tracked)
+		return
+	}
+	b.addItem(b.path[i].prompt.With(property.Props{vocab.KindKey: vocab.Control, vocab.OpensKey: "true"}), b.tracked)
+	b.inline(p, b.tracked)
+	b.addItem(property.Props{vocab.KindKey: vocab.WrapperEnd}, b.tracked)
 }
 
 // trackWithContent makes a link part of the change that inserts or deletes all of it, since Word cannot track the link itself.

@@ -66,7 +66,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 		case kind == vocab.WrapperEnd:
 			retrack(tracking{})
 			b, wrappers = append(b, wrappers[len(wrappers)-1]...), wrappers[:len(wrappers)-1]
-		case p.item[keyXML] != "":
+		case p.item[keyXML] != "" || vocab.OpensWrapper(kind):
 			retrack(tracking{})
 			b = append(b, p.item[keyXML]...)
 			if vocab.OpensWrapper(kind) {

@@ -106,7 +106,7 @@ func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
 			if symbol := symbolOf(font, code); symbol != "" && symbol != string(r) && b.refusal == nil {
 				written(symbol, `<w:sym w:font="`+font+`" w:char="F0`+code[2:]+`"/>`)
 			} else {
-				b.kept["character of a symbol font"] += oneIf(symbol == "" && r != ' ')
+				b.kept["symbol"] += oneIf(symbol == "" && r != ' ')
 				b.addWords(string(r), format, isHidden, t)
 			}
 		}

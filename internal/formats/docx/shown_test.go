@@ -81,18 +81,20 @@ func TestAFieldThatNeverEndsHidesNothing(t *testing.T) {
 
 func TestWhatCannotBeReadIsListed(t *testing.T) {
 	for xml, what := range map[string]string{
-		symbol("Webdings", "F061"):                             "symbol",
-		styledRun(`<w:rFonts w:ascii="Wingdings"/>`, "\uf021"): "character of a symbol font",
-		styledRun(`<w:rFonts w:ascii="Webdings"/>`, "a"):       "character of a symbol font",
-		inRun("<w:pgNum/>"):                                    "page number",
-		inRun("<w:yearLong/>"):                                 "date",
-		inRun("<w:notYetInvented/>"):                           "object",
-		"<w:notYetInvented/>":                                  "object",
-		"<w:subDoc/>":                                          "linked document",
-		bareField("LISTNUM", ""):                               "field whose value is not in the file",
-		`<w:fldSimple w:instr="AUTONUM"/>`:                     "field whose value is not in the file",
+		symbol("Webdings", "F061"):                                           "symbol",
+		styledRun(`<w:rFonts w:ascii="Wingdings"/>`, "\uf021"):               "symbol",
+		styledRun(`<w:rFonts w:ascii="Webdings"/>`, "a"):                     "symbol",
+		inRun("<w:pgNum/>"):                                                  "page number",
+		inRun("<w:yearLong/>"):                                               "date",
+		inRun("<w:notYetInvented/>"):                                         "object",
+		"<w:notYetInvented/>":                                                "object",
+		wrapped("pPr", vanish):                                               "hidden paragraph mark",
+		wrapped("pPr", wrapped("numPr", "<w:ins"+by(1)+"/>")):                formatChanges,
+		"<w:subDoc/>":                                                        "linked document",
+		bareField("LISTNUM", ""):                                             "computed field",
+		`<w:fldSimple w:instr="AUTONUM"/>`:                                   "computed field",
 		styledRun("<w:b/><w:rPrChange"+by(1)+"><w:rPr/></w:rPrChange>", "x"): formatChanges,
-		"<w:customXmlInsRangeStart" + by(1) + "/>":                           "tracked change of a control",
+		"<w:customXmlInsRangeStart" + by(1) + "/>":                           "tracked control",
 	} {
 		kept := open(t, bodyFile(para(plain("One."), xml))).report.Kept
 		if !slices.Contains(kept, catalog.Kept{What: what, Count: 1}) {
@@ -102,10 +104,16 @@ func TestWhatCannotBeReadIsListed(t *testing.T) {
 }
 
 func TestWordsThatFillAControlHaveItsOwnLook(t *testing.T) {
-	control := wrapped("sdtPr", "<w:rPr><w:i/></w:rPr><w:showingPlcHdr/>") + wrapped("sdtContent", styledRun(valued("color", "808080"), "Name"))
-	o := open(t, bodyFile(para(plain("To "), wrapped("sdt", control))))
-	o.replace("Name", "Birch")
-	o.wantInExport(false, map[string]bool{"808080": false, "showingPlcHdr": false, `<w:i/></w:rPr><w:t xml:space="preserve">Birch`: true})
+	control := func(content string) string {
+		return wrapped("sdt", wrapped("sdtPr", "<w:rPr><w:i/></w:rPr><w:showingPlcHdr/>")+wrapped("sdtContent", content))
+	}
+	prompt := styledRun(valued("color", "808080"), "Name")
+	for _, body := range []string{para(plain("To "), control(prompt)), control(para(prompt))} {
+		o := open(t, bodyFile(body))
+		o.wantInExport(false, map[string]bool{body: true})
+		o.replace("Name", "Birch")
+		o.wantInExport(false, map[string]bool{"808080": false, "showingPlcHdr": false, `<w:i/></w:rPr><w:t xml:space="preserve">Birch`: true})
+	}
 }
 
 func TestTheTablesOfSymbolFontsHaveEachCodeOnce(t *testing.T) {
