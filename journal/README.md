@@ -45,6 +45,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 
 - [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
 - [Sheets](sheets.md): looks on characters and IDs on things, in place of guessing; where the build left its model, and the laws.
+- [Suggestions and comments on sheets](suggested-structure.md): the parts of a plan, one suggestion on top of another, and what a comment costs plain text.
 - [What a sheet's keys mean](sheet-vocabulary.md): ranges without ends, one rule for references, and what is listed to check.
 - [Converting pins to values](conversion.md): one edit that changes no character and loses to any other, and edits that were planned before it.
 - [One rule for plain rewrites](plain-rule.md): how a flat edit keeps notes and looks, how often it is wrong, and whether it says so.
@@ -57,6 +58,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
   **Partly replaced:** where the words come from, by [history from the log](history-from-the-log.md).
 - [History from the log](history-from-the-log.md): what an entry carries, the agreed order read backwards, and runs of typing.
 - [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
+  **Partly replaced:** the pins, by [Word files on sheets](word-on-sheets.md): an export that weaves one sheet, hidden words as objects, and what Word shows.
 - [What goes out](what-goes-out.md): internal comments, amendments that need no order, and pruning the kept file by what the export refers to.
 
 ## The pool
