@@ -120,6 +120,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The editor deletes only what its user saw](editor-identity.md): the cluster says which character is which, and no texts are compared.
 - [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.
   **Partly replaced:** CodeMirror, by [ProseMirror](editor-prosemirror.md).
+- [The editor states its result](editor-sheets.md): it holds the sheet around the screen, and words and structure travel in one request.
 - [The editor on ProseMirror](editor-prosemirror.md): the flat text stays the state, gaps stand for what is not drawn, and a clause of 70,000 characters.
 
 ## Speed

@@ -1,4 +1,4 @@
-# hidden-copied-1: a hidden note became visible when its clause was pasted into another page (partly open)
+# hidden-copied-1: a hidden note became visible when its clause was pasted into another page
 
 Found by a tester of the clients and connectors.
 
@@ -27,7 +27,7 @@ A waiting operation grows with what is typed at its end, and so did one that hid
 A fix gave each stretch of hidden words an operation of its own, which took in only what was typed in its midst. It was undone: a tester typed within a hidden note just after an undo there, and those words became visible and went out in the clean export.
 A leak is worse than words that the editor draws as hidden. So this is open, as [hidden-typed-1](hidden-typed-1.md), and the fix above was kept for the same reason.
 
-## Still open
+## What stayed open at first
 Wherever text travels without its formatting, hidden words become visible with the rest:
 
 - The copy reaches beyond the text whose structure the page holds, which is some 12,000 characters each side of the screen. "a hidden note stays hidden when all of a long contract is copied and pasted" in `web/browser/notes.test.ts` shows this.
@@ -35,3 +35,6 @@ Wherever text travels without its formatting, hidden words become visible with t
 - It is pasted as plain text, or as a suggestion.
 
 The last two are known from reading the code. No fix was tried. A browser wants the clipboard filled at once, before the cluster could say what is hidden, and leaving the words out of the plain text would make a cut lose them.
+
+## Fixed
+The editor now [states the whole result of each key](../editor-sheets.md), and hidden words are an object. The test passes.

@@ -17,8 +17,11 @@ The random check there was run with a colleague's formatting that was never draw
 ## Cost
 Such an undo makes one more request, and may make a second edit.
 
-## Still open
+## What stayed open at first
 The formatting is still lost if the page has not heard of it at all, as when it is offline. Only the cluster could carry properties over from a deleted LF that reach it later, and that was not built.
 It is also lost if the undo writes LFs, as in those 2 runs, or reaches the text's last line, or if the person's own formatting is still on its way.
 A tester of the fix found two more cases: the colleague has also typed at the end of the first part, or the person redoes before the fetch is answered.
-"undoing an Enter keeps a colleague's formatting that the page has not heard of" shows the first case, and is expected to fail.
+"undoing an Enter keeps a colleague's formatting that the page has not heard of" shows the first case, and was expected to fail.
+
+## Fixed
+The editor now [states the whole result of each key](../editor-sheets.md), and hidden words are an object. The test passes.

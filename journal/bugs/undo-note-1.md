@@ -19,6 +19,9 @@ Most of those lose it by writing an LF just before it ([unasked-note-3](unasked-
 ## Cost
 One more operation in the API, and nothing new on disk. Each move is one of the 127 times that an item can be pinned anew.
 
-## Still open
+## What stayed open at first
 With one character between two notes, press Enter behind the first, delete that character, the LF and the character behind the second, and undo all four before any is saved. The first note is then beside the second.
 "undoing unsaved keys between two footnotes…" in `web/browser/undo.test.ts` shows it. No fix of this was tried.
+
+## Fixed
+The editor now [states the whole result of each key](../editor-sheets.md), and hidden words are an object. The test passes.

@@ -16,6 +16,9 @@ When undo or redo writes LFs in the first cell of a waiting table, the table beg
 ## Cost
 If those LFs belong in the first cell, as when an Enter there is redone, the lines before them stand above the table, and no notice says so. The whole table used to become paragraphs.
 
-## Still open
+## What stayed open at first
 LFs in any other cell still make it paragraphs, since `make_table` makes a cell of each. Putting lines into a cell needs its ID, which the page does not have until the table is saved.
-"redoing a table and an Enter in one of its cells at once…" shows that, and is expected to fail.
+"redoing a table and an Enter in one of its cells at once…" shows that, and was expected to fail.
+
+## Fixed
+The editor now [states the whole result of each key](../editor-sheets.md), and hidden words are an object. The test passes.

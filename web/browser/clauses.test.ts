@@ -52,7 +52,8 @@ async function choose({ page }: Person, item: string): Promise<void> {
 
 const line = ({ page }: Person, words: string) => page.locator(".ProseMirror p", { hasText: words }).first();
 
-describe("a lawyer", { concurrency: 2 }, () => {
+// The tests share the browser's clipboard, so they take turns.
+describe("a lawyer", () => {
   test("moves a clause by its words alone, and it keeps its ID, its notes, its comment and the references to it", async (t) => {
     await load("moved", "notes");
     const was = await paragraphsOf("moved");
@@ -72,7 +73,10 @@ describe("a lawyer", { concurrency: 2 }, () => {
     const now = await paragraphsOf("moved");
     const summary = ({ id, text, objects = [] }: (typeof now)[0]) => [id, text, objects.map((object) => object.id)];
     assert.deepEqual(now.slice(0, 2).map(summary), [noted, clause].map(summary));
-    assert.equal(now.flatMap(({ fields = [] }) => fields).find(({ id }) => id === target.id)!.target_at, now[1].from);
+    assert.equal(
+      now.flatMap(({ fields = [] }) => fields).find(({ id }) => id === target.id)!.target_at,
+      now[1].from + target.target_at! - clause.from,
+    );
     const [comment] = await client().listAll<Comment>("/v1/docs/moved/comments", "comments");
     assert.deepEqual([comment.from, comment.to, ada.troubles], [0, 3, []]);
   });
@@ -97,7 +101,7 @@ describe("a lawyer", { concurrency: 2 }, () => {
     const ada = await arrive(t, "dragged");
     await ada.select("One ", "two ");
     await ada.press("Control+b");
-    const [from, to] = [(await ada.page.locator("span:text('two')").boundingBox())!, (await line(ada, "Four").boundingBox())!];
+    const [from, to] = [(await ada.page.locator(".sheet span:text('two')").boundingBox())!, (await line(ada, "Four").boundingBox())!];
     await ada.page.mouse.move(from.x + 8, from.y + 8);
     await ada.page.mouse.down();
     await ada.page.mouse.move(to.x + 200, to.y + 8, { steps: 5 });
@@ -183,6 +187,17 @@ describe("a lawyer", { concurrency: 2 }, () => {
     await ada.page.waitForSelector(".sheet p[data-label='(b)'] + table");
   });
 
+  test("sees a suggested clause and a suggested row as a clause and a row", async (t) => {
+    await createTable("suggested");
+    const { version: base } = await client().read("suggested");
+    await client().edit("suggested", { base, mode: "suggest", patches: [], operations: [{ op: "insert_row", at: 4 }] });
+    await client().edit("suggested", { base, mode: "suggest", patches: [{ at: 12, insert: "New clause.\n" }] });
+    const { page } = await arrive(t, "suggested");
+    await page.waitForSelector(".sheet tr.suggested-row:has(td + td) + tr:has-text('c')");
+    await page.waitForSelector(".sheet .suggested-block:has-text('New clause.') + p:has-text('End.')");
+    await page.screenshot({ path: "/tmp/ed/row.png" }); // SHOT
+  });
+
   test("hides words, reads them, shows them again and removes them", async (t) => {
     await createDocument(cluster, "hidden", "Pay 5m or 4m now.\n");
     const ada = await arrive(t, "hidden");
@@ -193,7 +208,6 @@ describe("a lawyer", { concurrency: 2 }, () => {
     await becomes("Pay 5m now.\n| or 4m");
     await ada.page.click(".sheet [data-kind=hidden]");
     await ada.page.waitForSelector("aside .footnote:has-text('or 4m')");
-    if (process.env.SHOTS) await ada.page.screenshot({ path: `${process.env.SHOTS}/hidden.png` });
     await ada.page.click("aside >> text=Unhide");
     await becomes("Pay 5m or 4m now.\n");
     await ada.press("Control+z");
@@ -223,7 +237,6 @@ describe("a lawyer", { concurrency: 2 }, () => {
     await page.click("button:has-text('To check (')");
     const [moved, lost] = [first, last].map(({ objects }) => page.locator(".to-check .card", { hasText: objects![0].text!.slice(0, 20) }));
     await page.waitForSelector(".to-check h3:text('After an edit by redrafter')");
-    if (process.env.SHOTS) await page.screenshot({ path: `${process.env.SHOTS}/to-check.png` });
     await moved.locator("text=Confirm").click();
     await moved.waitFor({ state: "detached" });
     await ada.select("Quite");

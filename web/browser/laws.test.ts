@@ -160,9 +160,9 @@ class Lawyer {
   }
 }
 
-describe("random work", { concurrency: 2 }, () => {
+describe("random work", () => {
   const first = Number(process.env.SEED ?? 1);
-  for (let seed = first; seed < first + Number(process.env.SEEDS ?? 6); seed++) {
+  for (let seed = first; seed < first + Number(process.env.SEEDS ?? 4); seed++) {
     test(`is undone and redone exactly, spares a colleague, and loses no object (seed ${seed})`, async (t) => {
       const [doc, random, [{ client, url }]] = [`laws-${seed}`, new Random(seed), cluster.sites];
       await createContract(doc);

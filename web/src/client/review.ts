@@ -4,7 +4,7 @@ import type { Client } from "./client";
 import type { Query } from "./link";
 import { docPath, idInPath } from "./path";
 import type { Ack, Snapshot } from "./protocol";
-import type { ItemToCheck, StructureOperation } from "./structure";
+import type { ItemToCheck, Slice, StructureOperation } from "./structure";
 
 export interface Page<T> {
   /** The same for all the pages of a document's list. */
@@ -26,7 +26,7 @@ export interface Byline {
 export interface Suggestion extends Byline {
   state: "pending" | "outdated";
   reason: string;
-  patches: { at: number; old: string; new: string }[];
+  patches: { at: number; old: string; new: string; slice?: Slice }[];
 }
 
 export interface Reply extends Byline {

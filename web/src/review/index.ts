@@ -244,7 +244,9 @@ export class ReviewTools {
     const { board, commenting } = this;
     const hue = hueOf({ author: this.author });
     return [
-      ...board.marks.filter((mark) => touches(mark, within)).flatMap((mark) => decorate(mark, mark.key === board.active, within)),
+      ...board.marks
+        .filter((mark) => touches(mark, within))
+        .flatMap((mark) => decorate(mark, mark.key === board.active, within, this.editor.view.text)),
       ...this.suggesting.unlisted.flatMap(({ id, changes }) => redline(`suggestions ${id}`, changes, hue, false, within)),
       ...(commenting.range ? [{ ...commenting.range, attributes: { class: "commented active" } }] : []),
     ];

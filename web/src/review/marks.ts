@@ -4,8 +4,11 @@ import type { AtVersion, Comment, Conflict, Suggestion } from "../client";
 import { h } from "../pages/dom";
 import { agentHue, authorName, hue } from "../pages/words";
 import { type Change, countPoints } from "../sync/change";
+import { clipOfSlice, gridOf } from "../structure/clip";
+import type { FlatText } from "../view/flat-text";
 import type { Decoration } from "../view/decorations";
 import { moveRange, type Range } from "../view/positions";
+import { touches } from "./proposal";
 
 /** More of a suggestion's new words than this are shown only on its card. */
 const mostInlineUnits = 5000;
@@ -62,9 +65,31 @@ export function redline(key: string, changes: Change[], hue: number, active: boo
   });
 }
 
-export function decorate(mark: Mark, active: boolean, within: Range): Decoration[] {
+/** New paragraphs and rows stand by themselves. Within the next paragraph they would seem to have its number, or its cell. */
+function suggestedBlocks({ key, item, changes }: SuggestionMark, i: number, active: boolean): Decoration[] {
+  const [{ from: above }, { new: words, slice }] = [changes[i], item.patches[i]];
+  const attributes = { class: `suggested${active ? " active" : ""}`, style: `--hue: ${hueOf(item)}`, "data-mark": key };
+  const drawWords = (text: string) => h("ins", attributes, withPilcrows(text).slice(0, -1));
+  const rows = slice && gridOf(clipOfSlice(slice));
+  if (!rows) return [{ above, key: `${key} ${i} ${active}`, draw: () => h("div", { class: "suggested-block" }, drawWords(words)) }];
+  return rows.map((cells, y) => {
+    const drawRow = () => h("tr", { class: "suggested-row" }, ...cells.map(({ text }) => h("td", {}, drawWords(`${text}\n`))));
+    const draw = (isInTable: boolean) => (isInTable ? drawRow() : h("table", { class: "ruled" }, h("tbody", {}, drawRow())));
+    return { above, key: `${key} ${i} ${active} ${y}`, isRow: true, draw };
+  });
+}
+
+function decorateSuggestion(mark: SuggestionMark, active: boolean, within: Range, text: FlatText): Decoration[] {
+  const isBlock = ({ from, to, insert }: Change) =>
+    from === to && insert.endsWith("\n") && insert.length <= mostInlineUnits && from < text.length && text.lineAt(from).from === from;
+  const blocks = mark.changes.flatMap((change, i) => (isBlock(change) && touches(change, within) ? suggestedBlocks(mark, i, active) : []));
+  const inline = mark.changes.filter((change) => !isBlock(change));
+  return [...blocks, ...redline(mark.key, inline, hueOf(mark.item), active, within)];
+}
+
+export function decorate(mark: Mark, active: boolean, within: Range, text: FlatText): Decoration[] {
   const { key, from, to } = mark;
-  if (mark.kind === "suggestions") return mark.item.state === "pending" ? redline(key, mark.changes, hueOf(mark.item), active, within) : [];
+  if (mark.kind === "suggestions") return mark.item.state === "pending" ? decorateSuggestion(mark, active, within, text) : [];
   const look = `${mark.kind === "comments" ? "commented" : "conflict"}${active ? " active" : ""}`;
   if (from < to) return [{ from, to, attributes: { class: look } }];
   return [{ at: from, key: `${key} ${look}`, draw: () => h("span", { class: `${look} gone`, "data-mark": key }) }];

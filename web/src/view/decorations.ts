@@ -19,13 +19,21 @@ export interface Widget {
   side?: Side;
 }
 
+/** An element above the paragraph that starts at a position or, if it `isRow`, above any table's row that holds that. */
+export interface Block {
+  above: number;
+  key: string;
+  isRow?: boolean;
+  draw(isInTable: boolean): HTMLElement;
+}
+
 /** Gives attributes to the paragraph that holds a position. */
 export interface ParagraphStyle {
   paragraph: number;
   attributes: Attributes;
 }
 
-export type Decoration = Span | Widget | ParagraphStyle;
+export type Decoration = Span | Widget | Block | ParagraphStyle;
 
 /** Works out the decorations for a range, each time that it is drawn. */
 export type Decorator = (range: Range) => Decoration[];
@@ -54,7 +62,7 @@ export class Decorations {
   draw(doc: Node, ranges: readonly Range[]): DecorationSet {
     const places = Places.of(doc);
     const all = [...this.sets.values()].flatMap((set) => (Array.isArray(set) ? set : ranges.flatMap(set)));
-    const drawn = all.flatMap((decoration) => place(decoration, places));
+    const drawn = all.flatMap((decoration) => place(decoration, doc, places));
     return DecorationSet.create(doc, drawn);
   }
 }
@@ -62,10 +70,11 @@ export class Decorations {
 function move(decoration: Decoration, changes: readonly Change[]): Decoration {
   if ("from" in decoration) return { ...decoration, ...moveRange(decoration, changes) };
   if ("at" in decoration) return { ...decoration, at: movePosition(decoration.at, changes, decoration.side ?? 1) };
+  if ("above" in decoration) return { ...decoration, above: movePosition(decoration.above, changes, -1) };
   return { ...decoration, paragraph: movePosition(decoration.paragraph, changes, -1) };
 }
 
-function place(decoration: Decoration, places: Places): Drawn[] {
+function place(decoration: Decoration, doc: Node, places: Places): Drawn[] {
   if ("from" in decoration) {
     const [from, to] = [places.toDoc(decoration.from), places.toDoc(decoration.to)];
     return from < to ? [Drawn.inline(from, to, decoration.attributes)] : [];
@@ -73,6 +82,13 @@ function place(decoration: Decoration, places: Places): Drawn[] {
   if ("at" in decoration) {
     const { at, key, draw, side = 1 } = decoration;
     return places.isDrawn(at) ? [Drawn.widget(places.toDoc(at), draw, { key, side })] : [];
+  }
+  if ("above" in decoration) {
+    const { above, key, isRow, draw } = decoration;
+    const $paragraph = doc.resolve(places.paragraphAt(above).pos);
+    const isInTable = !!isRow && $paragraph.depth > 0;
+    const pos = isInTable ? $paragraph.before($paragraph.depth - 1) : $paragraph.pos;
+    return places.isDrawn(above) ? [Drawn.widget(pos, () => draw(isInTable), { key: `${key} ${isInTable}`, side: -1 })] : [];
   }
   const { pos, node } = places.paragraphAt(decoration.paragraph);
   return places.isDrawn(decoration.paragraph) ? [Drawn.node(pos, pos + node.nodeSize, decoration.attributes)] : [];

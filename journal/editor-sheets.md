@@ -1,0 +1,44 @@
+# The editor states its result
+
+## The problem
+
+The editor sent bare words, and formatting afterwards in a request of its own. The server worked out from the words what had become of paragraphs and notes, and the page predicted that.
+Keys that were saved together made one patch, which the server read otherwise than each key alone. So the sync core kept back single characters, wrote spaces that nobody saw, and asked before some deletions.
+Eleven open bugs were left, each about steps that met in one request. Undo did not take back table commands, and a cut lost its notes.
+
+## Options
+
+None but the last was built, so they have no figures.
+
+| option | verdict |
+| --- | --- |
+| One request for each step | An hour offline would be thousands of edits, each waiting for the one before. |
+| Undo by `copy` from an earlier version | A version may expire after two minutes, and words that were never saved have none. |
+| Slices in ordinary patches, fitted by the server, with `undo` on the request | A paste and an undo can share a request, and the server hands marks on by the merged patch. It would again matter which keys are saved together. |
+| Table commands on the server, with their echo taken into the history | A catch-up hides the echo, and undo would need the slices from before it. |
+| **The page holds the sheet, and states the whole result** | Chosen. It costs a second copy of the rules for Enter, paste and tables, in TypeScript. |
+
+## What we chose
+
+- The excerpt has one `Character` for each unit near the screen: its look, its mark if it is an LF, and its objects. Neighbours share theirs, so a slice for undo is a slice of that array.
+- The planner turns a key into **statements** on characters. They lie on the sync core's pieces, so they move with the text, are in the draft, and go in the request that has the words. That request is `exact`: the server fits nothing.
+- Letters that are only typed, or only deleted, still go as a plain edit, since the rule for those gives the same result.
+- The page names new paragraphs, cells and copies itself. So it never has to wait for an answer to know what it has made.
+- A key that reaches beyond the excerpt is shown at once, and planned later. The answer is of the view as it was, and everything since is replayed on it. Nothing is sent meanwhile.
+
+**The page may be behind its own base.** It hears of words at once, and of structure a little later. So a request removes only the objects that it names, and any other on its deleted characters is listed.
+A line that gets another mark says what the page took it for, and the server carries over the ID and the properties that the page had not heard of.
+
+**A property follows the paragraph's ID, and a statement follows a character.** Formatting a paragraph and then pressing Enter in it moves the ID to another LF. So a mark keeps its unanswered settings, and they are said again wherever it goes.
+
+**A run of keys joins paragraphs at most once.** Undo finds the LF to give a mark back to by its ID. With two joins in one step, two hidden LFs could have the same ID after a redo.
+
+## What failed
+
+- Firefox drops a type of our own from the clipboard. Hidden words used to travel in an attribute of the HTML, where any program could read them. The HTML now says only where the slice is, and the page that pastes fetches it.
+- A request that was cut to fit 2 MiB sent nothing at all when its first piece was just too long. A unit test found that.
+- Two browser tests that ran at once shared one clipboard, and pasted each other's clauses.
+
+## Limits
+
+An Enter that is concurrent with a colleague's change to that paragraph gives the change to the first part only. If the change made a table, the second part lies outside it.
