@@ -19,6 +19,22 @@ The conversion is then a restore of that sheet onto the bare text, with the weak
 
 Some facts were never stored. A table of contents is taken to be right at the conversion. A note has only its words and its references, and no formatting.
 
+## Who logs it, and when
+
+A site logs it when an edit or a decision first needs it, and holds that back until it has merged one. So every version with a new edit has a conversion.
+
+| option | verdict |
+| --- | --- |
+| Only the deciding site | No. Three sites with waiting edits would pass the role around, each for a job of seconds. |
+| Any site, under a random ID | No. Three conversions would each add 14,000 pins that no edit removes. |
+| **Any site, under an ID made from the version** | Chosen. Sites that convert one version log copies of one edit. It is in the history's log and not in its list, and its time is charged to no client. |
+| At the upgrade, or at the first read | No. A start loads no text, and a site that is cut off must still answer reads. |
+
+Every client that read the document before its first edit has the converted version as its base. Reading that through the old code would cost each of them 0.8 s in the 3 MB contract.
+So a conversion records its base and its result in a register, and an edit on that base is planned on the result, which has the same sheet. Only a still older base takes the slow way, in a job.
+
+The conversion leaves three pins for each tracked insertion that format 8 accepted, since only those say which words get the mark `[Word]`. A key in their look lost: words typed beside them would inherit it.
+
 ## Checks
 
 The new view, headings, styles and stream of markers were compared with the old for 12 real files, two stored imports of earlier builds, a generated contract, a typed text and a file made to have the rare things.
