@@ -64,7 +64,8 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 // The planted build imports and accepts as format 8 did, with no ranks and no edges.
 func TestChangesOfFormat8KeepTheirOrderThoughEarlierAcceptsLeftNoTrace(t *testing.T) {
 	build := labtest.PlantAll(t,
-		labtest.Change{File: "formats/docx/changes.go", From: "\tc.rank()\n"},
+		labtest.Change{File: "formats/docx/suggestions.go", From: "rank(s, group, i+1)\n", To: "_ = i\n"},
+		labtest.Change{File: "core/review/rank.go", From: " || s.hasMargins || s.Guards[0].Tracked != nil", To: " || s.hasMargins"},
 		labtest.Change{File: "core/review/decision.go", From: "\tdecision.Pins = append(decision.Pins, s.edgesAtAcceptance(decision.Patches)...)\n"})
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
 	file := wordFileOf(wordParagraph(wordRun("Pay "), wordInsertion(1, "1"), wordInsertion(2, "25"), wordInsertion(3, "0"), wordRun(" euros.")), "")

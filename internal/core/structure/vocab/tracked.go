@@ -64,29 +64,8 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 			p.SetPlace(id, sheet.Place{State: sheet.Gone})
 		}
 	}
-	recode(p, from)
-	recode(p, from+t.Inserted.Len())
-}
-
-// recode is for the fields whose markers are objects at an offset. A change may have added to their code, or taken from it.
-func recode(p *sheet.Plan, at int) {
-	var field sheet.ID
-	codes := map[sheet.ID]string{}
-	for _, o := range p.Objects(at, at) {
-		switch content := p.Content(o.ID); content.Get(KindKey) {
-		case FieldStart:
-			field = o.ID + apartSuffix
-		case FieldCode:
-			codes[field] = JoinCode(codes[field], content.Get(TextKey))
-		case FieldResult, FieldEnd:
-			field = ""
-		}
-	}
-	for id, code := range codes {
-		if content := p.Content(id); content != "" && content.Get(TargetKey) != code {
-			p.SetContent(id, content.With(TargetKey, code).With(TargetLabelKey, "").With(ShortestKey, ""))
-		}
-	}
+	RereadCode(p, from)
+	RereadCode(p, from+t.Inserted.Len())
 }
 
 func textUpToLastEnd(words string) string { return words[:strings.LastIndexByte(words, '\n')+1] }
