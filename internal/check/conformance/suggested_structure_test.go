@@ -220,3 +220,11 @@ func TestACommentLeavesPlainTextPlainAndIsNoChangeInItsHistory(t *testing.T) {
 		t.Errorf("words typed among bold ones are %s", d.slice(9, 12))
 	}
 }
+
+func TestTheListOfSuggestionsQuotesNoHiddenWords(t *testing.T) {
+	hidden := `<w:r><w:rPr><w:vanish/></w:rPr><w:t>Secret</w:t></w:r>`
+	body := wordParagraph(wordRun("It is "), "<w:ins"+trackedAt(1)+">"+wordRun("not")+hidden+wordRun(" yet ")+"</w:ins>", wordRun("due."))
+	if list := importedDoc(t, nearCluster(t).Nodes[0], wordFileOf(body, "")).get("/suggestions").body; strings.Contains(list, "Secret") || !strings.Contains(list, `"kind":"hidden"`) {
+		t.Errorf("the list is %s", list)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/google/jsonschema-go/jsonschema"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 )
 
@@ -176,7 +177,10 @@ func contentOf(example any) object {
 
 func schemaOf(example any) *jsonschema.Schema {
 	schema, err := jsonschema.ForType(reflect.TypeOf(example), &jsonschema.ForOptions{
-		TypeSchemas: map[reflect.Type]*jsonschema.Schema{reflect.TypeFor[time.Time](): {Type: "string", Format: "date-time"}},
+		TypeSchemas: map[reflect.Type]*jsonschema.Schema{
+			reflect.TypeFor[time.Time]():           {Type: "string", Format: "date-time"},
+			reflect.TypeFor[operation.HeldSlice](): {Type: "object"},
+		},
 	})
 	if err != nil {
 		panic(err) // a type of our own that JSON cannot hold

@@ -67,10 +67,18 @@ func (item *Suggestion) describeWords(p *sheet.Plan, doc string) {
 		from, length := patch.At+shift, utf8.RuneCountInString(patch.New)
 		slice := p.Slice(from, from+length)
 		if len(slice.Objects) > 0 || slices.ContainsFunc(slice.Runs, func(run text.Run) bool { return run.Look != "" }) {
-			item.Patches[i].Slice = new(operation.SliceOf(p.Sheet, doc, from, from+length))
+			item.Patches[i].Slice = withoutHiddenWords(operation.SliceOf(p.Sheet, doc, from, from+length))
 		}
 		shift += length - utf8.RuneCountInString(patch.Old)
 	}
+}
+
+// withoutHiddenWords is for a list that agents read.
+func withoutHiddenWords(slice operation.Slice) *operation.Slice {
+	for i := range slice.Objects {
+		slice.Objects[i].Holds = nil
+	}
+	return &slice
 }
 
 func (item *Suggestion) describeKeptWords(p *sheet.Plan) {

@@ -113,7 +113,7 @@ func (p *planner) put(op Operation) error {
 		return errBeyond
 	}
 	if o.Holds != nil && p.Content(o.ID) == "" {
-		words, err := p.checkSlice(o.Holds)
+		words, err := p.checkSlice((*Slice)(o.Holds))
 		if err := cmp.Or(err, p.spend(0, workPerThing*len(words.Runs))); err != nil {
 			return err
 		}

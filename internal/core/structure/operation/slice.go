@@ -44,13 +44,16 @@ type Paragraph struct {
 
 // Object is one that stays with a character of the slice.
 type Object struct {
-	ID       sheet.ID `json:"id"`
-	At       int      `json:"at"`
-	Side     string   `json:"side" jsonschema:"left or right: which neighbouring character it stays with"`
-	Order    int64    `json:"order,omitzero"`
-	UnsureBy string   `json:"unsure_by,omitzero" jsonschema:"the edit that left it unsure of its place, if one did"`
-	Holds    *Slice   `json:"holds,omitzero" jsonschema:"the words of a hidden object"`
+	ID       sheet.ID   `json:"id"`
+	At       int        `json:"at"`
+	Side     string     `json:"side" jsonschema:"left or right: which neighbouring character it stays with"`
+	Order    int64      `json:"order,omitzero"`
+	UnsureBy string     `json:"unsure_by,omitzero" jsonschema:"the edit that left it unsure of its place, if one did"`
+	Holds    *HeldSlice `json:"holds,omitzero" jsonschema:"the words of a hidden object"`
 }
+
+// HeldSlice is a Slice within another. It has a name of its own, so that their schema has no cycle.
+type HeldSlice Slice
 
 var sideNames = [...]string{text.Left: "left", text.Right: "right"}
 
@@ -60,7 +63,7 @@ func SliceOf(s *sheet.Sheet, document string, from, to int) Slice {
 	slice.Last = new(ParagraphOf(s.ParagraphAt(to).Mark))
 	for i, o := range slice.Objects {
 		if slice.Kinds[string(o.ID)] == vocab.Hidden {
-			slice.Objects[i].Holds = new(describe(s, document, vocab.SliceOf(s.Content(o.ID))))
+			slice.Objects[i].Holds = new(HeldSlice(describe(s, document, vocab.SliceOf(s.Content(o.ID)))))
 		}
 	}
 	return slice
