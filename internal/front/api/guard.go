@@ -41,7 +41,6 @@ var (
 	toEdit       = right{roles: []auth.Role{auth.Editor, auth.Agent, auth.Administrator}}
 	toCreate     = right{roles: []auth.Role{auth.Editor, auth.Administrator}}
 	toImport     = right{roles: toCreate.roles, changesText: true}
-	toFormat     = right{roles: toEdit.roles, changesText: true}
 	toShare      = right{roles: []auth.Role{auth.Editor, auth.Administrator}, ownScope: true, changesText: true} // A share lets someone else change it.
 	toDecide     = right{roles: []auth.Role{auth.Editor, auth.Administrator}, changesText: true}
 	toReject     = right{roles: toDecide.roles} // Who may only suggest may reject only their own.

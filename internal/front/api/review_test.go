@@ -79,9 +79,14 @@ func TestTrimmingKeepsTheMeaningAndAlwaysChangesTheQuotedWords(t *testing.T) {
 func TestACredentialThatMayOnlySuggest(t *testing.T) {
 	r := newSecureRig(t)
 	junior, _ := r.issue(r.authority, auth.Grant{Name: "jo", Role: auth.Editor, Docs: []string{"*"}, SuggestOnly: true}, 1e12)
+	const bold = `{"id":"jo:2","base":"v1","mode":%q,"operations":[{"op":"format","to":1,"set":{"bold":true}}]}`
 	for mode, status := range map[string]int{"": 403, "merge": 403, "if_unchanged": 403, "suggest": 202, "other": 400} {
 		r.wantAs(junior, edits, fmt.Sprintf(`{"id":"jo:1","base":"v1","mode":%q,"patches":[{"at":0,"insert":"x"}]}`, mode), status)
+		if status != 202 {
+			r.wantAs(junior, "POST /v1/docs/contract/structure", fmt.Sprintf(bold, mode), status)
+		}
 	}
+	r.wantAs(junior, "POST /v1/docs/contract/structure", fmt.Sprintf(bold, "suggest"), 200) // The fake node applies everything.
 	r.wantAs(junior, "POST /v1/docs/contract/suggestions/jo:1/accept", "", 403)
 	r.wantAs(junior, "PUT /v1/docs/contract/shares/friend", `{"name":"al","role":"editor"}`, 403)
 }

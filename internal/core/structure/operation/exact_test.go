@@ -60,7 +60,7 @@ func TestBadExactRequestsAreRefused(t *testing.T) {
 		"no side":       {Op: "put", Object: &operation.Object{ID: "a"}},
 		"before":        {Op: "put", Object: &operation.Object{ID: "a", Side: "left", At: -1}},
 		"beyond":        {Op: "put", Object: &operation.Object{ID: "a", Side: "left", At: 1000}},
-		"hidden runs":   {Op: "put", Object: &operation.Object{ID: "a", Side: "left", Holds: &operation.Slice{Runs: []operation.Run{{Length: 1}}}}},
+		"hidden runs":   {Op: "put", Object: &operation.Object{ID: "a", Side: "left", Holds: &operation.HeldSlice{Runs: []operation.Run{{Length: 1}}}}},
 		"a copy's ID":   {Op: "copy_object", ID: "a/b", Of: "7"},
 		"take beyond":   {Op: "take", ID: "7", At: 1000},
 		"no paragraph":  {Op: "set_paragraph"},
