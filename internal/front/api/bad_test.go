@@ -28,6 +28,7 @@ var badEdits = map[string]string{
 	"trailing garbage":   withPatches(`{"at":0}`) + `x`,
 	"two objects":        withPatches(`{"at":0}`) + `{}`,
 	"trailing comma":     withPatches(`{"at":0},`),
+	"a slice":            withPatches(`{"at":0,"delete":1,"slice":{"text":"a"}}`),
 	"byte order mark":    "\ufeff" + withPatches(`{"at":0}`),
 	"nested too deep":    withField(`"id":"a:1","x":` + strings.Repeat("[", 20000) + strings.Repeat("]", 20000)),
 	"repeated name":      withField(`"id":"a:1","id":"a:2"`),

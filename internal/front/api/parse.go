@@ -115,6 +115,10 @@ func (p *parser) patch() (_ docs.Patch, copied *operation.Copy) {
 			inserted = p.text("insert")
 		case "copy":
 			copied = p.copy()
+		case "slice":
+			if p.value() != nil { // Passing over it would make a deletion of a move.
+				p.fail(errors.New("a patch can have a slice only in POST /v1/docs/{doc}/structure: send it there, or use copy"))
+			}
 		default:
 			p.skipUnknown(name, reflect.TypeFor[describedPatch]())
 		}

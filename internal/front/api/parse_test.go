@@ -31,12 +31,13 @@ func FuzzParseEdit(f *testing.F) {
 		var want editRequest
 		var shape *struct {
 			Patches []struct {
-				At *int `json:"at"`
+				At    *int `json:"at"`
+				Slice any  `json:"slice"`
 			} `json:"patches"`
 		}
 		valid := unmarshal(body, &want) == nil && json.Unmarshal(body, &shape) == nil && shape != nil
 		for i := 0; valid && i < len(shape.Patches); i++ {
-			valid = shape.Patches[i].At != nil
+			valid = shape.Patches[i].At != nil && shape.Patches[i].Slice == nil
 		}
 
 		scratch := bytes.Clone(body)

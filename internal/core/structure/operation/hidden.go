@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -164,4 +166,42 @@ func (p *planner) show(id sheet.ID, at int, c *copier) {
 	}
 	p.arrange(at, beside[:i])
 	p.arrange(at+words.Len(), beside[i+1:])
+}
+
+// changesWhatIsHidden reports whether the request's slices or operations have hidden or shown any words of the text, by a look,
+// a style or a definition. It leaves aside the words that its other patches write, which look as they did.
+func (p *planner) changesWhatIsHidden() bool {
+	var deleted, written []sheet.Span
+	statesLooks, shift := len(p.request.Operations) > 0, 0
+	for _, patch := range p.request.Patches {
+		from, length := patch.At+shift, utf8.RuneCountInString(patch.Insert)
+		if patch.Copy != nil {
+			length = patch.Copy.To - patch.Copy.From
+		}
+		if patch.Slice != nil {
+			statesLooks, length = true, utf8.RuneCountInString(patch.Slice.Text)
+		} else {
+			written = append(written, sheet.Span{From: from, To: from + length})
+		}
+		deleted = append(deleted, sheet.Span{From: patch.At, To: patch.At + patch.Delete})
+		shift += length - patch.Delete
+	}
+	return statesLooks && hiddenOutside(p.base, deleted) != hiddenOutside(read.Open(p.Sheet), written)
+}
+
+// hiddenOutside joins the hidden words that are in the text, but in none of some sorted ranges.
+func hiddenOutside(d *read.Document, ranges []sheet.Span) string {
+	var joined strings.Builder
+	for _, words := range d.HiddenWords() {
+		for ; len(ranges) > 0 && ranges[0].From < words.To; ranges = ranges[1:] {
+			joined.WriteString(d.Sheet.Text(words.From, max(words.From, ranges[0].From)))
+			if words.From = max(words.From, ranges[0].To); words.From >= words.To {
+				break
+			}
+		}
+		if words.From < words.To {
+			joined.WriteString(d.Sheet.Text(words.From, words.To))
+		}
+	}
+	return joined.String()
 }

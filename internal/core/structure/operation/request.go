@@ -193,6 +193,9 @@ func (p *planner) applyAll() error {
 			return err
 		}
 	}
+	if p.request.IsUnseen && p.changesWhatIsHidden() {
+		return problem.New(problem.Forbidden, "this would hide or show words, which is for a person: ask an editor, or move them with copy")
+	}
 	return p.applySplices()
 }
 

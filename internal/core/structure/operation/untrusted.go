@@ -82,6 +82,9 @@ func (p *planner) checkSlice(s *Slice) (slice sheet.Slice, err error) {
 		if err != nil {
 			return slice, err
 		}
+		if p.request.IsUnseen && p.Base().Place(o.ID).State != sheet.Firm {
+			place.State = sheet.Unsure // Only a person takes something off the list by saying where it belongs.
+		}
 		slice.Objects = append(slice.Objects, sheet.Object{ID: o.ID, Place: place})
 	}
 	if err := slice.Check(); err != nil {
