@@ -101,7 +101,7 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if edit.asks() && !s.sureFor(c) {
 		return s.awaitNews(c, errUnconfirmed)
 	}
-	if s.converting[edit.Doc] {
+	if s.converting[edit.Doc] && (c.planning.begun || base.Vector == d.Version()) {
 		return s.awaitNews(c, errConverting)
 	}
 	if fits, why := s.checkFit(c, d, edit, base); !fits {

@@ -20,6 +20,7 @@ import (
 type planning struct {
 	accepts *review.Suggestion // that a decision applies, which plans it in its own way
 	begun   bool
+	isEarly bool         // it began before the document had been converted
 	long    bool         // it is done in a job, and its payer was charged beforehand
 	ended   bool         // that job has
 	moot    *atomic.Bool // the call has been answered, so that job need not start
@@ -49,7 +50,7 @@ const (
 
 // plan works once for each call, which must have its key. If the edit is not ready, it must wait.
 func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vector) (ready bool) {
-	if c.planning.begun {
+	if c.planning.begun && !c.planning.isEarly {
 		return true
 	}
 	t, err := s.state.Docs.TextForBase(d, base)
@@ -59,8 +60,14 @@ func (s *Service) plan(c *call, d *document.Document, edit *Edit, base mesh.Vect
 	if !stored.MayHaveStructure(t) && !c.planning.statesStructure() {
 		return true
 	}
-	if s.awaitConversion(d, t) {
-		return false
+	mustConvert := s.awaitConversion(d, t)
+	// The conversion is of no help to an edit on an older base, which would run out of time if it waited for one and then for the other.
+	if mustConvert && !c.planning.begun && base != t.Version() && !edit.IsPlanned && c.planning.isNeeded(t, base, edit) {
+		c.planning.begun, c.planning.isEarly = true, true
+		s.planInJob(c, t.FreezeFor(base), edit, base)
+	}
+	if mustConvert || c.planning.begun {
+		return !mustConvert
 	}
 	if c.planning.begun = true; edit.IsPlanned || !c.planning.isNeeded(t, base, edit) {
 		return true

@@ -57,7 +57,7 @@ func (c *change) pairInTurn(old bounds, lines []line) {
 }
 
 // findHolders gives each new line one of the region's cells, so that those stay in their order.
-// As many lines as can keep their model's. Any other joins the line before it.
+// As many lines as can keep their model's. Any other joins the line before it, unless it is a clause that has only passed a table.
 func (c *change) findHolders(r region) {
 	cellOf := make([]int, r.old.count()) // by old line, the first one in its cell
 	for k := range cellOf {
@@ -74,12 +74,38 @@ func (c *change) findHolders(r region) {
 		}
 	}
 	inOrder, holder := longestRising(cells), r.old.from
-	for i := range lines {
+	for i, l := range lines {
 		if len(inOrder) > 0 && candidates[inOrder[0]] == i {
 			holder, inOrder = cells[inOrder[0]], inOrder[1:]
+		} else if isInTable(c.old.lines[holder].mark) && !isInTable(c.old.lines[l.model].mark) {
+			before, behind := c.old.lines[holder].mark, c.markAt(c.old.end(r.old.to-1).at+1)
+			if i == 0 {
+				before = c.markAt(c.old.start(r.old.from) - 1)
+			}
+			if len(inOrder) > 0 {
+				behind = c.old.lines[cells[inOrder[0]]].mark
+			}
+			if !isInOneTable(before, behind) {
+				holder = l.model
+			}
 		}
 		lines[i].holder = holder
 	}
+}
+
+// markAt is that of the old line with an offset. There is none outside the text.
+func (c *change) markAt(offset int) sheet.Mark {
+	if offset < 0 || offset > c.base.Len() {
+		return ""
+	}
+	return c.base.ParagraphAt(offset).Mark
+}
+
+// isInOneTable reports whether a line between two others would cut their table in two, if it were not in a cell.
+func isInOneTable(a, b sheet.Mark) bool {
+	return slices.ContainsFunc(vocab.PathOf(a.Props()), func(c grid.Container) bool {
+		return c.Kind == grid.Table && slices.ContainsFunc(vocab.PathOf(b.Props()), func(d grid.Container) bool { return d.Kind == c.Kind && d.ID == c.ID })
+	})
 }
 
 // longestRising returns the indexes of the longest series of values that never falls.

@@ -12,6 +12,7 @@ import (
 
 // A change is the lines that some patches touch, before and after, and what has become of their words.
 type change struct {
+	base     *sheet.Sheet
 	old, new side
 	regions  []region
 	spans    []sheet.Span   // the looks of the old lines
@@ -100,7 +101,7 @@ func (s *side) words(line int) string {
 
 // readChange reads all that the rule needs of the sheet, and no more than the lines that the patches touch.
 func readChange(s *sheet.Sheet, patches []text.Patch) *change {
-	c := &change{symbols: map[string]int{}}
+	c := &change{base: s, symbols: map[string]int{}}
 	for len(patches) > 0 {
 		var lines []sheet.Paragraph
 		n, end := 0, none
