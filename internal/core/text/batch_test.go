@@ -185,3 +185,20 @@ func (w *twins) age() {
 		w.twin = must(decode(bytes.NewReader(w.twin.Freeze().Encode()), &w.narrow))
 	}
 }
+
+// A deletion was sent to two sites, and somebody then typed there. His base has one copy, so the other is no rival.
+func TestAnEditIsNoRivalOfTheSecondCopyOfADeletionThatItHadSeen(t *testing.T) {
+	limits := defaultLimits
+	limits.shortBlocks, limits.parallelEdits, limits.coldHistory = 0, 2, coldLimits{}
+	d := newDoc(mesh.Vector{}, &limits)
+	d.Apply(&Edit{Patches: []Patch{{Insert: "in 30 days"}}})
+	deletion := Edit{Site: 1, Base: firstVersion, Key: 1, Author: Author{Name: "ann"}, Patches: []Patch{{At: 3, Delete: 2}}}
+	d.Apply(&deletion)
+	retry := deletion
+	retry.Site = 2
+	typing := Edit{Base: d.Version(), Key: 2, Author: Author{Name: "bob"}, Patches: []Patch{{At: 3, Insert: "45"}}}
+	changes := d.ApplyAll([]*Edit{&retry, &typing}, nil)
+	if listed := slices.Collect(d.Freeze().Conflicts(d.Version(), 0)); changes[1].Overlap || len(listed) > 0 {
+		t.Errorf("the change is %+v, and the conflicts are %+v", changes[1], listed)
+	}
+}

@@ -48,10 +48,9 @@ func (m *merge) appendEnds(ends []claim, l *claimList, oldest patchID, after, be
 	return ends
 }
 
-// mayHaveCopies is always true in a partition, since the copies in its batch have not been linked yet.
 func (m *merge) mayHaveCopies(id patchID) bool {
 	_, hasNotes := m.patches.notes[id]
-	return hasNotes || m.partial != nil
+	return hasNotes
 }
 
 // isDeleted reports whether the version has deleted a slot's character. It is called as read is.

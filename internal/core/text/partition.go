@@ -123,7 +123,8 @@ func (b *batch) distribute(d *Doc, lookups []*lookup) {
 
 func byWeight(x, y *partition) int { return cmp.Compare(x.weight, y.weight) }
 
-// run stops at a copy, and leaves that and the rest to complete.
+// run stops at a copy, and leaves the rest to complete: they can be judged only once it has been linked to its earlier copies.
+// An insert proves to be a copy before it is merged, and is left too. A deletion does so only by its claim.
 func (l *partition) run(d *Doc) {
 	whole, part := l.doc.whole, l.doc.part
 	l.newest = append(l.newest[:0], d.history.newest...)
@@ -137,7 +138,7 @@ func (l *partition) run(d *Doc) {
 				return
 			}
 			l.doc.blocks = d.blocks[:s.last+1] // so that nothing asks for the document's last leaf
-			if l.mergePartly(s); !s.partial.done {
+			if l.mergePartly(s); !s.partial.done || len(s.partial.meeting.copies) > 0 {
 				return
 			}
 		}
