@@ -27,9 +27,16 @@ could not show a new row, and went with that code when [structure became sheets]
 
 ## Cost
 
-The generated contract of 3 million characters, on three busy cores, as the mean of three runs:
+The generated contract of 3 million characters, on eight cores of a busy machine. The builds were timed alternately, 0.2 three times and this one twice.
 
-FIGURES
+| | 0.2 | on sheets |
+| --- | --- | --- |
+| import | 1.30 to 1.39 s | 1.76 to 1.97 s |
+| the memory that it reserves | 121 MB | 119 MB |
+| export | 0.55 to 0.70 s | 1.18 to 1.38 s |
+| clean export | 0.99 to 1.48 s | 1.28 to 1.36 s |
+
+So an export takes about twice as long. A profile puts most of the difference in reading fields and objects, each of which is now a look-up among the registers. Nothing has been done about that yet.
 
 ## Not built
 

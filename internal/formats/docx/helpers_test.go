@@ -202,12 +202,21 @@ func (o opened) decide(id string, verdict review.Act) {
 		o.Fatalf("%+v was %s", s.Changes(), decision.Verdict)
 	}
 	o.Merge(0, decision)
+	for { // A rejection asks for that of each suggestion on top of it.
+		requests := review.TextOf(d, d.Version()).Requests()
+		if len(requests) == 0 {
+			return
+		}
+		o.Merge(0, review.Decide(d, requests[0], func(mesh.Vector) bool { return true }))
+	}
 }
 
 func (o opened) decideAll(verdict review.Act) {
 	o.Helper()
 	for _, s := range o.at(0).Suggestions {
-		o.decide(s.ID, verdict)
+		if s.On == "" || o.suggestion(s.ID) != nil {
+			o.decide(s.ID, verdict)
+		}
 	}
 }
 
