@@ -7,11 +7,14 @@ A new column does the like. Beside a deletion of the table, one cell comes back.
 ## Cause
 `enterCell` looks at the next paragraph only at its base.
 
-## Still open
+## What stayed open at first
 A fix was built and not kept. `enter_cell` noted in the mark that the paragraph had been put there. On reading, such a paragraph lay outside the table if the next was not in its cell and a later one was.
 The test below then passed. But when the old row was deleted afterwards, the paragraph became a cell again, since its mark still names that. Nor can it help beside a deletion of the table, and it needs a new key on disk.
 
 The operation was kept: the bug that it fixed needs no concurrent edit.
 
 ## Tests
-`TestBugACellThatIsEnteredBesideANewRowStaysInOnePiece`, which is expected to fail.
+`TestBugACellThatIsEnteredBesideANewRowStaysInOnePiece`, which was expected to fail.
+
+## Now listed
+`enter_cell` has gone. The paragraph and the new row are inserts at one place, and so a listed conflict. The cell can be in two pieces until that is settled: see `web/browser/undo.test.ts`.

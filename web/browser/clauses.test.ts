@@ -5,7 +5,8 @@ import { readFileSync } from "node:fs";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Comment, ItemToCheck } from "../src/client";
-import type { Paragraph } from "../src/structure/protocol";
+import { pause } from "../src/client/client";
+import type { Paragraph, Structure } from "../src/structure/protocol";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { agentReplaces, newest } from "./lawyer";
 import { eventually, launch, Person } from "./person";
@@ -104,6 +105,8 @@ describe("a lawyer", () => {
     const [from, to] = [(await ada.page.locator(".sheet span:text('two')").boundingBox())!, (await line(ada, "Four").boundingBox())!];
     await ada.page.mouse.move(from.x + 8, from.y + 8);
     await ada.page.mouse.down();
+    await pause(300); // A quicker move selects.
+    await ada.page.mouse.move(from.x + 14, from.y + 8, { steps: 3 });
     await ada.page.mouse.move(to.x + 200, to.y + 8, { steps: 5 });
     await ada.page.mouse.up();
     const sketch = async () => (await paragraphsOf("dragged")).map(({ text, runs = [] }) => `${text}${runs.map(({ from }) => from)}`);
@@ -112,7 +115,7 @@ describe("a lawyer", () => {
     await eventually(async () => assert.deepEqual(await sketch(), ["One two three4", "Four", ""]));
   });
 
-  test("deletes commented words of a plain text, and undo gives them their comment again", async (t) => {
+  test("deletes commented words of a plain text, and undo and paste give them their comment again", async (t) => {
     await createDocument(cluster, "commented", "Pay the rent.\n");
     await client()
       .review("commented")
@@ -125,6 +128,11 @@ describe("a lawyer", () => {
     await ada.indicates("saved");
     const [{ from, to }] = await client().listAll<Comment>("/v1/docs/commented/comments", "comments");
     assert.deepEqual([from, to], [4, 12]);
+    await ada.press("Control+Home", "Shift+ArrowDown", "Control+x", "Enter", "Control+v");
+    await ada.indicates("saved");
+    const [moved] = await client().listAll<Comment>("/v1/docs/commented/comments", "comments");
+    const { structured } = await client().call<Structure>("/v1/docs/commented/structure");
+    assert.deepEqual([moved.from, moved.to, structured], [5, 13, false]);
   });
 
   test("pastes cells into cells, and into another document as a table", async (t) => {
@@ -195,7 +203,18 @@ describe("a lawyer", () => {
     const { page } = await arrive(t, "suggested");
     await page.waitForSelector(".sheet tr.suggested-row:has(td + td) + tr:has-text('c')");
     await page.waitForSelector(".sheet .suggested-block:has-text('New clause.') + p:has-text('End.')");
-    await page.screenshot({ path: "/tmp/ed/row.png" }); // SHOT
+  });
+
+  test("types within a suggestion's words, and its card follows", async (t) => {
+    await createDocument(cluster, "carded", "Pay in thirty days.\n");
+    await client().replace("carded", { base: (await client().read("carded")).version, old: "thirty", new: "ninety", mode: "suggest" });
+    const ada = await arrive(t, "carded");
+    const accept = ada.page.locator(".margin button:text-is('Accept')");
+    await accept.waitFor();
+    await pause(1500); // The next question is then asked at once, before the key is saved.
+    await ada.select("Pay in thi");
+    await ada.type("x");
+    await accept.waitFor({ state: "hidden" });
   });
 
   test("hides words, reads them, shows them again and removes them", async (t) => {

@@ -330,6 +330,38 @@ test("undo puts a cell's first paragraph back, though the one before its table w
   assert.deepEqual(await saved("restored-cell"), was);
 });
 
+test("a paragraph that undo puts back in a table's first cell, while someone adds a row before that, is listed as a conflict", async (t) => {
+  const { view, settle, holdTyping } = await open(t, "beside-new-row");
+  const [{ client }] = cluster.sites;
+  view.replace([{ from: at("p"), to: at("p") }], "\n");
+  view.replace([{ from: at("O"), to: at("p") + 1 }], "");
+  await settle();
+  const resume = holdTyping();
+  view.undo();
+  const { version: base } = await client.read("beside-new-row");
+  resume();
+  await settle();
+  await client.edit("beside-new-row", { base, patches: [], operations: [{ op: "insert_row", at: at("O") }] });
+  const { value: conflict } = await client.review("beside-new-row").conflicts().next();
+  assert.deepEqual([conflict.from, conflict.to], [at("O"), at("O") + 4]);
+});
+
+test("undo brings back more clauses than one request has room for", async (t) => {
+  const [{ client }] = cluster.sites;
+  const text = "The Buyer pays.\n".repeat(6000);
+  await createDocument(cluster, "long", text);
+  await colleague("long", [{ op: "paragraph", from: 0, to: text.length, set: clause(0) }]);
+  const { view, settle, close } = await openBare(client, "long");
+  t.after(close);
+  const whole = () => client.slice("long", { from: 0, to: text.length });
+  const was = await whole();
+  view.replace([{ from: 4, to: text.length - 4 }], "");
+  await settle();
+  view.undo();
+  await settle();
+  assert.deepEqual(await whole(), was);
+});
+
 test("undoing several Deletes behind a footnote as one step leaves the note before them all", async (t) => {
   const { view, settle, note, notes } = await openAtNote(t, "deletes-behind");
   for (const continues of [false, true]) view.replace([{ from: note, to: note + 1 }], "", "delete", { continues });

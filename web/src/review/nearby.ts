@@ -31,13 +31,15 @@ export class Nearby {
   private dueMs = 0;
   private askedAt = -Infinity;
   private busy = false;
+  /** The person has typed here. An answer has that only once it is saved. */
+  private awaitsTyping = false;
 
   constructor(
     private editor: EditorContext,
     readonly kind: Kind,
     private changed: () => void,
   ) {
-    editor.view.follow((changes) => this.follow(changes));
+    editor.view.follow((changes, own) => this.follow(changes, own));
     editor.onEdits((edits) => this.hear(edits));
   }
 
@@ -96,10 +98,12 @@ export class Nearby {
     return { next, marks: (items ?? []).map((item) => toMark(this.kind, { ...item, version }, placed.position)) };
   }
 
-  private follow(changes: readonly Change[]): void {
+  private follow(changes: readonly Change[], own: boolean): void {
     // A plain edit can outdate a suggestion or make a conflict, and only moves a comment.
     const matters = this.kind === "conflicts" || (this.kind === "suggestions" && this.marks.length > 0);
-    if (matters && changes.some((change) => touches(change, this.range))) this.askWithin(editedMs);
+    const isNear = matters && changes.some((change) => touches(change, this.range));
+    if (isNear) this.askWithin(editedMs);
+    this.awaitsTyping ||= isNear && own;
     for (const mark of this.marks) moveMark(mark, changes);
     if (this.range.to >= 0) this.range = { from: movePosition(this.range.from, changes, -1), to: movePosition(this.range.to, changes, 1) };
     if (this.crowdedAt !== undefined) this.crowdedAt = movePosition(this.crowdedAt, changes, -1);
@@ -107,6 +111,8 @@ export class Nearby {
 
   private hear(edits: WatchedEdit[]): void {
     const { kind } = this;
+    if (this.awaitsTyping) this.askWithin(editedMs);
+    this.awaitsTyping &&= !this.editor.session.sync.settled;
     if (edits.some((edit) => isCatchUp(edit) || (kind !== "conflicts" && edit[kind]))) this.askWithin(urgentMs);
     // Two deletions of the same words conflict, though the second changes nothing.
     else if (kind === "conflicts") this.askWithin(routineMs);

@@ -37,9 +37,7 @@ export class Clipboard {
   /** Selected cells are copied with their LFs, and so as a table. */
   copy(data: DataTransfer, selected: Range[][]): void {
     const { view, session } = this.editor;
-    const { feed, looks, hasStructure } = this.structured;
-    this.copied = undefined;
-    if (!hasStructure) return;
+    const { feed, looks } = this.structured;
     const endOf = (i: number) => ({ from: view.selectedRanges[i].to, to: view.selectedRanges[i].to + 1 });
     const last = looks.styles.word ? view.text.length - 1 : view.text.length;
     const ranges = selected.flatMap((parts, i) => (selected.length > 1 ? [...parts, endOf(i)] : parts));
@@ -56,6 +54,11 @@ export class Clipboard {
     // Firefox keeps no type of ours. Other programs read the HTML, so that says only where the slice is.
     const source = `<span data-source="${encodeURIComponent(JSON.stringify(place))}"></span>`;
     data.setData("text/html", toHTML(ranges[0], view.text, feed.excerpt, looks) + (session.sync.hasOffsets(ranges[0]) ? source : ""));
+  }
+
+  /** Plain words have been copied. */
+  forget(): void {
+    this.copied = undefined;
   }
 
   /** Reports whether there was more to paste than plain text. */

@@ -92,9 +92,7 @@ export class Structured implements Layout {
     const { changes } = move;
     const { clips = [] } = intent;
     const brings = clips.some(({ isPlain }) => !isPlain) || this.planner.remembers(move);
-    // A plain text has looks too, where it has comments.
-    const takesComment = (change: Change) => this.excerpt.slice(change.from, change.to).some(({ look }) => rangesOf(look).length > 0);
-    const isStated = this.hasStructure || brings || changes.some(takesComment);
+    const isStated = this.hasStructure || brings || changes.some((change) => this.hasComment(change));
     const isSlight = ({ from, to, insert }: Change) => to - from <= characterUnits && !(text.slice(from, to) + insert).includes("\n");
     const needs = isStated && (brings || !changes.every(isSlight)) ? { from: changes[0].from, to: changes.at(-1)!.to } : undefined;
     const before = changes.map(({ from }) => text.slice(Math.max(0, from - characterUnits), from));
@@ -109,11 +107,17 @@ export class Structured implements Layout {
   }
 
   copy(data: DataTransfer, ranges: Range[][]): void {
-    this.clipboard.copy(data, ranges);
+    if (this.hasStructure || ranges.flat().some((range) => this.hasComment(range))) this.clipboard.copy(data, ranges);
+    else this.clipboard.forget();
   }
 
   paste(data: DataTransfer, intent: Intent): boolean {
     return this.clipboard.paste(data, intent);
+  }
+
+  /** A plain text has looks too, where it has comments. */
+  private hasComment({ from, to }: Range): boolean {
+    return [...new Set(this.excerpt.slice(from, to))].some(({ look }) => rangesOf(look).length > 0);
   }
 
   /**
