@@ -296,3 +296,13 @@ test("more than one request with structure can have is sent in several", () => {
   }
   assert.ok(sent.join("") === words && sync.settled);
 });
+
+test("a line that stays gives up its mark in the first of several requests", () => {
+  const [{ sync }, words] = [open("\n"), "word ".repeat(200_000)];
+  const [seen, mark] = ["first", "last"].map((id) => ({ ids: [id], props: {}, format: {}, cells: [] }));
+  sync.type([{ from: 0, to: 0, insert: words }]);
+  sync.state([...bold(0, 1), { from: words.length, to: words.length + 1, statement: { is: "mark", mark, seen } }]);
+  const { patches, operations } = sync.outgoing(true)!;
+  assert.ok(patches[0].insert!.length < words.length);
+  assert.deepEqual([operations!.at(-1)!.op, operations!.at(-1)!.from], ["set_paragraph", patches[0].insert!.length]);
+});

@@ -130,7 +130,9 @@ export class Layer {
     const isPlainText = isPlainEdit(this.general.typed);
     const count = isPlainText ? this.pieces.length : this.fitInRequest();
     const isAll = count === this.pieces.length;
-    const going: (Said & Partial<Piece>)[] = isAll ? [...this.pieces, this.end] : this.pieces.slice(0, count);
+    // A character that stays gives up its mark or its object at once. Otherwise a new one that gets those would be taken for a copy.
+    const givesUp = (piece: Piece) => isPlain(piece) && piece.typed?.some(({ is }) => is === "mark" || is === "take");
+    const going: Partial<Piece>[] = [...this.pieces.filter((piece, i) => i < count || givesUp(piece)), this.end];
     for (const piece of going) {
       if (piece.added) piece.added = "sent";
       if (piece.removed) piece.removed = "sent";
