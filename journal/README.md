@@ -75,6 +75,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
   **Partly replaced:** a commit from each replica, by [one for each turn of the node](node-loop.md).
+- [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
 - [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.

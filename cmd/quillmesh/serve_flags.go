@@ -45,7 +45,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.Int64Var(&f.pool.PoolLimit, "pool-limit", cluster.DefaultLimit, "tokens a day, at the cluster's founding")
 	flags.DurationVar(&f.pool.PoolPeriod, "pool-period", cluster.DefaultPeriod, "the length of a pool day")
 	f.history = days(400 * day)
-	flags.Var(&f.history, "history", "how long history is kept, such as 400d or 36h; 0 keeps it for ever")
+	flags.Var(&f.history, "history", `how long a new cluster keeps history, such as 400d or 36h; 0 keeps it for ever. Change it later with "quillmesh retention"`)
 	flags.Var(&f.memory, "memory", "the most memory that this node may use, such as 512MB or 2GiB (default: the cluster file's, or else half of the machine's, up to 8GiB)")
 	flags.StringVar(&f.keys, "keys", "", "the directory of this node's keys (default: the cluster file's)")
 	flags.StringArrayVar(&f.providers, "provider", nil, "openai=URL or anthropic=URL: where model calls go, as the base URL that the provider's SDK takes")

@@ -16,6 +16,7 @@ import (
 
 	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
 func init() {
@@ -49,8 +50,10 @@ func fetchStatus(ctx context.Context, c *client.Client) (status node.Status, err
 
 // printBudget leaves out the shares that are nearly empty.
 func printBudget(out io.Writer, s node.Status) {
-	if s.Disk.Warning != "" {
-		fmt.Fprintf(out, "Warning: %s\n", s.Disk.Warning)
+	for _, warning := range []string{s.Disk.Warning, s.Memory.Warning} {
+		if warning != "" {
+			fmt.Fprintf(out, "Warning: %s\n", warning)
+		}
 	}
 	fmt.Fprintf(out, "Its disk has %d MB free, and its memory's budget is %d MB", s.Disk.FreeBytes/1e6, s.Memory.BudgetBytes/1e6)
 	for _, share := range s.Memory.Shares {
@@ -80,12 +83,13 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 	}
 	printBudget(out, s)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nSITE\tNODE\tSTATE\tROUND TRIP\tSHARDS\tBUILD\tURL")
+	fmt.Fprintln(table, "\nSITE\tNODE\tSTATE\tROUND TRIP\tSHARDS\tBUILD\tURL\tMEMORY")
 	slices.SortFunc(s.Nodes, func(a, b node.NodeStatus) int {
 		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Node, b.Node))
 	})
 	for _, n := range s.Nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f ms\t%d\t%s\t%s\n", n.Site, n.Node, nodeState(n), n.RoundTripMS, n.Shards, cmp.Or(n.Build, "-"), n.URL)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.0f ms\t%d\t%s\t%s\t%s\n",
+			n.Site, n.Node, nodeState(n), n.RoundTripMS, n.Shards, cmp.Or(n.Build, "-"), n.URL, memoryOf(n))
 	}
 	table.Flush()
 	fmt.Fprintln(table, "\nNODE\tSHARDS\tSTATE\tMEMBERS\tENTRIES\tOTHERS LACK\tSTALENESS\tQUOTA")
@@ -97,6 +101,13 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\t%d\n", cmp.Or(r.Node, "-"), shards, r.State, r.members, r.entries, r.lag, staleness(r.StalenessMS), r.Quota)
 	}
 	table.Flush()
+}
+
+func memoryOf(n node.NodeStatus) string {
+	if n.MemoryBytes == 0 {
+		return "-"
+	}
+	return memory.Size(n.MemoryBytes).String()
 }
 
 func nodeState(n node.NodeStatus) string {

@@ -23,6 +23,9 @@ func (n *Node) openOwnRecords(disk kv.Disk) (err error) {
 	if err := n.urls.load(disk); err != nil {
 		return err
 	}
+	if err := n.loadLeastMemory(disk); err != nil {
+		return err
+	}
 	return n.openPolicy(disk)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -17,6 +18,7 @@ import (
 // budget is what a node's parts have of its memory and its disk.
 type budget struct {
 	total                  memory.Size
+	least                  atomic.Int64 // of any node's total
 	bodies, answers, feeds *memory.Pool
 	forwards, decoded      *memory.Pool
 	documents              *document.Resources
@@ -48,6 +50,9 @@ func (n *Node) Bodies() *memory.Pool { return n.budget.bodies }
 type MemoryStatus struct {
 	BudgetBytes int64         `json:"budget_bytes"`
 	Shares      []MemoryShare `json:"shares"`
+	// LeastBudgetBytes is that of any node in the cluster. It sets how large a document may be.
+	LeastBudgetBytes int64  `json:"least_budget_bytes"`
+	Warning          string `json:"warning,omitempty"`
 }
 
 // MemoryShare is one part of a node's budget.
@@ -71,7 +76,7 @@ func (b *budget) describeMemory() MemoryStatus {
 	}
 	of := func(name string, c counted) MemoryShare { return MemoryShare{name, c.Used(), c.Limit()} }
 	texts, records, jobs := b.documents.Shares()
-	return MemoryStatus{int64(b.total), []MemoryShare{
+	return MemoryStatus{BudgetBytes: int64(b.total), LeastBudgetBytes: b.least.Load(), Shares: []MemoryShare{
 		of("documents", texts), of("records", records), of("jobs", jobs), of("bodies", b.bodies), of("answers", b.answers), of("feeds", b.feeds),
 		of("logs", b.replicas.Logs), of("inboxes", b.replicas.Inboxes), of("pulls", b.replicas.Pulls), of("pushes", b.replicas.Pushes),
 		of("messages", b.messages), of("forwards", b.forwards), of("decoded", b.decoded),

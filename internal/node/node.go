@@ -40,7 +40,7 @@ type Config struct {
 	Memory      memory.Size
 	TLS         *tls.Config // between nodes; nil for none
 	ClockOffset time.Duration
-	History     time.Duration // for which history is kept; for ever if it is zero
+	History     time.Duration // for which a new cluster keeps history; for ever if it is zero
 	Build       string        // shown in Status
 }
 
@@ -100,6 +100,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	}
 	n.directory = directory.New(directory.Config{
 		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
+		Flags: config.flags(),
 	}, directoryIO{n.clock, n})
 	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: found.copies, Log: slog.Default()}, reconcilerIO{n.clock, n})
 	n.disk.OnDamagedValue(n.noteDamagedValue)
@@ -118,7 +119,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
-		n.emptyLeftovers, n.keepErasingGivenUp, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs,
+		n.emptyLeftovers, n.keepErasingGivenUp, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs, n.keepFollowingLeastMemory,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}

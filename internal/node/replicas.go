@@ -92,6 +92,6 @@ func (unguessable) Uint64() uint64 {
 
 func (n *Node) tuning() replica.Tuning {
 	tuning := replica.Standard
-	tuning.History.Keep = n.config.History
+	tuning.History.Keep = n.retention
 	return tuning
 }

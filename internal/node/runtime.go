@@ -40,6 +40,8 @@ type Runtime struct {
 	budget    *budget
 	policy    *policy.List
 
+	lastRetention atomic.Pointer[retentionRead]
+
 	parts [methodNumbers]any // by the number of each method that they run
 }
 

@@ -47,6 +47,7 @@ type NodeStatus struct {
 	Refused     string  `json:"refused,omitempty"` // why we will not talk to it
 	RoundTripMS float64 `json:"round_trip_ms"`
 	Shards      int     `json:"shards"`
+	MemoryBytes int64   `json:"memory_bytes,omitempty"` // its budget, once it has been heard
 }
 
 // ShardStatus is one replica.
@@ -95,6 +96,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	layout := n.directory.Layout()
 	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
 	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
+	s.Memory.Warning = describeUnequalMemory(s.Nodes, s.Memory.LeastBudgetBytes)
 	s.Clocks = describeClocks(n.clockOffsets())
 	for shard := range placement.All.Each() {
 		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))
@@ -130,7 +132,7 @@ func (n *Node) Status(ctx context.Context) Status {
 func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 	nodes := []NodeStatus{{
 		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build,
-		Up: true, Draining: n.replicas.Unwilling(), Shards: layout.Mine.Len(),
+		Up: true, Draining: n.replicas.Unwilling(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
 	}}
 	now := n.clock.Now()
 	for _, link := range n.links.Peers() {
@@ -142,7 +144,7 @@ func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 		node := NodeStatus{
 			Site: n.sites[c.Site], Node: c.Name, URL: cmp.Or(news.URL, n.lastURL(c.ID)), Build: news.Build,
 			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(),
-			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(),
+			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(), MemoryBytes: news.MemoryBytes,
 		}
 		if link.Err != nil {
 			node.Refused = link.Err.Error()

@@ -44,6 +44,7 @@ func Start(config node.Config) (_ *Service, err error) {
 	if !s.Table.Complete() {
 		panic("an operation was declared for a part that is not in the table")
 	}
+	s.Node.Go(s.Admin.FollowRetention)
 	return s, nil
 }
 

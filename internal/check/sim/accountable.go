@@ -36,7 +36,7 @@ func RunWithHistory(seed uint64, trace io.Writer) (HistoryCoverage, error) {
 	setup.Tuning.GrowthEdits = 2 + seed%7
 	setup.Tuning.History = index.Tuning{BlockEdits: 1 + seed%5, LooseEdits: seed % 11, JobEdits: 20, JobTime: time.Second, FarBehind: 10, ImageAfter: 500 * time.Microsecond, IdleAfter: setup.Tuning.IdleAfter}
 	if seed%5 == 2 {
-		setup.Tuning.History.Keep = 5 * time.Second
+		setup.Tuning.History.Keep = index.KeepFor(5 * time.Second)
 	}
 	w := NewWorld(seed, setup, trace)
 	w.reviewShare = 0.3
@@ -107,10 +107,10 @@ func (w *World) wantListed(listed map[string]int, edits []*edit) {
 	}
 }
 
-func (w *World) expires() bool { return w.setup.Tuning.History.Keep > 0 }
+func (w *World) expires() bool { return w.setup.Tuning.History.Keep != nil }
 
 func (w *World) mayHaveExpired(e *edit) bool {
-	return w.expires() && w.now-e.composed >= w.setup.Tuning.History.Keep
+	return w.expires() && w.now-e.composed >= w.setup.Tuning.History.Keep()
 }
 
 // auditAccountable holds each site's history against the edits that were applied, and against the texts that readers were shown.

@@ -122,7 +122,9 @@ func scenarioSetup(c command) Setup {
 	t.DropAfter, t.WindowTime = c.duration("drop-after", t.DropAfter), c.duration("window", t.WindowTime)
 	t.WindowEdits, t.CandidateEdits = uint64(c.number("window-edits", int64(t.WindowEdits))), 2
 	t.ErasureWait = c.duration("erasure-wait", t.ErasureWait)
-	t.History.Keep = c.duration("keep", t.History.Keep)
+	if keep := c.duration("keep", 0); keep > 0 {
+		t.History.Keep = func() time.Duration { return keep }
+	}
 	if slices.Contains(c.words, "forgetful") {
 		t.TailBytes, t.CheckpointBytes, t.ArchiveRecords = 16, 1, 4
 	}

@@ -73,7 +73,7 @@ func (s *Setup) tuningAt(site mesh.Site) replica.Tuning {
 		tuning.CheckpointBytes = replica.Standard.CheckpointBytes
 	}
 	if s.Keeping.Has(site) {
-		tuning.History.Keep = 0
+		tuning.History.Keep = nil
 	}
 	if s.Patient.Has(site) {
 		tuning.DropAfter += 300 * time.Millisecond

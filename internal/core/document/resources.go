@@ -2,6 +2,7 @@ package document
 
 import (
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/capacity"
@@ -22,6 +23,7 @@ type Resources struct {
 	Spare SpareTime
 
 	limit                int
+	leastLimit           atomic.Int64 // of any node in the cluster
 	texts, records, jobs *capacity.Share
 	replays              int  // the part of texts that is replaying history
 	taken                int  // the room that the others take: see roomFor
@@ -43,11 +45,19 @@ type Resources struct {
 // NewResources allows the texts in memory to weigh limit bytes together.
 // The documents' records may take an eighth as much, and jobs half as much for the copies that they make.
 func NewResources(limit int, stopwatch func() time.Duration) *Resources {
-	return &Resources{
+	r := &Resources{
 		Stopwatch: stopwatch, limit: limit, texts: capacity.NewShare(limit), records: capacity.NewShare(limit / 8), jobs: capacity.NewShare(limit / 2),
 		residents: map[*Document]resident{}, paidUntil: map[string]mesh.Instant{},
 	}
+	r.AcceptOnlyWhatFits(limit)
+	return r
 }
+
+// AcceptOnlyWhatFits gives the least limit of any node in the cluster, since each must load what this one accepts.
+// It may be called on any goroutine.
+func (r *Resources) AcceptOnlyWhatFits(leastLimit int) { r.leastLimit.Store(int64(leastLimit)) }
+
+func (r *Resources) sharedLimit() int { return int(r.leastLimit.Load()) }
 
 // Used is the weight of the texts in memory.
 func (r *Resources) Used() int { return r.texts.Used() }
@@ -79,7 +89,7 @@ const (
 // Large edits stop short of the limit, so that one client's pastes cannot end everybody's typing.
 // One that is large only for the words that it deletes may go half of the rest of the way, so that those pastes can be taken out again.
 func (r *Resources) MaxWeight(size Size) int {
-	switch typing := r.limit / 2; {
+	switch typing := r.sharedLimit() / 2; {
 	case size.Weight() <= smallEdit:
 		return typing
 	case size.Weight()-size.quoted() <= smallEdit:
@@ -89,10 +99,10 @@ func (r *Resources) MaxWeight(size Size) int {
 }
 
 // MaxWeightBesideTyping is the weight to which pastes, suggestions and comments may take a document.
-func (r *Resources) MaxWeightBesideTyping() int { return min(r.limit/2*3/4, maxPasted) }
+func (r *Resources) MaxWeightBesideTyping() int { return min(r.sharedLimit()/2*3/4, maxPasted) }
 
 // MaxDocuments bounds one shard's documents. A snapshot lists them all, and each takes about 1,400 bytes while it is installed.
-func (r *Resources) MaxDocuments() int { return min(r.limit/2048, 250_000) }
+func (r *Resources) MaxDocuments() int { return min(r.sharedLimit()/2048, 250_000) }
 
 const (
 	// An edit's first freeTime is not charged. Ordinary edits take a tenth of it, and their number is limited elsewhere.

@@ -12,7 +12,8 @@ import (
 
 // expiry is the search for old history, and its deletion, one document at a time.
 type expiry struct {
-	next     mesh.Instant // of the next search
+	keep     time.Duration // by which the rest was decided
+	next     mesh.Instant  // of the next search
 	busy     bool
 	cutoff   document.Cutoff
 	due      []string
@@ -28,8 +29,22 @@ type deletion struct {
 // searchesPerKeep makes it once a day, for the 400 days of the default.
 const searchesPerKeep = 400
 
+// KeepFor is a Tuning.Keep that never changes.
+func KeepFor(period time.Duration) func() time.Duration {
+	return func() time.Duration { return period }
+}
+
 func (k *Keeper) expire(docs *document.Set) {
-	e, keep := &k.expiry, k.config.Tuning.Keep
+	e, keep := &k.expiry, time.Duration(0)
+	if k.config.Tuning.Keep != nil {
+		keep = k.config.Tuning.Keep()
+	}
+	if keep != e.keep && !e.busy { // What was found by another period may not be old by this one.
+		if e.prepared != nil {
+			k.end(e.prepared.doc, nil)
+		}
+		*e = expiry{keep: keep}
+	}
 	switch {
 	case keep == 0 || e.busy:
 	case e.next == 0:

@@ -82,7 +82,7 @@ func (r *rig) restartKeeper() {
 	if r.keeper != nil {
 		r.keeper.Close()
 	}
-	tuning := Tuning{Keep: keep, BlockEdits: 7, LooseEdits: 5, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
+	tuning := Tuning{Keep: KeepFor(keep), BlockEdits: 7, LooseEdits: 5, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
 	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}, LoggedPayloads: func() map[chunk.ID]bool { return nil }})
 }
 
@@ -389,6 +389,35 @@ func TestOldHistoryExpires(t *testing.T) {
 			r.restartKeeper()
 		}
 	})
+}
+
+// The period grows at each moment of the search and the deletion in turn.
+func TestNothingIsDeletedOnceThePeriodHasGrown(t *testing.T) {
+	for _, longer := range []time.Duration{0, 1000 * keep} {
+		for grownAt, deleted := 0, false; !deleted; grownAt++ {
+			r := newRig(t, 0)
+			r.age()
+			asked, before, beforeGrowing := 0, r.bytesOf(r.tables.Segments), []byte(nil)
+			r.keeper.config.Tuning.Keep = func() time.Duration {
+				if asked++; asked <= grownAt {
+					return keep
+				}
+				if beforeGrowing == nil && !r.keeper.expiry.busy {
+					beforeGrowing = r.bytesOf(r.tables.Segments)
+				}
+				return longer
+			}
+			r.clock.WallConfirmed = true
+			for beforeGrowing == nil {
+				r.pass(0)
+			}
+			r.pass(time.Hour)
+			if !bytes.Equal(beforeGrowing, r.bytesOf(r.tables.Segments)) {
+				t.Fatalf("segments were deleted after the period became %v, at step %d", longer, grownAt)
+			}
+			deleted = !bytes.Equal(before, beforeGrowing)
+		}
+	}
 }
 
 func TestALegalHoldKeepsHistory(t *testing.T) {

@@ -15,7 +15,9 @@ import (
 
 // Tuning holds the times and sizes.
 type Tuning struct {
-	Keep       time.Duration // for which history is kept; for ever if it is zero
+	// Keep says for how long history is kept now. That is for ever if it is nil, or gives zero.
+	Keep func() time.Duration
+
 	BlockEdits uint64
 	LooseEdits uint64 // the newest, which each job indexes again; fewer than JobEdits
 	JobEdits   int

@@ -263,18 +263,20 @@ func (x *Pong) GetStatuses() []*Status {
 }
 
 type News struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Leaving          uint64                 `protobuf:"varint,1,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Learned          uint64                 `protobuf:"varint,2,opt,name=learned,proto3" json:"learned,omitempty"`
-	UnixMicroseconds int64                  `protobuf:"varint,3,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
-	ClusterId        uint64                 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Draining         bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	Failing          bool                   `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
-	HadDisk          bool                   `protobuf:"varint,7,opt,name=had_disk,json=hadDisk,proto3" json:"had_disk,omitempty"`
-	Url              []byte                 `protobuf:"bytes,8,opt,name=url,proto3" json:"url,omitempty"`
-	Build            []byte                 `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Leaving            uint64                 `protobuf:"varint,1,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Learned            uint64                 `protobuf:"varint,2,opt,name=learned,proto3" json:"learned,omitempty"`
+	UnixMicroseconds   int64                  `protobuf:"varint,3,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	ClusterId          uint64                 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Draining           bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Failing            bool                   `protobuf:"varint,6,opt,name=failing,proto3" json:"failing,omitempty"`
+	HadDisk            bool                   `protobuf:"varint,7,opt,name=had_disk,json=hadDisk,proto3" json:"had_disk,omitempty"`
+	Url                []byte                 `protobuf:"bytes,8,opt,name=url,proto3" json:"url,omitempty"`
+	Build              []byte                 `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
+	MemoryBytes        int64                  `protobuf:"varint,10,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	HistoryNanoseconds int64                  `protobuf:"varint,11,opt,name=history_nanoseconds,json=historyNanoseconds,proto3" json:"history_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *News) Reset() {
@@ -368,6 +370,20 @@ func (x *News) GetBuild() []byte {
 		return x.Build
 	}
 	return nil
+}
+
+func (x *News) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *News) GetHistoryNanoseconds() int64 {
+	if x != nil {
+		return x.HistoryNanoseconds
+	}
+	return 0
 }
 
 type Gossip struct {
@@ -1747,7 +1763,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x16\n" +
 	"\x06hosted\x18\x04 \x01(\x04R\x06hosted\x12\x18\n" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
-	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\"\xff\x01\n" +
+	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\"\xd3\x02\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1758,7 +1774,10 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\afailing\x18\x06 \x01(\bR\afailing\x12\x19\n" +
 	"\bhad_disk\x18\a \x01(\bR\ahadDisk\x12\x10\n" +
 	"\x03url\x18\b \x01(\fR\x03url\x12\x14\n" +
-	"\x05build\x18\t \x01(\fR\x05build\"6\n" +
+	"\x05build\x18\t \x01(\fR\x05build\x12!\n" +
+	"\fmemory_bytes\x18\n" +
+	" \x01(\x03R\vmemoryBytes\x12/\n" +
+	"\x13history_nanoseconds\x18\v \x01(\x03R\x12historyNanoseconds\"6\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +

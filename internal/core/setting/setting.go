@@ -6,6 +6,7 @@ package setting
 
 import (
 	"slices"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -19,10 +20,11 @@ const (
 	Budget                // Numbers: the document's cap and each agent's, or pool.NoLimit
 	LegalHold             // Numbers[0]: 1 while the document is held
 	Limit                 // Numbers[0]: the pool's tokens a day
+	Retention             // see Lasting
 	kinds
 )
 
-var names = [kinds]string{"title", "budget", "legal hold", "limit"}
+var names = [kinds]string{"title", "budget", "legal hold", "limit", "retention"}
 
 func (k Kind) String() string { return names[k] }
 
@@ -42,6 +44,14 @@ func Flag(on bool) (v Value) {
 
 // On undoes Flag.
 func (v Value) On() bool { return v.Numbers[0] != 0 }
+
+// Lasting is the Value of a period of time.
+func Lasting(period time.Duration) Value { return Value{Numbers: [2]int64{int64(period), 1}} }
+
+// Period undoes Lasting. It is not set for the zero Value, which a setting has until its first change.
+func (v Value) Period() (period time.Duration, isSet bool) {
+	return time.Duration(v.Numbers[0]), v.Numbers[1] != 0
+}
 
 // Register is the last change of a setting.
 type Register struct {

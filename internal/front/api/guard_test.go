@@ -138,6 +138,8 @@ var endpoints = []endpoint{
 	{"GET /v1/status", "", "", "ream"},
 	{"POST /v1/admin/retire", "", `{"site":"west"}`, "m"},
 	{"POST /v1/admin/override", "", `{"site":"west"}`, "m"},
+	{"GET /v1/admin/retention", "", "", "m"},
+	{"PUT /v1/admin/retention", "", `{"seconds":86400}`, "m"},
 	{"POST /v1/admin/reopen", "", `{"restores":["R"]}`, "m"},
 	{"POST /v1/admin/drain", "", `{"drain":true}`, "m"},
 	{"GET /v1/admin/backup", "", "", "m"},

@@ -28,6 +28,7 @@ type Config struct {
 	Cluster cluster.Cluster
 	Self    cluster.Node
 	Build   string
+	Flags   Flags
 	Run     uint64 // names this process: random, and not zero
 	Table   *placement.Table
 	HadDisk bool // this node has set a damaged disk aside

@@ -32,12 +32,20 @@ type News struct {
 	HadDisk   bool // one that it set aside as damaged
 	URL       string
 	Build     string
+	Flags
+}
+
+// Flags are those of a node's command line that bear on the other nodes.
+type Flags struct {
+	MemoryBytes int64
+	History     time.Duration
 }
 
 func (n *News) proto() *pb.News {
 	return &pb.News{
 		Leaving: uint64(n.Leaving), Learned: uint64(n.Learned), Draining: n.Draining, Failing: n.Failing,
 		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
+		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History),
 	}
 }
 
@@ -47,7 +55,7 @@ func newsFromProto(m *pb.News) News {
 			Leaving: placement.Set(m.GetLeaving()), Learned: placement.Set(m.GetLearned()), Draining: m.GetDraining(), Failing: m.GetFailing(),
 		},
 		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(),
-		URL: string(m.GetUrl()), Build: string(m.GetBuild()),
+		URL: string(m.GetUrl()), Build: string(m.GetBuild()), Flags: Flags{m.GetMemoryBytes(), time.Duration(m.GetHistoryNanoseconds())},
 	}
 }
 

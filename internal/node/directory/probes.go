@@ -96,7 +96,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	}
 	d.hearGossip(gossip)
 	layout := d.Layout()
-	news := News{Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, URL: d.config.Self.URL, Build: d.config.Build}
+	news := News{Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, URL: d.config.Self.URL, Build: d.config.Build, Flags: d.config.Flags}
 	d.mu.Lock()
 	pong := d.statuses.Answer(ping)
 	news.Announcement = d.announcement
