@@ -52,9 +52,12 @@ func (l *List) noteVersion(r record) {
 	if request == "" {
 		request = string(r.digest[:])
 	}
-	if _, known := h.records[request]; !known {
+	switch copied, known := l.records.find(h.records[request]); {
+	case !known:
 		hash := sha256.Sum256([]byte(request))
 		h.records[request], h.version = r.digest, h.version^binary.BigEndian.Uint64(hash[:])
+	case r.revocation != nil && copied.revocation != nil && r.revocation.At.After(copied.revocation.At):
+		h.records[request] = r.digest // Each copy has its own date, and a new credential must name the latest.
 	}
 }
 

@@ -111,6 +111,27 @@ func TestALateRevocationOfANameEndsNothingThatFollowedALaterOne(t *testing.T) {
 	})
 }
 
+// A witness that is falling out of touch can add an attempt that got no answer, while another adds its retry.
+func TestARetryOfARevocationGetsTheDateInForceAtEverySite(t *testing.T) {
+	run(t, three, func(n *network) {
+		began, fence := time.Now().UTC(), Fence{Key: "once"}
+		attempt := func(after time.Duration) auth.Revocation { return auth.Revocation{Name: "alice", At: began.Add(after)} }
+		for name, after := range map[string]time.Duration{"a1": 0, "b1": time.Second} {
+			r, err := encodeRecord(content{Revocation: attempt(after), Fence: fence})
+			if err != nil {
+				n.Fatal(err)
+			}
+			n.lists[name].hearOffer("c1", r)
+		}
+		n.healAndDeliver()
+		for _, name := range three {
+			if got := n.offer(name, Request{Revocation: attempt(time.Minute), Fence: fence}, nil).Revocation; !got.At.Equal(began.Add(time.Second)) {
+				n.Errorf("at %s it is dated %v after the first attempt", name, got.At.Sub(began))
+			}
+		}
+	})
+}
+
 func TestTheOutcomeNamesTheSitesThatLackAWall(t *testing.T) {
 	run(t, six, func(n *network) {
 		if got := n.offer("a1", Request{Change: new(wallAround("ann"))}, nil); got.Waiting != 0 {
