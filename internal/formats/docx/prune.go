@@ -37,6 +37,7 @@ type pruner struct {
 	notes    map[[2]string]bool         // those that have been referred to, by kind and ID
 	bindings map[string]int             // how many of the body's controls are bound to each store of custom XML
 	stale    map[string]bool            // the parts of the stores that hold words which the body no longer has
+	lostNote bool                       // one has been left out
 	err      error
 }
 
@@ -110,6 +111,8 @@ func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 		return true
 	case namedParts[r.Type] || isInk:
 		return named[r.ID]
+	case r.Type == "thumbnail" && p.lostNote: // It may picture that note.
+		return false
 	case commentCompanions[r.Type]:
 		return len(p.withheld) == 0
 	}
@@ -137,6 +140,7 @@ func (p *pruner) writeNotes(out *ooxml.Copy, part string, renumbered staleNotes)
 	p.begin(part)
 	err := out.Amend(part, ooxml.Change{Child: func(n *ooxml.Node) string {
 		if p.isLeftOver(n) {
+			p.lostNote = true
 			return ""
 		}
 		return p.pass(part, renumbered.updated(n))

@@ -98,3 +98,33 @@ func checkEditions(t *testing.T, d reviewed) {
 	r.want("GET "+again+"/comments", "", 200, `"author":"ann"`, `"text":"PRIVILEGED","external":false,"from_file":true`)
 	r.want("PATCH "+again+"/comments/word-comment:1?author=ann", `{"external":true}`, 403)
 }
+
+// checkWithdrawn exports a version from before some remarks were taken back.
+func checkWithdrawn(t *testing.T, d reviewed) {
+	r, comments := d.sites[0], d.path+"/comments"
+	for _, name := range []string{"standing", "deleted", "reworded", "withheld"} {
+		r.want("POST "+comments, d.commentOnBuyer("c-"+name, name+" comment", true), 200)
+		r.want("POST "+comments, fmt.Sprintf(`{"id":"r-%s","reply_to":"c-standing","text":"%[1]s reply","external":true}`, name), 200)
+	}
+	r.want("POST "+comments, d.commentOnBuyer("c-shared", "shared afterwards", false), 200)
+	earlier := "GET " + d.path + "/docx?at=" + r.want("GET "+d.path+"/docx", "", 200).Header.Get("Quillmesh-Version")
+	r.want("PATCH "+comments+"/c-shared", `{"external":true}`, 200)
+	outgoing, all := map[string]bool{"shared afterwards": false, "other words": false}, map[string]bool{}
+	for prefix, kind := range map[string]string{"/c-": " comment", "/r-": " reply"} {
+		r.want("DELETE "+comments+prefix+"deleted", "", 200)
+		r.want("PATCH "+comments+prefix+"reworded", `{"text":"other words"}`, 200)
+		r.want("PATCH "+comments+prefix+"withheld", `{"external":false}`, 200)
+		for _, name := range []string{"standing", "deleted", "reworded", "withheld"} {
+			outgoing[name+kind], all[name+kind] = name == "standing", true
+		}
+	}
+	d.wantComments()
+	for _, site := range d.sites {
+		wantInFile(t, site.want(earlier, "", 200).body, outgoing)
+	}
+
+	own, again := r.want(earlier+"&internal=true", "", 200).body, d.path+"-again/docx"
+	wantInFile(t, own, all)
+	r.want("PUT "+again, own, 201)
+	wantInFile(t, r.want("GET "+again, "", 200).body, outgoing)
+}

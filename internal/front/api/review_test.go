@@ -152,7 +152,7 @@ func TestReviewAcrossRealSites(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"rivals": checkRivals, "decisions": checkDecisions, "outdated": checkOutdated, "comments": checkComments, "pages": checkPages, "large": checkLargeSuggestion,
 		"settling": checkSettling, "amendments": checkAmendments, "editions": checkEditions,
-		"conflicts": checkConflicts, "history": checkHistory, "revert": checkRevert,
+		"conflicts": checkConflicts, "history": checkHistory, "revert": checkRevert, "withdrawn": checkWithdrawn,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

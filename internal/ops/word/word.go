@@ -149,6 +149,7 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 			doc := docx.Document{Structure: d}
 			if reviewed := review.FrozenTextOf(r.Text, r.At); q.Edition != docx.Clean {
 				doc.Suggestions, doc.Comments = reviewed.Suggestions(review.Whole(), ""), reviewed.Comments(review.Whole())
+				review.FrozenTextOf(r.Text, r.Text.Version()).MarkWithdrawn(doc.Comments)
 			}
 			failure = docx.Export(writing, &out, doc, q.Edition)
 			file.Bytes = out.bytes
