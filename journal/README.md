@@ -78,6 +78,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
   **Partly replaced:** a commit from each replica, by [one for each turn of the node](node-loop.md).
+- [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
 - [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
@@ -161,6 +162,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The bugs](bugs): one file for each, with how it showed, its cause, its fix, its test and what the fix cost.
 - [What the fixes cost](cost-of-the-fixes.md): Peak and a return, before and after. *Record.*
 - [The check of the fixes](check-of-the-fixes.md): every run of an independent check under faults, and what it found. *Record.*
+- [The check of settings and exports](check-of-settings-and-exports.md): 96 faults, 77,493 requests, and marked words in every export. *Record.*
 - [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong. *Record.*
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
 - [Operations, and one way to them](operations-table.md): operations leave the node, and one dispatcher applies the rules that each handler had to remember.
