@@ -6,7 +6,7 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Comment, ItemToCheck } from "../src/client";
 import { pause } from "../src/client/client";
-import type { Paragraph } from "../src/structure/protocol";
+import type { Paragraph, Structure } from "../src/structure/protocol";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { agentReplaces, newest } from "./lawyer";
 import { eventually, launch, Person } from "./person";
@@ -115,7 +115,7 @@ describe("a lawyer", () => {
     await eventually(async () => assert.deepEqual(await sketch(), ["One two three4", "Four", ""]));
   });
 
-  test("deletes commented words of a plain text, and undo gives them their comment again", async (t) => {
+  test("deletes commented words of a plain text, and undo and paste give them their comment again", async (t) => {
     await createDocument(cluster, "commented", "Pay the rent.\n");
     await client()
       .review("commented")
@@ -128,6 +128,11 @@ describe("a lawyer", () => {
     await ada.indicates("saved");
     const [{ from, to }] = await client().listAll<Comment>("/v1/docs/commented/comments", "comments");
     assert.deepEqual([from, to], [4, 12]);
+    await ada.press("Control+Home", "Shift+ArrowDown", "Control+x", "Enter", "Control+v");
+    await ada.indicates("saved");
+    const [moved] = await client().listAll<Comment>("/v1/docs/commented/comments", "comments");
+    const { structured } = await client().call<Structure>("/v1/docs/commented/structure");
+    assert.deepEqual([moved.from, moved.to, structured], [5, 13, false]);
   });
 
   test("pastes cells into cells, and into another document as a table", async (t) => {
