@@ -20,8 +20,7 @@ func TestTheThumbnailStaysBehindWithTheNoteOfDeletedText(t *testing.T) {
 	o.wantOnly("the outgoing file of the firm's copy", open(t, o.editionAt(0, Internal)).editionAt(0, Outgoing), nil, []string{note})
 }
 
-func TestBugANoteGoesOutThoughEveryWordOfItsClauseWasDeleted(t *testing.T) {
-	known.Bug(t, "emptied-note-1", "the outgoing file has")
+func TestANoteStaysBehindIfEveryWordOfItsClauseWasDeleted(t *testing.T) {
 	f := &markedFile{parts: map[string]string{}}
 	note := f.word()
 	f.relate("footnotes", "footnotes.xml", "<w:footnotes"+markedNamespaces+`><w:footnote w:id="1">`+para(plain(note))+"</w:footnote></w:footnotes>")

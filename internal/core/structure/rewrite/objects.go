@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -23,8 +24,12 @@ func (c *change) keepObjects(p *sheet.Plan) {
 		t, place := &c.old.tokens[i], o.Place
 		if t.twin != none {
 			place.At += c.new.tokens[t.twin].at - t.at
-		} else if place.At, place.Side = c.placeOfChange(t.line, before[i], behind[i], o.Side); place.At == none {
-			continue
+		} else {
+			words, found := c.wordsInPlaceOf(t.line, before[i], behind[i])
+			if !found || !c.new.hasWords(words) && c.old.hasLostAWordAt(i) && vocab.IsNote(vocab.KindOf(p.Sheet, o.ID)) {
+				continue // A note of deleted words is not one of the words before them, and must not go out as that.
+			}
+			place.At, place.Side = c.placeBeside(words, o.Side)
 		}
 		if t.twin == none || !c.isSureOfTwin(i) {
 			place.State, place.By = sheet.Unsure, p.Edit()
@@ -62,12 +67,24 @@ func (c *change) nearestTwins() (before, behind []int) {
 	return before, behind
 }
 
-// placeOfChange finds the words that stand between two new tokens, for an object of an old line.
-// One that followed its word goes to their end, and one that came before its word to their start.
-func (c *change) placeOfChange(k, before, behind int, side text.Side) (int, text.Side) {
+// hasLostAWordAt reports whether a whole word has gone among the tokens around one that have no twins.
+func (s *side) hasLostAWordAt(i int) bool {
+	isKeptWord := func(j int) bool { return j >= 0 && s.tokens[j].kind == word && s.tokens[j].isKept }
+	for _, step := range [...]int{-1, 1} {
+		for j := i; j >= 0 && s.tokens[j].twin == none && s.tokens[j].kind != lineEnd; j += step {
+			if s.tokens[j].kind == word && !isKeptWord(j-1) && !isKeptWord(j+1) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// wordsInPlaceOf finds the new tokens that stand between two others, in the place of some of an old line's. It finds nothing if the line has gone.
+func (c *change) wordsInPlaceOf(k, before, behind int) (words bounds, found bool) {
 	children := c.old.lines[k].children
 	if before == none && behind == none && len(children) == 0 {
-		return none, side
+		return words, false
 	}
 	var first, end int
 	switch {
@@ -86,6 +103,21 @@ func (c *change) placeOfChange(k, before, behind int, side text.Side) (int, text
 	default:
 		end = c.new.lines[c.new.tokens[first].line].tokens.to - 1
 	}
+	return bounds{first, end}, true
+}
+
+func (s *side) hasWords(tokens bounds) bool {
+	for i := tokens.from; i < tokens.to; i++ {
+		if s.tokens[i].kind == word {
+			return true
+		}
+	}
+	return false
+}
+
+// placeBeside puts an object that followed its word at the end of some new tokens, and one that came before its word at their start.
+func (c *change) placeBeside(words bounds, side text.Side) (int, text.Side) {
+	first, end := words.from, words.to
 	if side == text.Right {
 		for first < end && !c.new.tokens[first].counts() {
 			first++

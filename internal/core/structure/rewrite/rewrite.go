@@ -7,7 +7,7 @@
 //  3. Each parent is compared by words with its lines (align.go, twins.go). Equal words keep their looks and objects.
 //     The line with the parent's earliest words is its heir, and keeps its ID.
 //  4. An object whose word has gone moves to the end of the changed words, and is unsure. If its paragraph has gone,
-//     it is loose (objects.go). No object is ever destroyed.
+//     it is loose, and so is a note whose words nothing replaced (objects.go). No object is ever destroyed.
 //  5. Whatever the words do not prove is listed (certainty.go). So is a link or a field that is left without words (ranges.go).
 package rewrite
 
