@@ -25,7 +25,7 @@ func TestCheckingFromTheCommandLine(test *testing.T) {
 	_, err = c.Edit(t.Context(), "deal", client.Edit{ID: "bot:1", Base: was.Version, Patches: []client.Patch{{At: title, Delete: was.Length - title}}})
 	t.check(err)
 	t.says(`footnote, loose (lost), after the edit "bot:1"`, "to-check", "deal")
-	t.refuses("unsettled", "export", "deal", "final.docx", "--clean")
+	t.refuses("quillmesh to-check deal", "export", "deal", "final.docx", "--clean")
 
 	listed, err := t.try("to-check", "deal", "--json")
 	t.check(err)
