@@ -18,6 +18,10 @@ Nine writers then formatted two more documents while one node was killed, and th
 
 161 old suggestions were accepted. 31 more got 409 once others had been accepted, and so did the 127 that were listed as outdated. Reverting old edits gave 228 suggestions, which could all be accepted.
 
+The same disks were also opened by both builds, which then accepted every suggestion and reverted one author, the new build with a site down. Every decision, and the text after them, was the same in all 46.
+After the 62 imported suggestions, the structure differed in 3 documents: twice a reference was not renumbered, and once a bookmark lay on another heading. The reverted text differed in 2. Those five were not traced.
+A wiped site, and then a restarted cluster, gave the same structure in 138 of 138 reads. A contract of 3.4 million characters kept its structure at all three sites, but its first edits got 503 for 16 to 20 seconds, on three overloaded cores.
+
 Two differences follow from the design. Until the conversion, a suggestion may be listed with `cut`, since its structure is not described. And an export with pending suggestions now tracks what accepting them would leave.
 That changed what pandoc reads in about a third of the files, beyond the marks on internal comments. The differences were only sampled, so the new export was checked by itself, below.
 
@@ -35,7 +39,7 @@ Three authors at three sites rewrote, deleted, moved, copied, suggested and form
 | an export parses, and its bookmarks, notes, comments and fields are whole | 762 of 762 |
 | hidden words are in no read, search, outline, history, redline, list or clean export | 1,116 of 1,116 |
 
-The 13 were all in the first run, in files where hidden words had been added within a link or a field. The likely cause is that such a range lives on in its hidden object, which the check did not yet count. Once it did, a second run, on another seed, found none in 3,224.
+The 13 were all in the first run, in files where hidden words had been added within a link or a field. The likely cause is that such a range lives on in its hidden object, which the check did not yet count. Once it did, a second run, on another seed, found none in 3,224. Nor did a repeat of the first run's first 59 documents.
 
 A file with one pending suggestion was exported and imported again, 274 times. It always had the agreed words and objects. Accepting its changes gave what accepting the suggestion gave 237 times.
 The other 37 were sampled. They were limits that [the manual](../docs/word.md) states: a change of cells goes out as a comment, and a moved clause's notes do not follow it. A copied clause also goes out without its notes, and one move to the end left an empty line.
@@ -56,8 +60,13 @@ None gave a panic, a 500, or a document that could not be read or exported. No n
 Undo of a column, a row, a merge and an update of references each gave the earlier structure. So did undo of deleting a clause with notes and references, or everything.
 A clause that was cut and pasted kept the references to it. Notes went with a whole clause, with part of one, and while a colleague typed in it.
 
-A comment came back with its words on the server, but its card still said that they were gone: the page never asked again. A suggestion on such words stays outdated, as [the manual](../docs/review.md) says.
+A comment came back with its words on the server, but its card still said that they were gone: the page never asked again. It now does so after an insert, while it holds a comment that has no words. A suggestion on such words stays outdated, as [the manual](../docs/review.md) says.
+
+## Still open
+
+`hidden-reverted-1`: an edit from before format 12 has no record of the looks that it deleted, so its revert writes plain words. If those were hidden, they come back visible and unlisted. In one document the clean export went from 1 such stretch to 5, where 0.2 ended with none.
+The revert's card does show the words. A cure would read the slice from the version before that edit, as a restore does, which would bring back its notes too.
 
 ## Not checked
 
-Cut links, as against paused nodes; watches; security; a move over a long distance in the page; the conversion of a large document; and whether an old suggestion, once accepted, gives just what it gave in 0.2.
+Cut links, as against paused nodes; watches; security; and a move over a long distance in the page.
