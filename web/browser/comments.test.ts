@@ -112,3 +112,20 @@ test("a new comment outlasts a reload but not Cancel, and a second Enter does no
   await ada.indicates("saved");
   assert.equal(await text(), terms);
 });
+
+test("a comment's card follows its words when an undo or a restore brings them back", async (t) => {
+  const { ada, card } = await commented(t, "back");
+  const { client } = cluster.sites[0];
+  const newestVersion = async () => (await client.read("back", { fresh: true })).version;
+  const [version, warning] = [await newestVersion(), card("Who pays?").getByText("On words that are gone")];
+  const restore = async () => client.call("/v1/docs/back/restore", { body: { id: "bo:9", base: await newestVersion(), version } });
+  for (const bringBack of [() => ada.press("Control+z"), restore]) {
+    await ada.select("", "Pay within");
+    await ada.press("Delete");
+    await eventually(async () => assert.equal(await newest(cluster.sites[0], "back"), terms.slice("Pay within".length)));
+    await warning.waitFor();
+    await bringBack();
+    await warning.waitFor({ state: "detached" });
+    await card("Who pays?").waitFor();
+  }
+});

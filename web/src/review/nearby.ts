@@ -116,8 +116,12 @@ export class Nearby {
     if (edits.some((edit) => isCatchUp(edit) || (kind !== "conflicts" && edit[kind]))) this.askWithin(urgentMs);
     // Two deletions of the same words conflict, though the second changes nothing.
     else if (kind === "conflicts") this.askWithin(routineMs);
+    // An undo, a paste or a restore may bring back a comment with its words.
+    else if (kind === "comments" && this.marks.some(({ from, to }) => from === to) && edits.some(inserts)) this.askWithin(editedMs);
   }
 }
+
+const inserts = ({ patches }: WatchedEdit) => patches?.some((patch) => patch.insert);
 
 /** All that is drawn of a mark, without the offsets, which every edit before it changes. */
 export const contentOf = ({ item }: Mark) =>
