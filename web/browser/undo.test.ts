@@ -346,6 +346,22 @@ test("a paragraph that undo puts back in a table's first cell, while someone add
   assert.deepEqual([conflict.from, conflict.to], [at("O"), at("O") + 4]);
 });
 
+test("undo brings back more clauses than one request has room for", async (t) => {
+  const [{ client }] = cluster.sites;
+  const text = "The Buyer pays.\n".repeat(6000);
+  await createDocument(cluster, "long", text);
+  await colleague("long", [{ op: "paragraph", from: 0, to: text.length, set: clause(0) }]);
+  const { view, settle, close } = await openBare(client, "long");
+  t.after(close);
+  const whole = () => client.slice("long", { from: 0, to: text.length });
+  const was = await whole();
+  view.replace([{ from: 4, to: text.length - 4 }], "");
+  await settle();
+  view.undo();
+  await settle();
+  assert.deepEqual(await whole(), was);
+});
+
 test("undoing several Deletes behind a footnote as one step leaves the note before them all", async (t) => {
   const { view, settle, note, notes } = await openAtNote(t, "deletes-behind");
   for (const continues of [false, true]) view.replace([{ from: note, to: note + 1 }], "", "delete", { continues });

@@ -147,7 +147,7 @@ func BodyPieces(e *text.Edit) []memory.Piece {
 	pieces := []memory.Piece{PatchesPiece(e.Patches), PinsPiece(e.Pins), memory.String(e.Before)}
 	if v := e.Values; v != nil {
 		_, size := v.Size()
-		pieces = append(pieces, memory.Slice(v.Looks, 0), memory.Slice(v.Paints, 0), memory.Slice(v.Writes, size))
+		pieces = append(pieces, memory.Slice(v.Looks, 0), memory.Slice(v.Paints, 0), memory.Slice(v.Writes, 0), memory.Object(v, size))
 	}
 	return pieces
 }
