@@ -41,6 +41,9 @@ Three authors at three sites rewrote, deleted, moved, copied, suggested and form
 
 The 13 were all in the first run, in files where hidden words had been added within a link or a field. The likely cause is that such a range lives on in its hidden object, which the check did not yet count. Once it did, a second run, on another seed, found none in 3,224. Nor did a repeat of the first run's first 59 documents.
 
+After the fixes below, 158 more documents were run while sites were also cut off. Every row held: 303 reverts, 79 restores, 1,566 things kept, and no hidden word in 28 watches.
+Twice in all, a clean export that was imported again had one more empty line, between the cells of a signature block. That was not traced.
+
 A file with one pending suggestion was exported and imported again, 274 times. It always had the agreed words and objects. Accepting its changes gave what accepting the suggestion gave 237 times.
 The other 37 were sampled. They were limits that [the manual](../docs/word.md) states: a change of cells goes out as a comment, and a moved clause's notes do not follow it. A copied clause also goes out without its notes, and one move to the end left an empty line.
 
@@ -69,4 +72,4 @@ The revert's card does show the words. A cure would read the slice from the vers
 
 ## Not checked
 
-Cut links, as against paused nodes; watches; security; and a move over a long distance in the page.
+A cluster with security on, and a move over a long distance in the page.
