@@ -64,3 +64,5 @@ A suggestion that the firm's copy shows as a comment, because it has a rival, is
 | The claim between neighbours | Its unit test went with its code. Its test on real processes is unchanged. |
 | The Word package | Its older tests now read the firm's copy. Run on the default export, five fail, each where it expects internal matter or an empty link. |
 | The runner | Its rules drop no test, and change no seed or build. Long tests have fewer cores than before, which is no easier. |
+
+`emptied-note-1` has since been fixed: a note is loose if a whole word around it was deleted and nothing took its place.

@@ -140,13 +140,13 @@ func TestAClauseThatIsWrittenAgainUnchangedHasItsNotesWhereTheyWere(t *testing.T
 	}
 }
 
-func TestANoteWhoseWordsHaveGoneSinceItsClauseWasWrittenAgainStaysWithThatClause(t *testing.T) {
+func TestANoteWhoseWordsHaveGoneSinceItsClauseWasWrittenAgainIsListed(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Top"))+para(noted("Fees", 1), plain(" fall due."))+para(plain("Goods go."))+para(plain("End"))))
 	o.replace("Top\nFees fall due.\n", "Title\nFees fall due.\n")
 	o.replace("Fees", "")
 	o.replace(" fall due.\n", "Costs are owed.\n")
 	o.replace("Goods go.\n", "")
-	o.want("the clause's notes", len(o.paragraph("Costs").Objects), 1)
+	o.want("the clause's notes", len(o.paragraph("Costs").Objects), 0)
 	o.wantRightOrListed("after the next clause was deleted", vocab.Footnote, o.withItems(), "Title\nCosts are owed.^\nEnd\n")
 }
 

@@ -19,6 +19,7 @@ func (c *change) keepObjects(p *sheet.Plan) {
 		side text.Side
 	}
 	orders := map[slot]int{} // the next at each
+	var bereft []sheet.Object
 	for _, o := range c.objects {
 		i := sort.Search(len(c.old.tokens), func(i int) bool { return c.old.tokens[i].at > o.Char() }) - 1
 		t, place := &c.old.tokens[i], o.Place
@@ -26,10 +27,13 @@ func (c *change) keepObjects(p *sheet.Plan) {
 			place.At += c.new.tokens[t.twin].at - t.at
 		} else {
 			words, found := c.wordsInPlaceOf(t.line, before[i], behind[i])
-			if !found || !c.new.hasWords(words) && c.old.hasLostAWordAt(i) && vocab.IsNote(vocab.KindOf(p.Sheet, o.ID)) {
-				continue // A note of deleted words is not one of the words before them, and must not go out as that.
+			if !found {
+				continue
 			}
 			place.At, place.Side = c.placeBeside(words, o.Side)
+			if !c.new.hasWords(words) && c.old.hasLostAWordAt(i) && vocab.IsNote(vocab.KindOf(p.Sheet, o.ID)) {
+				bereft = append(bereft, sheet.Object{ID: o.ID, Place: place})
+			}
 		}
 		if t.twin == none || !c.isSureOfTwin(i) {
 			place.State, place.By = sheet.Unsure, p.Edit()
@@ -45,6 +49,24 @@ func (c *change) keepObjects(p *sheet.Plan) {
 		place.Order = max(place.Order, orders[at])
 		orders[at] = place.Order + 1
 		p.SetPlace(o.ID, place)
+	}
+	loosen(p, bereft)
+}
+
+// loosen is for the notes of words that nothing replaced. They are not notes of the words before, and must not go out as that.
+// Each takes along the bookmark by which references find it.
+func loosen(p *sheet.Plan, notes []sheet.Object) {
+	at, beside := none, map[sheet.ID]bool{}
+	for _, note := range notes {
+		if note.At != at {
+			at, beside = note.At, map[sheet.ID]bool{}
+			for _, o := range p.Objects(at, at) {
+				beside[o.ID] = true
+			}
+		}
+		for _, id := range append(vocab.Around(p.Sheet, note.ID, func(id sheet.ID) bool { return beside[id] }), note.ID) {
+			p.SetPlace(id, sheet.Place{State: sheet.Loose})
+		}
 	}
 }
 
