@@ -35,6 +35,27 @@ A first page of 100 takes 104 ms, against 88, and listing them all 5.6 s of a pr
 The first draft kept a scene for every patch whose only rival had yet to settle, which is much of a busy clause. One that opens in a crowded conflict needs it only if that conflict is settled by someone who has not seen its rival.
 So a settlement now notes the patches that it passes by, at every site, and a conflict that a late rival makes with one of those counts as crowded. The draft also looked up every deleter, and every claim's ends, in each leaf.
 
+## Taking some of it back
+
+These are on the cost check's load, each change on top of those above it. The image at the end had the same checksum after each.
+Steps of `Tidy` are the best of three runs of the same step, on a loaded machine. The median moved between 50 and 66 µs from run to run, so only the last row's change in it is sure.
+
+| | statements an edit | allocations | steps | median step, µs | 99th percentile |
+| --- | --- | --- | --- | --- | --- |
+| before scenes | not counted again | 6.18 | 2,943 | 22 | 71 to 76 |
+| as built | 16,551 | 12.45 | 3,925 | 66 | 215 |
+| an edit's patch is found by bisection, not by a map of its whole page | 16,542 | 12.43 | 3,925 | 50 | 165 |
+| needless ends are dropped before the scene is copied | 16,595 | 12.17 | 3,925 | 62 | 179 |
+| lasting spans, deleters and tallies reuse their memory, and actors share names | 16,597 | 10.07 | 3,925 | 50 | 172 |
+| a walk keeps its place among the inserters | 16,291 | 10.11 | 3,925 | 62 | 199 |
+| straddling patches are sorted in place (in the merge, and older than scenes) | 16,291 | 9.48 | 3,925 | 64 | 200 |
+| unsettled segments are skipped early, and traces count as a step's work | 16,189 | 9.50 | 5,481 | 37 | 127 |
+
+The last row has two changes: the first gave the statements, and the second the steps. Allocations here include the timing's own; the cost check records 9.1.
+A step had been three times as long as before scenes, since its budget hardly counted them. It is now under twice as long, and there are more.
+The heap fell only from 17.6 to 17.0 MB, against 13.0 before scenes, and `BenchmarkPeak` was not run again.
+**Most of the cost remains:** a sweep writes a leaf's whole scene anew whenever any edit in it settles. Small changes do not get round that.
+
 ## One author
 
 Two patches of one author are rivals if both replace a same character. A claim has both sides of each character that its patch deleted, so that is a test of slots.
@@ -45,3 +66,5 @@ Edits from before format 12 keep the old rule and have no scenes, because some s
 
 `TestAgreesWithModel` reads each conflict from characters that it never purges, with bounds so small that histories cross them. It found a closing end that was missed in the middle of a sweep, and an image that did not encode the same twice.
 It shares the last step with the text, the reading of sides from a script. `wording_test.go` checks that by examples.
+
+An independent check, `TestWordingsOutlastExpiryARestartAndAWipe`, types at three sites through HTTP, and holds their lists to each other while versions expire and nodes fail under light load. The simulator compares wordings between readings, but has no oracle for their words.

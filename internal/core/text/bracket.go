@@ -78,7 +78,7 @@ func (d *Doc) newFolder() *folder {
 }
 
 // These take about as long as so many segments.
-const workPerBracket, workPerRival, workPerPage = 8, 8, 4000
+const workPerBracket, workPerRival, workPerTrace, workPerPage = 8, 8, 8, 4000
 
 // prepareFolding opens the pages that the sweep needs, until its budget is spent, and returns the work done.
 // Left to the leaves, the first busy one would open them all in one step.

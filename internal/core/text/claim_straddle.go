@@ -39,7 +39,9 @@ func (m *merge) findStraddling(x *meeting, l *leaf, after, before slot) {
 	for at, in := range l.insertsBetween(after, before) {
 		if in.dot == own {
 			ends = x.open.pass(ends, at)
-			x.covered = append(x.covered, slices.Sorted(maps.Values(x.open))...)
+			known := len(x.covered)
+			x.covered = slices.AppendSeq(x.covered, maps.Values(x.open))
+			slices.Sort(x.covered[known:])
 			clear(x.open)
 		}
 	}

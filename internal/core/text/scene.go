@@ -144,10 +144,3 @@ func (s *scene) closeUp(runs purgedRuns) {
 		s.traces[i].slot = runs.after(s.traces[i].slot)
 	}
 }
-
-// withoutNeedlessEnds drops the ends of claims whose slots say all about their places.
-func (s *scene) withoutNeedlessEnds() *scene {
-	return newScene(s.inserters, slices.DeleteFunc(s.traces, func(t trace) bool {
-		return t.purged == nil && t.by == nil && !(t.slot.isPurged() && s.hasWordsAt(t.slot))
-	}))
-}

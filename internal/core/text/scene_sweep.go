@@ -1,7 +1,6 @@
 package text
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 )
@@ -19,18 +18,20 @@ type stage struct {
 // stageRoom is reused from leaf to leaf.
 type stageRoom struct {
 	open      spans
+	lasting   spans
 	list      traceList
 	traces    []trace
 	inserters runList[*actor]
 	ends      leafEnds
 }
 
-// lasting returns the open spans that every usable version has in conflict.
+// lasting returns the open spans that every usable version has in conflict. They are valid until the next call.
 func (s *stage) lasting() spans {
 	if int(s.countLasting()) == len(s.open) {
 		return s.open
 	}
-	return slices.DeleteFunc(slices.Clone(s.open), func(x span) bool { return !x.lasts })
+	s.room.lasting = slices.DeleteFunc(append(s.room.lasting[:0], s.open...), func(x span) bool { return !x.lasts })
+	return s.room.lasting
 }
 
 func (s *stage) countLasting() (n int32) {
@@ -43,7 +44,7 @@ func (s *stage) countLasting() (n int32) {
 func (s *stage) close(id ConflictID) *actor {
 	by := s.open.close(id)
 	if by != nil && s.countLasting() == 0 {
-		s.tally, s.isMarked = tally{}, false
+		s.tally, s.isMarked = s.tally.next(), false
 	}
 	return by
 }
@@ -105,7 +106,7 @@ func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 	}
 	own := p.ownAnchors(a)
 	own.scene = p.writeScene(p.leafAt(a), long)
-	return len(l.segments) + 4*len(s.ends)
+	return 2*len(l.segments) + workPerTrace*(len(s.ends)+len(own.scene.orEmpty().traces))
 }
 
 // findPurged lists the runs of a leaf's characters that the sweep is about to remove.
@@ -134,12 +135,12 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 	s := &p.folder.stage
 	s.cast.version = p.version
 	inserters, traces, ends := s.room.inserters[:0], s.room.traces[:0], s.endsIn(l)
-	for x := range l.strands(s.room.list.of(l.scene, s.ends)) {
+	for x := range p.strands(l, &p.target, s.room.list.of(l.scene, s.ends)) {
 		if x.depth != 0 {
 			traces = p.appendEnd(traces, l, ends, x.trace)
 			continue
 		}
-		if len(s.open)+len(long) == 0 || x.segment != nil && !p.inserted(&p.target, l.dots.insertion(x.segment)) {
+		if len(s.open)+len(long) == 0 {
 			continue
 		}
 		var w words
@@ -164,15 +165,38 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 			traces = append(traces, x.trace)
 		case x.segment == nil:
 		case staysStored:
-			if by := cmp.Or(w.inserter, s.cast.unseenInserter(&x, l, long)); by != nil {
+			by := w.inserter
+			if by == nil && len(long) > 0 {
+				by = s.cast.unseenInserter(&x, l, long)
+			}
+			if by != nil {
 				inserters = inserters.extended(x.slot.char(), nil).extended(x.slot.char()+x.length, by)
 			}
 		case matters:
-			traces = append(traces, trace{slot: x.slot, by: w.inserter, purged: &purgedWords{strings.Clone(w.text), w.deleters}})
+			traces = append(traces, trace{slot: x.slot, by: w.inserter, purged: &purgedWords{strings.Clone(w.text), slices.Clone(w.deleters)}})
 		}
 	}
 	s.room.inserters, s.room.traces = inserters, traces
-	return newScene(slices.Clone(inserters).packed(), slices.Clone(traces))
+	return newScene(slices.Clone(inserters).packed(), slices.Clone(withoutNeedlessEnds(traces, p.runs)))
+}
+
+// withoutNeedlessEnds drops the ends of claims whose slots will say all about their places, once some runs have been purged.
+func withoutNeedlessEnds(traces []trace, purged purgedRuns) []trace {
+	kept := traces[:0]
+	for rest := traces; len(rest) > 0; {
+		at, n := purged.after(rest[0].slot), 1
+		for at.isPurged() && n < len(rest) && purged.after(rest[n].slot) == at {
+			n++
+		}
+		hasWords := at.isPurged() && slices.ContainsFunc(rest[:n], func(t trace) bool { return t.purged != nil })
+		for _, t := range rest[:n] {
+			if hasWords || t.purged != nil || t.by != nil {
+				kept = append(kept, t)
+			}
+		}
+		rest = rest[n:]
+	}
+	return kept
 }
 
 // leafEnds says, by their spans, what a leaf has of the ends that are among its traces.

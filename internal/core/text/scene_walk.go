@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
-	"strings"
+	"unique"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -72,8 +72,8 @@ func (l *traceList) of(s *scene, ends []claimEnd) []trace {
 	return l.traces
 }
 
-// strands yields a leaf's characters, and some traces among them, in the order of the text.
-func (l *leaf) strands(traces []trace) iter.Seq[strand] {
+// strands yields the characters of a leaf that a version has inserted, and some traces among them, in the order of the text.
+func (r *metadata) strands(l *leaf, v *versionSet, traces []trace) iter.Seq[strand] {
 	return func(yield func(strand) bool) {
 		inserters, char := l.scene.orEmpty().inserters, 0
 		yieldThrough := func(last slot) (more bool) {
@@ -85,16 +85,26 @@ func (l *leaf) strands(traces []trace) iter.Seq[strand] {
 			return true
 		}
 		for s, body := range l.all() {
+			if !r.inserted(v, l.dots.insertion(s)) {
+				char += s.length()
+				continue
+			}
 			for text, end := s.text(body), char+s.length(); char < end; {
 				if !yieldThrough(slotOf(char, leftSide)) {
 					return
 				}
-				next := min(end, inserters.endAt(char))
+				for len(inserters) > 0 && int(inserters[0].end) <= char {
+					inserters = inserters[1:]
+				}
+				next, by := end, (*actor)(nil)
+				if len(inserters) > 0 {
+					next, by = min(end, int(inserters[0].end)), inserters[0].value
+				}
 				if len(traces) > 0 {
 					next = min(next, firstCharAfter(traces[0].slot))
 				}
 				size := byteOffset(text, end-char, next-char)
-				if !yield(strand{trace{slot: slotOf(char, leftSide), by: inserters.at(char)}, s, body, text[:size], next - char}) {
+				if !yield(strand{trace{slot: slotOf(char, leftSide), by: by}, s, body, text[:size], next - char}) {
 					return
 				}
 				text, char = text[size:], next
@@ -163,14 +173,14 @@ func (s spans) matter(w words, v mesh.Vector) bool {
 // cast finds the actors of the edits in the window.
 type cast struct {
 	*metadata
-	version mesh.Vector // the newest
-	details *patchLogReader
-	byDot   map[dot]*actor
-	patchOf map[dot]patchID // one of each edit's, for the pages of the log that have been searched
+	version  mesh.Vector // the newest
+	details  *patchLogReader
+	byDot    map[dot]*actor
+	deleters []*actor // reused by wordsOf
 }
 
 func (r *metadata) newCast(version mesh.Vector, details *patchLogReader) *cast {
-	return &cast{r, version, details, map[dot]*actor{}, map[dot]patchID{}}
+	return &cast{r, version, details, map[dot]*actor{}, nil}
 }
 
 func (c *cast) numberOf(d dot) uint64 { return c.version[d.site()] - d.age(c.version) }
@@ -180,7 +190,7 @@ func (c *cast) ofPatch(id patchID) *actor {
 	if c.byDot[own] == nil {
 		details := c.details.get(id)
 		excerpt := details.excerpt()
-		a := &actor{edit: details.edit(), author: strings.Clone(excerpt.author), base: excerpt.base}
+		a := &actor{edit: details.edit(), author: unique.Make(excerpt.author).Value(), base: excerpt.base}
 		for _, d := range c.patches.copiesOf(id) {
 			if d != never {
 				a.copies[d.site()] = c.numberOf(d)
@@ -203,33 +213,49 @@ func (c *cast) ofDot(d dot, open spans) *actor {
 	if a, known := c.byDot[d]; known {
 		return a
 	}
-	if _, isKnown := c.patchOf[d]; !isKnown {
-		log := &c.patches.log
-		page := log.page(sort.Search(len(log.full), func(i int) bool { return log.full[i].upTo[site] >= number }))
-		for i := range int(page.count) {
-			if id := page.first.plus(i); !id.before(c.patches.first()) {
-				c.patchOf[c.patches.record(id).dot] = id
-			}
-		}
-	}
-	if id, found := c.patchOf[d]; found {
+	if id, found := c.patchOf(d); found {
 		return c.ofPatch(id)
 	}
 	c.byDot[d] = nil
 	return nil
 }
 
-// wordsOf is for a strand that has characters. Its text lies in the leaf.
+// patchOf finds one of an edit's patches. A site's patches are in order, with those of the other sites among them.
+func (c *cast) patchOf(d dot) (id patchID, found bool) {
+	log, site, number := &c.patches.log, d.site(), c.numberOf(d)
+	page := log.page(sort.Search(len(log.full), func(i int) bool { return log.full[i].upTo[site] >= number }))
+	dotAt := func(i int) dot { return c.patches.record(page.first.plus(i)).dot }
+	for from, to := max(0, c.patches.first().compare(page.first)), int(page.count); from < to; {
+		middle := (from + to) / 2
+		i := middle
+		for i < to && dotAt(i).site() != site {
+			i++
+		}
+		switch {
+		case i == to || dotAt(i).after(d):
+			to = middle
+		case dotAt(i) == d:
+			return page.first.plus(i), true
+		default:
+			from = i + 1
+		}
+	}
+	return 0, false
+}
+
+// wordsOf is for a strand that has characters. Its text lies in the leaf, and its deleters are valid until the next call.
 func (c *cast) wordsOf(s *strand, l *leaf, open spans) words {
 	if s.segment == nil {
 		return words{s.purged.text, s.by, s.purged.deleters}
 	}
 	w := c.insertedWords(s, l, open)
+	w.deleters = c.deleters[:0]
 	for _, d := range l.dots.deletions(s.segment, s.body) {
 		if d != never {
 			w.deleters = append(w.deleters, c.ofDot(d, open))
 		}
 	}
+	c.deleters = w.deleters
 	return w
 }
 
@@ -252,18 +278,24 @@ func (c *cast) unseenInserter(s *strand, l *leaf, open spans) *actor {
 
 // tally measures the words that matter to a conflict.
 type tally struct {
-	inserters map[ConflictID]bool
+	inserters []ConflictID // only appended to, so a copy of the tally stays valid
 	bytes     int
 }
 
 func (t *tally) add(w words, open spans) {
 	t.bytes += len(w.text)
-	if open.involve(w.inserter) {
-		if t.inserters == nil {
-			t.inserters = map[ConflictID]bool{}
-		}
-		t.inserters[w.inserter.edit] = true
+	if open.involve(w.inserter) && !slices.Contains(t.inserters, w.inserter.edit) {
+		t.inserters = append(t.inserters, w.inserter.edit)
 	}
+}
+
+// next returns an empty tally, which uses the room that this one has left.
+func (t *tally) next() tally {
+	rest := t.inserters[len(t.inserters):]
+	if cap(rest) < 8 {
+		rest = make([]ConflictID, 0, 64)
+	}
+	return tally{inserters: rest}
 }
 
 func (t *tally) exceeds(limits sceneLimits) bool {

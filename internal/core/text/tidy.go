@@ -109,17 +109,12 @@ func (d *Doc) worthSweeping() bool {
 func (p *purge) nextLeaf() (work int) {
 	a := p.sweep.next
 	work, wasFolded := p.settleClaims(a)
-	oldScene := p.leafAt(a).scene
 	work += p.keepScene(a, wasFolded)
-	isNewScene := p.leafAt(a).scene != oldScene && p.leafAt(a).scene != nil
 	if l := p.leafAt(a); l.touched != noLatest {
 		work += len(l.segments) + len(l.data)/64
 		p.leaf(a)
 	} else {
 		p.sweep.behind, p.sweep.ahead = near, never
-	}
-	if isNewScene {
-		p.ownAnchors(a).scene = p.leafAt(a).scene.withoutNeedlessEnds()
 	}
 	work += p.foldPaints(a)
 	if l := p.leafAt(a); l.pins.hasRemoved {

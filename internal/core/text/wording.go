@@ -80,7 +80,7 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 				ends = r.patches.appendEndsOf(ends, c)
 			}
 		}
-		for x := range l.strands(list.of(l.scene, ends)) {
+		for x := range r.strands(l, &r.at, list.of(l.scene, ends)) {
 			by, isRival := rivals[x.span]
 			switch {
 			case x.depth > 0 && isRival:
@@ -88,8 +88,7 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 				lines = append(lines, line{span: open[len(open)-1], depth: 1})
 			case x.depth < 0 && open.close(x.span) != nil:
 				lines = append(lines, line{span: span{id: x.span}, depth: -1})
-			case x.depth != 0 || len(open) == 0:
-			case x.segment == nil || r.inserted(&r.at, l.dots.insertion(x.segment)):
+			case x.depth == 0 && len(open) > 0:
 				lines = r.appendWords(lines, cast.wordsOf(&x, l, open), open, &total)
 			}
 			if total.exceeds(limits) {
