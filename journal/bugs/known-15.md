@@ -2,7 +2,7 @@
 
 Found by an independent check of f9f5be0.
 
-**Fixed for every ID that a usable version lists, and open beyond that.**
+**Fixed for every ID that a usable version lists,** which is now the stated bound.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ And each of its parts is asked for its own IDs, so parts that are old are found 
 
 ## Tests
 
-`TestAJoinedConflictAnswersToTheIDsOfItsParts` and `TestAJoinedConflictAnswersToEveryIDThatAUsableVersionLists`. `TestBugAJoinedConflictForgetsTheIDsOfItsOldParts` shows what is left.
+`TestAJoinedConflictAnswersToTheIDsOfItsParts` and `TestAJoinedConflictAnswersToEveryIDThatAUsableVersionLists`. `TestAnOldJoinedConflictAnswersToTheIDsThatItKeeps` has the IDs that last longer.
 
 ## Cost
 

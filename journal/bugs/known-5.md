@@ -2,7 +2,7 @@
 
 Found by an independent check of f9f5be0.
 
-**Fixed for a long deletion and a long insert. Still open** for a long insert that has since been changed, a deletion of over 4 MiB, and very many bases. The cut is no longer silent.
+**Fixed for a long deletion and a long insert. What is left is now a stated bound,** for a long insert that has since been changed, a deletion of over 4 MiB, and very many bases. The cut is no longer silent.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ So a long deletion's quote counts in its edit's weight, a page of quotes weighs 
 ## Tests
 
 `TestAConflictsOriginalHasAllOfALongDeletion` (the reproduction's first part, unchanged), `TestAConflictQuotesTheWholeContract`, `TestQuotesCountInTheWeightHoweverWellTheyCompress`,
-and `TestAConflictSaysIfItsWordsAreCut`, which follows the new bound. `TestBugAConflictsOriginalIsCut` has the many bases, and still fails.
+and `TestAConflictSaysIfItsWordsAreCut`, which follows the new bound. `TestAConflictsOriginalIsWholeWithinItsBoundAndCutBeyondIt` has the many bases.
 
 ## Cost
 

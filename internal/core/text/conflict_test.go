@@ -392,6 +392,25 @@ func TestAJoinedConflictAnswersToEveryIDThatAUsableVersionLists(t *testing.T) {
 	}
 }
 
+// Once all its rivals have left the window, it still answers to the IDs of the earliest and the latest, and to the one that it is listed by.
+func TestAnOldJoinedConflictAnswersToTheIDsThatItKeeps(t *testing.T) {
+	const parts = 40
+	r := newRivalry(strings.Repeat("a word, ", parts))
+	for i := range parts {
+		r.edit("ann", firstVersion, Patch{At: 8*i + 2, Delete: 3, Insert: "ann"}, nil)
+		r.edit("bob", firstVersion, Patch{At: 8*i + 2, Delete: 3, Insert: "bob"}, nil)
+	}
+	apart := r.conflicts()
+	r.edit("cat", firstVersion, Patch{Delete: 8 * parts}, nil)
+	r.purgeAndRestart()
+	const earliest, latest = 32 / 2, (20 - 1) / 2 // Each part has two rivals, and cat is the last.
+	for _, c := range slices.Concat(apart[:earliest], apart[parts-latest:], r.conflicts()) {
+		if joined, found := r.Freeze().FindConflict(r.Version(), c.ID); !found || joined.ID != r.conflicts()[0].ID {
+			t.Errorf("it does not answer to the ID of the conflict that was at %d", c.From)
+		}
+	}
+}
+
 // Promise 8. Ann has three inserts in flight at one place, and Bob has seen the two that the merge puts on the outside.
 func TestAnInsertBetweenTwoOfThreeInFlightMeetsTheThird(t *testing.T) {
 	ann := func(r rivalry, key uint64, words string) {

@@ -52,6 +52,19 @@ func TestARunOfKeystrokesIsOneWording(t *testing.T) {
 	r.wantWordings(t, "30 [{ann 45} {bob 60}]")
 }
 
+func TestBackspacesArePartOfAWording(t *testing.T) {
+	r := newRivalry("in 30 days")
+	retype := func(site mesh.Site, author, keys string) {
+		v := firstVersion
+		for _, p := range []Patch{{At: 4, Delete: 1}, {At: 3, Delete: 1}, {At: 3, Insert: keys[:1]}, {At: 4, Insert: keys[1:]}} {
+			v = r.at(site, author, v, p)
+		}
+	}
+	retype(1, "ann", "45")
+	retype(2, "bob", "60")
+	r.wantWordings(t, "30 [{ann 45} {bob 60}]")
+}
+
 func TestALongRunOfKeystrokesIsWhole(t *testing.T) {
 	const typed = "within a reasonable time, and in any case before the next quarter day"
 	r := newRivalry("Pay now.")
