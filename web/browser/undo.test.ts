@@ -543,7 +543,8 @@ test("a key lists a note that the page has not shown yet, and does not remove it
   await save();
   view.replace([{ from: 1, to: 5 }], "\n");
   await settle();
-  assert.deepEqual(await toCheck("unheard-line"), [`${id} loose`]);
+  const itsBookmark = Number(id) - 1;
+  assert.deepEqual(await toCheck("unheard-line"), [`${itsBookmark} loose`, `${id} loose`]);
 });
 
 test("undoing a deletion and a paste at once keeps a note that lay just before them", async (t) => {
