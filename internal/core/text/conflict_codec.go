@@ -334,7 +334,9 @@ func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
 	for len(r.Rest()) > 0 {
 		id, notes := patchID(r.Below(patchIDMask+1)), patchNotes{first: patchID(r.Below(patchIDMask + 1))}
 		for i := range notes.copies {
-			notes.copies[i] = dot(r.Below(1 << 32))
+			if notes.copies[i] = dot(r.Below(1 << 32)); !notes.copies[i].real() && notes.copies[i] != never {
+				r.Fail()
+			}
 		}
 		notes.stamps, notes.settled = r.Vector(), firsts(r.Vector())
 		notes.bornCopies, notes.stamps[0] = uint8(notes.stamps[0]), 0

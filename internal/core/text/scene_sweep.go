@@ -233,7 +233,7 @@ func (p *purge) appendEnd(traces []trace, l *leaf, ends leafEnds, t trace) []tra
 		t.by = s.close(t.span)
 	case hasBracket && s.isAmidCrowd(l.brackets[i].when, p.limits.scene):
 		t.by, l.brackets[i].span = nil, 0
-	case hasBracket:
+	case hasBracket && (t.by != nil || isClaimed):
 		if t.by == nil {
 			t.by = s.cast.ofPatch(patch)
 		}
