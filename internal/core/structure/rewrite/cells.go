@@ -38,10 +38,40 @@ func (c *change) adoptCellsInTurn(r region) {
 		// A clause beside the table that was deleted, or rewritten beyond recognition, leaves one end unknown.
 		before, hasStart := last[old.from-1]
 		behind, hasEnd := first[old.to]
-		if hasStart && hasEnd && behind-before-1 == old.count() {
+		if hasStart && hasEnd && behind-before-1 == old.count() && !c.areRowsBelowNewLines(old, bounds{before + 1, behind}) {
 			c.pairInTurn(old, c.new.lines[before+1:behind])
 		}
 	}
+}
+
+// areRowsBelowNewLines reports whether some lines are new ones, and then whole rows of a table as they were, in order from its first.
+// Those rows keep their own cells. Words that the table has twice do not say which cell is theirs.
+func (c *change) areRowsBelowNewLines(old, lines bounds) bool {
+	isOfTable := func(l line) bool { return old.from <= l.parent && l.parent < old.to }
+	added := slices.IndexFunc(c.new.lines[lines.from:lines.to], isOfTable)
+	if added <= 0 || c.new.lines[lines.from+added].parent != old.from || isInTable(c.markAt(c.old.start(old.from)-1)) {
+		return false
+	}
+	times := map[string]int{}
+	for k := old.from; k < old.to; k++ {
+		times[c.old.words(k)]++
+	}
+	stays, previous := map[int]bool{}, none
+	for i := lines.from + added; i < lines.to; i++ {
+		l, words := c.new.lines[i], c.new.words(i)
+		if !isOfTable(l) || l.parent <= previous || words != c.old.words(l.parent) || times[words] > 1 {
+			return false
+		}
+		stays[l.parent], previous = true, l.parent
+	}
+	for k := old.from; k < old.to; k++ {
+		next := c.markAt(c.old.end(k).at + 1)
+		nextStays := stays[k+1] || k+1 == old.to
+		if stays[k] != nextStays && isInOne(grid.Row, c.old.lines[k].mark, next) {
+			return false
+		}
+	}
+	return true
 }
 
 // pairInTurn does nothing if that would part a line from words that no patch touched.
@@ -85,7 +115,7 @@ func (c *change) findHolders(r region) {
 			if len(inOrder) > 0 {
 				behind = c.old.lines[cells[inOrder[0]]].mark
 			}
-			if !isInOneTable(before, behind) {
+			if !isInOne(grid.Table, before, behind) { // A line that is in no cell would cut it in two.
 				holder = l.model
 			}
 		}
@@ -101,10 +131,10 @@ func (c *change) markAt(offset int) sheet.Mark {
 	return c.base.ParagraphAt(offset).Mark
 }
 
-// isInOneTable reports whether a line between two others would cut their table in two, if it were not in a cell.
-func isInOneTable(a, b sheet.Mark) bool {
+// isInOne reports whether two lines share a container of a kind.
+func isInOne(kind grid.ContainerKind, a, b sheet.Mark) bool {
 	return slices.ContainsFunc(vocab.PathOf(a.Props()), func(c grid.Container) bool {
-		return c.Kind == grid.Table && slices.ContainsFunc(vocab.PathOf(b.Props()), func(d grid.Container) bool { return d.Kind == c.Kind && d.ID == c.ID })
+		return c.Kind == kind && slices.ContainsFunc(vocab.PathOf(b.Props()), func(d grid.Container) bool { return d.Kind == c.Kind && d.ID == c.ID })
 	})
 }
 

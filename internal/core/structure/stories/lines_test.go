@@ -58,12 +58,11 @@ func TestLinesThatMoveAroundATableLeaveItWhole(t *testing.T) {
 	s.want("Top", "Net", "[0+1]a", "[1+1]b", "End")
 }
 
-// With two sentences there would be as many lines as cells, which then go in turn.
 func TestSentencesAboveATableThatLosesARowStayAboveIt(t *testing.T) {
 	s := begin(t, "Top\na\nb\nc\nd\ne\nf\nNet\nEnd\n")
 	s.do(0, "a\nb\nc\nd\ne\nf\n", op{Op: "make_table", Columns: 2})
-	s.replace(0, "Top\na\nb\nc\nd\ne\nf\nNet\n", "Top\nOne\na\nb\ne\nf\nNet\n")
-	s.want("Top", "One", "[0+1]a", "[1+1]b", "[0+1]e", "[1+1]f", "Net", "End")
+	s.replace(0, "Top\na\nb\nc\nd\ne\nf\nNet\n", "Top\nOne\nTwo\na\nb\ne\nf\nNet\n")
+	s.want("Top", "One", "Two", "[0+1]a", "[1+1]b", "[0+1]e", "[1+1]f", "Net", "End")
 }
 
 // stylesOf gives each paragraph's words and its style, but for the last.
