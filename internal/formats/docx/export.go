@@ -49,6 +49,7 @@ func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) err
 	}
 	f, err := openFile(bytes, func(int) bool { return ctx.Err() == nil }) // The import has said what memory that takes: see PackageBytes.
 	if err == nil {
+		doc.disownRivals()
 		doc, err = doc.narrowedTo(edition, f)
 	}
 	if err == nil {

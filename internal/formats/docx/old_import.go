@@ -9,6 +9,25 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
+// disownRivals has the suggestions and comments of an import that lost a race written as new ones, since their file is not the one that was kept.
+func (doc Document) disownRivals() {
+	rivals := format11.RivalsOf(doc.Sheet)
+	for _, s := range doc.Suggestions {
+		if rivals.Added(s.Pin()) {
+			s.Extra = ""
+		}
+	}
+	for _, c := range doc.Comments {
+		if !rivals.Added(c.Pin) {
+			continue
+		}
+		c.Extra = ""
+		for i := range c.Replies {
+			c.Replies[i].Extra = ""
+		}
+	}
+}
+
 // completeOld is for a tracked change that was imported before format 12. The conversion has kept what it inserts.
 func (a *alteration) completeOld(agreed *sheet.Sheet, s *review.Suggestion) {
 	detail := format11.DecodeDetail(s.Extra)

@@ -30,11 +30,15 @@ import (
 func openOldImport(t *testing.T) opened { return openStored(t, "testdata/imported-in-format-8.gob") }
 
 func openStored(t *testing.T, path string) opened {
+	return opened{TB: t, sites: start(readStored(t, path).edit())}
+}
+
+func readStored(t *testing.T, path string) *Imported {
 	var imported Imported
 	if err := gob.NewDecoder(strings.NewReader(readFile(t, path))).Decode(&imported); err != nil {
 		t.Fatal(err)
 	}
-	return opened{TB: t, sites: start(imported.edit())}
+	return &imported
 }
 
 // The stored import is of nasty.xml, behind a paragraph with the hidden words "[60]", and one with a deletion within an insertion.

@@ -36,6 +36,7 @@ func build(t pins.Text, pending Pending) *sheet.Plan {
 	}
 	b.plan.SetMark(t.Len(), last)
 	b.recordFields()
+	b.recordRivals()
 	return b.plan
 }
 

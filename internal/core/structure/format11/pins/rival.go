@@ -16,7 +16,7 @@ const importSpan = 1 << 24
 // withoutRivals is a text without the pins of the imports that lost.
 type withoutRivals struct {
 	source
-	rivals []text.PinID // one pin of each
+	rivals Rivals
 }
 
 // oneImport returns t itself, unless it has several imports.
@@ -37,13 +37,23 @@ func oneImport(t Text) Text {
 func (w withoutRivals) Pins(from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
 	return func(yield func(text.PlacedPin) bool) {
 		for pin := range w.source.Pins(from, to, kinds) {
-			if !w.lost(pin.ID) && !yield(pin) {
+			if !w.rivals.Added(pin.ID) && !yield(pin) {
 				return
 			}
 		}
 	}
 }
 
-func (w withoutRivals) lost(id text.PinID) bool {
-	return slices.ContainsFunc(w.rivals, func(rival text.PinID) bool { return id-rival+importSpan < 2*importSpan })
+// Rivals has one pin of each import that lost.
+type Rivals []text.PinID
+
+// Rivals is empty unless the document has several imports.
+func (d *Document) Rivals() Rivals {
+	w, _ := d.defs.text.(withoutRivals)
+	return w.rivals
+}
+
+// Added reports whether a pin is of one of those imports.
+func (r Rivals) Added(id text.PinID) bool {
+	return slices.ContainsFunc(r, func(rival text.PinID) bool { return id-rival+importSpan < 2*importSpan })
 }
