@@ -26,6 +26,7 @@ func TestCheckingFromTheCommandLine(test *testing.T) {
 	t.check(err)
 	t.says(`footnote, loose (lost), after the edit "bot:1"`, "to-check", "deal")
 	t.refuses("quillmesh to-check deal", "export", "deal", "final.docx", "--clean")
+	t.says("Warning: it has items to check", "export", "deal", "draft.docx")
 
 	listed, err := t.try("to-check", "deal", "--json")
 	t.check(err)

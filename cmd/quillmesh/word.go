@@ -52,7 +52,24 @@ func exportWord(ctx context.Context, c *client.Client, doc, path string, options
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Wrote %s.\n", path)
-	return warnOfConflicts(ctx, c, doc)
+	if err := warnOfConflicts(ctx, c, doc); err != nil {
+		return err
+	}
+	return warnOfItemsToCheck(ctx, c, doc)
+}
+
+// warnOfItemsToCheck is needed since a file leaves out what is loose, and does not mark what is unsure.
+func warnOfItemsToCheck(ctx context.Context, c *client.Client, doc string) error {
+	for page, err := range c.ToCheck(ctx, doc, client.ReadOptions{Fresh: true}) {
+		if err != nil {
+			return fmt.Errorf("looking for items to check: %w", err)
+		}
+		if len(page.Items) > 0 {
+			fmt.Fprintf(os.Stderr, "Warning: it has items to check, so a note or a reference may be missing or misplaced. Before you send it, see: quillmesh to-check %s\n", doc)
+			break
+		}
+	}
+	return nil
 }
 
 // warnOfConflicts is for a file that may go to the other side, since nothing in it marks where rival wordings run together.
