@@ -8,6 +8,7 @@ import { pause } from "../src/client/client";
 import { clipOfMarked, type Marked } from "../src/structure/clip";
 import { hideSelection } from "../src/structure/hidden";
 import type { Operation, Structure } from "../src/structure/protocol";
+import { knownBug } from "../test/known";
 import { Random } from "../test/model";
 import { type BareEditor, notices, openBare } from "./bare-editor";
 import { type Cluster, createDocument, startCluster } from "./cluster";
@@ -434,18 +435,26 @@ test("Enter where a table was deleted makes no cell", async (t) => {
   assert.equal((await saved("enter-table"))[4].cells, "");
 });
 
-test("paragraphs that were pasted offline into what has become a table's first cell stay in that cell", async (t) => {
-  const { view, structured, settle, heard, holdTyping } = await open(t, "first-cell");
+async function pasteIntoWhatBecomesACell(t: TestContext, doc: string, hearsFirst: boolean): Promise<void> {
+  const { view, structured, settle, heard, holdTyping } = await open(t, doc);
   const release = holdTyping();
   view.select(at("e"));
   structured.clipboard.insert(clipOfMarked(twoParagraphs));
-  await colleague("first-cell", [{ op: "make_table", from: at("D"), to: at("K"), columns: 2 }]);
-  await heard();
+  await colleague(doc, [{ op: "make_table", from: at("D"), to: at("K"), columns: 2 }]);
+  if (hearsFirst) await heard();
   release();
   await settle();
-  const cells = (await saved("first-cell")).slice(1, 5).map(({ text, cells }) => `${cells} ${text}`);
+  const cells = (await saved(doc)).slice(1, 5).map(({ text, cells }) => `${cells} ${text}`);
   assert.deepEqual(cells, ["0+1 D12", "0+1 34", "0+1 efg", "1+1 Hij"]);
-});
+}
+
+test("paragraphs that were pasted offline into what has become a table's first cell stay in that cell", (t) =>
+  pasteIntoWhatBecomesACell(t, "first-cell", true));
+
+test(
+  "paragraphs stay in a table's first cell though the page sends them before it hears of the table",
+  knownBug("pasted-table-1", /' 34'/, (t) => pasteIntoWhatBecomesACell(t, "first-cell-unheard", false)),
+);
 
 test("undo keeps a colleague's formatting that the page has not shown yet", async (t) => {
   const { view, formatter, save, settle } = await open(t, "unheard");

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -195,6 +196,13 @@ func TestASplitLeavesALinkOnItsOwnWords(t *testing.T) {
 		o.replace(c.old, c.new)
 		o.wantItems(fmt.Sprintf("after %q", c.new), c.wanted+"\nEnd.\n")
 	}
+}
+
+func TestBugALinkTakesTheLineThatIsWrittenBehindItsNewWords(t *testing.T) {
+	known.Bug(t, "split-link-1", "the link, which is not listed")
+	o := open(t, bodyFile(para(plain("Risk passes under clause "), linked("1"))+para(plain("End."))))
+	o.replace("1", "2\nTax.")
+	o.wantRightOrListed("the link", vocab.Link, o.withItems(), "Risk passes under clause [2]\nTax.\nEnd.\n")
 }
 
 func TestALinkThatEndsWithASpaceStaysBeforeASplitThere(t *testing.T) {

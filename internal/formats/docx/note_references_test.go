@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
 const footnotesPart = "word/footnotes.xml"
@@ -77,11 +78,24 @@ func TestAReferenceInANoteFollowsAnotherNote(t *testing.T) {
 	o.wantNote("the note", "Law.", "See note 1")
 }
 
-func TestARelativeReferenceInANoteIsReadFromItsMark(t *testing.T) {
+func openRelativeReferenceInANote(t *testing.T) opened {
 	body := atLevel(0, plain("Risk.")) + atLevel(1, bookmarked(1, plain("Caps."))) + atLevel(1, plain("Other.")) + atLevel(1, noted("Fees.", 1))
-	o := open(t, withNotes(listParts(t, "decimal %1.|lowerLetter (%2)", body), reference(`\r`, "(a)")))
+	return open(t, withNotes(listParts(t, "decimal %1.|lowerLetter (%2)", body), reference(`\r`, "(a)")))
+}
+
+func TestARelativeReferenceInANoteIsReadFromItsMark(t *testing.T) {
+	o := openRelativeReferenceInANote(t)
 	o.setLevel("Other.", 0)
 	o.wantNote("the note", "Fees.", "See 1(a)")
+	o.setLevel("Other.", 1)
+	o.wantNote("the note, back in the same clause", "Fees.", "See (a)")
+}
+
+func TestBugAnUpdatedReferenceInANoteIsShownWithItsLongerForm(t *testing.T) {
+	known.Bug(t, "note-reference-1", `shown: got "See 1\(a\)"`)
+	o := openRelativeReferenceInANote(t)
+	o.setLevel("Other.", 0)
+	o.want("the error", o.Request(0, nil, operation.Operation{Op: "update_references"}), nil)
 	o.setLevel("Other.", 1)
 	o.wantNote("the note, back in the same clause", "Fees.", "See (a)")
 }
