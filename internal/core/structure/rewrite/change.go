@@ -12,6 +12,7 @@ import (
 
 // A change is the lines that some patches touch, before and after, and what has become of their words.
 type change struct {
+	grain
 	base     *sheet.Sheet
 	old, new side
 	regions  []region
@@ -100,8 +101,8 @@ func (s *side) words(line int) string {
 }
 
 // readChange reads all that the rule needs of the sheet, and no more than the lines that the patches touch.
-func readChange(s *sheet.Sheet, patches []text.Patch) *change {
-	c := &change{base: s, symbols: map[string]int{}}
+func readChange(s *sheet.Sheet, patches []text.Patch, g grain) *change {
+	c := &change{grain: g, base: s, symbols: map[string]int{}}
 	for len(patches) > 0 {
 		var lines []sheet.Paragraph
 		n, end := 0, none
@@ -160,19 +161,30 @@ func (c *change) addKept(words string) {
 }
 
 func (c *change) add(s *side, words string, isKept bool) {
-	for words != "" {
-		if s.isAtStart() {
-			s.lines = append(s.lines, line{tokens: bounds{from: len(s.tokens)}, region: len(c.regions), heir: none, parent: none})
+	for line := range strings.Lines(words) {
+		if stretch := strings.TrimSuffix(line, "\n"); stretch != "" && c.isWhole(stretch, isKept) {
+			c.addToken(s, token{words: stretch, length: utf8.RuneCountInString(stretch), kind: word}, isKept)
+			line = line[len(stretch):]
 		}
-		t := firstToken(words)
-		t.at, t.line, t.isKept, t.twin = s.length, len(s.lines)-1, isKept, none
-		if t.counts() {
-			t.symbol = c.symbolOf(t.words)
+		for line != "" {
+			t := firstToken(line)
+			c.addToken(s, t, isKept)
+			line = line[len(t.words):]
 		}
-		s.tokens, s.length, words = append(s.tokens, t), s.length+t.length, words[len(t.words):]
-		l := &s.lines[t.line]
-		l.tokens.to, l.changed = len(s.tokens), l.changed || !isKept
 	}
+}
+
+func (c *change) addToken(s *side, t token, isKept bool) {
+	if s.isAtStart() {
+		s.lines = append(s.lines, line{tokens: bounds{from: len(s.tokens)}, region: len(c.regions), heir: none, parent: none})
+	}
+	t.at, t.line, t.isKept, t.twin = s.length, len(s.lines)-1, isKept, none
+	if t.counts() {
+		t.symbol = c.symbolOf(t.words)
+	}
+	s.tokens, s.length = append(s.tokens, t), s.length+t.length
+	l := &s.lines[t.line]
+	l.tokens.to, l.changed = len(s.tokens), l.changed || !isKept
 }
 
 func (c *change) symbolOf(words string) int {

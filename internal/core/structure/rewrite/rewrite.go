@@ -77,7 +77,12 @@ func Whole(s *sheet.Sheet, from, to int, patches []text.Patch) text.Patch {
 
 // follow is steps 2 to 5.
 func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
-	c := readChange(p.Sheet, patches)
+	g, found := grainOf(p.Sheet, patches)
+	if !found {
+		splice(p, patches, looks)
+		return
+	}
+	c := readChange(p.Sheet, patches, g)
 	c.findParents()
 	c.findTwins()
 	c.findHeirs()

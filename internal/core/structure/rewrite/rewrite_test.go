@@ -2,6 +2,7 @@ package rewrite_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -142,5 +143,37 @@ func TestAFilledPlaceholderHasTheControlsOwnLook(t *testing.T) {
 	s := rewritten(t, withRange("[Name]", control), "[Name]", "Acme")
 	if ranges := vocab.Ranges(s, 0, s.Len()); len(ranges) != 1 || vocab.Formatting(s.LookAt(9)) != own || s.LookAt(8) != "" {
 		t.Error(sheettest.Describe(s))
+	}
+}
+
+func TestALargeRewriteKeepsItsNotesInLittleMemory(t *testing.T) {
+	var clauses strings.Builder
+	for i := range 30_000 {
+		fmt.Fprintf(&clauses, "Clause %d says that the buyer shall pay for all of the goods.\n", i)
+	}
+	old := "The *Buyer*^ pays.\n" + clauses.String() + "Rent is due.^\n"
+	base := sheet.NewPlan(sheet.Empty(), "import", 0)
+	sheettest.Build("The *Buyer*^ pays.\nRent is due.^\n")(base)
+	base.Replace(16, 16, sheet.Words(clauses.String(), ""))
+	p := sheet.NewPlan(base.Sheet, "redraft", 1)
+	reworded := strings.NewReplacer("*", "", "^", "", "pays", "always pays").Replace(old)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	rewrite.Apply(p, []text.Patch{{Delete: p.Len(), Insert: reworded}})
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 300<<20 {
+		t.Errorf("it allocated %d MB", allocated>>20)
+	}
+	first, last := p.Place("1"), p.Place("2")
+	if first.State != sheet.Firm || first.At != 9 || p.LookAt(4).Get("bold") == "" || last.State != sheet.Firm || last.At != p.Len()-1 {
+		t.Errorf("the notes are at %+v and %+v", first, last)
+	}
+}
+
+func TestAVastRewriteListsItsNotes(t *testing.T) {
+	s := rewritten(t, sheettest.Build("Pay.^\n"), "Pay.", strings.Repeat("Pay.\n", 200_000))
+	if place := s.Place("1"); place.State != sheet.Loose {
+		t.Errorf("the note is at %+v", place)
 	}
 }
