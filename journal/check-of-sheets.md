@@ -65,10 +65,9 @@ A clause that was cut and pasted kept the references to it. Notes went with a wh
 
 A comment came back with its words on the server, but its card still said that they were gone: the page never asked again. It now does so after an insert, while it holds a comment that has no words. A suggestion on such words stays outdated, as [the manual](../docs/review.md) says.
 
-## Still open
+## After an upgrade
 
-`hidden-reverted-1`: an edit from before format 12 has no record of the looks that it deleted, so its revert writes plain words. If those were hidden, they come back visible and unlisted. In one document the clean export went from 1 such stretch to 5, where 0.2 ended with none.
-The revert's card does show the words. A cure would read the slice from the version before that edit, as a restore does, which would bring back its notes too.
+The revert of an edit from before format 12 showed the hidden words that it had deleted. That is [fixed](bugs/hidden-reverted-1.md).
 
 ## Not checked
 

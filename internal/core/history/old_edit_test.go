@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-func TestBugRevertingAnOldDeletionShowsItsHiddenWords(t *testing.T) {
-	known.Bug(t, "hidden-reverted-1", "are no longer hidden")
+func TestRevertingAnOldDeletionKeepsItsHiddenWordsHidden(t *testing.T) {
 	const shown, hidden = "Pay 30.", " We would take 20."
 	r := newRig(t, 0)
 	newPlan := func() *sheet.Plan { return sheet.NewPlan(sheet.Live(r.text, r.text.Version()), "plan", 1) }
@@ -27,16 +25,20 @@ func TestBugRevertingAnOldDeletionShowsItsHiddenWords(t *testing.T) {
 	p.Append(sheet.Words(hidden, text.Look("").With("hidden", "true")))
 	p.Emit(text.Editing).Into(&imported)
 	log("ann", imported)
-	log("bot", text.Edit{OfFormat11: true, Patches: []text.Patch{{Delete: len(shown + hidden)}}})
+	log("bot", text.Edit{OfFormat11: true, Patches: []text.Patch{{At: 4, Delete: 6, Insert: "40."}}})
+	log("eve", text.Edit{OfFormat11: true, Patches: []text.Patch{{Insert: "1. "}}})
+	log("bot", text.Edit{OfFormat11: true, Patches: []text.Patch{{At: len("1. Pay 40. wo"), Delete: len("uld take 20.")}}})
 
 	undoing, err := r.reader().Undo("bot", 0)
 	r.must(err)
 	p, err = undoing.Plan(newPlan())
 	r.must(err)
-	if got := p.Text(0, p.Len()); got != shown+hidden {
+	if got := p.Text(0, p.Len()); got != "1. "+shown+hidden {
 		t.Fatalf("the text is %q", got)
 	}
-	if p.LookAt(len(shown)).Get("hidden") != "true" {
-		t.Errorf("the words %q are no longer hidden", hidden)
+	for at := range p.Len() {
+		if isHidden := p.LookAt(at).Get("hidden") == "true"; isHidden != (at >= len("1. "+shown)) {
+			t.Fatalf("is the start of %q hidden? %v", p.Text(at, p.Len()), isHidden)
+		}
 	}
 }

@@ -31,6 +31,7 @@ func (u Undoing) Plan(p *sheet.Plan) (*sheet.Plan, error) {
 	u.trail.SpareWhatIsBack(p.Sheet)
 	if plain := p.TakeBack(u.trail); len(plain) > 0 {
 		rewrite.Apply(p, plain)
+		p.PaintPlain(u.trail)
 	}
 	all := p.Patches()
 	needed := slices.DeleteFunc(slices.Clone(all), func(patch text.Patch) bool {
@@ -56,7 +57,7 @@ func (r *Reader) Undo(author string, sinceMS int64) (Undoing, error) {
 	scanErr := r.rows.disk.Scan(traces.Key(first), traces.End(), func(_, row []byte) bool {
 		s, trace := cutSpan(row)
 		if s.position() != reached {
-			f.trail = sheet.NewTrail() // Nothing can be followed across a hole.
+			f.trail, f.old = sheet.NewTrail(), oldText{} // Nothing can be followed across a hole.
 		}
 		reached, err = s.to.Sum(), f.visit(s, trace)
 		return err == nil
@@ -78,6 +79,7 @@ type follower struct {
 	trail      *sheet.Trail
 	changes    []sheet.Change
 	bytes      int
+	old        oldText
 }
 
 // survey returns the position of the first block that may have an own edit.
@@ -147,13 +149,13 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 	f.steps.decode(trace)
 	reached := s.from
 	for i := 0; i < len(f.steps.list) && err == nil; i++ {
-		edit := f.steps.list[i]
+		edit, before := f.steps.list[i], reached
 		reached[edit.site]++
 		entry, f.changes = edit.entry, appendChanges(f.changes[:0], f.steps.effectsOf(edit))
 		if !needed || entry == noEntry {
 			f.trail.PassKnowing(f.changes, hasWritten)
 		} else if f.isOwn(words.heading(entry)) && !f.isRestored(edit.site, reached[edit.site]) {
-			err = f.take(words.undoable(entry))
+			err = f.take(words.undoable(entry), before)
 		} else if taken := words.undoable(entry).takesBack; taken.Author != "" && LoginOf(taken.Author) == LoginOf(f.author) {
 			f.trail.PassRevert(f.changes, taken.SinceMS)
 		} else {
@@ -176,7 +178,7 @@ func appendChanges(changes []sheet.Change, effects []effect) []sheet.Change {
 	return changes
 }
 
-func (f *follower) take(u undoable) error {
+func (f *follower) take(u undoable, before mesh.Vector) error {
 	removed := u.removedWords()
 	if f.bytes += len(removed) + len(u.before); f.bytes > maxRestoreBytes {
 		return ErrTooMuch
@@ -189,6 +191,9 @@ func (f *follower) take(u undoable) error {
 		}
 	}
 	replaced, err := sheet.DecodeReplaced(u.before)
+	if u.isOld {
+		replaced, err = f.hiddenAmong(f.changes, before)
+	}
 	if err == nil {
 		f.trail.Take(f.changes, replaced, u.since)
 	}

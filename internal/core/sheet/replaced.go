@@ -82,6 +82,9 @@ func (p *Plan) Replaced() (r Replaced) {
 	return r
 }
 
+// Deleted is for an edit of which no more is known than some keys of the looks that it deleted.
+func Deleted(looks []Span) Replaced { return Replaced{deleted: looks} }
+
 // Encode gives nothing for an edit that changed only plain words.
 func (r Replaced) Encode() string {
 	if len(r.deleted)+len(r.repainted)+len(r.writes)+len(r.moves) == 0 {

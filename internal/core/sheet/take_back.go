@@ -65,6 +65,22 @@ func (p *Plan) TakeBack(t *Trail) (plain []text.Patch) {
 	return plain
 }
 
+// PaintPlain follows TakeBack and its plain patches. It gives the words that those put back what is known of their looks.
+func (p *Plan) PaintPlain(t *Trail) {
+	at := 0
+	for s := range t.tree.all() {
+		if s.isOverruled() || s.kind == own {
+			continue
+		}
+		if s.isPlain {
+			for key, value := range s.look.All() {
+				p.Paint(at, at+s.length, key, value)
+			}
+		}
+		at += s.length
+	}
+}
+
 // unpaint reports whether the stretch's mark, if it had one, was still as own edits left it.
 func (p *Plan) unpaint(at int, s *stretch) (hadMark bool) {
 	hadMark = true

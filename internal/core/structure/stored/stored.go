@@ -115,6 +115,33 @@ func (v *Version) Labels(upTo int) Labels {
 	return read.OpenUpTo(v.sheet, upTo)
 }
 
+// HiddenAmong returns the parts of some ranges that Word would hide, each with a look that says only that.
+func (v *Version) HiddenAmong(ranges []sheet.Span) (hidden []sheet.Span) {
+	add := func(from, to int) {
+		if from < to {
+			hidden = append(hidden, sheet.Span{From: from, To: to, Look: text.Look("").With("hidden", "true")})
+		}
+	}
+	if v.old == nil && v.hasValues {
+		for _, words := range read.Open(v.sheet).HiddenWords() {
+			for _, r := range ranges {
+				add(max(r.From, words.From), min(r.To, words.To))
+			}
+		}
+	} else if v.old != nil {
+		d := pins.Open(v.old.pinned)
+		if !d.MayHide() {
+			return nil
+		}
+		for _, r := range ranges {
+			for _, run := range d.Hidden(r.From, r.To) {
+				add(run.From, run.To)
+			}
+		}
+	}
+	return hidden
+}
+
 // PackageBytes is the memory that it takes to read the file from which the document came. It does not read a version of format 11 whole.
 func (v *Version) PackageBytes() int {
 	if v.old != nil {
