@@ -19,3 +19,7 @@ The earlier text can still be read, and the error says what to do.
 ## Tests
 
 `TestBugARestoreOfOneWordAmongVeryManyParagraphsIsTooLarge`, in `conformance`.
+
+## Since sheets
+
+The test of 90,000 paragraphs passes. A restore of 90,000 changes of format was not tried again.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
@@ -382,7 +381,6 @@ func TestARestoreOfManyParagraphsDoesNotWaitForItsOwnMemory(t *testing.T) {
 	restoreAWordAmong(t, 55_000)
 }
 
-func TestBugARestoreOfOneWordAmongVeryManyParagraphsIsTooLarge(t *testing.T) {
-	known.Bug(t, "word-new-34", "the restore got 413")
+func TestOneWordIsRestoredAmongVeryManyParagraphs(t *testing.T) {
 	restoreAWordAmong(t, 90_000)
 }

@@ -172,13 +172,15 @@ func (n *network) standing(name string) (s Standing) {
 
 func (n *network) seenFrom(self string) Cluster {
 	c := Cluster{Placed: mesh.Everyone}
+	var names []string
 	n.with(func() {
+		names = slices.Collect(maps.Keys(n.disks))
 		c.Standing = n.standing(self)
 		for site := range (mesh.Everyone &^ n.undropped).All() {
 			c.Clear[site] = placement.All
 		}
 	})
-	for name := range n.disks {
+	for _, name := range names {
 		if name != self {
 			peer := Peer{Name: name, Site: siteOf(name), Answering: n.reach(self, name) != nil}
 			n.with(func() { peer.Hosts = n.hosted(name) != 0 })
