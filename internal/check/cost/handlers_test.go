@@ -24,7 +24,8 @@ func TestAnEditCostsANodesHandlersWhatIsRecorded(t *testing.T) {
 	c := labtest.StartWithClient(t, lab.Config{Secure: true, Delays: &lab.Delays{}})
 	node, agent := c.Nodes[0], c.Credential("agent", auth.Agent)
 	// To sample every allocation makes a node many times slower. So only this one does, once the cluster is founded.
-	node.Env = append(node.Env, "GODEBUG=memprofilerate=1")
+	// It has one processor, since a pool has a buffer for each, and how often a goroutine finds none there depends on the scheduler.
+	node.Env = append(node.Env, "GODEBUG=memprofilerate=1", "GOMAXPROCS=1")
 	must(t, node.Restart())
 	labtest.WaitReady(t, c.Nodes)
 	version, sent := c.Do(node, c.Admin, "PUT /v1/docs/"+doc, "").Version, 0
