@@ -35,3 +35,8 @@ Caps of two, three and four neighbours lay between. Listing when the three token
 These variants were also run on the contracts' paragraphs, so those are held out from the comparison's design, but not from this last choice.
 
 In a contract of 3 million characters with looks and notes, on a shared core, planning and emitting take 5 µs for a keystroke, 12 for a word, and 385 for a clause that is written again. 0.2 took 25 to 30 and 310 to 540.
+
+## Found after the switch
+
+- **A note of deleted words went out.** It stayed in the text, unsure, on the words before. It is now loose if a whole word around it was deleted and nothing took its place.
+- **Memory had no bound.** Every word became a token, so a paste of 4 MB was never planned in time on a node of 256 MB. A large edit is now cut into words only where its lines differ (`grain.go`).
