@@ -48,3 +48,10 @@ The first run had no failure. The second had three:
 | `TestModelCalls` | It lifted a budget with `{}`, which is now refused. | It sends `{"limit": null}`. |
 | `TestAnEditCostsANodesHandlersWhatIsRecorded` | Three nodes that sample every allocation did not found a cluster in a minute, on two crowded cores. | One node samples, after the founding, on four cores. |
 | `TestALostSnapshotIsSentAgainInTime` | 6.5 s against its 3 s, on two cores that other work shared: a job that only computes got 0.3 of such a core. The cause is not known. Views went on changing for 6 s after the reset. It passed five times afterwards, three of them starved on purpose, so the system may be at fault. | The tests of that limit have four cores again, as in the first run. |
+
+## One queue was not steady
+
+Two later runs finished, in about a quarter of an hour each. In the second, `TestSixLostSnapshotsLeaveNoLongerWait` failed: a snapshot arrived before the test had reset its link, so no more were sent, and the site was whole.
+That was the second failure of that family in three runs. Both came while the short tests kept the load average near 100. We take it that pinned cores are not quiet then, since they share the disk, the memory and their other threads; we did not measure which.
+
+So CI runs the short tests and the long ones one after the other, and that family has eight cores again. No test changed. Twelve minutes is missed. Tests on virtual time are the way to get both.
