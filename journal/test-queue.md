@@ -55,3 +55,11 @@ Two later runs finished, in about a quarter of an hour each. In the second, `Tes
 That was the second failure of that family in three runs. Both came while the short tests kept the load average near 100. We take it that pinned cores are not quiet then, since they share the disk, the memory and their other threads; we did not measure which.
 
 So CI runs the short tests and the long ones one after the other, and that family has eight cores again. No test changed. Twelve minutes is missed. Tests on virtual time are the way to get both.
+
+## The cause was in the test
+
+It failed again with the long tests alone, so crowding was a wrong guess. The test learned from `/metrics` that a snapshot had left, and then had 120 ms to reset the link.
+But a replica publishes its counters at its first step after 50 ms have passed, and a scrape waits for the node's loop. Also, a donor answers each reminder, so a second snapshot can leave during the reset, and arrive after it uncounted: we saw one leave 0.1 s after a heal.
+
+The lab's links can now lose a connection's bytes from a given word on (`Cluster.Snag`), so no snapshot arrives until the last reset. The test also demands that none was installed, which it had only assumed. Its limit, links and load are the same.
+With a sleep of 150 ms before each reset, which is longer than the link, it still passes.

@@ -33,7 +33,8 @@ type order struct {
 	Proxy string         // Carry connections along the one wire, to this address.
 	Cut   *Cut
 	Extra *time.Duration
-	Late  bool // Ask how late the board has run.
+	Snag  *[]byte // Stop each connection where it carries these bytes, or none if they are empty.
+	Late  bool    // Ask how late the board has run.
 }
 
 // A reading is the state of an order's wires afterwards.
@@ -67,6 +68,9 @@ func (b *board) obey(o order) (r reading) {
 		}
 		if o.Extra != nil {
 			w.slow(*o.Extra)
+		}
+		if o.Snag != nil {
+			w.snag.Store(o.Snag)
 		}
 		r.Cut, r.Carried = r.Cut || w.isCut(), r.Carried+w.carried.Load()
 	}

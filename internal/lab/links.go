@@ -69,6 +69,12 @@ func (c *Cluster) Slow(a, b Group, extra time.Duration) {
 	c.board.obey(order{Wires: bothWays(a, b), Extra: &extra})
 }
 
+// Snag makes each connection from one group to the other lose what it carries, from where the word first appears.
+// So a test can lose a certain message, however late it learns that this has left. It lasts until it is given an empty word.
+func (c *Cluster) Snag(from, to Group, word string) {
+	c.board.obey(order{Wires: wires(from, to), Snag: new([]byte(word))})
+}
+
 // HealBetween ends the cuts and the extra delay between two groups.
 func (c *Cluster) HealBetween(a, b Group) {
 	c.board.obey(order{Wires: bothWays(a, b), Cut: new(whole), Extra: new(time.Duration)})

@@ -116,6 +116,7 @@ func newLine() *line {
 
 func (l *line) fill(from net.Conn, w *wire, opens time.Time) {
 	buffer := make([]byte, 64<<10)
+	var watch snagWatch
 	for {
 		n, err := from.Read(buffer)
 		sent := time.Now()
@@ -127,8 +128,24 @@ func (l *line) fill(from net.Conn, w *wire, opens time.Time) {
 			return
 		}
 		w.carried.Add(int64(n))
-		l.put(chunk{sent.Add(w.delay()), bytes.Clone(buffer[:n])})
+		if !watch.caught(buffer[:n], w.snag.Load()) {
+			l.put(chunk{sent.Add(w.delay()), bytes.Clone(buffer[:n])})
+		}
 	}
+}
+
+// A snagWatch looks for a word in a stream, also across two reads.
+type snagWatch struct {
+	tail  []byte
+	found bool
+}
+
+func (s *snagWatch) caught(data []byte, word *[]byte) bool {
+	if !s.found && word != nil && len(*word) > 0 {
+		seen := append(s.tail, data...)
+		s.found, s.tail = bytes.Contains(seen, *word), seen[max(len(seen)-len(*word), 0):]
+	}
+	return s.found
 }
 
 func (l *line) put(c chunk) {

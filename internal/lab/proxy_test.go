@@ -152,3 +152,22 @@ func TestSmallWritesThatAreDueShareOneTurnInABottleneck(t *testing.T) {
 		t.Errorf("it took %d turns", len(turns))
 	}
 }
+
+func TestASnagStopsAConnectionAtItsWord(t *testing.T) {
+	link := newEchoLink(t, 0)
+	link.out.snag.Store(new([]byte("ab")))
+	conn := link.dial(t)
+	conn.Write([]byte("a"))
+	if err := hear(conn, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	conn.Write([]byte("bc"))
+	conn.CloseWrite()
+	conn.SetReadDeadline(time.Now().Add(time.Minute))
+	if rest, err := io.ReadAll(conn); err != nil || len(rest) > 0 {
+		t.Errorf("after the word, %q came through: %v", rest, err)
+	}
+	if err := ping(link.dial(t), time.Minute); err != nil {
+		t.Errorf("another connection was stopped too: %v", err)
+	}
+}

@@ -12,6 +12,7 @@ type wire struct {
 	narrow  *bottleneck // nil if there is no limit
 	extra   atomic.Int64
 	carried atomic.Int64
+	snag    atomic.Pointer[[]byte]
 
 	mu      sync.Mutex
 	state   Cut

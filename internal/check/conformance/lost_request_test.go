@@ -38,6 +38,9 @@ func loseSnapshots(t *testing.T, losses int) {
 	sent := func() float64 {
 		return metricOf(c.Nodes[0], "quillmesh_snapshots_sent_total") + metricOf(c.Nodes[1], "quillmesh_snapshots_sent_total")
 	}
+	// The count is told up to a beat late, and the link takes only 120 ms. A snapshot names the contract, so this keeps it from arriving first.
+	snag := func(word string) { c.Snag(c.Except(c.Site(lab.Northmoor)), c.Site(lab.Northmoor), word) }
+	snag("contract")
 	before := sent()
 	c.Heal()
 	healed := time.Now()
@@ -47,6 +50,12 @@ func loseSnapshots(t *testing.T, losses int) {
 				t.Fatal("no snapshot was sent for a minute")
 			}
 			time.Sleep(time.Millisecond)
+		}
+		if metricOf(northmoor, "quillmesh_snapshots_installed_total") > 0 {
+			t.Fatalf("snapshot %d was not lost", lost+1)
+		}
+		if lost == losses-1 {
+			snag("")
 		}
 		resetBriefly(c, lab.Northmoor)
 		t.Logf("snapshot %d left %.1f s after the links had healed", lost+1, time.Since(healed).Seconds())
