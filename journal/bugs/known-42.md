@@ -1,4 +1,6 @@
-# known-42: bounds that the contract does not have (open)
+# known-42: bounds that the contract did not have
+
+The contract now states them.
 
 Found by an independent check of f9f5be0.
 
@@ -10,7 +12,7 @@ A search no longer makes a document too heavy: see [security-17](security-17.md)
 The deciding site compares a suggestion's words on its node's loop, and every listed suggestion is in memory. These bounds keep promise 11.
 
 ## Tests
-`TestBugASuggestionOfManyPatchesIsRefused`. `TestTheOldestOutdatedSuggestionsExpire` shows the other bound.
+`TestASuggestionHasUpTo2000Patches`. `TestTheOldestOutdatedSuggestionsExpire` shows the other bound.
 
 ## Tried and failed
 A suggestion was made, listed, decided and merged with the bound taken away, in one run on a crowded machine:

@@ -65,8 +65,8 @@ func TestAnEmptyRevertThatTheHistoryLacksTooIsNotCarriedOutAnew(t *testing.T) {
 	want(t, d.node, "POST "+d.path+"/suggestions/ann:2~1/accept", "", "200")
 }
 
-func TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused(t *testing.T) {
-	known.RacyBug(t, "override-new-1", "the repeat got 410")
+func TestLimitARepeatedDecisionThatTheHistoryLacksTooIsRefused(t *testing.T) {
+	known.RacyLimit(t, "override-new-1", "the repeat got 410")
 	d := giveUpIDs(t, func(d *remoteDoc) {
 		want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
 	}, func(d *remoteDoc) {

@@ -8,12 +8,19 @@ import (
 	"testing"
 )
 
-var (
-	mark  = regexp.MustCompile(`(?:known\.(?:Racy)?Bug\(\s*\w+, |knownBug\(\s*)"([^"]+)"`)
-	issue = regexp.MustCompile("`([a-z-]+-[0-9]+)`")
-)
+var markName = regexp.MustCompile("`([a-z-]+-[0-9]+)`")
 
 func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
+	wantDescribed(t, `known\.(?:Racy)?Bug\(\s*\w+, |knownBug\(\s*`, "README.md", "## Known issues")
+}
+
+func TestTheLimitsAreThoseThatTestsShow(t *testing.T) {
+	wantDescribed(t, `known\.(?:Racy)?Limit\(\s*\w+, `, "docs/architecture.md", "### What no build can fix")
+}
+
+// wantDescribed demands that a page, from a heading on, has just the names that tests give to a mark.
+func wantDescribed(t *testing.T, call, page, heading string) {
+	mark := regexp.MustCompile(`(?:` + call + `)"([^"]+)"`)
 	project, marked := os.DirFS("../../.."), map[string]bool{}
 	err := fs.WalkDir(project, ".", func(path string, d fs.DirEntry, err error) error {
 		switch {
@@ -33,20 +40,20 @@ func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := fs.ReadFile(project, "README.md")
+	content, err := fs.ReadFile(project, page)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, issues, _ := strings.Cut(string(readme), "## Known issues")
+	_, section, _ := strings.Cut(string(content), heading)
 	described := map[string]bool{}
-	for _, found := range issue.FindAllStringSubmatch(issues, -1) {
+	for _, found := range markName.FindAllStringSubmatch(section, -1) {
 		if described[found[1]] = true; !marked[found[1]] {
-			t.Errorf("no test shows the known issue %s", found[1])
+			t.Errorf("no test shows %s, which %s describes", found[1], page)
 		}
 	}
 	for name := range marked {
 		if !described[name] {
-			t.Errorf("the README's known issues lack %s", name)
+			t.Errorf("%s does not describe %s under %q", page, name, heading)
 		}
 	}
 }

@@ -261,9 +261,9 @@ func TestReplaceThatFindsNothingIsRecordedAsAnOpening(t *testing.T) {
 }
 
 // Promise 6 has the site serve the read, and it can reach no second disk.
-func TestBugAuditLogLosesAReadAtACutOffSiteWithItsDisk(t *testing.T) {
+func TestLimitAuditLogLosesAReadAtACutOffSiteWithItsDisk(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "known-38", "has no opening")
+	known.Limit(t, "known-38", "has no opening")
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	near, far := f.Nodes[0], f.Nodes[2]
 	f.definitely(far, f.admin, "GET /v1/docs/acme?after="+f.write(near, "acme", secret), "", 200)

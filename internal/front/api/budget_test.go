@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 )
@@ -132,14 +131,16 @@ func TestUnreadAnswersOfControlCharactersStayWithinTheBudget(t *testing.T) {
 	}
 }
 
-func TestBugASuggestionOfManyPatchesIsRefused(t *testing.T) {
-	known.Bug(t, "known-42", "up to 2000 patches")
+func TestASuggestionHasUpTo2000Patches(t *testing.T) {
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	var patches []string
 	for i := range 2001 {
 		patches = append(patches, fmt.Sprintf(`{"at":%d,"delete":1,"insert":"b"}`, 2*i))
 	}
 	base := f.write(f.Nodes[0], "lease", strings.Repeat("a ", len(patches)))
-	suggestion := fmt.Sprintf(`{"id":"root/1","base":%q,"mode":"suggest","patches":[%s]}`, base, strings.Join(patches, ","))
-	f.definitely(f.Nodes[0], f.admin, "POST /v1/docs/lease/edits", suggestion, 202)
+	suggestion := func(patches []string) string {
+		return fmt.Sprintf(`{"id":"root/1","base":%q,"mode":"suggest","patches":[%s]}`, base, strings.Join(patches, ","))
+	}
+	f.definitely(f.Nodes[0], f.admin, "POST /v1/docs/lease/edits", suggestion(patches), 413)
+	f.definitely(f.Nodes[0], f.admin, "POST /v1/docs/lease/edits", suggestion(patches[:2000]), 202)
 }

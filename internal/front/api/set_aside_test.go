@@ -16,9 +16,9 @@ import (
 )
 
 // A store that was set aside may hold the last copy of something, so it is kept until its site has been refilled, or both others are sound.
-func TestBugStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
+func TestLimitStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
 	t.Parallel()
-	known.RacyBug(t, "known-40", "still has the erased text")
+	known.RacyLimit(t, "known-40", "still has the erased text")
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	n := f.Nodes[0]
 	f.write(n, "acme", secret)
