@@ -96,5 +96,5 @@ That is the [stated limit](../docs/architecture.md#limits) of a conflict beside 
 
     quillmesh verify --seed 727490 --faults pause,reset-return --nodes 2 --docs 12 --secure --tools --batches --duration 80s
 
-Two of the known delays are real on any machine, and now have marked tests: `TestBugHistoryWaitsForItsWholeIndex` (known-31) and `TestLimitASiteThatIsCutOffDuringARefillServesNoRead` (known-32). No fix of either was tried.
+Two of the known delays are real on any machine, and now have marked tests: `TestBugHistoryWaitsForItsWholeIndex` (known-31) and `TestUnfixableASiteThatIsCutOffDuringARefillServesNoRead` (known-32). No fix of either was tried.
 The first needs an index that is copied, or made from the newest edits backwards. The second would have a site wait for all its texts before it is ready, which the 3 s of a start do not allow.

@@ -23,7 +23,7 @@ They are now recorded first, like an administrator's acts, and get 503 if that f
 The sync that followed each now comes before it, so on a slow disk an import can take up to 2 s longer. One that is refused leaves two records, where it left none.
 
 ## No fix is possible for the rest
-A cut-off site's records are still lost with its disk (`TestLimitAuditLogLosesAReadAtACutOffSiteWithItsDisk`).
+A cut-off site's records are still lost with its disk (`TestUnfixableAuditLogLosesAReadAtACutOffSiteWithItsDisk`).
 Take two runs in which a site is cut off and then loses its disk. In one, somebody reads there meanwhile, which promise 6 says must work. In the other nobody does.
 No message has left the site, so every disk that remains is the same in both, and so is any log that they can give. It either lacks the read in the first, or makes one up in the second.
 Only the reader knows, and cannot be made to tell. A site of several nodes does better: each record is also sent to the node's neighbours.

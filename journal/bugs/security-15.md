@@ -22,4 +22,4 @@ Those acts wait for the disk before, and not after; a share now waits too. They 
 [known-38](known-38.md) has the rest.
 
 ## Found by an independent check
-A replace that finds no match is now recorded as an opening: `TestReplaceThatFindsNothingIsRecordedAsAnOpening`. What a cut-off site had not sent has `TestLimitAuditLogLosesAReadAtACutOffSiteWithItsDisk`.
+A replace that finds no match is now recorded as an opening: `TestReplaceThatFindsNothingIsRecordedAsAnOpening`. What a cut-off site had not sent has `TestUnfixableAuditLogLosesAReadAtACutOffSiteWithItsDisk`.

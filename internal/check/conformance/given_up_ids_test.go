@@ -65,7 +65,7 @@ func TestAnEmptyRevertThatTheHistoryLacksTooIsNotCarriedOutAnew(t *testing.T) {
 	want(t, d.node, "POST "+d.path+"/suggestions/ann:2~1/accept", "", "200")
 }
 
-func TestLimitARepeatedDecisionThatTheHistoryLacksTooIsRefused(t *testing.T) {
+func TestUnfixableARepeatedDecisionThatTheHistoryLacksTooIsRefused(t *testing.T) {
 	known.RacyLimit(t, "override-new-1", "the repeat got 410")
 	d := giveUpIDs(t, func(d *remoteDoc) {
 		want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")

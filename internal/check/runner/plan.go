@@ -22,7 +22,7 @@ type test struct {
 func (t test) String() string { return fmt.Sprint(t.build, " ", t.dir, " ", t.name) }
 
 func (p *pkg) isLong(name string) bool {
-	return strings.HasPrefix(name, "TestBug") || slices.Contains(p.long, name)
+	return strings.HasPrefix(name, "TestBug") || strings.HasPrefix(name, "TestUnfixable") || slices.Contains(p.long, name)
 }
 
 // builds says in which builds a test runs. Any test that a binary lists runs in at least one.

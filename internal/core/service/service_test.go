@@ -346,7 +346,7 @@ func TestAWatchWaitsLongerForATextThatIsLoading(t *testing.T) {
 }
 
 // Promise 6: a site that is cut off "still serves reads, marked stale". But it is ready before it has copied the texts of its snapshot.
-func TestLimitASiteThatIsCutOffDuringARefillServesNoRead(t *testing.T) {
+func TestUnfixableASiteThatIsCutOffDuringARefillServesNoRead(t *testing.T) {
 	known.Limit(t, "known-32", "a plain read got behind")
 	r := newRig(t, 1<<30)
 	r.adopt(&pb.NamedDocument{Name: "lease", Document: &pb.Document{Version: []uint64{1}}})

@@ -235,7 +235,7 @@ func TestWordsThatWereAcceptedInFormat8KeepTheMarkUnderOtherFormatting(t *testin
 	o.want("the passages", o.signed(0, len(o.Text(0))), "alice [Word](not )")
 }
 
-func TestLimitTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone(t *testing.T) {
+func TestUnfixableTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone(t *testing.T) {
 	known.Limit(t, "known-8", "the passages")
 	o := openOldImport(t)
 	o.acceptInFormat8()

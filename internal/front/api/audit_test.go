@@ -261,7 +261,7 @@ func TestReplaceThatFindsNothingIsRecordedAsAnOpening(t *testing.T) {
 }
 
 // Promise 6 has the site serve the read, and it can reach no second disk.
-func TestLimitAuditLogLosesAReadAtACutOffSiteWithItsDisk(t *testing.T) {
+func TestUnfixableAuditLogLosesAReadAtACutOffSiteWithItsDisk(t *testing.T) {
 	t.Parallel()
 	known.Limit(t, "known-38", "has no opening")
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})

@@ -16,7 +16,7 @@ import (
 )
 
 // A store that was set aside may hold the last copy of something, so it is kept until its site has been refilled, or both others are sound.
-func TestLimitStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
+func TestUnfixableStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
 	t.Parallel()
 	known.RacyLimit(t, "known-40", "still has the erased text")
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
