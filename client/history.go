@@ -21,6 +21,8 @@ type HistoryEntry struct {
 	Formatting bool           `json:"formatting,omitempty"`
 	Truncated  bool           `json:"truncated,omitempty"`
 	Version    string         `json:"version" jsonschema:"the document just after it"`
+	Edits      int            `json:"edits,omitempty" jsonschema:"of a run of typing: how many edits it has"`
+	Since      time.Time      `json:"since,omitzero" jsonschema:"of a run of typing: the time of its first edit"`
 	Patches    []HistoryPatch `json:"patches"`
 }
 
@@ -34,6 +36,9 @@ type HistoryPatch struct {
 type HistoryFilter struct {
 	Author      string
 	Suggestions bool // also those that were rejected or found outdated
+	// Runs gives a person's run of typing as one entry, in whole words. It is off because a program that traces an edit looks for its ID;
+	// turn it on for people to read. See journal/history-from-the-log.md.
+	Runs bool
 }
 
 // History lists changes, newest first. With a range in the options, it lists those that made that range, deletions included.
@@ -45,6 +50,9 @@ func (c *Client) History(ctx context.Context, doc string, filter HistoryFilter, 
 	query := url.Values{"author": {filter.Author}}
 	if filter.Suggestions {
 		query.Set("suggestions", "true")
+	}
+	if filter.Runs {
+		query.Set("runs", "true")
 	}
 	return pages(ctx, c, doc, "/history", options, query, func(a *answer) []HistoryEntry { return a.Entries })
 }
@@ -84,8 +92,13 @@ func (c *Client) GoBack(ctx context.Context, doc, base, earlier string) (version
 }
 
 // Revert suggests undoing what an author has done since a time, and returns the IDs of those suggestions.
+// It leaves alone what they do once the call has begun, however often the request has to be sent.
 func (c *Client) Revert(ctx context.Context, doc, author string, since time.Time) (suggestions []string, err error) {
 	id, err := c.NextID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, err := c.Read(ctx, doc, ReadOptions{Range: &Range{}, Fresh: true})
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +106,7 @@ func (c *Client) Revert(ctx context.Context, doc, author string, since time.Time
 		Version     string
 		Suggestions []string
 	}
-	body := map[string]any{"id": id, "author": author, "since": since}
+	body := map[string]any{"id": id, "base": now.Version, "author": author, "since": since}
 	_, err = c.write(ctx, doc, "", func(node string) (Ack, error) {
 		err := c.callAt(ctx, node, request{method: http.MethodPost, path: docPath(doc) + "/revert", body: body}, &answer)
 		return Ack{Version: answer.Version}, err

@@ -27,6 +27,7 @@ func init() {
 		if part != (client.Range{To: math.MaxInt32}) {
 			options.Range = &part
 		}
+		filter.Runs = !asJSON
 		return printList(c.History(ctx, args[0], filter, options), asJSON, printHistoryEntry)
 	}).Flags()
 	flags.StringVar(&filter.Author, "author", "", "only this author's changes")
@@ -36,7 +37,7 @@ func init() {
 	// tried. Not measured; journal/history-index.md is about the history.
 	flags.BoolVar(&filter.Suggestions, "suggestions", false, "also the suggestions that were rejected or outdated")
 	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
-	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each, without shortening long passages")
+	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each edit, without joining keystrokes or shortening long passages")
 }
 
 func printHistoryEntry(e client.HistoryEntry) {

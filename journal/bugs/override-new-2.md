@@ -1,4 +1,4 @@
-# override-new-2: four faults after an override that gives up dedup records (open in part)
+# override-new-2: four faults after an override that gives up dedup records
 
 Found by a tester of the fix of [override-new-1](override-new-1.md). Each needs two disks to be lost while the third site is catching up.
 
@@ -56,11 +56,11 @@ Both waited for the record of a verdict that is not given twice. They now read i
 The search for a revert began a day before its time, so it missed an empty one whose time lay further in the future. It now takes in all the history that is held: `TestAnEmptyRevertSinceAFutureTimeIsNotCarriedOutAnew`.
 That costs a revert up to a second, in a document from before such an override. If the second is not enough, it searches as before, or a document with a long history could never have another revert.
 
-## Still open
-The same revert, if a hole in the history hides it and its time is beyond the hole's end. `TestBugAnEmptyRevertSinceAFutureTimeThatTheHistoryLacksIsCarriedOutAnew` shows a retry that is not marked as a duplicate.
-Once that time has passed, it could suggest undoing later edits, which a person would still have to accept. No test shows that, or the history that is too long to search.
+## A base
+The same revert was still carried out anew if a hole in the history hid it and its time was beyond the hole's end. A revert may now name a `base`, and our clients always do.
+It undoes no edit that the base lacks, and its first edit is logged on that base, so a retry is a duplicate or gets 410, as any edit's is: `TestAnEmptyRevertWithABaseThatTheHistoryLacksIsNotCarriedOutAnew` and `TestARevertLeavesAloneTheEditsThatItsBaseLacks`.
 
-In the hole's case no disk has a trace of the first request, so its retry cannot be told from a new revert. We saw two ways to avoid the wrong answer, and built neither:
+Without a base, in the hole's case, no disk has a trace of the first request, so its retry cannot be told from a new revert. We saw two ways to avoid the wrong answer, and built neither:
 
 - Give 410 to every revert in a document with a hole. That takes reverts from it for good.
 - Refuse a time in the future. The contract allows one, and a client's clock may be fast.

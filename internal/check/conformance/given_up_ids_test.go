@@ -90,10 +90,10 @@ func TestAnEmptyRevertSinceAFutureTimeIsNotCarriedOutAnew(t *testing.T) {
 	}
 }
 
-func TestBugAnEmptyRevertSinceAFutureTimeThatTheHistoryLacksIsCarriedOutAnew(t *testing.T) {
-	known.RacyBug(t, "override-new-2", "the retry got")
-	revert := toJSON(object{"id": "ann:1", "author": "rogue", "since": time.Now().Add(48 * time.Hour)})
+func TestAnEmptyRevertWithABaseThatTheHistoryLacksIsNotCarriedOutAnew(t *testing.T) {
+	var revert string
 	d := giveUpIDs(t, func(*remoteDoc) {}, func(d *remoteDoc) {
+		revert = toJSON(object{"id": "ann:1", "base": d.version(), "author": "rogue", "since": time.Now().Add(48 * time.Hour)})
 		want(t, d.node, "POST "+d.path+"/revert", revert, "200")
 		d.replace("other", "due", "owed")
 		bury(d)

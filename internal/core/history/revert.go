@@ -46,9 +46,9 @@ func (u Undoing) Plan(p *sheet.Plan) (*sheet.Plan, error) {
 	return p, nil
 }
 
-// Undo follows what an author has done since a time, but for the edits that somebody else's restore has taken back.
-func (r *Reader) Undo(author string, sinceMS int64) (Undoing, error) {
-	f := follower{Reader: r, author: author, sinceMS: sinceMS, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}}
+// Undo follows what an author has done since a time and within a version, but for the edits that somebody else's restore has taken back.
+func (r *Reader) Undo(author string, sinceMS int64, within mesh.Vector) (Undoing, error) {
+	f := follower{Reader: r, author: author, sinceMS: sinceMS, within: within, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}}
 	first, err := f.survey()
 	if err != nil {
 		return Undoing{}, err
@@ -73,6 +73,7 @@ type follower struct {
 	*Reader
 	author  string
 	sinceMS int64
+	within  mesh.Vector
 
 	needsWords map[uint64]bool // by position, the blocks that may have the author's edits or a revert
 	restores   []TakenBack     // by others
@@ -154,7 +155,7 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 		entry, f.changes = edit.entry, appendChanges(f.changes[:0], f.steps.effectsOf(edit))
 		if !needed || entry == noEntry {
 			f.trail.PassKnowing(f.changes, hasWritten)
-		} else if f.isOwn(words.heading(entry)) && !f.isRestored(edit.site, reached[edit.site]) {
+		} else if f.isOwn(words.heading(entry)) && reached[edit.site] <= f.within[edit.site] && !f.isRestored(edit.site, reached[edit.site]) {
 			err = f.take(words.undoable(entry), before)
 		} else if taken := words.undoable(entry).takesBack; taken.Author != "" && LoginOf(taken.Author) == LoginOf(f.author) {
 			f.trail.PassRevert(f.changes, taken.SinceMS)

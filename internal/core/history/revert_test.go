@@ -19,7 +19,7 @@ func (r *rig) undoing(author string) ([]text.Patch, error) {
 }
 
 func (r *rig) patchesToUndo(reader *Reader, author string, sinceMS int64) ([]text.Patch, error) {
-	undoing, err := reader.Undo(author, sinceMS)
+	undoing, err := reader.Undo(author, sinceMS, reader.Version())
 	if err != nil {
 		return nil, err
 	}

@@ -132,6 +132,7 @@ func (s *server) restoreEarlier(c *call) error {
 
 type revertRequest struct {
 	ID     string    `json:"id" jsonschema:"chosen as an edit's is"`
+	Base   string    `json:"base,omitzero" jsonschema:"a recent version: edits that it lacks are not undone, by this request or by its retry"`
 	Author string    `json:"author" jsonschema:"whose work is to be undone"`
 	Since  time.Time `json:"since"`
 	By     string    `json:"by,omitzero" jsonschema:"who suggests this; with security on, only the credential's name"`
@@ -158,7 +159,7 @@ func (s *server) revert(c *call) error {
 		return problem.New(problem.BadRequest, "a revert needs author and since")
 	}
 	done, err := past.RevertOp.Do(&c.req, past.Reversion{
-		Doc: c.doc, ID: request.ID, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since, MarkNames: c.who.credential != nil,
+		Doc: c.doc, ID: request.ID, Base: request.Base, By: by, Caller: c.who.name(), Author: request.Author, Since: request.Since, MarkNames: c.who.credential != nil,
 	})
 	if err != nil {
 		return err

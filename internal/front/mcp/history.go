@@ -28,7 +28,7 @@ func history(ctx context.Context, c *client.Client, in historyInput) (historyOut
 		options = in.options()
 	}
 	var list reviewOutput
-	entries, err := firstOf(c.History(ctx, in.Doc, client.HistoryFilter{Author: in.Author}, options), &list, shorten)
+	entries, err := firstOf(c.History(ctx, in.Doc, client.HistoryFilter{Author: in.Author, Runs: true}, options), &list, shorten)
 	return historyOutput{list.Version, list.Stale, entries, list.More}, err
 }
 

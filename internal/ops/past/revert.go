@@ -30,6 +30,7 @@ type Reversion struct {
 	Caller  string
 	Author  string
 	Since   time.Time
+	Base    string // If it is set, only the edits that it has are undone.
 
 	MarkNames bool // for Author: see review.FromFile
 }
@@ -44,7 +45,7 @@ type Reverted struct {
 // maxReverts is the most suggestions for one request. Beyond it, each has several patches.
 const maxReverts = 1000
 
-// revertHere logs two edits. The request has no base, so its copies at two sites may come to different suggestions, and cannot be one edit.
+// revertHere logs two edits. The suggestions are for the newest version, so a request's copies at two sites may come to different suggestions, and cannot be one edit.
 // The first edit only ties the client's ID to the request. The second has the suggestions, under an ID that follows from the client's.
 // Of different contents under that ID one is applied, as for any edit, and an attempt that loses knows that another has done its work.
 func (o *Ops) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
@@ -55,7 +56,7 @@ func (o *Ops) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	var undoing history.Undoing
 	var base string
 	made, sure := false, true
-	_, err = o.work.WithHistory(ctx, r.Caller, replica.History{Doc: r.Doc, Fresh: true}, func(ctx context.Context, past *service.Past, index *history.Reader) error {
+	_, err = o.work.WithHistory(ctx, r.Caller, replica.History{Doc: r.Doc, After: r.Base, Fresh: true}, func(ctx context.Context, past *service.Past, index *history.Reader) error {
 		base = past.NameOf(index.Version())
 		if idsGivenUp {
 			var err error
@@ -64,8 +65,12 @@ func (o *Ops) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 			}
 		}
 		index.MarkNames(r.MarkNames)
+		within := index.Version()
+		if r.Base != "" {
+			within = past.After
+		}
 		var err error
-		undoing, err = index.Undo(r.Author, r.Since.UnixMilli())
+		undoing, err = index.Undo(r.Author, r.Since.UnixMilli(), within)
 		return err
 	})
 	borrowed := o.work.Loan(r.Caller)
@@ -86,9 +91,8 @@ func (o *Ops) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 		return Reverted{}, err
 	}
 
-	claim, err := send(ctx, docs.Edit{
-		Doc: r.Doc, ID: r.ID, Author: r.By, Base: base, Names: proposed.names, Digest: docs.Digest(review.Reverted, r.Author, r.Since.UnixMilli()),
-	})
+	// On the client's own base, a retry whose ID an override has given up is dealt with as any edit's is.
+	claim, err := send(ctx, docs.Edit{Doc: r.Doc, ID: r.ID, Author: r.By, Base: cmp.Or(r.Base, base), Names: proposed.names, Digest: r.digest()})
 	if err != nil {
 		return Reverted{}, err
 	}
@@ -103,6 +107,13 @@ func (o *Ops) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	})
 	result.Version = listed.Version
 	return result, err
+}
+
+func (r Reversion) digest() string {
+	if r.Base == "" {
+		return docs.Digest(review.Reverted, r.Author, r.Since.UnixMilli())
+	}
+	return docs.Digest(review.Reverted, r.Author, r.Since.UnixMilli(), r.Base)
 }
 
 func (r Reversion) reason() string {

@@ -209,9 +209,10 @@ export class Review {
     return this.post("restore", { base, version, author: this.author });
   }
 
-  /** Proposes, as suggestions, to undo what an author has done since a time. */
-  revert(author: string, since: string): Promise<Reverted> {
-    return this.post("revert", { author, since, by: this.author });
+  /** Proposes, as suggestions, to undo what an author has done since a time. It leaves alone what they do once the call has begun. */
+  async revert(author: string, since: string): Promise<Reverted> {
+    const { version: base } = await this.client.read(this.doc, { to: 0, fresh: true });
+    return this.post("revert", { base, author, since, by: this.author });
   }
 
   private async *list<T>(route: string, { signal, onStale, ...query }: ListOptions, key = route): AsyncGenerator<AtVersion<T>> {
