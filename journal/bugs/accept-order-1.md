@@ -1,6 +1,6 @@
 # accept-order-1: an accepted suggestion landed before words that were typed just ahead of it
 
-**Fixed, unless one suggestion meets typing both before and behind, and also another author's edit or a deletion.** Noticed during the checks of earlier fixes, and at first called no bug. A tester of those fixes raised it again.
+**Fixed.** Noticed during the checks of earlier fixes, and at first called no bug. A tester of those fixes raised it again.
 
 ## How it showed
 Ann suggests 45 for the 30 of "pay 30 now", and then types "$" before the 30. The list shows that, but the accept gave "pay 45$ now" in 7 of 9 tries. No conflict was listed, since both edits are hers.
@@ -13,25 +13,24 @@ A suggestion is accepted on its author's base, where the two inserts have the sa
 If the suggestion's margins show words just before it, the deciding site sets the top 16 bits of the acceptance's key (`review/order.go`). If they show words just behind what it appends to its quote, it clears them.
 The key is in the log, so the merge, its conflicts and the formats are unchanged. Whatever recognises an acceptance by its key tries each. [accept-order-2](accept-order-2.md) refined those keys.
 
-An edit has one key, so it cannot go both after some typed words and ahead of others. Such a suggestion is accepted on the newest text, where it ties with nothing, if that is sure to hide no rival.
-`MayHaveRival` (`text/surroundings.go`) tells: it looks for another author's claims and words, deleted or not, between each patch's neighbours. `TestAgreesWithModel` checks it against every merge of its random histories.
+One key cannot go both behind some typed words and ahead of others. So an edit may list the patches that are ordered by its key's complement (`text.Edit.Ahead`). That takes one spare bit in a segment and in an image, and nothing in any other edit.
+The engine's random histories give a fifth of their patches that bit.
 
 ## Tests
 `TestAnAcceptedSuggestionLandsWhereItWasListed` compares 5,000 random cases with what the list promised. `TestAnAcceptedSuggestionFollowsWhatWasTypedJustBeforeIt` runs on real nodes, with a retry and a catch-up.
-`TestARewriteLandsBetweenWhatItsAuthorTypedAtBothItsEnds` and `TestARewriteAmidItsAuthorsTypingStillConflictsWithWhatAnotherTypedAndDeleted` are for the newest text.
+`TestARewriteLandsBetweenWhatItsAuthorTypedAtBothItsEnds` and `TestARewriteAmidItsAuthorsTypingStillConflictsWithWhatAnotherTypedAndDeleted` are for words at both ends.
 
 ## Cost
 Such an acceptance has 48 bits of hash, and its dedup record 16. Those tell it from another suggestion's under the same ID.
 
 ## What is left
-- A suggestion that must go both ways stays on its base if it may have a rival, since a conflict that is not listed would be worse than the order: `TestBugARewriteLandsBeyondWordsThatAnotherTypedAtBothItsEnds`.
-  It also stays there if one of its neighbours has been deleted, since a patch that covers that may have no claim nearby. The random test found this at its 85th seed, and now leaves it out.
-  To cure both, each patch would need a key of its own, in the log and in every image.
+- Two patches at one offset are one insert, since the merge rule names an origin by its edit. If words are typed between two quotations that both write where they meet, the suggestion is outdated.
 - About once in 65,000 times, the typed words' own key has the furthest top bits already, and the hashes decide.
 - A suggestion of format 8 has no margins to show the typing.
 
 ## Options that lost
-Neither was built. Always accepting on the newest text gives the right order, but hides whoever else has been there: see [known-2](known-2.md) and [documents-new-5](documents-new-5.md).
+A suggestion that had to go both ways was at first accepted on the newest text, if a search showed that it had no rival. That left the wrong order wherever it had one.
+A whole key for each patch would add eight bytes to every insert in the window. Always accepting on the newest text gives the right order, but hides whoever else has been there: see [known-2](known-2.md) and [documents-new-5](documents-new-5.md).
 Putting the new words behind the deleted ones makes two patches of one, so a conflict could list the deletion without them.
 
 ## `if_unchanged` is not affected

@@ -178,11 +178,7 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	case hasBase && !old.changedIn(d): // Words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
 		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
-		order, goesBothWays := s.order(d)
-		if goesBothWays && !decision.mayConflict(d) { // On the newest text it ties with nothing, and that hides no rival.
-			return s.accept().answering(r, t.at)
-		}
-		decision.Order = order
+		decision.Order, decision.Ahead = s.order(d)
 		return decision
 	case hasBase, t.isTouched(s):
 		return s.outdate().answering(r, t.at)

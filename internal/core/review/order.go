@@ -1,9 +1,7 @@
 package review
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -31,11 +29,11 @@ func (o Order) Key(hash uint64) uint64 {
 	return hash
 }
 
-// order is for a suggestion whose margins have been placed. It also reports whether some of its words must go behind others, and some ahead, which no key can do.
+// order is for a suggestion whose margins have been placed. If some of its words must go behind others, and some ahead, it also gives the offsets of the latter.
 // A replacement's words go before those that it deletes, so only a pure insert ties at a guard's end.
-func (s *Suggestion) order(d *text.Doc) (order Order, goesBothWays bool) {
+func (s *Suggestion) order(d *text.Doc) (order Order, aheadAt []int) {
 	if s.Mode != Suggest {
-		return 0, false
+		return 0, nil
 	}
 	var behind, ahead Order
 	for i := range len(s.margins) / 2 {
@@ -46,17 +44,33 @@ func (s *Suggestion) order(d *text.Doc) (order Order, goesBothWays bool) {
 				behind++
 			}
 		}
-		if length := utf8.RuneCountInString(g.Words); g.changesEnd() && g.Patches[len(g.Patches)-1].At == length && g.To < s.margins[2*i+1].At {
-			least, _ := d.UnseenKeys(s.Base, g.atBase+length)
+		if g.appends() && g.To < s.margins[2*i+1].At {
+			least, _ := d.UnseenKeys(s.Base, g.endAtBase())
 			for ahead = min(ahead, -1); ahead > -FurthestOrder && ahead.Key(math.MaxUint64) >= least; {
 				ahead--
 			}
+			aheadAt = append(aheadAt, g.endAtBase())
 		}
 	}
-	return cmp.Or(behind, ahead), behind != 0 && ahead != 0
+	if behind == 0 {
+		return ahead, nil
+	}
+	return max(behind, -ahead), aheadAt // The complement of an Order's key is one of the opposite Order.
 }
 
-// mayConflict is false only if a decision meets no edit of another author's that its base lacks.
-func (decision *Decision) mayConflict(d *text.Doc) bool {
-	return slices.ContainsFunc(decision.Patches, func(p text.Patch) bool { return d.MayHaveRival(decision.Base, decision.Author.Name, p) })
+func (g Guard) endAtBase() int { return g.atBase + utf8.RuneCountInString(g.Words) }
+
+func (g Guard) appends() bool {
+	return len(g.Patches) > 0 && g.Patches[len(g.Patches)-1].At == utf8.RuneCountInString(g.Words)
+}
+
+// isParted reports whether words have come between two guards that both write where they met. Those were to be one insert, so its words have changed.
+func (s *Suggestion) isParted() bool {
+	for i, next := range s.Guards[1:] {
+		g := s.Guards[i]
+		if g.To < next.From && next.changesStart() && next.Patches[0].Insert != "" && g.appends() && g.endAtBase() == next.atBase {
+			return s.Mode == Suggest
+		}
+	}
+	return false
 }

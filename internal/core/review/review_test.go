@@ -398,8 +398,7 @@ func TestSuggestionsThatTouchLandWhereTheyWereListed(t *testing.T) {
 		random, s, letter := rand.New(rand.NewPCG(seed, 1)), newPaper(words), 'A'
 		fresh := func() string { letter++; return string(letter) }
 		author := func() string { return []string{"ann", "bob"}[random.IntN(2)*int(seed%2)] }
-		// With two authors, or with deletions, no suggestion both changes a start and appends: see accept-order-1.
-		count, shapes := 2+random.IntN(4), []int{5, 3}[seed%2]
+		count, shapes := 2+random.IntN(4), 5
 		for i := range count {
 			var guards []Guard
 			shape := random.IntN(shapes)
@@ -442,11 +441,10 @@ func TestARewriteAmidItsAuthorsTypingStillConflictsWithWhatAnotherTypedAndDelete
 	}
 }
 
-func TestBugARewriteLandsBeyondWordsThatAnotherTypedAtBothItsEnds(t *testing.T) {
-	known.Bug(t, "accept-order-1", "the list promised")
+func TestARewriteLandsBetweenWhatAnotherTypedAtBothItsEnds(t *testing.T) {
 	s := typedAtBothEnds()
 	s.edit(text.Edit{Author: text.Author{Name: "bob"}, Patches: []text.Patch{{At: 5, Insert: "$"}, {At: 7, Insert: "%"}}})
-	if got, promised, _ := s.acceptAsListed("a:1", 7); got != promised {
-		t.Errorf("the list promised %q, and the text is %q", promised, got)
+	if got, promised, overlaps := s.acceptAsListed("a:1", 7); got != "pay ($1305%) days" || got != promised || !overlaps {
+		t.Errorf("the list promised %q, and the text is %q; a conflict is listed: %v", promised, got, overlaps)
 	}
 }

@@ -300,7 +300,7 @@ func (t Text) placeInText(list []*Suggestion) {
 			t.placeOldInsertion(s)
 		}
 		if !s.isRankedInsertion() {
-			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || slices.ContainsFunc(s.Guards, t.differs)
+			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || s.isParted() || slices.ContainsFunc(s.Guards, t.differs)
 			continue
 		}
 		group := s.Span()

@@ -115,7 +115,7 @@ func (m *merge) patch(p Patch) {
 		if p.At > 0 {
 			c, left = m.cutAfter(p.At - 1)
 		}
-		m.insert(&c, left, p.Insert)
+		m.insert(&c, left, p.Insert, m.edit.Ahead != nil && m.edit.goesAhead(p.At))
 	} else if p.Delete > 0 {
 		c = m.cutBefore(p.At)
 	}
@@ -150,8 +150,8 @@ func (m *merge) cut(c *cursor, k int) *leaf {
 }
 
 // insert places text after the segment left, which ends at c. It leaves c after the text.
-func (m *merge) insert(c *cursor, left insertion, text string) {
-	g := m.gapAfter(*c, left)
+func (m *merge) insert(c *cursor, left insertion, text string, goesAhead bool) {
+	g := m.gapAfter(*c, left, orderOf(m.edit.Key, goesAhead))
 	var found bool
 	if *c, found = g.position(); found && m.partial != nil {
 		m.partial.abandoned = true
@@ -160,7 +160,7 @@ func (m *merge) insert(c *cursor, left insertion, text string) {
 		m.addCopy(*c, &g.end)
 		return
 	}
-	in := insertion{m.dot, head}
+	in := insertion{m.dot, head | uint16(bit(goesAhead))*ahead}
 	if g.glued() {
 		in.bits |= glued
 	}

@@ -257,6 +257,9 @@ func (dec *leafDecoder) segment() {
 	if flags&flagGlued != 0 {
 		s.bits |= glued
 	}
+	if flags&flagAhead != 0 {
+		s.bits |= ahead
+	}
 	source := &dec.live
 	if flags&flagDeleted != 0 {
 		s.del, source = dec.refer(dec.deletion(colDel+both)), &dec.deleted
@@ -269,7 +272,7 @@ func (dec *leafDecoder) segment() {
 	text := (*source)[:size]
 	*source = (*source)[size:]
 	if size > 0 && !utf8.RuneStart(text[0]) || ins == never || s.is(redeleted) && s.del == refNever ||
-		s.is(head|glued) && !ins.real() {
+		s.is(ofHead) && !ins.real() {
 		dec.part.fail()
 	}
 	dec.out.data = append(dec.out.data, text...)

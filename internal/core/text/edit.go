@@ -31,6 +31,9 @@ type Edit struct {
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
 	// The document may keep a long Insert, rather than copy it.
 	Patches []Patch
+	// Ahead lists, in order, the offsets of the patches whose inserts are ordered by the complement of Key.
+	// So one edit's words can go behind concurrent ones at one place, and ahead of them at another.
+	Ahead []int
 	// Pins are added, and Unpins removed, together with the patches. Neither need be sorted.
 	Pins   []Pin
 	Unpins []Unpin

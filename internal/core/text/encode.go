@@ -70,6 +70,7 @@ const (
 	flagDeleted
 	flagGlued
 	flagRedeleted
+	flagAhead
 	flagLimit
 )
 
@@ -297,7 +298,8 @@ func (f *Frozen) encodeLeaves(d *columnWriter, leaves []*leaf) []byte {
 }
 
 func flagsOf(s *segment) int {
-	return bit(s.is(head))*flagHead | bit(s.del != refNever)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted
+	return bit(s.is(head))*flagHead | bit(s.del != refNever)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted |
+		bit(s.is(ahead))*flagAhead
 }
 
 func rightColumn(flags int, left dot) int {

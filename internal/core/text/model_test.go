@@ -22,6 +22,7 @@ type item struct {
 	char        rune
 	left, right *item // nil at the ends of the document
 	edit        *Edit
+	order       uint64
 	ins, del    []stamp
 	firstDel    []stamp // those whose sites had seen no other
 	index       int
@@ -104,13 +105,17 @@ func (m *model) apply(e *Edit) (overlap bool) {
 		if p.At > 0 {
 			left = base[p.At-1]
 		}
-		m.insert(e, me, left, inserts[p.At])
+		order := e.Key
+		if slices.Contains(e.Ahead, p.At) {
+			order = ^e.Key
+		}
+		m.insert(e, me, left, inserts[p.At], order)
 		delete(inserts, p.At)
 	}
 	return m.applyPatches(e, me, base)
 }
 
-func (m *model) insert(e *Edit, me stamp, left *item, text string) {
+func (m *model) insert(e *Edit, me stamp, left *item, text string, order uint64) {
 	var right *item
 	for _, x := range m.items[indexOr(left, -1)+1:] {
 		if anyIn(x.ins, e.Base) {
@@ -120,7 +125,7 @@ func (m *model) insert(e *Edit, me stamp, left *item, text string) {
 	}
 	var run []*item
 	for _, char := range text {
-		left = &item{char: char, left: left, right: right, edit: e, ins: []stamp{me}}
+		left = &item{char: char, left: left, right: right, edit: e, order: order, ins: []stamp{me}}
 		run = append(run, left)
 	}
 	if len(run) == 0 {
@@ -154,7 +159,7 @@ func (m *model) position(x *item) (at int) {
 		}
 		o := m.items[i]
 		theirLeft, theirRight := indexOr(o.left, -1), indexOr(o.right, len(m.items))
-		if theirLeft < left || theirLeft == left && theirRight == right && x.edit.Key < o.edit.Key {
+		if theirLeft < left || theirLeft == left && theirRight == right && x.order < o.order {
 			return at
 		} else if theirLeft == left {
 			scanning = theirRight < right

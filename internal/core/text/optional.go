@@ -7,15 +7,18 @@ const (
 	withSettlement = 1 << iota
 	withValues
 	withBefore
+	withAhead
 	allOptional = 1<<iota - 1
 )
 
-// HasOptional reports whether an edit settles a conflict, or has Values or Before.
-func (e *Edit) HasOptional() bool { return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" }
+// HasOptional reports whether an edit settles a conflict, or has Values, Before or Ahead.
+func (e *Edit) HasOptional() bool {
+	return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" || len(e.Ahead) > 0
+}
 
-// WriteOptional encodes an edit's Settles, Values and Before.
+// WriteOptional encodes an edit's Settles, Values, Before and Ahead.
 func WriteOptional(w *wire.Writer, e *Edit) {
-	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore)
+	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore | bit(len(e.Ahead) > 0)*withAhead)
 	if s := e.Settles; s != nil {
 		w.Fixed64(uint64(s.ID))
 		w.Count(s.From)
@@ -26,6 +29,12 @@ func WriteOptional(w *wire.Writer, e *Edit) {
 	}
 	if e.Before != "" {
 		w.Text(e.Before)
+	}
+	if len(e.Ahead) > 0 {
+		w.Count(len(e.Ahead))
+		for _, at := range e.Ahead {
+			w.Count(at)
+		}
 	}
 }
 
@@ -40,5 +49,10 @@ func ReadOptional(r *wire.Reader, e *Edit) {
 	}
 	if flags&withBefore != 0 {
 		e.Before = r.Text()
+	}
+	if flags&withAhead != 0 {
+		for range r.Count() {
+			e.Ahead = append(e.Ahead, int(r.Below(1<<40)))
+		}
 	}
 }

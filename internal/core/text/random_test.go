@@ -189,6 +189,9 @@ func (w *world) request(s mesh.Site) Edit {
 			p.Insert += string(rune(w.pick('a', 'à', '中', '😀') + w.IntN(26)))
 		}
 		e.Patches = append(e.Patches, p)
+		if (e.Key+uint64(at))%5 == 0 {
+			e.Ahead = append(e.Ahead, at)
+		}
 		at = min(length, at+p.Delete+w.pick(0, 1, 7))
 	}
 	e.ID, e.OfFormat11 = fmt.Sprint("edit-", len(w.requests)), w.habits.staleness == 10 && e.Key%13 == 0
@@ -252,12 +255,7 @@ func (w *world) apply(s mesh.Site, e *Edit) {
 	if e.Key%3 == 0 {
 		d.Freeze().Release() // must not free what other readers hold
 	}
-	mayHaveRival := func(p Patch) bool { return d.MayHaveRival(e.Base, e.Author.Name, p) }
-	isSureOfNone := d.Fits(e) && e.Settles == nil && !slices.ContainsFunc(e.Patches, mayHaveRival)
 	fits, change := d.Fits(e), d.Apply(e)
-	if isSureOfNone && change.Overlap {
-		w.Fatalf("%+v has a rival that was not foreseen", e)
-	}
 	if fits == isMalformed(e) || change.Rejected == fits {
 		w.Fatalf("%+v: fits is %v, and rejected is %v", e, fits, change.Rejected)
 	}

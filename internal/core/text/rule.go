@@ -1,5 +1,7 @@
 package text
 
+import "slices"
+
 // gap is what lies between two neighbours of an edit's base text: segments that
 // its author had not seen. The merge rule finds the new insert's position there.
 //
@@ -8,6 +10,7 @@ package text
 // deleted or not. Within a gap, the dot of an origin's edit is enough to identify it.
 type gap struct {
 	*merge
+	order          uint64 // of the new insert among its siblings
 	start, end     cursor
 	right          insertion
 	swept, unswept [2]dot       // what the leaves on each side of the sweep call left and right
@@ -15,8 +18,8 @@ type gap struct {
 }
 
 // gapAfter returns the gap after the segment left, which ends at c.
-func (m *merge) gapAfter(c cursor, left insertion) gap {
-	g := gap{merge: m, start: c, end: c}
+func (m *merge) gapAfter(c cursor, left insertion, order uint64) gap {
+	g := gap{merge: m, order: order, start: c, end: c}
 	g.right = m.nextInserted(&g.end, &m.base)
 	target, done := versionSetOf(m.sweep.target), versionSetOf(m.sweep.done)
 	g.swept = [2]dot{m.originName(left, &target), m.originName(g.right, &target)}
@@ -85,7 +88,7 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 	case left != ourLeft:
 		return follows
 	case right == ourRight:
-		return g.byKey(l.dots[s.ins])
+		return g.byKey(l, s)
 	case !g.includes(&g.base, right) && (s.is(glued) || g.holds(right)):
 		return undecided
 	}
@@ -93,14 +96,21 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 }
 
 // byKey orders inserts that have the same origins.
-func (g *gap) byKey(sibling dot) verdict {
-	switch key := g.record(sibling).key(); {
-	case key < g.edit.Key:
+func (g *gap) byKey(l *leaf, sibling *segment) verdict {
+	switch order := orderOf(g.record(l.dots[sibling.ins]).key(), sibling.is(ahead)); {
+	case order < g.order:
 		return precedes
-	case key > g.edit.Key:
+	case order > g.order:
 		return succeeds
 	}
 	return same
+}
+
+func orderOf(key uint64, goesAhead bool) uint64 { return key ^ -uint64(bit(goesAhead)) }
+
+func (e *Edit) goesAhead(at int) bool {
+	_, found := slices.BinarySearch(e.Ahead, at)
+	return found
 }
 
 // origins names the new insert's origins as the heads of one leaf would.
@@ -180,7 +190,7 @@ func (g *gap) siblingPrecedes(a address) bool {
 	for c := (cursor{}); c.segment < len(l.segments); c.step(l) {
 		if s := &l.segments[c.segment]; s.is(head) {
 			if left, right := l.dots.origins(l.data[c.offset:]); left == ourLeft && right == ourRight {
-				return g.byKey(l.dots[s.ins]) == precedes
+				return g.byKey(l, s) == precedes
 			}
 		}
 	}

@@ -35,6 +35,7 @@ type Edit struct {
 	Pins         []text.Pin
 	Unpins       []text.Unpin
 	Settles      *text.Settlement
+	Ahead        []int
 	Values       *text.Values
 	Before       string
 	IsPlanned    bool     // see service.Edit
