@@ -1,4 +1,4 @@
-# known-22: two bad disks lose an edit that the third site never heard of (open in part)
+# known-22: two bad disks lose an edit that the third site never heard of
 
 Found by an independent check of f9f5be0.
 
@@ -44,3 +44,13 @@ The hard state has two new fields, and so has the answer to a probe. Those are e
 ## Tried and failed
 To end the mark at the disk's first promise. That view change may fail, and the second disk go bad afterwards: the model's weakening `PromiseEndsOldMark`.
 To end it only at the install would leave a full restore waiting if just one site had installed its first view.
+
+## Closing the 15 s
+Case 3 above is now closed: two disks that are known to be old or empty always wait, unless C is one of two voters. The clocks that measured the window are deleted.
+C always shows the votes that it has had. We first showed them only for a site that C did not hear at work, to keep two vectors out of its answers to probes.
+The new scenario lost an edit that way: two sites restarted before C had missed them, and a promise then hid that their disks were old.
+
+Replication-4's reproduction and the scenario `two-restarted-voters` now require the wait, give an override, and then check for the edit as before.
+`TestOldDisksUnderFaults` allowed its two bad disks to go on or to wait, and now requires the wait. `two-old-disks-just-after-a-cut` is case 3, and has a mutant.
+The two scenarios in which C knows of a lost entry now wait before any promise. Each has a twin, `…-one-unknown`, that still reaches the later check.
+Cases 1, 2 and 4 are [limits](../../docs/architecture.md#what-no-build-can-fix).

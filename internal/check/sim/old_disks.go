@@ -15,7 +15,7 @@ import (
 
 // OldDiskCoverage counts what the runs with old disks reached.
 type OldDiskCoverage struct {
-	GivenUpStopped, GivenUpOutranked, PairsWaited, PairsRecovered, PairsOverridden, PairsFoundOut, DamagedWentOn, DamagedWaited int
+	GivenUpStopped, GivenUpOutranked, PairsWaited, PairsOverridden, PairsFoundOut, DamagedWentOn, DamagedWaited int
 }
 
 // RunWithOldDisks goes beyond one bad disk of the cluster's own history. After faults under load, every disk is restored,
@@ -103,7 +103,7 @@ func (w *World) copyDuringARetirement() {
 	w.chaos(time.Second, true)
 }
 
-// spoilTwo gives A and B old or empty disks, perhaps while C is out of reach. C has every edit, so none may be lost.
+// spoilTwo gives A and B old or empty disks, perhaps while C is out of reach. All must wait for an override. C has every edit, so that loses none.
 func (w *World) spoilTwo(reached *OldDiskCoverage) {
 	pair, good := mesh.SiteSetOf(0, 1), w.sites[2]
 	if w.chance(0.5) {
@@ -122,10 +122,8 @@ func (w *World) spoilTwo(reached *OldDiskCoverage) {
 		w.overrideAt(good.process, 0)
 		w.run(5 * time.Second)
 	}
-	if overridden {
-		reached.PairsOverridden++
-	} else {
-		reached.PairsRecovered++
+	if reached.PairsOverridden++; !overridden {
+		w.failf("lost: two disks that C can tell to be bad went on with no override")
 	}
 }
 

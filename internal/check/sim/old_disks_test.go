@@ -8,7 +8,7 @@ import (
 
 // A and B acknowledge x while C is cut off, and then both go back to old disks. Those are as new as anything that C has heard, so nobody waits for an override.
 func TestBugTwoOldDisksLoseAnEditThatTheThirdSiteNeverHeardOf(t *testing.T) {
-	known.Bug(t, "known-22", "stale: a fresh read")
+	known.Limit(t, "known-22", "stale: a fresh read")
 	_, play := script(t)
 	play(`begin
 		wait 1s

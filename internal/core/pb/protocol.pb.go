@@ -1220,7 +1220,6 @@ func (x *HardState_Owed) GetHeld() []uint64 {
 type ViewState_Restart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Found         []uint64               `protobuf:"varint,1,rep,packed,name=found,proto3" json:"found,omitempty"`
-	Seconds       uint64                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,13 +1259,6 @@ func (x *ViewState_Restart) GetFound() []uint64 {
 		return x.Found
 	}
 	return nil
-}
-
-func (x *ViewState_Restart) GetSeconds() uint64 {
-	if x != nil {
-		return x.Seconds
-	}
-	return 0
 }
 
 type ViewState_LastHeard struct {
@@ -1668,7 +1660,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x04Owed\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\aR\btimeline\x12\x12\n" +
-	"\x04held\x18\x03 \x03(\x04R\x04held\"\x91\x05\n" +
+	"\x04held\x18\x03 \x03(\x04R\x04held\"\xfd\x04\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
@@ -1683,10 +1675,9 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\arestart\x18\n" +
 	" \x01(\v2\x1c.quillmesh.ViewState.RestartR\arestart\x12=\n" +
 	"\n" +
-	"last_heard\x18\v \x01(\v2\x1e.quillmesh.ViewState.LastHeardR\tlastHeard\x1a9\n" +
+	"last_heard\x18\v \x01(\v2\x1e.quillmesh.ViewState.LastHeardR\tlastHeard\x1a%\n" +
 	"\aRestart\x12\x14\n" +
-	"\x05found\x18\x01 \x03(\x04R\x05found\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\x04R\aseconds\x1a\x82\x01\n" +
+	"\x05found\x18\x01 \x03(\x04R\x05foundJ\x04\b\x02\x10\x03\x1a\x82\x01\n" +
 	"\tLastHeard\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x129\n" +
 	"\x05votes\x18\x02 \x03(\v2#.quillmesh.ViewState.LastHeard.VoteR\x05votes\x1a \n" +

@@ -81,15 +81,15 @@ func (s *State) Proto() *pb.ViewState {
 	return &pb.ViewState{
 		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, StartedMilliseconds: s.StartedMS, View: s.View.Proto(), Disks: s.Disks[:],
 		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound, Timeline: uint32(s.Timeline),
-		Restart: s.Restart.proto(), LastHeard: s.LastHeard.proto(),
+		Restart: restartProto(s.Found), LastHeard: s.LastHeard.proto(),
 	}
 }
 
-func (r Restart) proto() *pb.ViewState_Restart {
-	if r == (Restart{}) {
+func restartProto(found mesh.Vector) *pb.ViewState_Restart {
+	if found == (mesh.Vector{}) {
 		return nil
 	}
-	return &pb.ViewState_Restart{Found: pb.Numbers(r.Found), Seconds: r.Seconds}
+	return &pb.ViewState_Restart{Found: pb.Numbers(found)}
 }
 
 func (l *LastHeard) proto() *pb.ViewState_LastHeard {
@@ -116,7 +116,7 @@ func (d *decoder) state(m *pb.ViewState) State {
 		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), StartedMS: m.GetStartedMilliseconds(), View: ballotOf(m.GetView()),
 		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
 		Timeline: Timeline(m.GetTimeline()), LastHeard: d.lastHeard(m.GetLastHeard()),
-		Restart: Restart{pb.Vector(m.GetRestart().GetFound()), m.GetRestart().GetSeconds()},
+		Found: pb.Vector(m.GetRestart().GetFound()),
 	}
 }
 

@@ -53,8 +53,7 @@ type Machine struct {
 	started mesh.Moment
 	learner bool
 
-	found     mesh.Vector // what the logs held at the start, or before they were damaged
-	inTouchAt mesh.Moment // when the last probe left that found another site active in this replica's view
+	found mesh.Vector // what the logs held at the start, or before they were damaged
 
 	state     State
 	synced    State       // as it is on disk
@@ -181,7 +180,7 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 		return ErrFenced
 	}
 	m.learnRetirement(progress, state)
-	m.noteTouch(state, sentAt)
+	m.noteOldDisk(state)
 	return nil
 }
 

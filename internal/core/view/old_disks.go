@@ -1,26 +1,14 @@
 package view
 
-import (
-	"time"
-
-	"quillmesh.dev/quillmesh/internal/mesh"
-)
+import "quillmesh.dev/quillmesh/internal/mesh"
 
 // This file finds out when two disks have gone back beside a site that may have missed what they held (rule 10).
 
-// Restart is what an incarnation shows until it has installed a view.
-type Restart struct {
-	Found   mesh.Vector // what the logs on its disk held when it began
-	Seconds uint64      // for which it has been its site's replica, at least
-}
-
-// LastHeard is what an incarnation that has kept running shows once it has lost touch with its view: see outOfTouch.
+// LastHeard is the votes that a running incarnation has had from the other members of its view.
 type LastHeard struct {
 	Members mesh.SiteSet
 	Votes   [mesh.Sites]mesh.Vector
 }
-
-func (s *State) inTouch() bool { return !s.Installed.IsZero() && s.LastHeard.Members == 0 }
 
 // wentBack reports whether a restarted replica's disk lacks a promise or a vote that another site had from it.
 func (s *State) wentBack(site mesh.Site, other *State) bool {
@@ -28,7 +16,7 @@ func (s *State) wentBack(site mesh.Site, other *State) bool {
 		return false
 	}
 	sameView := s.DiskInstalled == other.View && s.View == other.View
-	return s.Promised.Less(other.View) || sameView && !s.Restart.Found.Includes(other.LastHeard.Votes[site])
+	return s.Promised.Less(other.View) || sameView && !s.Found.Includes(other.LastHeard.Votes[site])
 }
 
 // MarkOld notes that the disk is an old copy, which may lack entries that its site has voted for.
@@ -79,7 +67,7 @@ func (p *Proposal) mayMissEdits(r *request) bool {
 	}
 	third := (mesh.Everyone &^ bad).First()
 	votedForAll := p.Voters.Sites.Len() == 2 && p.Voters.Sites.Has(third)
-	return !votedForAll && !r.states[third].inTouch()
+	return !votedForAll
 }
 
 // BadDisks is the sites that are known to be on blank or old disks, as far as their last answers show.
@@ -88,39 +76,21 @@ func (m *Machine) BadDisks() mesh.SiteSet {
 	return r.merged().badDisks(r)
 }
 
-// withWhatItKnows completes one of this incarnation's states with its Restart or its LastHeard.
+// withWhatItKnows completes one of this incarnation's states with its Found or its LastHeard.
 func (m *Machine) withWhatItKnows(state State) State {
-	switch {
-	case m.learner:
-	case state.Installed.IsZero():
-		age := min(m.since(m.started), m.since(m.succession.promotedAt))
-		state.Restart = Restart{m.found, uint64(age / time.Second)}
-	case m.outOfTouch():
-		state.LastHeard.Members = m.current.Members
-		for s := range m.otherSites().All() {
-			state.LastHeard.Votes[s] = m.config.Logs.VoteOf(s)
-		}
+	if state.Installed.IsZero() {
+		state.Found = m.found
+		return state
+	}
+	state.LastHeard.Members = m.current.Members & m.otherSites()
+	for s := range state.LastHeard.Members.All() {
+		state.LastHeard.Votes[s] = m.config.Logs.VoteOf(s)
 	}
 	return state
 }
 
-// outOfTouch reports whether the other two sites may have worked unheard for as long as it takes to retire this one.
-// They have committed nothing since the first of them restarted, if it has installed no view since.
-//
-// A shorter time is let pass, though they may have committed entries in it: journal/bugs/known-22.md says why.
-func (m *Machine) outOfTouch() bool {
-	var stopped time.Duration
-	for s := range m.config.Health.Heard().All() {
-		stopped = max(stopped, time.Duration(m.others[s].state.Restart.Seconds)*time.Second)
-	}
-	return m.since(m.inTouchAt)-stopped >= m.config.RetireAfter
-}
-
-// noteTouch takes in what another site's answer shows of this replica's place in the view, and of its disk.
-func (m *Machine) noteTouch(theirs *State, sentAt mesh.Instant) {
-	if theirs.active() && theirs.View == m.current.Ballot && m.since(mesh.At(sentAt)) < m.since(m.inTouchAt) {
-		m.inTouchAt = mesh.At(sentAt)
-	}
+// noteOldDisk takes in what another site's answer shows of this replica's disk.
+func (m *Machine) noteOldDisk(theirs *State) {
 	if !m.state.Installed.IsZero() || !m.state.Whole || m.change.promises != nil || m.state.Old && m.state.Rejoined.IsZero() {
 		return
 	}

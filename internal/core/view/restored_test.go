@@ -2,7 +2,6 @@ package view
 
 import (
 	"testing"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -62,18 +61,5 @@ func TestTwoOldDisksWaitUnlessAViewHasMadeUpForOne(t *testing.T) {
 		if _, err := plan(r); err != c.want {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
-	}
-}
-
-// A replica that has only copied its shard has not stopped the one that it is to replace.
-func TestALearnersTimeDoesNotCountAsItsSitesRestart(t *testing.T) {
-	k := founded(t)
-	s := k.start(a, HardState{}, View{}, true)
-	s.deaf = true
-	k.run(5 * time.Second)
-	s.Promote(&Handoff{})
-	k.run(1500 * time.Millisecond)
-	if got := s.Shown().Restart.Seconds; got != 1 {
-		t.Errorf("it claims %d seconds", got)
 	}
 }

@@ -80,7 +80,7 @@ type State struct {
 	MayFound    bool     // its node knows of no earlier life of this shard
 
 	// A replica fills these in as it shows its state.
-	Restart   Restart
+	Found     mesh.Vector // until it has installed a view: what the logs on its disk held when it began
 	LastHeard LastHeard
 }
 
