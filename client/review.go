@@ -51,9 +51,19 @@ type Suggestion struct {
 	Patches []SuggestedPatch `json:"patches"`
 	// On is set if it deletes some of another suggestion's new words. Its own patch is then empty.
 	On *Beneath `json:"on,omitempty"`
+	// Part is "footnote", "endnote", "header" or "footer" if it lies in one. Its one patch then quotes the words of that, and not of the text.
+	Part string  `json:"part,omitempty"`
+	In   *InPart `json:"in,omitempty"`
 	// Formats and Objects are what it changes besides the words.
 	Formats []SuggestedFormat `json:"formats,omitempty"`
 	Objects []SuggestedObject `json:"objects,omitempty"`
+}
+
+// InPart has a suggestion's old words with some of those around them, and the offset at which they begin there. ID is that of the note.
+type InPart struct {
+	ID   string `json:"id"`
+	Text string `json:"text"`
+	At   int    `json:"at"`
 }
 
 // Beneath names the words that begin at an offset in another suggestion's new ones.

@@ -25,6 +25,9 @@ func init() {
 		}
 		return printList(c.Suggestions(ctx, args[0], author, now), asJSON, func(s client.Suggestion) {
 			fmt.Printf("%s, %s\n", byline(s.Byline), s.State)
+			if s.In != nil {
+				fmt.Printf("  in this %s: %q\n", s.Part, s.In.Text)
+			}
 			for _, p := range s.Patches {
 				fmt.Printf("  at %d: %q becomes %q\n", p.At, p.Old, p.New)
 			}

@@ -1,4 +1,4 @@
-# references-2: some references were never brought up to date (partly open)
+# references-2: some references were never brought up to date
 
 Found by a tester of the clients and connectors.
 
@@ -39,7 +39,7 @@ An import now records at most 20,000 references within notes, counted for each m
 
 The same tester found that `fldLock="on"` was not read as locked. It now is, and `TestAReferenceInANoteFollowsItsClause` has that case.
 
-## Still open
+## What was open in 0.2
 The second and third cases remain in documents that earlier builds imported: `TestBugAReferenceInANoteOfAnEarlierImportFollowsItsClause`.
 Those did not record what number the clause had. An export could find the field, but could not tell a renumbered clause from a file that nobody has edited. Exporting the document and importing that as a new one records it.
 
@@ -47,4 +47,7 @@ If a reference in a note begins with a hidden digit, its new number is written i
 A tester of the second fix found it. Before that fix the old number was shown. The code that divides the words among the runs does not know which are hidden, and no fix was tried.
 
 ## Since 0.3
-A note's hidden runs are no longer among its words, so a new number is visible. The references of an earlier import's notes are still not brought up to date.
+A note's hidden runs are no longer among its words, so a new number is visible.
+
+The conversion reads the notes of the stored file again, with the importer's own reader, wherever an import recorded no references: `TestAReferenceInANoteOfAnEarlierImportFollowsItsClause`.
+It cannot know what number the clause had. So such a reference always reads as its clause does, even if the file had it wrong, as it would once Word updates it.

@@ -50,6 +50,8 @@ var (
 
 // Text is a document at one version.
 type Text struct {
+	live   *text.Doc // one of these is nil
+	frozen *text.Frozen
 	at     mesh.Vector
 	pins   func(at mesh.Vector, from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
 	slice  func(at mesh.Vector, from, to int) string
@@ -61,12 +63,12 @@ type Text struct {
 
 // TextOf is for the goroutine that owns the document.
 func TextOf(d *text.Doc, at mesh.Vector) Text {
-	return Text{at, d.Pins, d.Slice, d.Len, d.Runs, d.IsAllBy}
+	return Text{d, nil, at, d.Pins, d.Slice, d.Len, d.Runs, d.IsAllBy}
 }
 
 // FrozenTextOf is for any goroutine.
 func FrozenTextOf(f *text.Frozen, at mesh.Vector) Text {
-	return Text{at, f.Pins, f.Text, f.Len, f.Runs, func(author string, from, to int) bool {
+	return Text{nil, f, at, f.Pins, f.Text, f.Len, f.Runs, func(author string, from, to int) bool {
 		return !slices.ContainsFunc(f.Passages(at, from, to), func(p text.Passage) bool { return p.Author.Name != author })
 	}}
 }

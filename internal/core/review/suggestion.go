@@ -309,6 +309,7 @@ func (t Text) placeInText(list []*Suggestion) {
 		}
 		s.Outdated = !s.placeAmong(bounds[s.boundID(0)], bounds[s.boundID(0)+1], edges[group]) || s.head.Kind == outdatedHead
 	}
+	t.outdateParts(list)
 }
 
 // hasLostItsWords is for an insertion that a build of format 8 imported. That guards nothing, but may stay with the agreed character before it.

@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // An alteration is one tracked change, or the new text of a reference.
@@ -50,13 +51,13 @@ type restyle struct {
 // alterationsOf returns those that Word can show. It cannot show rivals, so a suggestion that is
 // outdated, or that overlaps an older one, becomes a comment. So does one that would give a table other columns, and any reason.
 func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field, suggestions []*review.Suggestion) (shown []*alteration, comments []*review.Comment) {
-	suggestions = slices.Clone(suggestions)
+	suggestions = slices.DeleteFunc(slices.Clone(suggestions), func(s *review.Suggestion) bool { return s.Part() != nil })
 	isNew := func(s *review.Suggestion) int64 { return s.UnixMS * int64(1-min(1, len(s.Extra))) }
 	slices.SortStableFunc(suggestions, func(a, b *review.Suggestion) int {
 		return cmp.Or(cmp.Compare(isNew(a), isNew(b)), oneIf(a.On != "")-oneIf(b.On != ""))
 	})
 	var taken []*alteration // in order, and none overlaps another
-	imported, owners := map[string]*alteration{}, map[*alteration]*review.Suggestion{}
+	imported := map[string]*alteration{}
 	for _, s := range suggestions {
 		if ctx.Err() != nil {
 			break
@@ -83,8 +84,9 @@ func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field,
 			for _, a := range reach {
 				taken = insertAlteration(taken, a)
 			}
+			tie := tieOf(s, parts)
 			for _, a := range parts {
-				shown, imported[s.ID], owners[a] = append(shown, a), a, s
+				shown, imported[s.ID], a.by.tie = append(shown, a), a, tie
 			}
 			if s.Extra == "" && s.Reason != "" {
 				comments = append(comments, commentOn(s, "Reason for this suggestion: "+s.Reason))
@@ -94,21 +96,7 @@ func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field,
 	shown = append(shown, updatesOf(doc, fields, taken)...)
 	keepOutOfNewRows(doc, shown)
 	slices.SortStableFunc(shown, func(a, b *alteration) int { return cmp.Or(a.to-b.to, a.from-b.from, cmp.Compare(a.Order, b.Order)) })
-	markContinuations(shown, owners)
 	return shown, comments
-}
-
-// markContinuations lets an import know the later parts of a suggestion from other changes that have the same author and date.
-func markContinuations(sorted []*alteration, owners map[*alteration]*review.Suggestion) {
-	latest := map[revision]*review.Suggestion{}
-	for _, a := range sorted {
-		if a.by == nil || a.restyle != nil || a.paints != nil {
-			continue
-		}
-		who := revision{author: a.by.author, unixMS: a.by.unixMS / 1000}
-		a.by = &revision{a.by.author, a.by.unixMS, latest[who] == owners[a]}
-		latest[who] = owners[a]
-	}
 }
 
 // updatesOf brings up to date the references that no suggestion changes.
@@ -118,7 +106,7 @@ func updatesOf(doc *read.Document, fields []read.Field, taken []*alteration) (up
 		if f.Value == "" || overlaps(taken, a) || len(updates) > 0 && updates[len(updates)-1].to > f.From {
 			continue
 		}
-		a.Inserted = sheet.Words(lineEndsToSpaces.Replace(f.Value), doc.Sheet.LookAt(f.From)) // A file's label may hold anything.
+		a.Inserted = sheet.Words(story.OneLine.Replace(f.Value), doc.Sheet.LookAt(f.From)) // A file's label may hold anything.
 		updates = append(updates, a)
 	}
 	return updates
@@ -170,7 +158,7 @@ func ownAlterations(doc *read.Document, s *review.Suggestion) (reach, parts []*a
 			a.from, a.to = a.from+p.At, a.from+p.At+p.Delete
 		}
 		if g.Tracked != nil {
-			a.Tracked, a.twins = *g.Tracked, decodeTwins(s.Extra)
+			a.Tracked, a.twins = *g.Tracked, decodeExtra(s.Extra).twins
 		} else {
 			a.completeOld(doc.Sheet, s)
 		}

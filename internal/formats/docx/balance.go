@@ -7,7 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // balance drops the parts of fields and wrappers whose other parts are gone, since Word refuses a file that has them.

@@ -8,9 +8,11 @@ import (
 	"strconv"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // bodyReader goes through the main part, and turns it into tokens.
@@ -20,17 +22,18 @@ type bodyReader struct {
 	origin origin
 	tokens []token
 
-	lastSection    string // the properties of the section that no paragraph ends
-	noteReferences int    // recorded so far, for all marks
+	lastSection string // the properties of the section that no paragraph ends
 
 	path           []*container
 	containers     uint64
-	strays         []stray  // since the last paragraph
-	bookmarks      []string // that begin in those
-	tracked        tracking // of the row or cell
+	strays         []stray         // since the last paragraph
+	bookmarks      []string        // that begin in those
+	tie            string          // that has been read, and not yet taken
+	tieIDs         map[string]bool // of the bookmarks that gave any
+	tracked        tracking        // of the row or cell
 	fields         []readField
 	withinFields   []int // the indexes of the tokens of words, and of paragraphs' ends, that lie in fields and in no code
-	paragraphHides bool  // by its style
+	paragraphStyle *catalog.Style
 	words          strings.Builder
 	wordsToken     token
 
@@ -54,7 +57,7 @@ func (im *importer) readBody() (*bodyReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &bodyReader{importer: im, stream: s, runDefs: map[string]property.Def{}, paragraphDefs: map[string]property.Def{}}
+	b := &bodyReader{importer: im, stream: s, runDefs: map[string]property.Def{}, paragraphDefs: map[string]property.Def{}, tieIDs: map[string]bool{}}
 	prologue, root := s.Root()
 	namespace, err := checkRoot(root, s.Prefix())
 	if err != nil {
@@ -94,21 +97,13 @@ func (b *bodyReader) until(stop func(name string) bool) string {
 		case "altChunk":
 			b.kept["embedded document"]++
 		default:
-			if hasWords(n) {
+			if story.HasWords(n) {
 				b.kept["text that cannot be shown"]++
 			}
 		}
 		b.countFormatChanges(n.Raw)
 	}
 	return passed.String()
-}
-
-func hasWords(holder *ooxml.Node) (found bool) {
-	holder.Walk(func(n *ooxml.Node) bool {
-		found = found || (n.Local() == "t" || n.Name == "delText") && n.Text() != ""
-		return !found
-	})
-	return found
 }
 
 const formatChanges = "tracked change of formatting"

@@ -13,7 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // catalogReader gathers the styles and the lists of a file. Each may refer to the other.
@@ -247,14 +247,18 @@ func (c *catalogReader) tableHasBorders(tblPr *ooxml.Node) bool {
 	return hasBorders(tblPr) || slices.ContainsFunc(c.ancestry(tblPr.Val("tblStyle")), func(s *style) bool { return s.isTable && s.borders })
 }
 
+func (c *catalogReader) hides(own, textStyle, paragraphStyle string) bool {
+	return catalog.IsHidden(own, c.textStyleHides(textStyle), c.paragraphStyle(paragraphStyle).Text["hidden"] == "true")
+}
+
 func (c *catalogReader) textStyleHides(id string) bool {
 	s := c.catalog.Styles[id]
 	return s != nil && s.Text["hidden"] == "true"
 }
 
-// paragraphStyleHides goes by the default style if the file has none of that name.
-func (c *catalogReader) paragraphStyleHides(id string) bool {
-	return cmp.Or(c.catalog.Styles[id], c.catalog.Styles[c.catalog.DefaultStyle], &c.defaults).Text["hidden"] == "true"
+// paragraphStyle goes by the default style if the file has none of that name.
+func (c *catalogReader) paragraphStyle(id string) *catalog.Style {
+	return cmp.Or(c.catalog.Styles[id], c.catalog.Styles[c.catalog.DefaultStyle], &c.defaults)
 }
 
 func (c *catalogReader) tableStyleHides(id string) (all, part bool) {

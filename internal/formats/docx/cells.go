@@ -7,7 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // Word keeps the end of a cell, whatever is accepted or rejected. So no tracked change may reach from one cell into another.

@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -20,6 +21,10 @@ type changes struct {
 	body     *vocab.Story
 	all      []*change
 	depth    int // about how many ranges are open
+
+	holders        []holder
+	inserting      *change // whose insertion is being written
+	noteReferences int     // recorded so far, for all marks
 
 	text        string
 	hidden      int // objects in the agreed text
@@ -38,6 +43,8 @@ type change struct {
 
 	// on is the change from whose insertion it deletes, if it is not from the agreed text. Its Range is then within that.
 	on *change
+
+	suggestion *review.Suggestion // that has been made of it
 }
 
 func (im *importer) build(tokens []token, comments *importedComments) *changes {
@@ -60,6 +67,12 @@ func (im *importer) build(tokens []token, comments *importedComments) *changes {
 		vocab.Insert(im.plan, 0, 0, agreed)
 		c.text = agreed.Text
 		c.suggest()
+		for _, h := range im.headers {
+			c.holders = append(c.holders, holder{part: h.part, id: im.builder.AddPart(vocab.Store(property.Props{vocab.KindKey: h.Type, vocab.TargetKey: h.Target}))})
+		}
+		for i := 0; i < len(c.holders) && im.afford(0); i++ {
+			c.fill(c.holders[i])
+		}
 	}
 	return c
 }
@@ -97,7 +110,8 @@ func (c *changes) write(s *vocab.Strand, t token) (id sheet.ID) {
 		}
 		return hidden.Holder()
 	case t.note != nil:
-		return s.Item(vocab.WithSlice(t.content, t.note.slice(c.builder)))
+		id = s.Item(t.content)
+		c.holders = append(c.holders, holder{t.note, id, c.body.Len(), c.inserting, t.isHidden})
 	case t.isApart:
 		return s.Apart(t.content)
 	default:
@@ -188,6 +202,8 @@ func (c *changes) lift(who revision, deleted, inserted []token) {
 	}
 	change.tracked.Removed, change.reason = append(change.tracked.Removed, change.twins...), objectsIn(inserted)
 	change.inserted, change.tracked.Order = c.body.Insertion()
+	c.inserting = change
+	defer func() { c.inserting = nil }()
 	write := func(i int) sheet.ID {
 		if isLoose[i] && isWrapperMarker(inserted[i].itemType) {
 			return c.write(c.body.Strand, inserted[i])

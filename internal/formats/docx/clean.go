@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
-	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -35,14 +35,11 @@ type scrubber struct {
 	hiddenStyles map[string]bool
 	tableStyles  map[string]bool
 	notes        map[[2]string]bool
-	noteAuthors  map[[2]string]string // whose tracked changes in a note were accepted with its reference
-	stale        staleNotes
 	err          error
 }
 
 func newScrubber(f file, doc *read.Document) *scrubber {
-	s := &scrubber{file: f, sieves: map[string]*sieve{}, notes: map[[2]string]bool{}, noteAuthors: map[[2]string]string{}}
-	s.stale, s.tableStyles = staleNotesOf(doc), map[string]bool{}
+	s := &scrubber{file: f, sieves: map[string]*sieve{}, notes: map[[2]string]bool{}, tableStyles: map[string]bool{}}
 	hides := map[string]bool{"": doc.Catalog.Hides("", "", "")}
 	for _, style := range doc.Catalog.Styles().Styles {
 		hides[style.ID] = style.Text["hidden"] == true
@@ -51,17 +48,6 @@ func newScrubber(f file, doc *read.Document) *scrubber {
 		s.hiddenStyles = hides
 	}
 	return s
-}
-
-// acceptNotes finds the notes that came with a tracked change which has been accepted.
-func (s *scrubber) acceptNotes(lines []line) {
-	for _, l := range lines {
-		for _, p := range l.pieces {
-			if author := p.item[keyAuthor]; author != "" {
-				s.noteAuthors[[2]string{p.item[vocab.KindKey], p.item[keyNote]}] = author
-			}
-		}
-	}
 }
 
 func (s *scrubber) sieveOf(part string) *sieve {
@@ -100,12 +86,11 @@ func (s *scrubber) siftChild(r ooxml.Relationship, n *ooxml.Node) string {
 		if !isSeparator(n) && !s.notes[note] {
 			return ""
 		}
-		s.sieveOf(r.Target).accepted = s.noteAuthors[note]
-		if isUndecided(n, s.noteAuthors[note]) {
+		if isUndecided(n) {
 			s.err = cmp.Or(s.err, undecidedNote(n))
 		}
 	}
-	return s.sift(r.Target, s.stale.updated(n), prefix, visit)
+	return s.sift(r.Target, n.Raw, prefix, visit)
 }
 
 func isSeparator(note *ooxml.Node) bool {
@@ -114,14 +99,14 @@ func isSeparator(note *ooxml.Node) bool {
 
 // isUndecided is true of a note whose words are all tracked insertions that nobody has been shown.
 // An import of format 8 did not show those of a note that came with a tracked change.
-func isUndecided(note *ooxml.Node, accepted string) bool {
-	isBlank := func(accepts func(string) bool) bool { return strings.TrimSpace(wordsOf(note, accepts)) == "" }
-	return accepted == "" && isBlank(nobody) && !isBlank(everybody)
+func isUndecided(note *ooxml.Node) bool {
+	s := story.Read(note, story.WithoutStyles)
+	return strings.TrimSpace(s.Agreed()) == "" && strings.TrimSpace(s.Proposed()) != ""
 }
 
 func undecidedNote(note *ooxml.Node) error {
 	return problem.New(problem.OutOfRange, "a clean export would have an empty %s, since its words (%.80q) are a tracked change that cannot be decided here: "+
-		"remove the note, or export without clean=true and decide the change in Word", note.Name, strings.TrimSpace(wordsOf(note, everybody)))
+		"remove the note, or export without clean=true and decide the change in Word", note.Name, strings.TrimSpace(story.Read(note, story.WithoutStyles).Proposed()))
 }
 
 // checkTableStyles refuses a table whose style hides text. The editor shows its words as any others, so they may neither go out nor stay behind unnoticed.
@@ -221,13 +206,13 @@ func (f file) nameDrawings(part string, named map[string]bool) error {
 }
 
 // finish is for after the main part. It rewrites and drops the others, and returns the names of those dropped, as the content types give them.
-func (s *scrubber) finish(out *ooxml.Copy, withCopies func(rewriter) rewriter) (dropped map[string]bool) {
+func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	s.err = cmp.Or(s.err, s.nameDrawings(s.main, s.sieveOf(s.main).named))
 	for _, r := range s.related {
 		if !slices.Contains(rewrittenParts, r.Type) || !s.Has(r.Target) || !s.keeps(s.main, r) {
 			continue
 		}
-		out.Change(r.Target, "", ooxml.Change{Bare: true, Child: withCopies(func(n *ooxml.Node) string { return s.siftChild(r, n) })})
+		out.Change(r.Target, "", ooxml.Change{Bare: true, Child: func(n *ooxml.Node) string { return s.siftChild(r, n) }})
 		s.err = cmp.Or(s.err, s.nameDrawings(r.Target, s.sieveOf(r.Target).named))
 		s.writeRelationships(out, r.Target)
 	}

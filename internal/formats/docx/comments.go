@@ -10,7 +10,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // The Extra of an imported remark is one of these, and then its ID in the file.
@@ -42,10 +43,12 @@ func paragraphID(comment *ooxml.Node) (id string) {
 	return id
 }
 
+func wordsOfComment(n *ooxml.Node) string { return story.Read(n, story.WithoutStyles).Proposed() }
+
 func (im *importer) readComments() (*importedComments, error) {
 	comments, byParagraph := &importedComments{byID: map[string]*importedComment{}}, map[string]*importedComment{}
 	err := im.Each(im.part("comments"), func(n *ooxml.Node) {
-		id, words := strings.Clone(n.Attr("id")), strings.Clone(wordsOf(n, everybody))
+		id, words := strings.Clone(n.Attr("id")), wordsOfComment(n)
 		if n.Name != "comment" || comments.byID[id] != nil || !im.afford(2*tokenBytes+3*len(words)) {
 			return
 		}

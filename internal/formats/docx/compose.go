@@ -10,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // A line is a paragraph as Word shows it, with the tracked changes in it.
@@ -31,7 +31,8 @@ type piece struct {
 	text   string
 	format format
 	item   property.Props
-	edited bool // the item begins a field or a control whose words someone may have changed
+	note   sheet.ID // if the item is one
+	edited bool     // the item begins a field or a control whose words someone may have changed
 }
 
 func (p piece) isShown() bool {
@@ -95,6 +96,9 @@ func (w *weave) events() (events []event) {
 		}
 		if address := addresses[it.ID]; address != "" {
 			p.item = redirected(it.Kind(), address)
+		}
+		if vocab.IsNote(it.Kind()) {
+			p.note = it.ID
 		}
 		if it.Kind() == vocab.Control {
 			if begun[it.Props] { // It is a copy, or a later piece.

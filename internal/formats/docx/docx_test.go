@@ -19,7 +19,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/prose"
 )
 
@@ -273,7 +273,7 @@ func TestWhatAnImportShows(t *testing.T) {
 	note := o.paragraph("Payment").Objects[0]
 	o.want("note", []string{note.Kind, note.Label, note.Text}, []string{"footnote", "1", "Net of tax."})
 	o.want("spans", []int{o.paragraph("tall").Cells[0].RowSpan, o.paragraph("wide").Cells[0].ColumnSpan, len(o.paragraph("inner").Cells), o.paragraph("ragged").Cells[0].Column}, []int{2, 2, 2, 1})
-	o.want("kept", o.report.Kept, []catalog.Kept{{What: "tracked change in a header, footer or note", Count: 2}, {What: "tracked change of formatting", Count: 1}})
+	o.want("kept", o.report.Kept, []catalog.Kept{{What: "tracked change of formatting", Count: 1}})
 	first := o.at(0).Suggestions[0]
 	o.want("suggestion", fmt.Sprint(first.Author.Name, " ", first.UnixMS, first.Changes()[0].New), "Ann 1767258000000one ")
 

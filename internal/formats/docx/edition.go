@@ -6,7 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // Edition says who a Word file is for.
@@ -94,5 +94,5 @@ func cutInternalMark(words, initials string) (rest string, isExternal bool) {
 }
 
 func hasBothMarks(comment *ooxml.Node) bool {
-	return comment.Attr("initials") == internalInitials && strings.Contains(wordsOf(comment, everybody), internalMark)
+	return comment.Attr("initials") == internalInitials && strings.Contains(wordsOfComment(comment), internalMark)
 }

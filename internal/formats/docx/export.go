@@ -24,7 +24,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -76,7 +76,7 @@ type exporter struct {
 	trackedRows map[uint64]tracking
 	lines       []line
 	remarks     []*remark
-	copies      noteCopies
+	pending     map[string]bool // the IDs of the suggestions in notes and headers
 	orphans     []orphan        // that have yet to be written
 	omitted     map[marker]bool // from what lies outside the paragraphs
 
@@ -101,20 +101,22 @@ type exporter struct {
 // firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
 const firstRevision = 900_000_000
 
-// continuingIDs is added to the IDs of a suggestion's later parts, so that an import can make one suggestion of them again.
-const continuingIDs = 1_000_000_000
-
 func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
 		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
-		runXML: map[text.Look]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{},
+		runXML: map[text.Look]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: map[string]bool{},
 	}
 	if e.clean {
 		e.scrubber = newScrubber(f, e.doc)
 	} else {
 		e.pruner = newPruner(f, doc.withheld, edition == Internal)
 	}
-	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" })
+	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" && s.Part() == nil })
+	for _, s := range doc.Suggestions {
+		if s.Part() != nil && !s.Outdated {
+			e.pending[s.ID] = true
+		}
+	}
 	fields := e.doc.Fields(0, doc.Sheet.Len())
 	alterations, rivals := alterationsOf(ctx, e.doc, fields, doc.Suggestions)
 	e.weave, e.remarks = newWeave(e.doc, fields, alterations, !e.clean), listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
@@ -167,8 +169,8 @@ func (e *exporter) hashSources() {
 }
 
 func (e *exporter) write(w io.Writer) error {
-	if err := cmp.Or(e.ctx.Err(), e.completeRanges(), e.numberCopies()); err != nil {
-		return err
+	if err := cmp.Or(e.ctx.Err(), e.completeRanges(), e.updateParts()); err != nil || e.err != nil {
+		return cmp.Or(err, e.err)
 	}
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
 		abstract, _ := n.Int("abstractNumId")
@@ -179,20 +181,17 @@ func (e *exporter) write(w io.Writer) error {
 	if !e.doc.Catalog.IsImported() {
 		e.usedStyles["Normal"] = true
 	}
-	if e.clean {
-		e.scrubber.acceptNotes(e.lines)
-	}
 	out := e.file.CopyTo(w)
 	out.Write(e.file.main, e.writeBody)
 	e.writeStyles(out)
 	e.writeLists(out)
 	var dropped map[string]bool
 	if e.clean {
-		dropped = e.scrubber.finish(out, e.withCopies)
+		dropped = e.scrubber.finish(out)
 		err = cmp.Or(err, e.scrubber.err, e.scrubber.checkTableStyles())
 	} else {
 		err = cmp.Or(err, e.writeComments(out))
-		dropped = e.pruner.finish(out, staleNotesOf(e.doc), e.withCopies)
+		dropped = e.pruner.finish(out)
 		err = cmp.Or(err, e.pruner.err)
 	}
 	return cmp.Or(err, e.err, e.writeIndexes(out, dropped), out.Close())
@@ -346,12 +345,10 @@ func (e *exporter) withFreshIDs(xml string) string {
 		if !found {
 			return b.String()
 		}
-		e.revisions++
-		id := e.revisions
-		if xml, found = strings.CutPrefix(after, continuing); found && id <= continuingIDs {
-			id += continuingIDs
+		if xml, found = strings.CutPrefix(after, again); !found {
+			e.revisions++
 		}
-		b.WriteString(strconv.Itoa(id))
+		b.WriteString(strconv.Itoa(e.revisions))
 	}
 }
 
@@ -428,7 +425,7 @@ func (e *exporter) writeLists(out *ooxml.Copy) {
 }
 
 const (
-	contentTypes       = "[Content_Types].xml"
+	contentTypes       = ooxml.ContentTypes
 	xmlHeader          = ooxml.Header
 	declareTypes       = ` xmlns="http://schemas.openxmlformats.org/package/2006/content-types"`
 	declareRelations   = ` xmlns="http://schemas.openxmlformats.org/package/2006/relationships"`

@@ -2,7 +2,6 @@ package docx
 
 import (
 	"cmp"
-	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -11,7 +10,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // A readField has begun, and not yet ended.
@@ -80,7 +80,7 @@ func (b *bodyReader) endField(f readField, rPr *ooxml.Node, t tracking) (isImpli
 
 func (b *bodyReader) addImplied(words string, rPr *ooxml.Node, t tracking) bool {
 	if words != "" {
-		b.addWords(lineEndsToSpaces.Replace(words), b.runDef(rPr), b.hides(rPr), t)
+		b.addWords(story.OneLine.Replace(words), b.runDef(rPr), b.hides(rPr), t)
 		b.flushWords()
 	}
 	return words != ""
@@ -144,5 +144,5 @@ func symbolOfField(code string) string {
 	if name := fontSwitch.FindStringSubmatch(code); name != nil {
 		font = name[1] + name[2]
 	}
-	return symbolOf(font, fmt.Sprintf("%04X", character))
+	return story.Symbol(font, rune(character))
 }

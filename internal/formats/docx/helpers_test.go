@@ -58,7 +58,7 @@ func readFile(t testing.TB, path string) string {
 // bodyFile has the generated contract's styles and lists, and two footnotes.
 func bodyFile(body string) []byte {
 	note := func(id, words string) string {
-		return `<w:footnote w:id="` + id + `"><w:p><w:r><w:t>` + words + `</w:t></w:r><w:ins w:id="9` + id + `" w:author="Eve"><w:r><w:t> Secret.</w:t></w:r></w:ins></w:p></w:footnote>`
+		return `<w:footnote w:id="` + id + `"><w:p><w:r><w:t>` + words + `</w:t></w:r></w:p></w:footnote>`
 	}
 	return prose.Zip(map[string]string{
 		"word/document.xml":  "<w:document" + declareW + "><w:body>" + body + "</w:body></w:document>",
@@ -283,7 +283,7 @@ type checker struct {
 	unordered bool
 }
 
-var mayHold = map[string]string{"tr": "tbl sdtContent", "tc": "tr sdtContent", "tbl": "body tc sdtContent hdr ftr txbxContent comment", "t": "r", "delText": "r"}
+var mayHold = map[string]string{"tr": "tbl sdtContent", "tc": "tr sdtContent", "tbl": "body tc sdtContent hdr ftr footnote txbxContent comment", "t": "r", "delText": "r"}
 
 func (c *checker) check(e *element, deleted bool) error {
 	name := e.XMLName.Local

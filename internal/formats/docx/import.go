@@ -21,7 +21,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -63,13 +64,7 @@ func openFile(bytes []byte, afford ooxml.Afford) (f file, err error) {
 	if err != nil {
 		return f, err
 	}
-	top, err := f.Relationships("")
-	i := slices.IndexFunc(top, func(r ooxml.Relationship) bool { return r.Type == "officeDocument" })
-	if err != nil || i < 0 || !f.Has(top[i].Target) || !f.Has(contentTypes) {
-		return f, cmp.Or(err, errors.New("it is a zip archive, but has no Word document in it"))
-	}
-	f.main = top[i].Target
-	f.related, err = f.Relationships(f.main)
+	f.main, f.related, err = f.Main()
 	return f, err
 }
 
@@ -89,7 +84,8 @@ type importer struct {
 	builder       *vocab.Builder
 	catalog       *catalogReader
 	links         map[string]string // addresses, by the ID of their relationship
-	notes         map[[2]string]note
+	notes         map[[2]string]*part
+	headers       []header
 	formats       map[string]string // of the notes' numbers, by their type
 	restartsNotes bool              // by its settings
 	kept          map[string]int
@@ -109,7 +105,7 @@ func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) 
 	plan := sheet.NewPlan(sheet.Empty(), review.ImportID, 0)
 	im := &importer{
 		plan: plan, builder: vocab.NewBuilder(plan, ""), markNames: markNames, ctx: ctx, reserve: reserve,
-		links: map[string]string{}, notes: map[[2]string]note{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
+		links: map[string]string{}, notes: map[[2]string]*part{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
 	}
 	imported, err := im.run(bytes)
 	switch {
@@ -236,11 +232,10 @@ func (im *importer) readOtherParts() error {
 			continue
 		}
 		seen[strings.ToLower(r.Target)] = true
-		if r.Type == "header" || r.Type == "footer" {
-			im.kept[r.Type]++
-		}
+		isHeader, trackedBefore := r.Type == vocab.Header || r.Type == vocab.Footer, im.kept[trackedInParts]
+		im.kept[r.Type] += oneIf(isHeader)
 		err := im.Each(r.Target, func(n *ooxml.Node) {
-			im.countRevisions(n, "tracked change in a header, footer or note")
+			im.countRevisions(n, trackedInParts)
 			if n.Name == "footnote" || n.Name == "endnote" {
 				im.readNote(n)
 			}
@@ -251,6 +246,9 @@ func (im *importer) readOtherParts() error {
 				im.formats[strings.Clone(kind)] = strings.Clone(shorten(n.Val("numFmt")))
 			}
 		})
+		if err == nil && isHeader && im.kept[trackedInParts] > trackedBefore {
+			err = im.readHeader(r)
+		}
 		if err != nil {
 			return err
 		}
@@ -265,25 +263,16 @@ func (im *importer) readOtherParts() error {
 
 func (im *importer) countRevisions(n *ooxml.Node, what string) {
 	n.Walk(func(n *ooxml.Node) bool {
-		if isInsertion(n.Name) || isDeletion(n.Name) || isFormatChange(n.Name) {
+		if story.IsInsertion(n.Name) || story.IsDeletion(n.Name) || isFormatChange(n.Name) {
 			im.kept[what]++
 		}
 		return true
 	})
 }
 
-func isInsertion(name string) bool { return name == "ins" || name == "moveTo" || name == "cellIns" }
-func isDeletion(name string) bool  { return name == "del" || name == "moveFrom" || name == "cellDel" }
-
 func isFormatChange(name string) bool {
 	return strings.HasSuffix(name, "Change") && !strings.Contains(name, ":") || name == "cellMerge"
 }
-
-func nobody(string) bool    { return false }
-func everybody(string) bool { return true }
-
-// only accepts nobody if it is given "", since every change has an author.
-func only(author string) func(string) bool { return func(other string) bool { return other == author } }
 
 func checkRoot(root *ooxml.Node, prefix string) (namespace string, err error) {
 	for name, value := range root.Attrs() {

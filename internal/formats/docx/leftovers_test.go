@@ -1,9 +1,8 @@
 package docx
 
 import (
+	"strings"
 	"testing"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 // Word's thumbnail is a drawing of the first page, which holds that page's words as text.
@@ -29,14 +28,18 @@ func TestANoteStaysBehindIfEveryWordOfItsClauseWasDeleted(t *testing.T) {
 	o.wantOnly("the outgoing file", o.editionAt(0, Outgoing), nil, []string{note})
 }
 
-func TestBugTheOldWordsOfABoundControlGoOutByWayOfTheFirmsCopy(t *testing.T) {
-	known.Bug(t, "stale-store-1", "the outgoing file of the firm's copy has")
-	f := &markedFile{parts: map[string]string{}}
-	old := f.word()
-	f.relate("customXml", "a.xml", "<a>"+old+"</a>")
-	f.parts["word/_rels/a.xml.rels"] = relationships(relationship("p", "customXmlProps", "aProps.xml"))
-	f.parts["word/aProps.xml"] = `<x:datastoreItem xmlns:x="x:" x:itemID="{a}"/>`
-	o := open(t, f.assembled(t, para(`<w:sdt><w:sdtPr><w:dataBinding w:storeItemID="{a}"/></w:sdtPr><w:sdtContent>`+plain(old)+"</w:sdtContent></w:sdt>")))
-	o.replace(old, "250")
-	o.wantOnly("the outgoing file of the firm's copy", open(t, o.editionAt(0, Internal)).editionAt(0, Outgoing), nil, []string{old})
+func TestTheOldWordsOfABoundControlDoNotGoOutByWayOfTheFirmsCopy(t *testing.T) {
+	for path, isFound := range map[string]bool{"/n:a[1]/n:b[2]": true, "//b[last()]": false, "": false} {
+		f := &markedFile{parts: map[string]string{}}
+		old, other := f.word(), f.word()
+		f.relate("customXml", "a.xml", "<a><b>"+other+"</b><b>"+old+"</b></a>")
+		f.parts["word/_rels/a.xml.rels"] = relationships(relationship("p", "customXmlProps", "aProps.xml"))
+		f.parts["word/aProps.xml"] = `<x:datastoreItem xmlns:x="x:" x:itemID="{a}"/>`
+		binding := `<w:dataBinding w:xpath="` + path + `" w:storeItemID="{a}"/>`
+		o := open(t, f.assembled(t, para(wrapped("sdt", wrapped("sdtPr", binding)+wrapped("sdtContent", plain(old))))))
+		o.replace(old, "250")
+		ours := o.editionAt(0, Internal)
+		o.wantOnly("the outgoing file of the firm's copy", open(t, ours).editionAt(0, Outgoing), nil, []string{old})
+		o.want("whether the firm's copy has the store's other value", strings.Contains(partsOf(t, ours)["word/a.xml"], other), isFound)
+	}
 }

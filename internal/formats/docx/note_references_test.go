@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 const footnotesPart = "word/footnotes.xml"
@@ -91,8 +91,7 @@ func TestARelativeReferenceInANoteIsReadFromItsMark(t *testing.T) {
 	o.wantNote("the note, back in the same clause", "Fees.", "See (a)")
 }
 
-func TestBugAnUpdatedReferenceInANoteIsShownWithItsLongerForm(t *testing.T) {
-	known.Bug(t, "note-reference-1", `shown: got "See 1\(a\)"`)
+func TestAnUpdatedReferenceInANoteIsShownAsItGoesOut(t *testing.T) {
 	o := openRelativeReferenceInANote(t)
 	o.setLevel("Other.", 0)
 	o.want("the error", o.Request(0, nil, operation.Operation{Op: "update_references"}), nil)
@@ -125,7 +124,7 @@ func TestManyMarksOfOneNoteDoNotMultiplyItsReferencesWithoutBound(t *testing.T) 
 	for _, f := range doc.AllFields() {
 		resolved += oneIf(f.Value != "")
 	}
-	o.want("the references that are resolved", fmt.Sprint(resolved), fmt.Sprint(mostNoteReferences))
+	o.want("the references that are resolved", fmt.Sprint(resolved), fmt.Sprint(vocab.MostNoteReferences))
 	o.want("the exported note", fmt.Sprint(strings.Count(partsOf(t, o.export(false))[footnotesPart], ">3<")), fmt.Sprint(each))
 }
 
@@ -136,8 +135,7 @@ func TestANewNumberInANoteIsNotWrittenIntoAHiddenRun(t *testing.T) {
 }
 
 // The stored import is of feesAndCaps, with the note "See 2".
-func TestBugAReferenceInANoteOfAnEarlierImportFollowsItsClause(t *testing.T) {
-	known.Bug(t, "references-2", "the note")
+func TestAReferenceInANoteOfAnEarlierImportFollowsItsClause(t *testing.T) {
 	o := openStored(t, "testdata/imported-without-note-references.gob")
 	o.replace("Caps.", "New.\nCaps.")
 	o.want("the note", open(t, o.export(true)).paragraph("Fees.").Objects[0].Text, "See 3")

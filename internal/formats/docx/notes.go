@@ -1,102 +1,214 @@
 package docx
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
-// A note that was added with changes tracked has its words in insertions of their own.
-type note struct {
-	agreed   reading
-	author   string  // of its first insertion, if it has one
-	accepted reading // with that author's changes
+const trackedInParts = "tracked change in a header, footer or note"
+
+// A part is a note, a header or a footer that has been read.
+type part struct {
+	pieces     []story.Piece
+	references []story.Field // those that give the number of a clause or of a note
+	changes    []*story.Change
+	tracked    []*story.Change
+
+	suggestions map[*story.Change]string // the IDs, once they have been made. A file may give one note several marks
 }
 
-// A reading is a note's words, and the references among them.
-type reading struct {
-	words      string
-	references []noteReference
+// A header, or a footer, is read only if it has tracked changes.
+type header struct {
+	*part
+	ooxml.Relationship
 }
 
-func readingOf(note *ooxml.Node, author string) reading {
-	r := reading{words: strings.Clone(strings.TrimSpace(wordsOf(note, only(author))))}
-	for _, f := range referencesIn(note, author) {
-		r.references = append(r.references, noteReference{f.at, strings.Clone(f.words), strings.Clone(f.code)})
+// readPart copies what it keeps.
+func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
+	s := story.Read(holder, im.catalog.hides)
+	p, unread := &part{changes: s.Changes, tracked: s.Tracked}, s.Objects
+	for _, piece := range s.Pieces {
+		im.afford(pieceBytes + len(piece.Words))
+		p.pieces = append(p.pieces, story.Piece{Tracking: piece.Tracking, Words: strings.Clone(piece.Words)})
 	}
-	return r
+	for _, f := range s.Fields {
+		if f.From == f.To {
+			unread += oneIf(!silentFields[numbering.VerbOf(f.Code)])
+		} else if !f.IsFixed && vocab.GivesNumber(f.Code) && im.afford(pieceBytes+len(f.Code)) {
+			f.Code = strings.Clone(f.Code)
+			p.references = append(p.references, f)
+		}
+	}
+	return p, unread
 }
 
-func (r reading) bytes() int {
-	bytes := len(r.words)
-	for _, reference := range r.references {
-		bytes += 50 + len(reference.words) + len(reference.code)
-	}
-	return bytes
-}
+const pieceBytes = 80
 
 func (im *importer) readNote(holder *ooxml.Node) {
-	read := note{agreed: readingOf(holder, "")}
-	holder.Walk(func(n *ooxml.Node) bool {
-		if read.author == "" && isInsertion(n.Name) {
-			read.author = authorOf(n)
-			read.accepted = readingOf(holder, read.author)
-		}
-		return read.author == ""
-	})
-	if im.afford(tokenBytes + 2*read.agreed.bytes() + 2*read.accepted.bytes()) {
-		im.notes[[2]string{strings.Clone(holder.Name), strings.Clone(holder.Attr("id"))}] = read
+	if note, unread := im.readPart(holder); im.afford(tokenBytes) {
+		im.notes[[2]string{strings.Clone(holder.Name), strings.Clone(holder.Attr("id"))}] = note
+		im.kept["object in a note"] += unread
 	}
 }
 
-// note describes a note's mark.
+func (im *importer) readHeader(r ooxml.Relationship) error {
+	root, err := im.Whole(r.Target)
+	if err == nil {
+		p, _ := im.readPart(root)
+		im.headers = append(im.headers, header{p, r})
+	}
+	return err
+}
+
+// note describes a note's mark. The changes within it by whoever inserts or deletes that are decided with it.
 func (b *bodyReader) note(reference *ooxml.Node, t tracking) token {
-	kind := vocab.Footnote
-	if reference.Name == "endnoteReference" {
-		kind = vocab.Endnote
-	}
-	id := reference.Attr("id")
-	note := b.notes[[2]string{kind, id}]
+	kind := strings.Clone(strings.TrimSuffix(reference.Name, "Reference"))
+	note := cmp.Or(b.notes[[2]string{kind, reference.Attr("id")}], &part{})
 	item := property.Props{vocab.KindKey: kind, vocab.FormatKey: b.formats[kind]}
-	shown := note.agreed
-	if t.inserted != nil && t.inserted.author == note.author {
-		shown, item[keyNote], item[keyAuthor] = note.accepted, id, note.author
+	if t.inserted != nil && len(note.tracked) > 0 {
+		item[keyAuthor] = t.inserted.author
 	}
-	count := len(shown.references)
-	if count > 0 && b.noteReferences+count <= mostNoteReferences && b.affordAgain(2*tokenBytes*count+shown.bytes()) {
-		b.noteReferences += count
-		item[keyNote] = id
-	} else {
-		shown.references = nil
+	if t.deleted != nil && note.isDeletedBy(t.deleted.author) {
+		item[keyDeleter] = t.deleted.author
 	}
 	if own := reference.Attr("customMarkFollows"); own == "1" || own == "true" {
 		item[vocab.LabelKey] = "*"
 	}
-	b.afford(definitionCopies * shown.bytes())
-	return token{props: item, note: &shown}
+	bytes := pieceBytes * len(note.tracked)
+	for _, p := range note.pieces {
+		bytes += pieceBytes + definitionCopies*len(p.Words)
+	}
+	b.afford(bytes)
+	return token{props: item, note: note}
 }
 
-// slice gives a note's words, with a range for each reference.
-func (r reading) slice(b *vocab.Builder) sheet.Slice {
-	if len(r.references) == 0 {
-		return sheet.Slice{Text: r.words}
-	}
-	story, done := b.NewStory(), 0
-	write := func(to int) {
-		story.Lines(r.words[done:to])
-		done = to
-	}
-	for _, reference := range r.references {
-		if at := reference.at; done <= at && at <= len(r.words) && strings.HasPrefix(r.words[at:], reference.words) {
-			write(at)
-			story.Item(vocab.Store(property.Props{vocab.KindKey: vocab.SimpleField, vocab.TargetKey: reference.code}))
-			write(at + len(reference.words))
-			story.Item(vocab.Store(property.Props{vocab.KindKey: vocab.WrapperEnd}))
+// isDeletedBy is true if one author's changes would leave no words, as when Word deletes a note with its mark.
+func (p *part) isDeletedBy(author string) bool {
+	stays := func(piece story.Piece) bool { return piece.Deleted == nil && strings.TrimSpace(piece.Words) != "" }
+	return !slices.ContainsFunc(p.pieces, stays) && slices.ContainsFunc(p.changes, func(c *story.Change) bool { return c.Author == author })
+}
+
+// wordsWith gives them with one author's changes accepted.
+func (p *part) wordsWith(author string) string {
+	var words strings.Builder
+	for _, piece := range p.pieces {
+		if (piece.Inserted == nil || piece.Inserted.Author == author) && (piece.Deleted == nil || piece.Deleted.Author != author) {
+			words.WriteString(piece.Words)
 		}
 	}
-	write(len(r.words))
-	return story.Finish()
+	return strings.TrimSpace(words.String())
+}
+
+// A holder is the object of a part.
+type holder struct {
+	*part
+	id       sheet.ID
+	at       int
+	with     *change // that inserts it, if any
+	isHidden bool
+}
+
+// fill gives a holder its words, and makes suggestions of their changes. Those of a hidden note stay as they are, since agents read the list.
+func (c *changes) fill(h holder) {
+	content := c.plan.Content(h.id)
+	if h.suggestions == nil && len(h.tracked) > 0 && !h.isHidden {
+		c.suggestWithin(h, content)
+	}
+	if len(h.suggestions) > 0 {
+		ids := make([]string, len(h.tracked))
+		for i, change := range h.tracked {
+			ids[i] = h.suggestions[change]
+		}
+		content = content.With(keySuggestions, strings.Join(ids, " "))
+	}
+	references := h.references
+	if c.noteReferences+len(references) > vocab.MostNoteReferences || !c.affordAgain(2*tokenBytes*len(references)) {
+		references = nil
+	}
+	c.noteReferences += len(references)
+	c.plan.SetContent(h.id, vocab.WithSlice(content, h.slice(c.builder, references, content.Get(keyAuthor))))
+}
+
+func (c *changes) suggestWithin(h holder, content sheet.Props) {
+	h.suggestions = map[*story.Change]string{}
+	inserts := map[*story.Change]bool{}
+	for _, piece := range h.pieces {
+		inserts[piece.Inserted] = true
+	}
+	for _, change := range h.changes {
+		goesWithMark := change.Author == content.Get(keyAuthor) || change.Author == content.Get(keyDeleter) && !inserts[change]
+		if goesWithMark || !c.afford(2*tokenBytes) {
+			continue
+		}
+		s := c.newSuggestion(revision{author: change.Author, unixMS: change.UnixMS})
+		within := &vocab.PartChange{Holder: h.id, Suggestion: s.ID, On: h.suggestions[change.On]}
+		if h.with != nil {
+			within.WithMark = h.with.suggestion.ID
+		}
+		if change.HasUnshown {
+			s.Reason = "Also changes what is not shown here, such as a picture or hidden words."
+		}
+		within.SetAccepted(c.plan, false)
+		s.Guards = []review.Guard{{Range: review.Range{From: h.at, To: h.at}, Tracked: &vocab.Tracked{Part: within}}}
+		h.suggestions[change], c.suggestions = s.ID, append(c.suggestions, s)
+	}
+	for _, change := range h.tracked {
+		c.kept[trackedInParts] -= oneIf(change != nil)
+	}
+}
+
+// slice gives all the words that a part may come to have, with a range for each reference. One author's changes are accepted in it.
+func (p *part) slice(b *vocab.Builder, references []story.Field, accepted string) sheet.Slice {
+	if len(references)+len(p.suggestions) == 0 {
+		return sheet.Slice{Text: p.wordsWith(accepted)}
+	}
+	type insertion struct {
+		*vocab.Strand
+		at int
+		by string
+	}
+	var insertions []insertion
+	agreed := b.NewStory()
+	strandOf := func(by string) *vocab.Strand {
+		if by == "" {
+			return agreed.Strand
+		}
+		if last := len(insertions) - 1; last < 0 || insertions[last].by != by || insertions[last].at < agreed.Len() {
+			strand, _ := agreed.Insertion()
+			insertions = append(insertions, insertion{strand, agreed.Len(), by})
+		}
+		return insertions[len(insertions)-1].Strand
+	}
+	for i, piece := range p.pieces {
+		inserted, deleted := p.suggestions[piece.Inserted], p.suggestions[piece.Deleted]
+		strand := strandOf(inserted)
+		if len(references) > 0 && references[0].From == i {
+			strand.Item(vocab.Store(property.Props{vocab.KindKey: vocab.SimpleField, vocab.TargetKey: references[0].Code}))
+		}
+		canCome := piece.Inserted == nil || inserted != "" || piece.Inserted.Author == accepted
+		if hasGone := piece.Deleted != nil && piece.Deleted.Author == accepted; canCome && !hasGone {
+			strand.Lines(piece.Words, text.Look("").With(vocab.InsertedKey, inserted).With(vocab.DeletedKey, deleted))
+		}
+		if len(references) > 0 && references[0].To == i+1 {
+			strand.Item(vocab.Store(property.Props{vocab.KindKey: vocab.WrapperEnd}))
+			references = references[1:]
+		}
+	}
+	all := sheet.NewPlan(agreed.Finish().Open(), "", 0)
+	for _, inserted := range slices.Backward(insertions) {
+		all.Replace(inserted.at, inserted.at, inserted.Slice())
+	}
+	slice := all.Slice(0, all.Len())
+	slice.Objects = nil
+	return slice
 }

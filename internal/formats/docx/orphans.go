@@ -4,7 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // adopt keeps what hung on the paragraphs that are gone, and that nobody who edits the text can see: the end of a section,
@@ -68,7 +69,7 @@ func (e *exporter) adoptStrays(gone []source, from, to int) {
 func (e *exporter) adoptStray(s stray, from, to int) {
 	for n := range ooxml.Parse(s.xml).Children() {
 		switch {
-		case !strings.Contains(n.Raw, "altChunk") && !hasWords(n) || s.depth > 0 && holdsCells(n):
+		case !strings.Contains(n.Raw, "altChunk") && !story.HasWords(n) || s.depth > 0 && holdsCells(n):
 		case s.depth > 0 && from < to:
 			e.lines[from].adopted = append(e.lines[from].adopted, n.Raw)
 		default:

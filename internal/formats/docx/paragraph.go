@@ -5,21 +5,20 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // A revision is who made a tracked change, and when.
 type revision struct {
 	author string
-	unixMS int64 // 0 if the file does not say
-	// continues means that it is a later part of the suggestion which that author and date made last: see continuingIDs.
-	continues bool
+	unixMS int64  // 0 if the file does not say
+	tie    string // see ties.go
 }
 
 // tracking says whether something is a pending insertion or deletion. It is both if one author has deleted what another inserted.
@@ -37,27 +36,14 @@ func (t tracking) same(u tracking) bool {
 	return sameRevision(t.inserted, u.inserted) && sameRevision(t.deleted, u.deleted)
 }
 
-func authorOf(n *ooxml.Node) string {
-	return strings.Clone(cmp.Or(shorten(n.Attr("author")), "Unknown"))
-}
-
-// readRevision leaves out a date whose year, in UTC, is one that RFC 3339 cannot write.
 func readRevision(n *ooxml.Node) *revision {
-	r := &revision{author: authorOf(n)}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05"} {
-		if date, err := time.Parse(layout, n.Attr("date")); err == nil && date.UTC().Year() >= 0 && date.UTC().Year() <= 9999 {
-			r.unixMS = date.UnixMilli()
-		}
-	}
-	return r
+	by := story.RevisionOf(n)
+	return &revision{author: by.Author, unixMS: by.UnixMS}
 }
 
 func (b *bodyReader) revision(n *ooxml.Node) *revision {
 	id, _ := n.Int("id")
 	r := readRevision(n)
-	if r.continues = id > firstRevision+continuingIDs && id <= 2*continuingIDs; r.continues {
-		id -= continuingIDs
-	}
 	b.origin.lastRevision = max(b.origin.lastRevision, id)
 	return r
 }
@@ -65,9 +51,9 @@ func (b *bodyReader) revision(n *ooxml.Node) *revision {
 // trackingOf reads the marks among the properties of a row, a cell or a paragraph's end.
 func (b *bodyReader) trackingOf(properties *ooxml.Node) (t tracking) {
 	for n := range properties.Children() {
-		if isInsertion(n.Name) {
+		if story.IsInsertion(n.Name) {
 			t.inserted = b.revision(n)
-		} else if isDeletion(n.Name) {
+		} else if story.IsDeletion(n.Name) {
 			t.deleted = b.revision(n)
 		}
 	}
@@ -94,7 +80,7 @@ type token struct {
 
 	props   property.Props // of an item, until it is added
 	content sheet.Props
-	note    *reading
+	note    *part
 	held    []token // by hidden words
 
 	itemType, comment string
@@ -123,6 +109,10 @@ func (b *bodyReader) add(t token) {
 func (b *bodyReader) addWords(words string, format property.Def, isHidden bool, t tracking) {
 	if format != b.wordsToken.format || isHidden != b.wordsToken.isHidden || !t.same(b.wordsToken.tracking) {
 		b.flushWords()
+	}
+	b.takeTie(t)
+	if b.words.Len() > 0 {
+		t = b.wordsToken.tracking
 	}
 	b.wordsToken = token{kind: textToken, tracking: t, format: format, isHidden: isHidden}
 	b.words.WriteString(words)
@@ -164,7 +154,7 @@ func (b *bodyReader) paragraph() {
 	}
 	b.bookmarks = nil
 	b.countFormatChanges(p.Raw)
-	b.paragraphHides = b.catalog.paragraphStyleHides(pPr.Val("pStyle"))
+	b.paragraphStyle = b.catalog.paragraphStyle(pPr.Val("pStyle"))
 	b.content(p)
 	b.kept[formatChanges] += oneIf(pPr.Child("numPr").Child("ins") != nil)
 	mark := pPr.Child("rPr")
@@ -173,7 +163,9 @@ func (b *bodyReader) paragraph() {
 		format = b.variant(format, property.Props{"hidden": "false"})
 		b.kept["hidden paragraph mark"]++
 	}
-	b.add(token{kind: endToken, tracking: b.trackingOf(mark).within(b.tracked), def: b.paragraphDef(pPr), format: format, path: slices.Clone(b.path)})
+	t := b.trackingOf(mark).within(b.tracked)
+	b.takeTie(t)
+	b.add(token{kind: endToken, tracking: t, def: b.paragraphDef(pPr), format: format, path: slices.Clone(b.path)})
 }
 
 // isBare is true of a paragraph that has only properties and bookmarks.
@@ -187,8 +179,8 @@ func isBare(p *ooxml.Node) bool {
 }
 
 // freshID stands in the XML for the ID of a tracked change, which must differ each time that the XML is written.
-// It is followed by continuing in a later part of a suggestion.
-const freshID, continuing = "\x00", "+"
+// sameID repeats the last.
+const freshID, again, sameID = "\x00", "=", freshID + again
 
 var changeID = regexp.MustCompile(`(PrChange\s(?:[^>]*\s)?\w+:id=")-?\d*"`)
 
@@ -197,7 +189,7 @@ func withoutMarks(holder *ooxml.Node) string {
 	var xml strings.Builder
 	for n := range holder.Children() {
 		switch {
-		case n.Name == "" || n.Name == "sectPr" || isInsertion(n.Name) || isDeletion(n.Name):
+		case n.Name == "" || n.Name == "sectPr" || story.IsInsertion(n.Name) || story.IsDeletion(n.Name):
 		case n.Name == "rPr":
 			xml.WriteString(n.Open() + withoutMarks(n) + n.Close())
 		default:
@@ -258,8 +250,14 @@ func (b *bodyReader) addToken(t token) {
 	props := t.props
 	t.kind, t.props, t.content, t.itemType = itemToken, nil, vocab.Store(props), props[vocab.KindKey]
 	t.comment, t.inRun, t.rangeName = strings.Clone(props[keyComment]), props[keyRun] != "", rangeNameOf(props)
+	if t.inRun {
+		b.takeTie(t.tracking)
+	}
 	if t.inserted != nil && vocab.IsShown(t.itemType) {
-		t.words = excerpt(cmp.Or(t.note, &reading{words: props[vocab.TextKey]}).words)
+		t.words = excerpt(props[vocab.TextKey])
+		if t.note != nil {
+			t.words = excerpt(t.note.wordsWith(t.inserted.author))
+		}
 		b.afford(characterBytes * len(t.words))
 	}
 	b.add(t)
@@ -297,11 +295,12 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 			return
 		case name == "r":
 			b.run(n, t)
+		case b.readTie(n):
 		case name == "" || name == "proofErr" || strings.HasSuffix(name, "Pr") || strings.HasPrefix(name, "move") && strings.Contains(name, "Range"):
 			// An edited paragraph does without these. A move becomes a deletion and an insertion.
-		case isInsertion(name):
+		case story.IsInsertion(name):
 			b.inline(n, tracking{inserted: b.revision(n)}.within(t))
-		case isDeletion(name):
+		case story.IsDeletion(name):
 			b.inline(n, tracking{deleted: b.revision(n)}.within(t))
 		case wrapperTypes[name] != "":
 			b.wrapper(n, t)
@@ -350,7 +349,7 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 	b.addItem(start.With(b.promptOf(n.Child("sdtPr"))), t)
 	first, closing := len(b.tokens), property.Props{vocab.KindKey: vocab.WrapperEnd}
 	b.inline(content, t)
-	if b.flushWords(); n.Name == "fldSimple" && !hasWords(n) {
+	if b.flushWords(); n.Name == "fldSimple" && !story.HasWords(n) {
 		rPr := n.Child("r").Child("rPr")
 		closing[keyImplied] = trueIf(b.addImplied(b.impliedBy(target, nil), rPr, t))
 	}

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // The properties of a definition that only this package reads.
@@ -21,13 +21,14 @@ const (
 	keyRun     = "run"     // "true" for an item that lies in a run
 	keyRunXML  = "run_xml" // that run's properties
 	keyComment = "comment" // the ID of the comment that an item anchors
-	keyNote    = "note"    // a note's ID, if it has a keyAuthor or references
 	keyAuthor  = "author"  // who inserted a note, whose tracked changes within it are decided with its reference
+	keyDeleter = "deleter" // likewise, who deleted it
 	keySpan    = "span"
 	keyTracked = "tracked" // "true" for a row or a cell whose insertion or deletion is tracked
 
-	keyParagraphs = "paragraphs" // how many a wrapper of blocks held
-	keyImplied    = "implied"    // "true" for the end of a field whose words Word works out from its start, and which the file does not hold
+	keySuggestions = "suggestions" // for each tracked element of a note or a header, the ID of its suggestion, if any. Spaces part them
+	keyParagraphs  = "paragraphs"  // how many a wrapper of blocks held
+	keyImplied     = "implied"     // "true" for the end of a field whose words Word works out from its start, and which the file does not hold
 
 	// A run's definition may have one character that the file wrote as an element, such as a symbol.
 	keyCharacter, keyCharacterXML = "character", "character_xml"

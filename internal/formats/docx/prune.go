@@ -1,16 +1,13 @@
 package docx
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
-	"io"
 	"maps"
 	"path"
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // The imported file is kept whole, so it still has the notes, pictures and links of text that has been deleted, and any internal comments.
@@ -35,7 +32,7 @@ type pruner struct {
 
 	named    map[string]map[string]bool // for each part that it has read: whether each relationship has been named
 	notes    map[[2]string]bool         // those that have been referred to, by kind and ID
-	bindings map[string]int             // how many of the body's controls are bound to each store of custom XML
+	bindings map[binding]int            // how many controls of the body and the notes are bound to each value
 	stale    map[string]bool            // the parts of the stores that hold words which the body no longer has
 	lostNote bool                       // one has been left out
 	err      error
@@ -44,7 +41,7 @@ type pruner struct {
 func newPruner(f file, withheld map[string]bool, keepsAll bool) *pruner {
 	return &pruner{
 		file: f, keepsAll: keepsAll, withheld: withheld,
-		named: map[string]map[string]bool{}, notes: map[[2]string]bool{}, bindings: map[string]int{}, stale: map[string]bool{},
+		named: map[string]map[string]bool{}, notes: map[[2]string]bool{}, bindings: map[binding]int{}, stale: map[string]bool{},
 	}
 }
 
@@ -62,7 +59,7 @@ func (p *pruner) begin(part string) (named map[string]bool) {
 
 // pass returns what to write for some XML of a part, and notes what that refers to.
 func (p *pruner) pass(part, xml string) string {
-	if p.keepsAll {
+	if p.keepsAll && !strings.Contains(xml, "dataBinding") {
 		return xml
 	}
 	xml = p.withoutAnchors(xml)
@@ -72,7 +69,7 @@ func (p *pruner) pass(part, xml string) string {
 		case "footnoteReference", "endnoteReference":
 			p.noteReference(strings.TrimSuffix(name, "Reference"), n)
 		case "dataBinding":
-			p.bindings[storeOf(n)]++
+			p.bindings[bindingOf(n)]++
 		default:
 			noteNames(named, n)
 		}
@@ -105,7 +102,7 @@ func (p *pruner) withoutAnchors(xml string) string {
 func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 	isInk := r.Type == "customXml" && path.Base(path.Dir(r.Target)) == "ink"
 	switch named, wasRead := p.named[part]; {
-	case macros[r.Type]:
+	case macros[r.Type], p.stale[r.Target]:
 		return false
 	case p.keepsAll || !wasRead:
 		return true
@@ -116,35 +113,35 @@ func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 	case commentCompanions[r.Type]:
 		return len(p.withheld) == 0
 	}
-	return !p.stale[r.Target]
+	return true
 }
 
 // finish is for after the main part and the comments. It prunes the others, and returns the names of those dropped, as the content types give them.
-func (p *pruner) finish(out *ooxml.Copy, renumbered staleNotes, withCopies func(rewriter) rewriter) (dropped map[string]bool) {
+func (p *pruner) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	p.begin("")
-	p.findStaleStores()
 	p.findSeparators()
 	for _, r := range p.related {
 		switch {
 		case r.Type == "footnotes" || r.Type == "endnotes":
-			p.writeNotes(out, r.Target, renumbered, withCopies)
+			p.writeNotes(out, r.Target)
 		case (r.Type == "header" || r.Type == "footer") && p.keeps(p.main, r):
 			p.err = cmp.Or(p.err, out.Amend(r.Target, ooxml.Change{Child: func(n *ooxml.Node) string { return p.withoutAnchors(n.Raw) }}))
 		}
 	}
+	p.pruneStores()
 	p.writeRelationships(out)
 	return p.dropUnreached(out)
 }
 
-func (p *pruner) writeNotes(out *ooxml.Copy, part string, renumbered staleNotes, withCopies func(rewriter) rewriter) {
+func (p *pruner) writeNotes(out *ooxml.Copy, part string) {
 	p.begin(part)
-	err := out.Amend(part, ooxml.Change{Child: withCopies(func(n *ooxml.Node) string {
+	err := out.Amend(part, ooxml.Change{Child: func(n *ooxml.Node) string {
 		if p.isLeftOver(n) {
 			p.lostNote = true
 			return ""
 		}
-		return p.pass(part, renumbered.updated(n))
-	})})
+		return p.pass(part, n.Raw)
+	}})
 	p.err = cmp.Or(p.err, err)
 }
 
@@ -188,56 +185,4 @@ func (p *pruner) dropUnreached(out *ooxml.Copy) (dropped map[string]bool) {
 		}
 	}
 	return dropped
-}
-
-// storeOf is "" for a binding that names none, and so may be to any.
-func storeOf(binding *ooxml.Node) string {
-	return strings.Clone(strings.ToUpper(binding.Attr("storeItemID")))
-}
-
-// findStaleStores finds those that have lost a binding. A control's words are in its store too, after it has been deleted or changed.
-func (p *pruner) findStaleStores() {
-	if p.keepsAll || p.part("customXml") == "" {
-		return
-	}
-	imported, err := p.importedBindings()
-	p.err = cmp.Or(p.err, err)
-	hasLost := func(store string) bool { return p.bindings[store] < imported[store] }
-	for _, r := range p.related {
-		if r.Type == "customXml" && len(imported) > 0 {
-			p.stale[r.Target] = hasLost("") || hasLost(p.idOfStore(r.Target))
-		}
-	}
-}
-
-func (p *pruner) importedBindings() (counts map[string]int, err error) {
-	part, err := p.Open(p.main)
-	counts, tags := map[string]int{}, bufio.NewReader(part)
-	for err == nil || err == bufio.ErrBufferFull {
-		var tag []byte
-		if tag, err = tags.ReadSlice('<'); !bytes.Contains(tag, []byte("dataBinding")) {
-			continue
-		}
-		for n := range ooxml.StartTags("<" + string(tag)) {
-			if n.Local() == "dataBinding" {
-				counts[storeOf(n)]++
-			}
-		}
-	}
-	if err == io.EOF {
-		err = nil
-	}
-	return counts, err
-}
-
-// idOfStore is "" if that cannot be read, and then no binding names the store either.
-func (p *pruner) idOfStore(part string) string {
-	related, _ := p.Relationships(part)
-	for _, r := range related {
-		if properties, err := p.Stream(r.Target); err == nil && r.Type == "customXmlProps" {
-			_, root := properties.Root()
-			return strings.ToUpper(root.Attr("itemID"))
-		}
-	}
-	return ""
 }

@@ -11,7 +11,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // A bookmark, a comment's range and a range that may be edited each have two markers, which may lie in different paragraphs,

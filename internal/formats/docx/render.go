@@ -13,7 +13,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // appendLine writes a paragraph afresh.
@@ -29,7 +30,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 	var wrappers []string
 	retrack := func(t tracking) {
 		if !t.same(open) {
-			b = append(b, revisionEnds(open)+revisionTags(t, ">")...)
+			b = append(b, revisionEnds(open)+tieXML(t, open)+revisionTags(t, ">")...)
 			open = t
 		}
 	}
@@ -74,8 +75,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 			}
 		}
 	}
-	retrack(tracking{})
-	return append(b, end...)
+	return append(b, revisionEnds(open)+tieXML(l.mark, open)+end...)
 }
 
 func elementFor(t tracking, kept, deleted string) string {
@@ -98,9 +98,6 @@ func revisionTags(t tracking, end string) (xml string) {
 
 // withID gives all the attributes of a tracked change.
 func (r *revision) withID() string {
-	if r.continues {
-		return ` w:id="` + freshID + continuing + `"` + r.attributes()
-	}
 	return ` w:id="` + freshID + `"` + r.attributes()
 }
 
@@ -282,7 +279,7 @@ func (e *exporter) isPending(b *grid.Block) bool {
 func (e *exporter) keepsItsMarks(b *grid.Block) bool {
 	head, wasInserted, wasDeleted := ooxml.Parse(e.doc.Definition(b.Def)[keyXML]), false, false
 	for n := range cmp.Or(head.Child("trPr"), head.Child("tcPr")).Children() {
-		wasInserted, wasDeleted = wasInserted || isInsertion(n.Name), wasDeleted || isDeletion(n.Name)
+		wasInserted, wasDeleted = wasInserted || story.IsInsertion(n.Name), wasDeleted || story.IsDeletion(n.Name)
 	}
 	return e.holdsOnly(b, func(t tracking) bool {
 		return t != tracking{} && (t.inserted != nil || !wasInserted) && (t.deleted != nil || !wasDeleted)
@@ -366,9 +363,9 @@ func writeUntracked(b *strings.Builder, n *ooxml.Node) {
 		open = n.Raw
 	case strings.Contains(n.Name, ":"):
 		end = n.Raw[strings.LastIndexByte(n.Raw, '<'):]
-	case isInsertion(n.Name) || isReviewMarkup(n.Name):
+	case story.IsInsertion(n.Name) || isReviewMarkup(n.Name):
 		return
-	case isDeletion(n.Name):
+	case story.IsDeletion(n.Name):
 		open = ""
 	default:
 		end = n.Raw[strings.LastIndexByte(n.Raw, '<'):]

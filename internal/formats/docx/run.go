@@ -10,7 +10,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // run reads one. A tracked change of its formatting that would hide its words, or show them, is read as what it is to a reader:
@@ -29,14 +30,14 @@ func (b *bodyReader) run(r *ooxml.Node, t tracking) {
 	by := b.revision(change)
 	proposed := ooxml.Scan(strings.Replace(rPr.Raw, change.Raw, "", 1), b.stream.Prefix()).Next()
 	for n := range r.Children() {
-		if charactersOf(n) == "" || t.deleted != nil {
+		if story.Characters(n) == "" || t.deleted != nil {
 			b.runChild(n, former, t)
 			continue
 		}
 		b.addCharacters(n, former, tracking{t.inserted, by})
 		b.addCharacters(n, proposed, tracking{inserted: by})
 	}
-	if hasWords(r) && t.deleted == nil {
+	if story.HasWords(r) && t.deleted == nil {
 		b.kept[formatChanges]--
 	}
 }
@@ -50,14 +51,14 @@ func (b *bodyReader) runContent(r, rPr *ooxml.Node, t tracking) {
 // hides reports whether Word would hide a run of the paragraph that is being read.
 func (b *bodyReader) hides(rPr *ooxml.Node) bool {
 	table := b.nearest(grid.Table)
-	return catalog.IsHidden(ownHiding(rPr), b.catalog.textStyleHides(rPr.Val("rStyle")), b.paragraphHides, table != nil && table.hides)
+	return catalog.IsHidden(story.OwnHiding(rPr), b.catalog.textStyleHides(rPr.Val("rStyle")), b.paragraphStyle.Text["hidden"] == "true", table != nil && table.hides)
 }
 
 func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 	if b.refusal != nil {
 		return
 	}
-	if charactersOf(n) != "" {
+	if story.Characters(n) != "" {
 		b.addCharacters(n, rPr, t)
 		return
 	}
@@ -92,18 +93,18 @@ func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 
 // addCharacters gives a character that the file has written in a way of its own a definition which says how.
 func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
-	words, format, isHidden := charactersOf(n), b.runDef(rPr), b.hides(rPr)
+	words, format, isHidden := story.Characters(n), b.runDef(rPr), b.hides(rPr)
 	written := func(character, xml string) {
 		b.addWords(character, b.variant(format, property.Props{keyCharacter: character, keyCharacterXML: xml}), isHidden, t)
 	}
-	font := rPr.Child("rFonts").Attr("ascii")
+	font := b.fontOf(rPr)
 	switch {
 	case n.Name == "sym" || n.Name == "ptab" || n.Name == "br" && n.Attr("clear") != "":
 		written(words, n.Raw)
-	case (symbolFonts[font] != nil || otherSymbolFonts[font]) && (n.Name == "t" || n.Name == "delText"):
+	case story.IsSymbolFont(font) && (n.Name == "t" || n.Name == "delText"):
 		for _, r := range words {
 			code := fmt.Sprintf("%04X", r)
-			if symbol := symbolOf(font, code); symbol != "" && symbol != string(r) && b.refusal == nil {
+			if symbol := story.Symbol(font, r); symbol != "" && symbol != string(r) && b.refusal == nil {
 				written(symbol, `<w:sym w:font="`+font+`" w:char="F0`+code[2:]+`"/>`)
 			} else {
 				b.kept["symbol"] += oneIf(symbol == "" && r != ' ')
@@ -113,6 +114,15 @@ func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
 	default:
 		b.addWords(words, format, isHidden, t)
 	}
+}
+
+// fontOf is that of a run of the paragraph that is being read.
+func (b *bodyReader) fontOf(rPr *ooxml.Node) string {
+	fonts, ofStyle := rPr.Child("rFonts"), ""
+	if style := b.catalog.catalog.Styles[rPr.Val("rStyle")]; style != nil {
+		ofStyle = style.Text["font"]
+	}
+	return cmp.Or(fonts.Attr("asciiTheme"), fonts.Attr("ascii"), ofStyle, b.paragraphStyle.Text["font"])
 }
 
 func oneIf(b bool) int {
@@ -155,7 +165,7 @@ func (b *bodyReader) object(n *ooxml.Node) property.Props {
 	}
 	b.kept[cmp.Or(unshownCharacters[n.Name], strings.ReplaceAll(kind, "_", " "))]++
 	b.countRevisions(n, "tracked change in an object")
-	return property.Props{vocab.KindKey: kind, vocab.TextKey: wordsOf(n, nobody)}
+	return property.Props{vocab.KindKey: kind, vocab.TextKey: story.Read(n, b.catalog.hides).Agreed()}
 }
 
 // withHiddenFolded makes one item of each stretch of hidden tokens that are tracked alike.

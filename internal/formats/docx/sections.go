@@ -6,7 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // noteNumberingOf reads a footnotePr or an endnotePr. We have no pages, so notes that restart on each are counted as if they did not.

@@ -116,14 +116,6 @@ func TestWordsThatFillAControlHaveItsOwnLook(t *testing.T) {
 	}
 }
 
-func TestTheTablesOfSymbolFontsHaveEachCodeOnce(t *testing.T) {
-	for font, last := range map[string]int{"Symbol": 0xff, "Wingdings": 0xff, "Wingdings 2": 0xa3} {
-		if codes := len(symbolFonts[font]); codes != last+1-0x20 {
-			t.Errorf("%s has %d codes", font, codes)
-		}
-	}
-}
-
 func TestALinkThatSpellsItsAddressLeadsWhereItsWordsSay(t *testing.T) {
 	const old = "post@old.example"
 	for _, link := range []string{`<w:fldSimple w:instr="HYPERLINK mailto:` + old + `">` + plain(old) + "</w:fldSimple>", field("HYPERLINK mailto:"+old, plain(old))} {
@@ -141,4 +133,12 @@ func TestALinkThatSpellsItsAddressLeadsWhereItsWordsSay(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAStyleCanGiveASymbolFont(t *testing.T) {
+	parts := partsOf(t, bodyFile(para(styledRun(valued("rStyle", "Sign"), "\uf0a3"), plain("m"))+para(wrapped("pPr", valued("pStyle", "Signs")), plain("m"))))
+	const font = `<w:rPr><w:rFonts w:ascii="SYMBOL"/></w:rPr></w:style>`
+	parts["word/styles.xml"] = "<w:styles" + declareW + `><w:style w:type="character" w:styleId="Sign">` + font + `<w:style w:styleId="Signs">` + font + "</w:styles>"
+	o := open(t, zipOf(parts))
+	o.want("the text", o.Text(0), "≤m\nμ\n")
 }

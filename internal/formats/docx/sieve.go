@@ -9,7 +9,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
-	"quillmesh.dev/quillmesh/internal/formats/docx/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // These lists say what a clean export lets out of the body, a header, a footer or a note. Whatever is on none of them stays behind.
@@ -51,12 +52,12 @@ func setOf(names string) map[string]bool {
 }
 
 // A sieve rewrites one part for a clean export, some whole elements at a time. It holds no tree, so a paragraph may be of any length.
+// Any tracked change that it meets counts as rejected.
 type sieve struct {
 	hiddenStyles map[string]bool    // whether each style hides, with the default one under "". It is nil if none does
 	tableStyles  map[string]bool    // those of the tables that have gone out, with "" for the default one
 	notes        map[[2]string]bool // those whose references have gone out, by kind and ID
 	named        map[string]bool    // the IDs of the relationships that have gone out
-	accepted     string             // the author whose tracked changes count as accepted, if any
 
 	in     *ooxml.Stream
 	prefix string
@@ -140,7 +141,7 @@ func (s *sieve) node(n *ooxml.Node, hidden hiding) hiding {
 		s.write(listedTag(s.in.Enter()))
 		s.content(s.within(name, hidden))
 		s.write(s.in.Leave())
-	case unwrapped[name] || s.keepsContent(n):
+	case unwrapped[name] || story.IsDeletion(n.Name):
 		s.in.Enter()
 		s.content(hidden)
 		s.in.Leave()
@@ -180,7 +181,7 @@ func (s *sieve) equationPart(n *ooxml.Node, prefix string, hidden hiding) hiding
 	case n.Local() == "rPr":
 		s.copy(n)
 		hidden = s.hidingAfter(n.Name, s.out[start:], hidden)
-	case s.keepsContent(n):
+	case story.IsDeletion(n.Name):
 		s.in.Enter()
 		hidden = rest(hidden)
 		s.in.Leave()
@@ -198,11 +199,11 @@ func (s *sieve) equationPart(n *ooxml.Node, prefix string, hidden hiding) hiding
 }
 
 // firstForm writes the next node, in which a file offers one object in several forms. A reviewer is shown only the first,
-// whose content visit goes through, or else the character that the agreed text has for it: see charactersOf.
+// whose content visit goes through, or else the character that the agreed text has for it: see story.Characters.
 func (s *sieve) firstForm(visit func()) {
 	if s.forms < mostFormsReread {
 		whole, outer := s.in.Next(), s.in
-		if characters := charactersOf(whole); characters != "" {
+		if characters := story.Characters(whole); characters != "" {
 			s.shown++
 			s.element(whole.Child("mc:Fallback").Child("t"), "t", characters)
 			return
@@ -228,14 +229,6 @@ func (s *sieve) firstForm(visit func()) {
 
 // mostFormsReread is how deep within each other they are looked at for a character: in a paragraph, and in its text box.
 const mostFormsReread = 2
-
-// keepsContent is true of a tracked deletion, which counts as rejected, unless its author's changes are accepted. Then it is true of an insertion.
-func (s *sieve) keepsContent(n *ooxml.Node) bool {
-	if !isInsertion(n.Name) && !isDeletion(n.Name) {
-		return false
-	}
-	return isInsertion(n.Name) == (authorOf(n) == s.accepted)
-}
 
 // hidingAfter reads the properties of a run or a paragraph.
 func (s *sieve) hidingAfter(name string, xml []byte, hidden hiding) hiding {
@@ -433,11 +426,11 @@ func (s *sieve) copy(n *ooxml.Node) {
 		s.firstForm(s.copyRest)
 	case n.Name == "delText":
 		s.words()
-	case s.keepsContent(n):
+	case story.IsDeletion(n.Name):
 		s.in.Enter()
 		s.copyRest()
 		s.in.Leave()
-	case isInsertion(n.Name) || isDeletion(n.Name) || isReviewMarkup(n.Name) || descriptions[n.Name] || embeddings[n.Local()]:
+	case story.IsInsertion(n.Name) || story.IsDeletion(n.Name) || isReviewMarkup(n.Name) || descriptions[n.Name] || embeddings[n.Local()]:
 		s.in.Next()
 	default:
 		s.name(n)

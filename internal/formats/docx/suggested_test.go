@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -195,6 +196,16 @@ func TestASecondRewriteOfSeveralCellsLeavesTheOneBeforeThemApart(t *testing.T) {
 	}
 }
 
+// withNewIDs counts those of the body from 0, as Word does when it saves a file.
+func withNewIDs(t *testing.T, file []byte) []byte {
+	parts, ids := partsOf(t, file), map[string]string{}
+	parts[mainPart] = regexp.MustCompile(`w:id="\d+"`).ReplaceAllStringFunc(parts[mainPart], func(old string) string {
+		ids[old] = cmp.Or(ids[old], fmt.Sprintf(`w:id="%d"`, len(ids)))
+		return ids[old]
+	})
+	return zipOf(parts)
+}
+
 func TestASuggestionOfSeveralChangesStaysOneThroughARoundTrip(t *testing.T) {
 	const was, now = "Pay TWELVE (12) sums.\nEnd.\n", "Pay TWENTY-FOUR (24) equal sums.\nEnd.\n"
 	o := openText(t, was)
@@ -203,12 +214,13 @@ func TestASuggestionOfSeveralChangesStaysOneThroughARoundTrip(t *testing.T) {
 	o.Apply(0, text.Edit{Pins: s.Pins()})
 	o.suggest("ann", text.Patch{At: len("Pay TWELVE (12) sums.\n"), Delete: len("End"), Insert: "Fin"})
 	for range 2 {
-		o = open(t, o.export(false))
+		o = open(t, withNewIDs(t, o.export(false)))
 		o.replace(".\n", ".\n")
 		o.want("the suggestions", len(o.at(0).Suggestions), 2)
 	}
 	o.decide("word-change:1", review.Accepted)
 	o.want("the text", o.Text(0), now)
+	o.wantInExport(false, map[string]bool{"bookmark": false})
 }
 
 func TestASuggestedLookIsExportedAsATrackedChangeOfFormatting(t *testing.T) {

@@ -11,31 +11,41 @@ import (
 
 // suggest makes a suggestion of each change, once their slices are there.
 func (c *changes) suggest() {
-	groups, guards := c.groups(), map[*change]*review.Suggestion{}
-	latest := map[revision]*review.Suggestion{} // that each author and date made, if it may have more parts
+	groups := c.groups()
+	// Of the changes that are tied together, the first, and the first that can take the others.
+	first, whole := map[revision]*review.Suggestion{}, map[revision]*review.Suggestion{}
 	for i, change := range c.all {
-		s := &review.Suggestion{
-			ID: review.ImportedChangePrefix + strconv.Itoa(len(c.suggestions)+1), Author: c.author(change.by), UnixMS: change.by.unixMS,
-			Reason: change.reason, Mode: review.Suggest, Guards: []review.Guard{change.guard()}, Extra: encodeTwins(change.twins),
-		}
-		who, group := revision{author: change.by.author, unixMS: change.by.unixMS}, groups[change]
-		whole, isAlone := latest[who], change.on == nil && group.changes == 1 && len(change.twins) == 0
+		s := c.newSuggestion(change.by)
+		s.Reason, s.Guards, s.Extra = change.reason, []review.Guard{change.guard()}, extra{change.by.tie, change.twins}.encode()
+		who, group := change.by, groups[change]
+		isAlone := change.on == nil && group.changes == 1 && len(change.twins) == 0
 		switch {
 		case change.on != nil:
-			on, g := guards[change.on], &s.Guards[0]
+			on, g := change.on.suggestion, &s.Guards[0]
 			s.On, s.Within = on.ID, change.From
 			g.Range, g.Offset, g.AtStart, g.AtEnd = on.Guards[0].Range, on.Guards[0].Offset, on.Guards[0].AtStart, on.Guards[0].AtEnd
-		case isAlone && change.by.continues && whole != nil:
-			c.extend(whole, change)
+		case isAlone && whole[who] != nil:
+			c.extend(whole[who], change)
 			continue
 		default:
 			rank(s, group, i+1)
 		}
-		if latest[who] = nil; isAlone {
-			latest[who] = s
+		if first[who] != nil {
+			s.Reason = strings.TrimSpace(s.Reason + "\nIt was suggested as one change with " + first[who].ID + ": decide them alike.")
+		} else if who.tie != "" {
+			first[who] = s
 		}
-		guards[change], c.suggestions = s, append(c.suggestions, s)
+		if isAlone && who.tie != "" {
+			whole[who] = s
+		}
+		change.suggestion, c.suggestions = s, append(c.suggestions, s)
 	}
+}
+
+// newSuggestion has the ID of the next that is added.
+func (c *changes) newSuggestion(by revision) *review.Suggestion {
+	id := review.ImportedChangePrefix + strconv.Itoa(len(c.suggestions)+1)
+	return &review.Suggestion{ID: id, Author: c.author(by), UnixMS: by.unixMS, Mode: review.Suggest, Extra: extra{}.encode()}
 }
 
 func (c *change) guard() review.Guard {
@@ -52,7 +62,7 @@ func (c *change) guard() review.Guard {
 // extend adds a part to a suggestion. No other change touches either, so each insertion can guard its own neighbours.
 func (c *changes) extend(s *review.Suggestion, part *change) {
 	s.Rank, s.Group, s.Reason = 0, nil, strings.TrimSpace(s.Reason+"\n"+part.reason)
-	s.Guards = append(s.Guards, part.guard())
+	s.Guards, part.suggestion = append(s.Guards, part.guard()), s
 	for i := max(0, len(s.Guards)-2); i < len(s.Guards); i++ {
 		if g := s.Guards[i]; g.Words == "" && len(g.Patches) > 0 {
 			s.Guards[i] = review.GuardOf(text.Patch{At: g.From, Insert: g.Patches[0].Insert}, c.plan.Len(), c.plan.Text)
@@ -98,18 +108,26 @@ func rank(s *review.Suggestion, group *group, number int) {
 	}
 }
 
-// encodeTwins gives the Extra of a suggestion, which must not be empty: the objects that stand for some of its own while it is not accepted.
-func encodeTwins(twins []sheet.ID) string {
-	extra := "twins"
-	for _, id := range twins {
-		extra += " " + string(id)
-	}
-	return extra
+// An extra is what an imported suggestion keeps for its export.
+type extra struct {
+	tie   string
+	twins []sheet.ID // the objects that stand for some of its own while it is not accepted
 }
 
-func decodeTwins(extra string) (twins []sheet.ID) {
-	for _, id := range strings.Fields(extra)[1:] {
-		twins = append(twins, sheet.ID(id))
+// encode never gives the empty string, which means that a suggestion came from no file.
+func (x extra) encode() string {
+	encoded := "=" + x.tie
+	for _, id := range x.twins {
+		encoded += " " + string(id)
 	}
-	return twins
+	return encoded
+}
+
+func decodeExtra(encoded string) extra {
+	fields := strings.Fields(encoded)
+	x := extra{tie: fields[0][1:]}
+	for _, id := range fields[1:] {
+		x.twins = append(x.twins, sheet.ID(id))
+	}
+	return x
 }

@@ -73,6 +73,9 @@ func (out *reviewOutput) shortenSuggestion(s *client.Suggestion) int {
 		words, s.Patches[i].Slice = append(words, &s.Patches[i].Old, &s.Patches[i].New), nil
 	}
 	s.Formats, s.Objects = fewOf(s.Formats, &out.Truncated), fewOf(s.Objects, &out.Truncated)
+	if s.In != nil {
+		words = append(words, &s.In.Text)
+	}
 	if s.On != nil {
 		words = append(words, &s.On.Old)
 	}

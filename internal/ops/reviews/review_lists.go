@@ -72,6 +72,8 @@ type Suggestion struct {
 	Reason  string            `json:"reason"`
 	Patches []SuggestedPatch  `json:"patches"`
 	On      *Beneath          `json:"on,omitzero" jsonschema:"it deletes some of another suggestion's new words, and its own patch is empty"`
+	Part    string            `json:"part,omitzero" jsonschema:"footnote, endnote, header or footer, if it lies in one. Its patch then quotes the words of that, and at is only where to show it"`
+	In      *InPart           `json:"in,omitzero"`
 	Formats []SuggestedFormat `json:"formats,omitempty"`
 	Objects []SuggestedObject `json:"objects,omitempty"`
 	Cut     bool              `json:"cut,omitzero" jsonschema:"some of its slices, formats or objects are left out"`
@@ -138,7 +140,10 @@ func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Sugg
 		filled, version := q.page(), stored.At(f, at)
 		for _, s := range review.FrozenTextOf(f, at).Suggestions(&filled, q.Author) {
 			item := itemOf(s)
-			if s.HasStructure() && !s.Outdated {
+			if part := s.Part(); part != nil {
+				item.quote(ctx, part, version.Sheet(), s.Span().From)
+				filled.Bytes += 2*len(item.In.Text) + len(item.Patches[0].New)
+			} else if s.HasStructure() && !s.Outdated {
 				if item.Cut = version.IsOfFormat11() || ctx.Err() != nil; !item.Cut {
 					item.describe(s, version.Sheet(), q.Doc)
 				}

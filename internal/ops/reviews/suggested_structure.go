@@ -1,6 +1,7 @@
 package reviews
 
 import (
+	"context"
 	"slices"
 	"unicode/utf8"
 
@@ -31,6 +32,31 @@ type Beneath struct {
 	ID  string `json:"id"`
 	At  int    `json:"at" jsonschema:"the offset in its new words"`
 	Old string `json:"old"`
+}
+
+// InPart says where a suggestion lies in its note, header or footer.
+type InPart struct {
+	ID   sheet.ID `json:"id" jsonschema:"that of the note"`
+	Text string   `json:"text" jsonschema:"its old words, with up to 200 characters of the part on each side"`
+	At   int      `json:"at" jsonschema:"where they begin in text"`
+}
+
+const quotedBeside = 200
+
+// quote is for a suggestion in a part, whose pins lie at an offset.
+func (item *Suggestion) quote(ctx context.Context, part *vocab.PartChange, s *sheet.Sheet, at int) {
+	content := s.Content(part.Holder)
+	var q vocab.Quotation
+	if item.Cut = ctx.Err() != nil; !item.Cut {
+		q = part.Quote(s, vocab.SliceOf(content))
+	}
+	if mark := s.Place(part.Holder); mark.State.IsPlaced() {
+		at = mark.At
+	}
+	_, before := sheet.CutRunes(q.Before, utf8.RuneCountInString(q.Before)-quotedBeside)
+	after, _ := sheet.CutRunes(q.After, quotedBeside)
+	item.Part, item.In = content.Get(vocab.KindKey), &InPart{part.Holder, before + q.Old + after, utf8.RuneCountInString(before)}
+	item.Patches = []SuggestedPatch{{At: at, Old: q.Old, New: q.New}}
 }
 
 func itemOf(s *review.Suggestion) Suggestion {

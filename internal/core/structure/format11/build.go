@@ -18,6 +18,9 @@ type builder struct {
 	plan  *sheet.Plan
 	defs  map[property.Def]property.Def // the new, by the old
 	apart map[int]bool                  // by Order, the parts of fields that a pending change removes by themselves
+
+	inFile   map[[2]string][]pins.NoteReference // by the kind and the ID of their note
+	fromFile int                                // how many of those have been taken
 }
 
 func build(t pins.Text, pending Pending) *sheet.Plan {
@@ -25,7 +28,9 @@ func build(t pins.Text, pending Pending) *sheet.Plan {
 	b.Builder = vocab.NewBuilder(b.plan, "")
 	if b.old.IsImported() {
 		vocab.AddCatalog(b.plan, "", b.old.Catalog())
-		vocab.SetPackage(b.plan, "", b.old.Package())
+		kept := b.old.Package()
+		vocab.SetPackage(b.plan, "", kept)
+		b.inFile = referencesInFile(kept)
 	}
 	items := b.old.Items(0, t.Len())
 	b.addPending(pending, items)
@@ -128,10 +133,10 @@ func orderInNote(note, index int) int { return 1<<52 + note<<20 + 2*index }
 func (b *builder) note(it pins.Item) sheet.Slice {
 	story, words, done := b.NewStory(), it.Props[pins.ItemText], 0
 	write := func(to int) {
-		story.Lines(words[done:to])
+		story.Lines(words[done:to], "")
 		done = to
 	}
-	for i, r := range pins.NoteReferences(it.Props[pins.ItemReferences]) {
+	for i, r := range b.referencesIn(it) {
 		if done <= r.At && r.At <= len(words) && strings.HasPrefix(words[r.At:], r.Words) {
 			write(r.At)
 			b.SetOrder(orderInNote(it.Order, i+1))
@@ -178,7 +183,7 @@ func (b *builder) recordFields() {
 			tag.Checked = vocab.Fingerprint(r.Imported)
 		}
 		if tag != f.Tag {
-			vocab.Within(b.plan, f.Note, func(story *sheet.Plan) { story.Paint(f.From, f.To, vocab.RangeKey(f.ID), tag.Encode()) })
+			f.Retag(b.plan, tag.Encode())
 		}
 	}
 	read.RecordTargets(b.plan)

@@ -76,7 +76,7 @@ func (p *planner) unlink(id sheet.ID) {
 
 func (p *planner) tag(f read.Field, value string) {
 	p.work += f.To - f.From + len(p.Content(f.Note))
-	vocab.Within(p.Plan, f.Note, func(story *sheet.Plan) { story.Paint(f.From, f.To, vocab.RangeKey(f.ID), value) })
+	f.Retag(p.Plan, value)
 }
 
 // confirm takes an item off the list, as it is. It does nothing to one that is not on it.
@@ -89,11 +89,11 @@ func (p *planner) confirm(name string) error {
 		p.confirmField(id)
 		return nil
 	}
-	place, kind := d.objects[id], vocab.KindOf(p.Sheet, id)
+	place := d.objects[id]
 	switch {
 	case place.State == sheet.Gone:
 		return errNoSuch(name)
-	case place.State == sheet.Loose && kind != vocab.Header && kind != vocab.Footer:
+	case place.State == sheet.Loose:
 		return problem.New(problem.OutOfRange, "%.40q has no place to confirm: place it, or remove it", name)
 	case place.State == sheet.Unsure:
 		place.State = sheet.Firm
@@ -230,24 +230,29 @@ func (p *planner) placeRange(id sheet.ID, from, to int) {
 	p.patched.fields[id] = []read.Field{{ID: id, From: from, To: to}}
 }
 
-// updateReferences writes what each should read into the text, and into the notes.
+// updateReferences writes what each should read into the text. One in a note keeps the words of its file, by which an export finds it.
+// It is only marked as checked, so that it is shown corrected even if the file had it wrong.
 func (p *planner) updateReferences() {
-	var later read.Field // the last that was written
+	end := p.Len() // where the last that was written begins
 	for _, f := range slices.Backward(p.base.AllFields()) {
-		value := f.Update()
-		if value == "" || strings.Contains(value, "\n") || later.ID != "" && later.Note == f.Note && f.To > later.From {
-			continue
+		switch value := f.Update(); {
+		case value == "" || strings.Contains(value, "\n"):
+		case f.Note != "":
+			f.Retag(p.Plan, p.base.CheckedTag(f, "").Encode())
+		case f.To <= end:
+			end = f.From
+			p.reword(f, value)
 		}
-		later = f
-		vocab.Within(p.Plan, f.Note, func(story *sheet.Plan) {
-			objects := story.ObjectsOn(f.From, f.To)
-			story.Replace(f.From, f.To, sheet.Words(value, story.LookAt(f.From).With(vocab.RangeKey(f.ID), p.base.CheckedTag(f, value).Encode())))
-			for _, o := range objects {
-				if o.At > f.From {
-					o.At, o.Side = f.From+utf8.RuneCountInString(value), text.Left
-				}
-				story.SetPlace(o.ID, o.Place)
-			}
-		})
+	}
+}
+
+func (p *planner) reword(f read.Field, value string) {
+	objects := p.ObjectsOn(f.From, f.To)
+	p.Replace(f.From, f.To, sheet.Words(value, p.LookAt(f.From).With(vocab.RangeKey(f.ID), p.base.CheckedTag(f, value).Encode())))
+	for _, o := range objects {
+		if o.At > f.From {
+			o.At, o.Side = f.From+utf8.RuneCountInString(value), text.Left
+		}
+		p.SetPlace(o.ID, o.Place)
 	}
 }

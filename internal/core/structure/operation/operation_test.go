@@ -48,9 +48,6 @@ func TestAMovedClauseKeepsAllThatItHas(t *testing.T) {
 		d.want(want)
 		d.do(op{Op: "update_references"})
 		d.want("1. Term is long.\n2. Fees are *due*^1[See 1.] at <the bank>.\n3. See {2} and {1}.\n")
-		if note := vocab.SliceOf(d.Sheet(0).Content("7")); note.Text != "See 1." {
-			t.Errorf("the note still has %q", note.Text)
-		}
 	})
 }
 
@@ -291,7 +288,7 @@ func TestRivalWordingsOfANoteAreListed(t *testing.T) {
 	d := open(t, "a^[n]\n")
 	for site := range mesh.Site(2) {
 		d.Edit(site, func(p *sheet.Plan) {
-			vocab.Within(p, "1", func(note *sheet.Plan) { note.Append(sheet.Words(fmt.Sprint(site), "")) })
+			p.SetContent("1", vocab.WithSlice(p.Content("1"), sheet.Words(fmt.Sprint(vocab.SliceOf(p.Content("1")).Text, site), "")))
 		})
 	}
 	d.Sync()

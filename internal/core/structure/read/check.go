@@ -139,7 +139,7 @@ func (d *Document) objectsToCheck() (items []Item) {
 			it.Reason = Lost
 		}
 		if it.Text == "" && kind != vocab.Hidden {
-			words := []rune(strings.TrimSpace(cmp.Or(vocab.SliceOf(content).Text, content.Get(vocab.TextKey))))
+			words := []rune(strings.TrimSpace(cmp.Or(vocab.Agreed(d.Sheet, content).Text, content.Get(vocab.TextKey))))
 			it.Text = string(words[:min(len(words), longestText)])
 		}
 		if it.Edit == vocab.NoEdit {

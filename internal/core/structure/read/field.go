@@ -55,7 +55,7 @@ func (d *Document) Fields(from, to int) []Field { return d.fieldsOf(d.Sheet, fro
 
 // FieldsIn is Fields for the text of a note, whose references read as if they stood at its mark.
 func (d *Document) FieldsIn(note sheet.Object) []Field {
-	slice := vocab.SliceOf(d.Sheet.Content(note.ID))
+	slice := vocab.Agreed(d.Sheet, d.Sheet.Content(note.ID))
 	if !slices.ContainsFunc(slice.Runs, func(run text.Run) bool { return vocab.HasRanges(run.Look) }) {
 		return nil
 	}
@@ -242,6 +242,18 @@ func (f Field) ReadsRight() bool { return len(f.number.Forms) > 0 && f.number.Sh
 
 // Doubt returns its target, if a plain edit had to choose that.
 func (f Field) Doubt() (t Target, isUnsure bool) { return f.target, f.target.IsUnsure }
+
+// Words are its present ones, unless they are too long to have a fingerprint.
+func (f Field) Words() string { return f.words }
+
+// Retag gives it another tag in a plan, or with "" leaves only its words.
+func (f Field) Retag(p *sheet.Plan, tag string) {
+	if f.Note != "" {
+		vocab.Retag(p, f.Note, f.ID, tag)
+	} else {
+		p.Paint(f.From, f.To, vocab.RangeKey(f.ID), tag)
+	}
+}
 
 // Bookmark is the name of the one that it names, if any.
 func (f Field) Bookmark() string { return f.bookmark }

@@ -169,7 +169,7 @@ func (d *Document) addFields(pg page, from, to int) {
 // wordsOf gives an object's, with its references as they should now read.
 func (d *Document) wordsOf(o sheet.Object) string {
 	content := d.Sheet.Content(o.ID)
-	slice := vocab.SliceOf(content)
+	slice := vocab.Agreed(d.Sheet, content)
 	if !vocab.IsNote(content.Get(vocab.KindKey)) {
 		return cmp.Or(slice.Text, content.Get(vocab.TextKey))
 	}

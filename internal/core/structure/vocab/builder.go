@@ -94,7 +94,7 @@ func (b *Builder) setContent(order int, content sheet.Props) {
 func (b *Builder) AddPart(content sheet.Props) sheet.ID {
 	order := b.nextOrder()
 	b.setContent(order, content)
-	b.plan.SetPlace(b.file.ItemID(order), sheet.Place{State: sheet.Loose, By: NoEdit})
+	b.plan.SetValue(headerPrefix+string(b.file.ItemID(order)), "1")
 	return b.file.ItemID(order)
 }
 
@@ -184,12 +184,12 @@ func (s *Strand) EndParagraph(mark sheet.Mark, look text.Look) {
 	s.atStart = true
 }
 
-// Lines adds plain text, whose paragraphs have no marks.
-func (s *Strand) Lines(words string) {
+// Lines adds text whose paragraphs have no marks.
+func (s *Strand) Lines(words string, look text.Look) {
 	for line := range strings.Lines(words) {
 		line, ends := strings.CutSuffix(line, "\n")
-		if s.Text(line, ""); ends {
-			s.EndParagraph("", "")
+		if s.Text(line, look); ends {
+			s.EndParagraph("", look)
 		}
 	}
 }

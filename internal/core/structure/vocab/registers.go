@@ -22,6 +22,7 @@ const (
 	importKey     = "import"   // "=" and the default style
 	sectionsKey   = "sections" // JSON
 	breakPrefix   = "break:"   // and the ID of a paragraph
+	headerPrefix  = "header:"  // and the ID of a header or a footer
 	packagePrefix = "package:" // and a File, ":", and the number of a piece
 	weightPrefix  = "weight:"  // and a File
 )
@@ -133,6 +134,14 @@ func (s store) Names(prefix string) (names []string) {
 func Sections(s *sheet.Sheet) (sections []Section) {
 	_ = json.Unmarshal([]byte(s.Value(sectionsKey)), &sections) // Most documents have none.
 	return sections
+}
+
+// Headers names those that the document has read, and the footers.
+func Headers(s *sheet.Sheet) (ids []sheet.ID) {
+	for key := range s.Values(headerPrefix) {
+		ids = append(ids, sheet.ID(key[len(headerPrefix):]))
+	}
+	return ids
 }
 
 // IsBreak reports whether a paragraph is one of a Catalog's Breaks.

@@ -18,6 +18,8 @@ type Tracked struct {
 	Removed []sheet.ID
 	// Order ranks the insertion among the objects at its place, so that changes may be accepted in any order.
 	Order int
+	// Part is set if it lies in a note or a header. It then does nothing else.
+	Part *PartChange
 }
 
 // Encode returns the form in which it is stored.
@@ -25,6 +27,11 @@ func (t Tracked) Encode() string {
 	var w wire.Writer
 	w.Text(t.Inserted.Encode())
 	w.Int(int64(t.Order))
+	if w.Bool(t.Part != nil); t.Part != nil {
+		for _, name := range []string{string(t.Part.Holder), t.Part.Suggestion, t.Part.On, t.Part.WithMark} {
+			w.Text(name)
+		}
+	}
 	for _, id := range t.Removed {
 		w.Text(string(id))
 	}
@@ -35,7 +42,10 @@ func (t Tracked) Encode() string {
 func DecodeTracked(encoded string) (t Tracked, err error) {
 	r := wire.NewReader([]byte(encoded))
 	t.Inserted, err = sheet.DecodeSlice(r.Text())
-	for t.Order = int(r.Int()); len(r.Rest()) > 0 && r.Err() == nil; {
+	if t.Order = int(r.Int()); r.Bool() {
+		t.Part = &PartChange{sheet.ID(r.Text()), r.Text(), r.Text(), r.Text()}
+	}
+	for len(r.Rest()) > 0 && r.Err() == nil {
 		t.Removed = append(t.Removed, sheet.ID(r.Text()))
 	}
 	return t, cmp.Or(err, r.Err())
@@ -44,6 +54,10 @@ func DecodeTracked(encoded string) (t Tracked, err error) {
 // Accept makes the change, whose own words are now the characters [from, to). The objects among those stay, unless it removes them.
 // But a bookmark goes with its paragraph, as it does in Word.
 func (t Tracked) Accept(p *sheet.Plan, from, to int) {
+	if t.Part != nil {
+		t.Part.SetAccepted(p, true)
+		return
+	}
 	lastEnd := from + utf8.RuneCountInString(textUpToLastEnd(p.Text(from, to)))
 	gone := map[sheet.ID]bool{}
 	for _, id := range t.Removed {

@@ -100,7 +100,7 @@ var shownKinds = []string{Footnote, Endnote, Hidden, PageBreak, Picture, TextBox
 // IsShown reports whether a person sees objects of this kind. They are listed while they are Unsure or Loose.
 //
 // Of the other kinds, a bookmark is listed only when it names no place, and those of IsListedRange when they have no words and
-// no place. Markup is never listed. But Loose is also the state of a header, and of a range that has words: see Hold.
+// no place. Markup is never listed. But Loose is also the state of a range that has words: see Hold.
 func IsShown(kind string) bool { return slices.Contains(shownKinds, kind) }
 
 // IsListedRange reports whether a person sees ranges of this kind as fields.
@@ -123,20 +123,6 @@ func SliceOf(content sheet.Props) sheet.Slice {
 // WithSlice returns a content that holds another slice.
 func WithSlice(content sheet.Props, slice sheet.Slice) sheet.Props {
 	return content.With(SliceKey, slice.Encode())
-}
-
-// Within changes the slice that a note, a header or hidden words hold. With no ID, it changes the text.
-func Within(p *sheet.Plan, holder sheet.ID, change func(story *sheet.Plan)) {
-	if holder == "" {
-		change(p)
-		return
-	}
-	content := p.Content(holder)
-	story := sheet.NewPlan(SliceOf(content).Open(), "", 0)
-	change(story)
-	slice := story.Slice(0, story.Len())
-	slice.Objects = story.Objects(0, story.Len())
-	p.SetContent(holder, WithSlice(content, slice))
 }
 
 // Store gives properties the form that a sheet has.

@@ -4,12 +4,14 @@ import (
 	"archive/zip"
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/flate"
@@ -125,6 +127,45 @@ func (a *Archive) Each(name string, visit func(*Node)) error {
 	}})
 }
 
+// Whole returns a part's root with all that it holds, which may be as much as one paragraph.
+func (a *Archive) Whole(name string) (*Node, error) {
+	s, err := a.Stream(name)
+	if err != nil {
+		return nil, err
+	}
+	_, root := s.root(s.Next)
+	return root, s.Err()
+}
+
+// Replace gives a part other bytes for all later reads and copies. They are kept packed.
+func (a *Archive) Replace(name string, write func(*bufio.Writer) error) error {
+	var packed bytes.Buffer
+	c, old := a.CopyTo(&packed), a.byName[strings.ToLower(name)]
+	c.Write(old.Name, write)
+	if err := errors.Join(c.err, c.zip.Close()); err != nil {
+		return err
+	}
+	z, err := zip.NewReader(bytes.NewReader(packed.Bytes()), int64(packed.Len()))
+	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
+		return err
+	}
+	*old = *z.File[0]
+	return nil
+}
+
+// Amend replaces a part with one whose elements have been rewritten, if any would differ. It may ask about each twice.
+func (a *Archive) Amend(name string, child func(*Node) string) error {
+	if differs, err := a.wouldDiffer(name, child); !differs {
+		return err
+	}
+	return a.Replace(name, func(w *bufio.Writer) error { return a.rewrite(name, w, Change{Child: child}) })
+}
+
+func (a *Archive) wouldDiffer(name string, child func(*Node) string) (differs bool, err error) {
+	err = a.Each(name, func(n *Node) { differs = differs || child(n) != n.Raw })
+	return differs, err
+}
+
 // Change alters the children of a part's root.
 type Change struct {
 	Child func(*Node) string // returns what to write in a child's place; nil keeps each
@@ -196,6 +237,20 @@ func (a *Archive) Relationships(part string) (all []Relationship, err error) {
 	return all, err
 }
 
+// Main names the part that is the document, and gives its relationships.
+func (a *Archive) Main() (name string, related []Relationship, err error) {
+	top, err := a.Relationships("")
+	i := slices.IndexFunc(top, func(r Relationship) bool { return r.Type == "officeDocument" })
+	if err != nil || i < 0 || !a.Has(top[i].Target) || !a.Has(ContentTypes) {
+		return "", nil, cmp.Or(err, errors.New("it is a zip archive, but has no Word document in it"))
+	}
+	related, err = a.Relationships(top[i].Target)
+	return top[i].Target, related, err
+}
+
+// ContentTypes is the part that says what each of the others is.
+const ContentTypes = "[Content_Types].xml"
+
 // RelationshipOf reads one of a part's.
 func RelationshipOf(part string, n *Node) Relationship {
 	r := Relationship{strings.Clone(n.Attr("Id")), strings.Clone(path.Base(n.Attr("Type"))), strings.Clone(n.Attr("Target"))}
@@ -254,8 +309,7 @@ func (c *Copy) Change(name, empty string, change Change) {
 
 // Amend is like Change, but leaves a part as it is, packed or missing, unless one of its elements would differ. It may ask about each twice.
 func (c *Copy) Amend(name string, change Change) error {
-	differs := false
-	err := c.from.Each(name, func(n *Node) { differs = differs || change.Child(n) != n.Raw })
+	differs, err := c.from.wouldDiffer(name, change.Child)
 	if differs {
 		c.Change(name, "", change)
 	}

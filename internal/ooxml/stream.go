@@ -80,12 +80,14 @@ func (s *Stream) Offset() int { return s.offset }
 func (s *Stream) Prefix() string { return s.prefix }
 
 // Root enters the root element, and returns it without its children. The prologue is what came before it.
-func (s *Stream) Root() (prologue string, root *Node) {
+func (s *Stream) Root() (prologue string, root *Node) { return s.root(s.Enter) }
+
+func (s *Stream) root(take func() *Node) (prologue string, root *Node) {
 	var passed strings.Builder
 	for n := s.Peek(); n != nil && passed.Len() <= readSize; n = s.Peek() {
 		if n.Name != "" {
 			s.prefix = n.Prefix()
-			return passed.String(), s.Enter()
+			return passed.String(), take()
 		}
 		passed.WriteString(s.Next().Raw)
 	}

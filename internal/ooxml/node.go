@@ -185,3 +185,6 @@ func Escape(s string) string {
 	_ = xml.EscapeText(&b, []byte(s)) // A Builder does not fail.
 	return b.String()
 }
+
+// Next is the node that follows within the same element, or nil.
+func (n *Node) Next() *Node { return n.next }

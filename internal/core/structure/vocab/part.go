@@ -1,0 +1,108 @@
+package vocab
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+// The slice of a note or a header has all the words that its file had, also those of tracked changes, whose looks name their suggestions.
+// An acceptance only sets a register. So changes can be decided in any order, at once, and taken back, and none moves another.
+const (
+	InsertedKey = "inserted_by"
+	DeletedKey  = "deleted_by"
+
+	acceptedPrefix = "accepted:" // and a suggestion's ID
+)
+
+// MostNoteReferences bounds those within notes that a document follows, since every export resolves them all. A note's count for each of its marks.
+const MostNoteReferences = 20_000
+
+// PartChange is a tracked change within a note, a header or a footer.
+type PartChange struct {
+	Holder     sheet.ID
+	Suggestion string
+	// On inserts the words that this one deletes, and WithMark inserts its note. Each is a suggestion's ID, or empty.
+	On, WithMark string
+}
+
+// SetAccepted records a verdict. An import records false, so that restoring its version takes an acceptance back.
+func (c PartChange) SetAccepted(p *sheet.Plan, isAccepted bool) {
+	p.SetValue(acceptedPrefix+c.Suggestion, strconv.FormatBool(isAccepted))
+}
+
+// IsAccepted is for the suggestion of a PartChange.
+func IsAccepted(s *sheet.Sheet, suggestion string) bool {
+	return s.Value(acceptedPrefix+suggestion) == "true"
+}
+
+// isThere reports whether words with a look are in their part, if the suggestions that are named count as accepted too.
+func isThere(s *sheet.Sheet, look text.Look, alsoAccepted ...string) bool {
+	isAccepted := func(id string) bool { return slices.Contains(alsoAccepted, id) || IsAccepted(s, id) }
+	inserted, deleted := look.Get(InsertedKey), look.Get(DeletedKey)
+	return (inserted == "" || isAccepted(inserted)) && (deleted == "" || !isAccepted(deleted))
+}
+
+// Agreed is SliceOf with only the words that a reader is to see.
+func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice {
+	all := SliceOf(content)
+	agreed, rest := sheet.Slice{Objects: all.Objects}, all.Text
+	var kept strings.Builder
+	for _, run := range all.Runs {
+		var words string
+		if words, rest = sheet.CutRunes(rest, run.Length); isThere(s, run.Look) {
+			kept.WriteString(words)
+			agreed.Runs = append(agreed.Runs, run)
+		}
+	}
+	agreed.Text = kept.String() + rest
+	return agreed
+}
+
+// Quotation is what accepting a PartChange would do: put New in the place of Old, between the rest of its part's words.
+type Quotation struct{ Before, Old, New, After string }
+
+// Quote is given the SliceOf its holder. It takes the change that this one is On to be accepted.
+func (c PartChange) Quote(s *sheet.Sheet, all sheet.Slice) Quotation {
+	isOwn := func(run text.Run) bool {
+		return run.Look.Get(InsertedKey) == c.Suggestion || run.Look.Get(DeletedKey) == c.Suggestion
+	}
+	first, last := slices.IndexFunc(all.Runs, isOwn), len(all.Runs)-1
+	for last >= 0 && !isOwn(all.Runs[last]) {
+		last--
+	}
+	var before, old, new, after strings.Builder
+	rest := all.Text
+	for i, run := range all.Runs {
+		var words string
+		words, rest = sheet.CutRunes(rest, run.Length)
+		if first <= i && i <= last && isThere(s, run.Look, c.On, c.Suggestion) {
+			new.WriteString(words)
+		}
+		switch {
+		case !isThere(s, run.Look, c.On):
+		case i < first:
+			before.WriteString(words)
+		case i > last:
+			after.WriteString(words)
+		default:
+			old.WriteString(words)
+		}
+	}
+	return Quotation{strings.TrimLeftFunc(before.String(), unicode.IsSpace), old.String(), new.String(), strings.TrimRightFunc(after.String()+rest, unicode.IsSpace)}
+}
+
+// Retag gives the words of a range within a note another tag, or with "" takes them out of it.
+func Retag(p *sheet.Plan, note, id sheet.ID, tag string) {
+	slice := SliceOf(p.Content(note))
+	for i, run := range slice.Runs {
+		if run.Look.Get(RangeKey(id)) != "" {
+			slice.Runs[i].Look = run.Look.With(RangeKey(id), tag)
+		}
+	}
+	p.SetContent(note, WithSlice(p.Content(note), slice))
+}

@@ -1,0 +1,152 @@
+package docx
+
+import (
+	"bufio"
+	"cmp"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
+)
+
+// updateParts gives the file its notes, headers and footers as they now are. The rest of an export then takes them for the file's own.
+func (e *exporter) updateParts() error {
+	marks, err := e.noteMarks()
+	for _, kind := range []string{vocab.Footnote, vocab.Endnote} {
+		if len(marks) > 0 {
+			err = cmp.Or(err, e.file.Amend(e.file.part(kind+"s"), func(n *ooxml.Node) string { return e.withCopies(n, marks[[2]string{n.Name, n.Attr("id")}]) }))
+		}
+	}
+	for _, id := range vocab.Headers(e.doc.Sheet) {
+		content := e.doc.Sheet.Content(id)
+		root, failure := e.file.Whole(content.Get(vocab.TargetKey))
+		if err = cmp.Or(err, failure); err != nil {
+			break
+		}
+		if xml := e.asDecided(root, content, tracking{}); xml != root.Raw {
+			err = e.file.Replace(content.Get(vocab.TargetKey), func(w *bufio.Writer) error {
+				_, err := w.WriteString(xmlHeader + xml)
+				return err
+			})
+		}
+	}
+	return err
+}
+
+// A noteMark is one whose note may not go out as it came.
+type noteMark struct {
+	tracking
+	content sheet.Props
+	copyID  string               // A pasted copy has its original's ID, but in a file each mark needs a note of its own.
+	values  map[[2]string]string // of the references that are out of date, by their code and their words
+}
+
+// noteMarks returns them by the kind and the ID that their notes have in the file. It gives the copies their own IDs.
+func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
+	marks, last := map[[2]string][]noteMark{}, map[string]int{}
+	for _, l := range e.lines {
+		for i, p := range l.pieces {
+			if p.note == "" {
+				continue
+			}
+			kind, reference := p.item[vocab.KindKey], ooxml.Scan(p.item[keyXML], "w:").Next()
+			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
+			if p.item[vocab.CopyKey] != "" {
+				if _, isKnown := last[kind]; !isKnown {
+					err = cmp.Or(err, e.file.Each(e.file.part(kind+"s"), func(n *ooxml.Node) {
+						id, _ := n.Int("id")
+						last[kind] = max(last[kind], id)
+					}))
+				}
+				last[kind]++
+				mark.copyID = strconv.Itoa(last[kind])
+				l.pieces[i].item = p.item.With(property.Props{keyXML: withID(reference, mark.copyID)})
+			}
+			if len(mark.values) > 0 || cmp.Or(mark.copyID, p.item[keySuggestions], p.item[keyAuthor], p.item[keyDeleter]) != "" {
+				original := [2]string{kind, reference.Attr("id")}
+				marks[original] = append(marks[original], mark)
+			}
+		}
+	}
+	return marks, err
+}
+
+func (e *exporter) valuesIn(id sheet.ID) map[[2]string]string {
+	values, note := map[[2]string]string{}, sheet.Object{ID: id, Place: e.doc.Sheet.Place(id)}
+	for _, f := range e.doc.FieldsIn(note) {
+		if f.Value != "" && note.State.IsPlaced() {
+			values[[2]string{vocab.CodeOf(e.doc.Sheet.Content(f.ID)), f.Words()}] = f.Value
+		}
+	}
+	return values
+}
+
+// withCopies gives the XML to write for a child of a notes part.
+func (e *exporter) withCopies(n *ooxml.Node, marks []noteMark) string {
+	var original string
+	var copies strings.Builder
+	for _, mark := range marks {
+		switch {
+		case copies.Len() > longestLine:
+			e.err = errTooLong
+		case mark.copyID != "":
+			xml := withID(ooxml.Scan(e.updated(n, mark), n.Prefix()).Next(), mark.copyID)
+			copies.WriteString(e.withFreshIDs(revisionID.ReplaceAllString(unrepeatable.ReplaceAllString(xml, ""), "${1}"+freshID+`"`)))
+		case original == "":
+			original = e.updated(n, mark)
+		}
+	}
+	return cmp.Or(original, n.Raw) + copies.String()
+}
+
+// updated gives a note with its changes as they have been decided, and its references as they should now read.
+func (e *exporter) updated(note *ooxml.Node, mark noteMark) string {
+	xml := e.asDecided(note, mark.content, mark.tracking)
+	if len(mark.values) == 0 {
+		return xml
+	}
+	return story.Read(ooxml.Scan(xml, note.Prefix()).Next(), e.doc.Catalog.Hides).Reworded(func(r story.Result) string {
+		return mark.values[[2]string{vocab.JoinCode("", r.Code), r.Words}]
+	})
+}
+
+// asDecided is given how a note's mark is tracked. A change that is neither accepted nor pending counts as rejected.
+func (e *exporter) asDecided(holder *ooxml.Node, content sheet.Props, mark tracking) string {
+	suggestions := strings.Split(content.Get(keySuggestions), " ")
+	return story.Decide(holder, func(i int, n *ooxml.Node) story.Verdict {
+		isSuggested, author := i < len(suggestions) && suggestions[i] != "", story.RevisionOf(n).Author
+		switch {
+		case isSuggested && vocab.IsAccepted(e.doc.Sheet, suggestions[i]):
+			return story.Accepted
+		case isSuggested && e.pending[suggestions[i]]:
+			return story.Pending
+		case isSuggested:
+			return story.Rejected
+		case author == content.Get(keyAuthor) && mark.inserted == nil:
+			return story.Accepted
+		case author == content.Get(keyDeleter) && mark.deleted == nil:
+			return story.Rejected
+		}
+		return story.Pending
+	})
+}
+
+func withID(n *ooxml.Node, id string) string {
+	tag := n.TagWith(func(local, value string) (string, bool) {
+		if local == "id" {
+			return id, true
+		}
+		return value, true
+	})
+	return tag + n.Raw[len(n.Tag):]
+}
+
+// unrepeatable is what names a place or a change, and so may be in a file only once.
+var unrepeatable = regexp.MustCompile(`<\w+:(bookmark|commentRange|perm)(Start|End)\s[^>]*/>|<\w+:commentReference\s[^>]*/>|\sw14:paraId="[^"]*"`)
+
+var revisionID = regexp.MustCompile(`(<\w+:(?:ins|del|moveFrom|moveTo)\s(?:[^>]*\s)?\w+:id=")-?\d*"`)

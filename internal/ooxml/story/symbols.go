@@ -1,0 +1,50 @@
+package story
+
+import (
+	"strings"
+	"unicode"
+)
+
+// A symbol font draws other characters than those that a file names. Each table begins at the code 0x20, with 16 to a row.
+// It has ¿ where a glyph has no meaning of its own, or one that we do not know. Where Unicode has several weights of one shape, it has the common one.
+var symbolFonts = map[string][]rune{
+	"symbol": []rune(` !∀#∃%&∋()∗+,−./` + `0123456789:;<=>?` + `≅ΑΒΧΔΕΦΓΗΙϑΚΛΜΝΟ` + `ΠΘΡΣΤΥςΩΞΨΖ[∴]⊥_` + `¿αβχδεφγηιϕκλμνο` + `πθρστυϖωξψζ{|}∼¿` +
+		strings.Repeat("¿", 32) +
+		`€ϒ′≤⁄∞ƒ♣♦♥♠↔←↑→↓` + `°±″≥×∝∂•÷≠≡≈…¿¿↵` + `ℵℑℜ℘⊗⊕∅∩∪⊃⊇⊄⊂⊆∈∉` + `∠∇®©™∏√⋅¬∧∨⇔⇐⇑⇒⇓` + `◊⟨®©™∑¿¿¿¿¿¿¿¿¿¿` + `¿⟩∫¿¿¿¿¿¿¿¿¿¿¿¿¿`),
+	"wingdings": []rune(` ¿✂✁¿¿¿¿☎✆✉¿¿¿¿¿` + `¿¿¿¿¿¿⌛⌨¿¿¿¿¿¿✇✍` + `¿✌¿¿¿☜☞☝☟¿☺¿☹¿☠⚐` + `¿✈☼¿❄¿✞¿✠✡☪☯ॐ☸♈♉` + `♊♋♌♍♎♏♐♑♒♓¿¿●❍■□` + `¿❑❒⬧⧫◆❖⬥⌧¿⌘❀✿❝❞¿` +
+		`⓪①②③④⑤⑥⑦⑧⑨⑩⓿❶❷❸❹` + `❺❻❼❽❾❿¿¿¿¿¿¿¿¿·•` + `▪○¿¿◉◎¿▪◻¿✦★✶✴✹✵` + strings.Repeat("¿", 32) +
+		`¿¿¿¿¿⌫⌦¿➢¿¿¿¿¿¿←` + `→↑↓↖↗↙↘¿➔¿¿¿¿¿¿⇦` + `⇨⇧⇩⬄⇳⬁⬀⬃⬂¿¿✗✓☒☑¿`),
+	"wingdings 2": []rune(" " + strings.Repeat("¿", 0x4f-0x21) + `✗` + `✓¿☑☒☒` + strings.Repeat("¿", 0xa3-0x55) + `☐`),
+}
+
+// otherSymbolFonts are those for which we have no table.
+var otherSymbolFonts = map[string]bool{"wingdings 3": true, "webdings": true, "marlett": true, "mt extra": true, "zapfdingbats": true, "monotype sorts": true}
+
+// isPrivate is true of the codes by which Word names the glyphs of such a font.
+func isPrivate(r rune) bool { return 0xf000 <= r && r <= 0xf0ff }
+
+// IsSymbolFont reports whether a font draws other characters than those that it is given.
+func IsSymbolFont(font string) bool {
+	font = strings.ToLower(font)
+	return symbolFonts[font] != nil || otherSymbolFonts[font]
+}
+
+// Symbol gives the character that a font draws for a code, or "" if we do not know it.
+func Symbol(font string, r rune) string {
+	font = strings.ToLower(font)
+	table := symbolFonts[font]
+	switch {
+	case otherSymbolFonts[font]:
+		return ""
+	case table == nil && (!unicode.IsGraphic(r) || 0x80 <= r && r < 0xa0):
+		return ""
+	case table == nil || r > 0xff && !isPrivate(r) && unicode.IsGraphic(r):
+		return string(r)
+	case r > 0xff && !isPrivate(r):
+		return ""
+	}
+	if i := int(r&0xff) - 0x20; 0 <= i && i < len(table) && table[i] != '¿' {
+		return string(table[i])
+	}
+	return ""
+}
