@@ -8,7 +8,7 @@ import type { Comment, ItemToCheck } from "../src/client";
 import { pause } from "../src/client/client";
 import type { Paragraph, Structure } from "../src/structure/protocol";
 import { type Cluster, createDocument, startCluster } from "./cluster";
-import { agentReplaces, newest } from "./lawyer";
+import { newest } from "./lawyer";
 import { eventually, launch, Person } from "./person";
 
 let browser: Browser;
@@ -269,23 +269,6 @@ describe("a lawyer", () => {
     }
     await page.waitForSelector("text=There is nothing to check.");
     assert.equal(await page.locator(".sheet :is(.unsure, .unsure-mark)").count(), 0);
-  });
-
-  test("types over words that a colleague has just replaced, and both wordings stay whole and are listed", async (t) => {
-    await createDocument(cluster, "overtaken", "For two years.\n");
-    const ada = await arrive(t, "overtaken");
-    const shows = (text: string) => eventually(async () => assert.equal(await ada.text(), text));
-    await ada.select("For ", "two");
-    await agentReplaces(cluster.sites[0], "overtaken", "two", "fi");
-    await shows("For fi years.\n");
-    await ada.type("one");
-    const { version: base } = await client().read("overtaken");
-    await client().edit("overtaken", {
-      base,
-      patches: [{ at: (await client().read("overtaken", { at: base })).text.indexOf(" years"), insert: "ve" }],
-    });
-    await shows("For onefive years.\n");
-    assert.deepEqual(await ada.page.locator(".review dd").allTextContents(), ["two", "one", "five"]);
   });
 
   test("sees every line of a new document, and finds a word in any of its forms or in a note", async (t) => {

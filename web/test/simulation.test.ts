@@ -8,6 +8,7 @@ import { test } from "node:test";
 import type { Edit } from "../src/client/protocol";
 import { applyAll, type Change } from "../src/sync/change";
 import { type Draft, type Merge, Sync } from "../src/sync/sync";
+import { movePosition } from "../src/view/positions";
 import { type Answer, Cluster, Random } from "./model";
 import { inLetters, twinned } from "./twin";
 
@@ -67,6 +68,8 @@ class Person {
   private answer?: [Edit, Answer];
   readonly deleted = new Set<string>();
   private own = "";
+  /** The characters that were selected, and where that began. */
+  private selected?: { characters: string[]; at: number };
 
   constructor(private world: World) {
     this.sync = this.open();
@@ -77,24 +80,41 @@ class Person {
     return !this.sync.unsaved && !this.sync.awaited && !this.sync.adrift && Number(this.sync.version) === this.world.cluster.newest;
   }
 
+  /** Selects some characters or, the next time, types over what is left of them. */
+  retype(): void {
+    const { random } = this.world;
+    if (!this.selected) {
+      const [all, first] = [[...this.view], random.below(6)];
+      const { characters, at } = (this.selected = { characters: all.slice(first, first + 4), at: all.slice(0, first).join("").length });
+      return this.sync.select({ from: at, to: at + characters.join("").length });
+    }
+    const { characters, at } = this.selected;
+    const changes = [{ from: at, to: at, insert: this.world.characters(1) }];
+    for (const character of characters) {
+      const from = this.view.indexOf(character);
+      if (from >= 0) changes.push({ from, to: from + character.length, insert: "" });
+    }
+    this.make(
+      changes.sort((a, b) => a.from - b.from),
+      characters,
+    );
+  }
+
   type(): void {
     const { random } = this.world;
     const characters = [...this.view];
     const units = (points: number) => characters.slice(0, points).join("").length;
+    const chosen: string[] = [];
+    this.sync.select({ from: 0, to: 0 });
     const changes: Change[] = [];
     let at = random.oneIn(8) ? random.below(characters.length + 1) : random.below(Math.min(characters.length, 6) + 1);
     do {
       const end = Math.min(characters.length, at + (random.oneIn(2) ? random.below(4) : 0));
-      for (const character of characters.slice(at, end)) {
-        this.deleted.add(character);
-        this.world.deleted.add(character);
-      }
+      chosen.push(...characters.slice(at, end));
       changes.push({ from: units(at), to: units(end), insert: this.world.characters(random.below(3)) });
       at = end + 1 + random.below(3);
     } while (random.oneIn(4) && at <= characters.length);
-    for (const { insert } of changes) this.own += insert;
-    this.view = applyAll(this.view, changes);
-    this.sync.type(changes);
+    this.make(changes, chosen);
   }
 
   send(faults: boolean): void {
@@ -108,6 +128,7 @@ class Person {
     }
     const edit = this.sync.outgoing(!faults || !this.world.gated || random.oneIn(4));
     if (!edit) return;
+    if (edit.exact) this.world.count("rivals");
     if (faults && random.oneIn(3)) return void (Number(edit.base) >= cluster.promised && strays.push(edit));
     const answer = cluster.post(edit);
     if (!faults || !random.oneIn(4)) this.answer = [edit, answer];
@@ -158,6 +179,17 @@ class Person {
     this.redraw();
   }
 
+  private make(changes: Change[], chosen: string[]): void {
+    for (const character of chosen) {
+      this.deleted.add(character);
+      this.world.deleted.add(character);
+    }
+    for (const { insert } of changes) this.own += insert;
+    this.selected = undefined;
+    this.view = applyAll(this.view, changes);
+    this.sync.type(changes);
+  }
+
   private open(): Sync {
     const { writers, cluster } = this.world;
     const writer = `w${writers.size}`;
@@ -166,6 +198,7 @@ class Person {
   }
 
   private redraw(): void {
+    this.selected = undefined;
     this.view = this.sync.view();
     for (const { was, mine } of this.sync.setAside) for (const character of was + mine) this.world.setAside.add(character);
     this.show({ changes: [], overlaps: [] });
@@ -173,6 +206,7 @@ class Person {
 
   private show({ changes, overlaps }: Merge): void {
     for (const change of changes) this.view = applyAll(this.view, [change]);
+    if (this.selected) this.selected.at = movePosition(this.selected.at, changes, -1);
     assert.equal(this.view, this.sync.view());
     assert.ok(this.view.isWellFormed());
     assert.ok(!this.sync.lost, "the cluster's account of an edit was not understood");
@@ -186,12 +220,13 @@ class Person {
   }
 }
 
-function run(world: World, abrupt: boolean): void {
+function run(world: World, abrupt: boolean, selecting: boolean): void {
   const { random, cluster, strays, faults } = world;
   const people = [1, 2, 3].map(() => new Person(world));
   for (let step = 0; step < 150; step++) {
     const person = people[random.below(people.length)];
     [() => person.type(), () => person.send(faults), () => person.follow(faults)][random.below(3)]();
+    if (selecting && random.oneIn(3)) person.retype();
     if (!faults) continue;
     if (random.oneIn(25)) person.reload();
     if (random.oneIn(30)) cluster.promised = cluster.newest;
@@ -215,13 +250,13 @@ function run(world: World, abrupt: boolean): void {
   }
 }
 
-function runSeeds(faults: boolean, gated = false, abrupt = false): Record<string, number> {
+function runSeeds(faults: boolean, gated = false, abrupt = false, selecting = false): Record<string, number> {
   const tally = {};
   const first = Number(process.env.SEED ?? 1);
-  const count = process.env.SEED ? 1 : Number(process.env.SEEDS ?? 1500);
+  const count = process.env.SEED ? 1 : Number(process.env.SEEDS ?? (selecting ? 500 : 1500));
   for (let seed = first; seed < first + count; seed++) {
     try {
-      run(new World(seed, faults, gated, tally), abrupt);
+      run(new World(seed, faults, gated, tally), abrupt, selecting);
     } catch (error) {
       throw new Error(`seed ${seed}: ${error}`, { cause: error });
     }
@@ -254,4 +289,9 @@ test("the same when typing has to wait for the stream", () => void runSeeds(true
 
 test("the same when versions are forgotten as soon as they are refused as a base", () => {
   for (const gated of [false, true]) runSeeds(true, gated, true);
+});
+
+test("the same when people type over selections that others have changed", () => {
+  const { rivals } = runSeeds(true, false, false, true);
+  assert.ok(process.env.SEED || rivals > 0);
 });

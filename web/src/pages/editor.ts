@@ -63,6 +63,7 @@ class EditorPage implements Host {
     const layout: Layout = { blocks: (lines, text) => lines.map((line) => plainParagraph(line, text)) };
     this.session = new Session(visit.client, doc, opened.sync, this, visit.me.secure ? visit.me.name : displayName(visit.me));
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
+    this.view.onSelect(() => opened.sync.select(this.view.selectedRanges[0]));
     this.editor = new EditorContext(this.view, this.session);
     this.find = new Find(this.view, () => this.structure.notes());
     this.structure = new StructureTools(this.editor, visit, () => this.review.flush());

@@ -6,7 +6,7 @@ import { tell } from "../pages/frame";
 import { menu } from "../pages/menu";
 import type { Change } from "../sync/change";
 import type { Decoration } from "../view/decorations";
-import type { Range } from "../view/positions";
+import { type Range, touches } from "../view/positions";
 import { Board } from "./board";
 import { showByAuthor } from "./by-author";
 import { Cards } from "./cards";
@@ -18,7 +18,6 @@ import { byPlace, type ConflictMark, decorate, hueOf, type Mark, redline, type S
 import { contentOf } from "./nearby";
 import { type Decision, Outbox } from "./outbox";
 import { sentence } from "./parts";
-import { touches } from "./proposal";
 import { Suggesting } from "./suggesting";
 import { Threads } from "./threads";
 import { UnsentPanel } from "./unsent";

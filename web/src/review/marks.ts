@@ -7,8 +7,7 @@ import { type Change, countPoints } from "../sync/change";
 import { clipOfSlice, gridOf } from "../structure/clip";
 import type { FlatText } from "../view/flat-text";
 import type { Decoration } from "../view/decorations";
-import { moveRange, type Range } from "../view/positions";
-import { touches } from "./proposal";
+import { moveRange, type Range, touches } from "../view/positions";
 
 /** More of a suggestion's new words than this are shown only on its card. */
 const mostInlineUnits = 5000;

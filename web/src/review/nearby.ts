@@ -2,9 +2,8 @@ import { isCatchUp, type WatchedEdit } from "../client";
 import type { Query } from "../client/link";
 import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
-import { movePosition, type Range } from "../view/positions";
+import { movePosition, type Range, touches } from "../view/positions";
 import { byPlace, type Kind, type Mark, moveMark, toMark } from "./marks";
-import { touches } from "./proposal";
 
 /** How much is held beyond what is drawn. A list has only what begins in a range, so this is also how far back a mark may begin. */
 const marginUnits = 3000;

@@ -3,10 +3,8 @@
 
 import { type Change, snap } from "../sync/change";
 import { FlatText } from "../view/flat-text";
-import { moveRange, type Range, takingIn } from "../view/positions";
+import { moveRange, type Range, takingIn, touches } from "../view/positions";
 import { deletedRange } from "../view/typing";
-
-export const touches = (a: Range, b: Range) => a.from <= b.to && b.from <= a.to;
 
 /** Whether someone else's change alters the words of a suggestion, or puts any among them. */
 export function disturbs(change: Change, suggested: Range): boolean {

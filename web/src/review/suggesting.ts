@@ -1,8 +1,8 @@
 import type { EditorContext } from "../editor/context";
 import type { Change } from "../sync/change";
-import { moveRange, type Range } from "../view/positions";
+import { moveRange, type Range, touches } from "../view/positions";
 import type { Outbox, Outgoing } from "./outbox";
-import { acceptedAt, disturbs, extend, isEmpty, precedes, remainder, shorten, touches } from "./proposal";
+import { acceptedAt, disturbs, extend, isEmpty, precedes, remainder, shorten } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
 const pauseMs = 2500;

@@ -102,7 +102,9 @@ export class Layer {
     const changes = [{ from, to: from, insert: change.insert }];
     let at = from + change.insert.length;
     for (const piece of pieces.slice(start, end)) {
-      if (isPlain(piece)) changes.push({ from: at, to: at + piece.length, insert: "" });
+      // A replacement is one change, so that a cursor within its old words ends before the new ones.
+      if (isPlain(piece) && at === from + change.insert.length) changes[0].to += piece.length;
+      else if (isPlain(piece)) changes.push({ from: at, to: at + piece.length, insert: "" });
       if (piece.added) at += visible(piece);
       else piece.length = 0;
     }

@@ -13,9 +13,6 @@ export interface Overlap {
 /** Whether two changes to one text are close enough to tell the person. */
 export type Collision = (a: Change, b: Change) => boolean;
 
-export const intersect: Collision = (a, b) => a.from < b.to && b.from < a.to;
-export const intersectOrTouch: Collision = (a, b) => a.from <= b.to && b.from <= a.to;
-
 /**
  * Finds where two sorted lists of changes to `text` collide. The positions are in the text after `incoming`.
  * Those incoming changes that are not `byOthers` move the positions, but collide with nothing.

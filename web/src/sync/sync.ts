@@ -8,12 +8,13 @@
 // letters may equal the old ones. Where the cluster cannot say, unsaved changes are set aside for the person.
 
 import { type CatchUp, type CatchUpRequest, type ChangeEvent, type Edit, isCatchUp, type Patch, type Snapshot } from "../client/protocol";
-import { lastIndex, type Range, takingIn } from "../view/positions";
+import { lastIndex, overlaps, type Range, takingIn, touches } from "../view/positions";
 import type { Change } from "./change";
+import { Choice } from "./choice";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
-import { type Collision, findOverlaps, intersect, intersectOrTouch, type Overlap } from "./overlap";
+import { type Collision, findOverlaps, type Overlap } from "./overlap";
 import { isPlain, isUntouched, sum, visible } from "./pieces";
 import { contentOf } from "./request";
 import { type SetAside, setAside } from "./set-aside";
@@ -33,6 +34,15 @@ interface Sent {
   outdated?: boolean;
   /** How many of the copies have been refused because the ID has another content. */
   clashes?: number;
+  /** It is one of the `Rivals`, so the layer has nothing as sent. */
+  isRival?: boolean;
+}
+
+/** The edits that tell the cluster of typing over words which someone else had changed: see `Choice`. They go before that typing. */
+interface Rivals {
+  waiting: readonly Edit[];
+  /** They are numbered apart, so that typing gets the same ID from a draft that is older than they are. */
+  count: number;
 }
 
 /** All that a later page needs to finish what this one could not. */
@@ -44,6 +54,7 @@ export interface Draft {
   /** The version whose text the excerpts are from. Without one, they are from no version's. */
   exactlyAt?: string;
   sent?: Sent;
+  rivals?: Rivals;
   excerpts: Excerpt[];
   /** The statements that are on none of their characters. */
   rest?: Pick<Layer, "end" | "general">;
@@ -80,6 +91,8 @@ export class Sync {
   private count = 0;
   /** An ID under which some of the typed changes may have been sent before. They never get another. */
   private reserved?: string;
+  private choice?: Choice;
+  private rivals: Rivals = { waiting: [], count: 0 };
 
   /** `writer` must never have been used before. */
   constructor(
@@ -101,11 +114,13 @@ export class Sync {
   static resume(draft: Draft, snapshot: Snapshot, hasSaved = false, writer = draft.writer): Sync {
     const sync = new Sync(writer, snapshot);
     sync.count = draft.count;
+    sync.rivals.count = draft.rivals?.count ?? 0;
     sync.setAside = draft.setAside ?? [];
     sync.held = draft.held ?? [];
     if (snapshot.version === draft.exactlyAt) {
       sync.layer = Object.assign(restoreLayer(draft.excerpts, snapshot.text), structuredClone(draft.rest));
       sync.sent = draft.sent;
+      sync.rivals.waiting = draft.rivals?.waiting ?? [];
       sync.reserved = draft.reserved ?? (sync.hasTyped ? `${draft.writer}:${++sync.count}` : undefined);
       sync.interrupted();
     } else {
@@ -152,14 +167,22 @@ export class Sync {
 
   draft(): Draft | undefined {
     if (!this.unsaved && this.setAside.length === 0 && this.held.length === 0) return undefined;
-    const { writer, count, reserved, sent, setAside, held } = this;
+    const { writer, count, reserved, sent, rivals, setAside, held } = this;
     const exactlyAt = this.lost ? undefined : this.version;
     const { end, general } = this.layer;
-    return { writer, count, reserved, exactlyAt, sent, excerpts: takeExcerpts(this.layer), rest: { end, general }, setAside, held };
+    return { writer, count, reserved, exactlyAt, sent, rivals, excerpts: takeExcerpts(this.layer), rest: { end, general }, setAside, held };
+  }
+
+  /** Records that the person has selected a range of the view, or moved the cursor. */
+  select({ from, to }: Range): void {
+    this.choice = from < to ? new Choice({ from, to }, this.layer, this.version) : undefined;
   }
 
   /** Records sorted changes that the person made to the view. */
   type(changes: readonly Change[]): void {
+    const rival = this.choice?.rivalFor(changes);
+    if (rival) this.rivals.waiting = [...this.rivals.waiting, { ...rival, id: `${this.writer}:over${++this.rivals.count}` }];
+    this.choice = undefined;
     this.layer.type(changes);
     for (const held of this.held) moveHeld(held, changes.toReversed());
   }
@@ -180,13 +203,8 @@ export class Sync {
    * set it adrift, and the next stream would open with another, for as long as the person typed.
    */
   outgoing(live: boolean, author?: string): Edit | undefined {
-    if (this.settled) this.reserved = undefined;
-    if (live && !this.sent && !this.adrift && !this.stating && !this.layer.isEmpty) {
-      this.layer.send();
-      this.sent = { copies: [this.word(this.reserved ?? `${this.writer}:${++this.count}`, author)] };
-      this.reserved = undefined;
-      if (isEmpty(this.sent.copies[0])) this.giveUpEmpty();
-    }
+    if (this.settled) [this.reserved, this.rivals.waiting] = [undefined, []];
+    if (live && !this.sent && !this.adrift && !this.stating && !this.layer.isEmpty) this.startEdit(author);
     return this.sent?.saved || this.sent?.outdated ? undefined : this.sent?.copies[0];
   }
 
@@ -219,7 +237,7 @@ export class Sync {
     } else if (code === "too_large") {
       // It joins what was typed since, which may have taken it back. Another site may yet apply an earlier attempt.
       this.layer.unsend();
-      this.reserved = edit.id;
+      this.reserved ??= edit.id;
       this.sent = undefined;
     } else if (code !== "unauthenticated" && code !== "forbidden") {
       // Structure that the cluster cannot take must not keep the words from it.
@@ -236,12 +254,16 @@ export class Sync {
     if (this.adrift) return merge;
 
     for (const { id, patches } of event.edits) {
-      if (this.sent && id === this.sent.copies[0].id) {
+      const isOwn = !!this.sent && id === this.sent.copies[0].id;
+      if (isOwn && this.sent!.isRival) {
+        this.takeOthers(merge, patches ?? [], () => false);
+        this.sent = undefined;
+      } else if (isOwn) {
         this.takeOwn(merge, patches ?? []);
         if (this.lost) return merge;
       } else {
         // The person can watch someone type next to them, but was away for a catch-up.
-        this.takeOthers(merge, patches ?? [], id ? intersect : intersectOrTouch);
+        this.takeOthers(merge, patches ?? [], id ? overlaps : touches);
       }
     }
     this.reach(event);
@@ -275,8 +297,8 @@ export class Sync {
     const applied = !!this.sent?.saved || own.length > 0;
     const sent = applied ? this.layer.changes("sent") : [];
     const sentAt = (position: number): Change | undefined => sent[lastIndex(sent, ({ from }) => from <= position)];
-    const isOwnDeletion = ({ from, to, insert }: Change) => insert === "" && to <= (sentAt(from)?.to ?? -1);
-    this.takeOthers(merge, others, intersectOrTouch, (change) => !isOwnDeletion(change));
+    const isOwnDeletion = ({ from, to, insert }: Change) => insert === "" && (this.sent?.isRival || to <= (sentAt(from)?.to ?? -1));
+    this.takeOthers(merge, others, touches, (change) => !isOwnDeletion(change));
     if (applied) this.takeOwn(merge, own);
     if (this.lost) return merge;
     this.takeOthers(merge, own_deleted, () => false);
@@ -296,7 +318,8 @@ export class Sync {
     this.version = snapshot.version;
     this.layer = new Layer(snapshot.text);
     this.trail = new Trail(snapshot.version);
-    this.sent = this.reserved = undefined;
+    this.sent = this.reserved = this.choice = undefined;
+    this.rivals.waiting = [];
     this.adrift = this.lost = false;
     for (const held of this.held) held.lost = true;
   }
@@ -328,12 +351,25 @@ export class Sync {
     return carry && ((offset) => this.layer.toView(this.layer.text.toUnits(carry(offset))));
   }
 
+  private startEdit(author?: string): void {
+    const [rival, ...later] = this.rivals.waiting;
+    if (rival) {
+      this.sent = { copies: [{ ...rival, ...(author && { author }) }], isRival: true };
+      this.rivals.waiting = later;
+      return;
+    }
+    this.layer.send();
+    this.sent = { copies: [this.word(this.reserved ?? `${this.writer}:${++this.count}`, author)] };
+    this.reserved = undefined;
+    if (isEmpty(this.sent.copies[0])) this.giveUpEmpty();
+  }
+
   private takeOthers(merge: Merge, patches: Patch[], collide: Collision, byOthers?: (change: Change) => boolean): void {
     const { layer } = this;
     const changes = patches.map((patch) => layer.text.toChange(patch));
-    const overlaps = layer.isEmpty ? [] : findOverlaps(layer.text, layer.changes(), changes, collide, byOthers);
+    const found = layer.isEmpty ? [] : findOverlaps(layer.text, layer.changes(), changes, collide, byOthers);
     for (const change of changes.toReversed()) this.extend(merge, layer.receive(change));
-    for (const overlap of overlaps) {
+    for (const overlap of found) {
       merge.overlaps.push({ ...overlap, from: layer.toView(overlap.from), to: layer.toViewAfterOwn(overlap.to) });
     }
   }
@@ -356,6 +392,7 @@ export class Sync {
     for (const held of this.held) moveHeld(held, changes);
     for (const change of changes) {
       merge.changes.push(change);
+      this.choice?.move(change);
       merge.overlaps = merge.overlaps.map((overlap) => ({ ...overlap, ...takingIn(overlap, change) }));
     }
   }
@@ -363,6 +400,7 @@ export class Sync {
   private reach(event: ChangeEvent): void {
     this.version = event.version;
     this.trail.add(event);
+    this.choice?.reach(event);
   }
 
   /** Words a refused edit afresh, on the present version. It still deletes and inserts the same characters. */

@@ -2,7 +2,7 @@
 // arrived too lately to have been read. Nothing here knows of the browser.
 
 import type { Change } from "../sync/change";
-import { joinRanges, movePosition, moveRange, type Range, type Side, takingIn } from "./positions";
+import { joinRanges, movePosition, moveRange, overlaps, type Range, type Side, takingIn } from "./positions";
 import { reach } from "./typing";
 
 /** Longer than a person takes to stop a finger that is on its way down. */
@@ -16,14 +16,15 @@ interface Arrival extends Range {
   intruded: boolean;
 }
 
-const overlap = (a: Range, b: Range) => a.from < b.to && b.from < a.to;
-const isNear = (range: Range, { from, to }: Range) => overlap(range, { from: from - reach, to: to + reach });
+const isNear = (range: Range, { from, to }: Range) => overlaps(range, { from: from - reach, to: to + reach });
 
 /** What others have lately written on the screen, or at the selection since it was made. */
 export class Arrivals {
   private all: Arrival[] = [];
   /** When others deleted the cursor's neighbour on a side, so that a key would take the next character instead. */
   private bared = new Map<Side, number>();
+  /** Where the selection began, once others have deleted its first characters. It stays before what they write there. */
+  private front?: number;
 
   constructor(private now = () => performance.now()) {}
 
@@ -38,12 +39,14 @@ export class Arrivals {
       if (change.from < change.to && change.from < selection.to && selection.from <= change.to) this.bared.set(-1, time);
       if (change.from < change.to && change.from <= selection.to && selection.from < change.to) this.bared.set(1, time);
       if (this.all.length > mostArrivals) return this.giveUp(time);
+      if (selection.from < selection.to && change.from <= selection.from && selection.from < change.to) this.front ??= change.from;
+      this.front &&= movePosition(this.front, [change], -1);
       this.move(change);
       selection = selection.from < selection.to ? moveRange(selection, [change]) : moveCursor(selection.to, change);
       screen = takingIn(screen, change);
       const words = { from: change.from, to: change.from + change.insert.length };
       if (change.insert !== "" && (isNear(words, selection) || isNear(words, screen)))
-        this.all.push({ ...words, time, intruded: overlap(words, selection) });
+        this.all.push({ ...words, time, intruded: overlaps(words, selection) });
     }
     return true;
   }
@@ -56,15 +59,16 @@ export class Arrivals {
 
   /** The person has moved the cursor, or an end of the `selection`. What went into that stays spared while it is inside. */
   reselect(selection?: Range): void {
-    for (const arrival of this.all) arrival.intruded &&= !!selection && overlap(arrival, selection);
+    for (const arrival of this.all) arrival.intruded &&= !!selection && overlaps(arrival, selection);
     this.all = this.all.filter(({ intruded, time }) => intruded || this.isFresh(time));
     this.bared.clear();
+    this.front = undefined;
   }
 
   /** The person has chosen all that is there, read or not. */
   clear(): void {
     this.all = [];
-    this.bared.clear();
+    this.reselect();
   }
 
   /** Someone who is deleting is not reading, and nobody reads what is out of sight. So each deleting key starts the wait afresh. */
@@ -78,20 +82,26 @@ export class Arrivals {
   allows(range: Range, cursor: number): boolean {
     const isBared = (side: Side) => this.isFresh(this.bared.get(side) ?? -Infinity);
     if ((range.from < cursor && isBared(-1)) || (range.to > cursor && isBared(1))) return false;
-    return !this.unread().some((words) => overlap(words, range));
+    return !this.unread().some((words) => overlaps(words, range));
   }
 
   /** The parts of a selected range that the person chose. The first starts where it does, and may be empty. */
   chosen(range: Range): Range[] {
-    const spared = this.unread().filter((words) => overlap(words, range));
+    const spared = this.unread().filter((words) => overlaps(words, range));
     const starts = [range.from, ...spared.map(({ to }) => to)];
     const parts = starts.map((from, i) => ({ from, to: Math.max(from, spared[i]?.from ?? range.to) }));
     return parts.filter(({ from, to }, i) => i === 0 || from < to);
   }
 
+  /** Where the words go that are typed over the selection, if not at its start: a colleague who wrote there may be typing on. */
+  get insertionPoint(): number | undefined {
+    return this.front;
+  }
+
   /** For a moment, everything counts as new. */
   private giveUp(time: number): false {
     this.all = [{ from: 0, to: Infinity, time, intruded: false }];
+    this.front = undefined;
     return false;
   }
 

@@ -7,6 +7,10 @@ export interface Range {
   to: number;
 }
 
+export const touches = (a: Range, b: Range) => a.from <= b.to && b.from <= a.to;
+
+export const overlaps = (a: Range, b: Range) => a.from < b.to && b.from < a.to;
+
 /** Whether a position goes before or after text that is inserted just there. */
 export type Side = -1 | 1;
 

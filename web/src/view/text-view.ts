@@ -207,6 +207,8 @@ export class TextView {
   replace(ranges: Range[], insert: string | string[], kind?: Kind, intent?: Intent): boolean {
     const chosen = ranges.map(this.chooser(ranges));
     const inserts = Array.isArray(insert) ? insert : [insert];
+    const at = this.arrivals.insertionPoint ?? Infinity;
+    if (!this.selected.cells && ranges[0].from === this.selection.from && at < ranges[0].from) chosen[0].unshift({ from: at, to: at });
     const changes = chosen.flatMap((parts, i) => parts.map(({ from, to }, j) => ({ from, to, insert: (j === 0 && inserts[i]) || "" })));
     if (lengthOf(chosen.flat()) < lengthOf(ranges)) {
       tell("Someone else has just changed the text there. Their words were kept.");
