@@ -21,7 +21,7 @@ The index is still quicker for an author who is rare, so the log is read only wh
 After a flood of 400,000 edits, with Peak running on the same 8 cores, a site's first page of the whole list took at most 96 and 53 ms in two runs of `bench history`, against 27 s in one of release 0.2. Its first page of a clause then took 22 s.
 In the 10 s after the flood, the acknowledgement's p99 was 123 and 47 ms above the floor, against 14, and the flood's peak of memory 1.4 GB, against 1.0. The builds differ in more than this, and we have not found the cause. We have not timed it on a refilled node.
 
-**The second text stays.** A range's history and a revert need each edit's effect in the agreed order. An entry's offsets refer to its base, and only a merge turns one into the other.
+**The second text stayed,** until [the index read the first](history-from-the-text.md). A range's history and a revert need each edit's effect in the agreed order. An entry's offsets refer to its base, and only a merge turns one into the other.
 
 ## Runs of typing
 

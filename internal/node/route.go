@@ -18,7 +18,7 @@ import (
 )
 
 // Method is something that one node can ask of another at its site, or of itself.
-// No request is ever passed to another site: an edit must be on disk at the site that took it. Other sites are asked only to count holds.
+// Other sites are asked only to count holds, and for what needs a history that this one does not have ready.
 type Method[Q, A any] struct {
 	number byte // never reused, so that nodes can be upgraded one at a time
 	run    func(*Runtime, context.Context, Q) (A, error)
@@ -144,6 +144,11 @@ func (n *Runtime) Host(shard mesh.Shard) (*loop.Host, error) {
 		}
 	}
 	return nil, ErrNotHosted
+}
+
+// HostAt is the node that hosts a shard at another site, or nil if that is not known.
+func (n *Runtime) HostAt(site mesh.Site, shard mesh.Shard) *directory.Peer {
+	return n.directory.Layout().Hosts[site][shard]
 }
 
 // Part is one node's answer for the shards that it hosts.

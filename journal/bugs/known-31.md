@@ -1,6 +1,6 @@
 # known-31: history answers 503 until its whole index is made
 
-Known since [the index was built](../history-index.md), and listed by an independent check of f9f5be0. **Open. No fix has been built.**
+Known since [the index was built](../history-index.md), and listed by an independent check of f9f5be0. [Fixed](#fix), unless no site has an index.
 
 ## How it shows
 After a refill, or a flood of edits, a site answers `history` and `revert` with 503 `behind` for about half a minute for each million edits: 83 to 127 s after 3,600,000.
@@ -21,8 +21,9 @@ But part 2 says that everything "works at any site", and for those minutes this 
 | Copy the index with the history | It cures only the refill. Each site makes its own blocks, so it needs new messages and a way to join another site's blocks to later ones. |
 | Index from the newest edit backwards | Only a merge tells which words an edit deleted, and that runs forwards from an image. A refilled site has only the newest image. |
 
-## Test
-`TestBugHistoryWaitsForItsWholeIndex`.
-
 ## Lists from the log
-Entries now [carry what they deleted](../history-from-the-log.md), so a list that has no range no longer waits for the index. A range's history and a revert still do.
+Entries now [carry what they deleted](../history-from-the-log.md), so a list that has no range no longer waits for the index.
+
+## Fix
+The index is [read from the site's own text](../history-from-the-text.md), and keeps up with a flood: `TestAfterAFloodARangesHistoryHasLittleToWaitFor`.
+A refilled site passes the question to another until it is ready: `TestASiteWhoseHistoryIsNotReadyAsksAnother`.

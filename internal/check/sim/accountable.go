@@ -34,7 +34,7 @@ func RunWithHistory(seed uint64, trace io.Writer) (HistoryCoverage, error) {
 		setup.AllShards, setup.Limit = false, 300*mesh.Shards
 	}
 	setup.Tuning.GrowthEdits = 2 + seed%7
-	setup.Tuning.History = index.Tuning{BlockEdits: 1 + seed%5, LooseEdits: seed % 11, JobEdits: 20, JobTime: time.Second, FarBehind: 10, ImageAfter: 500 * time.Microsecond, IdleAfter: setup.Tuning.IdleAfter}
+	setup.Tuning.History = index.Tuning{BlockEdits: 1 + seed%5, JobEdits: 20, JobTime: time.Second, FarBehind: 10, ImageAfter: 500 * time.Microsecond, IdleAfter: setup.Tuning.IdleAfter}
 	if seed%5 == 2 {
 		setup.Tuning.History.Keep = index.KeepFor(5 * time.Second)
 	}

@@ -87,7 +87,7 @@ func (s *Set) Hurry(name string) {
 	if !s.gaps.has(name) {
 		return
 	}
-	if d := s.Get(name); d != nil && !d.isResident() {
+	if d := s.Get(name); d != nil && !d.IsResident() {
 		d.wanted = true
 		s.activate(d)
 	}

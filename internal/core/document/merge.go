@@ -63,7 +63,8 @@ const (
 	reloadBacklogs = 20
 )
 
-func (d *Document) isResident() bool { return d.text != nil || d.inJob }
+// IsResident reports whether its text is in memory, or is being loaded.
+func (d *Document) IsResident() bool { return d.text != nil || d.inJob }
 
 // Text returns a document's text, if it can be used now and includes the given version, which must have been applied.
 // Otherwise it returns nil, and the Listener will hear when to ask again. The text may lack later edits, and must not be changed.
@@ -77,7 +78,7 @@ func (s *Set) Text(d *Document, atLeast mesh.Vector) (*text.Doc, error) {
 	if d.failure != nil && s.now.Instant.Sub(d.failedAt) >= s.tuning.IdleAfter {
 		d.failure = nil
 	}
-	if !d.isResident() && d.version == (mesh.Vector{}) {
+	if !d.IsResident() && d.version == (mesh.Vector{}) {
 		s.settleIn(d, text.New())
 	}
 	if d.failure != nil || d.text != nil && d.text.Version().Includes(atLeast) {
@@ -143,7 +144,7 @@ func (d *Document) Shown() mesh.Vector { return d.shown }
 
 // Backlogged reports whether edits come faster than they can be merged, so that this site should admit none.
 func (s *Set) Backlogged(d *Document) bool {
-	return d.isResident() && (len(d.queue) > s.tuning.MaxBacklog || time.Duration(len(d.queue))*d.pace > time.Second)
+	return d.IsResident() && (len(d.queue) > s.tuning.MaxBacklog || time.Duration(len(d.queue))*d.pace > time.Second)
 }
 
 // FreshAt is when the merged text was last known to hold every acknowledged edit, given that of the applied entries.

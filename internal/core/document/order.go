@@ -21,9 +21,37 @@ type Order struct {
 // siteReader reads one site's edits. Its next may lie many segments away from another's.
 type siteReader struct {
 	segment Segment
-	rest    *wire.Reader
-	read    mesh.Vector // where that has come to
+	reader  *segmentReader
 	next    *Edit
+}
+
+// segmentReader is shared by the sites whose next edits are in one segment, so that each edit is decoded once.
+type segmentReader struct {
+	rest    *wire.Reader
+	read    mesh.Vector         // where that has come to
+	waiting [mesh.Sites][]*Edit // the last that were read
+}
+
+// take gives the edit that follows a version at a site, or nil if the segment is malformed.
+func (r *segmentReader) take(site mesh.Site, version mesh.Vector) *Edit {
+	if r.read[site] <= version[site] {
+		for number, e := range editsOf(r.rest, r.read) {
+			if r.read[e.Site] = number; number > version[e.Site] {
+				r.waiting[e.Site] = append(r.waiting[e.Site], e)
+			}
+			if r.read[site] > version[site] {
+				break
+			}
+		}
+	}
+	if r.read[site] <= version[site] {
+		return nil
+	}
+	waiting := r.waiting[site]
+	waiting = waiting[len(waiting)-int(r.read[site]-version[site]):]
+	e := waiting[0]
+	waiting[0], r.waiting[site] = nil, waiting[1:] // It may be given a large body.
+	return e
 }
 
 // InOrder gives the edits that lead from one version to another.
@@ -95,15 +123,21 @@ func (o *Order) Peek(site mesh.Site) (*Edit, error) {
 		if err != nil {
 			return nil, holeIfMissing(err)
 		}
-		*s = siteReader{segment: opened.Segment, rest: wire.NewReader(opened.edits), read: opened.From}
+		*s = siteReader{segment: opened.Segment, reader: o.readerOf(opened)}
 	}
-	for number, e := range editsOf(s.rest, s.read) {
-		if s.read[e.Site] = number; e.Site == site && number == wanted {
-			s.next = e
-			return e, nil
+	if s.next = s.reader.take(site, o.version); s.next == nil {
+		return nil, ErrNotHeld
+	}
+	return s.next, nil
+}
+
+func (o *Order) readerOf(opened openSegment) *segmentReader {
+	for _, other := range o.sites {
+		if other.reader != nil && other.segment.From == opened.From && other.segment.To == opened.To {
+			return other.reader
 		}
 	}
-	return nil, ErrNotHeld // The segment is malformed.
+	return &segmentReader{rest: wire.NewReader(opened.edits), read: opened.From}
 }
 
 func (p *Past) segmentWith(site mesh.Site, number uint64) (openSegment, error) {

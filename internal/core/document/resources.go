@@ -165,7 +165,7 @@ func (r *Resources) Overdrawn(payer string, now mesh.Instant) bool {
 	return r.paidUntil[payer].Sub(now) > timeShare*maxDebt
 }
 
-// RoomToReplay reports whether a second text, made from a document's history, may go from one weight to another.
+// RoomToReplay reports whether a text that is replayed from a document's history, or read for its index, may go from one weight to another.
 // Such texts count with the others. One that no client waits for takes only memory that is to spare.
 func (r *Resources) RoomToReplay(from, to int, wanted bool) bool {
 	more := to - from

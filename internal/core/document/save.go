@@ -139,7 +139,7 @@ func (t Tables) ChangedSince(since mesh.Vector, inUse map[string]bool) (docs []*
 func (s *Set) InUse() map[string]bool {
 	names := map[string]bool{}
 	for _, d := range s.open {
-		if d.isResident() {
+		if d.IsResident() {
 			names[d.name] = true
 		}
 	}

@@ -263,7 +263,7 @@ func (s *Set) MergeAll(all bool) { s.mergeAll = all }
 func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 	size := e.size()
 	s.node.CountWrite(e.Payer(), size.Bytes()+len(e.Reason))
-	if d.isResident() || len(d.queue) > 0 || tag != nil || s.mergeAll || s.listener.Wants(d.name) {
+	if d.IsResident() || len(d.queue) > 0 || tag != nil || s.mergeAll || s.listener.Wants(d.name) {
 		s.enqueue(d, Queued{Edit: e, Tag: tag, expected: size.worstTime()})
 	}
 	if n := len(d.unsaved); n == d.beingSaved || len(d.unsaved[n-1].edits) >= segmentBytes {
@@ -351,7 +351,7 @@ func (s *Set) Evict() {
 	s.gaps.askAgain = true
 	s.open = slices.DeleteFunc(s.open, func(d *Document) bool {
 		idleAfter := s.tuning.IdleAfter
-		if d.weight <= smallEdit || !d.isResident() {
+		if d.weight <= smallEdit || !d.IsResident() {
 			idleAfter = smallIdleAfter
 		}
 		if s.now.Instant.Sub(d.usedAt) < idleAfter || d.isActive || d.inJob || d.imaging {
@@ -385,7 +385,7 @@ func (s *Set) releaseOldVersions() {
 // InMemory counts the documents whose texts are loaded.
 func (s *Set) InMemory() (count int) {
 	for _, d := range s.open {
-		if d.isResident() {
+		if d.IsResident() {
 			count++
 		}
 	}

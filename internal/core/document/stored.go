@@ -110,7 +110,7 @@ func (s *Set) Earlier(d *Document, atLeast mesh.Vector) *text.Doc {
 	}
 	standIn := d.earlier.standIn
 	standIn.usedAt = s.now.Instant
-	if !standIn.isResident() && s.node.jobs.Fits(s.loadBytes(standIn)) && s.node.reserve(standIn, true, s.now.Instant) {
+	if !standIn.IsResident() && s.node.jobs.Fits(s.loadBytes(standIn)) && s.node.reserve(standIn, true, s.now.Instant) {
 		s.loadStored(d, st)
 	}
 	return standIn.text

@@ -33,7 +33,7 @@ const (
 func (s *Set) Expect(id chunk.ID) {
 	const bytes = 3 * maxUnpacked
 	d := s.byName[id.Doc]
-	if s.ahead != nil || d == nil || !d.isResident() || !s.node.jobs.Fits(2*bytes) {
+	if s.ahead != nil || d == nil || !d.IsResident() || !s.node.jobs.Fits(2*bytes) {
 		return
 	}
 	u, chunks := &unpacked{id: id, bytes: bytes, until: s.now.Instant.Add(unpackedFor)}, s.tables.Chunks()

@@ -15,7 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// A block is a few hundred consecutive edits of the replay. Its position is the number of edits before it.
+// A block is a few hundred consecutive edits of the agreed order. Its position is the number of edits before it.
 // It has these rows under that position, so that a search reads only what it needs:
 //
 //	summary   its span, and a hash of each of its authors
@@ -24,7 +24,7 @@ import (
 //	words     its entries, compressed
 //	costs     what its edits replaced in the rows of suggestions' costs, if anything (tokens.go)
 //
-// The last firm block grows, and the loose ones are made again (rewind.go).
+// The last block grows. Those that a late edit belongs before are made again (rewind.go).
 type block struct {
 	span
 	authors []byte
@@ -64,7 +64,7 @@ func cutSpan(row []byte) (s span, rest []byte) {
 	return s, r.Rest()
 }
 
-// effect is a change to the replayed text. At is in the text after its edit.
+// effect is a change to the text. At is in the text after its edit.
 // One that neither inserts nor deletes only marks the place of an edit that changed nothing there, such as one whose words a rival had deleted.
 type effect struct {
 	at, inserted, deleted int
@@ -132,8 +132,10 @@ func authorHash(name string) []byte {
 const blockBytes = 128 << 10
 
 func (b *block) isFull(edits uint64) bool {
-	return b.to.Sum()-b.position() >= edits || b.bytes+len(b.trace) >= blockBytes
+	return b.to.Sum()-b.position() >= edits || b.size() >= blockBytes
 }
+
+func (b *block) size() int { return b.bytes + len(b.trace) }
 
 // step is one edit of a trace.
 type step struct {

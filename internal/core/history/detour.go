@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -105,8 +104,9 @@ func (r *Reader) detourByReplay(version mesh.Vector, leaves departure, place rev
 		return nil, err
 	}
 	x := &indexer{
-		past: r.past, text: t, head: r.head, rows: r.rows, tokens: costs{r.rows, map[string]int64{}}, blocks: []*block{newBlock(leaves.block)},
-		tuning: Tuning{BlockEdits: math.MaxUint64}, stopwatch: func() time.Duration { return 0 }, wordless: true,
+		past: r.past, head: r.head, rows: r.rows, tokens: costs{r.rows, map[string]int64{}}, blocks: []*block{newBlock(leaves.block)},
+		tuning: Tuning{BlockEdits: math.MaxUint64}, wordless: true,
+		source: source{past: r.past, replay: replay{t, t.Weight()}, mayReplay: true, hasReplayedEnough: func(int) bool { return false }},
 	}
 	err = document.Contain(func() error { return x.addAll(r.past.InOrder(leaves.block, version), version) })
 	d := &detour{makers: map[dot]bool{}, reached: version, place: place, near: place}
@@ -139,11 +139,13 @@ func (r *Reader) readWordsAgain(entry *Entry, site mesh.Site) error {
 		if err != nil {
 			return err
 		}
-		x := &indexer{text: t}
 		return t.Unless(r.past.Stopped, func() {
-			x.effects = appendEffects(nil, t.Apply(&e.Edit).Patches)
+			t.Apply(&e.Edit)
+			x := &indexer{hindsight: t.LookBack(before)}
+			outcome := x.hindsight.Pass(&e.Edit)
+			x.effects = appendEffects(nil, outcome.Splices)
 			entry.Patches, entry.Truncated = nil, false
-			x.addWords(entry, e, before)
+			x.addWords(entry, e, outcome)
 		})
 	})
 	if errors.Is(err, document.ErrNotHeld) {
@@ -152,12 +154,10 @@ func (r *Reader) readWordsAgain(entry *Entry, site mesh.Site) error {
 	return err
 }
 
-// addAll is for an indexer that writes nothing, and has no loose edits.
+// addAll is for an indexer that writes nothing.
 func (x *indexer) addAll(order *document.Order, version mesh.Vector) (err error) {
-	for tidyWeight := x.text.Weight(); err == nil && x.text.Version() != version; {
-		if err = x.addNext(order); err == nil {
-			tidyWeight, err = x.past.PurgeIfDue(x.text, tidyWeight)
-		}
+	for err == nil && x.reached() != version {
+		err = x.addNext(order, version)
 	}
 	return err
 }

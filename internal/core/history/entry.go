@@ -1,8 +1,8 @@
 // Package history answers for every change to a document: who made it, when, and with which words.
 //
 // The segments that package document keeps say what nearly every edit deleted, so a list of changes can be read from those alone (from_log.go).
-// They do not say where an edit's words are now. So this package also replays them into a second text, apart from the main job, and writes
-// an index of what each edit did there (indexer.go). The index is derived: it is never copied between sites, and a site that lacks it makes it again.
+// They do not say where an edit's words are now. The site's own text does, for as long as their versions are usable. So this package reads that from a frozen copy,
+// apart from the main job, and keeps it as an index (indexer.go). It merges nothing, unless the index lacks edits that the text no longer tells of (source.go).
 //
 // The index is a row of blocks (block.go), in the one order that all sites agree on (document.Order). A query reads them backwards (query.go).
 // A Keeper decides when to index, and when old history expires (keeper.go, expire.go).
@@ -74,7 +74,7 @@ func (e *Entry) Bytes() int {
 	return bytes
 }
 
-// removedWords is all that the edit took out of the replayed text, in order.
+// removedWords is all that the edit took out of the text, in order.
 func (e *Entry) removedWords() string {
 	if e.hadRivals {
 		return e.removed

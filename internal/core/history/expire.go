@@ -41,7 +41,7 @@ func (k *Keeper) expire(docs *document.Set) {
 	}
 	if keep != e.keep && !e.busy { // What was found by another period may not be old by this one.
 		if e.prepared != nil {
-			k.end(e.prepared.doc, nil)
+			k.end(e.prepared.doc, replay{})
 		}
 		*e = expiry{keep: keep}
 	}
@@ -83,14 +83,15 @@ func (k *Keeper) prepareDeletion(docs *document.Set) {
 		return
 	}
 	e.due, k.ready = e.due[1:], true
-	if docs.OnLegalHold(d.name) {
+	doc := docs.Get(d.name)
+	if doc == nil || docs.OnLegalHold(d.name) {
 		return
 	}
-	past, cutoff := k.begin(docs, d), e.cutoff
+	past, cutoff := k.begin(docs, doc, d, d.replayWeight(doc)), e.cutoff
 	if past == nil {
 		return
 	}
-	d.text = nil
+	d.replay = replay{}
 	k.startExpiry(job.Heavy, func() func() {
 		var batch kv.Batch
 		if document.Contain(func() error { return addExpiry(&batch, past, cutoff) }) != nil {
@@ -106,14 +107,14 @@ func (k *Keeper) delete(docs *document.Set) {
 	k.expiry.prepared = nil
 	doc := docs.Get(d.name)
 	if batch == nil || doc == nil || docs.Past(doc) == nil || docs.OnLegalHold(d.name) {
-		k.end(d, nil)
+		k.end(d, replay{})
 		return
 	}
 	k.startExpiry(job.Disk, func() func() {
 		_ = disk.Commit(batch) // If it fails, the next search finds the same history.
 		return func() {
 			d.indexed = nil
-			k.end(d, nil)
+			k.end(d, replay{})
 		}
 	})
 }

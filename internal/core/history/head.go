@@ -14,7 +14,7 @@ import (
 // head says how far an index has come. The zero head is that of no index.
 type head struct {
 	version document.Version
-	firm    mesh.Vector      // where the loose edits begin (rewind.go)
+	firm    mesh.Vector      // The edits beyond it are to be indexed again (rewind.go).
 	sorted  document.Version // Those of its edits that are not firm come after all that are.
 	expired mesh.Vector      // the edits that it must no longer show
 	// These are positions of blocks. The last is that of the last firm one, or else of none yet.
@@ -23,7 +23,7 @@ type head struct {
 	replay      time.Duration // about how long the edits beyond the last image take to merge
 }
 
-// image is the replayed text as it once was, so that an earlier version need not be replayed from the beginning.
+// image is the text as it once was, so that an earlier version need not be replayed from the beginning.
 type image struct {
 	version mesh.Vector
 	weight  int

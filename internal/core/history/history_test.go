@@ -23,7 +23,7 @@ import (
 
 // rig is one document at one site. Every character that is ever inserted is a different one, so a text shows where each came from.
 type rig struct {
-	*testing.T
+	testing.TB
 	rand   *rand.Rand
 	tables document.Tables
 	node   *document.Resources
@@ -38,6 +38,7 @@ type rig struct {
 	made       []*Entry      // what the history should say, oldest first
 	leftOfWall []*Entry      // those of them that have a patch there
 	letter     rune
+	window     int  // of usable versions
 	quotes     bool // its entries say what they deleted
 }
 
@@ -51,23 +52,49 @@ func (r *rig) Available()                                                       
 
 const keep = 1000 * time.Second
 
-func newRig(t *testing.T, seed uint64) *rig {
-	r := &rig{T: t, rand: rand.New(rand.NewPCG(seed, 0)), text: text.New(), versions: []mesh.Vector{{}}, letter: 0x10000, quotes: seed%3 != 2}
+func newRig(t testing.TB, seed uint64) *rig {
+	r := &rig{TB: t, rand: rand.New(rand.NewPCG(seed, 0)), text: text.New(), versions: []mesh.Vector{{}}, letter: 0x10000, window: 30, quotes: seed%3 != 2}
 	r.tables = document.Tables{
 		Disk: kvtest.NewDisk(), Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"),
 		Index: kv.Table("I"), Tombstones: kv.Table("x"), Erasing: kv.Table("y"),
 	}
 	r.node = document.NewResources(1<<30, func() time.Duration { return 0 })
 	r.clock = Clock{Now: 1, Wall: time.Unix(1e9, 0), WallConfirmed: true}
+	r.open(rigTuning)
+	return r
+}
+
+var rigTuning = document.Tuning{GrowthEdits: 50, ChunkBytes: 1000, MaxBacklog: 1000, IdleAfter: time.Hour}
+
+func (r *rig) restart() {
+	r.checkpoint()
+	r.docs.Close()
+	r.open(rigTuning)
+	r.pass(0)
+}
+
+// open creates the document, unless it is on the disk.
+func (r *rig) open(tuning document.Tuning) {
 	var err error
 	r.docs, err = document.Open(document.Config{
-		Tables: r.tables, Node: r.node, Start: func(j job.Job) { r.start(j.Class, j.Run) }, Fail: r.must, Listener: r,
-		Tuning: document.Tuning{GrowthEdits: 50, ChunkBytes: 1000, MaxBacklog: 1000, IdleAfter: time.Hour},
+		Tables: r.tables, Node: r.node, Start: func(j job.Job) { r.start(j.Class, j.Run) }, Fail: r.must, Listener: r, Tuning: tuning,
 	})
 	r.must(err)
 	r.restartKeeper()
-	r.doc = r.docs.Create("contract", r)
-	return r
+	if r.doc = r.docs.Get("contract"); r.doc == nil {
+		r.doc = r.docs.Create("contract", r)
+	}
+}
+
+// load gives the site's own text, once that has a version.
+func (r *rig) load(atLeast mesh.Vector) *text.Doc {
+	for {
+		t, err := r.docs.Text(r.doc, atLeast)
+		if r.must(err); t != nil {
+			return t
+		}
+		r.pass(0)
+	}
 }
 
 func (r *rig) must(err error) {
@@ -82,8 +109,16 @@ func (r *rig) restartKeeper() {
 	if r.keeper != nil {
 		r.keeper.Close()
 	}
-	tuning := Tuning{Keep: KeepFor(keep), BlockEdits: 7, LooseEdits: 5, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
+	tuning := Tuning{Keep: KeepFor(keep), BlockEdits: 7, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
 	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}, LoggedPayloads: func() map[chunk.ID]bool { return nil }})
+}
+
+// refill leaves the site with only the segments.
+func (r *rig) refill() {
+	r.must(r.tables.Disk.Commit(kv.Batch{{Verb: kv.DeleteRange, Key: r.tables.Index, Value: r.tables.Index.End()}}))
+	r.restartKeeper()
+	r.keeper.get(r.doc.Name()).behind = true
+	r.pass(0)
 }
 
 // pass lets time go by, and does all the work that is then due.
@@ -147,8 +182,6 @@ func (r *rig) edit(author string, lag int) {
 	}
 }
 
-const window = 30
-
 func (r *rig) apply(e document.Edit) {
 	if !e.IsBeforeFormat12() && r.quotes {
 		e.Quote(r.text)
@@ -156,7 +189,7 @@ func (r *rig) apply(e document.Edit) {
 	r.text.Apply(&e.Edit)
 	r.docs.Apply(r.doc, &e, nil, r)
 	r.versions = append(r.versions, r.text.Version())
-	r.docs.ApplyPromise(r.doc, 0, r.versions[max(0, len(r.versions)-window)], mesh.SiteSetOf(0), r)
+	r.docs.ApplyPromise(r.doc, 0, r.versions[max(0, len(r.versions)-r.window)], mesh.SiteSetOf(0), r)
 }
 
 func (r *rig) editMany(count int) {
@@ -169,7 +202,7 @@ func (r *rig) editMany(count int) {
 }
 
 func (r *rig) reader() *Reader {
-	for range 3 {
+	for range 100 {
 		has, err := r.keeper.Has(r.doc, r.doc.Version())
 		r.must(err)
 		if has {
@@ -384,9 +417,7 @@ func TestOldHistoryExpires(t *testing.T) {
 			if _, err := reader.TextAt(r.made[old/2].Version); !errors.Is(err, document.ErrNotHeld) {
 				r.Fatalf("an expired version gives %v", err)
 			}
-			// A site that is refilled gets only the segments.
-			r.must(r.tables.Disk.Commit(kv.Batch{{Verb: kv.DeleteRange, Key: r.tables.Index, Value: r.tables.Index.End()}}))
-			r.restartKeeper()
+			r.refill()
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -21,33 +20,23 @@ type indexer struct {
 	past      *document.Past
 	tuning    Tuning
 	stopwatch func() time.Duration
-	text      *text.Doc // at the head's firm point. It is nil until it is needed, unless an earlier job has left it.
+	source    source
 	head      head
-	// tidyWeight is what the text weighed when it was last purged.
-	tidyWeight int
-	// unloading ends the job without its text, and with an image if that would otherwise be slow to make again.
-	unloading bool
-	// Without mayCatchUp, the job does nothing for an index that it finds to be far behind.
-	mayCatchUp bool
+	// onlyHead has the job just find out how far the index has come.
+	onlyHead bool
 	// afresh deletes the index that there is.
 	afresh bool
 	// wordless keeps only the headings of entries, which are enough to tell an edit's copies.
 	wordless bool
 
-	rows    rows
-	batch   kv.Batch
-	blocks  []*block // that it has added to, oldest first
-	tokens  costs
-	firm    *firmPoint // nil unless the text is a fork
-	spent   spent
-	effects []effect
-	steps   steps
-}
-
-// spent is the work that a job has done on its firm edits, or on its loose ones.
-type spent struct {
-	edits, bytes int
-	merging      time.Duration
+	rows      rows
+	batch     kv.Batch
+	blocks    []*block // that it has added to, oldest first
+	tokens    costs
+	hindsight *text.Hindsight // nil until it is needed
+	bytes     int             // of the entries that it has added
+	effects   []effect
+	steps     steps
 }
 
 const (
@@ -68,29 +57,20 @@ func (x *indexer) run() error {
 	if err := x.readHead(); err != nil {
 		return err
 	}
-	isCurrent := x.head.version.Includes(x.past.Version)
-	if isCurrent && !x.unloading || x.isFarBehind() && !x.mayCatchUp {
+	if x.onlyHead || x.head.version.Includes(x.past.Version) {
 		return nil
 	}
 	err := x.resume()
 	if err == nil {
-		err = x.replay()
+		err = x.addSome()
 	}
 	if errors.Is(err, document.ErrNotHeld) {
 		err = x.crossHole()
 	}
-	if err != nil {
+	if err != nil && err != errNeedsReplay {
 		return err
 	}
-	err = x.commit()
-	if x.unloading {
-		x.text = nil
-	}
-	return err
-}
-
-func (x *indexer) isFarBehind() bool {
-	return x.past.Version.Sum() > x.head.version.Sum()+x.tuning.FarBehind
+	return x.commit()
 }
 
 // readHead deletes an index that is of no use. After an override or a restore, its numbers may stand for other edits.
@@ -103,13 +83,13 @@ func (x *indexer) readHead() (err error) {
 	if err != nil || sound && x.head.sorted == x.past.VersionAt(x.head.sorted.Vector) {
 		return err
 	}
-	x.head, x.text = head{}, nil
+	x.head, x.source.replay = head{}, replay{}
 	var batch kv.Batch
 	batch.DeleteRange(x.rows.table, x.rows.table.End())
 	return x.past.Tables.Disk.Commit(batch)
 }
 
-// resume goes on with the last firm block, and makes the text again if need be.
+// resume goes on with the last firm block.
 func (x *indexer) resume() error {
 	if !x.past.Version.Includes(x.head.version.Vector) {
 		return errAhead
@@ -121,9 +101,6 @@ func (x *indexer) resume() error {
 		last, err = x.rows.whole(x.head.last)
 	}
 	x.blocks = []*block{last}
-	if err == nil && (x.text == nil || x.text.Version() != firm) {
-		x.text, err = x.past.TextAt(firm, x.head.imagesIn(x.past))
-	}
 	return err
 }
 
@@ -132,104 +109,102 @@ var errAhead = errors.New("the index has edits that have yet to be applied again
 
 func (x *indexer) lastBlock() *block { return x.blocks[len(x.blocks)-1] }
 
-func (x *indexer) startBlock() {
-	x.blocks = append(x.blocks, newBlock(x.text.Version()))
+// reached has the edits that are in blocks.
+func (x *indexer) reached() mesh.Vector { return x.lastBlock().to }
+
+func (x *indexer) startBlock(from mesh.Vector) {
+	x.blocks = append(x.blocks, newBlock(from))
 	x.head.last = x.lastBlock().position()
 }
 
 // crossHole goes on from beyond some edits that the history lacks.
-func (x *indexer) crossHole() (err error) {
-	x.text, err = x.past.AfterHole(x.lastBlock().to)
+func (x *indexer) crossHole() error {
+	t, err := x.past.AfterHole(x.reached())
 	if err != nil {
 		return err
 	}
-	if x.lastBlock().to == (mesh.Vector{}) {
-		x.head.first, x.head.expired = x.text.Version().Sum(), x.text.Version()
+	if x.reached() == (mesh.Vector{}) {
+		x.head.first, x.head.expired = t.Version().Sum(), t.Version()
 	}
-	x.startBlock()
-	x.firm, x.head.replay = nil, acrossHole
-	return x.saveImage()
+	x.startBlock(t.Version())
+	x.source.replay, x.source.neededReplay = replay{t, t.Weight()}, true
+	x.hindsight, x.head.replay = nil, acrossHole
+	return x.saveImage(t)
 }
 
-// replay adds edits until there are none left, or the job has done enough. Loose edits that are so dear become firm.
-func (x *indexer) replay() (err error) {
-	order, tidyWeight := x.past.InOrder(x.text.Version(), x.past.Version), x.text.Weight()
-	for err == nil && x.text.Version() != x.past.Version {
-		if err := x.addNext(order); err != nil {
+// addSome adds edits until there are none left, or the job has done enough.
+func (x *indexer) addSome() error {
+	began, order := x.stopwatch(), x.past.InOrder(x.reached(), x.past.Version)
+	x.source.hasReplayedEnough = func(edits int) bool { return edits >= x.tuning.JobEdits || x.stopwatch()-began >= x.tuning.JobTime/2 }
+	for edits := 1; x.reached() != x.past.Version; edits++ {
+		if err := x.addNext(order, x.past.Version); err != nil {
 			return err
 		}
-		if x.spent.edits >= x.tuning.JobEdits || x.spent.bytes >= jobBytes || x.spent.merging >= x.tuning.JobTime {
-			x.firm = nil
+		if edits >= x.tuning.JobEdits || x.bytes >= jobBytes || x.stopwatch()-began >= x.tuning.JobTime {
 			break
 		}
-		if x.firm == nil {
-			tidyWeight, err = x.past.PurgeIfDue(x.text, tidyWeight)
-		}
 	}
-	return err
+	return nil
 }
 
-func (x *indexer) addNext(order *document.Order) error {
+func (x *indexer) addNext(order *document.Order, target mesh.Vector) error {
 	e, err := order.Next()
+	if err == nil && x.past.Stopped != nil {
+		err = x.past.Stopped()
+	}
+	if err == nil && (x.hindsight == nil || !x.hindsight.Reaches(&e.Edit)) {
+		x.hindsight, err = x.source.lookBack(x.reached(), e, target)
+	}
 	if err != nil {
 		return err
 	}
-	x.text.Settle(order.Watermark())
-	x.forkIfLoose(e)
-	why := x.text.Unless(x.past.Stopped, func() { err = x.add(e) })
+	why := x.hindsight.Doc().Unless(x.past.Stopped, func() { err = x.add(e) })
 	return cmp.Or(why, err)
 }
 
-// add merges one edit, and notes what it did.
+// add notes what one edit did.
 func (x *indexer) add(e *document.Edit) (err error) {
+	before := x.reached()
 	if x.lastBlock().isFull(x.tuning.BlockEdits) {
-		x.startBlock()
+		x.startBlock(before)
 	}
-	before := x.text.Version()
-	began := x.stopwatch()
-	forRevert := forRevertOf(e, x.text)
-	change := x.text.Apply(&e.Edit)
-	took := x.stopwatch() - began
-	x.effects = appendEffects(x.effects[:0], change.Patches)
+	forRevert := forRevertOf(e, x.hindsight)
+	outcome := x.hindsight.Pass(&e.Edit)
+	x.effects = appendEffects(x.effects[:0], outcome.Splices)
 	var entry *Entry
-	if !change.Rejected && !isOfVersion01(e) {
-		entry, err = x.entryOf(e, before, change)
+	if !outcome.Rejected && !isOfVersion01(e) {
+		entry, err = x.entryOf(e, before, outcome)
 	}
 	if entry != nil && x.wordless {
 		entry.Patches, entry.removed, entry.Reason = nil, "", ""
 	} else if entry != nil && !e.IsBeforeFormat12() {
 		entry.forRevert = &forRevert
 	}
-	x.lastBlock().add(e, x.effects, entry)
-	// Some edits cost far more than their size suggests, such as a pin among thousands. The stopwatch also counts waiting, so it is half believed.
-	x.head.replay += max(document.SizeOf(&e.Edit).Time(), took/2)
-	x.spent.edits++
-	if entry != nil && entry.hadRivals { // Its marks may have taken far longer than the merge.
-		took = x.stopwatch() - began
-	}
-	x.spent.merging += took
-	if entry != nil {
-		x.spent.bytes += entry.Bytes()
-	}
+	b := x.lastBlock()
+	x.bytes -= b.size()
+	b.add(e, x.effects, entry)
+	x.bytes += b.size()
+	x.head.replay += document.SizeOf(&e.Edit).Time()
 	return err
 }
 
 // isOfVersion01 also knows an edit that a build of format 8 converted, which has no mark but its lack of a time.
 func isOfVersion01(e *document.Edit) bool { return e.Converted || e.OfFormat8 && e.UnixMS == 0 }
 
-func appendEffects(effects []effect, patches []text.Patch) []effect {
+func appendEffects(effects []effect, splices []text.Splice) []effect {
 	growth := 0
-	for _, p := range patches {
-		f := effect{at: p.At + growth, inserted: utf8.RuneCountInString(p.Insert), deleted: p.Delete}
+	for _, s := range splices {
+		f := effect{at: s.At + growth, inserted: s.Inserted, deleted: s.Deleted}
 		effects, growth = append(effects, f), growth+f.inserted-f.deleted
 	}
 	return effects
 }
 
 // entryOf returns nil for an edit that only records a suggestion, a comment or a request.
-func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Change) (entry *Entry, err error) {
+func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, outcome *text.Outcome) (entry *Entry, err error) {
 	act, id := review.ParseID(e.ID)
-	entry = &Entry{ID: id, Author: e.Author, UnixMS: e.UnixMS, Tokens: e.Tokens, Reason: e.Reason, Formatting: stored.ChangesStructure(change)}
+	entry = &Entry{ID: id, Author: e.Author, UnixMS: e.UnixMS, Tokens: e.Tokens, Reason: e.Reason}
+	entry.Formatting = stored.ChangesStructure(text.Change{SetsValues: outcome.SetsValues, PinKinds: outcome.PinKinds})
 	if formatting, isSure := formats(e, act); isSure {
 		entry.Formatting = formatting
 	}
@@ -241,19 +216,19 @@ func (x *indexer) entryOf(e *document.Edit, before mesh.Vector, change text.Chan
 		entry.Tokens, err = x.tokens.swap(x.lastBlock(), id, 0)
 	case act == review.Rejected, act == review.Outdated:
 		return x.refusal(e, act, id)
-	case act != "", len(e.Patches) == 0 && id != review.ImportID && change.PinKinds&review.CommentKinds != 0:
+	case act != "", len(e.Patches) == 0 && id != review.ImportID && outcome.PinKinds&review.CommentKinds != 0:
 		return nil, nil
 	case len(e.Patches) == 0 && !entry.Formatting:
-		if e.Tokens > 0 && change.PinKinds&review.SuggestionKinds != 0 {
+		if e.Tokens > 0 && outcome.PinKinds&review.SuggestionKinds != 0 {
 			_, err = x.tokens.swap(x.lastBlock(), id, e.Tokens)
 		}
 		return nil, err
-	case len(change.Patches) == 0:
+	case len(outcome.Splices) == 0:
 		entry.earlier, err = x.earlierCopies(e)
 	}
-	x.addWords(entry, e, before)
+	x.addWords(entry, e, outcome)
 	if entry.isKeystroke() && len(x.effects) == 1 && !entry.hadRivals {
-		entry.wordEnds = wordEndsOf(x.text, x.effects[0], entry.Patches[0])
+		entry.wordEnds = wordEndsOf(x.hindsight, x.effects[0], entry.Patches[0])
 	}
 	return entry, err
 }
@@ -267,7 +242,7 @@ func formats(e *document.Edit, act review.Act) (formatting, isSure bool) {
 
 func (x *indexer) reviewerOf(decision *document.Edit, before mesh.Vector) (name string, asked bool) {
 	if decision.IsBeforeFormat12() {
-		return review.TextOf(x.text, before).ReviewerOf(&decision.Edit)
+		return review.TextOf(x.hindsight.Doc(), before).ReviewerOf(&decision.Edit)
 	}
 	return decision.Reviewer()
 }
@@ -278,7 +253,7 @@ func (x *indexer) suggestionOf(decision *document.Edit, id string) *review.Sugge
 		return nil
 	}
 	at := decision.Unpins[0].At
-	if s := review.TextOf(x.text, decision.Base).Find(id, review.Range{From: at, To: at}); s != nil {
+	if s := review.TextOf(x.hindsight.Doc(), decision.Base).Find(id, review.Range{From: at, To: at}); s != nil {
 		return s
 	}
 	return review.OutdatedEarly(&decision.Edit)
@@ -303,17 +278,17 @@ func (x *indexer) refusal(e *document.Edit, verdict review.Act, id string) (*Ent
 }
 
 func (x *indexer) placeNow(base mesh.Vector, at int) int {
-	if at >= x.text.Len(base) {
-		return x.text.Len(x.text.Version())
+	if t := x.hindsight.Doc(); at >= t.Len(base) {
+		return t.Len(x.hindsight.Version())
 	}
-	return x.text.PlaceNow(base, at)
+	return x.hindsight.Locate(base, at)
 }
 
 // earlierCopies is for an edit that changed no text. It is a retry that another site logged too, or else rivals had done all its deleting.
 func (x *indexer) earlierCopies(e *document.Edit) (earlier mesh.Vector, err error) {
 	// A site logs no edit whose ID it knows, so the search ends at the blocks that it had seen.
 	seen := e.Seen
-	seen[e.Site] = x.text.Version()[e.Site]
+	seen[e.Site] = x.hindsight.Version()[e.Site]
 	search := func(b *block) (more bool) {
 		earlier = b.copiesOf(e.ID, &x.steps)
 		return earlier == mesh.Vector{} && !seen.Includes(b.from)
@@ -330,8 +305,8 @@ func (x *indexer) earlierCopies(e *document.Edit) (earlier mesh.Vector, err erro
 	return earlier, err
 }
 
-// addWords reads what an edit deleted from its entry, or else from the text at its base, which is still usable just after the merge.
-func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
+// addWords reads what an edit deleted from its entry, or else from the text at its base.
+func (x *indexer) addWords(entry *Entry, e *document.Edit, outcome *text.Outcome) {
 	removed, seen := deletedBy(x.effects), 0
 	room, readable := maxEntryBytes, removed+maxSeenAgain
 	cut := func(words string) string {
@@ -349,7 +324,7 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
 		if isQuoted {
 			deleted = quotes[i]
 		} else {
-			deleted = x.text.Slice(e.Base, p.At, p.At+length)
+			deleted = x.hindsight.Doc().Slice(e.Base, p.At, p.At+length)
 		}
 		entry.Patches = append(entry.Patches, Patch{cut(deleted), cut(p.Insert)})
 		readable, seen = readable-length, seen+p.Delete
@@ -358,13 +333,7 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
 	if seen == removed && !isCopy {
 		return
 	}
-	var words strings.Builder
-	growth := 0
-	for _, f := range x.effects {
-		words.WriteString(cut(x.text.Slice(before, f.at-growth, f.at-growth+min(f.deleted, room+1))))
-		growth += f.inserted - f.deleted
-	}
-	entry.hadRivals, entry.removed = true, words.String()
+	entry.hadRivals, entry.removed = true, cut(string(outcome.Deleted))
 	left := maxFurtherMarks
 	for _, p := range e.Patches {
 		if isCopy || p.Insert == "" && p.Delete > 0 {
@@ -380,7 +349,7 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, before mesh.Vector) {
 // markFurtherPieces marks each place but the first at which a patch's deleted characters lie, up to so many, and returns how many.
 // Whether there are more depends on edits that some version may lack. So if there could be, it also notes all that they lie within.
 func (x *indexer) markFurtherPieces(base mesh.Vector, p text.Patch, most int, mayHaveMore bool) (marks int) {
-	placeOf := func(i int) int { return x.placeNow(base, p.At+i) }
+	placeOf := func(i int) int { return x.hindsight.Locate(base, p.At+i) }
 	start, end := placeOf(0), placeOf(p.Delete-1)
 	marked := start
 	var bisect func(first, last, firstPlace, lastPlace int)
@@ -406,14 +375,15 @@ func (x *indexer) markFurtherPieces(base mesh.Vector, p text.Patch, most int, ma
 	return marks
 }
 
-// saveImage keeps the text as it is now.
-func (x *indexer) saveImage() error {
-	frozen := x.text.Freeze()
+// saveImage keeps a text as it is now.
+func (x *indexer) saveImage(t *text.Doc) error {
+	t.IgnoreConflicts()
+	frozen := t.Freeze()
 	defer frozen.Release()
 	w := imageStore(x.past).NewWriter(x.past.Name, 1<<20)
 	_, err := frozen.WriteTo(w)
 	chunks, lastErr := w.Finish()
-	newest := image{x.text.Version(), x.text.Weight(), x.head.replay, chunks}
+	newest := image{t.Version(), t.Weight(), x.head.replay, chunks}
 	x.head.images, x.head.replay = thinned(append(x.head.images, newest), x.tuning.ImageAfter), 0
 	return errors.Join(err, lastErr, x.head.deleteOtherImages(&x.batch, x.past))
 }
@@ -421,27 +391,22 @@ func (x *indexer) saveImage() error {
 // timePerByte of its weight is what a text's image must save before it is worth its room on the disk.
 const timePerByte = 20 * time.Nanosecond
 
-// unloadingShare of Tuning.ImageAfter is as much replay as the next query about an idle document should wait for.
-const unloadingShare = 30
+func (x *indexer) saveImageIfDue(t *text.Doc) error {
+	// An image that later edits would soon thin out is not worth writing.
+	later := time.Duration(x.past.Version.Sum()-x.reached().Sum()) * document.Size{Patches: 1}.Time()
+	if x.head.replay <= max(longestReplay(later, x.tuning.ImageAfter), time.Duration(t.Weight())*timePerByte) {
+		return nil
+	}
+	if t == x.source.text {
+		document.Tidy(t)
+		x.source.tidyWeight = t.Weight()
+	}
+	return x.saveImage(t)
+}
 
 func (x *indexer) commit() error {
-	version := x.text.Version()
-	if x.firm != nil {
-		x.text, x.head = x.firm.text, x.firm.head
-	}
-	// An image that later edits would soon thin out is not worth writing.
-	later := time.Duration(x.past.Version.Sum()-version.Sum()) * document.Size{Patches: 1}.Time()
-	imageAfter := longestReplay(later, x.tuning.ImageAfter)
-	if x.unloading {
-		imageAfter /= unloadingShare
-	}
-	imageIsDue := x.head.replay > max(imageAfter, time.Duration(x.text.Weight())*timePerByte)
-	if imageIsDue || x.text.Weight() > x.tidyWeight*3/2 { // Purging reads the whole text, and costs more than many jobs' merging.
-		document.Tidy(x.text)
-		x.tidyWeight = x.text.Weight()
-	}
-	if imageIsDue {
-		if err := x.saveImage(); err != nil {
+	if x.hindsight != nil {
+		if err := x.saveImageIfDue(x.hindsight.Doc()); err != nil {
 			return err
 		}
 	}
@@ -451,7 +416,7 @@ func (x *indexer) commit() error {
 		}
 	}
 	x.tokens.addTo(&x.batch)
-	x.head.version, x.head.firm, x.head.sorted = x.past.VersionAt(version), x.text.Version(), x.past.VersionAt(x.past.Version)
+	x.head.version, x.head.firm, x.head.sorted = x.past.VersionAt(x.reached()), x.reached(), x.past.VersionAt(x.past.Version)
 	x.rows.putHead(&x.batch, &x.head)
 	return x.past.Tables.Disk.Commit(x.batch)
 }

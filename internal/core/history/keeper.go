@@ -19,12 +19,11 @@ type Tuning struct {
 	Keep func() time.Duration
 
 	BlockEdits uint64
-	LooseEdits uint64 // the newest, which each job indexes again; fewer than JobEdits
 	JobEdits   int
-	JobTime    time.Duration // of merging, after which a job ends however few its edits
-	FarBehind  uint64        // in edits: an index that lacks more catches up only on a quiet node, or for a query
+	JobTime    time.Duration // after which a job ends however few its edits
+	FarBehind  uint64        // in edits: an index that lacks more, and needs a replay, catches up only on a quiet node or for a query
 	ImageAfter time.Duration // of merging, between two images
-	IdleAfter  time.Duration // until a replayed text leaves memory
+	IdleAfter  time.Duration // until a replay that has come to a stop leaves memory
 }
 
 // Config is what a Keeper is made with.
@@ -46,9 +45,9 @@ type Clock struct {
 
 // Keeper keeps the indexes of one shard's documents. It is for one goroutine.
 //
-// A document is indexed at once when a query needs that. Otherwise it is indexed in the node's spare time, after every few thousand edits,
-// so that a query seldom has much to wait for. One that has had few edits, and whose history nobody reads, has no index.
-// Each document has one job at a time.
+// A document is indexed at once when a query needs that. Otherwise it is indexed in the node's spare time, well before its text lets go
+// of the versions that the index lacks, and so that a query has little to wait for. One that has had few edits,
+// and whose history nobody reads, has no index. Each document has one job at a time.
 type Keeper struct {
 	config Config
 	clock  Clock
@@ -68,28 +67,49 @@ type Keeper struct {
 type kept struct {
 	name    string
 	indexed *document.Version // nil until a job has read the head
-	text    *text.Doc         // at its firm point, or nil
-	weight  int               // that is counted for the text
-	weighed int               // what the text last weighed. It is more than the document does now, if its edits once came faster.
+	replay  replay            // while the index catches up from the log
+	weight  int               // that is counted for that, or for a job
+	weighed int               // what a replay last weighed. It is more than the document does now, if its edits once came faster.
 	failure error
 
-	tidyWeight int // as in an indexer
+	version, watermark mesh.Vector // of the document, when it last grew or was asked about
+	asked              mesh.Vector // by the queries that wait
 
-	wanted, behind bool // a query waits for it; it is to be indexed though none does
-	farBehind      bool // as its last job found
+	wanted, behind bool // a query waits for it; it may be due though none does
+	replaying      bool // its last job needed a replay, and did not catch up
 	damaged        bool // its index is to be made afresh
 	busy           bool
 	usedAt         mesh.Instant // by a query or a job
 	askedAt        mesh.Instant // by a query that had to wait
 }
 
-// mostLoad is the load up to which it is indexed in spare time. To catch up from far behind takes minutes, and the memory for
-// a flood's versions. That is left for a quiet hour, unless somebody has asked and may come back.
-func (d *kept) mostLoad() document.Load {
-	if d.farBehind && d.askedAt == 0 {
-		return document.Quiet
+func (d *kept) note(doc *document.Document) { d.version, d.watermark = doc.Version(), doc.Watermark() }
+
+// lacking counts the edits that its index is known to lack.
+func (d *kept) lacking() uint64 {
+	if d.indexed == nil {
+		return 0
 	}
-	return document.Working
+	return d.version.Sum() - min(d.indexed.Sum(), d.version.Sum())
+}
+
+// needsReplay reports whether the document's own text is known not to reach back to the index.
+func (d *kept) needsReplay() bool {
+	return d.replaying || d.indexed != nil && !d.indexed.Includes(d.watermark)
+}
+
+// mostLoad is the load up to which a document is indexed in spare time. A busy node puts that off only until it has a whole job to do,
+// since it would cost a replay later. A replay from far behind takes minutes, and the memory for a flood's versions.
+// That is left for a quiet hour, unless somebody has asked and may come back.
+func (k *Keeper) mostLoad(d *kept) document.Load {
+	isFar := d.needsReplay() && d.lacking() > k.config.Tuning.FarBehind
+	switch {
+	case isFar && d.askedAt == 0:
+		return document.Quiet
+	case isFar, d.indexed != nil && d.lacking() < uint64(k.config.Tuning.JobEdits):
+		return document.Working
+	}
+	return document.Busy
 }
 
 func NewKeeper(config Config) *Keeper { return &Keeper{config: config, byName: map[string]*kept{}} }
@@ -120,7 +140,10 @@ func (k *Keeper) Has(doc *document.Document, version mesh.Vector) (bool, error) 
 		return true, nil
 	}
 	err := d.failure
-	d.askedAt = k.clock.Now
+	d.note(doc)
+	if d.askedAt = k.clock.Now; !d.wanted {
+		d.asked = version
+	}
 	d.wanted, d.failure, k.ready = err == nil, nil, true
 	return false, err
 }
@@ -132,6 +155,12 @@ func (k *Keeper) IsFarFrom(name string, version mesh.Vector) bool {
 		indexed = i.Sum()
 	}
 	return version.Sum() > indexed+uint64(k.config.Tuning.JobEdits)
+}
+
+// NeedsLongReplay reports whether a document's index is known to need more than one job, and edits that its text does not tell of. Call Has first.
+func (k *Keeper) NeedsLongReplay(name string) bool {
+	d := k.get(name)
+	return d.needsReplay() && d.lacking() > uint64(k.config.Tuning.JobEdits)
 }
 
 // Remake has a document's index made afresh, because one of its rows is damaged.
@@ -151,7 +180,11 @@ func (k *Keeper) Advance(docs *document.Set, clock Clock, tick bool) {
 	}
 	k.ready = false
 	for _, name := range docs.TakeGrown() {
-		k.get(name).behind = true
+		if doc := docs.Get(name); doc != nil {
+			d := k.get(name)
+			d.note(doc)
+			d.behind = true
+		}
 	}
 	k.docs = slices.DeleteFunc(k.docs, func(d *kept) bool {
 		if d.busy || k.advance(docs, d) {
@@ -169,26 +202,21 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 	now, idleAfter := k.clock.Now, k.config.Tuning.IdleAfter
 	idle := now.Sub(d.usedAt) >= idleAfter
 	d.wanted = d.wanted && !idle
-	unloading := idle && d.text != nil && !d.behind
-	due := unloading || d.behind && !k.tooEarlyFor(d)
-	if d.wanted || due && k.config.Node.Spare.Available(d.mostLoad(), now) {
-		k.index(docs, d, unloading)
+	due := d.behind && !k.isTooEarly()
+	if d.wanted || due && k.config.Node.Spare.Available(k.mostLoad(d), now) {
+		k.index(docs, d)
 	}
 	awaited := now.Sub(d.askedAt) < idleAfter/6 // A client that gave up waiting will be back.
-	overdue := now.Sub(d.usedAt) >= 2*idleAfter // There has been no spare time to unload it.
 	inTheWay := !k.config.Node.RoomToReplay(d.weight, d.weight, false) || !d.wanted && k.config.Node.ReplayRoomIsAwaited(now)
-	if d.text != nil && (overdue || !awaited && inTheWay) {
-		d.text = nil
+	if d.replay.text != nil && (idle || !awaited && inTheWay) {
+		d.replay = replay{}
 		k.weigh(d, 0)
 	}
-	return !idle || d.busy || d.behind || d.text != nil
+	return !idle || d.busy || d.behind
 }
 
-// tooEarlyFor reports whether a job would have to replay seconds of edits to make its text,
-// while a replica that has just started or moved needs the processors itself.
-func (k *Keeper) tooEarlyFor(d *kept) bool {
-	return d.text == nil && k.clock.Now.Since(k.opened) < k.config.Tuning.IdleAfter/4
-}
+// isTooEarly is true while a replica that has just started or moved needs the processors itself.
+func (k *Keeper) isTooEarly() bool { return k.clock.Now.Since(k.opened) < k.config.Tuning.IdleAfter/4 }
 
 func (k *Keeper) weigh(d *kept, weight int) {
 	if !k.closed.Load() {
@@ -197,14 +225,11 @@ func (k *Keeper) weigh(d *kept, weight int) {
 	}
 }
 
-// begin gives a job a document's past and the memory to replay it, or returns nil if it must wait for either.
-func (k *Keeper) begin(docs *document.Set, d *kept) *document.Past {
-	doc := docs.Get(d.name)
-	if doc == nil {
-		d.wanted, d.behind = false, false
-		return nil
-	}
-	weight := max(d.weighed, doc.Weight()) + min(doc.Weight(), 2*jobBytes)
+func (d *kept) replayWeight(doc *document.Document) int { return max(d.weighed, doc.Weight()) }
+
+// begin gives a job a document's past and memory for a text of some weight, or returns nil if it must wait for either.
+func (k *Keeper) begin(docs *document.Set, doc *document.Document, d *kept, weight int) *document.Past {
+	weight += min(doc.Weight(), 2*jobBytes)
 	room := k.config.Node.RoomToReplay(d.weight, weight, d.wanted)
 	if !room && d.wanted {
 		k.config.Node.AwaitReplayRoom(k.clock.Now)
@@ -230,31 +255,73 @@ func (k *Keeper) stopped() error {
 	return nil
 }
 
-// end takes back a document from its job. The text may be nil.
-func (k *Keeper) end(d *kept, t *text.Doc) {
-	d.busy, d.text, d.usedAt, k.ready = false, t, k.clock.Now, true
-	if t == nil {
+// end takes back a document from its job.
+func (k *Keeper) end(d *kept, r replay) {
+	d.busy, d.replay, d.usedAt, k.ready = false, r, k.clock.Now, true
+	if r.text == nil {
 		k.weigh(d, 0)
 	} else {
-		d.weighed = t.Weight()
+		d.weighed = r.text.Weight()
 		k.weigh(d, d.weighed)
 	}
 }
 
-// index starts a job. If there is no memory for one that nobody waits for, the document's next few thousand edits will bring it up again.
-func (k *Keeper) index(docs *document.Set, d *kept, unloading bool) {
-	d.behind = false
-	past := k.begin(docs, d)
-	if past == nil {
+// windowShare of a text's versions must be new before a job that nobody waits for is worth its while, since it reads them all.
+const windowShare = 8
+
+// prepare returns nil if no job is to start now. If there is no memory for one that nobody waits for, the document's next edits will bring it up again.
+func (k *Keeper) prepare(docs *document.Set, doc *document.Document, d *kept) *indexer {
+	d.note(doc)
+	x := &indexer{tuning: k.config.Tuning, stopwatch: k.config.Node.Stopwatch, onlyHead: d.indexed == nil}
+	var live *text.Doc
+	weight := 0
+	switch {
+	case x.onlyHead, !d.indexed.Includes(d.watermark) && d.lacking() > uint64(x.tuning.JobEdits):
+	case !d.wanted && !doc.IsResident() && !d.needsReplay() && d.lacking() < uint64(x.tuning.JobEdits):
+		d.behind = false
+		return nil
+	default:
+		var err error // A text that cannot be loaded leaves it to a replay.
+		if live, err = docs.Text(doc, d.asked.Join(d.indexed.Vector).Meet(d.version)); live == nil && err == nil {
+			k.ready = true
+			return nil
+		}
+	}
+	if d.behind = false; live != nil && !d.wanted && !d.needsReplay() && d.lacking() < min(live.Window()/windowShare, uint64(x.tuning.JobEdits)) {
+		return nil
+	}
+	if live != nil {
+		weight = live.ThawWeight()
+	}
+	mayReplay := !x.onlyHead && (live == nil || d.needsReplay())
+	if mayReplay {
+		weight += d.replayWeight(doc)
+	}
+	if x.past = k.begin(docs, doc, d, weight); x.past == nil {
+		return nil
+	}
+	x.source, d.replay = source{past: x.past, replay: d.replay, mayReplay: mayReplay}, replay{}
+	if live != nil {
+		x.source.live, x.past.Version = live.Freeze(), live.Version()
+	}
+	return x
+}
+
+// index starts a job, if one can start.
+func (k *Keeper) index(docs *document.Set, d *kept) {
+	doc := docs.Get(d.name)
+	if doc == nil {
+		d.wanted, d.behind = false, false
 		return
 	}
-	stopwatch := k.config.Node.Stopwatch
-	x := &indexer{past: past, tuning: k.config.Tuning, stopwatch: stopwatch, text: d.text, tidyWeight: d.tidyWeight, unloading: unloading}
-	x.mayCatchUp = d.wanted || d.farBehind
 	if d.damaged {
-		x.afresh, d.damaged, d.indexed = true, false, nil
+		d.indexed = nil
 	}
-	d.text = nil
+	x, stopwatch := k.prepare(docs, doc, d), k.config.Node.Stopwatch
+	if x == nil {
+		return
+	}
+	x.afresh, d.damaged = d.damaged, false
 	inSpareTime := !d.wanted
 	if inSpareTime {
 		k.config.Node.Spare.Begin()
@@ -282,14 +349,18 @@ func (k *Keeper) endSpareTime(took time.Duration) {
 
 // finish leaves it to the replica's own reads and writes to find that a disk has failed. An index can do it no harm.
 func (k *Keeper) finish(d *kept, x *indexer, err error) {
-	if err == nil {
+	if x.source.live != nil {
+		x.source.live.Release()
+	}
+	if d.indexed = nil; err == nil {
 		d.indexed = new(x.head.version) // A pointer into x would keep all the job's memory.
-		d.behind = d.behind || !x.head.version.Includes(x.past.Version)
-		d.tidyWeight, d.farBehind = x.tidyWeight, x.isFarBehind()
-		k.end(d, x.text)
+	}
+	hasMore := err == nil && !x.head.version.Includes(x.past.Version)
+	d.behind, d.replaying = d.behind || hasMore, hasMore && x.source.neededReplay
+	if d.replaying {
+		k.end(d, x.source.replay)
 	} else {
-		d.indexed = nil
-		k.end(d, nil)
+		k.end(d, replay{})
 	}
 	if d.wanted && !errors.Is(err, errAhead) {
 		d.failure = err

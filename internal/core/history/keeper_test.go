@@ -8,8 +8,8 @@ import (
 	"time"
 	"weak"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
 )
 
@@ -27,10 +27,10 @@ func (r *rig) editSteadily(count int) {
 	}
 }
 
-func TestABusyNodeIndexesOnlyForAQueryAndCatchesUpLater(t *testing.T) {
+func TestABusyNodeIndexesLessThanAJobOnlyForAQueryAndCatchesUpLater(t *testing.T) {
 	r := newRig(t, 0)
 	r.setLoad(document.Busy)
-	r.keeper.config.Tuning.JobEdits = 100
+	r.keeper.config.Tuning.JobEdits = 121
 	r.editSteadily(120)
 	if indexed := r.head().version.Sum(); indexed != 0 {
 		t.Fatalf("%d edits were indexed unasked", indexed)
@@ -39,9 +39,6 @@ func TestABusyNodeIndexesOnlyForAQueryAndCatchesUpLater(t *testing.T) {
 
 	r.editSteadily(60)
 	r.pass(time.Hour)
-	if r.keeper.get(r.doc.Name()).text != nil {
-		t.Error("the second text stays in memory while it cannot be used")
-	}
 	r.setLoad(document.Working)
 	r.pass(time.Second)
 	if indexed := r.head().version.Vector; indexed != r.doc.Version() {
@@ -57,6 +54,7 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 		r := newRig(t, 0)
 		r.setLoad(document.Busy)
 		r.editSteadily(200)
+		r.refill()
 		r.setLoad(document.Working)
 		r.pass(time.Hour)
 		if indexed := r.head().version.Sum(); indexed != 0 {
@@ -70,25 +68,50 @@ func TestAnIndexThatIsFarBehindWaitsForAQuietNodeOrForOneQuery(t *testing.T) {
 	}
 }
 
-// A request can wait for some six jobs, of half a second each. After a flood or a refill, the index needs one for every JobEdits of the whole history.
-func TestBugARangesHistoryWaitsForItsWholeIndex(t *testing.T) {
-	known.Bug(t, "known-31", "the first query had to wait for")
-	r := newRig(t, 0)
-	r.setLoad(document.Busy)
-	r.editSteadily(20 * r.keeper.config.Tuning.JobEdits)
-	jobs := 0
-	for ; jobs < 1000; jobs++ {
+// jobsToAnswer counts those that a query waits for.
+func (r *rig) jobsToAnswer() (jobs int) {
+	r.load(r.doc.Version())
+	for ; ; jobs++ {
 		has, err := r.keeper.Has(r.doc, r.doc.Version())
 		if r.must(err); has {
-			break
+			return jobs
 		}
 		r.keeper.Advance(r.docs, r.clock, true)
 		run := r.jobs[0]
-		r.jobs = r.jobs[1:]
+		r.jobs = slices.Delete(r.jobs, 0, 1)
 		run().Then()
 	}
-	if jobs > 6 {
+}
+
+// A request can wait for some three jobs, of a second each.
+func TestAfterAFloodARangesHistoryHasLittleToWaitFor(t *testing.T) {
+	r := newRig(t, 0)
+	r.setLoad(document.Busy)
+	r.editSteadily(20 * r.keeper.config.Tuning.JobEdits)
+	if jobs := r.jobsToAnswer(); jobs > 3 {
 		t.Errorf("the first query had to wait for %d jobs", jobs)
+	}
+}
+
+// forbidReplays fails the test if a job of the Keeper's comes to need one.
+func (r *rig) forbidReplays() {
+	r.keeper.config.Start = func(class job.Class, run func() job.Result) {
+		if r.keeper.get(r.doc.Name()).needsReplay() {
+			r.Fatalf("at %v, the index needs a replay", r.doc.Version())
+		}
+		r.start(class, run)
+	}
+}
+
+func TestASiteThatKeepsUpMergesNoEditForItsIndex(t *testing.T) {
+	for _, load := range []document.Load{document.Quiet, document.Working, document.Busy} {
+		r := newRig(t, 0)
+		r.window = 4 * r.keeper.config.Tuning.JobEdits // as on a real node
+		r.setLoad(load)
+		r.forbidReplays()
+		r.editSteadily(420)
+		r.wantEntries(r.list(r.reader(), Query{}), r.made)
+		r.wantVersions(r.reader(), r.versions[400:])
 	}
 }
 
@@ -111,6 +134,8 @@ func TestAJobEndsSoonHoweverSlowItsEdits(t *testing.T) {
 	for _, closes := range []bool{false, true} {
 		r := newRig(t, 0)
 		r.editSteadily(25)
+		r.load(r.doc.Version())
+		r.keeper.get(r.doc.Name()).indexed = new(document.Version)
 		var elapsed time.Duration
 		r.node.Stopwatch = func() time.Duration {
 			elapsed += 250 * time.Millisecond
@@ -130,36 +155,34 @@ func TestAJobEndsSoonHoweverSlowItsEdits(t *testing.T) {
 	}
 }
 
-func TestAnOccasionalEditDoesNotKeepTheSecondTextInMemory(t *testing.T) {
-	r := newRig(t, 0)
-	r.editSteadily(55)
-	r.reader()
-	for range 4 {
-		r.pass(20 * time.Second)
-		r.editSteadily(1)
+// replayPartly leaves an index that is far behind with a replay under way, on a node that has no time to go on with it.
+func (r *rig) replayPartly() *kept {
+	r.setLoad(document.Busy)
+	r.editSteadily(200)
+	r.refill()
+	r.keeper.Has(r.doc, r.doc.Version())
+	r.pass(0)
+	r.keeper.Has(r.doc, r.doc.Version())
+	r.pass(0)
+	d := r.keeper.get(r.doc.Name())
+	if d.replay.text == nil || !r.keeper.NeedsLongReplay(d.name) {
+		r.Fatal("there is no replay")
 	}
-	if r.keeper.get(r.doc.Name()).text != nil {
-		t.Error("the second text is still in memory")
-	}
-	r.wantEntries(r.list(r.reader(), Query{}), r.made)
+	return d
 }
 
-func TestATextThatIsNoLongerCountedIsFreed(t *testing.T) {
-	r := newRig(t, 0)
-	r.editSteadily(55)
-	r.reader()
-	r.setLoad(document.Busy)
-	second := weak.Make(r.keeper.get(r.doc.Name()).text)
-	if second.Value() == nil {
-		t.Fatal("a query left no second text")
+func TestAReplayIsFreedOnceItHasCaughtUpOrComeToAStop(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"caught up": func(r *rig) { r.jobsToAnswer() },
+		"stopped":   func(r *rig) { r.pass(time.Minute) },
+	} {
+		r := newRig(t, 0)
+		replayed := weak.Make(r.replayPartly().replay.text)
+		end(r)
+		if runtime.GC(); replayed.Value() != nil || r.keeper.get(r.doc.Name()).weight != 0 {
+			t.Errorf("%s: something still holds or counts the text", name)
+		}
 	}
-	r.editSteadily(60)
-	r.pass(2 * time.Minute)
-	runtime.GC()
-	if second.Value() != nil {
-		t.Error("something still holds the second text")
-	}
-	runtime.KeepAlive(r)
 }
 
 func TestOldImagesAreThinnedOut(t *testing.T) {
@@ -185,7 +208,7 @@ func TestOldImagesAreThinnedOut(t *testing.T) {
 
 func TestAThinnedImageLeavesTheDisk(t *testing.T) {
 	r := newRig(t, 0)
-	r.keeper.config.Tuning.ImageAfter = 5 * time.Millisecond
+	r.keeper.config.Tuning.ImageAfter = 200 * time.Microsecond
 	r.keeper.config.Tuning.JobEdits = 5
 	for range 10 {
 		r.editSteadily(15)
@@ -227,16 +250,12 @@ func TestAHeavyHistoryDoesNotWaitForATinyOneThatIsBeingRead(t *testing.T) {
 
 func TestATextThatNobodyWaitsForLeavesWhenAReplayLacksRoom(t *testing.T) {
 	r := newRig(t, 1)
-	r.editMany(50)
-	r.reader()
-	r.pass(20 * time.Second)
-	r.reader()
-	kept := r.keeper.get("contract")
-	if kept.text == nil {
+	kept := r.replayPartly()
+	if r.pass(20 * time.Second); kept.replay.text == nil {
 		t.Fatal("it left though there was room")
 	}
 	r.node.AwaitReplayRoom(r.clock.Now)
-	if r.pass(0); kept.text != nil {
-		t.Error("it stays for as long as its history is read")
+	if r.pass(0); kept.replay.text != nil {
+		t.Error("it stays")
 	}
 }

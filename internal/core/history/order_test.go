@@ -155,18 +155,16 @@ func TestByOneClockTheHistoryIsNewestFirst(t *testing.T) {
 	}
 }
 
-func TestAnEditAmongTheLooseOnesNeedsNoNewText(t *testing.T) {
+func TestAnEditThatBelongsBeforeIndexedOnesNeedsNoReplay(t *testing.T) {
 	r := newRig(t, 0)
 	r.editSteadily(40)
 	r.reader()
-	second, seen := r.keeper.get(r.doc.Name()).text, r.text.Version()
+	r.forbidReplays()
+	seen := r.text.Version()
 	for site := range mesh.Everyone.All() {
 		stamp := r.clock.Wall.Add(time.Second).UnixMilli() - int64(site)
 		r.apply(document.Edit{UnixMS: stamp, Edit: text.Edit{Site: site, Base: seen, Seen: seen, Key: uint64(site), Patches: []text.Patch{{Insert: "x"}}}})
 		r.reader()
-	}
-	if r.keeper.get(r.doc.Name()).text != second {
-		t.Error("the second text was made again")
 	}
 }
 

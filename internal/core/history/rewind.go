@@ -4,34 +4,10 @@ import (
 	"errors"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
-	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// An edit that arrives may belong before some that are indexed already, and then changes what those did.
-// A text cannot take an edit back. So the last edits are loose: they are merged into a fork of the text, and every job indexes them again.
-// The rest are firm. For an edit that belongs even before those, the text is made again from an image, which is slow and rare.
-
-// firmPoint is what a job had when it came to the loose edits.
-type firmPoint struct {
-	text *text.Doc
-	head head
-}
-
-// forkIfLoose is called before each edit is merged. A large one is never loose, nor is what comes before it.
-func (x *indexer) forkIfLoose(e *document.Edit) {
-	version := x.text.Version()
-	switch {
-	case e.Payload != nil:
-		x.firm = nil
-	case x.firm == nil && x.past.Version.Sum()-version.Sum() <= x.tuning.LooseEdits:
-		x.firm = &firmPoint{x.text, x.head}
-		x.text, x.spent = x.text.Fork(), spent{}
-		x.startBlock()
-	}
-}
-
-// rewind takes out the loose edits, and the blocks among whose edits a new one may belong.
+// rewind takes out the blocks among whose edits a new one may belong. It would change what those did.
 func (x *indexer) rewind() error {
 	firm := x.head.firm
 	order := x.past.InOrder(firm, x.past.Version)

@@ -32,10 +32,10 @@ func isInWord(r rune) bool {
 	return unicode.In(r, unicode.Letter, unicode.Digit, unicode.Mark) && !unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai)
 }
 
-// wordEndsOf is for a keystroke that has just had its one effect on a text.
-func wordEndsOf(t *text.Doc, f effect, p Patch) wordEnds {
+// wordEndsOf is for a keystroke that has just been passed, and has had one effect.
+func wordEndsOf(h *text.Hindsight, f effect, p Patch) wordEnds {
 	start := max(f.at-maxWordChars, 0)
-	around := []rune(t.Slice(t.Version(), start, f.at+f.inserted+maxWordChars))
+	around := []rune(h.Doc().Slice(h.Version(), start, f.at+f.inserted+maxWordChars))
 	before, after := around[:f.at-start], around[f.at-start+f.inserted:]
 	from, to := len(before), 0
 	for from > 0 && isInWord(before[from-1]) {

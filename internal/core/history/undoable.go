@@ -44,11 +44,11 @@ type forRevert struct {
 	fact   string // an encoded TakenBack, if any
 }
 
-// forRevertOf is for an edit that is about to be applied to a text.
-func forRevertOf(e *document.Edit, t *text.Doc) (r forRevert) {
+// forRevertOf is for an edit that a Hindsight is about to pass.
+func forRevertOf(e *document.Edit, h *text.Hindsight) (r forRevert) {
 	r.fact = e.Facts[document.FactTakesBack]
-	if replaced, err := sheet.DecodeReplaced(e.Before); e.Before != "" && err == nil && t.Fits(&e.Edit) {
-		r.before, r.since = e.Before, replaced.Since(t, e.Base)
+	if replaced, err := sheet.DecodeReplaced(e.Before); e.Before != "" && err == nil && h.Fits(&e.Edit) {
+		r.before, r.since = e.Before, replaced.Since(h, e.Base)
 	}
 	return r
 }

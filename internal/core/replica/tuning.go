@@ -52,10 +52,10 @@ var Standard = Tuning{
 	Tuning: document.Tuning{
 		WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,
 		IdleAfter: time.Minute, InlineTime: 500 * time.Microsecond, MinReplay: 10 * time.Millisecond, ChunkBytes: chunk.Size, MaxBacklog: 5000,
-		GrowthEdits: 2048, ShortEdits: 8192,
+		GrowthEdits: 1024, ShortEdits: 8192,
 	},
 	History: history.Tuning{
-		BlockEdits: 512, LooseEdits: 1024, JobEdits: 16_384, JobTime: 500 * time.Millisecond, FarBehind: 250_000,
+		BlockEdits: 512, JobEdits: 65_536, JobTime: time.Second, FarBehind: 250_000,
 		ImageAfter: 3 * time.Second, IdleAfter: time.Minute,
 	},
 

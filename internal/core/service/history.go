@@ -17,6 +17,8 @@ type History struct {
 	Unindexed bool // only a text is wanted, which needs no index
 	// OrFromLog means that the log will do, if the index is far behind.
 	OrFromLog bool
+	// IfReady gives ErrHistoryUnready at once, in the place of a long wait for the history to be copied or replayed.
+	IfReady bool
 }
 
 // Past is a document's history. It may be used on any goroutine.
@@ -66,6 +68,7 @@ func (p *Past) Verdicts(v *Verdict) (held []review.Act, err error) {
 }
 
 var (
+	ErrHistoryUnready = problem.New(problem.Behind, "this site does not have this document's history ready: try again, or at another site")
 	errCopyingHistory = problem.New(problem.Behind, "this site is still copying this document's history: try again, or at another site")
 	errIndexing       = problem.New(problem.Behind, "this site is still indexing this document's history: try again, or at another site")
 )
@@ -94,6 +97,8 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 	past := s.state.Docs.Past(d)
 	if d.TextGivenUp() {
 		return s.awaitText(c, d.WhyGivenUp())
+	} else if past == nil && h.IfReady {
+		return s.refuse(c, ErrHistoryUnready)
 	} else if past == nil {
 		return errCopyingHistory
 	}
@@ -103,6 +108,8 @@ func (h *History) try(s *Service, c *call) *problem.Error {
 		fromLog = !indexed && h.OrFromLog && s.history.IsFarFrom(d.Name(), *c.atLeast)
 		if err != nil && !fromLog {
 			return s.refuse(c, problem.New(problem.Recovering, "this site cannot index this document's history: try another site, and tell the operator. %v", err))
+		} else if !indexed && !fromLog && h.IfReady && s.history.NeedsLongReplay(d.Name()) {
+			return s.refuse(c, ErrHistoryUnready)
 		} else if !indexed && !fromLog {
 			return errIndexing
 		}

@@ -7,39 +7,27 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Since is what Trail.Take needs of the changes from an edit's base to a document's newest text, to which the edit is about to be applied.
+// Since is what Trail.Take needs of the changes from an edit's base to the version that a Hindsight has reached, just before that edit.
 // It is exact for the characters that the edit names, and has all others as replaced. So it costs nothing for what has changed elsewhere.
-func (r Replaced) Since(d *text.Doc, base mesh.Vector) (since []Change) {
-	if base == d.Version() {
+func (r Replaced) Since(h *text.Hindsight, base mesh.Vector) (since []Change) {
+	if base == h.Version() {
 		return nil
 	}
-	length, next, shift := d.Len(base), 0, 0
+	length, next, shift := h.Doc().Len(base), 0, 0
 	keep := func(from, to, now int) {
 		if from > next || now != from+shift {
 			since = append(since, Change{At: next, Deleted: from - next, Inserted: now - next - shift})
 		}
 		next, shift = to, now-from
 	}
-	var search func(from, to int)
-	search = func(from, to int) {
-		switch {
-		case from >= to:
-		case d.Unchanged(base, from, to):
-			keep(from, to, d.Locate(base, from))
-		case to-from == 1:
-		case d.Locate(base, from) == d.Locate(base, to-1): // Only the last can be left.
-			search(to-1, to)
-		default:
-			search(from, (from+to)/2)
-			search((from+to)/2, to)
-		}
-	}
 	searched := 0
 	for _, span := range r.named() {
-		search(max(span.From, searched), min(span.To, length))
+		for s := range h.Survivors(base, max(span.From, searched), min(span.To, length)) {
+			keep(s.From, s.To, s.At)
+		}
 		searched = max(searched, span.To)
 	}
-	keep(length, length, d.Len(d.Version()))
+	keep(length, length, h.Doc().Len(h.Version()))
 	return since
 }
 

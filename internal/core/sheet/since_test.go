@@ -45,7 +45,7 @@ func TestSinceFollowsTheCharactersThatAnEditNames(t *testing.T) {
 		p, from, to := sheet.NewPlan(sheet.Live(d, base), "late", 1), r.IntN(25), 30+r.IntN(31)
 		p.Replace(30, to, sheet.Slice{})
 		p.Paint(from, from+5, "italic", "true")
-		since := p.Replaced().Since(d, base)
+		since := p.Replaced().Since(d.LookBack(d.Version()), base)
 		for char := range 61 {
 			isNamed := from <= char && char < from+5 || 30 <= char && char < to || char == 60
 			if got, want := placeAfter(since, char), placeAfter(whole, char); isNamed && got != want {

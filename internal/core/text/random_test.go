@@ -138,27 +138,6 @@ func (w *world) step(s mesh.Site) {
 	if w.valueRand.IntN(40) == 0 {
 		w.checkAllVersions(s)
 	}
-	if n := len(w.logs[s]); n%4 == 0 {
-		w.fork(s, n%8 == 0)
-	}
-}
-
-// fork has a site go on with a fork, or else with the original after the fork has had edits and been purged.
-func (w *world) fork(s mesh.Site, keep bool) {
-	fork := w.sites[s].doc.Fork()
-	if keep {
-		w.sites[s].doc = fork
-		return
-	}
-	for i := range 5 {
-		v := fork.Version()
-		at := fork.Len(v) * i / 5
-		patch := Patch{At: at, Delete: min(3, fork.Len(v)-at), Insert: "only in the fork"}
-		values := w.someValues([]Patch{patch}, fork.Len(v))
-		fork.Apply(&Edit{Site: mesh.Site(i % mesh.Sites), Base: v, Seen: v, Key: uint64(i), Author: Author{Name: "fork"}, Patches: []Patch{patch}, Values: values})
-	}
-	fork.Settle(fork.Version())
-	tidyAll(fork)
 }
 
 // usable picks a version that site s can read, and that includes floor.

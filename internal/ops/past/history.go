@@ -12,7 +12,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -89,17 +88,17 @@ func parseHistoryCursor(after string) (*historyCursor, error) {
 	return c, nil
 }
 
-func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (HistoryPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
-	defer cancel()
-	page, err := o.listHistory(ctx, q, q.Range == nil && !q.Refusals && !q.Runs)
+func (o *Ops) history(ctx context.Context, q HistoryQuery, ifReady bool) (HistoryPage, error) {
+	request := replica.History{Doc: q.Doc, Fresh: q.Fresh, IfReady: ifReady, OrFromLog: q.Range == nil && !q.Refusals && !q.Runs}
+	page, err := o.listHistory(ctx, q, request)
 	if errors.Is(err, history.ErrNeedsIndex) {
-		return o.listHistory(ctx, q, false)
+		request.OrFromLog = false
+		return o.listHistory(ctx, q, request)
 	}
 	return page, err
 }
 
-func (o *Ops) listHistory(ctx context.Context, q HistoryQuery, orFromLog bool) (page HistoryPage, err error) {
+func (o *Ops) listHistory(ctx context.Context, q HistoryQuery, request replica.History) (page HistoryPage, err error) {
 	came := time.Now()
 	cursor, err := parseHistoryCursor(q.After)
 	if err != nil {
@@ -111,7 +110,7 @@ func (o *Ops) listHistory(ctx context.Context, q HistoryQuery, orFromLog bool) (
 	if q.At != "" {
 		q.After = q.At
 	}
-	request := replica.History{Doc: q.Doc, After: q.After, Fresh: q.Fresh, OrFromLog: orFromLog}
+	request.After = q.After
 	asOf, err := o.work.WithHistory(ctx, q.Caller, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
 		r.MarkNames(q.MarkNames)
 		listed, list := r.Version(), r.List

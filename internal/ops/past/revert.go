@@ -45,10 +45,10 @@ type Reverted struct {
 // maxReverts is the most suggestions for one request. Beyond it, each has several patches.
 const maxReverts = 1000
 
-// revertHere logs two edits. The suggestions are for the newest version, so a request's copies at two sites may come to different suggestions, and cannot be one edit.
+// revert logs two edits. The suggestions are for the newest version, so a request's copies at two sites may come to different suggestions, and cannot be one edit.
 // The first edit only ties the client's ID to the request. The second has the suggestions, under an ID that follows from the client's.
 // Of different contents under that ID one is applied, as for any edit, and an attempt that loses knows that another has done its work.
-func (o *Ops) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
+func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, error) {
 	idsGivenUp, err := o.reviews.HasGivenUpIDs(ctx, r.Doc, r.ID+review.RevertInfix+"1")
 	if err != nil {
 		return Reverted{}, err
@@ -56,7 +56,8 @@ func (o *Ops) revertHere(ctx context.Context, r Reversion) (Reverted, error) {
 	var undoing history.Undoing
 	var base string
 	made, sure := false, true
-	_, err = o.work.WithHistory(ctx, r.Caller, replica.History{Doc: r.Doc, After: r.Base, Fresh: true}, func(ctx context.Context, past *service.Past, index *history.Reader) error {
+	request := replica.History{Doc: r.Doc, After: r.Base, Fresh: true, IfReady: ifReady}
+	_, err = o.work.WithHistory(ctx, r.Caller, request, func(ctx context.Context, past *service.Past, index *history.Reader) error {
 		base = past.NameOf(index.Version())
 		if idsGivenUp {
 			var err error

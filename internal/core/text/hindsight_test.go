@@ -1,0 +1,86 @@
+package text
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// The sites retry, purge and restart. The oracle merges the same edits in another order, and never purges.
+func TestHindsightGivesWhatMergingInThatOrderDoes(t *testing.T) {
+	t.Parallel()
+	compared := 0
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4 && !t.Failed(); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, random := newWorld(t, seed), rand.New(rand.NewPCG(seed, 2))
+			defer w.readers.Wait()
+			for step := range 90 {
+				if w.step(mesh.Site(w.IntN(mesh.Sites))); step%30 == 29 {
+					compared += w.checkHindsight(w.sites[random.IntN(mesh.Sites)].doc.Freeze().Thaw(), random)
+				}
+			}
+			w.converge() // No copy has harmed its original.
+		})
+	}
+	if compared == 0 {
+		t.Error("nothing was compared")
+	}
+	t.Log(compared, "edits were compared")
+}
+
+// someOrderOf gives a version's edits in an order in which a site could have applied them.
+func (w *world) someOrderOf(version mesh.Vector, random *rand.Rand) (edits []*Edit) {
+	for reached := w.start; reached != version; {
+		s := random.IntN(mesh.Sites)
+		if next := w.logs[s][reached[s]-w.start[s]:]; reached[s] < version[s] && reached.Includes(next[0].Seen) {
+			edits = append(edits, next[0])
+			reached[s]++
+		}
+	}
+	return edits
+}
+
+func (w *world) checkHindsight(d *Doc, random *rand.Rand) (compared int) {
+	edits, oracle := w.someOrderOf(d.Version(), random), newDoc(w.start, &defaultLimits)
+	isTooOld := func(e *Edit) bool { return !e.Base.Includes(d.Watermark()) }
+	for ; slices.ContainsFunc(edits, isTooOld); edits = edits[1:] {
+		oracle.Apply(edits[0])
+	}
+	h := d.LookBack(oracle.Version())
+	for _, e := range edits {
+		before, change := oracle.Version(), oracle.Apply(e)
+		want := Outcome{Rejected: change.Rejected, SetsValues: change.SetsValues, PinKinds: change.PinKinds}
+		for _, p := range change.Patches {
+			want.Splices = append(want.Splices, Splice{p.At, p.Delete, utf8.RuneCountInString(p.Insert)})
+			want.Deleted = append(want.Deleted, oracle.Slice(before, p.At, p.At+p.Delete)...)
+		}
+		if reaches, got := h.Reaches(e), h.Pass(e); !reaches || fmt.Sprint(*got) != fmt.Sprint(want) {
+			w.Fatalf("%+v\ngives %+v\nwant  %+v", e, *got, want)
+		}
+		w.checkPlaces(h, oracle, e.Base)
+		if random.IntN(10) == 0 {
+			h.to = h.version // as after gatheredEdits
+		}
+	}
+	return len(edits)
+}
+
+func (w *world) checkPlaces(h *Hindsight, oracle *Doc, base mesh.Vector) {
+	survived := map[int]int{}
+	for s := range h.Survivors(base, 0, oracle.Len(base)) {
+		for char := s.From; char < s.To; char++ {
+			survived[char] = s.At + char - s.From
+		}
+	}
+	for char := range oracle.Len(base) {
+		want := oracle.Locate(base, char)
+		at, survives := survived[char]
+		if got := h.Locate(base, char); got != want || survives != oracle.Unchanged(base, char, char+1) || survives && at != want {
+			w.Fatalf("character %d of %v is at %d, and not %d. It survives: %v, at %d", char, base, got, want, survives, at)
+		}
+	}
+}
