@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/lab"
 )
 
 func history() *Scenario {
-	s := newScenario("history", "After 3,600,000 edits, and beside Peak: pages of one clause's history and of one author's, and old versions")
+	s := newScenario("history", "After 3,600,000 edits, and beside Peak: pages of one clause's history and of one author's, old versions, and a refilled site's first pages")
 	edits := s.Flags.Int("edits", 3_600_000, "the edits to make first")
 	pages := s.Flags.Int("pages", 100, "how many pages of each kind to time")
 	s.play = func(ctx context.Context, r *run) error {
@@ -26,15 +27,44 @@ func history() *Scenario {
 			return err
 		}
 		w, err := r.during(ctx, "beside the queries", func() error { return r.queryHistory(ctx, *pages) })
-		r.show(w)
-		return err
+		if r.show(w); err != nil || r.lab == nil {
+			return err
+		}
+		return r.queryAfterRefill(ctx)
 	}
 	return s
 }
 
+const clauseLength = 300
+
+// queryAfterRefill wipes a site, and times its first pages from when it serves the text again.
+func (r *run) queryAfterRefill(ctx context.Context) error {
+	o, err := r.newOutage("wipe", lab.Northmoor)
+	if err == nil {
+		_, err = o.begin(ctx)
+	}
+	if err == nil {
+		_, err = o.comeBack(ctx)
+	}
+	timePage := func(name string, filter client.HistoryFilter, part *client.Range) {
+		if began := time.Now(); err == nil {
+			for _, err = range o.site.client.History(ctx, r.docs[0].name, filter, client.ReadOptions{Range: part}) {
+				break
+			}
+			r.figure(name, millis(time.Since(began)))
+		}
+	}
+	timePage("refilled_author_page_ms", client.HistoryFilter{Author: r.hired[0].name}, nil)
+	timePage("refilled_clause_page_ms", client.HistoryFilter{}, &client.Range{To: clauseLength})
+	if err == nil {
+		_, err = r.awaitFullCopy(ctx, o.site)
+	}
+	timePage("replaying_clause_page_ms", client.HistoryFilter{}, &client.Range{To: clauseLength})
+	return err
+}
+
 // queryHistory asks at each site in turn. Most clauses are seldom edited, so the search for their page goes through the whole history.
 func (r *run) queryHistory(ctx context.Context, pages int) error {
-	const clauseLength = 300
 	doc := r.docs[0].name
 	now, err := r.sites[0].client.Read(ctx, doc, client.ReadOptions{Range: &client.Range{}})
 	if err != nil {

@@ -285,6 +285,10 @@ func (b *block) entry(index int) *Entry {
 
 // copiesOf finds the block's last entry with an ID, and gives its number at its site together with those of its earlier copies.
 func (b *block) copiesOf(id string, s *steps) (copies mesh.Vector) {
+	sought := []byte(id)
+	if !slices.ContainsFunc(b.entries, func(entry []byte) bool { return bytes.Contains(entry, sought) }) {
+		return copies
+	}
 	s.decode(b.trace)
 	reached := b.from
 	for _, edit := range s.list {

@@ -130,7 +130,7 @@ func addExpiry(batch *kv.Batch, past *document.Past, cutoff document.Cutoff) err
 	if err != nil || start == (mesh.Vector{}) {
 		return err
 	}
-	if !h.firm.Includes(start) {
+	if !h.version.Includes(start) {
 		batch.DeleteRange(r.table, r.table.End())
 		return nil
 	}

@@ -14,10 +14,9 @@ import (
 // head says how far an index has come. The zero head is that of no index.
 type head struct {
 	version document.Version
-	firm    mesh.Vector      // The edits beyond it are to be indexed again (rewind.go).
-	sorted  document.Version // Those of its edits that are not firm come after all that are.
+	sorted  document.Version // Those of its edits that are not indexed come after all that are.
 	expired mesh.Vector      // the edits that it must no longer show
-	// These are positions of blocks. The last is that of the last firm one, or else of none yet.
+	// These are positions of blocks. The last is that of the last one, or else of none yet.
 	first, last uint64
 	images      []image
 	replay      time.Duration // about how long the edits beyond the last image take to merge
@@ -65,7 +64,7 @@ func (h *head) deleteOtherImages(batch *kv.Batch, p *document.Past) error {
 }
 
 // layout changes whenever these rows do. An index with another is made afresh.
-const layout = 7
+const layout = 8
 
 func rowsOf(p *document.Past, disk kv.Reader) rows {
 	return rows{disk: disk, table: p.Tables.Index.Within(p.Name)}
@@ -86,7 +85,6 @@ func (r rows) putHead(batch *kv.Batch, h *head) {
 	w := wire.Writer{layout}
 	w.Vector(h.version.Vector)
 	w.Uint(uint64(h.version.Timeline))
-	w.Vector(h.firm)
 	w.Vector(h.sorted.Vector)
 	w.Uint(uint64(h.sorted.Timeline))
 	w.Vector(h.expired)
@@ -118,7 +116,7 @@ func (r rows) head() (h head, sound bool, err error) {
 		return head{}, false, nil
 	}
 	h.version = document.Version{Vector: fields.Vector(), Timeline: document.Timeline(fields.Uint())}
-	h.firm, h.sorted = fields.Vector(), document.Version{Vector: fields.Vector(), Timeline: document.Timeline(fields.Uint())}
+	h.sorted = document.Version{Vector: fields.Vector(), Timeline: document.Timeline(fields.Uint())}
 	h.expired, h.first, h.last, h.replay = fields.Vector(), fields.Uint(), fields.Uint(), time.Duration(fields.Int())
 	for range fields.Count() {
 		i := image{version: fields.Vector(), weight: int(fields.Uint()), replay: time.Duration(fields.Int())}

@@ -89,13 +89,12 @@ func (x *indexer) readHead() (err error) {
 	return x.past.Tables.Disk.Commit(batch)
 }
 
-// resume goes on with the last firm block.
+// resume goes on with the last block that stays.
 func (x *indexer) resume() error {
 	if !x.past.Version.Includes(x.head.version.Vector) {
 		return errAhead
 	}
-	err := x.rewind()
-	firm := x.head.firm
+	firm, err := x.rewind()
 	last := newBlock(firm)
 	if err == nil && x.head.last < firm.Sum() {
 		last, err = x.rows.whole(x.head.last)
@@ -132,15 +131,23 @@ func (x *indexer) crossHole() error {
 	return x.saveImage(t)
 }
 
+// thawShare keeps the thawing of a text to a small part of its job. In a flood on a starved node, it could otherwise be all of every job.
+const thawShare = 4
+
 // addSome adds edits until there are none left, or the job has done enough.
 func (x *indexer) addSome() error {
 	began, order := x.stopwatch(), x.past.InOrder(x.reached(), x.past.Version)
 	x.source.hasReplayedEnough = func(edits int) bool { return edits >= x.tuning.JobEdits || x.stopwatch()-began >= x.tuning.JobTime/2 }
+	limit := x.tuning.JobTime
 	for edits := 1; x.reached() != x.past.Version; edits++ {
 		if err := x.addNext(order, x.past.Version); err != nil {
 			return err
 		}
-		if edits >= x.tuning.JobEdits || x.bytes >= jobBytes || x.stopwatch()-began >= x.tuning.JobTime {
+		took := x.stopwatch() - began
+		if edits == 1 && x.source.thawed != nil {
+			limit = max(limit, thawShare*took)
+		}
+		if edits >= x.tuning.JobEdits || x.bytes >= jobBytes || took >= limit {
 			break
 		}
 	}
@@ -416,7 +423,7 @@ func (x *indexer) commit() error {
 		}
 	}
 	x.tokens.addTo(&x.batch)
-	x.head.version, x.head.firm, x.head.sorted = x.past.VersionAt(x.reached()), x.reached(), x.past.VersionAt(x.past.Version)
+	x.head.version, x.head.sorted = x.past.VersionAt(x.reached()), x.past.VersionAt(x.past.Version)
 	x.rows.putHead(&x.batch, &x.head)
 	return x.past.Tables.Disk.Commit(x.batch)
 }

@@ -155,6 +155,20 @@ func TestAJobEndsSoonHoweverSlowItsEdits(t *testing.T) {
 	}
 }
 
+func TestAJobGetsOnThoughThawingTookAllItsTime(t *testing.T) {
+	r := newRig(t, 0)
+	r.editSteadily(25)
+	readings := 0
+	r.node.Stopwatch = func() time.Duration {
+		readings++
+		return time.Duration(min(readings/3, 1)) * time.Minute // The third is after a job's first edit.
+	}
+	r.keeper.config.Indexed = func() { readings = 0 }
+	if jobs := r.jobsToAnswer(); jobs > 2 {
+		t.Errorf("it took %d jobs", jobs)
+	}
+}
+
 // replayPartly leaves an index that is far behind with a replay under way, on a node that has no time to go on with it.
 func (r *rig) replayPartly() *kept {
 	r.setLoad(document.Busy)

@@ -29,7 +29,7 @@ func TestRevertingAnOldDeletionKeepsItsHiddenWordsHidden(t *testing.T) {
 	log("eve", text.Edit{OfFormat11: true, Patches: []text.Patch{{Insert: "1. "}}})
 	log("bot", text.Edit{OfFormat11: true, Patches: []text.Patch{{At: len("1. Pay 40. wo"), Delete: len("uld take 20.")}}})
 
-	undoing, err := r.reader().Undo("bot", 0, r.text.Version())
+	undoing, err := r.reader().Undo(Work{"bot", 0, r.text.Version()}, affordAll)
 	r.must(err)
 	p, err = undoing.Plan(newPlan())
 	r.must(err)

@@ -17,8 +17,9 @@ var ErrTooMuch = errors.New("too much to undo at once")
 
 const (
 	maxPlaces       = 20_000
-	maxStretches    = 20 * maxPlaces // A place has one or two for each replacement or deletion in it.
 	maxRestoreBytes = 16 << 20
+	// A place has one or two stretches for each replacement or deletion in it. Each takes so much, with its part of the plan.
+	bytesPerStretch = 512
 )
 
 // Undoing is what an author has done since a time, followed as far as a Reader's version.
@@ -46,9 +47,17 @@ func (u Undoing) Plan(p *sheet.Plan) (*sheet.Plan, error) {
 	return p, nil
 }
 
-// Undo follows what an author has done since a time and within a version, but for the edits that somebody else's restore has taken back.
-func (r *Reader) Undo(author string, sinceMS int64, within mesh.Vector) (Undoing, error) {
-	f := follower{Reader: r, author: author, sinceMS: sinceMS, within: within, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}}
+// Work is what an Author has done since a time, Within a version.
+type Work struct {
+	Author  string
+	SinceMS int64
+	Within  mesh.Vector
+}
+
+// Undo follows some work, but for the edits that somebody else's restore has taken back.
+// Afford is told now and then how much memory that and its Plan will take. Its error ends the search.
+func (r *Reader) Undo(work Work, afford func(bytes int) error) (Undoing, error) {
+	f := follower{Reader: r, Work: work, afford: afford, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}}
 	first, err := f.survey()
 	if err != nil {
 		return Undoing{}, err
@@ -71,9 +80,9 @@ func (r *Reader) Undo(author string, sinceMS int64, within mesh.Vector) (Undoing
 // A follower goes forwards through the edits, and gives each to a trail.
 type follower struct {
 	*Reader
-	author  string
-	sinceMS int64
-	within  mesh.Vector
+	Work
+	afford   func(bytes int) error
+	afforded int
 
 	needsWords map[uint64]bool // by position, the blocks that may have the author's edits or a revert
 	restores   []TakenBack     // by others
@@ -85,11 +94,11 @@ type follower struct {
 
 // survey returns the position of the first block that may have an own edit.
 func (f *follower) survey() (first uint64, err error) {
-	mayHaveAuthor, mayTakeBack := mayHave(f.author), mayHave(takerBack)
+	mayHaveAuthor, mayTakeBack := mayHave(f.Author), mayHave(takerBack)
 	first = f.Version().Sum()
 	var takingBack []span
 	err = f.rows.backwards(summaryRows, f.head.first, first, func(s span, authors []byte) (bool, error) {
-		if s.latestMS >= f.sinceMS && mayHaveAuthor(authors) {
+		if s.latestMS >= f.SinceMS && mayHaveAuthor(authors) {
 			f.needsWords[s.position()], first = true, s.position()
 		}
 		if mayTakeBack(authors) {
@@ -126,7 +135,7 @@ func (f *follower) words(s span) (*block, error) {
 }
 
 func (f *follower) isOwn(h heading) bool {
-	return h.unixMS >= f.sinceMS && f.isBy(h, f.author) && h.flags&isCopy == 0
+	return h.unixMS >= f.SinceMS && f.isBy(h, f.Author) && h.flags&isCopy == 0
 }
 
 func (f *follower) isRestored(site mesh.Site, number uint64) bool {
@@ -155,15 +164,15 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 		entry, f.changes = edit.entry, appendChanges(f.changes[:0], f.steps.effectsOf(edit))
 		if !needed || entry == noEntry {
 			f.trail.PassKnowing(f.changes, hasWritten)
-		} else if f.isOwn(words.heading(entry)) && reached[edit.site] <= f.within[edit.site] && !f.isRestored(edit.site, reached[edit.site]) {
+		} else if f.isOwn(words.heading(entry)) && reached[edit.site] <= f.Within[edit.site] && !f.isRestored(edit.site, reached[edit.site]) {
 			err = f.take(words.undoable(entry), before)
-		} else if taken := words.undoable(entry).takesBack; taken.Author != "" && LoginOf(taken.Author) == LoginOf(f.author) {
+		} else if taken := words.undoable(entry).takesBack; taken.Author != "" && LoginOf(taken.Author) == LoginOf(f.Author) {
 			f.trail.PassRevert(f.changes, taken.SinceMS)
 		} else {
 			f.trail.PassKnowing(f.changes, hasWritten)
 		}
-		if err == nil && f.trail.Stretches() > maxStretches {
-			err = ErrTooMuch
+		if bytes := f.trail.Stretches() * bytesPerStretch; err == nil && bytes > f.afforded+1<<20 {
+			f.afforded, err = bytes, f.afford(bytes)
 		}
 	}
 	return err

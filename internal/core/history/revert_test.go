@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -18,8 +17,10 @@ func (r *rig) undoing(author string) ([]text.Patch, error) {
 	return r.patchesToUndo(r.reader(), author, 0)
 }
 
+func affordAll(int) error { return nil }
+
 func (r *rig) patchesToUndo(reader *Reader, author string, sinceMS int64) ([]text.Patch, error) {
-	undoing, err := reader.Undo(author, sinceMS, reader.Version())
+	undoing, err := reader.Undo(Work{author, sinceMS, reader.Version()}, affordAll)
 	if err != nil {
 		return nil, err
 	}
@@ -264,8 +265,7 @@ func TestUndoingHasRoomForPlacesOfSeveralReplacements(t *testing.T) {
 	undoReplacementsSideBySide(t, 5)
 }
 
-func TestBugUndoingHasRoomForPlacesOfManyReplacements(t *testing.T) {
-	known.Bug(t, "revert-pieces-1", ErrTooMuch.Error())
+func TestUndoingHasRoomForPlacesOfManyReplacements(t *testing.T) {
 	undoReplacementsSideBySide(t, 20)
 }
 

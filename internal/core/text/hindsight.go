@@ -97,7 +97,7 @@ type pieceTouch struct {
 const (
 	noTouch = -1
 	// gatheredEdits of each site bound the memory.
-	gatheredEdits = 1 << 16
+	gatheredEdits = 1 << 15
 )
 
 // LookBack begins at a usable version.

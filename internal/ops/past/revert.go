@@ -53,6 +53,8 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 	if err != nil {
 		return Reverted{}, err
 	}
+	borrowed := o.work.Loan(r.Caller)
+	defer borrowed.Repay()
 	var undoing history.Undoing
 	var base string
 	made, sure := false, true
@@ -65,17 +67,10 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 				return err
 			}
 		}
-		index.MarkNames(r.MarkNames)
-		within := index.Version()
-		if r.Base != "" {
-			within = past.After
-		}
 		var err error
-		undoing, err = index.Undo(r.Author, r.Since.UnixMilli(), within)
+		undoing, err = o.follow(r, past, index, &borrowed)
 		return err
 	})
-	borrowed := o.work.Loan(r.Caller)
-	defer borrowed.Repay()
 	var proposed proposals
 	if err == nil && !made {
 		proposed, made, err = o.propose(ctx, r, base, undoing, &borrowed)
@@ -108,6 +103,24 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 	})
 	result.Version = listed.Version
 	return result, err
+}
+
+var errRevertTooHeavy = problem.New(problem.TooLarge, "this node has too little memory to undo all that at once: give a later time, restore an earlier version, or have the operator raise --memory")
+
+// follow finds what is left of the author's work. One loan covers that and its words, since a caller may have more memory in one piece than in several.
+func (o *Ops) follow(r Reversion, past *service.Past, index *history.Reader, borrowed *heavy.Loan) (history.Undoing, error) {
+	work := history.Work{Author: r.Author, SinceMS: r.Since.UnixMilli(), Within: index.Version()}
+	if r.Base != "" {
+		work.Within = past.After
+	}
+	index.MarkNames(r.MarkNames)
+	index.AskBeforeReading(borrowed.CoverWords)
+	return index.Undo(work, func(bytes int) error {
+		if bytes > o.node.Answers().Largest() {
+			return errRevertTooHeavy
+		}
+		return borrowed.Raise(max(bytes, borrowed.Held()))
+	})
 }
 
 func (r Reversion) digest() string {
