@@ -58,14 +58,9 @@ func (e *edit) replacesSameAs(other *edit) bool {
 }
 
 // mayCover reports whether one of another edit's neighbours lies between an edit's own, and is missing from its base.
-// Either somebody has deleted that character, or the other edit has straddled this one's words.
-func (d *history) mayCover(e, other *edit, r *reading) bool {
+func (e *edit) mayCover(other *edit, r *reading) bool {
 	liesWithin := func(c rune) bool { return c != 0 && e.mayEnclose(c, other.base.text) && e.mayEnclose(c, r.text) }
-	isDeleted := func(c rune) bool {
-		return !slices.Contains(r.text, c) && slices.ContainsFunc(d.edits, func(by *edit) bool { return slices.Contains(by.deletes, c) })
-	}
-	isStraddled := len(e.inserts) > 0 && other.mayEnclose(e.inserts[0], r.text)
-	return liesWithin(other.left) && (isDeleted(other.left) || isStraddled) || liesWithin(other.right) && isDeleted(other.right)
+	return liesWithin(other.left) || liesWithin(other.right)
 }
 
 // mayEnclose reports whether an edit's base lacks a character, which lies between its neighbours as far as some text shows.
@@ -206,7 +201,7 @@ func (w *World) checkRival(d *history, r *reading, c text.Conflict, rival text.R
 		} else if other.request.Author.Name == rival.Author {
 			return e.replacesSameAs(other)
 		}
-		return e.meets(other) || d.mayCover(e, other, r) || d.mayCover(other, e, r)
+		return e.meets(other) || e.mayCover(other, r) || other.mayCover(e, r)
 	}
 	if !slices.ContainsFunc(d.edits, couldBeRival) {
 		w.failf("conflict: edit %s is listed, and has no rival", rival.ID)

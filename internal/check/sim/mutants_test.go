@@ -241,17 +241,17 @@ var mutants = []mutant{
 	one("bug-proposal-on-an-old-answer", "core/view/propose.go", " && other.askedAt.Instant() < m.proposer.enteredAt.Instant()", " && false"),
 	one("bug-low-override", "core/view/proposal.go", "round += era - round%era", "round += 0"),
 
-	one("conflict-tells-one-side", "core/text/claim_apply.go", "if !rival.is(born) {", "if false {"),
+	one("conflict-tells-one-side", "core/text/mark_apply.go", "if !rival.is(born) {", "if false {"),
 	one("conflict-lapses", "core/text/bracket.go", "if rivals == noDots {", "if true {"),
-	one("bug-insert-between-deleted-neighbours", "core/text/claim_cover.go", "if m.edit.OfFormat8 {", "if true {"),
+	one("bug-insert-between-deleted-neighbours", "core/text/mark_search.go", "w.accepts(m) && !s.canPass", "w.accepts(m) && (m.from == w.firstTo || m.to == w.lastFrom) && !s.canPass"),
 	{name: "bug-accepted-on-the-newest-text", changes: []change{
 		{"core/review/decision.go", "hasBase, old := s.hasBase() &&", "hasBase, old := r.data == \"\" &&"},
 		{"core/review/decision.go", "case hasBase, t.isTouched(s):", "case hasBase:"},
 	}},
 	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/decision.go", "case hasBase, t.isTouched(s):", "case hasBase:"),
 	one("bug-request-before-acknowledged-edits", "core/service/admit.go", "if edit.asks() && !s.sureFor(c) {", "if false {"),
-	one("conflict-with-oneself", "core/text/claim_apply.go", "case other.author.isSameAuthor(own.author) && ", "case false && "),
-	one("conflict-never-with-oneself", "core/text/claim_apply.go", " && (other.traits&own.traits&replaces == 0 || !deletesSame()):", ":"),
+	one("conflict-with-oneself", "core/text/mark_search.go", "if other.author().isSame(s.author) || ", "if "),
+	one("conflict-never-with-oneself", "core/text/patches.go", "bit(p.Delete > 0 && inserts)", "bit(false && inserts)"),
 
 	// Suggestions, decisions and comments.
 	one("review-any-site-decides", "core/service/decide.go", "state.Site() != s.config.Site || ", ""),

@@ -155,6 +155,3 @@ func readPins(r *wire.Reader, e *text.Edit) {
 }
 
 func readLength(r *wire.Reader) int { return int(r.Below(1 << 40)) }
-
-// timePerLeaf is what it takes to search one leaf of a busy text for an edit's rivals.
-const timePerLeaf = 4 * time.Microsecond

@@ -42,6 +42,7 @@ const (
 	covers // see text.Edit.OfFormat8
 	converted
 	hasFacts // as every edit has from format 12 on
+	signed
 	allFlags = 1<<iota - 1
 )
 
@@ -56,7 +57,7 @@ func (e *Edit) Write(w *wire.Writer) {
 	w.Text(e.Author.Name)
 	w.Bool(e.Author.Agent)
 	w.Int(e.UnixMS)
-	var flags byte
+	var flags uint64
 	if HasPins(&e.Edit) || e.Payload != nil && e.Payload.Size.Pins > 0 {
 		flags = hasPins
 	}
@@ -78,7 +79,10 @@ func (e *Edit) Write(w *wire.Writer) {
 	if !e.IsBeforeFormat12() {
 		flags |= hasFacts
 	}
-	w.Byte(flags)
+	if e.Signed {
+		flags |= signed
+	}
+	w.Uint(flags)
 	if flags&hasFacts != 0 {
 		e.Facts.write(w)
 	}
@@ -111,7 +115,7 @@ func (e *Edit) Read(r *wire.Reader) {
 		r.Fail()
 	}
 	flags := r.Below(allFlags + 1)
-	e.Asks, e.OfFormat8, e.Converted = flags&asks != 0, flags&covers == 0, flags&converted != 0
+	e.Asks, e.OfFormat8, e.Converted, e.Signed = flags&asks != 0, flags&covers == 0, flags&converted != 0, flags&signed != 0
 	if e.OfFormat11 = flags&hasFacts == 0; !e.OfFormat11 {
 		e.Facts.read(r)
 	}

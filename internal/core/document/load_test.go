@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // editUntil adds edits, with no time between them, until a condition holds.
@@ -73,31 +72,3 @@ func TestSteadyEditsGetImagesSoonerWhileASiteIsAway(t *testing.T) {
 	}
 }
 
-// A patch on a base from before a paste makes each late edit search back to the start of that paste. The stopwatch stands still here.
-func TestASearchForRivalsCountsTowardsTheNextImage(t *testing.T) {
-	replayOfLateEdit := func(hasOldPatch bool) time.Duration {
-		r := newRig(t, 1<<30)
-		r.tuning.MinReplay = time.Hour
-		edit := func(author string, site mesh.Site, base mesh.Vector, p text.Patch) {
-			e := r.edit("lease", fmt.Sprint(author, ":", r.applied[0]), p)
-			e.Author.Name, e.Site, e.Base, e.Seen = author, site, base, base
-			r.Apply(r.Get("lease"), e, nil, r)
-			r.read("lease")
-		}
-		d := r.Create("lease", r)
-		edit("ann", 0, d.version, text.Patch{Insert: "Clause "})
-		first := d.version
-		edit("ann", 0, first, text.Patch{At: 5, Insert: strings.Repeat("word ", 200_000)})
-		pasted := d.version
-		edit("bob", 0, pasted, text.Patch{At: 900_000, Delete: 4, Insert: "text"})
-		if hasOldPatch {
-			edit("cat", 1, first, text.Patch{At: 1, Insert: "x"})
-		}
-		before := d.manifest.Replay
-		edit("dan", 2, pasted, text.Patch{At: 900_004, Insert: "s"})
-		return d.manifest.Replay - before
-	}
-	if usual, slowed := replayOfLateEdit(false), replayOfLateEdit(true); slowed < 10*usual {
-		t.Errorf("an edit counts for %v, and for %v with a long search", usual, slowed)
-	}
-}

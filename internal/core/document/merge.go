@@ -344,15 +344,12 @@ type batch struct {
 	edits   []*text.Edit
 	changes []text.Change   // of the first few, if time ran out
 	times   []time.Duration // what each of those cost
-	leaves  int             // that they searched
 	err     error
 }
 
 // run merges until the limit has passed. It touches nothing but the text, so a job may call it.
 func (b *batch) run(t *text.Doc, chunks chunk.Store, name string, node *Resources, limit time.Duration) {
-	searched := t.LeavesSearched()
 	took, cost := node.Measure(func() { b.merge(t, chunks, name, node.Stopwatch, limit) })
-	b.leaves = t.LeavesSearched() - searched
 	if cost < took {
 		for i := range b.times {
 			b.times[i] = time.Duration(float64(b.times[i]) * float64(cost) / float64(took))
@@ -427,7 +424,6 @@ func (s *Set) finishMerge(d *Document, t *text.Doc, b *batch) {
 		d.manifest.Replay += max(0, b.times[i]-q.expected-freeTime)
 		s.node.Charge(q.Payer(), surprise, s.now.Instant)
 	}
-	d.manifest.Replay += time.Duration(b.leaves) * timePerLeaf
 	d.slow = d.slow && d.pace > jobTime
 	d.merged = t.Version()
 	s.settleIn(d, t)

@@ -52,6 +52,7 @@ type Config struct {
 	// A Learner copies the shard and disturbs nobody until it is promoted.
 	// Probe the other sites for it, but do not tell them its Status.
 	Learner bool
+	Secure  bool // as for service.Config
 	Tuning  Tuning
 }
 
@@ -140,7 +141,7 @@ func (r *Replica) assembleState() (err error) {
 	r.checkpoints = checkpoint.NewWriter(shared)
 	r.snapshots = checkpoint.NewReceiver(shared, r.checkpoints)
 	r.service = service.New(service.Config{
-		Site: config.Site, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
+		Site: config.Site, Secure: config.Secure, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
 		Start: r.startJob, Random: r.random, Fail: r.fail,
 		Patience: tuning.Patience, Retry: tuning.Retry, PayloadWait: tuning.PayloadWait, PayloadBytes: tuning.PayloadBytes, MaxWaiting: tuning.MaxUnapplied,
 		ErasureWait: tuning.ErasureWait, MaxOutdated: tuning.MaxOutdated, History: tuning.History, LoggedPayloads: r.loggedPayloads,

@@ -49,6 +49,7 @@ func (t Text) placeMargins(s *Suggestion) {
 type gap struct {
 	Range
 	lostNeighbour bool
+	isUntouched   bool // no edit has been made in it, even one that has left nothing
 }
 
 // gapsOf is for a suggestion whose margins have been placed.
@@ -59,10 +60,10 @@ func (t Text) gapsOf(s *Suggestion) (gaps []gap) {
 			before, after = s.neighboursAmong(before, after, t.edgesIn(Range{before.At, after.At}))
 		}
 		if g.changesStart() {
-			gaps = append(gaps, gap{Range{before.At, g.From}, before.Dead})
+			gaps = append(gaps, gap{Range{before.At, g.From}, before.Dead, before.Alone})
 		}
 		if g.changesEnd() {
-			gaps = append(gaps, gap{Range{g.To, after.At}, after.Dead})
+			gaps = append(gaps, gap{Range{g.To, after.At}, after.Dead, after.Alone})
 		}
 	}
 	return gaps
@@ -70,7 +71,7 @@ func (t Text) gapsOf(s *Suggestion) (gaps []gap) {
 
 // readGaps reports whether the text shows another author's edit right beside one of a suggestion's patches.
 // If not, it gives the places where there may have been one: the text does not say who deleted a neighbour,
-// nor whether anybody deleted some of what the suggestion's own author has typed there.
+// nor who typed or deleted words there that have gone since.
 func (t Text) readGaps(s *Suggestion) (touched bool, doubts []Range) {
 	for _, g := range t.gapsOf(s) {
 		switch {
@@ -78,7 +79,7 @@ func (t Text) readGaps(s *Suggestion) (touched bool, doubts []Range) {
 			return true, nil
 		case g.lostNeighbour:
 			doubts = append(doubts, Range{max(g.From-1, 0), min(g.To+1, t.length(t.at))})
-		case g.From < g.To && s.hasBase():
+		case (g.From < g.To || !g.isUntouched) && s.hasBase():
 			doubts = append(doubts, g.Range)
 		}
 	}
@@ -151,10 +152,14 @@ func (t Text) needsCheckingAgain(d *text.Doc, s *Suggestion, checkedAt mesh.Vect
 	}
 	then.placeMargins(checked)
 	length := d.Len(checkedAt)
+	hasNewInsert := func(at int) bool { // even one that has been deleted again
+		least, greatest := d.UnseenKeys(checkedAt, at)
+		return least <= greatest
+	}
 	for i, g := range checked.Guards {
 		was, now := checked.reachOf(i), s.Guards[i]
 		hasNewEnd := was.From == 0 && now.From > g.From || was.To == length && t.length(t.at)-now.To > length-g.To
-		if hasNewEnd || !d.Unchanged(checkedAt, was.From-1, was.To+1) {
+		if hasNewEnd || g.changesStart() && hasNewInsert(was.From) || g.changesEnd() && hasNewInsert(was.To) || !d.Unchanged(checkedAt, was.From-1, was.To+1) {
 			return true
 		}
 	}

@@ -35,7 +35,7 @@ const (
 	commentReply
 	commentMark // resolves a comment, or amends a remark
 	rankEdge    // see rank.go
-	margin
+	margin      = text.Watchful
 )
 
 var (

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -119,17 +118,34 @@ func TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut(t *t
 	}
 }
 
-func TestBugAnOldSuggestionIsAcceptedWhereAnEditHasLeftNothing(t *testing.T) {
-	known.Bug(t, "documents-new-5", "it is accepted")
-	s, bob := newPaper("pay 30 days"), text.Author{Name: "bob"}
-	old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "ann"}, Base: s.Version()}
-	old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
-	s.edit(text.Edit{Pins: old.Pins()})
-	s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: 4, Insert: "z"}}})
-	s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: 4, Delete: 1}}})
-	s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
-	if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != Outdated {
-		t.Errorf("it is %s, and no conflict can be listed", got)
+// Bob types a letter and deletes it, before or after the suggestion is logged. Both edits are then purged.
+func TestAnOldSuggestionIsInDoubtWhereAnEditHasLeftNothing(t *testing.T) {
+	for at, want := range map[int]Act{3: Accepted, 4: Outdated, 6: Outdated, 7: Accepted} {
+		for _, bobIsFirst := range []bool{true, false} {
+			s, bob := newPaper("pay 30 days"), text.Author{Name: "bob"}
+			old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "ann"}, Base: s.Version()}
+			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
+			suggest := func() { s.Apply(&text.Edit{Base: old.Base, Seen: s.Version(), Key: 99, Pins: old.Pins()}) }
+			if !bobIsFirst {
+				suggest()
+			}
+			s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: at, Insert: "z"}}})
+			s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: at, Delete: 1}}})
+			if bobIsFirst {
+				suggest()
+			}
+			for s.Settle(s.Version()); s.Tidy(); {
+			}
+			s.Doc, _ = text.Decode(s.Freeze().Encode())
+			found := s.newest().Find("a:1", Everywhere)
+			if doubts := s.newest().Check(found); want == Outdated && !reflect.DeepEqual(doubts, []Range{{at, at}}) {
+				t.Errorf("after a letter at %d the history is asked about %v", at, doubts)
+			}
+			s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
+			if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != want {
+				t.Errorf("after a letter at %d it is %s", at, got)
+			}
+		}
 	}
 }
 

@@ -337,6 +337,7 @@ func (s *Service) entryOf(c *call, d *document.Document, edit *Edit, base mesh.V
 	}
 	e.Edit.ID, e.Edit.Facts[document.FactTakesBack] = edit.ID, edit.TakesBack
 	e.Edit.Site, e.Edit.Base, e.Edit.Seen, e.Edit.Key, e.Edit.Author = s.config.Site, base, d.Version(), c.key, edit.Author
+	e.Edit.Signed = s.config.Secure && !edit.Author.Agent // An agent has no real name.
 	if t := d.TextAtHand(base); t != nil {
 		e.Edit.Quote(t)
 	}

@@ -70,6 +70,7 @@ type Log interface {
 // Config is what a Service is made with.
 type Config struct {
 	Site      mesh.Site
+	Secure    bool // authors are known by their credentials
 	Log       Log
 	Board     *pool.Board
 	Resources *document.Resources

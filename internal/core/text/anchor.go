@@ -29,7 +29,7 @@ func (s slot) isPurged() bool { return s.part() == purgedBefore }
 
 // anchors are all that is tied to a leaf's characters. They move when its characters do.
 type anchors struct {
-	claims   claimList
+	marks    markList
 	brackets []bracket // in no particular order
 	pins     pinList
 	looks    *leafLooks
@@ -37,7 +37,7 @@ type anchors struct {
 	totals
 }
 
-// totals spare those who visit every leaf from reading its claims and brackets.
+// totals spare those who visit every leaf from reading its marks and brackets.
 type totals struct {
 	opened     int32 // how many more open than close, whichever versions count them
 	rivalBytes int32 // what the brackets point to
@@ -45,8 +45,11 @@ type totals struct {
 
 func (a *anchors) recount() {
 	a.totals = totals{}
-	for c := range a.claims.all {
-		a.opened += int32(c.depth())
+	for _, m := range a.marks.spread {
+		a.opened += int32(m.depth())
+	}
+	for _, p := range a.marks.piles {
+		a.opened += int32(p.depth() * len(p.patches))
 	}
 	for i := range a.brackets {
 		a.count(&a.brackets[i])
@@ -59,34 +62,29 @@ func (t *totals) count(b *bracket) {
 	t.rivalBytes += int32(len(b.rivals) + len(b.rivals)/16 + bytesPerCondition*bit(b.when != nil))
 }
 
-func (a *anchors) addClaim(c claim, author authorCode, pileFrom int) {
-	a.claims.add(c, author, pileFrom)
-	a.opened += int32(c.depth())
-}
-
 func (a *anchors) addBracket(b bracket) {
 	a.brackets = append(a.brackets, b)
 	a.count(&b)
 }
 
 func (a *anchors) weight() int {
-	return a.claims.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes) + a.looks.weight() + a.scene.weight()
+	return a.marks.weight() + a.pins.weight() + capacity(a.brackets) + int(a.rivalBytes) + a.looks.weight() + a.scene.weight()
 }
 
 func (a *anchors) isEmpty() bool {
-	return len(a.pins.pins)+len(a.brackets) == 0 && a.claims.isEmpty() && a.looks == nil && a.scene == nil
+	return len(a.pins.pins)+len(a.brackets) == 0 && a.marks.isEmpty() && a.looks == nil && a.scene == nil
 }
 
 func (a *anchors) clone() anchors {
 	c := *a
 	c.pins.pins, c.brackets = slices.Clone(a.pins.pins), slices.Clone(a.brackets)
-	c.claims = claimList{cloneWithRoom(a.claims.spread, 2*bit(len(a.claims.spread) > 0)), slices.Clone(a.claims.piles)}
+	c.marks = a.marks.clone()
 	c.looks, c.scene = a.looks.clone(), a.scene.clone()
 	return c
 }
 
 func (a *anchors) prefetchAnchors() {
-	prefetch(a.claims.spread)
+	prefetch(a.marks.spread)
 	prefetch(a.brackets)
 }
 
@@ -98,7 +96,7 @@ func (l *leaf) makeRoomAt(p place, count int) {
 	at, distance := slotOf(l.storedBefore(p), purgedBefore), slotOf(count, 0)
 	l.looks.makeRoom(at.char(), count)
 	l.pins.makeRoom(at, distance)
-	l.claims.makeRoom(at, distance)
+	l.marks.makeRoom(at, distance)
 	l.scene.makeRoom(at, distance)
 	for i := range l.brackets {
 		l.brackets[i].slot += slot(bit(l.brackets[i].slot >= at)) * distance
@@ -127,8 +125,8 @@ func storedChars(segments []segment) (n int) {
 	return n
 }
 
-// shareAmong gives the anchors of a leaf to the pieces that it has been divided into.
-func (a *anchors) shareAmong(pieces []*leaf) {
+// shareAnchors gives the anchors of a leaf to the pieces that it has been divided into.
+func (d *Doc) shareAnchors(a *anchors, pieces []*leaf) {
 	if a.isEmpty() {
 		return
 	}
@@ -139,8 +137,9 @@ func (a *anchors) shareAmong(pieces []*leaf) {
 			to = endSlot
 		}
 		l.takePoints(a, from, to, -start)
-		l.claims, l.scene = a.claims.share(from, to), a.scene.share(from, to)
+		l.marks, l.scene = a.marks.share(from, to), a.scene.share(from, to)
 		l.looks = a.looks.cut(start.char(), start.char()+l.stored)
+		d.pileUp(&l.marks)
 		l.recount()
 		from, start = to, to
 	}
@@ -150,7 +149,7 @@ func (a *anchors) shareAmong(pieces []*leaf) {
 func joinedAnchors(l, r *leaf) anchors {
 	joined, start := l.anchors.clone(), slotOf(l.stored, 0)
 	joined.takePoints(&r.anchors, startSlot, endSlot, start)
-	joined.claims.join(&r.claims, start)
+	joined.marks = l.marks.joined(&r.marks, start)
 	joined.looks = l.looks.joined(l.stored, r.looks)
 	joined.scene = l.scene.joined(start, r.scene)
 	joined.recount()
@@ -186,13 +185,7 @@ func (a *anchors) closeUp(runs purgedRuns) {
 	for i := range a.brackets {
 		a.brackets[i].slot = runs.after(a.brackets[i].slot)
 	}
-	for i := range a.claims.spread {
-		c := &a.claims.spread[i]
-		c.from, c.to = runs.after(c.from), runs.after(c.to)
-	}
-	for i := range a.claims.piles {
-		a.claims.piles[i].slot = runs.after(a.claims.piles[i].slot)
-	}
+	a.marks.closeUp(runs)
 }
 
 // slotReader turns a leaf's slots, which it must be given in order, into offsets in the text at a version.

@@ -17,8 +17,7 @@ type merge struct {
 	overfull []overfull // in order
 	dense    bool
 	bookmark bookmark
-	covers   *coverSearch // nil until a patch needs it
-	looks    *leafLooks   // see ownLooks
+	looks    *leafLooks // see ownLooks
 }
 
 // overfull is a leaf that must be divided once no cursor is in use.
@@ -63,7 +62,7 @@ func (d *Doc) Apply(e *Edit) Change {
 	}
 	m.applyValues()
 	if !d.limits.ignoresConflicts && !e.Converted {
-		m.claimPatches()
+		m.markPatches()
 	}
 	if e.Settles != nil {
 		m.settleConflict()

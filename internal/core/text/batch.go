@@ -58,9 +58,6 @@ func (d *Doc) isPlain(e *Edit) bool {
 	if p.At < 0 || p.Delete < 0 {
 		return false
 	}
-	if p.Delete > d.limits.solidDelete && p.Insert != "" {
-		return false // The next may have to read its base from the patch log: see bothSaw.
-	}
 	return p.Delete+len(p.Insert) > 0 && len(p.Insert) <= d.limits.leafBytes
 }
 

@@ -113,7 +113,7 @@ func measure(b *testing.B, l load, edits []*Edit) {
 			}
 			applies.time(func() { d.Len(e.Base); d.Apply(e) })
 			if i%editsPerImage == 0 {
-				go compressPages(d.patches.log.full)
+				go compressPages(d.patches.excerpts.full)
 			}
 			if t.follow(d, l.window) {
 				for more := true; more; {
@@ -143,7 +143,7 @@ func measure(b *testing.B, l load, edits []*Edit) {
 const editsPerImage = 16_000
 
 // compressPages is the part of writing an image that changes the document's memory.
-func compressPages(pages []patchPage) {
+func compressPages(pages []excerptPage) {
 	out := columnWriters.Get().(*columnWriter)
 	defer columnWriters.Put(out)
 	for _, p := range pages {

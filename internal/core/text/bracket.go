@@ -9,14 +9,14 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// bracket is what lasts of the ends of claims that were in conflict, once their patches have settled.
+// bracket is what lasts of the ends of marks that were in conflict, once their patches have settled.
 //
-// A slot is in conflict if more claims open before it than close. So brackets need no names, and a
+// A slot is in conflict if more marks open before it than close. So brackets need no names, and a
 // sweep can fold them together a leaf at a time. What is left is bounded by the text.
 // It does so only if their conflict is crowded (scene.go). Until then each rival has two brackets of its own.
 type bracket struct {
 	slot   slot
-	depth  int32      // how many claims open here, or if it is negative, close
+	depth  int32      // how many marks open here, or if it is negative, close
 	when   *condition // nil if every usable version counts it
 	rivals string     // a packed rivalSet, which belongs to the conflict that the bracket is in
 	span   ConflictID // the one rival that opens here, if the leaf's scene has its span
@@ -45,34 +45,36 @@ func (c *condition) lastsFrom(v mesh.Vector) bool {
 	return c == nil || c.settled == firsts{} && c.holdsAt(v)
 }
 
-// compareBrackets puts an opening first, since one claim's two ends may have been purged to the same slot.
+// compareBrackets puts an opening first, since one mark's two ends may have been purged to the same slot.
 func compareBrackets(a, b bracket) int {
 	return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(b.depth, a.depth))
 }
 
-// folder is the state that one sweep needs for turning claims into brackets.
+// folder is the state that one sweep needs for turning marks into brackets.
 type folder struct {
-	end     patchID // no patch from here on has settled
-	unread  patchID // the first whose page of the log has not been opened
-	details *patchLogReader
+	unsettled patchID // the first that has not settled
+	end       patchID // no patch from here on has settled
+	unread    patchID // the first whose page of the log has not been opened
+	details   *excerptReader
 
 	// Of the leaves that have been swept:
 	isCounted bool
 	depth     int32   // the sum of their lasting brackets
-	oldest    patchID // no claim in them is older
+	oldest    patchID // no mark in them is older
 	carried   members // of the conflict that goes on beyond them. See putDown.
 
 	stage   stage
 	few     members // reused
-	crowded []run   // of this leaf
+	crowded []mark  // of this leaf
 	set     rivalSet
 	lasting []end
 	room    wire.Writer
 }
 
 func (d *Doc) newFolder() *folder {
-	log := &d.patches.log
-	f := &folder{end: log.endOf(d.sweep.target), unread: log.page(0).first, details: d.patches.newReader(0)}
+	log := &d.patches.excerpts
+	f := &folder{end: log.endOf(d.sweep.target), unread: log.page(0).first, details: d.newExcerptReader(0)}
+	f.unsettled = d.patches.firstOutsideFrom(d.patches.firstOutside(d.sweep.target), new(versionSetOf(d.sweep.target)))
 	f.stage.cast = d.newCast(d.version, f.details)
 	return f
 }
@@ -83,7 +85,7 @@ const workPerBracket, workPerRival, workPerTrace, workPerPage = 8, 8, 8, 4000
 // prepareFolding opens the pages that the sweep needs, until its budget is spent, and returns the work done.
 // Left to the leaves, the first busy one would open them all in one step.
 func (p *purge) prepareFolding(budget int) (work int) {
-	f, log := p.folder, &p.patches.log
+	f, log := p.folder, &p.patches.excerpts
 	for work < budget && f.unread.before(f.end) {
 		page := log.page(log.pageOf(f.unread))
 		f.details.open(page, f.unread)
@@ -102,7 +104,7 @@ func (p *purge) prepareFolding(budget int) (work int) {
 }
 
 func (f *folder) pass(l *leaf, target mesh.Vector) {
-	f.oldest = l.claims.oldest(f.oldest)
+	f.oldest = l.marks.oldest(f.oldest)
 	for _, b := range l.brackets {
 		if b.when.lastsFrom(target) {
 			f.depth += b.depth
@@ -119,10 +121,10 @@ func (f *folder) needsFolding(b bracket, target mesh.Vector) bool {
 	return b.when.lastsFrom(target) || b.when.settled.anyIn(target)
 }
 
-// settleClaims turns a leaf's settled claims into brackets, and folds those. It returns the work done, in segments.
-func (p *purge) settleClaims(a address) (work int, wasFolded bool) {
+// settleMarks turns a leaf's settled marks into brackets, and folds those. It returns the work done, in segments.
+func (p *purge) settleMarks(a address) (work int, wasFolded bool) {
 	l, f, target := p.leafAt(a), p.folder, p.sweep.target
-	if l.claims.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return f.needsFolding(b, target) }) {
+	if l.marks.oldest(f.end) == f.end && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return f.needsFolding(b, target) }) {
 		f.pass(l, target)
 		return 0, false
 	}
@@ -136,16 +138,16 @@ func (p *purge) settleClaims(a address) (work int, wasFolded bool) {
 		return b.when.settled.anyIn(target)
 	})
 	last, notes := f.end, patchNotes{}
-	own.claims.remove(f.end, func(c claim) bool {
+	own.marks.remove(f.unsettled, f.end, func(c mark) bool {
 		work += 2
 		if c.patch() != last {
 			last, notes = c.patch(), p.patches.notesOf(c.patch())
 		}
 		// Until all its copies have settled, a patch ranks differently in different versions.
-		if slices.ContainsFunc(notes.copies[:], func(d dot) bool { return d != never && !p.target.has(d) }) {
+		if !p.hasAll(notes.copies) {
 			return false
 		}
-		if c.is(opens|closes) && !notes.settled.anyIn(target) {
+		if c.hasEnd() && !notes.settled.anyIn(target) {
 			p.keepEnds(own, c, notes.settled)
 		}
 		return true
@@ -153,13 +155,17 @@ func (p *purge) settleClaims(a address) (work int, wasFolded bool) {
 	work += workPerBracket*len(f.lasting) + p.fold(own)
 	own.brackets = shrinkToFit(own.brackets)
 	own.recount()
-	f.oldest = own.claims.oldest(f.oldest)
+	f.oldest = own.marks.oldest(f.oldest)
 	return work, true
 }
 
-// keepEnds keeps the ends of a settled claim, if its patch has rivals. It can get no more now.
-func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
-	f, rivals := p.folder, p.patches.record(c.patch()).rivals
+func (p *purge) hasAll(copies dots) bool {
+	return !slices.ContainsFunc(copies[:], func(d dot) bool { return d != never && !p.target.has(d) })
+}
+
+// keepEnds keeps the ends of a settled mark, if its patch has rivals. It can get no more now.
+func (p *purge) keepEnds(own *anchors, c mark, settled firsts) {
+	f, rivals := p.folder, p.patches.rivalsOf(c.patch())
 	if rivals == noDots {
 		return
 	}
@@ -172,14 +178,14 @@ func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
 			}
 		}
 	}
-	record := p.patches.record(c.patch())
-	if record.traits&hasScene != 0 {
-		f.stage.ends = p.patches.appendEndsOf(f.stage.ends, c)
+	hasScene := p.hasScene(c.patch())
+	if hasScene {
+		f.stage.ends = p.appendEndsOf(f.stage.ends, c)
 	}
 	keep := func(s slot, depth int32) {
 		e := end{bracket{slot: s, depth: depth, when: when}, -1, c.patch()}
-		if depth > 0 && record.traits&hasScene != 0 {
-			e.span = record.id()
+		if depth > 0 && hasScene {
+			e.span = p.idOf(c.patch())
 			if passedBy := p.patches.notesOf(c.patch()).passedBy; passedBy != (firsts{}) {
 				e.passedBy = new(passedBy)
 			}
@@ -190,10 +196,10 @@ func (p *purge) keepEnds(own *anchors, c claim, settled firsts) {
 			own.brackets = append(own.brackets, p.alone(e))
 		}
 	}
-	if c.is(opens) {
+	if c.opens() {
 		keep(c.from, 1)
 	}
-	if c.is(closes) {
+	if c.closes() {
 		keep(c.to, -1)
 	}
 }
@@ -215,7 +221,7 @@ func (p *purge) fold(own *anchors) (work int) {
 	beginsCrowded := !f.carried.isEmpty() || f.depth > f.stage.countLasting()
 	f.crowded = f.crowded[:0]
 	if beginsCrowded && f.depth > 0 {
-		f.crowded = append(f.crowded, run{from: startSlot, to: endSlot})
+		f.crowded = append(f.crowded, mark{from: startSlot, to: endSlot})
 	}
 	for i, e := range f.lasting {
 		if f.depth += e.depth; f.depth > 0 && i < len(f.lasting)-1 {
@@ -224,7 +230,7 @@ func (p *purge) fold(own *anchors) (work int) {
 		if ends := f.lasting[first : i+1]; beginsCrowded || p.areCrowded(ends) {
 			work += p.foldCrowded(own, ends, before)
 			if first > 0 || len(f.crowded) == 0 {
-				f.crowded = append(f.crowded, run{from: ends[0].slot, to: endSlot})
+				f.crowded = append(f.crowded, mark{from: ends[0].slot, to: endSlot})
 			}
 			if f.depth <= 0 {
 				f.crowded[len(f.crowded)-1].to = e.slot
@@ -239,7 +245,7 @@ func (p *purge) fold(own *anchors) (work int) {
 	}
 	// A rival that opens in a crowded conflict joins that, or else its settlement passes the rival by. Either way it needs no scene.
 	for i, b := range own.brackets {
-		if b.span != 0 && slices.ContainsFunc(f.crowded, func(r run) bool { return r.from <= b.slot && b.slot <= r.to }) && b.when != nil {
+		if b.span != 0 && slices.ContainsFunc(f.crowded, func(r mark) bool { return r.from <= b.slot && b.slot <= r.to }) && b.when != nil {
 			own.brackets[i].span = 0
 		}
 	}
@@ -300,7 +306,7 @@ func (p *purge) putDown() {
 		p.ownAnchors(p.sweep.next).addBracket(bracket{slot: slotOf(0, purgedBefore), rivals: rivals})
 	}
 	carried.packed = slices.DeleteFunc(carried.packed, func(rivals string) bool {
-		isLarge := len(rivals) > p.limits.patchPageBytes
+		isLarge := len(rivals) > p.limits.excerptPageBytes
 		if isLarge {
 			leave(rivals)
 		}

@@ -5,7 +5,6 @@ import "unicode/utf8"
 // charWalk finds where the characters of an edit's base text are stored. It only goes forwards.
 type charWalk struct {
 	*Doc
-	dot    dot // of the edit
 	base   versionSet
 	length int // of the base text
 
@@ -19,7 +18,7 @@ type charWalk struct {
 var nowhere = address{block: -1}
 
 func (m *merge) newCharWalk() charWalk {
-	return charWalk{Doc: m.Doc, dot: m.dot, base: m.base, length: m.whole.take(&m.history, &m.base).length, leaf: nowhere}
+	return charWalk{Doc: m.Doc, base: m.base, length: m.whole.take(&m.history, &m.base).length, leaf: nowhere}
 }
 
 // findInBase returns the leaf of character k, and its index among those stored there.

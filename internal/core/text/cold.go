@@ -313,12 +313,15 @@ func (f *Frozen) forEncoding() *Frozen {
 	if f.coldHistory == nil {
 		return f
 	}
-	a := *f.coldHistory
+	a, recent := *f.coldHistory, *f
+	if a.snapshot.image == nil && a.periodStart == a.previousStart {
+		recent.coldHistory = nil // No version can go before the first period ends, so a snapshot would only add to the weight.
+		return &recent
+	}
 	if f.needsSnapshot() {
 		a.snapshot, a.log = f.takeSnapshot(), editLog{}
 		a.next.Store(&nextSnapshot{a.snapshot, f.coldHistory.log})
 	}
-	recent := *f
 	if !f.watermark.Includes(a.previousStart) {
 		watermark := f.watermark.Join(a.previousStart)
 		a.pinKinds |= f.pinKinds

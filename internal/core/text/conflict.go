@@ -11,7 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Two patches are rivals if neither's base has the other, and their claims meet (claim.go). If they have one author, both must also replace a same character.
+// Two patches are rivals if neither's base has the other, and their spans share a gap between characters (mark.go). If they have one author, both must also replace a same character.
 // A version has a conflict wherever it has a patch and one of its rivals, unless it also has an edit that settled that
 // patch. The conflict covers all that lies between the patch's two neighbours in its base text, and those that touch are one.
 
@@ -56,7 +56,7 @@ type Settlement struct {
 
 // Conflicts yields those of a version that begin at an offset or later, in order.
 //
-// A conflict's patches lie all over the patch log, so it reads those of many conflicts in one pass. The first pass does for most callers.
+// A conflict's patches lie all over the excerpts, so it reads those of many conflicts in one pass. The first pass does for most callers.
 func (f *Frozen) Conflicts(at mesh.Vector, from int) iter.Seq[Conflict] {
 	const firstConflicts, passPatches = 128, 32 << 10
 	return func(yield func(Conflict) bool) {
@@ -109,10 +109,13 @@ func (f *Frozen) FindConflict(at mesh.Vector, id ConflictID) (Conflict, bool) {
 
 // patchesAnsweringTo lists the patches in the window that have an ID, or that settled the conflict that had it.
 func (r *conflictReader) patchesAnsweringTo(id ConflictID) (patches []patchID) {
-	for p := r.patches.first(); p != r.patches.end(); p = p.plus(1) {
-		name := r.patches.record(p).patchName
-		isLogged := !p.before(r.patches.log.page(0).first)
-		if name.id() == id || name.isSettling() && isLogged && r.details.get(p).reopens == id {
+	swept := versionSetOf(r.sweep.done)
+	for p := r.patches.firstOutside(mesh.Vector{}); p != r.patches.end(); p = p.plus(1) {
+		record := r.patches.record(p)
+		if swept.has(record.dot) && !record.has(hasNotes) {
+			continue
+		}
+		if own := r.idOf(p); own == id || record.author() == settlingAuthor(own) && r.details.row(p).reopens == id {
 			patches = append(patches, p)
 		}
 	}
@@ -120,7 +123,12 @@ func (r *conflictReader) patchesAnsweringTo(id ConflictID) (patches []patchID) {
 }
 
 func (a *anchors) mayAnswerTo(id ConflictID, patches []patchID) bool {
-	return slices.ContainsFunc(patches, a.claims.has) || slices.ContainsFunc(a.brackets, func(b bracket) bool { return id.isSpelledIn(b.rivals) })
+	for _, p := range patches {
+		for range a.marks.endsOf(p, p.plus(1)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(a.brackets, func(b bracket) bool { return id.isSpelledIn(b.rivals) })
 }
 
 // extentAt returns the whole of the conflict that has an end at an offset. It looks ever further back for its beginning.
@@ -148,7 +156,7 @@ type extent struct {
 type conflictReader struct {
 	*Frozen
 	at      versionSet
-	details *patchLogReader
+	details *excerptReader
 	set     rivalSet
 }
 
@@ -160,14 +168,14 @@ func (f *Frozen) ListingWeight() int {
 		long += min(f.Len(f.version), maxReadBack) // for the inserts that are read back
 	}
 	wordings := min(long*(maxRivals+1), 4*maxListedDeletions)
-	return min(3*len(f.patches.log.full)*f.limits.patchPageBytes, keptBytes+2*readerBytes) + copies*long + wordings
+	return min(3*len(f.patches.excerpts.full)*f.limits.excerptPageBytes, keptBytes+2*readerBytes) + copies*long + wordings
 }
 
 // longQuoteBytes adds up the quotes that are far longer than usual. They may all be in one conflict.
 func (f *Frozen) longQuoteBytes() (n int) {
 	add := func(bytes int) { n += bytes * bit(bytes >= cutQuote) }
-	for i := range f.patches.log.full {
-		add(f.patches.log.full[i].wordBytes())
+	for i := range f.patches.excerpts.full {
+		add(f.patches.excerpts.full[i].wordBytes())
 	}
 	for l := range f.leaves() {
 		for _, b := range l.brackets {
@@ -179,13 +187,13 @@ func (f *Frozen) longQuoteBytes() (n int) {
 
 func (f *Frozen) newConflictReader(at mesh.Vector) *conflictReader {
 	f = f.holding(at)
-	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.patches.newReader(readerBytes)}
+	return &conflictReader{Frozen: f, at: versionSetOf(at), details: f.newExcerptReader(readerBytes)}
 }
 
-// end is a bracket, or an end of a claim.
+// end is a bracket, or an end of a mark.
 type end struct {
 	bracket
-	index int // in the leaf's brackets, or -1 for a claim
+	index int // in the leaf's brackets, or -1 for a mark
 	patch patchID
 }
 
@@ -200,14 +208,14 @@ func (r *metadata) openEnds(l *leaf, v *versionSet) iter.Seq[end] {
 				return
 			}
 		}
-		for c := range l.claims.all {
-			if !c.is(opens|closes) || !r.patches.isOpenAt(v, c.patch()) {
+		for c := range l.marks.ends {
+			if !r.patches.isOpenAt(v, c.patch()) {
 				continue
 			}
-			if c.is(opens) && !yield(end{bracket{slot: c.from, depth: 1}, -1, c.patch()}) {
+			if c.opens() && !yield(end{bracket{slot: c.from, depth: 1}, -1, c.patch()}) {
 				return
 			}
-			if c.is(closes) && !yield(end{bracket{slot: c.to, depth: -1}, -1, c.patch()}) {
+			if c.closes() && !yield(end{bracket{slot: c.to, depth: -1}, -1, c.patch()}) {
 				return
 			}
 		}
@@ -263,11 +271,11 @@ func (r *conflictReader) extents(from, to int) iter.Seq[*extent] {
 	}
 }
 
-// sinceLastGap returns the leaves before one, back to where no claim or bracket reaches from one leaf to the next.
+// sinceLastGap returns the leaves before one, back to where no mark or bracket reaches from one leaf to the next.
 func (r *conflictReader) sinceLastGap(first *leaf) []*leaf {
 	leaves, swept := slices.Collect(r.leaves()), r.sweptLeaves()
 	index := slices.Index(leaves, first)
-	// A sweep drops the two ends of a claim at different times, so count from the side that it is not on.
+	// A sweep drops the two ends of a mark at different times, so count from the side that it is not on.
 	var reaching int32
 	for i, l := range leaves {
 		reaching += l.opened * int32(bit(index < swept && i < index)-bit(index >= swept && i >= index))
@@ -282,11 +290,11 @@ func (r *conflictReader) sinceLastGap(first *leaf) []*leaf {
 	return leaves[start:index]
 }
 
-// depthBefore counts the claims that are open at the start of a leaf.
+// depthBefore counts the marks that are open at the start of a leaf.
 func (r *conflictReader) depthBefore(first *leaf) (depth int) {
-	included := r.patches.log.firstOutside(r.at.vector)
+	included := r.patches.excerpts.firstOutside(r.at.vector)
 	// A look at a record is a cache miss. Few are needed, since most patches either have both their ends in one leaf or are born.
-	add := func(c claimant, own int) {
+	add := func(c marker, own int) {
 		if c.is(born) && c.patch().before(included) {
 			depth += own * bit(!r.patches.notes[c.patch()].settled.anyIn(r.at.vector))
 		} else if r.patches.isOpenAt(&r.at, c.patch()) {
@@ -298,17 +306,14 @@ func (r *conflictReader) depthBefore(first *leaf) (depth int) {
 		for _, b := range l.brackets {
 			depth += int(b.depth) * bit(b.when.holdsAt(r.at.vector))
 		}
-		own, spread := 0, l.claims.spread
-		for i, c := range spread {
-			own += c.depth()
-			if bit(own != 0)&bit(i+1 == len(spread) || spread[i+1].patch() != c.patch()) != 0 {
-				add(c.claimant, own)
-				own = 0
+		for _, m := range l.marks.spread {
+			if m.depth() != 0 {
+				add(m.marker, m.depth())
 			}
 		}
-		for _, p := range l.claims.piles {
-			for _, c := range p.claimants {
-				add(c, c.depth())
+		for _, p := range l.marks.piles {
+			for i := 0; p.depth() != 0 && i < len(p.patches); i++ {
+				add(markerOf(p.patches[i], p.marker), p.depth())
 			}
 		}
 	}
@@ -407,7 +412,7 @@ func (m *merge) settleConflict() {
 		if e.index < 0 {
 			notes := m.patches.notesOf(e.patch)
 			notes.settled = settled
-			m.patches.ownNotes(&m.generations)[e.patch] = notes
+			m.setNotes(e.patch, notes)
 			continue
 		}
 		when := condition{settled: settled}
@@ -429,8 +434,8 @@ func (d *Doc) passBy(base *versionSet, site mesh.Site, settled Settlement) {
 				opening = append(opening, end{bracket: b, index: i})
 			}
 		}
-		for c := range l.claims.all {
-			if c.is(opens) && base.hasAny(d.patches.copiesOf(c.patch())) && !d.patches.isOpenAt(base, c.patch()) {
+		for c := range l.marks.ends {
+			if c.opens() && base.hasAny(d.patches.copiesOf(c.patch())) && !d.patches.isOpenAt(base, c.patch()) {
 				opening = append(opening, end{bracket{slot: c.from}, -1, c.patch()})
 			}
 		}
@@ -446,7 +451,7 @@ func (d *Doc) passBy(base *versionSet, site mesh.Site, settled Settlement) {
 			}
 			notes := d.patches.notesOf(e.patch)
 			notes.passedBy = notes.passedBy.with(site, d.version[site])
-			d.patches.ownNotes(&d.generations)[e.patch] = notes
+			d.setNotes(e.patch, notes)
 		}
 	}
 }
@@ -458,11 +463,15 @@ func (d *Doc) IgnoreConflicts() {
 	own.ignoresConflicts = true
 	d.limits, d.sweep.purge = &own, nil
 	for a := (address{}); a.block < len(d.blocks); a = d.following(a) {
-		if l := d.leafAt(a); len(l.brackets) > 0 || !l.claims.isEmpty() || l.scene != nil {
+		if l := d.leafAt(a); len(l.brackets) > 0 || !l.marks.isEmpty() || l.scene != nil {
 			x := d.ownAnchors(a)
 			*x = anchors{pins: x.pins, looks: x.looks}
 		}
 	}
+	for _, b := range d.blocks {
+		b.marks = markList{}
+	}
+	d.marks = markList{}
 	d.patches.forgetBefore(d.patches.end(), &d.generations)
 	d.weigh()
 }

@@ -12,62 +12,67 @@ import (
 // The columns of a part of patch records.
 const (
 	colPatchFlags   = 0
-	colPatchSteps   = colPatchFlags + 1 // from the site's patch before
-	colPatchIDs     = colPatchSteps + 1
-	colRivalAges    = colPatchIDs + 1  // spread: from that site's patch before
-	colPatchAuthors = colRivalAges + 3 // text, so that repeats are found
-	patchColumns    = colPatchAuthors + 1
+	colPatchSteps   = colPatchFlags + 1   // from the site's patch before, and then the traits
+	colPatchAuthors = colPatchSteps + 1   // spread: a number in this part, or 0 for a code in colPatchHashes
+	colRivalAges    = colPatchAuthors + 2 // spread: from that site's patch before
+	colPatchHashes  = colRivalAges + 3
+	patchColumns    = colPatchHashes + 1
 )
 
 // The bits of colPatchFlags, after two for the site.
 const (
-	flagPlainName = 4 << iota // its name is that which its edit's record gives
-	flagOwnRival              // its own dot stands for a rival
-	flagRivalAt               // and the next two: it has a rival at that site
-
-	flagLongAuthor = flagRivalAt << mesh.Sites // its authorCode is not short
+	flagKey      = 4 << iota // its edit's key is in colPatchHashes, since the image has it nowhere else
+	flagOwnRival             // its own dot stands for a rival
+	flagRivalAt              // and the next two: it has a rival at that site
 )
 
-// The columns of a part of claims and brackets, which is for the same leaves as a part of those.
+// The columns of a part of marks and brackets, which is for the same leaves as a part of those.
 const (
-	colClaimCounts  = 0
-	colClaimFlags   = colClaimCounts + 1
-	colClaimPatches = colClaimFlags + 1   // spread: from the claim before
-	colClaimSlots   = colClaimPatches + 2 // spread
-	colClaimGaps    = colClaimSlots + 2   // in the place of those two, after another claim of the same patch
-	colClaimLengths = colClaimGaps + 1
-	colBrackets     = colClaimLengths + 1
-	colRivals       = colBrackets + 1 // text
-	claimColumns    = colRivals + 1
+	colMarkCounts  = 0
+	colMarkFlags   = colMarkCounts + 1
+	colMarkPatches = colMarkFlags + 1   // spread: from the mark before
+	colMarkSlots   = colMarkPatches + 2 // spread: of its first end
+	colMarkLengths = colMarkSlots + 2
+	colBrackets    = colMarkLengths + 1
+	colRivals      = colBrackets + 1 // text
+	markColumns    = colRivals + 1
 )
 
-// flagFollows is in colClaimFlags if a claim's place is in colClaimGaps.
-const flagFollows = 1 << claimFlags
+// The bits of colMarkFlags, after a marker's.
+const flagOpens, flagCloses = 1 << markerFlags, 2 << markerFlags
 
-// pagesInPart keeps a part of the patch log to about half a megabyte.
+// pagesInPart keeps a part of excerpts to about half a megabyte.
 const pagesInPart = 24
 
-// conflictParts is a head, and then the patch log, the patch records, the claims and brackets of each group of leaves, and their scenes.
+// conflictParts is a head, and then the excerpts, the patch records, the marks and brackets of each group of leaves, and their scenes.
+// It leaves out the marks that have no end, and those of blocks: see markBlocks.
 func (f *Frozen) conflictParts(groups [][]*leaf) (parts []partEncoder) {
 	t := &f.patches
 	parts = append(parts, func(w *columnWriter) []byte { return t.encodeHead(w, groups) })
-	for pages := range slices.Chunk(append(slices.Clone(t.log.full), t.log.last), pagesInPart) {
-		parts = append(parts, func(w *columnWriter) []byte { return encodePatchPages(w, pages) })
+	for pages := range slices.Chunk(append(slices.Clone(t.excerpts.full), t.excerpts.last), pagesInPart) {
+		parts = append(parts, func(w *columnWriter) []byte { return encodeExcerptPages(w, pages) })
 	}
 	for n := 0; n < t.records.count; n += recordsInPart {
 		parts = append(parts, func(w *columnWriter) []byte { return f.encodePatchRecords(w, n, min(n+recordsInPart, t.records.count)) })
 	}
 	for _, leaves := range groups {
-		parts = append(parts, func(w *columnWriter) []byte { return encodeClaims(w, leaves, t.first()) })
+		parts = append(parts, func(w *columnWriter) []byte { return encodeMarks(w, leaves, t.first()) })
 	}
-	return append(parts, f.sceneParts(groups)...)
+	return append(parts, sceneParts(groups)...)
+}
+
+// decodeConflicts reads what conflictParts wrote.
+func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf) {
+	groups := d.decodePatches(r, leaves, readRestOfNotes, patchColumns, d.decodePatchRecords)
+	r.decodeParts(uint64(len(groups)), markColumns, func(i int, p part) error { return d.decodeMarks(p, groups[i]) })
+	decodeScenes(r, groups)
 }
 
 func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
 	w := &out.columns[0]
 	w.Uint(uint64(t.first()))
 	w.Count(t.records.count)
-	w.Count(len(t.log.full) + 1)
+	w.Count(len(t.excerpts.full) + 1)
 	w.Count(len(groups))
 	for _, leaves := range groups {
 		w.Count(len(leaves))
@@ -79,14 +84,63 @@ func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
 		for _, d := range notes.copies {
 			w.Uint(uint64(d))
 		}
-		w.Vector(mesh.Vector{uint64(notes.bornCopies), notes.stamps[1], notes.stamps[2]})
+		w.Vector(notes.stamps)
 		w.Vector(mesh.Vector(notes.settled))
+		w.Vector(mesh.Vector(notes.passedBy))
+		w.Fixed64(uint64(notes.id))
 	}
 	return out.pack(0, 1)
 }
 
-// encodePatchPages leaves the log's last page as rows.
-func encodePatchPages(out *columnWriter, pages []patchPage) []byte {
+func readRestOfNotes(r *wire.Reader, notes *patchNotes) {
+	notes.passedBy, notes.id = firsts(r.Vector()), ConflictID(r.Fixed64())
+}
+
+// decodePatches reads the head, the excerpts and the records, and returns the groups of leaves.
+func (d *Doc) decodePatches(r *imageReader, leaves []*leaf, finishNotes func(*wire.Reader, *patchNotes), columns int, decodeRecords func(part, int) error) (groups [][]*leaf) {
+	t := &d.patches
+	var records, pages int
+	r.decodePart(1, func(p part) error {
+		head := p[0]
+		t.records.first, records, pages = uint32(head.Below(patchIDMask+1)), int(head.Below(patchIDMask/2)), int(head.Below(patchIDMask))
+		for range head.Count() {
+			n := head.Below(uint64(len(leaves) + 1))
+			groups, leaves = append(groups, leaves[:n]), leaves[n:]
+		}
+		for len(head.Rest()) > 0 {
+			id, notes := readNotes(head)
+			finishNotes(head, &notes)
+			if t.ownNotes(&d.generations)[id] = notes; id.before(notes.first) || uint(id.compare(t.first())) >= uint(records) {
+				head.Fail()
+			}
+		}
+		return p.end()
+	})
+	for n := 0; n < pages && r.err == nil; n += pagesInPart {
+		r.fail(t.excerpts.decodePages(wire.NewReader(r.bytes(nil)), n == 0))
+	}
+	if len(leaves) > 0 || t.excerpts.end() != t.first().plus(records) {
+		r.fail(wire.ErrMalformed)
+	}
+	for n := 0; n < records && r.err == nil; n += recordsInPart {
+		r.decodePart(columns, func(p part) error { return decodeRecords(p, min(recordsInPart, records-n)) })
+	}
+	return groups
+}
+
+func readNotes(r *wire.Reader) (patchID, patchNotes) {
+	id, notes := patchID(r.Below(patchIDMask+1)), patchNotes{first: patchID(r.Below(patchIDMask + 1))}
+	for i := range notes.copies {
+		if notes.copies[i] = dot(r.Below(1 << 32)); !notes.copies[i].real() && notes.copies[i] != never {
+			r.Fail()
+		}
+	}
+	notes.stamps, notes.settled = r.Vector(), firsts(r.Vector())
+	return id, notes
+}
+
+// encodeExcerptPages leaves the last page as rows.
+func encodeExcerptPages(out *columnWriter, pages []excerptPage) []byte {
 	bodies := make([][]byte, len(pages))
 	for i, p := range pages {
 		bodies[i] = p.rows
@@ -107,119 +161,128 @@ func encodePatchPages(out *columnWriter, pages []patchPage) []byte {
 	return out.part
 }
 
-// plainName is the name of an edit's first patch, if an image has its key and author already.
-func (r *metadata) plainName(d dot, isShort bool, watermark, version *versionSet) (name patchName, ok bool) {
-	if watermark.has(d) || !version.has(d) || r.authorOf(d) == 0 {
-		return patchName{}, false
+// decodePages appends pages. The last one that it is given is the one that is not compressed.
+func (l *excerpts) decodePages(r *wire.Reader, isFirst bool) error {
+	for ; len(r.Rest()) > 0; isFirst = false {
+		page := excerptPage{first: patchID(r.Below(patchIDMask + 1)), count: int32(r.Below(maxPagePatches)), upTo: r.Vector(), rows: bytes.Clone(r.Bytes())}
+		if !isFirst && page.first != l.end() {
+			r.Fail()
+		}
+		if !isFirst {
+			l.full = append(l.full, l.last.fill(true))
+		}
+		l.last = page
 	}
-	return nameOfPatch(r.record(d).key(), 0, codeOfAuthor(r.names.get(uint32(r.authorOf(d))).Name, isShort)), true
+	return r.End()
 }
 
 func (f *Frozen) encodePatchRecords(out *columnWriter, from, to int) []byte {
 	c, t := &out.columns, &f.patches
-	watermark, version := versionSetOf(f.watermark), versionSetOf(f.version)
+	watermark, done := versionSetOf(f.watermark), versionSetOf(f.sweep.done)
+	authors := map[authorCode]uint64{}
 	var last frontier
 	for n := from; n < to; n++ {
 		rec := t.record(t.first().plus(n))
-		flags := byte(rec.dot.site()) | byte(bit(!rec.author.isShort()))*flagLongAuthor
-		c[colPatchSteps].Uint(uint64(rec.dot>>2-last[rec.dot.site()]>>2) & dotMask)
-		last[rec.dot.site()] = rec.dot
-		if name, ok := f.plainName(rec.dot, rec.author.isShort(), &watermark, &version); ok && name == rec.patchName {
-			flags |= flagPlainName
-		} else {
-			c[colPatchIDs].Fixed64(uint64(rec.id()))
-			rec.author.write(&c[colPatchAuthors])
+		flags := byte(rec.dot.site())
+		c[colPatchSteps].Uint(uint64(rec.dot>>2-last[rec.dot.site()]>>2)&dotMask*(allTraits+1) | rec.who&allTraits)
+		number := authors[rec.author()]
+		if spread(c[colPatchAuthors:colRivalAges], number); number == 0 {
+			authors[rec.author()] = uint64(len(authors) + 1)
+			c[colPatchHashes].Fixed64(uint64(rec.author()))
 		}
-		for site, d := range rec.rivals {
+		isFirst := n == 0 || t.record(t.first().plus(n-1)).dot != rec.dot
+		if isFirst && !done.has(rec.dot) && f.hasRecord(rec.dot) && (watermark.has(rec.dot) || f.record(rec.dot).who == 0) {
+			flags |= flagKey
+			c[colPatchHashes].Fixed64(f.record(rec.dot).key())
+		}
+		last[rec.dot.site()] = rec.dot
+		for site, d := range t.rivalsOf(t.first().plus(n)) {
 			if d == rec.dot {
 				flags |= flagOwnRival
 			} else if d != never {
 				flags |= flagRivalAt << site
-				spread(c[colRivalAges:colPatchAuthors], zigzag(int32(last[site]&^3-d&^3)>>2))
+				spread(c[colRivalAges:colPatchHashes], zigzag(int32(last[site]&^3-d&^3)>>2))
 			}
 		}
 		c[colPatchFlags].Byte(flags)
 	}
-	return out.pack(colPatchAuthors, 1)
+	return out.pack(patchColumns, 0)
 }
 
 func (d *Doc) decodePatchRecords(p part, count int) error {
-	watermark, version := versionSetOf(d.watermark), versionSetOf(d.version)
+	var authors []uint64
 	var last frontier
 	for ; count > 0 && p[colPatchFlags].Err() == nil; count-- {
-		flags := p[colPatchFlags].Byte()
+		flags, step := p[colPatchFlags].Byte(), p[colPatchSteps].Uint()
 		site := mesh.Site(flags & 3)
 		if site == noSite {
 			return wire.ErrMalformed
 		}
-		last[site] = dotOf(site, uint64(last[site]>>2)+p[colPatchSteps].Uint())
-		rec, ok := patchRecord{dot: last[site], rivals: noDots}, true
-		isShort := flags&flagLongAuthor == 0
-		if flags&flagPlainName != 0 {
-			rec.patchName, ok = d.plainName(rec.dot, isShort, &watermark, &version)
-		} else {
-			id := p[colPatchIDs].Fixed64()
-			rec.patchName = patchName{readAuthorCode(p[colPatchAuthors], isShort), uint32(id >> 32), uint32(id)}
+		last[site] = dotOf(site, uint64(last[site]>>2)+step/(allTraits+1))
+		number := p[colPatchAuthors:colRivalAges].gather(uint64(len(authors) + 1))
+		if number == 0 {
+			authors = append(authors, p[colPatchHashes].Fixed64()&^allTraits)
+			number = uint64(len(authors))
 		}
-		if !ok {
-			return wire.ErrMalformed
+		if flags&flagKey != 0 && d.hasRecord(last[site]) {
+			d.keepKey(last[site], p[colPatchHashes].Fixed64())
 		}
-		if flags&flagOwnRival != 0 {
-			rec.rivals[site] = rec.dot
-		}
-		for site := range mesh.SiteSet(flags % flagLongAuthor / flagRivalAt).All() {
-			rec.rivals[site] = dotOf(site, uint64(last[site]>>2)-uint64(unzigzag(p[colRivalAges:colPatchAuthors].gather(1<<32))))
-		}
-		d.patches.records.push(rec, &d.generations)
+		d.patches.records.push(patchRecord{last[site], never, authors[number-1] | step&allTraits}, &d.generations)
+		d.readRivals(flags, &last, p[colRivalAges:colPatchHashes])
 	}
 	return p.end()
 }
 
-func (a authorCode) write(w *wire.Writer) {
-	w.Fixed32(a.first)
-	if !a.isShort() {
-		w.Fixed32(a.second)
+// readRivals is for the last patch that has been read. Last has each site's.
+func (d *Doc) readRivals(flags byte, last *frontier, ages part) {
+	t := &d.patches
+	id := t.end().plus(-1)
+	if flags&flagOwnRival != 0 {
+		t.noteRival(id, t.record(id).dot, nil, &d.generations)
+	}
+	for site := range (mesh.SiteSet(flags/flagRivalAt) & mesh.Everyone).All() {
+		t.noteRival(id, dotOf(site, uint64(last[site]>>2)-uint64(unzigzag(ages.gather(1<<32)))), nil, &d.generations)
 	}
 }
 
-func readAuthorCode(r *wire.Reader, isShort bool) authorCode {
-	if isShort {
-		return authorCode{first: r.Fixed32()}
-	}
-	return authorCode{r.Fixed32(), r.Fixed32()}
-}
-
-func encodeClaims(out *columnWriter, leaves []*leaf, first patchID) []byte {
+func encodeMarks(out *columnWriter, leaves []*leaf, first patchID) []byte {
 	c := &out.columns
-	writeClaimant := func(next claimant, last *patchID) {
-		c[colClaimFlags].Byte(byte(next) & (1<<claimFlags - 1))
-		spread(c[colClaimPatches:colClaimSlots], uint64(next.patch().compare(*last)))
-		*last = next.patch()
+	writeShape := func(m mark) {
+		opens, closes := m.from != beforeAll, m.to != endSlot
+		c[colMarkFlags].Byte(byte(m.flags()) | byte(bit(opens)*flagOpens|bit(closes)*flagCloses))
+		if !opens {
+			m.from = m.to
+		} else if closes {
+			c[colMarkLengths].Count(int(m.to - m.from))
+		}
+		spread(c[colMarkSlots:colMarkLengths], uint64(m.from-startSlot))
+	}
+	var last patchID
+	writePatch := func(id patchID) {
+		spread(c[colMarkPatches:colMarkSlots], uint64(id.compare(last)))
+		last = id
 	}
 	for _, l := range leaves {
-		c[colClaimCounts].Count(len(l.claims.spread))
-		last := first
-		end := endSlot
-		for _, x := range l.claims.spread {
-			if x.patch() == last && x.from >= end {
-				c[colClaimFlags].Byte(byte(x.claimant)&(flagFollows-1) | flagFollows)
-				c[colClaimGaps].Count(int(x.from - end))
-			} else {
-				writeClaimant(x.claimant, &last)
-				spread(c[colClaimSlots:colClaimGaps], uint64(x.from-startSlot))
-			}
-			end = x.to
-			c[colClaimLengths].Count(int(x.to - x.from))
-		}
-		c[colClaimCounts].Count(len(l.claims.piles))
-		for _, p := range l.claims.piles {
-			c[colClaimCounts].Count(int(p.slot - startSlot))
-			c[colClaimCounts].Count(len(p.claimants) - 1)
-			last = first
-			for _, x := range p.claimants {
-				writeClaimant(x, &last)
+		count := 0
+		last = first
+		for _, m := range l.marks.spread {
+			if !m.onlyPasses() {
+				writeShape(m)
+				writePatch(m.patch())
+				count++
 			}
 		}
+		c[colMarkCounts].Count(count)
+		for _, p := range l.marks.piles {
+			if last = first; !p.onlyPasses() {
+				c[colMarkCounts].Count(len(p.patches))
+				writeShape(p.mark)
+				for _, id := range p.patches {
+					writePatch(id)
+				}
+			}
+		}
+		c[colMarkCounts].Count(0)
 		c[colBrackets].Count(len(l.brackets))
 		for _, b := range l.brackets {
 			b.write(&c[colBrackets])
@@ -227,6 +290,54 @@ func encodeClaims(out *columnWriter, leaves []*leaf, first patchID) []byte {
 		}
 	}
 	return out.pack(colRivals, 1)
+}
+
+func (d *Doc) decodeMarks(p part, leaves []*leaf) error {
+	readShape := func(last slot) mark {
+		flags := p[colMarkFlags].Byte()
+		at := startSlot + slot(p[colMarkSlots:colMarkLengths].gather(uint64(last-startSlot)+1))
+		m := mark{at, endSlot, marker(flags).flags()}
+		if flags&flagOpens == 0 {
+			m.from, m.to = beforeAll, at
+		} else if flags&flagCloses != 0 {
+			m.to = readSlot(p[colMarkLengths], at, last)
+		}
+		return m
+	}
+	readCount := func() int { return int(p[colMarkCounts].Below(uint64(len(p[colMarkPatches].Rest()) + 1))) }
+	for _, l := range leaves {
+		l.marks.spread = make([]mark, readCount())
+		last := d.patches.first()
+		for i := range l.marks.spread {
+			m := readShape(l.lastSlot())
+			last = d.readMarkedPatch(p[colMarkPatches:colMarkSlots], last)
+			l.marks.spread[i] = mark{m.from, m.to, markerOf(last, m.marker)}
+		}
+		for count := readCount(); count > 0; count = readCount() {
+			pile := pile{mark: readShape(l.lastSlot())}
+			for last = d.patches.first(); count > 0; count-- {
+				if last = d.readMarkedPatch(p[colMarkPatches:colMarkSlots], last); p[colMarkPatches].Err() != nil {
+					return wire.ErrMalformed
+				}
+				d.patches.extend(&pile, last)
+			}
+			l.marks.piles = append(l.marks.piles, pile)
+		}
+		if l.readBrackets(p[colBrackets], p[colRivals]); p.failed() {
+			break
+		}
+	}
+	return p.end()
+}
+
+// readMarkedPatch reads the distance from one patch to another, and checks that all is kept of that which a mark needs.
+func (d *Doc) readMarkedPatch(steps part, last patchID) patchID {
+	t := &d.patches
+	id := last.plus(int(steps.gather(uint64(t.end().compare(last)))))
+	if id == t.end() || id.before(t.excerpts.page(0).first) {
+		steps.fail()
+	}
+	return id
 }
 
 func (b *bracket) write(w *wire.Writer) {
@@ -239,126 +350,14 @@ func (b *bracket) write(w *wire.Writer) {
 	}
 }
 
-func readBracket(r *wire.Reader, last slot) bracket {
-	b := bracket{slot: readSlot(r, startSlot, last), depth: unzigzag(r.Below(1 << 32))}
-	if r.Bool() {
-		b.when = &condition{firsts(r.Vector()), firsts(r.Vector())}
-	}
-	return b
-}
-
-// decodeClaims checks that every claim's patch has a record and details, which are from oldest on.
-func (t *patchTable) decodeClaims(p part, leaves []*leaf, oldest patchID) error {
-	readClaimant := func(flags byte, last *patchID) claimant {
-		*last = last.plus(int(p[colClaimPatches:colClaimSlots].gather(uint64(t.end().compare(*last)))))
-		if last.before(oldest) {
-			p.fail()
-		}
-		return claimant(*last)<<claimFlags | claimant(flags%flagFollows)
-	}
-	counts := p[colClaimCounts]
-	readCount := func() int { return int(counts.Below(uint64(len(p[colClaimFlags].Rest()) + 1))) }
-	for _, l := range leaves {
-		l.claims.spread = make([]claim, readCount())
-		last, lastSlot := t.first(), l.lastSlot()
-		for i := range l.claims.spread {
-			x := &l.claims.spread[i]
-			if flags := p[colClaimFlags].Byte(); flags&flagFollows != 0 && i > 0 {
-				x.claimant = claimant(last)<<claimFlags | claimant(flags%flagFollows)
-				x.from = readSlot(p[colClaimGaps], l.claims.spread[i-1].to, lastSlot)
-			} else {
-				x.claimant = readClaimant(flags, &last)
-				x.from = startSlot + slot(p[colClaimSlots:colClaimGaps].gather(uint64(lastSlot-startSlot)+1))
-			}
-			x.to = readSlot(p[colClaimLengths], x.from, lastSlot)
-		}
-		l.claims.piles = make([]pile, readCount())
-		for i := 0; i < len(l.claims.piles) && !p.failed(); i++ {
-			pile := &l.claims.piles[i]
-			pile.slot, last = readSlot(counts, startSlot, lastSlot), t.first()
-			for range readCount() + 1 {
-				c := readClaimant(p[colClaimFlags].Byte(), &last)
-				if p.failed() {
-					break
-				}
-				pile.add(c, t.record(c.patch()).author)
-			}
-		}
-		l.brackets = make([]bracket, p[colBrackets].Count())
-		for i := range l.brackets {
-			l.brackets[i] = readBracket(p[colBrackets], lastSlot)
-			l.brackets[i].rivals = p[colRivals].Text()
-		}
-		if p.failed() {
-			break
-		}
-		l.recount()
-	}
-	return p.end()
-}
-
-// decodeConflicts reads what conflictParts wrote.
-func (d *Doc) decodeConflicts(r *imageReader, leaves []*leaf, hasScenes bool) {
-	t := &d.patches
-	var records, pages int
-	var groups [][]*leaf
-	r.decodePart(1, func(p part) error {
-		head := p[0]
-		t.records.first, records, pages = uint32(head.Below(patchIDMask+1)), int(head.Below(patchIDMask/2)), int(head.Below(patchIDMask))
-		for range head.Count() {
-			n := head.Below(uint64(len(leaves) + 1))
-			groups, leaves = append(groups, leaves[:n]), leaves[n:]
-		}
-		t.decodeNotes(head, records, &d.generations)
-		return p.end()
-	})
-	for n := 0; n < pages && r.err == nil; n += pagesInPart {
-		r.fail(t.log.decodePages(wire.NewReader(r.bytes(nil)), n == 0))
-	}
-	for n := 0; n < records && r.err == nil; n += recordsInPart {
-		r.decodePart(patchColumns, func(p part) error { return d.decodePatchRecords(p, min(recordsInPart, records-n)) })
-	}
-	if len(leaves) > 0 || t.log.end() != t.end() {
-		r.fail(wire.ErrMalformed)
-	}
-	r.decodeParts(uint64(len(groups)), claimColumns, func(i int, p part) error { return t.decodeClaims(p, groups[i], t.log.page(0).first) })
-	if hasScenes && r.err == nil {
-		d.decodeScenes(r, groups)
-	}
-	if r.err == nil {
-		t.restoreStreak()
-	}
-}
-
-func (t *patchTable) decodeNotes(r *wire.Reader, records int, g *generations) {
-	for len(r.Rest()) > 0 {
-		id, notes := patchID(r.Below(patchIDMask+1)), patchNotes{first: patchID(r.Below(patchIDMask + 1))}
-		for i := range notes.copies {
-			if notes.copies[i] = dot(r.Below(1 << 32)); !notes.copies[i].real() && notes.copies[i] != never {
-				r.Fail()
-			}
-		}
-		notes.stamps, notes.settled = r.Vector(), firsts(r.Vector())
-		notes.bornCopies, notes.stamps[0] = uint8(notes.stamps[0]), 0
-		t.ownNotes(g)[id] = notes
-		if id.before(notes.first) || id.compare(t.first()) >= records {
-			r.Fail()
+// readBrackets must follow the leaf's marks.
+func (l *leaf) readBrackets(r, rivals *wire.Reader) {
+	l.brackets = make([]bracket, r.Count())
+	for i := range l.brackets {
+		l.brackets[i] = bracket{slot: readSlot(r, startSlot, l.lastSlot()), depth: unzigzag(r.Below(1 << 32)), rivals: rivals.Text()}
+		if r.Bool() {
+			l.brackets[i].when = &condition{firsts(r.Vector()), firsts(r.Vector())}
 		}
 	}
-}
-
-// decodePages appends pages to the log. The last one that it is given is the one that is not compressed.
-func (l *patchLog) decodePages(r *wire.Reader, isFirst bool) error {
-	for ; len(r.Rest()) > 0; isFirst = false {
-		page := patchPage{first: patchID(r.Below(patchIDMask + 1)), count: int32(r.Below(maxPagePatches)), upTo: r.Vector(), rows: bytes.Clone(r.Bytes())}
-		page.lacksBase = page.count > 0
-		if !isFirst && page.first != l.end() {
-			r.Fail()
-		}
-		if !isFirst {
-			l.full = append(l.full, l.last.fill(true))
-		}
-		l.last = page
-	}
-	return r.End()
+	l.recount()
 }

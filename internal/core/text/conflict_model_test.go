@@ -52,9 +52,17 @@ func areConcurrent(p, q *modelPatch) bool {
 	return p.edit.Key != q.edit.Key && !anyIn(p.copies, q.edit.Base) && !anyIn(q.copies, p.edit.Base)
 }
 
+// areOld is true of two that meet only by the sides that they claim, or by covering.
+func areOld(p, q *modelPatch) bool { return p.edit.OfFormat11 && q.edit.OfFormat11 }
+
 func (m *model) areRivals(p, q *modelPatch) bool {
 	if !m.areStrangers(p, q) {
 		return areConcurrent(p, q) && p.replaces && q.replaces && slices.ContainsFunc(p.deleted, func(x *item) bool { return slices.Contains(q.deleted, x) })
+	}
+	if !areOld(p, q) {
+		from, to := m.ends(p)
+		theirFrom, theirTo := m.ends(q)
+		return from < theirTo && theirFrom < to
 	}
 	theirs := m.sides(q)
 	return slices.ContainsFunc(m.sides(p), func(rank int) bool { return slices.Contains(theirs, rank) })
@@ -140,7 +148,7 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 				p.rivals, q.rivals = append(p.rivals, q), append(q.rivals, p)
 			}
 			for _, pair := range [][2]*modelPatch{{p, q}, {q, p}} {
-				if outer, inner := pair[0], pair[1]; m.areStrangers(p, q) && (m.covers(outer, inner) || m.straddles(inner, outer)) {
+				if outer, inner := pair[0], pair[1]; areOld(p, q) && m.areStrangers(p, q) && (m.covers(outer, inner) || m.straddles(inner, outer)) {
 					outer.covers, inner.coveredBy = append(outer.covers, inner), append(inner.coveredBy, outer)
 				}
 			}

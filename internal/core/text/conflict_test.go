@@ -419,7 +419,7 @@ func TestAnInsertBetweenTwoOfThreeInFlightMeetsTheThird(t *testing.T) {
 	for _, c := range []struct {
 		at     int
 		listed bool
-	}{{13, true}, {12, false}, {14, false}} { // The last two are inside words that he had seen, and away from the third.
+	}{{13, true}, {12, true}, {14, true}, {10, false}, {16, false}} { // The last two are beyond the third's neighbours.
 		for _, bobIsLast := range []bool{true, false} {
 			r := newRivalry("Pay within  days.")
 			ann(r, 10, "([")
@@ -468,5 +468,33 @@ func TestARivalWithSeveralPatchesInAConflictSaysSo(t *testing.T) {
 	r.Apply(&Edit{Base: firstVersion, Seen: r.Version(), Key: 9, ID: "ann:1", Author: Author{Name: "ann"}, Patches: []Patch{{0, 4, ""}, {12, 0, "not "}}})
 	if rivals := r.conflicts()[0].Rivals; len(rivals) != 2 || rivals[0].Scattered || !rivals[1].Scattered {
 		t.Errorf("the rivals are %+v", rivals)
+	}
+}
+
+func TestOnlyASignedNameIsKnownByItsLogin(t *testing.T) {
+	named := func(name string, signed bool) Edit { return Edit{Author: Author{Name: name}, Signed: signed} }
+	for _, c := range []struct {
+		a, b      Edit
+		conflicts int
+	}{
+		{named("Ann Lee (ann)", true), named("Ann Berg (ann)", true), 0},
+		{named("Ann Lee (ann)", true), named("ann", true), 0},
+		{named("Ann Lee (ann)", false), named("Ann Berg (ann)", true), 0}, // across an upgrade
+		{named("ann", false), named("Ann Berg (ann)", true), 0},
+		{named("Ann Lee (ann)", true), named("Ann Lee (lee)", true), 1},
+		{named("Ann (Legal)", false), named("Bob (Legal)", false), 1},
+		{named("Ann (Legal)", false), named("Legal", false), 1},
+	} {
+		for _, order := range [][]Edit{{c.a, c.b}, {c.b, c.a}} {
+			r := newRivalry("in 30 days")
+			for i, e := range order {
+				e.Base, e.Key, e.Patches = firstVersion, uint64(i+1), []Patch{{At: 3, Insert: "x"}}
+				r.Apply(&e)
+				r.Doc = must(Decode(r.Freeze().Encode()))
+			}
+			if got := len(r.conflicts()); got != c.conflicts {
+				t.Errorf("%+v have %d conflicts", order, got)
+			}
+		}
 	}
 }

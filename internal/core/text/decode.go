@@ -66,6 +66,7 @@ func decode(in io.Reader, limits *limits) (*Doc, error) {
 		return nil, wire.ErrMalformed
 	}
 	d.buildTree(leaves)
+	d.markBlocks()
 	d.sweep.next = d.carry(address{0, int(swept)})
 	d.weigh()
 	return d, nil
@@ -124,7 +125,11 @@ func (r *imageReader) decodePart(columns int, decode func(part) error) {
 // decodeAnchors reads all that follows the leaves.
 func (d *Doc) decodeAnchors(r *imageReader, leaves []*leaf, imageFormat byte) {
 	r.decodePart(pinColumns, func(p part) error { return decodePins(p, leaves) })
-	d.decodeConflicts(r, leaves, imageFormat > 3)
+	if imageFormat == 3 {
+		d.decodeConflictsOfFormat11(r, leaves)
+	} else {
+		d.decodeConflicts(r, leaves)
+	}
 }
 
 func (d *Doc) decodeNames(p part) error {

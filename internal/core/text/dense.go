@@ -55,7 +55,7 @@ func (d *Doc) rebuildTree() {
 		for i, l := range d.blocks[rank].leaves {
 			if d.limits.overfull(l) {
 				divided := d.divide(l, place{}, place{len(l.segments), len(l.data)})
-				l.anchors.shareAmong(divided)
+				d.shareAnchors(&l.anchors, divided)
 				pieces[rank] = append(pieces[rank], divided...)
 			} else {
 				pieces[rank] = append(pieces[rank], l)
@@ -70,6 +70,7 @@ func (d *Doc) rebuildTree() {
 		next.leaf += n
 	}
 	d.buildTree(slices.Concat(pieces...))
+	d.markBlocks()
 	d.part = layout{} // It points into an old block, and would keep its overfull leaves alive.
 	d.history.revision, d.sweep.next = revision+1, d.carry(next)
 }

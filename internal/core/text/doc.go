@@ -9,8 +9,8 @@
 // and keeps only the text and the author of what it inserted. A document that is
 // mostly history keeps its older versions in encoded form until they are needed (cold.go).
 //
-// Some things are tied to a leaf's characters, and outlast them (anchor.go): pins (pin.go), the claims by which
-// a patch finds its rivals (claim.go), and the brackets that keep their conflicts once they have settled (bracket.go).
+// Some things are tied to a leaf's characters, and outlast them (anchor.go): pins (pin.go), the marks by which
+// a patch finds its rivals (mark.go), and the brackets that keep their conflicts once they have settled (bracket.go).
 // Where a conflict is open, a leaf also keeps who wrote and deleted what (scene.go), from which its wordings are read (wording.go).
 //
 // Characters have looks, and the document has registers (values.go). A leaf keeps looks as runs (run_list.go, leaf_looks.go).
@@ -48,10 +48,11 @@ type Doc struct {
 	metadata
 	authors       authors
 	blocks        []*block
-	history       history // of the blocks
-	whole, part   layout  // the last ones computed: of that history, and of a block's
-	meeting       meeting // its buffers are reused by each merge
-	inParallel    bool    // while edits are merged in parallel: no block may split
+	history       history  // of the blocks
+	whole, part   layout   // the last ones computed: of that history, and of a block's
+	marks         markList // of the blocks
+	marking       marking  // its buffers are reused by each merge
+	inParallel    bool     // while edits are merged in parallel: no block may split
 	sweep         sweep
 	tidiedAt      uint64 // edits, at the last Tidy
 	longestWindow uint64 // the longest window, in edits, since the leaves were repacked
@@ -59,7 +60,6 @@ type Doc struct {
 	weight        weight
 	limits        *limits
 	lengths       *lengths // nil unless the window is very long
-	searched      int      // see LeavesSearched
 
 	stopped func() error // see Unless
 }
@@ -70,12 +70,12 @@ func New() *Doc { return newDoc(mesh.Vector{}, &defaultLimits) }
 func newDoc(start mesh.Vector, limits *limits) *Doc {
 	d := &Doc{version: start, watermark: start, generations: generations{now: borrowed + 1}, limits: limits}
 	d.sweep = sweep{previous: start, done: start, target: start}
-	d.patches.records.first, d.patches.log.last.first = uint32(start[0])&patchIDMask, patchID(start[0])&patchIDMask // any will do
+	d.patches.records.first, d.patches.excerpts.last.first = uint32(start[0])&patchIDMask, patchID(start[0])&patchIDMask // any will do
 	d.names.first, d.weight.summarized = 1, new(atomic.Int64)
 	for site := range d.records {
 		d.records[site].first = uint32(start[site] + 1)
 	}
-	b := &block{leaves: []*leaf{newLeaf(nil, nil, newTable(0), d.generations.now)}, owner: d.generations.now, history: newHistory(0), minDots: noMinDots}
+	b := &block{leaves: []*leaf{newLeaf(nil, nil, newTable(0), d.generations.now)}, owner: d.generations.now, history: newHistory(0), minDots: noMinDots, openings: unknownOpenings(d.patches.end())}
 	d.blocks, d.history = []*block{b}, newHistory(0)
 	d.weigh()
 	return d

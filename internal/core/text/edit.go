@@ -28,6 +28,8 @@ type Edit struct {
 	// ID is the client's name for the edit, by which a conflict lists it.
 	ID     string
 	Author Author
+	// Signed means that a credential gave the author's name, so that the login in it says who they are. Otherwise all of the name does.
+	Signed bool
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
 	// The document may keep a long Insert, rather than copy it.
 	Patches []Patch
@@ -45,7 +47,7 @@ type Edit struct {
 	Before string
 	// OfFormat11 marks an edit of format 11 or earlier, for the same reason as OfFormat8. It is in no conflict with its own author's.
 	OfFormat11 bool
-	// OfFormat8 marks an edit of format 8, when patches could not cover each other (claim_cover.go), authors had shorter codes,
+	// OfFormat8 marks an edit of format 8, when patches could not cover each other (mark_format11.go),
 	// and less was quoted. Some sites have it in an image already, so the others must find the same conflicts for it as those did.
 	OfFormat8 bool
 	// Converted marks an edit of version 0.1, which kept neither conflicts nor history. Some sites have it

@@ -20,7 +20,7 @@ func (l *editLog) append(e *Edit, version mesh.Vector) {
 	w := &l.data
 	hasExtras := len(e.ID)+len(e.Pins)+len(e.Unpins) > 0 || e.HasOptional()
 	w.Uint(uint64(e.Site) | uint64(bit(hasExtras))*withExtras | uint64(bit(!e.OfFormat8))*withCovering | uint64(bit(e.Converted))*wasConverted |
-		uint64(bit(!e.OfFormat11))*ofFormat12)
+		uint64(bit(!e.OfFormat11))*ofFormat12 | uint64(bit(e.Signed))*wasSigned)
 	seen := e.Seen.Meet(version)
 	for site := range version {
 		w.Uint(version[site] - e.Base[site])
@@ -46,6 +46,7 @@ const (
 	withCovering = 8 // see Edit.OfFormat8
 	wasConverted = 16
 	ofFormat12   = 32
+	wasSigned    = 64
 )
 
 func writeExtras(w *wire.Writer, e *Edit) {
@@ -90,8 +91,8 @@ func (l *editLog) replay(d *Doc) error {
 	r := wire.NewReader(l.data)
 	var e Edit
 	for len(r.Rest()) > 0 {
-		head := r.Below(ofFormat12 + wasConverted + withCovering + withExtras + mesh.Sites)
-		e = Edit{Site: mesh.Site(min(head%withExtras, mesh.Sites-1)), Patches: e.Patches[:0]}
+		head := r.Below(wasSigned + ofFormat12 + wasConverted + withCovering + withExtras + mesh.Sites)
+		e = Edit{Site: mesh.Site(min(head%withExtras, mesh.Sites-1)), Patches: e.Patches[:0], Signed: head&wasSigned != 0}
 		e.OfFormat8, e.OfFormat11, e.Converted = head&withCovering == 0, head&ofFormat12 == 0, head&wasConverted != 0
 		for site, n := range d.version {
 			e.Base[site], e.Seen[site] = n-r.Uint(), n-r.Uint()

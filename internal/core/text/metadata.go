@@ -15,7 +15,7 @@ type metadata struct {
 	hasValues bool // some edit has had Values
 }
 
-// record describes one edit. It is zero if the edit added no text.
+// record describes one edit. It has no author if the edit added no text, and no key if it has no patch.
 type record struct {
 	keyHigh, keyLow uint32 // in halves, to keep a record at 12 bytes
 	who             uint32 // an authorID, or with wasCopied an index of copies; then the flags
@@ -40,6 +40,11 @@ type copySet struct {
 }
 
 func (r *metadata) record(d dot) record { return r.records[d.site()].get(uint32(d >> 2)) }
+
+func (r *metadata) hasRecord(d dot) bool {
+	records := &r.records[d.site()]
+	return int((uint32(d>>2)-records.first)&dotMask) < records.count
+}
 
 func (r *metadata) setRecord(d dot, rec record, g *generations) {
 	r.records[d.site()].set(uint32(d>>2), rec, g)

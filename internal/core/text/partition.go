@@ -11,7 +11,7 @@ const partitions = 8
 // partition merges some of a batch's edits, in order, while other partitions merge the rest.
 //
 // Edits whose blocks overlap share a partition, so a partition has its blocks to itself. What all have in
-// common (the root, the metadata, the authors) is only read meanwhile: a partition notes its changes to
+// common (the root, the metadata, the authors, the marks) is only read meanwhile: a partition notes its changes to
 // them, and these partial merges are then completed in the batch's order. The result is that of Apply.
 type partition struct {
 	lookups []*lookup
@@ -22,9 +22,8 @@ type partition struct {
 
 // partialMerge is a merge that is done within its blocks, and nowhere else.
 type partialMerge struct {
-	dot   dot
-	patch patchID // unless it is rejected
-	seen  versionSet
+	dot  dot
+	seen versionSet
 
 	rejected  bool
 	done      bool
@@ -34,11 +33,10 @@ type partialMerge struct {
 	added     int
 	author    authorID // if it has text here already
 	changes   []rootChange
-	meeting   meeting
 }
 
 func (m *partialMerge) reset() partialMerge {
-	return partialMerge{changes: m.changes[:0], meeting: m.meeting.reset()}
+	return partialMerge{changes: m.changes[:0]}
 }
 
 func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []Change {
@@ -87,10 +85,6 @@ func (d *Doc) assignDot(s *lookup) {
 	d.version[e.Site]++
 	s.partial.dot, s.partial.seen = dotOf(e.Site, d.version[e.Site]), versionSetOf(seen)
 	d.records[e.Site].push(recordOf(e.Key*uint64(bit(e.Patches[0].Insert != "")), 0), &d.generations)
-	if !s.partial.rejected && !d.limits.ignoresConflicts {
-		m := s.merge(d)
-		s.partial.patch = m.recordPatch(0, e.traitsOf(e.Patches[0], nil))
-	}
 }
 
 // distribute gives the edits their dots, gives each group that overlaps to the lightest partition,
@@ -123,8 +117,7 @@ func (b *batch) distribute(d *Doc, lookups []*lookup) {
 
 func byWeight(x, y *partition) int { return cmp.Compare(x.weight, y.weight) }
 
-// run stops at a copy, and leaves the rest to complete: they can be judged only once it has been linked to its earlier copies.
-// An insert proves to be a copy before it is merged, and is left too. A deletion does so only by its claim.
+// run stops at an insert that proves to be a copy, and leaves it and the rest to complete: they can be placed only once it has been linked to its earlier copies.
 func (l *partition) run(d *Doc) {
 	whole, part := l.doc.whole, l.doc.part
 	l.newest = append(l.newest[:0], d.history.newest...)
@@ -138,7 +131,7 @@ func (l *partition) run(d *Doc) {
 				return
 			}
 			l.doc.blocks = d.blocks[:s.last+1] // so that nothing asks for the document's last leaf
-			if l.mergePartly(s); !s.partial.done || len(s.partial.meeting.copies) > 0 {
+			if l.mergePartly(s); !s.partial.done {
 				return
 			}
 		}
@@ -157,9 +150,6 @@ func (l *partition) mergePartly(s *lookup) {
 	partial.done, partial.patches = !partial.abandoned, m.change.Patches
 	if partial.done {
 		m.applyValues()
-	}
-	if partial.done && !d.limits.ignoresConflicts {
-		m.claim(&partial.meeting, partial.patch, s.edit.Patches[0])
 	}
 	if partial.added > 0 {
 		partial.author = d.authors.recent[s.edit.Author]
@@ -184,13 +174,9 @@ func (d *Doc) complete(s *lookup) Change {
 		m.split()
 		m.applyValues()
 	}
-	if d.limits.ignoresConflicts {
-		return m.change
+	if !d.limits.ignoresConflicts {
+		m.markPatches()
 	}
-	if !partial.done {
-		m.claim(&partial.meeting, partial.patch, p)
-	}
-	m.tellRivals(&partial.meeting, partial.patch, 0, p)
 	return m.change
 }
 

@@ -95,6 +95,9 @@ func (m *merge) addPins() {
 			first = i
 		}
 		leaf, pins[i].slot = a, slotOf(char, pins[i].slot.part())
+		if pins[i].isAlone && m.hasUnseenEndAt(a, pins[i].slot) {
+			pins[i] = pins[i].joined()
+		}
 	}
 	m.ownLeaf(leaf).pins.add(pins[first:])
 	m.pinKinds |= m.change.PinKinds
@@ -113,7 +116,7 @@ func (m *merge) newPins() []storedPin {
 		p.At = 0
 		value := values[p]
 		if value == nil {
-			value = &pinValue{firstID: PinIDOf(e.Key, 0), data: unique.Make(p.Data), kind: p.Kind, side: p.Side}
+			value = &pinValue{firstID: PinIDOf(e.Key, 0), data: unique.Make(p.Data), kind: p.Kind, side: p.Side, isAlone: p.Kind == Watchful}
 			value.added[e.Site] = m.version[e.Site]
 			values[p] = value
 			m.change.PinKinds |= 1 << p.Kind

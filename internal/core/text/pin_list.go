@@ -51,6 +51,7 @@ type pinValue struct {
 	share   int32 // of its weight, for each pin that has it
 	kind    PinKind
 	side    Side
+	isAlone bool // see Watchful
 }
 
 // firsts holds, for each site, the number of its first edit that did something, or 0.

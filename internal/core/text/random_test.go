@@ -55,6 +55,7 @@ type world struct {
 	readers   sync.WaitGroup
 	later     []func()
 
+	oldEdits   int // how many of the first are of format 11
 	valueRand  *rand.Rand
 	valueHabit int // how many edits in four have values
 }
@@ -103,6 +104,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	for s := range w.sites {
 		w.sites[s] = site{newDoc(w.start, &w.limits), newModel(w.start), ""}
 	}
+	w.oldEdits = [...]int{0, 0, 0, 25, 0, 0, 0, 0, 0, 1000, 0}[seed%11]
 	w.valueRand = rand.New(rand.NewPCG(seed, 1))
 	w.valueHabit = w.valueRand.IntN(5)
 	w.held, w.watermark = []mesh.Vector{w.start}, w.start
@@ -173,7 +175,7 @@ func (w *world) request(s mesh.Site) Edit {
 		}
 		at = min(length, at+p.Delete+w.pick(0, 1, 7))
 	}
-	e.ID, e.OfFormat11 = fmt.Sprint("edit-", len(w.requests)), w.habits.staleness == 10 && e.Key%13 == 0
+	e.ID, e.OfFormat11 = fmt.Sprint("edit-", len(w.requests)), len(w.requests) < w.oldEdits || w.habits.staleness == 10 && e.Key%13 == 0
 	w.addPins(s, &e)
 	w.sometimesSettle(s, &e)
 	e.Values = w.someValues(e.Patches, length)
@@ -414,7 +416,7 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 	if !maps.Equal(stored, names) || d.coldHistory != nil {
 		t.Fatalf("the names are %v, want %v; the cold history is %v", stored, names, d.coldHistory)
 	}
-	left := d.patches.records.count + len(d.patches.log.last.rows) + d.copies.count + d.authors.total - d.Len(d.version) + unfoldedValues(d)
+	left := d.patches.records.count + len(d.patches.excerpts.last.rows) + d.copies.count + d.authors.total - d.Len(d.version) + unfoldedValues(d)
 	for site := range d.records {
 		left += d.records[site].count + len(d.history.logs[site].pages)
 		for _, b := range d.blocks {
@@ -422,7 +424,7 @@ func checkAtRest(t testing.TB, d *Doc, passages []Passage) {
 		}
 	}
 	for l := range d.Freeze().leaves() {
-		left += bit(l.pins.hasRemoved) + bit(!l.claims.isEmpty())
+		left += bit(l.pins.hasRemoved) + bit(!l.marks.isEmpty())
 		for _, b := range l.brackets {
 			left += bit(b.when != nil)
 		}

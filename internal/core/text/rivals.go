@@ -117,7 +117,7 @@ const (
 	maxBases  = 16
 )
 
-// members are a conflict's rivals where they lie: in the patch log, and in packed sets.
+// members are a conflict's rivals where they lie: in the excerpts, and in packed sets.
 type members struct {
 	patches []patchID
 	packed  []string
@@ -150,7 +150,7 @@ func (m *members) clone() members {
 }
 
 // countAuthors is for members of which none is folded. It stops once there are more than most.
-func (m *members) countAuthors(details *patchLogReader, most int) int {
+func (m *members) countAuthors(details *excerptReader, most int) int {
 	authors := map[string]bool{}
 	for i := 0; i < len(m.packed) && len(authors) <= most; i++ {
 		var alone rivalSet
@@ -167,7 +167,7 @@ func (m *members) countAuthors(details *patchLogReader, most int) int {
 }
 
 // gather makes s the trimmed set of some members, as a version ranks them.
-func (s *rivalSet) gather(m *members, v *versionSet, details *patchLogReader) {
+func (s *rivalSet) gather(m *members, v *versionSet, details *excerptReader) {
 	s.reset()
 	for _, packed := range m.packed {
 		s.addPacked(packed)

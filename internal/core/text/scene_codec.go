@@ -1,7 +1,6 @@
 package text
 
 import (
-	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -16,18 +15,8 @@ const (
 	sceneColumns
 )
 
-// sceneParts is what format 3 lacks of the patch table, and then the scenes of each group of leaves, with their brackets' spans.
-func (f *Frozen) sceneParts(groups [][]*leaf) (parts []partEncoder) {
-	t := &f.patches
-	parts = append(parts, func(out *columnWriter) []byte {
-		for n := range t.records.count {
-			out.columns[0].Byte(byte(t.record(t.first().plus(n)).traits))
-		}
-		for _, id := range slices.Sorted(maps.Keys(t.notes)) {
-			out.columns[0].Vector(mesh.Vector(t.notes[id].passedBy))
-		}
-		return out.pack(1, 0)
-	})
+// sceneParts is the scenes of each group of leaves, with their brackets' spans.
+func sceneParts(groups [][]*leaf) (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(out *columnWriter) []byte {
 			e := sceneEncoder{out, map[actor]int{}, map[ConflictID]int{}}
@@ -103,22 +92,7 @@ func (e *sceneEncoder) actor(a *actor) {
 }
 
 // decodeScenes reads what sceneParts wrote.
-func (d *Doc) decodeScenes(r *imageReader, groups [][]*leaf) {
-	t := &d.patches
-	r.decodePart(1, func(p part) error {
-		for n := range t.records.count {
-			id := t.first().plus(n)
-			record := t.record(id)
-			record.traits = patchTraits(p[0].Below(allTraits + 1))
-			t.records.set(t.index(id), record, &d.generations)
-		}
-		for _, id := range slices.Sorted(maps.Keys(t.notes)) {
-			notes := t.notes[id]
-			notes.passedBy = firsts(p[0].Vector())
-			t.notes[id] = notes
-		}
-		return p.end()
-	})
+func decodeScenes(r *imageReader, groups [][]*leaf) {
 	r.decodeParts(uint64(len(groups)), sceneColumns, func(i int, p part) error {
 		dec := sceneDecoder{part: p}
 		for _, l := range groups[i] {

@@ -8,10 +8,10 @@ import (
 // stage is the state that one sweep needs for keeping scenes.
 type stage struct {
 	cast     *cast
-	open     spans      // at the end of the leaves that have been swept. Their rivals have settled, and some usable version has them in conflict.
-	tally    tally      // of what has been kept for the lasting ones among those
-	isMarked bool       // a bracket says that they are crowded
-	ends     []claimEnd // of the claims that are leaving this leaf
+	open     spans     // at the end of the leaves that have been swept. Their rivals have settled, and some usable version has them in conflict.
+	tally    tally     // of what has been kept for the lasting ones among those
+	isMarked bool      // a bracket says that they are crowded
+	ends     []markEnd // of the marks that are leaving this leaf
 	room     stageRoom
 }
 
@@ -78,7 +78,7 @@ func (a *anchors) bracketOf(span ConflictID) *bracket {
 	return nil
 }
 
-// keepScene brings a leaf's scene up to date, after its claims have been folded and before it is purged. It returns the work done, in segments.
+// keepScene brings a leaf's scene up to date, after its marks have been folded and before it is purged. It returns the work done, in segments.
 func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 	l, s := p.leafAt(a), &p.folder.stage
 	defer func() { s.ends = s.ends[:0] }()
@@ -90,23 +90,29 @@ func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 		}
 		s.open, s.tally, s.isMarked = append(s.open[:0], s.room.open...), tally, isMarked
 	}
-	opensHere := func(c claim) bool { return c.is(opens) && p.waitsForCopy(c.patch()) }
-	long := p.longReplacements(l)
-	if l.scene == nil && len(s.open)+len(long) == 0 && !slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.span != 0 }) &&
-		!l.claims.anyBefore(p.folder.end, opensHere) {
+	if l.scene == nil && len(s.open) == 0 && !p.hasSpanToKeep(l) {
 		return 0
 	}
 	p.findPurged(l)
 	isPurged := func(s slot) bool { return p.runs.after(s).isPurged() }
-	for c := range l.claims.all {
-		losesPlace := c.is(opens) && isPurged(c.from) || c.is(closes) && isPurged(c.to)
-		if losesPlace || c.is(opens|closes) && c.patch().before(p.folder.end) && p.waitsForCopy(c.patch()) {
-			s.ends = p.patches.appendEndsOf(s.ends, c)
+	for c := range l.marks.ends {
+		losesPlace := c.opens() && isPurged(c.from) || c.closes() && isPurged(c.to)
+		if losesPlace || c.patch().before(p.folder.end) && p.waitsForCopy(c.patch()) {
+			s.ends = p.appendEndsOf(s.ends, c)
 		}
 	}
 	own := p.ownAnchors(a)
-	own.scene = p.writeScene(p.leafAt(a), long)
+	own.scene = p.writeScene(p.leafAt(a))
 	return 2*len(l.segments) + workPerTrace*(len(s.ends)+len(own.scene.orEmpty().traces))
+}
+
+func (p *purge) hasSpanToKeep(l *leaf) bool {
+	for m := range l.marks.endsOf(p.patches.first(), p.folder.end) {
+		if m.opens() && p.waitsForCopy(m.patch()) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.span != 0 })
 }
 
 // findPurged lists the runs of a leaf's characters that the sweep is about to remove.
@@ -121,17 +127,16 @@ func (p *purge) findPurged(l *leaf) {
 	}
 }
 
-// waitsForCopy is true of a rival that has settled, but keeps its claims until its other copies have too.
+// waitsForCopy is true of a rival that has settled, but keeps its marks until its other copies have too.
 func (p *purge) waitsForCopy(id patchID) bool {
 	notes, hasNotes := p.patches.notes[id]
 	if !hasNotes {
 		return false
 	}
-	record := p.patches.record(id)
-	return record.traits&hasScene != 0 && record.rivals != noDots && p.target.hasAny(notes.copies) && !notes.settled.anyIn(p.sweep.target)
+	return p.hasScene(id) && p.patches.rivalsOf(id) != noDots && p.target.hasAny(notes.copies) && !p.hasAll(notes.copies) && !notes.settled.anyIn(p.sweep.target)
 }
 
-func (p *purge) writeScene(l *leaf, long spans) *scene {
+func (p *purge) writeScene(l *leaf) *scene {
 	s := &p.folder.stage
 	s.cast.version = p.version
 	inserters, traces, ends := s.room.inserters[:0], s.room.traces[:0], s.endsIn(l)
@@ -140,7 +145,7 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 			traces = p.appendEnd(traces, l, ends, x.trace)
 			continue
 		}
-		if len(s.open)+len(long) == 0 {
+		if len(s.open) == 0 {
 			continue
 		}
 		var w words
@@ -165,11 +170,7 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 			traces = append(traces, x.trace)
 		case x.segment == nil:
 		case staysStored:
-			by := w.inserter
-			if by == nil && len(long) > 0 {
-				by = s.cast.unseenInserter(&x, l, long)
-			}
-			if by != nil {
+			if by := w.inserter; by != nil {
 				inserters = inserters.extended(x.slot.char(), nil).extended(x.slot.char()+x.length, by)
 			}
 		case matters:
@@ -180,7 +181,7 @@ func (p *purge) writeScene(l *leaf, long spans) *scene {
 	return newScene(slices.Clone(inserters).packed(), slices.Clone(withoutNeedlessEnds(traces, p.runs)))
 }
 
-// withoutNeedlessEnds drops the ends of claims whose slots will say all about their places, once some runs have been purged.
+// withoutNeedlessEnds drops the ends of marks whose slots will say all about their places, once some runs have been purged.
 func withoutNeedlessEnds(traces []trace, purged purgedRuns) []trace {
 	kept := traces[:0]
 	for rest := traces; len(rest) > 0; {
@@ -201,19 +202,19 @@ func withoutNeedlessEnds(traces []trace, purged purgedRuns) []trace {
 
 // leafEnds says, by their spans, what a leaf has of the ends that are among its traces.
 type leafEnds struct {
-	claims   map[ConflictID]patchID
+	marks    map[ConflictID]patchID
 	brackets map[ConflictID]int
 }
 
 func (s *stage) endsIn(l *leaf) leafEnds {
-	if s.room.ends.claims == nil {
+	if s.room.ends.marks == nil {
 		s.room.ends = leafEnds{map[ConflictID]patchID{}, map[ConflictID]int{}}
 	}
 	ends := s.room.ends
-	clear(ends.claims)
+	clear(ends.marks)
 	clear(ends.brackets)
 	for _, e := range s.ends {
-		ends.claims[e.span] = e.patch
+		ends.marks[e.span] = e.patch
 	}
 	for i, b := range l.brackets {
 		if b.span != 0 {
@@ -226,25 +227,25 @@ func (s *stage) endsIn(l *leaf) leafEnds {
 // appendEnd opens or closes a span, if it is one that must be kept.
 func (p *purge) appendEnd(traces []trace, l *leaf, ends leafEnds, t trace) []trace {
 	s := &p.folder.stage
-	patch, isClaimed := ends.claims[t.span]
+	patch, isMarked := ends.marks[t.span]
 	i, hasBracket := ends.brackets[t.span]
 	switch {
 	case t.depth < 0:
 		t.by = s.close(t.span)
 	case hasBracket && s.isAmidCrowd(l.brackets[i].when, p.limits.scene):
 		t.by, l.brackets[i].span = nil, 0
-	case hasBracket && (t.by != nil || isClaimed):
+	case hasBracket && (t.by != nil || isMarked):
 		if t.by == nil {
 			t.by = s.cast.ofPatch(patch)
 		}
 		s.open = append(s.open, span{t.span, t.by, l.brackets[i].when == nil, l.brackets[i].when})
-	case isClaimed && p.waitsForCopy(patch) && l.claims.has(patch):
+	case isMarked && p.waitsForCopy(patch):
 		t.by = s.cast.ofPatch(patch)
 		s.open = append(s.open, span{id: t.span, by: t.by})
 	default:
 		t.by = nil
 	}
-	if t.by == nil && !isClaimed {
+	if t.by == nil && !isMarked {
 		return traces
 	}
 	return append(traces, t)

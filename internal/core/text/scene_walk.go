@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sort"
 	"unique"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -19,18 +18,18 @@ type strand struct {
 	length  int
 }
 
-// claimEnd is an end of a claim, as a trace that has no actor yet.
-type claimEnd struct {
+// markEnd is an end of a mark, as a trace that has no actor yet.
+type markEnd struct {
 	trace
 	patch patchID
 }
 
-func (t *patchTable) appendEndsOf(ends []claimEnd, c claim) []claimEnd {
-	if c.is(opens) {
-		ends = append(ends, claimEnd{trace{slot: c.from, depth: 1, span: t.record(c.patch()).id()}, c.patch()})
+func (r *metadata) appendEndsOf(ends []markEnd, c mark) []markEnd {
+	if c.opens() {
+		ends = append(ends, markEnd{trace{slot: c.from, depth: 1, span: r.idOf(c.patch())}, c.patch()})
 	}
-	if c.is(closes) {
-		ends = append(ends, claimEnd{trace{slot: c.to, depth: -1, span: t.record(c.patch()).id()}, c.patch()})
+	if c.closes() {
+		ends = append(ends, markEnd{trace{slot: c.to, depth: -1, span: r.idOf(c.patch())}, c.patch()})
 	}
 	return ends
 }
@@ -46,7 +45,7 @@ type endName struct {
 	depth int8
 }
 
-func (l *traceList) of(s *scene, ends []claimEnd) []trace {
+func (l *traceList) of(s *scene, ends []markEnd) []trace {
 	kept := s.orEmpty().traces
 	if len(ends) == 0 {
 		return kept
@@ -174,12 +173,12 @@ func (s spans) matter(w words, v mesh.Vector) bool {
 type cast struct {
 	*metadata
 	version  mesh.Vector // the newest
-	details  *patchLogReader
+	details  *excerptReader
 	byDot    map[dot]*actor
 	deleters []*actor // reused by wordsOf
 }
 
-func (r *metadata) newCast(version mesh.Vector, details *patchLogReader) *cast {
+func (r *metadata) newCast(version mesh.Vector, details *excerptReader) *cast {
 	return &cast{r, version, details, map[dot]*actor{}, nil}
 }
 
@@ -213,34 +212,11 @@ func (c *cast) ofDot(d dot, open spans) *actor {
 	if a, known := c.byDot[d]; known {
 		return a
 	}
-	if id, found := c.patchOf(d); found {
-		return c.ofPatch(id)
+	if first, end := c.patches.ofEdit(d, c.version); first != end {
+		return c.ofPatch(end.plus(-1)) // The excerpts of its first patches may have gone.
 	}
 	c.byDot[d] = nil
 	return nil
-}
-
-// patchOf finds one of an edit's patches. A site's patches are in order, with those of the other sites among them.
-func (c *cast) patchOf(d dot) (id patchID, found bool) {
-	log, site, number := &c.patches.log, d.site(), c.numberOf(d)
-	page := log.page(sort.Search(len(log.full), func(i int) bool { return log.full[i].upTo[site] >= number }))
-	dotAt := func(i int) dot { return c.patches.record(page.first.plus(i)).dot }
-	for from, to := max(0, c.patches.first().compare(page.first)), int(page.count); from < to; {
-		middle := (from + to) / 2
-		i := middle
-		for i < to && dotAt(i).site() != site {
-			i++
-		}
-		switch {
-		case i == to || dotAt(i).after(d):
-			to = middle
-		case dotAt(i) == d:
-			return page.first.plus(i), true
-		default:
-			from = i + 1
-		}
-	}
-	return 0, false
 }
 
 // wordsOf is for a strand that has characters. Its text lies in the leaf, and its deleters are valid until the next call.
@@ -265,15 +241,6 @@ func (c *cast) insertedWords(s *strand, l *leaf, open spans) words {
 		return words{text: view(s.text), inserter: s.by}
 	}
 	return words{text: view(s.text), inserter: c.ofDot(l.dots[s.segment.ins], open)}
-}
-
-// unseenInserter gives the inserter of a strand of a segment, unless some spans had all seen it.
-func (c *cast) unseenInserter(s *strand, l *leaf, open spans) *actor {
-	by := c.insertedWords(s, l, open).inserter
-	if by == nil || !slices.ContainsFunc(open, func(x span) bool { return !by.isIn(x.by.base) }) {
-		return nil
-	}
-	return by
 }
 
 // tally measures the words that matter to a conflict.

@@ -9,11 +9,10 @@ type sweep struct {
 	done     mesh.Vector
 	target   mesh.Vector
 	next     address
-	behind   dot      // what the leaves from next on call the last settled segment before them
-	ahead    dot      // the same for the first one after them, or never if that is not known
-	repacks  bool     // it moves every leaf and page in memory
-	purge    *purge   // nil until a step needs it
-	reaches  *reaches // nil until a search needs them
+	behind   dot    // what the leaves from next on call the last settled segment before them
+	ahead    dot    // the same for the first one after them, or never if that is not known
+	repacks  bool   // it moves every leaf and page in memory
+	purge    *purge // nil until a step needs it
 }
 
 const longWindow = 1 << 20
@@ -61,6 +60,7 @@ func (d *Doc) sweepStep() (more bool) {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
 			p.trim(&d.history)
+			d.marks.dropBefore(p.folder.unsettled)
 			d.forget(s.done)
 			d.patches.forgetBefore(p.folder.oldest, &d.generations)
 			*s = sweep{previous: s.done, done: s.target, target: s.target}
@@ -108,7 +108,7 @@ func (d *Doc) worthSweeping() bool {
 // nextLeaf advances the sweep by one leaf, and returns the work done, in segments.
 func (p *purge) nextLeaf() (work int) {
 	a := p.sweep.next
-	work, wasFolded := p.settleClaims(a)
+	work, wasFolded := p.settleMarks(a)
 	work += p.keepScene(a, wasFolded)
 	if l := p.leafAt(a); l.touched != noLatest {
 		work += len(l.segments) + len(l.data)/64
@@ -134,6 +134,7 @@ func (p *purge) nextLeaf() (work int) {
 	if p.sweep.next.block > a.block {
 		b := p.blocks[a.block]
 		p.trim(&b.history)
+		b.marks.dropBefore(p.folder.unsettled)
 		b.summarize()
 		if p.joinBlocks(a.block) {
 			p.sweep.next.block--

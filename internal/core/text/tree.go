@@ -17,10 +17,10 @@ type limits struct {
 	shortBlocks   int // in a document that is too short for prefetching to pay
 	parallelEdits int // in a batch that is worth waking other cores for
 
-	solidDelete    int // A deletion of more code points has a solid claim. All sites must agree on this.
-	pileFrom       int // claims in a leaf
-	patchPageBytes int
-	scene          sceneLimits
+	longOldDeletion  int // in code points: see mark_format11.go
+	pileFrom         int // marks in a list
+	excerptPageBytes int
+	scene            sceneLimits
 
 	cachedWindow uint64 // of edits, beyond which lengths are worth remembering
 
@@ -33,7 +33,7 @@ type limits struct {
 var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
 	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
-	solidDelete: 1000, pileFrom: 256, patchPageBytes: 64 << 10, recentAuthors: 8000,
+	longOldDeletion: 1000, pileFrom: 256, excerptPageBytes: 64 << 10, recentAuthors: 8000,
 	scene:       sceneLimits{authors: 8, edits: 1000, bytes: maxListedDeletions},
 	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 80 << 20, maxLogWeight: 8 << 20},
 }
@@ -50,10 +50,12 @@ func (s *limits) overfull(l *leaf) bool {
 // block is a run of leaves with their history. The tree has only these two levels,
 // so the largest thing that ever splits is one block.
 type block struct {
-	leaves  []*leaf
-	owner   generation // of the slice
-	history history
-	minDots minDots
+	leaves   []*leaf
+	owner    generation // of the slice
+	history  history
+	minDots  minDots
+	marks    markList // of the leaves
+	openings openings
 }
 
 func (d *Doc) newBlock(leaves []*leaf, t *changeSet) *block {
@@ -106,8 +108,9 @@ func (d *Doc) splitLeaf(a address, p paste) {
 	b := d.ownBlock(a.block)
 	l := b.leaves[a.leaf]
 	pieces := slices.Concat(d.divide(l, place{}, p.at), p.leaves, d.divide(l, p.at, place{len(l.segments), len(l.data)}))
-	l.anchors.shareAmong(pieces)
+	d.shareAnchors(&l.anchors, pieces)
 	b.leaves = slices.Replace(b.leaves, a.leaf, a.leaf+1, pieces...)
+	b.marks.makeRoom(slotOf(a.leaf, rightSide), slotOf(len(pieces)-1, 0))
 	if a.block == d.sweep.next.block && a.leaf < d.sweep.next.leaf {
 		d.sweep.next.leaf += len(pieces) - 1
 	}
@@ -151,19 +154,23 @@ func (d *Doc) divide(l *leaf, from, to place) []*leaf {
 
 // splitBlock divides a block into blocks that are half full, and gives each a new history.
 func (d *Doc) splitBlock(rank int, changesOf func(from, to int) *changeSet) {
-	leaves := d.blocks[rank].leaves
+	old := d.blocks[rank]
+	leaves := old.leaves
 	count := 2 * len(leaves) / d.limits.blockLeaves
 	blocks := make([]*block, count)
 	for i := count - 1; i >= 0; i-- {
 		from, to := i*len(leaves)/count, (i+1)*len(leaves)/count
 		t := changesOf(from, to)
 		blocks[i] = d.newBlock(leaves[from:to], t)
+		blocks[i].marks, blocks[i].openings = old.marks.share(slotOf(from, 0), slotOf(to, 0)), old.openings
+		d.pileUp(&blocks[i].marks)
 		if i > 0 {
 			d.history.split(rank, t, len(d.blocks) > 3*d.limits.blockLeaves)
 		}
 		changeSets.Put(t)
 	}
 	d.blocks = slices.Replace(d.blocks, rank, rank+1, blocks...)
+	d.marks.makeRoom(slotOf(rank, rightSide), slotOf(count-1, 0))
 	d.part.of = nil // It may point into the old block, and would keep its leaves alive.
 
 	if next := &d.sweep.next; next.block > rank {
@@ -191,11 +198,12 @@ func (d *Doc) joinLeaves(a address) bool {
 	if d.limits.fill(len(l.segments)+len(r.segments), len(l.data)+len(r.data), len(l.dots)+len(r.dots)-fixedRefs) > 70 {
 		return false
 	}
-	if l.scene.hasWordsAt(slotOf(l.stored, purgedBefore)) || r.scene.hasWordsAt(slotOf(0, purgedBefore)) {
+	if l.scene.hasWordsAt(slotOf(l.stored, purgedBefore)) || r.scene.hasWordsAt(slotOf(0, purgedBefore)) || !l.marks.canJoin(&r.marks) {
 		return false
 	}
 	b := d.ownBlock(a.block)
 	b.history.join(a.leaf, d.version)
+	b.marks.makeRoom(slotOf(a.leaf, 0), -slotsPerChar)
 
 	out := packer{cloneWithRoom(l.segments, len(r.segments)), cloneWithRoom(l.data, len(r.data)), slices.Clone(l.dots), d.limits.segmentBytes}
 	out.addAll(r.share(&out.dots))
@@ -210,10 +218,17 @@ func (d *Doc) joinBlocks(rank int) bool {
 	if rank == 0 || 2*(len(d.blocks[rank-1].leaves)+len(d.blocks[rank].leaves)) > d.limits.blockLeaves {
 		return false
 	}
+	left, right := d.blocks[rank-1], d.blocks[rank]
+	if !left.marks.canJoin(&right.marks) {
+		return false
+	}
 	d.history.join(rank, d.version)
-	leaves := slices.Concat(d.blocks[rank-1].leaves, d.blocks[rank].leaves)
+	d.marks.makeRoom(slotOf(rank, 0), -slotsPerChar)
+	leaves := slices.Concat(left.leaves, right.leaves)
 	t := d.changesOfLeaves(leaves...)
-	d.blocks = slices.Replace(d.blocks, rank-1, rank+1, d.newBlock(leaves, t))
+	joined := d.newBlock(leaves, t)
+	joined.marks, joined.openings = left.marks.joined(&right.marks, slotOf(len(left.leaves), 0)), unknownOpenings(d.patches.end())
+	d.blocks = slices.Replace(d.blocks, rank-1, rank+1, joined)
 	changeSets.Put(t)
 	return true
 }

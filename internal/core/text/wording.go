@@ -52,7 +52,7 @@ func (lines script) describe(c *Conflict, listed []rival) {
 func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 	limits := r.limits.scene
 	lacksScene := func(id patchID) bool {
-		return r.patches.record(id).traits&hasScene == 0 || r.patches.notesOf(id).passedBy.anyIn(r.at.vector)
+		return !r.hasScene(id) || r.patches.notesOf(id).passedBy.anyIn(r.at.vector)
 	}
 	if s.isFolded || len(s.patches)+len(s.spans) > limits.edits || slices.ContainsFunc(s.patches, lacksScene) {
 		return nil, false
@@ -65,19 +65,16 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 		rivals[id] = nil // Its trace has the actor.
 	}
 	for _, id := range s.patches {
-		rivals[r.patches.record(id).id()] = cast.ofPatch(id)
+		rivals[r.idOf(id)] = cast.ofPatch(id)
 	}
 	var open spans
 	var total tally
 	var list traceList
 	for l := range r.around(&r.at, s.from, s.to) {
-		var ends []claimEnd
-		for c := range l.claims.all {
-			if !c.is(opens | closes) {
-				continue
-			}
-			if _, isRival := rivals[r.patches.record(c.patch()).id()]; isRival {
-				ends = r.patches.appendEndsOf(ends, c)
+		var ends []markEnd
+		for c := range l.marks.ends {
+			if _, isRival := rivals[r.idOf(c.patch())]; isRival {
+				ends = r.appendEndsOf(ends, c)
 			}
 		}
 		for x := range r.strands(l, &r.at, list.of(l.scene, ends)) {

@@ -86,7 +86,7 @@ func TestAWordingHasWhatOnlyOthersReplacedWhateverTheirBases(t *testing.T) {
 }
 
 func TestOneAuthorConflictsWithThemselfOnlyByReplacingACharacterTwice(t *testing.T) {
-	long := strings.Repeat("x", defaultLimits.solidDelete)
+	long := strings.Repeat("x", 1000)
 	for _, c := range []struct {
 		first, second []Patch
 		conflicts     int

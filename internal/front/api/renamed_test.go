@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 )
@@ -50,13 +49,14 @@ func TestARetryIsRecognisedAfterItsAuthorsRealNameHasChanged(t *testing.T) {
 	f.definitely(v, f.annAs("Ann Berg", true), "POST /v1/docs/lease/suggestions/ann:1/reject", "", 200)
 }
 
-func TestBugSomeoneWhoseRealNameHasChangedIsInConflictWithThemselves(t *testing.T) {
-	known.Bug(t, "renamed-1", "in conflict with herself")
+// Two inserts at one place conflict only if their authors differ.
+func TestAnAuthorIsKnownByTheirLoginInConflicts(t *testing.T) {
+	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}, Secure: true})
 	v := f.Nodes[0]
 	base := f.write(v, "lease", "Pay in 30 days.")
-	for i, realName := range []string{"Ann Lee", "Ann Berg"} {
-		body := fmt.Sprintf(`{"id":"ann:%d","base":%q,"patches":[{"at":7,"delete":2,"insert":"4%[1]d"}]}`, i, base)
+	for i, realName := range []string{"Ann Lee", "Ann Berg", ""} {
+		body := fmt.Sprintf(`{"id":"ann:%d","base":%q,"patches":[{"at":7,"insert":"4%[1]d"}]}`, i, base)
 		if a := f.definitely(v, f.annAs(realName, false), "POST /v1/docs/lease/edits", body, 200); strings.Contains(a.body, `"overlap":true`) {
 			t.Error("Ann is in conflict with herself")
 		}

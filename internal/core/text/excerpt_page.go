@@ -8,7 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// The columns of a full page of the patch log.
+// The columns of a full page of excerpts.
 const (
 	colPageIndexes = 0                  // and the conflict that the patch settled, if any
 	colPageStamps  = colPageIndexes + 1 // from the patch before

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -58,7 +57,7 @@ func TestAPatchOnAPurgedBaseSlowsOtherEditsLittle(t *testing.T) {
 	}
 }
 
-// At a site that is catching up, every page of the log has some patch on a purged base, and every leaf has many claims.
+// At a site that is catching up, every page of the log has some patch on a purged base, and every leaf has many marks.
 func TestPatchesOnPurgedBasesAllThroughTheLogSlowOtherEditsLittle(t *testing.T) {
 	const length, others, late = 3_000_000, 100_000, 2000
 	merge := func(hasOldPatches bool) time.Duration {
@@ -88,9 +87,8 @@ func TestPatchesOnPurgedBasesAllThroughTheLogSlowOtherEditsLittle(t *testing.T) 
 	}
 }
 
-// A busy clause is like this paste: none of its characters is as old as the oldest base in use, so nothing in it ends a search.
-func TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase(t *testing.T) {
-	known.RacyBug(t, "stalls-new-1", "beside a patch on a base from before the paste")
+// A busy clause is like this paste: none of its characters is as old as the oldest base in use.
+func TestEditsAreNotSlowInAStretchThatIsNewerThanSomeBase(t *testing.T) {
 	const length, others, late = 1_000_000, 20_000, 500
 	merge := func(hasOldPatch bool) time.Duration {
 		r, places := newRivalry("Clause "), rand.New(rand.NewPCG(1, 1)).Perm(length/10-1)
@@ -114,20 +112,5 @@ func TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase(t *testing.T) {
 	}
 	if usual, slowed := merge(false), merge(true); slowed > 10*usual {
 		t.Errorf("%d edits take %v, and %v beside a patch on a base from before the paste", late, usual, slowed)
-	}
-}
-
-// Otherwise a site that has just loaded a document would search for rivals with each edit, though one credential has made them all.
-func TestAnImageKeepsThatItsLastPatchesHaveOneAuthor(t *testing.T) {
-	r := newRivalry("within 30 days")
-	r.edit("bob", firstVersion, Patch{Insert: "Pay "}, nil)
-	var bases []mesh.Vector
-	for range 20_000 {
-		bases = append(bases, r.Version())
-		r.edit("ann", r.Version(), Patch{Insert: "x"}, nil)
-	}
-	log := &must(Decode(r.Freeze().Encode())).patches.log
-	if !log.hasOnlyAuthorOutside(bases[10_000]) || log.hasOnlyAuthorOutside(firstVersion) {
-		t.Errorf("only Ann is known to have written since %v", log.streak.after)
 	}
 }

@@ -11,30 +11,19 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// patchLog holds what a conflict would show of each patch in the window, since any of them may yet get a rival.
+// excerpts holds what a conflict would show of each patch in the window, since any of them may yet get a rival.
 // Nearly all of it is read only once, when its patch settles. What it says never changes, so a copy of it stays valid.
-type patchLog struct {
-	full   []patchPage
-	last   patchPage
-	streak streak
+type excerpts struct {
+	full []excerptPage
+	last excerptPage
 }
 
-// streak is the last patches, which have one author. Images leave it out: see restoreStreak.
-type streak struct {
-	hasBegun bool
-	author   authorCode
-	after    mesh.Vector // includes all the earlier patches
-}
-
-type patchPage struct {
+type excerptPage struct {
 	first patchID
 	count int32
 	upTo  mesh.Vector               // includes the edits of this page and all earlier ones
 	rows  wire.Writer               // of the last page
-	base  mesh.Vector               // that the bases of its patches all include
 	body  *atomic.Pointer[pageBody] // of a full one
-
-	lacksBase bool // it came in an image, which leaves that out
 }
 
 // pageBody is rows at first. The first image to need it compresses it, which keeps that work off the editing goroutine.
@@ -44,14 +33,14 @@ type pageBody struct {
 }
 
 // fill makes a page a full one.
-func (p patchPage) fill(isCompressed bool) patchPage {
+func (p excerptPage) fill(isCompressed bool) excerptPage {
 	p.body = new(atomic.Pointer[pageBody])
 	p.body.Store(&pageBody{p.rows, isCompressed})
 	p.rows = nil
 	return p
 }
 
-func (p *patchPage) load() pageBody {
+func (p *excerptPage) load() pageBody {
 	if p.body == nil {
 		return pageBody{data: p.rows}
 	}
@@ -59,7 +48,7 @@ func (p *patchPage) load() pageBody {
 }
 
 // compressed returns the columns of a full page, which it keeps in the place of its rows. Any goroutine may call it.
-func (p *patchPage) compressed(out *columnWriter) []byte {
+func (p *excerptPage) compressed(out *columnWriter) []byte {
 	body := p.load()
 	if !body.isCompressed {
 		body = pageBody{compressRows(out, body.data), true}
@@ -68,19 +57,12 @@ func (p *patchPage) compressed(out *columnWriter) []byte {
 	return body.data
 }
 
-func (l *patchLog) end() patchID { return l.last.first.plus(int(l.last.count)) }
+func (l *excerpts) end() patchID { return l.last.first.plus(int(l.last.count)) }
 
 // append logs the next patch. Its edit has seen every earlier one of its site.
-func (l *patchLog) append(e *Edit, author authorCode, seen mesh.Vector, index int, p Patch, deleted []byte) {
+func (l *excerpts) append(e *Edit, seen mesh.Vector, index int, p Patch, deleted []byte, pageBytes int) {
 	page := &l.last
-	if !l.streak.hasBegun || l.streak.author != author {
-		l.streak = streak{true, author, page.upTo}
-	}
 	page.upTo[e.Site] = seen[e.Site] + 1
-	if page.count == 0 {
-		page.base = e.Base
-	}
-	page.base = page.base.Meet(e.Base)
 	page.count++
 	r := rival{stamp: seen.Sum(), index: index}
 	if e.Settles != nil && index == 0 {
@@ -88,73 +70,40 @@ func (l *patchLog) append(e *Edit, author authorCode, seen mesh.Vector, index in
 	}
 	at := p.At * bit(len(deleted) > 0) // It is only for placing the deleted words.
 	r.writeRow(&page.rows, &excerpt{e.Base, at, e.ID, e.Author.Name, e.quoteDeletion(p, deleted), e.quoteInsert(p)})
+	l.turnIfFull(pageBytes)
 }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
-// turnIfFull begins a new page if the last has nearly so many bytes.
-func (l *patchLog) turnIfFull(size int) {
+// turnIfFull begins a new page if the last is nearly full. Pages grow with their number, up to so many bytes, so that none is much of a document's weight.
+// A short one is compressed at once.
+func (l *excerpts) turnIfFull(most int) {
+	size := min(most, most/16+most/256*len(l.full))
 	if len(l.last.rows) < size-size/64 {
 		return
 	}
-	l.full, l.last = append(l.full, l.last.fill(false)), patchPage{first: l.end(), upTo: l.last.upTo}
+	page := l.last.fill(false)
+	if len(l.last.rows) < most/4 {
+		out := columnWriters.Get().(*columnWriter)
+		page.compressed(out)
+		columnWriters.Put(out)
+	}
+	l.full, l.last = append(l.full, page), excerptPage{first: l.end(), upTo: l.last.upTo}
 	if len(l.full) > 16 {
 		l.last.rows = make([]byte, 0, size) // The document is busy enough to fill it.
 	}
 }
 
 // firstOutside returns a patch such that a version includes all those before it.
-func (l *patchLog) firstOutside(v mesh.Vector) patchID {
+func (l *excerpts) firstOutside(v mesh.Vector) patchID {
 	if v.Includes(l.last.upTo) {
 		return l.end()
 	}
 	return l.page(sort.Search(len(l.full), func(i int) bool { return !v.Includes(l.full[i].upTo) })).first
 }
 
-// hasOnlyAuthorOutside reports whether all the patches that a version lacks are known to be by the last one's author.
-func (l *patchLog) hasOnlyAuthorOutside(v mesh.Vector) bool { return v.Includes(l.streak.after) }
-
-// commonBaseFrom returns a version that the bases of the patches from one on include.
-func (l *patchLog) commonBaseFrom(id patchID) mesh.Vector {
-	l.restoreBases(l.pageOf(id))
-	common := l.last.upTo
-	for i := l.pageOf(id); i <= len(l.full); i++ {
-		if page := l.page(i); page.count > 0 {
-			common = common.Meet(page.base)
-		}
-	}
-	return common
-}
-
-// restoreBases reads the base of each page that lacks it, from one on.
-// Without that nothing would end a search for covering patches before the start of the text.
-func (l *patchLog) restoreBases(from int) {
-	isShared := true // with Frozen copies
-	for i := from; i <= len(l.full); i++ {
-		if !l.page(i).lacksBase {
-			continue
-		}
-		if isShared {
-			l.full, isShared = slices.Clone(l.full), false
-		}
-		l.page(i).readBase()
-	}
-}
-
-func (p *patchPage) readBase() {
-	open := p.open()
-	for i, start := range open.starts {
-		row := readRow(wire.NewReader(open.rows[start:]), 0)
-		if i == 0 {
-			p.base = row.excerpt().base
-		}
-		p.base = p.base.Meet(row.excerpt().base)
-	}
-	p.lacksBase = false
-}
-
 // endOf returns a patch such that a version includes none from it on.
-func (l *patchLog) endOf(v mesh.Vector) patchID {
+func (l *excerpts) endOf(v mesh.Vector) patchID {
 	v = v.Meet(l.last.upTo)
 	i := sort.Search(len(l.full), func(i int) bool { return l.full[i].upTo.Includes(v) })
 	// The rest of that page's last edit may lie in the pages after it.
@@ -163,7 +112,7 @@ func (l *patchLog) endOf(v mesh.Vector) patchID {
 	return page.first.plus(int(page.count))
 }
 
-func (l *patchLog) page(i int) *patchPage {
+func (l *excerpts) page(i int) *excerptPage {
 	if i == len(l.full) {
 		return &l.last
 	}
@@ -171,20 +120,25 @@ func (l *patchLog) page(i int) *patchPage {
 }
 
 // pageOf returns the index of a patch's page.
-func (l *patchLog) pageOf(id patchID) int {
+func (l *excerpts) pageOf(id patchID) int {
 	return sort.Search(len(l.full), func(i int) bool { return id.before(l.page(i + 1).first) })
 }
 
+// pageOfEdit returns the page that has the first patch of a site's nth edit, if any does.
+func (l *excerpts) pageOfEdit(site mesh.Site, n uint64) *excerptPage {
+	return l.page(sort.Search(len(l.full), func(i int) bool { return l.full[i].upTo[site] >= n }))
+}
+
 // dropBefore frees the pages that have only patches before one.
-func (l *patchLog) dropBefore(id patchID) {
+func (l *excerpts) dropBefore(id patchID) {
 	if id == l.end() {
-		*l = patchLog{last: patchPage{first: id, upTo: l.last.upTo}}
+		*l = excerpts{last: excerptPage{first: id, upTo: l.last.upTo}}
 	} else if n := l.pageOf(id); n > 0 {
 		l.full = slices.Clone(l.full[n:])
 	}
 }
 
-func (l *patchLog) weight() int {
+func (l *excerpts) weight() int {
 	n := capacity(l.full) + capacity(l.last.rows)
 	for i := range l.full {
 		n += l.full[i].weight()
@@ -193,10 +147,10 @@ func (l *patchLog) weight() int {
 }
 
 // weight counts at least half of a full page's words, however well they compress, since a sweep opens many pages at once.
-func (p *patchPage) weight() int { return max(capacity(p.load().data), p.wordBytes()/2) }
+func (p *excerptPage) weight() int { return max(capacity(p.load().data), p.wordBytes()/2) }
 
 // wordBytes is about the length of what a page's patches deleted and inserted.
-func (p *patchPage) wordBytes() int {
+func (p *excerptPage) wordBytes() int {
 	body := p.load()
 	if body.isCompressed {
 		return columnSize(body.data, colPageTexts)
@@ -204,9 +158,9 @@ func (p *patchPage) wordBytes() int {
 	return len(body.data)
 }
 
-// patchLogReader keeps the pages that it has read, as rows.
-type patchLogReader struct {
-	table *patchTable
+// excerptReader keeps the pages that it has read, as rows.
+type excerptReader struct {
+	*metadata
 	pages map[patchID]openPage // by each page's first patch
 	bytes int
 	most  int // bytes, or 0 for any number
@@ -217,7 +171,7 @@ type patchLogReader struct {
 const readerBytes, keptBytes = 1 << 20, 8 << 20
 
 // keep reads some patches in the log's order, as far as there is room, in the place of those that it kept before.
-func (r *patchLogReader) keep(patches []patchID) {
+func (r *excerptReader) keep(patches []patchID) {
 	const bytesPerEntry = 128
 	slices.SortFunc(patches, patchID.compare)
 	r.kept = make(map[patchID]rival, min(len(patches), keptBytes/bytesPerEntry))
@@ -232,7 +186,7 @@ type openPage struct {
 	starts []uint32
 }
 
-func (p *patchPage) open() openPage {
+func (p *excerptPage) open() openPage {
 	body := p.load()
 	if body.isCompressed {
 		return decompressRows(body.data, int(p.count))
@@ -240,12 +194,12 @@ func (p *patchPage) open() openPage {
 	return indexRows(body.data, int(p.count))
 }
 
-func (t *patchTable) newReader(most int) *patchLogReader {
-	return &patchLogReader{table: t, pages: map[patchID]openPage{}, most: most}
+func (r *metadata) newExcerptReader(most int) *excerptReader {
+	return &excerptReader{metadata: r, pages: map[patchID]openPage{}, most: most}
 }
 
 // open reads a page, unless it has already as far as a patch.
-func (r *patchLogReader) open(page *patchPage, id patchID) openPage {
+func (r *excerptReader) open(page *excerptPage, id patchID) openPage {
 	open := r.pages[page.first]
 	if id.compare(page.first) < len(open.starts) {
 		return open
@@ -261,28 +215,34 @@ func (r *patchLogReader) open(page *patchPage, id patchID) openPage {
 }
 
 // get returns a patch's details.
-func (r *patchLogReader) get(id patchID) rival {
+func (r *excerptReader) get(id patchID) rival {
 	if details, ok := r.kept[id]; ok {
 		return details
 	}
-	log := &r.table.log
-	page := log.page(log.pageOf(id))
-	open := r.open(page, id)
-	details := readRow(wire.NewReader(open.rows[open.starts[id.compare(page.first)]:]), r.table.record(id).id())
+	details := r.row(id)
+	details.id = r.idOf(id)
 	if r.most > 0 {
 		details.body = strings.Clone(details.body) // so that the page can go
 	}
 	return details
 }
 
-func (r *patchLogReader) baseOf(id patchID) mesh.Vector {
-	details := r.get(id)
+// row is get without the ID. Its body keeps the whole page in memory.
+func (r *excerptReader) row(id patchID) rival {
+	all := &r.patches.excerpts
+	page := all.page(all.pageOf(id))
+	open := r.open(page, id)
+	return readRow(wire.NewReader(open.rows[open.starts[id.compare(page.first)]:]), 0)
+}
+
+func (r *excerptReader) baseOf(id patchID) mesh.Vector {
+	details := r.row(id)
 	return details.excerpt().base
 }
 
 // rivalAt is get for a version. A patch ranks as the earliest of its copies that the version has.
-func (r *patchLogReader) rivalAt(v *versionSet, id patchID) rival {
-	details, notes := r.get(id), r.table.notesOf(id)
+func (r *excerptReader) rivalAt(v *versionSet, id patchID) rival {
+	details, notes := r.get(id), r.patches.notesOf(id)
 	notes.stamps[0], details.stamp = details.stamp, 1<<64-1
 	for i, d := range notes.copies {
 		if v.has(d) {
