@@ -124,6 +124,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The editor's speed](editor-speed.md): opening 3 MB, and typing in it under Peak.
   **Partly replaced:** CodeMirror, by [ProseMirror](editor-prosemirror.md).
 - [The editor states its result](editor-sheets.md): it holds the sheet around the screen, and words and structure travel in one request.
+- [Typing over words that a colleague has changed](typing-over-a-rival.md): a deletion on the older base makes it a conflict at every site.
 - [The editor on ProseMirror](editor-prosemirror.md): the flat text stays the state, gaps stand for what is not drawn, and a clause of 70,000 characters.
 
 ## Speed

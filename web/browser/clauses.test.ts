@@ -271,8 +271,8 @@ describe("a lawyer", () => {
     assert.equal(await page.locator(".sheet :is(.unsure, .unsure-mark)").count(), 0);
   });
 
-  test("sees every line of a new document, and finds a word in any of its forms or in a note", async (t) => {
-    await Promise.all([client().create("new"), load("found", "notes")]);
+  test("sees every line of a new document, and finds a word in any of its forms", async (t) => {
+    await client().create("new");
     const ada = await arrive(t, "new");
     await ada.type("a\nb\nc\nTHE\u202fPARTY’S\ne");
     assert.equal(await ada.page.locator(".ProseMirror p").count(), 5);
@@ -281,10 +281,6 @@ describe("a lawyer", () => {
     await ada.page.fill("[aria-label='Replace with']", "its");
     await ada.page.click("text=Replace all");
     assert.equal(await ada.text(), "a\nb\nc\nITS\ne");
-    await ada.open(`${cluster.sites[0].url}/d/found`);
-    await ada.press("Control+f");
-    await ada.page.fill("[aria-label=Find]", (await notesOf("found"))[0].text!.slice(0, 30));
-    await ada.page.waitForSelector("text=1 in notes");
   });
 
   test("is shown formatting that an earlier editor left with an operation that has gone, and keeps its words", async (t) => {

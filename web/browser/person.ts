@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { type Browser, type BrowserContext, chromium, firefox, type Page } from "playwright-core";
 import { pause } from "../src/client/client";
@@ -106,19 +107,24 @@ export class Person {
     }, data);
   }
 
-  /** Drops a file on the page. */
-  drop(name: string, bytes: Uint8Array): Promise<void> {
-    const dropped = ([name, bytes]: readonly [string, number[]]) => {
+  /** Drops a file on the page, or several that differ only in their names. */
+  drop(name: string | string[], bytes: Uint8Array): Promise<void> {
+    const dropped = ([names, bytes]: readonly [string[], number[]]) => {
       const dataTransfer = new DataTransfer();
-      dataTransfer.items.add(new File([new Uint8Array(bytes)], name));
+      for (const name of names) dataTransfer.items.add(new File([new Uint8Array(bytes)], name));
       const target = document.querySelector(".ProseMirror p") ?? document.body;
       target.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
     };
-    return this.page.evaluate(dropped, [name, Array.from(bytes)] as const);
+    return this.page.evaluate(dropped, [[name].flat(), Array.from(bytes)] as const);
   }
 
   type(text: string): Promise<void> {
     return this.page.keyboard.type(text, { delay: 25 });
+  }
+
+  /** Waits until the elements of a selector have just these words. */
+  reads(selector: string, ...wanted: string[]): Promise<void> {
+    return eventually(async () => assert.deepEqual([await this.page.locator(selector).allTextContents(), this.troubles], [wanted, []]));
   }
 
   async indicates(state: string): Promise<void> {

@@ -4,7 +4,7 @@ import { connect } from "./pages/connect";
 import { showDocuments } from "./pages/documents";
 import { h, trusted } from "./pages/dom";
 import { showEditor } from "./pages/editor";
-import { showPage } from "./pages/frame";
+import { showPage, tellOnArrival } from "./pages/frame";
 import { showSpend } from "./pages/spend";
 import { acceptWordFiles } from "./pages/word-files";
 
@@ -17,6 +17,7 @@ async function start(): Promise<void> {
   else if (location.pathname === "/access") showAccess(visit);
   else if (location.pathname === "/spend") await showSpend(visit);
   else await showDocuments(visit);
+  tellOnArrival();
 }
 
 function keepForOffline(): void {

@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -39,7 +40,10 @@ const (
 func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
 	t.useStructure(t.Len())
 	const notOnPage = -1
-	type section struct{ rank, heading int }
+	type section struct {
+		rank, heading int
+		place         numbering.Label
+	}
 	var open []section // not yet ended, outermost first
 	unended := 0       // of the headings on the page
 	end := func(rank, offset int) {
@@ -55,12 +59,19 @@ func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
 	for offset, line := range t.lines(0, t.Len()) {
 		h := t.headingOf(offset, line)
 		rank := h.rank
-		switch {
-		case rank == 0:
+		if rank == 0 {
 			continue
-		case h.numbered:
+		}
+		if h.numbered {
 			rank += marked
-		default:
+		}
+		// Clauses of one list nest as their numbers do, whatever styles they were given.
+		for _, outer := range open {
+			if levels, isInList := h.levelsBelow(outer.place); isInList {
+				rank = outer.rank + levels
+			}
+		}
+		if !h.numbered {
 			marked = rank
 		}
 		end(rank, offset)
@@ -68,7 +79,7 @@ func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
 		if pageEnded && unended == 0 {
 			return page
 		}
-		opened, level := section{rank, notOnPage}, len(open)+1
+		opened, level := section{rank, notOnPage, h.place}, len(open)+1
 		switch {
 		case pageEnded || offset < from || level > q.Depth:
 		case len(page.Headings) == q.Limit:

@@ -2,6 +2,8 @@ package clause
 
 import (
 	"bytes"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 )
 
 // A heading is what a line says of itself, or what the document's structure says of it. Its rank is 0 if it is none.
@@ -10,12 +12,13 @@ type heading struct {
 	numbered bool // it nests under the last heading that is not
 	title    []byte
 	label    string
+	place    numbering.Label // if it has a label
 }
 
 func (t *scan) headingOf(offset int, line []byte) heading {
 	if t.structure != nil {
 		if h, isHeading := t.structure.Heading(offset); isHeading {
-			return heading{h.Rank, h.IsClause, bytes.ReplaceAll(line, []byte("\v"), []byte(" ")), h.Label}
+			return heading{h.Rank, h.IsClause, bytes.ReplaceAll(line, []byte("\v"), []byte(" ")), h.Label, t.structure.PlaceInList(offset)}
 		}
 	}
 	if rank, title := markedHeading(line); rank > 0 {
@@ -23,6 +26,12 @@ func (t *scan) headingOf(offset int, line []byte) heading {
 	}
 	rank, title := numberedHeading(line)
 	return heading{rank: rank, numbered: true, title: title}
+}
+
+// levelsBelow reports whether a heading is numbered by the same list as an earlier one, at its level or deeper.
+func (h heading) levelsBelow(earlier numbering.Label) (levels int, isInList bool) {
+	isInList = h.label != "" && earlier.List != nil && earlier.List.Counter == h.place.List.Counter && earlier.Level <= h.place.Level
+	return h.place.Level - earlier.Level, isInList
 }
 
 // maxParagraphs bounds the memory that labels take. A question that needs more treats the text as plain.

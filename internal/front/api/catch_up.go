@@ -16,6 +16,7 @@ const (
 type catchUpRequest struct {
 	Since string        `json:"since" jsonschema:"the version that the client has"`
 	After string        `json:"after,omitzero" jsonschema:"a version that the answer must include, such as an acknowledgement's"`
+	At    string        `json:"at,omitzero" jsonschema:"the version that the answer must lead to; by default the newest"`
 	Own   []editRequest `json:"own,omitzero" jsonschema:"the client's edits that since lacks, exactly as they were sent; they are not applied"`
 
 	OwnStructure []structureRequest `json:"own_structure,omitzero" jsonschema:"likewise, those that it sent to the structure"`
@@ -48,7 +49,7 @@ func (s *server) catchUp(c *call) error {
 	if request.Since == "" || len(request.Own)+len(request.OwnStructure) > maxOwnEdits {
 		return problem.New(problem.BadRequest, "a catch-up needs since, and takes at most %d edits in own", maxOwnEdits)
 	}
-	question := docs.CatchUp{Doc: c.doc, Since: request.Since, After: request.After}
+	question := docs.CatchUp{Doc: c.doc, Since: request.Since, After: request.After, At: request.At}
 	for _, own := range request.Own {
 		edit, err := c.who.newEdit(c.doc, own.editTerms)
 		if err != nil {

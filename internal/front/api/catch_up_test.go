@@ -50,6 +50,10 @@ func TestCatchUpTellsOwnCharactersFromEqualOnes(t *testing.T) {
 	neverSent := edit("ann:3", base, `{"at":2,"insert":"000"}`)
 	catchUp(base, last, neverSent, `"others":[{"at":1,"delete":1,"insert":"0000"}],"own":[],"own_deleted":[]`)
 
+	for _, n := range nodes {
+		n.want("POST "+doc+"/catch-up", fmt.Sprintf(`{"since":%q,"at":%q}`, base, saved), 200, `"others":[{"at":2,"insert":"000"}]`)
+	}
+
 	// A large edit gets its key by another way.
 	large := fmt.Sprintf(`{"at":0,"insert":%q}`, strings.Repeat("0", 1<<20))
 	paste := edit("ann:4", last, large)

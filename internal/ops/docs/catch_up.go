@@ -18,6 +18,7 @@ type CatchUp struct {
 	Doc   string
 	Since string
 	After string // a version that the answer must include, if any
+	At    string // the version that it must lead to, if not the newest
 	Own   []Edit // the client's requests, exactly as they were sent
 }
 
@@ -40,7 +41,7 @@ func (o *Ops) CatchUp(ctx context.Context, q CatchUp) (CaughtUp, error) {
 }
 
 func (o *Ops) catchUpHere(ctx context.Context, q CatchUp) (CaughtUp, error) {
-	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.Since, After: q.After})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Since: q.Since, After: q.After, At: q.At})
 	if err != nil {
 		return CaughtUp{}, err
 	}
@@ -76,6 +77,7 @@ func (q *CatchUp) Pack(w *wire.Writer, origin time.Time) {
 	w.Text(q.Doc)
 	w.Text(q.Since)
 	w.Text(q.After)
+	w.Text(q.At)
 	w.Count(len(q.Own))
 	for i := range q.Own {
 		q.Own[i].Pack(w, origin)
@@ -83,7 +85,7 @@ func (q *CatchUp) Pack(w *wire.Writer, origin time.Time) {
 }
 
 func (q *CatchUp) Unpack(r *wire.Reader, origin time.Time) {
-	*q = CatchUp{Doc: r.Text(), Since: r.Text(), After: r.Text(), Own: make([]Edit, r.Count())}
+	*q = CatchUp{Doc: r.Text(), Since: r.Text(), After: r.Text(), At: r.Text(), Own: make([]Edit, r.Count())}
 	for i := range q.Own {
 		q.Own[i].Unpack(r, origin)
 	}

@@ -4,7 +4,7 @@ import type { Client } from "./client";
 import type { Query } from "./link";
 import { docPath, idInPath } from "./path";
 import type { Ack, Snapshot } from "./protocol";
-import type { ItemToCheck, Slice, StructureOperation } from "./structure";
+import type { ItemToCheck, Slice, StructureOperation, Values } from "./structure";
 
 export interface Page<T> {
   /** The same for all the pages of a document's list. */
@@ -27,6 +27,17 @@ export interface Suggestion extends Byline {
   state: "pending" | "outdated";
   reason: string;
   patches: { at: number; old: string; new: string; slice?: Slice }[];
+  /** It deletes some of another suggestion's new words, and its own patch is empty. */
+  on?: { id: string; at: number; old: string };
+  /** It is about the words of a note, a header or a footer. Its patch quotes those, and is `at` the note's mark. */
+  part?: "footnote" | "endnote" | "header" | "footer";
+  /** With `part`: all of that part's words, and the patch's offset in them. */
+  in?: { id?: string; text: string; at: number };
+  /** What it sets on words that stay, or on the paragraph that ends at `from`. An empty value removes a property. */
+  formats?: { from: number; to: number; look?: Values; paragraph?: Values }[];
+  objects?: { id: string; kind: string; change: "added" | "moved" | "removed" }[];
+  /** Some of its slices, formats or objects are left out. */
+  cut?: boolean;
 }
 
 export interface Reply extends Byline {

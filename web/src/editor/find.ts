@@ -1,17 +1,18 @@
 import { h, onShortcut, setText } from "../pages/dom";
 import { number } from "../pages/words";
+import type { Embedded } from "../structure/protocol";
+import type { Change } from "../sync/change";
 import type { Span } from "../view/decorations";
-import type { Range } from "../view/positions";
+import { movePosition, type Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
+import { patternOf, replacing, type Search } from "./matching";
 
 const mostMarked = 500;
 
-/** Word turns quotation marks into curly ones, and the keyboard has only straight ones. The cluster's search has the same forms. */
-const forms = ["['‘’‚‛ʼ]", '["“”„‟]', "[ \\u00a0\\u2000-\\u200a\\u202f\\u205f\\u3000]"];
-
-/** Where the case is not matched, words in capitals are replaced by words in capitals, as Word does. */
-function inCaseOf(old: string, words: string): string {
-  return /\p{Lu}.*\p{Lu}/u.test(old) && !/\p{Ll}/u.test(old) ? words.toUpperCase() : words;
+/** A match in the text, or else the mark of a note that has one `within` its words. */
+interface Hit extends Range {
+  note?: Embedded;
+  within?: Range;
 }
 
 /** Finds and replaces in the whole text. The browser's own search would see only what is drawn. */
@@ -21,15 +22,18 @@ export class Find {
   private matchCase = h("input", { type: "checkbox", onchange: () => this.go(0) });
   private wholeWords = h("input", { type: "checkbox", onchange: () => this.go(0) });
   private count = h("span", { class: "count", role: "status" });
-  /** The words of the notes, as they were when it was opened. */
-  private inNotes = "";
-  private found = "";
+  private noteWords = h("p", { class: "footnote", hidden: true });
+  /** The notes as they were when it was opened, or why they are not known. */
+  private notes: Embedded[] | string = [];
+  /** The hit that was last gone to, if it is in a note. */
+  private inNote?: Hit;
+  private replaced?: string;
   readonly dom = h("div", { class: "find", role: "search", hidden: true, onkeydown: (event: KeyboardEvent) => this.press(event) });
 
-  /** `notes` gives the words of all the document's notes, if it can. */
+  /** `readNotes` gives all the document's notes, at their positions in the view, if it can. */
   constructor(
     private view: TextView,
-    private notes: () => Promise<string[]>,
+    private readNotes: () => Promise<Embedded[] | undefined>,
   ) {
     const button = (label: string, onclick: () => void) => h("button", { onclick }, label);
     const options = [h("label", {}, this.matchCase, "Match case"), h("label", {}, this.wholeWords, "Whole words")];
@@ -37,6 +41,7 @@ export class Find {
     const replacing = [this.replacement, button("Replace", () => this.replaceOne()), button("Replace all", () => this.replaceAll())];
     this.dom.append(
       h("div", { class: "row" }, this.query, ...steps, ...options, this.count),
+      this.noteWords,
       h(
         "div",
         { class: "row" },
@@ -44,6 +49,10 @@ export class Find {
         h("button", { class: "close", onclick: () => this.close() }, "Close"),
       ),
     );
+    view.onSelect(() => (this.inNote = undefined));
+    view.follow((changes) => {
+      for (const note of this.knownNotes) note.at = movePosition(note.at, changes, -1);
+    });
     onShortcut("f", () => this.open());
     view.addKeys({
       "Mod-g": () => this.go(1),
@@ -58,7 +67,7 @@ export class Find {
     const { from, to } = this.view.selection;
     if (from < to && to - from <= 100 && to <= this.view.text.lineAt(from).to) this.query.value = this.view.text.slice(from, to);
     this.dom.hidden = false;
-    void this.notes().then((notes) => ((this.inNotes = notes.join("\n")), this.sayCount()));
+    void this.fetchNotes();
     this.query.select();
     this.query.focus();
     this.view.decorate("find", (range) => this.marks(range));
@@ -66,6 +75,7 @@ export class Find {
 
   private close(): void {
     this.dom.hidden = true;
+    this.notes = [];
     this.view.decorate("find", []);
     this.view.focus();
   }
@@ -79,59 +89,113 @@ export class Find {
     event.preventDefault();
   }
 
-  private *matches(from = 0, to = this.view.text.length, text = this.view.text.slice(from, to)): Generator<Range> {
-    if (this.query.value === "") return;
-    const escaped = this.query.value.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&");
-    const literal = forms.reduce((pattern, form) => pattern.replace(new RegExp(form, "g"), form), escaped);
-    const source = this.wholeWords.checked ? `(?<![\\p{L}\\p{N}])${literal}(?![\\p{L}\\p{N}])` : literal;
-    for (const match of text.matchAll(new RegExp(source, this.matchCase.checked ? "gu" : "giu"))) {
-      yield { from: from + match.index, to: from + match.index + match[0].length };
-    }
+  private async fetchNotes(): Promise<void> {
+    this.notes = "reading the notes…";
+    this.notes = (await this.readNotes()) ?? "the notes cannot be searched without a connection";
+    const hits = this.hits();
+    if (!this.dom.hidden && !this.replaced && hits.length > 0 && hits.every(({ note }) => note)) this.go(0);
+    else this.describe(hits);
+  }
+
+  private get knownNotes(): Embedded[] {
+    return typeof this.notes === "string" ? [] : this.notes;
+  }
+
+  private get search(): Search {
+    return { words: this.query.value, matchCase: this.matchCase.checked, wholeWords: this.wholeWords.checked };
+  }
+
+  /** `text` starts at the position `from`. */
+  private matchesIn(text: string, from = 0): Range[] {
+    const found = this.query.value === "" ? [] : text.matchAll(patternOf(this.search));
+    return Array.from(found, (match) => ({ from: from + match.index, to: from + match.index + match[0].length }));
+  }
+
+  private matches(from = 0, to = this.view.text.length): Range[] {
+    return this.matchesIn(this.view.text.slice(from, to), from);
+  }
+
+  /** In the order of the text. */
+  private hits(): Hit[] {
+    const inNotes = this.knownNotes.flatMap((note) =>
+      this.matchesIn(note.text ?? "").map((within) => ({ from: note.at, to: note.at, note, within })),
+    );
+    return [...inNotes, ...this.matches()].sort((a, b) => a.from - b.from);
+  }
+
+  /** The index of the hit that the person is at, or -1. */
+  private currentAmong(hits: Hit[]): number {
+    const { note, within, from, to }: Hit = this.inNote ?? this.view.selection;
+    return hits.findIndex((hit) => hit.note === note && (note ? hit.within!.from === within!.from : hit.from === from && hit.to === to));
   }
 
   private marks({ from, to }: Range): Span[] {
     const { selection } = this.view;
-    const matches = [...this.matches(from, to)].slice(0, mostMarked);
+    const matches = this.matches(from, to).slice(0, mostMarked);
     return matches.map((match) => ({ ...match, attributes: { class: match.from === selection.from ? "match current" : "match" } }));
   }
 
-  /** Selects the next match, the one before, or with 0 the first from the selection's start on. */
+  /** Selects the next hit, the one before, or with 0 the first from the selection's start on. */
   private go(step: -1 | 0 | 1): void {
     const { from, to } = this.view.selection;
-    const all = [...this.matches()];
-    const index = step < 0 ? all.findLastIndex((match) => match.from < from) : all.findIndex((match) => match.from >= (step ? to : from));
-    const chosen = index >= 0 ? index : step < 0 ? all.length - 1 : 0;
-    if (all.length === 0) this.view.redraw();
-    else this.view.select(all[chosen].from, all[chosen].to, "center");
-    this.sayCount(all.length > 0 ? `${number(chosen + 1)} of ${number(all.length)}` : "");
+    const hits = this.hits();
+    const current = this.currentAmong(hits);
+    const nearest = step < 0 ? hits.findLastIndex((hit) => hit.from < from) : hits.findIndex((hit) => hit.from >= (step ? to : from));
+    const hit = hits[current >= 0 ? current + step : nearest] ?? hits.at(step < 0 ? -1 : 0);
+    if (hit) this.view.select(hit.from, hit.to, "center");
+    else this.view.redraw();
+    this.inNote = hit?.note && hit;
+    this.replaced = undefined;
+    this.describe(hits);
   }
 
   /** Notes cannot be written here, so it has to say what they have. */
-  private sayCount(found = this.found): void {
-    this.found = found;
-    const { length } = [...this.matches(0, 0, this.inNotes)];
-    const inNotes = length > 0 && `${number(length)} in notes, which can be changed only in Word`;
-    setText(this.count, [found, inNotes].filter(Boolean).join("; ") || (this.query.value === "" ? "" : "Not found"));
+  private describe(hits: Hit[]): void {
+    const current = this.currentAmong(hits);
+    const inNotes = hits.filter(({ note }) => note).length;
+    const place =
+      hits.length === 0 ? "Not found" : current < 0 ? `${number(hits.length)} found` : `${number(current + 1)} of ${number(hits.length)}`;
+    const remarks = [
+      this.replaced ?? place,
+      inNotes > 0 && `${number(inNotes)} ${this.replaced ? "left " : ""}in notes, which can be changed only in Word`,
+      typeof this.notes === "string" && this.notes,
+    ];
+    setText(this.count, this.query.value === "" ? "" : remarks.filter(Boolean).join("; "));
+    this.showNote(hits[current]);
   }
 
-  private replacementFor({ from, to }: Range): string {
-    const { value } = this.replacement;
-    const asTyped = this.matchCase.checked || !/\p{Ll}/u.test(this.query.value);
-    return asTyped ? value : inCaseOf(this.view.text.slice(from, to), value);
+  private showNote({ note, within }: Partial<Hit> = {}): void {
+    this.noteWords.hidden = !note;
+    if (!note) return;
+    const [{ label = "*", text = "" }, { from, to }] = [note, within!];
+    this.noteWords.replaceChildren(h("sup", {}, label), text.slice(0, from), h("mark", {}, text.slice(from, to)), text.slice(to));
+  }
+
+  /** Reports whether the text has the replacement now. In suggest mode it has not. */
+  private replace(matches: Range[]): boolean {
+    const { view, search } = this;
+    const changesFor = ({ from, to }: Range): Change[] => replacing(search, view.text.slice(from, to), from, this.replacement.value);
+    const changes = matches.flatMap(changesFor);
+    return changes.length === 0 || view.type(changes, undefined, { sparesObjects: true });
   }
 
   private replaceOne(): void {
-    const { from, to } = this.view.selection;
-    const line = this.view.text.lineAt(from);
-    const onMatch = [...this.matches(line.from, line.to)].some((match) => match.from === from && match.to === to);
-    if (onMatch) this.view.replaceSelection(this.replacementFor({ from, to }));
+    const { view } = this;
+    const { from, to } = view.selection;
+    const [line, { length }] = [view.text.lineAt(from), view.text];
+    const onMatch = this.matches(line.from, line.to).some((match) => match.from === from && match.to === to);
+    if (onMatch) {
+      this.replace([{ from, to }]);
+      view.select(to + view.text.length - length);
+    }
     this.go(1);
   }
 
   private replaceAll(): void {
-    const changes = [...this.matches()].map((match) => ({ ...match, insert: this.replacementFor(match) }));
-    if (!this.view.type(changes)) return;
-    this.sayCount(`${number(changes.length)} replaced`);
+    const matches = this.matches();
+    if (!this.replace(matches)) return;
+    this.replaced = `${number(matches.length)} replaced`;
+    this.describe(this.hits());
     this.view.focus(); // So that Ctrl-Z takes it back.
   }
 }

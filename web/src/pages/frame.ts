@@ -23,6 +23,19 @@ export function tell(message: string): void {
   document.body.append(notice);
 }
 
+/** Goes to another page, which shows the message. */
+export function goAndTell(path: string, message: string): void {
+  sessionStorage.setItem("notice", message);
+  location.assign(path);
+}
+
+/** Shows any message that the page before this one left. */
+export function tellOnArrival(): void {
+  const message = sessionStorage.getItem("notice");
+  sessionStorage.removeItem("notice");
+  if (message) tell(message);
+}
+
 interface Question {
   title: string;
   detail: string;

@@ -3,8 +3,8 @@
 import { type Client, isFinal, Uncertain } from "../client";
 import { displayName, mayEdit, type Visit } from "./connect";
 import { h } from "./dom";
-import { tell } from "./frame";
-import { slug, toTitle } from "./words";
+import { goAndTell, tell } from "./frame";
+import { sentence, slug, toTitle } from "./words";
 
 const mostNamesakes = 20;
 const downloadPatienceMs = 20_000;
@@ -18,46 +18,68 @@ const uncheckedWarning =
   "This document has notes, links or references that an edit has moved or left without a place. One that has no place will not be in the file. " +
   "To deal with them, cancel and press To check.\n\nDownload it anyway?";
 
-/** Lets a Word file be dropped anywhere on the page. It becomes a new document. */
+/** Lets Word files be dropped anywhere on the page. Each becomes a new document. */
 export function acceptWordFiles(visit: Visit): void {
   const hasFiles = (event: DragEvent) => !!event.dataTransfer?.types.includes("Files");
   addEventListener("dragover", (event) => hasFiles(event) && event.preventDefault());
   addEventListener("drop", (event) => {
-    const [file, ...more] = event.dataTransfer?.files ?? [];
-    if (!file) return;
+    const files = [...(event.dataTransfer?.files ?? [])];
+    if (files.length === 0) return;
     event.preventDefault();
-    if (more.length > 0) return tell("Each file becomes a document, which then opens. Drop them one at a time.");
-    void openWordFile(visit, file);
+    void openWordFiles(visit, files);
   });
 }
 
 export function chooseWordFile(visit: Visit): void {
-  const input: HTMLInputElement = h("input", { type: "file", accept: ".docx", onchange: () => openWordFile(visit, input.files![0]) });
+  const input: HTMLInputElement = h("input", {
+    type: "file",
+    accept: ".docx",
+    multiple: true,
+    onchange: () => openWordFiles(visit, [...input.files!]),
+  });
   input.click();
 }
 
-async function openWordFile(visit: Visit, file: File): Promise<void> {
+/** What has become of a file. Only one that was imported has a document. */
+interface Outcome {
+  doc?: string;
+  report: string;
+}
+
+/** A single new document opens. Several are shown in the list. */
+async function openWordFiles(visit: Visit, files: File[]): Promise<void> {
   if (!mayEdit(visit.me)) return tell("Your credential does not let you add documents.");
-  if (!/\.docx$/i.test(file.name)) return tell(`${file.name} is not a Word file. Save it as .docx first.`);
+  const outcomes: Outcome[] = [];
+  for (const file of files) outcomes.push(await addDocument(visit, file));
+  const docs = outcomes.flatMap(({ doc }) => doc ?? []);
+  const report = outcomes.map(({ report }) => report).join(" ");
+  if (docs.length === 0) return tell(report);
+  const unchanged = location.pathname.startsWith("/d/") ? " The document that was open is unchanged." : "";
+  goAndTell(docs.length === 1 ? `/d/${docs[0]}` : "/", report + unchanged);
+}
+
+async function addDocument(visit: Visit, file: File): Promise<Outcome> {
+  if (!/\.docx$/i.test(file.name)) return { report: `${file.name} is not a Word file. Save it as .docx first.` };
   tell(`Reading ${file.name}…`);
   try {
     const { client, me } = visit;
     // Tabs take turns where the browser has locks, or one could take another's file of the same name for its own.
-    const name = await (navigator.locks?.request("import", () => importFile(visit, file)) ?? importFile(visit, file));
-    await client.setTitle(name, toTitle(file.name.replace(/\.docx$/i, "")), me.secure ? undefined : displayName(me));
-    location.assign(`/d/${name}`);
+    const { doc, title } = await (navigator.locks?.request("import", () => importFile(visit, file)) ?? importFile(visit, file));
+    await client.setTitle(doc, title, me.secure ? undefined : displayName(me));
+    return { doc, report: `${file.name} is now a new document, “${title}”.` };
   } catch (error) {
     const isForbidden = isFinal(error) && error.code === "forbidden";
-    tell(`${file.name} could not be opened: ${isForbidden ? forbiddenName : (error as Error).message}`);
+    return { report: sentence(`could not open ${file.name}: ${isForbidden ? forbiddenName : (error as Error).message}`) };
   }
 }
 
-/** A file never replaces a document. If its name is taken, it gets a number. */
-async function importFile(visit: Visit, file: File): Promise<string> {
-  const base = slug(file.name.replace(/\.docx$/i, "")).slice(0, 120) || "document";
+/** A file never replaces a document. If its name is taken, it gets a number, and so does its title. */
+async function importFile(visit: Visit, file: File): Promise<{ doc: string; title: string }> {
+  const words = file.name.replace(/\.docx$/i, "");
+  const base = slug(words).slice(0, 120) || "document";
   for (let n = 1; n <= mostNamesakes; n++) {
-    const name = n === 1 ? base : `${base}-${n}`;
-    if (await importAs(visit, name, file)) return name;
+    const [doc, title] = n === 1 ? [base, words] : [`${base}-${n}`, `${words} (${n})`];
+    if (await importAs(visit, doc, file)) return { doc, title: toTitle(title) };
   }
   throw new Error("too many documents have its name. Rename the file.");
 }

@@ -1,7 +1,7 @@
 import { isFinal, type Review, type Suggestion } from "../client";
 import { h } from "../pages/dom";
-import { number, plural } from "../pages/words";
-import { byline, openDialog, sentence } from "./parts";
+import { number, plural, sentence } from "../pages/words";
+import { byline, openDialog } from "./parts";
 
 /** Without HTTP/2, which needs TLS, a browser has six connections to a node, and typing needs two of them. */
 const atOnce = () => (location.protocol === "https:" ? 24 : 4);

@@ -1,7 +1,9 @@
-import { isFinal } from "../client";
+import { isFinal, type Suggestion } from "../client";
 import { idInPath } from "../client/path";
 import { type Child, h } from "../pages/dom";
-import { authorName, plural } from "../pages/words";
+import { authorName, plural, sentence } from "../pages/words";
+import { countUnits } from "../sync/change";
+import { toProperties } from "../sync/statement";
 import type { FlatText } from "../view/flat-text";
 import { type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import type { Decision } from "./outbox";
@@ -52,20 +54,34 @@ export class Cards {
       }
     };
     const pending = item.state === "pending";
-    const more = item.patches.length > mostPatches && ` and ${plural(item.patches.length - mostPatches, "more change")}`;
-    const isBlank = item.patches.every((patch) => /^ *$/.test(patch.old + patch.new));
-    const spaces = item.patches.some((patch) => patch.old + patch.new !== "") ? "A change of spacing" : "A change of formatting";
     const reject = action(actions.mayDecide ? "Reject" : "Withdraw", "Saving…", decide("reject"));
     const buttons = [actions.mayDecide && pending && action("Accept", "Saving…", decide("accept"), true), reject];
     return card(
       mark,
       `Suggestion by ${authorName(item.author)}`,
       byline(item),
-      h("p", { class: "words", style: `--hue: ${hueOf(item)}` }, ...(isBlank ? [h("i", {}, spaces)] : [...this.inContext(mark), more])),
+      !!item.part && h("small", {}, `In ${item.part === "endnote" ? "an" : "a"} ${item.part}`),
+      !!item.on && h("small", {}, "Within words that are themselves suggested"),
+      h("p", { class: "words", style: `--hue: ${hueOf(item)}` }, ...this.words(mark)),
+      ...effectsOf(item).map((effect) => h("p", { class: "effect" }, effect)),
       item.reason !== "" && h("p", { class: "reason" }, item.reason),
       !pending && h("p", { class: "warning" }, "Outdated: these words have changed since."),
       (actions.mayDecide || actions.isOwn(mark)) && h("div", { class: "row" }, ...buttons),
     );
+  }
+
+  private words(mark: SuggestionMark): Child[] {
+    const { patches, on, in: part } = mark.item;
+    const changed = patches.map((patch) => patch.old + patch.new).join("");
+    if (on) return replacement(on.old, "");
+    if (/^ *$/.test(changed)) return [h("i", {}, changed === "" ? "A change of formatting" : "A change of spacing")];
+    if (part) {
+      const at = countUnits(part.text, part.at);
+      const [before, after] =
+        mark.item.state === "pending" ? [part.text.slice(0, at), part.text.slice(at + patches[0].old.length)] : ["", ""];
+      return [lastWords(before.slice(-contextUnits)), ...replacement(patches[0].old, patches[0].new), firstWords(after)];
+    }
+    return [...this.inContext(mark), patches.length > mostPatches && ` and ${plural(patches.length - mostPatches, "more change")}`];
   }
 
   /** A suggestion's changes, with the words between them and a few on either side. An outdated one's place is not known well enough. */
@@ -78,10 +94,9 @@ export class Cards {
       return [between, ...replacement(patch.old, patch.new)];
     });
     const [{ from }, { to }] = [changes[0], changes[Math.min(changes.length, mostPatches) - 1]];
-    const [before] = /(\S+ ?)?\S*$/.exec(slice(from - contextUnits, from).replace(/^.*\n/s, ""))!;
-    const [after] = /^\S*( \S+)?/.exec(slice(to, to + contextUnits))!;
-    const endsParagraph = item.patches.slice(0, mostPatches).at(-1)!.old.endsWith("\n");
-    return [before, ...shown, !endsParagraph && after];
+    const last = item.patches.slice(0, mostPatches).at(-1)!;
+    const endsParagraph = (last.old || last.new).endsWith("\n");
+    return [lastWords(slice(from - contextUnits, from)), ...shown, !endsParagraph && firstWords(slice(to, to + contextUnits))];
   }
 
   private conflict(mark: ConflictMark): HTMLElement {
@@ -95,4 +110,19 @@ export class Cards {
       h("div", { class: "row" }, h("button", { onclick: () => this.actions.compare(mark) }, "Compare")),
     );
   }
+}
+
+const lastWords = (text: string) => /(\S+ ?)?\S*$/.exec(text.replace(/^.*\n/s, ""))![0];
+
+const firstWords = (text: string) => /^\S*( \S+)?/.exec(text)![0];
+
+/** What accepting a suggestion would do besides changing words. */
+function effectsOf({ formats = [], objects = [], cut }: Suggestion): string[] {
+  const settings = formats.flatMap(({ look, paragraph }) => Object.entries(toProperties({ ...look, ...paragraph })));
+  const names = settings.map(([key, value]) =>
+    value === true ? key : value === false ? `not ${key}` : `${key}: ${value ?? "the style's"}`,
+  );
+  const changes = objects.map(({ kind, change }) => `${kind} ${change}`);
+  const effects = [[...new Set(names)].join(", "), [...new Set(changes)].join(", "), cut ? "it may change more than is shown" : ""];
+  return effects.filter((effect) => effect !== "").map((effect) => sentence(clip(effect.replaceAll("_", " "), 400)));
 }

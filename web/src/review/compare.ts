@@ -23,7 +23,7 @@ export function differingParagraphs(oldText: string, newText: string): Differenc
 type Pair = [number, number];
 
 /** Pairs lines between two places, in order: those at either end, then those that each text has once, and so on between those. */
-function* equalLines(olds: string[], news: string[], [i, j]: Pair, [oldEnd, newEnd]: Pair): Generator<Pair> {
+export function* equalLines(olds: string[], news: string[], [i, j]: Pair, [oldEnd, newEnd]: Pair): Generator<Pair> {
   while (i < oldEnd && j < newEnd && olds[i] === news[j]) yield [i++, j++];
   const tail: Pair[] = [];
   while (i < oldEnd && j < newEnd && olds[oldEnd - 1] === news[newEnd - 1]) tail.push([--oldEnd, --newEnd]);

@@ -2,9 +2,9 @@ import type { HistoryEntry, Review } from "../client";
 import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
-import { authorName, number, plural, when } from "../pages/words";
+import { authorName, number, plural, sentence, when } from "../pages/words";
 import { differingParagraphs } from "./compare";
-import { action, byline, clip, openDialog, replacement, sentence } from "./parts";
+import { action, byline, clip, openDialog, replacement } from "./parts";
 
 const entriesAtOnce = 100;
 const mostParagraphs = 300;
@@ -107,6 +107,10 @@ export class HistoryPanel {
 
   private async revert(author: string, since: string): Promise<void> {
     const name = authorName(author);
+    for await (const { reason, state } of this.review().suggestions({ open: true, fresh: true })) {
+      if (state === "pending" && reason.startsWith(`Undoes what ${author} has done since `))
+        return tell(`Suggestions to undo ${name}'s changes are waiting already. Accept or reject those first.`);
+    }
     const question = `Suggest undoing everything that ${name} has changed in this document since ${when(since)}? Nothing changes until you accept.`;
     if (!confirm(question)) return;
     const made = (await this.review().revert(author, since)).suggestions?.length ?? 0;

@@ -2,6 +2,7 @@ import type { Byline, Review } from "../client";
 import type { EditorContext } from "../editor/context";
 import { mayEdit, type Visit } from "../pages/connect";
 import { h } from "../pages/dom";
+import { sentence } from "../pages/words";
 import { tell } from "../pages/frame";
 import { menu } from "../pages/menu";
 import type { Change } from "../sync/change";
@@ -13,11 +14,11 @@ import { Cards } from "./cards";
 import { Commenting, newCommentKey } from "./commenting";
 import { ConflictDialog } from "./conflicts";
 import { HistoryPanel } from "./history";
+import { decorate, redline } from "./in-text";
 import { Margin, type Note } from "./margin";
-import { byPlace, type ConflictMark, decorate, hueOf, type Mark, redline, type SuggestionMark } from "./marks";
+import { byPlace, type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import { contentOf } from "./nearby";
 import { type Decision, Outbox } from "./outbox";
-import { sentence } from "./parts";
 import { Suggesting } from "./suggesting";
 import { Threads } from "./threads";
 import { UnsentPanel } from "./unsent";
@@ -241,12 +242,11 @@ export class ReviewTools {
 
   private decorations(within: Range): Decoration[] {
     const { board, commenting } = this;
+    const marks = board.marks.filter((mark) => touches(mark, within));
     const hue = hueOf({ author: this.author });
     return [
-      ...board.marks
-        .filter((mark) => touches(mark, within))
-        .flatMap((mark) => decorate(mark, mark.key === board.active, within, this.editor.view.text)),
-      ...this.suggesting.unlisted.flatMap(({ id, changes }) => redline(`suggestions ${id}`, changes, hue, false, within)),
+      ...marks.flatMap((mark) => decorate(mark, marks, mark.key === board.active, within, this.editor.view)),
+      ...this.suggesting.unlisted.flatMap(({ id, changes }) => redline({ key: `suggestions ${id}`, hue }, changes, within)),
       ...(commenting.range ? [{ ...commenting.range, attributes: { class: "commented active" } }] : []),
     ];
   }

@@ -1,4 +1,4 @@
-import { type Held, isFinal, type Me, type Session, type StructureOperation } from "../client";
+import { type Ack, type Held, isFinal, type Me, type Session, type StructureOperation } from "../client";
 import { pause } from "../client/client";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import type { Change } from "../sync/change";
@@ -25,6 +25,10 @@ export interface Outgoing {
   operations?: StructureOperation[];
   /** The person's earlier suggestion, which this one takes the place of. */
   withdraws?: string;
+  /** The shorter suggestions that it grew from. Their positions count from its start. */
+  earlier?: Change[];
+  /** It has been sent, so its ID stands for this body for good, and any page may repeat it. */
+  isFixed?: boolean;
   /** For showing to the person: the words that it is about, and those that they typed. */
   about: string;
   typed: string;
@@ -46,12 +50,16 @@ export class Outbox {
   stored = true;
   /** Called when one has been confirmed, refused, discarded or taken over from another page. */
   changed = () => {};
+  /** Called once for each suggestion that an earlier page, or another, has yet to save. Only one that is held has a `place`. */
+  inherited = async (_item: Outgoing, _place?: Change[]) => {};
 
   /** Where they are stored. */
   readonly key: string;
 
   private items: Outgoing[] = [];
   private queue = Promise.resolve();
+  /** The items that this page has made or been told of. */
+  private known = new Set<string>();
 
   constructor(
     private session: Session,
@@ -85,8 +93,24 @@ export class Outbox {
 
   /** Resolves once the item is confirmed, or has its `refusal`. Its body must no longer change. */
   send(item: Outgoing): Promise<void> {
+    item.isFixed = true;
+    this.known.add(nameOf(item));
     this.keep(item);
     return (this.queue = this.queue.then(() => this.deliver(item)));
+  }
+
+  /** Asks what has become of a suggestion, by sending it again under its ID. Later items wait for the answer. */
+  isPending(item: Outgoing): Promise<boolean> {
+    const { client, doc } = this.session;
+    const answer = this.queue
+      .then(() => client.write<Ack>(doc, "edits", { body: { ...item.body, id: item.id } }))
+      .then(({ state }) => state === "pending")
+      .catch((error) => {
+        if (!this.items.includes(item)) item.refusal = error.message; // The page that has it lists it.
+        return false;
+      });
+    this.queue = answer.then(() => {});
+    return answer;
   }
 
   /** Sends a decision at once, and throws its refusal. If the page goes first, the next one sends it, and lists any refusal. */
@@ -114,22 +138,34 @@ export class Outbox {
 
   /** Takes over what earlier and other pages of this document leave behind, now and as they close. */
   adoptOthers(): void {
-    for (const { what } of heldIn(this.session)) void this.send(what);
+    for (const { what, changes, disturbed, lost } of heldIn(this.session)) {
+      void this.send(what);
+      if (what.route === "edits" && !disturbed && !lost) void this.inherited(what, changes);
+    }
     const seen = new Set([this.key]);
     const adopt = async (key: string) => {
       const items = ((await claim(key)) && loadDraft<Outgoing[]>(key)) || [];
-      for (const item of items) void this.send(item);
+      for (const item of items) {
+        this.announce(item);
+        void this.send(item);
+      }
       if (items.length > 0 && this.stored) storeDraft(key, undefined);
       this.changed();
     };
     const look = () => {
-      for (const key of outboxKeys(this.session.doc, this.me).filter((key) => !seen.has(key))) {
+      for (const key of outboxKeys(this.session.doc, this.me)) {
+        for (const item of loadDraft<Outgoing[]>(key) ?? []) if (item.isFixed) this.announce(item);
+        if (!seen.has(key)) void adopt(key);
         seen.add(key);
-        void adopt(key);
       }
     };
     look();
     addEventListener("storage", look);
+  }
+
+  private announce(item: Outgoing): void {
+    if (item.route === "edits" && !item.refusal && !this.known.has(nameOf(item))) void this.inherited(item);
+    this.known.add(nameOf(item));
   }
 
   private keep(item: Outgoing): void {
@@ -204,6 +240,9 @@ export class Outbox {
         .catch(ignoring([403, 404, 409, 410]));
   }
 }
+
+/** A suggestion and its withdrawal have one ID. */
+const nameOf = ({ id, withdraws }: Outgoing) => `${id} ${withdraws}`;
 
 const heldIn = ({ sync }: Session) => sync.held as readonly Held<Outgoing>[];
 

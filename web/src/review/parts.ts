@@ -2,7 +2,7 @@
 
 import { type Child, h } from "../pages/dom";
 import { tell } from "../pages/frame";
-import { authorName, when } from "../pages/words";
+import { authorName, sentence, when } from "../pages/words";
 import { hueOf, withPilcrows } from "./marks";
 
 export function byline(who: { author: string; agent?: boolean; time?: string }): HTMLElement {
@@ -34,8 +34,6 @@ export function action(label: string, busy: string, work: () => Promise<unknown>
   const button: HTMLElement = h("button", { class: primary && "primary", onclick }, label);
   return button;
 }
-
-export const sentence = (text: string) => text.charAt(0).toUpperCase() + text.slice(1).replace(/([^.])$/, "$1.");
 
 /** Opens a large dialog, which leaves the page when it is closed. */
 export function openDialog(title: string, subtitle: Child, buttons: Child[], body: HTMLElement): HTMLDialogElement {

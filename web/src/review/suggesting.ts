@@ -1,5 +1,8 @@
+import type { Session } from "../client";
+import { pause } from "../client/client";
+import type { CatchUp, Edit } from "../client/protocol";
 import type { EditorContext } from "../editor/context";
-import type { Change } from "../sync/change";
+import { type Change, countPoints } from "../sync/change";
 import { moveRange, type Range, touches } from "../view/positions";
 import type { Outbox, Outgoing } from "./outbox";
 import { acceptedAt, disturbs, extend, isEmpty, precedes, remainder, shorten } from "./proposal";
@@ -53,6 +56,7 @@ export class Suggesting {
     private host: SuggestingHost,
   ) {
     const { view } = editor;
+    outbox.inherited = (outgoing, place) => this.inherit(outgoing, place);
     view.follow((changes, own) => this.follow(changes, own));
     view.onSelect(() => this.noteSelection(view.selection));
     view.addKeys({
@@ -93,12 +97,30 @@ export class Suggesting {
     if (proposal.blank && !outgoing.withdraws) return this.outbox.discard(outgoing);
     if (!proposal.blank) this.made.push(id);
     this.sent.push(proposal);
-    const forget = () => {
-      this.sent = this.sent.filter((other) => other !== proposal);
-      if (outgoing.refusal && outgoing.withdraws) this.withdrawn.delete(outgoing.withdraws);
-      this.host.redraw();
-    };
-    void this.outbox.send(outgoing).then(() => setTimeout(forget, outgoing.refusal ? 0 : handoverMs));
+    void this.outbox.send(outgoing).then(() => setTimeout(() => this.forget(outgoing), outgoing.refusal ? 0 : handoverMs));
+  }
+
+  private forget(outgoing: Outgoing): void {
+    this.sent = this.sent.filter((proposal) => proposal.outgoing !== outgoing);
+    if (outgoing.refusal && outgoing.withdraws) this.withdrawn.delete(outgoing.withdraws);
+    this.host.redraw();
+  }
+
+  /** Draws a suggestion that another page made, so that typing goes on from it, until the cluster says what has become of it. */
+  private async inherit(outgoing: Outgoing, place?: Change[]): Promise<void> {
+    const { id, withdraws } = outgoing;
+    if (withdraws) this.withdrawn.add(withdraws);
+    if (!place && !outgoing.body) return this.host.redraw();
+    const isPending = this.outbox.isPending(outgoing);
+    const changes = place ?? (await locate(outgoing.body as Edit, this.editor.session));
+    if (changes) {
+      const [{ from: start }] = changes;
+      const earlier = (outgoing.earlier ?? []).map((shorter) => shifted(shorter, start));
+      this.sent.push({ id, changes, outgoing, earlier });
+    }
+    this.host.redraw();
+    if (await isPending) await pause(handoverMs);
+    this.forget(outgoing);
   }
 
   private noteSelection(selection: Range): void {
@@ -189,10 +211,11 @@ export class Suggesting {
     this.timer = setTimeout(() => this.close(), pauseMs);
   }
 
-  private word({ changes, outgoing, disturbed }: Proposal): boolean {
+  private word({ changes, outgoing, disturbed, earlier }: Proposal): boolean {
     if (disturbed) return false;
     outgoing.about = this.editor.view.text.slice(changes[0].from, Math.min(changes[0].to, changes[0].from + 400));
     outgoing.typed = changes.map(({ insert }) => insert).join("");
+    outgoing.earlier = earlier.map((shorter) => shifted(shorter, -changes[0].from));
     this.outbox.place(outgoing, changes);
     return true;
   }
@@ -243,6 +266,24 @@ export class Suggesting {
     });
   }
 }
+
+/** Where a suggestion's patches are in the view, unless its words have changed since its base, or the cluster cannot say. */
+async function locate({ base, patches }: Edit, { client, doc, sync }: Session): Promise<Change[] | undefined> {
+  const at = sync.version;
+  const since = await client.call<CatchUp>(`/v1/docs/${doc}/catch-up`, { body: { since: base, at } }).catch(() => undefined);
+  const later = sync.patchesSince(at);
+  if (!since || !later) return undefined;
+  let suggested = patches.map(({ at, delete: count = 0, insert = "" }) => ({ from: at, to: at + count, insert }));
+  for (const { at, delete: count = 0, insert = "" } of [...since.others.toReversed(), ...later]) {
+    const change = { from: at, to: at + count, insert: " ".repeat(countPoints(insert)) }; // These count code points.
+    if (suggested.some((range) => disturbs(change, range))) return undefined;
+    suggested = suggested.map((range) => move(range, [change]));
+  }
+  const position = sync.positionsAt(sync.version)!;
+  return suggested.map(({ from, to, insert }) => ({ from: position(from), to: position(to), insert }));
+}
+
+const shifted = ({ from, to, insert }: Change, by: number): Change => ({ from: from + by, to: to + by, insert });
 
 const move = (suggested: Change, changes: readonly Change[]): Change => ({ ...suggested, ...moveRange(suggested, changes) });
 

@@ -3,10 +3,10 @@ import { idInPath } from "../client/path";
 import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
-import { authorName } from "../pages/words";
+import { authorName, sentence } from "../pages/words";
 import type { CommentMark, Mark } from "./marks";
 import type { Decision } from "./outbox";
-import { action, byline, card, clip, sentence } from "./parts";
+import { action, byline, card, clip } from "./parts";
 import { draftKey, RemarkForm } from "./remark-form";
 
 /** What the person may do with comments, and what does it. */

@@ -1,7 +1,7 @@
 import { quote } from "../editor/overlaps";
 import { h } from "../pages/dom";
+import { sentence } from "../pages/words";
 import type { Outbox, Outgoing } from "./outbox";
-import { sentence } from "./parts";
 
 /** Longer than it takes to send a suggestion after the last key. */
 const overdueMs = 6000;

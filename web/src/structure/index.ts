@@ -11,7 +11,7 @@ import { Formatter } from "./formatter";
 import { Notes } from "./notes";
 import { isNote } from "./objects";
 import { Printer } from "./print";
-import type { Structure, Styles } from "./protocol";
+import type { Embedded, Structure, Styles } from "./protocol";
 import { Structured } from "./structured";
 import { ToCheck } from "./to-check";
 import { Toolbar } from "./toolbar";
@@ -60,19 +60,18 @@ export class StructureTools {
     return this.clauses.list();
   }
 
-  /** The words of all the notes, or of none if the cluster does not answer. */
-  async notes(): Promise<string[]> {
-    const words: string[] = [];
-    const { client, doc, sync } = this.editor.session;
-    const query = { at: sync.version, limit: pageParagraphs };
-    for (let from = this.structured.looks.styles.word ? 0 : undefined; from !== undefined;) {
-      const page: Structure | undefined = await client.link
-        .json<Structure>(`/v1/docs/${doc}/structure`, { query: { ...query, from } })
-        .catch(() => undefined);
-      for (const { objects = [] } of page?.paragraphs ?? []) words.push(...objects.filter(isNote).map(({ text = "" }) => text));
-      from = page?.next;
+  /** All the notes, at their positions in the view, unless the cluster does not answer. */
+  async notes(): Promise<Embedded[] | undefined> {
+    const notes: Embedded[] = [];
+    if (!this.structured.looks.styles.word) return notes;
+    const query = { at: this.editor.session.sync.version, limit: pageParagraphs };
+    for (let from = 0; ;) {
+      const page = await this.editor.read<Structure>("structure", undefined, { ...query, from });
+      if (!page) return undefined;
+      for (const { objects = [] } of page.answer.paragraphs ?? []) notes.push(...objects.filter(isNote));
+      if (page.answer.next === undefined) return notes.map((note) => ({ ...note, at: page.position(note.at) }));
+      from = page.answer.next;
     }
-    return words;
   }
 
   /** Forgets what was tied to positions in a text that has been replaced. */

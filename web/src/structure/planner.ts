@@ -78,7 +78,7 @@ export class Planner {
     const parts = changes.map((change): Part => {
       const deleted = excerpt.slice(change.from, change.to);
       const goes = (object: PlacedObject) =>
-        isReplay ? step.objects.has(object.id) || returning.has(object.id) : goesWithWords(excerpt, object, change, !!intent.cut);
+        isReplay ? step.objects.has(object.id) || returning.has(object.id) : goesWithWords(excerpt, object, change, intent);
       const objects = excerpt.objectsOn(change);
       const spared = objects.filter((object) => !goes(object));
       for (const { id } of objects) stated.push(general({ is: "removed", id }));
@@ -222,10 +222,11 @@ export class Planner {
  * A person sees the objects within what they delete, so those go. What they cannot see, such as a bookmark, goes only with its
  * whole paragraph, or to follow words that are cut. A clause's own bookmark stays while the clause has any words.
  */
-function goesWithWords(excerpt: StructureExcerpt, object: PlacedObject, { from, to }: Range, isCut: boolean): boolean {
+function goesWithWords(excerpt: StructureExcerpt, object: PlacedObject, { from, to }: Range, intent: Intent): boolean {
+  if (intent.sparesObjects) return false;
   const [{ start, end }] = excerpt.paragraphsIn({ from: object.on, to: object.on });
   if (from <= start && end < to) return true;
-  if (isCut) return object.kind !== "bookmark" || object.at > start || (from <= start && end <= to);
+  if (intent.cut) return object.kind !== "bookmark" || object.at > start || (from <= start && end <= to);
   return isShown(object) && from < object.at && object.at < to;
 }
 

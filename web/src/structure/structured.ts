@@ -1,3 +1,4 @@
+import type { SliceParagraph } from "../client";
 import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
@@ -5,8 +6,10 @@ import { rangesOf } from "../sync/statement";
 import type { FlatText, Line } from "../view/flat-text";
 import type { Move } from "../view/history";
 import type { Range } from "../view/positions";
+import type { Attributes } from "../view/schema";
 import type { Intent, Layout } from "../view/text-view";
 import { drawBlocks, sparingCells, wholeRows } from "./blocks";
+import { markOf } from "./characters";
 import { Clipboard } from "./clipboard";
 import type { StructureExcerpt } from "./excerpt";
 import { StructureFeed } from "./feed";
@@ -72,6 +75,16 @@ export class Structured implements Layout {
 
   blocks(lines: Line[], text: FlatText) {
     return drawBlocks(lines, text, this.excerpt, this.looks);
+  }
+
+  /** Only the agreed text is numbered, so a clause says that it is new. It is indented like another at its level. */
+  suggestedParagraph(above: number, stated?: SliceParagraph): Attributes | undefined {
+    const { excerpt, looks } = this;
+    const own = stated ? markOf(stated) : excerpt.paragraphAt(above);
+    if (!own || looks.isPlain(own)) return undefined;
+    const sibling = excerpt.paragraphs.find(({ props }) => ["style", "list", "level"].every((key) => props[key] === own.props[key]));
+    const { label, format } = sibling?.label ? sibling : own;
+    return looks.paragraph({ label: label && "new", format: { ...format, ...own.format }, cells: [] }, {});
   }
 
   widen(range: Range): Range {

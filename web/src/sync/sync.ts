@@ -351,6 +351,11 @@ export class Sync {
     return carry && ((offset) => this.layer.toView(this.layer.text.toUnits(carry(offset))));
   }
 
+  /** The patches since such a version, each to the result of the one before. */
+  patchesSince(version: string): Patch[] | undefined {
+    return this.trail.patchesSince(version);
+  }
+
   private startEdit(author?: string): void {
     const [rival, ...later] = this.rivals.waiting;
     if (rival) {

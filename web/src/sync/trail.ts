@@ -1,4 +1,4 @@
-import type { ChangeEvent } from "../client/protocol";
+import type { ChangeEvent, Patch } from "../client/protocol";
 import { countPoints } from "./change";
 
 const kept = 2048;
@@ -16,14 +16,20 @@ export class Trail {
   }
 
   /** Undefined if the stream did not pass through that version lately. */
-  since(version: string): ((offset: number) => number) | undefined {
+  patchesSince(version: string): Patch[] | undefined {
     const i = this.events.findLastIndex((event) => event.version === version);
     if (i < 0) return undefined;
     // Taken from last to first, each of an edit's patches applies to the result of the one before.
-    const steps = this.events
-      .slice(i + 1)
-      .flatMap((event) => event.edits.flatMap((edit) => edit.patches?.toReversed() ?? []))
-      .map((patch) => ({ at: patch.at, deleted: patch.delete ?? 0, inserted: countPoints(patch.insert ?? "") }));
+    return this.events.slice(i + 1).flatMap((event) => event.edits.flatMap((edit) => edit.patches?.toReversed() ?? []));
+  }
+
+  since(version: string): ((offset: number) => number) | undefined {
+    const steps = this.patchesSince(version)?.map((patch) => ({
+      at: patch.at,
+      deleted: patch.delete ?? 0,
+      inserted: countPoints(patch.insert ?? ""),
+    }));
+    if (!steps) return undefined;
     return (offset) => {
       for (const { at, deleted, inserted } of steps) if (at < offset) offset += inserted - Math.min(deleted, offset - at);
       return offset;

@@ -3,7 +3,7 @@ import { Decoration as Drawn, DecorationSet } from "prosemirror-view";
 import type { Change } from "../sync/change";
 import { Places } from "./places";
 import { movePosition, moveRange, type Range, type Side } from "./positions";
-import type { Attributes } from "./schema";
+import { type Attributes, schema } from "./schema";
 
 /** Gives attributes (class, style, title, data-…) to a range of text. */
 export interface Span extends Range {
@@ -19,7 +19,7 @@ export interface Widget {
   side?: Side;
 }
 
-/** An element above the paragraph that starts at a position or, if it `isRow`, above any table's row that holds that. */
+/** An element above the paragraph that starts at a position or, if it `isRow`, in any table that holds that or ends before it. */
 export interface Block {
   above: number;
   key: string;
@@ -83,13 +83,18 @@ function place(decoration: Decoration, doc: Node, places: Places): Drawn[] {
     const { at, key, draw, side = 1 } = decoration;
     return places.isDrawn(at) ? [Drawn.widget(places.toDoc(at), draw, { key, side })] : [];
   }
-  if ("above" in decoration) {
-    const { above, key, isRow, draw } = decoration;
-    const $paragraph = doc.resolve(places.paragraphAt(above).pos);
-    const isInTable = !!isRow && $paragraph.depth > 0;
-    const pos = isInTable ? $paragraph.before($paragraph.depth - 1) : $paragraph.pos;
-    return places.isDrawn(above) ? [Drawn.widget(pos, () => draw(isInTable), { key: `${key} ${isInTable}`, side: -1 })] : [];
-  }
+  if ("above" in decoration) return placeBlock(decoration, doc, places);
   const { pos, node } = places.paragraphAt(decoration.paragraph);
   return places.isDrawn(decoration.paragraph) ? [Drawn.node(pos, pos + node.nodeSize, decoration.attributes)] : [];
+}
+
+function placeBlock({ above, key, isRow, draw }: Block, doc: Node, places: Places): Drawn[] {
+  // The empty line that ends a Word file's text is not drawn.
+  const isAtEnd = above > places.all.at(-1)!.to;
+  if (!isAtEnd && !places.isDrawn(above)) return [];
+  const $next = doc.resolve(isAtEnd ? doc.content.size : places.paragraphAt(above).pos);
+  const endsTable = !!isRow && $next.nodeBefore?.type === schema.nodes.table;
+  const isInTable = endsTable || (!!isRow && $next.depth > 0);
+  const pos = endsTable ? $next.pos - 1 : isInTable ? $next.before($next.depth - 1) : $next.pos;
+  return [Drawn.widget(pos, () => draw(isInTable), { key: `${key} ${isInTable}`, side: -1 })];
 }

@@ -1,6 +1,7 @@
 import type { Node } from "prosemirror-model";
 import type { EditorState, Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
+import type { SliceParagraph } from "../client";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
 import type { Clip } from "../structure/clip";
@@ -14,6 +15,7 @@ import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
+import type { Attributes } from "./schema";
 import { type Alignment, Scroller } from "./scroller";
 import { changeAt, wholePoints } from "./typing";
 import { aroundCursor, TextWindow, toLines } from "./window";
@@ -22,6 +24,8 @@ import { aroundCursor, TextWindow, toLines } from "./window";
 export interface Layout {
   /** The paragraphs and tables for some consecutive lines. */
   blocks(lines: Line[], text: FlatText): Node[];
+  /** How a suggested paragraph looks above a position. If it states nothing, it is like the one there. */
+  suggestedParagraph?(above: number, stated?: SliceParagraph): Attributes | undefined;
   /** Widens a range to what has to be drawn together, such as a table's rows. */
   widen?(range: Range): Range;
   /** Leaves out of the person's changes what must not be deleted, such as the end of a cell. */
@@ -38,6 +42,8 @@ export interface Layout {
 export interface Intent {
   /** The objects at either end of the deleted words go with them. */
   cut?: boolean;
+  /** The person has not looked at the words, so the objects within them stay. */
+  sparesObjects?: boolean;
   /** They change a table, so the ends of its cells may go. */
   reshapes?: boolean;
   /** What the changes that insert anything put there, in order. */

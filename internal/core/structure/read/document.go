@@ -141,7 +141,10 @@ func (d *Document) allLabels() []numbering.Label {
 }
 
 // Label is the computed number or bullet of the paragraph that holds an offset, or "".
-func (d *Document) Label(offset int) string { return d.allLabels()[d.IndexAt(offset)].String() }
+func (d *Document) Label(offset int) string { return d.PlaceInList(offset).String() }
+
+// PlaceInList is that of the paragraph that holds an offset.
+func (d *Document) PlaceInList(offset int) numbering.Label { return d.allLabels()[d.IndexAt(offset)] }
 
 // Heading reports whether the paragraph that holds an offset is one.
 func (d *Document) Heading(offset int) (h numbering.Heading, isHeading bool) {

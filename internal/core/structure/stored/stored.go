@@ -104,6 +104,7 @@ func (v *Version) Sheet() *sheet.Sheet {
 // Labels are the numbers and the headings of a version's paragraphs.
 type Labels interface {
 	Label(offset int) string
+	PlaceInList(offset int) numbering.Label
 	Heading(offset int) (h numbering.Heading, isHeading bool)
 }
 
