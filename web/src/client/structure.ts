@@ -53,7 +53,19 @@ export interface ItemToCheck {
   text: string;
   /** The ID of the edit that left it so, if one did. */
   edit: string;
-  reason: "moved" | "lost" | "retyped" | "broken" | "doubt" | "reworded" | "uncomputed" | "out_of_date" | "rivals" | "in_text";
+  reason:
+    | "moved"
+    | "lost"
+    | "retyped"
+    | "broken"
+    | "doubt"
+    | "reworded"
+    | "uncomputed"
+    | "out_of_date"
+    | "rivals"
+    | "in_text"
+    | "torn"
+    | "in_cell";
   /** What a reference would read if it followed its target. */
   value?: string;
 }

@@ -21,6 +21,8 @@ export class EditorContext {
   readonly tools = h("nav", { "aria-label": "Tools" });
   /** What stands to the right of the text or, on a narrow screen, below it. */
   readonly panels = h("div", { class: "panels" });
+  /** Is called when a new suggestion has been listed near the screen. The stream does not say where one is. */
+  suggestedNearby = () => {};
 
   private editListeners: ((edits: ChangeEvent["edits"]) => void)[] = [];
 

@@ -62,6 +62,8 @@ export class Nearby {
 
     this.crowdedAt = page.next || (top !== undefined && page.marks.length > mostMarks / 4) ? (top ?? -Infinity) : undefined;
     const differs = outline(page.marks) !== outline(this.marks);
+    const known = new Set(this.marks.map(({ key }) => key));
+    if (this.kind === "suggestions" && page.marks.some(({ key }) => !known.has(key))) this.editor.suggestedNearby();
     this.marks = page.marks;
     if (differs) this.changed();
   }

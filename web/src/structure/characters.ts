@@ -13,6 +13,9 @@ const unknownLabel = "…";
 /** For a paragraph, an object or a range. */
 export const newID = () => `e${randomNumber().toString(36)}`;
 
+/** Whether a kind of range keeps to its very characters. New words never join it, and a copy does not take it. */
+export const isRemark = (kind?: string) => kind === "comment" || kind === "suggestion";
+
 export const plainCharacter: Character = { look: {} };
 
 /** Stands before the first character. */
@@ -57,9 +60,9 @@ export function typedCharacter(
 ): Character {
   const models = replaced.length > 0 ? [...new Set(replaced)] : before.mark || before === plainStart ? [behind, before] : [before, behind];
   const [model] = models;
-  // New words are hidden, or in a link or a field, only if all that they replace or lie between is. A comment keeps to its own.
+  // New words are hidden, or in a link or a field, only if all that they replace or lie between is.
   const keys = [...rangesOf(model.look).map((id) => rangePrefix + id), ...(model.look.hidden === "true" ? ["hidden"] : [])];
-  const left = keys.filter((key) => kinds.get(key.slice(1)) === "comment" || !models.every(({ look }) => look[key]));
+  const left = keys.filter((key) => isRemark(kinds.get(key.slice(1))) || !models.every(({ look }) => look[key]));
   if (left.length === 0 && !model.mark && !model.objects && !model.confirms) return model;
   return {
     look: left.length > 0 ? withValues(model.look, Object.fromEntries(left.map((key) => [key, ""]))) : model.look,

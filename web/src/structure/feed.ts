@@ -11,7 +11,7 @@ import type { Structure } from "./protocol";
 const marginUnits = 12_000;
 export const pageParagraphs = 5000;
 /** The least time between two questions: after a change of structure or of the paragraphs, and after a change of words. */
-const urgentMs = 300;
+export const urgentMs = 300;
 const routineMs = 2000;
 
 /** Something that the person does. It is worked out on the excerpt as it was just then, though perhaps later. */

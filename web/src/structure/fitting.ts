@@ -4,7 +4,7 @@ import { tell } from "../pages/frame";
 import { plural } from "../pages/words";
 import { type Anchored, type Character, type Mark, rangePrefix, rangesOf, withValues } from "../sync/statement";
 import type { Range } from "../view/positions";
-import { copyOf, newID, restyled, withProps, withSetting } from "./characters";
+import { copyOf, isRemark, newID, restyled, withProps, withSetting } from "./characters";
 import type { Clip } from "./clip";
 import { isShown, type StructureExcerpt } from "./excerpt";
 import type { Looks } from "./looks";
@@ -52,7 +52,7 @@ export class Fitting {
     const [before, behind] = [excerpt.at(from - 1)?.look ?? {}, excerpt.at(to)?.look ?? {}];
     const around = Object.fromEntries(
       rangesOf(before).flatMap((id) =>
-        behind[rangePrefix + id] && this.kinds.get(id) !== "comment" ? [[rangePrefix + id, before[rangePrefix + id]]] : [],
+        behind[rangePrefix + id] && !isRemark(this.kinds.get(id)) ? [[rangePrefix + id, before[rangePrefix + id]]] : [],
       ),
     );
     const marks = this.fitMarks(clip, excerpt, from, host);
@@ -137,8 +137,8 @@ export class Fitting {
   private nameOf(id: string, kind: string, clip: Clip, canBeCopied: boolean): string {
     if (!this.ids.has(id)) {
       const isMoved = !clip.isForeign && (clip.isAbsent || this.absent.has(id));
-      const name = isMoved ? id : !clip.isForeign && canBeCopied && kind !== "comment" ? newID() : "";
-      if (!name && canBeCopied && kind !== "wrapper") this.drop(names[kind] ?? (kind || "field"));
+      const name = isMoved ? id : !clip.isForeign && canBeCopied && !isRemark(kind) ? newID() : "";
+      if (!name && canBeCopied && kind !== "wrapper" && kind !== "suggestion") this.drop(names[kind] ?? (kind || "field"));
       if (name) this.kinds.set(name, kind);
       this.ids.set(id, name);
     }

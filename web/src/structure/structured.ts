@@ -12,7 +12,7 @@ import { drawBlocks, sparingCells, wholeRows } from "./blocks";
 import { markOf } from "./characters";
 import { Clipboard } from "./clipboard";
 import type { StructureExcerpt } from "./excerpt";
-import { StructureFeed } from "./feed";
+import { StructureFeed, urgentMs } from "./feed";
 import { Fitting, reportDropped } from "./fitting";
 import { Looks, noStyles } from "./looks";
 import { decorateObjects } from "./objects";
@@ -47,6 +47,7 @@ export class Structured implements Layout {
     view.layout = this;
     view.follow((changes, own) => own || this.feed.follow(changes));
     editor.onEdits((edits) => this.feed.heard({ edits }));
+    editor.suggestedNearby = () => this.feed.askWithin(urgentMs);
     view.decorate("objects", (range) => decorateObjects(range, view.text, this.excerpt));
     view.addKeys({ "Shift-Enter": () => this.hasStructure && view.replaceSelection("\v") });
   }
@@ -105,7 +106,7 @@ export class Structured implements Layout {
     const { changes } = move;
     const { clips = [] } = intent;
     const brings = clips.some(({ isPlain }) => !isPlain) || this.planner.remembers(move);
-    const isStated = this.hasStructure || brings || changes.some((change) => this.hasComment(change));
+    const isStated = this.hasStructure || brings || changes.some((change) => this.hasRemark(change));
     const isSlight = ({ from, to, insert }: Change) => to - from <= characterUnits && !(text.slice(from, to) + insert).includes("\n");
     const needs = isStated && (brings || !changes.every(isSlight)) ? { from: changes[0].from, to: changes.at(-1)!.to } : undefined;
     const before = changes.map(({ from }) => text.slice(Math.max(0, from - characterUnits), from));
@@ -120,7 +121,7 @@ export class Structured implements Layout {
   }
 
   copy(data: DataTransfer, ranges: Range[][]): void {
-    if (this.hasStructure || ranges.flat().some((range) => this.hasComment(range))) this.clipboard.copy(data, ranges);
+    if (this.hasStructure || ranges.flat().some((range) => this.hasRemark(range))) this.clipboard.copy(data, ranges);
     else this.clipboard.forget();
   }
 
@@ -128,8 +129,8 @@ export class Structured implements Layout {
     return this.clipboard.paste(data, intent);
   }
 
-  /** A plain text has looks too, where it has comments. */
-  private hasComment({ from, to }: Range): boolean {
+  /** A plain text has looks too, where it has comments or suggestions. */
+  private hasRemark({ from, to }: Range): boolean {
     return [...new Set(this.excerpt.slice(from, to))].some(({ look }) => rangesOf(look).length > 0);
   }
 

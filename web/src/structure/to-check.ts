@@ -36,10 +36,12 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   uncomputed: "What it refers to has another number, which has to be written by hand.",
   out_of_date: "The headings have changed. Update it in Word.",
   rivals: "It was changed in two ways at once. This is the one that is kept.",
+  torn: "These lines cut a table in two. Put the cursor before or behind them, and place them on that side.",
+  in_cell: "A rewrite put these lines in a table. If they belong outside, put the cursor there, and place them.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
 
-const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken"].includes(reason);
+const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken", "torn", "in_cell"].includes(reason);
 
 /** The list To check, grouped by the edit that caused each item, and a mark on each that is in the text. */
 export class ToCheck {
@@ -117,7 +119,7 @@ export class ToCheck {
       item.place && h("button", { onclick: show }, "Show"),
       item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
       canBePlaced(item) && this.action("Place here", [item], place),
-      this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
+      item.kind !== "table" && this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
