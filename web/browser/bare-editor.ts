@@ -61,6 +61,8 @@ class BareView {
     return this.type(changes, kind, intent);
   }
 
+  replaceSelection = (insert: string, intent?: Intent) => this.replace(this.selectedRanges, insert, undefined, intent);
+
   type(wanted: Change[], _kind?: string, intent: Intent = {}): boolean {
     const changes = (intent.reshapes ? wanted : this.layout.restrict!(wanted)).filter(({ from, to, insert }) => from < to || insert !== "");
     if (changes.length === 0) return false;

@@ -68,6 +68,7 @@ describe("a lawyer", () => {
     const ada = await arrive(t, "moved");
     for (const { text } of [clause, noted]) {
       await line(ada, text.slice(0, 18)).click({ clickCount: 3, position: { x: 60, y: 6 } });
+      await ada.press("Shift+ArrowRight", "Shift+ArrowLeft"); // The selection is no longer of the whole paragraph.
       await ada.press("Control+x", "Delete", "Control+Home", "Enter", "ArrowUp", "Control+v");
     }
     await ada.indicates("saved");
@@ -80,6 +81,27 @@ describe("a lawyer", () => {
     );
     const [comment] = await client().listAll<Comment>("/v1/docs/moved/comments", "comments");
     assert.deepEqual([comment.from, comment.to, ada.troubles], [0, 3, []]);
+  });
+
+  test("triple-clicks a clause, which moves as a paragraph, and is typed over as words", async (t) => {
+    await load("tripled", "services");
+    const ada = await arrive(t, "tripled");
+    const click = (label: string, clickCount: number) =>
+      ada.page.click(`p[data-label='${label}']`, { clickCount, position: { x: 70, y: 8 } });
+    await click("3.1", 3);
+    await ada.press("Control+x");
+    await click("4.", 1);
+    await ada.press("Home", "Control+v");
+    await click("2.1", 3);
+    await ada.type("Orders");
+    await ada.indicates("saved");
+    const now = await paragraphsOf("tripled");
+    const clauses = now.filter(({ label = "" }) => /^[2-4]/.test(label)).map(({ label, text }) => `${label} ${text.split(" ")[0]}`);
+    assert.deepEqual(clauses, ["2. Services", "2.1 Orders", "2.2 Change", "3. Fees", "3.1 Invoicing;", "3.2 Fees", "4. Term"]);
+    assert.deepEqual(
+      now.flatMap(({ fields = [] }) => fields.flatMap(({ value }) => value ?? [])),
+      ["3.2", "3.1"],
+    );
   });
 
   test("copies a clause, and the copy has a note of its own", async (t) => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
+import type { ItemToCheck } from "../src/client";
 import type { Structure } from "../src/structure/protocol";
 import { type Cluster, createDocument, startCluster } from "./cluster";
 import { launch, Person } from "./person";
@@ -48,7 +49,7 @@ test("Find goes through the text and the notes in order, and Replace all says wh
   await ada.reads(".find .count", `1 replaced; 1 left ${inNotes}`);
 });
 
-test("Replace all removes no note and no reference that lies within a match", async () => {
+test("Replace all keeps or lists each note and link within a match, and undo gives them back", async () => {
   const kept = async () => {
     const { paragraphs } = await client().call<Structure>("/v1/docs/spared/structure", { query: { fresh: true } });
     return paragraphs!.flatMap(({ objects = [], fields = [] }) => [...objects, ...fields].map(({ id }) => id));
@@ -58,7 +59,11 @@ test("Replace all removes no note and no reference that lies within a match", as
   await replaceAll("lock-ups:1-apply");
   await ada.indicates("saved");
   assert.match((await client().read("spared")).text, /The transfer lock-ups:1-apply hereby/);
-  assert.deepEqual([await kept(), await client().listAll("/v1/docs/spared/to-check", "items")], [was, []]);
+  const listed = async () => (await client().listAll<ItemToCheck>("/v1/docs/spared/to-check", "items")).map(({ id }) => id);
+  assert.deepEqual(new Set([...(await kept()), ...(await listed())]), new Set(was));
+  await ada.press("Control+z");
+  await ada.indicates("saved");
+  assert.deepEqual([await kept(), await listed()], [was, []]);
 });
 
 test("the outline nests clauses as their numbers do, whatever their styles", async () => {

@@ -63,6 +63,26 @@ test("a new clause stands among its siblings, a new last row in its table, and a
   await ada.page.waitForSelector(".sheet ins:has-text('Annex.')");
 });
 
+test("changes in a footnote have cards at its mark, strike nothing in the text, and are decided there", async () => {
+  const words =
+    run("Net of ") +
+    deleted("Olga", "tax") +
+    inserted("Olga", run("duty")) +
+    run(", as agreed") +
+    inserted("Anna", run(" today")) +
+    run(".");
+  const mark = `<w:r><w:footnoteReference w:id="2"/></w:r>`;
+  await openFile("noted", [paragraph(run("Pay") + mark + run(" the fees."))], {
+    footnotes: `<w:footnote w:id="2">${paragraph(words)}</w:footnote>`,
+  });
+  await ada.reads(".margin .card :is(small, .words)", "In a footnote", "of taxduty, as", "In a footnote", "as agreed today.");
+  await ada.reads(".sheet :is(.struck, .suggested)");
+  await card("Anna").locator("text=Reject").click();
+  await card("Anna").waitFor({ state: "detached" });
+  await card("Olga").locator("text=Accept").click();
+  await ada.page.waitForSelector(".note-mark[title='Net of duty, as agreed.']");
+});
+
 test("suggested formatting is marked on its words, and its card says what it sets", async () => {
   const [{ client, url }] = cluster.sites;
   await createDocument(cluster, "formatted", "Terms.\nPay now.\n");

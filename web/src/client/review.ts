@@ -31,7 +31,7 @@ export interface Suggestion extends Byline {
   on?: { id: string; at: number; old: string };
   /** It is about the words of a note, a header or a footer. Its patch quotes those, and is `at` the note's mark. */
   part?: "footnote" | "endnote" | "header" | "footer";
-  /** With `part`: all of that part's words, and the patch's offset in them. */
+  /** With `part`: that part's words around the patch, and the patch's offset in them. */
   in?: { id?: string; text: string; at: number };
   /** What it sets on words that stay, or on the paragraph that ends at `from`. An empty value removes a property. */
   formats?: { from: number; to: number; look?: Values; paragraph?: Values }[];

@@ -176,7 +176,7 @@ export class Find {
     const { view, search } = this;
     const changesFor = ({ from, to }: Range): Change[] => replacing(search, view.text.slice(from, to), from, this.replacement.value);
     const changes = matches.flatMap(changesFor);
-    return changes.length === 0 || view.type(changes, undefined, { sparesObjects: true });
+    return changes.length === 0 || view.type(changes, undefined, { isUnread: true });
   }
 
   private replaceOne(): void {

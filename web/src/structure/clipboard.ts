@@ -81,7 +81,7 @@ export class Clipboard {
     const needsLead = !excerpt.isLineStart(from) && paths[0]?.length > sharedDepth(paths);
     const lead = { look: excerpt.at(from - 1)?.look ?? {}, mark: markOf({}) };
     const led = needsLead ? { ...clip, text: `\n${clip.text}`, characters: [lead, ...clip.characters!] } : clip;
-    view.replace(view.selectedRanges, led.text, undefined, { ...intent, clips: [led] });
+    view.replaceSelection(led.text, { ...intent, clips: [led] });
   }
 
   private hasWholeRows(clip: Clip, excerpt: StructureExcerpt, at: number): boolean {

@@ -125,6 +125,7 @@ export class Planner {
       }
     });
     if (stated.some(({ statement }) => statement.is === "mark")) this.forgetPresent(excerpt);
+    if (intent.isUnread) return [general({ is: "manner", manner: "blind" })];
     say(0, 0, { is: "manner", manner });
     fitting.report();
     return stated;
@@ -223,7 +224,7 @@ export class Planner {
  * whole paragraph, or to follow words that are cut. A clause's own bookmark stays while the clause has any words.
  */
 function goesWithWords(excerpt: StructureExcerpt, object: PlacedObject, { from, to }: Range, intent: Intent): boolean {
-  if (intent.sparesObjects) return false;
+  if (intent.isUnread) return false;
   const [{ start, end }] = excerpt.paragraphsIn({ from: object.on, to: object.on });
   if (from <= start && end < to) return true;
   if (intent.cut) return object.kind !== "bookmark" || object.at > start || (from <= start && end <= to);

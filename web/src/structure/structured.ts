@@ -49,7 +49,7 @@ export class Structured implements Layout {
     editor.onEdits((edits) => this.feed.heard({ edits }));
     editor.suggestedNearby = () => this.feed.askWithin(urgentMs);
     view.decorate("objects", (range) => decorateObjects(range, view.text, this.excerpt));
-    view.addKeys({ "Shift-Enter": () => this.hasStructure && view.replaceSelection("\v") });
+    view.addKeys({ "Shift-Enter": () => this.hasStructure && void view.replaceSelection("\v") });
   }
 
   get excerpt(): StructureExcerpt {

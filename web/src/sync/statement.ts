@@ -62,7 +62,8 @@ export type Statement =
 
 /**
  * How a key or a command has to travel. The rule for plain edits gives just what is meant for letters that are only
- * `typed`, or only `deleted`. It is also all that there is for a key that is `blind`, because the page lacks the structure.
+ * `typed`, or only `deleted`. It is also all that there is for a key that is `blind`, because the page lacks the structure
+ * or the person has not seen it.
  */
 export type Manner = "typed" | "deleted" | "blind" | "stated" | "undone";
 

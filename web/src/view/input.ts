@@ -22,10 +22,10 @@ export const tableKeys = keydownHandler({ Tab: goToNextCell(1), "Shift-Tab": goT
 
 function erase(view: TextView, side: Side, unit: "character" | "word"): void {
   const { from, to } = view.selection;
-  view.replace(from < to ? view.selectedRanges : [deletedRange(view.text, from, side, unit)], "", "delete");
+  view.replace(from < to ? view.selectedWithEnd : [deletedRange(view.text, from, side, unit)], "", "delete");
 }
 
-const breakLine = (view: TextView) => view.replaceSelection(lineEndAt(view.text, view.selection.from));
+const breakLine = (view: TextView) => void view.replaceSelection(lineEndAt(view.text, view.selection.from));
 
 export const standardKeys = (view: TextView): Keys => ({
   Enter: () => breakLine(view),
@@ -74,7 +74,7 @@ function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void
 function put(view: TextView, data: DataTransfer | null, cuts: boolean): boolean {
   view.readSelection();
   // What a cut leaves in the text must not be pasted as well.
-  const ranges = cuts ? view.chosenRanges() : view.selectedRanges.map((range) => [range]);
+  const ranges = cuts ? view.chosenRanges() : view.selectedWithEnd.map((range) => [range]);
   const text = ranges.map((parts) => parts.map(({ from, to }) => view.text.slice(from, to)).join("")).join("\n");
   if (text === "" || !data) return false;
   data.setData("text/plain", text);
@@ -82,7 +82,7 @@ function put(view: TextView, data: DataTransfer | null, cuts: boolean): boolean 
   return true;
 }
 
-const cutSelection = (view: TextView) => view.replace(view.selectedRanges, "", undefined, { cut: true });
+const cutSelection = (view: TextView) => view.replaceSelection("", { cut: true });
 
 function copy(view: TextView, event: ClipboardEvent): void {
   event.preventDefault();
@@ -92,7 +92,7 @@ function copy(view: TextView, event: ClipboardEvent): void {
 function paste(view: TextView, data: DataTransfer | null, intent: Intent = {}): void {
   if (!data || view.layout.paste?.(data, intent)) return;
   const text = data.getData("text/plain").replace(/\r?\n/g, lineEndAt(view.text, view.selection.from));
-  if (text !== "") view.replace(view.selectedRanges, text, undefined, intent);
+  if (text !== "") view.replaceSelection(text, intent);
 }
 
 /** The selection that is being dragged is moved, as one step of undo. With Ctrl or Alt it is copied. */
@@ -101,7 +101,7 @@ function drop(view: TextView, drawn: EditorView, event: DragEvent, isSelection: 
   if (!at || event.dataTransfer?.files.length) return;
   event.preventDefault();
   let [position, data] = [Places.of(drawn.state.doc).toFlat(at.pos), event.dataTransfer];
-  const { from, to } = view.selection;
+  const [{ from }, { to }] = [view.selection, view.selectedWithEnd.at(-1)!];
   const moves = isSelection && !event.ctrlKey && !event.altKey;
   if (moves && from <= position && position <= to) return;
   const { length } = view.text;

@@ -15,7 +15,7 @@ import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
-import type { Attributes } from "./schema";
+import { type Attributes, contentEnd } from "./schema";
 import { type Alignment, Scroller } from "./scroller";
 import { changeAt, wholePoints } from "./typing";
 import { aroundCursor, TextWindow, toLines } from "./window";
@@ -42,8 +42,8 @@ export interface Layout {
 export interface Intent {
   /** The objects at either end of the deleted words go with them. */
   cut?: boolean;
-  /** The person has not looked at the words, so the objects within them stay. */
-  sparesObjects?: boolean;
+  /** The person has not looked at the words. So they go as a plain edit, which lists a note or a link and never removes it. */
+  isUnread?: boolean;
   /** They change a table, so the ends of its cells may go. */
   reshapes?: boolean;
   /** What the changes that insert anything put there, in order. */
@@ -83,9 +83,12 @@ export class TextView {
   private selectionListeners: (() => void)[] = [];
   private keyHandlers = [tableKeys, keyHandler(standardKeys(this))];
   private selected: Selection = { anchor: 0, head: 0 };
+  private isTripleClicked = false;
   private window = new TextWindow();
   private drawTimer?: ReturnType<typeof setTimeout>;
   private drag = new Drag();
+  /** How many times in a row the mouse was last pressed. */
+  private clicks = 0;
   private arrivals = new Arrivals();
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
@@ -113,7 +116,11 @@ export class TextView {
       handleDOMEvents: {
         ...inputHandlers(this),
         keydown: (view, event) => this.keyDown(view, event),
-        mousedown: (_, event) => this.drag.press(event.shiftKey ? this.selected.anchor : undefined),
+        mousedown: (_, event) => {
+          this.drag.press(event.shiftKey ? this.selected.anchor : undefined);
+          this.clicks = event.detail;
+          this.isTripleClicked ||= this.clicks >= 3; // Two clicks may have selected all of it already.
+        },
         compositionstart: () => this.startComposition(),
         compositionend: () => void setTimeout(() => this.endComposition(), afterCompositionMs),
       },
@@ -132,6 +139,15 @@ export class TextView {
   get selectedRanges(): Range[] {
     const { from, to, cells } = this.selection;
     return cells ? flatRanges(this.canvas.view.state) : [{ from, to }];
+  }
+
+  /** The same, but paragraphs that were triple-clicked have their line end, as in Word. Typing over them leaves that. */
+  get selectedWithEnd(): Range[] {
+    const { from, to } = this.selection;
+    const [first, last] = [this.text.lineAt(from), this.text.lineAt(to)];
+    const areWhole = from < to && from === first.from && to === contentEnd(last, this.text.length) && last.to < this.text.length;
+    const isInTable = this.canvas.view.state.selection.$to.depth > 1;
+    return this.isTripleClicked && areWhole && !isInTable ? [{ from, to: last.to + 1 }] : this.selectedRanges;
   }
 
   /** The text that is on the screen or near it. */
@@ -180,6 +196,7 @@ export class TextView {
 
   select(anchor: number, head = anchor, scroll?: Alignment): void {
     this.selected = { anchor, head };
+    this.isTripleClicked = false;
     if (anchor === head) this.arrivals.reselect();
     else this.arrivals.clear();
     if (scroll) this.scrollTo(this.selected.head, scroll);
@@ -223,9 +240,9 @@ export class TextView {
     return this.type(changes, kind, intent);
   }
 
-  /** What deleting the selection would take: for each of `selectedRanges`, the parts that the person chose. */
+  /** What deleting the selection would take: for each of `selectedWithEnd`, the parts that the person chose. */
   chosenRanges(): Range[][] {
-    return this.selectedRanges.map(this.chooser(this.selectedRanges));
+    return this.selectedWithEnd.map(this.chooser(this.selectedWithEnd));
   }
 
   /** Whether others have written in a range too lately for the person to have read it. */
@@ -233,8 +250,9 @@ export class TextView {
     return lengthOf(this.arrivals.chosen(range)) < lengthOf([range]);
   }
 
-  replaceSelection(insert: string): void {
-    this.replace(this.selectedRanges, insert);
+  replaceSelection(insert: string, intent?: Intent): boolean {
+    const takesEnd = insert === "" || insert.endsWith("\n");
+    return this.replace(takesEnd ? this.selectedWithEnd : this.selectedRanges, insert, undefined, intent);
   }
 
   /** Starts a step of undo that changes no characters. */
@@ -354,7 +372,9 @@ export class TextView {
     const [was, reported] = [this.selected, toFlatSelection(state)];
     this.selected = tr.getMeta("pointer") && !reported.cells ? this.drag.select(reported) : reported;
     const { anchor, head } = this.selected;
-    if (was.anchor !== anchor || was.head !== head) this.arrivals.reselect(anchor === head ? undefined : this.selectedSpan());
+    const hasMoved = was.anchor !== anchor || was.head !== head;
+    if (hasMoved) this.arrivals.reselect(anchor === head ? undefined : this.selectedSpan());
+    if (hasMoved) this.isTripleClicked = !!tr.getMeta("pointer") && this.clicks >= 3;
     const corrected = anchor !== reported.anchor || head !== reported.head;
     const isDrawn = ({ from, to }: Range) => this.canvas.ranges.some((drawn) => drawn.from <= from && to <= drawn.to);
     if (corrected || !this.ranges().every(isDrawn)) this.keepingPlace(() => this.draw());
