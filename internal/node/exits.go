@@ -15,7 +15,7 @@ import (
 )
 
 // When a node's process ends, its neighbours tell the other sites, which then retire its replicas at once.
-// From then on either of those sites may crash and restart without it (see journal/recovery-without-an-operator.md).
+// From then on either of those sites may crash and restart without it, and the neighbours take its shards (see journal/recovery-without-an-operator.md).
 //
 // Silence is not evidence enough: a node that is only paused or cut off can still pair with one other site,
 // and retiring it would take that away. So a neighbour reports only a node whose own machine refuses connections to it.
@@ -37,13 +37,13 @@ func (n *Node) noteDirectLink(link peer.Status) {
 }
 
 func (n *Node) reportIfEnded(neighbour *directory.Peer) {
-	report := neighbour.ExitReport()
+	run, _ := neighbour.LastAnswer()
 	for range exitChecks {
 		if neighbour.Direct() || n.life.Err() != nil {
 			return
 		}
 		if refusesConnections(n.life, neighbour.News().URL) {
-			tellAll(n.links, n.directory, n.clock.Now(), topicProcessEnded, report)
+			tellAll(n.links, n.directory, n.clock.Now(), topicProcessEnded, neighbour.NoteEnded(run))
 		}
 		time.Sleep(directory.ProbeEvery)
 	}

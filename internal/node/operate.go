@@ -74,7 +74,7 @@ func (n *Node) commandHere(ctx context.Context, c command) (none struct{}, err e
 	}
 	mine := n.directory.Layout().Mine
 	for shard := range mine.Each() {
-		if n.directory.OwnStatus(shard).Hears.Has(c.Site) {
+		if status := n.directory.OwnStatus(shard); status.SeesWorking(c.Site) {
 			return none, problem.New(problem.BadRequest, "%s is running: only a site that is away can be retired", n.sites[c.Site])
 		}
 	}
@@ -111,7 +111,7 @@ func (n *Node) retireAbsent() {
 	n.callRoll()
 	var short placement.Set
 	for shard := range n.directory.Layout().Mine.Each() {
-		if status := n.directory.OwnStatus(shard); status.Sound && status.Hears.Without(n.site).Len() == 1 && !status.Retired {
+		if status := n.directory.OwnStatus(shard); status.Sound && (status.Hears.Len() == 1 || status.Misses.Len() == 1) && !status.Retired {
 			short = short.With(shard)
 		}
 	}
@@ -135,7 +135,7 @@ func (n *Node) callRoll() {
 	}
 }
 
-// retire waits until the replicas have retired whichever site is silent, or cannot.
+// retire waits until the replicas have retired whichever site does no work, or cannot.
 func (n *Node) retire(ctx context.Context, shards placement.Set) {
 	ctx, cancel := context.WithTimeout(ctx, retireWithin)
 	defer cancel()

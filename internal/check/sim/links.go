@@ -125,7 +125,8 @@ func (l *link) Changed() {
 }
 
 func (l *link) reportExit(ended *directory.Peer) {
-	report := ended.ExitReport()
+	run, _ := ended.LastAnswer()
+	report := ended.NoteEnded(run)
 	for _, peer := range l.node.directory.Peers() {
 		l.node.send(peer.ID, func(at *node, reporter *directory.Peer) {
 			exit := at.directory.HearExitReport(reporter, report)

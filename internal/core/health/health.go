@@ -1,4 +1,4 @@
-// Package health is a replica's one failure detector. It grades the other two sites by their answers to probes.
+// Package health is a replica's one failure detector. It grades the other two sites by their answers to probes, and by the work that those show.
 // Replication, catch-up and view changes all read these grades, and keep no notion of a slow site of their own.
 //
 // A wrong grade can cost time, but can never lose an edit. Its one other effect is on an ID conflict:
@@ -37,6 +37,9 @@ type Answer struct {
 	SentAt mesh.Instant // of the probe
 	Saving bool         // the site is waiting for its disk to sync its hard state
 	Up     mesh.SiteSet // the sites that it grades Up
+	Works  bool         // it is a member, has installed its view, and has caught up
+
+	Incarnation uint64
 }
 
 // Detector grades the other sites. Its caller probes each of them several times a second.
@@ -52,15 +55,22 @@ type Detector struct {
 }
 
 type site struct {
-	answered    mesh.Moment
-	sentAt      mesh.Instant // of the newest probe that was answered
-	roundTrip   time.Duration
-	savingSince mesh.Moment
-	up          mesh.SiteSet
+	answered      mesh.Moment
+	sentAt        mesh.Instant // of the newest probe that was answered
+	roundTrip     time.Duration
+	savingSince   mesh.Moment
+	up            mesh.SiteSet
+	answers, work Record
 }
 
 // New returns a detector that grades a site Down once it has not answered for the given time.
-func New(silence time.Duration) *Detector { return &Detector{silence: silence} }
+func New(silence time.Duration) *Detector {
+	d := &Detector{silence: silence}
+	for s := range d.sites {
+		d.sites[s].answers, d.sites[s].work = NewRecord(silence), NewRecord(silence)
+	}
+	return d
+}
 
 // SetTime is called first in each of the replica's turns.
 func (d *Detector) SetTime(now mesh.Instant) {
@@ -81,6 +91,10 @@ func (d *Detector) Answered(s mesh.Site, answer Answer) {
 		} else if site.savingSince.IsZero() {
 			site.savingSince = mesh.At(d.now)
 		}
+	}
+	site.answers.Worked(0, d.now) // Whichever process it was: one that was replaced may answer in turn with the new.
+	if answer.Works {
+		site.work.Worked(answer.Incarnation, d.now)
 	}
 	d.ended = d.ended.Without(s)
 	d.regrade()

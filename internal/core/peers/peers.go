@@ -16,6 +16,8 @@ type Progress struct {
 	Members     mesh.SiteSet
 	Hears       mesh.SiteSet // the sites that it does not grade Down
 	Up          mesh.SiteSet // the sites that it grades Up, whose entries it needs nobody to relay
+	Misses      mesh.SiteSet // the sites that it hears, but whose work it misses
+	Flapping    mesh.SiteSet // the sites that should show that they keep running before they rejoin
 
 	Installed bool // this incarnation has installed View, and Voted is its vote there
 	Active    bool // and it has promised nothing since
@@ -48,7 +50,13 @@ func (p *Progress) Votes() shardlog.Report {
 	return shardlog.Report{View: p.View, Installed: p.Installed, Open: p.Open, Voted: p.Voted, Committed: p.Committed}
 }
 
-func (p *Progress) flags() [10]*bool {
+// SeesWorking reports whether the replica hears a site, and does not miss its work.
+func (p *Progress) SeesWorking(site mesh.Site) bool { return (p.Hears &^ p.Misses).Has(site) }
+
+// flagCount is how many bits the flags take. Misses and Flapping are written above them.
+const flagCount = 10
+
+func (p *Progress) flags() [flagCount]*bool {
 	return [...]*bool{&p.Installed, &p.Active, &p.Open, &p.Pledged, &p.Retired, &p.CaughtUp, &p.Sound, &p.Saving, &p.HasGaps, &p.LacksIDs}
 }
 
@@ -58,7 +66,7 @@ func (p *Progress) Write(w *wire.Writer) {
 	w.Uint(p.Serial)
 	p.View.Write(w)
 	w.Fixed64(p.ClusterID)
-	var bits uint64
+	bits := uint64(p.Misses|p.Flapping<<mesh.Sites) << flagCount
 	for i, flag := range p.flags() {
 		if *flag {
 			bits |= 1 << i
@@ -79,6 +87,8 @@ func ReadProgress(r *wire.Reader) Progress {
 		Members: r.SiteSet(), Hears: r.SiteSet(), Up: r.SiteSet(),
 	}
 	bits := r.Uint()
+	p.Misses = mesh.SiteSet(bits>>flagCount) & mesh.Everyone
+	p.Flapping = mesh.SiteSet(bits>>(flagCount+mesh.Sites)) & mesh.Everyone
 	for i, flag := range p.flags() {
 		*flag = bits&(1<<i) != 0
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -9,7 +8,7 @@ func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	if !r.hear(site, &status.Progress) {
 		return
 	}
-	r.health.Answered(site, health.Answer{SentAt: sentAt, Saving: status.Saving, Up: status.Up})
+	r.health.Answered(site, r.view.HealthOf(site, &status.Progress, sentAt))
 	r.sleep.answers[site] = answer{status, sentAt}
 	r.learnFrom(site, status, sentAt)
 }

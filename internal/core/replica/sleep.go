@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -38,7 +37,7 @@ func (r *Replica) Reassure(clock *Clock, site mesh.Site, status *Status, sentAt 
 		return 0, false
 	}
 	r.health.SetTime(clock.Now)
-	r.health.Answered(site, health.Answer{SentAt: sentAt, Up: status.Up})
+	r.health.Answered(site, r.view.HealthOf(site, &status.Progress, sentAt))
 	if r.health.Up() != r.others() {
 		return 0, false
 	}

@@ -128,7 +128,7 @@ func (r *Replica) commit() {
 	r.logs.Commit(r.view.Installed(), r.view.Witnesses())
 }
 
-// Retire drops and retires a site that is silent now, if there is one. Condition says when it is done.
+// Retire drops and retires a site that does no work now, if there is one. Condition says when it is done.
 func (r *Replica) Retire() { r.view.Retire() }
 
 // DropSilent drops a site that is silent now, or falls so in a moment, without waiting for DropAfter. What only it has logged is then never committed.

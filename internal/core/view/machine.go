@@ -184,6 +184,12 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 	return nil
 }
 
+// HealthOf is what another site's answer to a probe tells the failure detector.
+func (m *Machine) HealthOf(site mesh.Site, progress *peers.Progress, sentAt mesh.Instant) health.Answer {
+	works := progress.Installed && progress.CaughtUp && m.current.Members.Has(site)
+	return health.Answer{SentAt: sentAt, Saving: progress.Saving, Up: progress.Up, Works: works, Incarnation: progress.Incarnation}
+}
+
 // IsQuorumWith reports whether every committed entry has a vote from this incarnation or from the given one (rule 12).
 func (m *Machine) IsQuorumWith(site mesh.Site, state *State) bool {
 	return isQuorum(m.config.Site, site, &m.state, state)
@@ -234,6 +240,7 @@ func (m *Machine) Describe(p *peers.Progress) {
 	p.Installed, p.Active = m.Installed(), m.Active()
 	p.Pledged = p.Installed && m.retirement.pledgeSynced == m.current.Ballot
 	p.Retired = p.Installed && m.retired()
+	p.Misses, p.Flapping = m.config.Health.Heard()&^m.config.Health.Working(), m.config.Health.Flapping()
 	p.Saving = m.state.fingerprint() != m.synced.fingerprint()
 }
 

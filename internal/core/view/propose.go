@@ -77,7 +77,7 @@ func (m *Machine) Propose(caughtUp bool) *Proposal {
 // welcome is the other sites that a view change should wait for.
 func (m *Machine) welcome() mesh.SiteSet {
 	behind := m.config.Health.Heard() &^ m.caughtUpPeers()
-	return m.otherSites() & m.config.Health.UpAnywhere() &^ behind &^ m.proposer.excluded
+	return m.otherSites() & m.config.Health.UpAnywhere() &^ behind &^ m.proposer.excluded &^ m.flappingOutsider()
 }
 
 // caughtUpPeers is the other sites that are heard, and could install a view without first fetching much.
@@ -100,6 +100,9 @@ func (m *Machine) needsNewView() bool {
 func (m *Machine) invitees() mesh.SiteSet {
 	if !m.needsNewView() {
 		return m.withoutAbsentMember()
+	}
+	if m.staysOut() {
+		return 0
 	}
 	others := m.welcome()
 	if others.Len() != 1 || !m.mayPairWith(others.First()) {
@@ -142,11 +145,15 @@ func (m *Machine) DropSilent() { m.proposer.dropAsked = m.now() }
 func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	absence := m.Absence(site)
 	if m.config.Health.Heard().Has(site) {
+		stopped := m.stoppedWorking(site, partner)
+		if stopped && m.inAHurry(site) {
+			return true
+		}
 		if m.config.Peers.Of(site).Active {
-			return absence >= m.config.DropAfter
+			return absence >= m.config.DropAfter || stopped && m.config.Health.Arrears(site) >= m.config.DropAfter
 		}
 		// It is catching up, and will propose a view of its own, unless it dies first as it did the last two times.
-		return absence >= 2*m.config.DropAfter || m.others[site].crashLoop
+		return absence >= min(2*m.config.DropAfter, m.config.RetireAfter) || m.others[site].crashLoop
 	}
 	switch {
 	case m.config.Peers.Of(partner).Hears.Has(site):
@@ -156,8 +163,20 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	case absence < m.config.Silence:
 		return false
 	}
-	asked := m.retirement.asked || m.since(m.proposer.dropAsked) < m.config.Silence
-	return absence >= m.config.DropAfter || asked || m.config.WaitsFor(site)
+	return absence >= m.config.DropAfter || m.inAHurry(site)
+}
+
+// inAHurry reports whether something waits for a view without an absent member.
+func (m *Machine) inAHurry(absent mesh.Site) bool {
+	return m.retirement.asked || m.since(m.proposer.dropAsked) < m.config.Silence || m.config.WaitsFor(absent)
+}
+
+// stoppedWorking reports whether a member has done its share in this view, and both others now miss its work.
+// One that has yet to begin is given time, or a distant site would be dropped whenever it returned.
+func (m *Machine) stoppedWorking(site, partner mesh.Site) bool {
+	health, present := m.config.Health, m.others[site].present
+	began := present != m.proposer.enteredAt
+	return m.config.Peers.Of(partner).Misses.Has(site) && began && health.Overdue(present) && !health.Working().Has(site)
 }
 
 // updateExcluded excludes a site that has been waited for in vain, and readmits it after a while.
@@ -263,7 +282,7 @@ func (m *Machine) leavesOutWelcomeMember(p *Proposal) bool {
 	if p.Override {
 		return false
 	}
-	working := m.welcome() & m.config.Health.Up() & m.caughtUpPeers() & m.current.Members
+	working := m.welcome() & m.config.Health.Up() & m.config.Health.Working() & m.caughtUpPeers() & m.current.Members
 	for s := range (working &^ p.Members).All() {
 		restarted := m.others[s].state.Installed.IsZero()
 		if !restarted {

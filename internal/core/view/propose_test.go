@@ -144,6 +144,32 @@ func TestASlowSiteIsNotDroppedAgainForAnEarlierCrashLoop(t *testing.T) {
 	}
 }
 
+// limp lets a site run for a tenth of each of some seconds, and leaves it running.
+func (k *cluster) limp(site mesh.Site, seconds int) {
+	for range seconds {
+		k.sites[site].paused = true
+		k.run(900 * time.Millisecond)
+		k.sites[site].paused = false
+		k.run(100 * time.Millisecond)
+	}
+}
+
+func TestALimpingSiteIsDroppedOnceItIsWaitedForAndStaysOutUntilItIsWell(t *testing.T) {
+	k := founded(t)
+	k.limp(c, 3)
+	k.expectView(0, mesh.Everyone)
+	k.sites[a].config.WaitsFor = func(absent mesh.Site) bool { return absent == c }
+	k.sites[c].paused = true
+	k.expectView(silence/5+oneChange, mesh.SiteSetOf(a, b))
+	k.limp(c, 4)
+	settled := k.sites[a].Promised()
+	k.limp(c, 5)
+	if k.sites[a].Promised() != settled || k.sites[a].welcome().Has(c) {
+		t.Error("it still takes part in view changes")
+	}
+	k.expectView(silence+2*oneChange, mesh.Everyone)
+}
+
 func TestTheBackoffAfterARefusalIsRandomAndGrows(t *testing.T) {
 	m := founded(t).sites[a].Machine
 	var longest time.Duration

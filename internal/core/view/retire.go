@@ -17,7 +17,7 @@ type retirement struct {
 	gone                      mesh.Site // the one that the override names
 }
 
-// Retire drops and retires a site that is silent now, if there is one.
+// Retire drops and retires a site that does no work now, if there is one.
 func (m *Machine) Retire() { m.retirement.asked = true }
 
 // Retiring reports whether Retire was called, and that is not yet on disk at both survivors.
@@ -67,7 +67,7 @@ func (m *Machine) retired() bool {
 // AdvanceRetirement takes whichever step of a retirement is due. Call it with Advance, after any Install.
 func (m *Machine) AdvanceRetirement() {
 	r, pair, view := &m.retirement, m.current.Members, m.current.Ballot
-	if m.config.Health.Heard().Len() != 1 {
+	if r.asked && m.config.Health.Heard().Len() != 1 && m.config.Health.Working().Len() != 1 {
 		r.asked = false // There is nobody to retire, or nobody to do it with.
 	}
 	if !m.Active() || !m.config.Logs.Open() || pair == mesh.Everyone {
@@ -93,8 +93,8 @@ func (m *Machine) AdvanceRetirement() {
 // the partner is away too would retire nobody, and would keep this site from pairing with the third if that returned first.
 func (m *Machine) retirementDue(pair mesh.SiteSet) bool {
 	health, third := m.config.Health, (mesh.Everyone &^ pair).First()
-	silence := min(m.since(health.LastAnswer(third)), m.since(m.started))
-	gone := health.Ended(third) || silence >= m.config.RetireAfter
+	arrears := min(health.Arrears(third), m.since(m.started))
+	gone := health.Ended(third) || arrears >= m.config.RetireAfter
 	return gone && health.Up()&pair != 0
 }
 

@@ -17,9 +17,15 @@ func (d *Directory) SetDirect(p *Peer, direct bool) (suspect bool) {
 // Direct is as SetDirect last said.
 func (p *Peer) Direct() bool { return p.direct.Load() }
 
-// ExitReport is the message which says that the neighbour's last known process has ended.
-func (p *Peer) ExitReport() []byte {
-	return pb.Encode(&pb.ExitReport{Node: []byte(p.Name), Run: p.lastRun()})
+// NoteEnded records that a neighbour's process has ended, and returns the message that tells the other sites.
+func (p *Peer) NoteEnded(run uint64) (report []byte) {
+	p.endedRun.Store(run)
+	return pb.Encode(&pb.ExitReport{Node: []byte(p.Name), Run: run})
+}
+
+// Ended reports whether the last process that answered under this name is known to have ended.
+func (p *Peer) Ended() bool {
+	return !p.Direct() && p.HasAnswered() && p.endedRun.Load() == p.lastRun()
 }
 
 // Exit is the end of another site's process.
@@ -44,5 +50,5 @@ func (d *Directory) HearExitReport(reporter *Peer, message []byte) Exit {
 		return Exit{}
 	}
 	layout := d.Layout()
-	return Exit{Peer: ended, Shards: layout.HostedBy(ended) & layout.Mine, New: ended.reportedRun.Swap(run) != run}
+	return Exit{Peer: ended, Shards: layout.HostedBy(ended) & layout.Mine, New: ended.endedRun.Swap(run) != run}
 }

@@ -23,7 +23,7 @@ type Peer struct {
 	introduced atomic.Bool // the links know its name
 	direct     atomic.Bool
 
-	reportedRun atomic.Uint64 // the last of its processes that a neighbour reported to have ended
+	endedRun atomic.Uint64 // the last of its processes that is known to have ended
 
 	mu      sync.Mutex
 	tracker *probe.Tracker
@@ -61,11 +61,16 @@ func (p *Peer) AskedAt() mesh.Instant {
 	return p.tracker.Sent()
 }
 
-// lastRun names the process that answered that probe.
-func (p *Peer) lastRun() uint64 {
+// LastAnswer names the process that answered that probe, and says when.
+func (p *Peer) LastAnswer() (run uint64, heardAt mesh.Instant) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.run
+	return p.run, p.HeardAt()
+}
+
+func (p *Peer) lastRun() uint64 {
+	run, _ := p.LastAnswer()
+	return run
 }
 
 // News is what it said of itself then.

@@ -132,7 +132,15 @@ func (l *link) dispatch(now time.Duration) {
 }
 
 // trusts lets chunks leave with a bulk connection's hello, unless our dials are known to fail.
-func (l *link) trusts(c *conn) bool { return !c.stalled && (c.Greeted() || !l.dialsFail) }
+func (l *link) trusts(c *conn) bool {
+	return !c.stalled && !l.leadsToReplaced(c) && (c.Greeted() || !l.dialsFail)
+}
+
+// leadsToReplaced reports whether a later process has taken the place of the one at a connection's other end.
+// That one may live on, and would take the chunks that are meant for its replacement.
+func (l *link) leadsToReplaced(c *conn) bool {
+	return c.Greeted() && l.policy.Direct() && c.PeerStarted() < l.policy.PeerStarted()
+}
 
 func (l *link) emptiestBulkConn() (best *conn) {
 	for _, c := range l.bulkConns {
@@ -247,6 +255,8 @@ func (l *link) maintainBulkConns(now time.Duration) {
 		switch {
 		case quiet > bulkIdleTime || c.stalled && quiet > patientDial:
 			l.drop(c)
+		case l.leadsToReplaced(c):
+			c.recall()
 		case c.stalled:
 			c.stalled = c.inFlight > 0 || !c.Hearing(now)
 		case !c.Greeted() && now-c.Opened() > lateAfter:

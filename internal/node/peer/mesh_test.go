@@ -208,6 +208,24 @@ func TestLaterProcessOfOneNameGetsTheMessages(t *testing.T) {
 	})
 }
 
+func TestLaterProcessOfOneNameGetsTheLargeMessages(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0, "a/1", "b/1")
+	a, old := w.nodes[0], w.nodes[1]
+	w.settle(t)
+	exchange(t, a, old)
+	young := startNode(t, Config{Self: old.name, Peers: map[string]string{a.name: a.addr()}})
+	a.Add(young.name, young.addr())
+	eventually(t, "a prefers the young process", func() bool {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.links[young.name].policy.PeerStarted() == young.started.UnixNano()
+	})
+	large := noise(2 << 20)
+	a.SendBulk(young.name, 1, large)
+	young.expect(t, a, 1, large)
+}
+
 func TestCloseSendsWhatIsQueued(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, 0, "a/1", "b/1")

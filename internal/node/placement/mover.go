@@ -24,7 +24,8 @@ type RemoteHost struct {
 	Covers  bool         // it is sound, and has retired the third site with this one, so it holds all that was acknowledged
 	Learned bool         // a learner on this node has that retirement on its disk
 	Leaving bool         // it is about to hand its replica to a neighbour
-	Misses  bool         // it does not hear this site's replica
+	Misses  bool         // it does not hear this site's replica, or misses the work of one whose host falters
+	Retired bool         // it and the third site have retired this one
 	Needs   bool         // it could not carry on with the third site alone: it is behind, in no view, or hears that site late
 }
 
@@ -44,6 +45,8 @@ type Inputs struct {
 	Learned Set
 	// Stranded holds the shards that this node has a copy of, and whose failover to a neighbour can no longer finish.
 	Stranded Set
+	// Ended holds the shards whose host's process is known to have ended, and Faltering those whose host keeps failing.
+	Ended, Faltering Set
 }
 
 // calm reports whether a copy is worth starting. It could not take over before the other
@@ -133,16 +136,19 @@ func (m *Mover) missedFor(shard mesh.Shard, s *Inputs) time.Duration {
 
 // mayTake wants the word of the other voters from after the wait. One that has failed meanwhile would leave
 // the new replica nobody to form a view with, while the old one, if it is only paused or cut off, could have carried on.
+// If both other sites agree, there is no wait for a host that has ended or falters.
 func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *Inputs) bool {
 	if host == "" {
 		return s.Informed
 	}
+	waited := func(w RemoteHost) time.Duration { return w.Asked.Sub(m.missedSince[shard]) }
 	agrees := func(w RemoteHost) bool {
-		return w.Sound && !w.Leaving && w.Asked.Sub(m.missedSince[shard]) >= takeAfter
+		hopeless := s.Ended.Has(shard) && w.Retired || s.Faltering.Has(shard) && waited(w) > 0
+		return w.Sound && !w.Leaving && (hopeless || waited(w) >= takeAfter)
 	}
-	suffices := func(w RemoteHost) bool { return agrees(w) && w.Covers && w.Learned }
+	suffices := func(w RemoteHost) bool { return agrees(w) && waited(w) >= takeAfter && w.Covers && w.Learned }
 	a, b := s.RemoteHosts[shard][0], s.RemoteHosts[shard][1]
-	return missed >= takeAfter && (s.Forced || agrees(a) && agrees(b) || suffices(a) || suffices(b))
+	return missed > 0 && agrees(a) && agrees(b) || missed >= takeAfter && (s.Forced || suffices(a) || suffices(b))
 }
 
 // leave hands a shard over once both other sites, asked after this one said that it was

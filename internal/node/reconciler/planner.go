@@ -25,6 +25,7 @@ type planner struct {
 	startedEmpty  bool
 	learnersState func(mesh.Shard) view.HardState
 
+	records  records
 	mover    placement.Mover
 	inputs   placement.Inputs
 	willing  []string
@@ -35,7 +36,7 @@ type planner struct {
 func newPlanner(d *directory.Directory, now mesh.Instant, startedEmpty bool, learnersState func(mesh.Shard) view.HardState) planner {
 	return planner{
 		directory: d, site: d.Site(), startedAt: now, startedEmpty: startedEmpty, learnersState: learnersState,
-		mover: placement.Mover{Site: d.Site(), Self: d.Name()},
+		records: records{}, mover: placement.Mover{Site: d.Site(), Self: d.Name()},
 	}
 }
 
@@ -45,6 +46,8 @@ func (p *planner) learning() placement.Set { return p.mover.Learning }
 // survey gathers what the mover needs to know. This node could go on with the shards in kept from its own disk.
 func (p *planner) survey(now mesh.Instant, alive, willing []string, kept placement.Set, forced bool) {
 	layout, inputs := p.directory.Layout(), &p.inputs
+	p.records.update(p.directory, now)
+	willing = p.records.withoutFaltering(willing, now)
 	slices.Sort(willing)
 	if !slices.Equal(willing, p.willing) {
 		p.willing, inputs.PlanChangedAt = willing, now
@@ -55,25 +58,38 @@ func (p *planner) survey(now mesh.Instant, alive, willing []string, kept placeme
 	inputs.Now, inputs.Plan = now, layout.Table.Plan(p.site, willing)
 	inputs.Informed = p.informed(alive, now)
 	inputs.Forced = forced || p.replacesSite()
-	inputs.Learned, inputs.Stranded, inputs.Gone = 0, 0, 0
+	inputs.Learned, inputs.Stranded, inputs.Gone, inputs.Ended, inputs.Faltering = 0, 0, 0, 0, 0
 	for shard := range (kept &^ layout.Mine).Each() {
 		if p.failoverIsStranded(shard, layout, now) {
 			inputs.Stranded = inputs.Stranded.With(shard)
 		}
 	}
 	for shard := range placement.All.Each() {
+		host := layout.Neighbour(shard)
+		if host != nil && host.Ended() {
+			inputs.Ended = inputs.Ended.With(shard)
+		}
+		if host != nil && p.records.of(host.Name).Faltering(now) {
+			inputs.Faltering = inputs.Faltering.With(shard)
+		}
 		inputs.RemoteHosts[shard] = p.remoteHosts(shard, layout, now)
-		if host := layout.Neighbour(shard); forced && (kept &^ layout.Mine).Has(shard) && (host == nil || host.Down(now)) {
+		if forced && (kept &^ layout.Mine).Has(shard) && (host == nil || host.Down(now)) {
 			inputs.Gone = inputs.Gone.With(shard)
 		}
 		if !layout.Mine.Has(shard) || inputs.Plan[shard] == p.directory.Name() {
 			continue
 		}
 		successor := p.directory.Neighbour(inputs.Plan[shard])
-		if successor != nil && successor.Up(now) && successor.News().Learned.Has(shard) {
+		if successor != nil && p.mayHandTo(successor, now) && successor.News().Learned.Has(shard) {
 			inputs.Learned = inputs.Learned.With(shard)
 		}
 	}
+}
+
+// mayHandTo keeps shards from a neighbour that is likely to fail again, unless this node must be rid of them.
+func (p *planner) mayHandTo(successor *directory.Peer, now mesh.Instant) bool {
+	mustLeave := !slices.Contains(p.willing, p.directory.Name())
+	return successor.Up(now) && (mustLeave || !p.records.of(successor.Name).Unsteady(now))
 }
 
 // failoverIsStranded reports whether a neighbour took a shard blank beside a retired site, and the one site that vouched for that
@@ -104,7 +120,7 @@ func (p *planner) claim(t *placement.Table) {
 // willingNeighbours also counts one that is up and not yet back in the gossip, so that it keeps its shards.
 func willingNeighbours(d *directory.Directory, alive []string, now mesh.Instant) (names []string) {
 	for _, peer := range d.Peers() {
-		if peer.Site != d.Site() || !peer.HasAnswered() || peer.News().Unwilling() {
+		if peer.Site != d.Site() || !peer.HasAnswered() || peer.News().Unwilling() || peer.Ended() {
 			continue
 		}
 		if peer.Up(now) || slices.Contains(alive, peer.Name) {
@@ -160,10 +176,11 @@ func (p *planner) remoteHosts(shard mesh.Shard, layout *directory.Layout, now me
 		if report, ok := layout.Hosts[site][shard].Report(shard, now); ok {
 			third := others.Without(site).First()
 			independent := report.Active && report.CaughtUp && report.Members.Has(third) && report.Up.Has(third)
+			misses := !report.Hears.Has(p.site) || p.inputs.Faltering.Has(shard) && report.Misses.Has(p.site)
 			remoteHosts[i] = placement.RemoteHost{
 				Asked: report.Asked, Sound: report.Sound && !report.Failing,
 				Covers: report.CoversFor(p.site), Learned: p.learnersState(shard).Knows(&report.State.HardState),
-				Leaving: report.Leaving, Misses: !report.Hears.Has(p.site), Needs: !independent,
+				Leaving: report.Leaving, Misses: misses, Retired: report.Retired && !report.Members.Has(p.site), Needs: !independent,
 			}
 		}
 		i++
