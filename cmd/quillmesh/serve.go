@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillmesh.dev/quillmesh/internal/cli"
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/front/api"
 	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/front/gateway"
@@ -27,6 +28,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/heap"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/ops"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
@@ -132,7 +134,9 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api
 	streams, endStreams := context.WithCancel(context.Background())
 	server := api.Server(api.New(streams, service, options))
 	served := make(chan error, 1)
-	go func() { served <- serveOn(server.Server, listener, clients) }()
+	go func() {
+		served <- serveOn(server.Server, listener, clients, conns.NewShare(n.Connections(), options.OwnerOf))
+	}()
 	select {
 	case err = <-served:
 	case <-n.Failed():
@@ -165,7 +169,7 @@ func answerIfStartIsSlow(address *net.TCPAddr, clients *tls.Config) (started fun
 		defer close(ended)
 		if listener, err := net.ListenTCP("tcp", address); err == nil {
 			defer listener.Close()
-			serveOn(server, listener, clients)
+			serveOn(server, listener, clients, conns.NewShare(capacity.NewShare(memory.Least.Shares().Connections), conns.Everyone))
 		}
 	})
 	return func() {
@@ -204,8 +208,8 @@ func reportExpiry(keys *auth.Keys) {
 	}
 }
 
-func serveOn(server *http.Server, listener net.Listener, config *tls.Config) error {
-	listener = conns.Limit(server, listener, config != nil, dispatch.AnswerWithin)
+func serveOn(server *http.Server, listener net.Listener, config *tls.Config, share *conns.Share) error {
+	listener = conns.Limit(server, listener, share, config != nil, dispatch.AnswerWithin)
 	if config == nil {
 		return server.Serve(listener)
 	}

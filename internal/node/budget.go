@@ -23,7 +23,7 @@ type budget struct {
 	forwards, decoded      *memory.Pool
 	documents              *document.Resources
 	replicas               replica.Capacity
-	messages               *capacity.Share
+	messages, connections  *capacity.Share
 }
 
 func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
@@ -39,12 +39,15 @@ func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes),
 			Pulls: capacity.NewShare(shares.Pulls), Pushes: capacity.NewShare(shares.Pushes), Disk: new(capacity.Disk),
 		},
-		messages: capacity.NewShare(shares.Messages),
+		messages: capacity.NewShare(shares.Messages), connections: capacity.NewShare(shares.Connections),
 	}
 }
 
 // Bodies is the memory for requests' bodies, and for what is made of them on their way to a replica.
 func (n *Node) Bodies() *memory.Pool { return n.budget.bodies }
+
+// Connections is the memory for clients' connections, their headers and their open requests.
+func (n *Node) Connections() *capacity.Share { return n.budget.connections }
 
 // MemoryStatus is a node's budget, and what each part uses of its share.
 type MemoryStatus struct {
@@ -79,7 +82,7 @@ func (b *budget) describeMemory() MemoryStatus {
 	return MemoryStatus{BudgetBytes: int64(b.total), LeastBudgetBytes: b.least.Load(), Shares: []MemoryShare{
 		of("documents", texts), of("records", records), of("jobs", jobs), of("bodies", b.bodies), of("answers", b.answers), of("feeds", b.feeds),
 		of("logs", b.replicas.Logs), of("inboxes", b.replicas.Inboxes), of("pulls", b.replicas.Pulls), of("pushes", b.replicas.Pushes),
-		of("messages", b.messages), of("forwards", b.forwards), of("decoded", b.decoded),
+		of("messages", b.messages), of("forwards", b.forwards), of("decoded", b.decoded), of("connections", b.connections),
 	}}
 }
 

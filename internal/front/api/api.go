@@ -136,7 +136,7 @@ func isClean(p string) bool {
 }
 
 const (
-	maxHeaderBytes = 32 << 10
+	maxHeaderBytes = conns.MaxHeaderBytes
 	// maxFrameBytes is the least that HTTP/2 allows. A connection keeps a buffer for the largest frame that it has been sent, even by a stranger.
 	maxFrameBytes = 16 << 10
 )
@@ -156,6 +156,18 @@ func Server(handler http.Handler) *express.Server {
 		conns.CountByCredential(s.life, plain, s.validCredential)
 	}
 	return express.New(plain, isEdit)
+}
+
+// OwnerOf names whom a request's connection counts against.
+func (o Options) OwnerOf(r *http.Request) (owner string, known bool) {
+	if o.Verifier == nil {
+		return conns.Everyone(r)
+	}
+	credential, err := o.Verifier.Verify(tokenOf(r, true))
+	if err != nil {
+		return "", false
+	}
+	return credential.Name, true
 }
 
 func isEdit(path string) bool {

@@ -12,8 +12,10 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/front/conns"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/ops/watch"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // unreadFor is how long a stream may go unread before it is dropped.
@@ -24,6 +26,8 @@ const (
 	longestEveryMS = 3_600_000
 )
 
+var errNoRoomToWatch = problem.New(problem.Overloaded, "this node has as many connections open as its memory allows: try again shortly or at another node, or have the operator raise --memory")
+
 func (s *server) watch(c *call) error {
 	q := c.query()
 	// cursors adds where other people are. Off because only a page draws them; the editor turns it on. Its gain was not measured; see
@@ -31,6 +35,9 @@ func (s *server) watch(c *call) error {
 	ofRange, withCursors := q.rangeWatch(), q.flag("cursors")
 	if q.err != nil {
 		return q.err
+	}
+	if !conns.MayStay(c.r.Context()) {
+		return errNoRoomToWatch
 	}
 	// An EventSource reconnects to the URL that it began with, and says here how far it has come since.
 	resumeAt := c.r.Header.Get("Last-Event-ID")

@@ -60,6 +60,10 @@ type handshakeConn struct {
 // await ends when the connection is closed, so the bound on connections also bounds the queue.
 func (c *handshakeConn) await() error {
 	c.greeted = true
+	if tracked, ok := c.Conn.(*trackedConn); ok {
+		tracked.account.awaitNode()
+		defer tracked.account.awaitClient()
+	}
 	select {
 	case c.slots <- struct{}{}:
 		c.hasSlot.Store(true)

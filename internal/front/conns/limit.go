@@ -3,11 +3,14 @@ package conns
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 )
 
 const (
@@ -18,19 +21,20 @@ const (
 	lookEvery = 50 * time.Millisecond
 )
 
-// Limit keeps a server's clients from taking the file descriptors that a node needs for itself.
+// Limit keeps a server's clients from taking the file descriptors that a node needs for itself, or more than a Share of its memory.
 //
 // Nor can connected clients keep others out. The last eighth of the slots is for short connections: while
 // any of it is taken, idle connections are closed, and new ones end with their first answer.
 // If all of it is taken, so are those in it that have had time for one.
 // That time is idleAfter, within which an edit in the express lane must be answered.
-func Limit(server *http.Server, listener net.Listener, secure bool, idleAfter time.Duration) net.Listener {
+func Limit(server *http.Server, listener net.Listener, share *Share, secure bool, idleAfter time.Duration) net.Listener {
 	files := fileLimit()
 	own := min(ownFiles, files/4)
-	if secure {
-		own *= 2
-	}
 	l := NewLimiter(listener, files-own, idleAfter)
+	l.share = share
+	if secure {
+		l.slots, l.connBytes = l.slots-own, connBytes+tlsBytes
+	}
 	l.Attach(server)
 	return l
 }
@@ -39,6 +43,8 @@ func Limit(server *http.Server, listener net.Listener, secure bool, idleAfter ti
 type Limiter struct {
 	net.Listener
 	slots     int
+	share     *Share
+	connBytes int
 	idleAfter time.Duration
 	opened    time.Time
 	closed    atomic.Bool
@@ -49,30 +55,60 @@ type Limiter struct {
 	looked time.Time // for idle connections
 }
 
-// NewLimiter is Limit for a given number of slots. Attach it to the server.
+// NewLimiter is Limit for a given number of slots, and any amount of memory. Attach it to the server.
 func NewLimiter(listener net.Listener, slots int, idleAfter time.Duration) *Limiter {
-	return &Limiter{Listener: listener, slots: slots, idleAfter: idleAfter, opened: time.Now(), conns: map[*trackedConn]struct{}{}}
+	share := NewShare(capacity.NewShare(math.MaxInt), Everyone)
+	return &Limiter{Listener: listener, slots: slots, share: share, connBytes: connBytes, idleAfter: idleAfter, opened: time.Now(), conns: map[*trackedConn]struct{}{}}
 }
 
 // Attach sees every request but those in the express lane, where a connection that is at work stays.
 func (l *Limiter) Attach(server *http.Server) {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if l.isNearlyFull() {
+		c := r.Context().Value(connKey{}).(*trackedConn)
+		leave, kept, known := c.account.enter(r)
+		if leave == nil {
+			panic(http.ErrAbortHandler) // An answer could be left unread.
+		}
+		defer leave()
+		if l.share.isNearlySpent() {
+			l.share.reclaim()
+		}
+		crowdedOut := known && !kept
+		if crowdedOut {
+			l.closeIdle()
+			r = r.WithContext(context.WithValue(r.Context(), crowdedOutKey{}, true))
+		}
+		if crowdedOut || l.isNearlyFull() {
 			r.Close = true
 			w.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(w, r)
 	})
 	server.BaseContext = func(net.Listener) context.Context { return context.WithValue(context.Background(), limiterKey{}, l) }
+	admit := server.ConnContext
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if admit != nil {
+			ctx = admit(ctx, conn)
+		}
+		return context.WithValue(ctx, connKey{}, trackedUnder(conn))
+	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if c := trackedUnder(conn); c != nil {
 			c.waiting.Store(state == http.StateActive)
+			c.inHead.Store(state == http.StateNew || state == http.StateIdle)
 		}
 	}
 }
 
-type limiterKey struct{}
+type (
+	limiterKey    struct{}
+	connKey       struct{}
+	crowdedOutKey struct{}
+)
+
+// MayStay reports whether there is memory for a request to stay open. Otherwise it has only the time for one answer.
+func MayStay(request context.Context) bool { return request.Value(crowdedOutKey{}) == nil }
 
 // BorrowSlot is for a request that opens a connection of its own. It leaves the last eighth alone.
 func BorrowSlot(request context.Context) (giveBack func(), ok bool) {
@@ -80,7 +116,7 @@ func BorrowSlot(request context.Context) (giveBack func(), ok bool) {
 	if !limited {
 		return func() {}, true
 	}
-	l.closeIdle()
+	l.freeSlots()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.slots-l.taken() <= l.slots/8 {
@@ -112,7 +148,8 @@ func (l *Limiter) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	for l.closeIdle(); l.Free() == 0; l.closeIdle() {
+	for l.freeSlots(); l.Free() == 0 || l.share.isNearlySpent(); l.freeSlots() {
+		l.share.reclaim()
 		time.Sleep(time.Millisecond)
 		if l.closed.Load() {
 			conn.Close()
@@ -120,6 +157,8 @@ func (l *Limiter) Accept() (net.Conn, error) {
 		}
 	}
 	c := &trackedConn{Conn: conn, limiter: l, short: l.isNearlyFull(), accepted: time.Now()}
+	c.account = &account{share: l.share, conn: c, longestLoan: l.idleAfter}
+	c.account.open(l.connBytes)
 	c.touch()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -132,7 +171,13 @@ func (l *Limiter) Close() error {
 	return l.Listener.Close()
 }
 
-// closeIdle frees many slots at a time, since finding any may take a look at all.
+func (l *Limiter) freeSlots() {
+	if l.Free() <= l.slots/8 {
+		l.closeIdle()
+	}
+}
+
+// closeIdle closes many at a time, since finding any may take a look at all.
 func (l *Limiter) closeIdle() {
 	for _, c := range l.findIdle() {
 		c.Close()
@@ -142,7 +187,7 @@ func (l *Limiter) closeIdle() {
 func (l *Limiter) findIdle() (idle []*trackedConn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.slots-l.taken() > l.slots/8 || time.Since(l.looked) < lookEvery {
+	if time.Since(l.looked) < lookEvery {
 		return nil
 	}
 	l.looked = time.Now()
@@ -160,13 +205,16 @@ func (l *Limiter) findIdle() (idle []*trackedConn) {
 // trackedConn is a connection that knows when it was last read or written.
 type trackedConn struct {
 	net.Conn
-	limiter  *Limiter
-	accepted time.Time
-	short    bool         // it took one of the last slots
-	counted  *countedConn // at a secure node
-	closed   atomic.Bool
-	used     atomic.Int64 // since the limiter was made
-	waiting  atomic.Bool  // for net/http's answer, which an operator's request may take long to get
+	limiter   *Limiter
+	accepted  time.Time
+	short     bool // it took one of the last slots
+	account   *account
+	inHead    atomic.Bool // what is read is for net/http to parse as a header
+	firstRead sync.Once
+	counted   *countedConn // at a secure node
+	closed    atomic.Bool
+	used      atomic.Int64 // since the limiter was made
+	waiting   atomic.Bool  // for net/http's answer, which an operator's request may take long to get
 }
 
 // address passes a trackedConn up through the layers that wrap it.
@@ -190,7 +238,18 @@ func (c *trackedConn) RemoteAddr() net.Addr { return address{c.Conn.RemoteAddr()
 
 func (c *trackedConn) touch() { c.used.Store(int64(time.Since(c.limiter.opened))) }
 
-func (c *trackedConn) Read(b []byte) (int, error)  { defer c.touch(); return c.Conn.Read(b) }
+func (c *trackedConn) Read(b []byte) (int, error) {
+	c.firstRead.Do(c.account.awaitClient)
+	n, err := c.Conn.Read(b)
+	c.touch()
+	if n > 0 && c.inHead.Load() {
+		if err := c.account.awaitHead(n); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
 func (c *trackedConn) Write(b []byte) (int, error) { c.touch(); return c.Conn.Write(b) }
 
 // CloseWrite lets net/http see a refusal delivered before it hangs up.
@@ -204,6 +263,7 @@ func (c *trackedConn) CloseWrite() error {
 func (c *trackedConn) Close() error {
 	err := c.Conn.Close()
 	c.closed.Store(true)
+	c.account.close()
 	c.limiter.mu.Lock()
 	defer c.limiter.mu.Unlock()
 	delete(c.limiter.conns, c)

@@ -12,6 +12,8 @@ import (
 const (
 	maxHead = 4 << 10
 	maxBody = 8 << 10
+	// maxLines bounds the map of headers, which a connection keeps.
+	maxLines = 32
 
 	alphanumeric = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789"
 )
@@ -106,7 +108,7 @@ func (r *request) reset(path string) {
 func (r *request) addHeader(line string) bool {
 	name, value, _ := strings.Cut(line, ":")
 	name, value = http.CanonicalHeaderKey(name), strings.Trim(value, " ")
-	if !inName.spells(name) || !inValue.spells(value) || r.Header[name] != nil {
+	if !inName.spells(name) || !inValue.spells(value) || r.Header[name] != nil || len(r.Header) == maxLines {
 		return false
 	}
 	switch name {

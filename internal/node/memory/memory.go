@@ -88,6 +88,8 @@ type Shares struct {
 	Pulls     int // chunks that have been asked for, and are not yet written
 	Pushes    int // large edits, likewise
 	Messages  int // from other sites, that wait for the loop
+
+	Connections int // of clients, with their headers and open requests
 }
 
 // Shares divides the budget. At 512 MB, half of Bodies just holds the largest request that the contract allows.
@@ -96,5 +98,6 @@ func (s Size) Shares() Shares {
 	return Shares{
 		Documents: heap * 3 / 10, Decoded: heap / 8, Bodies: heap / 12, Answers: heap / 6, Forwards: heap / 12, Feeds: heap / 20,
 		Logs: heap / 20, Inboxes: heap / 40, Pulls: heap / 30, Pushes: heap / 8, Messages: heap / 8,
+		Connections: heap * 2 / 5,
 	}
 }
