@@ -44,3 +44,16 @@ A compressor for each watcher would do better by referring to earlier batches, b
 At Peak, over the same 10 s, a whole watch was 257 kB/s plain and 81 kB/s compressed. Five ranges of 5,000 characters took 0.8, 0.9, 1.0, 1.2 and 8.8 kB/s, their first text included.
 
 Go's HTTP client and browsers ask for gzip by themselves, so most watches are now compressed. That showed in a test of a watcher that never reads: its megabyte of one letter no longer filled the socket. It now uses noise, both plain and compressed.
+
+## An EventSource that reconnects
+
+It sends its first URL, and the last event's ID. That ID is a version, and takes the place of `at`, so the old offsets gave other words once the range had moved.
+
+| option | |
+| --- | --- |
+| Follow the range from the URL's `at`, if that is usable | A client that has updated `from` and `to`, and relies on the header, sends the very same request and means other words. It also does nothing for a URL without `at`. |
+| Put the range in the ID of each `reset` and `change` | That ID is promised to be the version. |
+| An ID on a block with no data | Not every parser keeps one. |
+| **Put it in the ID of a `status`, and send one after each of those events** | Chosen. A bare version means what it did, and a quiet range's bookmark does not grow too old. |
+
+Only requests with an `EventSource`'s headers get those statuses, so other watchers cost what they did. A break between an event and its status still leaves a bare version, which the API's page tells clients how to notice.

@@ -2,11 +2,13 @@ package conformance
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
@@ -60,4 +62,55 @@ func TestAWatchResumesFromItsLastEventID(t *testing.T) {
 			}
 		}
 	}
+}
+
+// eventSource reads a watch as a browser does, until a status follows the wanted data. It returns the last ID that it was given.
+func eventSource(t *testing.T, url, lastID, want string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	request.Header = http.Header{"Accept": {"text/event-stream"}, "Cache-Control": {"no-cache"}, "Last-Event-Id": {lastID}}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	stream := ""
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); stream += lines.Text() {
+		switch field, value, _ := strings.Cut(lines.Text(), ": "); {
+		case field == "id":
+			lastID = value
+		case field != "data":
+		case !strings.Contains(value, `"stale"`) && !strings.Contains(value, `"version":"`+lastID+`"`):
+			t.Errorf("the event %s has the ID %s", value, lastID)
+		case strings.Contains(value, `"stale"`) && strings.Contains(stream, want):
+			return lastID
+		}
+	}
+	t.Fatalf("%s, and no %s in %.500s", response.Status, want, stream)
+	return ""
+}
+
+func TestAnEventSourceGetsItsOwnWordsBackAfterTheyHaveMoved(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartWithClient(t, lab.Config{Delays: &lab.Delays{}})
+	here := c.Nodes[0]
+	version := c.Do(here, "", "PUT /v1/docs/fee", "").Version
+	insert := func(at int, words string) {
+		edit := fmt.Sprintf(`{"id":"ann:%d","base":%q,"patches":[{"at":%d,"insert":%q}]}`, len(words), version, at, words)
+		version = c.Want(200, c.Do(here, "", "POST /v1/docs/fee/edits", edit)).Version
+	}
+	insert(0, "Pay 100 now.")
+	ids := map[string]string{"/v1/docs/fee/watch?from=4&to=7": "", "/v1/docs/fee/watch?from=4&to=7&at=" + version: ""}
+	reconnect := func(want string) {
+		for path, id := range ids {
+			ids[path] = eventSource(t, here.URL+path, id, want)
+		}
+	}
+	reconnect(`"from":4,"text":"100"`)
+	insert(0, "1. ")
+	insert(8, "5")
+	reconnect(`"from":7,"text":"1500"`)
+	insert(0, "Fees\n")
+	reconnect(`"from":12,"text":"1500"`)
 }

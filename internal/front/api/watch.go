@@ -26,7 +26,7 @@ const (
 	longestEveryMS = 3_600_000
 )
 
-var errNoRoomToWatch = problem.New(problem.Overloaded, "this node has as many connections open as its memory allows: try again shortly or at another node, or have the operator raise --memory")
+var errNoRoomToStay = problem.New(problem.Overloaded, "this node has as many connections open as its memory allows: try again shortly or at another node, or have the operator raise --memory")
 
 func (s *server) watch(c *call) error {
 	q := c.query()
@@ -37,7 +37,7 @@ func (s *server) watch(c *call) error {
 		return q.err
 	}
 	if !conns.MayStay(c.r.Context()) {
-		return errNoRoomToWatch
+		return errNoRoomToStay
 	}
 	// An EventSource reconnects to the URL that it began with, and says here how far it has come since.
 	resumeAt := c.r.Header.Get("Last-Event-ID")
@@ -46,7 +46,10 @@ func (s *server) watch(c *call) error {
 	defer context.AfterFunc(s.life, cancel)()
 
 	if ofRange != nil {
-		ofRange.At = cmp.Or(resumeAt, ofRange.At)
+		ofRange.Bookmarks = isEventSource(c.r)
+		if resumeAt != "" {
+			ofRange.ResumeAfter(resumeAt)
+		}
 	}
 	watcher, err := watch.WatchOp.Do(&c.req, watch.Query{Doc: c.doc, Since: cmp.Or(resumeAt, q.Get("since")), Range: ofRange})
 	if err != nil {
@@ -91,6 +94,11 @@ func (s *server) watch(c *call) error {
 	setWriteDeadline(c.w, lastWords) // The time that a revocation gave may have run out.
 	out.encoder.Close()              // It fails only if the client has gone.
 	return nil
+}
+
+// isEventSource reports whether a request has the headers that an EventSource sends. Other clients keep their own place, and are spared its bookmarks.
+func isEventSource(r *http.Request) bool {
+	return r.Header.Get("Accept") == "text/event-stream" && r.Header.Get("Cache-Control") == "no-cache"
 }
 
 // rangeWatch returns nil unless the query asks for a range.

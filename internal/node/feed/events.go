@@ -65,8 +65,8 @@ func appendRangeChange(b []byte, version string, from int, edits []byte) []byte 
 }
 
 func appendRangeStatus(b []byte, p place) []byte {
-	b = appendHead(b, "status", p.version)
-	return appendStaleness(appendFrom(b, p.from), p.asOf)
+	b = appendHead(b, "status", p.Version)
+	return appendStaleness(appendFrom(b, p.From), p.asOf)
 }
 
 func appendFrom(b []byte, from int) []byte {

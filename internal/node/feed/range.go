@@ -15,6 +15,8 @@ type RangeWatch struct {
 	Range
 	At    string        // the version that the offsets refer to; the newest if empty
 	Every time.Duration // the least time between two change events
+	// Bookmarks has a status follow every reset and change. The ID of each status is then a Bookmark.
+	Bookmarks bool
 }
 
 // Excerpt is a range of the text at one version.
@@ -40,6 +42,7 @@ type view struct {
 	dueAt   time.Time // of the next change event
 
 	delivered place
+	bookmarks bool
 
 	owner   string
 	unread  *unread
@@ -48,9 +51,8 @@ type view struct {
 
 // place is what a status says of a range.
 type place struct {
-	version string
-	from    int
-	asOf    time.Time
+	Bookmark
+	asOf time.Time
 }
 
 // held reports whether a change is waiting for its time.
@@ -69,7 +71,7 @@ func (h *Hub) WatchRange(ctx context.Context, doc string, watch RangeWatch) (*Wa
 		return nil, first.err
 	}
 	w := h.newWatcher(ctx, f, &f.ranges)
-	w.view = &view{every: watch.Every, owner: memory.Owner(ctx), unread: &h.unread}
+	w.view = &view{every: watch.Every, bookmarks: watch.Bookmarks, owner: memory.Owner(ctx), unread: &h.unread}
 	w.begin(w.uncountAtClose(first), "")
 	return w, nil
 }
@@ -193,12 +195,16 @@ func (w *Watcher) takeRange(g *glance) []Chunk {
 		events = appendRangeChange(events, w.at.Version, v.From, v.pending)
 		v.pending, v.dueAt = keepIfSmall(v.pending), time.Now().Add(v.every)
 		w.written, v.uncount = v.uncount, nil
+		w.statusDue = w.statusDue || v.bookmarks
 	}
 	if len(v.pending) == 0 { // The range has the text that was delivered, wherever it now lies.
-		v.delivered = place{w.at.Version, v.From, w.asOf}
+		v.delivered = place{Bookmark{w.at.Version, v.Range}, w.asOf}
 	}
-	if w.statusDue && v.delivered.version != "" && len(events) <= smallChange {
+	if w.statusDue && v.delivered.Version != "" && len(events) <= smallChange {
 		w.statusDue = false
+		if v.bookmarks {
+			events = v.delivered.appendID(events)
+		}
 		events = appendRangeStatus(events, v.delivered)
 	}
 	if len(events) == 0 {

@@ -226,7 +226,7 @@ func watchRangesAtRandom(t *testing.T, random *rand.Rand, length int) {
 		r.every = []time.Duration{0, 100 * time.Millisecond, 7 * time.Second}[n%3]
 		hub, sleeps := []*Hub{near, near, far}[random.IntN(3)], n%10 == 1
 		all.Go(func() {
-			w, err := hub.WatchRange(ctx, "doc", RangeWatch{r.want, strconv.Itoa(r.version), r.every})
+			w, err := hub.WatchRange(ctx, "doc", RangeWatch{Range: r.want, At: strconv.Itoa(r.version), Every: r.every})
 			if err != nil {
 				t.Error(err)
 				return

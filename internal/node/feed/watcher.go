@@ -114,7 +114,8 @@ func (w *Watcher) caughtUp(b bridge) ([]Chunk, error) {
 	if w.view != nil {
 		w.view.Range, w.view.pending = b.moved, nil
 		w.view.stopCounting()
-		w.view.delivered = place{b.to.Version, b.moved.From, w.asOf}
+		w.view.delivered = place{Bookmark{b.to.Version, b.moved}, w.asOf}
+		w.statusDue = w.statusDue || w.view.bookmarks
 	}
 	if len(b.event.Bytes) == 0 {
 		return nil, nil
