@@ -39,3 +39,14 @@ A default nginx ends a silent call after 60 s. Streams now carry comments. For o
 - Join a retry to the call that is still running. That works only at the same node, and a retry of a call that hangs would hang too.
 
 So the guide gives the proxy's setting.
+
+## A second pass
+
+The rule this time: where a bound is not sure, hold more or refuse.
+
+- **A third party's plain names** now need the list. That stops those clusters' calls at the upgrade until it is given, with an error that says how.
+- **OpenAI's API** had only 16 tokens for what a service puts before a request. It now has 1,024 too, except on loopback, where the service is the operator's own.
+- **A tool call's fields** were not checked, and some providers of that API seal thinking in one. Refusing it would end their use of tools, so it is held like an unknown seal.
+- **OpenAI's 500 "The model produced invalid content"** was free, though the model had worked. It is charged. Whether it is billed is unconfirmed. An unknown wording stays free, since a refusal must be.
+- **The default cap** can be spent on thinking at Anthropic too, and is the same error there.
+- **A retry after a proxy's 504** is refused while the call that was given up still runs at that node. Unlike joining it, that cannot hang. It needs the SDKs' `X-Stainless-Retry-Count`, so a call that is made again on purpose passes.

@@ -31,6 +31,9 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 		if err := s.readBody(c, &b, maxEditBody); err != nil {
 			return err
 		}
+		if !conns.MayStay(c.r.Context()) {
+			return errNoRoomToStay
+		}
 		giveBack, ok := conns.BorrowSlot(c.r.Context())
 		if !ok {
 			return errNoDescriptor
@@ -42,7 +45,7 @@ func (s *server) callModel(dialect *gateway.Dialect) func(*call) error {
 			holder = holderOf(c.who.credential)
 		}
 		return s.gateway.Serve(c.w, gateway.Request{
-			Dialect: dialect, Doc: c.doc, Owner: c.who.name(), Holder: holder, Bound: c.who.holdBound(),
+			Context: c.r.Context(), Dialect: dialect, Doc: c.doc, Owner: c.who.name(), Holder: holder, Bound: c.who.holdBound(),
 			Header: c.r.Header, Body: b.bytes, BodyRead: release, Lapsed: c.lapsed,
 		})
 	}

@@ -26,7 +26,7 @@ var Anthropic = &Dialect{
 		"metadata": nil, "service_tier": nil, "cache_control": nil, "inference_geo": nil, "thinking": nil, "diagnostics": nil,
 	},
 	limit:      limitAnthropic,
-	lateError:  "Output blocked by",
+	lateErrors: []string{"Output blocked by"},
 	newMeter:   func(bounded) meter { return &anthropicMeter{} },
 	errorShape: anthropicError,
 }
@@ -102,6 +102,7 @@ func limitAnthropic(f fields, b *bounded) (err error) {
 	b.input += preambleTokens // Newer models think, and are told how, whether or not the request asks for it.
 	if f["max_tokens"] == nil {
 		f.set("max_tokens", DefaultCap)
+		b.capSupplied = true
 	}
 	b.output, err = f.count("max_tokens", 0, maxTokens)
 	return err
@@ -119,6 +120,7 @@ type anthropicMeter struct {
 	input, cacheWrite, cacheRead, output int64
 	counted, ended                       bool // the output has been counted since the start; and for the last time
 	thoughts                             []thought
+	answered                             bool // with a block that is not thinking
 }
 
 func (m *anthropicMeter) add(u anthropicUsage) {
@@ -126,6 +128,11 @@ func (m *anthropicMeter) add(u anthropicUsage) {
 	if u.Output != nil {
 		m.output = max(m.output, *u.Output)
 	}
+}
+
+func (m *anthropicMeter) note(part block) {
+	m.thoughts = part.appendThought(m.thoughts)
+	m.answered = m.answered || part.Type != "thinking" && part.Type != "redacted_thinking"
 }
 
 func (m *anthropicMeter) whole(body []byte) {
@@ -138,8 +145,8 @@ func (m *anthropicMeter) whole(body []byte) {
 	}
 	m.add(answer.Usage)
 	m.counted, m.ended = answer.Usage.Output != nil, true
-	_ = each(answer.Content, func(block sealed) error { // A thought that cannot be read is only held for more when it is replayed.
-		m.thoughts = block.appendThought(m.thoughts)
+	_ = each(answer.Content, func(part block) error { // A thought that cannot be read is only held for more when it is replayed.
+		m.note(part)
 		return nil
 	})
 }
@@ -154,10 +161,10 @@ func (m *anthropicMeter) event(data []byte) step {
 			StopReason string `json:"stop_reason"`
 			sealed
 		} `json:"delta"`
-		Block sealed         `json:"content_block"`
+		Block block          `json:"content_block"`
 		Usage anthropicUsage `json:"usage"`
 	}
-	mayMatter := bytes.Contains(data, []byte(`"message_`)) || bytes.Contains(data, []byte(`"signature`)) || bytes.Contains(data, []byte(`"redacted_thinking"`))
+	mayMatter := bytes.Contains(data, []byte(`"message_`)) || bytes.Contains(data, []byte(`"signature`)) || bytes.Contains(data, []byte(`"content_block_start"`))
 	if !mayMatter || json.Unmarshal(data, &event, lenient) != nil {
 		return pass
 	}
@@ -165,7 +172,7 @@ func (m *anthropicMeter) event(data []byte) step {
 	case "message_start":
 		m.add(event.Message.Usage)
 	case "content_block_start":
-		m.thoughts = event.Block.appendThought(m.thoughts)
+		m.note(event.Block)
 	case "content_block_delta":
 		m.thoughts = event.Delta.appendThought(m.thoughts)
 	case "message_delta":
@@ -183,7 +190,7 @@ func (m *anthropicMeter) reading() reading {
 	if !sane || !m.counted || !m.ended {
 		return reading{outcome: unknown}
 	}
-	return reading{outcome: reported(tokens), output: m.output, thoughts: m.thoughts}
+	return reading{outcome: reported(tokens), output: m.output, thoughts: m.thoughts, onlyReasoning: len(m.thoughts) > 0 && !m.answered}
 }
 
 var anthropicErrors = map[int]string{

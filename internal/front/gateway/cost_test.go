@@ -54,6 +54,7 @@ func atDesk(t *testing.T, test func(*testing.T, *desk)) {
 			io.WriteString(w, d.answer)
 		}))
 		provider, _ := NewProvider(silent.URL, "key")
+		provider.thirdParty = false
 		d.Gateway = New(t.Context(), d, memory.NewPool(8<<20), Providers{"openai": provider, "anthropic": provider})
 		model.Attach(d.transport)
 		test(t, d)
@@ -62,8 +63,12 @@ func atDesk(t *testing.T, test func(*testing.T, *desk)) {
 
 // call gives all that the agent is told, in the recorder's body.
 func (d *desk) call(dialect *Dialect, request string) *httptest.ResponseRecorder {
+	return d.callWith(context.Background(), nil, dialect, request)
+}
+
+func (d *desk) callWith(ctx context.Context, header http.Header, dialect *Dialect, request string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	if err := d.Serve(w, Request{Dialect: dialect, Body: []byte(request), BodyRead: func() {}, Lapsed: func() bool { return false }}); err != nil {
+	if err := d.Serve(w, Request{Context: ctx, Header: header, Dialect: dialect, Body: []byte(request), BodyRead: func() {}, Lapsed: func() bool { return false }}); err != nil {
 		w.Body.WriteString(err.Error())
 	}
 	return w
@@ -95,6 +100,7 @@ func TestOnlyACallThatTheModelNeverBeganIsFree(t *testing.T) {
 			{OpenAI, 408, `{}`, inFull, "charged in full"},
 			{OpenAI, 400, `{"error":{"message":"Unknown parameter"}}`, 0, "Unknown parameter"},
 			{OpenAI, 400, `{"error":{"message":"Could not finish the message because max_tokens was reached"}}`, inFull, "provider_failed"},
+			{OpenAI, 500, `{"error":{"message":"The model produced invalid content."}}`, inFull, "invalid content"},
 			{Anthropic, 400, `{"error":{"message":"Output blocked by content filtering policy"}}`, inFull, "charged: Output blocked"},
 			{OpenAI, 400, `{"error":{"message":"No"},"usage":{"prompt_tokens":3,"completion_tokens":4}}`, 7, "provider_failed"},
 		} {
@@ -169,7 +175,7 @@ func TestReplayedThinkingIsHeldAtItsHiddenLength(t *testing.T) {
 }
 
 func TestAModelThatMaySearchNeedsTheOperatorsWord(t *testing.T) {
-	urls := []string{"openai=https://router.example/v1", "anthropic=https://router.example"}
+	urls := []string{"openai=https://api.openai.com/v1", "anthropic=https://router.example"}
 	providers, err := ParseProviders(urls, nil, []string{"anthropic=vendor/large", "anthropic=small"})
 	if err != nil {
 		t.Fatal(err)
@@ -199,5 +205,67 @@ func TestARouterOnLoopbackNeedsAListOnlyForNamesThatSearch(t *testing.T) {
 		if err := provider.checkModel("openai", model); (err == nil) != passes {
 			t.Errorf("%s: %v", model, err)
 		}
+	}
+}
+
+func TestAThirdPartyTakesOnlyListedModels(t *testing.T) {
+	for _, url := range []string{"https://router.example/v1", "https://api.openai.com.example/v1"} {
+		provider, _ := NewProvider(url, "key")
+		if err := provider.checkModel("openai", "plain"); !problem.Has(err, problem.BadRequest) {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
+}
+
+func TestWhatAServiceMayAddUnaskedIsHeld(t *testing.T) {
+	atDesk(t, func(t *testing.T, d *desk) {
+		d.providers, _ = ParseProviders([]string{"openai=https://router.example"}, nil, []string{"openai=m"})
+		d.refusal = problem.New(problem.NoHeadroom, "none is left") // So no call is made.
+		for call, hidden := range map[string]int64{`{"id":"1","function":{"name":"f"}}`: 0, `{"id":"1","extra_content":{"thought_signature":"s"}}`: longestOutput} {
+			request := `{"max_tokens":1,"messages":[{"tool_calls":[` + call + `]}],"model":"m"}`
+			if d.call(OpenAI, request); d.held != int64(len(request))+framingTokens+preambleTokens+hidden+1 {
+				t.Errorf("%s holds %d", request, d.held)
+			}
+		}
+	})
+}
+
+func TestThinkingThatFillsTheDefaultCapIsAnErrorAtAnthropicToo(t *testing.T) {
+	const thinking, words = `{"type":"thinking","signature":"s"}`, `{"type":"text","text":"Yes"}`
+	atDesk(t, func(t *testing.T, d *desk) {
+		for _, second := range []string{thinking, words} {
+			for _, d.answer = range []string{
+				`{"content":[` + thinking + `,` + second + `],"usage":{"output_tokens":4096}}`,
+				events(`{"type":"content_block_start","content_block":`+thinking+`}`, `{"type":"content_block_start","content_block":`+second+`}`,
+					`{"type":"message_delta","usage":{"output_tokens":4096}}`, `{"type":"message_stop"}`),
+			} {
+				if told := d.call(Anthropic, `{"model":"m"}`).Body.String(); strings.Contains(told, "max_tokens") != (second == thinking) || d.charged != 4096 {
+					t.Errorf("%s: charged %d, and told %s", d.answer, d.charged, told)
+				}
+			}
+		}
+	})
+}
+
+func TestAnSDKsRetryOfACallThatAProxyGaveUpIsNotCharged(t *testing.T) {
+	const request = `{"model":"m"}`
+	for _, c := range []struct {
+		after            time.Duration
+		retries, request string
+		refused          bool
+	}{{61, "1", request, true}, {59, "1", request, false}, {61, "0", request, false}, {61, "1", `{"model":"n"}`, false}, {301, "1", request, false}} {
+		atDesk(t, func(t *testing.T, d *desk) {
+			pool := chargingPool{charges: make(chan int64, 2)}
+			d.pool, d.silence, d.answer = pool, 5*time.Minute, `{"usage":{"prompt_tokens":3,"completion_tokens":4}}`
+			proxy, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			go d.callWith(proxy, nil, OpenAI, request)
+			time.Sleep(c.after * time.Second)
+			told := d.callWith(t.Context(), http.Header{"X-Stainless-Retry-Count": {c.retries}}, OpenAI, c.request).Body.String()
+			time.Sleep(time.Hour)
+			if strings.Contains(told, "bad_request") != c.refused || (len(pool.charges) == 1) != c.refused {
+				t.Errorf("%+v: %d charges, and told %s", c, len(pool.charges), told)
+			}
+		})
 	}
 }

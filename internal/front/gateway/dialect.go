@@ -23,8 +23,8 @@ type Dialect struct {
 	fields map[string]check
 	// limit finds a request's cap on its output, and supplies one if need be.
 	limit func(fields, *bounded) error
-	// lateError is how the message of a 400 begins that the provider gives after its model has worked.
-	lateError string
+	// lateErrors are how the messages of errors begin that the provider gives after its model has worked.
+	lateErrors []string
 	// newMeter reads the usage from one answer.
 	newMeter   func(bounded) meter
 	errorShape func(status int, code problem.Code, detail string) any

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -65,6 +66,7 @@ type Pool interface {
 
 // Gateway is safe for concurrent use.
 type Gateway struct {
+	abandoned abandoned
 	life      context.Context
 	pool      Pool
 	memory    *memory.Pool
@@ -92,6 +94,7 @@ func New(ctx context.Context, pool Pool, memory *memory.Pool, providers Provider
 // Request is an agent's call, whose credential has been checked.
 type Request struct {
 	Dialect *Dialect
+	Context context.Context // ends if the agent leaves
 	Doc     string
 	Owner   string // the credential's name, or empty without security
 	Holder  tokens.Holder
@@ -119,6 +122,7 @@ type call struct {
 	Request
 	bounded
 	provider Provider
+	attempt  attempt
 	debt     tokens.ModelCall
 	counted  int  // bytes of memory
 	paid     bool // it has ended, and not for free
@@ -166,6 +170,7 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 		return refusal
 	}
 	w.Header().Set(ReservationHeader, reservation)
+	defer g.abandoned.watch(c)()
 	if err = c.run(w); err != nil {
 		c.stopRetries(w.Header())
 	}
@@ -200,6 +205,12 @@ func (c *call) check() (err error) {
 	}
 	c.input += c.thoughts.hiddenTokens(c.model, c.replayed)
 	c.replayed = nil
+	if c.Dialect == OpenAI && !c.provider.onLoopback {
+		c.input += preambleTokens // A service may put instructions of its own before any request, as Anthropic does.
+	}
+	if c.attempt = (attempt{c.Doc, c.Holder.Name, sha256.Sum256(c.body)}); c.abandoned.isRepeatedBy(c) {
+		return errAbandoned
+	}
 	return c.provider.checkModel(c.Dialect.Name, c.model)
 }
 

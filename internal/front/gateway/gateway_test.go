@@ -41,7 +41,7 @@ func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnceAndAgainLater(t *testing.T) {
 		pool, share := &unsurePool{}, memory.NewPool(1<<20)
 		provider, _ := NewProvider("http://127.0.0.1:1", "key")
 		g := New(t.Context(), pool, share, Providers{"openai": provider})
-		err := g.Serve(httptest.NewRecorder(), Request{Dialect: OpenAI, Body: []byte(`{"model":"m"}`), BodyRead: func() {}})
+		err := g.Serve(httptest.NewRecorder(), Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m"}`), BodyRead: func() {}})
 		synctest.Wait()
 		atOnce := pool.cancellations.Load()
 		time.Sleep(2 * holdLingers)
@@ -72,7 +72,7 @@ func TestAStreamEndsAtAnEventForWhichThereIsNoMemory(t *testing.T) {
 	provider, _ := NewProvider(model.URL, "key")
 	for room, wantWhole := range map[int]bool{2 << 20: false, 8 << 20: true} {
 		g, w := New(t.Context(), willingPool{}, memory.NewPool(room), Providers{"openai": provider}), httptest.NewRecorder()
-		err := g.Serve(w, Request{Dialect: OpenAI, Body: []byte(`{"model":"m","stream":true}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
+		err := g.Serve(w, Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m","stream":true}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
 		got := w.Body.String()
 		if err != nil || strings.HasPrefix(got, event) != wantWhole || strings.Contains(got, "event: error") == wantWhole {
 			t.Errorf("with %d bytes of room: %v, %.100q", room, err, got)
@@ -101,12 +101,13 @@ func TestASilentConnectionToTheProviderCostsOnlyOneCall(t *testing.T) {
 			io.WriteString(w, `{"usage":{"prompt_tokens":10,"completion_tokens":10}}`)
 		}))
 		provider, _ := NewProvider(silent.URL, "key")
+		provider.models = []string{"m"}
 		pool := chargingPool{charges: make(chan int64, 1+later)}
 		g := New(t.Context(), pool, memory.NewPool(8<<20), Providers{"openai": provider})
 		model.Attach(g.transport)
 		call := func() {
 			body := fmt.Appendf(nil, `{"model":"m","max_tokens":%d}`, maxTokens)
-			g.Serve(httptest.NewRecorder(), Request{Dialect: OpenAI, Body: body, BodyRead: func() {}, Lapsed: func() bool { return false }})
+			g.Serve(httptest.NewRecorder(), Request{Context: t.Context(), Dialect: OpenAI, Body: body, BodyRead: func() {}, Lapsed: func() bool { return false }})
 		}
 		go call()
 		time.Sleep(time.Second)
@@ -131,11 +132,12 @@ func TestNoCallIsSentIntoAConnectionThatHasBeenIdle(t *testing.T) {
 			io.WriteString(w, `{"usage":{"prompt_tokens":10,"completion_tokens":10}}`)
 		}))
 		provider, _ := NewProvider(silent.URL, "key")
+		provider.models = []string{"m"}
 		pool := chargingPool{charges: make(chan int64, 1)}
 		g := New(t.Context(), pool, memory.NewPool(8<<20), Providers{"openai": provider})
 		model.Attach(g.transport)
 		for range 2 {
-			g.Serve(httptest.NewRecorder(), Request{Dialect: OpenAI, Body: []byte(`{"model":"m","max_tokens":1000}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
+			g.Serve(httptest.NewRecorder(), Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m","max_tokens":1000}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
 			if charged := <-pool.charges; charged != 20 {
 				t.Errorf("a call was charged %d tokens, and used 20", charged)
 			}

@@ -25,15 +25,16 @@ var OpenAI = &Dialect{
 		"store": nil, "service_tier": nil, "prompt_cache_key": nil, "prompt_cache_retention": nil, "prompt_cache_options": nil,
 	},
 	limit:      limitOpenAI,
-	lateError:  "Could not finish the ", // message, or tool call: the cap was reached
+	lateErrors: []string{"Could not finish the ", "The model produced invalid content"},
 	newMeter:   func(b bounded) meter { return &openAIMeter{hideUsage: b.usageUnasked} },
 	errorShape: openAIError,
 }
 
-func checkOpenAIMessages(messages jsontext.Value, _ *bounded) error {
+func checkOpenAIMessages(messages jsontext.Value, b *bounded) error {
 	type message struct {
-		Content jsontext.Value `json:"content"`
-		Audio   *struct{}      `json:"audio"`
+		Content   jsontext.Value `json:"content"`
+		Audio     *struct{}      `json:"audio"`
+		ToolCalls jsontext.Value `json:"tool_calls"`
 	}
 	err := onlyNames(messages, "a message",
 		"role", "content", "name", "refusal", "audio", "annotations", "tool_calls", "tool_call_id", "function_call", "parsed", "reasoning", "reasoning_content")
@@ -43,6 +44,9 @@ func checkOpenAIMessages(messages jsontext.Value, _ *bounded) error {
 	return each(messages, func(m message) error {
 		if m.Audio != nil {
 			return cannotBound("audio")
+		}
+		if onlyNames(m.ToolCalls, "a tool call", "id", "type", "index", "function", "custom") != nil {
+			b.replayed = append(b.replayed, thought{}) // Some providers of this API seal their thinking in a further field.
 		}
 		return onlyText(m.Content, "content", "text", "refusal")
 	})

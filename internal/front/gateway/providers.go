@@ -18,6 +18,7 @@ type Provider struct {
 	key        func() string // a function, so that no dump of a configuration shows the key
 	models     []string      // that the operator has listed
 	onLoopback bool
+	thirdParty bool // its host is not OpenAI's, Anthropic's or this machine
 }
 
 // Providers are keyed by their dialect's name.
@@ -34,17 +35,20 @@ func NewProvider(base, key string) (Provider, error) {
 	if u.Scheme != "https" && (u.Scheme != "http" || !onLoopback) {
 		return Provider{}, fmt.Errorf("%s must begin with https://, unless it is on loopback", base)
 	}
-	return Provider{URL: strings.TrimSuffix(base, "/"), key: func() string { return key }, onLoopback: onLoopback}, nil
+	own := strings.HasSuffix(u.Hostname(), ".openai.com") || strings.HasSuffix(u.Hostname(), ".anthropic.com")
+	return Provider{URL: strings.TrimSuffix(base, "/"), key: func() string { return key }, onLoopback: onLoopback, thirdParty: !own && !onLoopback}, nil
 }
 
 // checkModel refuses a model that may fetch input by itself, which nothing else in a request would show.
-// Only the operator can know that of a router's names, such as "vendor/model". A router on loopback is the operator's own, and has its own list.
+// Only the operator can know that of a third party's names. A router on loopback is the operator's own, and has its own list.
 func (p Provider) checkModel(dialect, model string) error {
 	switch {
 	case slices.Contains(p.models, model):
 		return nil
 	case len(p.models) > 0:
 		return problem.New(problem.BadRequest, "the operator allows only these models: %s", strings.Join(p.models, ", "))
+	case p.thirdParty:
+		return errMaySearch(dialect, model)
 	}
 	base, isFineTuned := strings.CutPrefix(strings.ToLower(model), "ft:")
 	if isFineTuned {
@@ -52,10 +56,14 @@ func (p Provider) checkModel(dialect, model string) error {
 	}
 	searches := strings.Contains(base, "search") || strings.Contains(base, ":online")
 	if routed := strings.ContainsAny(base, "/:@"); searches || routed && !p.onLoopback {
-		return problem.New(problem.BadRequest, "Quillmesh must know the most that a call can cost, and the model %q may search the web by itself: "+
-			"choose another, or have the operator list it with --provider-model %s=NAME if it does not", model, dialect)
+		return errMaySearch(dialect, model)
 	}
 	return nil
+}
+
+func errMaySearch(dialect, model string) error {
+	return problem.New(problem.BadRequest, "Quillmesh must know the most that a call can cost, and the model %q may search the web by itself: "+
+		"choose another, or have the operator list it with --provider-model %s=NAME if it does not", model, dialect)
 }
 
 // ParseProviders reads flags of the form NAME=URL, NAME=FILE for their keys, and NAME=MODEL.

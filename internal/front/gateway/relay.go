@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -38,7 +39,7 @@ var (
 	errAnswerTooLong = problem.New(problem.ProviderFailed, "this node has no memory for so long an answer, so the call is charged in full: make it again as a stream")
 
 	errOnlyReasoning = problem.New(problem.ProviderFailed, "the request has no cap, and the model spent all of the default %d tokens on reasoning, "+
-		"which is charged: make it again with a larger max_completion_tokens", DefaultCap)
+		"which is charged: make it again with a larger max_completion_tokens, or at Anthropic max_tokens", DefaultCap)
 )
 
 // agent is the client's end of a call. Once it has left, or is too slow, what is sent to it is dropped.
@@ -187,7 +188,8 @@ func (c *call) relayError(a *agent, response *http.Response) error {
 		message = answer.Error.Message
 	}
 	o := c.readWhole(body).outcome
-	if o.tokens == 0 && isRefusal(status, body) && !strings.HasPrefix(message, c.Dialect.lateError) {
+	late := slices.ContainsFunc(c.Dialect.lateErrors, func(start string) bool { return strings.HasPrefix(message, start) })
+	if o.tokens == 0 && isRefusal(status, body) && !late {
 		o = refused
 	}
 	c.end(o)
