@@ -28,7 +28,7 @@ The limit keeps the pool's own right to adjust it, which midnights need too. A s
 | **The dedup records, as for edits** | Chosen. They are on disk, are never forgotten, and already survive refills. |
 
 A dedup record holds no answer, so the answer is made of the request: the new version is the hash of the ID and the content. That also makes it new for each change, and the same at every site.
-Only a title's `version` cannot be worked out. The record keeps that for the last 16 titles, and an older retry gets a newer version, as an edit's does.
+Only a title's `version` cannot be worked out. So [its dedup record keeps that](bugs/title-retry-1.md).
 
 A 412 is not logged: no version comes back, so it repeats itself. A refusal for a legal hold or a low limit would not, and nor would an erasure's 412 once the document is gone. Those are logged, under an ID that depends on the whole request, so the key stays free.
 

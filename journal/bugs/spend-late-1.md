@@ -8,19 +8,31 @@ With that link relayed by other sites, and four requests a second, 90 of 94 requ
 ## Cause
 The check of staleness, the pool, each day's wait for its turn and each question to a neighbour all had their own time, and those added up.
 
-## Fix
+## First fix
 All share the request's 4 s. A CSV file sends its first page within that time, and then what it has every 2 s.
 In the tester's two runs, none of 184 requests for JSON took over 4.1 s.
 
-## Tests
-`TestSpendIsAnsweredInTimeHoweverSlowTheNeighbours` and `TestALongLedgerIsStillAddedUpWhole`.
-
-## Cost
 A request that would have been answered late gets 503. Under that load, 91 of 92 did while the link was cut, since each got its turn too late to finish.
 
-## Still open
-A day that has given 10,000 rows, counting those of other documents in the shard (which a tester of the fix found missing), is read to its end, however late that is. With a deadline it would get 503 at every attempt and every site, which is worse.
-Ten million rows [took 6.1 s](spend-new-3.md). A fix needs sums that are kept as charges are made, or a page that can end within a day; neither was built.
-`TestBugALongLedgerIsAddedUpLate` shows it on a fake ledger.
+A day of over 10,000 rows was still read to its end, however late, and ten million [took 6.1 s](spend-new-3.md).
 
-A CSV file is silent through days with no charges, and is broken off if a later day runs out of time: 11 of 186 were in those runs. The Go client then asks the next node.
+## Sums
+
+| option | |
+| --- | --- |
+| A table in the replicated state | Every checkpoint and snapshot would carry it, each refund of a racing copy must undo it, and old stores have none. |
+| Each block's own sums, in the index by day | It still grows with the charges, and under Firm a block has almost as many spenders as rows. |
+| Rewrite a spender's row with every block | Under Firm, a read and a write for almost every edit. |
+| **Add up the archive, 16,384 records at a time** | Chosen. Its records are final, so there is nothing to undo. A refilled or older store is only one whose sums are behind. |
+
+A reader takes the sums, the blocks beyond them and the records in memory. So it goes through at most about 16,384 records of each site's log in each shard, besides those in memory. The options were weighed by argument.
+
+## One round trip
+
+Rows used to travel to the asking node, 4,096 for each round trip, after another to open each day's ledger, and all while the caller held the node's one turn.
+Now each node makes the whole page for its own shards, and the asking node merges them up to where the first one ends. No turn is held across a link.
+SPENDFIG
+
+## Tests
+`TestTheSumsAreThoseOfTheRowsAndDoNotGrowWithThem`, `TestSpendIsExactThroughRacingCopiesACutLinkAndARefill` and `TestSpendIsAnsweredInTimeHoweverSlowTheNeighbours`. The simulator holds the sums against the rows at the end of every run.
+The two tests that made a fake ledger take 6 s for a day are gone with the code that read it: such a day now gets 503 after 4 s.

@@ -22,7 +22,7 @@ Found while other bugs were being fixed or their fixes checked; by whom was not 
 
 ## Tests
 `TestAnAgentsRunsShareItsCapWithoutSecurity`, `TestAProvidersTimeoutIsNotPassedOnAsARefusal` and `TestAnAbsurdUsageDoesNotEmptyThePoolForYears` (`internal/check/spending`), each seen to fail without its fix.
-`TestAPageThatIsOutOfTimeEndsWithItsDay` (`front/spend`). The run with 10 million rows was not repeated.
+`TestAPageThatIsOutOfTimeEndsWithItsDay` (`ops/spend`). The run with 10 million rows was not repeated.
 
 ## Cost
 A page of spend may be short, or empty, and still have a `next`. One day's ledger is still read whole, however long that takes.

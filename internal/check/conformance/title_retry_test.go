@@ -3,12 +3,9 @@ package conformance
 import (
 	"fmt"
 	"testing"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
-func TestBugATitlesRetryGetsAnotherVersionAfterManyMoreTitles(t *testing.T) {
-	known.Bug(t, "title-retry-1", "the retry gets")
+func TestATitlesRetryGetsTheFirstAnswerAfterManyMoreTitles(t *testing.T) {
 	const path = "/v1/docs/d/title"
 	n := nearCluster(t).Nodes[0]
 	create(t, n, "d")

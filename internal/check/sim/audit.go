@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -172,11 +173,23 @@ func (w *World) auditDay(p *process, day pool.Day) (rows []replica.Charge) {
 			w.failf("%s has no ledger: %v", p.name(), ledger.Err)
 			return nil
 		}
+		unmatched := map[replica.Charge][2]int64{} // tokens and charges, of the rows less those of the sums
+		count := func(c replica.Charge, tokens, charges int64) {
+			alike := c.Alike()
+			if unmatched[alike] = [2]int64{unmatched[alike][0] + tokens, unmatched[alike][1] + charges}; unmatched[alike] == [2]int64{} {
+				delete(unmatched, alike)
+			}
+		}
 		if err := ledger.Charges.Each(func(row replica.Charge) error {
 			rows, sum = append(rows, row), sum+row.Tokens
+			count(row, row.Tokens, 1)
 			return nil
 		}); err != nil {
 			w.failf("ledger: %v", err)
+		}
+		err := ledger.Charges.Sums(func(s dedup.Sum) error { count(s.Charge, -s.Tokens, -s.Count); return nil })
+		if err != dedup.ErrOvertaken && (err != nil || len(unmatched) > 0) {
+			w.failf("ledger: at %s the sums of day %d differ from the rows by %v (%v)", p.name(), day, unmatched, err)
 		}
 	}
 	if t := w.totals(p, day); t.Spent != sum || t.Spent+t.Held > t.Limit {

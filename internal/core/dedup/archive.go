@@ -1,7 +1,6 @@
 package dedup
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -22,6 +21,7 @@ type Tables struct {
 	Blocks   kv.Table // by site and last entry: a compressed block of records
 	Days     kv.Table // by day, site and last entry: that block has charges of that day
 	IDs      kv.Table // by document, writer and block of numbers: the IDs' contents
+	Sums     kv.Table // by day and spender: what its charges add up to
 }
 
 // Peers is the other sites' replicas of the shard.
@@ -61,7 +61,9 @@ type Archive struct {
 	busy       bool         // a job is extending that
 	wanted     bool         // another site needs it to go further
 
-	spares mesh.Vector // how far those go, if the disk has any
+	summed     mesh.Vector // the sums have the charges of all entries up to here
+	summedLast bool        // the last job was for those
+	spares     mesh.Vector // how far those go, if the disk has any
 
 	backfill pending
 	lookups  lookups
@@ -80,6 +82,9 @@ func OpenArchive(config Config, recent *Recent) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{config: config, recent: recent, spares: spares}
+	if a.summed, err = config.Tables.readSummed(config.Tables.Disk); err != nil {
+		return nil, err
+	}
 	row, err := config.Tables.Disk.Get(config.Tables.Archived)
 	if row == nil {
 		return a, err
@@ -114,14 +119,19 @@ func (a *Archive) Advance(stable, mirrored mesh.Vector) {
 	if through := mirrored.Meet(a.archived).Meet(stable); !a.recent.evicted.Includes(through) {
 		a.recent.drop(through, a.lookups.note)
 	}
-	if stable.Sum() < a.archived.Sum()+a.blockSize() && !a.wanted {
+	// Blocks and sums take turns, so that neither falls behind for good.
+	blockIsDue := stable.Sum() >= a.archived.Sum()+a.blockSize() || a.wanted
+	if !blockIsDue || !a.summedLast {
+		a.sumIfDue()
+	}
+	if !blockIsDue || a.busy {
 		return
 	}
 	var blocks [mesh.Sites][]*Record
 	for site, records := range a.recent.applied {
 		blocks[site] = slices.Clone(between(records, a.archived[site], stable[site]))
 	}
-	a.wanted, a.extendedAt = false, a.config.Now()
+	a.wanted, a.summedLast, a.extendedAt = false, false, a.config.Now()
 	a.extend(job.Disk, a.archived.Join(stable), func() ([mesh.Sites][]*Record, error) { return blocks, nil })
 }
 
@@ -196,12 +206,8 @@ func (t Tables) addBlock(batch *kv.Batch, records []*Record) {
 			places[key] = place
 			batch.Append(t.idKey(key), nil)
 		}
-		(*batch)[place].Value = appendID((*batch)[place].Value, low, r.Content)
+		(*batch)[place].Value = appendID((*batch)[place].Value, low, r)
 	}
-}
-
-func appendID(row []byte, low byte, content uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(row, low), content)
 }
 
 func decodeBlock(site mesh.Site, block []byte) ([]*Record, error) {

@@ -23,10 +23,12 @@ type Key struct{ Doc, ID string }
 // Record is what is remembered of one logged copy of an edit.
 type Record struct {
 	Key
+	Content uint32    // a hash, which tells a retry from a different edit under the same ID
 	Site    mesh.Site // whose log holds the entry
 	Seq     uint64    // and where
-	Content uint32    // a hash, which tells a retry from a different edit under the same ID
 	Op      pool.Op
+	// Made is the version that the edit made, if every retry must be told just that. Its ID must not be a counted one.
+	Made *mesh.Vector
 
 	applied bool
 	pays    bool    // it is applied, and no other copy pays instead
@@ -187,6 +189,21 @@ func (rs *Recent) Read(r *wire.Reader) {
 	}
 }
 
+const (
+	flagPays = 1 << iota
+	flagMade // since format 12
+)
+
+func (r *Record) flags() (flags byte) {
+	if r.pays {
+		flags |= flagPays
+	}
+	if r.Made != nil {
+		flags |= flagMade
+	}
+	return flags
+}
+
 // writeRecords takes applied records of one site, in order.
 func writeRecords(w *wire.Writer, records []*Record) {
 	w.Count(len(records))
@@ -199,8 +216,11 @@ func writeRecords(w *wire.Writer, records []*Record) {
 		}
 		w.Text(r.ID)
 		w.Fixed32(r.Content)
-		w.Bool(r.pays)
+		w.Byte(r.flags())
 		r.Op.Encode(w)
+		if r.Made != nil {
+			w.Vector(*r.Made)
+		}
 		previous = r
 	}
 }
@@ -213,7 +233,12 @@ func readRecords(rd *wire.Reader, site mesh.Site) []*Record {
 		if rd.Bool() {
 			r.Doc = rd.Text()
 		}
-		r.ID, r.Content, r.pays, r.Op = rd.Text(), rd.Fixed32(), rd.Bool(), pool.DecodeOp(rd)
+		r.ID, r.Content = rd.Text(), rd.Fixed32()
+		flags := rd.Byte()
+		r.pays, r.Op = flags&flagPays != 0, pool.DecodeOp(rd)
+		if flags&flagMade != 0 {
+			r.Made = new(rd.Vector())
+		}
 		if rd.Err() != nil {
 			return nil
 		}

@@ -60,7 +60,7 @@ func (s *site) Send(_ mesh.Site, message proto.Message) {
 func newSite(t *testing.T, jobs *jobtest.Queue) *site {
 	s := &site{t: t, jobs: jobs}
 	s.Archive, _ = OpenArchive(Config{
-		Tables: Tables{kvtest.NewDisk(), kv.Table("a"), kv.Table("r"), kv.Table("g"), kv.Table("i")},
+		Tables: Tables{kvtest.NewDisk(), kv.Table("a"), kv.Table("r"), kv.Table("g"), kv.Table("i"), kv.Table("u")},
 		Peers:  peersOf{s}, Start: jobs.Start, Now: func() mesh.Instant { return 0 }, Changed: func() {},
 		BlockRecords: 1, ReplyBytes: 3, Retry: time.Second, BulkRetry: time.Second,
 	}, &s.recent)

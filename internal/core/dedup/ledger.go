@@ -1,7 +1,6 @@
 package dedup
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -18,10 +17,18 @@ type Charge struct {
 
 // Ledger is one shard's charges of one day, as of the moment that it was asked for. It may be used on any goroutine.
 type Ledger struct {
-	tables  Tables
-	date    pool.Date
-	evicted mesh.Vector // the archive never changes below this
-	recent  []Charge
+	tables   Tables
+	date     pool.Date
+	evicted  mesh.Vector // the archive never changes below this
+	archived mesh.Vector // the records are final up to here
+	recent   []recentCharge
+}
+
+// recentCharge is a charge, and its entry.
+type recentCharge struct {
+	Charge
+	site mesh.Site
+	seq  uint64
 }
 
 // Ledger returns a day's charges, or nil if the archive is still being backfilled.
@@ -29,21 +36,18 @@ func (a *Archive) Ledger(day pool.Day) *Ledger {
 	if !a.Backfilled() {
 		return nil
 	}
-	l := &Ledger{tables: a.config.Tables, date: day.Date(), evicted: a.recent.evicted}
+	l := &Ledger{tables: a.config.Tables, date: day.Date(), evicted: a.recent.evicted, archived: a.archived}
 	for _, records := range a.recent.applied {
-		l.recent = appendCharges(l.recent, records, l.date)
+		for _, r := range records {
+			if l.has(r) {
+				l.recent = append(l.recent, recentCharge{r.row(), r.Site, r.Seq})
+			}
+		}
 	}
 	return l
 }
 
-func appendCharges(charges []Charge, records []*Record, date pool.Date) []Charge {
-	for _, r := range records {
-		if r.IsCharged() && r.Op.Day.Date() == date {
-			charges = append(charges, r.row())
-		}
-	}
-	return charges
-}
+func (l *Ledger) has(r *Record) bool { return r.IsCharged() && r.Op.Day.Date() == l.date }
 
 func (r *Record) row() Charge {
 	row := Charge{Tokens: r.Op.Tokens}
@@ -58,33 +62,54 @@ func (r *Record) row() Charge {
 
 // Each visits every row, and stops at the first error.
 func (l *Ledger) Each(visit func(Charge) error) error {
-	var blocks [][]byte
-	day := kv.Table(l.tables.Days.Key(uint64(l.date)))
-	err := l.tables.Disk.Keys(day, day.End(), func(key []byte) bool {
-		blocks = append(blocks, l.tables.Blocks.Named(day.NameOf(key)))
+	return l.eachAfter(l.tables.Disk, mesh.Vector{}, visit)
+}
+
+func (l *Ledger) eachAfter(disk kv.Reader, after mesh.Vector, visit func(Charge) error) error {
+	for site := range mesh.Everyone.All() {
+		if err := l.eachArchived(disk, site, after[site], visit); err != nil {
+			return err
+		}
+	}
+	for _, c := range l.recent {
+		if c.seq <= after[c.site] {
+			continue
+		}
+		if err := visit(c.Charge); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachArchived must be given the end of a block, or 0.
+func (l *Ledger) eachArchived(disk kv.Reader, site mesh.Site, after uint64, visit func(Charge) error) error {
+	var blocks []uint64
+	day := kv.Table(l.tables.Days.Key(uint64(l.date), uint64(site)))
+	err := disk.Keys(day.Key(after+1), day.End(), func(key []byte) bool {
+		blocks = append(blocks, kv.LastNumber(key))
 		return true
 	})
-	for i := 0; i <= len(blocks) && err == nil; i++ {
-		charges := l.recent
-		if i < len(blocks) {
-			charges, err = l.chargesOf(blocks[i])
-		}
-		for k := 0; k < len(charges) && err == nil; k++ {
-			err = visit(charges[k])
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		var records []*Record
+		records, err = l.tables.readBlock(disk, site, blocks[i])
+		for _, r := range between(records, 0, l.evicted[site]) {
+			if err == nil && l.has(r) {
+				err = visit(r.row())
+			}
 		}
 	}
 	return err
 }
 
-func (l *Ledger) chargesOf(key []byte) ([]Charge, error) {
-	block, err := l.tables.Disk.Get(key)
+func (t Tables) readBlock(disk kv.Reader, site mesh.Site, last uint64) ([]*Record, error) {
+	block, err := disk.Get(t.Blocks.Key(uint64(site), last))
 	if block == nil {
 		return nil, errors.Join(err, kv.Damaged("ledger", errors.New("a block of records is missing")))
 	}
-	site := mesh.Site(binary.BigEndian.Uint64(key[len(l.tables.Blocks):]) % mesh.Sites)
 	records, err := decodeBlock(site, block)
 	if err != nil {
 		return nil, kv.Damaged("ledger", err)
 	}
-	return appendCharges(nil, between(records, 0, l.evicted[site]), l.date), nil
+	return records, nil
 }

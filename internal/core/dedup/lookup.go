@@ -24,7 +24,18 @@ type rowKey struct {
 }
 
 // An ID takes five bytes of its row: its number's low byte, and its content.
+// The version that an edit made follows in the same form: each half of each number, with its place from 1 on as the low byte.
 const idBytes = 5
+
+func appendID(row []byte, low byte, r *Record) []byte {
+	row = binary.BigEndian.AppendUint32(append(row, low), r.Content)
+	if r.Made != nil {
+		for half := range byte(2 * mesh.Sites) {
+			row = binary.BigEndian.AppendUint32(append(row, half+1), uint32(r.Made[half/2]>>(half%2*32)))
+		}
+	}
+	return row
+}
 
 func rowOf(key Key) (row rowKey, low byte) {
 	colon := strings.LastIndexByte(key.ID, ':')
@@ -91,7 +102,7 @@ func (l *lookups) find(key rowKey) *row {
 func (l *lookups) note(r *Record) {
 	key, low := rowOf(r.Key)
 	if cached := l.find(key); cached != nil {
-		cached.contents = appendID(cached.contents, low, r.Content)
+		cached.contents = appendID(cached.contents, low, r)
 	}
 }
 
@@ -104,24 +115,45 @@ func (a *Archive) Lookup(key Key, content uint32, applied mesh.Vector) (known, s
 
 // Contents is like Lookup, and gives the content of each of the ID's records.
 func (a *Archive) Contents(key Key, applied mesh.Vector) (contents []uint32, sure bool) {
-	if a.recent.evicted == (mesh.Vector{}) {
-		return nil, true
-	}
-	l := &a.lookups
 	rowKey, low := rowOf(key)
-	r := l.young[rowKey]
-	if r == nil {
-		r = a.remember(rowKey)
-	}
-	if !r.read || !applied.Includes(r.atMost) {
-		return nil, false
-	}
-	for id := range slices.Chunk(r.contents, idBytes) {
+	row, sure := a.rowAtHand(rowKey, applied)
+	for id := range slices.Chunk(row, idBytes) {
 		if len(id) == idBytes && id[0] == low {
 			contents = append(contents, binary.BigEndian.Uint32(id[1:]))
 		}
 	}
-	return contents, true
+	return contents, sure
+}
+
+// Made is like Lookup, and gives Record.Made of an edit that has been applied, whether or not that has left Recent.
+func (a *Archive) Made(key Key, applied mesh.Vector) (made mesh.Vector, sure bool) {
+	for r := range a.recent.Copies(key) {
+		if r.Made != nil {
+			return *r.Made, true
+		}
+	}
+	row, sure := a.rowAtHand(rowKey{doc: key.Doc, writer: key.ID}, applied)
+	for id := range slices.Chunk(row, idBytes) {
+		if half := id[0] - 1; len(id) == idBytes && half < 2*mesh.Sites {
+			made[half/2] |= uint64(binary.BigEndian.Uint32(id[1:])) << (half % 2 * 32)
+		}
+	}
+	return made, sure
+}
+
+// rowAtHand starts to read a row that is not.
+func (a *Archive) rowAtHand(key rowKey, applied mesh.Vector) (contents []byte, sure bool) {
+	if a.recent.evicted == (mesh.Vector{}) {
+		return nil, true
+	}
+	r := a.lookups.young[key]
+	if r == nil {
+		r = a.remember(key)
+	}
+	if !r.read || !applied.Includes(r.atMost) {
+		return nil, false
+	}
+	return r.contents, true
 }
 
 func (a *Archive) remember(key rowKey) *row {

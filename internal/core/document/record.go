@@ -102,7 +102,6 @@ type record struct {
 	// It counts only until settings has the hold.
 	legalHold mesh.Vector
 	titles    titles
-	titled    []titled
 	settings  setting.Registers
 	changedMS int64 // the latest time of any edit
 	// The manifest and the open segments together hold every edit of the version.
@@ -180,7 +179,7 @@ func (r *record) proto(s session, now mesh.Instant) *pb.Document {
 		Version: pb.Numbers(r.version), Touched: pb.Numbers(r.touched), Forks: mapped(r.forks, fork.proto),
 		Manifest: r.manifest.Proto(), Weight: int64(r.weight),
 		Titles: mapped(r.titles, title.proto), ChangedUnixMilliseconds: r.changedMS,
-		Settings: r.settings.Proto(), Titled: mapped(r.titled, titled.proto),
+		Settings: r.settings.Proto(),
 	}
 	r.window.writeTo(m, s, now)
 	if r.legalHold != (mesh.Vector{}) {
@@ -199,7 +198,7 @@ func recordFrom(m *pb.Document, s session) record {
 	}
 	r.legalHold = pb.Vector(m.GetLegalHold())
 	r.titles, r.changedMS = mapped(m.GetTitles(), titleFrom), m.GetChangedUnixMilliseconds()
-	r.settings, r.titled = setting.RegistersFrom(m.GetSettings()), mapped(m.GetTitled(), titledFrom)
+	r.settings = setting.RegistersFrom(m.GetSettings())
 	if gap := m.GetGap(); gap != nil {
 		r.gap = &Gap{pb.Vector(gap.After), pb.Vector(gap.Through), gap.Text, gap.GivenUp}
 	}

@@ -26,8 +26,6 @@ const (
 	// These come before the title in its pin: the first in format 11, and the second since. No title has a control character.
 	rankedMark  = "\x01"
 	decidedMark = "\x02"
-	// titledKept is how many changes of the title a record remembers the versions of.
-	titledKept = 16
 )
 
 // TitlePin gives a document a title. It must be its edit's only pin.
@@ -35,27 +33,6 @@ func TitlePin(title string) text.Pin { return text.Pin{Kind: titleKind, Data: de
 
 // GivesTitle reports whether the edit's pin is a title.
 func (e *Edit) GivesTitle() bool { return len(e.Pins) == 1 && e.Pins[0].Kind == titleKind }
-
-// titled is the version of the text that a change of the title made.
-type titled struct {
-	tag     uint64
-	version mesh.Vector
-}
-
-func (t titled) proto() *pb.Document_Titled {
-	return &pb.Document_Titled{Tag: t.tag, Version: pb.Numbers(t.version)}
-}
-
-func titledFrom(m *pb.Document_Titled) titled { return titled{m.GetTag(), pb.Vector(m.GetVersion())} }
-
-// ShowTitle is Show for a change of the title that has been applied. For one of the latest, every site gives the same version.
-func (d *Document) ShowTitle(tag uint64) mesh.Vector {
-	newest := d.Show()
-	if i := slices.IndexFunc(d.titled, func(t titled) bool { return t.tag == tag }); i >= 0 {
-		return d.titled[i].version
-	}
-	return newest
-}
 
 // titles has one title, unless it dates from format 11 or earlier, when titles could be concurrent. It then has at most one from each site, sorted by site.
 // Such a title replaces those that its edit had seen, so the result does not depend on the order in which edits are applied.
@@ -80,10 +57,7 @@ func (r *record) summarise(e *Edit) {
 		r.replayOldTitle(e)
 		return
 	}
-	made := e.Seen
-	made[e.Site] = r.version[e.Site]
-	r.titles = titles{{site: e.Site, number: made[e.Site], text: words}}
-	r.titled = append(r.titled[max(0, len(r.titled)+1-titledKept):], titled{e.Key, made})
+	r.titles = titles{{site: e.Site, number: r.version[e.Site], text: words}}
 	r.settings = r.settings.With(setting.Register{Kind: setting.Title, Tag: e.Key})
 }
 

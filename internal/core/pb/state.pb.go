@@ -274,10 +274,8 @@ type Document struct {
 	// The latest time of any edit.
 	ChangedUnixMilliseconds int64      `protobuf:"varint,31,opt,name=changed_unix_milliseconds,json=changedUnixMilliseconds,proto3" json:"changed_unix_milliseconds,omitempty"`
 	Settings                []*Setting `protobuf:"bytes,50,rep,name=settings,proto3" json:"settings,omitempty"`
-	// The latest few, oldest first.
-	Titled        []*Document_Titled `protobuf:"bytes,51,rep,name=titled,proto3" json:"titled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
@@ -411,13 +409,6 @@ func (x *Document) GetChangedUnixMilliseconds() int64 {
 func (x *Document) GetSettings() []*Setting {
 	if x != nil {
 		return x.Settings
-	}
-	return nil
-}
-
-func (x *Document) GetTitled() []*Document_Titled {
-	if x != nil {
-		return x.Titled
 	}
 	return nil
 }
@@ -2028,59 +2019,6 @@ func (x *Document_Title) GetRank() uint64 {
 	return 0
 }
 
-// Titled is the version of the text that one change of the title made.
-type Document_Titled struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           uint64                 `protobuf:"fixed64,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	Version       []uint64               `protobuf:"varint,2,rep,packed,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Document_Titled) Reset() {
-	*x = Document_Titled{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Document_Titled) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Document_Titled) ProtoMessage() {}
-
-func (x *Document_Titled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Document_Titled.ProtoReflect.Descriptor instead.
-func (*Document_Titled) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{3, 5}
-}
-
-func (x *Document_Titled) GetTag() uint64 {
-	if x != nil {
-		return x.Tag
-	}
-	return 0
-}
-
-func (x *Document_Titled) GetVersion() []uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return nil
-}
-
 // Seen is what every later entry of one site will have seen.
 type Checkpoint_Seen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2091,7 +2029,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2041,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2075,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2087,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2127,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2139,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[31]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2190,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rimage_version\x18\x01 \x03(\x04R\fimageVersion\x12)\n" +
 	"\x05image\x18\x02 \x03(\v2\x13.quillmesh.ChunkRefR\x05image\x12&\n" +
 	"\x04tail\x18\x03 \x03(\v2\x12.quillmesh.SegmentR\x04tail\x12-\n" +
-	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xe5\b\n" +
+	"\x12replay_nanoseconds\x18\x04 \x01(\x03R\x11replayNanoseconds\"\xfb\a\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x12\x18\n" +
 	"\atouched\x18\x02 \x03(\x04R\atouched\x12\x1c\n" +
@@ -2272,8 +2210,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"legal_hold\x18\x14 \x03(\x04R\tlegalHold\x121\n" +
 	"\x06titles\x18\x1e \x03(\v2\x19.quillmesh.Document.TitleR\x06titles\x12:\n" +
 	"\x19changed_unix_milliseconds\x18\x1f \x01(\x03R\x17changedUnixMilliseconds\x12.\n" +
-	"\bsettings\x182 \x03(\v2\x12.quillmesh.SettingR\bsettings\x122\n" +
-	"\x06titled\x183 \x03(\v2\x1a.quillmesh.Document.TitledR\x06titled\x1a#\n" +
+	"\bsettings\x182 \x03(\v2\x12.quillmesh.SettingR\bsettings\x1a#\n" +
 	"\aPromise\x12\x18\n" +
 	"\aversion\x18\x01 \x03(\x04R\aversion\x1aV\n" +
 	"\tCandidate\x12\x18\n" +
@@ -2291,10 +2228,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\fR\x04text\x12\x12\n" +
-	"\x04rank\x18\x04 \x01(\x04R\x04rank\x1a4\n" +
-	"\x06Titled\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
-	"\aversion\x18\x02 \x03(\x04R\aversion\"]\n" +
+	"\x04rank\x18\x04 \x01(\x04R\x04rank\"]\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x06R\x03tag\x12\x14\n" +
@@ -2412,7 +2346,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -2442,11 +2376,10 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*Document_Fork)(nil),      // 25: quillmesh.Document.Fork
 	(*Document_Gap)(nil),       // 26: quillmesh.Document.Gap
 	(*Document_Title)(nil),     // 27: quillmesh.Document.Title
-	(*Document_Titled)(nil),    // 28: quillmesh.Document.Titled
-	(*Checkpoint_Seen)(nil),    // 29: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 30: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 31: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 32: quillmesh.View
+	(*Checkpoint_Seen)(nil),    // 28: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 29: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 30: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 31: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
@@ -2460,30 +2393,29 @@ var file_internal_core_pb_state_proto_depIdxs = []int32{
 	26, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
 	27, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
 	4,  // 10: quillmesh.Document.settings:type_name -> quillmesh.Setting
-	28, // 11: quillmesh.Document.titled:type_name -> quillmesh.Document.Titled
-	29, // 12: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
-	7,  // 13: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
-	4,  // 14: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
-	30, // 15: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
-	3,  // 16: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
-	5,  // 17: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	32, // 18: quillmesh.Snapshot.view:type_name -> quillmesh.View
-	8,  // 19: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 20: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	11, // 21: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	11, // 22: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 23: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 24: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	11, // 25: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 26: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	31, // 27: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	20, // 28: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	20, // 29: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 11: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	7,  // 12: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
+	4,  // 13: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
+	29, // 14: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	3,  // 15: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
+	5,  // 16: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
+	31, // 17: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	8,  // 18: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
+	0,  // 19: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	11, // 20: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	11, // 21: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 22: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 23: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	11, // 24: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 25: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	30, // 26: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	20, // 27: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	20, // 28: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -2498,7 +2430,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

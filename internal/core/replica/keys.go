@@ -33,7 +33,7 @@ func tablesOf(disk kv.Disk, shard mesh.Shard) tables {
 			},
 		},
 		hardState: of('c'), payloads: of('p'),
-		archive: dedup.Tables{Disk: disk, Archived: of('a'), Blocks: of('r'), Days: of('g'), IDs: of('i')},
+		archive: dedup.Tables{Disk: disk, Archived: of('a'), Blocks: of('r'), Days: of('g'), IDs: of('i'), Sums: of('u')},
 	}
 }
 

@@ -3,6 +3,7 @@ package service
 import (
 	"fmt"
 
+	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -72,7 +73,7 @@ func (set *Set) try(s *Service, c *call) *problem.Error {
 	case why != nil:
 		return s.awaitNews(c, why)
 	case same:
-		return set.answer(s, c)
+		return set.answer(s, c, edit.ID)
 	case found:
 		return s.refuse(c, errKeyReused)
 	}
@@ -117,13 +118,18 @@ func (set *Set) asEdit(s *Service, c *call) *Edit {
 }
 
 // answer is for every copy of a change that has been applied.
-func (set *Set) answer(s *Service, c *call) *problem.Error {
+func (set *Set) answer(s *Service, c *call, id string) *problem.Error {
 	a := Answer{ETag: etagOf(c.key), Value: set.Value}
 	switch d := s.state.Docs.Get(set.Doc); {
 	case set.Doc != "" && d == nil:
 		return s.refuseMissing(c, set.Doc)
 	case set.Kind == setting.Title:
-		a.Version = s.versionOf(d, d.ShowTitle(c.key))
+		made, sure := s.state.Archive.Made(dedup.Key{Doc: set.Doc, ID: id}, s.state.Applied())
+		if !sure {
+			return s.awaitNews(c, errLookingUp)
+		}
+		d.Show()
+		a.Version = s.versionOf(d, made)
 	case set.Kind == setting.Budget && !s.state.Account.BudgetBinds(pool.SpenderOf(set.Doc, "")):
 		s.steerFor(c, pool.Request{Kind: pool.AwaitBudget, Spender: pool.SpenderOf(set.Doc, "")})
 		return s.awaitNews(c, errNotAdopted)

@@ -258,6 +258,11 @@ func (m *Machine) applyEdit(d *document.Document, e *entry.Entry) {
 	if e.Request != nil || e.Duplicate {
 		tag = e
 	}
+	if e.Edit.GivesTitle() {
+		made := e.Edit.Seen
+		made[e.Edit.Site] = d.Version()[e.Edit.Site] + 1
+		e.Record.Made = &made
+	}
 	m.Docs.Apply(d, &e.Edit, tag, m)
 	if e.Edit.Asks {
 		m.Decider.Ask(d.Name(), d.Version())

@@ -59,7 +59,6 @@ type server struct {
 	members       *recent[[]member]
 	agents        *agentTotals
 	redlines      *turns.FairQueue
-	ledgerSums    *turns.FairQueue
 	docLists      *turns.PerCaller
 	lifts         *turns.PerCaller
 	keeper        *versions.Keeper
@@ -93,7 +92,6 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 	s.largestBody = s.bodies.Limit()/2 - 1
 	s.redlines = newRedlineQueue()
 	s.policy = n.Policy()
-	s.ledgerSums = turns.NewFairQueue(1)
 	s.wallsUnderWay, s.lifts = memory.NewPool(wallBytesUnderWay), turns.NewPerCaller(1)
 	s.docLists, s.keeper = turns.NewPerCaller(1), versions.NewKeeper(s.bodies)
 	s.gateway = gateway.New(ctx, debts, n.Answers(), options.Providers)

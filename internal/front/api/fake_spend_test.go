@@ -24,10 +24,6 @@ func (*fakeNode) ReportCall(context.Context, tokens.ModelCall, int64, time.Durat
 	return nil
 }
 
-func (n *fakeNode) ChargesBeside(ctx context.Context, _ string, day time.Time, visit func(tokens.Charge) error) error {
-	return n.Charges(ctx, day, visit)
-}
-
 func standInProviders(t *testing.T) gateway.Providers {
 	p, err := standin.Start(nil)
 	if err != nil {

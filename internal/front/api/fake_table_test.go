@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/ops/sheets"
+	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/ops/watch"
 	"quillmesh.dev/quillmesh/internal/ops/word"
@@ -61,7 +62,6 @@ type fake interface {
 	Pool(ctx context.Context, day time.Time) (tokens.Pool, error)
 	SetLimit(ctx context.Context, limit int64) error
 	Charges(ctx context.Context, day time.Time, visit func(tokens.Charge) error) error
-	ChargesBeside(ctx context.Context, doc string, day time.Time, visit func(tokens.Charge) error) error
 	Reserve(ctx context.Context, r tokens.Reservation) (tokens.Hold, error)
 	Release(ctx context.Context, doc, hold, owner string) error
 	Holds(ctx context.Context, query tokens.HoldQuery) (tokens.HoldPage, error)
@@ -135,10 +135,17 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 		return n.Watch(ctx, q.Doc, q.Since)
 	})
 	tokens.ChargesOp.Substitute(t, func(ctx context.Context, q tokens.LedgerQuery) (none, error) {
-		if q.Beside != "" {
-			return none{}, n.ChargesBeside(ctx, q.Beside, q.At, q.Visit)
-		}
 		return none{}, n.Charges(ctx, q.At, q.Visit)
+	})
+	tokens.SpendOp.Substitute(t, func(ctx context.Context, q tokens.SpendQuery) (spend.Page, error) {
+		return q.Page(func(day time.Time, visit func(spend.Key, spend.Charges)) error {
+			return n.Charges(ctx, day, func(charge tokens.Charge) error {
+				if key, charges, wanted := q.Row(charge, 1); wanted {
+					visit(key, charges)
+				}
+				return nil
+			})
+		})
 	})
 	tokens.ReleaseOp.Substitute(t, func(ctx context.Context, q tokens.HoldRelease) (none, error) {
 		return none{}, n.Release(ctx, q.Doc, q.Handle, q.Owner)

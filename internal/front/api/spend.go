@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"encoding/csv"
 	"net/http"
 	"slices"
@@ -11,8 +10,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quillmesh.dev/quillmesh/internal/core/setting"
-	"quillmesh.dev/quillmesh/internal/front/spend"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
+	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -23,8 +22,6 @@ const (
 	csvPage = 20_000
 	// rowBytes is about the most that a row takes in memory, of a ledger or of its sums.
 	rowBytes = 512
-	// A day's ledger that has given longLedger rows is read to its end, however late that is: another attempt would be no quicker.
-	longLedger = 10_000
 )
 
 var spendParameters = slices.Concat(dayParameters, listParameters, []parameter{
@@ -43,11 +40,14 @@ type spendAnswer struct {
 	Stale bool        `json:"stale"`
 }
 
-// spend adds up the ledgers of one document, or of all that the caller sees.
+// spend adds up the ledgers of one document, or of all.
 func (s *server) spend(c *call) error {
 	q := c.query()
 	days, format := q.number("days", 1, 1, keptDays), q.Get("format")
-	query := spend.Query{After: q.Get("after"), Limit: q.pageSize(), Until: c.req.Due().Add(-answerWithin / 2)}
+	query := tokens.SpendQuery{
+		Query: spend.Query{After: q.Get("after"), Limit: q.pageSize()},
+		Only:  spend.Key{Doc: c.doc, Agent: q.Get("agent"), Model: q.Get("model")}, Secure: s.Verifier != nil, Caller: c.who.name(),
+	}
 	if format != "" && format != "csv" && format != "json" {
 		q.refuse("format must be json or csv")
 	}
@@ -70,75 +70,41 @@ func (s *server) spend(c *call) error {
 			query.Days = append(query.Days, day.UTC())
 		}
 	}
-	ledger := s.ledgerFor(c, spend.Key{Agent: q.Get("agent"), Model: q.Get("model")})
+	query.Within = cmp.Or(time.Until(c.req.Due())-answerWithin/2, time.Nanosecond)
 	if format == "csv" {
-		return c.writeSpendCSV(query, ledger)
+		return c.writeSpendCSV(query)
 	}
-	rows, next, err := query.Page(ledger)
+	page, err := tokens.SpendOp.Do(&c.req, query)
 	if err != nil {
 		return err
 	}
-	return c.reply(spendAnswer{rows, next, query.Days, c.stale()})
+	return c.reply(spendAnswer{page.Rows, page.Next, query.Days, c.stale()})
 }
 
-// ledgerFor reads the charges that a caller sees and has asked for. Callers take turns, a day at a time.
-func (s *server) ledgerFor(c *call, only spend.Key) spend.Ledger {
-	return func(day time.Time, visit func(spend.Key, spend.Charge)) error {
-		c.req.Streaming = c.out.begun // Each further day of a file has its own time.
-		inTime, cancel := c.req.Deadline()
-		defer cancel()
-		ctx, giveUp := context.WithCancel(c.r.Context())
-		defer giveUp()
-		readToEnd, rows := context.AfterFunc(inTime, giveUp), 0
-		count := func(charge tokens.Charge) error {
-			if rows++; rows == longLedger {
-				readToEnd()
-			}
-			key := spend.Key{Doc: charge.Doc, Agent: s.agentOf(charge), Model: charge.Model}
-			wanted := (c.doc == "" || key.Doc == c.doc) && (only.Agent == "" || key.Agent == only.Agent) && (only.Model == "" || key.Model == only.Model)
-			if wanted && c.who.sees(charge.Doc) {
-				visit(key, spend.Charge{Tokens: charge.Tokens, IsMeasured: charge.Call != ""})
-			}
-			return nil
-		}
-		return s.ledgerSums.Run(ctx, c.who.name(), func() error {
-			_, err := tokens.ChargesOp.Do(s.reading(ctx), tokens.LedgerQuery{At: day, Beside: c.doc, Visit: count})
-			return err
-		})
-	}
-}
-
-// agentOf names who spent a charge's tokens. For a model call that is who made the call.
-func (s *server) agentOf(charge tokens.Charge) string {
-	if charge.Call != "" {
-		return s.spenderOf(charge.Call)
-	}
-	return s.spenderOf(charge.ID)
-}
-
-func (c *call) writeSpendCSV(query spend.Query, ledger spend.Ledger) error {
+func (c *call) writeSpendCSV(query tokens.SpendQuery) error {
 	if err := c.chargeAnswer(csvPage * rowBytes); err != nil {
 		return err
 	}
 	query.Limit = csvPage
-	rows, next, err := query.Page(ledger)
+	page, err := tokens.SpendOp.Do(&c.req, query)
 	if err != nil {
 		return err
 	}
 	c.beginFile("text/csv; charset=utf-8")
+	c.req.Streaming = true // Each further page has its own time.
 	out := csv.NewWriter(&patientWriter{w: c.w})
 	out.Write(spend.Columns)
 	for {
-		for _, row := range rows {
+		for _, row := range page.Rows {
 			out.Write(row.Cells())
 		}
 		out.Flush()
-		if next == "" || out.Error() != nil { // A failed write means that the client has gone.
+		if page.Next == "" || out.Error() != nil { // A failed write means that the client has gone.
 			return nil
 		}
 		_ = http.NewResponseController(c.w).Flush()
-		query.After, query.Until = next, time.Now().Add(answerWithin/2)
-		if rows, next, err = query.Page(ledger); err != nil {
+		query.After, query.Within = page.Next, answerWithin/2
+		if page, err = tokens.SpendOp.Do(&c.req, query); err != nil {
 			breakOff("the spend", err)
 		}
 	}

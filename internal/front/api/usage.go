@@ -5,12 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/document"
-	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/ops/spend"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
 )
 
@@ -84,29 +82,26 @@ func (s *server) spentByAgent(ctx context.Context, day time.Time) []spender {
 	return t.agents
 }
 
-// spenderOf names whoever used an ID. With security, that is the name of the only credentials that may
-// use it, whatever the client has put after that name.
-func (s *server) spenderOf(id string) string {
-	if s.Verifier != nil {
-		return auth.OwnerOf(id)
+func (s *server) readAgents(day time.Time) (spent map[string]int64, _ error) {
+	spent = map[string]int64{}
+	query := tokens.SpendQuery{Query: spend.Query{Days: []time.Time{day}, By: spend.Grouping{Agent: true}, Limit: csvPage}, Secure: s.Verifier != nil}
+	for {
+		page, err := tokens.SpendOp.Do(s.reading(s.life), query)
+		for _, row := range page.Rows {
+			if len(spent) >= countedAgents {
+				row.Agent = ""
+			}
+			spent[row.Agent] += row.Tokens
+		}
+		if query.After = page.Next; page.Next == "" {
+			return spent, err
+		}
 	}
-	// A client adds "/<run>" to its name, to count afresh each time it starts.
-	if name, _, hasRun := strings.Cut(id, "/"); hasRun {
-		return name
-	}
-	return document.WriterOf(id)
 }
 
 func (s *server) sumAgents(day time.Time) {
-	began, spent := time.Now(), map[string]int64{}
-	_, err := tokens.ChargesOp.Do(s.reading(s.life), tokens.LedgerQuery{At: day, Visit: func(charge tokens.Charge) error {
-		name := s.agentOf(charge)
-		if _, known := spent[name]; !known && len(spent) >= countedAgents {
-			name = ""
-		}
-		spent[name] += charge.Tokens
-		return nil
-	}})
+	began := time.Now()
+	spent, err := s.readAgents(day)
 	var agents []spender
 	for name, tokens := range spent {
 		agents = append(agents, spender{name, tokens})

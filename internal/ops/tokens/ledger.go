@@ -41,23 +41,18 @@ var (
 
 // LedgerQuery asks for the charges of one day.
 type LedgerQuery struct {
-	At     time.Time // in that day; zero for today
-	Beside string    // if set, only the documents in the same shard as this one
-	Visit  func(Charge) error
+	At    time.Time // in that day; zero for today
+	Visit func(Charge) error
 }
 
 // Charges stops at Visit's first error, and takes as long as the ledger needs. It checks first that
 // every shard can answer, but may still fail part-way: the caller must then break off its response.
 func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
-	wanted := placement.All
-	if q.Beside != "" {
-		wanted = placement.Set(0).With(mesh.ShardOf(q.Beside))
-	}
 	day, err := o.dayAt(q.At)
 	if err != nil {
 		return err
 	}
-	parts := node.Everywhere(ctx, o.node, methodLedger, func(shards placement.Set) dayOf { return dayOf{shards & wanted, day} })
+	parts := node.Everywhere(ctx, o.node, methodLedger, func(shards placement.Set) dayOf { return dayOf{shards, day} })
 	defer func() {
 		for _, p := range parts {
 			if p.Err == nil {
@@ -113,11 +108,23 @@ type shardLedger struct {
 	host *loop.Host
 }
 
-func (o *Ops) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
-	shards, err := node.EachHere(o.node, q.Shards, func(_ mesh.Shard, h *loop.Host) (shardLedger, error) {
+// checkWhole takes the error with which a reading of the ledger ended.
+func (l shardLedger) checkWhole(err error) error {
+	if err = cmp.Or(err, l.host.Err()); err != nil {
+		return problem.New(problem.Recovering, "this site could not finish reading its ledger (%v): ask again, at any site", err)
+	}
+	return nil
+}
+
+func (o *Ops) ledgersOf(ctx context.Context, q dayOf) ([]shardLedger, error) {
+	return node.EachHere(o.node, q.Shards, func(_ mesh.Shard, h *loop.Host) (shardLedger, error) {
 		a, err := h.Call(ctx, &replica.Ledger{Day: q.Day})
 		return shardLedger{a.Charges, h}, err
 	})
+}
+
+func (o *Ops) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
+	shards, err := o.ledgersOf(ctx, q)
 	if err != nil {
 		return 0, err
 	}
@@ -152,8 +159,8 @@ func (l *ledger) read(ctx context.Context, shards []shardLedger) (err error) {
 			}
 			return err
 		})
-		if err = cmp.Or(err, shard.host.Err()); err != nil {
-			return problem.New(problem.Recovering, "this site could not finish reading its ledger (%v): ask again, at any site", err)
+		if err := shard.checkWhole(err); err != nil {
+			return err
 		}
 	}
 	l.hand(ctx, rows)

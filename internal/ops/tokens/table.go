@@ -9,6 +9,7 @@ import (
 var (
 	PoolOp    = dispatch.Declare(dispatch.Reads, (*Ops).Pool)
 	ChargesOp = dispatch.Declare(dispatch.Reads, dispatch.NoAnswer((*Ops).Charges)).InOwnTime()
+	SpendOp   = dispatch.Declare(dispatch.Reads, (*Ops).Spend)
 
 	// ReserveOp holds tokens, as durably as an edit. It counts the holder's other holds and then has its full wait, and a client that hangs up stays counted meanwhile.
 	ReserveOp = dispatch.AtHost(20, dispatch.Changes, func(q Reservation) string { return q.Doc }, (*Ops).reserveHere).Outlasting()
@@ -25,4 +26,5 @@ var (
 	methodUsage    = node.Declare(21, (*Ops).usageHere)
 	methodHolds    = node.Declare(22, (*Ops).holdsHere)
 	methodCallStep = node.Declare(60, (*Ops).callStepHere)
+	methodSpend    = node.Declare(67, (*Ops).spendHere)
 )

@@ -57,17 +57,17 @@ func (r Row) Cells() []string {
 	return cells
 }
 
-// Charge is what one row of a ledger cost.
-type Charge struct {
-	Tokens     int64
-	IsMeasured bool // by the gateway
+// Charges is what some rows of a ledger cost.
+type Charges struct {
+	Tokens, Count int64
+	AreMeasured   bool // by the gateway
 }
 
 // Ledger visits one day's charges.
-type Ledger func(day time.Time, visit func(Key, Charge)) error
+type Ledger func(day time.Time, visit func(Key, Charges)) error
 
 // Grouping says which fields of a Key tell rows apart. Days always do.
-type Grouping struct{ doc, agent, model bool }
+type Grouping struct{ Doc, Agent, Model bool }
 
 // ParseGrouping reads a list such as "doc,agent". The empty list groups by everything.
 func ParseGrouping(list string) (g Grouping, err error) {
@@ -75,11 +75,11 @@ func ParseGrouping(list string) (g Grouping, err error) {
 		switch name {
 		case "day":
 		case "doc":
-			g.doc = true
+			g.Doc = true
 		case "agent":
-			g.agent = true
+			g.Agent = true
 		case "model":
-			g.model = true
+			g.Model = true
 		default:
 			return g, problem.New(problem.BadRequest, "by must be some of day, doc, agent and model, with commas between them")
 		}
@@ -88,13 +88,13 @@ func ParseGrouping(list string) (g Grouping, err error) {
 }
 
 func (g Grouping) of(key Key) (grouped Key) {
-	if g.doc {
+	if g.Doc {
 		grouped.Doc = key.Doc
 	}
-	if g.agent {
+	if g.Agent {
 		grouped.Agent = key.Agent
 	}
-	if g.model {
+	if g.Model {
 		grouped.Model = key.Model
 	}
 	return grouped
@@ -102,43 +102,89 @@ func (g Grouping) of(key Key) (grouped Key) {
 
 // Query asks for a page of rows.
 type Query struct {
-	Days  []time.Time // in order
-	By    Grouping
-	After string // the next of the page before
-	Limit int
-	Until time.Time // if set, a page ends with the first day that is added up after this, however few rows it has
+	Days   []time.Time // in order
+	By     Grouping
+	After  string // the next of the page before
+	Limit  int
+	Within time.Duration // if set, a page ends with the first day that is added up later than this, however few rows it has
 }
 
-// Page returns rows in order of day and key, and where the next page begins if there is one.
-// Its memory follows the limit, however many rows the ledgers have.
-func (q Query) Page(ledger Ledger) (rows []Row, next string, err error) {
+// Page is rows in order of day and key, and where the next page begins if there is one.
+type Page struct {
+	Rows []Row
+	Next string
+}
+
+// Page takes memory that follows the limit, however many rows the ledgers have.
+func (q Query) Page(ledger Ledger) (Page, error) {
+	began := time.Now()
 	after, err := parseCursor(q.After)
 	if err != nil {
-		return nil, "", err
+		return Page{}, err
 	}
+	var rows []Row
 	for i, day := range q.Days {
 		if day.Before(after.Day) {
 			continue
 		}
 		sums := firstRows{wanted: q.Limit + 1 - len(rows), rows: map[Key]Row{}}
-		err := ledger(day, func(key Key, charge Charge) {
+		err := ledger(day, func(key Key, charges Charges) {
 			key = q.By.of(key)
 			if day.After(after.Day) || key.compare(after.Key) > 0 {
-				sums.add(day, key, charge)
+				sums.add(day, key, charges)
 			}
 		})
 		if err != nil {
-			return nil, "", err
+			return Page{}, err
 		}
 		rows = append(rows, sums.sorted()...)
 		if len(rows) > q.Limit {
-			return rows[:q.Limit], cursorAt(rows[q.Limit-1]), nil
+			return q.full(rows), nil
 		}
-		if i+1 < len(q.Days) && !q.Until.IsZero() && time.Now().After(q.Until) {
-			return rows, cursorAt(Row{Day: day.Add(time.Nanosecond)}), nil // After all of this day's rows, and before the next day's.
+		if i+1 < len(q.Days) && q.Within != 0 && time.Since(began) > q.Within {
+			return Page{rows, cursorAt(Row{Day: day.Add(time.Nanosecond)})}, nil // After all of this day's rows, and before the next day's.
 		}
 	}
-	return rows, "", nil
+	return Page{Rows: rows}, nil
+}
+
+func (q Query) full(rows []Row) Page { return Page{rows[:q.Limit], cursorAt(rows[q.Limit-1])} }
+
+// Merge adds up the query's pages of different ledgers. It ends where the first of them does, since a later row may lack a part.
+func (q Query) Merge(pages []Page) (merged Page, _ error) {
+	var rows []Row
+	var last Row
+	for _, p := range pages {
+		rows = append(rows, p.Rows...)
+		end, err := parseCursor(p.Next)
+		if err != nil {
+			return Page{}, err
+		}
+		if p.Next != "" && (merged.Next == "" || inOrder(end, last) < 0) {
+			merged.Next, last = p.Next, end
+		}
+	}
+	slices.SortFunc(rows, inOrder)
+	for _, row := range rows {
+		n := len(merged.Rows)
+		switch {
+		case merged.Next != "" && inOrder(row, last) > 0:
+		case n > 0 && inOrder(row, merged.Rows[n-1]) == 0:
+			merged.Rows[n-1] = row.plus(merged.Rows[n-1])
+		default:
+			merged.Rows = append(merged.Rows, row)
+		}
+	}
+	if len(merged.Rows) > q.Limit {
+		return q.full(merged.Rows), nil
+	}
+	return merged, nil
+}
+
+func inOrder(a, b Row) int { return cmp.Or(a.Day.Compare(b.Day), a.compare(b.Key)) }
+
+func (r Row) plus(o Row) Row {
+	return Row{r.Day, r.Key, r.Tokens + o.Tokens, r.Charges + o.Charges, r.Measured + o.Measured, r.Declared + o.Declared}
 }
 
 // firstRows adds up the rows with the lowest keys, and forgets the others as it goes.
@@ -148,18 +194,17 @@ type firstRows struct {
 	highest *Key // that can still be among them, once some have been forgotten
 }
 
-func (f *firstRows) add(day time.Time, key Key, charge Charge) {
+func (f *firstRows) add(day time.Time, key Key, charges Charges) {
 	if f.highest != nil && key.compare(*f.highest) > 0 {
 		return
 	}
-	row := f.rows[key]
-	row.Day, row.Key, row.Tokens, row.Charges = day, key, row.Tokens+charge.Tokens, row.Charges+1
-	if charge.IsMeasured {
-		row.Measured += charge.Tokens
+	row := Row{Day: day, Key: key, Tokens: charges.Tokens, Charges: charges.Count}
+	if charges.AreMeasured {
+		row.Measured = charges.Tokens
 	} else {
-		row.Declared += charge.Tokens
+		row.Declared = charges.Tokens
 	}
-	f.rows[key] = row
+	f.rows[key] = row.plus(f.rows[key])
 	if len(f.rows) > 2*f.wanted {
 		highest := f.sorted()[f.wanted-1].Key
 		maps.DeleteFunc(f.rows, func(key Key, _ Row) bool { return key.compare(highest) > 0 })

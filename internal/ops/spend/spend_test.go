@@ -8,19 +8,39 @@ import (
 	"time"
 )
 
+// pageOfThreeNodes deals a ledger out unevenly. One of the nodes is out of time after every day.
+func pageOfThreeNodes(q Query, ledger Ledger) Page {
+	var pages []Page
+	for node, within := range []time.Duration{0, -1, 0} {
+		q.Within = within
+		page, _ := q.Page(func(day time.Time, visit func(Key, Charges)) error {
+			dealt := 0
+			return ledger(day, func(key Key, charges Charges) {
+				if dealt++; min(dealt%100, 2) == node {
+					visit(key, charges)
+				}
+			})
+		})
+		pages = append(pages, page)
+	}
+	merged, _ := q.Merge(pages)
+	return merged
+}
+
 func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
-	ledger := func(day time.Time, visit func(Key, Charge)) error {
+	ledger := func(day time.Time, visit func(Key, Charges)) error {
 		random := rand.New(rand.NewPCG(uint64(day.Unix()), 0))
 		for range 2000 {
 			key := Key{fmt.Sprint("d", random.IntN(9)), fmt.Sprint("a", random.IntN(5)), []string{"", "m"}[random.IntN(2)]}
-			visit(key, Charge{3, key.Model != ""})
+			visit(key, Charges{3, 1, key.Model != ""})
 		}
 		return nil
 	}
 	for by, perDay := range map[string]int{"day": 1, "model": 2, "doc,agent": 45} {
 		grouping, _ := ParseGrouping(by)
-		whole, next, _ := Query{Days: days, By: grouping, Limit: 1000}.Page(ledger)
+		all, _ := Query{Days: days, By: grouping, Limit: 1000}.Page(ledger)
+		whole, next := all.Rows, all.Next
 		var tokens int64
 		for _, row := range whole {
 			tokens += row.Tokens
@@ -31,9 +51,8 @@ func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 		for _, limit := range []int{1, 2, 7, 45} {
 			var paged []Row
 			for q := (Query{Days: days, By: grouping, Limit: limit}); len(paged) == 0 || q.After != ""; {
-				var rows []Row
-				rows, q.After, _ = q.Page(ledger)
-				paged = append(paged, rows...)
+				page := pageOfThreeNodes(q, ledger)
+				paged, q.After = append(paged, page.Rows...), page.Next
 			}
 			if !slices.Equal(paged, whole) {
 				t.Errorf("by %s, in pages of %d: %v, want %v", by, limit, paged, whole)
@@ -44,17 +63,16 @@ func TestPagesOfAnySizeAddUpToTheSameRows(t *testing.T) {
 
 func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 	days := []time.Time{time.Unix(0, 0).UTC(), time.Unix(60, 0).UTC(), time.Unix(120, 0).UTC()}
-	ledger := func(day time.Time, visit func(Key, Charge)) error {
+	ledger := func(day time.Time, visit func(Key, Charges)) error {
 		if day != days[1] {
-			visit(Key{}, Charge{Tokens: 3})
+			visit(Key{}, Charges{Tokens: 3, Count: 1})
 		}
 		return nil
 	}
 	var pages [][]Row
-	for q := (Query{Days: days, Limit: 1000, Until: days[0]}); len(pages) == 0 || q.After != "" && len(pages) < 9; {
-		var rows []Row
-		rows, q.After, _ = q.Page(ledger)
-		pages = append(pages, rows)
+	for q := (Query{Days: days, Limit: 1000, Within: -1}); len(pages) == 0 || q.After != "" && len(pages) < 9; {
+		page, _ := q.Page(ledger)
+		pages, q.After = append(pages, page.Rows), page.Next
 	}
 	want := [][]Row{{{days[0], Key{}, 3, 1, 0, 3}}, nil, {{days[2], Key{}, 3, 1, 0, 3}}}
 	if !slices.EqualFunc(pages, want, slices.Equal) {
@@ -63,13 +81,14 @@ func TestAPageThatIsOutOfTimeEndsWithItsDay(t *testing.T) {
 }
 
 func TestARowKeepsMeasuredTokensApartFromDeclaredOnes(t *testing.T) {
-	ledger := func(_ time.Time, visit func(Key, Charge)) error {
-		visit(Key{Agent: "a", Model: "m"}, Charge{500, true})
-		visit(Key{Agent: "a"}, Charge{20, true}) // A call need not name its model.
-		visit(Key{Agent: "a"}, Charge{1, false})
+	ledger := func(_ time.Time, visit func(Key, Charges)) error {
+		visit(Key{Agent: "a", Model: "m"}, Charges{500, 1, true})
+		visit(Key{Agent: "a"}, Charges{20, 1, true}) // A call need not name its model.
+		visit(Key{Agent: "a"}, Charges{1, 1, false})
 		return nil
 	}
-	rows, _, _ := Query{Days: []time.Time{time.Unix(0, 0).UTC()}, By: Grouping{agent: true}, Limit: 10}.Page(ledger)
+	page, _ := Query{Days: []time.Time{time.Unix(0, 0).UTC()}, By: Grouping{Agent: true}, Limit: 10}.Page(ledger)
+	rows := page.Rows
 	if want := []string{"1970-01-01T00:00:00Z", "", "a", "", "521", "3", "520", "1"}; len(rows) != 1 || !slices.Equal(rows[0].Cells(), want) {
 		t.Errorf("the rows are %v, want %v", rows, want)
 	}

@@ -1,0 +1,103 @@
+package tokens
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/dedup"
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/ops/spend"
+)
+
+// SpendQuery asks for a page of the sums of some days' charges.
+type SpendQuery struct {
+	spend.Query
+	Only   spend.Key // a charge must match those of its fields that are set
+	Secure bool      // an ID begins with its credential's name
+	Caller string    // for taking turns
+}
+
+// Row gives the row of the report that some charges belong to, and whether the query wants it.
+func (q SpendQuery) Row(charge Charge, count int64) (key spend.Key, sum spend.Charges, wanted bool) {
+	key = spend.Key{Doc: charge.Doc, Agent: SpenderOf(cmp.Or(charge.Call, charge.ID), q.Secure), Model: charge.Model}
+	only := spend.Key{Doc: cmp.Or(q.Only.Doc, key.Doc), Agent: cmp.Or(q.Only.Agent, key.Agent), Model: cmp.Or(q.Only.Model, key.Model)}
+	return key, spend.Charges{Tokens: charge.Tokens, Count: count, AreMeasured: charge.Call != ""}, key == only
+}
+
+// SpenderOf names whoever used an ID. With security, that is the name of the only credentials that may
+// use it, whatever the client has put after that name. It reads no further than the ID's stem, which is all that a dedup.Sum keeps.
+func SpenderOf(id string, secure bool) string {
+	if secure {
+		return auth.OwnerOf(id)
+	}
+	// A client adds "/<run>" to its name, to count afresh each time it starts.
+	if name, _, hasRun := strings.Cut(id, "/"); hasRun {
+		return name
+	}
+	return document.WriterOf(id)
+}
+
+// Spend has each node of the site make the page for its own shards. So it takes one round trip, however many days and charges there are.
+func (o *Ops) Spend(ctx context.Context, q SpendQuery) (spend.Page, error) {
+	if q.Only.Doc != "" {
+		shard := mesh.ShardOf(q.Only.Doc)
+		return methodSpend.On(ctx, o.node, shard, spendOf{placement.Set(0).With(shard), q})
+	}
+	var pages []spend.Page
+	for _, p := range node.Everywhere(ctx, o.node, methodSpend, func(shards placement.Set) spendOf { return spendOf{shards, q} }) {
+		if p.Err != nil {
+			return spend.Page{}, p.Err
+		}
+		pages = append(pages, p.Answer)
+	}
+	return q.Merge(pages)
+}
+
+type spendOf struct {
+	Shards placement.Set
+	SpendQuery
+}
+
+// spendHere has callers take turns, a day at a time.
+func (o *Ops) spendHere(ctx context.Context, q spendOf) (spend.Page, error) {
+	return q.Page(func(at time.Time, visit func(spend.Key, spend.Charges)) error {
+		day, err := o.dayAt(at)
+		if err != nil {
+			return err
+		}
+		count := func(sum dedup.Sum) error {
+			if key, charges, wanted := q.Row(chargeOf(sum.Charge), sum.Count); wanted {
+				visit(key, charges)
+			}
+			return ctx.Err()
+		}
+		return o.sums.Run(ctx, q.Caller, func() error {
+			ledgers, err := o.ledgersOf(ctx, dayOf{q.Shards, day})
+			for i := 0; i < len(ledgers) && err == nil; i++ {
+				err = ledgers[i].sum(ctx, day, count)
+			}
+			return err
+		})
+	})
+}
+
+func (l shardLedger) sum(ctx context.Context, day pool.Day, visit func(dedup.Sum) error) error {
+	err := l.Sums(visit)
+	for errors.Is(err, dedup.ErrOvertaken) {
+		newer, refusal := l.host.Call(ctx, &replica.Ledger{Day: day})
+		if refusal != nil {
+			return refusal
+		}
+		err = newer.Charges.Sums(visit)
+	}
+	return l.checkWhole(err)
+}
