@@ -65,7 +65,11 @@ func NewLimiter(listener net.Listener, slots int, idleAfter time.Duration) *Limi
 func (l *Limiter) Attach(server *http.Server) {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := r.Context().Value(connKey{}).(*trackedConn)
+		c, _ := r.Context().Value(connKey{}).(*trackedConn)
+		if c == nil { // It came by another listener.
+			next.ServeHTTP(w, r)
+			return
+		}
 		leave, kept, known := c.account.enter(r)
 		if leave == nil {
 			panic(http.ErrAbortHandler) // An answer could be left unread.
