@@ -31,7 +31,7 @@ A reader takes the sums, the blocks beyond them and the records in memory. So it
 
 Rows used to travel to the asking node, 4,096 for each round trip, after another to open each day's ledger, and all while the caller held the node's one turn.
 Now each node makes the whole page for its own shards, and the asking node merges them up to where the first one ends. No turn is held across a link.
-SPENDFIG
+With the link cut and 36,000 charges, two fresh pages of a week took 1.15 s together, and 20 readers at once were all answered. A day of millions of charges was not timed.
 
 ## Tests
 `TestTheSumsAreThoseOfTheRowsAndDoNotGrowWithThem`, `TestSpendIsExactThroughRacingCopiesACutLinkAndARefill` and `TestSpendIsAnsweredInTimeHoweverSlowTheNeighbours`. The simulator holds the sums against the rows at the end of every run.

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ func (c Charge) Alike() Charge {
 		return Charge{Doc: c.Doc, ID: stemOf(c.ID)}
 	}
 	id := strings.LastIndexByte(c.Debt, '\n') + 1 // The document and the owner come first.
-	return Charge{Debt: c.Debt[:id] + stemOf(c.Debt[id:]), Model: c.Model}
+	return Charge{Debt: c.Debt[:id] + cmp.Or(stemOf(c.Debt[id:]), c.Debt[id:]), Model: c.Model}
 }
 
 func (t Tables) summedKey() []byte { return t.Archived.Key(2) }
