@@ -3,6 +3,7 @@ package dedup
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
@@ -210,12 +211,36 @@ func (t Tables) addBlock(batch *kv.Batch, records []*Record) {
 	}
 }
 
-func decodeBlock(site mesh.Site, block []byte) ([]*Record, error) {
+func uncompress(block []byte) ([]byte, error) {
 	const largest = 1 << 28
 	if size, err := s2.DecodedLen(block); err != nil || size > largest {
 		return nil, wire.ErrMalformed
 	}
-	data, err := s2.Decode(nil, block)
+	return s2.Decode(nil, block)
+}
+
+// skimBlock is decodeBlock with no allocation for each record, since every edit's passes through here. Visit must not keep the record.
+func skimBlock(block []byte, visit func(*Record)) error {
+	data, err := uncompress(block)
+	if err != nil {
+		return err
+	}
+	rd := wire.NewReader(data)
+	inPlace := func() string {
+		b := rd.Bytes() // Nothing writes to data again.
+		return unsafe.String(unsafe.SliceData(b), len(b))
+	}
+	var r Record
+	for range rd.Count() {
+		if r.readNext(rd, inPlace); rd.Err() == nil {
+			visit(&r)
+		}
+	}
+	return rd.End()
+}
+
+func decodeBlock(site mesh.Site, block []byte) ([]*Record, error) {
+	data, err := uncompress(block)
 	if err != nil {
 		return nil, err
 	}

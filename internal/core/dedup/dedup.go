@@ -227,22 +227,26 @@ func writeRecords(w *wire.Writer, records []*Record) {
 
 func readRecords(rd *wire.Reader, site mesh.Site) []*Record {
 	records := make([]*Record, rd.Count())
-	previous := &Record{}
+	r := Record{Site: site, applied: true}
 	for i := range records {
-		r := &Record{Key: Key{Doc: previous.Doc}, Site: site, Seq: previous.Seq + rd.Uint(), applied: true}
-		if rd.Bool() {
-			r.Doc = rd.Text()
-		}
-		r.ID, r.Content = rd.Text(), rd.Fixed32()
-		flags := rd.Byte()
-		r.pays, r.Op = flags&flagPays != 0, pool.DecodeOp(rd)
-		if flags&flagMade != 0 {
-			r.Made = new(rd.Vector())
-		}
-		if rd.Err() != nil {
+		if r.readNext(rd, rd.Text); rd.Err() != nil {
 			return nil
 		}
-		records[i], previous = r, r
+		records[i] = new(r)
 	}
 	return records
+}
+
+// readNext makes a record into the one that was written after it.
+func (r *Record) readNext(rd *wire.Reader, readText func() string) {
+	r.Seq += rd.Uint()
+	if rd.Bool() {
+		r.Doc = readText()
+	}
+	r.ID, r.Content = readText(), rd.Fixed32()
+	flags := rd.Byte()
+	r.pays, r.Op, r.Made = flags&flagPays != 0, pool.DecodeOp(rd), nil
+	if flags&flagMade != 0 {
+		r.Made = new(rd.Vector())
+	}
 }

@@ -99,15 +99,13 @@ func (t Tables) sumBlocks(summed mesh.Vector, site mesh.Site, through uint64, en
 	added := map[dayOf]total{}
 	var damage error
 	err := t.Disk.Scan(t.Blocks.Key(uint64(site), summed[site]+1), t.Blocks.Key(uint64(site), through+1), func(key, block []byte) bool {
-		var records []*Record
-		records, damage = decodeBlock(site, block)
-		for _, r := range records {
-			if r.IsCharged() {
+		damage = skimBlock(block, func(r *Record) {
+			if enough--; r.IsCharged() {
 				of := dayOf{r.Op.Day.Date(), r.row().Alike()}
 				added[of] = added[of].plus(total{r.Op.Tokens, 1})
 			}
-		}
-		if enough -= len(records); enough <= 0 {
+		})
+		if enough <= 0 {
 			through = kv.LastNumber(key)
 		}
 		return damage == nil && enough > 0
