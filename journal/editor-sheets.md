@@ -33,6 +33,19 @@ A line that gets another mark says what the page took it for, and the server car
 
 **A run of keys joins paragraphs at most once.** Undo finds the LF to give a mark back to by its ID. With two joins in one step, two hidden LFs could have the same ID after a redo.
 
+## Two copies of the rules
+
+Neither can go. The page must show a key at once and undo it with no connection, and agents need the cluster's. Compiling the Go to WebAssembly would put megabytes before the first screen; we did not try it.
+So a test takes random steps by both, in twin documents. Recorded cases would have had to be made again after each change to either side.
+
+Its first 1,600 steps found two faults, both in the cluster's copy. A replacement from a line's start into a table's first cell took that cell out of the table. A copied table of one cell was no table if it was pasted within a line.
+These differences are meant, and the test leaves them out:
+
+- The editor spares the ends of cells, pastes cells into cells, and ends the paragraph before a pasted table. A program gets just the characters that it names.
+- A clause whose words alone are cut in the editor takes its ID along.
+- A program's copy of words that it also deletes is a move.
+- A plain patch that joins lines goes by the rule for rewrites, which compares words. The editor's keys are like a patch with a slice.
+
 ## What failed
 
 - Firefox drops a type of our own from the clipboard. Hidden words used to travel in an attribute of the HTML, where any program could read them. The HTML now says only where the slice is, and the page that pastes fetches it.

@@ -98,6 +98,14 @@ class Lawyer {
     await this.person.indicates("saved");
   }
 
+  assertSame<T>(actual: T, expected: T, law: string): void {
+    try {
+      assert.deepEqual(actual, expected);
+    } catch (error) {
+      assert.fail(`${law}: ${this.story.join(" ")}\n${(error as Error).message}`);
+    }
+  }
+
   private pick<T>(all: T[]): T {
     return all[this.random.below(all.length)];
   }
@@ -160,6 +168,25 @@ class Lawyer {
   }
 }
 
+/** Types a new letter at one random place after another, until `work` is done, and gives those letters. */
+async function typeMeanwhile(person: Person, random: Random, work: Promise<void>): Promise<string[]> {
+  const letters: string[] = [];
+  const putCursor = (place: number) => {
+    const walker = document.createTreeWalker(document.querySelector(".ProseMirror")!, NodeFilter.SHOW_TEXT);
+    const nodes: Text[] = [];
+    while (walker.nextNode()) if (!walker.currentNode.parentElement!.closest(".ProseMirror-widget")) nodes.push(walker.currentNode as Text);
+    const node = nodes[place % nodes.length];
+    getSelection()!.collapse(node, Math.floor(place / nodes.length) % (node.length + 1));
+    document.dispatchEvent(new Event("selectionchange"));
+  };
+  do {
+    await person.page.evaluate(putCursor, random.below(1e6));
+    letters.push(String.fromCharCode(0x4e00 + letters.length));
+    await person.page.keyboard.insertText(letters.at(-1)!);
+  } while (await Promise.race([work.then(() => false), pause(random.below(300)).then(() => true)]));
+  return letters;
+}
+
 describe("random work", () => {
   const first = Number(process.env.SEED ?? 1);
   for (let seed = first; seed < first + Number(process.env.SEEDS ?? 4); seed++) {
@@ -170,13 +197,7 @@ describe("random work", () => {
       t.after(() => person.computer.close());
       await person.open(`${url}/d/${doc}`);
       const ada = new Lawyer(person, random);
-      const same = <T>(actual: T, expected: T, law: string) => {
-        try {
-          assert.deepEqual(actual, expected);
-        } catch (error) {
-          assert.fail(`${law}: ${ada.story.join(" ")}\n${(error as Error).message}`);
-        }
-      };
+      const same = ada.assertSame.bind(ada);
 
       const start = await sheetOf(doc);
       for (let n = 0; n < actsPerSeed; n++) await ada.act();
@@ -213,6 +234,41 @@ describe("random work", () => {
       ];
       same(spared, [start.text, places.length, start.notes, []], "undo beside a colleague");
       same(person.troubles, [], "the page had trouble");
+    });
+
+    test(`beside a colleague who types is undone without loss to either (seed ${seed})`, async (t) => {
+      const [doc, [here, , far]] = [`beside-${seed}`, cluster.sites];
+      await createContract(doc);
+      const people = await Promise.all([Person.arrive(browser, "Ada"), Person.arrive(browser, "Bo")]);
+      t.after(() => Promise.all(people.map(({ computer }) => computer.close())));
+      const start = await sheetOf(doc);
+      await far.client.read(doc, { fresh: true });
+      await Promise.all([here, far].map(({ url }, i) => people[i].open(`${url}/d/${doc}`)));
+      const ada = new Lawyer(people[0], new Random(-seed));
+      const work = async () => {
+        for (let n = 0; n < actsPerSeed; n++) await ada.act();
+        await ada.travel("Control+z");
+      };
+      const letters = await typeMeanwhile(people[1], new Random(seed), work());
+      await people[1].indicates("saved");
+
+      const end = await sheetOf(doc);
+      const hisLetters = /[\u4e00-\u9fff]/g;
+      ada.assertSame(end.text.match(hisLetters)!.toSorted(), letters, "each of his letters is there once");
+      ada.assertSame(end.text.replace(hisLetters, ""), start.text, "undo");
+      const ids = [...Object.keys(end.kinds ?? {}), ...end.listed.map((item) => item.split(" ")[0])];
+      ada.assertSame(
+        Object.entries(start.kinds!).filter(([id]) => !ids.includes(id)),
+        [],
+        "an object has vanished",
+      );
+      const drawn = ({ page }: Person) => page.$$eval(".ProseMirror :is(tr, p)", (all) => all.map((line) => line.textContent));
+      await eventually(async () => ada.assertSame(await drawn(people[0]), await drawn(people[1]), "both pages show the same"));
+      ada.assertSame(
+        people.flatMap(({ troubles }) => troubles),
+        [],
+        "a page had trouble",
+      );
     });
   }
 });

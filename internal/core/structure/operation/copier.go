@@ -106,7 +106,11 @@ func (p *planner) pathsFor(x *paste, lines []sheet.Paragraph, isCopy bool) (enco
 	for i, line := range lines {
 		paths[i] = vocab.PathOf(line.Props())
 	}
-	shared, into := grid.SharedDepth(paths), x.into
+	all := paths
+	if x.first > x.from { // Its first line has joined the one that was there, but still says whether a table was copied whole.
+		all = append(slices.Clip(paths), vocab.PathOf(x.Open().ParagraphAt(0).Props()))
+	}
+	shared, into := grid.SharedDepth(all), x.into
 	table := innermost(into, grid.Table)
 	areRows := x.atRow && !x.isForeign && table != grid.Container{} &&
 		!slices.ContainsFunc(paths, func(path []grid.Container) bool { return len(path) <= shared || path[shared] != table })

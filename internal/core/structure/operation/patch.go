@@ -131,6 +131,9 @@ func (p *planner) paste(x *paste, deleted int, c *copier) {
 	}
 	head, tail := p.lineAt(from), p.lineAt(to)
 	keepsHead, keepsTail := from > head.From, to < tail.To || to == tail.From
+	if !keepsHead && head.Props().Get(vocab.PathKey) != tail.Props().Get(vocab.PathKey) {
+		head = tail // The first line goes whole, and must not take the last out of its cell.
+	}
 	x.into, x.first = vocab.PathOf(head.Props()), from
 	x.atRow = !keepsHead && (from == 0 || innermost(vocab.PathOf(p.lineAt(from-1).Props()), grid.Row) != innermost(x.into, grid.Row))
 	if !x.hasMarks {

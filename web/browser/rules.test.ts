@@ -1,0 +1,164 @@
+// The page works out what a key, a paste or a table command does, since it must work with no connection. The cluster has the same
+// rules, for other programs. So each random step is taken in one document by the editor, and in its twin through the API.
+//
+// SEED=n starts from another seed, and SEEDS=n runs so many.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import type { Edit } from "../src/client/protocol";
+import { hasOneLook } from "../src/structure/characters";
+import { pathsIn } from "../src/structure/clip";
+import { sharedDepth } from "../src/structure/path";
+import type { Paragraph } from "../src/structure/protocol";
+import type { TableCommand } from "../src/structure/tables";
+import { general } from "../src/sync/statement";
+import { overlaps, type Range, touches } from "../src/view/positions";
+import { Random } from "../test/model";
+import { type BareEditor, openBare } from "./bare-editor";
+import { type Cluster, startCluster } from "./cluster";
+import { wordFile } from "./word-file";
+
+let cluster: Cluster;
+
+before(async () => (cluster = await startCluster("--size=2000")));
+after(() => cluster?.stop());
+
+const stepsPerSeed = 8;
+
+const run = (words: string, look = "") => `<w:r><w:rPr>${look}</w:rPr><w:t xml:space="preserve">${words}</w:t></w:r>`;
+const line = (content: string, align = "left") => `<w:p><w:pPr><w:jc w:val="${align}"/></w:pPr>${content}</w:p>`;
+const row = (...cells: string[]) => `<w:tr>${cells.map((cell) => `<w:tc>${cell}</w:tc>`).join("")}</w:tr>`;
+const body = [
+  line(run("Ab c", "<w:b/>"), "center"),
+  line(`${run("De")}<w:r><w:footnoteReference w:id="2"/></w:r>${run(" f", "<w:i/>")}${run(" gh")}`, "right"),
+  `<w:tbl>${row(line(run("Ij", "<w:b/>")), line(run("K"), "right"))}${row(line(run("L m")), line(run("N"), "center"))}</w:tbl>`,
+  line(run("Op q"), "both"),
+  line(""),
+  line(run("Rs", "<w:i/>") + run(" t"), "right"),
+];
+const contract = wordFile({
+  document: `<w:body>${body.join("")}</w:body>`,
+  footnotes: `<w:footnote w:id="2">${line(run("Net."))}</w:footnote>`,
+});
+
+/** All that can be seen of each paragraph. What an edit has made has no ID here, since each side names that in its own way. */
+async function paragraphsOf(doc: string) {
+  type Answer = { paragraphs: (Paragraph & { id?: string; text: string })[] };
+  const { paragraphs } = await cluster.sites[0].client.call<Answer>(`/v1/docs/${doc}/structure`);
+  const names = [...new Set(paragraphs.flatMap(({ cells = [] }) => cells.flatMap(({ table, row, cell }) => [table, row, cell])))];
+  return paragraphs.map(({ id = "", text, format, runs, objects = [], cells = [] }) => ({
+    id: /^P\d+$/.exec(id)?.[0],
+    text,
+    format,
+    runs,
+    notes: objects.map(({ at, text }) => `${at} ${text}`),
+    cells: cells.map(
+      ({ table, row, cell, column, column_span }) => `${[table, row, cell].map((name) => names.indexOf(name))} ${column} ${column_span}`,
+    ),
+  }));
+}
+
+type Request = Pick<Edit, "patches" | "operations">;
+
+/** The editor pastes such a range into cells, or ends the paragraph before it. A program's copy has just the characters that it names. */
+function beginsWithCells({ structured }: BareEditor, source: Range): boolean {
+  const paths = pathsIn({ text: "", characters: structured.excerpt.slice(source.from, source.to) });
+  return paths[0]?.length > sharedDepth(paths);
+}
+
+/** Takes a random step in the editor, and gives the request that says the same of its twin at `version`. */
+async function step(ada: BareEditor, random: Random, version: string): Promise<Request | undefined> {
+  const { view, structured } = ada;
+  const pick = <T>(...all: T[]) => all[random.below(all.length)];
+  const range = (most: number) => {
+    const from = random.below(view.text.length);
+    return { from, to: Math.min(from + random.below(most + 1), view.text.length - 1) };
+  };
+  const kind = pick("letter", "key", "key", "paste", "paste", "move", "move", "table");
+  const { from, to } = range(kind !== "table" && random.oneIn(2) ? 7 : 0);
+  const place = { at: from, delete: to - from };
+  // The editor spares the ends of cells, and a program may delete those.
+  const joinsCells = (range: Range) => structured.restrict([{ ...range, insert: "" }]).length > 1;
+  if (joinsCells({ from, to })) return undefined;
+  view.select(from, to);
+  if (kind === "letter") {
+    // By itself it goes as a plain edit. It is stated here, as it is when it shares a request with another key.
+    const replaced = structured.excerpt.slice(from, to);
+    if (!hasOneLook(replaced) || replaced.some(({ mark, objects }) => mark || objects)) return undefined;
+    view.replaceSelection("1");
+    structured.feed.state([general({ is: "manner", manner: "stated" })]);
+    return { patches: [{ ...place, insert: "1" }] };
+  }
+  if (kind === "key") {
+    const text = pick("\n", "");
+    return view.replaceSelection(text) ? { patches: [{ ...place, slice: { text } }] } : undefined;
+  }
+  if (kind === "paste") {
+    const source = range(9);
+    if (source.from === source.to || overlaps(source, { from, to }) || beginsWithCells(ada, source)) return undefined;
+    view.select(source.from, source.to);
+    const paste = ada.copy();
+    view.select(from, to);
+    paste();
+    return { patches: [{ ...place, copy: { version, ...source } }] };
+  }
+  if (kind === "move") {
+    const source = range(9);
+    const lines = { from: view.text.lineAt(source.from).from, to: view.text.lineAt(source.to).to };
+    if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source) || beginsWithCells(ada, source)) return undefined;
+    // A clause whose words alone are cut in the editor gives up its ID, for an empty line that they may be pasted in.
+    if (source.from === lines.from && source.to === lines.to) return undefined;
+    const shift = source.from < from ? source.to - source.from : 0;
+    view.select(source.from, source.to);
+    const paste = ada.copy(true);
+    view.select(from - shift, to - shift);
+    paste();
+    const cut = { at: source.from, delete: source.to - source.from, slice: { text: "" }, cut: true };
+    return { patches: [cut, { ...place, copy: { version, ...source } }].sort((a, b) => a.at - b.at) };
+  }
+  if (!ada.formatter.paragraph.inTable) return undefined;
+  const op = pick<TableCommand>(
+    "insert_row",
+    "insert_column",
+    "insert_column",
+    "merge_cells",
+    "merge_cells",
+    "delete_row",
+    "delete_column",
+  );
+  const [after, { steps }] = [random.oneIn(2), view];
+  await ada.formatter.changeTable(op, after);
+  return view.steps > steps ? { patches: [], operations: [{ op, at: from, after }] } : undefined;
+}
+
+describe("the editor and the cluster", { concurrency: 8 }, () => {
+  const first = Number(process.env.SEED ?? 1);
+  for (let seed = first; seed < first + Number(process.env.SEEDS ?? 40); seed++) {
+    test(`give keys, pastes and table commands the same result (seed ${seed})`, async (t) => {
+      const [doc, twin, random, [{ client }]] = [`page-${seed}`, `twin-${seed}`, new Random(seed), cluster.sites];
+      await Promise.all([doc, twin].map((name) => client.importWord(name, new Blob([contract]))));
+      const ada = await openBare(client, doc);
+      t.after(ada.close);
+      for (let taken = 0; taken < stepsPerSeed;) {
+        const { version: base, text } = await client.read(twin);
+        const request = await step(ada, random, base);
+        if (!request) continue;
+        taken++;
+        await Promise.all([ada.settle(), client.write(twin, "structure", { body: { id: client.nextID(), base, ...request } })]);
+        const [byPage, byCluster] = await Promise.all([paragraphsOf(doc), paragraphsOf(twin)]);
+        const differing = (a: object[], b: object[]) =>
+          a
+            .map((p) => JSON.stringify(p))
+            .filter((p, i) => p !== JSON.stringify(b[i]))
+            .slice(0, 3)
+            .join("\n");
+        const story = JSON.stringify([text, request], (key, value) => (key === "version" ? undefined : value));
+        assert.deepEqual(
+          byPage,
+          byCluster,
+          `${story}\nthe page:\n${differing(byPage, byCluster)}\nthe cluster:\n${differing(byCluster, byPage)}`,
+        );
+      }
+    });
+  }
+});
