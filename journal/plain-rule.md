@@ -40,3 +40,10 @@ In a contract of 3 million characters with looks and notes, on a shared core, pl
 
 - **A note of deleted words went out.** It stayed in the text, unsure, on the words before. It is now loose if a whole word around it was deleted and nothing took its place.
 - **Memory had no bound.** Every word became a token, so a paste of 4 MB was never planned in time on a node of 256 MB. A large edit is now cut into words only where its lines differ (`grain.go`).
+- **That bound missed the words around the patches.** 1,500 Enters in as many long clauses cut the whole contract into words. Those now count too.
+- **Beyond 131,000 lines, paragraphs lost their properties.** A mark on each new `\n` takes about 250 bytes, and a paste of 4 MB can have two million. Refusing it would break programs that work today.
+  Such an edit is now compared by whole lines (`vast.go`), and any number of new lines in a row share one run, with no IDs.
+- **A link spread to the lines that were written behind its new words.** What is replaced now hands its links to only one line.
+- **Sentences beside a table became cells.** Two new lines in the place of a last row are new values or a remark below the table, and no rule can tell. They stay cells, and are listed. That needs no new fact: the paragraphs' doubt was stored already.
+- **A paragraph that was split while it became a cell tore its table.** The cell is set under the ID that the first part keeps. Mending that on reading would have had to be done alike in the view, the export, the rule and the page.
+  Having a copy follow its origin's later properties needs to tell concurrent writes from later ones after the text has forgotten. The stray paragraphs are listed instead, and one operation puts them in the cell.

@@ -62,7 +62,7 @@ Any value made a document count as structured, so each later edit was planned. T
 
 Only the site that takes an edit pays that. Searches and outlines treat such a document as plain too.
 
-A key is copied into every distinct look that it covers, and each paragraph's end has its own. So 1,000 comments on all of a contract of 10,000 paragraphs would take some 200 MB, by arithmetic. Past 32 on one character, a comment goes by pins as before. Refusing it would break the contract.
+A key is copied into every distinct look that it covers, and each paragraph's end has its own. So 1,000 comments on all of a contract of 10,000 paragraphs would take some 200 MB, by arithmetic. Past 32 on one character, a comment [borrows the keys that are there](bugs/known-18.md#what-is-left). Refusing it would break the contract.
 
 ## Not built: an outdated suggestion that is pending again after an undo
 

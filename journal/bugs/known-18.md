@@ -45,9 +45,12 @@ It costs about 18 bytes of memory for each commented character, and the comment 
 | 1,000 on 2,000 | 2 ms | 39 ms | 137 ms |
 
 ## What is left
-A new comment is now [a key of its characters' looks](../suggested-structure.md#comments), which is exact at any length (`TestACommentOfAnyLengthKnowsItsOwnCharacters`). The rest is about those that still go by pins.
+A new comment is now [a key of its characters' looks](../suggested-structure.md#comments), which is exact at any length (`TestACommentOfAnyLengthKnowsItsOwnCharacters`). 
+Past 32 keys on one character, a comment went by pins and witnesses as before. It now borrows the keys of the comments that are there, and has one of its own only where there is none: its characters are those between its two pins with any of those keys.
+That is exact, and adds nothing to a crowded look (`TestAnyNumberOfCommentsOnTheSameWordsKnowTheirOwnCharacters`). Nothing writes witnesses any more.
 
-For a longer comment, and one of format 8, the search for its words can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestBugAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
+An older comment that lacks a witness for each character still goes by a search for its words, which can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestBugAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
+A conversion gives one key to all that then lies in such comments, so nothing that is typed later can keep one alive. Plain text has no conversion.
 
 - A pin for each character of any range was tried on 3 million characters. One comment then weighed 49 MB, and took 0.4 s to merge and 0.16 s to list.
   A few requests of 100 bytes, which any credential that may comment can send, would fill the contract's memory for good, since no comment is ever removed.

@@ -8,7 +8,6 @@ import { pause } from "../src/client/client";
 import { clipOfMarked, type Marked } from "../src/structure/clip";
 import { hideSelection } from "../src/structure/hidden";
 import type { Operation, Structure } from "../src/structure/protocol";
-import { knownBug } from "../test/known";
 import { Random } from "../test/model";
 import { type BareEditor, notices, openBare } from "./bare-editor";
 import { type Cluster, createDocument, startCluster } from "./cluster";
@@ -444,6 +443,11 @@ async function pasteIntoWhatBecomesACell(t: TestContext, doc: string, hearsFirst
   if (hearsFirst) await heard();
   release();
   await settle();
+  if (!hearsFirst) {
+    const { items } = await cluster.sites[0].client.call<{ items: ItemToCheck[] }>(`/v1/docs/${doc}/to-check`);
+    assert.equal(items.map(({ kind, text }) => `${kind} ${text}`).join(), "table 34\nefg");
+    await colleague(doc, [{ op: "place", id: items[0].id, at: items[0].at }]);
+  }
   const cells = (await saved(doc)).slice(1, 5).map(({ text, cells }) => `${cells} ${text}`);
   assert.deepEqual(cells, ["0+1 D12", "0+1 34", "0+1 efg", "1+1 Hij"]);
 }
@@ -451,10 +455,8 @@ async function pasteIntoWhatBecomesACell(t: TestContext, doc: string, hearsFirst
 test("paragraphs that were pasted offline into what has become a table's first cell stay in that cell", (t) =>
   pasteIntoWhatBecomesACell(t, "first-cell", true));
 
-test(
-  "paragraphs stay in a table's first cell though the page sends them before it hears of the table",
-  knownBug("pasted-table-1", /' 34'/, (t) => pasteIntoWhatBecomesACell(t, "first-cell-unheard", false)),
-);
+test("paragraphs that the page sends before it hears of the table are listed, and can be put in their cell", (t) =>
+  pasteIntoWhatBecomesACell(t, "first-cell-unheard", false));
 
 test("undo keeps a colleague's formatting that the page has not shown yet", async (t) => {
   const { view, formatter, save, settle } = await open(t, "unheard");

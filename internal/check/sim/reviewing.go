@@ -226,9 +226,18 @@ func (w *World) comment(doc string) {
 	for range 1 + w.rand.IntN(2) {
 		w.afterInChaos(w.spread(time.Second), func() {
 			sent := review.Comment{Remark: review.Remark{ID: c.id, UnixMS: w.now.Milliseconds()}, Range: words, Quote: string(c.words)}
-			w.sendRemark(w.anyProcess(), &c.remark, replica.Edit{Doc: doc, Base: base.version, Pins: append(sent.Pins(), sent.Witnesses()...)})
+			w.sendRemark(w.anyProcess(), &c.remark, replica.Edit{Doc: doc, Base: base.version, Pins: pinsOfOldComment(sent)})
 		})
 	}
+}
+
+// pinsOfOldComment records one as format 11 did, with a witness on each character between its ends. That needs no reading of the document.
+func pinsOfOldComment(c review.Comment) []text.Pin {
+	pins := c.Pins()
+	for at := c.From + 1; at < c.To-1; at++ {
+		pins = append(pins, text.Pin{At: at, Side: text.Right, Kind: pins[1].Kind, Data: "w"})
+	}
+	return pins
 }
 
 // reply sends a new reply once or twice. Its copies differ in their bases too.

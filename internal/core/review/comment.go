@@ -36,7 +36,8 @@ type Comment struct {
 	Quote    string // the words as its author saw them
 	Replies  []Remark
 	Resolved bool
-	Cover    sheet.ID   // names the key that its characters have in their looks. Without one, it goes by pins: see gone.go
+	Cover    sheet.ID   // names the key that its characters have in their looks. Without one, it lies between two pins
+	Among    []sheet.ID // the covers that tell its own characters between those: see Tie. With neither, it is from before format 12: see gone.go
 	Pin      text.PinID // its first, once it has been read from a text
 }
 
@@ -49,7 +50,7 @@ func (t Text) Quote(r Range) string { return t.slice(t.at, r.From, min(r.To, r.F
 // Pins records a comment, with any replies. They must be added by one edit, one after the other.
 func (c *Comment) Pins() []text.Pin {
 	bounds := around(c.Range, commentStart, commentEnd)
-	bounds[0].Data = c.encode(c.ID, c.Quote, c.Cover)
+	bounds[0].Data = c.encode(c.ID, c.Quote, c.covers())
 	pins := bounds[:]
 	if c.Cover != "" {
 		pins = pins[:1] // It is its place while it has no words.
@@ -151,8 +152,8 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 		if !taken {
 			continue
 		}
-		c := &Comment{Range: start.covered, Pin: start.ID}
-		c.Remark, c.Quote, c.Cover = decodeRemark(start.Data)
+		c := decodeComment(start.Data)
+		c.Range, c.Pin = start.covered, start.ID
 		c.Remark = amended.ofComment(c.ID).applyTo(c.Remark)
 		page.Bytes += replyBytes[c.ID]
 		if list, byID[c.ID] = append(list, c), c; c.Cover == "" {

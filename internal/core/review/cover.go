@@ -2,7 +2,10 @@ package review
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
@@ -14,26 +17,60 @@ import (
 // It reaches from the first that has the key to the last. While none has, it lies at its pin.
 
 // MaxCovers bounds the ranges that a comment may find on one character. Each look among its words gets a copy of its key,
-// so without a bound a few small requests could fill the memory. A comment that would pass it goes by pins: see gone.go.
+// so without a bound a few small requests could fill the memory.
 const MaxCovers = 32
 
-// HasRoomForCover reports whether a comment on a range of some version may be a key of its characters' looks.
-// It counts those that they have in the newest text, which an old base would hide.
-func HasRoomForCover(f *text.Frozen, at mesh.Vector, r Range) bool {
-	if r.From == r.To {
-		return false
-	}
-	from, to := f.Follow(at, f.Version(), r.From, r.To)
-	for run := range f.Runs(f.Version(), from, to) {
-		covers := 0
-		for range vocab.RangesIn(run.Look) {
-			covers++
+// Tie ties a new comment to its characters, in a plan on some version. It counts the covers that those have in the newest text, which an old base would hide.
+//
+// If one has MaxCovers, the comment borrows: its characters are those between its two pins that have any of the covers in Among.
+// No character gets a cover by being typed among them, so that is just as exact. Only those that have none get a new one.
+func (c *Comment) Tie(f *text.Frozen, at mesh.Vector, p *sheet.Plan) {
+	newest, isCrowded, borrowed := sheet.At(f, f.Version()), false, map[sheet.ID]bool{}
+	var bare []Range
+	for words, look := range newestLooks(f, at, c.Range) {
+		var cover sheet.ID
+		ranges := 0
+		for id := range vocab.RangesIn(look) {
+			if ranges++; borrowed[id] || cover == "" && vocab.KindOf(newest, id) == vocab.Comment {
+				cover = id
+			}
 		}
-		if covers >= MaxCovers {
-			return false
+		if isCrowded = isCrowded || ranges >= MaxCovers; cover != "" {
+			borrowed[cover] = true
+		} else {
+			bare = append(bare, words)
 		}
 	}
-	return from < to
+	if len(borrowed)+len(bare) == 0 { // None of its characters is left.
+		c.Among = []sheet.ID{p.NewID()}
+		return
+	}
+	own := vocab.NewCover(p, c.ID)
+	if !isCrowded {
+		c.Cover, bare = own, []Range{c.Range}
+	} else {
+		c.Among = append(slices.Sorted(maps.Keys(borrowed)), own)
+	}
+	for _, words := range bare {
+		vocab.Cover(p, words.From, words.To, own)
+	}
+}
+
+// newestLooks yields those that the newest text gives to what it has left of a range of some version.
+func newestLooks(f *text.Frozen, at mesh.Vector, r Range) iter.Seq2[Range, text.Look] {
+	return func(yield func(Range, text.Look) bool) {
+		from, shift := r.From, 0
+		for _, patch := range append(f.Diff(at, f.Version()), text.Patch{At: r.To}) {
+			if to := min(patch.At, r.To); from < to {
+				for run := range f.Runs(f.Version(), from+shift, to+shift) {
+					if from += run.Length; !yield(Range{from - run.Length, from}, run.Look) {
+						return
+					}
+				}
+			}
+			from, shift = max(from, patch.At+patch.Delete), shift+utf8.RuneCountInString(patch.Insert)-patch.Delete
+		}
+	}
 }
 
 // A startOfComment is its first pin. If it has a Cover, covered is its whole range.
@@ -49,7 +86,7 @@ func (t Text) commentStarts(within Range, amended amendmentsByRemark) (starts []
 		if marksAcceptedWords(pin) || amended.ofComment(commentOf(pin)).isDeleted() {
 			continue
 		}
-		if _, _, cover := decodeRemark(pin.Data); cover != "" {
+		if cover := decodeComment(pin.Data).Cover; cover != "" {
 			byCover[cover] = len(starts)
 		}
 		starts = append(starts, startOfComment{pin, Range{pin.At, pin.At}})

@@ -1,6 +1,10 @@
 package review
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 func (s *paper) sheet() *sheet.Sheet { return sheet.Live(s.Doc, s.Version()) }
@@ -19,10 +24,15 @@ func (s *paper) plan(change func(*sheet.Plan)) {
 	s.edit(e)
 }
 
-func (s *paper) comment(id string, r Range) {
-	p, c := sheet.NewPlan(s.sheet(), id, s.keys+1), Comment{Remark: Remark{ID: id}, Range: r}
-	c.Cover = vocab.Cover(p, r.From, r.To, id)
-	s.edit(text.Edit{Pins: c.Pins(), Values: p.Emit(text.Editing).Values})
+func (s *paper) comment(id string, r Range) { s.commentAt(s.Version(), id, r) }
+
+func (s *paper) commentAt(base mesh.Vector, id string, r Range) {
+	f := s.Freeze()
+	defer f.Release()
+	p, c := sheet.NewPlan(sheet.At(f, base), id, s.keys+1), Comment{Remark: Remark{ID: id}, Range: r}
+	c.Tie(f, base, p)
+	s.keys++
+	s.Apply(&text.Edit{Base: base, Seen: s.Version(), Key: s.keys, Pins: c.Pins(), Values: p.Emit(text.Editing).Values})
 }
 
 func (s *paper) write(patch text.Patch) {
@@ -85,16 +95,40 @@ func TestAGuardedReplacementLeavesACommentOnTheWordsThatItKeeps(t *testing.T) {
 	}
 }
 
-func TestThereIsRoomForOnlySoManyCoversOnOneCharacter(t *testing.T) {
-	s := newPaper("one two")
-	before := s.Version()
-	for i := range MaxCovers {
-		if !HasRoomForCover(s.Freeze(), before, Range{0, 3}) {
-			t.Fatalf("there is no room after %d", i)
+// All the letters are alike, so nothing can be told from the words. The model has where each was at first.
+func TestAnyNumberOfCommentsOnTheSameWordsKnowTheirOwnCharacters(t *testing.T) {
+	const length, comments = 60, 5 * MaxCovers
+	for seed := range uint64(20) {
+		r, s := rand.New(rand.NewPCG(seed, 0)), newPaper(strings.Repeat("a", length))
+		base, ranges, origins := s.Version(), map[string]Range{}, make([]int, length)
+		for i := range origins {
+			origins[i] = i
 		}
-		s.comment(string(rune('A'+i)), Range{2, 4})
-	}
-	if f := s.Freeze(); HasRoomForCover(f, before, Range{0, 3}) || !HasRoomForCover(f, before, Range{4, 7}) {
-		t.Error("an old base hides them, or they count on other words")
+		change := func(deleted int) {
+			at := r.IntN(len(origins) - deleted)
+			s.write(text.Patch{At: at, Delete: deleted, Insert: "aa"})
+			origins = slices.Replace(origins, at, at+deleted, -1, -1)
+		}
+		for i := range comments {
+			from := r.IntN(length)
+			ranges[fmt.Sprint(i)] = Range{from, from + 1 + r.IntN(length-from)}
+			if s.commentAt(base, fmt.Sprint(i), ranges[fmt.Sprint(i)]); i%10 == 0 {
+				change(0)
+			}
+		}
+		for span := range s.sheet().Spans(0, len(origins)) {
+			if covers := len(maps.Collect(vocab.RangesIn(span.Look))); covers > MaxCovers {
+				t.Fatalf("seed %d: a character has %d covers", seed, covers)
+			}
+		}
+		for range 40 {
+			change(3)
+			for _, c := range s.newest().Comments(Whole()) {
+				isOwn := func(origin int) bool { return ranges[c.ID].From <= origin && origin < ranges[c.ID].To }
+				if slices.ContainsFunc(origins, isOwn) != (c.From < c.To) || slices.ContainsFunc(slices.Concat(origins[:c.From], origins[c.To:]), isOwn) {
+					t.Fatalf("seed %d: the comment on %v is on %v of %v", seed, ranges[c.ID], c.Range, origins)
+				}
+			}
+		}
 	}
 }

@@ -2,6 +2,7 @@ package review
 
 import (
 	"encoding/binary"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -139,7 +140,7 @@ func decodeSuggestion(head text.PlacedPin) *Suggestion {
 }
 
 // encode begins with the ID of the comment that the remark belongs to, so that a search need not decode the rest.
-func (m *Remark) encode(comment, quote string, cover sheet.ID) string {
+func (m *Remark) encode(comment, quote, covers string) string {
 	var w wire.Writer
 	writeShort(&w, comment)
 	w.Text(m.ID)
@@ -152,12 +153,12 @@ func (m *Remark) encode(comment, quote string, cover sheet.ID) string {
 	w.EmptyExtension()
 	w.Count(m.Follows)
 	w.Bool(m.External)
-	w = append(w, cover...)
+	w = append(w, covers...)
 	return string(w)
 }
 
 // decodeRemark copies none of the words: a thread may have 8 MB of them, and a reader may ask for it again and again.
-func decodeRemark(data string) (m Remark, quote string, cover sheet.ID) {
+func decodeRemark(data string) (m Remark, quote, covers string) {
 	_, rest := cutShort(data)
 	m.ID, rest = cutText(rest)
 	m.Author.Name, rest = cutText(rest)
@@ -175,7 +176,7 @@ func decodeRemark(data string) (m Remark, quote string, cover sheet.ID) {
 	if len(r.Rest()) > 0 {
 		m.External = r.Bool()
 	}
-	return m, quote, sheet.ID(r.Rest())
+	return m, quote, string(r.Rest())
 }
 
 // readerOfStart has enough of some data for a flag and a number.
@@ -188,4 +189,23 @@ func cutText(data string) (text, rest string) {
 	length, start := binary.Uvarint([]byte(data[:min(len(data), binary.MaxVarintLen64)]))
 	end := start + int(length)
 	return data[start:end], data[end:]
+}
+
+// covers has its Cover, and a comma before each of Among.
+func (c *Comment) covers() string {
+	names := []string{string(c.Cover)}
+	for _, id := range c.Among {
+		names = append(names, string(id))
+	}
+	return strings.Join(names, ",")
+}
+
+func decodeComment(data string) *Comment {
+	remark, quote, covers := decodeRemark(data)
+	names := strings.Split(covers, ",")
+	c := &Comment{Remark: remark, Quote: quote, Cover: sheet.ID(names[0])}
+	for _, name := range names[1:] {
+		c.Among = append(c.Among, sheet.ID(name))
+	}
+	return c
 }

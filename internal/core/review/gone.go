@@ -6,31 +6,62 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // Once a comment's first and last characters have been deleted, what lies between may be the rest of its words, or only what others put among them.
-// The text forgets when each character came. So a comment has more pins, which stay with characters inside its range and show whether those are left.
+// The text forgets when each character came. Covers tell: see Tie. A comment from before format 12 has witnesses instead: pins on each of up to 2,000
+// characters, or on 32 of more, or in format 8 on none. For the rest, a document's conversion gives one cover to all that then lies in such comments.
 
-const (
-	// MaxExact is the length up to which every character of a comment's range has a pin. A longer one has fewWitnesses.
-	MaxExact     = 2000
-	fewWitnesses = 32
-	// witnessData tells such a pin from a comment's end, whose kind it has.
-	witnessData = "w"
-)
+// witnessData tells a witness from a comment's end, whose kind it has.
+const witnessData = "w"
 
-// Witnesses are spread evenly over a range. They must directly follow the first two of the comment's Pins.
-func (c *Comment) Witnesses() (pins []text.Pin) {
-	inside := c.To - c.From - 2
-	count := inside
-	if c.To-c.From > MaxExact {
-		count = fewWitnesses
-	}
-	for i := range count {
-		pins = append(pins, text.Pin{At: c.From + 1 + i*inside/count, Side: text.Right, Kind: commentEnd, Data: witnessData})
+// CoverOldComments is for the plan of a conversion. It returns the pins that the conversion must add.
+func (t Text) CoverOldComments(p *sheet.Plan) (pins []text.Pin) {
+	for _, c := range t.Comments(Whole()) {
+		if c.Cover == "" && c.Among == nil && c.From < c.To && !t.hasAllWitnesses(c) {
+			p.SetContent(oldCover, sheet.Props("").With(vocab.KindKey, vocab.Comment))
+			vocab.Cover(p, c.From, c.To, oldCover)
+			pins = []text.Pin{ResolvedPin(coverID)}
+		}
 	}
 	return pins
+}
+
+const oldCover sheet.ID = "commented"
+
+func (t Text) hasOldCover() bool {
+	for pin := range t.pins(t.at, 0, 0, text.KindsOf(commentMark)) {
+		if commentOf(pin) == coverID {
+			return true
+		}
+	}
+	return false
+}
+
+func (t Text) hasAllWitnesses(c *Comment) bool {
+	last := c.Pin + text.PinID(max(utf8.RuneCountInString(c.Quote), 2)) - 1
+	for pin := range t.pins(t.at, c.From, c.To, text.KindsOf(commentEnd)) {
+		if pin.ID == last {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCovered reports whether any character of a range has one of some covers.
+func (t Text) hasCovered(r Range, covers ...sheet.ID) bool {
+	covers = slices.Sorted(slices.Values(covers))
+	for run := range t.runs(t.at, r.From, r.To) {
+		for id := range vocab.RangesIn(run.Look) {
+			if _, found := slices.BinarySearch(covers, id); found {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // closeIfGone empties the ranges of some comments whose first and last characters have been deleted, unless any of their words are left.
@@ -54,8 +85,15 @@ func (t Text) closeIfGone(frayed []*Comment) {
 			}
 		}
 	}
+	hasOldCover := len(awaited) > 0 && t.hasOldCover()
 	for _, c := range awaited {
-		if !t.mayHaveUnwitnessed(c.Comment, c.dead+2) {
+		var hasWords bool
+		if c.Among != nil {
+			hasWords = t.hasCovered(c.Range, c.Among...)
+		} else {
+			hasWords = t.mayHaveUnwitnessed(c.Comment, c.dead+2) && (!hasOldCover || t.hasCovered(c.Range, oldCover))
+		}
+		if !hasWords {
 			c.To = c.From
 		}
 	}

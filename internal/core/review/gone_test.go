@@ -6,15 +6,31 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
+
+// witnesses are those that formats 9 to 11 gave a comment.
+func (c *Comment) witnesses() (pins []text.Pin) {
+	inside := c.To - c.From - 2
+	count := inside
+	if c.To-c.From > longestWitnessed {
+		count = 32
+	}
+	for i := range count {
+		pins = append(pins, text.Pin{At: c.From + 1 + i*inside/count, Side: text.Right, Kind: commentEnd, Data: witnessData})
+	}
+	return pins
+}
+
+const longestWitnessed = 2000
 
 // commentedAfter gives what a comment on all of some words is on, after some patches.
 func commentedAfter(words string, witnessed bool, patches ...text.Patch) string {
 	s, comment := newPaper(words), Comment{Range: Range{0, len([]rune(words))}, Quote: words}
 	pins := comment.Pins()
 	if witnessed {
-		pins = append(pins, comment.Witnesses()...)
+		pins = append(pins, comment.witnesses()...)
 	}
 	s.edit(text.Edit{Pins: pins})
 	for _, p := range patches {
@@ -49,7 +65,7 @@ func afterAll(words string) string {
 const invoiced = "thirty days after the date on which the invoice was received"
 
 func TestALongCommentKnowsItsOwnCharacters(t *testing.T) {
-	for _, words := range []string{invoiced, strings.Repeat(invoiced, 40)[:MaxExact]} {
+	for _, words := range []string{invoiced, strings.Repeat(invoiced, 40)[:longestWitnessed]} {
 		if got := afterAll(words); got != "" {
 			t.Errorf("all its words are gone, and the comment is on %q", got)
 		}
@@ -66,7 +82,7 @@ func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
 	s := newPaper(invoiced)
 	for _, r := range []Range{{0, 20}, {5, 40}, {8, 18}, {45, 55}} {
 		c := Comment{Remark: Remark{ID: fmt.Sprint(r)}, Range: r, Quote: invoiced[r.From:r.To]}
-		s.edit(text.Edit{Pins: append(c.Pins(), c.Witnesses()...)})
+		s.edit(text.Edit{Pins: append(c.Pins(), c.witnesses()...)})
 	}
 	s.edit(text.Edit{Patches: []text.Patch{{At: 12, Insert: "days "}, {At: 50, Insert: "was "}}})
 	s.edit(text.Edit{Patches: []text.Patch{{Delete: 12}, {At: 17, Delete: 18}, {At: 36, Delete: 19}, {At: 59, Delete: 10}}})
@@ -78,8 +94,23 @@ func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
 }
 
 func TestBugAVeryLongCommentTakesAnothersWordForItsOwn(t *testing.T) {
-	known.Bug(t, "known-18", "all its words are gone")
+	known.Limit(t, "known-18", "all its words are gone")
 	if got := afterAll(strings.Repeat(invoiced, 40)); got != "" {
 		t.Errorf("all its words are gone, and the comment is on %q", got)
+	}
+}
+
+func TestAnOldCommentTakesNoWordThatCameAfterTheConversion(t *testing.T) {
+	for kept, want := range []string{"", "after all d"} {
+		s, comment := newPaper(invoiced), Comment{Range: Range{0, len(invoiced)}, Quote: invoiced}
+		s.edit(text.Edit{Pins: comment.Pins()})
+		var pins []text.Pin
+		s.plan(func(p *sheet.Plan) { pins = s.newest().CoverOldComments(p) })
+		s.edit(text.Edit{Pins: pins})
+		s.write(text.Patch{At: 7, Insert: "after all "})
+		s.write(text.Patch{At: 17 + kept, Delete: len(invoiced) - 7 - kept})
+		if s.write(text.Patch{Delete: 7}); s.commented() != "["+want+"]" {
+			t.Errorf("with %d of its characters left, it is on %s", kept, s.commented())
+		}
 	}
 }

@@ -233,7 +233,7 @@ func TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft(t *testing.T) {
 		comment := Comment{Range: Range{0, length}, Quote: c.words}
 		pins := comment.Pins()
 		if c.witnessed {
-			pins = append(pins, comment.Witnesses()...)
+			pins = append(pins, comment.witnesses()...)
 		}
 		s.edit(text.Edit{Pins: pins})
 		base := s.Version()

@@ -36,6 +36,24 @@ func (p *Plan) SetParagraph(at int, mark Mark) {
 	}
 }
 
+// MarkLines makes the whole lines from one offset to another paragraphs with some properties, and no IDs.
+// However many they are, that takes one run: their other characters get the mark too, where it means nothing.
+func (p *Plan) MarkLines(from, to int, props Props) {
+	if from > to {
+		return
+	}
+	var named []Paragraph
+	for line := range p.Paragraphs(from, to) {
+		if line.ID() != "" || line.To == p.Len() {
+			named = append(named, line)
+		}
+	}
+	for _, line := range named {
+		p.setMark(line, Mark("").WithProps(props))
+	}
+	p.draft.paint(from, min(to+1, p.Len()), propsKey, string(props))
+}
+
 // Copy returns the mark of a new paragraph that is like another.
 func (p *Plan) Copy(mark Mark) Mark { return NewMark(p.NewID(), mark.Props()) }
 

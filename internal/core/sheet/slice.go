@@ -46,11 +46,21 @@ func appendRun(runs []text.Run, run text.Run) []text.Run {
 func (s *Sheet) Slice(from, to int) Slice {
 	from, to = max(from, 0), min(to, s.Len())
 	slice := Slice{Text: s.Text(from, to), Objects: s.ObjectsOn(from, to)}
+	rest := slice.Text
 	for run := range s.source.Runs(from, to) {
-		if mark, _ := splitMark(run.Look); mark != "" {
-			run.Look = s.current(mark).On(run.Look)
+		var words string
+		words, rest = CutRunes(rest, run.Length)
+		mark, look := splitMark(run.Look)
+		if mark == "" {
+			slice.Runs = appendRun(slice.Runs, run)
+			continue
 		}
-		slice.Runs = appendRun(slice.Runs, run)
+		marked := s.current(mark).On(look)
+		for line := range strings.Lines(words) { // See MarkLines.
+			bare := strings.TrimSuffix(line, "\n")
+			slice.Runs = appendRun(slice.Runs, text.Run{Length: utf8.RuneCountInString(bare), Look: look})
+			slice.Runs = appendRun(slice.Runs, text.Run{Length: len(line) - len(bare), Look: marked})
+		}
 	}
 	for i := range slice.Objects {
 		slice.Objects[i].At -= from

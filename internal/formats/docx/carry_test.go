@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -198,8 +197,7 @@ func TestASplitLeavesALinkOnItsOwnWords(t *testing.T) {
 	}
 }
 
-func TestBugALinkTakesTheLineThatIsWrittenBehindItsNewWords(t *testing.T) {
-	known.Bug(t, "split-link-1", "the link, which is not listed")
+func TestALinkLeavesOutTheLineThatIsWrittenBehindItsNewWords(t *testing.T) {
 	o := open(t, bodyFile(para(plain("Risk passes under clause "), linked("1"))+para(plain("End."))))
 	o.replace("1", "2\nTax.")
 	o.wantRightOrListed("the link", vocab.Link, o.withItems(), "Risk passes under clause [2]\nTax.\nEnd.\n")

@@ -79,11 +79,9 @@ func (o *Ops) commentHere(ctx context.Context, c Comment) (ack docs.Ack, err err
 // anchor gives an edit what ties a new comment to its words. Admission refuses a range that is not in the text.
 func anchor(c review.Comment, view *replica.Reading, edit *docs.Edit) {
 	c.Quote = review.FrozenTextOf(view.Text, view.At).Quote(c.Range)
-	if c.To > view.Text.Len(view.At) || !review.HasRoomForCover(view.Text, view.At, c.Range) {
-		edit.Pins = append(c.Pins(), c.Witnesses()...)
-		return
+	if c.From < c.To && c.To <= view.Text.Len(view.At) {
+		edit.Values = stored.Cover(view.Text, view.At, &c, view.KeyOf((*replica.Edit)(edit)))
 	}
-	c.Cover, edit.Values = stored.Cover(view.Text, view.At, c.From, c.To, c.ID, view.KeyOf((*replica.Edit)(edit)))
 	edit.Pins = c.Pins()
 }
 

@@ -20,6 +20,7 @@ type patched struct {
 	fields  map[sheet.ID][]read.Field
 	objects map[sheet.ID]sheet.Place // they keep this up to date
 	hidden  map[string]sheet.Span
+	tables  map[string]read.Item
 }
 
 func (p *planner) current() *patched {
@@ -35,6 +36,10 @@ func (p *planner) current() *patched {
 	}
 	for _, words := range d.HiddenWords() {
 		d.hidden[read.HiddenID(words)] = words
+	}
+	d.tables = map[string]read.Item{}
+	for _, it := range d.TablesToCheck() {
+		d.tables[it.ID] = it
 	}
 	p.patched = d
 	return d
@@ -55,6 +60,9 @@ func (p *planner) remove(name string) error {
 	if words, found := d.hidden[name]; found {
 		p.splices = append(p.splices, splice{from: words.From, to: words.To})
 		return nil
+	}
+	if _, found := d.tables[name]; found {
+		return problem.New(problem.OutOfRange, "%.40q is some paragraphs: confirm or place them, or delete their words", name)
 	}
 	kind := vocab.KindOf(p.Sheet, id)
 	isThere := d.fields[id] != nil || d.objects[id].State != sheet.Gone || p.Base().Place(id).State != sheet.Gone || p.request.Undo
@@ -84,6 +92,9 @@ func (p *planner) confirm(name string) error {
 	d, id := p.current(), sheet.ID(name)
 	if words, found := d.hidden[name]; found {
 		return p.hide(words.From, words.To)
+	}
+	if it, found := d.tables[name]; found {
+		return p.confirmLines(it)
 	}
 	if d.fields[id] != nil {
 		p.confirmField(id)
@@ -130,6 +141,9 @@ func (p *planner) confirmField(id sheet.ID) {
 
 func (p *planner) place(op Operation) error {
 	d, id := p.current(), sheet.ID(op.ID)
+	if it, found := d.tables[op.ID]; found {
+		return p.placeLines(it, op)
+	}
 	content := p.Content(id)
 	kind := content.Get(vocab.KindKey)
 	switch fields := d.fields[id]; {

@@ -62,6 +62,13 @@ func (c *change) isSureOfHeir(k int) bool {
 	return twin != none && c.new.tokens[twin].line == l.heir && c.context(first, twin) > 0
 }
 
+// isSureOfCell is for a new line that is no heir. It is true if that has words of an old one, or was written within one whose end stays.
+func (c *change) isSureOfCell(i int) bool {
+	l := c.new.lines[i]
+	old := c.regions[l.region].old
+	return old.count() == 1 && c.old.end(old.from).isKept || l.parent != none && c.isSureOfLine(l.parent, i)
+}
+
 // isRepeated reports whether the edit deleted several lines like this one, and wrote another number of them. Any of them may be the one that went.
 func (c *change) isRepeated(k int) bool {
 	if c.repeated == nil {

@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unicode"
@@ -103,19 +104,30 @@ func (s *side) words(line int) string {
 // readChange reads all that the rule needs of the sheet, and no more than the lines that the patches touch.
 func readChange(s *sheet.Sheet, patches []text.Patch, g grain) *change {
 	c := &change{grain: g, base: s, symbols: map[string]int{}}
-	for len(patches) > 0 {
-		var lines []sheet.Paragraph
-		n, end := 0, none
-		for ; n < len(patches) && (n == 0 || patches[n].At <= end); n++ {
-			if last := patches[n].At + patches[n].Delete; last > end {
-				lines = slices.AppendSeq(lines, s.Paragraphs(max(patches[n].At, end+1), last))
-				end = lines[len(lines)-1].To
-			}
-		}
-		c.addRegion(s, lines, patches[:n])
-		patches = patches[n:]
+	for lines, own := range touchedLines(s, patches) {
+		c.addRegion(s, lines, own)
 	}
 	return c
+}
+
+// touchedLines yields each stretch of lines that some patches touch, with those patches.
+func touchedLines(s *sheet.Sheet, patches []text.Patch) iter.Seq2[[]sheet.Paragraph, []text.Patch] {
+	return func(yield func([]sheet.Paragraph, []text.Patch) bool) {
+		for len(patches) > 0 {
+			var lines []sheet.Paragraph
+			n, end := 0, none
+			for ; n < len(patches) && (n == 0 || patches[n].At <= end); n++ {
+				if last := patches[n].At + patches[n].Delete; last > end {
+					lines = slices.AppendSeq(lines, s.Paragraphs(max(patches[n].At, end+1), last))
+					end = lines[len(lines)-1].To
+				}
+			}
+			if !yield(lines, patches[:n]) {
+				return
+			}
+			patches = patches[n:]
+		}
+	}
 }
 
 func (c *change) addRegion(s *sheet.Sheet, lines []sheet.Paragraph, patches []text.Patch) {
@@ -153,6 +165,7 @@ func (s *side) isAtStart() bool {
 
 func (c *change) addKept(words string) {
 	i, j := len(c.old.tokens), len(c.new.tokens)
+	c.isFull = !c.hasRoomFor(0)
 	c.add(&c.old, words, true)
 	c.add(&c.new, words, true)
 	for ; i < len(c.old.tokens); i, j = i+1, j+1 {

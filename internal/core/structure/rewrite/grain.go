@@ -11,13 +11,14 @@ import (
 const (
 	mostFineChars = 128 << 10 // deleted and written. In a larger edit, only the lines that have changed are cut into words
 	mostTokens    = 400_000
-	mostLines     = 128 << 10 // deleted and written. A larger edit is not followed at all
+	mostLines     = 128 << 10 // deleted and written. A larger edit is followed only by whole lines: see vast.go
 	longestKept   = 4 << 10   // a longer stretch of a line that no patch touches is one token
 )
 
 // grain says which stretches of a line are taken as one token.
 type grain struct {
 	isLarge     bool
+	isFull      bool            // the words around many small patches have used up mostTokens
 	isOneSided  bool            // the edit only deletes, or only writes, so nothing has a twin
 	isUnchanged map[string]bool // the lines of a large edit that it both deletes and writes
 }
@@ -57,7 +58,11 @@ func grainOf(s *sheet.Sheet, patches []text.Patch) (g grain, found bool) {
 // isWhole is for a stretch with no \n. Its answer for kept words is the same on both sides.
 func (c *change) isWhole(words string, isKept bool) bool {
 	if isKept {
-		return c.isLarge || len(words) > longestKept
+		return c.isLarge || c.isFull || len(words) > longestKept
 	}
-	return c.isLarge && (c.isOneSided || c.isUnchanged[words] || len(c.old.tokens)+len(c.new.tokens)+len(words) > mostTokens)
+	return c.isLarge && (c.isOneSided || c.isUnchanged[words] || !c.hasRoomFor(len(words)))
+}
+
+func (c *change) hasRoomFor(tokens int) bool {
+	return len(c.old.tokens)+len(c.new.tokens)+tokens <= mostTokens
 }

@@ -74,6 +74,7 @@ func (c *change) keepLooks(p *sheet.Plan) {
 			looks = append(looks, sheet.Span{From: from, To: to, Look: look})
 		}
 	}
+	handedOn := map[bounds]bool{} // the old tokens whose place some new ones have taken
 	for j := 0; j < len(c.new.tokens); j++ {
 		switch t := &c.new.tokens[j]; {
 		case t.isKept:
@@ -87,8 +88,26 @@ func (c *change) keepLooks(p *sheet.Plan) {
 			for c.new.tokens[j].kind != lineEnd && c.new.tokens[j+1].twin == none {
 				j++
 			}
-			if look, found := c.lookOfGap(bounds{first, j + 1}); found {
-				set(t.at, c.new.tokens[j].at+c.new.tokens[j].length, look)
+			look, replaced, found := c.lookOfGap(bounds{first, j + 1})
+			if !found {
+				look = p.LookAt(t.at)
+			}
+			// A link or a field that stops short of its line's end goes to the words of only one new line.
+			outside := withinOnly(look, c.oldLookAt(c.old.end(c.new.lines[t.line].model).at))
+			if !found || handedOn[replaced] {
+				look = outside
+			}
+			last := &c.new.tokens[j]
+			end := last.at + last.length
+			if last.kind == lineEnd {
+				end = last.at
+			}
+			if t.at < end {
+				set(t.at, end, look)
+				handedOn[replaced] = replaced.count() > 0
+			}
+			if last.kind == lineEnd {
+				set(end, end+1, outside)
 			}
 		}
 	}
@@ -97,12 +116,11 @@ func (c *change) keepLooks(p *sheet.Plan) {
 	}
 }
 
-// lookOfGap is for some new tokens of one line that have no twins. It finds nothing for a line that is wholly new.
-func (c *change) lookOfGap(gap bounds) (text.Look, bool) {
+// lookOfGap is for some new tokens of one line that have no twins. It also gives the old ones that they replace. It finds nothing for a line that is wholly new.
+func (c *change) lookOfGap(gap bounds) (_ text.Look, replaced bounds, found bool) {
 	i := c.new.tokens[gap.from].line
 	l := c.new.lines[i]
 	atStart, atEnd := gap.from == l.tokens.from, gap.to == l.tokens.to
-	var replaced bounds
 	switch {
 	case !atStart:
 		replaced.from = c.new.tokens[gap.from-1].twin + 1
@@ -114,13 +132,13 @@ func (c *change) lookOfGap(gap bounds) (text.Look, bool) {
 		replaced.from = c.old.lines[l.parent].tokens.from
 		replaced.to = c.old.gapEnd(replaced.from)
 	default:
-		return "", false
+		return "", replaced, false
 	}
 	from, to := c.old.tokens[replaced.from].at, c.old.tokens[replaced.to].at
 	if from < to {
-		return lookInPlaceOf(c.oldSpans(from, to)), true
+		return lookInPlaceOf(c.oldSpans(from, to)), replaced, true
 	}
-	return lookBetween(c.oldLookAt(from-1), c.oldLookAt(from), atStart), true
+	return lookBetween(c.oldLookAt(from-1), c.oldLookAt(from), atStart), replaced, true
 }
 
 // gapEnd returns the first token from one on that has a twin, or ends the line.

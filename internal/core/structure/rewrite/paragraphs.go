@@ -39,6 +39,9 @@ func (c *change) keepParagraphs(p *sheet.Plan) {
 			if mark = with(mark, vocab.DoubtKey, ""); mark != "" {
 				mark = p.Copy(mark)
 			}
+			if isInTable(mark) && !c.isSureOfCell(i) {
+				mark = with(mark, vocab.DoubtKey, p.Edit())
+			}
 		} else if mark.ID() != "" && !c.isSureOfHeir(l.parent) {
 			mark = with(mark, vocab.DoubtKey, p.Edit())
 		}

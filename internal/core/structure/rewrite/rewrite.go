@@ -79,7 +79,7 @@ func Whole(s *sheet.Sheet, from, to int, patches []text.Patch) text.Patch {
 func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
 	g, found := grainOf(p.Sheet, patches)
 	if !found {
-		splice(p, patches, looks)
+		followLines(p, patches, looks)
 		return
 	}
 	c := readChange(p.Sheet, patches, g)

@@ -2,7 +2,9 @@ package rewrite_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -158,11 +160,7 @@ func TestALargeRewriteKeepsItsNotesInLittleMemory(t *testing.T) {
 	p := sheet.NewPlan(base.Sheet, "redraft", 1)
 	reworded := strings.NewReplacer("*", "", "^", "", "pays", "always pays").Replace(old)
 
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	rewrite.Apply(p, []text.Patch{{Delete: p.Len(), Insert: reworded}})
-	runtime.ReadMemStats(&after)
-	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 300<<20 {
+	if allocated := allocatedBy(func() { rewrite.Apply(p, []text.Patch{{Delete: p.Len(), Insert: reworded}}) }); allocated > 300<<20 {
 		t.Errorf("it allocated %d MB", allocated>>20)
 	}
 	first, last := p.Place("1"), p.Place("2")
@@ -171,9 +169,59 @@ func TestALargeRewriteKeepsItsNotesInLittleMemory(t *testing.T) {
 	}
 }
 
-func TestAVastRewriteListsItsNotes(t *testing.T) {
-	s := rewritten(t, sheettest.Build("Pay.^\n"), "Pay.", strings.Repeat("Pay.\n", 200_000))
-	if place := s.Place("1"); place.State != sheet.Loose {
-		t.Errorf("the note is at %+v", place)
+func TestAVastRewriteKeepsItsParagraphsAndNotes(t *testing.T) {
+	const added = 200_000
+	s := rewritten(t, sheettest.Build("The *Buyer*^ pays.\nRent is due.^\n"),
+		"The Buyer pays.\nRent is due.", "The Buyer pays.\nRent is late.\n"+strings.Repeat("Pay.\n", added)+"End.")
+	lines := slices.Collect(s.Paragraphs(0, s.Len()-1))
+	if !lines[0].Has("A") || !lines[1].Has("B") || s.LookAt(4).Get("bold") == "" || s.Place("1").At != 9 || s.Place("2").State != sheet.Loose {
+		t.Errorf("it begins with %v, and the notes are at %+v and %+v", lines[:2], s.Place("1"), s.Place("2"))
+	}
+	for _, line := range lines[2:] {
+		if line.Props().Get("align") != "center" || line.ID() != "" {
+			t.Fatalf("the line at %d is %q", line.From, line.Mark)
+		}
+	}
+	if err := s.Slice(0, 1000).Check(); err != nil || len(lines) != added+3 {
+		t.Errorf("there are %d lines, and a slice of them: %v", len(lines), err)
+	}
+}
+
+func TestManySmallPatchesInLongLinesTakeLittleMemory(t *testing.T) {
+	const lines, length = 1500, 2001
+	base := sheet.NewPlan(sheet.Empty(), "import", 0)
+	base.Append(sheet.Words(strings.Repeat(strings.Repeat("a ", length/2)+"\n", lines), ""))
+	var patches []text.Patch
+	for i := range lines {
+		patches = append(patches, text.Patch{At: i*length + length/2, Insert: "\n"})
+	}
+	if allocated := allocatedBy(func() { rewrite.Apply(sheet.NewPlan(base.Sheet, "split", 1), patches) }); allocated > 300<<20 {
+		t.Errorf("it allocated %d MB", allocated>>20)
+	}
+}
+
+func allocatedBy(work func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	work()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Whatever replaces a link's words, and however much is quoted around them, the link is within one line or is listed.
+func TestALinkGoesToOnlyOneOfTheLinesThatReplaceIt(t *testing.T) {
+	const before, words, behind = "Write to ", "counsel", ".\n"
+	link := sheet.Props("").With(vocab.KindKey, vocab.Link).With(vocab.TargetKey, "#counsel")
+	for seed := range uint64(500) {
+		r, written := rand.New(rand.NewPCG(seed, 0)), ""
+		for range 1 + r.IntN(5) {
+			written += []string{"Ann", " ", "\n", "Tax is due"}[r.IntN(4)]
+		}
+		left, right := before[r.IntN(len(before)+1):], behind[:r.IntN(len(behind)+1)]
+		s := rewritten(t, withRange(words, link), left+words+right, left+written+right)
+		ranges := vocab.Ranges(s, 0, s.Len())
+		if len(ranges) == 0 && len(read.Open(s).ToCheck()) == 0 || len(ranges) > 0 && strings.Contains(s.Text(ranges[0].From, ranges[len(ranges)-1].To), "\n") {
+			t.Fatalf("after %q:\n%s", left+written+right, sheettest.Describe(s))
+		}
 	}
 }

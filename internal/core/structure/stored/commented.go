@@ -3,6 +3,7 @@ package stored
 import (
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
@@ -25,15 +26,15 @@ func hasOnlyComments(s *sheet.Sheet) bool {
 	return !isConverted
 }
 
-// Cover returns the ID of a new comment's range, and the values by which an edit with a key puts some characters in it.
+// Cover ties a new comment to its characters, and returns the values of the edit with a key that records it.
 // It reads only those characters' looks, even in format 11.
-func Cover(f *text.Frozen, at mesh.Vector, from, to int, comment string, key uint64) (sheet.ID, *text.Values) {
-	p := sheet.NewPlan(sheet.At(f, at), comment, key)
+func Cover(f *text.Frozen, at mesh.Vector, c *review.Comment, key uint64) *text.Values {
+	p := sheet.NewPlan(sheet.At(f, at), c.ID, key)
 	if At(f, at).IsPlain() {
 		p.SetValue(commentedKey, "1")
 	}
-	id := vocab.Cover(p, from, to, comment)
-	return id, p.Emit(text.Editing).Values
+	c.Tie(f, at, p)
+	return p.Emit(text.Editing).Values
 }
 
 // noteStructure is for a plan that may bring the document's first.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -27,7 +28,7 @@ func plainText(lines int) *text.Doc {
 func commentOn(d *text.Doc, from, to int) text.Edit {
 	f := d.Freeze()
 	defer f.Release()
-	_, values := Cover(f, d.Version(), from, to, "comment", d.Version().Sum())
+	values := Cover(f, d.Version(), &review.Comment{Range: review.Range{From: from, To: to}}, d.Version().Sum())
 	return text.Edit{Values: values}
 }
 

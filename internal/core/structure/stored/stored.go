@@ -180,6 +180,11 @@ func Conversion(f *text.Frozen, site mesh.Site, key uint64) *text.Edit {
 	result[site]++
 	format11.Convert(pins.At(f, base), pendingIn(review.FrozenTextOf(f, base)), key).Into(&e)
 	format11.Mark(&e, base, result)
+	covering := sheet.NewPlan(sheet.At(f, base), vocab.NoEdit, key)
+	e.Pins = append(e.Pins, review.FrozenTextOf(f, base).CoverOldComments(covering)...)
+	if covers := covering.Emit(text.Converting).Values; covers != nil {
+		e.Values.Paints, e.Values.Writes = append(e.Values.Paints, covers.Paints...), append(e.Values.Writes, covers.Writes...)
+	}
 	return &e
 }
 

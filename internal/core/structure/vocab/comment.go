@@ -11,12 +11,16 @@ import (
 // A comment is a range like a link, but it is about just the characters that its author chose.
 // So only a slice of those brings it to new words, and no edit takes it from one that stays.
 
-// Cover puts some characters in the range of a new comment, which has an ID.
-func Cover(p *sheet.Plan, from, to int, comment string) sheet.ID {
+// NewCover names the range of a new comment, which has an ID.
+func NewCover(p *sheet.Plan, comment string) sheet.ID {
 	id := p.NewID()
 	p.SetContent(id, sheet.Props("").With(KindKey, Comment).With(TargetKey, comment))
-	p.Paint(from, to, RangeKey(id), Tag{}.Encode())
 	return id
+}
+
+// Cover puts some characters in such a range.
+func Cover(p *sheet.Plan, from, to int, cover sheet.ID) {
+	p.Paint(from, to, RangeKey(cover), Tag{}.Encode())
 }
 
 // WithoutComments returns a function that takes them out of a sheet's looks.

@@ -28,7 +28,8 @@ const (
 	DefKey = "def"
 	// PathKey has the tables, rows, cells and wrappers that hold a paragraph.
 	PathKey = "in"
-	// DoubtKey has the ID of a plain edit that had to choose which line this paragraph became. References to it are listed.
+	// DoubtKey has the ID of a plain edit that had to choose which line this paragraph became. References to it are listed,
+	// and so is the paragraph itself if it may belong outside its table.
 	DoubtKey = "doubt"
 )
 
