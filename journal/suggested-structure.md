@@ -64,12 +64,16 @@ Only the site that takes an edit pays that. Searches and outlines treat such a d
 
 A key is copied into every distinct look that it covers, and each paragraph's end has its own. So 1,000 comments on all of a contract of 10,000 paragraphs would take some 200 MB, by arithmetic. Past 32 on one character, a comment [borrows the keys that are there](bugs/known-18.md#what-is-left). Refusing it would break the contract.
 
-## Not built: an outdated suggestion that is pending again after an undo
+## A suggestion comes back with its words
 
 A suggestion's pins stay with the deleted characters, and an undo inserts new ones.
 
-- **Finding its words again in what the undo inserts** is a guess. An insertion guards two characters, and "the" may be there five times. A wrong guess applies a change to other words, silently.
-- **A key in the looks, as for a comment,** is exact. But each suggestion would then write values, and each decision remove them, also in plain text. And a suggestion is listed, and its requests are kept in turn, by its pins, which would no longer be where its words are.
-- **Recording it again in the undo** races with the deciding site: a rejection removes the old pins while the undo adds new ones, and two undos make two.
+| option | verdict |
+| --- | --- |
+| Find its words again in what the undo inserts | No. An insertion guards two characters, and "the" may be there five times. A wrong guess applies a change to other words, silently. |
+| Record it again in the undo | No. A rejection removes the old pins while the undo adds new ones, and two undos make two. |
+| A stored key in the looks, as for a comment | Exact, but each suggestion would paint and each decision unpaint. Paints stay for the whole window, so a clause with thousands of rejected rewrites would be slow to read. Not built. |
+| **Name its pins in the slice, and give each a stand-in when that is inserted** | **Chosen.** Nothing is stored until words come back, and the suggestion is still one record with one verdict. |
 
-And once anyone has tried to accept it, `outdated` is a verdict that a client has been given. What is safe is the second option, with a request that has the deciding site move the pins.
+The names are keys that are laid over the looks only when a slice is taken, or a deletion is logged. So the page, a revert's trail and a restore pass them on as they do a comment's, and needed no new logic.
+The price: in plain text with waiting suggestions, each deletion looks for their pins, and is planned if it has any. Once anyone has tried to accept one, `outdated` is a verdict that a client has been given, and it stays.

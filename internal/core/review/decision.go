@@ -101,6 +101,10 @@ type Decision struct {
 // Usable says whether an edit may have some base.
 func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision {
 	t := TextOf(d, d.Version())
+	return t.unpinStored(t.decide(d, r, usable))
+}
+
+func (t Text) decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision {
 	if r.data == "" {
 		return t.decideUnasked(d, r, usable)
 	}
@@ -114,6 +118,10 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 			s.MarkAuthor()
 		}
 	}
+	hasReturned, isUsable := len(named) == 1 && t.standIns.hasAny(named[0].unpins()), usable
+	if hasReturned { // Its base has other characters.
+		usable = func(base mesh.Vector) bool { return base != named[0].Base && isUsable(base) }
+	}
 	switch {
 	case len(named) == 1 && named[0].isOrphan:
 		return reject(named, reviewer).answering(r, t.at)
@@ -123,7 +131,8 @@ func Decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool) Decision
 		return reject(named, reviewer).answering(r, t.at)
 	case len(named) > 1: // Nothing says which of them the reviewer has read.
 		return named[0].outdate().answering(r, t.at)
-	case t.needsCheckingAgain(d, named[0], asked.checkedAt, usable):
+	case t.needsCheckingAgain(d, named[0], asked.checkedAt, usable),
+		hasReturned && !named[0].Outdated && !r.Span.holds(named[0].Span()): // Requests wait for each other by their spans, and its words have left this one's.
 		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	}
 	named[0].CheckedAt = asked.checkedAt

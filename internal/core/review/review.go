@@ -7,6 +7,8 @@
 //	bounds   a start and an end for each range, whose IDs follow the head's
 //	margins  the same again, but staying with the characters just outside the range (margin.go)
 //
+// Those pins follow their characters through an undo or a paste (stand_in.go).
+//
 // A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
 // That site answers each request with one edit, a decision, which removes the request (decision.go).
 //
@@ -42,7 +44,9 @@ var (
 	// SuggestionKinds and CommentKinds are the pins on which each list depends.
 	SuggestionKinds = text.KindsOf(openHead, outdatedHead)
 	CommentKinds    = text.KindsOf(commentStart, commentReply, commentMark)
-	// Kinds is all of this package's.
+	// OpenKinds are there while a suggestion waits.
+	OpenKinds = text.KindsOf(openHead)
+	// Kinds is all of this package's, but for stand-ins.
 	Kinds = text.KindsOf(margin+1) - text.KindsOf(openHead)
 	// RequestKinds are the pins that the deciding site must act on.
 	RequestKinds = text.KindsOf(requestStart, requestEnd)
@@ -53,24 +57,25 @@ type Text struct {
 	live   *text.Doc // one of these is nil
 	frozen *text.Frozen
 	at     mesh.Vector
-	pins   func(at mesh.Vector, from, to int, kinds text.PinKinds) iter.Seq[text.PlacedPin]
+	pins   pinReader
 	slice  func(at mesh.Vector, from, to int) string
 	length func(at mesh.Vector) int
 	runs   func(at mesh.Vector, from, to int) iter.Seq[text.Run]
 
-	isAllBy func(author string, from, to int) bool // For a Doc it reads the newest text, which is the one that requests are decided on.
+	isAllBy  func(author string, from, to int) bool // For a Doc it reads the newest text, which is the one that requests are decided on.
+	standIns *standIns
 }
 
 // TextOf is for the goroutine that owns the document.
 func TextOf(d *text.Doc, at mesh.Vector) Text {
-	return Text{d, nil, at, d.Pins, d.Slice, d.Len, d.Runs, d.IsAllBy}
+	return Text{d, nil, at, d.Pins, d.Slice, d.Len, d.Runs, d.IsAllBy, nil}.withStandIns(d.MayHavePins)
 }
 
 // FrozenTextOf is for any goroutine.
 func FrozenTextOf(f *text.Frozen, at mesh.Vector) Text {
 	return Text{nil, f, at, f.Pins, f.Text, f.Len, f.Runs, func(author string, from, to int) bool {
 		return !slices.ContainsFunc(f.Passages(at, from, to), func(p text.Passage) bool { return p.Author.Name != author })
-	}}
+	}, nil}.withStandIns(f.MayHavePins)
 }
 
 // pinsFrom yields the pins of some kinds, from an offset to the end of the text.
@@ -86,6 +91,8 @@ var Everywhere = Range{0, math.MaxInt32}
 
 // Touches reports whether two ranges overlap or meet.
 func (r Range) Touches(other Range) bool { return r.From <= other.To && other.From <= r.To }
+
+func (r Range) holds(other Range) bool { return r.From <= other.From && other.To <= r.To }
 
 // around returns pins that stay with a range's first and last characters, so that typing beside it stays outside.
 // Those of an empty range both stay with the next character, so that they can never cross.

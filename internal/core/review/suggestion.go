@@ -293,6 +293,7 @@ func (t Text) placeInText(list []*Suggestion) {
 		for i := range s.Guards {
 			s.Guards[i].Range = Range{bounds[s.boundID(i)].At, bounds[s.boundID(i)+1].At}
 		}
+		isTangled := t.standIns != nil && t.standIns.hasAny(s.unpins()) && s.untangle()
 		if s.Guards[0].Tracked != nil {
 			t.withdraw(s)
 		}
@@ -300,14 +301,14 @@ func (t Text) placeInText(list []*Suggestion) {
 			t.placeOldInsertion(s)
 		}
 		if !s.isRankedInsertion() {
-			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || s.isParted() || slices.ContainsFunc(s.Guards, t.differs)
+			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || s.isParted() || isTangled || slices.ContainsFunc(s.Guards, t.differs)
 			continue
 		}
 		group := s.Span()
 		if _, known := edges[group]; !known {
 			edges[group] = t.edgesIn(group)
 		}
-		s.Outdated = !s.placeAmong(bounds[s.boundID(0)], bounds[s.boundID(0)+1], edges[group]) || s.head.Kind == outdatedHead
+		s.Outdated = !s.placeAmong(bounds[s.boundID(0)], bounds[s.boundID(0)+1], edges[group]) || s.head.Kind == outdatedHead || isTangled
 	}
 	t.outdateParts(list)
 }
@@ -325,8 +326,8 @@ func (t Text) boundsOf(list []*Suggestion) map[text.PinID]text.PlacedPin {
 		for i := range s.Guards {
 			bounds[s.boundID(i)], bounds[s.boundID(i)+1] = text.PlacedPin{}, text.PlacedPin{}
 		}
-		if s.isRankedInsertion() {
-			from = 0 // Its head may lie anywhere in its group.
+		if s.isRankedInsertion() || t.standIns != nil {
+			from = 0 // Its head may lie anywhere in its group, or have been pasted anywhere.
 		}
 	}
 	missing := len(bounds)

@@ -35,10 +35,13 @@ type move struct {
 }
 
 // Replaced goes with what Emit returns.
-func (p *Plan) Replaced() (r Replaced) {
+func (p *Plan) Replaced() Replaced { return p.ReplacedIn(p.Base()) }
+
+// ReplacedIn takes the looks of the deleted characters from the plan's base with an Overlay.
+func (p *Plan) ReplacedIn(overlaid *Sheet) (r Replaced) {
 	base, next := p.Base(), 0
 	noteDeleted := func(to int) {
-		for run := range base.source.Runs(next, to) {
+		for run := range overlaid.source.Runs(next, to) {
 			if next += run.Length; run.Look != "" {
 				r.deleted = append(r.deleted, Span{next - run.Length, next, run.Look})
 			}

@@ -12,14 +12,14 @@ func PinIDOf(key uint64, index int) PinID {
 }
 
 // PinKind says what a pin is for. It is below 32: kind 1 belongs to package sheet,
-// 4 to 15 to review, and 16 to 31 to package structure. No edit may add the others.
+// 2 and 4 to 15 to review, and 16 to 31 to package structure. No edit may add the others.
 type PinKind uint8
 
 // PinKinds is a set of kinds.
 type PinKinds uint32
 
 // AllPinKinds has every kind that an edit may add.
-const AllPinKinds = ^PinKinds(0)&^(1<<4-1) | 1<<1
+const AllPinKinds = ^PinKinds(0)&^(1<<4-1) | 1<<1 | 1<<2
 
 // KindsOf returns the set of some kinds.
 func KindsOf(kinds ...PinKind) (set PinKinds) {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -55,11 +55,11 @@ func (a *Answer[T]) Unpack(r *wire.Reader, origin time.Time) {
 const itemBytes = 512
 
 // answer lets find go through the whole sheet. That also returns the Bytes of what it has found.
-func answer[T any](ctx context.Context, o *Ops, q Query, find func(*sheet.Sheet) (T, int)) (a Answer[T], err error) {
+func answer[T any](ctx context.Context, o *Ops, q Query, find func(*stored.Version) (T, int)) (a Answer[T], err error) {
 	a.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
 		v := r.Open()
 		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
-			a.Found, a.Bytes = find(v.Sheet())
+			a.Found, a.Bytes = find(v)
 			return nil
 		})
 	})
@@ -67,8 +67,8 @@ func answer[T any](ctx context.Context, o *Ops, q Query, find func(*sheet.Sheet)
 }
 
 func (o *Ops) viewHere(ctx context.Context, q Query) (Answer[read.View], error) {
-	return answer(ctx, o, q, func(s *sheet.Sheet) (view read.View, bytes int) {
-		view = read.Open(s).View(q.From, q.To, q.Limit)
+	return answer(ctx, o, q, func(v *stored.Version) (view read.View, bytes int) {
+		view = read.Open(v.Sheet()).View(q.From, q.To, q.Limit)
 		for _, p := range view.Paragraphs {
 			bytes += itemBytes + feed.EscapedLength(p.Text)
 		}
@@ -77,8 +77,8 @@ func (o *Ops) viewHere(ctx context.Context, q Query) (Answer[read.View], error) 
 }
 
 func (o *Ops) stylesHere(ctx context.Context, q Query) (Answer[catalog.Styles], error) {
-	return answer(ctx, o, q, func(s *sheet.Sheet) (catalog.Styles, int) {
-		styles := read.Open(s).Catalog.Styles()
+	return answer(ctx, o, q, func(v *stored.Version) (catalog.Styles, int) {
+		styles := read.Open(v.Sheet()).Catalog.Styles()
 		return styles, itemBytes * (len(styles.Styles) + len(styles.Lists))
 	})
 }
@@ -88,7 +88,8 @@ var errLongSlice = problem.New(problem.TooLarge, "a slice may have up to %d char
 func (o *Ops) sliceHere(ctx context.Context, q Query) (Answer[operation.Slice], error) {
 	const perRun = 128
 	var refusal error
-	a, err := answer(ctx, o, q, func(s *sheet.Sheet) (slice operation.Slice, bytes int) {
+	a, err := answer(ctx, o, q, func(v *stored.Version) (slice operation.Slice, bytes int) {
+		s := v.ForSlices()
 		to := min(q.To, s.Len())
 		from := min(q.From, to)
 		if to-from > operation.MaxCopied {
@@ -108,8 +109,8 @@ type ToCheck struct {
 }
 
 func (o *Ops) toCheckHere(ctx context.Context, q Query) (Answer[ToCheck], error) {
-	return answer(ctx, o, q, func(s *sheet.Sheet) (page ToCheck, bytes int) {
-		items := slices.DeleteFunc(read.Open(s).ToCheck(), func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
+	return answer(ctx, o, q, func(v *stored.Version) (page ToCheck, bytes int) {
+		items := slices.DeleteFunc(read.Open(v.Sheet()).ToCheck(), func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
 		items = items[min(q.Skip, len(items)):]
 		page.Items, page.More = append([]read.Item{}, items[:min(q.Limit, len(items))]...), len(items) > q.Limit
 		for _, it := range page.Items {

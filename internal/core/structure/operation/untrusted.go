@@ -150,7 +150,7 @@ func (c checker) look(values Values) (look text.Look, err error) {
 		case key == vocab.DefKey || value == "":
 		case isRange && (!sheet.ID(id).IsValid() || len(value) > longestWord):
 			return "", malformed("%.40q is not a range with its tag", key)
-		case isRange && c.has(sheet.ID(id), canBeRange):
+		case isRange && (vocab.KindOf(c.Sheet, sheet.ID(id)) == vocab.Suggestion && !c.isForeign || c.has(sheet.ID(id), canBeRange)):
 			look = look.With(key, vocab.DecodeTag(value).Encode())
 		case isRange:
 		case !property.OfText.Has(key):

@@ -53,12 +53,16 @@ func noteStructure(p *sheet.Plan) {
 	}
 }
 
-// NeedsPlan is false of plain patches that meet no structure, and delete none of a comment's words. It reads nothing but what they delete.
+// NeedsPlan is false of plain patches that meet no structure, and delete none of a comment's words, nor an end of a suggestion's. It reads nothing but what they delete.
 func NeedsPlan(d *text.Doc, base mesh.Vector, patches []text.Patch) bool {
-	if !Live(d, base).IsPlain() {
+	v := Live(d, base)
+	if !v.IsPlain() {
 		return len(patches) > 0
 	}
 	for _, p := range patches {
+		if v.suggested != nil && v.suggested.HasPinsOn(p.At, p.At+p.Delete) {
+			return true
+		}
 		for run := range d.Runs(base, p.At, p.At+p.Delete) {
 			if run.Look != "" {
 				return true

@@ -19,7 +19,8 @@ import (
 type Version struct {
 	sheet     *sheet.Sheet // nil until a version of format 11 has been read
 	hasValues bool
-	old       *old // nil unless the sheet must be made from the pins of format 11
+	old       *old         // nil unless the sheet must be made from the pins of format 11
+	suggested *review.Text // nil unless a suggestion may be waiting
 }
 
 type old struct {
@@ -33,6 +34,9 @@ func At(f *text.Frozen, at mesh.Vector) *Version {
 	if f.MayHavePins(format11.PinKinds) && !v.findConversion(at, f.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.At(f, at) }) {
 		v.findPins(pins.At(f, at), review.FrozenTextOf(f, at))
 	}
+	if f.MayHavePins(review.OpenKinds) {
+		v.suggested = new(review.FrozenTextOf(f, at))
+	}
 	return v
 }
 
@@ -41,6 +45,9 @@ func Live(d *text.Doc, at mesh.Vector) *Version {
 	v := &Version{sheet: sheet.Live(d, at), hasValues: d.MayHaveValues()}
 	if d.MayHavePins(format11.PinKinds) && !v.findConversion(at, d.Version(), func(at mesh.Vector) *sheet.Sheet { return sheet.Live(d, at) }) {
 		v.findPins(pins.Live(d, at), review.TextOf(d, at))
+	}
+	if d.MayHavePins(review.OpenKinds) {
+		v.suggested = new(review.TextOf(d, at))
 	}
 	return v
 }
@@ -80,14 +87,19 @@ func pendingIn(reviewed review.Text) format11.Pending {
 	return pending
 }
 
-// MayHaveStructure is false if every usable version of a document is plain text. It costs next to nothing.
-func MayHaveStructure(d *text.Doc) bool { return d.MayHaveValues() || d.MayHavePins(format11.PinKinds) }
+// MayHaveStructure is false if every usable version of a document is plain text, with no suggestion. It costs next to nothing.
+func MayHaveStructure(d *text.Doc) bool {
+	return d.MayHaveValues() || d.MayHavePins(format11.PinKinds|review.OpenKinds)
+}
 
 // IsPlain is true only of plain text, which may have comments. It is false of a document that has had structure and lost it all.
 func (v *Version) IsPlain() bool { return v.old == nil && (!v.hasValues || hasOnlyComments(v.sheet)) }
 
-// HasOnlyWords is true only of plain text that has never had a comment in its looks. Words alone can then bring back all that was deleted.
-func (v *Version) HasOnlyWords() bool { return v.old == nil && !v.hasValues }
+// HasOnlyWords is true only of plain text that has never had a comment in its looks, and in which no suggestion has lost its words.
+// Words alone can then bring back all that was deleted.
+func (v *Version) HasOnlyWords() bool {
+	return v.old == nil && !v.hasValues && (v.suggested == nil || !v.suggested.HasLostBounds())
+}
 
 // IsOfFormat11 reports whether the version has structure that has not been converted. Its Sheet then goes through the whole
 // document and holds it all in memory, so that must not be asked for on a replica's loop.
@@ -99,6 +111,16 @@ func (v *Version) Sheet() *sheet.Sheet {
 		v.sheet = format11.Sheet(v.old.pinned, pendingIn(v.old.reviewed))
 	}
 	return v.sheet
+}
+
+// ForSlices is the Sheet to take slices of. Those then bring back the suggestions on their words.
+func (v *Version) ForSlices() *sheet.Sheet { return v.withPinKeys(v.Sheet()) }
+
+func (v *Version) withPinKeys(s *sheet.Sheet) *sheet.Sheet {
+	if v.suggested == nil {
+		return s
+	}
+	return s.Overlaid(v.suggested.PinKeys)
 }
 
 // Labels are the numbers and the headings of a version's paragraphs.
@@ -164,13 +186,19 @@ func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 
 // EmitPlain is Emit for a plan that only the rule for plain edits has changed. That gives plain text no structure.
 func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	if v.suggested != nil {
+		pins, unpins := v.suggested.StandIns(p, strength)
+		e.Pins, e.Unpins = append(e.Pins, pins...), append(e.Unpins, unpins...)
+	} else {
+		p.Lift(vocab.PinPrefix)
+	}
 	if v.old != nil {
 		format11.Emit(p, strength).Into(e)
 	} else {
 		p.Emit(strength).Into(e)
 	}
 	vocab.SpareComments(p.Sheet, e.Values)
-	e.Before = p.Replaced().Encode()
+	e.Before = p.ReplacedIn(v.withPinKeys(p.Base())).Encode()
 }
 
 // Conversion converts a document's newest version, which is of format 11. It must be the next edit that a site logs, and follow no other.

@@ -2,6 +2,7 @@ package vocab
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -23,11 +24,19 @@ func Cover(p *sheet.Plan, from, to int, cover sheet.ID) {
 	p.Paint(from, to, RangeKey(cover), Tag{}.Encode())
 }
 
-// WithoutComments returns a function that takes them out of a sheet's looks.
+// PinPrefix begins the key by which a slice says that a suggestion's pin stays with a character. Such a range has no content, and is never stored.
+const PinPrefix = RangePrefix + pinIDPrefix
+
+const pinIDPrefix = "PIN"
+
+// PinKey is the key of one pin.
+func PinKey(id text.PinID) string { return PinPrefix + strconv.FormatUint(uint64(id), 36) }
+
+// WithoutComments returns a function that takes them out of a sheet's looks, and suggestions too.
 func WithoutComments(s *sheet.Sheet) func(text.Look) text.Look {
 	return func(look text.Look) text.Look {
 		for id := range RangesIn(look) {
-			if KindOf(s, id) == Comment {
+			if kind := KindOf(s, id); kind == Comment || kind == Suggestion {
 				look = look.With(RangeKey(id), "")
 			}
 		}

@@ -90,6 +90,7 @@ const (
 	SimpleField = "simple_field"
 	Wrapper     = "wrapper"
 	Comment     = "comment"
+	Suggestion  = "suggestion" // see PinPrefix
 
 	// These have no place in the text.
 	Header = "header"
@@ -113,7 +114,12 @@ func IsListedRange(kind string) bool {
 func IsNote(kind string) bool { return kind == Footnote || kind == Endnote }
 
 // KindOf is that of an object or a range, or "" if the document has never had it.
-func KindOf(s *sheet.Sheet, id sheet.ID) string { return s.Content(id).Get(KindKey) }
+func KindOf(s *sheet.Sheet, id sheet.ID) string {
+	if strings.HasPrefix(string(id), pinIDPrefix) {
+		return Suggestion
+	}
+	return s.Content(id).Get(KindKey)
+}
 
 // SliceOf returns what a content holds. The contents of its objects and ranges are the document's, and have no place there.
 func SliceOf(content sheet.Props) sheet.Slice {
