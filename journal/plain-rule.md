@@ -8,7 +8,7 @@ The design's rule lists what it is unsure of, but within one clause it misplaced
 - **The comparison pays for gaps.** The design took the common subsequence with the most characters, which pairs a common word across any distance. Ours gains by runs of equal words, and loses once for each place where words were added or dropped (Gotoh's method).
 - **A sign stays with the word before it.** Otherwise a note after the last full stop moves on when a sentence is added.
 - **Passages that moved are followed,** from a word that is deleted once and written once, if they have a second word.
-- **Certainty comes from rivals.** A note is firm unless an equal word that is left over has as many equal neighbours. Between lines, the design's "most of both" stays.
+- **Certainty comes from rivals.** A note is firm only if its neighbours [rule out](#repeated-phrases) each equal word that is left over. Between lines, the design's "most of both" stays.
 - **A cell belongs to its place, not to its words.** Following the words tore tables. The cells of a region keep their order, whichever lines take them.
 - **Work is bounded by length.** Beyond 256 changed words a comparison goes by unique words, and finds fewer. That lists more, and misplaces nothing in silence.
 
@@ -28,13 +28,39 @@ A redraft rewords up to 60% of a clause, and splits, drops, adds and swaps claus
 
 None was lost. Most of the misplaced notes of four clauses belong to a dropped clause whose place a new one took; they are listed.
 
-**Under 1 in 1,000 in silence is met over all four rows, and missed where phrases are repeated.** Nearly all of those that we read are a note's own phrase written a second time nearby, where the words do not say which is the old one.
+**With the first rule for rivals, under 1 in 1,000 in silence was missed where phrases are repeated.** Nearly all of those that we read are a note's own phrase written a second time nearby, where the words do not say which is the old one.
 
 We tried listing a note whenever a rival word has any equal neighbour: on the licences that cut the silent ones from 11 to 2 of 8,000, but 3.5% of light rewrites then listed something, against 1.1%.
 Caps of two, three and four neighbours lay between. Listing when the three tokens up to the note are repeated gained little. We kept the rule that has no such number.
 These variants were also run on the contracts' paragraphs, so those are held out from the comparison's design, but not from this last choice.
 
 In a contract of 3 million characters with looks and notes, on a shared core, planning and emitting take 5 µs for a keystroke, 12 for a word, and 385 for a clause that is written again. 0.2 took 25 to 30 and 310 to 540.
+
+## Repeated phrases
+
+That first rule dismissed a rival that had fewer equal neighbours in all. So a long match on one side made up for none on the other, just where the writer had changed the words and repeated the old ones.
+These variants were tried on seed 78, with 20,000 notes. None moves a note.
+
+| a rival counts if it | silent by phrases, 1 and 4 clauses | light rewrites that list something: by phrases, word for word |
+| --- | --- | --- |
+| has as many equal neighbours in all | 35, 24 | 0.6%, 1.2% |
+| or more on one side | 24, 16 | 0.8%, 1.3% |
+| and words that have twins count too, in any line | 23, 14 | 0.9%, 1.3% |
+| or as many on one side, or any on both | 14, 14 | 1.3%, 1.9% |
+| the same, but only words left over, in related lines* | 15, 16 | 1.1%, 0.5% |
+
+*Over half of what word for word listed was a split clause with a new first word. That is no longer in doubt if no line comes before it.
+
+The last row missed on a fresh seed, with 1.1 in 1,000 for four clauses: a dropped clause's note went to its like-worded neighbour. So a word left over in any line also counts, if it fits as well on the better side.
+That rule was then judged once, on new seeds, with 60,000 notes for each figure. The figures in brackets are those of the first rule.
+
+| text | silent in 1,000: by phrases, 1 clause | 4 clauses | word for word, at most | light rewrites that list something, at most |
+| --- | --- | --- | --- | --- |
+| the contracts' paragraphs | 0.72 (1.12) | 0.82 (1.35) | 0.53 (0.58) | 1.2% (1.3%) |
+| 3,827 paragraphs of licences | 0.68 (1.15) | 0.65 (1.20) | 0.13 (0.20) | 1.0% (1.6%) |
+| the licences line by line, many wrapped at a dozen words | **1.80** (2.58) | **1.65** (2.28) | 0.05 (0.07) | 1.8% (2.2%) |
+
+So the target is met on paragraphs, and missed on short wrapped lines. We did not read those cases.
 
 ## Found after the switch
 

@@ -65,7 +65,7 @@ func addPlace() {
 		Example: `  quillmesh place contract 17 --after "within 30 days." --base VERSION`,
 	}
 	base := addBaseOfItems(command)
-	after := command.Flags().String("after", "", "the `words` that a note or a picture is to follow, or some of the clause that a reference is to name")
+	after := command.Flags().String("after", "", "the `words` that a note or a picture is to follow, some of the clause that a reference is to name, or some of the paragraph that a table's stray lines are to join")
 	on := command.Flags().String("on", "", "the `words` that a link or a field is to have")
 	command.MarkFlagsOneRequired("after", "on")
 	command.MarkFlagsMutuallyExclusive("after", "on")

@@ -1,5 +1,7 @@
 package rewrite
 
+import "slices"
+
 // This file decides what is listed, and never where anything goes.
 
 func isMost(part, whole int) bool { return 2*part > whole }
@@ -58,8 +60,16 @@ func (c *change) isSureOfHeir(k int) bool {
 	if len(l.children) == 1 || first == none || c.new.lines[l.heir].isRooted {
 		return true
 	}
-	twin := c.old.tokens[first].twin
-	return twin != none && c.new.tokens[twin].line == l.heir && c.context(first, twin) > 0
+	// If both begin a region, no line before the heir can have had the old one's first words, so any that are borne out will do.
+	r := c.regions[l.region]
+	for i := first; i != none; i = c.old.next(i, 1) {
+		if twin := c.old.tokens[i].twin; twin != none && c.context(i, twin) > 0 {
+			return c.new.tokens[twin].line == l.heir
+		} else if k != r.old.from || l.heir != r.new.from {
+			break
+		}
+	}
+	return false
 }
 
 // isSureOfCell is for a new line that is no heir. It is true if that has words of an old one, or was written within one whose end stays.
@@ -90,7 +100,7 @@ func (c *change) isRepeated(k int) bool {
 	return c.repeated[k]
 }
 
-// isSureOfTwin reports whether an old token has surely become its twin: no other that is left over fits as well.
+// isSureOfTwin reports whether an old token has surely become its twin: its neighbours rule out every other that is left over.
 func (c *change) isSureOfTwin(i int) bool {
 	was := &c.old.tokens[i]
 	is := &c.new.tokens[was.twin]
@@ -100,33 +110,63 @@ func (c *change) isSureOfTwin(i int) bool {
 	if !was.counts() {
 		return true
 	}
-	fit := c.context(i, was.twin)
-	for _, j := range c.new.leftOver(was.symbol) {
-		line := c.new.tokens[j].line
-		isNear := line == is.line || c.new.lines[line].parent == was.line
-		if isNear && c.context(i, j) >= fit {
-			return false
-		}
-	}
-	for _, rival := range c.old.leftOver(was.symbol) {
-		if c.old.tokens[rival].line == was.line && c.context(rival, was.twin) >= fit {
-			return false
-		}
-	}
-	return true
+	own := c.fitOf(i, was.twin)
+	ofOld := func(rival int) fit { return c.fitOf(rival, was.twin) }
+	ofNew := func(rival int) fit { return c.fitOf(i, rival) }
+	return !c.old.hasRival(i, nil, own, ofOld) && !c.new.hasRival(was.twin, c.old.lines[was.line].children, own, ofNew)
 }
 
-// leftOver returns the tokens with a symbol that have no twin.
-func (s *side) leftOver(symbol int) []int {
+// hasRival looks among the tokens like one that are left over. In its line and some related ones, each must be ruled out.
+// Elsewhere, one counts only if it fits as well on the token's better side.
+func (s *side) hasRival(i int, related []int, own fit, fitOf func(rival int) fit) bool {
+	t := &s.tokens[i]
+	for _, line := range append([]int{t.line}, related...) {
+		if slices.ContainsFunc(s.leftOver(trait{t.symbol, 0, line}), func(rival int) bool { return !own.rulesOut(fitOf(rival)) }) {
+			return true
+		}
+	}
+	if own.behind > own.before {
+		return slices.ContainsFunc(s.leftOver(s.beside(i, 1)), func(rival int) bool { return fitOf(rival).behind >= own.behind })
+	}
+	return slices.ContainsFunc(s.leftOver(s.beside(i, -1)), func(rival int) bool { return fitOf(rival).before >= own.before })
+}
+
+// A fit counts the equal tokens on each side of an old token and a new one.
+type fit struct{ before, behind int }
+
+func (c *change) fitOf(i, j int) fit { return fit{c.agreement(i, j, -1), c.agreement(i, j, 1)} }
+
+// rulesOut reports whether a rival fits on one side at most, and worse there. One side cannot make up for the other:
+// the writer may have changed the words there, and repeated the old ones elsewhere.
+func (f fit) rulesOut(rival fit) bool {
+	return rival.behind == 0 && rival.before < f.before || rival.before == 0 && rival.behind < f.behind
+}
+
+// A trait is a token's symbol, with that of its neighbour in one direction, or for no step with its line.
+type trait struct{ symbol, step, with int }
+
+func (s *side) beside(i, step int) trait {
+	t := trait{symbol: s.tokens[i].symbol, step: step}
+	if neighbour := s.next(i, step); neighbour != none {
+		t.with = s.tokens[neighbour].symbol
+	}
+	return t
+}
+
+// leftOver returns the tokens with a trait that have no twin.
+func (s *side) leftOver(with trait) []int {
 	if s.unpaired == nil {
-		s.unpaired = map[int][]int{}
+		s.unpaired = map[trait][]int{}
 		for i, t := range s.tokens {
-			if t.counts() && t.twin == none {
-				s.unpaired[t.symbol] = append(s.unpaired[t.symbol], i)
+			if !t.counts() || t.twin != none {
+				continue
+			}
+			for _, own := range [...]trait{{t.symbol, 0, t.line}, s.beside(i, -1), s.beside(i, 1)} {
+				s.unpaired[own] = append(s.unpaired[own], i)
 			}
 		}
 	}
-	return s.unpaired[symbol]
+	return s.unpaired[with]
 }
 
 // contextReach bounds the work of context. Rivals that agree as far as this are alike, and so listed.

@@ -31,7 +31,7 @@ type side struct {
 	lines  []line
 	length int // up to the end of the last token, in the whole text
 
-	unpaired map[int][]int // see leftOver
+	unpaired map[trait][]int // see leftOver
 }
 
 // A region is some neighbouring old lines, and the new lines that stand in their place.

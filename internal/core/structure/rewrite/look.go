@@ -41,10 +41,11 @@ func lookBetween(before, behind text.Look, atStart bool) text.Look {
 	return withinOnly(before, behind)
 }
 
-// withinOnly takes a look out of the links, fields and other ranges that another is not in.
-func withinOnly(look, other text.Look) text.Look {
+// withinOnly takes a look out of the links, fields and other ranges that none of some others is in.
+func withinOnly(look text.Look, others ...text.Look) text.Look {
 	for id := range vocab.RangesIn(look) {
-		if key := vocab.RangeKey(id); other.Get(key) == "" {
+		key := vocab.RangeKey(id)
+		if !slices.ContainsFunc(others, func(other text.Look) bool { return other.Get(key) != "" }) {
 			look = look.With(key, "")
 		}
 	}
@@ -64,6 +65,14 @@ func (c *change) oldSpans(from, to int) iter.Seq[sheet.Span] {
 
 func (c *change) oldLookAt(at int) text.Look { return lookInPlaceOf(c.oldSpans(at, at+1)) }
 
+// keptLook is that of a new token's first character, if no patch has touched it.
+func (c *change) keptLook(j int) text.Look {
+	if t := &c.new.tokens[j]; t.isKept {
+		return c.oldLookAt(c.old.tokens[t.twin].at)
+	}
+	return ""
+}
+
 // keepLooks gives each twin the look that it had, and the words between twins the look that step 1 gives them there.
 func (c *change) keepLooks(p *sheet.Plan) {
 	var looks []sheet.Span
@@ -75,6 +84,7 @@ func (c *change) keepLooks(p *sheet.Plan) {
 		}
 	}
 	handedOn := map[bounds]bool{} // the old tokens whose place some new ones have taken
+	kept := 0                     // the next new token that is
 	for j := 0; j < len(c.new.tokens); j++ {
 		switch t := &c.new.tokens[j]; {
 		case t.isKept:
@@ -92,8 +102,11 @@ func (c *change) keepLooks(p *sheet.Plan) {
 			if !found {
 				look = p.LookAt(t.at)
 			}
-			// A link or a field that stops short of its line's end goes to the words of only one new line.
-			outside := withinOnly(look, c.oldLookAt(c.old.end(c.new.lines[t.line].model).at))
+			// A link or a field that stops short of its line's end goes to the words of only one new line, unless it goes on behind the patch.
+			for kept = max(kept, j); kept < len(c.new.tokens)-1 && !c.new.tokens[kept].isKept; {
+				kept++
+			}
+			outside := withinOnly(look, c.oldLookAt(c.old.end(c.new.lines[t.line].model).at), c.keptLook(kept))
 			if !found || handedOn[replaced] {
 				look = outside
 			}

@@ -54,6 +54,8 @@ func TestRewrites(t *testing.T) {
 		"words behind a link are outside it": {[]string{".", " hereof."}, "The *Buyer[1]* pays the fees in _Section 2_ hereof.<A>" + keptRent},
 		"a sentence is added behind the note": {[]string{plainRent, "Rent is payable monthly. It is never late."},
 			keptFees + "Rent is payable monthly.[2] It is never late.<B center>"},
+		"the noted words are written twice": {[]string{plainFees, plainFees + " The Buyer pays no tax."},
+			"The *Buyer[1?]* pays the fees in _Section 2_. The Buyer pays no tax.<A>" + keptRent},
 		"split":                {[]string{plainFees, "The Buyer pays\nthe fees in Section 2."}, "The *Buyer[1]* pays<A>the fees in _Section 2_.<+>" + keptRent},
 		"joined":               {[]string{"\n", " "}, "The *Buyer[1]* pays the fees in _Section 2_. " + keptRent},
 		"swapped":              {[]string{plainFees + "\n" + plainRent, plainRent + "\n" + plainFees}, keptRent + keptFees},
