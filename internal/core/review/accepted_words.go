@@ -1,24 +1,12 @@
 package review
 
-import (
-	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/wire"
-)
+import "quillmesh.dev/quillmesh/internal/core/text"
 
 // A file's comment may be about words that are only suggested, and so not in the text yet. If it was imported in format 11 or earlier, their acceptance adds
 // a pin at either end of them, which has the kind of a comment's start and names the comment.
 
 // coverID is no comment's, since clients may not use that prefix and an import adds a number to it.
 const coverID = ImportedCommentPrefix
-
-// CoverPins adds a range, which is not empty, to a comment's.
-func CoverPins(comment string, r Range) []text.Pin {
-	var w wire.Writer
-	writeShort(&w, coverID)
-	pins := around(r, commentStart, commentStart)
-	pins[0].Data, pins[1].Data = string(w)+comment, string(w)+comment
-	return pins[:]
-}
 
 func marksAcceptedWords(start text.PlacedPin) bool { return commentOf(start) == coverID }
 

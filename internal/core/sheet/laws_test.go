@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -16,7 +18,9 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -218,7 +222,33 @@ func (w *world) theirWork(s *sheet.Sheet, sign rune, note sheet.ID) string {
 	return work + "\n"
 }
 
-func play(seed uint64) (w *world, failure broken) {
+// wordFiles returns what builds the start of each real one. The laws read the whole sheet after every edit.
+func wordFiles(t *testing.T) (files []func(*sheet.Plan)) {
+	const longest = 1500
+	paths, _ := filepath.Glob("../../formats/docx/testdata/*.docx")
+	for _, path := range paths {
+		file, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		imported, err := docx.Import(t.Context(), file, false, func(int) error { return nil })
+		if err != nil {
+			t.Fatal(err)
+		}
+		d := text.New()
+		d.Apply(&text.Edit{Patches: []text.Patch{{Insert: imported.Text}}, Pins: imported.Pins, Values: imported.Values})
+		frozen := d.Freeze()
+		files = append(files, func(p *sheet.Plan) {
+			s := sheet.At(frozen, frozen.Version())
+			start := s.Slice(0, longest)
+			vocab.Carry(p, s, start)
+			vocab.Insert(p, 0, 0, start)
+		})
+	}
+	return files
+}
+
+func play(seed uint64, build func(*sheet.Plan)) (w *world, failure broken) {
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
@@ -228,7 +258,7 @@ func play(seed uint64) (w *world, failure broken) {
 			panic(r)
 		}
 	}()
-	w = newWorld(seed, "Top\n*Fees*^ are due.^^\nPay _rent_^ now.\n\nA fee^\nEnd\n")
+	w = newWorld(seed, build)
 	for range 30 {
 		for range w.IntN(6) {
 			w.Deliver(w.site(), w.site())
@@ -262,9 +292,15 @@ func TestLaws(t *testing.T) {
 	var mutex sync.Mutex
 	all.SetLimit(runtime.GOMAXPROCS(0))
 	checks, shortest := map[string]int{}, map[string][]string{}
+	files := wordFiles(t)
 	for seed := *first; seed < *first+*histories; seed++ {
 		all.Go(func() error {
-			w, failure := play(seed)
+			const oneIn = 20 // of the histories is of a Word file
+			build := sheettest.Build("Top\n*Fees*^ are due.^^\nPay _rent_^ now.\n\nA fee^\nEnd\n")
+			if seed%oneIn == oneIn-1 {
+				build = files[seed/oneIn%uint64(len(files))]
+			}
+			w, failure := play(seed, build)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for law, n := range w.checks {

@@ -39,8 +39,8 @@ func (w *world) check(law string, holds bool, detail ...any) {
 
 func (w *world) same(law, got, want string) { w.check(law, got == want, "got\n"+got+"want\n"+want) }
 
-func newWorld(seed uint64, marked string) *world {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), Sites: sheettest.Start(sheettest.Build(marked)),
+func newWorld(seed uint64, build func(*sheet.Plan)) *world {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), Sites: sheettest.Start(build),
 		versions: map[mesh.Vector]string{}, removals: map[string]bool{}, checks: map[string]int{}}
 	for site := range w.held {
 		w.held[site] = []mesh.Vector{w.Docs[site].Version()}
