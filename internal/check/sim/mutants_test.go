@@ -280,7 +280,7 @@ var mutants = []mutant{
 	one("review-copies-both-pay", "core/state/state.go", "loser != nil && loser.Op.IsCharge() {", "loser != nil && loser.Op.IsCharge() && !e.Edit.Asks {"),
 	one("review-copies-differ", "core/service/signer.go", "\t\tw.Text(e.Digest)\n", "\t\tdocument.WriteBody(w, e.body())\n"),
 	one("review-comment-takes-in-neighbours", "core/review/comment.go", "\tbounds[0].Data =", "\tbounds[0].Side = text.Left\n\tbounds[0].Data ="),
-	one("review-list-of-the-newest-version", "core/review/review.go", "return Text{at, f.Pins,", "return Text{f.Version(), f.Pins,"),
+	one("review-list-of-the-newest-version", "core/review/review.go", " at, f.Pins,", " f.Version(), f.Pins,"),
 	one("review-settled-again", "core/review/decision.go", " || d.SettledSince(s.Base, old.Span().From, old.Span().To)", ""),
 	one("review-settling-closes-nothing", "core/review/decision.go", "decision.Settles = &", "_ = &"),
 	one("review-settlement-in-flight", "core/decider/pipeline.go", " || f.settles && busy.settling", ""),

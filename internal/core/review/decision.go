@@ -118,9 +118,9 @@ func (t Text) decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool)
 			s.MarkAuthor()
 		}
 	}
-	hasReturned, isUsable := len(named) == 1 && t.standIns.hasAny(named[0].unpins()), usable
-	if hasReturned { // Its base has other characters.
-		usable = func(base mesh.Vector) bool { return base != named[0].Base && isUsable(base) }
+	hasReturned := len(named) == 1 && t.hasReturned(named[0])
+	if hasReturned && named[0].hasMargins { // The history is of other characters, so only the text can say what lies beside it.
+		asked.checkedAt = mesh.Vector{}
 	}
 	switch {
 	case len(named) == 1 && named[0].isOrphan:
@@ -182,7 +182,7 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	if s.Outdated || r.Barred {
 		return s.outdate().answering(r, t.at)
 	}
-	hasBase, old := s.hasBase() && usable(s.Base), s.atBase()
+	hasBase, old := s.hasBase() && usable(s.Base) && (s.Mode != Suggest || !t.hasReturned(s)), s.atBase()
 	switch {
 	case hasBase && !old.changedIn(d): // Words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.

@@ -79,7 +79,7 @@ func (t Text) readGaps(s *Suggestion) (touched bool, doubts []Range) {
 			return true, nil
 		case g.lostNeighbour:
 			doubts = append(doubts, Range{max(g.From-1, 0), min(g.To+1, t.length(t.at))})
-		case (g.From < g.To || !g.isUntouched) && s.hasBase():
+		case (g.From < g.To || !g.isUntouched && !t.hasReturned(s)) && s.hasBase():
 			doubts = append(doubts, g.Range)
 		}
 	}

@@ -196,6 +196,11 @@ func (s *standIns) hasAny(unpins []text.Unpin) bool {
 	return slices.ContainsFunc(unpins, func(u text.Unpin) bool { _, found := s.of(u.ID); return found })
 }
 
+// hasReturned reports whether some of a suggestion's words, or their neighbours if its margins have been placed, were deleted and put back.
+func (t Text) hasReturned(s *Suggestion) bool {
+	return t.standIns != nil && t.standIns.hasAny(s.unpins())
+}
+
 // unpinStored has a decision on this text remove its pins where they really lie. With them go their stand-ins, and any that a race has left over.
 func (t Text) unpinStored(decision Decision) Decision {
 	if decision.Base != t.at || !t.standIns.hasAny(decision.Unpins) {

@@ -293,7 +293,7 @@ func (t Text) placeInText(list []*Suggestion) {
 		for i := range s.Guards {
 			s.Guards[i].Range = Range{bounds[s.boundID(i)].At, bounds[s.boundID(i)+1].At}
 		}
-		isTangled := t.standIns != nil && t.standIns.hasAny(s.unpins()) && s.untangle()
+		isTangled := t.hasReturned(s) && s.untangle()
 		if s.Guards[0].Tracked != nil {
 			t.withdraw(s)
 		}

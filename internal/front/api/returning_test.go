@@ -25,7 +25,7 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 				request["author"], _, _ = strings.Cut(id, ":")
 				base = d.site().want("POST "+d.path+route, encoded(request), status).version()
 			}
-			accept := func(id string) { d.site().want("POST "+d.path+"/suggestions/"+id+"/accept", "", 200) }
+			accept := func(id string) { base = d.site().want("POST "+d.path+"/suggestions/"+id+"/accept", "", 200).version() }
 			state := func() string {
 				return decoded[struct{ Suggestions []struct{ State string } }](d.site().want("GET "+d.path+"/suggestions?fresh=true&author=bot", "", 200)).Suggestions[0].State
 			}
@@ -66,6 +66,11 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 			}
 			if state() != "pending" {
 				t.Fatalf("with its words back, it is %s", state())
+			}
+			if seed%5 == 0 && length > 0 { // Its neighbour then goes for good.
+				send("/edits", "cat:1", 200, object{"patches": []object{{"at": strings.Index(want, "123") - 1, "delete": 1}}})
+				d.site().want("POST "+d.path+"/suggestions/bot:1/accept", "", 409)
+				return
 			}
 			accept("bot:1")
 			if got := decoded[struct{ Text string }](d.site().want("GET "+d.path+"?fresh=true", "", 200)).Text; got != want {
