@@ -91,6 +91,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
   **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
 - [Late returns](late-returns.md): lanes and trunks that outlived a slow spell, and restarts that each lengthened the next.
 - [Probes](node-probes.md): one for all the shards that two nodes share.
+- [The seal](seal.md): memory that outlives the process proves that a disk is current, so a crash needs only one other site.
 - [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
 - [Half alive](half-alive.md): grade a site or a node by its work, so that a crash loop, a narrow link or a limp is no worse than death.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.

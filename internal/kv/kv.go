@@ -120,3 +120,7 @@ func (t Table) End() []byte { return After(t) }
 
 // LastNumber is the last of the numbers that were given to Key.
 func LastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// Run names one process's commits, for its seal. Runs of one lineage follow each other with no commit lost between them.
+// It is zero for a process that keeps no seal.
+type Run struct{ Lineage, Number uint64 }

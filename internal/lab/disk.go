@@ -11,12 +11,20 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+
+	"quillmesh.dev/quillmesh/internal/node/seal"
 )
 
 // Wipe kills the node, if it runs, and empties its disk.
 func (n *Node) Wipe() error {
 	n.Kill()
 	return os.RemoveAll(n.Data)
+}
+
+// PowerOff kills the node, if it runs, and loses its seal, as a reboot of its machine would.
+func (n *Node) PowerOff() error {
+	n.Kill()
+	return seal.Remove(n.Data)
 }
 
 // SaveDisk keeps a copy of the node's disk under a label. A running node is frozen meanwhile,

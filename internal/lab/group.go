@@ -9,13 +9,14 @@ import (
 // Group is any set of nodes, often a site. What is done to a group is done to all its nodes at once.
 type Group []*Node
 
-func (g Group) Start() error   { return g.try((*Node).Start) }
-func (g Group) Stop() error    { return g.try((*Node).Stop) }
-func (g Group) Restart() error { return g.try((*Node).Restart) }
-func (g Group) Wipe() error    { return g.try((*Node).Wipe) }
-func (g Group) Kill()          { g.do((*Node).Kill) }
-func (g Group) Pause()         { g.do((*Node).Pause) }
-func (g Group) Resume()        { g.do((*Node).Resume) }
+func (g Group) Start() error    { return g.try((*Node).Start) }
+func (g Group) Stop() error     { return g.try((*Node).Stop) }
+func (g Group) Restart() error  { return g.try((*Node).Restart) }
+func (g Group) Wipe() error     { return g.try((*Node).Wipe) }
+func (g Group) PowerOff() error { return g.try((*Node).PowerOff) }
+func (g Group) Kill()           { g.do((*Node).Kill) }
+func (g Group) Pause()          { g.do((*Node).Pause) }
+func (g Group) Resume()         { g.do((*Node).Resume) }
 
 func (g Group) RestoreDisk(label string) error {
 	return g.try(func(n *Node) error { return n.RestoreDisk(label) })

@@ -201,7 +201,7 @@ func (c *Cluster) Except(g Group) Group {
 
 // Close kills every node and frees the ports. The files in Dir stay.
 func (c *Cluster) Close() {
-	c.Nodes.Kill()
+	_ = c.Nodes.PowerOff() // A seal that is left goes at the next start of any node, once its directory has.
 	for _, held := range c.holding {
 		held.Close()
 	}

@@ -112,9 +112,14 @@ func RestoreDiskFrom(dir, folder string, converters ...store.Converter) error {
 	return store.RestoreFrom(dir, folder, markRestored, converters...)
 }
 
-func markRestored(restored kv.Disk) (err error) {
+func markRestored(restored kv.Disk) error {
 	var batch kv.Batch
 	policy.MarkRestored(&batch)
+	return markShardsRestored(restored, batch)
+}
+
+// markShardsRestored commits its marks together with a batch.
+func markShardsRestored(restored kv.Disk, batch kv.Batch) (err error) {
 	for shard := range placement.All.Each() {
 		err = errors.Join(err, replica.MarkRestored(&batch, restored, shard))
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/policy"
+	"quillmesh.dev/quillmesh/internal/node/seal"
 	"quillmesh.dev/quillmesh/internal/node/store"
 )
 
@@ -47,6 +49,7 @@ func (c Config) identity() map[string]string {
 type disk struct {
 	*store.Store
 	unsaved chan struct{} // the table has changed
+	seal    *seal.Seal    // nil where none can be kept
 }
 
 // contents is what a node finds on its disk as it starts.
@@ -62,7 +65,7 @@ func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, err
 	if err != nil {
 		return nil, contents{}, fmt.Errorf("--data %s: %w", config.Dir, err)
 	}
-	d := &disk{opened, make(chan struct{}, 1)}
+	d := &disk{Store: opened, unsaved: make(chan struct{}, 1)}
 	found, err := d.read(config)
 	if err == nil {
 		err = readMore(opened)
@@ -73,6 +76,8 @@ func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, err
 	}
 	return d, found, nil
 }
+
+func (d *disk) Close() error { return errors.Join(d.Store.Close(), d.seal.Close()) }
 
 func (d *disk) read(config Config) (found contents, err error) {
 	found.hadDisk = store.WasSetAside(config.Dir)

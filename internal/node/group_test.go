@@ -197,7 +197,7 @@ func TestRestartOfEverythingWaitsForTheNodeThatHasTheData(t *testing.T) {
 	cluster := start(t, 2, 2, 2)
 	f, site := work(t, cluster), cluster.Site(lab.Varnholm)
 	before := settle(t, site...)
-	cluster.Nodes.Kill()
+	must(t, cluster.Nodes.PowerOff())
 	must(t, cluster.Except(site[1:]).Start())
 	labtest.WaitReady(t, site[:1])
 	for begun := time.Now(); time.Since(begun) < 6*time.Second; time.Sleep(200 * time.Millisecond) {
@@ -210,6 +210,20 @@ func TestRestartOfEverythingWaitsForTheNodeThatHasTheData(t *testing.T) {
 		t.Errorf("shards moved from %v to %v", before, after)
 	}
 	f.audit(cluster.Nodes)
+}
+
+func TestARestartOfEverythingOnSealsGoesOnWithoutAMissingNode(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 1, 1)
+	f, site := work(t, cluster), cluster.Site(lab.Varnholm)
+	settle(t, site...)
+	cluster.Nodes.Kill()
+	running := cluster.Except(site[1:])
+	must(t, running.Start())
+	eventually(t, func() error {
+		return complain(!site[0].Ready(t.Context()) || statusOf(t, site[0]).Nodes[0].Shards != mesh.Shards, "%s has not taken the shards over", site[0])
+	})
+	f.audit(running)
 }
 
 // All that is left of the cluster is one node's ruined store. That must stop even the shards that it would not host.

@@ -98,6 +98,9 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 		listener.Close()
 		return nil, err
 	}
+	if err := n.disk.takeSeal(config.Dir); err != nil {
+		return nil, errors.Join(err, listener.Close(), n.disk.Close())
+	}
 	n.directory = directory.New(directory.Config{
 		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
 		Flags: config.flags(),

@@ -65,14 +65,14 @@ func TestCrashWhileASiteIsDownNeedsNoOperator(t *testing.T) {
 	f.audit(survivors)
 }
 
-// A paused node may wake and commit with one other site, so nobody can vouch for a replica that restarts meanwhile.
+// A paused node may wake and commit with one other site, so nobody can vouch for a replica whose machine reboots meanwhile.
 func TestStatusNamesTheNodeThatWritesWaitFor(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, 2, 1, 1)
 	f, site, crashed := work(t, cluster), cluster.Site(lab.Varnholm), cluster.Site(lab.KestrelBay)[0]
 	settle(t, site...)
 	silent, running := site[0], cluster.Except(site[:1])
-	crashed.Kill()
+	must(t, crashed.PowerOff())
 	silent.Pause()
 	must(t, crashed.Start())
 	time.Sleep(5 * time.Second) // longer than a neighbour waits to take shards over

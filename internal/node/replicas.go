@@ -46,7 +46,7 @@ func (r reconcilerIO) Warm(to *directory.Peer, shards placement.Set) { warm(r.no
 func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 	n := r.node
 	config := replica.Config{
-		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: role.Learner(), Secure: n.Secure(),
+		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: role.Learner(), Secure: n.Secure(), Sealing: n.sealing(shard),
 		Limit: n.config.Cluster.PoolLimit, Disk: n.disk.Store, Board: n.board, Shared: n.shared, Tuning: n.tuning(),
 	}
 	send := func(e replica.Envelope) {

@@ -1,4 +1,5 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { appendFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -23,6 +24,11 @@ export async function stop(node: ChildProcess): Promise<void> {
   if (node.kill("SIGKILL")) await once(node, "exit");
 }
 
+function removeSeal(data: string): void {
+  const name = createHash("sha256").update(data).digest("hex").slice(0, 24);
+  rmSync(`/dev/shm/quillmesh-seal-${process.geteuid?.()}-${name}`, { force: true });
+}
+
 /** Three nodes, set up as an operator would, with more `settings` in the cluster file. */
 export async function startSecure(t: TestContext, settings = "", env = {}) {
   const cwd = mkdtempSync(`${tmpdir()}/quillmesh-secure-`);
@@ -44,6 +50,7 @@ export async function startSecure(t: TestContext, settings = "", env = {}) {
   const nodes = sites.map(start);
   t.after(async () => {
     await Promise.all(nodes.map(stop));
+    for (const site of sites) removeSeal(`${cwd}/${site}`);
     rmSync(cwd, { recursive: true });
   });
   const admin = ["--ca=ca.pem", "--credential-file=admin.credential", "--timeout=90s", `--url=${urls[2]}`];

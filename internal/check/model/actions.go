@@ -32,6 +32,7 @@ type action struct {
 	donor     uint8     // catchUp
 	disk      disk      // restart
 	zombie    bool      // restart, failOver: the old incarnation lives on
+	seal      sealUse   // restart
 	restored  set       // restart: every site restarts, these on their last backups and the others on empty disks
 }
 
@@ -48,6 +49,7 @@ func (m *Model) enabled(s *state, out []action) []action {
 		out = m.retirementSteps(s, slot, out)
 		if slot < firstZombie {
 			out = m.faults(s, slot, out)
+			out = m.resumptions(s, slot, out)
 		}
 	}
 	return out
@@ -236,6 +238,10 @@ func (m *Model) perform(s *state, p *incarnation, a action) violation {
 	case restart:
 		if a.restored != 0 {
 			m.restoreAll(s, a.restored)
+			break
+		}
+		if a.seal != noSeal {
+			m.resume(s, p, a.seal)
 			break
 		}
 		m.replace(s, p.site, a.disk, a.zombie)

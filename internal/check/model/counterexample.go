@@ -114,6 +114,9 @@ func describe(a action, before, after *state) string {
 	if a.restored != 0 {
 		return "and the others are restored, from the backups of " + a.restored.sites()
 	}
+	if a.seal != noSeal {
+		return "resumes " + p.name() + " " + sealUseNames[a.seal]
+	}
 	text := "fails over to " + p.name()
 	if a.kind == restart {
 		text = "restarts as " + p.name() + [...]string{"", " on an empty disk", " on its last backup", " on an earlier backup"}[a.disk]

@@ -43,7 +43,7 @@ func (m *Model) mayFailOver(s *state, site uint8) bool {
 		return false
 	}
 	a, b := &s.slots[(site+1)%numSites], &s.slots[(site+2)%numSites]
-	return a.installed != 0 && b.installed != 0 || m.covers(a, site, b) || m.covers(b, site, a)
+	return a.keptRunning() && b.keptRunning() || m.covers(a, site, b) || m.covers(b, site, a)
 }
 
 // mayFailOverAlive lets the silent node live on. As for restarts, the assumption is
@@ -59,7 +59,7 @@ func (m *Model) mayFailOverAlive(s *state, site uint8) bool {
 
 // covers reports whether one running replica is proof enough for a site's failover, whatever has become of the third's.
 func (m *Model) covers(p *incarnation, site uint8, third *incarnation) bool {
-	if p.installed == 0 || p.installed != p.view {
+	if !p.keptRunning() || p.installed != p.view {
 		return false
 	}
 	pair := only(p.site) | only(site)
@@ -78,11 +78,11 @@ func (m *Model) failOver(s *state, site uint8, zombie bool) {
 	m.replace(s, site, emptyDisk, zombie)
 	s.used.Failovers++
 	a, b := &s.slots[(site+1)%numSites], &s.slots[(site+2)%numSites]
-	if a.installed != 0 && b.installed != 0 || m.Weakened == FailoverForgetsVoters {
+	if a.keptRunning() && b.keptRunning() || m.Weakened == FailoverForgetsVoters {
 		return
 	}
 	partner := a
-	if a.installed == 0 {
+	if !a.keptRunning() {
 		partner = b
 	}
 	s.slots[site].voters = partner.voters
@@ -96,6 +96,8 @@ func (m *Model) replace(s *state, site uint8, d disk, zombie bool) {
 	p := &s.slots[site]
 	if zombie {
 		m.leaveZombie(s, p)
+	} else if d != sameDisk {
+		m.leaveSeal(s, p)
 	}
 	if zombie || d != sameDisk {
 		s.badDisks |= only(site)
@@ -108,7 +110,7 @@ func (m *Model) replace(s *state, site uint8, d disk, zombie bool) {
 		p.old, p.rejoined = m.MarkedCopies, 0
 	}
 	s.committed &^= p.known &^ p.log
-	p.installed, p.viewOpen, p.partners, p.known = 0, false, 0, 0
+	p.installed, p.viewOpen, p.partners, p.known, p.resumedAt = 0, false, 0, 0, 0
 	if m.Weakened == TrustDisk && p.view != 0 {
 		p.installed, p.id = p.view, p.membership[site].incarnation
 		return
@@ -140,6 +142,7 @@ func (m *Model) notePledgedZombies(s *state) {
 func (m *Model) backUp(s *state, p *incarnation) {
 	s.backups[p.site] = [2]hardState{p.hardState, s.backups[p.site][0]}
 	s.used.Backups++
+	m.saveSeal(s, p)
 	s.saved &^= only(p.site)
 	if s.used.FullRestores < m.FullRestores && p.installed != 0 {
 		s.saved |= only(p.site)

@@ -9,7 +9,7 @@ func (m *Model) serves(p *incarnation, site uint8) bool {
 	case VoteForFellowsAfterPromise:
 		return p.active() || inView && p.partners.has(site)
 	}
-	return p.active()
+	return p.active() && p.resumedAt == 0
 }
 
 // nextSeq is the number that a site's next entry has, after those in a log.

@@ -34,6 +34,7 @@ var shortSearches = []search{
 	{"two old disks beside a site that has heard of a commit", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 2, BadDisks: 2, Backups: 2}, OneGoodDisk: true, Clocked: true, SafetyOnly: true}},
 	{"two marked copies", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 2, BadDisks: 2, Backups: 2}, OneGoodDisk: true, MarkedCopies: true, Clocked: true, SafetyOnly: true}},
 	{"a full restore", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Backups: 3, FullRestores: 1}, Clocked: true, SafetyOnly: true}},
+	{"a seal that was left behind", Model{Bounds: Bounds{Writes: 1, ViewChanges: 1, Restarts: 1, BadDisks: 1, Resumptions: 1}, Symmetric: true}},
 	{"tokens", Model{Bounds: Bounds{Writes: 2, ViewChanges: 1}, Limit: 1, Days: 1}},
 }
 
@@ -43,6 +44,8 @@ var longSearches = []search{
 	{"backups and a zombie", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1, Zombies: 1}, Symmetric: true}},
 	{"two zombies", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Zombies: 2}, Symmetric: true}},
 	{"marked copies beside a retired site", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 3, BadDisks: 2}, Start: OneRetired, OneGoodDisk: true, MarkedCopies: true, Clocked: true, SafetyOnly: true}},
+	{"seals that were left behind", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Resumptions: 2}, Symmetric: true}},
+	{"retired, and seals that were left behind", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Resumptions: 1}, Start: OneRetired}},
 	{"founding", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1}, Start: BlankDisks, Symmetric: true}},
 	{"retiring", Model{Bounds: Bounds{Writes: 1, ViewChanges: 3, Restarts: 1, BadDisks: 1, Backups: 1, Pledges: 2}, Symmetric: true}},
 	{"retired", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Zombies: 1}, Start: OneRetired}},
@@ -128,9 +131,17 @@ func TestRandomWalksWithMarkedCopies(t *testing.T) {
 	}
 }
 
+func TestRandomWalksWithSeals(t *testing.T) {
+	if err := firstViolation(SealSeeds, SealSeeds+*walks/4, ""); err != nil {
+		t.Error(err)
+	}
+}
+
 // headStart skips the walks that are known to find nothing, where a counterexample is very rare.
 var headStart = map[Weakening]uint64{
 	CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds, IgnoreKnownCommits: OneGoodDiskSeeds, RestoreFromOneCopy: FullRestoreSeeds,
+	SealFitsAnyDisk: SealSeeds, SealWithoutLock: SealSeeds, TrustCopiedSeal: SealSeeds, SealVouchesForPartner: SealSeeds,
+	UnnoticedSnapshot: SealSeeds, TwoLeftSeals: SealSeeds,
 	IgnoreOldMarks: MarkedCopySeeds, PromiseEndsOldMark: MarkedCopySeeds,
 }
 

@@ -70,6 +70,7 @@ type hardState struct {
 type incarnation struct {
 	id, site  uint8  // an id of zero marks an unused slot
 	installed ballot // the last view that this incarnation installed; lost in a restart
+	resumedAt ballot // what it had promised when it resumed on a seal, until it next installs a view
 	viewOpen  bool   // it knows that two sites have installed its view
 	known     set    // only under OneGoodDisk: the entries of its view that it has heard are committed; lost in a restart
 	partners  set    // only for VoteForFellowsAfterPromise: the sites in every view change that it has promised since
@@ -139,7 +140,8 @@ const (
 type state struct {
 	slots       [slots]incarnation
 	backups     [numSites][2]hardState // newest first
-	pledgeSent  [numSites]ballot       // the view for which each site last announced a pledge
+	seals       seals
+	pledgeSent  [numSites]ballot // the view for which each site last announced a pledge
 	entries     [8]entry
 	viewChanges [8]viewChange // those under way, in order of ballot
 	underWay    uint8
@@ -179,6 +181,7 @@ type Bounds struct {
 	CatchUps     uint8
 	StaleAnswers uint8
 	Failovers    uint8 // to a blank replica on a neighbouring node
+	Resumptions  uint8 // of an earlier incarnation, on a seal
 	FullRestores uint8 // of all three sites at once; needs Clocked, and no zombies
 }
 

@@ -50,7 +50,7 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 			return change, highest, fenced
 		}
 		mayPair = mayPair && m.mayPair(&change, &s.slots[slot])
-		anyRecovered = anyRecovered || change.recovered(&s.slots[slot])
+		anyRecovered = anyRecovered || change.recovered(&s.slots[slot]) && (s.slots[slot].keptRunning() || m.Weakened == SealVouchesForPartner)
 	}
 	if change.sites == allSites {
 		return change, highest, ""
@@ -206,7 +206,7 @@ func (m *Model) provesLoss(c *viewChange) bool {
 }
 
 func (m *Model) mayInstall(c *viewChange, p *incarnation) bool {
-	waiting := p.promised == c.ballot && p.view < c.ballot
+	waiting := p.promised == c.ballot && p.view < c.ballot && p.resumedAt < c.ballot
 	return m.addressed(c, p) && waiting && c.promised == c.sites && !c.installed.has(p.site) && !m.provesLoss(c)
 }
 
@@ -218,7 +218,7 @@ func (m *Model) install(s *state, c *viewChange, slot uint8) violation {
 	}
 	p.view, p.installed, p.viewOpen, p.used = c.ballot, c.ballot, false, true
 	p.viewSites, p.log, p.voters, p.known = c.sites, c.log, c.voters, 0
-	p.old, p.rejoined = false, 0
+	p.old, p.rejoined, p.resumedAt = false, 0, 0
 	if c.sites == allSites {
 		p.pledge = 0
 	} else if c.soleVoters && m.Weakened != NoPledgeRenewal {

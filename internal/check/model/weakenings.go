@@ -46,6 +46,12 @@ const (
 	// Full restores.
 	RestoreFromOneCopy Weakening = "carry on from one site's backup beside two empty disks"
 
+	// Seals.
+	SealFitsAnyDisk       Weakening = "resume on a seal without checking that the disk has its last commit"
+	SealWithoutLock       Weakening = "resume on the seal of an incarnation that still runs, or has been handed off"
+	TrustCopiedSeal       Weakening = "resume on a copy of a seal"
+	SealVouchesForPartner Weakening = "let a voter that has just resumed form a view with one that has restarted"
+
 	// Fresh reads.
 	ProbeAnyone        Weakening = "probe a peer that is not active in the same view"
 	ProbeSkipsOwnTail  Weakening = "do not wait for one's own uncommitted entries in a fresh read"
@@ -58,11 +64,13 @@ const (
 	RefundBoth     Weakening = "refund any edit of which another copy is seen"
 
 	// Assumptions. These show where the stated limits come from.
-	TwoBadDisks     Weakening = "allow two bad disks at once"
-	TwoZombies      Weakening = "allow two sites to be replaced at once while both predecessors run"
-	NonMemberZombie Weakening = "do not count a zombie that was never a member as a bad disk"
-	PledgedZombie   Weakening = "do not count a pledged zombie as a bad disk"
-	NeverStuck      Weakening = "demand progress even when ballots do not follow real time"
+	TwoBadDisks       Weakening = "allow two bad disks at once"
+	TwoZombies        Weakening = "allow two sites to be replaced at once while both predecessors run"
+	NonMemberZombie   Weakening = "do not count a zombie that was never a member as a bad disk"
+	PledgedZombie     Weakening = "do not count a pledged zombie as a bad disk"
+	UnnoticedSnapshot Weakening = "allow a machine's memory to go back unnoticed"
+	TwoLeftSeals      Weakening = "allow two sites at once to go back to machines that they had left"
+	NeverStuck        Weakening = "demand progress even when ballots do not follow real time"
 )
 
 // Weakenings lists them all.
@@ -73,6 +81,7 @@ var Weakenings = []Weakening{
 	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal, RestartedVotersPair,
 	FailoverBesideRestart, FailoverOnceDropped, FailoverForgetsVoters, FailoverForgetsMembership,
 	IgnoreKnownCommits, IgnoreOldMarks, PromiseEndsOldMark, RestoreFromOneCopy,
+	SealFitsAnyDisk, SealWithoutLock, TrustCopiedSeal, SealVouchesForPartner, UnnoticedSnapshot, TwoLeftSeals,
 	ProbeAnyone, ProbeSkipsOwnTail, ProbeSkipsPeerTail,
 	SplitTodayOnly, OldTransfer, OldRefund, RefundBoth,
 	TwoBadDisks, TwoZombies, NonMemberZombie, PledgedZombie, NeverStuck,

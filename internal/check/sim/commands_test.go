@@ -65,6 +65,11 @@ var commands = map[string]func(*scenario, command){
 	"backup":  func(s *scenario, c command) { s.disks[c.options["as"]] = s.site(c.words[0]).disk.Clone() },
 	"skew":    func(s *scenario, c command) { s.setClock(s.site(c.words[0]), c.duration("by", 0)) },
 
+	"reboot":   each(func(s *scenario, name string) { delete(s.seals, s.site(name).disk) }),
+	"snapshot": each((*scenario).takeSnapshot),
+	"revert":   each((*scenario).revertToSnapshot),
+	"go-back":  each((*scenario).startOnFirstMachine),
+
 	"retire":   each(func(s *scenario, name string) { s.named(name).hosted[0].Retire() }),
 	"override": func(s *scenario, c command) { s.named(c.words[0]).hosted[0].Override(s.site(c.options["gone"]).id) },
 	"ended":    each(func(s *scenario, name string) { s.reportEnded(s.site(name).id) }),

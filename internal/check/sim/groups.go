@@ -53,6 +53,7 @@ func RunGroups(seed uint64, trace io.Writer) (coverage GroupCoverage, err error)
 func newGroups(seed uint64, trace io.Writer) *groups {
 	w := &World{rand: rand.New(rand.NewPCG(seed, 2)), trace: trace}
 	w.setup = Setup{Docs: docIn[:6], Limit: mesh.Shards * 1e9, Period: 24 * time.Hour, Tuning: replica.Standard, QuickJobs: time.Millisecond}
+	w.setup.Seals = hasSeals(seed)
 	w.oracle.init(w.setup)
 	w.shards = slices.Collect(placement.Set(1<<len(w.setup.Docs) - 1).Each())
 	g := &groups{World: w, byID: map[string]*machine{}, blocked: map[[2]*machine]int{}}

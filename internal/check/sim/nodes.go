@@ -199,7 +199,7 @@ func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
 	w := n.w
 	r, err := replica.Open(replica.Config{
 		Site: n.machine.site, Shard: shard, Disk: n.disk, Board: n.board, Shared: n.shared, Limit: w.setup.Limit,
-		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(),
+		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(), Sealing: n.sealing(shard),
 	})
 	if err != nil {
 		panic(fmt.Sprintf("%v cannot open shard %d: %v", n.machine, shard, err))

@@ -49,6 +49,7 @@ type process struct {
 	turnAt  time.Duration // when its timer fires
 	commits []*kv.Batch   // under way
 
+	tookSeal  [mesh.Shards]bool
 	dead      bool
 	paused    bool
 	stalled   bool // its disk syncs nothing
@@ -109,7 +110,7 @@ func (w *World) newShared() *replica.Shared {
 func (p *process) open(shard mesh.Shard) {
 	r, err := replica.Open(replica.Config{
 		Site: p.site.id, Shard: shard, Disk: p.disk, Board: p.board, Shared: p.shared, Limit: p.w.setup.Limit,
-		Rand: rand.NewPCG(p.w.rand.Uint64(), 0), Tuning: p.w.setup.tuningAt(p.site.id), Learner: p.site.learner == p,
+		Rand: rand.NewPCG(p.w.rand.Uint64(), 0), Tuning: p.w.setup.tuningAt(p.site.id), Learner: p.site.learner == p, Sealing: p.sealing(shard),
 	})
 	if err != nil {
 		p.w.failf("%s cannot open shard %d: %v", siteName(p.site.id), shard, err)

@@ -72,6 +72,9 @@ func (w *World) runPhases(seed uint64) {
 		w.putClocksRight()
 	}
 	phases := []func(){w.heal, w.loseOne, w.heal}
+	if w.setup.Seals && !calm {
+		phases = append(phases, w.crashBesideAMissingSite, w.heal)
+	}
 	if w.setup.Erases {
 		phases = append(phases, w.eraseAlone, w.heal, w.auditErasures)
 	}
@@ -126,6 +129,7 @@ func drawSetup(seed uint64) Setup {
 		Limit:  mesh.Shards * pick[int64](w, 30, 300, 1e9),
 		Period: pick(w, 3*time.Second, 24*time.Hour),
 		Tuning: t,
+		Seals:  hasSeals(seed),
 		Exits:  exitSeeds <= seed && seed < drySeeds,
 
 		Calls:     callSeeds <= seed && seed < callSeeds+1e9,
@@ -173,6 +177,9 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(func(*World)) bool { return w.chance(0.5) })
 	if w.setup.Exits {
 		chosen = append(chosen, exitFaults...)
+	}
+	if w.setup.Seals {
+		chosen = append(chosen, sealFaults...)
 	}
 	if calm {
 		chosen = pick(w, nil, []func(*World){(*World).move}) // a planned move loses no site

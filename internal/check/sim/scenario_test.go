@@ -31,6 +31,7 @@ func TestScenarios(t *testing.T) {
 type scenario struct {
 	*World
 	out      strings.Builder
+	snapshot snapshot
 	rules    []*rule
 	disks    map[string]*disk
 	edits    map[string]*edit
@@ -142,7 +143,8 @@ func scenarioSetup(c command) Setup {
 	}
 	return Setup{
 		Docs: []string{scenarioDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t,
-		Dry: slices.Contains(c.words, "dry"), Patient: sites("patient"), Unsaved: sites("unsaved"), Keeping: sites("keeping"),
+		Seals: slices.Contains(c.words, "sealed"),
+		Dry:   slices.Contains(c.words, "dry"), Patient: sites("patient"), Unsaved: sites("unsaved"), Keeping: sites("keeping"),
 	}
 }
 

@@ -33,6 +33,7 @@ type World struct {
 	onStop    func(*process, error) // what the operator does about a replica that stops itself
 	intercept func(message) bool    // lets a scenario take messages off the network
 	tamper    func([]byte) []byte   // lets a test change what replicas send each other
+	seals     map[*disk]*seal
 	auditor   pool.Auditor
 	network
 	oracle
@@ -49,6 +50,7 @@ type Setup struct {
 	AllShards bool     // unless all are
 	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
 	Exits     bool     // processes are reported to have ended, truly or not
+	Seals     bool     // a process that is killed leaves a seal
 	Erases    bool     // clients also make, hold and erase documents of their own
 	Settings  bool     // clients also race to change settings, with requests that are held back
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds

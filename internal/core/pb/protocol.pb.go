@@ -327,6 +327,7 @@ type ViewState struct {
 	Timeline            uint32                 `protobuf:"fixed32,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	Restart             *ViewState_Restart     `protobuf:"bytes,10,opt,name=restart,proto3" json:"restart,omitempty"`
 	LastHeard           *ViewState_LastHeard   `protobuf:"bytes,11,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
+	Resumed             uint64                 `protobuf:"fixed64,12,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -436,6 +437,13 @@ func (x *ViewState) GetLastHeard() *ViewState_LastHeard {
 		return x.LastHeard
 	}
 	return nil
+}
+
+func (x *ViewState) GetResumed() uint64 {
+	if x != nil {
+		return x.Resumed
+	}
+	return 0
 }
 
 type View struct {
@@ -1660,7 +1668,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x04Owed\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\aR\btimeline\x12\x12\n" +
-	"\x04held\x18\x03 \x03(\x04R\x04held\"\xfd\x04\n" +
+	"\x04held\x18\x03 \x03(\x04R\x04held\"\x97\x05\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
@@ -1675,7 +1683,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\arestart\x18\n" +
 	" \x01(\v2\x1c.quillmesh.ViewState.RestartR\arestart\x12=\n" +
 	"\n" +
-	"last_heard\x18\v \x01(\v2\x1e.quillmesh.ViewState.LastHeardR\tlastHeard\x1a%\n" +
+	"last_heard\x18\v \x01(\v2\x1e.quillmesh.ViewState.LastHeardR\tlastHeard\x12\x18\n" +
+	"\aresumed\x18\f \x01(\x06R\aresumed\x1a%\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\x04R\x05foundJ\x04\b\x02\x10\x03\x1a\x82\x01\n" +
 	"\tLastHeard\x12\x18\n" +

@@ -194,6 +194,20 @@ func (g *Gate) Latest(now mesh.Instant, own time.Time) time.Time {
 	return latest
 }
 
+// Behind reports whether this node's clock is surely more than a second behind another site's, or no other has been heard.
+func (g *Gate) Behind(now mesh.Instant, own time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var latest time.Time
+	for site := range mesh.Everyone.Without(g.site).All() {
+		r := g.readings[site]
+		if theirs := r.wall.Add(now.Sub(r.at)); !r.wall.IsZero() && theirs.After(latest) {
+			latest = theirs
+		}
+	}
+	return latest.IsZero() || latest.Sub(own) > time.Second
+}
+
 // Earliest is the time by the slowest of the sites' clocks, however long ago each was heard. It is zero until all have been.
 func (g *Gate) Earliest(now mesh.Instant, own time.Time) time.Time {
 	g.mu.Lock()

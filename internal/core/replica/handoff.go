@@ -11,23 +11,27 @@ import (
 
 // Predecessor is what remains of a replica that has stopped so that its shard can move: see view.Handoff.
 type Predecessor struct {
-	handoff view.Handoff
-	logs    *shardlog.Logs[*entry.Entry]
+	handoff  view.Handoff
+	logs     *shardlog.Logs[*entry.Entry]
+	keepSeal func(*view.Seal)
 }
 
 // Leave ends the replica. Nothing else may be called after it.
 func (r *Replica) Leave() *Predecessor {
 	h := r.view.Leave(r.out.Err != nil)
 	if h.State.Installed.IsZero() {
-		return &Predecessor{handoff: h}
+		return &Predecessor{handoff: h, keepSeal: r.config.Sealing.Keep}
 	}
 	h.Serial, h.Decided = r.latest.Serial, r.fresh.LastDecision()
-	return &Predecessor{h, r.logs}
+	return &Predecessor{h, r.logs, r.config.Sealing.Keep}
 }
 
 // HandOff is for the Promote of one learner, which has the given entries committed.
 // Whoever asks after that gets only the votes: two successors could each form a view with a different site.
 func (p *Predecessor) HandOff(committed mesh.Vector) []byte {
+	if p.keepSeal != nil {
+		p.keepSeal(nil) // The next process here would be a second successor.
+	}
 	h := p.handoff
 	if p.logs != nil {
 		h.Runs = p.logs.Runs(committed.Join(p.logs.Trimmed()), h.Held, shardlog.Unlimited)
@@ -74,7 +78,7 @@ func (r *Replica) succeed() {
 	if r.installing() {
 		return
 	}
-	h := r.view.Succeed()
+	h := r.inheritance()
 	if h == nil {
 		return
 	}

@@ -8,7 +8,7 @@ func (r *Replica) probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	if !r.hear(site, &status.Progress) {
 		return
 	}
-	r.health.Answered(site, r.view.HealthOf(site, &status.Progress, sentAt))
+	r.health.Answered(site, r.view.HealthOf(site, &status.Progress, &status.State, sentAt))
 	r.sleep.answers[site] = answer{status, sentAt}
 	r.learnFrom(site, status, sentAt)
 }

@@ -53,6 +53,7 @@ type Config struct {
 	// Probe the other sites for it, but do not tell them its Status.
 	Learner bool
 	Secure  bool // as for service.Config
+	Sealing Sealing
 	Tuning  Tuning
 }
 
@@ -74,6 +75,7 @@ type Replica struct {
 	fetcher *replication.Fetcher
 	fresh   *freshness.Tracker
 	sleep   sleep
+	seal    view.Seal
 
 	// The parts that apply the logs, answer clients, and copy the result.
 	state       *state.Machine
@@ -110,6 +112,7 @@ func Open(config Config) (*Replica, error) {
 	if err := r.load(0, nil); err != nil {
 		return nil, err
 	}
+	r.view.Offer(config.Sealing.Found)
 	return r, nil
 }
 
@@ -238,6 +241,7 @@ func (r *Replica) Ready(clock Clock) *Ready {
 	if r.out.Err != nil {
 		r.out = Ready{Err: r.out.Err}
 	}
+	r.keepSeal()
 	return &r.out
 }
 

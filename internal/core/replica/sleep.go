@@ -37,7 +37,7 @@ func (r *Replica) Reassure(clock *Clock, site mesh.Site, status *Status, sentAt 
 		return 0, false
 	}
 	r.health.SetTime(clock.Now)
-	r.health.Answered(site, r.view.HealthOf(site, &status.Progress, sentAt))
+	r.health.Answered(site, r.view.HealthOf(site, &status.Progress, &status.State, sentAt))
 	if r.health.Up() != r.others() {
 		return 0, false
 	}

@@ -134,8 +134,8 @@ func (r *Replica) Retire() { r.view.Retire() }
 // DropSilent drops a site that is silent now, or falls so in a moment, without waiting for DropAfter. What only it has logged is then never committed.
 func (r *Replica) DropSilent() { r.inputs = append(r.inputs, r.view.DropSilent) }
 
-// ProcessEnded reports that another site's process has ended. Its next incarnation needs both other sites in any case,
-// so retiring that site at once costs nothing. A wrong report can cost time, but never an edit.
+// ProcessEnded reports that another site's process has ended. That site is retired at once,
+// which costs nothing unless it comes back with its seal just as another is lost. A wrong report can cost time, but never an edit.
 func (r *Replica) ProcessEnded(site mesh.Site) {
 	r.inputs = append(r.inputs, func() { r.health.ReportEnded(site) })
 }

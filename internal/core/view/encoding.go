@@ -81,7 +81,7 @@ func (s *State) Proto() *pb.ViewState {
 	return &pb.ViewState{
 		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, StartedMilliseconds: s.StartedMS, View: s.View.Proto(), Disks: s.Disks[:],
 		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound, Timeline: uint32(s.Timeline),
-		Restart: restartProto(s.Found), LastHeard: s.LastHeard.proto(),
+		Restart: restartProto(s.Found), LastHeard: s.LastHeard.proto(), Resumed: s.Resumed,
 	}
 }
 
@@ -116,7 +116,7 @@ func (d *decoder) state(m *pb.ViewState) State {
 		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), StartedMS: m.GetStartedMilliseconds(), View: ballotOf(m.GetView()),
 		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
 		Timeline: Timeline(m.GetTimeline()), LastHeard: d.lastHeard(m.GetLastHeard()),
-		Found: pb.Vector(m.GetRestart().GetFound()),
+		Found: pb.Vector(m.GetRestart().GetFound()), Resumed: m.GetResumed(),
 	}
 }
 

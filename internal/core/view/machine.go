@@ -45,7 +45,7 @@ type Config struct {
 }
 
 // Machine is one incarnation's part in its shard's views. It says what the replica may do now (rights.go), takes
-// part in view changes (change.go), proposes them (propose.go), retires a lost site (retire.go), and moves (handoff.go).
+// part in view changes (change.go), proposes them (propose.go), retires a lost site (retire.go), moves (handoff.go), and resumes (seal.go).
 //
 // Its hard state reaches the disk through Save and Synced. Nothing is told to another site before that.
 type Machine struct {
@@ -69,6 +69,7 @@ type Machine struct {
 	proposer   proposer
 	retirement retirement
 	succession succession
+	resumption resumption
 }
 
 // otherSite is what another site's answers to probes have shown.
@@ -79,15 +80,17 @@ type otherSite struct {
 	present mesh.Moment // when it last did its share as a member of the view
 
 	incarnation uint64 // the last that answered, other than a learner
+	resumed     uint64 // its State.Resumed
 	starts      int    // incarnations that have first answered since one was last seen to do its share
 	crashLoop   bool   // there have been three or more. Enter clears it, so one start causes at most one drop.
 }
 
 // answeredAs notes which incarnation has answered a probe.
-func (o *otherSite) answeredAs(incarnation uint64) {
-	if incarnation != o.incarnation {
-		o.incarnation, o.starts, o.crashLoop = incarnation, o.starts+1, o.starts >= 2
+func (o *otherSite) answeredAs(state *State) {
+	if state.Incarnation != o.incarnation || state.Resumed != 0 && state.Resumed != o.resumed {
+		o.incarnation, o.starts, o.crashLoop = state.Incarnation, o.starts+1, o.starts >= 2
 	}
+	o.resumed = state.Resumed
 }
 
 // save is a state that is to be synced.
@@ -170,7 +173,7 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 	if other.askedAt.IsZero() || sentAt >= other.askedAt.Instant() {
 		other.state, other.askedAt, other.saving = *state, mesh.At(sentAt), progress.Saving
 		if state.Disk != 0 {
-			other.answeredAs(state.Incarnation)
+			other.answeredAs(state)
 		}
 	}
 	if m.mayBeFromAnotherHistory(site, state) {
@@ -179,15 +182,18 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 	if m.state.replaced(m.config.Site, state) {
 		return ErrFenced
 	}
-	m.learnRetirement(progress, state)
+	if !m.Resuming() {
+		m.learnRetirement(progress, state)
+	}
 	m.noteOldDisk(state)
 	return nil
 }
 
 // HealthOf is what another site's answer to a probe tells the failure detector.
-func (m *Machine) HealthOf(site mesh.Site, progress *peers.Progress, sentAt mesh.Instant) health.Answer {
+func (m *Machine) HealthOf(site mesh.Site, progress *peers.Progress, state *State, sentAt mesh.Instant) health.Answer {
 	works := progress.Installed && progress.CaughtUp && m.current.Members.Has(site)
-	return health.Answer{SentAt: sentAt, Saving: progress.Saving, Up: progress.Up, Works: works, Incarnation: progress.Incarnation}
+	run := progress.Incarnation + state.StartedMS // An incarnation that resumes on a seal has restarted too.
+	return health.Answer{SentAt: sentAt, Saving: progress.Saving, Up: progress.Up, Works: works, Incarnation: run}
 }
 
 // IsQuorumWith reports whether every committed entry has a vote from this incarnation or from the given one (rule 12).

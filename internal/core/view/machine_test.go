@@ -124,7 +124,7 @@ func (k *cluster) probe(s *testSite, site mesh.Site) {
 	other := &k.answers[site]
 	progress := other.progress
 	s.peers.Record(site, &progress)
-	s.health.Answered(site, s.HealthOf(site, &progress, k.now.Add(-step)))
+	s.health.Answered(site, s.HealthOf(site, &progress, &other.shown, k.now.Add(-step)))
 	s.err = errors.Join(s.err, s.Probed(site, &progress, &other.shown, k.now.Add(-step)))
 
 	if s.Current().Ballot.Less(progress.View) && !s.Bypasses(progress.View) {

@@ -47,7 +47,7 @@ func (p *Proposal) workingIn(view Ballot) (sites mesh.SiteSet) {
 
 // Why a view change cannot be proposed. Each says what the operator can do.
 var (
-	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk, so it waits for both other sites: " +
+	ErrNoQuorum = errors.New("a restarted replica cannot vouch for its disk without a seal, so it waits for both other sites: " +
 		"start the missing node, on its own disk if that still exists and else on an empty one, or run `quillmesh override` if it is gone for good")
 	ErrLostDisks = errors.New("two or more sites are on empty or old disks, so acknowledged edits may be missing: " +
 		"bring back a node that held the data, or run `quillmesh override` to carry on with what is left")
@@ -241,10 +241,11 @@ func (p *Proposal) check(r *request) error {
 	for s := range p.Members.All() {
 		state := &r.states[s]
 		allCount = allCount && p.countsInPair(s, state)
-		anyRecovered = anyRecovered || p.recovered(s, state)
+		anyRecovered = anyRecovered || p.recovered(s, state) && state.KeptRunning()
 		mayFound = mayFound && state.MayFound
 	}
 	// Two voters that have both restarted may both be on old disks, from a retirement that has long since ended.
+	// So may one that has resumed, on a machine that its site had left.
 	quorum := p.Members == mesh.Everyone || p.Members == p.Voters.Sites && anyRecovered || allCount
 	switch {
 	case !quorum:

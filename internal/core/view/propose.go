@@ -118,7 +118,7 @@ func (m *Machine) invitees() mesh.SiteSet {
 // mayPairWith reports whether this replica and another are a quorum without the third (rule 5).
 func (m *Machine) mayPairWith(site mesh.Site) bool {
 	theirs := &m.others[site].state
-	oneKeptRunning := !m.state.Installed.IsZero() || !theirs.Installed.IsZero()
+	oneKeptRunning := m.state.KeptRunning() || theirs.KeptRunning()
 	return oneKeptRunning && m.state.Voters.Sites == mesh.SiteSetOf(m.config.Site, site) || m.IsQuorumWith(site, theirs)
 }
 

@@ -3,7 +3,7 @@
 // A view has two or three members, and a prefix of the three logs that they all start from. It is made by a view
 // change, which is the first phase of Paxos: every participant promises a new ballot, stops writing in its old view,
 // and tells the others what its logs hold. As in Viewstamped Replication, a replica that has restarted
-// does not trust its own disk, and so must recover before it counts towards a quorum.
+// does not trust its own disk, and so must recover before it counts towards a quorum, unless it has a Seal.
 //
 // The rules are pure functions of the replicas' states: state.go, proposal.go and promises.go. Machine is one
 // replica's part in following them. Rule numbers are those of docs/protocol.md, which says why each is needed.
@@ -67,7 +67,7 @@ func (h *HardState) learn(other *HardState) bool {
 }
 
 // State is what the proposer of a view change must know of each participant (rule 1).
-// An incarnation is one run of one replica. It ends with its process, but not with a planned move.
+// An incarnation is one run of one replica. It ends with its process, unless it is handed off or leaves a Seal.
 type State struct {
 	HardState
 	Incarnation uint64
@@ -76,7 +76,8 @@ type State struct {
 	Disks       Disks    // of that view
 	Timeline    Timeline // of that view
 	Installed   Ballot   // the last view that this incarnation installed; never on disk
-	Successor   bool     // it has moved to this disk since then; never on disk
+	Successor   bool     // it has moved to this disk since then, or resumed on it; never on disk
+	Resumed     uint64   // names the process that has resumed it since then, if any; never on disk
 	MayFound    bool     // its node knows of no earlier life of this shard
 
 	// A replica fills these in as it shows its state.
@@ -100,6 +101,7 @@ func (s *State) inherit(old *State) {
 	disk := s.Disk
 	s.HardState, s.Incarnation, s.Installed = old.HardState, old.Incarnation, old.Installed
 	s.Disk, s.Successor = disk, true
+	s.Resumed = old.Resumed
 }
 
 // replaced reports whether another site's state shows that a later incarnation is registered for this one's site (rule 4).
@@ -114,13 +116,13 @@ type Fingerprint struct {
 	Incarnation                 uint64
 	Promised, Installed, Voters Ballot
 	Pledge                      mesh.SiteSet
-	MovedTo                     uint64 // a successor's disk
+	MovedTo                     uint64 // a successor's disk and process
 }
 
 func (s *State) fingerprint() Fingerprint {
 	f := Fingerprint{s.Incarnation, s.Promised, s.Installed, s.Voters.Since, s.Pledge, 0}
 	if s.Successor {
-		f.MovedTo = s.Disk
+		f.MovedTo = s.Disk + s.Resumed
 	}
 	return f
 }
@@ -152,6 +154,7 @@ func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
 	s.Whole, s.Restored, s.Successor = true, false, false
 	s.Old, s.Rejoined, s.Owed = false, Ballot{}, Owed{}
+	s.Resumed = 0
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0
 	} else if p.Voters.Sites == p.Members {

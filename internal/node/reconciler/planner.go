@@ -103,7 +103,7 @@ func (p *planner) failoverIsStranded(shard mesh.Shard, layout *directory.Layout,
 		report, ok := layout.Hosts[site][shard].Report(shard, now)
 		partner := &report.State
 		vouched := ok && partner.Whole && partner.Voters.Sites == mesh.SiteSetOf(p.site, site)
-		if vouched && partner.Installed.IsZero() && partner.Disks[p.site] != host.State.Disk {
+		if vouched && !partner.KeptRunning() && partner.Disks[p.site] != host.State.Disk {
 			return true
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // chain shows that some of the WAL is missing. Pebble replays the files that it finds, which leaves later
@@ -19,6 +22,22 @@ type chain struct {
 
 	mu   sync.Mutex // keeps the links in the order of the WAL, so that no crash leaves a gap
 	last uint64
+
+	run      kv.Run // goes in every link
+	synced   func(commit uint64)
+	foundRun kv.Run
+	found    uint64
+}
+
+// Found is the last commit that the store had as it was opened.
+func (s *Store) Found() (by kv.Run, commit uint64) { return s.chain.foundRun, s.chain.found }
+
+// BeginRun makes a run's first commit. Synced is then told the number of each, once it is durable and before Commit returns.
+func (s *Store) BeginRun(run kv.Run, synced func(commit uint64)) error {
+	s.chain.mu.Lock()
+	s.chain.run, s.chain.synced = run, synced
+	s.chain.mu.Unlock()
+	return s.Commit(nil)
 }
 
 func linkKey(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{linkSpace}, n) }
@@ -35,23 +54,35 @@ func (c *chain) load(db *pebble.DB) error {
 	case len(links) != 2 || links[0] != 0:
 		return errHole
 	}
-	c.last = links[1]
-	return nil
+	c.last, c.found = links[1], links[1]
+	value, closer, err := db.Get(linkKey(c.last))
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(value)
+	if r.Uint(); len(r.Rest()) > 0 {
+		c.foundRun = kv.Run{Lineage: r.Fixed64(), Number: r.Uint()}
+	}
+	return closer.Close()
 }
 
 // commit returns once the batch is durable, and closes it. Commits that overlap still share a sync.
 func (c *chain) commit(db *pebble.DB, b *pebble.Batch) error {
-	if err := c.extend(db, b); err != nil {
+	number, synced, err := c.extend(db, b)
+	if err != nil {
 		return err
 	}
 	if err := b.SyncWait(); err != nil {
 		c.die(err)
 		return err
 	}
+	if synced != nil {
+		synced(number)
+	}
 	return b.Close()
 }
 
-func (c *chain) extend(db *pebble.DB, b *pebble.Batch) error {
+func (c *chain) extend(db *pebble.DB, b *pebble.Batch) (number uint64, synced func(uint64), err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.last == 0 {
@@ -59,12 +90,16 @@ func (c *chain) extend(db *pebble.DB, b *pebble.Batch) error {
 	} else {
 		b.SingleDelete(linkKey(c.last), nil) // This and the link cancel out, where a Delete would leave a tombstone for every commit.
 	}
-	b.Set(linkKey(c.last+1), binary.AppendUvarint(nil, c.last+1), nil)
-	err := db.ApplyNoSyncWait(b, pebble.Sync)
+	link := make(wire.Writer, 0, 32)
+	link.Uint(c.last + 1)
+	link.Fixed64(c.run.Lineage)
+	link.Uint(c.run.Number)
+	b.Set(linkKey(c.last+1), link, nil)
+	err = db.ApplyNoSyncWait(b, pebble.Sync)
 	if err == nil {
 		c.last++
 	}
-	return err
+	return c.last, c.synced, err
 }
 
 // milestonesKept is how many of the latest milestones a store of format 8 has. It had no links, and numbered one commit of most WAL files.

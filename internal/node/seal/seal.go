@@ -1,0 +1,142 @@
+// Package seal keeps the proof that a node's disk is current, in memory that outlives the process and not the machine's boot.
+//
+// A seal has the store's last commit, and each replica's view.Seal. It is a small mapped file, so keeping it takes no system call.
+// It proves nothing if it is a copy, if its process still runs, or if the machine has rebooted or had its clock set since that began.
+package seal
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// version changes whenever page does, or the form of a view.Seal.
+const version = 1
+
+// page is the file's content.
+type page struct {
+	header
+	synced atomic.Uint64 // the number of the store's last durable commit
+	shards [mesh.Shards]slot
+}
+
+// header is written only as a process starts.
+type header struct {
+	Version uint64
+	Origin  origin
+	Run     kv.Run
+	Dir     [4096]byte // the data directory, and then zeros
+}
+
+// origin tells the file from a copy, and the machine from an earlier state of itself.
+type origin struct {
+	Inode    uint64
+	Changed  int64 // the file's ctime, which no program can set
+	BootID   [40]byte
+	BootedAt int64 // the wall clock less the monotonic one, which moves only when the clock is set or the machine is suspended
+}
+
+// slot has two places, so that a process can be killed while it writes one.
+type slot struct {
+	valid  atomic.Uint64 // 1 or 2 for a place, or 0 for neither
+	places [2][view.SealBytes]byte
+}
+
+// Store is a *store.Store.
+type Store interface {
+	Found() (by kv.Run, commit uint64)
+	BeginRun(run kv.Run, synced func(commit uint64)) error
+}
+
+// Verdict is what a seal says of a disk.
+type Verdict int
+
+const (
+	Unknown Verdict = iota
+	Current         // it has all that the seal's process synced
+	Old             // it is an earlier copy of that process's disk
+)
+
+// Seal is one data directory's. Shard and Close may be called on nil, which keeps nothing.
+type Seal struct {
+	page    *page
+	path    string
+	release func() error
+	taken   [mesh.Shards]bool
+}
+
+// Judge takes the run that made a store's last commit, and that commit's number.
+func (s *Seal) Judge(run kv.Run, commit uint64) Verdict {
+	if run.Lineage == 0 || run.Lineage != s.page.Run.Lineage || run.Number > s.page.Run.Number {
+		return Unknown
+	}
+	if run.Number < s.page.Run.Number || commit < s.page.synced.Load() {
+		return Old
+	}
+	return Current
+}
+
+// Follow makes this the seal of a store on which nothing else is being committed.
+// The replicas' seals stay only if the store was Current as it was opened.
+func (s *Seal) Follow(disk Store) error {
+	last, commit := disk.Found()
+	next := kv.Run{Lineage: last.Lineage, Number: last.Number + 1}
+	if s.Judge(last, commit) != Current {
+		next = kv.Run{Lineage: rand.Uint64() | 1}
+		for shard := range s.page.shards {
+			s.page.shards[shard].valid.Store(0)
+		}
+	}
+	s.sweep(last.Lineage)
+	s.page.Run = kv.Run{}
+	s.page.synced.Store(0)
+	if err := disk.BeginRun(next, s.noteSynced); err != nil {
+		return err
+	}
+	s.page.Run = next
+	return nil
+}
+
+// noteSynced may be called for overlapping commits in any order.
+func (s *Seal) noteSynced(commit uint64) {
+	for last := s.page.synced.Load(); last < commit && !s.page.synced.CompareAndSwap(last, commit); {
+		last = s.page.synced.Load()
+	}
+}
+
+// Shard returns the Found and the Keep of a replica.Sealing. Only a shard's first replica in this process finds anything.
+// It is for one goroutine, and the shard's last replica must have stopped.
+func (s *Seal) Shard(shard mesh.Shard) (found view.Seal, keep func(*view.Seal)) {
+	if s == nil {
+		return found, nil
+	}
+	slot := &s.page.shards[shard]
+	if valid := slot.valid.Load(); valid != 0 && !s.taken[shard] {
+		found = view.ReadSeal(wire.NewReader(slot.places[valid-1][:]))
+	}
+	s.taken[shard] = true
+	return found, slot.keep
+}
+
+func (s *slot) keep(seal *view.Seal) {
+	if seal == nil {
+		s.valid.Store(0)
+		return
+	}
+	free := s.valid.Load() % 2
+	w := wire.Writer(s.places[free][:0])
+	seal.Write(&w)
+	s.valid.Store(free + 1)
+}
+
+// Close lets another process have the seal. Nothing may use it, or its store, any more.
+func (s *Seal) Close() error {
+	if s == nil {
+		return nil
+	}
+	return s.release()
+}

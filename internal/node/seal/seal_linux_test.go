@@ -1,0 +1,208 @@
+package seal
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/store"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// process is one run of a node, as far as its seal goes.
+type process struct {
+	*Seal
+	disk    *store.Store
+	verdict Verdict
+	found   view.Seal
+	keep    func(*view.Seal)
+}
+
+const shard = mesh.Shards - 1
+
+var kept = view.Seal{Incarnation: 7, Installed: view.Ballot{Round: 3, Mark: 4}, Voted: mesh.Vector{1, 2, 3}, Serial: 9}
+
+func newDir(t *testing.T) string {
+	dir := filepath.Join(t.TempDir(), "data")
+	t.Cleanup(func() { must(t, Remove(dir)) })
+	return dir
+}
+
+func start(t *testing.T, dir string) (p process) {
+	t.Helper()
+	var err error
+	p.disk, err = store.Open(dir)
+	must(t, err)
+	p.Seal, err = Open(dir)
+	must(t, err)
+	p.verdict = p.Judge(p.disk.Found())
+	must(t, p.Follow(p.disk))
+	p.found, p.keep = p.Shard(shard)
+	time.Sleep(20 * time.Millisecond) // A file's times move in ticks of up to 10 ms.
+	p.keep(&kept)
+	return p
+}
+
+func (p process) end(t *testing.T) {
+	must(t, p.disk.Close())
+	must(t, p.Close())
+}
+
+func copyDir(t *testing.T, to, from string) {
+	must(t, os.RemoveAll(to))
+	must(t, os.CopyFS(to, os.DirFS(from)))
+}
+
+func TestOnlyAGenuineSealBesideItsOwnDiskIsFound(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen func(t *testing.T, p process, dir string)
+		want   Verdict
+	}{
+		"a restart": {func(t *testing.T, p process, _ string) { p.end(t) }, Current},
+		"a copy that lacks nothing": {func(t *testing.T, p process, dir string) {
+			p.end(t)
+			copyDir(t, dir+".copy", dir)
+			copyDir(t, dir, dir+".copy")
+		}, Current},
+		"a copy that lacks one commit": {func(t *testing.T, p process, dir string) {
+			copyDir(t, dir+".copy", dir)
+			must(t, p.disk.Commit(nil))
+			p.end(t)
+			copyDir(t, dir, dir+".copy")
+		}, Old},
+		"a copy from before the last run": {func(t *testing.T, p process, dir string) {
+			p.end(t)
+			copyDir(t, dir+".copy", dir)
+			start(t, dir).end(t)
+			copyDir(t, dir, dir+".copy")
+		}, Old},
+		"a copy from before a run on an empty disk": {func(t *testing.T, p process, dir string) {
+			p.end(t)
+			must(t, os.Rename(dir, dir+".copy"))
+			start(t, dir).end(t)
+			copyDir(t, dir, dir+".copy")
+		}, Unknown},
+		"the last disk, after a run on an old copy": {func(t *testing.T, p process, dir string) {
+			copyDir(t, dir+".old", dir)
+			must(t, p.disk.Commit(nil))
+			p.end(t)
+			copyDir(t, dir+".last", dir)
+			copyDir(t, dir, dir+".old")
+			start(t, dir).end(t)
+			copyDir(t, dir, dir+".last")
+		}, Unknown},
+		"a copy has run in another directory": {func(t *testing.T, p process, dir string) {
+			p.end(t)
+			other := newDir(t)
+			copyDir(t, other, dir)
+			start(t, other).end(t)
+		}, Unknown},
+		"an empty disk": {func(t *testing.T, p process, dir string) { p.end(t); must(t, os.RemoveAll(dir)) }, Unknown},
+		"another program has written": {func(t *testing.T, p process, dir string) {
+			p.end(t)
+			disk, err := store.Open(dir)
+			must(t, err)
+			must(t, disk.Commit(nil))
+			must(t, disk.Close())
+		}, Unknown},
+		"the seal is copied back with the disk": {func(t *testing.T, p process, dir string) {
+			content, err := os.ReadFile(p.path)
+			must(t, err)
+			copyDir(t, dir+".copy", dir)
+			must(t, p.disk.Commit(nil))
+			p.end(t)
+			copyDir(t, dir, dir+".copy")
+			must(t, os.WriteFile(p.path, content, 0o600))
+		}, Unknown},
+		"a reboot":               {func(t *testing.T, p process, dir string) { p.end(t); must(t, Remove(dir)) }, Unknown},
+		"it outlasts a reboot":   {func(t *testing.T, p process, _ string) { p.page.Origin.BootID[0]++; p.end(t) }, Unknown},
+		"the clock has been set": {func(t *testing.T, p process, _ string) { p.page.Origin.BootedAt -= 2e9; p.end(t) }, Unknown},
+		"another version":        {func(t *testing.T, p process, _ string) { p.page.Version++; p.end(t) }, Unknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := newDir(t)
+			c.happen(t, start(t, dir), dir)
+			p := start(t, dir)
+			if p.verdict != c.want || (p.found == kept) != (c.want == Current) {
+				t.Errorf("the verdict is %d, with %+v; want %d", p.verdict, p.found, c.want)
+			}
+			p.end(t)
+			p = start(t, dir)
+			defer p.end(t)
+			if p.verdict != Current || p.found != kept {
+				t.Errorf("at the restart after that, the verdict is %d, with %+v", p.verdict, p.found)
+			}
+		})
+	}
+}
+
+func TestASealServesOneProcessAndOneReplica(t *testing.T) {
+	dir := newDir(t)
+	p := start(t, dir)
+	if _, err := Open(dir); err == nil {
+		t.Error("a second process has the seal")
+	}
+	if found, _ := p.Shard(shard); found != (view.Seal{}) {
+		t.Errorf("the shard's second replica finds %+v", found)
+	}
+	p.keep(nil)
+	p.end(t)
+	p = start(t, dir)
+	defer p.end(t)
+	if p.found != (view.Seal{}) {
+		t.Errorf("a broken seal gives %+v", p.found)
+	}
+}
+
+func TestASealThatOthersCouldWriteIsRefused(t *testing.T) {
+	dir := newDir(t)
+	start(t, dir).end(t)
+	must(t, os.Chmod(pathOf(dir), 0o666))
+	if _, err := Open(dir); err == nil {
+		t.Error("it was opened")
+	}
+}
+
+func TestAStartRemovesTheSealsOfDirectoriesThatAreGone(t *testing.T) {
+	gone, beingReplaced := newDir(t), newDir(t)
+	start(t, gone).end(t)
+	start(t, beingReplaced).end(t)
+	must(t, os.RemoveAll(filepath.Dir(gone)))
+	must(t, os.RemoveAll(beingReplaced))
+	start(t, newDir(t)).end(t)
+	if _, err := os.Stat(pathOf(gone)); err == nil {
+		t.Error("the seal is still there")
+	}
+	if _, err := os.Stat(pathOf(beingReplaced)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheLargestSealFitsItsPlace(t *testing.T) {
+	const most = math.MaxUint64
+	ballot, vector := view.Ballot{Round: most, Mark: most}, mesh.Vector{most, most, most}
+	var w wire.Writer
+	(&view.Seal{Installed: ballot, Voted: vector, Committed: vector, CommittedIn: ballot, Serial: most, Decided: most}).Write(&w)
+	if len(w) > view.SealBytes {
+		t.Errorf("it takes %d bytes", len(w))
+	}
+}
+
+func BenchmarkKeep(b *testing.B) {
+	s := new(slot)
+	b.ReportAllocs()
+	for b.Loop() {
+		s.keep(&kept)
+	}
+}
