@@ -12,7 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// Up to format 11, a guard's Pins held its structure. A document's conversion turns those of each pending suggestion into a format11.Change.
+// Up to format 11, a guard's Pins held its structure. A document's conversion turns those of each pending suggestion into a vocab.Tracked.
 
 // Fragments yields what a conversion must keep, by the names under which Plan looks for it.
 func (s *Suggestion) Fragments() iter.Seq2[string, pins.Fragment] {
@@ -56,7 +56,8 @@ func hasNoData(pin text.Pin) bool { return pin.Data == "" }
 func (s *Suggestion) acceptOldChange(p *sheet.Plan) bool {
 	change, found := format11.ChangeOf(p.Base(), s.fragmentName(0))
 	if found {
-		change.Accept(p, s.Guards[0].replaced().From, s.Guards[0].replaced().To)
+		words := s.Guards[0].replaced()
+		format11.DecodeDetail(s.Extra).Complete(change, p.Base(), words.To).Accept(p, words.From, words.To)
 	}
 	return found
 }

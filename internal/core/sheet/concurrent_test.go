@@ -103,6 +103,8 @@ func TestUndoAfterAColleague(t *testing.T) {
 		"an Enter, whose first part they format": {plain(4, 0, "\n"), align(0, "right"), "Pay now.[1]<A right>Rent is due.<B center>", true},
 		"a format, which they set again":         {align(0, "left"), align(0, "right"), "Pay now.[1]<A right>Rent is due.<B center>", true},
 		"a deletion, whose note they place":      {plain(0, 9, ""), place("1", sheet.Firm, 4), "Pay now.<A>Rent[1] is due.<B center>", false},
+		"a rewrite, ahead of which they type":    {plain(9, 4, "Tax"), plain(9, 0, "The "), "Pay now.[1]<A>The Rent is due.<B center>", false},
+		"a rewrite, over whose start they type":  {plain(17, 3, "owed"), plain(14, 4, "was "), "Pay now.[1]<A>Rent was due.<B center>", false},
 		"a move, in whose old place they type":   {move(0, 9, 13), plain(0, 0, "The "), "Pay now.[1]<A>The Rent is due.<B center>", false},
 	} {
 		for _, hasSeen := range []bool{true, !c.evenUnseen} {

@@ -95,9 +95,27 @@ func (t *Trail) pass(c Change) {
 		}
 	}
 	if c.Inserted > 0 {
-		left = concat(left, t.newStretch(stretch{length: c.Inserted, isLater: isLater}))
+		left = t.insertAhead(left, stretch{length: c.Inserted, isLater: isLater}, firstOf(right))
 	}
 	t.tree = concat(left, right)
+}
+
+// insertAhead adds foreign words to a tree. Those that stand ahead of own words also stand ahead of the words which those replaced.
+func (t *Trail) insertAhead(tree *stretch, words stretch, next *stretch) *stretch {
+	if next.kind != own {
+		return concat(tree, t.newStretch(words))
+	}
+	var replaced *stretch
+	tree, atEnd := t.cut(tree, widthOf(tree), text.Right)
+	t.drop(atEnd)
+	for s := range atEnd.all() {
+		if replaced != nil || s.isReplaced() && s.partOf.whole() == next.partOf.whole() {
+			replaced = concat(replaced, t.newStretch(*s))
+		} else {
+			tree = concat(tree, t.newStretch(*s))
+		}
+	}
+	return concat(concat(tree, t.newStretch(words)), replaced)
 }
 
 func (t *Trail) drop(tree *stretch) {

@@ -219,12 +219,12 @@ func (w *weave) lines(events []event) (lines []line) {
 	return lines
 }
 
-// needsLastLine is for the one that has no \n. Word needs a paragraph in an empty file, and behind a table.
+// needsLastLine is for the one that has no \n. Word needs a paragraph in an empty file, behind a table, and behind a tracked end.
 func (w *weave) needsLastLine(last line, others []line) bool {
 	if len(last.pieces) > 0 || last.props != "" {
 		return true
 	}
-	return !w.agreed.Catalog.IsImported() && (len(others) == 0 || len(others[len(others)-1].path) > 0)
+	return !w.agreed.Catalog.IsImported() && (len(others) == 0 || len(others[len(others)-1].path) > 0 || others[len(others)-1].mark != tracking{})
 }
 
 // formatOf keeps hidden words hidden, whichever paragraph they have come to lie in.

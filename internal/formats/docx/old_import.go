@@ -1,12 +1,9 @@
 package docx
 
 import (
-	"maps"
-
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
-	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // disownRivals has the suggestions and comments of an import that lost a race written as new ones, since their file is not the one that was kept.
@@ -41,24 +38,5 @@ func (a *alteration) completeOld(agreed *sheet.Sheet, s *review.Suggestion) {
 			a.withdrawn = append(a.withdrawn, withdrawal{w.From, w.To, []sheet.ID{w.Item}, &revision{author: w.Author, unixMS: w.UnixMS}})
 		}
 	}
-	for id, tag := range rangesAround(agreed, a.to, detail.Order) {
-		for i, run := range change.Inserted.Runs {
-			change.Inserted.Runs[i].Look = run.Look.With(vocab.RangeKey(id), tag)
-		}
-	}
-	a.Tracked, a.twins = vocab.Tracked{Inserted: change.Inserted, Removed: change.Removed, Order: detail.Order}, detail.Twins
-}
-
-// rangesAround gives the tags of those between whose markers the file had an item.
-func rangesAround(s *sheet.Sheet, at, order int) map[sheet.ID]string {
-	near := maps.Collect(vocab.RangesIn(s.LookAt(at)))
-	maps.Insert(near, vocab.RangesIn(s.LookAt(at-1)))
-	for _, o := range s.Objects(at, at) {
-		near[o.ID] = vocab.Tag{Order: o.Order}.Encode()
-	}
-	maps.DeleteFunc(near, func(id sheet.ID, _ string) bool {
-		opening, closing := vocab.Parts(s.Content(id))
-		return len(opening) == 0 || order < opening[len(opening)-1].Order || order > closing[0].Order
-	})
-	return near
+	a.Tracked, a.twins = detail.Complete(change, agreed, a.to), detail.Twins
 }

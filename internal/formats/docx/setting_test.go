@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -139,4 +140,17 @@ func TestAReferenceOutlivesAQuotationHoweverManyCameBefore(t *testing.T) {
 	o.confirmReferences()
 	first, _, _ := strings.Cut(o.cleanText(), "\n")
 	o.want("the first line", first, "Cf. clause 3 too.")
+}
+
+func TestAReferenceFollowsItsClauseOnceItsFilesOwnChangesAreAccepted(t *testing.T) {
+	body := atLevel(0, plain("Fees "), del(1, plain("rise")), ins(2, plain("fall")), plain(". "), reference(`\r`, "2")) + atLevel(0, bookmarked(1, plain("Caps.")))
+	for isReworded, wanted := range map[bool]string{false: "See 3", true: "See 2"} {
+		o := open(t, zipOf(listParts(t, "decimal %1.", body)))
+		if o.replace("Caps.", "New.\nCaps."); isReworded {
+			o.replace("Fees", "Rents")
+		}
+		o.decideAll(review.Accepted)
+		o.want("whether the export has "+wanted, strings.Contains(o.cleanText(), wanted), true)
+		o.want("whether it is listed", o.isListed(read.Reference), isReworded)
+	}
 }

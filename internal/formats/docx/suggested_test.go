@@ -275,3 +275,10 @@ func TestACopyOfANoteGoesOutAsANoteOfItsOwn(t *testing.T) {
 		o.want("the notes", strings.Count(parts[footnotesPart], "Net of tax"), 2)
 	}
 }
+
+// Word can neither add nor remove the end of a file's last paragraph, and pandoc drops such a paragraph whole.
+func TestASuggestedLastLineEndIsNotTheLastOfTheFile(t *testing.T) {
+	o := openText(t, "Pay.")
+	o.suggest("ann", text.Patch{At: len("Pay."), Insert: "\n"})
+	o.wantInExport(false, map[string]bool{"</w:p><w:p></w:p><w:sectPr>": true})
+}

@@ -3,6 +3,7 @@ package reviews
 import (
 	"context"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -113,7 +114,8 @@ func (item *Suggestion) describeKeptWords(p *sheet.Plan) {
 		return
 	}
 	for _, paint := range values.Paints {
-		if paint.Key < sheet.FirstKey {
+		onlyRetags := strings.HasPrefix(paint.Key, vocab.RangePrefix) && paint.Value != "" && p.Base().LookAt(paint.From).Get(paint.Key) != ""
+		if paint.Key < sheet.FirstKey || onlyRetags {
 			continue
 		}
 		if last := len(item.Formats) - 1; last >= 0 && item.Formats[last].From == paint.From && item.Formats[last].To == paint.To {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
@@ -197,7 +198,8 @@ func TestAcceptingAConvertedChangeGivesWhatItWouldHave(t *testing.T) {
 			if !found {
 				t.Fatalf("%s has no change", a.ID)
 			}
-			change.Accept(p, a.From, a.To)
+			detail := format11.DecodeDetail(review.FrozenTextOf(d.Freeze(), d.Version()).Find(a.ID, review.Everywhere).Extra)
+			detail.Complete(change, p.Sheet, a.To).Accept(p, a.From, a.To)
 			wantSame(t, a.ID, viewOf(p.Sheet), a.View)
 		}
 	})

@@ -70,6 +70,7 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 		}
 		return gone[o.ID]
 	})
+	reworded := rewordedReferences(p.Sheet, from, to)
 	p.Replace(from, to, sheet.Slice{})
 	insertAmong(p, from, objects, t)
 	Hold(p, t.Inserted)
@@ -80,6 +81,31 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	}
 	RereadCode(p, from)
 	RereadCode(p, from+t.Inserted.Len())
+
+	// The file had its references in both wordings, so those that followed their clauses go on doing so.
+	for _, r := range rewordedReferences(p.Sheet, from, from+t.Inserted.Len()) {
+		if !slices.ContainsFunc(reworded, func(was Range) bool { return was.ID == r.ID }) {
+			p.Paint(r.From, r.To, RangeKey(r.ID), r.Tag.Encode())
+		}
+	}
+}
+
+// rewordedReferences returns those, in the paragraphs of a range, whose other words are not as recorded. Their tags have the present Setting.
+func rewordedReferences(s *sheet.Sheet, from, to int) (reworded []Range) {
+	for line := range s.Paragraphs(from, to) {
+		references := slices.DeleteFunc(Ranges(s, line.From, line.To), func(r Range) bool { return !GivesNumber(CodeOf(s.Content(r.ID))) })
+		if len(references) == 0 {
+			continue
+		}
+		setting := Fingerprint(OtherWords(s.Text(line.From, line.To), line.From, references))
+		for _, r := range references {
+			if r.Setting != setting {
+				r.Setting = setting
+				reworded = append(reworded, r)
+			}
+		}
+	}
+	return reworded
 }
 
 func textUpToLastEnd(words string) string { return words[:strings.LastIndexByte(words, '\n')+1] }
