@@ -290,8 +290,8 @@ func (c *Copy) Write(name string, write func(*bufio.Writer) error) {
 		c.err = err
 		return
 	}
-	buffered := bufio.NewWriterSize(w, 64<<10)
-	c.err = errors.Join(write(buffered), buffered.Flush())
+	buffered, finish := beside(w)
+	c.err = errors.Join(write(buffered), finish())
 }
 
 // firstDay is 1 January 1980. With one date, one version always exports as the same bytes.

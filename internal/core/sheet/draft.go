@@ -85,10 +85,10 @@ func (d *draft) Pins(from, to int) iter.Seq[text.PlacedPin] {
 
 // appendBasePins adds those on the base's characters [from, to), and moves them by shift.
 func (d *draft) appendBasePins(pins []text.PlacedPin, from, to, shift int) []text.PlacedPin {
-	for _, name := range d.base.readPins(from, to) {
-		if pin := d.base.pins.byName[name]; !pin.Dead && from <= charOf(pin.Pin) && charOf(pin.Pin) < to {
+	for _, pin := range d.base.readPins(from, to) {
+		if !pin.Dead && from <= charOf(pin.Pin) && charOf(pin.Pin) < to {
 			pin.At += shift
-			pins = append(pins, pin)
+			pins = Append(pins, pin)
 		}
 	}
 	return pins
@@ -97,7 +97,7 @@ func (d *draft) appendBasePins(pins []text.PlacedPin, from, to, shift int) []tex
 func appendOwnPins(pins []text.PlacedPin, own []text.Pin, start int) []text.PlacedPin {
 	for _, pin := range own {
 		pin.At += start
-		pins = append(pins, text.PlacedPin{Pin: pin})
+		pins = Append(pins, text.PlacedPin{Pin: pin})
 	}
 	return pins
 }

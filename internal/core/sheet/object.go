@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -119,31 +121,52 @@ func decodePinName(data string) pinName {
 
 // pinIndex has the pins that have been read so far, so that work on a short range need not read the rest.
 type pinIndex struct {
-	byName  map[pinName]text.PlacedPin
+	pins    []text.PlacedPin
+	byName  map[uint64]int // by its hash, which is several times quicker for a whole document's
 	isWhole bool
 }
 
-// readPins returns the names of a range's pins, and remembers where they are.
-func (s *Sheet) readPins(from, to int) (names []pinName) {
-	for pin := range s.source.Pins(from, to) {
-		if s.pins.byName == nil {
-			s.pins.byName = map[pinName]text.PlacedPin{}
-		}
-		name := decodePinName(pin.Data)
-		s.pins.byName[name], names = pin, append(names, name)
+func (n pinName) hash() uint64 { return n.token ^ xxhash.Sum64String(string(n.id)) }
+
+// readPins returns a range's pins, and remembers where they are.
+func (s *Sheet) readPins(from, to int) []text.PlacedPin {
+	if from <= 0 && to >= s.Len() {
+		s.readAllPins()
+		return s.pins.pins
 	}
-	return names
+	pins := slices.Collect(s.source.Pins(from, to))
+	for _, pin := range pins {
+		if s.pins.byName == nil {
+			s.pins.byName = map[uint64]int{}
+		}
+		hash := decodePinName(pin.Data).hash()
+		if _, isKnown := s.pins.byName[hash]; !isKnown {
+			s.pins.byName[hash], s.pins.pins = len(s.pins.pins), append(s.pins.pins, pin)
+		}
+	}
+	return pins
 }
 
-func (s *Sheet) findPin(name pinName) (text.PlacedPin, bool) {
-	if _, found := s.pins.byName[name]; !found && !s.pins.isWhole {
-		all := slices.Collect(s.source.Pins(0, s.Len())) // Counting them first is quicker than growing the map.
-		s.pins = pinIndex{make(map[pinName]text.PlacedPin, len(all)), true}
-		for _, pin := range all {
-			s.pins.byName[decodePinName(pin.Data)] = pin
-		}
+func (s *Sheet) readAllPins() {
+	if s.pins.isWhole {
+		return
 	}
-	pin, found := s.pins.byName[name]
+	all := Collect(s.source.Pins(0, s.Len()))
+	s.pins = pinIndex{all, make(map[uint64]int, len(all)), true}
+	for i, pin := range all {
+		s.pins.byName[decodePinName(pin.Data).hash()] = i
+	}
+}
+
+func (s *Sheet) findPin(name pinName) (pin text.PlacedPin, found bool) {
+	i, found := s.pins.byName[name.hash()]
+	if !found {
+		s.readAllPins()
+		i, found = s.pins.byName[name.hash()]
+	}
+	if found {
+		pin = s.pins.pins[i]
+	}
 	return pin, found
 }
 
@@ -181,7 +204,10 @@ func (s *Sheet) choosePlace(id ID, heads []text.Head) (best Place, token uint64)
 
 // Objects returns those that are placed at the offsets from to to, both included, in the text's order.
 func (s *Sheet) Objects(from, to int) (objects []Object) {
-	for _, name := range s.readPins(from, to) {
+	pins := s.readPins(from, to)
+	objects = slices.Grow(objects, len(pins))
+	for _, pin := range pins {
+		name := decodePinName(pin.Data)
 		if place, token := s.choosePlace(name.id, s.source.Heads(placePrefix+string(name.id))); place.State.IsPlaced() && token == name.token {
 			objects = append(objects, Object{name.id, place})
 		}

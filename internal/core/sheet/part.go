@@ -194,7 +194,7 @@ func (p *Plan) writeChanges() (changes []*partBuilder) {
 			return true
 		}
 		c := &partBuilder{from: nowhere, to: nowhere, names: []string{w.Key}}
-		if name, isContent := strings.CutPrefix(w.Key, contentPrefix); isContent {
+		if name, isContent := ownerOf(w.Key); isContent {
 			c.names[0] = placePrefix + name
 			if place := base.Place(ID(name)); place.State.IsPlaced() {
 				c = p.changeAt(place.Char(), c.names)

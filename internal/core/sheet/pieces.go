@@ -79,7 +79,7 @@ func totalOf(side []counted) int {
 
 func push(side *[]counted, x piece) {
 	if x.length > 0 {
-		*side = append(*side, counted{x, totalOf(*side) + x.length})
+		*side = Append(*side, counted{x, totalOf(*side) + x.length})
 	}
 }
 

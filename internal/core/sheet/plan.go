@@ -144,6 +144,9 @@ func (p *Plan) State(id ID) State {
 // SetContent says what an object is.
 func (p *Plan) SetContent(id ID, content Props) {
 	p.draft.write(contentPrefix+string(id), string(content))
+	if name := content.Get(NameKey); name != "" {
+		p.draft.write(keyOfName(name)+string(id), isSet)
+	}
 }
 
 // SetValue sets one of the document's own registers. An empty value removes it.

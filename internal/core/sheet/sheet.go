@@ -113,7 +113,8 @@ func (s *Sheet) Values(prefix string) iter.Seq2[string, string] {
 const (
 	endKey         = "end" // the mark of the last paragraph, which has no \n
 	placePrefix    = "l/"  // and an object's ID
-	contentPrefix  = "o/"  // likewise
+	namePrefix     = "n/"  // and the hash of a content's NameKey, "/", and its ID
+	contentPrefix  = "o/"  // and an object's ID
 	propertyPrefix = "p/"  // and a paragraph's ID, "/", and the name of a property that has been set since it was made
 	valuePrefix    = "v/"  // and any key
 )

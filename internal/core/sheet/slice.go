@@ -161,10 +161,13 @@ func (m Mark) isValid() bool {
 
 // CutRunes parts a string behind its first n code points.
 func CutRunes(s string, n int) (before, rest string) {
-	for i := range s {
-		if n--; n < 0 {
-			return s[:i], s[i:]
+	at := 0
+	for n > 0 && at < len(s) {
+		end := at + min(n, len(s)-at) // Each has a byte at least.
+		for end < len(s) && !utf8.RuneStart(s[end]) {
+			end++
 		}
+		n, at = n-text.CountRunes([]byte(s[at:end])), end
 	}
-	return s, ""
+	return s[:at], s[at:]
 }

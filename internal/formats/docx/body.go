@@ -53,10 +53,8 @@ type container struct {
 }
 
 func (im *importer) readBody() (*bodyReader, error) {
-	s, err := im.Stream(im.main)
-	if err != nil {
-		return nil, err
-	}
+	s, stop := im.StreamAhead(im.main)
+	defer stop()
 	b := &bodyReader{importer: im, stream: s, runDefs: map[string]property.Def{}, paragraphDefs: map[string]property.Def{}, tieIDs: map[string]bool{}}
 	prologue, root := s.Root()
 	namespace, err := checkRoot(root, s.Prefix())

@@ -111,6 +111,7 @@ func (c *changes) write(s *vocab.Strand, t token) (id sheet.ID) {
 		return hidden.Holder()
 	case t.note != nil:
 		id = s.Item(t.content)
+		t.note.object = id
 		c.holders = append(c.holders, holder{t.note, id, c.body.Len(), c.inserting, t.isHidden})
 	case t.isApart:
 		return s.Apart(t.content)

@@ -1,7 +1,6 @@
 package docx
 
 import (
-	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -82,31 +81,33 @@ func (w *weave) events() (events []event) {
 	}
 	markers, loaded := w.trackedMarkers(), map[sheet.Props]property.Props{}
 	for _, it := range vocab.Items(w.Sheet, w.Sheet) {
-		if loaded[it.Props] == nil {
-			loaded[it.Props] = vocab.Load(it.Props)
-		}
 		p := piece{item: loaded[it.Props], edited: edited[it.ID]}
+		if p.item == nil {
+			p.item = vocab.Load(it.Props)
+			loaded[it.Props] = p.item
+		}
+		kind := it.Kind()
 		if t, isRange := markers[rangeEnd{it.ID, it.At}]; isRange {
 			p.tracking = t
 		} else {
 			p.tracking = w.objects[it.ID]
 		}
-		if isUncomputed[it.ID] && (it.Kind() == vocab.FieldStart || it.Kind() == vocab.SimpleField) {
+		if isUncomputed[it.ID] && (kind == vocab.FieldStart || kind == vocab.SimpleField) {
 			p.item = p.item.With(property.Props{keyXML: asDirty(p.item[keyXML])})
 		}
 		if address := addresses[it.ID]; address != "" {
-			p.item = redirected(it.Kind(), address)
+			p.item = redirected(kind, address)
 		}
-		if vocab.IsNote(it.Kind()) {
+		if vocab.IsNote(kind) {
 			p.note = it.ID
 		}
-		if it.Kind() == vocab.Control {
+		if kind == vocab.Control {
 			if begun[it.Props] { // It is a copy, or a later piece.
 				p.item = p.item.With(property.Props{keyXML: controlWithout(setOf("id"), p.item[keyXML])})
 			}
 			begun[it.Props] = true
 		}
-		events = append(events, event{at: it.At, piece: p})
+		events = sheet.Append(events, event{at: it.At, piece: p})
 	}
 	return events
 }
@@ -168,7 +169,7 @@ func (w *weave) trackedMarkers() map[rangeEnd]tracking {
 // lines cuts the weave at its paragraphs, its formats and the events.
 func (w *weave) lines(events []event) (lines []line) {
 	length, paths, taken := w.Len(), map[string][]grid.Container{}, map[int]bool{}
-	spans, whole, passed := slices.Collect(w.Spans(0, length)), w.Text(0, length), 0 // passed is in bytes
+	spans, whole, passed := sheet.Collect(w.Spans(0, length)), w.Text(0, length), 0 // passed is in bytes
 	for p := range w.Paragraphs(0, length) {
 		l := line{source: vocab.File("").Source(p.Mark), props: p.Props()}
 		if taken[l.source] {
@@ -213,7 +214,7 @@ func (w *weave) lines(events []event) (lines []line) {
 			l.restyle = w.restyles[w.agreedOffset(p.To)]
 		}
 		if p.To < length || w.needsLastLine(l, lines) {
-			lines = append(lines, l)
+			lines = sheet.Append(lines, l)
 		}
 	}
 	return lines

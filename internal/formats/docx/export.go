@@ -103,7 +103,7 @@ const firstRevision = 900_000_000
 
 func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
-		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
+		ctx: ctx, doc: read.Open(doc.Sheet.Loaded()), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
 		runXML: map[text.Look]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: map[string]bool{},
 	}
 	if e.clean {
@@ -206,8 +206,9 @@ func (e *exporter) copyNode(kind string, n *ooxml.Node) string {
 }
 
 func (e *exporter) writeBody(w *bufio.Writer) error {
-	e.out = w
-	e.original, e.err = e.file.Open(e.file.main)
+	original, stop := e.file.OpenAhead(e.file.main)
+	defer stop()
+	e.out, e.original = w, original
 	pathOf := func(i int) []grid.Container { return e.lines[i].path }
 	end := e.writePrologue()
 	e.writeBlock(grid.Tree(0, len(e.lines)-1, pathOf, e.hasWordsToShow, e.doc.Definition), nil, 0)

@@ -24,6 +24,7 @@ type part struct {
 	changes    []*story.Change
 	tracked    []*story.Change
 
+	object      sheet.ID                 // of its last mark
 	suggestions map[*story.Change]string // the IDs, once they have been made. A file may give one note several marks
 }
 
@@ -39,7 +40,7 @@ func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
 	p, unread := &part{changes: s.Changes, tracked: s.Tracked}, s.Objects
 	for _, piece := range s.Pieces {
 		im.afford(pieceBytes + len(piece.Words))
-		p.pieces = append(p.pieces, story.Piece{Tracking: piece.Tracking, Words: strings.Clone(piece.Words)})
+		p.pieces = append(p.pieces, story.Piece{Tracking: piece.Tracking, Words: strings.Clone(piece.Words), Note: piece.Note})
 	}
 	for _, f := range s.Fields {
 		if f.From == f.To {
@@ -136,7 +137,7 @@ func (c *changes) fill(h holder) {
 		references = nil
 	}
 	c.noteReferences += len(references)
-	c.plan.SetContent(h.id, vocab.WithSlice(content, h.slice(c.builder, references, content.Get(keyAuthor))))
+	c.plan.SetContent(h.id, vocab.WithSlice(content, h.slice(c.importer, references, content.Get(keyAuthor))))
 }
 
 func (c *changes) suggestWithin(h holder, content sheet.Props) {
@@ -168,8 +169,8 @@ func (c *changes) suggestWithin(h holder, content sheet.Props) {
 }
 
 // slice gives all the words that a part may come to have, with a range for each reference. One author's changes are accepted in it.
-func (p *part) slice(b *vocab.Builder, references []story.Field, accepted string) sheet.Slice {
-	if len(references)+len(p.suggestions) == 0 {
+func (p *part) slice(im *importer, references []story.Field, accepted string) sheet.Slice {
+	if len(references)+len(p.suggestions) == 0 && !slices.ContainsFunc(p.pieces, func(piece story.Piece) bool { return im.notes[piece.Note] != nil }) {
 		return sheet.Slice{Text: p.wordsWith(accepted)}
 	}
 	type insertion struct {
@@ -178,7 +179,7 @@ func (p *part) slice(b *vocab.Builder, references []story.Field, accepted string
 		by string
 	}
 	var insertions []insertion
-	agreed := b.NewStory()
+	agreed := im.builder.NewStory()
 	strandOf := func(by string) *vocab.Strand {
 		if by == "" {
 			return agreed.Strand
@@ -197,7 +198,11 @@ func (p *part) slice(b *vocab.Builder, references []story.Field, accepted string
 		}
 		canCome := piece.Inserted == nil || inserted != "" || piece.Inserted.Author == accepted
 		if hasGone := piece.Deleted != nil && piece.Deleted.Author == accepted; canCome && !hasGone {
-			strand.Lines(piece.Words, text.Look("").With(vocab.InsertedKey, inserted).With(vocab.DeletedKey, deleted))
+			look := text.Look("").With(vocab.InsertedKey, inserted).With(vocab.DeletedKey, deleted)
+			if other := im.notes[piece.Note]; other != nil {
+				look = look.With(vocab.MarkOfKey, string(other.object))
+			}
+			strand.Lines(piece.Words, look)
 		}
 		if len(references) > 0 && references[0].To == i+1 {
 			strand.Item(vocab.Store(property.Props{vocab.KindKey: vocab.WrapperEnd}))

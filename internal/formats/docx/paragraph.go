@@ -101,7 +101,7 @@ func (b *bodyReader) add(t token) {
 		if t.kind != itemToken && len(b.fields) > 0 {
 			b.withinFields = append(b.withinFields, len(b.tokens))
 		}
-		b.tokens = append(b.tokens, t)
+		b.tokens = sheet.Append(b.tokens, t)
 	}
 }
 

@@ -182,3 +182,8 @@ func TestANoteReadsAsWordShowsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMarkOfOneNoteWithinAnotherReadsAsItsLabel(t *testing.T) {
+	o := open(t, withNotes(partsOf(t, bodyFile(para(noted("Fees.", 1))+para(noted("Caps.", 2)))), noted("See note ", 2), plain("Net.")))
+	o.wantNote("the note", "Fees.", "See note 2")
+}

@@ -64,6 +64,9 @@ func (p *pruner) pass(part, xml string) string {
 	}
 	xml = p.withoutAnchors(xml)
 	named := p.begin(part)
+	if !mayRefer(xml) {
+		return xml
+	}
 	for n := range ooxml.StartTags(xml) {
 		switch name := n.Local(); name {
 		case "footnoteReference", "endnoteReference":
@@ -75,6 +78,20 @@ func (p *pruner) pass(part, xml string) string {
 		}
 	}
 	return xml
+}
+
+// mayRefer is false of XML that has no note's mark, no binding, and no prefix but Word's own, as most paragraphs are.
+func mayRefer(xml string) bool {
+	for rest := xml; ; {
+		before, after, found := strings.Cut(rest, ":")
+		if !found {
+			return strings.Contains(xml, "Reference") || strings.Contains(xml, "Binding")
+		}
+		if rest = after; !strings.HasSuffix(before, "<w") && !strings.HasSuffix(before, "/w") && !strings.HasSuffix(before, " w") &&
+			!strings.HasSuffix(before, " w14") && !strings.HasSuffix(before, " xml") && !strings.HasPrefix(after, " ") {
+			return true
+		}
+	}
 }
 
 func (p *pruner) noteReference(kind string, n *ooxml.Node) {

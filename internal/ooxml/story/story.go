@@ -27,7 +27,9 @@ type Story struct {
 type Piece struct {
 	Tracking
 	Words string
-	node  *ooxml.Node
+	// Note is the kind and the ID of the one whose mark it is, if it is one. Its Words only stand in for that one's number.
+	Note [2]string
+	node *ooxml.Node
 }
 
 // Tracking has both changes if one deletes what another inserted.
@@ -101,6 +103,7 @@ type reader struct {
 type context struct {
 	Tracking
 	paragraphStyle, font string
+	note                 [2]string
 	isHidden, inRun      bool
 }
 
@@ -116,6 +119,9 @@ func (r *reader) read(n *ooxml.Node, c context) {
 		r.add(r.drawn(cmp.Or(characters, n.Text()), c.font), n, c)
 	case characters != "":
 		r.add(characters, n, c)
+	case n.Name == "footnoteReference" || n.Name == "endnoteReference":
+		c.note = [2]string{strings.Clone(strings.TrimSuffix(n.Name, "Reference")), strings.Clone(n.Attr("id"))}
+		r.add("*", n, c)
 	case n.Name == "p":
 		r.paragraph(n, c)
 	case n.Name == "r":
@@ -168,7 +174,7 @@ func (r *reader) add(words string, n *ooxml.Node, c context) {
 	case c.isHidden:
 		r.unshown(c)
 	default:
-		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, n})
+		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, n})
 		r.pass(c)
 	}
 }

@@ -1,6 +1,8 @@
 package story
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -23,10 +25,11 @@ var otherSymbolFonts = map[string]bool{"wingdings 3": true, "webdings": true, "m
 // isPrivate is true of the codes by which Word names the glyphs of such a font.
 func isPrivate(r rune) bool { return 0xf000 <= r && r <= 0xf0ff }
 
+var allSymbolFonts = slices.AppendSeq(slices.Collect(maps.Keys(symbolFonts)), maps.Keys(otherSymbolFonts))
+
 // IsSymbolFont reports whether a font draws other characters than those that it is given.
 func IsSymbolFont(font string) bool {
-	font = strings.ToLower(font)
-	return symbolFonts[font] != nil || otherSymbolFonts[font]
+	return slices.ContainsFunc(allSymbolFonts, func(name string) bool { return len(name) == len(font) && strings.EqualFold(name, font) })
 }
 
 // Symbol gives the character that a font draws for a code, or "" if we do not know it.

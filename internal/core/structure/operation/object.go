@@ -224,9 +224,9 @@ func (p *planner) placeTarget(f read.Field, at int) error {
 }
 
 func (p *planner) bookmarkNamed(name string) (id sheet.ID, found bool) {
-	for other, content := range p.Contents() {
+	for _, other := range p.Named(vocab.BookmarkName(name)) {
 		p.work += workPerThing
-		if content.Get(vocab.KindKey) == vocab.Bookmark && content.Get(vocab.TargetKey) == name && !p.patched.objects[id].State.IsPlaced() {
+		if !p.patched.objects[id].State.IsPlaced() {
 			id, found = other, true
 		}
 	}

@@ -44,7 +44,7 @@ const ParagraphBytes = 300
 // Paragraphs returns them all, of which there is always one. The caller must not change them.
 func (d *Document) Paragraphs() []sheet.Paragraph {
 	if d.paragraphs == nil {
-		d.paragraphs = slices.Collect(d.Sheet.Paragraphs(0, d.upTo))
+		d.paragraphs = sheet.Collect(d.Sheet.Paragraphs(0, d.upTo))
 	}
 	return d.paragraphs
 }

@@ -20,12 +20,16 @@ func (d *Document) allLandmarks() *landmarks {
 		return d.landmarks
 	}
 	l := &landmarks{bookmarks: map[string][]sheet.ID{}}
-	for id, content := range d.Sheet.Contents() {
-		if kind := content.Get(vocab.KindKey); kind == vocab.Bookmark {
-			name := content.Get(vocab.TargetKey)
-			l.bookmarks[name] = append(l.bookmarks[name], id)
-		} else if vocab.IsNote(kind) {
-			l.notes = append(l.notes, note{Object: sheet.Object{ID: id, Place: d.Sheet.Place(id)}, content: content})
+	for _, kind := range []string{vocab.Footnote, vocab.Endnote} {
+		for _, id := range d.Sheet.Named(vocab.NoteName(kind, true)) {
+			l.notes = append(l.notes, d.noteWith(id, d.Sheet.Content(id)))
+		}
+		var first sheet.Props // has the format of them all
+		for _, id := range d.Sheet.Named(vocab.NoteName(kind, false)) {
+			if first == "" {
+				first = d.Sheet.Content(id)
+			}
+			l.notes = sheet.Append(l.notes, d.noteWith(id, first))
 		}
 	}
 	l.notes = slices.DeleteFunc(l.notes, func(n note) bool { return !n.State.IsPlaced() })
@@ -36,6 +40,10 @@ func (d *Document) allLandmarks() *landmarks {
 	}
 	l.hasRules, d.landmarks = len(counter.Sections) > 0, l
 	return l
+}
+
+func (d *Document) noteWith(id sheet.ID, content sheet.Props) note {
+	return note{Object: sheet.Object{ID: id, Place: d.Sheet.Place(id)}, content: content}
 }
 
 type note struct {
@@ -58,7 +66,11 @@ func (d *Document) Target(name string) (t Target, found bool) {
 	if name == "" {
 		return t, false
 	}
-	ids := d.allLandmarks().bookmarks[name]
+	ids, isKnown := d.allLandmarks().bookmarks[name]
+	if !isKnown {
+		ids = d.Sheet.Named(vocab.BookmarkName(name))
+		d.landmarks.bookmarks[name] = ids
+	}
 	for _, id := range ids {
 		bookmark := sheet.Object{ID: id, Place: d.Sheet.Place(id)}
 		if other, isThere := d.Locate(bookmark); isThere && (!found || sheet.InTextOrder(t.Bookmark, bookmark) < 0) {

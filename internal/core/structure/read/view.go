@@ -175,7 +175,15 @@ func (d *Document) wordsOf(o sheet.Object) string {
 	}
 	words := []rune(slice.Text)
 	end := len(words)
-	for _, f := range slices.Backward(d.FieldsIn(o)) {
+	computed, at := d.FieldsIn(o), 0
+	for _, run := range slice.Runs {
+		if id := sheet.ID(run.Look.Get(vocab.MarkOfKey)); id != "" {
+			computed = append(computed, Field{From: at, To: at + run.Length, Value: d.noteOf(sheet.Object{ID: id, Place: d.Sheet.Place(id)})})
+		}
+		at += run.Length
+	}
+	slices.SortStableFunc(computed, func(a, b Field) int { return a.From - b.From })
+	for _, f := range slices.Backward(computed) {
 		if f.Value != "" && f.To <= end {
 			words, end = slices.Replace(words, f.From, f.To, []rune(f.Value)...), f.From
 		}

@@ -87,6 +87,11 @@ func (b *Builder) nextOrder() int {
 }
 
 func (b *Builder) setContent(order int, content sheet.Props) {
+	if kind := content.Get(KindKey); kind == Bookmark {
+		content = content.With(sheet.NameKey, BookmarkName(content.Get(TargetKey)))
+	} else if IsNote(kind) {
+		content = content.With(sheet.NameKey, NoteName(kind, content.Get(LabelKey) != ""))
+	}
 	b.plan.SetContent(b.file.ItemID(order), content.With(FileKey, string(b.file)))
 }
 
@@ -161,7 +166,7 @@ func (s *Story) newStrand(atStart bool) *Strand {
 
 func (s *Strand) add(t token) {
 	t.strand, t.at, t.atStart = s, s.length, s.atStart
-	s.story.tokens = append(s.story.tokens, t)
+	s.story.tokens = sheet.Append(s.story.tokens, t)
 }
 
 // Len is the code points written so far.

@@ -130,7 +130,7 @@ func (f *flattener) close(id sheet.ID) {
 func (f *flattener) addParts(id sheet.ID, first int, parts []Part) {
 	for _, part := range parts {
 		f.addObjects(func(o sheet.Object) bool { return first < o.Order && o.Order < part.Order })
-		f.items = append(f.items, Item{id, f.at, part.Order, Definition(f.document, part.Def)})
+		f.items = sheet.Append(f.items, Item{id, f.at, part.Order, Definition(f.document, part.Def)})
 	}
 }
 
@@ -140,7 +140,7 @@ func (f *flattener) addObjects(comesFirst func(sheet.Object) bool) {
 		f.objects = f.objects[1:]
 		content := f.document.Content(o.ID)
 		if opening, closing := Parts(content); len(opening) == 0 {
-			f.items = append(f.items, Item{o.ID, f.at, o.Order, content})
+			f.items = sheet.Append(f.items, Item{o.ID, f.at, o.Order, content})
 		} else if !f.hasWords[o.ID] {
 			f.addParts(o.ID, opening[0].Order, append(opening, closing...))
 		}

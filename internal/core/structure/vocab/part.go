@@ -19,6 +19,9 @@ const (
 	acceptedPrefix = "accepted:" // and a suggestion's ID
 )
 
+// MarkOfKey is in the look of a character, within a note, that stands for the label of another. It has that one's ID.
+const MarkOfKey = "mark_of"
+
 // MostNoteReferences bounds those within notes that a document follows, since every export resolves them all. A note's count for each of its marks.
 const MostNoteReferences = 20_000
 

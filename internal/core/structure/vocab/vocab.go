@@ -65,6 +65,12 @@ const (
 	opensKey, closesKey = "opening", "closing" // a range's markers: see Parts
 )
 
+// NoteName is the sheet.NameKey of the notes that are labelled alike.
+func NoteName(kind string, hasOwnLabel bool) string { return kind + strconv.FormatBool(hasOwnLabel) }
+
+// BookmarkName is that of the bookmarks which have a TargetKey.
+func BookmarkName(target string) string { return "#" + target }
+
 // NoTarget is the TargetLabelKey of a reference that its file had already broken.
 const NoTarget = "-"
 
