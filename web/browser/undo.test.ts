@@ -906,4 +906,20 @@ describe("however steps are saved together", () => {
   });
 });
 
+test("undoing an Enter and the formatting of its second line at once formats neither line, and nor does redoing the Enter", async (t) => {
+  const ada = await open(t, "second-line");
+  const states = [await saved("second-line")];
+  ada.view.type([{ from: at("m"), to: at("m"), insert: "\n" }]);
+  await ada.settle();
+  states.push(await saved("second-line"));
+  ada.view.select(at("n"));
+  ada.formatter.indent(1);
+  await ada.settle();
+  for (const travel of [() => (ada.view.undo(), ada.view.undo()), ada.view.redo]) {
+    travel();
+    await ada.settle();
+    assert.deepEqual(await saved("second-line"), states.shift());
+  }
+});
+
 test("no change was refused", () => assert.deepEqual(notices, []));

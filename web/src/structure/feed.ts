@@ -194,7 +194,8 @@ export class StructureFeed {
     this.question = question;
     const answer = await this.fetch(version, offsets, !!question.jobs).catch(() => undefined);
     for (let i = 0; i < (question.jobs?.length ?? 0); i++) await question.jobs![i].job.awaits;
-    if (!question.jobs) await new Promise<void>(inNextLull);
+    const isFirst = this.excerpt.paragraphs.length === 0; // The page may be waiting for it, to open.
+    if (!question.jobs && !isFirst) await new Promise<void>(inNextLull);
     if (this.question !== question) return false;
     this.question = undefined;
     const position = sync.positionsAt(version);

@@ -251,6 +251,8 @@ function refreshed(excerpt: StructureExcerpt, handover: Handover, backwards: boo
   };
   let after: Mark = { ...(present(wanted) ?? wanted), like: before.ids[0] };
   const now = present(before) ?? before;
+  // Its unsaved settings leave the text with it, so they have to be said when it returns.
+  handover[backwards ? "after" : "before"] = { ...before, settings: now.settings };
   for (const key of differingKeys(before.props, now.props).filter((key) => key !== "doubt"))
     after = withSetting(after, { set: pick(now.props, [key]), was: pick(wanted.props, [key]) });
   return { before, after };

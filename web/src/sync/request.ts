@@ -88,7 +88,8 @@ function fold(statements: readonly Statement[] = []): Outcome {
     } else if (statement.is === "props") {
       outcome.props = [...outcome.props, statement.setting];
     } else if (statement.is === "mark") {
-      Object.assign(outcome, { mark: statement.mark, seen: outcome.seen ?? statement.seen, props: statement.mark.settings ?? [] });
+      const seen = outcome.seen ?? outcome.props.reduceRight(beforeSetting, statement.seen);
+      Object.assign(outcome, { mark: statement.mark, seen, props: statement.mark.settings ?? [] });
     } else if (statement.is === "put") {
       outcome.puts = [...outcome.puts, statement.object];
     } else if (statement.is === "take") {
@@ -97,6 +98,11 @@ function fold(statements: readonly Statement[] = []): Outcome {
     }
   }
   return outcome;
+}
+
+/** A mark without an undo that the cluster has yet to hear of. It would take the difference for a colleague's formatting. */
+function beforeSetting(mark: Mark, { set, was }: Setting): Mark {
+  return was ? { ...mark, props: lookWith(mark.props, { set: was, was: set }) } : mark;
 }
 
 const paragraphOf = ({ ids, props, like }: Mark): SliceParagraph => ({ ids, props, like });
