@@ -72,6 +72,7 @@ func TestHalfAliveNodeLosesItsShards(t *testing.T) {
 			t.Parallel()
 			eachSeed(t, (*groupSeeds+3)/4, func(seed uint64, trace io.Writer) error {
 				g := newGroups(seed, trace)
+				g.setup.Seals = seed%2 == 1
 				return g.play(seed, g.settle, func() { g.expectTakeover(ailment.begin, ailment.limit) }, g.settle, g.auditGroups)
 			})
 		})

@@ -87,7 +87,9 @@ func besideAnAilingSite(seed uint64, trace io.Writer) error {
 		undisturbed = 1200 * time.Millisecond
 	)
 	doc := docIn[0]
-	w := NewWorld(seed, Setup{Docs: []string{doc}, Reviews: true, Limit: mesh.Shards * 1e9, Period: time.Hour, Tuning: replica.Standard}, trace)
+	w := NewWorld(seed, Setup{
+		Docs: []string{doc}, Reviews: true, Seals: hasSeals(seed), Limit: mesh.Shards * 1e9, Period: time.Hour, Tuning: replica.Standard,
+	}, trace)
 	w.dearest = 1
 	w.found()
 	base := w.docs[doc].texts[w.call(w.sites[0].process, doc, &pendingRequest{request: &replica.Read{Doc: doc}}).Version]
@@ -121,4 +123,9 @@ func besideAnAilingSite(seed uint64, trace io.Writer) error {
 func TestHalfAliveSiteIsNoWorseThanDead(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, *seeds/4, besideAnAilingSite)
+}
+
+func TestHalfAliveSealedSiteIsNoWorseThanDead(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds/4, func(n uint64, trace io.Writer) error { return besideAnAilingSite(sealSeeds+n%sealSeeds, trace) })
 }

@@ -10,7 +10,7 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 func (m *Machine) staysOut() bool {
 	site := m.config.Site
 	returning := !m.current.Members.Has(site)
-	if m.state.Installed.IsZero() {
+	if !m.state.KeptRunning() {
 		returning = m.since(m.started) < m.config.Silence
 	}
 	return returning && m.saidToFlap(site, m.otherSites()) && m.othersCanDoWithout()
