@@ -48,6 +48,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Suggestions and comments on sheets](suggested-structure.md): the parts of a plan, one suggestion on top of another, and what a comment costs plain text.
 - [What a sheet's keys mean](sheet-vocabulary.md): ranges without ends, one rule for references, and what is listed to check.
 - [Converting pins to values](conversion.md): one edit that changes no character and loses to any other, and edits that were planned before it.
+- [Tracked changes in notes and headers](changes-in-notes.md): a part keeps all its words, and an acceptance sets one register.
 - [Reverts on sheets](reverts-on-sheets.md): following an author's edits through the index, and knowing what has been taken back already.
 - [One rule for plain rewrites](plain-rule.md): how a flat edit keeps notes and looks, how often it is wrong, and whether it says so.
 - [Looks and registers](looks-and-registers.md): runs in the leaves, one stack of writes for paints and registers, and a paint that reaches without keeping its ends.

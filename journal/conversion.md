@@ -64,3 +64,25 @@ The list To check takes 180 to 280 ms, reading an old version 0.6 to 1.1 s, and 
 **A view is slower than it was.** It first took 58 ms. Looking up each paragraph's registers only if any have been set, and each bookmark's place only if it is named, halved that. Sizing the index of pins beforehand then took the ratio to pins from 1.8 to between 1.6 and 1.7, after the table was taken.
 What is left is mostly misses of the cache: 20,000 contents are read to find the notes and the bookmarks, and 14,000 pins to place them, where the old format gave those a kind of pin of their own.
 Two cures have not been tried: such a kind here too, or keeping the labels and the notes between the views of one version.
+
+## Tracing what differs from 0.2
+
+69 documents with random histories were written by 0.2, and given the same decisions on both builds. Their views before any decision, and their texts after all, were the same.
+
+| differed | cause | |
+| --- | --- | --- |
+| 2 structures | Accepting a file's own change counted as rewording its paragraph, so a reference there stopped following its clause. | fixed |
+| 2 structures | A clause's bookmark stays with its clause, where 0.2 left it on a heading that was inserted before that. | kept |
+| 5 reverted texts | The old words came back ahead of what a colleague had typed just before their replacement. | fixed |
+| 1 reverted text | One empty line fewer. A colleague had typed a line end at that place, which seems to count as putting it back. | not proven |
+| 1 export's words | A suggested last line end was the file's last, which Word cannot decide. | fixed |
+| 4 exports' words | A change across cells is a comment, and a split within one is tracked. An insertion follows a replacement. A note goes with its deleted words. | kept |
+
+As pandoc reads them, a third of the exports still differ, since suggested words now have the looks, links and paragraphs of their plan, and a deleted field's code is deleted too.
+With every change rejected, all 69 have the words and looks of the clean export. With every change accepted, 33 of the 38 without rivals have those that accepting here gives, and 0.2 had 31.
+In the other five, suggested words have another look or paragraph style. An export plans on the present text, and an acceptance on its author's base.
+
+## A second attempt at speed
+
+Notes and bookmarks are now found by name, an export reads the registers and looks once, and parts are unpacked and packed on other goroutines.
+None of the three got back to 0.2's time. What is left is spread thin, and is mostly misses of the cache on looks and contents. An import lays the whole document out, only to hash its paragraphs.

@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"html"
 	"iter"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -173,8 +174,24 @@ func (n *Node) Open() string {
 // Close is an end tag for the element.
 func (n *Node) Close() string { return "</" + n.Tag[1:1+nameLength(n.Tag[1:])] + ">" }
 
-// unescape is for text whose references have been checked, and so are only XML's.
-func unescape(s string) string { return html.UnescapeString(s) }
+// unescape is for text whose references have been checked, and so are only XML's. HTML has the same names, but reads some numbers otherwise.
+func unescape(s string) string {
+	if !strings.Contains(s, "&#") {
+		return html.UnescapeString(s)
+	}
+	return reference.ReplaceAllStringFunc(s, func(escaped string) string {
+		digits, base := escaped[2:len(escaped)-1], 10
+		if hex, isHex := strings.CutPrefix(digits, "x"); isHex {
+			digits, base = hex, 16
+		}
+		if code, err := strconv.ParseInt(digits, base, 32); err == nil {
+			return string(rune(code))
+		}
+		return html.UnescapeString(escaped)
+	})
+}
+
+var reference = regexp.MustCompile(`&#?\w+;`)
 
 // Escape makes any string fit for text or for an attribute's value. What XML cannot hold becomes U+FFFD.
 func Escape(s string) string {

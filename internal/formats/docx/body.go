@@ -18,9 +18,10 @@ import (
 // bodyReader goes through the main part, and turns it into tokens.
 type bodyReader struct {
 	*importer
-	stream *ooxml.Stream
-	origin origin
-	tokens []token
+	stream      *ooxml.Stream
+	keepsSpaces bool // the root says so for all its text
+	origin      origin
+	tokens      []token
 
 	lastSection string // the properties of the section that no paragraph ends
 
@@ -61,6 +62,7 @@ func (im *importer) readBody() (*bodyReader, error) {
 	if err != nil {
 		return nil, cmp.Or(s.Err(), err)
 	}
+	b.keepsSpaces = root.Attr("space") == "preserve"
 	if s.Prefix() != "w:" {
 		b.origin.declare = ` xmlns:w="` + namespace + `"`
 	}
@@ -206,8 +208,10 @@ func (b *bodyReader) container(kind grid.ContainerKind) {
 	b.path = append(b.path, c)
 	head := b.until(b.isBlock)
 	c.props = property.Props{keyOpen: tag, keyXML: head}
-	b.begin(c, ooxml.Parse(head))
+	properties, first := ooxml.Parse(head), len(b.tokens)
+	b.begin(c, properties)
 	b.blocks()
+	b.compareStored(b.storedValue(properties.Child("sdtPr")), first)
 	tail := b.takeStrays(len(b.path))
 	c.props[keyClose] = strings.Clone(b.stream.Leave())
 	if kind == grid.Cell && len(b.origin.sources) > before && b.tracked == (tracking{}) {

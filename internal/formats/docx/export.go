@@ -53,6 +53,7 @@ func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) err
 		doc, err = doc.narrowedTo(edition, f)
 	}
 	if err == nil {
+		doc.Sheet = doc.Sheet.Loaded()
 		err = newExporter(ctx, doc, f, origin, edition).write(w)
 	}
 	if err != nil {
@@ -103,7 +104,7 @@ const firstRevision = 900_000_000
 
 func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
-		ctx: ctx, doc: read.Open(doc.Sheet.Loaded()), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
+		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
 		runXML: map[text.Look]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: map[string]bool{},
 	}
 	if e.clean {

@@ -51,6 +51,8 @@ func (b *bodyReader) fieldPart(n, rPr *ooxml.Node, t tracking) property.Props {
 func (b *bodyReader) fieldCode(n *ooxml.Node, t tracking) property.Props {
 	if top := len(b.fields) - 1; top >= 0 {
 		b.fields[top].code = vocab.JoinCode(b.fields[top].code, strings.Clone(n.Text()))
+	} else {
+		b.kept["text that cannot be shown"]++
 	}
 	return property.Props{vocab.KindKey: vocab.FieldCode, vocab.TextKey: n.Text(), vocab.OpensKey: "true"}
 }
@@ -66,7 +68,7 @@ func (b *bodyReader) hideCode(f readField) {
 
 // endField gives one that has no result the words that Word shows for it, and reports whether there are any.
 func (b *bodyReader) endField(f readField, rPr *ooxml.Node, t tracking) (isImplied bool) {
-	if !f.hasResult {
+	if verb := numbering.VerbOf(f.code); !f.hasResult || verb == "SET" || verb == "ASK" {
 		b.hideCode(f)
 	} else if len(b.withinFields) > f.shown {
 		return false

@@ -86,8 +86,9 @@ type importer struct {
 	links         map[string]string // addresses, by the ID of their relationship
 	notes         map[[2]string]*part
 	headers       []header
-	formats       map[string]string // of the notes' numbers, by their type
-	restartsNotes bool              // by its settings
+	stores        map[string]*ooxml.Node // their roots, by their IDs; nil until a control is bound to one
+	formats       map[string]string      // of the notes' numbers, by their type
+	restartsNotes bool                   // by its settings
 	kept          map[string]int
 
 	markNames bool

@@ -353,6 +353,7 @@ func (b *bodyReader) wrapper(n *ooxml.Node, t tracking) {
 		rPr := n.Child("r").Child("rPr")
 		closing[keyImplied] = trueIf(b.addImplied(b.impliedBy(target, nil), rPr, t))
 	}
+	b.compareStored(b.storedValue(n.Child("sdtPr")), first)
 	b.addItem(closing, t)
 	if n.Name == "hyperlink" && b.refusal == nil {
 		trackWithContent(b.tokens[first-1:])

@@ -97,6 +97,9 @@ func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
 	written := func(character, xml string) {
 		b.addWords(character, b.variant(format, property.Props{keyCharacter: character, keyCharacterXML: xml}), isHidden, t)
 	}
+	if n.Name == "t" && !b.keepsSpaces && !strings.Contains(n.Tag, "preserve") && strings.Trim(words, " \t") != words {
+		b.kept["space that Word drops"]++
+	}
 	font := b.fontOf(rPr)
 	switch {
 	case n.Name == "sym" || n.Name == "ptab" || n.Name == "br" && n.Attr("clear") != "":

@@ -81,18 +81,20 @@ func TestAFieldThatNeverEndsHidesNothing(t *testing.T) {
 
 func TestWhatCannotBeReadIsListed(t *testing.T) {
 	for xml, what := range map[string]string{
-		symbol("Webdings", "F061"):                                           "symbol",
-		styledRun(`<w:rFonts w:ascii="Wingdings"/>`, "\uf021"):               "symbol",
-		styledRun(`<w:rFonts w:ascii="Webdings"/>`, "a"):                     "symbol",
-		inRun("<w:pgNum/>"):                                                  "page number",
-		inRun("<w:yearLong/>"):                                               "date",
-		inRun("<w:notYetInvented/>"):                                         "object",
-		"<w:notYetInvented/>":                                                "object",
-		wrapped("pPr", vanish):                                               "hidden paragraph mark",
-		wrapped("pPr", wrapped("numPr", "<w:ins"+by(1)+"/>")):                formatChanges,
-		"<w:subDoc/>":                                                        "linked document",
-		bareField("LISTNUM", ""):                                             "computed field",
-		`<w:fldSimple w:instr="AUTONUM"/>`:                                   "computed field",
+		symbol("Webdings", "F061"):                             "symbol",
+		styledRun(`<w:rFonts w:ascii="Wingdings"/>`, "\uf021"): "symbol",
+		styledRun(`<w:rFonts w:ascii="Webdings"/>`, "a"):       "symbol",
+		inRun("<w:pgNum/>"):                                    "page number",
+		inRun("<w:yearLong/>"):                                 "date",
+		inRun("<w:notYetInvented/>"):                           "object",
+		"<w:notYetInvented/>":                                  "object",
+		wrapped("pPr", vanish):                                 "hidden paragraph mark",
+		wrapped("pPr", wrapped("numPr", "<w:ins"+by(1)+"/>")):  formatChanges,
+		inRun("<w:t>a </w:t>"):                                 "space that Word drops",
+		fieldCode("stray"):                                     "text that cannot be shown",
+		"<w:subDoc/>":                                          "linked document",
+		bareField("LISTNUM", ""):                               "computed field",
+		`<w:fldSimple w:instr="AUTONUM"/>`:                     "computed field",
 		styledRun("<w:b/><w:rPrChange"+by(1)+"><w:rPr/></w:rPrChange>", "x"): formatChanges,
 		"<w:customXmlInsRangeStart" + by(1) + "/>":                           "tracked control",
 	} {
@@ -141,4 +143,24 @@ func TestAStyleCanGiveASymbolFont(t *testing.T) {
 	parts["word/styles.xml"] = "<w:styles" + declareW + `><w:style w:type="character" w:styleId="Sign">` + font + `<w:style w:styleId="Signs">` + font + "</w:styles>"
 	o := open(t, zipOf(parts))
 	o.want("the text", o.Text(0), "≤m\nμ\n")
+}
+
+func TestTheResultOfASetFieldIsNotInTheText(t *testing.T) {
+	o := open(t, bodyFile(para(plain("Pay"), field(`SET sum "5"`, plain("5")), plain("&#x2e;&#150;&amp;#46;"))))
+	o.want("the text", o.Text(0), "Pay.\u0096&#46;\n")
+}
+
+func TestAControlThatWordWouldFillWithOtherWordsIsListed(t *testing.T) {
+	const properties = `<w:sdtPr><w:dataBinding w:xpath="/a[1]/b[1]" w:storeItemID="{a}"/><w:text/></w:sdtPr>`
+	control := func(content string) string { return wrapped("sdt", properties+wrapped("sdtContent", content)) }
+	for words, listed := range map[string]int{"250": 0, "100": 1} {
+		for _, body := range []string{para(control(plain(words))), control(para(plain(words)))} {
+			f := &markedFile{parts: map[string]string{}}
+			f.relate("customXml", "a.xml", "<a><b>250</b></a>")
+			f.parts["word/_rels/a.xml.rels"] = relationships(relationship("p", "customXmlProps", "aProps.xml"))
+			f.parts["word/aProps.xml"] = `<x:datastoreItem xmlns:x="x:" x:itemID="{a}"/>`
+			o := open(t, f.assembled(t, body))
+			o.want("what is listed for "+body, len(o.report.Kept), listed)
+		}
+	}
 }

@@ -124,10 +124,10 @@ func (p *pruner) countBindings(name string, counts map[binding]int) error {
 }
 
 // idOfStore is "" if that cannot be read, and then no binding names the store either.
-func (p *pruner) idOfStore(part string) string {
-	related, _ := p.Relationships(part)
+func (f file) idOfStore(part string) string {
+	related, _ := f.Relationships(part)
 	for _, r := range related {
-		if properties, err := p.Stream(r.Target); err == nil && r.Type == "customXmlProps" {
+		if properties, err := f.Stream(r.Target); err == nil && r.Type == "customXmlProps" {
 			_, root := properties.Root()
 			return strings.ToUpper(root.Attr("itemID"))
 		}
