@@ -96,6 +96,33 @@ test("suggested formatting is marked on its words, and its card says what it set
   await ada.reads(".margin .effect", "Strike, align: right.");
 });
 
+for (const kind of ["plain", "word"]) {
+  test(`a suggestion comes back with its clause, through undo and through cut and paste (${kind})`, async () => {
+    const [{ client, url }] = cluster.sites;
+    const lines = ["One.", "Pay in thirty days.", "End."];
+    if (kind === "word")
+      await openFile(
+        kind,
+        lines.map((line) => paragraph(run(line))),
+      );
+    else await createDocument(cluster, kind, `${lines.join("\n")}\n`);
+    await client.replace(kind, { base: (await client.read(kind)).version, old: "thirty", new: "ninety", mode: "suggest" });
+    await ada.open(`${url}/d/${kind}`);
+    for (const [away, ...back] of [
+      ["Delete", "Control+z"],
+      ["Control+x", "Control+Home", "Control+v"],
+    ]) {
+      await ada.reads(".sheet .struck", "thirty");
+      await ada.page.click(".sheet p:has-text('Pay')", { clickCount: 3, position: { x: 6, y: 6 } });
+      await ada.press(away);
+      await card("Outdated").waitFor();
+      await ada.press(...back);
+    }
+    await ada.page.click(".margin button:text-is('Accept')");
+    await eventually(async () => assert.equal(await newest(cluster.sites[0], kind), "Pay in ninety days.\nOne.\nEnd.\n"));
+  });
+}
+
 test("undoing an author's work twice suggests it once", async () => {
   const [{ client, url }] = cluster.sites;
   await createDocument(cluster, "twice", "Pay in 30 days.\n");
