@@ -35,6 +35,11 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 		{[]change{{"ann", object{"at": 6, "insert": "zz"}}, {"bob", object{"at": 7, "delete": 1}}}, "409 outdated"},
 		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"ann", object{"at": 5, "delete": 1}}}, "200"},
 		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 2, "delete": 1}}}, "200"},
+		{[]change{{"bob", object{"at": 4, "insert": "z"}}, {"bob", object{"at": 4, "delete": 1}}}, "409 outdated"},
+		{[]change{{"bob", object{"at": 6, "insert": "z"}}, {"bob", object{"at": 6, "delete": 1}}}, "409 outdated"},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 4, "delete": 2}}}, "409 outdated"},
+		{[]change{{"ann", object{"at": 4, "insert": "z"}}, {"ann", object{"at": 4, "delete": 1}}}, "200"},
+		{[]change{{"bob", object{"at": 3, "insert": "z"}}, {"bob", object{"at": 3, "delete": 1}}}, "200"},
 	}
 	const clause = "pay 30 days or more. "
 	d := plainDoc(t, n, strings.Repeat(clause, len(cases)))

@@ -124,9 +124,13 @@ func (l *excerpts) pageOf(id patchID) int {
 	return sort.Search(len(l.full), func(i int) bool { return id.before(l.page(i + 1).first) })
 }
 
-// pageOfEdit returns the page that has the first patch of a site's nth edit, if any does.
-func (l *excerpts) pageOfEdit(site mesh.Site, n uint64) *excerptPage {
-	return l.page(sort.Search(len(l.full), func(i int) bool { return l.full[i].upTo[site] >= n }))
+// pageOfEdit returns the page that has the first patch of a site's nth edit, if any does, and how many of that site's edits come before the page.
+func (l *excerpts) pageOfEdit(site mesh.Site, n uint64) (page *excerptPage, before uint64) {
+	i := sort.Search(len(l.full), func(i int) bool { return l.full[i].upTo[site] >= n })
+	if i > 0 {
+		before = l.full[i-1].upTo[site]
+	}
+	return l.page(i), before
 }
 
 // dropBefore frees the pages that have only patches before one.

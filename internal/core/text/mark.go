@@ -81,14 +81,15 @@ func (m mark) within(from, to slot) (part mark, ok bool) {
 
 // markList has the marks of a leaf, a block or the document.
 type markList struct {
-	spread []mark // oldest first
-	piles  []pile // in the order of their newest patches
+	spread   []mark // oldest first
+	piles    []pile // in the order of their newest patches
+	lastBorn int    // at least so many of the last that are spread are born
 }
 
 func (l *markList) isEmpty() bool { return len(l.spread)+len(l.piles) == 0 }
 
 func (l *markList) clone() markList {
-	return markList{cloneWithRoom(l.spread, bit(len(l.spread) > 0)), slices.Clone(l.piles)}
+	return markList{cloneWithRoom(l.spread, bit(len(l.spread) > 0)), slices.Clone(l.piles), l.lastBorn}
 }
 
 func (l *markList) weight() int {
@@ -98,7 +99,6 @@ func (l *markList) weight() int {
 	}
 	return n
 }
-
 
 // ends yields the marks that have an end, in no particular order.
 func (l *markList) ends(yield func(mark) bool) {
@@ -164,6 +164,7 @@ func (l *markList) oldest(than patchID) patchID {
 // A pile that only passes loses just those before sure, so that it goes on sharing its patches.
 func (l *markList) remove(sure, end patchID, goes func(mark) bool) {
 	n := l.countBefore(end)
+	l.lastBorn = min(l.lastBorn, len(l.spread)-n)
 	l.spread = append(slices.DeleteFunc(l.spread[:n], goes), l.spread[n:]...)
 	if cap(l.spread) > len(l.spread)*3/2 {
 		l.spread = cloneWithRoom(l.spread, 0)
@@ -192,7 +193,6 @@ func (l *markList) remove(sure, end patchID, goes func(mark) bool) {
 }
 
 func (l *markList) dropBefore(id patchID) { l.remove(id, id, func(mark) bool { return true }) }
-
 
 // makeRoom moves the slots from one on.
 func (l *markList) makeRoom(at, distance slot) {
@@ -260,7 +260,7 @@ func (l *markList) joined(next *markList, start slot) markList {
 	moved.makeRoom(startSlot, start)
 	all := slices.Concat(l.spread, moved.spread)
 	slices.SortStableFunc(all, byPatch)
-	both := markList{all[:0], slices.Concat(l.piles, moved.piles)}
+	both := markList{spread: all[:0], piles: slices.Concat(l.piles, moved.piles)}
 	span := -1 // the last mark that is not exact
 	for _, m := range all {
 		if span >= 0 && both.spread[span].marker == m.marker {

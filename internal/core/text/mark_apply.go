@@ -13,7 +13,7 @@ type marking struct {
 // markPatches has each of an edit's patches, which have been merged, find its rivals and mark its span.
 func (m *merge) markPatches() {
 	x, t := &m.Doc.marking, &m.patches
-	s := m.newSearch(m.base, m.seen, codeOfAuthor(m.edit))
+	s := m.newSearch()
 	walk, original := m.newCharWalk(), t.end()
 	for index, rest := 0, m.edit.Patches; len(rest) > 0; {
 		var p Patch

@@ -56,7 +56,7 @@ func (d *Doc) addMark(l *markList, m mark) {
 		d.pileUp(l)
 		l.spread = cloneWithRoom(l.spread, 1+len(l.spread)/8)
 	}
-	l.spread = append(l.spread, m)
+	l.spread, l.lastBorn = append(l.spread, m), (l.lastBorn+1)*bit(m.is(born))
 }
 
 // pileUp makes piles of a long list's common shapes.
@@ -76,6 +76,9 @@ func (d *Doc) pileUp(l *markList) {
 		for shape, patches := range piled {
 			l.piles = append(l.piles, d.patches.newPile(shape, patches))
 		}
+	}
+	for l.lastBorn = 0; l.lastBorn < len(l.spread) && l.spread[len(l.spread)-1-l.lastBorn].is(born); {
+		l.lastBorn++
 	}
 	if len(l.piles) > 1 {
 		d.mergePiles(l)

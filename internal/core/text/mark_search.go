@@ -10,6 +10,7 @@ type search struct {
 	*Doc
 	base, seen versionSet
 	author     authorCode
+	login      string
 	oldest     patchID   // the base has all patches before it
 	earlier    dots      // the copies of the edit that came before it
 	old        *oldPatch // nil unless it is from before format 12
@@ -19,8 +20,10 @@ type search struct {
 	reader *excerptReader
 }
 
-func (d *Doc) newSearch(base, seen versionSet, author authorCode) search {
-	return search{Doc: d, base: base, seen: seen, author: author, oldest: d.patches.firstOutside(base.vector), earlier: noDots}
+func (m *merge) newSearch() search {
+	s := search{Doc: m.Doc, base: m.base, seen: m.seen, oldest: m.patches.firstOutside(m.base.vector), earlier: noDots}
+	s.author, s.login = codeOfAuthor(m.edit), LoginOf(m.edit.Author.Name)
+	return s
 }
 
 func (s *search) between(from, to position) {
@@ -69,6 +72,9 @@ func (s *search) scan(l *markList, w wanted) {
 	for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(s.oldest); i-- {
 		if m := l.spread[i]; w.accepts(m) && !s.canPass(m.marker) && !m.is(exact) {
 			s.meet(m.marker)
+		}
+		if s.isBorn {
+			i = min(i, len(l.spread)-l.lastBorn)
 		}
 	}
 	for i := len(l.piles) - 1; i >= 0 && !l.piles[i].newest().before(s.oldest); i-- {

@@ -42,6 +42,9 @@ func (s *search) meetOwn(r replaced, own dot) (needsMark bool) {
 
 // meetDeleter reports whether an edit that deleted the characters is a rival of any of the author's that replaces them.
 func (s *search) meetDeleter(r replaced, d dot) (isRival bool) {
+	if id := s.authorOf(d); id != 0 && LoginOf(s.names.get(uint32(id)).Name) != s.login {
+		return true // That is far quicker than finding its patches.
+	}
 	first, end := s.patches.ofEdit(d, s.version)
 	if first == end {
 		return false

@@ -58,8 +58,9 @@ func (b *batch) mergeInParallel(d *Doc, lookups []*lookup, changes []Change) []C
 		d.sweep.next.leaf += l.doc.sweep.next.leaf - swept.leaf // one partition may have split leaves behind the sweep
 		l.doc = Doc{whole: layout{replayed: l.doc.whole.replayed}, part: layout{replayed: l.doc.part.replayed}}
 	}
-	for _, s := range lookups {
+	for i, s := range lookups {
 		d.abandonIfStopped()
+		lookups[min(i+1, len(lookups)-1)].fetchLeaves()
 		changes = append(changes, d.complete(s))
 	}
 	d.inParallel = false
@@ -151,6 +152,7 @@ func (l *partition) mergePartly(s *lookup) {
 	if partial.done {
 		m.applyValues()
 	}
+	s.whole, d.whole, s.part, d.part = d.whole, s.whole, d.part, s.part // for its marks
 	if partial.added > 0 {
 		partial.author = d.authors.recent[s.edit.Author]
 	}
@@ -165,6 +167,8 @@ func (d *Doc) complete(s *lookup) Change {
 	m, partial, p := s.merge(d), &s.partial, s.edit.Patches[0]
 	if partial.done {
 		m.completeAtRoot(s)
+		s.whole.of = &d.history
+		s.giveLayouts(d)
 	} else {
 		d.setRecord(m.dot, record{}, &d.generations)
 		if partial.rejected {

@@ -97,22 +97,19 @@ func (t *patchTable) firstOutsideFrom(id patchID, v *versionSet) patchID {
 }
 
 // ofEdit returns the patches [first, end) of an edit. A site's patches are in order, with those of the other sites among them.
+// It goes from where they would be if the sites took turns, which is quicker than to bisect records that are not in the cache.
 func (t *patchTable) ofEdit(d dot, now mesh.Vector) (first, end patchID) {
-	page := t.excerpts.pageOfEdit(d.site(), now[d.site()]-d.age(now))
+	site, number := d.site(), now[d.site()]-d.age(now)
+	page, before := t.excerpts.pageOfEdit(site, number)
+	from, to := max(0, t.first().compare(page.first)), int(page.count)
 	dotAt := func(i int) dot { return t.record(page.first.plus(i)).dot }
-	for from, to := max(0, t.first().compare(page.first)), int(page.count); from < to; {
-		middle := (from + to) / 2
-		i := middle
-		for i < to && dotAt(i).site() != d.site() {
-			i++
-		}
-		switch id := page.first.plus(i); {
-		case i == to || dotAt(i).after(d):
-			to = middle
-		case dotAt(i) == d:
+	i := min(max(from, int((number-before)*uint64(to)/max(1, page.upTo[site]-before))), to-1)
+	for i > from && (dotAt(i).site() != site || dotAt(i).after(d)) {
+		i--
+	}
+	for i = max(i, from); i < to && (dotAt(i).site() != site || !dotAt(i).after(d)); i++ {
+		if id := page.first.plus(i); dotAt(i) == d {
 			return id.plus(-t.countSiblings(id, -1)), id.plus(1 + t.countSiblings(id, 1))
-		default:
-			from = i + 1
 		}
 	}
 	return 0, 0

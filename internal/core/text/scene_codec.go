@@ -19,7 +19,7 @@ const (
 func sceneParts(groups [][]*leaf) (parts []partEncoder) {
 	for _, leaves := range groups {
 		parts = append(parts, func(out *columnWriter) []byte {
-			e := sceneEncoder{out, map[actor]int{}, map[ConflictID]int{}}
+			e := sceneEncoder{out, make(map[actor]int, 4*len(leaves)), make(map[ConflictID]int, 4*len(leaves))}
 			for _, l := range leaves {
 				e.leaf(l)
 			}

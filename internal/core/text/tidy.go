@@ -23,7 +23,7 @@ func sweepShare(window uint64) uint64 {
 	if window > longWindow {
 		return window / 6
 	}
-	return window / 16
+	return window / 8
 }
 
 // Settle raises the watermark. Every later base must include h, and so must Version.

@@ -1,12 +1,12 @@
-// Package marks is a model of conflicts as marks on the gaps between characters, which is how package text is to find them. See journal/conflict-marks.md.
+// Package marks is a model of conflicts as marks on the gaps between characters, which is how package text finds them. See journal/conflict-marks.md.
 //
 // A patch's span is the gaps between its two neighbours in its base. Two patches are rivals if neither's base has the other, and their spans share a gap.
 // If they have one author, both must replace a same character. The oracle (oracle.go) compares every pair. A site compares few, by these rules:
 //
-//  1. Each patch leaves its stamp on its span. A gap keeps two stamps for each site: the latest, and the latest of another author's.
-//  2. The site that logs an edit says whether it is born in conflict, from the stamps alone. A born patch is marked at once.
-//  3. A patch that is not born stays in its gaps, for later rivals to tell. It keeps the first rival from each site.
-//  4. A born patch stays only until every site has seen it, for the patches that cross it on the links.
+//  1. Each patch marks its span, and can be found there until it has settled.
+//  2. It is born in conflict if its site had seen one of its rivals. It is then in conflict wherever it is.
+//  3. A patch that is not born is told of later rivals. It keeps the first from each site.
+//  4. Two born patches never look at each other.
 //  5. A settlement closes the marks that its base lists, and is the rival of any author's.
 //  6. A new character's gaps inherit all that the gap had which it splits.
 //  7. A run of purged characters leaves one fence, and the gaps after that pool what they have. Nothing is ever inserted there.
@@ -23,7 +23,7 @@ import (
 
 // Rules can be left out one at a time, to show that each is needed.
 type Rules struct {
-	OneStamp, NoSelfStamps, UntoldUnborn, OneRival, BornLeaveAtOnce, SettlerIsAnAuthor, NoInheriting, NoPooling, NoFence bool
+	NoSelf, UntoldUnborn, OneRival, BornLeaveAtOnce, SettlerIsAnAuthor, NoInheriting, NoPooling, NoFence bool
 }
 
 // request is what a client sends: one patch.
@@ -41,8 +41,7 @@ func (r *request) replaces() bool { return r.deletes > 0 && r.inserts }
 type entry struct {
 	*request
 	dot
-	seen   mesh.Vector
-	isBorn bool
+	seen mesh.Vector
 }
 
 type dot struct {
@@ -75,15 +74,8 @@ func (p *patch) isOpenAt(v mesh.Vector) bool {
 
 // gap is what lies before a character, or at the end.
 type gap struct {
-	stamps [mesh.Sites][2]stamp
 	// These are sets of requests.
 	findable, marks map[int]bool
-}
-
-// stamp is zero if there is none.
-type stamp struct {
-	id, author int
-	number     uint64
 }
 
 // character is placed as RGA would: after its left neighbour, and there the later first.
@@ -104,7 +96,6 @@ func placeOf(r *request, left []int) []int {
 type site struct {
 	rules      Rules
 	version    mesh.Vector
-	seenBy     [mesh.Sites]mesh.Vector // as their last entries said
 	characters []character
 	gaps       []gap // one more
 	patches    map[int]*patch
@@ -120,14 +111,7 @@ func newSite(rules Rules, length int) *site {
 
 func newGap() gap { return gap{findable: map[int]bool{}, marks: map[int]bool{}} }
 
-func (g gap) clone() gap { return gap{g.stamps, maps.Clone(g.findable), maps.Clone(g.marks)} }
-
-// restarted is the site as its image has it, which says nothing of what the others have seen.
-func (s *site) restarted() *site {
-	c := s.clone()
-	c.seenBy = [mesh.Sites]mesh.Vector{}
-	return c
-}
+func (g gap) clone() gap { return gap{maps.Clone(g.findable), maps.Clone(g.marks)} }
 
 func (s *site) clone() *site {
 	c := *s
@@ -181,27 +165,11 @@ func (s *site) hadSeen(p *patch, r *request) bool {
 	return own != nil && own.copies.in(p.base)
 }
 
-// isBorn is rule 2. The site has no copy of the request, or it would not log it.
-// A stamp may be that of a copy, and the base have another. It then hides the stamps beneath it, so it says nothing: the patch stays findable, and searches.
-func (s *site) isBorn(r *request) bool {
-	span, deleted := s.locate(r)
-	for _, g := range span {
-		for site, stamps := range g.stamps {
-			for _, x := range stamps {
-				if x.number > r.base[site] && x.author != s.authorOf(r) && s.isUnseen(x.id, r) {
-					return true
-				}
-			}
-		}
-	}
-	return len(s.ownRivals(r, deleted)) > 0
-}
-
 // ownRivals lists the unseen patches that replaced a character which a request replaces too.
 func (s *site) ownRivals(r *request, deleted []int) (ids []int) {
 	for _, i := range deleted {
 		for id := range s.characters[i].replacers {
-			if r.replaces() && s.isUnseen(id, r) && !s.rules.NoSelfStamps {
+			if r.replaces() && s.isUnseen(id, r) && !s.rules.NoSelf {
 				ids = append(ids, id)
 			}
 		}
@@ -211,7 +179,6 @@ func (s *site) ownRivals(r *request, deleted []int) (ids []int) {
 
 func (s *site) apply(e entry) {
 	s.version[e.site]++
-	s.seenBy[e.site] = e.seen
 	p := s.patches[e.id]
 	isCopy := p != nil
 	if !isCopy {
@@ -221,12 +188,11 @@ func (s *site) apply(e entry) {
 		s.settle(e)
 	}
 	span, deleted := s.locate(e.request)
-	s.meet(e, p, span, deleted)
-	s.patches[e.id], p.copies, p.isBorn = p, p.copies.with(e.dot), p.isBorn && e.isBorn
+	isBorn := s.meet(e, p, span, deleted)
+	s.patches[e.id], p.copies, p.isBorn = p, p.copies.with(e.dot), p.isBorn && isBorn
 	for i := range span {
-		span[i].leave(e, s.authorOf(e.request), s.rules)
 		span[i].marks[e.id] = true
-		span[i].findable[e.id] = !e.isBorn || !s.rules.BornLeaveAtOnce
+		span[i].findable[e.id] = !isBorn || !s.rules.BornLeaveAtOnce
 	}
 	for _, i := range deleted {
 		c := &s.characters[i]
@@ -240,10 +206,7 @@ func (s *site) apply(e entry) {
 }
 
 // meet is rules 2 to 4. Two born patches have nothing to tell each other.
-func (s *site) meet(e entry, p *patch, span []gap, deleted []int) {
-	if e.isBorn {
-		p.rivals = p.rivals.with(e.dot)
-	}
+func (s *site) meet(e entry, p *patch, span []gap, deleted []int) (isBorn bool) {
 	rivals := s.ownRivals(e.request, deleted)
 	for _, g := range span {
 		for id, isFindable := range g.findable {
@@ -252,29 +215,24 @@ func (s *site) meet(e entry, p *patch, span []gap, deleted []int) {
 			}
 		}
 	}
+	if isBorn = slices.ContainsFunc(rivals, func(id int) bool { return s.patches[id].copies.in(e.seen) }); isBorn {
+		p.rivals = p.rivals.with(e.dot)
+	}
 	for _, id := range rivals {
 		q := s.patches[id]
-		if e.isBorn && q.isBorn {
+		if isBorn && q.isBorn {
 			continue
 		}
 		if !s.rules.UntoldUnborn && (!s.rules.OneRival || q.rivals == firsts{}) {
 			q.rivals = q.rivals.with(e.dot)
 		}
 		for site, number := range q.copies {
-			if number > 0 {
+			if number > 0 && !isBorn {
 				p.rivals = p.rivals.with(dot{mesh.Site(site), number})
 			}
 		}
 	}
-}
-
-// leave is rule 1.
-func (g *gap) leave(e entry, author int, rules Rules) {
-	stamps := &g.stamps[e.site]
-	if stamps[0].author != author && !rules.OneStamp {
-		stamps[1] = stamps[0]
-	}
-	stamps[0] = stamp{e.id, author, e.number}
+	return isBorn
 }
 
 func (s *site) insert(e entry) {
@@ -318,12 +276,11 @@ func (s *site) purge(watermark mesh.Vector) {
 		}
 		s.characters, s.gaps = slices.Delete(s.characters, i, i+1), slices.Delete(s.gaps, i+1, i+2)
 	}
-	seenByAll := s.seenBy[0].Meet(s.seenBy[1]).Meet(s.seenBy[2])
 	for id, p := range s.patches {
 		hasSettled := p.copies.in(watermark)
 		isDone := hasSettled && (p.rivals == firsts{} || p.settlers.in(watermark))
 		for _, g := range s.gaps {
-			if hasSettled || p.isBorn && p.copies.in(seenByAll) {
+			if hasSettled {
 				delete(g.findable, id)
 			}
 			if isDone {
@@ -337,14 +294,6 @@ func (s *site) purge(watermark mesh.Vector) {
 func (g *gap) pool(next gap) {
 	maps.Copy(g.findable, next.findable)
 	maps.Copy(g.marks, next.marks)
-	for site := range g.stamps {
-		all := slices.Concat(g.stamps[site][:], next.stamps[site][:])
-		slices.SortFunc(all, func(a, b stamp) int { return int(b.number) - int(a.number) })
-		g.stamps[site] = [2]stamp{all[0]}
-		if i := slices.IndexFunc(all, func(x stamp) bool { return x.author != all[0].author }); i >= 0 {
-			g.stamps[site][1] = all[i]
-		}
-	}
 }
 
 // Conflict is a range of a version, with the requests that are in conflict there, sorted.

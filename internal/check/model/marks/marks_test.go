@@ -34,8 +34,8 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		without Rules
 		seed    uint64 // the first whose history shows it
 	}{
-		{Rules{OneStamp: true}, 4900}, {Rules{NoSelfStamps: true}, 1}, {Rules{UntoldUnborn: true}, 0}, {Rules{OneRival: true}, 0},
-		{Rules{BornLeaveAtOnce: true}, 0}, {Rules{SettlerIsAnAuthor: true}, 0}, {Rules{NoInheriting: true}, 0}, {Rules{NoPooling: true}, 0}, {Rules{NoFence: true}, 347},
+		{Rules{NoSelf: true}, 0}, {Rules{UntoldUnborn: true}, 0}, {Rules{OneRival: true}, 0},
+		{Rules{BornLeaveAtOnce: true}, 0}, {Rules{SettlerIsAnAuthor: true}, 0}, {Rules{NoInheriting: true}, 0}, {Rules{NoPooling: true}, 3}, {Rules{NoFence: true}, 145},
 	} {
 		if err := Run(Rules{}, c.seed); err != nil {
 			t.Errorf("seed %d: %v", c.seed, err)

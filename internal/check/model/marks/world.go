@@ -34,7 +34,7 @@ func (w world) told(format string, args ...any) world {
 
 func (w world) log(s mesh.Site, r *request) world {
 	at := w.sites[s]
-	e := entry{r, dot{s, at.version[s] + 1}, at.version, at.isBorn(r)}
+	e := entry{r, dot{s, at.version[s] + 1}, at.version}
 	w.logs[s], w.oracle = append(slices.Clip(w.logs[s]), e), w.oracle.with(e)
 	return w.apply(s, e).told("%d logs %+v", s, *r)
 }
@@ -57,8 +57,8 @@ func (w world) deliver(from, to mesh.Site) (world, bool) {
 	return w.apply(to, w.logs[from][has[from]]).told("%d hears from %d", to, from), true
 }
 
-// purge has a site purge as far as the entries that it still lacks allow, and restart.
-func (w world) purge(s mesh.Site, restarts bool) world {
+// purge has a site purge as far as the entries that it still lacks allow.
+func (w world) purge(s mesh.Site) world {
 	own := w.sites[s].clone()
 	safe := w.watermark.Meet(own.version)
 	for from, log := range w.logs {
@@ -66,9 +66,7 @@ func (w world) purge(s mesh.Site, restarts bool) world {
 			safe = safe.Meet(e.base)
 		}
 	}
-	if own.purge(safe); restarts {
-		own = own.restarted()
-	}
+	own.purge(safe)
 	w.sites[s] = own
 	return w.told("%d purges to %v", s, safe)
 }
@@ -128,7 +126,7 @@ func Run(rules Rules, seed uint64) error {
 		case n >= 7:
 			w, _ = w.deliver(mesh.Site(random.IntN(mesh.Sites)), s)
 		case n >= 5:
-			w = w.purge(s, random.IntN(4) == 0)
+			w = w.purge(s)
 		case len(usable) == 0:
 		case n == 4:
 			w = w.raiseWatermark(usable[random.IntN(1+len(usable)/2)])
@@ -165,7 +163,7 @@ func (w world) explore(entries int, states *int) error {
 		if err := w.check(s); err != nil {
 			return err
 		}
-		if err := w.raiseWatermark(w.sites[s].version).purge(s, true).check(s); err != nil {
+		if err := w.raiseWatermark(w.sites[s].version).purge(s).check(s); err != nil {
 			return err
 		}
 		if heard, ok := w.deliver(1-s, s); ok {
