@@ -53,8 +53,9 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [One rule for plain rewrites](plain-rule.md): how a flat edit keeps notes and looks, how often it is wrong, and whether it says so.
 - [Looks and registers](looks-and-registers.md): runs in the leaves, one stack of writes for paints and registers, and a paint that reaches without keeping its ends.
 - [Conflicts that last](conflicts.md): a symmetric rule for patches that meet, brackets that fold, what that costs, and what made it cheaper.
+  **Partly replaced:** its claims, by [marks](conflict-marks.md).
 - [Each side's whole wording](wordings.md): who wrote and deleted each character is kept where a conflict is open, and what that costs.
-- [Conflicts as marks](conflict-marks.md): a modelled rule that needs no ranks and no search that grows. Not yet built.
+- [Conflicts as marks](conflict-marks.md): one rule for patches that meet, found with no ranks and no search that grows; what it gained, and which targets it misses.
 - [Reviewing in the page](reviewing-in-the-page.md): why a phrase must be one suggestion, what the screenshots showed, and titles in the document's record.
 - [The index of history](history-index.md): deleted words from a second replay, a clause followed backwards, and an expiry that stranded a wiped site.
   **Partly replaced:** where the words come from, by [history from the log](history-from-the-log.md), and the second text, by [history from the text](history-from-the-text.md).

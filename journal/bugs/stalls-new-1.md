@@ -2,7 +2,8 @@
 
 Found while other bugs were being fixed or their fixes checked; by whom was not recorded.
 
-**Fixed for one author. Open where one author makes nearly all the edits, and another a few.** The fix of [known-2](known-2.md) brought it in. It is the cost that [check-5](check-5.md) names: a stretch in which no old character is left.
+**Fixed by [marks](../conflict-marks.md), which have no such search:** `TestEditsAreNotSlowInAStretchThatIsNewerThanSomeBase`. What follows is about the earlier fix, for one author, which has gone with its tests.
+The fix of [known-2](known-2.md) brought it in. It is the cost that [check-5](check-5.md) names: a stretch in which no old character is left.
 
 ## How it showed
 On eight cores of a busy machine, with TLS, 25 MB/s and Peak going on throughout:

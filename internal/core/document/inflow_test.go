@@ -94,7 +94,7 @@ func TestATypistGoesOnBesideAFlood(t *testing.T) {
 }
 
 // The first three tests passed with this much memory before every patch had to be kept for its rivals.
-func TestBugAFloodNeedsTwiceTheMemory(t *testing.T) {
+func TestBugAFloodNeedsMoreMemory(t *testing.T) {
 	known.Bug(t, "flood-1", "the edits taken in each second")
 	if taken := newFloodRigWith(t, 3<<20).offer(600, 0, 200); taken[5] != 600 || slices.Min(taken) < 75 {
 		t.Errorf("the edits taken in each second were %v", taken)

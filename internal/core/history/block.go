@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -125,7 +126,7 @@ func (b *block) addAuthor(name string) {
 
 // authorHash is sought anywhere in a summary's hashes, even across two. A false match costs only time.
 func authorHash(name string) []byte {
-	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(LoginOf(name))))
+	return binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(text.LoginOf(name))))
 }
 
 // blockBytes ends a block early, so that a query which wants one of its entries unpacks little else.

@@ -183,12 +183,3 @@ func readEntry(r *wire.Reader, blockMS int64) *Entry {
 	}
 	return e
 }
-
-// LoginOf is the name under which an author holds tokens and has a budget. A person who has signed on writes as "Real Name (login)".
-func LoginOf(author string) string {
-	rest, signedOn := strings.CutSuffix(author, ")")
-	if open := strings.LastIndex(rest, " ("); signedOn && open >= 0 {
-		return rest[open+2:]
-	}
-	return author
-}

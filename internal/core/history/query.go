@@ -47,7 +47,7 @@ func (r *Reader) isBy(h heading, author string) bool {
 	if r.markNames && bytes.HasPrefix(h.id, []byte(review.ImportedChangePrefix)) {
 		return review.MarkedName(string(h.id), string(h.author)) == author
 	}
-	return string(h.author) == author || len(h.author) > len(author) && LoginOf(string(h.author)) == author
+	return string(h.author) == author || len(h.author) > len(author) && text.LoginOf(string(h.author)) == author
 }
 
 // mayHave makes a test of a summary's hashes for an author, whose entries may lack the mark.

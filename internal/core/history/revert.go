@@ -166,7 +166,7 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 			f.trail.PassKnowing(f.changes, hasWritten)
 		} else if f.isOwn(words.heading(entry)) && reached[edit.site] <= f.Within[edit.site] && !f.isRestored(edit.site, reached[edit.site]) {
 			err = f.take(words.undoable(entry), before)
-		} else if taken := words.undoable(entry).takesBack; taken.Author != "" && LoginOf(taken.Author) == LoginOf(f.Author) {
+		} else if taken := words.undoable(entry).takesBack; taken.Author != "" && text.LoginOf(taken.Author) == text.LoginOf(f.Author) {
 			f.trail.PassRevert(f.changes, taken.SinceMS)
 		} else {
 			f.trail.PassKnowing(f.changes, hasWritten)

@@ -7,7 +7,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
-	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -64,7 +63,7 @@ func (im *Import) try(s *Service, c *call) *problem.Error {
 	case c.size.Weight() > resources.MaxWeightBesideTyping():
 		return s.refuse(c, errImportTooHeavy)
 	}
-	creator := history.LoginOf(im.Author.Name)
+	creator := text.LoginOf(im.Author.Name)
 	switch why := cmp.Or(s.checkPlace(creator), s.checkDisk(c, edit.payer())); {
 	case why != nil:
 		return s.refuse(c, why)

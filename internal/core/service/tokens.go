@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/entry"
-	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -48,7 +48,7 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 		return s.settle(c, e, debt)
 	}
 	// Without security the author may be an ID's writer, to which a client adds "/<run>" each time it starts.
-	agent, _, _ := strings.Cut(history.LoginOf(edit.Author.Name), "/")
+	agent, _, _ := strings.Cut(text.LoginOf(edit.Author.Name), "/")
 	return s.pay(c, e, pool.Request{Kind: pool.Charge, Tokens: edit.Tokens, Hold: edit.Hold, Spender: pool.SpenderOf(edit.Doc, agent)})
 }
 

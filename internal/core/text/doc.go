@@ -48,11 +48,12 @@ type Doc struct {
 	metadata
 	authors       authors
 	blocks        []*block
-	history       history  // of the blocks
-	whole, part   layout   // the last ones computed: of that history, and of a block's
-	marks         markList // of the blocks
-	marking       marking  // its buffers are reused by each merge
-	inParallel    bool     // while edits are merged in parallel: no block may split
+	history       history                 // of the blocks
+	whole, part   layout                  // the last ones computed: of that history, and of a block's
+	marks         markList                // of the blocks
+	seenBy        [mesh.Sites]mesh.Vector // what each site had seen when it logged its last patch. Images leave it out.
+	marking       marking                 // its buffers are reused by each merge
+	inParallel    bool                    // while edits are merged in parallel: no block may split
 	sweep         sweep
 	tidiedAt      uint64 // edits, at the last Tidy
 	longestWindow uint64 // the longest window, in edits, since the leaves were repacked

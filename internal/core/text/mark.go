@@ -33,7 +33,9 @@ const (
 	echo
 	// exact is not for a span, but for characters that the patch replaced. It takes in nothing that comes to lie among them. See meetOwn.
 	exact
-	markerFlags = 4
+	// told means that every site has seen one of the patch's rivals by now, so it need not be told of others either. Searches set it as they come by.
+	told
+	markerFlags = iota
 )
 
 func markerOf(id patchID, flags marker) marker { return marker(id)<<markerFlags | flags }
@@ -263,7 +265,7 @@ func (l *markList) joined(next *markList, start slot) markList {
 	both := markList{spread: all[:0], piles: slices.Concat(l.piles, moved.piles)}
 	span := -1 // the last mark that is not exact
 	for _, m := range all {
-		if span >= 0 && both.spread[span].marker == m.marker {
+		if span >= 0 && both.spread[span].marker|told == m.marker|told {
 			both.spread[span].to = m.to
 			continue
 		}

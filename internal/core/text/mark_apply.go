@@ -14,7 +14,7 @@ type marking struct {
 func (m *merge) markPatches() {
 	x, t := &m.Doc.marking, &m.patches
 	s := m.newSearch()
-	walk, original := m.newCharWalk(), t.end()
+	walk := m.newCharWalk()
 	for index, rest := 0, m.edit.Patches; len(rest) > 0; {
 		var p Patch
 		if p, rest = firstPatch(rest); p.Delete == 0 && p.Insert == "" {
@@ -26,7 +26,7 @@ func (m *merge) markPatches() {
 			s.old = &oldPatch{from: x.from, to: x.to, insertedAs: m.insertName(), isLong: p.Delete > m.limits.longOldDeletion, canCover: !m.edit.OfFormat8}
 		}
 		if index == 0 {
-			original = m.findOriginal(x, &s)
+			s.original = m.findOriginal(x, &s)
 			if m.seen.hasAny(s.earlier) {
 				return // No version has this copy without an earlier one.
 			}
@@ -36,7 +36,7 @@ func (m *merge) markPatches() {
 		t.records.push(patchRecord{m.dot, never, uint64(s.author) | traits}, &m.generations)
 		t.excerpts.append(m.edit, m.seen.vector, index, p, x.deleted, m.limits.excerptPageBytes)
 		m.weight.estimated += len(x.deleted) / 2
-		m.markPatch(x, &s, id, original.plus(index))
+		m.markPatch(x, &s, id, s.original.plus(index))
 		index++
 	}
 	if cap(x.replaced)+cap(x.rivals)+cap(x.deleted)/8 > 256 {

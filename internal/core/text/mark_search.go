@@ -9,10 +9,12 @@ import "slices"
 type search struct {
 	*Doc
 	base, seen versionSet
+	seenByAll  versionSet
 	author     authorCode
 	login      string
 	oldest     patchID   // the base has all patches before it
 	earlier    dots      // the copies of the edit that came before it
+	original   patchID   // the first patch of the first of those
 	old        *oldPatch // nil unless it is from before format 12
 
 	isBorn bool
@@ -23,6 +25,8 @@ type search struct {
 func (m *merge) newSearch() search {
 	s := search{Doc: m.Doc, base: m.base, seen: m.seen, oldest: m.patches.firstOutside(m.base.vector), earlier: noDots}
 	s.author, s.login = codeOfAuthor(m.edit), LoginOf(m.edit.Author.Name)
+	m.seenBy[m.edit.Site] = m.seen.vector
+	s.seenByAll = versionSetOf(m.seenBy[0].Meet(m.seenBy[1]).Meet(m.seenBy[2]).Join(m.watermark))
 	return s
 }
 
@@ -33,9 +37,9 @@ func (s *search) between(from, to position) {
 		}
 		return endSlot
 	}
-	s.scan(&s.leafAt(from.leaf).marks, wanted{beforeAll, last(from.leaf), from.slot})
-	s.scan(&s.blocks[from.leaf.block].marks, around(from.leaf.leaf, from.leaf.leaf))
-	s.scan(&s.marks, around(from.leaf.block, from.leaf.block))
+	s.scanLeaf(from.leaf, wanted{beforeAll, last(from.leaf), from.slot})
+	s.scan(&s.blocks[from.leaf.block].marks, around(from.leaf.leaf, from.leaf.leaf), true)
+	s.scan(&s.marks, around(from.leaf.block, from.leaf.block), true)
 	if from.leaf.block != to.leaf.block {
 		s.oldest = s.patches.firstOutsideFrom(s.oldest, &s.base)
 	}
@@ -44,7 +48,7 @@ func (s *search) between(from, to position) {
 			a = address{a.block + 1, 0}
 			continue
 		}
-		s.scan(&s.leafAt(a).marks, wanted{startSlot, last(a), startSlot})
+		s.scanLeaf(a, wanted{startSlot, last(a), startSlot})
 		a = s.following(a)
 	}
 }
@@ -61,17 +65,25 @@ func (w wanted) accepts(m mark) bool {
 	return bit(w.firstFrom <= m.from)&bit(m.from <= w.lastFrom)&bit(w.firstTo <= m.to) != 0
 }
 
-func (s *search) canPass(m marker) bool { return s.isBorn && m.is(born) }
+func (s *search) canPass(m marker) bool { return s.isBorn && m.is(born|told) }
 
 func (s *search) canPassBlock(o *openings) bool {
 	return !s.oldest.before(o.all) || s.isBorn && !s.oldest.before(o.unborn) || s.author == o.author && !s.oldest.before(o.byOthers)
 }
 
+func (s *search) scanLeaf(a address, w wanted) {
+	l := s.leafAt(a)
+	s.scan(&l.marks, w, s.generations.owns(l.owner))
+}
+
 // scan goes from the newest to the oldest.
-func (s *search) scan(l *markList, w wanted) {
+func (s *search) scan(l *markList, w wanted, mayChange bool) {
 	for i := len(l.spread) - 1; i >= 0 && !l.spread[i].patch().before(s.oldest); i-- {
 		if m := l.spread[i]; w.accepts(m) && !s.canPass(m.marker) && !m.is(exact) {
 			s.meet(m.marker)
+			if mayChange && !m.is(born) && s.seenByAll.hasAny(s.patches.rivalsOf(m.patch())) {
+				l.spread[i].marker |= told
+			}
 		}
 		if s.isBorn {
 			i = min(i, len(l.spread)-l.lastBorn)
@@ -107,7 +119,7 @@ func (s *search) isConcurrent(id patchID) bool {
 	copies := s.patches.copiesOf(id)
 	if s.base.hasAny(copies) || copies[0] == s.earlier[0] {
 		return false
-	} else if s.earlier == noDots {
+	} else if s.earlier == noDots || id.before(s.original) {
 		return true
 	}
 	theirs := versionSetOf(s.excerpts().baseOf(id))

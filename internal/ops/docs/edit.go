@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
-	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -98,7 +97,7 @@ func AckIfApplied(ctx context.Context, edit Edit, refusal error, send func(conte
 // ResolveHold turns the handle of the edit's reservation into the key by which the pool knows it.
 func (e *Edit) ResolveHold() (err error) {
 	if e.Hold != "" {
-		e.Hold, err = tokens.HoldKey(e.Doc, e.Hold, history.LoginOf(e.Author.Name))
+		e.Hold, err = tokens.HoldKey(e.Doc, e.Hold, text.LoginOf(e.Author.Name))
 	}
 	return err
 }

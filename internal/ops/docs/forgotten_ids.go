@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 )
@@ -25,7 +26,7 @@ func (o *Ops) recallEdit(ctx context.Context, edit Edit) (Ack, error) {
 	var held bool
 	var version string
 	request := replica.History{Doc: edit.Doc, After: edit.Base, Unindexed: true}
-	_, err := o.work.WithHistory(search, history.LoginOf(edit.Author.Name), request, func(_ context.Context, past *service.Past, _ *history.Reader) (err error) {
+	_, err := o.work.WithHistory(search, text.LoginOf(edit.Author.Name), request, func(_ context.Context, past *service.Past, _ *history.Reader) (err error) {
 		version = past.NameOf(past.Version)
 		if held, err = past.Holds((*replica.Edit)(&edit)); errors.Is(err, context.DeadlineExceeded) {
 			return ctx.Err()

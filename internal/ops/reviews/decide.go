@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -148,7 +149,7 @@ func (o *Ops) HasGivenUpIDs(ctx context.Context, doc, suggestion string) (bool, 
 
 // namedInTurn is heavy work of the reviewer's, since it copies the words of each suggestion that it finds. Those with no name take no turns.
 func (o *Ops) namedInTurn(ctx context.Context, t review.Text, d Decision) ([]*review.Suggestion, error) {
-	if name := history.LoginOf(d.Reviewer.Name); name != "" {
+	if name := text.LoginOf(d.Reviewer.Name); name != "" {
 		endTurn, err := o.work.TakeTurn(ctx, name)
 		if err != nil {
 			return nil, err
@@ -270,7 +271,7 @@ func (o *Ops) lookFor(ctx context.Context, read replica.Read, missing error, has
 // recallVerdicts is for a suggestion that is not open, and has no verdict on record. It gives errVerdictGivenUp unless the history has one.
 func (o *Ops) recallVerdicts(ctx context.Context, caller docs.Author, question replica.Verdict) (verdicts []review.Act, version string, err error) {
 	request := replica.History{Doc: question.Doc, Fresh: true, Unindexed: true}
-	_, err = o.work.WithHistory(ctx, history.LoginOf(caller.Name), request, func(_ context.Context, past *service.Past, _ *history.Reader) (err error) {
+	_, err = o.work.WithHistory(ctx, text.LoginOf(caller.Name), request, func(_ context.Context, past *service.Past, _ *history.Reader) (err error) {
 		version = past.NameOf(past.Version)
 		if verdicts, err = past.Verdicts(&question); err == nil && len(verdicts) == 0 {
 			return errVerdictGivenUp

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -87,7 +86,7 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 	began, edit := o.node.Now(), p.Edit
 	var span *review.Range // at the base
-	borrowed := o.work.Loan(history.LoginOf(edit.Author.Name))
+	borrowed := o.work.Loan(text.LoginOf(edit.Author.Name))
 	defer borrowed.Repay()
 	ack, err := o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
 		s, err := o.suggestionOf(p, view, &borrowed)
