@@ -71,4 +71,3 @@ func TestSteadyEditsGetImagesSoonerWhileASiteIsAway(t *testing.T) {
 		}
 	}
 }
-
