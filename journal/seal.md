@@ -20,7 +20,8 @@ An independent check of 7c3e0590 met both. A restarted replica cannot tell its d
 A resumption on one's own seal is little more than a pause. The model also has a seal beside an old disk, a copied seal, a seal whose process lives on, and a snapshot of the machine. Each loses an entry if it is trusted.
 
 We had guessed that a genuine seal is always safe. It is not, if it lies on a machine that its site has left. Say that A leaves one while C is retired, and moves. C returns, and takes x.
-The first machine is started again, and B fails over to a blank replica. The two take themselves for the voters, and form a view without x. The search found that in under 20 s.
+The first machine is started again, and B loses its disk. The two take themselves for the voters, and form a view without x. The first model found that with a failover as the second fault, which was too lax: a failover needs partners that have installed a view since they started.
+It takes two bad disks, but those must never form a view without the third site.
 So a voter that has just resumed no longer vouches for a restarted partner. The price is that a retired site is still awaited if one survivor crashes while the other reboots, as before.
 
 ## Choices on the way

@@ -132,15 +132,17 @@ func TestRandomWalksWithMarkedCopies(t *testing.T) {
 }
 
 func TestRandomWalksWithSeals(t *testing.T) {
-	if err := firstViolation(SealSeeds, SealSeeds+*walks/4, ""); err != nil {
-		t.Error(err)
+	for _, first := range []uint64{SealSeeds, OneGoodDiskSeeds + SealSeeds} {
+		if err := firstViolation(first, first+*walks/4, ""); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
 // headStart skips the walks that are known to find nothing, where a counterexample is very rare.
 var headStart = map[Weakening]uint64{
 	CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds, IgnoreKnownCommits: OneGoodDiskSeeds, RestoreFromOneCopy: FullRestoreSeeds,
-	SealFitsAnyDisk: SealSeeds, SealWithoutLock: SealSeeds, TrustCopiedSeal: SealSeeds, SealVouchesForPartner: SealSeeds,
+	SealFitsAnyDisk: SealSeeds, SealWithoutLock: SealSeeds, TrustCopiedSeal: SealSeeds, SealVouchesForPartner: OneGoodDiskSeeds + SealSeeds,
 	UnnoticedSnapshot: SealSeeds, TwoLeftSeals: SealSeeds,
 	IgnoreOldMarks: MarkedCopySeeds, PromiseEndsOldMark: MarkedCopySeeds,
 }

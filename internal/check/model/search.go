@@ -108,7 +108,7 @@ const (
 	FullRestoreSeeds = 1 << 41
 	// MarkedCopySeeds ends those, and is the first whose walks have [Model.MarkedCopies].
 	MarkedCopySeeds = 1 << 42
-	// SealSeeds is the first, up to OneGoodDiskSeeds, whose walks have [Bounds.Resumptions].
+	// SealSeeds, added to a seed of any kind, gives its walk [Bounds.Resumptions].
 	SealSeeds = 1 << 39
 )
 
@@ -126,7 +126,8 @@ func Walk(seed uint64, weakened Weakening) error {
 	if seed >= OneGoodDiskSeeds {
 		m.OneGoodDisk, m.Clocked, m.SafetyOnly = seed < FullRestoreSeeds, true, true
 		m.ViewChanges, m.Zombies, m.Failovers, m.Limit = 12, 0, 0, 0
-	} else if seed >= SealSeeds {
+	}
+	if seed&SealSeeds != 0 {
 		m.Resumptions = 6
 	}
 	if seed >= MarkedCopySeeds {
