@@ -46,8 +46,23 @@ These differences are meant, and the test leaves them out:
 - A program's copy of words that it also deletes is a move.
 - A plain patch that joins lines goes by the rule for rewrites, which compares words. The editor's keys are like a patch with a slice.
 
+## Speed
+
+`make bench-editor` under Peak, cut to five opens and 200 keys, in turn with 7c3e0590. They had eight cores, on a host with a load average near 50. These are the medians of two runs, in ms.
+
+| | open, before | open, on sheets | key, before | key, on sheets |
+| --- | --- | --- | --- | --- |
+| plain | 514, 703 | 710, 621 | 22, 21 | 19, 22 |
+| Word | 594, 600 | 807, 753 | 26, 23 | 25, 31 |
+
+Between the two runs, the first screen stopped waiting 50 ms for a pause in typing. With no load, on three cores, nine opens of the Word contract then took 529 before and 536 on sheets.
+So under load it may open 150 ms slower, which we have not traced. It makes one more request, for the slice. Its question about structure could also be sent before the page is built, which takes 90 ms.
+
 ## What failed
 
+- Undoing a line's formatting and the Enter that had made it, in one request, formatted the joined paragraph. `seen` had the undo in it already, so the server took the difference for a colleague's. The laws found that in a browser, on a fresh seed.
+- A triple click selected only a paragraph's words. Cut and pasted before a heading, they joined it, and references to them named that heading.
+- Replace all stated its result as a key does, and so removed notes and links that nobody had looked at. It now goes as a plain edit.
 - Firefox drops a type of our own from the clipboard. Hidden words used to travel in an attribute of the HTML, where any program could read them. The HTML now says only where the slice is, and the page that pastes fetches it.
 - A request that was cut to fit 2 MiB sent nothing at all when its first piece was just too long. A unit test found that.
 - Two browser tests that ran at once shared one clipboard, and pasted each other's clauses.
@@ -55,3 +70,5 @@ These differences are meant, and the test leaves them out:
 ## Limits
 
 An Enter that is concurrent with a colleague's change to that paragraph gives the change to the first part only. If the change made a table, the second part lies outside it.
+
+A suggested clause has no number, though Word counts it. To count as Word does, each view would have to plan every suggestion above it, and references would disagree with the labels beside them.
