@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,7 +21,9 @@ func TestHindsightGivesWhatMergingInThatOrderDoes(t *testing.T) {
 			defer w.readers.Wait()
 			for step := range 90 {
 				if w.step(mesh.Site(w.IntN(mesh.Sites))); step%30 == 29 {
-					compared += w.checkHindsight(w.sites[random.IntN(mesh.Sites)].doc.Freeze().Thaw(), random)
+					frozen := w.sites[random.IntN(mesh.Sites)].doc.Freeze()
+					compared += w.checkHindsight(frozen.Thaw(), random)
+					w.readers.Go(func() { w.checkThawedImage(frozen) })
 				}
 			}
 			w.converge() // No copy has harmed its original.
@@ -30,6 +33,17 @@ func TestHindsightGivesWhatMergingInThatOrderDoes(t *testing.T) {
 		t.Error("nothing was compared")
 	}
 	t.Log(compared, "edits were compared")
+}
+
+// checkThawedImage runs while the edits go on, for the race detector.
+func (w *world) checkThawedImage(f *Frozen) {
+	thawed, oldest := f.Thaw(), f.Watermark()
+	thawed.LookBack(thawed.watermark)
+	thawed.IgnoreConflicts()
+	d, err := decode(bytes.NewReader(thawed.Freeze().Encode()), f.limits)
+	if err != nil || d.Slice(oldest, 0, 1<<30) != f.Text(oldest, 0, 1<<30) {
+		w.Errorf("the image of a thawed copy reads differently: %v", err)
+	}
 }
 
 // someOrderOf gives a version's edits in an order in which a site could have applied them.
