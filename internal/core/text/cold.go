@@ -353,14 +353,11 @@ func (f *Frozen) takeSnapshot() snapshot {
 
 // purgedTo returns a copy of f, without its cold history, that has a later watermark and has been swept.
 func (f *Frozen) purgedTo(watermark mesh.Vector) *Frozen {
-	d := &Doc{version: f.version, watermark: watermark, metadata: f.metadata, sweep: f.sweep, limits: f.limits}
-	d.weight.summarized = new(atomic.Int64)
-	// The copy owns none of f's leaves and pages, so it clones those that it changes.
-	d.generations = generations{now: f.lease.generation + 1, shared: f.lease.generation}
-	var leaves []*leaf
+	later := *f
+	later.watermark, later.coldHistory = watermark, nil
+	d := later.Thaw()
 	chars := make([]int, f.names.count)
 	for l := range f.leaves() {
-		leaves = append(leaves, l)
 		for s := range l.all() {
 			if s.length() > 0 {
 				chars[f.authorOf(l.dots[s.ins])-1] += s.length()
@@ -368,8 +365,6 @@ func (f *Frozen) purgedTo(watermark mesh.Vector) *Frozen {
 		}
 	}
 	d.restoreAuthors(chars)
-	d.buildTree(leaves)
-	d.sweep.next = d.carry(address{0, f.sweptLeaves()})
 	for d.sweepStep() {
 	}
 	return d.Freeze()

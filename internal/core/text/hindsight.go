@@ -16,8 +16,8 @@ func (f *Frozen) Thaw() *Doc {
 	d := &Doc{version: f.version, watermark: f.watermark, metadata: f.metadata, sweep: f.sweep, limits: f.limits}
 	d.weight.measured, d.weight.summarized = f.weight, new(atomic.Int64)
 	// It owns none of f's leaves and pages, so it clones those that it changes.
-	d.generations = generations{now: f.lease.generation + 1}
-	d.generations.leases, d.generations.shared = []*lease{{generation: f.lease.generation}}, f.lease.generation
+	d.generations.now = f.lease.generation
+	d.generations.lease()
 	if f.coldHistory != nil {
 		d.coldHistory = new(*f.coldHistory)
 		d.coldHistory.next = new(atomic.Pointer[nextSnapshot])
