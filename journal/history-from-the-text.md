@@ -31,7 +31,33 @@ For versions that the text lacks, the log is still replayed, and the same code r
 
 ## Figures
 
-`BenchmarkIndexing` times the jobs under the mix of Peak.
+`BenchmarkIndexing` times the jobs alone, over 600,000 edits of Peak's mix. The two builds ran side by side, three times, each on one crowded core.
+
+| | the second text | the site's own |
+| --- | --- | --- |
+| µs an edit | 52, 68, 43 | 21, 26, 16 |
+| MB kept between jobs | 30 | about 1 |
+| a query's job, after 1,000 new edits, ms | 60, 85, 107 | **116, 153, 101** |
+
+**A query pays for thawing,** which rebuilds the text's index of versions, and takes time in proportion to them. Part of the gain is from decoding each segment once, where each site's reader had done so.
+The guard of counts has three replicas run 34% fewer statements for an edit, and make 52% fewer allocations.
+
+One run of `bench history`, with three nodes and their load on 8 cores, just after a flood of 900,000 edits:
+
+| | median | longest |
+| --- | --- | --- |
+| a site's first page, s | 2.2 | 2.5 |
+| then a clause's page, ms | **335** | 761 |
+| an author's, ms | **222** | 293 |
+| a wiped site's first page of an author; of a clause, ms | 280; 866 | |
+
+Those pages miss the target of 200 ms, with a flood's versions to thaw. We did not time them at a steady Peak.
+**A busy node now pays for its index at once.** In a minute's flood on those cores, 451,000 and 412,000 edits were sent, against 539,000 and 464,000 before.
+
+## What failed
+
+- A job's second included the thawing, which on a starved node was half of it or more. A job now lasts at least four times as long as that.
+- A flood of 2,000,000 edits on saturated cores [still outran the index](bugs/known-31.md#still-open).
 
 ## How we know that it is exact
 

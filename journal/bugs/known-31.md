@@ -1,6 +1,6 @@
 # known-31: history answers 503 until its whole index is made
 
-Known since [the index was built](../history-index.md), and listed by an independent check of f9f5be0. [Fixed](#fix), unless no site has an index.
+Known since [the index was built](../history-index.md), and listed by an independent check of f9f5be0. [Fixed](#fix) for a refill, and [open](#still-open) for a flood that starves every site.
 
 ## How it shows
 After a refill, or a flood of edits, a site answers `history` and `revert` with 503 `behind` for about half a minute for each million edits: 83 to 127 s after 3,600,000.
@@ -25,5 +25,13 @@ But part 2 says that everything "works at any site", and for those minutes this 
 Entries now [carry what they deleted](../history-from-the-log.md), so a list that has no range no longer waits for the index.
 
 ## Fix
-The index is [read from the site's own text](../history-from-the-text.md), and keeps up with a flood: `TestAfterAFloodARangesHistoryHasLittleToWaitFor`.
+The index is [read from the site's own text](../history-from-the-text.md), and also on a busy node: `TestAfterAFloodARangesHistoryHasLittleToWaitFor`.
 A refilled site passes the question to another until it is ready: `TestASiteWhoseHistoryIsNotReadyAsksAnother`.
+
+
+## Still open
+With three nodes and their load on 8 saturated cores, a flood of 11,000 edits a second left each index about 4,000 a second. After two minutes the text had let go of the bases that it needed.
+After 2,000,000 such edits, a clause's page had not come in 100 s. `TestBugAnIndexThatAFloodHasOutrunNeedsALongReplay` shows it.
+By our estimate a node with under 1 GB has no memory to spare for the jobs at Peak, which ends likewise. And an upgrade from 0.2 makes every site's index afresh.
+
+Two ways are untried: to admit edits no faster than they are indexed, and to hold back purging for the index. The first costs the flood's rate, and the second memory.

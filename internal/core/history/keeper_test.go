@@ -8,6 +8,7 @@ import (
 	"time"
 	"weak"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -87,6 +88,17 @@ func (r *rig) jobsToAnswer() (jobs int) {
 func TestAfterAFloodARangesHistoryHasLittleToWaitFor(t *testing.T) {
 	r := newRig(t, 0)
 	r.setLoad(document.Busy)
+	r.editSteadily(20 * r.keeper.config.Tuning.JobEdits)
+	if jobs := r.jobsToAnswer(); jobs > 3 {
+		t.Errorf("the first query had to wait for %d jobs", jobs)
+	}
+}
+
+// The node has no spare time at all until the text has let go of the versions that the index lacks.
+func TestBugAnIndexThatAFloodHasOutrunNeedsALongReplay(t *testing.T) {
+	known.Bug(t, "known-31", "the first query had to wait for")
+	r := newRig(t, 0)
+	r.node.Spare.Begin()
 	r.editSteadily(20 * r.keeper.config.Tuning.JobEdits)
 	if jobs := r.jobsToAnswer(); jobs > 3 {
 		t.Errorf("the first query had to wait for %d jobs", jobs)
