@@ -3,45 +3,77 @@
 **Problem.** [Claims](conflicts.md) are two thirds of a busy text's memory and three quarters of its image. One search among them, for patches that cover a place, grows with the rate, and is why one document collapses near 12,000 edits a second.
 The design's prototype kept a bit on characters instead, but only on top of *ranks*: a character's index among all that were ever inserted. Its rule differed from ours on 0.4% of characters, and had no settling, copies or old versions.
 
-**Decision.** Marks need no ranks, and no second look. They can be made at merge time, exactly, in today's engine, by the rule below. **It is modelled, and not yet built:** the text still uses claims. [Wordings](wordings.md) were built first, since they were a wrong answer.
+**Decision.** Marks need no ranks, and no second look. They are made at merge time, exactly, by the rule below. That ends the collapse.
+**It does little for Peak, and nothing for the image,** since most of both is the words that conflicts quote: see [what it gained](#what-it-gained).
 
 ## The rule
 
 A patch's *span* is the gaps between its two neighbours in its base. Two patches are rivals if neither's base has the other and their spans share a gap. If they have one author, both must replace a same character.
-That one sentence takes the place of today's three ways to meet, and of the exception for patches that are born in conflict. It is symmetric, so the order of arrival cannot matter.
+That one sentence takes the place of three ways to meet, and of the exception for patches that are born in conflict. It is symmetric, so the order of arrival cannot matter.
+It lists a little more: a patch inside words that another patch's span has, though that one never saw them.
 
 It lost on paper before, because each of k inserts at one place covers all the others. The cure is that nearly all of a crowd need not be found again:
 
-1. Each patch stamps its span. A gap keeps two stamps for each site: the latest, and the latest by another author.
-2. The site that logs an edit says whether it is *born* in conflict, from the stamps alone. Its newest version is just what the edit's entry has seen, so the latest stamps are enough there, and nowhere else. A born patch is marked at once.
-3. A patch that is not born stays findable for later rivals to tell, and keeps the first rival from each site.
-4. A born patch stays findable only until every site has seen it, for the patches that cross it on the links. Two born patches never look at each other.
+1. Each patch marks its span, and can be found there until it has settled.
+2. It is *born* in conflict if its site had seen one of its rivals. Every version that has it then has it in conflict.
+3. A patch that is not born is told of later rivals, and keeps the first from each site. Once every site has seen one, it need be told no more.
+4. Two born patches never look at each other.
 5. A settlement closes the marks that its base lists, and is the rival of any author's.
 6. A new character's gaps inherit what the gap had that it splits.
 7. A run of purged characters leaves one fence, and the gaps after that pool what they have.
 
-The entry needs one bit for each patch, which is one more of `document.Facts`. An entry without it can be treated as not born, which is slower and as exact.
+The first model also had two *stamps* for each site in every gap, a bit in each entry, and born marks that left early. A born patch's ends must stay anyway, to bound its conflict. So all three went.
+
+## How it is built
+
+| | |
+| --- | --- |
+| a long span | It takes five marks at most: in the leaf of each end, in their blocks for the leaves between, and in the document for the blocks between. A search looks at the three lists over its own start, and then for spans that open within it. Images have only the leaves' marks. |
+| a crowd | Marks of one shape are piled. Blocks know their newest patch, their newest that is not born, and their newest by another author. |
+| one author | A character says who deleted it, but leaves out an edit whose site had seen it deleted. That matters only if the earlier deleter is the same author's plain deletion. Just then the patch marks those very characters. |
+| settled marks | They fold into brackets and [scenes](wordings.md), as claims did. Any bounded list needs some such step, so that code stays. |
+| details | Each patch in the window still has an excerpt in compressed pages, which were the patch log. Its record went from 36 bytes to 16. |
+| old images | One reader makes marks of a patch's first and last claims. |
+| old entries | A site may replay what another has in an image, so two patches of format 11 keep their narrower rule. It is a filter on what the search finds. |
+
+## What it gained
+
+`go run ./internal/check/engine`, on one core of a machine with a load average of about 30. Release 0.2 ran the same program, with its history's second text added. Each pair of texts had the same checksum.
+The history's present indexing is left out, which flatters the new build. Rows without a range are single runs, and one build varied by 25%.
+
+| | 0.2: µs an edit | now | 0.2: heap; image, MB | now |
+| --- | --- | --- | --- | --- |
+| 2,000/s, three alternating runs | 57 to 65 | 41 to 49 | 110; 22.9 | 71; 23.4 |
+| the same, after 3.6 million edits | | 33 | | 84; 27.6 |
+| 50,000/s | 228 | 37 | 2,873; 574 | 1,194; 435 |
+| 2,000/s, one author and a rare guest | 140 | 49 | 98; 18.1 | **152; 35.3** |
+| one author, at 2,000/s and at 50,000 | | 64 and 67 | | |
+| 400 in one sentence, likewise (the second for 77 s) | | 17 and 14 | | |
+
+**The cost is flat with the rate. The other targets are missed:** Peak is 1.4 times cheaper and not 2.5, Hot 6 times and not 8, and the heap and the image are far above 50 and 7 MB.
+At Peak an image is now 17 µs of an edit, and three quarters of it is for conflicts. The row in bold is the price of scenes and of conflicts with oneself: one author's conflict is crowded only at 1,000 edits.
+
+| each change by itself | gain |
+| --- | --- |
+| marks for claims | 16,189 statements an edit to 11,933; merging at 50,000/s from 165 µs to 39 |
+| asking a deleter's name before its patch, keeping a batch's layouts, and passing over told patches | 39 µs to 28. They were not timed apart. |
+| passing over told patches, and a retry's reading only the bases that could have it | 65 µs to 36, in a clause that has just turned hot |
+| sweeping half as often | purging at Peak from 14 µs to 8, for a window that is 3% longer on average |
+| zstd's fastest level, **not kept** | about 4 µs at Peak, for an image that is larger by about 1.5 MB |
 
 ## How we know
 
-[`check/model/marks`](../internal/check/model/marks) plays three sites against an oracle that compares every pair of patches by characters that are never purged. Each site's list of every usable version must be the oracle's: the ranges, and who is in each.
-Histories have copies at several sites, edits that cross, settlements on old bases, conflicts with no living text, purging at different times, and restarts. 4,000 random histories of 100 steps pass.
-So does every history of two entries on three characters, and of three entries on one (153,640 states), at two sites.
+[`check/model/marks`](../internal/check/model/marks) plays three sites against an oracle that compares every pair of patches by characters that are never purged. 4,000 random histories pass, and so does every history of three entries on one character (153,640 states).
+Without any one of eight parts of the rule, a history fails. Our first draft had no fence: a span that opened after a purged character took in words that were inserted before it.
 
-| without | first seed that fails | why |
-| --- | --- | --- |
-| the second stamp | 4,900 | An author's own patch hides a rival's, which is born and has left. |
-| stamps on replaced characters | 1 | Two runs of one agent are not listed. |
-| telling the earlier patch | 0 | The list depends on which came first. |
-| a rival from each site | 0 | A version that has only the second rival lists nothing at one site. |
-| born patches staying | 0 | A patch that crossed one is missed. |
-| a settlement being its own author | 0 | The settler's own late edit does not open the conflict again. |
-| inheriting | 0 | A patch inside unseen words misses the span that covers them. |
-| pooling | 0 | A conflict with no living text vanishes. |
-| the fence | 347 | **Our first draft had none.** A span that opened after a purged character took in words that were inserted before it, at the sites that had purged. |
+`TestAgreesWithModel` does the same for the real text, with several patches, copies, settlements, half-done sweeps, restarts and entries of format 11. Release 0.2 wrote images in the middle of 1,200 random histories.
+Each opens with the list that it had, and has that release's list after its next edits too. Twenty are kept as a test.
 
-**The model leaves out** cost, edits of several patches, the folding of marks into a bounded list, details, and the real merge rule (it uses RGA). A restart only forgets what the others have seen.
-That the cost is flat is reasoned, not measured. A told patch must be passed over by each site once it knows, and one author's streak as piles do today. While a site is silent, born patches stay findable up to the window's length.
+| what went wrong | found by |
+| --- | --- |
+| A run of keys all close at one neighbour, and each split copied their marks to the new leaf: 1,500 bytes a key after 20,000. Splits now pile them. | the test of a document's weight |
+| A site that had logged nothing seemed to have seen everything, once dots had wrapped. | the random histories |
+| The old rule opened a page of excerpts for each patch that it met, and an old entry took 480 µs. | the benchmark, with old entries |
 
 ## Options that lost
 
@@ -49,6 +81,8 @@ That the cost is flat is reasoned, not measured. A told patch must be passed ove
 | --- | --- |
 | Find rivals by their segments, and keep nothing | A segment records one deletion from each site, and says nothing of how far its patch reached. The earlier patch's span could not be marked. |
 | Keep only two ends for each patch, and sweep for overlaps when somebody asks | Merging is then free, but an acknowledgement's `overlap`, a settlement and every read of passages would each need that sweep. |
+| A mark in every leaf of a span | A key beside a large deletion, or in a crowd, would touch thousands of leaves. |
+| Keep no quotes, and purge only what every unsettled base lacks | The window would be half as long again, which weighs about what the quotes do. |
 | A second look, once all three sites have an edit | One version would have two lists, before it and after. |
 | Ranks | They make images small. They do not relate two patches with different bases, any more than offsets do, without every edit between. |
 

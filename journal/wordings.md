@@ -27,7 +27,7 @@ Those counts only grow, so a sweep that has seen enough of them may drop the sce
 | image, MB | 23.0 | 25.8 | 25.3 | 24.4 |
 | garbage, bytes an edit | 1,164 | 11,516 | 2,690 | 2,166 |
 
-**So at Peak the engine does about a quarter more work, all of it in sweeps, and holds 17 MB more.** We took that for right answers. [Marks](conflict-marks.md) should win it back, and would let a scene take the place of a calm conflict's quotes.
+**So at Peak the engine does about a quarter more work, all of it in sweeps, and holds 17 MB more.** We took that for right answers. [Marks](conflict-marks.md) have since won the memory back.
 
 Reusing the sweep's memory then took the cost check's allocations from 19 an edit to 12, where they had been 6. Of 9,000 conflicts, 2,444 were crowded, and all of those were cut.
 A first page of 100 takes 104 ms, against 88, and listing them all 5.6 s of a processor, against 1.8.
@@ -57,6 +57,8 @@ The heap fell only from 17.6 to 17.0 MB, against 13.0 before scenes, and `Benchm
 **Most of the cost remains:** a sweep writes a leaf's whole scene anew whenever any edit in it settles. Small changes do not get round that.
 
 ## One author
+
+This was before [marks](conflict-marks.md#how-it-is-built).
 
 Two patches of one author are rivals if both replace a same character. A claim has both sides of each character that its patch deleted, so that is a test of slots.
 A deletion of over 1,000 characters claims its whole span instead, and must be asked what its base showed. A sweep may have forgotten who inserted a character by then, so the scene keeps that too, for as long as such a claim is in the window.

@@ -2,6 +2,7 @@ package text
 
 import (
 	"slices"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -70,11 +71,14 @@ func (d *Doc) decodeOldPatchRecords(p part, count int) error {
 				d.keepKey(record.dot, keyOf(id))
 			}
 		}
+		if !patch.before(t.excerpts.page(0).first) {
+			row := details.row(patch)
+			record.who |= d.limits.traitsOfOld(utf8.RuneCountInString(row.excerpt().deleted))
+		}
 		if notes, ok := t.notes[patch]; ok {
 			notes.id = id
 			t.notes[patch], record.who = notes, record.who|hasNotes
 		}
-		record.who |= isOld
 		t.records.push(record, &d.generations)
 		d.readRivals(flags, &last, p[colOldRivalAges:colOldAuthors])
 	}

@@ -26,7 +26,7 @@ type excerptPage struct {
 	body  *atomic.Pointer[pageBody] // of a full one
 }
 
-// pageBody is rows at first. The first image to need it compresses it, which keeps that work off the editing goroutine.
+// pageBody is rows at first. The first image to need a long one compresses it, which keeps that work off the editing goroutine.
 type pageBody struct {
 	data         []byte
 	isCompressed bool

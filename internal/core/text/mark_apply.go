@@ -20,10 +20,10 @@ func (m *merge) markPatches() {
 		if p, rest = firstPatch(rest); p.Delete == 0 && p.Insert == "" {
 			continue
 		}
-		traits := m.edit.traitsOf(p, rest)
+		traits := m.edit.traitsOf(p, rest, m.limits)
 		m.findSpan(x, &walk, p, traits&replaces != 0)
 		if m.edit.IsBeforeFormat12() {
-			s.old = &oldPatch{from: x.from, to: x.to, insertedAs: m.insertName(), isLong: p.Delete > m.limits.longOldDeletion, canCover: !m.edit.OfFormat8}
+			s.old = &oldPatch{from: x.from, to: x.to, insertedAs: m.insertName(), isLong: traits&isOldAndLong != 0, canCover: !m.edit.OfFormat8}
 		}
 		if index == 0 {
 			s.original = m.findOriginal(x, &s)
@@ -45,6 +45,7 @@ func (m *merge) markPatches() {
 }
 
 // findSpan also quotes what the patch deletes, and if it replaces that, lists what others had deleted of it.
+// For a patch of format 11 it lists all of it: see mark_format11.go.
 func (m *merge) findSpan(x *marking, w *charWalk, p Patch, replaces bool) {
 	x.deleted, x.replaced = x.deleted[:0], x.replaced[:0]
 	if p.At-1 < w.count { // Two patches that touch have each other's characters as neighbours.
@@ -109,7 +110,7 @@ func (m *merge) markPatch(x *marking, s *search, id, original patchID) {
 		}
 	}
 	s.between(x.from, x.to)
-	s.rivals = append(s.rivals, s.old.coveringRivals(s.isBorn)...)
+	s.meetByCovering()
 	if s.isBorn {
 		flags |= born
 		t.noteRival(id, m.dot, nil, g) // Its own dot does for all its rivals.

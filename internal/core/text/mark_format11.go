@@ -1,7 +1,5 @@
 package text
 
-import "unicode/utf8"
-
 // Two patches of format 11 or earlier are rivals by a narrower rule. Some sites have them in an image already, so those that replay them must keep to it.
 //
 // Such a patch claims the near sides of its neighbours, and the characters that it deletes, on which it leaves exact marks. A long deletion claims all its span.
@@ -15,18 +13,37 @@ type oldPatch struct {
 	canCover   bool
 
 	covers, coveredBy []marker
+	doubts            []doubt
+}
+
+// doubt is a patch that covers this one if its base has one of a neighbour's deleters. Reading that base is slow, and needless once this one is born.
+type doubt struct {
+	marker
+	deleters dots
+}
+
+func (l *limits) traitsOfOld(deleted int) uint64 {
+	return isOld | uint64(bit(deleted > l.longOldDeletion))*isOldAndLong
 }
 
 func (p position) before(q position) bool {
 	return p.leaf.before(q.leaf) || p.leaf == q.leaf && p.slot < q.slot
 }
 
-// coveringRivals follows the search.
-func (p *oldPatch) coveringRivals(isBorn bool) []marker {
-	if p == nil || !p.canCover {
-		return nil
+// meetByCovering follows the search.
+func (s *search) meetByCovering() {
+	if s.old == nil || !s.old.canCover {
+		return
 	}
-	return append(p.covers, p.coveredBy[:len(p.coveredBy)*bit(!isBorn)]...)
+	if s.rivals = append(s.rivals, s.old.covers...); s.isBorn {
+		return
+	}
+	s.rivals = append(s.rivals, s.old.coveredBy...)
+	for _, d := range s.old.doubts {
+		if base := versionSetOf(s.excerpts().baseOf(d.patch())); base.hasAny(d.deleters) {
+			s.rivals = append(s.rivals, d.marker)
+		}
+	}
 }
 
 // claimsSame is for another old patch, whose span shares a gap with this one's. If it is false, it notes which of the two covers the other:
@@ -37,8 +54,8 @@ func (s *search) claimsSame(other marker) bool {
 	for range s.leafAt(p.from.leaf).marks.of(id, id.plus(1), sharesEnd) {
 		return true
 	}
-	row := s.excerpts().row(id)
-	theirBase, isLong := versionSetOf(row.excerpt().base), utf8.RuneCountInString(row.excerpt().deleted) > s.limits.longOldDeletion
+	isLong := s.patches.record(id).has(isOldAndLong)
+	var doubts []doubt
 	opensLater, covers, isCovered := false, false, false
 	for a := p.from.leaf; !p.to.leaf.before(a); a = s.following(a) {
 		l, ours := s.leafAt(a), p.spanIn(a)
@@ -76,7 +93,10 @@ func (s *search) claimsSame(other marker) bool {
 			}
 			inserter, deleters := l.dots[segment.ins], l.dots.deletions(segment, body)
 			covers = covers || hasEndIn(theirs, chars) && s.base.hasAny(deleters) || opensLater && inserter == p.insertedAs
-			isCovered = isCovered || hasEndIn(ours, chars) && theirBase.hasAny(deleters) || !opensLater && inserter == s.patches.copiesOf(id)[0]
+			if hasEndIn(ours, chars) && deleters != noDots {
+				doubts = append(doubts, doubt{other, deleters})
+			}
+			isCovered = isCovered || !opensLater && inserter == s.patches.copiesOf(id)[0]
 		}
 		if a == p.to.leaf && theirs.to == ours.to {
 			return true // It may be the document's end.
@@ -86,6 +106,8 @@ func (s *search) claimsSame(other marker) bool {
 		p.covers = append(p.covers, other)
 	} else if isCovered {
 		p.coveredBy = append(p.coveredBy, other)
+	} else {
+		p.doubts = append(p.doubts, doubts...)
 	}
 	return false
 }

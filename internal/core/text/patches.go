@@ -36,16 +36,17 @@ const (
 	isOld    = 1 << iota // from before format 12
 	replaces             // it deletes, and writes new words in that place
 	hasNotes
-	allTraits = 1<<iota - 1
+	isOldAndLong // a deletion that claims all its span: see mark_format11.go
+	allTraits    = 1<<iota - 1
 )
 
 func (r patchRecord) has(trait uint64) bool { return r.who&trait != 0 }
 func (r patchRecord) author() authorCode    { return authorCode(r.who &^ allTraits) }
 
 // traitsOf is for a patch that has the rest of its edit's after it.
-func (e *Edit) traitsOf(p Patch, rest []Patch) uint64 {
+func (e *Edit) traitsOf(p Patch, rest []Patch, limits *limits) uint64 {
 	if e.IsBeforeFormat12() {
-		return isOld
+		return limits.traitsOfOld(p.Delete)
 	}
 	inserts := p.Insert != "" || len(rest) > 0 && rest[0].At == p.At+p.Delete && rest[0].Insert != ""
 	return uint64(bit(p.Delete > 0 && inserts) * replaces)
