@@ -64,6 +64,9 @@ Two patches of one author are rivals if both replace a same character. A claim h
 A deletion of over 1,000 characters claims its whole span instead, and must be asked what its base showed. A sweep may have forgotten who inserted a character by then, so the scene keeps that too, for as long as such a claim is in the window.
 Edits from before format 12 keep the old rule and have no scenes, because some sites have them only in an image.
 
+An independent check found wrong wordings where a rival's author had a second edit in flight in its span, which was itself no rival: its words were taken for old ones.
+That edit may be swept before the conflict has a scene, so no site can count on knowing it. A listing now compares each rival's quote with what the scene has there, and says `cut` if they differ.
+
 ## How we know
 
 `TestAgreesWithModel` reads each conflict from characters that it never purges, with bounds so small that histories cross them. It found a closing end that was missed in the middle of a sweep, and an image that did not encode the same twice.

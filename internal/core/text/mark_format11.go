@@ -26,10 +26,6 @@ func (l *limits) traitsOfOld(deleted int) uint64 {
 	return isOld | uint64(bit(deleted > l.longOldDeletion))*isOldAndLong
 }
 
-func (p position) before(q position) bool {
-	return p.leaf.before(q.leaf) || p.leaf == q.leaf && p.slot < q.slot
-}
-
 // meetByCovering follows the search.
 func (s *search) meetByCovering() {
 	if s.old == nil || !s.old.canCover {

@@ -45,7 +45,38 @@ func (lines script) describe(c *Conflict, listed []rival) {
 		text := left.take([]string{whole})[0]
 		c.Wordings, c.Cut = append(c.Wordings, Wording{side[0].author, text}), c.Cut || text != whole
 	}
-	c.Before = lines.read(nil)
+	c.Before, c.Cut = lines.read(nil), c.Cut || !lines.agreeWith(listed)
+}
+
+// agreeWith reports whether the script has, in each rival's span, just the words that it deleted. It may not if the rival's author made another edit there
+// that is no rival, and neither had seen the other. A sweep may forget that edit before the conflict has a scene, so no wording can tell its words from older ones.
+// A conflict that has been opened again is meant to have the earlier rivals' words as old ones.
+func (lines script) agreeWith(listed []rival) bool {
+	unmatched := map[ConflictID]string{}
+	for _, r := range listed {
+		if r.isSettling {
+			return true
+		}
+		unmatched[r.id] = r.excerpt().deleted
+	}
+	var open spans
+	for _, l := range lines {
+		if _, isListed := unmatched[l.span.id]; l.depth > 0 && isListed {
+			open = append(open, l.span)
+		} else if l.depth < 0 && open.close(l.span.id) != nil && unmatched[l.span.id] != "" {
+			return false
+		}
+		for _, x := range open {
+			wasSeen := func(a *actor) bool { return a == nil || a.isIn(x.by.base) }
+			if wasSeen(l.inserter) && !slices.ContainsFunc(l.deleters, wasSeen) {
+				rest, matches := strings.CutPrefix(unmatched[x.id], l.text)
+				if unmatched[x.id] = rest; !matches {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // scriptOf fails for a conflict that is crowded.

@@ -213,3 +213,19 @@ func TestASweepKeepsFewSpansOfAFloodWithALateRival(t *testing.T) {
 		t.Errorf("there are %d traces, and the list is the same: %v", traces, reflect.DeepEqual(got, want))
 	}
 }
+
+// Dan's second edit is no rival of his first, nor of Eve's. So no side has it, and settling with a wording could lose its words.
+func TestAConflictIsCutIfARivalsAuthorHadAnotherEditInFlightThere(t *testing.T) {
+	for second, cut := range map[Patch]bool{{4, 1, "ZZ"}: true, {5, 0, "ZZ"}: true, {4, 1, ""}: true, {6, 0, "ZZ"}: false} {
+		r := newRivalry("xABCDy")
+		r.edit("dan", firstVersion, second, nil)
+		r.edit("dan", firstVersion, Patch{At: 1, Delete: 4}, nil)
+		r.edit("eve", firstVersion, Patch{At: 3, Insert: "ee"}, nil)
+		for range 2 {
+			if c := r.conflicts()[0]; c.Cut != cut {
+				t.Errorf("with %+v it is %+v", second, c)
+			}
+			r.purgeAndRestart()
+		}
+	}
+}
