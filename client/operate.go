@@ -22,6 +22,11 @@ func (c *Client) Override(ctx context.Context, site string) error {
 	return c.command(ctx, "override", map[string]string{"site": site})
 }
 
+// TurnOnFormat finishes an upgrade. It is refused unless every node is running and reads the format, and it cannot be undone.
+func (c *Client) TurnOnFormat(ctx context.Context, format int) error {
+	return c.command(ctx, "format", map[string]int{"format": format})
+}
+
 // Drain starts moving a node's shards to its neighbours, or with false lets it host again.
 func (c *Client) Drain(ctx context.Context, drain bool) error {
 	return c.command(ctx, "drain", map[string]bool{"drain": drain})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,33 @@ func TestASilentConnectionIsReplaced(t *testing.T) {
 				t.Fatalf("%s the connection fell silent: %v", when, err)
 			}
 			node.Silence()
+		}
+	})
+}
+
+// restartingNode ends each stream after one event.
+type restartingNode struct{}
+
+func (restartingNode) RoundTrip(*http.Request) (*http.Response, error) {
+	event := "event: status\ndata: {\"version\":\"v\"}\n\n"
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(event))}, nil
+}
+
+func TestAWatchResumesAsPromptlyAfterManyRestartsAsAfterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(Config{URLs: []string{silent.URL}, HTTP: &http.Client{Transport: restartingNode{}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var gaps []time.Duration
+		last := time.Now()
+		for _, err := range c.Watch(t.Context(), "lease", "v") {
+			if gaps, last = append(gaps, time.Since(last)), time.Now(); err != nil || len(gaps) == 10 {
+				break
+			}
+		}
+		if len(gaps) != 10 || gaps[9] > 2*gaps[1] {
+			t.Errorf("the gaps between its events were %v", gaps)
 		}
 	})
 }

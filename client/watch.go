@@ -85,10 +85,11 @@ type watch struct {
 	part   *Range // at since; nil for the whole document
 	every  time.Duration
 	yield  func(Event, error) bool
+	tries  int // since the last status that was not stale, so that the pauses do not grow with each restart of a node
 }
 
 func (w *watch) run(ctx context.Context) {
-	if err := w.client.retry(ctx, func(node string) error { return w.follow(ctx, node) }); err != nil {
+	if err := w.client.retryCounting(ctx, &w.tries, func(node string) error { return w.follow(ctx, node) }); err != nil {
 		w.yield(Event{}, err)
 	}
 }
@@ -149,7 +150,7 @@ func (w *watch) follow(ctx context.Context, node string) error {
 		if event.Stale && (w.every == 0 || event.StalenessMS > (time.Second+w.every).Milliseconds()) {
 			stale++
 		} else if event.Kind == Status {
-			stale = 0
+			stale, w.tries = 0, 1
 		}
 	}
 	return errSiteStale

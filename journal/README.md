@@ -78,6 +78,8 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 
 ## Disks, links and nodes
 
+- [Turning a format on](format-gate.md): a roll call, a stamp on the store and a label on every message.
+- [Rolling restarts](rolling-restarts.md): a stop hands its shards over, and requests wait for them and follow them.
 - [Formats that can grow](formats-that-grow.md): protobuf for control records, what it costs, and a rolling upgrade to a second build.
 - [The disk](disk.md): one Pebble for 64 replicas, and a file for each large value.
   **Partly replaced:** a commit from each replica, by [one for each turn of the node](node-loop.md).

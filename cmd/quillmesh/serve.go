@@ -12,6 +12,7 @@ import (
 	"os"
 	"regexp"
 	"runtime/pprof"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,7 +38,7 @@ import (
 // slowStart is the time within which a node should be ready.
 const slowStart = 3 * time.Second
 
-// finishWithin is how long requests in flight may hold up a clean stop.
+// finishWithin is how long requests in flight may hold up a stop, once the node takes no more.
 const finishWithin = time.Second
 
 // closeWithin is how long the node then has to stop. Ending the process sooner is safe, as a crash is.
@@ -61,7 +62,8 @@ func init() {
 	command := &cobra.Command{
 		Use: "serve", Short: "Run one node", Args: cobra.NoArgs,
 		Long: `Run one node. The same command line starts it for the first time, after a crash, on an old
-copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
+copy of its disk, or on an empty one. SIGTERM is a clean stop: the node first hands its shards to its
+neighbours, if it has any, and lets open model calls finish.`,
 		Example: `  quillmesh serve --cluster cluster.toml --node v1 --data /var/lib/quillmesh
 
   quillmesh serve --site varnholm --node v1 --data DIR --listen :7401 --peer-listen :7501 \
@@ -87,7 +89,8 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 			}
 			for {
 				// A node that finds damage as it runs starts afresh, and then sets the damaged data aside.
-				if err := serve(command.Context(), config, keys, api.Options{SignOn: signOn, Providers: providers}); !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
+				err := serve(command.Context(), config, keys, api.Options{SignOn: signOn, Providers: providers}, flags.stopWithin)
+				if !errors.Is(err, errFoundDamage) || command.Context().Err() != nil {
 					return err
 				}
 			}
@@ -100,7 +103,7 @@ copy of its disk, or on an empty one. SIGTERM is a clean stop.`,
 var errFoundDamage = errors.New("found damage while running")
 
 // serve runs a node until ctx ends or the node fails. Without keys it is insecure.
-func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api.Options) error {
+func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api.Options, stopWithin time.Duration) error {
 	address, err := freeAddress(config.Self.Listen)
 	if err != nil {
 		return err
@@ -132,7 +135,8 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api
 	slog.Info("started", "url", config.Self.URL, "peer_listen", config.Self.PeerListen, "data", config.Dir, "memory", config.Memory.String(), "build", config.Build)
 
 	streams, endStreams := context.WithCancel(context.Background())
-	server := api.Server(api.New(streams, service, options))
+	handler := api.New(streams, service, options)
+	server := api.Server(handler)
 	served := make(chan error, 1)
 	go func() {
 		served <- serveOn(server.Server, listener, clients, conns.NewShare(n.Connections(), options.OwnerOf))
@@ -141,6 +145,7 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api
 	case err = <-served:
 	case <-n.Failed():
 	case <-ctx.Done():
+		leave(n, handler, stopWithin)
 	}
 	endStreams()
 	finishing, cancel := context.WithTimeout(context.Background(), finishWithin)
@@ -151,6 +156,17 @@ func serve(ctx context.Context, config node.Config, keys *auth.Keys, options api
 		return fmt.Errorf("%w: %w", errFoundDamage, err)
 	}
 	return err
+}
+
+// leave hands the node's shards over and lets its model calls finish, while it goes on serving.
+func leave(n *node.Node, handler api.Handler, within time.Duration) {
+	slog.Info("stopping", "within", within)
+	ctx, cancel := context.WithTimeout(context.Background(), within)
+	defer cancel()
+	var leaving sync.WaitGroup
+	leaving.Go(func() { n.Leave(ctx) })
+	handler.FinishModelCalls(ctx)
+	leaving.Wait()
 }
 
 // freeAddress lets a node whose client port is taken fail before it has joined the others.

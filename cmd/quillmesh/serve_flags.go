@@ -28,7 +28,7 @@ type serveFlags struct {
 	file, data, keys        string
 	memory                  memory.Size
 	history                 days
-	clockOffset             time.Duration
+	clockOffset, stopWithin time.Duration
 	insecure, logJSON       bool
 }
 
@@ -51,6 +51,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&f.providers, "provider", nil, "openai=URL or anthropic=URL: where model calls go, as the base URL that the provider's SDK takes")
 	flags.StringArrayVar(&f.providerKeys, "provider-key", nil, "openai=FILE or anthropic=FILE (default: $QUILLMESH_OPENAI_KEY, $QUILLMESH_ANTHROPIC_KEY)")
 	flags.StringArrayVar(&f.providerModels, "provider-model", nil, "openai=MODEL or anthropic=MODEL, once for each that agents may call (default: any but a remote router's, and those that search)")
+	flags.DurationVar(&f.stopWithin, "stop-within", 15*time.Second, "how long a clean stop may spend handing shards over, and waiting for model calls")
 	// --insecure needs no keys, and saves little else: 0.6 ms of an 84.7 ms acknowledgement, and 0.2 to 0.3 s of a restart. Off because anyone who
 	// reaches the node could then read, edit and spend; turn it on only for trials on one machine. See journal/security.md.
 	flags.BoolVar(&f.insecure, "insecure", false, "turn off authentication and TLS")
@@ -65,6 +66,9 @@ func (f *serveFlags) resolve(flags *pflag.FlagSet) (config node.Config, keys *au
 	config = node.Config{Dir: f.data, ClockOffset: f.clockOffset, History: time.Duration(f.history), Build: build()}
 	if f.self.Name == "" || f.data == "" {
 		return config, nil, errors.New("--node and --data are required: see quillmesh serve --help")
+	}
+	if f.stopWithin < 0 {
+		return config, nil, errors.New("--stop-within must not be negative")
 	}
 	if f.file != "" {
 		config.Cluster, config.Self, err = f.fromFile(flags)

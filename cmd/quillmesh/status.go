@@ -82,6 +82,7 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 		fmt.Fprintf(out, "Warning: %s\n", warning)
 	}
 	printBudget(out, s)
+	fmt.Fprintln(out, s.Format)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nSITE\tNODE\tSTATE\tROUND TRIP\tSHARDS\tBUILD\tURL\tMEMORY")
 	slices.SortFunc(s.Nodes, func(a, b node.NodeStatus) int {

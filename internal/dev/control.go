@@ -54,6 +54,8 @@ var Actions = []Action{
 		func(c *lab.Cluster, target, other lab.Group) error { c.HealBetween(target, other); return nil }},
 	{"kill", "Kill a site or node, as a crash would", false,
 		func(_ *lab.Cluster, target, _ lab.Group) error { target.Kill(); return nil }},
+	{"stop", "Stop a site or node cleanly, as for an upgrade", false,
+		func(_ *lab.Cluster, target, _ lab.Group) error { return target.Stop() }},
 	{"restart", "Start a site or node again on its disk", false,
 		func(_ *lab.Cluster, target, _ lab.Group) error { return target.Restart() }},
 	{"pause", "Freeze a site or node", false,

@@ -20,7 +20,11 @@ const wayCheck = 10 * time.Millisecond
 // ByAnyWay is like the method on, but it may send the question a second time, by another way.
 // Twice reports whether it did. The first copy may then have arrived, or may yet.
 func (m Method[Q, A]) ByAnyWay(ctx context.Context, n *Runtime, shard mesh.Shard, question Q) (answer A, twice bool, err error) {
-	return m.AtByAnyWay(ctx, n, n.directory.Layout().Neighbour(shard), question)
+	answer, twice, err = m.AtByAnyWay(ctx, n, n.Neighbour(shard), question)
+	if Left(err) || Interrupted(err) {
+		answer, err = m.pursue(ctx, n, shard, question, err)
+	}
+	return answer, twice, err
 }
 
 func (m Method[Q, A]) AtByAnyWay(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (answer A, twice bool, err error) {

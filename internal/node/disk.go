@@ -19,6 +19,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/policy"
 	"quillmesh.dev/quillmesh/internal/node/seal"
 	"quillmesh.dev/quillmesh/internal/node/store"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // The node's own records. The replicas' keys begin with 's'.
@@ -80,6 +81,11 @@ func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, err
 func (d *disk) Close() error { return errors.Join(d.Store.Close(), d.seal.Close()) }
 
 func (d *disk) read(config Config) (found contents, err error) {
+	format, err := d.Format()
+	if err != nil {
+		return found, err
+	}
+	wire.TurnOn(format)
 	found.hadDisk = store.WasSetAside(config.Dir)
 	found.table, err = d.loadTable()
 	if err != nil {

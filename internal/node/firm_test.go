@@ -46,6 +46,7 @@ type firm struct {
 	t       *testing.T
 	cluster *lab.Cluster
 	docs    []string
+	writing context.Context
 	stop    context.CancelFunc
 	writers sync.WaitGroup
 
@@ -93,7 +94,7 @@ func eventually(t *testing.T, check func() error) {
 func work(t *testing.T, cluster *lab.Cluster) *firm {
 	f := &firm{t: t, cluster: cluster, acked: map[string][]string{}, watched: map[string]string{}}
 	writing, stop := context.WithCancel(t.Context())
-	f.stop = stop
+	f.writing, f.stop = writing, stop
 	var watchers sync.WaitGroup
 	t.Cleanup(func() { f.writers.Wait(); watchers.Wait() })
 	for i := range 12 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,7 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		}
 	}
 	settings := n.config.settings()
-	settings["format"] = wire.Format
+	settings["format"] = strconv.Itoa(wire.BaseFormat) // Earlier builds know no labels, so they are refused here.
 	n.links.policy = n.policy
 	n.links.Mesh, err = peer.New(peer.Config{
 		Self: n.config.Self.String(), Listener: listener, Peers: addresses, TLS: n.config.TLS, Settings: settings,
@@ -116,7 +117,10 @@ func (n *Node) receive(from string, stamped peer.Topic, payload []byte) {
 	if c == nil || !n.isWired() {
 		return
 	}
-	topic, stamp := splitStamp(stamped)
+	topic, format, stamp := splitStamp(stamped)
+	if format > wire.FormatOn() && !n.admitNewer(topic, format, payload) {
+		return
+	}
 	// Lists are compared only with a node that has answered a probe, so its first answer cannot wait for that.
 	if n.policy.Covers(from, stamp) || topic == topicPong && !c.HasAnswered() {
 		n.dispatch(c, topic, payload)

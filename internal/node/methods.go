@@ -10,4 +10,5 @@ var (
 	methodOpenCopy  = Declare(140, (*Node).openCopyHere)
 	methodCopyPage  = Declare(141, (*Node).copyPageHere)
 	methodCloseCopy = Declare(142, (*Node).closeCopyHere)
+	methodFormat    = Declare(143, (*Node).formatHere)
 )

@@ -56,6 +56,7 @@ type Node struct {
 
 	// Its I/O.
 	disk    *disk
+	gate    formatGate
 	givenUp givenUp
 	group   *group.Group
 	prober  *prober

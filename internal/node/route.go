@@ -38,6 +38,11 @@ const methodNumbers = 1 << 8
 // Declare gives a number to a function of some part. Call it for a package's variable: it panics if the number is taken.
 // The function runs on the part that has been attached to the node.
 func Declare[P, Q, A any](number byte, run func(P, context.Context, Q) (A, error)) Method[Q, A] {
+	return DeclareOneStep(number, inSteps(run))
+}
+
+// DeclareOneStep is a cheaper Declare, for a function that asks nothing more of a replica once that has logged something for it.
+func DeclareOneStep[P, Q, A any](number byte, run func(P, context.Context, Q) (A, error)) Method[Q, A] {
 	if methods[number] != nil {
 		panic(fmt.Sprintf("two methods have the number %d", number))
 	}
@@ -66,9 +71,13 @@ var (
 	ErrGarbled   = problem.New(problem.Recovering, "two nodes of this site did not understand each other, as may happen during an upgrade: send the request again, to another site")
 )
 
-// On runs the method at the node that hosts a shard.
+// On runs the method at the node that hosts a shard, and follows the shard if it is handed over meanwhile.
 func (m Method[Q, A]) On(ctx context.Context, n *Runtime, shard mesh.Shard, question Q) (A, error) {
-	return m.At(ctx, n, n.directory.Layout().Neighbour(shard), question)
+	answer, err := m.At(ctx, n, n.Neighbour(shard), question)
+	if Left(err) || Interrupted(err) {
+		return m.pursue(ctx, n, shard, question, err)
+	}
+	return answer, err
 }
 
 // At runs the method at another node, or here if that is nil.
@@ -126,14 +135,18 @@ func (n *Runtime) serve(ctx context.Context, r *wire.Reader, w *wire.Writer) err
 
 // Ask puts a request to this node's own replica. The versions of a Reading can be read without a further wait.
 func (n *Runtime) Ask(ctx context.Context, shard mesh.Shard, request replica.Request) (loop.Answer, error) {
-	h, err := n.Host(shard)
+	h, err := n.AwaitHost(shard)
 	if err != nil {
 		return loop.Answer{}, err
 	}
 	if _, isRead := request.(*replica.Read); isRead {
 		return readDecoded(ctx, n.budget.decoded, func(ctx context.Context) (loop.Answer, error) { return h.Call(ctx, request) })
 	}
-	return h.Call(ctx, request)
+	answer, err := h.Call(ctx, request)
+	if answer.Logged {
+		noteLogged(ctx)
+	}
+	return answer, err
 }
 
 // Host is this node's own replica of a shard.
@@ -161,19 +174,38 @@ type Part[A any] struct {
 
 // Everywhere runs a method at every node of this site that hosts a shard.
 func Everywhere[Q, A any](ctx context.Context, n *Runtime, m Method[Q, A], question func(placement.Set) Q) []Part[A] {
-	return atEachHost(n, func(c *directory.Peer, shards placement.Set) (A, error) { return m.At(ctx, n, c, question(shards)) })
+	return atEachHost(ctx, n, placement.All, func(c *directory.Peer, shards placement.Set) (A, error) { return m.At(ctx, n, c, question(shards)) })
 }
 
-// atEachHost calls ask for all those nodes at once. This node is given as nil.
-func atEachHost[A any](n *Runtime, ask func(*directory.Peer, placement.Set) (A, error)) []Part[A] {
-	return AtEachHostOf(n, n.site, ask)
+// atEachHost calls ask at once for all the nodes of this site that host some shards, and again for those that are handed over meanwhile.
+// This node is given as nil.
+func atEachHost[A any](ctx context.Context, n *Runtime, shards placement.Set, ask func(*directory.Peer, placement.Set) (A, error)) (parts []Part[A]) {
+	var pursuit Pursuit
+	for {
+		var turnedAway []Part[A]
+		var moved placement.Set
+		for _, p := range atHostsOf(n, n.site, shards, ask) {
+			if Left(p.Err) {
+				turnedAway, moved = append(turnedAway, p), moved|p.Shards
+			} else {
+				parts = append(parts, p)
+			}
+		}
+		if shards = moved; moved == 0 || !pursuit.Again(ctx, n, moved) {
+			return append(parts, turnedAway...)
+		}
+	}
 }
 
-// AtEachHostOf is the same for any site. At another, nil stands for the shards whose host is not known.
+// AtEachHostOf calls ask once for each node of any site that hosts a shard. At another site, nil stands for the shards whose host is not known.
 func AtEachHostOf[A any](n *Runtime, site mesh.Site, ask func(*directory.Peer, placement.Set) (A, error)) []Part[A] {
-	hosted := map[*directory.Peer]placement.Set{}
-	for shard, c := range &n.directory.Layout().Hosts[site] {
-		hosted[c] = hosted[c].With(mesh.Shard(shard))
+	return atHostsOf(n, site, placement.All, ask)
+}
+
+func atHostsOf[A any](n *Runtime, site mesh.Site, shards placement.Set, ask func(*directory.Peer, placement.Set) (A, error)) []Part[A] {
+	hosted, hosts := map[*directory.Peer]placement.Set{}, &n.directory.Layout().Hosts[site]
+	for shard := range shards.Each() {
+		hosted[hosts[shard]] = hosted[hosts[shard]].With(shard)
 	}
 	var parts []Part[A]
 	for c, shards := range hosted {
@@ -195,7 +227,7 @@ func EachHere[A any](n *Runtime, shards placement.Set, f func(mesh.Shard, *loop.
 	for shard := range shards.Each() {
 		asking.Go(func() {
 			var answer A
-			h, failure := n.Host(shard)
+			h, failure := n.AwaitHost(shard)
 			if failure == nil {
 				failure = problem.Surviving(func() (err error) {
 					answer, err = f(shard, h)

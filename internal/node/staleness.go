@@ -25,12 +25,9 @@ func (n *Runtime) Staleness(ctx context.Context, doc string, fresh bool) (time.D
 	if doc != "" {
 		wanted = placement.Set(0).With(mesh.ShardOf(doc))
 	}
-	parts := atEachHost(n, func(c *directory.Peer, hosted placement.Set) (asOf time.Time, err error) {
+	parts := atEachHost(ctx, n, wanted, func(c *directory.Peer, hosted placement.Set) (asOf time.Time, err error) {
 		asked := time.Now()
-		if hosted&wanted == 0 {
-			return asked, nil
-		}
-		earlier, _, err := methodStaleness.AtByAnyWay(ctx, n, c, stalenessOf{hosted & wanted, fresh})
+		earlier, _, err := methodStaleness.AtByAnyWay(ctx, n, c, stalenessOf{hosted, fresh})
 		return asked.Add(-earlier), err
 	})
 	var most time.Duration

@@ -3,10 +3,11 @@ package node
 import (
 	"quillmesh.dev/quillmesh/internal/node/peer"
 	"quillmesh.dev/quillmesh/internal/node/policy"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // stampingLinks put the checksum of this node's revocations, walls and shares on every message that may tell of something that people have done.
-// The receiver then takes no notice of it until it has all that this node has now.
+// The receiver then takes no notice of it until it has all that this node has now. They also label every message with the format that is on.
 type stampingLinks struct {
 	*peer.Mesh
 	policy *policy.List
@@ -22,20 +23,27 @@ func (l stampingLinks) SendBulk(to string, topic peer.Topic, message []byte) {
 
 // stamped exempts only the topics that it names, so a new one is safe.
 func (l stampingLinks) stamped(topic peer.Topic) peer.Topic {
+	labelled := topic | peer.Topic(wire.FormatOn()-wire.BaseFormat)<<topicBits
 	switch topic {
 	case topicPing, topicGroup, topicProcessEnded: // They tell only of nodes.
-		return topic
+		return labelled
 	case topicReports, topicAsk: // They tell only of counts of tokens.
-		return topic
+		return labelled
 	case topicPolicy: // It brings the list for which the others wait.
-		return topic
+		return labelled
 	}
-	return topic | peer.Topic(l.policy.Stamp())<<topicBits
+	return labelled | peer.Topic(l.policy.Stamp())<<(topicBits+labelBits)
 }
 
-// topicBits is what a stamp leaves of a peer.Topic.
-const topicBits = 64 - policy.StampBits
+// From its lowest bit, a peer.Topic holds the topic, the label and the stamp.
+const (
+	topicBits = 10
+	labelBits = 64 - policy.StampBits - topicBits
+)
 
-func splitStamp(stamped peer.Topic) (peer.Topic, policy.Stamp) {
-	return stamped & (1<<topicBits - 1), policy.Stamp(stamped >> topicBits)
+const _ = uint(1<<labelBits - 1 - (wire.NewestFormat - wire.BaseFormat)) // The label must fit.
+
+func splitStamp(stamped peer.Topic) (topic peer.Topic, format int, stamp policy.Stamp) {
+	label := int(stamped >> topicBits & (1<<labelBits - 1))
+	return stamped & (1<<topicBits - 1), wire.BaseFormat + label, policy.Stamp(stamped >> (topicBits + labelBits))
 }

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Status is the whole cluster as one node sees it. It is served as JSON, and printed by `quillmesh status`.
@@ -29,7 +30,8 @@ type Status struct {
 	// and their nodes and this one have fetched the audit log.
 	Backfilled bool `json:"backfilled"`
 	// Restores are those of the whole cluster that keep out everyone but administrators, until one confirms them.
-	Restores []string `json:"restores,omitempty"`
+	Restores []string     `json:"restores,omitempty"`
+	Format   FormatStatus `json:"format"`
 	// Memory and Disk are those of the node that answers.
 	Memory MemoryStatus `json:"memory"`
 	Disk   DiskStatus   `json:"disk"`
@@ -41,6 +43,7 @@ type NodeStatus struct {
 	Node        string  `json:"node"`
 	URL         string  `json:"url,omitempty"`
 	Build       string  `json:"build,omitempty"`
+	ReadsFormat int     `json:"reads_format,omitempty"` // the newest, once it has been heard
 	Up          bool    `json:"up"`
 	Relayed     bool    `json:"relayed,omitempty"` // reached only through another node
 	Draining    bool    `json:"draining,omitempty"`
@@ -97,6 +100,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
 	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
 	s.Memory.Warning = describeUnequalMemory(s.Nodes, s.Memory.LeastBudgetBytes)
+	s.Format = describeFormat(s.Nodes)
 	s.Clocks = describeClocks(n.clockOffsets())
 	for shard := range placement.All.Each() {
 		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))
@@ -131,7 +135,7 @@ func (n *Node) Status(ctx context.Context) Status {
 
 func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 	nodes := []NodeStatus{{
-		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build,
+		Site: n.Site(), Node: n.Name(), URL: n.config.Self.URL, Build: n.config.Build, ReadsFormat: wire.NewestFormat,
 		Up: true, Draining: n.replicas.Unwilling(), Shards: layout.Mine.Len(), MemoryBytes: int64(n.config.Memory),
 	}}
 	now := n.clock.Now()
@@ -142,7 +146,7 @@ func (n *Node) describeNodes(layout *directory.Layout) []NodeStatus {
 		}
 		news := c.News()
 		node := NodeStatus{
-			Site: n.sites[c.Site], Node: c.Name, URL: cmp.Or(news.URL, n.lastURL(c.ID)), Build: news.Build,
+			Site: n.sites[c.Site], Node: c.Name, URL: cmp.Or(news.URL, n.lastURL(c.ID)), Build: news.Build, ReadsFormat: news.ReadsFormat,
 			Up: link.Reachable && !c.Down(now), Relayed: link.Via != "", Draining: news.Unwilling(),
 			RoundTripMS: float64(link.RoundTrip.Microseconds()) / 1000, Shards: layout.HostedBy(c).Len(), MemoryBytes: news.MemoryBytes,
 		}

@@ -3,17 +3,24 @@ package node_test
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"quillmesh.dev/quillmesh/client"
+	"quillmesh.dev/quillmesh/internal/check/residue"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/store"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // laterField is field 1000 of a protobuf message, as Go source.
@@ -55,7 +62,7 @@ var laterChanges = []struct{ file, from, to string }{
 	{"internal/core/replica/replicate.go", "data := encodeMessage(u)", "data := encodeMessage(u)\n r.send(to, []byte{200, 1, 2})"},
 	{"internal/node/links.go", "links.Send(c.ID, topic, message)", `links.Send(c.ID, topic, message)
 		links.Send(c.ID, 200, message)
-		links.Send(c.ID, 200<<8, message)
+		links.Send(c.ID, 3<<8, message)
 		links.Send(c.ID, topicPolicy, ` + laterField + `)
 		links.Send(c.ID, topicCall, []byte("\xc8a new kind of message"))`},
 	{"internal/node/route.go", "sent := time.Now()", `_, refusal := n.calls.Call(ctx, c.ID, func(w *wire.Writer) { w.Byte(200) })
@@ -66,9 +73,43 @@ var laterChanges = []struct{ file, from, to string }{
 
 	// A new row on the disk.
 	{"internal/core/replica/persist.go", "var batch kv.Batch", "var batch kv.Batch\n batch.Set(append(Prefix(r.config.Shard), '~'), " + laterField + ")"},
+
+	// A new format, in which every entry of a log has another first byte, and the rest backwards.
+	{"internal/wire/format.go", "NewestFormat = ", "NewestFormat = 1 + "},
+	{"internal/core/entry/entry.go", "func (e *Entry) Encode() []byte {", `func (e *Entry) Encode() []byte {
+			if wire.FormatOn() < wire.NewestFormat {
+				return e.encodeAsBefore()
+			}
+			return append([]byte(laterMark), backwards(e.encodeAsBefore())...)
+		}
+		const laterMark = "` + laterMark + `"
+		func backwards(data []byte) (turned []byte) {
+			for i := range data {
+				turned = append(turned, data[len(data)-1-i])
+			}
+			return turned
+		}
+		func (e *Entry) encodeAsBefore() []byte {`},
+	{"internal/core/entry/entry.go", "data []byte) (*Entry, error) {", `data []byte) (*Entry, error) {
+		if len(data) > len(laterMark) && data[0] == laterMark[0] {
+			if wire.FormatOn() < wire.NewestFormat {
+				panic("an entry of the new format came before that was on")
+			}
+			data = backwards(data[len(laterMark):])
+		}`},
 }
 
+const (
+	laterFormat = wire.NewestFormat + 1
+	laterMark   = "~laterformat~"
+)
+
+// building has the second test find the first one's work in the compiler's cache.
+var building sync.Mutex
+
 func buildLater(t *testing.T) string {
+	building.Lock()
+	defer building.Unlock()
 	root, err := filepath.Abs(filepath.Join("..", ".."))
 	must(t, err)
 	sources := map[string]string{}
@@ -105,38 +146,118 @@ func TestRollingUpgradeAndDowngradeUnderLoad(t *testing.T) {
 	later := buildLater(t)
 	cluster := labtest.Start(t, sized(t, 2, 1, 1))
 	this := cluster.Nodes[0].Binary
-	f := work(t, cluster)
+	r := reside(t, cluster)
 
-	restart := func(n *lab.Node, binary string) {
-		t.Helper()
-		n.Binary = binary
-		must(t, n.Start())
-		labtest.WaitReady(t, lab.Group{n})
-		settle(t, cluster.Site(n.Site)...)
-		f.progress()
-		nodes := statusOf(t, n).Nodes
-		build := nodes[slices.IndexFunc(nodes, func(s node.NodeStatus) bool { return s.Node == n.Name })].Build
-		if strings.HasPrefix(build, "later") != (binary == later) {
-			t.Fatalf("%s runs the build %q", n, build)
+	r.roll(cluster.Nodes, later)
+	for _, n := range statusOf(t, cluster.Nodes[0]).Nodes {
+		if !strings.HasPrefix(n.Build, "later") {
+			t.Fatalf("%s runs the build %q", n.Node, n.Build)
 		}
 	}
-	roll := func(nodes lab.Group, binary string) {
-		t.Helper()
-		for _, n := range nodes {
-			must(t, n.Stop())
-			f.progress()
-			restart(n, binary)
-		}
-	}
-
-	roll(cluster.Nodes, later)
 	// The downgrade begins with a lost disk, so this build is refilled by the later one.
 	last := cluster.Nodes[len(cluster.Nodes)-1]
+	r.restarts[last].Add(1)
+	r.restarts[cluster.Nodes[0]].Add(1) // That is no clean stop, so its neighbour may refuse too.
 	must(t, last.Wipe())
-	restart(last, this)
-	roll(cluster.Except(lab.Group{last}), this)
-	f.audit(cluster.Nodes)
+	r.startNode(last, this)
+	r.restarts[cluster.Nodes[0]].Add(1)
+	r.roll(cluster.Except(lab.Group{last}), this)
+	r.auditAll()
+	checkNothingMisread(t, cluster)
+}
 
+func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
+	t.Parallel()
+	later := buildLater(t)
+	cluster := labtest.Start(t, sized(t, 2, 1, 1))
+	this, first, last := cluster.Nodes[0].Binary, cluster.Nodes[0], cluster.Nodes[2]
+	r := reside(t, cluster)
+	turnOn := func() error { return connect(t, first).TurnOnFormat(within(t, patience), laterFormat) }
+	isHeldBy := func(reason string) {
+		t.Helper()
+		if err := turnOn(); client.Code(err) != "bad_request" || !strings.Contains(err.Error(), reason) {
+			t.Fatalf("%s, and the command gave %v", reason, err)
+		}
+		awaitFormat(t, first, node.FormatStatus{On: wire.BaseFormat, Newest: laterFormat, HeldBy: []string{reason}})
+	}
+
+	r.roll(cluster.Except(lab.Group{last}), later)
+	isHeldBy(fmt.Sprint(last, " reads only up to format ", wire.NewestFormat))
+	r.roll(lab.Group{last}, later)
+	r.stopNode(last)
+	isHeldBy(fmt.Sprint(last, " is not answering"))
+	if hasLaterEntries(t, last) {
+		t.Error("the new format was written before it was on")
+	}
+	must(t, last.SaveDisk("before"))
+	r.startNode(last, this) // A command that was refused leaves the way back open.
+	r.roll(lab.Group{last}, later)
+	awaitFormat(t, first, node.FormatStatus{On: wire.BaseFormat, Newest: laterFormat})
+
+	must(t, turnOn())
+	for _, n := range cluster.Nodes {
+		checkLaterStamp(t, n.Data)
+	}
+	r.progress()
+	r.stopNode(last)
+	if !hasLaterEntries(t, last) {
+		t.Error("the new format is on, and is not written")
+	}
+
+	stopsAndSays := func(why string) {
+		t.Helper()
+		last.Binary = this
+		must(t, last.Start())
+		eventually(t, func() error { return complain(last.State() != lab.Crashed, "the older build still runs") })
+		if said := last.LogTail(1); !strings.Contains(said, fmt.Sprint(why, laterFormat)) {
+			t.Fatalf("the older build said %q", said)
+		}
+	}
+	stopsAndSays("it has format ")
+	r.startNode(last, later)
+	for _, forget := range []func() error{func() error { return last.RestoreDisk("before") }, last.Wipe} {
+		r.stopNode(last)
+		must(t, forget())
+		stopsAndSays("the cluster has turned on format ")
+		r.startNode(last, later)
+		checkLaterStamp(t, last.Data)
+	}
+	r.auditAll()
+	checkNothingMisread(t, cluster)
+
+	// A backup has the format too, and so does a cluster that starts again.
+	backup := r.api.Want(http.StatusOK, r.api.Do(last, "", "GET /v1/admin/disk", ""))
+	if err := node.RestoreDisk(t.TempDir(), strings.NewReader(backup.Body)); !errors.Is(err, store.ErrOtherFormat) {
+		t.Errorf("the older build was given a backup in the new format, and said %v", err)
+	}
+	must(t, cluster.Nodes.Stop())
+	must(t, first.Start())
+	awaitFormat(t, first, node.FormatStatus{On: laterFormat, Newest: laterFormat})
+}
+
+func awaitFormat(t *testing.T, n *lab.Node, want node.FormatStatus) {
+	t.Helper()
+	eventually(t, func() error {
+		got := statusOf(t, n).Format
+		return complain(got.String() != want.String(), "%s says %q, not %q", n, got, want)
+	})
+}
+
+func checkLaterStamp(t *testing.T, data string) {
+	t.Helper()
+	_, err := os.Stat(filepath.Join(data, "store", fmt.Sprint("format-", laterFormat)))
+	must(t, err)
+}
+
+func hasLaterEntries(t *testing.T, n *lab.Node) bool {
+	t.Helper()
+	found, err := residue.Search(n.Data, laterMark, 1)
+	must(t, err)
+	return len(found) > 0
+}
+
+func checkNothingMisread(t *testing.T, cluster *lab.Cluster) {
+	t.Helper()
 	// A node that took something new for damage would have been refilled, and so have passed the audit.
 	for _, n := range cluster.Nodes {
 		log, err := os.ReadFile(n.Log)

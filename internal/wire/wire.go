@@ -9,11 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Format names the layout and meaning of all that a node keeps on disk or sends to another.
-// Raise it only for an incompatible change, since two builds then refuse each other's stores and links,
-// and there is no rolling upgrade between them. docs/operations.md#upgrade says what is compatible.
-const Format = "12"
-
 // ErrMalformed means that bytes did not hold what their reader expected.
 var ErrMalformed = errors.New("malformed record")
 

@@ -24,7 +24,10 @@ export async function startCluster(...flags: string[]) {
 
   return {
     sites: state.sites.map(({ name, nodes: [{ url }] }): Site => ({ name, url, client: new Client({ urls: [url] }) })),
-    async order(action: "cut" | "heal" | "kill" | "wipe" | "restart" | "pause" | "resume", site?: Site): Promise<void> {
+    async order(
+      action: "cut" | "heal" | "kill" | "stop" | "wipe" | "restart" | "pause" | "resume",
+      site?: { name: string },
+    ): Promise<void> {
       const request = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ target: site?.name }) };
       const response = await fetch(`${state.control}/${action}`, request);
       if (!response.ok) throw new Error(`${action}: ${await response.text()}`);

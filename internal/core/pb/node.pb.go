@@ -275,6 +275,7 @@ type News struct {
 	Build              []byte                 `protobuf:"bytes,9,opt,name=build,proto3" json:"build,omitempty"`
 	MemoryBytes        int64                  `protobuf:"varint,10,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	HistoryNanoseconds int64                  `protobuf:"varint,11,opt,name=history_nanoseconds,json=historyNanoseconds,proto3" json:"history_nanoseconds,omitempty"`
+	ReadsFormat        uint32                 `protobuf:"varint,12,opt,name=reads_format,json=readsFormat,proto3" json:"reads_format,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -382,6 +383,13 @@ func (x *News) GetMemoryBytes() int64 {
 func (x *News) GetHistoryNanoseconds() int64 {
 	if x != nil {
 		return x.HistoryNanoseconds
+	}
+	return 0
+}
+
+func (x *News) GetReadsFormat() uint32 {
+	if x != nil {
+		return x.ReadsFormat
 	}
 	return 0
 }
@@ -1763,7 +1771,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x16\n" +
 	"\x06hosted\x18\x04 \x01(\x04R\x06hosted\x12\x18\n" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
-	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\"\xd3\x02\n" +
+	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\"\xf6\x02\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1777,7 +1785,8 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05build\x18\t \x01(\fR\x05build\x12!\n" +
 	"\fmemory_bytes\x18\n" +
 	" \x01(\x03R\vmemoryBytes\x12/\n" +
-	"\x13history_nanoseconds\x18\v \x01(\x03R\x12historyNanoseconds\"6\n" +
+	"\x13history_nanoseconds\x18\v \x01(\x03R\x12historyNanoseconds\x12!\n" +
+	"\freads_format\x18\f \x01(\rR\vreadsFormat\"6\n" +
 	"\x06Gossip\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\fR\x05table\"W\n" +

@@ -43,6 +43,9 @@ type (
 // Submit hands over a request, which the replica keeps. Its Answer will carry tag.
 func (r *Replica) Submit(request Request, tag any) { r.service.Submit(request, tag) }
 
+// Logged lists the tags of the requests that have no answer yet, and for which an entry has been logged.
+func (r *Replica) Logged() []any { return r.service.Logged() }
+
 // Watch tells the replica how to find out whether a document has watchers here.
 // Only then is it sure to report each of the document's edits as a Change.
 func (r *Replica) Watch(watched func(doc string) bool) { r.service.Watch(watched) }

@@ -130,6 +130,7 @@ type Answer struct {
 	Day       pool.Day
 	DayKnown  bool
 	Duplicate bool // an edit's ID was known, or a document existed
+	Logged    bool // an entry was logged for the request
 	Overlap   bool
 	ToCheck   int // what a plain edit added to that list
 

@@ -7,6 +7,7 @@
 package service
 
 import (
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/capacity"
@@ -362,6 +363,17 @@ func (s *Service) awaitEntry(c *call, e *entry.Entry) {
 	e.Request, c.logged, s.logged = c, true, append(s.logged, c)
 }
 
+// Logged lists the tags of the requests that have no answer yet, and for which an entry stands or once stood.
+func (s *Service) Logged() (tags []any) {
+	listed := map[*call]bool{}
+	for _, c := range slices.Concat(s.logged, s.waiting) {
+		if (c.logged || c.recalled) && !c.done && c.tag != nil && !listed[c] {
+			listed[c], tags = true, append(tags, c.tag)
+		}
+	}
+	return tags
+}
+
 func callOf(e *entry.Entry) *call {
 	c, _ := e.Request.(*call)
 	return c
@@ -381,7 +393,7 @@ func (s *Service) answer(c *call, a Answer) *problem.Error {
 	if c == nil || c.done {
 		return nil
 	}
-	c.done, a.Tag = true, c.tag
+	c.done, a.Tag, a.Logged = true, c.tag, c.logged || c.recalled
 	if c.planning.moot != nil {
 		c.planning.moot.Store(true)
 	}

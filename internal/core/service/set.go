@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"fmt"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
@@ -32,6 +33,8 @@ type Set struct {
 	Value  setting.Value
 	Author text.Author // of a title, which is also an edit
 	Fence
+	// Nonce stands in for a missing Key, so that a node can send the change again after a handoff. Without it the replica draws one.
+	Nonce uint64
 	// UseChecked says that a fresh count has found more spent or held than the limit that is to be set.
 	// Without it, a limit that seems too low by the other shards' last reports is not refused, but answered with CheckUse.
 	UseChecked bool
@@ -108,7 +111,7 @@ func (set *Set) asEdit(s *Service, c *call) *Edit {
 	if set.Key != "" {
 		c.nonce = s.hashOf(set.Key)
 	} else if c.nonce == 0 {
-		c.nonce = s.config.Random()
+		c.nonce = cmp.Or(set.Nonce, s.config.Random())
 	}
 	edit := &Edit{Doc: set.Doc, ID: review.UniqueID(review.Set, set.Kind.String(), c.nonce), Digest: fmt.Sprintf("%q %v %q", set.Doc, set.Value.Numbers, set.Value.Text)}
 	if set.Kind == setting.Title {

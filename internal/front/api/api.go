@@ -68,8 +68,17 @@ type server struct {
 	shed          *pacer
 }
 
+// Handler is a node's API.
+type Handler interface {
+	http.Handler
+	// FinishModelCalls takes no more of them, and waits for those that are open, until ctx ends.
+	FinishModelCalls(ctx context.Context)
+}
+
+func (s *server) FinishModelCalls(ctx context.Context) { s.gateway.Finish(ctx) }
+
 // New serves a node's API. When ctx ends, so do its streams.
-func New(ctx context.Context, service *ops.Service, options Options) http.Handler {
+func New(ctx context.Context, service *ops.Service, options Options) Handler {
 	s := assemble(ctx, realNode{service.Node}, service.Table, service.Tokens, options)
 	if options.Verifier != nil {
 		go admin.RevokedHolds{Verifier: options.Verifier, Policy: service.Node.Policy(), Holds: service.Tokens}.KeepReleasing(ctx)

@@ -191,6 +191,25 @@ func (s *server) drainNode(c *call) error {
 	return c.replyNothing()
 }
 
+type formatRequest struct {
+	Format int `json:"format" jsonschema:"from then on, no build that does not read it can run"`
+}
+
+func (s *server) turnOnFormat(c *call) error {
+	var request formatRequest
+	if err := s.decode(c, &request); err != nil {
+		return err
+	}
+	if request.Format <= 0 {
+		return problem.New(problem.BadRequest, "give the format's number: GET /v1/status has it")
+	}
+	c.detail = fmt.Sprint("format ", request.Format)
+	if _, err := admin.FormatOp.Do(&c.req, request.Format); err != nil {
+		return err
+	}
+	return c.replyNothing()
+}
+
 // plain serves another package's handler.
 func plain(h http.Handler) func(*call) error {
 	return func(c *call) error {

@@ -168,6 +168,7 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	})
 	admin.RetireOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Retire(ctx, q) })
 	admin.OverrideOp.Substitute(t, func(ctx context.Context, q string) (none, error) { return none{}, n.Override(ctx, q) })
+	admin.FormatOp.Substitute(t, func(context.Context, int) (none, error) { return none{}, nil })
 	admin.DrainOp.Substitute(t, func(ctx context.Context, q bool) (none, error) { return none{}, n.Drain(ctx, q) })
 	admin.CopyDiskOp.Substitute(t, func(ctx context.Context, q io.Writer) (none, error) { return none{}, n.CopyDisk(ctx, q) })
 	admin.ChangeRuleOp.Substitute(t, func(ctx context.Context, q admin.PolicyRequest) (admin.PolicyOutcome, error) {

@@ -143,6 +143,7 @@ var endpoints = []endpoint{
 	{"GET /v1/admin/retention", "", "", "m"},
 	{"PUT /v1/admin/retention", "", `{"seconds":86400}`, "m"},
 	{"POST /v1/admin/reopen", "", `{"restores":["R"]}`, "m"},
+	{"POST /v1/admin/format", "", `{"format":12}`, "m"},
 	{"POST /v1/admin/drain", "", `{"drain":true}`, "m"},
 	{"GET /v1/admin/backup", "", "", "m"},
 	{"POST /v1/admin/restore/{doc}/edits", "", `{"id":"$ID:40","base":"v1","author":"alice","patches":[{"at":0}]}`, "m"},

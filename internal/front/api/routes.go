@@ -120,6 +120,7 @@ func (s *server) routes() []route {
 		{"POST /v1/admin/retire", toRepair, "retire", unmarked, s.aboutSite(admin.RetireOp), "retire", "Retire an absent site now", nil, siteRequest{}, nil},
 		{"POST /v1/admin/override", toRepair, "override", unmarked, s.aboutSite(admin.OverrideOp), "override", "Declare a site gone for good", nil, siteRequest{}, nil},
 		{"POST /v1/admin/drain", toAdminister, "drain", unmarked, s.drainNode, "drain", "Move this node's shards to its neighbours", nil, drainRequest{}, nil},
+		{"POST /v1/admin/format", toAdminister, "format", unmarked, s.turnOnFormat, "turnOnFormat", "Finish an upgrade: turn on a format that every node reads", nil, formatRequest{}, nil},
 		{"GET /v1/admin/retention", toAdminister, unaudited, bySite, s.retention, "retention", "Show how long history is kept", []parameter{freshParameter}, nil, retentionAnswer{}},
 		{"PUT /v1/admin/retention", toAdminister, "set_retention", unmarked, s.setRetention, "setRetention", "Change how long history is kept", fenceParameters, retentionRequest{}, retentionRequest{}},
 		{"POST /v1/admin/reopen", toAdminister, "reopen", unmarked, s.reopen, "reopen", "Let everyone in again, after a restore of the whole cluster", nil, reopenRequest{}, spreadAnswer{}},

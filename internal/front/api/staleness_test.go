@@ -19,7 +19,7 @@ var notAboutSharedFacts = []string{
 	"GET /v1/me", "GET /v1/nodes", "GET /v1/cluster", "GET /v1/status",
 	"GET /debug/pprof/", "GET /debug/pprof/profile", "GET /debug/pprof/trace",
 	"GET /healthz", "GET /readyz", "GET /metrics", "GET /openapi.json",
-	"POST /v1/admin/retire", "POST /v1/admin/override", "POST /v1/admin/drain",
+	"POST /v1/admin/retire", "POST /v1/admin/override", "POST /v1/admin/drain", "POST /v1/admin/format",
 	"POST /v1/docs/{doc}/openai/v1/chat/completions", "POST /v1/docs/{doc}/anthropic/v1/messages",
 }
 

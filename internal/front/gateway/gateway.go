@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,6 +75,10 @@ type Gateway struct {
 	transport *http.Transport
 	thoughts  thoughts
 	open      atomic.Int64 // calls
+
+	admitting  sync.Mutex
+	finishing  bool
+	unfinished sync.WaitGroup
 }
 
 // New returns a gateway whose calls end when ctx does. Open calls are counted in the given memory.
@@ -143,7 +148,10 @@ func (c *call) keepOnly(bytes int) {
 }
 
 // done gives back all of it. That waits until the call has been reported, which bounds the reports that wait too.
-func (c *call) done() { c.keepOnly(0) }
+func (c *call) done() {
+	c.keepOnly(0)
+	c.unfinished.Done()
+}
 
 // Serve makes one call. If it returns an error it has written nothing but headers, and the caller answers with Dialect.ErrorBody.
 func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
@@ -158,6 +166,10 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	}
 	if c.counted = c.memoryBytes(); !g.memory.Take(c.Owner, c.counted) {
 		return errBusy
+	}
+	if !g.admit() {
+		c.keepOnly(0)
+		return errStopping
 	}
 	c.Body = nil
 	c.BodyRead()

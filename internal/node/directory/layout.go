@@ -14,6 +14,8 @@ type Layout struct {
 	Hosts     [mesh.Sites][mesh.Shards]*Peer
 	Mine      placement.Set
 	Unclaimed [mesh.Sites]placement.Set
+	// HandedOverAt is when each of this site's shards last left a node that was running, as far as this process knows.
+	HandedOverAt [mesh.Shards]mesh.Instant
 
 	site   mesh.Site
 	digest uint64
@@ -44,9 +46,22 @@ func (d *Directory) Amend(change func(*placement.Table)) bool {
 	if table == before.Table {
 		return false
 	}
-	d.layout.Store(d.newLayout(&table))
+	after := d.newLayout(&table)
+	after.noteHandovers(before, d.env.Now())
+	d.layout.Store(after)
 	d.env.TableChanged()
 	return true
+}
+
+func (l *Layout) noteHandovers(before *Layout, now mesh.Instant) {
+	for shard := range placement.All.Each() {
+		switch old := before.Neighbour(shard); {
+		case l.Table.Host(l.site, shard) == before.Table.Host(l.site, shard):
+			l.HandedOverAt[shard] = before.HandedOverAt[shard]
+		case before.Mine.Has(shard), old != nil && old.Up(now):
+			l.HandedOverAt[shard] = now
+		}
+	}
 }
 
 // Neighbour is the other node of this site that hosts a shard, or nil.

@@ -27,11 +27,12 @@ func (a Announcement) Unwilling() bool { return a.Draining || a.Failing }
 // News is what a node says of itself in every pong.
 type News struct {
 	Announcement
-	Wall      time.Time
-	ClusterID uint64
-	HadDisk   bool // one that it set aside as damaged
-	URL       string
-	Build     string
+	Wall        time.Time
+	ClusterID   uint64
+	HadDisk     bool // one that it set aside as damaged
+	URL         string
+	Build       string
+	ReadsFormat int // the newest
 	Flags
 }
 
@@ -45,7 +46,7 @@ func (n *News) proto() *pb.News {
 	return &pb.News{
 		Leaving: uint64(n.Leaving), Learned: uint64(n.Learned), Draining: n.Draining, Failing: n.Failing,
 		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
-		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History),
+		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat),
 	}
 }
 
@@ -54,7 +55,7 @@ func newsFromProto(m *pb.News) News {
 		Announcement: Announcement{
 			Leaving: placement.Set(m.GetLeaving()), Learned: placement.Set(m.GetLearned()), Draining: m.GetDraining(), Failing: m.GetFailing(),
 		},
-		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(),
+		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(), ReadsFormat: int(m.GetReadsFormat()),
 		URL: string(m.GetUrl()), Build: string(m.GetBuild()), Flags: Flags{m.GetMemoryBytes(), time.Duration(m.GetHistoryNanoseconds())},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/probe"
+	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
@@ -96,7 +97,10 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	}
 	d.hearGossip(gossip)
 	layout := d.Layout()
-	news := News{Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, URL: d.config.Self.URL, Build: d.config.Build, Flags: d.config.Flags}
+	news := News{
+		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk,
+		URL: d.config.Self.URL, Build: d.config.Build, ReadsFormat: wire.NewestFormat, Flags: d.config.Flags,
+	}
 	d.mu.Lock()
 	pong := d.statuses.Answer(ping)
 	news.Announcement = d.announcement
@@ -173,6 +177,12 @@ func (d *Directory) HearPong(p *Peer, message []byte) {
 		return
 	}
 	d.env.Probed(p.Site, pong.Ping.Sent, p.tracker.Statuses(pong.Ping.For&layout.HostedBy(p)))
+}
+
+// IsOwnClusters reports whether a pong can be read, and is not from a node on another cluster's disk.
+func (d *Directory) IsOwnClusters(pong []byte) bool {
+	_, news, _, err := decodePong(pong)
+	return err == nil && !d.Layout().Table.Foreign(news.ClusterID)
 }
 
 // hearForeigner shuts out a node that runs on another cluster's disk.

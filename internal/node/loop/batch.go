@@ -53,7 +53,7 @@ func (h *Host) putAll(calls []*call) {
 	h.mu.Lock()
 	room, why := min(len(calls), maxQueued-h.queued), errBusy
 	if h.err != nil {
-		room, why = 0, errGone
+		room, why = 0, ErrGone
 	}
 	first := len(h.inbox) == 0 && room > 0
 	for _, c := range calls[:room] {

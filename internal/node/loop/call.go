@@ -14,9 +14,11 @@ import (
 var patience = replica.Standard.Patience + 300*time.Millisecond
 
 var (
-	errGone  = problem.New(problem.Recovering, "this site's replica is restarting or moving to another node: send the request again, to any site")
-	errBusy  = problem.New(problem.Overloaded, "too many requests are queued for this document's shard: send the request again shortly, to any site")
-	errStuck = problem.New(problem.Overloaded, "this site's replica did not answer in time: send the request again, to any site")
+	// ErrInterrupted ends a request that the replica had logged when it stopped, and ErrGone any other.
+	ErrInterrupted = problem.New(problem.Recovering, "this site's replica restarted or moved to another node, and this may still be applied: send the same request again, to any site")
+	ErrGone        = problem.New(problem.Recovering, "this site's replica is restarting or moving to another node: send the request again, to any site")
+	errBusy        = problem.New(problem.Overloaded, "too many requests are queued for this document's shard: send the request again shortly, to any site")
+	errStuck       = problem.New(problem.Overloaded, "this site's replica did not answer in time: send the request again, to any site")
 )
 
 // Answer is a replica's answer.
@@ -137,7 +139,7 @@ func Inspect[T any](ctx context.Context, h *Host, look func(*replica.Replica) T)
 	case result := <-found:
 		return result, nil
 	case <-h.done:
-		return none, errGone
+		return none, ErrGone
 	case <-time.After(patience):
 		return none, errStuck
 	case <-ctx.Done():

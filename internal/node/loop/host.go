@@ -124,7 +124,7 @@ func (h *Host) HandOff(ctx context.Context, committed mesh.Vector) ([]byte, erro
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.predecessor == nil {
-		return nil, errGone
+		return nil, ErrGone
 	}
 	return h.predecessor.HandOff(committed), nil
 }
@@ -152,7 +152,7 @@ func (h *Host) put(in input) error {
 	switch {
 	case h.err != nil:
 		h.mu.Unlock()
-		return errGone
+		return ErrGone
 	case in.call != nil && h.queued >= maxQueued, in.message != nil && noRoom:
 		h.mu.Unlock()
 		return errBusy
@@ -287,14 +287,25 @@ func (o *owner) Stopped(why error) {
 	close(h.left)
 	for _, in := range append(o.inputs, h.take(nil)...) {
 		if in.call != nil {
-			in.call.refuse(errGone)
+			in.call.refuse(ErrGone)
 		}
 	}
+	if o.replica != nil {
+		_ = catch(o.interruptLogged)
+	}
 	for _, c := range o.calls {
-		c.refuse(errGone)
+		c.refuse(ErrGone)
 	}
 	o.notify(true, nil)
 	o.inputs, o.calls = nil, nil
+}
+
+func (o *owner) interruptLogged() {
+	for _, tag := range o.replica.Logged() {
+		c := tag.(*call)
+		o.forget(c)
+		c.refuse(ErrInterrupted)
+	}
 }
 
 func (o *owner) Released() {

@@ -17,7 +17,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Converter rewrites the rows of a store of an earlier format into an empty store of this one.
@@ -87,7 +86,7 @@ func prepare(staging string, converters []Converter) (string, error) {
 		converted := filepath.Join(staging, "converted")
 		return converted, withChecked(staging, c.Format, func(old *Store) error { return convert(old, converted, c) })
 	}
-	return staging, withChecked(staging, wire.Format, func(*Store) error { return nil })
+	return staging, withChecked(staging, baseFormat, func(*Store) error { return nil })
 }
 
 func converterOf(root string, converters []Converter) (Converter, bool) {

@@ -80,7 +80,7 @@ func finishSalvage(disk vfs.FS, dir string) error {
 }
 
 func salvageInto(disk vfs.FS, dir string, parts []Part, replaceable []Replaceable) (lost []int, err error) {
-	fresh, err := openFormat(disk, stagingIn(dir), wire.Format, exit)
+	fresh, err := openFormat(disk, stagingIn(dir), baseFormat, exit)
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +92,9 @@ func salvageInto(disk vfs.FS, dir string, parts []Part, replaceable []Replaceabl
 		return nil, unreadable
 	} else {
 		old = newStore(disk, dir, "", exit) // for its files alone
+	}
+	if err := fresh.takeFormatOf(old); err != nil {
+		return nil, err
 	}
 	c := &carrier{from: old, to: fresh, batch: fresh.db.NewBatch()}
 	for i, part := range parts {
@@ -136,6 +139,9 @@ func (s *Store) CopyTo(dir string, spans []Span) error {
 	other, err := Open(dir)
 	if err != nil {
 		return err
+	}
+	if err := other.takeFormatOf(s); err != nil {
+		return errors.Join(err, other.Close())
 	}
 	c := &carrier{from: s, to: other, batch: other.db.NewBatch()}
 	for _, span := range spans {

@@ -3,7 +3,7 @@
 //
 //	DIR/store/db/      Pebble: 'k'+key -> parts, 'f'+file ID -> the key that refers to it, 'e'+number -> a link of the chain, and 'b'+ID -> a range to scrub
 //	DIR/store/files/   one file for each large value
-//	DIR/store/format-N empty: N is the [wire.Format] that wrote it
+//	DIR/store/format-N empty: N is the newest format that it may hold
 //	DIR/store/DAMAGED  left by a run that found damage
 package store
 
@@ -23,7 +23,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillmesh.dev/quillmesh/internal/kv"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // ErrClosed answers any use of a Store after Close.
@@ -66,7 +65,7 @@ func rootIn(dir string) string { return filepath.Join(dir, "store") }
 
 // open takes die, which must not return, for the failures that Pebble cannot survive.
 func open(fs vfs.FS, dir string, die func(error)) (*Store, error) {
-	return openFormat(fs, dir, wire.Format, die)
+	return openFormat(fs, dir, baseFormat, die)
 }
 
 // openFormat can open the stores of earlier formats too, since only their rows differ.

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
@@ -63,6 +64,7 @@ func (o *Ops) settingHere(ctx context.Context, q SettingQuery) (Setting, error) 
 
 // ChangeSetting returns once the change is as durable as an edit, and a budget binds every site. The limit never falls below what is spent or held.
 func (o *Ops) ChangeSetting(ctx context.Context, change SettingChange) (Setting, error) {
+	change.Nonce = rand.Uint64()
 	for bare := len(change.IfMatch) == 0; ; {
 		if bare {
 			if err := o.implyVersion(ctx, &change.Fence, change.Doc, change.Kind); err != nil {

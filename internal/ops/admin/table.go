@@ -18,6 +18,7 @@ var (
 	RetireOp   = dispatch.Declare(dispatch.Repairs, dispatch.NoAnswer((*node.Node).Retire))
 	OverrideOp = dispatch.Declare(dispatch.Repairs, dispatch.NoAnswer((*node.Node).Override))
 	DrainOp    = dispatch.Declare(dispatch.Repairs, dispatch.NoAnswer((*node.Node).Drain))
+	FormatOp   = dispatch.Declare(dispatch.Changes, dispatch.NoAnswer((*node.Node).TurnOnFormat))
 	CopyDiskOp = dispatch.Declare(dispatch.Reads, dispatch.NoAnswer((*node.Node).CopyDisk)).InOwnTime()
 )
 

@@ -54,11 +54,17 @@ type Ack struct {
 	ToCheck   int  // what it added to that list
 }
 
+// MarkFirst is for node.Repeatable.
+func (a *Ack) MarkFirst() { a.Duplicate = false }
+
 // Created answers Create.
 type Created struct {
 	Version string
 	New     bool
 }
+
+// MarkFirst is for node.Repeatable.
+func (c *Created) MarkFirst() { c.New = true }
 
 // Create makes an empty document, unless it exists. It counts against the context's owner.
 func (o *Ops) Create(ctx context.Context, doc string) (Created, error) {

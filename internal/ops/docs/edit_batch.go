@@ -8,6 +8,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -44,8 +46,30 @@ func (o *Ops) Edits(ctx context.Context, edits []Edit) ([]Outcome, error) {
 	return outcomes, nil
 }
 
-// editShard makes the edits with the given indexes, and fills in their outcomes.
+// editShard makes the edits with the given indexes, and fills in their outcomes. Those that meet a handoff follow their shard.
 func (o *Ops) editShard(ctx context.Context, shard mesh.Shard, indexes []int, edits []Edit, outcomes []Outcome) {
+	var pursuit node.Pursuit
+	var interrupted []int
+	for again := true; again; {
+		o.sendToShard(ctx, shard, indexes, edits, outcomes)
+		var moved []int
+		for _, i := range indexes {
+			if err := outcomes[i].Err; node.Interrupted(err) {
+				moved, interrupted = append(moved, i), append(interrupted, i)
+			} else if node.Left(err) {
+				moved = append(moved, i)
+			}
+		}
+		indexes, again = moved, moved != nil && pursuit.Again(ctx, o.node, placement.Set(0).With(shard))
+	}
+	for _, i := range interrupted {
+		if outcomes[i].Ack.MarkFirst(); outcomes[i].Err != nil {
+			outcomes[i].Err = loop.ErrInterrupted
+		}
+	}
+}
+
+func (o *Ops) sendToShard(ctx context.Context, shard mesh.Shard, indexes []int, edits []Edit, outcomes []Outcome) {
 	question := shardEdits{shard: shard, edits: make([]*Edit, len(indexes))}
 	for k, i := range indexes {
 		question.edits[k] = &edits[i]
@@ -76,7 +100,7 @@ type (
 )
 
 func (o *Ops) editsHere(ctx context.Context, q shardEdits) (shardOutcomes, error) {
-	h, err := o.node.Host(q.shard)
+	h, err := o.node.AwaitHost(q.shard)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,9 @@ type Proposed struct {
 	Current *Wording // of one that is outdated, if its base is still usable
 }
 
+// MarkFirst is for node.Repeatable.
+func (p *Proposed) MarkFirst() { p.Ack.MarkFirst() }
+
 // Wording is what now stands in the place of a suggestion's words.
 type Wording struct {
 	From int    `json:"from"`

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/peer"
+	"quillmesh.dev/quillmesh/internal/problem"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// A newer format is turned on by three rules, which internal/check/model/formats models:
+//
+//  1. The first node turns it on at an operator's command, once every node has answered that it reads it.
+//  2. A node stamps its store with a format before it writes or sends anything in it.
+//  3. Every message is labelled with its sender's format. The receiver turns that on before it reads the message, or stops if it cannot.
+
+// formatGate is one node's part in that.
+type formatGate struct {
+	turning  sync.Mutex
+	proposed atomic.Int64 // the format that this process was last asked about
+}
+
+// FormatStatus says where an upgrade stands.
+type FormatStatus struct {
+	On     int `json:"on"`     // the format that this node writes
+	Newest int `json:"newest"` // the newest that any node is known to read
+	// HeldBy says of each node that keeps Newest from being turned on, why it does.
+	HeldBy []string `json:"held_by,omitempty"`
+}
+
+// formatAnswer is a node's answer to a roll call.
+type formatAnswer struct {
+	Reads int
+	Knows []string // the other nodes, since their lists may differ
+}
+
+// TurnOnFormat has the whole cluster write a format from now on. It returns once every node has that on its disk.
+func (n *Node) TurnOnFormat(ctx context.Context, format int) error {
+	if on := wire.FormatOn(); format < on {
+		return problem.New(problem.BadRequest, "format %d is on, and a cluster cannot go back to %d", on, format)
+	}
+	if heldBy := n.askAboutFormat(ctx, format); len(heldBy) > 0 && format > wire.FormatOn() {
+		return problem.New(problem.BadRequest, "format %d stays off until every node is running, and reads it: %s", format, strings.Join(heldBy, "; "))
+	}
+	if !n.turnOn(format) {
+		return problem.New(problem.Recovering, "this node could not save format %d, and is stopping: send the same request to another", format)
+	}
+	// The question now has the new label, so whoever answers has turned the format on.
+	if silent := n.askAboutFormat(ctx, format); len(silent) > 0 {
+		return problem.New(problem.CutOff, "format %d is on at this node, and will be at each other that hears from it, but %s: send the same request again",
+			format, strings.Join(silent, "; "))
+	}
+	return nil
+}
+
+// askAboutFormat calls the roll, and returns the reasons not to turn a format on.
+func (n *Node) askAboutFormat(ctx context.Context, format int) []string {
+	nodes := append([]*directory.Peer{nil}, n.directory.Peers()...)
+	answers := make([]formatAnswer, len(nodes))
+	var asking sync.WaitGroup
+	for i, c := range nodes {
+		asking.Go(func() { answers[i], _ = methodFormat.At(ctx, n.Runtime, c, format) }) // A silent node reads nothing.
+	}
+	asking.Wait()
+	reads := map[string]int{}
+	for _, answer := range answers {
+		for _, id := range answer.Knows {
+			reads[id] = 0
+		}
+	}
+	reads[n.config.Self.String()] = wire.NewestFormat
+	for i, c := range nodes[1:] {
+		reads[c.ID] = answers[1+i].Reads
+	}
+	return obstaclesTo(format, reads)
+}
+
+func (n *Node) formatHere(_ context.Context, format int) (formatAnswer, error) {
+	n.gate.proposed.Store(int64(format))
+	answer := formatAnswer{Reads: wire.NewestFormat}
+	for _, c := range n.directory.Peers() {
+		answer.Knows = append(answer.Knows, c.ID)
+	}
+	return answer, nil
+}
+
+// obstaclesTo takes the newest format that each node reads, or 0 for one that is away.
+func obstaclesTo(format int, reads map[string]int) (reasons []string) {
+	for id, newest := range reads {
+		if newest == 0 {
+			reasons = append(reasons, id+" is not answering")
+		} else if newest < format {
+			reasons = append(reasons, fmt.Sprintf("%s reads only up to format %d", id, newest))
+		}
+	}
+	slices.Sort(reasons)
+	return reasons
+}
+
+// admitNewer reports whether a message may be read, whose label is newer than the format that is on here.
+// A node on another cluster's disk must not change this one's format. So a label counts only if it was
+// proposed, or is on a pong, which names its cluster. Pings and pongs are the same in every format.
+func (n *Node) admitNewer(topic peer.Topic, format int, payload []byte) bool {
+	switch {
+	case topic == topicPing, topic == topicPong && !n.directory.IsOwnClusters(payload):
+		return true
+	case topic == topicPong, format == int(n.gate.proposed.Load()):
+		return n.turnOn(format)
+	}
+	return false
+}
+
+// turnOn ends the node if it fails.
+func (n *Node) turnOn(format int) (ok bool) {
+	n.gate.turning.Lock()
+	defer n.gate.turning.Unlock()
+	if format <= wire.FormatOn() {
+		return true
+	}
+	if format > wire.NewestFormat {
+		n.end(fmt.Errorf("the cluster has turned on format %d, and this build reads only up to format %d: "+
+			"install the build that the other nodes run, and start this node again on the same disk", format, wire.NewestFormat))
+		return false
+	}
+	if err := n.disk.RaiseFormat(format); err != nil {
+		n.end(fmt.Errorf("cannot record format %d on the disk: %w", format, err))
+		return false
+	}
+	wire.TurnOn(format)
+	slog.Info("turned a format on", "format", format)
+	return true
+}
+
+func describeFormat(nodes []NodeStatus) FormatStatus {
+	s, reads := FormatStatus{On: wire.FormatOn()}, map[string]int{}
+	for _, node := range nodes {
+		id := node.Site + "/" + node.Node
+		s.Newest, reads[id] = max(s.Newest, node.ReadsFormat), 0
+		if node.Up {
+			reads[id] = node.ReadsFormat
+		}
+	}
+	if s.Newest > s.On {
+		s.HeldBy = obstaclesTo(s.Newest, reads)
+	}
+	return s
+}
+
+func (s FormatStatus) String() string {
+	switch {
+	case s.Newest <= s.On:
+		return fmt.Sprintf("Format %d is on.", s.On)
+	case len(s.HeldBy) > 0:
+		return fmt.Sprintf("Format %d is on. Format %d must wait: %s.", s.On, s.Newest, strings.Join(s.HeldBy, "; "))
+	}
+	return fmt.Sprintf(`Format %d is on. Every node reads format %d: turn it on with "quillmesh finish-upgrade %[2]d".`, s.On, s.Newest)
+}

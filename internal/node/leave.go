@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/node/reconciler"
+)
+
+// Leave begins a clean stop. The node says that it is not ready, and goes on serving while it hands its shards to its neighbours.
+// Leave returns when no more can be handed over, or ctx ends. Whatever is left then is taken over as after a crash.
+func (n *Node) Leave(ctx context.Context) {
+	n.stopping.Store(true)
+	n.replicas.Drain(true)
+	began, hosted := time.Now(), n.Hosted()
+	for n.isHandingOver(hosted) && ctx.Err() == nil && n.life.Err() == nil {
+		time.Sleep(reconciler.StepEvery)
+		hosted |= n.Hosted()
+	}
+	if given := hosted &^ n.Hosted(); given != 0 {
+		slog.Info("handed shards over, before stopping", "shards", reconciler.Describe(given), "kept", n.Hosted().Len(), "after", time.Since(began).Round(time.Millisecond))
+	}
+}
+
+// isHandingOver reports whether any of some shards can still move from this node, or has moved and may need it for its handoff state.
+func (n *Node) isHandingOver(shards placement.Set) bool {
+	layout, now, wanted := n.directory.Layout(), n.clock.Now(), n.replicas.HasWillingNeighbour()
+	for shard := range shards.Each() {
+		if layout.Mine.Has(shard) {
+			if wanted && layout.SoundAtOtherSites(shard, now) {
+				return true
+			}
+		} else if report, _ := layout.Neighbour(shard).Report(shard, now); !report.Sound || report.Asked < layout.HandedOverAt[shard] {
+			if n.handingOff(placement.Set(0).With(shard)) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,121 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/loop"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// While one running node hands a shard to another, nobody at their site answers for it, for the length of one view change.
+// Requests are not refused for that. One that the old host turns away follows the shard, and the new host holds it until it serves.
+
+const (
+	// handoffWithin leaves a request that was held in vain the time to be answered at another site.
+	handoffWithin = 2 * time.Second
+	handoffCheck  = 5 * time.Millisecond
+)
+
+// handingOff reports whether any of some shards has been handed over so lately that it is worth waiting for.
+func (n *Runtime) handingOff(shards placement.Set) bool {
+	layout, now := n.directory.Layout(), n.clock.Now()
+	for shard := range shards.Each() {
+		if at := layout.HandedOverAt[shard]; at != 0 && now.Sub(at) < handoffWithin {
+			return true
+		}
+	}
+	return false
+}
+
+// AwaitHost is Host, but waits for a replica that has just been handed to this node to begin serving.
+func (n *Runtime) AwaitHost(shard mesh.Shard) (*loop.Host, error) {
+	for {
+		h, err := n.Host(shard)
+		if err == nil && h.Condition().Serving || !n.Hosted().Has(shard) || !n.handingOff(placement.Set(0).With(shard)) {
+			return h, err
+		}
+		time.Sleep(handoffCheck)
+	}
+}
+
+// Pursuit takes one request after its shard. The zero value is ready for use.
+type Pursuit struct {
+	since mesh.Instant
+}
+
+// Again reports whether to send a request once more, to the hosts that its shards have by then. From the second time on, it pauses first.
+func (p *Pursuit) Again(ctx context.Context, n *Runtime, shards placement.Set) bool {
+	now := n.clock.Now()
+	if p.since == 0 {
+		p.since = now
+		return true
+	}
+	// A neighbour's refusal can outrun its news of the handoff.
+	mayBeNews := shards&^n.Hosted() != 0 && now.Sub(p.since) < directory.ProbeEvery
+	if Ended(ctx) != nil || now.Sub(p.since) > handoffWithin || !mayBeNews && !n.handingOff(shards) {
+		return false
+	}
+	time.Sleep(max(handoffCheck, now.Sub(p.since)/2))
+	return true
+}
+
+// Left reports whether an error says that a replica has left the node which was asked, before it logged anything for the request.
+func Left(err error) bool { return isCopyOf(err, ErrNotHosted) || isCopyOf(err, loop.ErrGone) }
+
+// Interrupted reports whether an error says that a replica has stopped with the request in its log, so that its successor may yet apply that.
+// If the request is then sent again, it is no duplicate to its client, and no refusal can promise that nothing was done.
+func Interrupted(err error) bool { return isCopyOf(err, loop.ErrInterrupted) }
+
+// isCopyOf also knows an error that has come from another node.
+func isCopyOf(err error, known *problem.Error) bool {
+	p, ok := err.(*problem.Error)
+	return ok && *p == *known
+}
+
+type loggedKey struct{}
+
+// inSteps has a function count as interrupted if its replica leaves after any of its steps has been logged.
+func inSteps[P, Q, A any](run func(P, context.Context, Q) (A, error)) func(P, context.Context, Q) (A, error) {
+	return func(part P, ctx context.Context, question Q) (A, error) {
+		var logged atomic.Bool
+		answer, err := run(part, context.WithValue(ctx, loggedKey{}, &logged), question)
+		if logged.Load() {
+			noteLogged(ctx) // It may itself be a step.
+			if Left(err) {
+				err = loop.ErrInterrupted
+			}
+		}
+		return answer, err
+	}
+}
+
+func noteLogged(ctx context.Context) {
+	if logged, ok := ctx.Value(loggedKey{}).(*atomic.Bool); ok {
+		logged.Store(true)
+	}
+}
+
+// Repeatable is an answer that says whether its request had been made before.
+type Repeatable interface{ MarkFirst() }
+
+// pursue follows a shard with a question that its last host turned away, or left unanswered.
+func (m Method[Q, A]) pursue(ctx context.Context, n *Runtime, shard mesh.Shard, question Q, err error) (answer A, _ error) {
+	var p Pursuit
+	interrupted := false
+	for (Left(err) || Interrupted(err)) && p.Again(ctx, n, placement.Set(0).With(shard)) {
+		interrupted = interrupted || Interrupted(err)
+		answer, err = m.At(ctx, n, n.Neighbour(shard), question)
+	}
+	if interrupted && err != nil {
+		return answer, loop.ErrInterrupted
+	}
+	if repeated, ok := any(&answer).(Repeatable); ok && interrupted {
+		repeated.MarkFirst()
+	}
+	return answer, err
+}
