@@ -10,11 +10,9 @@ The contract gives no order to inserts at one place, but the reviewer had been s
 A suggestion is accepted on its author's base, where the two inserts have the same neighbours. Their edits' keys, which are hashes, broke the tie.
 
 ## Fix
-If the suggestion's margins show words just before it, the deciding site sets the top 16 bits of the acceptance's key (`review/order.go`). If they show words just behind what it appends to its quote, it clears them.
-The key is in the log, so the merge, its conflicts and the formats are unchanged. Whatever recognises an acceptance by its key tries each. [accept-order-2](accept-order-2.md) refined those keys.
-
-One key cannot go both behind some typed words and ahead of others. So an edit may list the patches that are ordered by its key's complement (`text.Edit.Ahead`). That takes one spare bit in a segment and in an image, and nothing in any other edit.
-The engine's random histories give a fifth of their patches that bit.
+If the suggestion's margins show words just before it, its acceptance says that the patch goes behind (`text.PatchSide`, `review/order.go`). If they show words just behind what it appends to its quote, that goes ahead.
+The merge orders siblings by that side first, and then by key. That takes two spare bits in a segment and in an image. No older entry has either, so those merge as they did.
+Keys still order two acceptances that take one side: see [accept-order-2](accept-order-2.md). The engine's random histories give each bit to a fifth of their patches.
 
 ## Tests
 `TestAnAcceptedSuggestionLandsWhereItWasListed` compares 5,000 random cases with what the list promised. `TestAnAcceptedSuggestionFollowsWhatWasTypedJustBeforeIt` runs on real nodes, with a retry and a catch-up.
@@ -25,10 +23,11 @@ Such an acceptance has 48 bits of hash, and its dedup record 16. Those tell it f
 
 ## What is left
 - Two patches at one offset are one insert, since the merge rule names an origin by its edit. If words are typed between two quotations that both write where they meet, the suggestion is outdated.
-- About once in 65,000 times, the typed words' own key has the furthest top bits already, and the hashes decide.
 - A suggestion of format 8 has no margins to show the typing.
 
 ## Options that lost
+The first fix only set or cleared the top 16 bits of the acceptance's key. About once in 65,000 times the typed words' own key had those bits already (`TestNoKeyOfTypedWordsGetsPastAnAcceptance`).
+Keeping other edits' keys out of that range would have changed the key of a retry across an upgrade. A list of offsets for each side added 65 bytes to what every edit allocates.
 A suggestion that had to go both ways was at first accepted on the newest text, if a search showed that it had no rival. That left the wrong order wherever it had one.
 A whole key for each patch would add eight bytes to every insert in the window. Always accepting on the newest text gives the right order, but hides whoever else has been there: see [known-2](known-2.md) and [documents-new-5](documents-new-5.md).
 Putting the new words behind the deleted ones makes two patches of one, so a conflict could list the deletion without them.

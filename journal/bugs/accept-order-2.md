@@ -9,7 +9,7 @@ The list then shows "1. I pay $45 now", but accepting the first gave "1. I pay 4
 Each suggestion has words just before it, so both acceptances got a key with the top 16 bits set (`review/order.go`). The rest of their hashes broke the tie.
 
 ## Fix
-The top 16 bits now have one of their 32 highest or lowest values. The deciding site reads the keys of the words that lie at that place (`UnseenKeys` in `text/surroundings.go`), and takes the first value that passes them all.
+The top 16 bits now have one of their 32 highest values. The deciding site reads the keys of the acceptances that took the same side at that place (`UnseenAt` in `text/surroundings.go`), and takes the first value that passes them all.
 Whatever recognises an acceptance by its key tries all 65, which include those of earlier builds. The merge is unchanged, so old logs give the same text.
 
 ## Tests
@@ -17,4 +17,4 @@ In `review`: `TestAnAcceptanceFollowsTheWordsOfAnEarlierOne`, and `TestSuggestio
 
 ## Cost
 An acceptance that has new words beside it reads the leaves there once more.
-The values run out, and the hashes decide again, beside an acceptance that an earlier build gave the furthest key, or after a chain of 32 that each had to pass the one before.
+The values run out after a chain of 32 that each had to pass the one before. The next is then outdated, rather than put on the wrong side.

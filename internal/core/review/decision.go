@@ -187,7 +187,9 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	case hasBase && !old.changedIn(d): // Words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
 		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
-		decision.Order, decision.Ahead = s.order(d)
+		if !s.takeSides(d, &decision) {
+			return s.outdate().answering(r, t.at)
+		}
 		return decision
 	case hasBase, t.isTouched(s):
 		return s.outdate().answering(r, t.at)

@@ -152,10 +152,7 @@ func (t Text) needsCheckingAgain(d *text.Doc, s *Suggestion, checkedAt mesh.Vect
 	}
 	then.placeMargins(checked)
 	length := d.Len(checkedAt)
-	hasNewInsert := func(at int) bool { // even one that has been deleted again
-		least, greatest := d.UnseenKeys(checkedAt, at)
-		return least <= greatest
-	}
+	hasNewInsert := func(at int) bool { return d.UnseenAt(checkedAt, at).Any } // even one that has been deleted again
 	for i, g := range checked.Guards {
 		was, now := checked.reachOf(i), s.Guards[i]
 		hasNewEnd := was.From == 0 && now.From > g.From || was.To == length && t.length(t.at)-now.To > length-g.To

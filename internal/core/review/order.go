@@ -1,17 +1,16 @@
 package review
 
 import (
-	"math"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // A suggestion is accepted on its author's base, so its words tie with any that have since been typed at the same place, and the edits' keys break the tie.
-// But the reviewer was shown it on one side of those. So its acceptance gets a key that is higher or lower than all of theirs.
+// But the reviewer was shown it on one side of those. So its acceptance says which side it takes, and its key passes those of any others that took it.
 
-// Order says where an acceptance's words go among others that were inserted at the same place: behind them if it is above 0, and ahead if it is below.
-// Of two acceptances that go the same way, the one whose Order is further from 0 goes further.
+// Order shapes the key of an acceptance that takes sides. Of two that go the same way, the one with the greater Order goes further.
+// Only releases before 0.3 gave one below 0.
 type Order int8
 
 // FurthestOrder bounds an Order either way, for whoever must recognise an acceptance by its key.
@@ -29,33 +28,29 @@ func (o Order) Key(hash uint64) uint64 {
 	return hash
 }
 
-// order is for a suggestion whose margins have been placed. If some of its words must go behind others, and some ahead, it also gives the offsets of the latter.
+// takeSides is for the acceptance, on its base, of a suggestion whose margins have been placed. It fails if it would have to pass the FurthestOrder.
 // A replacement's words go before those that it deletes, so only a pure insert ties at a guard's end.
-func (s *Suggestion) order(d *text.Doc) (order Order, aheadAt []int) {
+func (s *Suggestion) takeSides(d *text.Doc, acceptance *Decision) (ok bool) {
 	if s.Mode != Suggest {
-		return 0, nil
+		return true
 	}
-	var behind, ahead Order
+	pass := func(key uint64) {
+		for acceptance.Order <= FurthestOrder && acceptance.Order.Key(0) <= key {
+			acceptance.Order++
+		}
+	}
 	for i := range len(s.margins) / 2 {
 		g := s.Guards[i]
-		if g.changesStart() && s.margins[2*i].At < g.From {
-			_, greatest := d.UnseenKeys(s.Base, g.atBase)
-			for behind = max(behind, 1); behind < FurthestOrder && behind.Key(0) <= greatest; {
-				behind++
-			}
+		if g.changesStart() && g.Patches[0].Insert != "" && s.margins[2*i].At < g.From {
+			acceptance.Sides = append(acceptance.Sides, text.PatchSide{At: g.atBase, Behind: true})
+			pass(d.UnseenAt(s.Base, g.atBase).Behind)
 		}
 		if g.appends() && g.To < s.margins[2*i+1].At {
-			least, _ := d.UnseenKeys(s.Base, g.endAtBase())
-			for ahead = min(ahead, -1); ahead > -FurthestOrder && ahead.Key(math.MaxUint64) >= least; {
-				ahead--
-			}
-			aheadAt = append(aheadAt, g.endAtBase())
+			acceptance.Sides = append(acceptance.Sides, text.PatchSide{At: g.endAtBase()})
+			pass(d.UnseenAt(s.Base, g.endAtBase()).Ahead)
 		}
 	}
-	if behind == 0 {
-		return ahead, nil
-	}
-	return max(behind, -ahead), aheadAt // The complement of an Order's key is one of the opposite Order.
+	return acceptance.Order <= FurthestOrder
 }
 
 func (g Guard) endAtBase() int { return g.atBase + utf8.RuneCountInString(g.Words) }

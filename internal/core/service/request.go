@@ -40,7 +40,7 @@ type Edit struct {
 	Pins    []text.Pin
 	Unpins  []text.Unpin
 	Settles *text.Settlement
-	Ahead   []int // only a decision has any
+	Sides   []text.PatchSide // only a decision has any
 	Values  *text.Values
 	Before  string
 	// IsPlanned says that the edit states its whole result. Otherwise its patches are plain, and the rule for those gives it its Values and Before.
@@ -63,12 +63,12 @@ func (edit *Edit) asks() bool {
 
 func (edit *Edit) setBody(body *text.Edit) {
 	edit.Patches, edit.Pins, edit.Unpins, edit.Settles = body.Patches, body.Pins, body.Unpins, body.Settles
-	edit.Values, edit.Before, edit.Ahead = body.Values, body.Before, body.Ahead
+	edit.Values, edit.Before, edit.Sides = body.Values, body.Before, body.Sides
 }
 
 // body is what the edit changes.
 func (edit *Edit) body() *text.Edit {
-	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles, Values: edit.Values, Before: edit.Before, Ahead: edit.Ahead}
+	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles, Values: edit.Values, Before: edit.Before, Sides: edit.Sides}
 }
 
 // Read asks for a Reading of a document. A watcher that starts at a version sets Since.

@@ -114,7 +114,11 @@ func (m *merge) patch(p Patch) {
 		if p.At > 0 {
 			c, left = m.cutAfter(p.At - 1)
 		}
-		m.insert(&c, left, p.Insert, m.edit.Ahead != nil && m.edit.goesAhead(p.At))
+		var side uint16
+		if m.edit.Sides != nil {
+			side = m.edit.sideAt(p.At)
+		}
+		m.insert(&c, left, p.Insert, side)
 	} else if p.Delete > 0 {
 		c = m.cutBefore(p.At)
 	}
@@ -149,8 +153,8 @@ func (m *merge) cut(c *cursor, k int) *leaf {
 }
 
 // insert places text after the segment left, which ends at c. It leaves c after the text.
-func (m *merge) insert(c *cursor, left insertion, text string, goesAhead bool) {
-	g := m.gapAfter(*c, left, orderOf(m.edit.Key, goesAhead))
+func (m *merge) insert(c *cursor, left insertion, text string, side uint16) {
+	g := m.gapAfter(*c, left, orderOf(m.edit.Key, side))
 	var found bool
 	if *c, found = g.position(); found && m.partial != nil {
 		m.partial.abandoned = true
@@ -159,7 +163,7 @@ func (m *merge) insert(c *cursor, left insertion, text string, goesAhead bool) {
 		m.addCopy(*c, &g.end)
 		return
 	}
-	in := insertion{m.dot, head | uint16(bit(goesAhead))*ahead}
+	in := insertion{m.dot, head | side}
 	if g.glued() {
 		in.bits |= glued
 	}

@@ -265,6 +265,9 @@ func (dec *leafDecoder) segment() {
 	if flags&flagAhead != 0 {
 		s.bits |= ahead
 	}
+	if flags&flagBehind != 0 {
+		s.bits |= behind
+	}
 	source := &dec.live
 	if flags&flagDeleted != 0 {
 		s.del, source = dec.refer(dec.deletion(colDel+both)), &dec.deleted

@@ -9,6 +9,13 @@ type Patch struct {
 	Insert string `json:"insert,omitempty"`
 }
 
+// PatchSide puts the insert of the patch at an offset ahead of all concurrent ones that take no side, or behind them, whatever their keys.
+// Of two that go the same way, the one with the greater key goes further.
+type PatchSide struct {
+	At     int
+	Behind bool
+}
+
 // Author is who wrote an edit.
 type Author struct {
 	Name  string
@@ -33,9 +40,8 @@ type Edit struct {
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
 	// The document may keep a long Insert, rather than copy it.
 	Patches []Patch
-	// Ahead lists, in order, the offsets of the patches whose inserts are ordered by the complement of Key.
-	// So one edit's words can go behind concurrent ones at one place, and ahead of them at another.
-	Ahead []int
+	// Sides are in the order of their offsets.
+	Sides []PatchSide
 	// Pins are added, and Unpins removed, together with the patches. Neither need be sorted.
 	Pins   []Pin
 	Unpins []Unpin

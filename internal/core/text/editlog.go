@@ -51,7 +51,7 @@ const (
 
 func writeExtras(w *wire.Writer, e *Edit) {
 	w.Text(e.ID)
-	WriteOptional(w, &Edit{Settles: e.Settles, Values: e.Values, Ahead: e.Ahead})
+	WriteOptional(w, &Edit{Settles: e.Settles, Values: e.Values, Sides: e.Sides})
 	w.Count(len(e.Pins))
 	numbers := map[string]int{}
 	for _, p := range e.Pins {

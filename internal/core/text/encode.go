@@ -71,6 +71,7 @@ const (
 	flagGlued
 	flagRedeleted
 	flagAhead
+	flagBehind
 	flagLimit
 )
 
@@ -299,7 +300,7 @@ func (f *Frozen) encodeLeaves(d *columnWriter, leaves []*leaf) []byte {
 
 func flagsOf(s *segment) int {
 	return bit(s.is(head))*flagHead | bit(s.del != refNever)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted |
-		bit(s.is(ahead))*flagAhead
+		bit(s.is(ahead))*flagAhead | bit(s.is(behind))*flagBehind
 }
 
 func rightColumn(flags int, left dot) int {

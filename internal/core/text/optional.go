@@ -7,18 +7,18 @@ const (
 	withSettlement = 1 << iota
 	withValues
 	withBefore
-	withAhead
+	withSides
 	allOptional = 1<<iota - 1
 )
 
-// HasOptional reports whether an edit settles a conflict, or has Values, Before or Ahead.
+// HasOptional reports whether an edit settles a conflict, or has Values, Before or Sides.
 func (e *Edit) HasOptional() bool {
-	return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" || len(e.Ahead) > 0
+	return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" || len(e.Sides) > 0
 }
 
-// WriteOptional encodes an edit's Settles, Values, Before and Ahead.
+// WriteOptional encodes an edit's Settles, Values, Before and Sides.
 func WriteOptional(w *wire.Writer, e *Edit) {
-	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore | bit(len(e.Ahead) > 0)*withAhead)
+	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore | bit(len(e.Sides) > 0)*withSides)
 	if s := e.Settles; s != nil {
 		w.Fixed64(uint64(s.ID))
 		w.Count(s.From)
@@ -30,10 +30,11 @@ func WriteOptional(w *wire.Writer, e *Edit) {
 	if e.Before != "" {
 		w.Text(e.Before)
 	}
-	if len(e.Ahead) > 0 {
-		w.Count(len(e.Ahead))
-		for _, at := range e.Ahead {
-			w.Count(at)
+	if len(e.Sides) > 0 {
+		w.Count(len(e.Sides))
+		for _, side := range e.Sides {
+			w.Count(side.At)
+			w.Bool(side.Behind)
 		}
 	}
 }
@@ -50,9 +51,9 @@ func ReadOptional(r *wire.Reader, e *Edit) {
 	if flags&withBefore != 0 {
 		e.Before = r.Text()
 	}
-	if flags&withAhead != 0 {
+	if flags&withSides != 0 {
 		for range r.Count() {
-			e.Ahead = append(e.Ahead, int(r.Below(1<<40)))
+			e.Sides = append(e.Sides, PatchSide{int(r.Below(1 << 40)), r.Bool()})
 		}
 	}
 }

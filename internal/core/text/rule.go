@@ -1,6 +1,6 @@
 package text
 
-import "slices"
+import "sort"
 
 // gap is what lies between two neighbours of an edit's base text: segments that
 // its author had not seen. The merge rule finds the new insert's position there.
@@ -10,7 +10,7 @@ import "slices"
 // deleted or not. Within a gap, the dot of an origin's edit is enough to identify it.
 type gap struct {
 	*merge
-	order          uint64 // of the new insert among its siblings
+	order          order // of the new insert among its siblings
 	start, end     cursor
 	right          insertion
 	swept, unswept [2]dot       // what the leaves on each side of the sweep call left and right
@@ -18,7 +18,7 @@ type gap struct {
 }
 
 // gapAfter returns the gap after the segment left, which ends at c.
-func (m *merge) gapAfter(c cursor, left insertion, order uint64) gap {
+func (m *merge) gapAfter(c cursor, left insertion, order order) gap {
 	g := gap{merge: m, order: order, start: c, end: c}
 	g.right = m.nextInserted(&g.end, &m.base)
 	target, done := versionSetOf(m.sweep.target), versionSetOf(m.sweep.done)
@@ -97,20 +97,43 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 
 // byKey orders inserts that have the same origins.
 func (g *gap) byKey(l *leaf, sibling *segment) verdict {
-	switch order := orderOf(g.record(l.dots[sibling.ins]).key(), sibling.is(ahead)); {
-	case order < g.order:
+	switch order := orderOf(g.record(l.dots[sibling.ins]).key(), sibling.bits); {
+	case order.isBefore(g.order):
 		return precedes
-	case order > g.order:
+	case order != g.order:
 		return succeeds
 	}
 	return same
 }
 
-func orderOf(key uint64, goesAhead bool) uint64 { return key ^ -uint64(bit(goesAhead)) }
+// An order places an insert among those that have the same origins.
+type order struct {
+	side int // -1 for ahead, and 1 for behind
+	key  uint64
+}
 
-func (e *Edit) goesAhead(at int) bool {
-	_, found := slices.BinarySearch(e.Ahead, at)
-	return found
+// orderOf is given the bits of the insert's head.
+func orderOf(key uint64, bits uint16) order {
+	if bits&ahead != 0 {
+		return order{-1, ^key}
+	}
+	return order{bit(bits&behind != 0), key}
+}
+
+func (o order) isBefore(other order) bool {
+	return o.side < other.side || o.side == other.side && o.key < other.key
+}
+
+// sideAt gives ahead, behind or 0 for the patch at an offset.
+func (e *Edit) sideAt(at int) uint16 {
+	i := sort.Search(len(e.Sides), func(i int) bool { return e.Sides[i].At >= at })
+	switch {
+	case i == len(e.Sides) || e.Sides[i].At != at:
+		return 0
+	case e.Sides[i].Behind:
+		return behind
+	}
+	return ahead
 }
 
 // origins names the new insert's origins as the heads of one leaf would.

@@ -1,23 +1,25 @@
 package text
 
-import (
-	"math"
+import "quillmesh.dev/quillmesh/internal/mesh"
 
-	"quillmesh.dev/quillmesh/internal/mesh"
-)
+// Unseen describes the inserts, deleted or not, which a base lacks at one of its offsets.
+type Unseen struct {
+	Any bool
+	// Ahead and Behind are the greatest keys of those that went that way, or 0: see PatchSide.
+	Ahead, Behind uint64
+}
 
-// UnseenKeys gives the least and the greatest key that order the inserts, deleted or not, which a base lacks at one of its offsets.
-// An insert there goes before them all if its key is less, and behind them all if it is greater. If there are none, least > greatest.
-func (d *Doc) UnseenKeys(base mesh.Vector, at int) (least, greatest uint64) {
+// UnseenAt reads only the leaves at that offset.
+func (d *Doc) UnseenAt(base mesh.Vector, at int) (unseen Unseen) {
 	d.use(base)
-	v, least := versionSetOf(base), math.MaxUint64
+	v := versionSetOf(base)
 	var c cursor
 	if at > 0 {
 		var rest int
 		c, rest = d.locate(&v, at-1)
 		l := d.leafAt(c.address)
 		if rest+1 < l.segments[c.segment].length() {
-			return least, greatest
+			return unseen
 		}
 		c.step(l)
 	}
@@ -25,13 +27,17 @@ func (d *Doc) UnseenKeys(base mesh.Vector, at int) (least, greatest uint64) {
 		for l := d.leafAt(c.address); c.segment < len(l.segments); c.step(l) {
 			s := &l.segments[c.segment]
 			if d.lengthAt(&v, l.dots, s, l.data[c.offset:]) > 0 {
-				return least, greatest
+				return unseen
 			}
 			if s.is(head) && !d.inserted(&v, l.dots.insertion(s)) {
-				order := orderOf(d.record(l.dots[s.ins]).key(), s.is(ahead))
-				least, greatest = min(least, order), max(greatest, order)
+				unseen.Any = true
+				if key := d.record(l.dots[s.ins]).key(); s.is(ahead) {
+					unseen.Ahead = max(unseen.Ahead, key)
+				} else if s.is(behind) {
+					unseen.Behind = max(unseen.Behind, key)
+				}
 			}
 		}
 	}
-	return least, greatest
+	return unseen
 }

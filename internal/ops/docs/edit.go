@@ -34,7 +34,7 @@ type Edit struct {
 	Pins         []text.Pin
 	Unpins       []text.Unpin
 	Settles      *text.Settlement
-	Ahead        []int
+	Sides        []text.PatchSide
 	Values       *text.Values
 	Before       string
 	IsPlanned    bool     // see service.Edit
