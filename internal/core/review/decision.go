@@ -118,7 +118,7 @@ func (t Text) decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool)
 			s.MarkAuthor()
 		}
 	}
-	hasReturned := len(named) == 1 && t.hasReturned(named[0])
+	hasReturned := len(named) == 1 && (t.hasReturned(named[0]) || named[0].isChangedBack(d, usable))
 	if hasReturned && named[0].hasMargins { // The history is of other characters, so only the text can say what lies beside it.
 		asked.checkedAt = mesh.Vector{}
 	}
@@ -135,7 +135,7 @@ func (t Text) decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool)
 		hasReturned && !named[0].Outdated && !r.Span.holds(named[0].Span()): // Requests wait for each other by their spans, and its words have left this one's.
 		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	}
-	named[0].CheckedAt = asked.checkedAt
+	named[0].CheckedAt, named[0].isWrittenAgain = asked.checkedAt, hasReturned
 	decision := t.acceptIfUnchanged(d, r, named[0], usable)
 	if decision.Verdict == Accepted {
 		decision.Asked, decision.Reviewer = true, reviewer.Name
@@ -182,9 +182,9 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	if s.Outdated || r.Barred {
 		return s.outdate().answering(r, t.at)
 	}
-	hasBase, old := s.hasBase() && usable(s.Base) && (s.Mode != Suggest || !t.hasReturned(s)), s.atBase()
+	hasBase, old := s.hasBase() && usable(s.Base) && (s.Mode != Suggest || !s.isWrittenAgain), s.atBase()
 	switch {
-	case hasBase && !old.changedIn(d): // Words that were changed and changed back count as changed.
+	case hasBase && !old.changedIn(d): // Unless a person accepts them, words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
 		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
 		if !s.takeSides(d, &decision) {
@@ -220,6 +220,11 @@ func OutdatedEarly(decision *text.Edit) *Suggestion {
 		return nil
 	}
 	return decodeSuggestion(text.PlacedPin{Pin: decision.Pins[0]}).atBase()
+}
+
+// isChangedBack reports whether a suggestion's words read as its author saw them, though some are other characters.
+func (s *Suggestion) isChangedBack(d *text.Doc, usable func(base mesh.Vector) bool) bool {
+	return s.Mode == Suggest && !s.Outdated && s.hasMargins && s.hasBase() && usable(s.Base) && s.atBase().changedIn(d)
 }
 
 // changedIn is for a suggestion as its author placed it.

@@ -201,6 +201,16 @@ func (t Text) hasReturned(s *Suggestion) bool {
 	return t.standIns != nil && t.standIns.hasAny(s.unpins())
 }
 
+// hasReturnedAmongOthers reports whether such a suggestion lacks a neighbour that its author saw. Its acceptance could list no conflict with what is there instead.
+func (t Text) hasReturnedAmongOthers(s *Suggestion) bool {
+	if t.standIns == nil || s.Mode != Suggest || !s.hasBase() || !t.hasReturned(s.atBase()) {
+		return false
+	}
+	placed := *s
+	t.placeMargins(&placed)
+	return slices.ContainsFunc(t.gapsOf(&placed), func(g gap) bool { return g.From != g.To || g.lostNeighbour })
+}
+
 // unpinStored has a decision on this text remove its pins where they really lie. With them go their stand-ins, and any that a race has left over.
 func (t Text) unpinStored(decision Decision) Decision {
 	if decision.Base != t.at || !t.standIns.hasAny(decision.Unpins) {

@@ -53,6 +53,9 @@ func TestASuggestionIsPendingJustWhereItsOwnCharactersAre(t *testing.T) {
 			words, listed := s.newest().Quote(Everywhere), s.newest().Suggestions(Whole(), "")
 			first, second := strings.Index(words, "ijk"), strings.Index(words, "no")
 			isWhole := 0 <= first && first < second
+			if !strings.Contains(words, "hijkl") || !strings.Contains(words, "mnop") { // One that has returned needs its neighbours too.
+				isWhole = isWhole && len(slices.Collect(s.Pins(s.Version(), 0, Everywhere.To, text.KindsOf(standIn)))) == 0
+			}
 			if len(listed) != 1 || listed[0].Outdated == isWhole || isWhole && listed[0].Span() != (Range{first, second + 2}) {
 				t.Fatalf("seed %d: in %q, the list is %+v", seed, words, listed[0])
 			}

@@ -57,6 +57,8 @@ type Suggestion struct {
 	margins    []text.PlacedPin // once the deciding site has placed them
 	piece      int              // see rank
 
+	isWrittenAgain bool // The deciding site has found that its base lacks some of its characters.
+
 	accepted   []*Suggestion // on top of it
 	asRecorded *Guard        // before those took their words out
 	tops       []*Suggestion // that are undecided, once the deciding site has found them
@@ -301,7 +303,8 @@ func (t Text) placeInText(list []*Suggestion) {
 			t.placeOldInsertion(s)
 		}
 		if !s.isRankedInsertion() {
-			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || s.isParted() || isTangled || slices.ContainsFunc(s.Guards, t.differs)
+			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || s.isParted() || isTangled || slices.ContainsFunc(s.Guards, t.differs) ||
+				t.hasReturnedAmongOthers(s)
 			continue
 		}
 		group := s.Span()

@@ -13,8 +13,9 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 	t.Parallel()
 	const words = "ABCD EFGH\nIJKLM nopq\nRSTU\n"
 	cluster := startQuickSites(t)
-	for seed := range 24 * *histories {
+	for seed := range 36 * *histories {
 		way := []string{"undo", "paste", "revert", "restore"}[seed%4]
+		isInside := seed%36 >= 24 // The deletion lies wholly inside its words.
 		t.Run(fmt.Sprint(way, "/", seed), func(t *testing.T) {
 			t.Parallel()
 			d := &drafted{sites: cluster.of(t), T: t, Rand: rand.New(rand.NewPCG(seed, 0)), path: fmt.Sprint("/v1/docs/back-", seed)}
@@ -34,11 +35,17 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 				send("/structure", "ann:2", 200, object{"operations": []object{{"op": "format", "from": 2, "to": 12, "set": object{"bold": true}}}})
 			}
 			at, length := 10+d.IntN(3), d.IntN(7)
+			if isInside {
+				length = max(length, 3)
+			}
 			send("/edits", "bot:1", 202, object{"mode": "suggest", "patches": []object{{"at": at, "delete": length, "insert": "123"}}})
 
 			from, to := at-d.IntN(11), at+1+d.IntN(9)
 			if way == "undo" && length > 3 {
 				from, to = at+1, at+2+d.IntN(length)
+			}
+			if isInside {
+				from, to = at+1, at+2+d.IntN(length-2)
 			}
 			slice := decoded[struct{ Slice json.RawMessage }](d.site().want(fmt.Sprintf("GET %s/slice?at=%s&from=%d&to=%d", d.path, base, from, to), "", 200)).Slice
 			before := base
@@ -67,8 +74,11 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 			if state() != "pending" {
 				t.Fatalf("with its words back, it is %s", state())
 			}
-			if seed%5 == 0 && length > 0 { // Its neighbour then goes for good.
+			if seed%5 == 0 && length > 0 && !isInside { // Its neighbour then goes for good.
 				send("/edits", "cat:1", 200, object{"patches": []object{{"at": strings.Index(want, "123") - 1, "delete": 1}}})
+				if state() != "outdated" {
+					t.Errorf("without its neighbour, it is %s", state())
+				}
 				d.site().want("POST "+d.path+"/suggestions/bot:1/accept", "", 409)
 				return
 			}
