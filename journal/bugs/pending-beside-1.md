@@ -5,6 +5,7 @@
 ## What is fixed
 - A deletion within its words came back by a restore, a paste or a revert of plain text. The list compares words, but the deciding site compared characters, and only an undo left a sign that words had returned.
   That site now takes words that read the same for returned ones, and accepts on the newest text (`isChangedBack`). `if_unchanged` still compares characters, since at most one rival may win.
+- A restore of plain text wrote the whole word again, and so deleted the characters that held the suggestion. It now goes by slices if a suggestion has lost any words (`HasLostWords`).
 - One whose words had come back among other neighbours was listed as pending. The list now reads its margins too (`hasReturnedAmongOthers`).
 
 `TestAcceptingGivesWhatTheListShows` holds the law on 3,000 random histories, and `TestASuggestionComesBackWithItsWords` on real nodes.

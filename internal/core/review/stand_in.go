@@ -66,14 +66,16 @@ func (t Text) HasPinsOn(from, to int) bool {
 	return false
 }
 
-// HasLostBounds reports whether a waiting suggestion's first or last character has been deleted.
-func (t Text) HasLostBounds() bool {
+// HasLostWords reports whether a waiting suggestion's words have changed, or its first or last character has been deleted.
+func (t Text) HasLostWords() bool {
 	for pin := range t.pinsFrom(0, openBound) {
 		if pin.Dead && pin.Data == "" {
 			return true
 		}
 	}
-	return false
+	open := Whole()
+	open.OnlyOpen = true
+	return slices.ContainsFunc(t.Suggestions(open, ""), func(s *Suggestion) bool { return s.Outdated })
 }
 
 // StandIns lifts the PinKeys off a plan whose base is this text, and returns what its edit must add and remove instead.

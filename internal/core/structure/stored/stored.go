@@ -98,7 +98,7 @@ func (v *Version) IsPlain() bool { return v.old == nil && (!v.hasValues || hasOn
 // HasOnlyWords is true only of plain text that has never had a comment in its looks, and in which no suggestion has lost its words.
 // Words alone can then bring back all that was deleted.
 func (v *Version) HasOnlyWords() bool {
-	return v.old == nil && !v.hasValues && (v.suggested == nil || !v.suggested.HasLostBounds())
+	return v.old == nil && !v.hasValues && (v.suggested == nil || !v.suggested.HasLostWords())
 }
 
 // IsOfFormat11 reports whether the version has structure that has not been converted. Its Sheet then goes through the whole
