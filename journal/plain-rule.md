@@ -73,3 +73,5 @@ So the target is met on paragraphs, and missed on short wrapped lines. We did no
 - **Sentences beside a table became cells.** Two new lines in the place of a last row are new values or a remark below the table, and no rule can tell. They stay cells, and are listed. That needs no new fact: the paragraphs' doubt was stored already.
 - **A paragraph that was split while it became a cell tore its table.** The cell is set under the ID that the first part keeps. Mending that on reading would have had to be done alike in the view, the export, the rule and the page.
   Having a copy follow its origin's later properties needs to tell concurrent writes from later ones after the text has forgotten. The stray paragraphs are listed instead, and one operation puts them in the cell.
+- **The strays of a table's first and last paragraphs lay outside it,** where nothing told them from other text. Those two cells are now also painted on their lines, and so reach any `\n` that is put there meanwhile (`sheet/spread.go`).
+  Painting all their properties would have overwritten those of a pasted paragraph. Painting a shared ID broke the law that an undo spares others, since the parts then shared every property.

@@ -87,7 +87,7 @@ func (p *Plan) paints(strength text.Strength) (paints []text.Paint) {
 				continue
 			}
 			latest[key] = len(paints)
-			reaches := strength == text.Editing && unicode.IsLetter(rune(key[0]))
+			reaches := strength == text.Editing && (unicode.IsLetter(rune(key[0])) || key == spreadKey)
 			paints = append(paints, text.Paint{From: x.base, To: x.base + x.length, Key: key, Value: value, Reaches: reaches})
 		}
 	}

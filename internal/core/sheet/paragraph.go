@@ -186,6 +186,7 @@ func propertyKey(id ID, name string) string { return propertyPrefix + string(id)
 
 // current adds what has been set since a paragraph was made. Among its IDs, the last decides.
 func (s *Sheet) current(stored Mark) Mark {
+	stored = stored.withSpread()
 	props := stored.Props()
 	for id := range stored.IDs() {
 		for name, value := range s.setUnder(id) {
@@ -208,7 +209,7 @@ func (s *Sheet) currentOfMany() func(stored Mark) Mark {
 				return s.current(stored)
 			}
 		}
-		return stored
+		return stored.withSpread()
 	}
 }
 

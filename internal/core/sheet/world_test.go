@@ -9,7 +9,9 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -26,6 +28,8 @@ type world struct {
 	trails   [mesh.Sites]*follower
 	story    []string
 	checks   map[string]int
+
+	hasTables bool // Its people give table commands too.
 }
 
 // broken is what a world panics with.
@@ -41,7 +45,7 @@ func (w *world) same(law, got, want string) { w.check(law, got == want, "got\n"+
 
 func newWorld(seed uint64, build func(*sheet.Plan)) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), Sites: sheettest.Start(build),
-		versions: map[mesh.Vector]string{}, removals: map[string]bool{}, checks: map[string]int{}}
+		versions: map[mesh.Vector]string{}, removals: map[string]bool{}, checks: map[string]int{}, hasTables: seed%3 > 0}
 	for site := range w.held {
 		w.held[site] = []mesh.Vector{w.Docs[site].Version()}
 	}
@@ -83,10 +87,33 @@ func (w *world) draft(site mesh.Site, base mesh.Vector) sheettest.Draft {
 		return d
 	}
 	w.removals[d.Edit()] = true
+	if w.hasTables && w.IntN(2) == 0 {
+		if w.command(d.Plan) == nil {
+			return d
+		}
+		return w.draft(site, base)
+	}
 	for range 1 + w.IntN(3) {
 		w.step(d.Plan)
 	}
 	return d
+}
+
+// command makes a table or changes one. It fails where a person's would be refused.
+func (w *world) command(p *sheet.Plan) error {
+	from, to := w.span(p.Sheet)
+	op := operation.Operation{Op: "make_table", From: from, To: to, Columns: 1 + w.IntN(2)}
+	isOutside := func(line sheet.Paragraph) bool { return line.Props().Get(vocab.PathKey) == "" }
+	if cells := slices.DeleteFunc(slices.Collect(p.Paragraphs(0, p.Len())), isOutside); len(cells) > 0 && w.IntN(4) > 0 {
+		name := pick(w, "insert_row", "insert_column", "delete_row", "delete_column", "merge_cells", "delete_table")
+		op = operation.Operation{Op: name, At: pick(w, cells...).From, After: w.IntN(2) == 0}
+	}
+	w.say(p, op.Op, op.From, op.To, op.Columns, op.At, op.After)
+	_, err := operation.Apply(p, operation.Request{Operations: []operation.Operation{op}})
+	if err == nil {
+		w.checks[op.Op]++
+	}
+	return err
 }
 
 func (w *world) step(p *sheet.Plan) {

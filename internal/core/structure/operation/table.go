@@ -40,7 +40,13 @@ func (p *planner) makeTable(op Operation) error {
 			row.ID = p.newContainerID()
 		}
 		cell := grid.Container{Kind: grid.Cell, ID: p.newContainerID(), Line: grid.LineOf(i % op.Columns)}
-		p.move(line, slices.Concat(outer, []grid.Container{table, row, cell}))
+		path := slices.Concat(outer, []grid.Container{table, row, cell})
+		// If another splits a paragraph meanwhile, its first part keeps any ID that it had. Stray parts are listed only if they lie within the table.
+		if i == len(lines)-1 || i == 0 && line.ID() == "" {
+			p.SpreadProperty(line.From, vocab.PathKey, vocab.EncodePath(path))
+		} else {
+			p.move(line, path)
+		}
 	}
 	return nil
 }

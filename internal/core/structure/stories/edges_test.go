@@ -41,6 +41,31 @@ func TestAParagraphThatIsSplitAsItBecomesACellIsListed(t *testing.T) {
 	s.want("[0+1]one", "two", "[0+1]b", "end")
 }
 
+func TestEveryPartOfAParagraphThatBecomesACellIsInTheTableOrListed(t *testing.T) {
+	const cells = "c1 c2 c3\nc4 c5 c6\nc7 c8 c9\n"
+	for seed := range uint64(400) {
+		r, s := rand.New(rand.NewPCG(seed, 10)), begin(t, "intro\n"+cells+"end\n")
+		if r.IntN(2) == 0 { // They get IDs.
+			s.do(0, cells, op{Op: "paragraph", Set: look{"align": "center"}})
+			s.Sync()
+		}
+		s.do(0, cells, op{Op: "make_table", Columns: 1 + 2*r.IntN(2)})
+		for line := range strings.Lines(cells) {
+			if words := line[3*r.IntN(2):][:5]; r.IntN(2) == 0 {
+				s.Patch(1, strings.Index(s.Text(1), words)+2, r.IntN(2), []string{"\n", "\nc0\n"}[r.IntN(2)])
+			}
+		}
+		s.Sync()
+		items, view := s.Open(0).ToCheck(), s.Open(0).View(0, 1<<30, 1000)
+		for _, p := range view.Paragraphs {
+			isListed := slices.ContainsFunc(items, func(it read.Item) bool { return *it.At <= p.From && p.To <= it.To })
+			if isWrong := strings.Contains(p.Text, "c") != (len(p.Cells) > 0); isWrong != isListed {
+				t.Fatalf("seed %d: %q is listed: %v, in\n%s", seed, p.Text, isListed, sketch(view))
+			}
+		}
+	}
+}
+
 func TestSentencesThatHaveTakenARowsPlaceCanLeaveTheTable(t *testing.T) {
 	rewritten := func() story {
 		s := begin(t, "Tea\n10\nRum\n20\nend\n")
