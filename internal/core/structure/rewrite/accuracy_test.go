@@ -51,6 +51,9 @@ func (n *tally) judge(t *testing.T, d redraft) {
 		}
 		isWrong, isListed := line != d.Lines[i] || d.Offsets[i] >= 0 && place.At != d.Offsets[i], place.State != sheet.Firm
 		n.misplaced, n.silent, n.listed = n.misplaced+count(isWrong), n.silent+count(isWrong && !isListed), n.listed+count(isListed)
+		if isWrong && !isListed {
+			t.Logf("misplaced in silence:\n was %q\n  is %q\nwant %q", lineAround(d.Old, d.Notes[i]), lineAround(d.New, place.At), lineAround(d.New, d.Offsets[i]))
+		}
 
 		heir := slices.IndexFunc(lines, func(l sheet.Paragraph) bool { return l.Has(id) })
 		isInDoubt := heir < 0 || lines[heir].Props().Get("doubt") != ""
@@ -58,6 +61,16 @@ func (n *tally) judge(t *testing.T, d redraft) {
 		listsSomething = listsSomething || isListed || isInDoubt
 	}
 	n.light, n.lightThatListSomething = n.light+count(d.IsLight), n.lightThatListSomething+count(d.IsLight && listsSomething)
+}
+
+// lineAround gives the line with an offset, and marks that.
+func lineAround(words string, at int) string {
+	if at < 0 {
+		return ""
+	}
+	before := string([]rune(words)[:at])
+	behind, _, _ := strings.Cut(words[len(before):], "\n")
+	return before[strings.LastIndex(before, "\n")+1:] + "^" + behind
 }
 
 func count(b bool) int {

@@ -63,7 +63,7 @@ func (c *change) isSureOfHeir(k int) bool {
 	// If both begin a region, no line before the heir can have had the old one's first words, so any that are borne out will do.
 	r := c.regions[l.region]
 	for i := first; i != none; i = c.old.next(i, 1) {
-		if twin := c.old.tokens[i].twin; twin != none && c.context(i, twin) > 0 {
+		if twin := c.old.tokens[i].twin; twin != none && c.isBorneOut(i, twin) {
 			return c.new.tokens[twin].line == l.heir
 		} else if k != r.old.from || l.heir != r.new.from {
 			break
@@ -107,9 +107,15 @@ func (c *change) isSureOfTwin(i int) bool {
 	if !c.isSureOfLine(was.line, is.line) || c.isRepeated(was.line) {
 		return false
 	}
-	if !was.counts() {
+	if !was.counts() || c.isUnrivalled(i) {
 		return true
 	}
+	// A sign is also as sure as the word that it still follows.
+	return was.kind == sign && i > 0 && was.twin > 0 && c.old.tokens[i-1].counts() && c.old.tokens[i-1].twin == was.twin-1 && c.isUnrivalled(i-1)
+}
+
+func (c *change) isUnrivalled(i int) bool {
+	was := &c.old.tokens[i]
 	own := c.fitOf(i, was.twin)
 	ofOld := func(rival int) fit { return c.fitOf(rival, was.twin) }
 	ofNew := func(rival int) fit { return c.fitOf(i, rival) }
@@ -134,12 +140,22 @@ func (s *side) hasRival(i int, related []int, own fit, fitOf func(rival int) fit
 // A fit counts the equal tokens on each side of an old token and a new one.
 type fit struct{ before, behind int }
 
-func (c *change) fitOf(i, j int) fit { return fit{c.agreement(i, j, -1), c.agreement(i, j, 1)} }
+func (c *change) fitOf(i, j int) fit { return fit{c.fitOn(i, j, -1), c.fitOn(i, j, 1)} }
 
-// rulesOut reports whether a rival fits on one side at most, and worse there. One side cannot make up for the other:
+// fitOn takes a line's edge for a neighbour: a note at the end of a line may belong at the end of the new one.
+func (c *change) fitOn(i, j, step int) int {
+	if c.old.next(i, step) == none && c.new.next(j, step) == none {
+		return 1
+	}
+	return c.agreement(i, j, step)
+}
+
+func (c *change) isBorneOut(i, j int) bool { return c.fitOf(i, j) != fit{} }
+
+// rulesOut reports whether a token fits on both sides, and a rival on one at most, and worse there. One side cannot make up for the other:
 // the writer may have changed the words there, and repeated the old ones elsewhere.
 func (f fit) rulesOut(rival fit) bool {
-	return rival.behind == 0 && rival.before < f.before || rival.before == 0 && rival.behind < f.behind
+	return min(rival.before, rival.behind) == 0 && rival.before < f.before && rival.behind < f.behind
 }
 
 // A trait is a token's symbol, with that of its neighbour in one direction, or for no step with its line.
@@ -169,11 +185,8 @@ func (s *side) leftOver(with trait) []int {
 	return s.unpaired[with]
 }
 
-// contextReach bounds the work of context. Rivals that agree as far as this are alike, and so listed.
+// contextReach bounds the work of a fit. Rivals that agree as far as this are alike, and so listed.
 const contextReach = 8
-
-// context counts the equal tokens on both sides of an old token and a new one.
-func (c *change) context(i, j int) int { return c.agreement(i, j, -1) + c.agreement(i, j, 1) }
 
 func (c *change) agreement(i, j, step int) (n int) {
 	for ; n < contextReach; n++ {

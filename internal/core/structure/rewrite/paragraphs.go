@@ -19,7 +19,7 @@ func (c *change) findHeirs() {
 			if t.twin == none || c.new.lines[c.new.tokens[t.twin].line].parent != k || !t.counts() && l.tokens.count() > 1 {
 				continue
 			}
-			isBorneOut := t.isKept || c.context(i, t.twin) > 0
+			isBorneOut := t.isKept || c.isBorneOut(i, t.twin)
 			if isBorneOut || !foundAny {
 				l.heir, foundAny = c.new.tokens[t.twin].line, true
 			}

@@ -1,11 +1,16 @@
 package rewrite
 
+import "slices"
+
 // findTwins says which new tokens are old ones written again.
 func (c *change) findTwins() {
 	for k := range c.old.lines {
 		c.compareFamily(k)
 	}
 	c.findMoves()
+	for k := range c.old.lines {
+		c.findMovedWord(k)
+	}
 	for i := range c.old.tokens {
 		c.takeSignBehind(i)
 	}
@@ -125,6 +130,32 @@ func (c *change) findMoves() {
 			c.old.tokens[p.i].hasMoved = true
 		}
 	}
+}
+
+// findMovedWord pairs the only word that a line has lost with the only one like it that its children have gained. That is no chance.
+func (c *change) findMovedWord(k int) {
+	lost := c.old.wordsWithoutTwins(k)
+	if len(lost) != 1 {
+		return
+	}
+	var gained []int
+	for _, child := range c.old.lines[k].children {
+		gained = append(gained, c.new.wordsWithoutTwins(child)...)
+	}
+	was := &c.old.tokens[lost[0]]
+	if gained = slices.DeleteFunc(gained, func(j int) bool { return c.new.tokens[j].symbol != was.symbol }); len(gained) == 1 {
+		c.join(lost[0], gained[0])
+		was.hasMoved = true
+	}
+}
+
+func (s *side) wordsWithoutTwins(line int) (words []int) {
+	for i := s.lines[line].tokens.from; i < s.lines[line].tokens.to; i++ {
+		if t := &s.tokens[i]; t.kind == word && t.twin == none {
+			words = append(words, i)
+		}
+	}
+	return words
 }
 
 // passageAround goes both ways over equal tokens, until one has a twin that its other neighbour bears out.
