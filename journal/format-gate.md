@@ -14,7 +14,7 @@
 Only the last was built. The label takes six spare bits of the topic's number, and is zero at format 12, so a message is no longer than it was. That leaves room for 63 more formats.
 
 **A flaw in the first design.** It let any label turn the format on. One node on another cluster's disk would then have stopped every node that ran an older build.
-So a label counts only after the roll call, or on a pong, which names its cluster. That rule is reasoned; neither the model nor a test has a second cluster.
+So a label counts only after the roll call, or on a pong, which names its cluster. The model has no second cluster, but the test below does.
 
 ## Evidence
 

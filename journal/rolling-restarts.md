@@ -16,6 +16,7 @@ A request that the old host had logged is sent again too, and the successor know
 
 **A wrong guess:** that whatever a client may repeat, a node may. A change of a title without a key drew its ID at the host, so the successor took the first copy for somebody else's change. A test of many kinds of request found that. The node that takes the request now draws the ID.
 The same test had a new suggestion called a duplicate: its shard had left between its entry and the look at its state. An operation now remembers that a step of it was logged.
+`verify`, with stops at 2,000 edits a second, then found free edits acknowledged with no `day`, since a duplicate has none. They now get the open day, and a paid edit whose record a snapshot has overtaken gets 503.
 
 ## Figures
 
@@ -28,10 +29,15 @@ Only requests to nodes that were not themselves restarting are counted. A refuse
 | 3 x 1 | after | 0 of 696 | 255 ms | 258 ms |
 | 3 x 2 | before | 613 of 3,916 | 243 ms | 533 ms |
 | 3 x 2 | after | 0 of 13,972 | 247 ms | 707 ms |
+| 3 x 2, with batches, on three shared cores | after | 0 of 14,268 | 259 ms | 765 ms |
+| 3 x 2, and 400 more writers in one 3 MB document: 2,100 edits a second | after | 0 of 121,477 | 246 ms | 807 ms |
+
+Each row is one run. In the last, the texts were not compared afterwards.
 
 A node in a group now takes 3.5 to 4 s to stop, where it took 0.2 to 0.5, and as long again to get its shards back. Each of its shards is copied twice, from another site.
 
 ## Left
 
-- Nothing was measured at Peak, with a large document or with a long history. A node that cannot copy its shards within `--stop-within` leaves the rest as a crash does.
+- An edit that its old host had logged is acknowledged without the hints `overlap` and `to_check`, which no record keeps.
+- Nothing was measured with many documents, or with a long history. A node that cannot copy its shards within `--stop-within` leaves the rest as a crash does.
 - A node that restarts twice within 15 s counts as unsteady, though its stops were clean, and gets its shards back only after that time.

@@ -68,7 +68,6 @@ func (p *Pursuit) Again(ctx context.Context, n *Runtime, shards placement.Set) b
 func Left(err error) bool { return isCopyOf(err, ErrNotHosted) || isCopyOf(err, loop.ErrGone) }
 
 // Interrupted reports whether an error says that a replica has stopped with the request in its log, so that its successor may yet apply that.
-// If the request is then sent again, it is no duplicate to its client, and no refusal can promise that nothing was done.
 func Interrupted(err error) bool { return isCopyOf(err, loop.ErrInterrupted) }
 
 // isCopyOf also knows an error that has come from another node.
@@ -101,7 +100,20 @@ func noteLogged(ctx context.Context) {
 }
 
 // Repeatable is an answer that says whether its request had been made before.
-type Repeatable interface{ MarkFirst() }
+type Repeatable interface {
+	// MarkFirst turns it into the answer to a first request, given the start of the pool's day. It reports false if it lacks the facts for that.
+	MarkFirst(today time.Time) bool
+}
+
+// AfterInterruption mends the outcome of a request that was interrupted, and sent again.
+// It is no duplicate to its client, and no refusal can promise that nothing was done.
+func (n *Runtime) AfterInterruption(answer any, err error) error {
+	repeated, isRepeatable := answer.(Repeatable)
+	if err != nil || isRepeatable && !repeated.MarkFirst(n.Today().Start(n.Period())) {
+		return loop.ErrInterrupted
+	}
+	return nil
+}
 
 // pursue follows a shard with a question that its last host turned away, or left unanswered.
 func (m Method[Q, A]) pursue(ctx context.Context, n *Runtime, shard mesh.Shard, question Q, err error) (answer A, _ error) {
@@ -111,11 +123,8 @@ func (m Method[Q, A]) pursue(ctx context.Context, n *Runtime, shard mesh.Shard, 
 		interrupted = interrupted || Interrupted(err)
 		answer, err = m.At(ctx, n, n.Neighbour(shard), question)
 	}
-	if interrupted && err != nil {
-		return answer, loop.ErrInterrupted
-	}
-	if repeated, ok := any(&answer).(Repeatable); ok && interrupted {
-		repeated.MarkFirst()
+	if interrupted {
+		err = n.AfterInterruption(&answer, err)
 	}
 	return answer, err
 }

@@ -39,6 +39,7 @@ var rounds = []struct {
 		{"POST $doc/comments", `{"id":"$id","base":"$version","from":0,"to":1,"text":"Why?"}`},
 		{"POST $doc/comments/$last/resolve"},
 	}},
+	{auth.Editor, [][2]string{{"POST $doc/edits", `{"id":"$id","base":"$version","patches":[{"at":0,"insert":"d "}]}`}}},
 	{auth.Editor, [][2]string{{"PUT $doc/title", `{"title":"$id"}`}, {"GET $doc/history"}, {"GET $doc?fresh=true"}}},
 	{auth.Editor, [][2]string{{"GET /v1/docs"}, {"GET /v1/pool"}, {"GET /v1/pool/holds"}, {"HEAD $doc/watch"}}},
 }
@@ -83,7 +84,8 @@ func repeatRound(working context.Context, c labtest.Client, n *lab.Node, worker 
 		fill := strings.NewReplacer("$doc", "/v1/docs/"+name, "$id", fmt.Sprint(name, ":", i+1), "$last", fmt.Sprint(name, ":", i),
 			"$version", version, "$hold", hold).Replace
 		reply := c.Once(n, credential, fill(step[0]), fill(step[1]))
-		if reply.Status < http.StatusOK || reply.Status > http.StatusNoContent || reply.Duplicate {
+		lacksDay := step[0] == "POST $doc/edits" && reply.Status == http.StatusOK && reply.Day.IsZero()
+		if reply.Status < http.StatusOK || reply.Status > http.StatusNoContent || reply.Duplicate || lacksDay {
 			c.Errorf("%s answered %s with %v", n, fill(step[0]), reply)
 			return
 		}

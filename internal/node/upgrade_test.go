@@ -233,6 +233,19 @@ func TestNewFormatIsTurnedOnUnderLoadOnceEveryNodeReadsIt(t *testing.T) {
 	must(t, cluster.Nodes.Stop())
 	must(t, first.Start())
 	awaitFormat(t, first, node.FormatStatus{On: laterFormat, Newest: laterFormat})
+
+	// One of its disks does not turn the format on in another cluster.
+	config := sized(t, 1, 1, 1)
+	config.Binary = later
+	other := labtest.New(t, config, last.Name)
+	must(t, other.Nodes.Start())
+	labtest.WaitReady(t, other.Nodes)
+	stray := other.Nodes[2]
+	must(t, stray.Stop())
+	stray.Data = last.Data
+	must(t, stray.Start())
+	eventually(t, func() error { return complain(stray.State() != lab.Crashed, "it runs on another cluster's disk") })
+	awaitFormat(t, other.Nodes[0], node.FormatStatus{On: wire.BaseFormat, Newest: laterFormat, HeldBy: []string{fmt.Sprint(stray, " is not answering")}})
 }
 
 func awaitFormat(t *testing.T, n *lab.Node, want node.FormatStatus) {

@@ -249,7 +249,7 @@ var mutants = []mutant{
 	one("bug-forgotten-votes", "core/shardlog/votes.go", "own: old.own, ", ""),
 	one("bug-recalled-edit-is-refused", "core/service/service.go", "c.recalled && !s.config.Log.Writable()", "false"),
 	one("bug-idle-donor", "core/replica/checkpoint.go", ".Join(r.checkpoints.Saved())", ""),
-	one("bug-ack-without-dedup-record", "core/service/admit.go", "same && c.recalled && ", "false && "),
+	one("bug-ack-without-dedup-record", "core/service/admit.go", "uncounted && c.recalled", "false"),
 	one("bug-reregistered-voter", "core/view/promises.go", "Installed.Less(p.Proposal.Registrations[site].Since)", "Installed.IsZero()"),
 	one("bug-one-archive", "core/dedup/archive.go", "mirrored.Meet(a.archived)", "a.archived"),
 	one("bug-write-after-install", "core/replica/checkpoint.go", " && r.logs.Written() == r.logs.Held()", ""),

@@ -178,12 +178,13 @@ func (s *Service) recognise(c *call, d *document.Document, edit *Edit, reused *p
 		}
 		applied, same = applied || inArchive, sameInArchive
 	}
+	uncounted := same && records.Payer(key) == nil && (edit.Tokens > 0 || edit.Hold != "")
 	switch {
-	case same && c.recalled && records.Payer(key) == nil && (edit.Tokens > 0 || edit.Hold != ""):
+	case uncounted && c.recalled:
 		return true, s.refuse(c, ErrRejoining) // It is no duplicate, but a snapshot has overtaken its record.
 	case same:
 		ack := acknowledgement(records.Payer(key), !c.recalled)
-		ack.Version = s.versionOf(d, d.Show())
+		ack.Version, ack.Uncounted = s.versionOf(d, d.Show()), uncounted
 		return true, s.answer(c, ack)
 	case applied && why == nil && log.MayChangeView():
 		return true, errUncommitted // The next view may yet keep this very edit.

@@ -131,6 +131,8 @@ type Answer struct {
 	DayKnown  bool
 	Duplicate bool // an edit's ID was known, or a document existed
 	Logged    bool // an entry was logged for the request
+	// Uncounted means that a duplicate was charged, and that its record no longer says how much, or on which day.
+	Uncounted bool
 	Overlap   bool
 	ToCheck   int // what a plain edit added to that list
 

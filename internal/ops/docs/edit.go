@@ -50,12 +50,19 @@ type Ack struct {
 	Tokens    int64
 	Day       time.Time // start of the pool day charged; zero if a duplicate's is not known
 	Duplicate bool
+	Uncounted bool // a duplicate whose charge is no longer known
 	Overlap   bool // it conflicts with an edit that this site had applied
 	ToCheck   int  // what it added to that list
 }
 
 // MarkFirst is for node.Repeatable.
-func (a *Ack) MarkFirst() { a.Duplicate = false }
+func (a *Ack) MarkFirst(today time.Time) bool {
+	a.Duplicate = false
+	if a.Day.IsZero() {
+		a.Day = today
+	}
+	return !a.Uncounted
+}
 
 // Created answers Create.
 type Created struct {
@@ -64,7 +71,10 @@ type Created struct {
 }
 
 // MarkFirst is for node.Repeatable.
-func (c *Created) MarkFirst() { c.New = true }
+func (c *Created) MarkFirst(time.Time) bool {
+	c.New = true
+	return true
+}
 
 // Create makes an empty document, unless it exists. It counts against the context's owner.
 func (o *Ops) Create(ctx context.Context, doc string) (Created, error) {
@@ -139,7 +149,7 @@ func onlyDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 func (o *Ops) ackOf(a *loop.Answer) Ack {
-	ack := Ack{Version: a.Version, Tokens: a.Tokens, Duplicate: a.Duplicate, Overlap: a.Overlap, ToCheck: a.ToCheck}
+	ack := Ack{Version: a.Version, Tokens: a.Tokens, Duplicate: a.Duplicate, Uncounted: a.Uncounted, Overlap: a.Overlap, ToCheck: a.ToCheck}
 	if a.DayKnown {
 		ack.Day = a.Day.Start(o.node.Period())
 	} else if !a.Duplicate { // An edit that costs nothing belongs to the day that is open, whatever this clock says.
@@ -199,6 +209,7 @@ func (a *Ack) Pack(w *wire.Writer, _ time.Time) {
 	w.Text(a.Version)
 	w.Int(a.Tokens)
 	w.Bool(a.Duplicate)
+	w.Bool(a.Uncounted)
 	w.Bool(a.Overlap)
 	w.Count(a.ToCheck)
 	if w.Bool(!a.Day.IsZero()); !a.Day.IsZero() {
@@ -207,7 +218,7 @@ func (a *Ack) Pack(w *wire.Writer, _ time.Time) {
 }
 
 func (a *Ack) Unpack(r *wire.Reader, _ time.Time) {
-	*a = Ack{Version: r.Text(), Tokens: r.Int(), Duplicate: r.Bool(), Overlap: r.Bool(), ToCheck: ReadOffset(r)}
+	*a = Ack{Version: r.Text(), Tokens: r.Int(), Duplicate: r.Bool(), Uncounted: r.Bool(), Overlap: r.Bool(), ToCheck: ReadOffset(r)}
 	if r.Bool() {
 		a.Day = time.Unix(0, r.Int()).UTC()
 	}

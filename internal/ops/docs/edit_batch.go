@@ -8,7 +8,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -63,9 +62,7 @@ func (o *Ops) editShard(ctx context.Context, shard mesh.Shard, indexes []int, ed
 		indexes, again = moved, moved != nil && pursuit.Again(ctx, o.node, placement.Set(0).With(shard))
 	}
 	for _, i := range interrupted {
-		if outcomes[i].Ack.MarkFirst(); outcomes[i].Err != nil {
-			outcomes[i].Err = loop.ErrInterrupted
-		}
+		outcomes[i].Err = o.node.AfterInterruption(&outcomes[i].Ack, outcomes[i].Err)
 	}
 }
 

@@ -47,7 +47,7 @@ type Proposed struct {
 }
 
 // MarkFirst is for node.Repeatable.
-func (p *Proposed) MarkFirst() { p.Ack.MarkFirst() }
+func (p *Proposed) MarkFirst(today time.Time) bool { return p.Ack.MarkFirst(today) }
 
 // Wording is what now stands in the place of a suggestion's words.
 type Wording struct {
