@@ -135,12 +135,11 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 	}
 	for index, rest := 0, e.Patches; len(rest) > 0 && !isCopy; {
 		p := &modelPatch{edit: e, index: index, copies: []stamp{me}, stamps: []uint64{e.Seen.Sum()}}
-		p.Patch, rest = firstPatch(rest)
+		p.Patch, rest = e.firstMarked(rest)
 		if p.Delete == 0 && p.Insert == "" {
 			continue
 		}
-		insertsNext := len(rest) > 0 && rest[0].At == p.At+p.Delete && rest[0].Insert != ""
-		p.replaces = p.Delete > 0 && (p.Insert != "" || insertsNext) && !e.OfFormat11
+		p.replaces = p.Delete > 0 && p.Insert != "" && !e.OfFormat11
 		padded := slices.Concat([]*item{nil}, base, []*item{nil})[p.At:]
 		p.left, p.deleted, p.right = padded[0], padded[1:1+p.Delete], padded[1+p.Delete]
 		for _, q := range m.applied {

@@ -17,10 +17,10 @@ func (m *merge) markPatches() {
 	walk := m.newCharWalk()
 	for index, rest := 0, m.edit.Patches; len(rest) > 0; {
 		var p Patch
-		if p, rest = firstPatch(rest); p.Delete == 0 && p.Insert == "" {
+		if p, rest = m.edit.firstMarked(rest); p.Delete == 0 && p.Insert == "" {
 			continue
 		}
-		traits := m.edit.traitsOf(p, rest, m.limits)
+		traits := m.edit.traitsOf(p, m.limits)
 		m.findSpan(x, &walk, p, traits&replaces != 0)
 		if m.edit.IsBeforeFormat12() {
 			s.old = &oldPatch{from: x.from, to: x.to, insertedAs: m.insertName(), isLong: traits&isOldAndLong != 0, canCover: !m.edit.OfFormat8}

@@ -43,13 +43,24 @@ const (
 func (r patchRecord) has(trait uint64) bool { return r.who&trait != 0 }
 func (r patchRecord) author() authorCode    { return authorCode(r.who &^ allTraits) }
 
-// traitsOf is for a patch that has the rest of its edit's after it.
-func (e *Edit) traitsOf(p Patch, rest []Patch, limits *limits) uint64 {
+// firstMarked is firstPatch as conflicts see it. One that only deletes is joined to those that it touches, since they are one replacement.
+func (e *Edit) firstMarked(patches []Patch) (first Patch, rest []Patch) {
+	first, rest = firstPatch(patches)
+	for len(rest) > 0 && rest[0].At == first.At+first.Delete && !e.IsBeforeFormat12() {
+		next, after := firstPatch(rest)
+		if first.Insert != "" && next.Insert != "" {
+			break
+		}
+		first.Delete, first.Insert, rest = first.Delete+next.Delete, first.Insert+next.Insert, after
+	}
+	return first, rest
+}
+
+func (e *Edit) traitsOf(p Patch, limits *limits) uint64 {
 	if e.IsBeforeFormat12() {
 		return limits.traitsOfOld(p.Delete)
 	}
-	inserts := p.Insert != "" || len(rest) > 0 && rest[0].At == p.At+p.Delete && rest[0].Insert != ""
-	return uint64(bit(p.Delete > 0 && inserts) * replaces)
+	return uint64(bit(p.Delete > 0 && p.Insert != "") * replaces)
 }
 
 // crossedRivals are those of a patch, at sites that had not seen each other's.

@@ -229,3 +229,15 @@ func TestAConflictIsCutIfARivalsAuthorHadAnotherEditInFlightThere(t *testing.T) 
 		}
 	}
 }
+
+func TestPatchesThatTouchAreOneReplacementAgainstTheirAuthorsOther(t *testing.T) {
+	for _, patches := range [][]Patch{
+		{{1, 2, ""}, {3, 1, ""}, {4, 0, "45"}},
+		{{1, 1, "45"}, {2, 2, ""}},
+	} {
+		r := newRivalry("x300y")
+		r.at(1, "dan", firstVersion, patches...)
+		r.at(2, "dan", firstVersion, Patch{2, 1, "6"})
+		r.wantWordings(t, "300 [{dan 45} {dan 360}]")
+	}
+}
