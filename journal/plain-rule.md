@@ -60,7 +60,30 @@ That rule was then judged once, on new seeds, with 60,000 notes for each figure.
 | 3,827 paragraphs of licences | 0.68 (1.15) | 0.65 (1.20) | 0.13 (0.20) | 1.0% (1.6%) |
 | the licences line by line, many wrapped at a dozen words | **1.80** (2.58) | **1.65** (2.28) | 0.05 (0.07) | 1.8% (2.2%) |
 
-So the target is met on paragraphs, and missed on short wrapped lines. We did not read those cases.
+So the target is met on paragraphs, and missed on short wrapped lines.
+
+## Short lines
+
+We read the cases of seed 78, with 20,000 notes, on 2,441 lines of licences that have eight words or more. Light rewrites of those listed 4.5%, so both targets were missed.
+
+| each change adds to the one before | why | silent by phrases, 1 and 4 clauses | light rewrites that list something |
+| --- | --- | --- | --- |
+| none | | 42, 33 | 4.5% |
+| a line's edge is a neighbour | half were a note at the end of a line whose last phrase was repeated | 20, 19 | 4.6% |
+| the edge also bears out a first word; the only word that a line has lost is followed | a split after the first word, and one word that moved, were listed and wrong | 21, 21 | 1.1% |
+| a word with a rival must fit on both sides; a sign is also as sure as its word | a copy of the words before it had won | 10, 14 | 0.9% |
+
+Three variants lost, since light rewrites of the contracts' paragraphs then listed too much: counting every rival with any equal neighbour (3.1%), holding a rival against the weaker side (2.3%), and judging a sign by its word alone (2.4%).
+The rule was judged on a new seed, 90210, with 60,000 notes for each figure. Only the second variant was tried after that.
+
+| text | silent in 1,000: by phrases, 1 clause | 4 clauses | word for word, at most | light rewrites that list something, at most |
+| --- | --- | --- | --- | --- |
+| the contracts' paragraphs | 0.45 | 0.78 | 0.38 | 1.2% |
+| the same, wrapped at 78 characters | 0.97 | **1.12** | 0.10 | 1.0% |
+| those lines of licences | 0.97 | **1.00** | 0.05 | 1.5% |
+| 11,951 other lines, of copyright notices | **1.33** | 0.98 | 0.15 | 1.2% |
+
+So short lines still miss the target, narrowly (`wrapped-notes-1`). In most of what is left, chance has built a copy of the note's phrase that fits better than the phrase itself, or in the place of one that was dropped.
 
 ## Found after the switch
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
@@ -79,6 +80,15 @@ func TestRewrites(t *testing.T) {
 				t.Errorf("got\n%s\nwant\n%s", got, c.want)
 			}
 		})
+	}
+}
+
+// The writer has put words on both sides of the noted phrase, and among those repeated it with its old neighbours.
+func TestBugANoteGoesToACopyOfItsPhraseInSilence(t *testing.T) {
+	known.Bug(t, "wrapped-notes-1", "the note is firmly on the copy")
+	s := rewritten(t, sheettest.Build("Pay the rent^ when due\n"), "Pay the rent when due", "Pay half the rent now, or Pay the rent when due")
+	if place := s.AllObjects()[0].Place; place.State == sheet.Firm && place.At != len("Pay half the rent") {
+		t.Errorf("the note is firmly on the copy: %s", sheettest.Marked(s))
 	}
 }
 
