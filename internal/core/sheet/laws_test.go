@@ -77,10 +77,10 @@ func (w *world) applied(site mesh.Site, version mesh.Vector, e *text.Edit, chang
 // log also checks that the edit gives its planner's sheet, if nothing has come between.
 func (w *world) log(d sheettest.Draft, strength text.Strength) {
 	planned, isNewest := sheettest.Describe(d.Sheet), d.Version == w.Docs[d.Site].Version()
-	w.redo(d.Plan, planned)
 	if w.Log(d, strength); isNewest {
 		w.same("as planned", sheettest.Describe(w.Sheet(d.Site)), planned)
 	}
+	w.redo(d.Plan, planned)
 }
 
 // redo checks that a plan's parts give its sheet, all at once, and also group by group in any order.
