@@ -1,10 +1,12 @@
 package review
 
 import (
+	"iter"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // Part is nil unless it is a file's tracked change within a note, a header or a footer.
@@ -14,6 +16,30 @@ func (s *Suggestion) Part() *vocab.PartChange {
 		return tracked.Part
 	}
 	return nil
+}
+
+// headsShownIn yields those of the suggestions that a list shows in a range, in its order. One in a note is shown wherever the note's mark now is.
+func (t Text) headsShownIn(within Range, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	agreed := t.sheet()
+	inParts := vocab.PartChanges(agreed)
+	if len(inParts) == 0 {
+		return t.pins(t.at, within.From, within.To, kinds)
+	}
+	var heads []text.PlacedPin
+	shownAt := map[text.PinID]int{}
+	for head := range t.pins(t.at, 0, Everywhere.To, kinds) {
+		at := head.At
+		if inParts[headerOf(head.Data).id] {
+			if part := decodeSuggestion(head).Part(); part != nil && agreed.Place(part.Holder).State.IsPlaced() {
+				at = agreed.Place(part.Holder).At
+			}
+		}
+		if within.holds(Range{at, at}) {
+			heads, shownAt[head.ID] = append(heads, head), at
+		}
+	}
+	slices.SortStableFunc(heads, func(a, b text.PlacedPin) int { return shownAt[a.ID] - shownAt[b.ID] })
+	return slices.Values(heads)
 }
 
 // outdateParts finds those whose note, or whose words in it, are not there, and which no undecided suggestion would bring.

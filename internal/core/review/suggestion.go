@@ -217,7 +217,7 @@ func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
 	if page.OnlyOpen {
 		kinds = text.KindsOf(openHead)
 	}
-	for head := range t.pins(t.at, page.Within.From, page.Within.To, kinds) {
+	for head := range t.headsShownIn(page.Within, kinds) {
 		if headerOf(head.Data).mode != Settle && (author == "" || page.authorOf(head) == author) && !t.isOrphan(head) && page.takes(head) {
 			s := decodeSuggestion(head)
 			if list = append(list, s); page.MarkNames {
@@ -228,7 +228,7 @@ func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
 			break
 		}
 	}
-	t.place(list...)
+	t.place(slices.SortedStableFunc(slices.Values(list), func(a, b *Suggestion) int { return a.head.At - b.head.At })...)
 	return list
 }
 

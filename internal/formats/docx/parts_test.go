@@ -187,3 +187,27 @@ func TestTheMarkOfOneNoteWithinAnotherReadsAsItsLabel(t *testing.T) {
 	o := open(t, withNotes(partsOf(t, bodyFile(para(noted("Fees.", 1))+para(noted("Caps.", 2)))), noted("See note ", 2), plain("Net.")))
 	o.wantNote("the note", "Fees.", "See note 2")
 }
+
+func TestAListHasANotesSuggestionWhereItsMarkNowIs(t *testing.T) {
+	body := para(plain("Pay"), noteMark1, plain(".")) + para(plain("Then "), ins(7, plain("soon ")), plain("go.")) + para(plain("End."))
+	o := open(t, withParts(t, body, para(plain("In "), del(1, plain("euros")))))
+	end, _ := o.find("End.")
+	o.putBack(end-len("Pay.\n"), o.cut(0, len("Pay.\n")))
+	listed := func(from, to int) (kinds []string) {
+		page := review.Whole()
+		page.Within = review.Range{From: from, To: to}
+		for _, s := range review.TextOf(o.Docs[0], o.Docs[0].Version()).Suggestions(page, "") {
+			kind := "body"
+			if s.Part() != nil {
+				kind = vocab.KindOf(o.Open(0).Sheet, s.Part().Holder)
+			}
+			o.want(kind+" is outdated", s.Outdated, false)
+			kinds = append(kinds, kind)
+		}
+		return kinds
+	}
+	from, to := o.find("Pay.")
+	o.want("before its paragraph", listed(0, from), []string{"header", "body"})
+	o.want("in its paragraph", listed(from, to), []string{"footnote"})
+	o.want("everywhere", listed(0, review.Everywhere.To), []string{"header", "body", "footnote"})
+}

@@ -43,6 +43,15 @@ func IsAccepted(s *sheet.Sheet, suggestion string) bool {
 	return s.Value(acceptedPrefix+suggestion) == "true"
 }
 
+// PartChanges has the ID of the suggestion of each that a document has had, decided or not.
+func PartChanges(s *sheet.Sheet) map[string]bool {
+	ids := map[string]bool{}
+	for key := range s.Values(acceptedPrefix) {
+		ids[key[len(acceptedPrefix):]] = true
+	}
+	return ids
+}
+
 // isThere reports whether words with a look are in their part, if the suggestions that are named count as accepted too.
 func isThere(s *sheet.Sheet, look text.Look, alsoAccepted ...string) bool {
 	isAccepted := func(id string) bool { return slices.Contains(alsoAccepted, id) || IsAccepted(s, id) }
