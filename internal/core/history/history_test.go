@@ -546,6 +546,7 @@ func TestUndoingPutsBackWordsThatOnlyLookAsIfTheyWereBack(t *testing.T) {
 		{"甲方不支付。", text.Patch{At: 2, Delete: 1}, []text.Patch{{At: 2, Insert: "不论何时均"}}, "甲方不不论何时均支付。"},
 		{"It has no duty.", text.Patch{At: 7, Delete: 3}, []text.Patch{{At: 6, Insert: " piano"}}, "It has piano no duty."},
 		{"See 11 and 12. Fee 5.", text.Patch{At: 5, Delete: 1}, []text.Patch{{At: 5, Delete: 4}, {At: 18, Delete: 1, Insert: "1"}}, "See 11 12. Fee 1."},
+		{"Fees.\nEnd.", text.Patch{At: 5, Delete: 1, Insert: "\nTax.\n"}, []text.Patch{{At: 5, Insert: "\n"}}, "Fees.\n\nEnd."},
 	} {
 		r := newRig(t, 0)
 		r.write("ann", r.text.Version(), text.Patch{Insert: c.was})

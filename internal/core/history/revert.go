@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -193,9 +194,15 @@ func (f *follower) take(u undoable, before mesh.Vector) error {
 	if f.bytes += len(removed) + len(u.before); f.bytes > maxRestoreBytes {
 		return ErrTooMuch
 	}
+	writtenAnew := map[string]bool{} // by the deleted words, whether every patch that deleted them has inserted them too
+	for _, p := range u.Patches {
+		byOthers, hasOthers := writtenAnew[p.Deleted]
+		writtenAnew[p.Deleted] = (byOthers || !hasOthers) && strings.Contains(p.Inserted, p.Deleted)
+	}
 	for i := range f.changes {
 		c := &f.changes[i]
 		c.Words, removed = sheet.CutRunes(removed, c.Deleted)
+		c.HasOld = writtenAnew[c.Words]
 		if c.When, c.IsPlain = u.UnixMS, u.isOld; utf8.RuneCountInString(c.Words) < c.Deleted { // The entry was cut short.
 			return ErrTooMuch
 		}

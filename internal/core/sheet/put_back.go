@@ -49,7 +49,7 @@ func (t *Trail) isPutBackBy(c Change, hasWritten func(words string) bool) bool {
 	var words []string
 	length := 0
 	for s := range place.all() {
-		if s.kind == gone && !s.isOverruled() {
+		if s.kind == gone && !s.isOverruled() && (c.Deleted > 0 || !s.isWrittenAnew()) {
 			words, length = append(words, s.words), length+s.length
 		}
 	}
@@ -82,7 +82,7 @@ func (t *Trail) SpareWhatIsBack(s *Sheet) {
 }
 
 func spareIfBack(place []stretch, s *Sheet, start int) []stretch {
-	isGone := func(x stretch) bool { return x.kind == gone }
+	isMissed := func(x stretch) bool { return x.kind == gone && !x.isWrittenAnew() }
 	var was strings.Builder
 	length, theirs := 0, 0
 	for _, x := range place {
@@ -97,7 +97,7 @@ func spareIfBack(place []stretch, s *Sheet, start int) []stretch {
 	case old == length && s.Text(start, start+length) == was.String():
 		return []stretch{{length: length}}
 	case old == theirs && foreignWords(place, s, start) == was.String():
-		return slices.DeleteFunc(place, isGone)
+		return slices.DeleteFunc(place, isMissed)
 	}
 	return place
 }

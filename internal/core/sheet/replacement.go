@@ -5,6 +5,7 @@ package sheet
 type replacement struct {
 	length    int          // of what is left
 	overruled bool         // somebody else deleted the last of it
+	hasOld    bool         // it still has all the words that it replaced, written anew
 	joinedTo  *replacement // which then holds the other fields for both
 }
 
@@ -23,6 +24,7 @@ func (r *replacement) takeIn(s *stretch) {
 	if r == nil || s.kind == foreign || s.isOverruled() {
 		return
 	}
+	r.hasOld = r.hasOld && s.isWrittenAnew()
 	if s.isReplaced() && s.partOf.whole() != r {
 		other := s.partOf.whole()
 		r.length, other.joinedTo = r.length+other.length, r
@@ -34,13 +36,16 @@ func (r *replacement) takeIn(s *stretch) {
 func (s *stretch) lose(byOthers bool) {
 	if s.kind == own {
 		r := s.partOf.whole()
-		r.length -= s.length
+		r.length, r.hasOld = r.length-s.length, false
 		r.overruled = r.length == 0 && byOthers
 	}
 }
 
 // isReplaced reports whether a stretch is part of a replacement of which anything is left.
 func (s *stretch) isReplaced() bool { return s.partOf != nil && s.partOf.whole().length > 0 }
+
+// isWrittenAnew is true of gone words that a reader has never missed. Whoever types the same beside them is not putting them back.
+func (s *stretch) isWrittenAnew() bool { return s.partOf != nil && s.partOf.whole().hasOld }
 
 // isOverruled is true of gone words that are not to come back.
 func (s *stretch) isOverruled() bool { return s.partOf != nil && s.partOf.whole().overruled }

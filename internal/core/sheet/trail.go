@@ -45,6 +45,7 @@ type Change struct {
 
 	// Only an own change needs these.
 	Words   string // those deleted
+	HasOld  bool   // those inserted contain them
 	When    int64  // see PassRevert
 	IsPlain bool   // what it replaced of the structure is not known: see TakeBack
 }
@@ -242,7 +243,7 @@ func (s State) isUnchosen() bool {
 func (t *Trail) replace(c Change) {
 	var made *replacement
 	if c.Inserted > 0 {
-		made = &replacement{length: c.Inserted}
+		made = &replacement{length: c.Inserted, hasOld: c.Deleted == 0 || c.HasOld}
 	}
 	left, rest := t.cut(t.tree, c.At, text.Left)
 	var deleted *stretch
