@@ -74,13 +74,14 @@ Two cures have not been tried: such a kind here too, or keeping the labels and t
 | 2 structures | Accepting a file's own change counted as rewording its paragraph, so a reference there stopped following its clause. | fixed |
 | 2 structures | A clause's bookmark stays with its clause, where 0.2 left it on a heading that was inserted before that. | kept |
 | 5 reverted texts | The old words came back ahead of what a colleague had typed just before their replacement. | fixed |
-| 1 reverted text | One empty line fewer. A colleague had typed a line end at that place, which seems to count as putting it back. | not proven |
+| 1 reverted text | One empty line fewer. The author had replaced a line end with a line end, and a colleague then pressed Enter there, which counted as putting it back. Words that their replacement still has were never missed, so nobody puts those back. | fixed |
 | 1 export's words | A suggested last line end was the file's last, which Word cannot decide. | fixed |
 | 4 exports' words | A change across cells is a comment, and a split within one is tracked. An insertion follows a replacement. A note goes with its deleted words. | kept |
 
 As pandoc reads them, a third of the exports still differ, since suggested words now have the looks, links and paragraphs of their plan, and a deleted field's code is deleted too.
 With every change rejected, all 69 have the words and looks of the clean export. With every change accepted, 33 of the 38 without rivals have those that accepting here gives, and 0.2 had 31.
-In the other five, suggested words have another look or paragraph style. An export plans on the present text, and an acceptance on its author's base.
+In the other five, suggested words had another look or paragraph style: see [accepted-look-1](bugs/accepted-look-1.md).
+The histories were written again from their seeds after the last of these fixes. All 69 reverted texts were then as in 0.2, and 37 of 38 exports were as here. The other differs in the letter of a cross-reference.
 
 ## A second attempt at speed
 

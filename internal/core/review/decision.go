@@ -182,7 +182,8 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	if s.Outdated || r.Barred {
 		return s.outdate().answering(r, t.at)
 	}
-	hasBase, old := s.hasBase() && usable(s.Base) && (s.Mode != Suggest || !s.isWrittenAgain), s.atBase()
+	// One that is alone has no conflict to list. On the newest text, it gets the formatting that a list or an export has shown.
+	hasBase, old := s.hasBase() && usable(s.Base) && (s.Mode != Suggest || !s.isWrittenAgain && !t.IsAlone(s)), s.atBase()
 	switch {
 	case hasBase && !old.changedIn(d): // Unless a person accepts them, words that were changed and changed back count as changed.
 		// On its author's own base, it conflicts with whatever it touches that its author had not seen.

@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// A suggestion is accepted on its author's base, and so conflicts with whatever it touches that its author had not seen.
+// Unless it IsAlone, a suggestion is accepted on its author's base, and so conflicts with whatever it touches that its author had not seen.
 // Once that base is too old, or if it has none, no such conflict can be listed, and the suggestion must not be accepted if there would be one.
 // Its margins tell: they part from its bounds when something is inserted between them, and die with the characters that they stay with.
 // Those of a tracked change lie around its whole group, within which the edges of the other changes take their place (rank.go).
@@ -90,6 +90,13 @@ func (t Text) readGaps(s *Suggestion) (touched bool, doubts []Range) {
 func (t Text) isTouched(s *Suggestion) bool {
 	touched, doubts := t.readGaps(s)
 	return touched || len(doubts) > 0 && s.CheckedAt == mesh.Vector{}
+}
+
+// IsAlone reports whether the text proves that nobody has been right beside a suggestion's patches since it was made.
+func (t Text) IsAlone(s *Suggestion) bool {
+	t.placeMargins(s)
+	touched, doubts := t.readGaps(s)
+	return s.hasMargins && !touched && len(doubts) == 0
 }
 
 // Check is for a suggestion that is to be accepted. If that has a base, it gives the places where

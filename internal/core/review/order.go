@@ -6,7 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-// A suggestion is accepted on its author's base, so its words tie with any that have since been typed at the same place, and the edits' keys break the tie.
+// If a suggestion is accepted on its author's base, its words tie with any that have since been typed at the same place, and the edits' keys break the tie.
 // But the reviewer was shown it on one side of those. So its acceptance says which side it takes, and its key passes those of any others that took it.
 
 // Order shapes the key of an acceptance that takes sides. Of two that go the same way, the one with the greater Order goes further.
