@@ -115,13 +115,13 @@ func RestoreDiskFrom(dir, folder string, converters ...store.Converter) error {
 func markRestored(restored kv.Disk) error {
 	var batch kv.Batch
 	policy.MarkRestored(&batch)
-	return markShardsRestored(restored, batch)
+	return markShardsRestored(restored, batch, true)
 }
 
 // markShardsRestored commits its marks together with a batch.
-func markShardsRestored(restored kv.Disk, batch kv.Batch) (err error) {
+func markShardsRestored(restored kv.Disk, batch kv.Batch, old bool) (err error) {
 	for shard := range placement.All.Each() {
-		err = errors.Join(err, replica.MarkRestored(&batch, restored, shard))
+		err = errors.Join(err, replica.MarkRestored(&batch, restored, shard, old))
 	}
 	return errors.Join(err, restored.Commit(batch))
 }

@@ -19,9 +19,13 @@ func (d *disk) takeSeal(dir string) (err error) {
 		slog.Info("the seal shows that the disk is current")
 	case seal.Old:
 		slog.Warn("the seal shows that the disk is an old copy")
-		if err := markShardsRestored(d.Store, nil); err != nil {
-			return err
-		}
+		err = markShardsRestored(d.Store, nil, true)
+	case seal.PutBack:
+		slog.Warn("the seal shows that the disk has been put back after a run on another")
+		err = markShardsRestored(d.Store, nil, false)
+	}
+	if err != nil {
+		return err
 	}
 	return d.seal.Follow(d.Store)
 }

@@ -147,3 +147,22 @@ func TestTwoCopiesThatTheirSealsShowToBeOldWait(t *testing.T) {
 	must(t, lab.Group{v, k}.RestoreDisk("old"))
 	waitsUntilTheLastDiskIsBack(t, c)
 }
+
+// The one site's seal no longer follows the disk that its copy came from, and so cannot call that copy old.
+func TestAllThreeSitesGoOnFromCopiesThoughOneHasRunOnAnotherDiskSince(t *testing.T) {
+	t.Parallel()
+	c, v, _, _ := startFallible(t, lab.Config{})
+	appendWords(t, v, "d", "old ")
+	for _, n := range c.Nodes {
+		must(t, n.SaveDisk("old"))
+	}
+	must(t, v.Wipe())
+	must(t, v.Start())
+	awaitWholeCluster(t, c)
+	c.Nodes.Kill()
+	must(t, c.Nodes.RestoreDisk("old"))
+	must(t, c.Nodes.Start())
+	if a := retryFor(v, "GET /v1/docs/d?fresh=true", "", time.Minute); a.Text != "old " {
+		t.Errorf("a fresh read gets %d %s", a.status, a.body)
+	}
+}

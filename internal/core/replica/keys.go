@@ -52,12 +52,15 @@ func HoldsData(disk kv.Disk, shard mesh.Shard) (bool, error) {
 func Documents(disk kv.Disk, shard mesh.Shard) document.Tables { return tablesOf(disk, shard).Docs }
 
 // MarkRestored adds to a batch the note that the disk's copy of a shard, if it has one, comes from a backup. No replica may be running on it.
-func MarkRestored(batch *kv.Batch, disk kv.Disk, shard mesh.Shard) error {
+// Old is false for a disk that was put back, and may yet be its site's last.
+func MarkRestored(batch *kv.Batch, disk kv.Disk, shard mesh.Shard, old bool) error {
 	row := tablesOf(disk, shard).hardState
 	hard, err := loadRow(disk, row, "hard state", new(pb.HardState), view.HardStateFromProto)
 	if err == nil && hard.Whole {
 		hard.Restored = true
-		hard.MarkOld()
+		if old {
+			hard.MarkOld()
+		}
 		batch.Set(row, pb.Encode(hard.Proto()))
 	}
 	return err

@@ -1,13 +1,16 @@
 package seal
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -124,13 +127,10 @@ func (o origin) sameAs(now origin) bool {
 	return o.Inode == now.Inode && o.Changed == now.Changed && o.BootID == now.BootID && clockMoved < clockSlack
 }
 
-// sweep removes this user's seals that no process has, if their data directories' parents are gone, or their disks have been copied to this seal's.
+// sweep removes this user's seals that no process has, if their data directories are gone, or their disks have been copied to this seal's.
 func (s *Seal) sweep(lineage uint64) {
 	paths, _ := filepath.Glob(fmt.Sprintf("%s%d-*", prefix, os.Geteuid()))
-	for _, path := range paths {
-		if path == s.path || !isLeftOver(path, lineage) {
-			continue
-		}
+	for _, path := range leftOver(slices.DeleteFunc(paths, func(path string) bool { return path == s.path }), lineage) {
 		if f, err := lock(path, 0); err == nil {
 			os.Remove(path)
 			f.Close()
@@ -138,18 +138,37 @@ func (s *Seal) sweep(lineage uint64) {
 	}
 }
 
-// isLeftOver takes no lock, which could keep a node that is starting from its seal.
-func isLeftOver(path string, lineage uint64) bool {
+// orphansKept bounds the seals whose data directories are missing. One is also missing while a copy is being put in its place.
+const orphansKept = 64
+
+func leftOver(paths []string, lineage uint64) (found []string) {
+	orphans := map[string]int64{} // when each was begun
+	for _, path := range paths {
+		h := peek(path)
+		dir := unix.ByteSliceToString(h.Dir[:])
+		switch {
+		case pathOf(dir) != path:
+		case isMissing(filepath.Dir(dir)), lineage != 0 && h.Run.Lineage == lineage:
+			found = append(found, path)
+		case isMissing(dir):
+			orphans[path] = h.Origin.Changed
+		}
+	}
+	oldestFirst := slices.SortedFunc(maps.Keys(orphans), func(a, b string) int { return cmp.Compare(orphans[a], orphans[b]) })
+	return append(found, oldestFirst[:max(0, len(orphans)-orphansKept)]...)
+}
+
+// peek takes no lock, which could keep a node that is starting from its seal.
+func peek(path string) header {
 	f, err := openOwn(path, 0)
 	if err != nil {
-		return false
+		return header{}
 	}
 	defer f.Close()
-	h := readHeader(f)
-	dir := unix.ByteSliceToString(h.Dir[:])
-	if h.Version != version || pathOf(dir) != path {
-		return false
-	}
-	_, err = os.Stat(filepath.Dir(dir)) // The directory itself is also gone while a copy is being put in its place.
-	return errors.Is(err, fs.ErrNotExist) || lineage != 0 && h.Run.Lineage == lineage
+	return readHeader(f)
+}
+
+func isMissing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }

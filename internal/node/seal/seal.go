@@ -14,8 +14,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// version changes whenever page does, or the form of a view.Seal.
-const version = 1
+// version changes whenever page does, or the form of a view.Seal. The header keeps its form up to Dir, so that any build can sweep a seal.
+const version = 2
 
 // page is the file's content.
 type page struct {
@@ -30,6 +30,8 @@ type header struct {
 	Origin  origin
 	Run     kv.Run
 	Dir     [4096]byte // the data directory, and then zeros
+
+	FirstLineage uint64 // each run on another disk takes the next number
 }
 
 // origin tells the file from a copy, and the machine from an earlier state of itself.
@@ -59,6 +61,7 @@ const (
 	Unknown Verdict = iota
 	Current         // it has all that the seal's process synced
 	Old             // it is an earlier copy of that process's disk
+	PutBack         // the node has run on it, and on another disk since. It may still be the best that its site has
 )
 
 // Seal is one data directory's. Shard and Close may be called on nil, which keeps nothing.
@@ -71,6 +74,9 @@ type Seal struct {
 
 // Judge takes the run that made a store's last commit, and that commit's number.
 func (s *Seal) Judge(run kv.Run, commit uint64) Verdict {
+	if s.page.FirstLineage <= run.Lineage && run.Lineage < s.page.Run.Lineage {
+		return PutBack
+	}
 	if run.Lineage == 0 || run.Lineage != s.page.Run.Lineage || run.Number > s.page.Run.Number {
 		return Unknown
 	}
@@ -86,7 +92,10 @@ func (s *Seal) Follow(disk Store) error {
 	last, commit := disk.Found()
 	next := kv.Run{Lineage: last.Lineage, Number: last.Number + 1}
 	if s.Judge(last, commit) != Current {
-		next = kv.Run{Lineage: rand.Uint64() | 1}
+		if next = (kv.Run{Lineage: s.page.Run.Lineage + 1}); s.page.Run.Lineage == 0 {
+			next.Lineage += rand.Uint64() / 2
+			s.page.FirstLineage = next.Lineage
+		}
 		for shard := range s.page.shards {
 			s.page.shards[shard].valid.Store(0)
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,7 +93,7 @@ func TestOnlyAGenuineSealBesideItsOwnDiskIsFound(t *testing.T) {
 			must(t, os.Rename(dir, dir+".copy"))
 			start(t, dir).end(t)
 			copyDir(t, dir, dir+".copy")
-		}, Unknown},
+		}, PutBack},
 		"the last disk, after a run on an old copy": {func(t *testing.T, p process, dir string) {
 			copyDir(t, dir+".old", dir)
 			must(t, p.disk.Commit(nil))
@@ -101,7 +102,7 @@ func TestOnlyAGenuineSealBesideItsOwnDiskIsFound(t *testing.T) {
 			copyDir(t, dir, dir+".old")
 			start(t, dir).end(t)
 			copyDir(t, dir, dir+".last")
-		}, Unknown},
+		}, PutBack},
 		"a copy has run in another directory": {func(t *testing.T, p process, dir string) {
 			p.end(t)
 			other := newDir(t)
@@ -186,6 +187,21 @@ func TestAStartRemovesTheSealsOfDirectoriesThatAreGone(t *testing.T) {
 	}
 	if _, err := os.Stat(pathOf(beingReplaced)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestSealsDoNotPileUpWhereDataDirectoriesComeAndGo(t *testing.T) {
+	var paths []string
+	for range orphansKept + 3 {
+		s, err := Open(newDir(t)) // It stays open, so that no other test's node removes it.
+		must(t, err)
+		defer s.Close()
+		paths = append(paths, s.path)
+		s.page.Version--
+		s.page.Origin.Changed = int64(len(paths))
+	}
+	if got := leftOver(paths, 0); !slices.Equal(got, paths[:3]) {
+		t.Errorf("a start would remove %q; want the oldest three, %q", got, paths[:3])
 	}
 }
 
