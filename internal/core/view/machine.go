@@ -74,10 +74,11 @@ type Machine struct {
 
 // otherSite is what another site's answers to probes have shown.
 type otherSite struct {
-	state   State
-	askedAt mesh.Moment // when the probe left that brought state
-	saving  bool        // state was about to change
-	present mesh.Moment // when it last did its share as a member of the view
+	state    State
+	askedAt  mesh.Moment // when the probe left that brought state
+	saving   bool        // state was about to change
+	present  mesh.Moment // when it last did its share as a member of the view
+	returned mesh.Moment // when it was last taken back into the view, with no restart
 
 	incarnation uint64 // the last that answered, other than a learner
 	resumed     uint64 // its State.Resumed
@@ -152,6 +153,11 @@ func (m *Machine) Enter(next View) {
 	if next.Ballot.Less(m.current.Ballot) {
 		panic(fmt.Sprintf("view: %v is entered after %v", next.Ballot, m.current.Ballot))
 	}
+	for s := range (next.Members &^ m.current.Members).All() {
+		if m.others[s].starts == 0 {
+			m.others[s].returned = m.now()
+		}
+	}
 	m.current = next
 	m.state.enter(&next)
 	m.synced.enter(&next)
@@ -218,6 +224,11 @@ func (m *Machine) Observe() {
 
 // Absence is how long a site has not been doing its share as a member.
 func (m *Machine) Absence(site mesh.Site) time.Duration { return m.since(m.others[site].present) }
+
+// arrears counts only those since a site last returned from a cut or a pause. It had caught up then, though that may have left it little time to work.
+func (m *Machine) arrears(site mesh.Site) time.Duration {
+	return min(m.config.Health.Arrears(site), m.since(m.others[site].returned), m.since(m.started))
+}
 
 // OthersLostTheirDisks reports whether both other sites are here, on disks that rule 10 counts as lost.
 func (m *Machine) OthersLostTheirDisks() bool {

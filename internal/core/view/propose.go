@@ -150,7 +150,7 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 			return true
 		}
 		if m.config.Peers.Of(site).Active {
-			return absence >= m.config.DropAfter || stopped && m.config.Health.Arrears(site) >= m.config.DropAfter
+			return absence >= m.config.DropAfter || stopped && m.arrears(site) >= m.config.DropAfter
 		}
 		// It is catching up, and will propose a view of its own, unless it dies first as it did the last two times.
 		return absence >= min(2*m.config.DropAfter, m.config.RetireAfter) || m.others[site].crashLoop

@@ -251,3 +251,22 @@ func TestASiteThatWakesDoesNotProposeOnAnAnswerFromBeforeItWasDropped(t *testing
 		t.Error("it would not use a new one")
 	}
 }
+
+// Its return can take most of the time between two cuts, so it may never work for a whole silence.
+func TestASiteThatReturnsBetweenItsOutagesIsNotRetired(t *testing.T) {
+	k := founded(t)
+	for _, s := range k.sites {
+		s.config.RetireAfter = 15 * time.Second
+	}
+	k.sites[a].config.WaitsFor = func(absent mesh.Site) bool { return absent == c }
+	for outage := range 10 {
+		k.sites[c].paused = true
+		k.run(3 * time.Second)
+		if k.expectView(0, mesh.SiteSetOf(a, b)); k.sites[a].retired() {
+			t.Fatalf("it is retired in outage %d, so the loss of either other site would stop writes", outage+1)
+		}
+		k.sites[c].paused = false
+		k.expectView(silence+2*oneChange, mesh.Everyone)
+		k.run(silence / 2)
+	}
+}
