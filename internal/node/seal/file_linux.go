@@ -42,9 +42,8 @@ func Open(dir string) (*Seal, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", f.Name(), err), os.Remove(f.Name()), f.Close())
 	}
-	// The page stays mapped, since a late handoff may still break a replica's seal. A mapping would keep the lock.
-	release := func() error { return errors.Join(unix.Flock(int(f.Fd()), unix.LOCK_UN), f.Close()) }
-	return &Seal{page: p, path: f.Name(), release: release}, nil
+	// The page stays mapped, since a late handoff may still break a replica's seal.
+	return &Seal{page: p, path: f.Name(), release: f.Close}, nil
 }
 
 // Remove does to a data directory's seal what a reboot does.
@@ -82,8 +81,14 @@ func lock(path string, flags int) (*os.File, error) {
 }
 
 // mapPage empties a file that is not as its last process left it.
-func mapPage(f *os.File, dir string) (*page, error) {
+func mapPage(locked *os.File, dir string) (*page, error) {
 	const size = int(unsafe.Sizeof(page{}))
+	// A mapping of the locked file would keep the lock, and the kernel may free a mapping well after its process has ended.
+	f, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", locked.Fd()), os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
 	now, err := originOf(f)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ type header struct {
 	Dir     [4096]byte // the data directory, and then zeros
 
 	FirstLineage uint64 // each run on another disk takes the next number
+	Begun        uint64 // the number of the last run, even if it was killed as it began
 }
 
 // origin tells the file from a copy, and the machine from an earlier state of itself.
@@ -77,7 +78,7 @@ func (s *Seal) Judge(run kv.Run, commit uint64) Verdict {
 	if s.page.FirstLineage <= run.Lineage && run.Lineage < s.page.Run.Lineage {
 		return PutBack
 	}
-	if run.Lineage == 0 || run.Lineage != s.page.Run.Lineage || run.Number > s.page.Run.Number {
+	if run.Lineage == 0 || run.Lineage != s.page.Run.Lineage || run.Number > s.page.Begun {
 		return Unknown
 	}
 	if run.Number < s.page.Run.Number || commit < s.page.synced.Load() {
@@ -88,26 +89,35 @@ func (s *Seal) Judge(run kv.Run, commit uint64) Verdict {
 
 // Follow makes this the seal of a store on which nothing else is being committed.
 // The replicas' seals stay only if the store was Current as it was opened.
+// A process that is killed here leaves such a store Current, with or without the new run's first commit.
 func (s *Seal) Follow(disk Store) error {
 	last, commit := disk.Found()
-	next := kv.Run{Lineage: last.Lineage, Number: last.Number + 1}
+	next := kv.Run{Lineage: last.Lineage, Number: s.page.Begun + 1}
 	if s.Judge(last, commit) != Current {
-		if next = (kv.Run{Lineage: s.page.Run.Lineage + 1}); s.page.Run.Lineage == 0 {
-			next.Lineage += rand.Uint64() / 2
-			s.page.FirstLineage = next.Lineage
-		}
-		for shard := range s.page.shards {
-			s.page.shards[shard].valid.Store(0)
-		}
+		next = s.beginLineage()
 	}
 	s.sweep(last.Lineage)
-	s.page.Run = kv.Run{}
-	s.page.synced.Store(0)
+	s.page.Begun = next.Number
 	if err := disk.BeginRun(next, s.noteSynced); err != nil {
 		return err
 	}
 	s.page.Run = next
 	return nil
+}
+
+// beginLineage forgets the last disk, and returns the first run on another.
+func (s *Seal) beginLineage() kv.Run {
+	next := kv.Run{Lineage: s.page.Run.Lineage + 1}
+	if s.page.Run.Lineage == 0 {
+		next.Lineage += rand.Uint64() / 2
+		s.page.FirstLineage = next.Lineage
+	}
+	for shard := range s.page.shards {
+		s.page.shards[shard].valid.Store(0)
+	}
+	s.page.Run = kv.Run{}
+	s.page.synced.Store(0)
+	return next
 }
 
 // noteSynced may be called for overlapping commits in any order.

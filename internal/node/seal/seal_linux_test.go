@@ -1,6 +1,8 @@
 package seal
 
 import (
+	"cmp"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/store"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -60,6 +63,30 @@ func (p process) end(t *testing.T) {
 	must(t, p.Close())
 }
 
+// doomed is a store whose process does not live to hear of its first commit.
+type doomed struct {
+	*store.Store
+	commits bool
+}
+
+func (d doomed) BeginRun(run kv.Run, _ func(uint64)) (err error) {
+	if d.commits {
+		err = d.Store.BeginRun(run, nil)
+	}
+	return cmp.Or(err, os.ErrProcessDone)
+}
+
+func killAsItStarts(t *testing.T, dir string, commits bool) {
+	disk, err := store.Open(dir)
+	must(t, err)
+	s, err := Open(dir)
+	must(t, err)
+	if err := s.Follow(doomed{disk, commits}); !errors.Is(err, os.ErrProcessDone) {
+		t.Fatal(err)
+	}
+	process{Seal: s, disk: disk}.end(t)
+}
+
 func copyDir(t *testing.T, to, from string) {
 	must(t, os.RemoveAll(to))
 	must(t, os.CopyFS(to, os.DirFS(from)))
@@ -70,7 +97,9 @@ func TestOnlyAGenuineSealBesideItsOwnDiskIsFound(t *testing.T) {
 		happen func(t *testing.T, p process, dir string)
 		want   Verdict
 	}{
-		"a restart": {func(t *testing.T, p process, _ string) { p.end(t) }, Current},
+		"a restart":                          {func(t *testing.T, p process, _ string) { p.end(t) }, Current},
+		"a kill before a run's first commit": {func(t *testing.T, p process, dir string) { p.end(t); killAsItStarts(t, dir, false) }, Current},
+		"a kill just after that commit":      {func(t *testing.T, p process, dir string) { p.end(t); killAsItStarts(t, dir, true) }, Current},
 		"a copy that lacks nothing": {func(t *testing.T, p process, dir string) {
 			p.end(t)
 			copyDir(t, dir+".copy", dir)
@@ -87,6 +116,17 @@ func TestOnlyAGenuineSealBesideItsOwnDiskIsFound(t *testing.T) {
 			copyDir(t, dir+".copy", dir)
 			start(t, dir).end(t)
 			copyDir(t, dir, dir+".copy")
+		}, Old},
+		"a copy with commits that the last run never had": {func(t *testing.T, p process, dir string) {
+			copyDir(t, dir+".synced", dir)
+			synced := p.page.synced.Load()
+			must(t, p.disk.Commit(nil))
+			p.page.synced.Store(synced) // It is killed before it hears of that commit.
+			p.end(t)
+			copyDir(t, dir+".longer", dir)
+			copyDir(t, dir, dir+".synced")
+			start(t, dir).end(t)
+			copyDir(t, dir, dir+".longer")
 		}, Old},
 		"a copy from before a run on an empty disk": {func(t *testing.T, p process, dir string) {
 			p.end(t)
