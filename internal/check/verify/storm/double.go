@@ -22,6 +22,9 @@ const (
 	// and 3 s more for their new replicas to start.
 	readyBesideRetiredSite = 3 * time.Second
 	readyBesideDeadNode    = 9 * time.Second
+
+	// A loss outlasts the judge's grace after a restart, so that a stall can be seen.
+	outlast = 9 * time.Second
 )
 
 // deadAndCrash kills a node for good, and then crashes a node at another site.
@@ -40,6 +43,18 @@ func (m *Maker) outageAndCrash() []*fault {
 	site := m.Cluster.Site(sites[0])
 	outage := []*fault{m.kill(site), m.pause(site), m.isolate(sites[0])}[m.random.IntN(3)]
 	return m.crashDuring(outage, m.kill(m.nodeOf(sites[1])), siteRetired, readyBesideRetiredSite)
+}
+
+// sealedRestart takes a site away, and soon kills or stops one or both of the others. Their seals are enough for them to go on.
+func (m *Maker) sealedRestart() []*fault {
+	sites := m.sites()
+	site := m.Cluster.Site(sites[0])
+	outage := []*fault{m.kill(site), m.pause(site), m.isolate(sites[0])}[m.random.IntN(3)]
+	nodes := []lab.Group{m.Cluster.Site(sites[1]), m.Cluster.Except(site)}[m.random.IntN(2)]
+	restart := []*fault{m.kill(nodes), m.stop(nodes)}[m.random.IntN(2)]
+	restart.after, restart.lasts, restart.ReadyWithin = m.upTo(3*time.Second), m.upTo(500*time.Millisecond), readyBesideRetiredSite
+	outage.lasts = restart.after + restart.lasts + restart.ReadyWithin + outlast
+	return []*fault{outage, restart}
 }
 
 // stallAndCrash has one site's disks hang or stay all but full, and then crashes a node at one of the other two.
@@ -68,8 +83,7 @@ func (m *Maker) crashDuring(loss, crash *fault, retired, ready time.Duration) []
 	} else {
 		crash.after, crash.ReadyWithin = retired+m.upTo(3*time.Second), ready
 	}
-	// The loss outlasts the judge's grace after the restart, so that a stall can be seen.
-	loss.lasts = crash.after + crash.lasts + ready + 9*time.Second
+	loss.lasts = crash.after + crash.lasts + ready + outlast
 	return []*fault{loss, crash}
 }
 

@@ -58,6 +58,7 @@ var kinds = map[string]kind{
 	"extended":         {}, // Stands for the usual kinds and those below.
 	"dead-and-crash":   {weight: 8, extra: true, alone: true, groups: true, plan: (*Maker).deadAndCrash},
 	"outage-and-crash": {weight: 5, extra: true, alone: true, plan: (*Maker).outageAndCrash},
+	"sealed-restart":   {weight: 5, named: true, alone: true, plan: (*Maker).sealedRestart},
 	"two-clocks":       {weight: 5, extra: true, alone: true, plan: one((*Maker).twoClocks)},
 	"attack":           {weight: 4, extra: true, secure: true, plan: one((*Maker).attack)},
 	"holds":            {weight: 6, extra: true, plan: one((*Maker).holds)},
