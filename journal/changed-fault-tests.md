@@ -143,3 +143,35 @@ A reader who wrote none of the changes went through the 25 test files that had l
 | `make test` | Two packages start clusters at once, not three, and not beside the browser's tests. | No test's limits, faults or seeds changed, but the tests do share a less crowded machine than they did. |
 
 A tester checked those verdicts, and built the three mutants. Of the 36 scenarios that have lost lines since f9f5be0, that check read only the ones named here.
+
+## Changed since 68e4f4c5
+
+An independent check, by someone who wrote none of these changes, read each fault test whose expectation had changed, or that was deleted. The verdicts are from reading, except where a test was added.
+
+| test | what changed | as strict? |
+| --- | --- | --- |
+| `TestAnOldDiskBesideAnEmptyOneWaitsForTheThirdSite`, `two-restarted-voters` | They require a wait, and give an override. | For safety, stricter: the edit must still be there. They no longer ask for recovery with no operator, and cannot: [that run has a twin](bugs/known-22.md) which loses an edit. |
+| `TestOldDisksUnderFaults` | Two bad disks must wait, where they might wait or go on. | Stricter. |
+| `two-old-disks-lost-edit`, `-lost-cause` | They wait before any promise. | Yes, with their twins `…-one-unknown`, which still reach the check of the promises. |
+| `bug-reregistered-voter` | Two answers come in the other order. | Yes. They are the same answers. |
+| `TestRestartOfEverythingWaitsForTheNodeThatHasTheData` | `PowerOff` for `Kill` | Yes. That is the state which a kill used to leave, and the kill has a new test. |
+| `TestStatusNamesTheNodeThatWritesWaitFor` | the same | Yes, but nothing tested the kill. **Added** `TestACrashBesideAPausedNodeNeedsNoOperator`. |
+| `TestALearnersTimeDoesNotCountAsItsSitesRestart` | deleted | Yes. It guarded the clock of a 15 s exception that is gone. |
+| `TestALostSnapshotIsSentAgainInTime`, `TestSixLostSnapshotsLeaveNoLongerWait` | The link holds the snapshot. | Stricter: they fail if it was not lost. The 3 s stand. |
+| `TestALongLedgerIsStillAddedUpWhole` | deleted | Nearly. Spend no longer reads the rows, and `TestTheSumsAreThoseOfTheRowsAndDoNotGrowWithThem` checks that the sums are whole. It also checked that a document's spend leaves out the rest of its shard. **Added** `TestADocumentsSpendLeavesOutTheRestOfItsShard`. |
+| `TestACrowdOfConnectionsKeepsToTheBudgetAndShutsNobodyOut` | It replaces a test that was expected to fail. | It has the same crowd and limit, and six more crowds. But a node that died early would have passed, since failed dials are only logged. **Added** a newcomer after the crowd. |
+| the empty revert of `override-new-2` | It sends a `base`, and lost its mark. | **No.** The contract's revert has no `base`, and is not fixed. **Restored** the old test, its mark and its known issue. |
+| `TestASearchForRivalsCountsTowardsTheNextImage` | deleted | Its search is gone too. |
+| the mutants of `old_disks.go` | They follow the code. | Yes, and there is one more. |
+
+### What no build can fix
+
+| line | verdict |
+| --- | --- |
+| `known-22` | Sound. The twin run has one bad disk or none, and the contract says that it needs no operator. A full restore also loses edits, even when the seals show it, but that is a choice. |
+| `known-38` | Sound. No message leaves the site, and it must serve the read. |
+| `override-new-1` | Sound where neither records nor history were copied. Where history was, a build could remake some rows. |
+| `known-40` | Sound as a dilemma, though no fact is missing: a build could erase in time, and risk the last copy. Keeping it is the choice that can be undone. |
+| `known-32` | Sound for a text that is not on the disk. **Not** for a node that has restarted: the argument is that its disk may be old, and a seal can now prove otherwise. The bound on memory is a choice too. |
+| `known-8` | Sound only once the history has expired. Until then the history can tell, as [its own entry](bugs/known-8.md) says. |
+| `known-18` | Likewise, but the reason not to ask the history is good: converged sites would give different places. |

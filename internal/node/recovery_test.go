@@ -65,6 +65,17 @@ func TestCrashWhileASiteIsDownNeedsNoOperator(t *testing.T) {
 	f.audit(survivors)
 }
 
+func TestACrashBesideAPausedNodeNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, 2, 1, 1)
+	f, site, crashed := work(t, cluster), cluster.Site(lab.Varnholm), cluster.Site(lab.KestrelBay)[0]
+	settle(t, site...)
+	crashed.Kill()
+	site[0].Pause()
+	must(t, crashed.Start())
+	f.audit(cluster.Except(site[:1]))
+}
+
 // A paused node may wake and commit with one other site, so nobody can vouch for a replica whose machine reboots meanwhile.
 func TestStatusNamesTheNodeThatWritesWaitFor(t *testing.T) {
 	t.Parallel()

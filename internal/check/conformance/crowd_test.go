@@ -4,11 +4,13 @@ package conformance
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,6 +72,9 @@ func TestACrowdOfConnectionsKeepsToTheBudgetAndShutsNobodyOut(t *testing.T) {
 				})
 			}
 			dialling.Wait()
+			if answer, err := newcomer.Head(n.URL + "/healthz"); !errors.Is(err, syscall.EMFILE) && (err != nil || answer.StatusCode != 200) {
+				t.Errorf("after the crowd, a newcomer got %v, %v", answer, err)
+			}
 			if usage, err := n.Usage(); err == nil {
 				if t.Logf("the peak was %d MB", usage.Peak/1e6); memory.Size(usage.Peak) > memory.Least {
 					t.Error("that is past the budget")

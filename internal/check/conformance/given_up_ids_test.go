@@ -90,10 +90,23 @@ func TestAnEmptyRevertSinceAFutureTimeIsNotCarriedOutAnew(t *testing.T) {
 	}
 }
 
+func TestBugAnEmptyRevertWithoutABaseThatTheHistoryLacksIsCarriedOutAnew(t *testing.T) {
+	known.RacyBug(t, "override-new-2", "the retry got")
+	retryABuriedRevert(t, false)
+}
+
 func TestAnEmptyRevertWithABaseThatTheHistoryLacksIsNotCarriedOutAnew(t *testing.T) {
+	retryABuriedRevert(t, true)
+}
+
+func retryABuriedRevert(t *testing.T, withBase bool) {
 	var revert string
 	d := giveUpIDs(t, func(*remoteDoc) {}, func(d *remoteDoc) {
-		revert = toJSON(object{"id": "ann:1", "base": d.version(), "author": "rogue", "since": time.Now().Add(48 * time.Hour)})
+		fields := object{"id": "ann:1", "author": "rogue", "since": time.Now().Add(48 * time.Hour)}
+		if withBase {
+			fields["base"] = d.version()
+		}
+		revert = toJSON(fields)
 		want(t, d.node, "POST "+d.path+"/revert", revert, "200")
 		d.replace("other", "due", "owed")
 		bury(d)

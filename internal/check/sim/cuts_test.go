@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -72,4 +73,12 @@ func TestHalfAliveSiteThatGetsWellIsReadyInTime(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Two of its first three lives each propose a view, and end before they install it.
+func TestBugTheStartOfACrashLoopHoldsUpAGuardedEdit(t *testing.T) {
+	known.RacyBug(t, "crash-loop-1", "held up") // Any change to the messages may move this seed.
+	if err := besideAnAilingSite(sealSeeds+285, nil); err != nil {
+		t.Error(err)
+	}
 }
