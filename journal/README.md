@@ -193,6 +193,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The check of the rebuild](check-of-the-rebuild.md): an independent check on one machine and on several, with restores and idle documents, and the override that never ended. *Record.*
 - [Reviewing under faults](review-check.md): a rewrite that was never decided, a handoff that forgot its decisions, and 400 agents who stopped a cluster. *Record.*
 - [The check of release 0.2](check-of-0.2.md): the contract sentence by sentence, faults on one machine and on several, a stop that hung, and what is still open. *Record.*
+- [The check of the seal](check-of-the-seal.md): old copies, copied seals, restarts and cuts under load, beside the last release, with five fixes. *Record.*
 - [The check of sheets](check-of-sheets.md): upgrades from 0.2, random work under faults, bad slices and the page, with five finds. *Record.*
 - [The check of marks and history](check-of-marks-and-history.md): 14,201 lists of conflicts against an oracle, under faults, purging and upgrades, with six finds. *Record.*
 - [Tests that changed with sheets](changed-tests-of-sheets.md): an independent reading, with two regressions mended and three marked as open. *Record.*

@@ -23,6 +23,8 @@ const (
 	readyBesideRetiredSite = 3 * time.Second
 	readyBesideDeadNode    = 9 * time.Second
 
+	// A site that the last storm left retired says that it is ready at once, but has the contract's 3 s to return.
+	takenBack = 3 * time.Second
 	// A loss outlasts the judge's grace after a restart, so that a stall can be seen.
 	outlast = 9 * time.Second
 )
@@ -54,6 +56,7 @@ func (m *Maker) sealedRestart() []*fault {
 	restart := []*fault{m.kill(nodes), m.stop(nodes)}[m.random.IntN(2)]
 	restart.after, restart.lasts, restart.ReadyWithin = m.upTo(3*time.Second), m.upTo(500*time.Millisecond), readyBesideRetiredSite
 	outage.lasts = restart.after + restart.lasts + restart.ReadyWithin + outlast
+	outage.after, restart.after = takenBack, takenBack+restart.after
 	return []*fault{outage, restart}
 }
 
