@@ -16,7 +16,7 @@ func (p *Playground) startProviders(config *lab.Config) (err error) {
 	if p.standIn, err = standin.Start(nil); err != nil {
 		return err
 	}
-	for _, dialect := range gateway.Dialects {
+	for _, dialect := range []*gateway.Dialect{gateway.OpenAI, gateway.Anthropic} {
 		url, note := realProviders[dialect], "the real provider, at your cost"
 		if os.Getenv(dialect.KeyVariable()) == "" {
 			url, note = p.standIn.BaseURL(dialect.Name), "a stand-in, which is no model; for the real one, set "+dialect.KeyVariable()

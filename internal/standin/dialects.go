@@ -75,26 +75,27 @@ func (d anthropic) whole(a *answer) any {
 	return d.message(a, []object{d.block(a, a.text(), a.arguments())}, d.stopReason(a), a.output)
 }
 
+func namedEvent(kind string, fields object) string {
+	fields["type"] = kind
+	return "event: " + kind + "\ndata: " + encode(fields) + "\n\n"
+}
+
 func (d anthropic) events(a *answer, pieces []string) (before, words, after []string) {
-	event := func(kind string, fields object) string {
-		fields["type"] = kind
-		return "event: " + kind + "\ndata: " + encode(fields) + "\n\n"
-	}
 	before = []string{
-		event("message_start", object{"message": d.message(a, []object{}, nil, 1)}),
-		event("content_block_start", object{"index": 0, "content_block": d.block(a, "", "{}")}),
+		namedEvent("message_start", object{"message": d.message(a, []object{}, nil, 1)}),
+		namedEvent("content_block_start", object{"index": 0, "content_block": d.block(a, "", "{}")}),
 	}
 	for _, piece := range pieces {
 		delta := object{"type": "text_delta", "text": piece}
 		if a.tool != "" {
 			delta = object{"type": "input_json_delta", "partial_json": piece}
 		}
-		words = append(words, event("content_block_delta", object{"index": 0, "delta": delta}))
+		words = append(words, namedEvent("content_block_delta", object{"index": 0, "delta": delta}))
 	}
 	return before, words, []string{
-		event("content_block_stop", object{"index": 0}),
-		event("message_delta", object{"delta": object{"stop_reason": d.stopReason(a), "stop_sequence": nil}, "usage": object{"output_tokens": a.output}}),
-		event("message_stop", object{}),
+		namedEvent("content_block_stop", object{"index": 0}),
+		namedEvent("message_delta", object{"delta": object{"stop_reason": d.stopReason(a), "stop_sequence": nil}, "usage": object{"output_tokens": a.output}}),
+		namedEvent("message_stop", object{}),
 	}
 }
 

@@ -1,9 +1,10 @@
 // Package standin is a stand-in for a model provider, for trying and testing the gateway without a key or a network.
-// It speaks OpenAI's chat completions and Anthropic's messages, and keeps its own bill. It is no model: it
+// It speaks OpenAI's chat completions and Responses, and Anthropic's messages. It counts tokens, and keeps its own bill. It is no model: it
 // answers with the last message, in slightly plainer words.
 package standin
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -78,9 +79,11 @@ func StartOn(port int, conduct func(prompt string) Conduct) (*Provider, error) {
 	}
 	p := &Provider{URL: "http://" + listener.Addr().String(), conduct: conduct}
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST /v1/chat/completions", func(w http.ResponseWriter, r *http.Request) {
-		p.serve(w, r, openAI{}, strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
-	})
+	bearer := func(r *http.Request) string { return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ") }
+	mux.HandleFunc("POST /v1/chat/completions", func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, openAI{}, bearer(r)) })
+	mux.HandleFunc("POST /v1/responses", func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, responses{}, bearer(r)) })
+	mux.HandleFunc("POST /v1/responses/input_tokens", func(w http.ResponseWriter, r *http.Request) { count(w, r, responses{}, bearer(r)) })
+	mux.HandleFunc("POST /v1/messages/count_tokens", func(w http.ResponseWriter, r *http.Request) { count(w, r, anthropic{}, r.Header.Get("X-Api-Key")) })
 	mux.HandleFunc("POST /v1/messages", func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, anthropic{}, r.Header.Get("X-Api-Key")) })
 	p.server = &http.Server{Handler: mux}
 	go p.server.Serve(listener)
@@ -122,28 +125,39 @@ func (p *Provider) charge(line Billed) {
 	p.bill = append(p.bill[max(len(p.bill)-keptLines, 0):], line)
 }
 
-// request has the fields of both dialects that the stand-in reads.
+// request has the fields of all dialects that the stand-in reads.
 type request struct {
 	Model               string
 	Stream              bool
 	MaxTokens           int64 `json:"max_tokens"`
 	MaxCompletionTokens int64 `json:"max_completion_tokens"`
+	MaxOutputTokens     int64 `json:"max_output_tokens"`
 	StreamOptions       struct {
 		IncludeUsage bool `json:"include_usage"`
 	} `json:"stream_options"`
-	Messages []struct{ Content json.RawMessage }
+	Messages []message
+	Input    json.RawMessage // a text, or messages
 	Tools    []struct {
 		Name     string
 		Function struct{ Name string }
 	}
 }
 
+type message struct{ Content, Output json.RawMessage }
+
 // prompt is the text of the last message.
 func (r *request) prompt() (text string) {
-	if len(r.Messages) == 0 {
+	messages := r.Messages
+	if r.Input != nil && json.Unmarshal(r.Input, &messages) != nil {
+		messages = []message{{Content: r.Input}}
+	}
+	if len(messages) == 0 {
 		return ""
 	}
-	content := r.Messages[len(r.Messages)-1].Content
+	content := messages[len(messages)-1].Content
+	if content == nil {
+		content = messages[len(messages)-1].Output
+	}
 	var blocks []struct{ Text, Content string }
 	if json.Unmarshal(content, &text) != nil && json.Unmarshal(content, &blocks) == nil {
 		for _, block := range blocks {
@@ -175,11 +189,11 @@ var plainer = strings.NewReplacer("shall", "must", "prior to", "before", "in the
 
 // compose says what the last message said. If there are tools and the conversation has just begun, it says it to the first.
 func compose(r *request, size int, conduct Conduct, limit int64) *answer {
-	a := &answer{request: r, words: strings.SplitAfter(plainer.Replace(r.prompt()), " "), input: int64(size+2) / 3}
+	a := &answer{request: r, words: strings.SplitAfter(plainer.Replace(r.prompt()), " "), input: tokensIn(size)}
 	if conduct.Words > 0 {
 		a.words = slices.Repeat([]string{"word "}, conduct.Words)
 	}
-	if len(r.Tools) > 0 && len(r.Messages) == 1 {
+	if len(r.Tools) > 0 && len(r.Messages) <= 1 && !bytes.Contains(r.Input, []byte(`"call_id"`)) {
 		a.tool = cmp.Or(r.Tools[0].Name, r.Tools[0].Function.Name)
 	}
 	a.capped = int64(len(a.words)) > limit
@@ -211,7 +225,7 @@ func (p *Provider) serve(w http.ResponseWriter, r *http.Request, d dialect, key 
 		return
 	}
 	conduct := p.conduct(asked.prompt())
-	line := Billed{Prompt: asked.prompt(), Model: asked.Model, Cap: cmp.Or(asked.MaxCompletionTokens, asked.MaxTokens, 1<<20), At: time.Now()}
+	line := Billed{Prompt: asked.prompt(), Model: asked.Model, Cap: cmp.Or(asked.MaxOutputTokens, asked.MaxCompletionTokens, asked.MaxTokens, 1<<20), At: time.Now()}
 	if key != Key {
 		conduct.Refuse = http.StatusUnauthorized
 	}
@@ -235,6 +249,18 @@ func (p *Provider) serve(w http.ResponseWriter, r *http.Request, d dialect, key 
 	default:
 		writeJSON(w, http.StatusOK, d.whole(a))
 	}
+}
+
+func tokensIn(bytes int) int64 { return int64(bytes+2) / 3 }
+
+// count is free, so it is not on the bill.
+func count(w http.ResponseWriter, r *http.Request, d dialect, key string) {
+	if key != Key {
+		writeJSON(w, http.StatusUnauthorized, d.refusal("the stand-in does not know the key "+key))
+		return
+	}
+	size, _ := io.Copy(io.Discard, r.Body) // A caller that has broken off reads no answer.
+	writeJSON(w, http.StatusOK, object{"input_tokens": tokensIn(int(size))})
 }
 
 func stream(w http.ResponseWriter, r *http.Request, d dialect, a *answer, conduct Conduct) {

@@ -60,6 +60,19 @@ func (a *Account) budgetVerdict(day Day, req Request, p price) Verdict {
 	return verdict
 }
 
+// ExceededCap names the cap for which a request is OverBudget: the document's, or else its agent's.
+func (a *Account) ExceededCap(v Inputs, req Request) (limit int64, isAgents bool) {
+	day := a.day(v)
+	p := a.price(v, day, req)
+	limits := a.ahead.budgets.of[p.op.payer().doc].Limits
+	for c := range a.ahead.capsOn(p.op.payer(), day) {
+		if c.on.agent == 0 && p.needsUnder(c) > max(c.left(), 0) {
+			return limits.Doc, false
+		}
+	}
+	return limits.Agent, true
+}
+
 // adoptBudgets logs that this site now keeps to the budgets that others have set.
 func (a *Account) adoptBudgets(t *turn) {
 	bs := a.ahead.budgets

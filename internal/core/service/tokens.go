@@ -23,9 +23,7 @@ var (
 	errLimitTooLow = problem.New(problem.LimitTooLow, "more than that is already spent or held today: choose a higher limit, or wait for the next day")
 	errHoldClosed  = problem.New(problem.IDReused, "the reservation with this ID has been settled or released, and holds nothing: reserve under a new ID")
 	errHoldBound   = problem.New(problem.HoldLimit, "this credential may have no more on hold")
-	errOverBudget  = problem.New(problem.NoHeadroom, "today's budget for this document, or for this agent in it, does not cover this: "+
-		"spend fewer tokens, wait for the next day, or have an administrator raise the budget")
-	errInvalid = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
+	errInvalid     = problem.New(problem.BadRequest, "the pool cannot take this request: check its tokens, its reservation and its expiry")
 )
 
 // Asked hands over another account's request for tokens.
@@ -73,7 +71,7 @@ func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Er
 	case verdict == pool.Running:
 		return errCallRunning
 	case verdict == pool.OverBudget:
-		return s.refuseOnceFresh(c, errOverBudget) // another site may just have applied this very edit, or freed some of the budget
+		return s.refuseOnceFresh(c, s.errOverBudget(request)) // another site may just have applied this very edit, or freed some of the budget
 	case verdict == pool.Closed:
 		return s.refuse(c, errHoldClosed)
 	case verdict == pool.OverBound:
@@ -84,6 +82,20 @@ func (s *Service) pay(c *call, e *entry.Entry, request pool.Request) *problem.Er
 		return s.refuseOnceFresh(c, errEmpty) // another site may just have applied this very edit, or granted its hold
 	}
 	return s.awaitTokens(c, request, verdict)
+}
+
+// errOverBudget says which cap a request would pass, and whether waiting can help.
+func (s *Service) errOverBudget(request pool.Request) *problem.Error {
+	limit, isAgents := s.state.Account.ExceededCap(s.PoolInputs(), request)
+	whose := "this document"
+	if isAgents {
+		whose = "each agent in this document"
+	}
+	if request.Tokens > limit {
+		return problem.New(problem.NoHeadroom, "a whole day's budget for %s is only %d tokens: spend fewer, or have an administrator raise the budget", whose, limit)
+	}
+	return problem.New(problem.NoHeadroom, "too little is left of today's budget for %s, which is %d tokens: "+
+		"spend fewer, wait for the next day, or have an administrator raise the budget", whose, limit)
 }
 
 // awaitTokens has the account work for a call, which is told of the pool only if tokens are surely what it lacks.

@@ -89,6 +89,9 @@ func (s *server) routes() []route {
 
 		{"POST /v1/docs/{doc}" + gateway.OpenAI.Route, toReserve, unaudited, unmarked, s.callModel(gateway.OpenAI), "callOpenAI", "Call a model by OpenAI's chat completions, at the pool's cost", nil, providersOwn{}, providersOwn{}},
 		{"POST /v1/docs/{doc}" + gateway.Anthropic.Route, toReserve, unaudited, unmarked, s.callModel(gateway.Anthropic), "callAnthropic", "Call a model by Anthropic's messages, at the pool's cost", nil, providersOwn{}, providersOwn{}},
+		{"POST /v1/docs/{doc}" + gateway.Responses.Route, toReserve, unaudited, unmarked, s.callModel(gateway.Responses), "callResponses", "Call a model by OpenAI's Responses, at the pool's cost", nil, providersOwn{}, providersOwn{}},
+		{"POST /v1/docs/{doc}" + gateway.ResponsesCount.Route, toReserve, unaudited, unmarked, s.callModel(gateway.ResponsesCount), "countOpenAI", "Have OpenAI count a request's input, at no cost", nil, providersOwn{}, providersOwn{}},
+		{"POST /v1/docs/{doc}" + gateway.AnthropicCount.Route, toReserve, unaudited, unmarked, s.callModel(gateway.AnthropicCount), "countAnthropic", "Have Anthropic count a request's input, at no cost", nil, providersOwn{}, providersOwn{}},
 		{"GET /v1/docs/{doc}/budget", toRead, unaudited, bySite, s.budget, "budget", "Show a document's budget, and how much of it is used today", budgetParameters, nil, budgetAnswer{}},
 		{"PUT /v1/docs/{doc}/budget", toSetBudget, "set_budget", unmarked, s.setBudget, "setBudget", "Cap a day's tokens for a document, and for each agent in it", fenceParameters, budgetLimits{}, budgetLimits{}},
 		{"GET /v1/docs/{doc}/spend", toRead, unaudited, bySite, s.spend, "documentSpend", "Add up a document's charges by day, agent and model", spendParameters, nil, spendAnswer{}},

@@ -20,7 +20,8 @@ var notAboutSharedFacts = []string{
 	"GET /debug/pprof/", "GET /debug/pprof/profile", "GET /debug/pprof/trace",
 	"GET /healthz", "GET /readyz", "GET /metrics", "GET /openapi.json",
 	"POST /v1/admin/retire", "POST /v1/admin/override", "POST /v1/admin/drain", "POST /v1/admin/format",
-	"POST /v1/docs/{doc}/openai/v1/chat/completions", "POST /v1/docs/{doc}/anthropic/v1/messages",
+	"POST /v1/docs/{doc}/openai/v1/chat/completions", "POST /v1/docs/{doc}/anthropic/v1/messages", "POST /v1/docs/{doc}/openai/v1/responses",
+	"POST /v1/docs/{doc}/openai/v1/responses/input_tokens", "POST /v1/docs/{doc}/anthropic/v1/messages/count_tokens",
 }
 
 // The site lacks a change of every kind. Each route must fail with a 5xx, or say that it is stale, unless the request is malformed whatever the facts are.

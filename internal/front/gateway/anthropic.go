@@ -20,12 +20,13 @@ var Anthropic = &Dialect{
 		"messages": checkAnthropicMessages, "system": func(system jsontext.Value, _ *bounded) error { return onlyText(system, "content", "text") },
 		"tools": onlyTools([]string{"", "custom"},
 			"type", "name", "description", "input_schema", "input_examples", "strict", "cache_control", "defer_loading", "eager_input_streaming", "allowed_callers"),
-		"output_config": addsPreamble, "output_format": addsPreamble,
+		"output_config": addsPreamble, "output_format": addsPreamble, "context_management": checkContextEdits,
 
 		"model": nil, "stream": nil, "max_tokens": nil, "tool_choice": nil, "stop_sequences": nil, "temperature": nil, "top_k": nil, "top_p": nil,
 		"metadata": nil, "service_tier": nil, "cache_control": nil, "inference_geo": nil, "thinking": nil, "diagnostics": nil,
 	},
 	limit:      limitAnthropic,
+	capField:   "max_tokens",
 	lateErrors: []string{"Output blocked by"},
 	newMeter:   func(bounded) meter { return &anthropicMeter{} },
 	errorShape: anthropicError,
@@ -68,17 +69,55 @@ func (b *bounded) checkBlock(part block) error {
 	switch part.Type {
 	case "document":
 		return checkDocument(part)
+	case "search_result":
+		return checkSearchResult(part)
 	case "text", "tool_use", "thinking", "redacted_thinking", "tool_result":
-		if part.Source != nil && part.Source.Kind() != 'n' {
+		if isGiven(part.Source) {
 			return cannotBound("a source in content of the type %q", part.Type)
 		}
 		b.replayed = part.appendThought(b.replayed)
-		return onlyText(part.Content, "a tool's result", "text")
+		if err := onlyTypes(part.Content, "a tool's result", "text", "document", "search_result"); err != nil {
+			return err
+		}
+		return cmp.Or(each(part.Content, checkResultPart), onlyNames(part.Content, "a tool's result", resultNames...))
 	}
 	return cannotBound("content of the type %.40q", part.Type)
 }
 
-// checkDocument allows one of plain text. For citations the provider marks off every sentence, at a cost that it does not publish.
+var resultNames = []string{"type", "text", "citations", "cache_control", "content", "source", "title", "context"}
+
+func checkResultPart(part block) error {
+	switch {
+	case part.Type == "document":
+		return checkDocument(part)
+	case part.Type == "search_result":
+		return checkSearchResult(part)
+	case isGiven(part.Source) || isGiven(part.Content):
+		return cannotBound("a source or content in a tool's text")
+	}
+	return nil
+}
+
+// checkSearchResult allows what the agent has found itself. Its source is a label, which the provider does not fetch.
+func checkSearchResult(result block) error {
+	if result.Source.Kind() != '"' {
+		return cannotBound("a search result whose source is not a string")
+	}
+	return checkUncited(result)
+}
+
+// checkContextEdits allows those that only take something out. To compact, the provider calls a model of its own accord.
+func checkContextEdits(value jsontext.Value, _ *bounded) error {
+	var management struct {
+		Edits jsontext.Value `json:"edits"`
+	}
+	if err := json.Unmarshal(value, &management, json.RejectUnknownMembers(true)); err != nil {
+		return err
+	}
+	return onlyTypes(management.Edits, "an edit of the context", "clear_tool_uses_20250919", "clear_thinking_20251015")
+}
+
+// checkDocument allows one of plain text.
 func checkDocument(document block) error {
 	var source struct {
 		Type      string `json:"type"`
@@ -88,6 +127,11 @@ func checkDocument(document block) error {
 	if json.Unmarshal(document.Source, &source, json.RejectUnknownMembers(true)) != nil || source.Type != "text" || source.MediaType != "text/plain" {
 		return cannotBound("a document that is not plain text")
 	}
+	return checkUncited(document)
+}
+
+// checkUncited refuses citations, for which the provider marks off every sentence, at a cost that it does not publish.
+func checkUncited(document block) error {
 	var citations struct {
 		Enabled bool `json:"enabled"`
 	}
@@ -199,7 +243,7 @@ var anthropicErrors = map[int]string{
 	http.StatusTooManyRequests: "rate_limit_error", http.StatusServiceUnavailable: "overloaded_error",
 }
 
-func anthropicError(status int, code problem.Code, detail string) any {
+func anthropicError(status int, code problem.Code, detail string) map[string]any {
 	kind := cmp.Or(anthropicErrors[status], "api_error")
 	return map[string]any{"type": "error", "error": map[string]any{"type": kind, "message": detail, "code": code}, "code": code}
 }

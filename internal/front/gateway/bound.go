@@ -177,6 +177,8 @@ func each[T any](array jsontext.Value, check func(T) error) error {
 	return err
 }
 
+func isGiven(value jsontext.Value) bool { return value != nil && value.Kind() != 'n' }
+
 type typed struct {
 	Type string `json:"type"`
 }

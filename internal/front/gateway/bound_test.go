@@ -14,7 +14,13 @@ func TestWhatHasNoBoundIsRefused(t *testing.T) {
 			`"messages":[{"content":[{"type":"text","type":"image_url"}]}]`, `"messages":[{"role":"user"},{"content":[],"Content":[{"type":"image_url"}]}]`,
 			`"messages":[{"content":[{"type":"text","Type":"image_url"}]}]`, `"tools":[{"function":{"name":"f"},"type":"function","TYPE":"web_search"}]`,
 		},
+		Responses: {`"max_output_tokens":0`, `"max_output_tokens":"9"`, `"max_tokens":9`},
 		Anthropic: {
+			`"context_management":{"edits":[{"type":"compact_20260112"}]}`, `"context_management":{"Edits":[]}`,
+			`"messages":[{"content":[{"type":"search_result","source":"s","citations":{"enabled":true}}]}]`,
+			`"messages":[{"content":[{"type":"search_result","source":"s","content":[{"type":"image"}]}]}]`,
+			`"messages":[{"content":[{"type":"tool_result","content":[{"type":"document","source":{"type":"url"}}]}]}]`,
+			`"messages":[{"content":[{"type":"tool_result","content":[{"type":"text","source":{"type":"url"}}]}]}]`,
 			`"messages":[{"content":[{"type":"document"}]}]`, `"messages":[{"content":[{"type":"tool_result","content":[{"type":"image"}]}]}]`,
 			`"messages":[{"Content":[{"type":"image"}]}]`, `"messages":[{"content":[{"type":"tool_result","Content":[{"type":"image"}]}]}]`,
 			`"system":[{"type":"text","Type":"image"}]`, `"tools":[{"Type":"code_execution_20250522"}]`,
@@ -42,6 +48,9 @@ func TestTheProviderIsSentTheCapThatIsHeld(t *testing.T) {
 		{OpenAI, `"max_tokens":null`, `{"max_completion_tokens":4096,"model":"m"}`, DefaultCap},
 		{OpenAI, `"max_tokens":50,"max_completion_tokens":7,"n":3`, `{"max_completion_tokens":7,"max_tokens":50,"model":"m","n":3}`, 150},
 		{OpenAI, `"max_tokens":5,"stream":true,"stream_options":{"include_usage":false}`, `{"max_tokens":5,"model":"m","stream":true,"stream_options":{"include_usage":true}}`, 5},
+		{Responses, `"store":true`, `{"max_output_tokens":4096,"model":"m","store":false}`, DefaultCap},
+		{Responses, `"max_output_tokens":50`, `{"max_output_tokens":50,"model":"m","store":false}`, 50},
+		{ResponsesCount, `"input":"a"`, `{"input":"a","model":"m"}`, 0},
 		{Anthropic, `"max_tokens":0`, `{"max_tokens":0,"model":"m"}`, 0},
 		{Anthropic, `"stream":true`, `{"max_tokens":4096,"model":"m","stream":true}`, DefaultCap},
 	} {
@@ -117,6 +126,16 @@ func TestWhatTheSDKsSendIsPassed(t *testing.T) {
 			{"role":"assistant","content":null,"refusal":null,"annotations":[],"audio":null,"function_call":null,"parsed":{"a":1},
 				"tool_calls":[{"id":"c","type":"function","function":{"name":"f","arguments":"{}","parsed_arguments":{}}}]},
 			{"role":"tool","tool_call_id":"c","content":[{"type":"text","text":"done"}]}]`,
+		Responses: `"instructions":"a","background":false,"previous_response_id":null,"include":["reasoning.encrypted_content"],"tool_choice":{"type":"function","name":"f"},
+			"reasoning":{"effort":"low","summary":null},"text":{"format":{"type":"json_object"}},"tools":[{"type":"function","name":"f","strict":true,"parameters":{}}],"input":[
+			{"role":"user","content":[{"type":"input_text","text":"a"}]},
+			{"type":"reasoning","id":"r","summary":[{"type":"summary_text","text":"a"}],"encrypted_content":"e","status":null},
+			{"type":"message","id":"m","role":"assistant","phase":"commentary","status":"completed","content":[{"type":"output_text","text":"a","annotations":[],"logprobs":[]}]},
+			{"type":"function_call","call_id":"c","name":"f","arguments":""},{"type":"function_call_output","call_id":"c","output":""},
+			{"type":"custom_tool_call","call_id":"d","name":"g","input":"a"},{"type":"custom_tool_call_output","call_id":"d","output":[{"type":"input_text","text":"a"}]}]`,
+		AnthropicCount: `"context_management":{"edits":[{"type":"clear_tool_uses_20250919"}]},"messages":[{"role":"user","content":[
+			{"type":"search_result","source":"s","title":"t","content":[{"type":"text","text":"a"}]},
+			{"type":"tool_result","content":[{"type":"search_result","source":"s"},{"type":"document","source":{"type":"text","media_type":"text/plain","data":"a"}}]}]}]`,
 		Anthropic: `"stream":true,"diagnostics":{"previous_message_id":null},"system":[{"type":"text","text":"a",` + cached + `}],"tools":[{"name":"f","input_schema":{},` + cached + `}],"messages":[
 			{"role":"user","content":[{"type":"document","title":"t","context":"c","citations":{"enabled":false},"source":{"type":"text","media_type":"text/plain","data":"a"}}]},
 			{"role":"assistant","content":[{"type":"thinking","thinking":"a","signature":"s"},{"type":"redacted_thinking","data":"d"},

@@ -148,9 +148,9 @@ func testSDKs(f firm) {
 	if output, err := script.CombinedOutput(); err != nil {
 		f.Fatalf("%v\n%s", err, output)
 	}
-	// The two broken streams are charged their bounds, of under 250 tokens each and one preamble.
+	// The three broken streams are charged their bounds, of under 250 tokens each and one preamble. The provider has heard no call that was refused.
 	calls, bill := f.billed("sdks")
-	if charged := f.charged(0, "sdks"); calls != 10 || charged <= bill || charged > bill+500+1024 {
+	if charged := f.charged(0, "sdks"); calls != 16 || charged <= bill || charged > bill+750+1024 {
 		f.Errorf("%d calls were billed %d, and charged %d", calls, bill, charged)
 	}
 }
@@ -266,7 +266,11 @@ func testBudgets(f firm) {
 	f.Want(200, edit(1, "a", 0, 1900))
 	f.Want(200, f.do(2, f.Admin, "PUT /v1/docs/budget/budget", fmt.Sprintf(`{"limit":%d,"agent_limit":%d}`, limit, agentLimit)))
 	f.Want(429, edit(0, "a", 1, 101))
-	if refusal := f.Want(429, f.do(0, f.Credential("a", auth.Agent), callTo("budget"), asking("budget", false))); refusal.Code != "no_headroom" {
+	if refusal := f.Want(429, f.do(0, f.Credential("a", auth.Agent), callTo("budget"), asking("budget", false))); refusal.Code != "no_headroom" ||
+		!strings.Contains(refusal.Body, "needs a hold of") || !strings.Contains(refusal.Body, "today's budget for each agent in this document, which is 2000") {
+		f.Error(refusal.Body)
+	}
+	if refusal := f.Want(429, edit(0, "b", 1, limit+1)); !strings.Contains(refusal.Body, "for this document is only 5000") || strings.Contains(refusal.Body, "wait") {
 		f.Error(refusal.Body)
 	}
 	f.Want(429, f.do(0, f.Credential("a", auth.Agent), "POST /v1/docs/budget/reservations", `{"id":"a:9","tokens":101}`))

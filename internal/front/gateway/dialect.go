@@ -10,9 +10,9 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Dialect is one provider's API.
+// Dialect is one of a provider's APIs.
 type Dialect struct {
-	Name  string
+	Name  string // the provider's
 	Route string // what follows a document's path
 
 	path                 string // what follows the provider's base URL
@@ -23,15 +23,19 @@ type Dialect struct {
 	fields map[string]check
 	// limit finds a request's cap on its output, and supplies one if need be.
 	limit func(fields, *bounded) error
+	// capField is the field in which an agent is advised to give that cap.
+	capField string
+	// onlyCounts is set if the provider counts the input, and calls no model.
+	onlyCounts bool
 	// lateErrors are how the messages of errors begin that the provider gives after its model has worked.
 	lateErrors []string
 	// newMeter reads the usage from one answer.
 	newMeter   func(bounded) meter
-	errorShape func(status int, code problem.Code, detail string) any
+	errorShape func(status int, code problem.Code, detail string) map[string]any
 }
 
 // Dialects lists every dialect.
-var Dialects = []*Dialect{OpenAI, Anthropic}
+var Dialects = []*Dialect{OpenAI, Responses, ResponsesCount, Anthropic, AnthropicCount}
 
 // KeyVariable is the environment variable that holds the provider's key.
 func (d *Dialect) KeyVariable() string { return "QUILLMESH_" + strings.ToUpper(d.Name) + "_KEY" }
@@ -83,9 +87,17 @@ var turnedAway = []string{"overloaded_error", "rate_limit_error", "server_is_ove
 // isTurnedAway reports whether the event with which a stream begins is a 429 or a 529 in another form.
 // Any other error may have come after reasoning, of which a stream shows nothing.
 func isTurnedAway(data []byte) bool {
-	var event providersError
-	if json.Unmarshal(data, &event, lenient) != nil || event.Error == nil {
+	var event struct {
+		providersError
+		Type string `json:"type"`
+		Code any    `json:"code"` // where Responses has it
+	}
+	if json.Unmarshal(data, &event, lenient) != nil {
 		return false
+	}
+	if event.Error == nil {
+		code, _ := event.Code.(string)
+		return event.Type == "error" && slices.Contains(turnedAway, code)
 	}
 	code, _ := event.Error.Code.(string)
 	return slices.Contains(turnedAway, event.Error.Type) || slices.Contains(turnedAway, code)

@@ -79,13 +79,15 @@ type Gateway struct {
 	admitting  sync.Mutex
 	finishing  bool
 	unfinished sync.WaitGroup
+
+	countRates countRates
 }
 
 // New returns a gateway whose calls end when ctx does. Open calls are counted in the given memory.
 func New(ctx context.Context, pool Pool, memory *memory.Pool, providers Providers) *Gateway {
 	// Each call has a new connection. One that has been used may have gone silent, or be closing, and every call sent into it would be charged in full.
 	// Only HTTP/2 can say which calls a provider that is stopping did not take.
-	return &Gateway{life: ctx, pool: pool, memory: memory, providers: providers, thoughts: newThoughts(), transport: &http.Transport{
+	return &Gateway{life: ctx, pool: pool, memory: memory, providers: providers, thoughts: newThoughts(), countRates: newCountRates(), transport: &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
 		TLSClientConfig:       &tls.Config{MinVersion: tls.VersionTLS12},
@@ -173,6 +175,9 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 	}
 	c.Body = nil
 	c.BodyRead()
+	if c.Dialect.onlyCounts {
+		return c.count(w)
+	}
 
 	c.debt = tokens.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
 	reservation, err := g.pool.OweCall(g.life, c.debt, c.tokens(), lease)
@@ -217,11 +222,14 @@ func (c *call) check() (err error) {
 	}
 	c.input += c.thoughts.hiddenTokens(c.model, c.replayed)
 	c.replayed = nil
-	if c.Dialect == OpenAI && !c.provider.onLoopback {
+	if c.Dialect.Name == OpenAI.Name && !c.provider.onLoopback {
 		c.input += preambleTokens // A service may put instructions of its own before any request, as Anthropic does.
 	}
 	if c.attempt = (attempt{c.Doc, c.Holder.Name, sha256.Sum256(c.body)}); c.abandoned.isRepeatedBy(c) {
 		return errAbandoned
+	}
+	if c.Dialect == Responses && isPro(c.model) && len(c.provider.models) == 0 {
+		return errMayRepeat
 	}
 	return c.provider.checkModel(c.Dialect.Name, c.model)
 }

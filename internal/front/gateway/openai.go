@@ -25,6 +25,7 @@ var OpenAI = &Dialect{
 		"store": nil, "service_tier": nil, "prompt_cache_key": nil, "prompt_cache_retention": nil, "prompt_cache_options": nil,
 	},
 	limit:      limitOpenAI,
+	capField:   "max_completion_tokens",
 	lateErrors: []string{"Could not finish the ", "The model produced invalid content"},
 	newMeter:   func(b bounded) meter { return &openAIMeter{hideUsage: b.usageUnasked} },
 	errorShape: openAIError,
@@ -156,7 +157,7 @@ func (m *openAIMeter) reading() reading {
 	return reading{outcome: reported(m.tokens), output: m.output, onlyReasoning: m.reasoning == m.output}
 }
 
-func openAIError(status int, code problem.Code, detail string) any {
+func openAIError(status int, code problem.Code, detail string) map[string]any {
 	kind := "invalid_request_error"
 	switch {
 	case status == http.StatusTooManyRequests:

@@ -61,6 +61,14 @@ func (p Provider) checkModel(dialect, model string) error {
 	return nil
 }
 
+// isPro knows OpenAI's names for the models that may reason as its mode "pro" does.
+func isPro(model string) bool {
+	return slices.Contains(strings.Split(strings.ToLower(model), "-"), "pro")
+}
+
+var errMayRepeat = problem.New(problem.BadRequest, `Quillmesh must know the most that a call can cost, and a "pro" model may work beyond its cap: `+
+	"choose another, or have the operator list it with --provider-model openai=NAME if it does not")
+
 func errMaySearch(dialect, model string) error {
 	return problem.New(problem.BadRequest, "Quillmesh must know the most that a call can cost, and the model %q may search the web by itself: "+
 		"choose another, or have the operator list it with --provider-model %s=NAME if it does not", model, dialect)

@@ -37,10 +37,12 @@ var (
 	errBrokeOff = problem.New(problem.ProviderFailed, "the provider's answer broke off, so the call is charged in full: make it again")
 
 	errAnswerTooLong = problem.New(problem.ProviderFailed, "this node has no memory for so long an answer, so the call is charged in full: make it again as a stream")
-
-	errOnlyReasoning = problem.New(problem.ProviderFailed, "the request has no cap, and the model spent all of the default %d tokens on reasoning, "+
-		"which is charged: make it again with a larger max_completion_tokens, or at Anthropic max_tokens", DefaultCap)
 )
+
+func (c *call) errOnlyReasoning() *problem.Error {
+	return problem.New(problem.ProviderFailed, "the request has no cap, and the model spent all of the default %d tokens on reasoning, "+
+		"which is charged: make it again with a larger %s", DefaultCap, c.Dialect.capField)
+}
 
 // agent is the client's end of a call. Once it has left, or is too slow, what is sent to it is dropped.
 type agent struct {
@@ -134,7 +136,7 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 	read := c.readWhole(body)
 	if c.boughtNothing(read) {
 		c.end(read.outcome)
-		return errOnlyReasoning
+		return c.errOnlyReasoning()
 	}
 	c.thoughts.remember(c.model, read)
 	body = c.withoutKey(body)
@@ -178,9 +180,23 @@ func (c *call) boughtNothing(r reading) bool {
 	return c.capSupplied && r.onlyReasoning && r.output >= c.output
 }
 
+// readShort reads an error or a count. One that is cut short is not the provider's own.
+func readShort(from io.Reader) (body []byte, cut bool) {
+	body, err := io.ReadAll(io.LimitReader(from, maxErrorBody))
+	return body, err != nil || len(body) == maxErrorBody
+}
+
+// turnsNodeAway gives the error for a status that only the operator can mend. The body of a 401 often quotes part of the key.
+func (c *call) turnsNodeAway(status int) error {
+	if status != http.StatusUnauthorized && status/100 != 3 {
+		return nil
+	}
+	slog.Error("a provider turned this node away: check its URL and its key", "provider", c.Dialect.Name, "status", status)
+	return problem.New(problem.ProviderFailed, "the provider answered %d to this node's key or URL, so nothing is charged: tell the operator", status)
+}
+
 func (c *call) relayError(a *agent, response *http.Response) error {
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBody)) // One that is cut short is not the provider's own.
-	cut := err != nil || len(body) == maxErrorBody
+	body, cut := readShort(response.Body)
 	status := response.StatusCode
 	var answer providersError
 	message := ""
@@ -198,9 +214,9 @@ func (c *call) relayError(a *agent, response *http.Response) error {
 		return errBrokeOff
 	case status < http.StatusInternalServerError && o != refused: // A 4xx would say that nothing is charged.
 		return problem.New(problem.ProviderFailed, "the provider answered %d after its model had worked, so the call is charged: %.500s", status, c.withoutKey([]byte(message)))
-	case status == http.StatusUnauthorized || status/100 == 3: // The first often quotes part of the key.
-		slog.Error("a provider turned this node away: check its URL and its key", "provider", c.Dialect.Name, "status", status)
-		return problem.New(problem.ProviderFailed, "the provider answered %d to this node's key or URL, so nothing is charged: tell the operator", status)
+	}
+	if err := c.turnsNodeAway(status); err != nil {
+		return err
 	}
 	c.begin(a, response)
 	body = c.withoutKey(body)

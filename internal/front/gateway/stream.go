@@ -17,7 +17,7 @@ import (
 // A read and a write for every token would cost a crowded node several cores. So once a stream's first tokens have gone out,
 // it pauses between reads, and passes on together the events that came meanwhile. The pause grows with the number of open calls.
 const (
-	promptEvents  = 8 // Either provider's first token comes within this many.
+	promptEvents  = 12 // In every dialect, the first token comes within this many.
 	pausePerCall  = 100 * time.Microsecond
 	shortestPause = 10 * time.Millisecond
 	longestPause  = 250 * time.Millisecond
@@ -92,7 +92,7 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	case lastEvent == nil && read.outcome == unknown:
 		lastEvent = c.errorEvent(errBrokeOff)
 	case c.boughtNothing(read):
-		lastEvent = c.errorEvent(errOnlyReasoning)
+		lastEvent = c.errorEvent(c.errOnlyReasoning())
 	}
 	c.end(read.outcome)
 	a.send(c.withoutKey(lastEvent))

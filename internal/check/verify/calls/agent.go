@@ -77,19 +77,25 @@ func (a *agent) use(ctx context.Context, call *Call) {
 	}
 }
 
+var apis = []struct{ path, capField, inputField string }{
+	{"/openai/v1/chat/completions", "max_tokens", "messages"},
+	{"/openai/v1/responses", "max_output_tokens", "input"},
+	{"/anthropic/v1/messages", "max_tokens", "messages"},
+}
+
 func (a *agent) call(ctx context.Context, doc string) *Call {
 	call := &Call{Model: a.nextID(), Doc: doc, Agent: a.name, Prompt: prompts[a.random.IntN(len(prompts))], Sent: time.Now()}
 	a.note(func(all *Record) { all.Calls = append(all.Calls, call) })
-	path := []string{"/openai/v1/chat/completions", "/anthropic/v1/messages"}[a.random.IntN(2)]
-	body := fmt.Sprintf(`{"model":%q,"max_tokens":%d,"stream":%t,"messages":[{"role":"user","content":%q}]}`,
-		call.Model, 20+a.random.IntN(100), a.random.IntN(3) > 0, call.Prompt)
+	api := apis[a.random.IntN(len(apis))]
+	body := fmt.Sprintf(`{"model":%q,%q:%d,"stream":%t,%q:[{"role":"user","content":%q}]}`,
+		call.Model, api.capField, 20+a.random.IntN(100), a.random.IntN(3) > 0, api.inputField, call.Prompt)
 	stays := 2 * time.Second
 	if a.random.IntN(5) == 0 { // This one breaks the connection, before the answer or in it.
 		stays = time.Duration(a.random.Int64N(int64(600 * time.Millisecond)))
 	}
 	ctx, leave := context.WithTimeout(ctx, stays)
 	defer leave()
-	response, err := a.open(ctx, a.anyNode(), http.MethodPost, "/v1/docs/"+doc+path, a.name, body)
+	response, err := a.open(ctx, a.anyNode(), http.MethodPost, "/v1/docs/"+doc+api.path, a.name, body)
 	if err == nil {
 		call.Status, call.reservation = response.StatusCode, response.Header.Get("Quillmesh-Reservation")
 		_, _ = io.Copy(io.Discard, response.Body) // A stream that breaks is part of the plan.
