@@ -92,10 +92,11 @@ func importText(ctx context.Context, c *client.Client, doc, text string) error {
 	if errors.Is(err, errOtherText) {
 		return fmt.Errorf("%s already has other text: choose another name, or give --replace and --base", doc)
 	}
-	if err == nil {
-		fmt.Printf("%s has %d characters at version %s\n", doc, utf8.RuneCountInString(text), version)
+	if err != nil {
+		return fmt.Errorf("%s may have only the start of the file: %w", doc, err)
 	}
-	return err
+	fmt.Printf("%s has %d characters at version %s\n", doc, utf8.RuneCountInString(text), version)
+	return nil
 }
 
 // completeText adds what a document lacks at the end of a text. So it goes on from wherever an earlier run stopped,

@@ -120,6 +120,16 @@ func TestAnImportDoesNotGoOnFromAnotherThatBeginsAlike(test *testing.T) {
 	}
 }
 
+func TestAnImportThatStopsHalfwaySaysSo(test *testing.T) {
+	test.Parallel()
+	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
+	t := terminal{T: test, dir: test.TempDir()}.at(nodes[1])
+	t.write("lease.txt", strings.Repeat("Whereas. ", 200))
+	slow, arrive := t.holdBack(nodes[0], "/edits", 2)
+	t.refuses("only the start", "import", "deal", "lease.txt", "--url", slow)
+	arrive()
+}
+
 func TestValuesThatChangePlacesStayInTheirTable(test *testing.T) {
 	test.Parallel()
 	nodes := labtest.Start(test, lab.Config{Delays: &lab.Delays{}}).Nodes
