@@ -71,4 +71,4 @@ So under load it may open 150 ms slower, which we have not traced. It makes one 
 
 An Enter that is concurrent with a colleague's change to that paragraph gives the change to the first part only. If the change made a table, the second part lies outside it.
 
-A suggested clause has no number, though Word counts it. To count as Word does, each view would have to plan every suggestion above it, and references would disagree with the labels beside them.
+A suggested clause has the number that accepting it would give it. The clauses after it keep theirs, though Word counts on. To count as Word does, each view would have to plan every suggestion above it, and references would disagree with the labels beside them.

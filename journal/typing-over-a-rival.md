@@ -16,14 +16,14 @@ The text read "fone (1) yearive (5) years". A first fix put her words before his
 ## What we chose
 
 `Choice` follows the selected characters through the stream, and keeps the last version in which nothing within them had changed. If she then types over them, their deletion on that version goes ahead of her typing.
-It is a rival of all that he did there. Her keys are based on it, so they are her side, and `wordings` has both whole. The cluster needed no change.
+It is a rival of all that he did there. Her keys are based on it, so they are her side, and `wordings` has both whole. The deletion says `retypes`, so that it also meets her own replacement from another tab.
 
 The deletion waits in the draft, under an ID that is numbered apart, so that typing keeps its ID when a crash brings back an older draft. It costs that one key a second round trip before it is saved.
 Her words go before anything that he wrote in the selection's place, since he may be typing on at its end.
 
 ## Limits
 
-- Two tabs of one person do not conflict in this way: one author's edits conflict only if both write new words.
+- Between two tabs of one person, nothing is listed if the first deleted the words in one edit and typed in the next: one author's edits conflict only if both replace.
 - If the older version is no longer usable, the deletion is dropped and her words are saved as before.
 - A note within the contested words is listed to check, and not removed, as the deletion states nothing.
 

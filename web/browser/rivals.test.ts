@@ -103,6 +103,41 @@ test("she types over a selection that he has deleted letter by letter, and reloa
   assert.deepEqual(await listed("reloaded"), [{ before: old, Ada: hers, Bo: his }]);
 });
 
+for (const reloads of [false, true]) {
+  test(`one person types over the same words in two tabs${reloads ? ", and reloads before any answer" : ""}`, async (t) => {
+    const doc = `tabs-${reloads}`;
+    await bothSelect(doc);
+    const other = await (await ada.newTab()).open(ada.page.url());
+    t.after(() => other.page.close());
+    await other.select("For ", old);
+    await other.type(his);
+    await shows(ada, his);
+    await ada.page.bringToFront();
+    if (reloads) await ada.page.route(/\/(edits|structure)$/, (route) => route.abort());
+    await ada.type(hers);
+    if (reloads) await ada.reload();
+    await ada.page.unrouteAll();
+    assert.equal((await listed(doc)).length, 1);
+    const [{ wordings }] = await cluster.sites[0].client.listAll<Conflict>(`/v1/docs/${doc}/conflicts`, "conflicts");
+    assert.deepEqual(wordings.map(({ text }) => text).sort(), [his, hers]);
+    assert.equal(await newest(cluster.sites[1], doc), `😀 For ${hers}${his}, in all.\n`);
+  });
+}
+
+test("her words keep the look of those that both retype", async () => {
+  await bothSelect("bold");
+  await ada.select("", "😀 For two (2) years,");
+  await ada.press("Control+b");
+  await bo.page.waitForSelector(".ProseMirror p span");
+  await Promise.all([ada.select("For ", old), bo.select("For ", old)]);
+  await bo.type(his);
+  await shows(ada, his);
+  await ada.type(hers);
+  assert.deepEqual(await listed("bold"), [{ before: old, Ada: hers, Bo: his }]);
+  const { paragraphs } = await cluster.sites[0].client.call<Structure>("/v1/docs/bold/structure", { query: { fresh: true } });
+  assert.deepEqual(paragraphs![0].runs, [{ from: 0, to: 7 + hers.length + his.length, format: { bold: true } }]);
+});
+
 test("nothing is listed if she moves the cursor after his words have come", async () => {
   await bothSelect("seen");
   await bo.type(his);

@@ -55,8 +55,8 @@ test("a new clause stands among its siblings, a new last row in its table, and a
     row([paragraph(run("Buyer")), paragraph(run("Seller"))]) + row([newParagraph("Guarantor"), newParagraph("Witness")], inserted("Olga"));
   const clauses = [paragraph(run("breach;"), clause), newParagraph("merger;", clause), paragraph(run("notice."), clause)];
   await openFile("blocks", [...clauses, `<w:tbl>${rows}</w:tbl>`, paragraph(run("End.")), newParagraph("Annex.")], { numbering });
-  await ada.reads(".sheet [data-label='(a)'] + .suggested-block [data-label=new]", "merger;¶\n");
-  await ada.reads(".sheet [data-label='(b)']", "notice.");
+  await ada.reads(".sheet [data-label='(a)'] + .suggested-block [data-label='(b)']", "merger;¶\n");
+  await ada.reads(".sheet p[data-label='(b)']", "notice.");
   const indents = await ada.page.$$eval(".sheet [data-label]", (all) => all.map((line) => getComputedStyle(line).paddingLeft));
   assert.equal(new Set(indents).size, 1);
   await ada.reads(".sheet tr:has-text('Buyer') + .suggested-row td", "Guarantor¶\n", "Witness¶\n");

@@ -93,7 +93,7 @@ func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
 	}
 }
 
-func TestBugAVeryLongCommentTakesAnothersWordForItsOwn(t *testing.T) {
+func TestUnfixableAVeryLongCommentTakesAnothersWordForItsOwn(t *testing.T) {
 	known.Limit(t, "known-18", "all its words are gone")
 	if got := afterAll(strings.Repeat(invoiced, 40)); got != "" {
 		t.Errorf("all its words are gone, and the comment is on %q", got)

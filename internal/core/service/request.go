@@ -41,6 +41,7 @@ type Edit struct {
 	Unpins  []text.Unpin
 	Settles *text.Settlement
 	Sides   []text.PatchSide // only a decision has any
+	Retypes bool
 	Values  *text.Values
 	Before  string
 	// IsPlanned says that the edit states its whole result. Otherwise its patches are plain, and the rule for those gives it its Values and Before.
@@ -63,12 +64,12 @@ func (edit *Edit) asks() bool {
 
 func (edit *Edit) setBody(body *text.Edit) {
 	edit.Patches, edit.Pins, edit.Unpins, edit.Settles = body.Patches, body.Pins, body.Unpins, body.Settles
-	edit.Values, edit.Before, edit.Sides = body.Values, body.Before, body.Sides
+	edit.Values, edit.Before, edit.Sides, edit.Retypes = body.Values, body.Before, body.Sides, body.Retypes
 }
 
 // body is what the edit changes.
 func (edit *Edit) body() *text.Edit {
-	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles, Values: edit.Values, Before: edit.Before, Sides: edit.Sides}
+	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles, Values: edit.Values, Before: edit.Before, Sides: edit.Sides, Retypes: edit.Retypes}
 }
 
 // Read asks for a Reading of a document. A watcher that starts at a version sets Since.

@@ -42,6 +42,8 @@ type Edit struct {
 	Patches []Patch
 	// Sides are in the order of their offsets.
 	Sides []PatchSide
+	// Retypes means that its author's next edit writes new words where it deletes, so that it counts as a replacement.
+	Retypes bool
 	// Pins are added, and Unpins removed, together with the patches. Neither need be sorted.
 	Pins   []Pin
 	Unpins []Unpin

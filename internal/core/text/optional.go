@@ -8,17 +8,18 @@ const (
 	withValues
 	withBefore
 	withSides
+	retypes
 	allOptional = 1<<iota - 1
 )
 
-// HasOptional reports whether an edit settles a conflict, or has Values, Before or Sides.
+// HasOptional reports whether an edit settles a conflict, Retypes, or has Values, Before or Sides.
 func (e *Edit) HasOptional() bool {
-	return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" || len(e.Sides) > 0
+	return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" || len(e.Sides) > 0 || e.Retypes
 }
 
-// WriteOptional encodes an edit's Settles, Values, Before and Sides.
+// WriteOptional encodes an edit's Settles, Values, Before, Sides and Retypes.
 func WriteOptional(w *wire.Writer, e *Edit) {
-	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore | bit(len(e.Sides) > 0)*withSides)
+	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore | bit(len(e.Sides) > 0)*withSides | bit(e.Retypes)*retypes)
 	if s := e.Settles; s != nil {
 		w.Fixed64(uint64(s.ID))
 		w.Count(s.From)
@@ -51,6 +52,7 @@ func ReadOptional(r *wire.Reader, e *Edit) {
 	if flags&withBefore != 0 {
 		e.Before = r.Text()
 	}
+	e.Retypes = flags&retypes != 0
 	if flags&withSides != 0 {
 		for range r.Count() {
 			e.Sides = append(e.Sides, PatchSide{int(r.Below(1 << 40)), r.Bool()})

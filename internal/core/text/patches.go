@@ -60,7 +60,7 @@ func (e *Edit) traitsOf(p Patch, limits *limits) uint64 {
 	if e.IsBeforeFormat12() {
 		return limits.traitsOfOld(p.Delete)
 	}
-	return uint64(bit(p.Delete > 0 && p.Insert != "") * replaces)
+	return uint64(bit(p.Delete > 0 && (p.Insert != "" || e.Retypes)) * replaces)
 }
 
 // crossedRivals are those of a patch, at sites that had not seen each other's.

@@ -129,6 +129,7 @@ type structureRequest struct {
 	Operations []operation.Operation `json:"operations,omitempty" jsonschema:"their offsets are in the text with the patches applied"`
 	Undo       bool                  `json:"undo,omitzero" jsonschema:"puts slices back just as they are, and loses to concurrent changes"`
 	Exact      bool                  `json:"exact,omitzero" jsonschema:"it states its whole result, so nothing is fitted or handed on for it"`
+	Retypes    bool                  `json:"retypes,omitzero" jsonschema:"your next edit writes new words where this one deletes, so it conflicts as a replacement does"`
 }
 
 type structureAck struct {
@@ -170,7 +171,7 @@ func (who caller) checkedStructureEdit(doc string, r structureRequest) (sheets.E
 	if len(r.Patches) > 0 || len(r.Operations) == 0 {
 		err = checkRichPatches(r.Patches)
 	}
-	change := sheets.Change{Caller: who.name(), Patches: r.Patches, Operations: r.Operations, Undo: r.Undo, IsExact: r.Exact, IsUnseen: terms.Author.Agent}
+	change := sheets.Change{Caller: who.name(), Patches: r.Patches, Operations: r.Operations, Undo: r.Undo, IsExact: r.Exact, Retypes: r.Retypes, IsUnseen: terms.Author.Agent}
 	return sheets.Edit{Terms: terms, Change: change}, err
 }
 

@@ -35,6 +35,7 @@ type Edit struct {
 	Unpins       []text.Unpin
 	Settles      *text.Settlement
 	Sides        []text.PatchSide
+	Retypes      bool
 	Values       *text.Values
 	Before       string
 	IsPlanned    bool     // see service.Edit
@@ -166,7 +167,7 @@ func (e *Edit) Pack(w *wire.Writer, _ time.Time) {
 	WriteAuthor(w, e.Author)
 	w.Bool(e.IsPlanned)
 	w.Bool(e.IsComparison)
-	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins, Settles: e.Settles, Values: e.Values, Before: e.Before}
+	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins, Settles: e.Settles, Values: e.Values, Before: e.Before, Retypes: e.Retypes}
 	w.Bool(document.HasPins(&body))
 	document.WriteBody(w, &body)
 }
@@ -186,6 +187,7 @@ func (e *Edit) SetPlanned(body *text.Edit) {
 
 func (e *Edit) setBody(body *text.Edit) {
 	e.Patches, e.Pins, e.Unpins, e.Settles, e.Values, e.Before = body.Patches, body.Pins, body.Unpins, body.Settles, body.Values, body.Before
+	e.Retypes = body.Retypes
 }
 
 func WritePatches(w *wire.Writer, patches []Patch) {

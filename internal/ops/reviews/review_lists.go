@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -80,10 +81,11 @@ type Suggestion struct {
 }
 
 type SuggestedPatch struct {
-	At    int              `json:"at"`
-	Old   string           `json:"old"`
-	New   string           `json:"new"`
-	Slice *operation.Slice `json:"slice,omitzero" jsonschema:"the new words with their structure, if the suggestion states any"`
+	At     int              `json:"at"`
+	Old    string           `json:"old"`
+	New    string           `json:"new"`
+	Slice  *operation.Slice `json:"slice,omitzero" jsonschema:"the new words with their structure, if the suggestion states any"`
+	Labels []string         `json:"labels,omitempty" jsonschema:"if it only adds paragraphs, the number or bullet that each would have if it were accepted now"`
 }
 
 type Reply struct {
@@ -138,6 +140,7 @@ func (o *Ops) readPage(ctx context.Context, q ReviewListing, fill func(*text.Fro
 func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Suggestions, err error) {
 	result.ReviewPage, err = o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
 		filled, version := q.page(), stored.At(f, at)
+		var additions []read.Addition
 		for _, s := range review.FrozenTextOf(f, at).Suggestions(&filled, q.Author) {
 			item := itemOf(s)
 			if part := s.Part(); part != nil {
@@ -148,7 +151,13 @@ func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Sugg
 					item.describe(s, version.Sheet(), q.Doc)
 				}
 			}
+			if item.addsParagraphs() && !version.IsOfFormat11() && ctx.Err() == nil {
+				additions = append(additions, item.additions(s, version.Sheet())...)
+			}
 			result.List = append(result.List, item)
+		}
+		if len(additions) > 0 {
+			read.Number(version.Sheet(), additions)
 		}
 		page.More, page.Bytes = filled.More, filled.Bytes
 	})

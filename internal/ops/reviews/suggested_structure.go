@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -98,6 +99,34 @@ func (item *Suggestion) describeWords(p *sheet.Plan, doc string) {
 		}
 		shift += length - utf8.RuneCountInString(patch.Old)
 	}
+}
+
+func (p SuggestedPatch) addsParagraphs() bool { return p.Old == "" && strings.HasSuffix(p.New, "\n") }
+
+func (item *Suggestion) addsParagraphs() bool {
+	return item.State == Pending && item.Part == "" && slices.ContainsFunc(item.Patches, SuggestedPatch.addsParagraphs)
+}
+
+// additions gives the new paragraphs that may have labels.
+func (item *Suggestion) additions(s *review.Suggestion, base *sheet.Sheet) (all []read.Addition) {
+	base.Within(mostDescribed, func(base *sheet.Sheet) {
+		p, shift := s.Plan(base, 0), 0
+		for i, patch := range item.Patches {
+			from, length := patch.At+shift, utf8.RuneCountInString(patch.New)
+			shift += length - utf8.RuneCountInString(patch.Old)
+			if !patch.addsParagraphs() {
+				continue
+			}
+			var props []sheet.Props
+			for paragraph := range p.Paragraphs(from, from+length-1) {
+				props = append(props, paragraph.Props())
+			}
+			if slices.ContainsFunc(props, func(one sheet.Props) bool { return one != "" }) {
+				all = append(all, read.Addition{At: patch.At, Props: props, Labels: &item.Patches[i].Labels})
+			}
+		}
+	})
+	return all
 }
 
 // withoutHiddenWords is for a list that agents read.

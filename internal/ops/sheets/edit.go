@@ -41,6 +41,7 @@ type Change struct {
 	Undo       bool
 	IsExact    bool
 	IsUnseen   bool
+	Retypes    bool // as in a text.Edit
 }
 
 // Edited answers an Edit.
@@ -70,6 +71,7 @@ func (o *Ops) editHere(ctx context.Context, q Edit) (edited Edited, err error) {
 	err = o.withPlan(ctx, &edit, q.Change, func(v *stored.Version, p *sheet.Plan, result operation.Result) []memory.Piece {
 		var body text.Edit
 		v.Emit(p, result.Strength, &body)
+		body.Retypes = q.Retypes
 		edit.SetPlanned(&body)
 		edited.Dropped, toCheck = result.Dropped, read.CountListed(p)
 		return heavy.BodyPieces(&body)
@@ -124,6 +126,9 @@ func (q *Edit) digest() string {
 	}
 	if q.IsExact {
 		request.Text("exact")
+	}
+	if q.Retypes {
+		request.Text("retypes")
 	}
 	digest := sha256.Sum256(request)
 	return hex.EncodeToString(digest[:16])

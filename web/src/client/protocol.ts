@@ -26,6 +26,7 @@ export interface Edit {
   /** These make it an edit of structure: see docs/structure.md. */
   operations?: StructureOperation[];
   exact?: boolean;
+  retypes?: boolean;
   undo?: boolean;
 }
 
@@ -34,7 +35,7 @@ export const routeOf = ({ operations, undo, patches }: Pick<Edit, "operations" |
   operations || undo || patches.some(({ slice, copy }) => slice || copy) ? "structure" : "edits";
 
 /** An edit by quotation. `old` must occur once in the text at `base`, or once between `from` and `to`. */
-export interface Replacement extends Omit<Edit, "patches" | "operations" | "exact" | "undo"> {
+export interface Replacement extends Omit<Edit, "patches" | "operations" | "exact" | "retypes" | "undo"> {
   old: string;
   new: string;
   from?: number;

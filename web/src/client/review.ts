@@ -26,7 +26,7 @@ export interface Byline {
 export interface Suggestion extends Byline {
   state: "pending" | "outdated";
   reason: string;
-  patches: { at: number; old: string; new: string; slice?: Slice }[];
+  patches: { at: number; old: string; new: string; slice?: Slice; labels?: string[] }[];
   /** It deletes some of another suggestion's new words, and its own patch is empty. */
   on?: { id: string; at: number; old: string };
   /** It is about the words of a note, a header or a footer. Its patch quotes those, and is `at` the note's mark. */

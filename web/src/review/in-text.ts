@@ -66,7 +66,7 @@ function decorateSuggestion(mark: SuggestionMark, pen: Pen, within: Range, view:
 
 /** New paragraphs and rows stand by themselves. Within the next paragraph they would seem to have its number, or its cell. */
 function suggestedBlocks({ item, changes }: SuggestionMark, i: number, pen: Pen, view: TextView): Decoration[] {
-  const [{ from: above }, { new: words, slice }] = [changes[i], item.patches[i]];
+  const [{ from: above }, { new: words, slice, labels }] = [changes[i], item.patches[i]];
   const key = `${keyOf(pen)} ${i} ${words}`;
   let done = 0;
   const next = (line: string): Range => ({ from: done, to: (done += line.length + 1) });
@@ -80,7 +80,7 @@ function suggestedBlocks({ item, changes }: SuggestionMark, i: number, pen: Pen,
     });
   }
   const lines = words.slice(0, -1).split("\n").map(next);
-  const looks = lines.map((_, n) => view.layout.suggestedParagraph?.(above, slice?.paragraphs?.[n]));
+  const looks = lines.map((_, n) => view.layout.suggestedParagraph?.(above, slice?.paragraphs?.[n], labels?.[n]));
   const drawLine = (line: Range, n: number) => h("div", looks[n] ?? {}, drawNewWords(pen, words, line));
   return [{ above, key: key + JSON.stringify(looks), draw: () => h("div", { class: "suggested-block" }, ...lines.map(drawLine)) }];
 }

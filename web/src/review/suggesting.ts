@@ -112,15 +112,50 @@ export class Suggesting {
     if (withdraws) this.withdrawn.add(withdraws);
     if (!place && !outgoing.body) return this.host.redraw();
     const isPending = this.outbox.isPending(outgoing);
+    const begunBefore = new Set(this.proposals);
     const changes = place ?? (await locate(outgoing.body as Edit, this.editor.session));
     if (changes) {
       const [{ from: start }] = changes;
       const earlier = (outgoing.earlier ?? []).map((shorter) => shifted(shorter, start));
-      this.sent.push({ id, changes, outgoing, earlier });
+      const inherited = { id, changes, outgoing, earlier };
+      const beside = changes.length === 1 && !this.hides(id) && this.ownAt(changes[0]);
+      const typed = this.proposals.find((proposal) => proposal === beside && proposal.outgoing.reword && !begunBefore.has(proposal));
+      this.sent.push(inherited);
+      if (typed) this.join(inherited, typed);
     }
     this.host.redraw();
     if (await isPending) await pause(handoverMs);
     this.forget(outgoing);
+  }
+
+  /** What was typed beside a suggestion before the page knew its place goes on from it, as later keys do. */
+  private join(inherited: Proposal, typed: Proposal): void {
+    const [[suggested], [keys]] = [inherited.changes, typed.changes];
+    const hadCursor = typed === this.open;
+    if (hadCursor) this.discardOpen();
+    const sentAs = hadCursor ? typed.outgoing.withdraws : typed.id;
+    const joined = this.resume(inherited)!;
+    const inFront = precedes(keys, suggested);
+    joined.changes = [inFront ? { ...keys, to: suggested.to, insert: keys.insert + suggested.insert } : extend(suggested, keys)];
+    this.word(joined);
+    if (sentAs) this.withdraw(sentAs);
+    if (!hadCursor) this.close();
+    else if (inFront) this.front = keys.insert;
+  }
+
+  private get proposals(): Proposal[] {
+    return this.open ? [...this.sent, this.open] : [...this.sent];
+  }
+
+  private discardOpen(): void {
+    const { outgoing } = this.open!;
+    this.open = undefined;
+    this.outbox.discard(outgoing);
+  }
+
+  private withdraw(id: string): void {
+    this.withdrawn.add(id);
+    void this.outbox.send({ route: "edits", id, withdraws: id, about: "", typed: "" });
   }
 
   private noteSelection(selection: Range): void {
@@ -222,16 +257,13 @@ export class Suggesting {
 
   /** Takes back the person's latest suggestion, whole. */
   private undo(): void {
-    const { open, outbox } = this;
+    const { open } = this;
     if (open) {
-      this.open = undefined;
-      outbox.discard(open.outgoing);
+      this.discardOpen();
       if (open.outgoing.withdraws) this.withdrawn.delete(open.outgoing.withdraws);
     } else {
       const withdraws = this.made.findLast((id) => !this.hides(id));
-      if (!withdraws) return;
-      this.withdrawn.add(withdraws);
-      void outbox.send({ route: "edits", id: withdraws, withdraws, about: "", typed: "" });
+      if (withdraws) this.withdraw(withdraws);
     }
     this.host.redraw();
   }
@@ -241,7 +273,7 @@ export class Suggesting {
     const accepted = (suggested: Change) => (own ? undefined : acceptedAt(suggested, changes, text));
     const cursor = this.beforeCursor && accepted(this.beforeCursor);
     this.beforeCursor &&= cursor === undefined ? move(this.beforeCursor, changes) : { from: cursor, to: cursor, insert: "" };
-    for (const proposal of [...this.sent, ...(this.open ? [this.open] : [])]) {
+    for (const proposal of this.proposals) {
       const earlier = proposal.disturbed ? undefined : proposal.earlier.find((suggested) => accepted(suggested) !== undefined);
       if (earlier) this.cutDown(proposal, remainder(proposal.changes[0], earlier, accepted(earlier)!, changes));
       else moveProposal(proposal, changes);

@@ -78,14 +78,14 @@ export class Structured implements Layout {
     return drawBlocks(lines, text, this.excerpt, this.looks);
   }
 
-  /** Only the agreed text is numbered, so a clause says that it is new. It is indented like another at its level. */
-  suggestedParagraph(above: number, stated?: SliceParagraph): Attributes | undefined {
+  /** A suggested clause is indented like another at its level. */
+  suggestedParagraph(above: number, stated?: SliceParagraph, label?: string): Attributes | undefined {
     const { excerpt, looks } = this;
     const own = stated ? markOf(stated) : excerpt.paragraphAt(above);
-    if (!own || looks.isPlain(own)) return undefined;
+    if (!own || looks.isPlain({ ...own, label })) return undefined;
     const sibling = excerpt.paragraphs.find(({ props }) => ["style", "list", "level"].every((key) => props[key] === own.props[key]));
-    const { label, format } = sibling?.label ? sibling : own;
-    return looks.paragraph({ label: label && "new", format: { ...format, ...own.format }, cells: [] }, {});
+    const { format } = sibling?.label ? sibling : own;
+    return looks.paragraph({ label, format: { ...format, ...own.format }, cells: [] }, {});
   }
 
   widen(range: Range): Range {

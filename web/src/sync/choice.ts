@@ -65,7 +65,7 @@ export class Choice {
       else patches.push({ at: was, delete: length, slice: { text: "" } });
     }
     // It is exact, so that what becomes of the paragraphs is left for the next edit to say.
-    return patches.length > 0 ? { base: this.base, patches, operations: [], exact: true } : undefined;
+    return patches.length > 0 ? { base: this.base, patches, operations: [], exact: true, retypes: true } : undefined;
   }
 
   private rebase(version: string): void {

@@ -25,7 +25,7 @@ export interface Layout {
   /** The paragraphs and tables for some consecutive lines. */
   blocks(lines: Line[], text: FlatText): Node[];
   /** How a suggested paragraph looks above a position. If it states nothing, it is like the one there. */
-  suggestedParagraph?(above: number, stated?: SliceParagraph): Attributes | undefined;
+  suggestedParagraph?(above: number, stated?: SliceParagraph, label?: string): Attributes | undefined;
   /** Widens a range to what has to be drawn together, such as a table's rows. */
   widen?(range: Range): Range;
   /** Leaves out of the person's changes what must not be deleted, such as the end of a cell. */

@@ -1,6 +1,7 @@
 package numbering
 
 import (
+	"maps"
 	"strconv"
 	"strings"
 	"unicode"
@@ -59,6 +60,16 @@ func (cs *Counters) Next(list *List, level int) Label {
 	}
 	c.count(list, level)
 	return Label{list, level, c.numbers}
+}
+
+// Clone gives counters that go on from here by themselves.
+func (cs *Counters) Clone() *Counters {
+	clone := &Counters{maps.Clone(cs.byName), maps.Clone(cs.used)}
+	for name, c := range cs.byName {
+		own := *c
+		clone.byName[name] = &own
+	}
+	return clone
 }
 
 func (l Label) String() string {

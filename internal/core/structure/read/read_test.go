@@ -3,6 +3,7 @@ package read_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -22,6 +23,21 @@ func want(t *testing.T, p *sheet.Plan, shown string) {
 	t.Helper()
 	if got := vocabtest.Show(p.Sheet); got != shown {
 		t.Errorf("the document is\n%s\nand not\n%s", got, shown)
+	}
+}
+
+func TestAdditionsAreNumberedEachByItself(t *testing.T) {
+	s := build("# One\n## a\n## b\n# Two\nlast").Sheet
+	all := read.Open(s).Paragraphs()
+	clause, sub, plain := all[0].Props(), all[1].Props(), all[4].Props()
+	var got [3][]string
+	read.Number(s, []read.Addition{
+		{At: all[4].From, Props: []sheet.Props{sub, clause}, Labels: &got[0]},
+		{At: all[2].From, Props: []sheet.Props{sub, plain, clause, sub}, Labels: &got[1]},
+		{At: 0, Props: []sheet.Props{plain}, Labels: &got[2]},
+	})
+	if labels := fmt.Sprintf("%q", got); labels != `[["2.1" "3."] ["1.2" "" "2." "2.1"] []]` {
+		t.Errorf("the labels are %s", labels)
 	}
 }
 
