@@ -171,6 +171,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [The bugs](bugs): one file for each, with how it showed, its cause, its fix, its test and what the fix cost.
 - [What the fixes cost](cost-of-the-fixes.md): Peak and a return, before and after. *Record.*
 - [The check of the fixes](check-of-the-fixes.md): every run of an independent check under faults, and what it found. *Record.*
+- [The check of the page](check-of-the-page.md): an independent check of the editor, of changes in notes, and of restores, spend and memory. *Record.*
 - [The check of settings and exports](check-of-settings-and-exports.md): 96 faults, 77,493 requests, and marked words in every export. *Record.*
 - [The rebuild](rebuild.md): sizes before and after, an independent reader, the release's seeds again, and what is still wrong. *Record.*
 - [A node in parts](node-parts.md): one failure detector, and node groups under the simulator.
