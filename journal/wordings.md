@@ -64,8 +64,24 @@ Two patches of one author are rivals if both replace a same character. A claim h
 A deletion of over 1,000 characters claims its whole span instead, and must be asked what its base showed. A sweep may have forgotten who inserted a character by then, so the scene keeps that too, for as long as such a claim is in the window.
 Edits from before format 12 keep the old rule and have no scenes, because some sites have them only in an image.
 
-An independent check found wrong wordings where a rival's author had a second edit in flight in its span, which was itself no rival: its words were taken for old ones.
-That edit may be swept before the conflict has a scene, so no site can count on knowing it. A listing now compares each rival's quote with what the scene has there, and says `cut` if they differ.
+## Bystanders
+
+An independent check found wrong wordings where a rival's author had a second edit in flight in its span, which was itself no rival: its words were taken for old ones. So were those of a settled conflict that a late rival opened again.
+A sweep may forget such a *bystander* before the conflict has a scene, so no site can count on knowing it.
+
+| option | verdict |
+| --- | --- |
+| Say `cut` when a rival's quote differs from the scene | The first answer. It mends nothing, and missed reopened conflicts. |
+| Leave a bystander's work in every wording | A character omits a deleter whose site had seen it deleted, so one order of arrival gives "ABeeCDZZ", which nobody wrote. |
+| Make it a rival | It would list innocent edits. |
+| Keep a scene under every unsettled patch that has not seen a settled edit | The only exact answer that we see. Every sweep would search the marks, and one author's whole window would be in scenes. Not built. |
+| **Mend the script by the quotes, when somebody asks** | Chosen. It stores nothing. Living words in a rival's span cannot be old, so they go to that rival. Words that only its quote has are put back, if they fit in just one way. |
+
+What stays unknown is whether another side had seen the bystander. It had not if its base is within the rival's. Otherwise it keeps the bystander's words, and the conflict is `cut`.
+Our first draft gave them to the rival alone and said nothing: the independent oracle showed a side losing words that it had typed among. A late side is sure only if one of its patches has the whole range.
+
+`original` is joined by the scene's characters, not by offsets, so bases do not matter. Two rivals that saw different words in one place still give two pieces, since each one's words must be there whole.
+On random patches over a plain string, with several in flight for an author, about one conflict in fifty is `cut`, and all the others match.
 
 ## How we know
 

@@ -329,7 +329,7 @@ func (r *conflictReader) describe(s *extent) Conflict {
 		c.ID = ids[0]
 	}
 	if lines, hasScene := r.scriptOf(s); hasScene {
-		lines.describe(&c, set.latest)
+		lines.describe(&c, set.latest, s.all(r.details))
 	} else {
 		set.describeCrowded(&c, func() map[string]int { return r.charsByAuthor(s.from, s.to) })
 	}

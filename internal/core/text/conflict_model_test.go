@@ -212,10 +212,11 @@ func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Co
 		}
 		set.latest = append(set.latest, r)
 	}
+	all := slices.Clone(set.latest)
 	set.trim()
 	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals(), nil, "", false, set.mayBeCut()}
 	if lines, hasScene := m.scriptOf(c, v, limits); hasScene {
-		lines.describe(&described, set.latest)
+		lines.describe(&described, set.latest, all)
 	} else {
 		set.describeCrowded(&described, func() map[string]int {
 			chars := map[string]int{}

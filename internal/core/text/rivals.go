@@ -166,6 +166,19 @@ func (m *members) countAuthors(details *excerptReader, most int) int {
 	return len(authors)
 }
 
+// all is for members of which none is folded.
+func (m *members) all(details *excerptReader) (rivals []rival) {
+	for _, packed := range m.packed {
+		var alone rivalSet
+		alone.addPacked(packed)
+		rivals = append(rivals, alone.latest...)
+	}
+	for _, id := range m.patches {
+		rivals = append(rivals, details.get(id))
+	}
+	return rivals
+}
+
 // gather makes s the trimmed set of some members, as a version ranks them.
 func (s *rivalSet) gather(m *members, v *versionSet, details *excerptReader) {
 	s.reset()
@@ -346,10 +359,18 @@ func (s *rivalSet) allQuotes() []quote {
 // original joins what a trimmed set's patches deleted. Pieces that were not next to each other have an ellipsis between them.
 func (s *rivalSet) original() string {
 	var pieces []string
-	seen := map[string]bool{}
 	for _, q := range s.allQuotes() {
-		if !seen[q.text] {
-			pieces, seen[q.text] = append(pieces, q.text), true
+		pieces = append(pieces, q.text)
+	}
+	return joinPieces(pieces)
+}
+
+func joinPieces(all []string) string {
+	var pieces []string
+	seen := map[string]bool{"": true}
+	for _, piece := range all {
+		if !seen[piece] {
+			pieces, seen[piece] = append(pieces, piece), true
 		}
 	}
 	left := allowance(maxListedDeletions)

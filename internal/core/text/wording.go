@@ -29,14 +29,18 @@ func (s side) has(edit ConflictID) bool {
 type script []line
 
 type line struct {
-	span  span // that opens or closes, if depth is not 0
-	depth int8
-	words // An inserter that does not take part is nil. The deleters all take part.
+	span      span // that opens or closes, if depth is not 0
+	depth     int8
+	isOuter   bool // the end's neighbour is the conflict's too
+	words          // An inserter that does not take part is nil. The deleters all take part.
+	isAdopted bool // a bystander of the inserter's wrote the words
 }
 
 // describe gives a conflict the wordings of its latest sides, in the order of their rivals that are listed.
-func (lines script) describe(c *Conflict, listed []rival) {
+func (lines script) describe(c *Conflict, listed, all []rival) {
 	sides := lines.sides()
+	lines, original, isSure := lines.checkedAgainst(all, sides)
+	c.Original, c.Cut = cmp.Or(original, c.Original), c.Cut || !isSure
 	rank := func(s side) int { return slices.IndexFunc(listed, func(r rival) bool { return s.has(r.edit()) }) }
 	slices.SortStableFunc(sides, func(a, b side) int { return cmp.Compare(rank(a), rank(b)) })
 	left := allowance(2 * maxListedDeletions)
@@ -45,38 +49,7 @@ func (lines script) describe(c *Conflict, listed []rival) {
 		text := left.take([]string{whole})[0]
 		c.Wordings, c.Cut = append(c.Wordings, Wording{side[0].author, text}), c.Cut || text != whole
 	}
-	c.Before, c.Cut = lines.read(nil), c.Cut || !lines.agreeWith(listed)
-}
-
-// agreeWith reports whether the script has, in each rival's span, just the words that it deleted. It may not if the rival's author made another edit there
-// that is no rival, and neither had seen the other. A sweep may forget that edit before the conflict has a scene, so no wording can tell its words from older ones.
-// A conflict that has been opened again is meant to have the earlier rivals' words as old ones.
-func (lines script) agreeWith(listed []rival) bool {
-	unmatched := map[ConflictID]string{}
-	for _, r := range listed {
-		if r.isSettling {
-			return true
-		}
-		unmatched[r.id] = r.excerpt().deleted
-	}
-	var open spans
-	for _, l := range lines {
-		if _, isListed := unmatched[l.span.id]; l.depth > 0 && isListed {
-			open = append(open, l.span)
-		} else if l.depth < 0 && open.close(l.span.id) != nil && unmatched[l.span.id] != "" {
-			return false
-		}
-		for _, x := range open {
-			wasSeen := func(a *actor) bool { return a == nil || a.isIn(x.by.base) }
-			if wasSeen(l.inserter) && !slices.ContainsFunc(l.deleters, wasSeen) {
-				rest, matches := strings.CutPrefix(unmatched[x.id], l.text)
-				if unmatched[x.id] = rest; !matches {
-					return false
-				}
-			}
-		}
-	}
-	return true
+	c.Before = lines.read(nil)
 }
 
 // scriptOf fails for a conflict that is crowded.
@@ -101,7 +74,12 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 	var open spans
 	var total tally
 	var list traceList
-	for l := range r.around(&r.at, s.from, s.to) {
+	for l, start := range r.around(&r.at, s.from, s.to) {
+		slots := r.readSlots(l, &r.at, start)
+		livesAt := func(end slot, offset int) bool {
+			at, isMissing := slots.read(end)
+			return at == offset && !isMissing
+		}
 		var ends []markEnd
 		for c := range l.marks.ends {
 			if _, isRival := rivals[r.idOf(c.patch())]; isRival {
@@ -113,9 +91,9 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 			switch {
 			case x.depth > 0 && isRival:
 				open = append(open, span{id: x.span, by: cmp.Or(by, x.by)})
-				lines = append(lines, line{span: open[len(open)-1], depth: 1})
+				lines = append(lines, line{span: open[len(open)-1], depth: 1, isOuter: livesAt(x.slot, s.from)})
 			case x.depth < 0 && open.close(x.span) != nil:
-				lines = append(lines, line{span: span{id: x.span}, depth: -1})
+				lines = append(lines, line{span: span{id: x.span}, depth: -1, isOuter: livesAt(x.slot, s.to)})
 			case x.depth == 0 && len(open) > 0:
 				lines = r.appendWords(lines, cast.wordsOf(&x, l, open), open, &total)
 			}
@@ -165,10 +143,7 @@ func (lines script) sides() (sides []side) {
 			actors[a.edit], inserters = a, append(inserters, a)
 		}
 	}
-	inOrder := func(a, b *actor) int {
-		return cmp.Or(cmp.Compare(a.base.Sum(), b.base.Sum()), cmp.Compare(a.edit, b.edit))
-	}
-	for _, a := range slices.SortedFunc(maps.Values(actors), inOrder) {
+	for _, a := range slices.SortedFunc(maps.Values(actors), compareActors) {
 		chosen := -1
 		for i, s := range sides {
 			if last := s[len(s)-1]; last.author == a.author && last.isIn(a.base) && (chosen < 0 || !sides[chosen].has(follows[a.edit])) {
@@ -184,6 +159,11 @@ func (lines script) sides() (sides []side) {
 	return sides
 }
 
+// compareActors puts an edit after all that it had seen.
+func compareActors(a, b *actor) int {
+	return cmp.Or(cmp.Compare(a.base.Sum(), b.base.Sum()), cmp.Compare(a.edit, b.edit))
+}
+
 // read gives one side's wording. That of an empty side is what was there before any wrote.
 func (lines script) read(s side) string {
 	var text strings.Builder
@@ -195,7 +175,7 @@ func (lines script) read(s side) string {
 			replacing = append(replacing, l.span)
 		case l.depth != 0:
 			replacing.close(l.span.id)
-		case l.inserter != nil && !s.includes(l.inserter):
+		case l.inserter != nil && !s.includes(l.inserter) && !(l.isAdopted && s.mayHaveSeenBystanderOf(l.inserter)):
 		case !slices.ContainsFunc(l.deleters, s.includes) && !slices.ContainsFunc(replacing, wasReplaced):
 			text.WriteString(l.text)
 		}

@@ -35,12 +35,14 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 	takesPart := func(a *actor) bool {
 		return slices.ContainsFunc(open, func(s span) bool { return s.by == a || s.by.isIn(a.base) })
 	}
+	visible := slices.Concat([]*item{{index: -1}}, m.visible(v), []*item{{index: len(m.items)}})
+	livesAt := func(index, offset int) bool { return visible[offset+1].index == index }
 	for i := range len(m.items) + 1 {
 		for _, s := range opening[i] {
-			open, lines = append(open, s), append(lines, line{span: s, depth: 1})
+			open, lines = append(open, s), append(lines, line{span: s, depth: 1, isOuter: livesAt(i-1, c.from-1)})
 		}
 		for _, s := range closing[i] {
-			open, lines = slices.DeleteFunc(open, func(o span) bool { return o == s }), append(lines, line{span: s, depth: -1})
+			open, lines = slices.DeleteFunc(open, func(o span) bool { return o == s }), append(lines, line{span: s, depth: -1, isOuter: livesAt(i, c.to)})
 		}
 		if len(open) == 0 || !anyIn(m.items[i].ins, v) {
 			continue

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -214,16 +215,64 @@ func TestASweepKeepsFewSpansOfAFloodWithALateRival(t *testing.T) {
 	}
 }
 
-// Dan's second edit is no rival of his first, nor of Eve's. So no side has it, and settling with a wording could lose its words.
-func TestAConflictIsCutIfARivalsAuthorHadAnotherEditInFlightThere(t *testing.T) {
-	for second, cut := range map[Patch]bool{{4, 1, "ZZ"}: true, {5, 0, "ZZ"}: true, {4, 1, ""}: true, {6, 0, "ZZ"}: false} {
-		r := newRivalry("xABCDy")
-		r.edit("dan", firstVersion, second, nil)
-		r.edit("dan", firstVersion, Patch{At: 1, Delete: 4}, nil)
-		r.edit("eve", firstVersion, Patch{At: 3, Insert: "ee"}, nil)
+func TestAnEditInFlightInItsAuthorsRivalIsPartOfThatSide(t *testing.T) {
+	for _, second := range []Patch{{4, 1, "ZZ"}, {5, 0, "ZZ"}, {4, 1, ""}} {
+		for _, order := range [][]Patch{{second, {1, 4, ""}}, {{1, 4, ""}, second}} {
+			r := newRivalry("xABCDy")
+			r.edit("dan", firstVersion, order[0], nil)
+			r.edit("dan", firstVersion, order[1], nil)
+			r.edit("eve", firstVersion, Patch{At: 3, Insert: "ee"}, nil)
+			r.wantWordings(t, "ABCD [{dan "+second.Insert+"} {eve ABeeCD}]")
+		}
+	}
+}
+
+func TestASideKeepsWhatItMayHaveSeenOfAnothersEditInFlight(t *testing.T) {
+	r := newRivalry("xABCDy")
+	withZZ := r.at(1, "dan", firstVersion, Patch{At: 3, Insert: "ZZ"})
+	r.at(1, "eve", withZZ, Patch{At: 4, Insert: "e"})
+	r.at(2, "dan", firstVersion, Patch{At: 1, Delete: 4})
+	r.wantWordings(t, "ABCD [{dan ZZ} {eve ABZeZCD}] cut")
+}
+
+// Cat had seen neither Ann's edit nor Bob's, and her span has only a part of what Eve settled.
+func reopenedInPart() rivalry {
+	r := newRivalry("in 30 days.")
+	r.edit("ann", firstVersion, Patch{3, 7, "45 weeks"}, nil)
+	r.edit("bob", firstVersion, Patch{3, 7, "60 months"}, nil)
+	c := r.conflicts()[0]
+	r.edit("eve", r.Version(), Patch{c.From, c.To - c.From, "a year"}, &Settlement{c.ID, c.From, c.To})
+	r.edit("cat", firstVersion, Patch{3, 2, "90"}, nil)
+	return r
+}
+
+// Eve replaces words of Dan's that are in no conflict, inside an edit of his that had not seen them.
+func bystanderReplaced() rivalry {
+	r := newRivalry("xABCDy")
+	withZZ := r.at(1, "dan", firstVersion, Patch{At: 3, Insert: "ZZ"})
+	r.at(2, "dan", firstVersion, Patch{1, 4, "d"})
+	r.at(1, "eve", withZZ, Patch{4, 1, "e"})
+	return r
+}
+
+// Cat's late edit has all that Eve settled. Fay had seen it, and Ann's and Bob's words, but not the settlement.
+func reopenedAndFollowed() rivalry {
+	r := newRivalry("in 30 days.")
+	r.edit("ann", firstVersion, Patch{3, 2, "45"}, nil)
+	r.edit("bob", firstVersion, Patch{3, 2, "60"}, nil)
+	c, listed := r.conflicts()[0], r.Version()
+	r.edit("cat", firstVersion, Patch{3, 7, "a week"}, nil)
+	late := r.Version()
+	r.edit("eve", listed, Patch{3, 4, "50"}, &Settlement{c.ID, c.From, c.To})
+	r.edit("fay", late, Patch{At: strings.Index(r.Slice(late, 0, 99), "45") + 1, Insert: "f"}, nil)
+	return r
+}
+
+func TestWordingsThatCannotBeKnownAreCut(t *testing.T) {
+	for _, r := range []rivalry{reopenedInPart(), reopenedAndFollowed(), bystanderReplaced()} {
 		for range 2 {
-			if c := r.conflicts()[0]; c.Cut != cut {
-				t.Errorf("with %+v it is %+v", second, c)
+			if c := r.conflicts()[0]; !c.Cut {
+				t.Errorf("it is %+v", c)
 			}
 			r.purgeAndRestart()
 		}
@@ -239,5 +288,12 @@ func TestPatchesThatTouchAreOneReplacementAgainstTheirAuthorsOther(t *testing.T)
 		r.at(1, "dan", firstVersion, patches...)
 		r.at(2, "dan", firstVersion, Patch{2, 1, "6"})
 		r.wantWordings(t, "300 [{dan 45} {dan 360}]")
+	}
+}
+
+func TestBugALateRivalsWordingHasTheSettledConflictsWords(t *testing.T) {
+	known.Bug(t, "wordings-2", "the late rival's wording")
+	if got := reopenedInPart().conflicts()[0].Wordings[1]; got.Text != "90 days" {
+		t.Errorf("the late rival's wording is %v", got)
 	}
 }
