@@ -13,6 +13,7 @@ The checker had written none of the code, and used real processes, Chromium and 
 
 For the two tabs we first changed only the page: the deletion wrote her first letter too, and her next edit deleted that copy. It needed nothing new in the log.
 But the history would have had a letter that went in twice, and a deletion that nobody chose, which promise 7 forbids. We dropped it for one bit among an edit's optional parts.
+The browser's test then passed once, and failed in three of the next four runs: her words had seen both sides, and a tie gave them to the other tab's. They now go to the side that has only deleted so far.
 
 ## What held
 

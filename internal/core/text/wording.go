@@ -122,10 +122,14 @@ func (r *conflictReader) appendWords(lines script, w words, open spans, total *t
 	return append(lines, line{words: w})
 }
 
-// sides puts each edit in a side whose last edit it had seen. If there are several, it is the one whose words it follows, or else the latest.
+// sides puts each edit in a side whose last edit it had seen. If there are several, it is the one whose words it follows,
+// or else the latest that has only deleted so far, or else the latest.
 func (lines script) sides() (sides []side) {
 	actors, isRival, follows := map[ConflictID]*actor{}, map[ConflictID]bool{}, map[ConflictID]ConflictID{}
 	var inserters []*actor
+	hasWords := func(a *actor) bool {
+		return slices.ContainsFunc(inserters, func(b *actor) bool { return b.edit == a.edit })
+	}
 	for _, l := range lines {
 		if l.depth > 0 {
 			actors[l.span.by.edit], isRival[l.span.by.edit] = l.span.by, true
@@ -133,7 +137,7 @@ func (lines script) sides() (sides []side) {
 		for _, d := range l.deleters {
 			actors[d.edit] = d
 		}
-		if a := l.inserter; a != nil && !slices.ContainsFunc(inserters, func(b *actor) bool { return b.edit == a.edit }) {
+		if a := l.inserter; a != nil && !hasWords(a) {
 			for _, before := range slices.Backward(inserters) {
 				if before.author == a.author && before.isIn(a.base) {
 					follows[a.edit] = before.edit
@@ -144,10 +148,13 @@ func (lines script) sides() (sides []side) {
 		}
 	}
 	for _, a := range slices.SortedFunc(maps.Values(actors), compareActors) {
-		chosen := -1
+		chosen, best := -1, 0
 		for i, s := range sides {
-			if last := s[len(s)-1]; last.author == a.author && last.isIn(a.base) && (chosen < 0 || !sides[chosen].has(follows[a.edit])) {
-				chosen = i
+			if last := s[len(s)-1]; last.author != a.author || !last.isIn(a.base) {
+				continue
+			}
+			if fit := 2*bit(s.has(follows[a.edit])) + bit(!slices.ContainsFunc(s, hasWords)); fit >= best {
+				chosen, best = i, fit
 			}
 		}
 		if chosen >= 0 {

@@ -53,6 +53,22 @@ func TestARunOfKeystrokesIsOneWording(t *testing.T) {
 	r.wantWordings(t, "30 [{ann 45} {bob 60}]")
 }
 
+// The two sides begin on one base, so their order depends on their keys.
+func TestWordsFollowTheDeletionThatRetypesThoughTheirAuthorHasAnotherSide(t *testing.T) {
+	for key := range uint64(20) {
+		r, ann := newRivalry("in 30 days"), Author{Name: "ann"}
+		r.Apply(&Edit{Site: 1, Base: firstVersion, Seen: firstVersion, Key: 121, ID: "a:1", Author: ann, Patches: []Patch{{At: 3, Delete: 2, Insert: "45"}}})
+		r.Apply(&Edit{Site: 1, Base: firstVersion, Seen: r.Version(), Key: 100 + 2*key, ID: "b:1", Author: ann, Retypes: true, Patches: []Patch{{At: 3, Delete: 2}}})
+		r.at(1, "ann", r.Version(), Patch{At: 3, Insert: "60"})
+		for range 2 {
+			if got := fmt.Sprint(r.conflicts()[0].Wordings); got != "[{ann 45} {ann 60}]" && got != "[{ann 60} {ann 45}]" {
+				t.Fatalf("with key %d the wordings are %s", key, got)
+			}
+			r.purgeAndRestart()
+		}
+	}
+}
+
 func TestBackspacesArePartOfAWording(t *testing.T) {
 	r := newRivalry("in 30 days")
 	retype := func(site mesh.Site, author, keys string) {
