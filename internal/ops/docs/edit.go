@@ -143,6 +143,9 @@ func (o *Ops) seekInHistory(ctx context.Context, edit Edit, refusal error) (Ack,
 
 // onlyDeadline outlasts a client that hangs up, but not its deadline: the request may have waited for something else first.
 func onlyDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if ctx.Done() == nil {
+		return ctx, func() {}
+	}
 	if due, ok := ctx.Deadline(); ok {
 		return context.WithDeadline(context.WithoutCancel(ctx), due)
 	}
