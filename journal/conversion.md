@@ -87,3 +87,18 @@ The histories were written again from their seeds after the last of these fixes.
 
 Notes and bookmarks are now found by name, an export reads the registers and looks once, and parts are unpacked and packed on other goroutines.
 None of the three got back to 0.2's time. What is left is spread thin, and is mostly misses of the cache on looks and contents. An import lays the whole document out, only to hash its paragraphs.
+
+## A third attempt
+
+An export now keeps the words once, each piece knows its kind, and a paragraph's properties are written once for each look. An import reads each run's properties once.
+The builds were timed in turns, three times, on three cores of a busy machine. The changes were not timed one by one, since the noise was greater than any of them.
+
+| | 0.2 | before | after |
+| --- | --- | --- | --- |
+| import, s | 1.27, 1.21, 1.23 | 1.92, 2.00, 2.00 | 1.61, 1.93, 1.18 |
+| it allocates, MB | 809 | 837 | 748 |
+| export, s | 0.60, 0.58, 0.71 | 1.03, 1.04, 0.91 | 1.00, 0.96, 0.95 |
+| it allocates, MB | 234 | 330 | 253 |
+
+So both are still slower than 0.2, and an export gained only memory. Its profile is flat: the markers take 15%, the fields 14%, the weave 14%, the search for unused parts 10%, and cutting and writing the lines 10% each.
+Laying the document out is 58% of the main goroutine's work, and the packing waits for all of it. Writing each paragraph as soon as it is laid out has not been tried.

@@ -36,7 +36,7 @@ The generated contract of 3 million characters, on eight cores of a busy machine
 | export | 0.55 to 0.70 s | 1.18 to 1.38 s |
 | clean export | 0.99 to 1.48 s | 1.28 to 1.36 s |
 
-So an export takes about twice as long. A profile puts most of the difference in reading fields and objects, each of which is now a look-up among the registers. Nothing has been done about that yet.
+So an export takes about twice as long. A profile puts most of the difference in reading fields and objects, each of which is now a look-up among the registers. [Later attempts](conversion.md#a-second-attempt-at-speed) won back only a little.
 
 ## Not built
 

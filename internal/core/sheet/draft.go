@@ -28,6 +28,8 @@ func (d *draft) Len() int { return d.pieces.length() }
 
 func (d *draft) Text(from, to int) string {
 	var out strings.Builder
+	length := max(0, min(to, d.Len())-max(from, 0))
+	out.Grow(length + length/32) // Most texts have a few characters of several bytes.
 	for start, x := range d.pieces.within(from, to) {
 		first, end := max(from-start, 0), min(to-start, x.length)
 		if x.base != isNew {

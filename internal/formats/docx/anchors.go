@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-
-	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // placeComments anchors the remarks that are new, or whose own anchors went with a deleted paragraph or a rejected insertion,
@@ -13,7 +11,7 @@ import (
 func (w *weave) placeComments(events []event, remarks []*remark) []event {
 	anchors := map[string]map[string]int{commentStart: {}, commentEnd: {}, commentReference: {}} // their offsets, by type and ID
 	for _, e := range events {
-		if byID := anchors[e.item[vocab.KindKey]]; byID != nil {
+		if byID := anchors[e.kind]; byID != nil {
 			byID[e.item[keyComment]] = w.agreedOffset(e.at)
 		}
 	}
@@ -25,7 +23,7 @@ func (w *weave) placeComments(events []event, remarks []*remark) []event {
 		}
 		r.reanchored = r.anchorsToPlace(anchors, from, to)
 		for _, kind := range r.reanchored {
-			e := event{at: w.behind(to - 1), rank: rankCommentEnd, piece: piece{item: r.anchorItem(kind)}}
+			e := event{at: w.behind(to - 1), rank: rankCommentEnd, piece: pieceOf(r.anchorItem(kind))}
 			switch {
 			case kind == commentStart && from == to && len(r.reanchored) == 1: // It must come before the file's own end.
 			case kind == commentStart || from == to:
@@ -74,7 +72,7 @@ func dropComments(lines []line, remarks []*remark) {
 	for i := range lines {
 		lines[i].pieces = slices.DeleteFunc(lines[i].pieces, func(p piece) bool {
 			id := p.item[keyComment]
-			return id != "" && (slices.Contains(stale[id], p.item[vocab.KindKey]) || len(remarks) == 0)
+			return id != "" && (slices.Contains(stale[id], p.kind) || len(remarks) == 0)
 		})
 	}
 }

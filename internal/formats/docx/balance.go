@@ -29,7 +29,7 @@ func balance(lines []line, isClean bool) {
 		var wrappers []int
 		for i := range l.pieces {
 			p, top := &l.pieces[i], len(fields)-1
-			switch kind := p.item[vocab.KindKey]; {
+			switch kind := p.kind; {
 			case vocab.OpensWrapper(kind):
 				wrappers = append(wrappers, i)
 			case kind == vocab.WrapperEnd && len(wrappers) > 0:
@@ -77,7 +77,7 @@ func isTrackedAs(start *piece, words []*piece) bool {
 // release is for a wrapper, with all that it holds.
 func release(wrapper []piece, isClean bool) {
 	start, end := &wrapper[0], &wrapper[len(wrapper)-1]
-	kind, isImplied := start.item[vocab.KindKey], end.item[keyImplied] != ""
+	kind, isImplied := start.kind, end.item[keyImplied] != ""
 	switch {
 	case kind == vocab.SimpleField && (start.edited && vocab.IsComputed(start.item[vocab.TargetKey]) || isImplied && isClean):
 		*start, *end = piece{}, piece{}

@@ -39,6 +39,7 @@ type bodyReader struct {
 	wordsToken     token
 
 	runDefs, paragraphDefs map[string]property.Def // by their XML
+	runFormats             map[property.Def]runFormat
 }
 
 // A container's definition is complete only when its table has ended.
@@ -56,7 +57,7 @@ type container struct {
 func (im *importer) readBody() (*bodyReader, error) {
 	s, stop := im.StreamAhead(im.main)
 	defer stop()
-	b := &bodyReader{importer: im, stream: s, runDefs: map[string]property.Def{}, paragraphDefs: map[string]property.Def{}, tieIDs: map[string]bool{}}
+	b := &bodyReader{importer: im, stream: s, runDefs: map[string]property.Def{}, paragraphDefs: map[string]property.Def{}, runFormats: map[property.Def]runFormat{}, tieIDs: map[string]bool{}}
 	prologue, root := s.Root()
 	namespace, err := checkRoot(root, s.Prefix())
 	if err != nil {

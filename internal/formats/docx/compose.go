@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -30,16 +31,19 @@ type piece struct {
 	text   string
 	format format
 	item   property.Props
+	kind   string   // of the item
 	note   sheet.ID // if the item is one
 	edited bool     // the item begins a field or a control whose words someone may have changed
 }
 
+func pieceOf(item property.Props) piece { return piece{item: item, kind: item[vocab.KindKey]} }
+
 func (p piece) isShown() bool {
-	return p.text != "" || vocab.IsShown(p.item[vocab.KindKey]) && !p.isHidden()
+	return p.text != "" || vocab.IsShown(p.kind) && !p.isHidden()
 }
 
 // isHidden is true of the object that hidden words leave in a clean export. Nothing is written for it.
-func (p piece) isHidden() bool { return p.item[vocab.KindKey] == vocab.Hidden }
+func (p piece) isHidden() bool { return p.kind == vocab.Hidden }
 
 // A format is a look's formatting, and any that a suggestion would put in its place.
 type format struct {
@@ -73,20 +77,26 @@ func (w *weave) events() (events []event) {
 	isUncomputed, addresses := map[sheet.ID]bool{}, map[sheet.ID]string{}
 	for _, f := range w.fields {
 		first := vocab.FirstMarker(f.ID)
-		isUncomputed[first] = f.Reason == read.Uncomputed
+		if delete(isUncomputed, first); f.Reason == read.Uncomputed {
+			isUncomputed[first] = true
+		}
 		if f.IsRedirected {
 			addresses[f.ID] = f.Target
 		}
-		edited[first] = edited[first] || f.IsRetyped || f.Kind == vocab.Control && f.Tag.Words == ""
+		if f.IsRetyped || f.Kind == vocab.Control && f.Tag.Words == "" {
+			edited[first] = true
+		}
 	}
 	markers, loaded := w.trackedMarkers(), map[sheet.Props]property.Props{}
-	for _, it := range vocab.Items(w.Sheet, w.Sheet) {
-		p := piece{item: loaded[it.Props], edited: edited[it.ID]}
+	items := vocab.Items(w.Sheet, w.Sheet)
+	events = slices.Grow(events, len(items))
+	for _, it := range items {
+		kind := it.Kind()
+		p := piece{item: loaded[it.Props], kind: kind, edited: edited[it.ID]}
 		if p.item == nil {
 			p.item = vocab.Load(it.Props)
 			loaded[it.Props] = p.item
 		}
-		kind := it.Kind()
 		if t, isRange := markers[rangeEnd{it.ID, it.At}]; isRange {
 			p.tracking = t
 		} else {
@@ -97,6 +107,7 @@ func (w *weave) events() (events []event) {
 		}
 		if address := addresses[it.ID]; address != "" {
 			p.item = redirected(kind, address)
+			p.kind = p.item[vocab.KindKey]
 		}
 		if vocab.IsNote(kind) {
 			p.note = it.ID
@@ -107,7 +118,7 @@ func (w *weave) events() (events []event) {
 			}
 			begun[it.Props] = true
 		}
-		events = sheet.Append(events, event{at: it.At, piece: p})
+		events = append(events, event{at: it.At, piece: p})
 	}
 	return events
 }
@@ -161,7 +172,9 @@ func (w *weave) trackedMarkers() map[rangeEnd]tracking {
 		if t.inserted != nil && w.agreed.Sheet.Place(r.ID).State.IsPlaced() {
 			t.inserted = nil
 		}
-		markers[rangeEnd{r.ID, r.From}], markers[rangeEnd{r.ID, r.To}] = t, t
+		if t != w.objects[r.ID] { // That is what any other marker gets.
+			markers[rangeEnd{r.ID, r.From}], markers[rangeEnd{r.ID, r.To}] = t, t
+		}
 	}
 	return markers
 }
@@ -170,8 +183,9 @@ func (w *weave) trackedMarkers() map[rangeEnd]tracking {
 func (w *weave) lines(events []event) (lines []line) {
 	length, paths, taken := w.Len(), map[string][]grid.Container{}, map[int]bool{}
 	spans, whole, passed := sheet.Collect(w.Spans(0, length)), w.Text(0, length), 0 // passed is in bytes
+	var scratch []piece
 	for p := range w.Paragraphs(0, length) {
-		l := line{source: vocab.File("").Source(p.Mark), props: p.Props()}
+		l := line{source: vocab.File("").Source(p.Mark), props: p.Props(), pieces: scratch}
 		if taken[l.source] {
 			l.source = 0
 		}
@@ -207,6 +221,7 @@ func (w *weave) lines(events []event) (lines []line) {
 			}
 			at, passed = end, passed+len(words)
 		}
+		l.pieces, scratch = slices.Clone(l.pieces), l.pieces[:0]
 		if p.To < length {
 			l.mark, passed = w.trackingOf(spans[0].Look), passed+1
 		}
@@ -263,7 +278,7 @@ func dropUnusedBookmarks(doc *read.Document, lines []line) {
 	for _, l := range lines {
 		empty := map[string]int{} // the starts that nothing shown has followed yet, by the names of their ranges
 		for i, p := range l.pieces {
-			switch kind := p.item[vocab.KindKey]; {
+			switch kind := p.kind; {
 			case p.isShown():
 				clear(empty)
 			case kind == vocab.Bookmark && !isUsed(p.item[vocab.TargetKey]):

@@ -62,7 +62,7 @@ func dropEmptyLinks(line []piece) {
 		return rest
 	}
 	for i, p := range line {
-		switch kind, top := p.item[vocab.KindKey], len(fields)-1; {
+		switch kind, top := p.kind, len(fields)-1; {
 		case kind == vocab.Link:
 			wrappers = append(wrappers, opened{[]int{i}, "HYPERLINK"})
 		case kind == vocab.SimpleField:

@@ -81,7 +81,8 @@ type exporter struct {
 	orphans     []orphan        // that have yet to be written
 	omitted     map[marker]bool // from what lies outside the paragraphs
 
-	runXML     map[text.Look]string
+	runXML, paragraphXML map[text.Look]string // of their properties
+
 	written    map[uint64]bool // containers, by ID
 	usedStyles map[string]bool // built-in ones
 	usedLists  []string        // built-in ones, which are numbered from firstList on
@@ -105,7 +106,8 @@ const firstRevision = 900_000_000
 func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
 		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
-		runXML: map[text.Look]string{}, written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: map[string]bool{},
+		runXML: map[text.Look]string{}, paragraphXML: map[text.Look]string{},
+		written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: map[string]bool{},
 	}
 	if e.clean {
 		e.scrubber = newScrubber(f, e.doc)

@@ -82,7 +82,7 @@ func (b *bodyReader) endField(f readField, rPr *ooxml.Node, t tracking) (isImpli
 
 func (b *bodyReader) addImplied(words string, rPr *ooxml.Node, t tracking) bool {
 	if words != "" {
-		b.addWords(story.OneLine.Replace(words), b.runDef(rPr), b.hides(rPr), t)
+		b.addWords(story.OneLine.Replace(words), b.runDef(rPr), b.hides(b.readFormat(rPr)), t)
 		b.flushWords()
 	}
 	return words != ""

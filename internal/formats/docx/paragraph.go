@@ -159,7 +159,7 @@ func (b *bodyReader) paragraph() {
 	b.kept[formatChanges] += oneIf(pPr.Child("numPr").Child("ins") != nil)
 	mark := pPr.Child("rPr")
 	format := b.runDef(mark)
-	if b.hides(mark) { // What is typed into an empty paragraph is meant to be read.
+	if b.hides(b.readFormat(mark)) { // What is typed into an empty paragraph is meant to be read.
 		format = b.variant(format, property.Props{"hidden": "false"})
 		b.kept["hidden paragraph mark"]++
 	}

@@ -54,7 +54,7 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 			if p.note == "" {
 				continue
 			}
-			kind, reference := p.item[vocab.KindKey], ooxml.Scan(p.item[keyXML], "w:").Next()
+			kind, reference := p.kind, ooxml.Scan(p.item[keyXML], "w:").Next()
 			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
 			if p.item[vocab.CopyKey] != "" {
 				if _, isKnown := last[kind]; !isKnown {

@@ -63,35 +63,33 @@ func (p *pruner) pass(part, xml string) string {
 		return xml
 	}
 	xml = p.withoutAnchors(xml)
-	named := p.begin(part)
-	if !mayRefer(xml) {
+	named, mayName := p.begin(part), hasOtherPrefix(xml)
+	if !mayName && !strings.Contains(xml, "Reference") && !strings.Contains(xml, "Binding") {
 		return xml
 	}
 	for n := range ooxml.StartTags(xml) {
-		switch name := n.Local(); name {
-		case "footnoteReference", "endnoteReference":
+		switch name := n.Local(); {
+		case name == "footnoteReference" || name == "endnoteReference":
 			p.noteReference(strings.TrimSuffix(name, "Reference"), n)
-		case "dataBinding":
+		case name == "dataBinding":
 			p.bindings[bindingOf(n)]++
-		default:
+		case mayName:
 			noteNames(named, n)
 		}
 	}
 	return xml
 }
 
-// mayRefer is false of XML that has no note's mark, no binding, and no prefix but Word's own, as most paragraphs are.
-func mayRefer(xml string) bool {
-	for rest := xml; ; {
-		before, after, found := strings.Cut(rest, ":")
-		if !found {
-			return strings.Contains(xml, "Reference") || strings.Contains(xml, "Binding")
-		}
-		if rest = after; !strings.HasSuffix(before, "<w") && !strings.HasSuffix(before, "/w") && !strings.HasSuffix(before, " w") &&
-			!strings.HasSuffix(before, " w14") && !strings.HasSuffix(before, " xml") && !strings.HasPrefix(after, " ") {
+// hasOtherPrefix is false of XML that has only Word's own, as most paragraphs do.
+func hasOtherPrefix(xml string) bool {
+	for i := strings.IndexByte(xml, ':'); i >= 0; i = strings.IndexByte(xml, ':') {
+		before := xml[:i]
+		if xml = xml[i+1:]; !strings.HasSuffix(before, "<w") && !strings.HasSuffix(before, "/w") && !strings.HasSuffix(before, " w") &&
+			!strings.HasSuffix(before, " w14") && !strings.HasSuffix(before, " xml") && !strings.HasPrefix(xml, " ") {
 			return true
 		}
 	}
+	return false
 }
 
 func (p *pruner) noteReference(kind string, n *ooxml.Node) {

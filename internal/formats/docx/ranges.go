@@ -83,7 +83,7 @@ func (e *exporter) completeRanges() error {
 		case !whole[half.start()]:
 		case !half.isEnd && half.line < len(e.lines):
 			xml := "<w:" + half.kind + `End w:id="` + ooxml.Escape(half.id) + `"/>`
-			ends[half.line] = append(ends[half.line], piece{item: property.Props{vocab.KindKey: vocab.Markup, keyXML: xml}})
+			ends[half.line] = append(ends[half.line], pieceOf(property.Props{vocab.KindKey: vocab.Markup, keyXML: xml}))
 		case half.piece != nil:
 			*half.piece = piece{}
 		default:
@@ -145,7 +145,7 @@ func (e *exporter) markers() iter.Seq[placedMarker] {
 				begun[c.ID] = true
 			}
 			for j, p := range l.pieces {
-				if p.item[keyRun] == "" && !vocab.OpensWrapper(p.item[vocab.KindKey]) {
+				if p.item[keyRun] == "" && !vocab.OpensWrapper(p.kind) {
 					visit(p.item[keyXML], i, &l.pieces[j])
 				}
 			}
@@ -196,6 +196,9 @@ func (e *exporter) bringInBookmarks() {
 	for _, name := range repeated {
 		delete(byName, name)
 	}
+	if len(byName) == 0 {
+		return
+	}
 	for _, b := range byName {
 		e.omitted[b.marker] = true
 	}
@@ -209,7 +212,7 @@ func (e *exporter) bringInBookmarks() {
 		for j, p := range l.pieces {
 			b, found := byName[p.item[vocab.TargetKey]]
 			switch {
-			case !found || p.item[vocab.KindKey] != vocab.Bookmark || p.item[keyXML] != "":
+			case !found || p.kind != vocab.Bookmark || p.item[keyXML] != "":
 			case isBefore(b, i):
 				delete(e.omitted, b.marker)
 			default:

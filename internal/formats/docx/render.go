@@ -43,7 +43,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 		lastAgreed--
 	}
 	for i, p := range l.pieces {
-		switch kind := p.item[vocab.KindKey]; {
+		switch kind := p.kind; {
 		case len(b) > longestLine:
 			e.err = errTooLong
 			return b
@@ -56,7 +56,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 			b = append(e.appendWords(b, p), "</w:r>"...)
 		case p.item[keyRun] != "":
 			retrack(p.tracking)
-			b = append(b, "<w:r>"+p.item[keyRunXML]+p.item[keyXML]...)
+			b = append(append(append(b, "<w:r>"...), p.item[keyRunXML]...), p.item[keyXML]...)
 			if kind == vocab.FieldCode {
 				b = appendElement(b, elementFor(p.tracking, "w:instrText", "w:delInstrText"), p.item[vocab.TextKey])
 			}
@@ -182,9 +182,14 @@ func formatChange(name string, by *revision, former *elements) string {
 }
 
 func (e *exporter) lineProperties(l *line) string {
+	isOrdinary := l.mark == (tracking{}) && l.section == "" && l.restyle == nil
+	if xml, known := e.paragraphXML[l.props]; known && isOrdinary {
+		return xml
+	}
 	was, now := e.propertiesOf(l.props, property.OfParagraph)
-	if maps.Equal(was, now) && l.mark == (tracking{}) && l.section == "" && l.restyle == nil {
-		return wrapped("pPr", was[keyXML])
+	if maps.Equal(was, now) && isOrdinary {
+		e.paragraphXML[l.props] = wrapped("pPr", was[keyXML])
+		return e.paragraphXML[l.props]
 	}
 	pPr := e.paragraphProperties(was, now)
 	if l.restyle != nil {

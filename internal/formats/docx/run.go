@@ -23,19 +23,20 @@ func (b *bodyReader) run(r *ooxml.Node, t tracking) {
 	}
 	change := rPr.Child("rPrChange")
 	former := change.Child("rPr")
-	if change == nil || b.hides(former) == b.hides(rPr) {
+	if change == nil || b.hides(b.readFormat(former)) == b.hides(b.readFormat(rPr)) {
 		b.runContent(r, rPr, t)
 		return
 	}
 	by := b.revision(change)
 	proposed := ooxml.Scan(strings.Replace(rPr.Raw, change.Raw, "", 1), b.stream.Prefix()).Next()
 	for n := range r.Children() {
-		if story.Characters(n) == "" || t.deleted != nil {
+		words := story.Characters(n)
+		if words == "" || t.deleted != nil {
 			b.runChild(n, former, t)
 			continue
 		}
-		b.addCharacters(n, former, tracking{t.inserted, by})
-		b.addCharacters(n, proposed, tracking{inserted: by})
+		b.addCharacters(words, n, former, tracking{t.inserted, by})
+		b.addCharacters(words, n, proposed, tracking{inserted: by})
 	}
 	if story.HasWords(r) && t.deleted == nil {
 		b.kept[formatChanges]--
@@ -49,17 +50,47 @@ func (b *bodyReader) runContent(r, rPr *ooxml.Node, t tracking) {
 }
 
 // hides reports whether Word would hide a run of the paragraph that is being read.
-func (b *bodyReader) hides(rPr *ooxml.Node) bool {
+func (b *bodyReader) hides(run runFormat) bool {
 	table := b.nearest(grid.Table)
-	return catalog.IsHidden(story.OwnHiding(rPr), b.catalog.textStyleHides(rPr.Val("rStyle")), b.paragraphStyle.Text["hidden"] == "true", table != nil && table.hides)
+	return catalog.IsHidden(run.hiding, run.styleHides, b.paragraphStyle.Text["hidden"] == "true", table != nil && table.hides)
+}
+
+// A runFormat is what a run's properties say, whichever paragraph it lies in.
+type runFormat struct {
+	def        property.Def
+	font       string
+	hiding     string
+	styleHides bool
+}
+
+// readFormat defines nothing.
+func (b *bodyReader) readFormat(rPr *ooxml.Node) runFormat {
+	fonts, id := rPr.Child("rFonts"), rPr.Val("rStyle")
+	f := runFormat{font: strings.Clone(cmp.Or(fonts.Attr("asciiTheme"), fonts.Attr("ascii"))), hiding: story.OwnHiding(rPr), styleHides: b.catalog.textStyleHides(id)}
+	if style := b.catalog.catalog.Styles[id]; style != nil {
+		f.font = cmp.Or(f.font, style.Text["font"])
+	}
+	return f
+}
+
+// formatOf reads and defines each once.
+func (b *bodyReader) formatOf(rPr *ooxml.Node) runFormat {
+	def := b.runDef(rPr)
+	f, known := b.runFormats[def]
+	if !known {
+		f = b.readFormat(rPr)
+		f.def = def
+		b.runFormats[def] = f
+	}
+	return f
 }
 
 func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 	if b.refusal != nil {
 		return
 	}
-	if story.Characters(n) != "" {
-		b.addCharacters(n, rPr, t)
+	if words := story.Characters(n); words != "" {
+		b.addCharacters(words, n, rPr, t)
 		return
 	}
 	var item token
@@ -83,7 +114,7 @@ func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 		item.props = b.object(n)
 	}
 	kind := item.props[vocab.KindKey]
-	item.tracking, item.isHidden = t, vocab.IsShown(kind) && b.hides(rPr)
+	item.tracking, item.isHidden = t, vocab.IsShown(kind) && b.hides(b.readFormat(rPr))
 	item.props[keyRun], item.props[keyRunXML] = "true", wrapped("rPr", withoutMarks(rPr))
 	if kind != vocab.FieldCode {
 		item.props[keyXML] = n.Raw
@@ -92,15 +123,16 @@ func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 }
 
 // addCharacters gives a character that the file has written in a way of its own a definition which says how.
-func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
-	words, format, isHidden := story.Characters(n), b.runDef(rPr), b.hides(rPr)
+func (b *bodyReader) addCharacters(words string, n, rPr *ooxml.Node, t tracking) {
+	run := b.formatOf(rPr)
+	format, isHidden := run.def, b.hides(run)
 	written := func(character, xml string) {
 		b.addWords(character, b.variant(format, property.Props{keyCharacter: character, keyCharacterXML: xml}), isHidden, t)
 	}
 	if n.Name == "t" && !b.keepsSpaces && !strings.Contains(n.Tag, "preserve") && strings.Trim(words, " \t") != words {
 		b.kept["space that Word drops"]++
 	}
-	font := b.fontOf(rPr)
+	font := cmp.Or(run.font, b.paragraphStyle.Text["font"])
 	switch {
 	case n.Name == "sym" || n.Name == "ptab" || n.Name == "br" && n.Attr("clear") != "":
 		written(words, n.Raw)
@@ -117,15 +149,6 @@ func (b *bodyReader) addCharacters(n, rPr *ooxml.Node, t tracking) {
 	default:
 		b.addWords(words, format, isHidden, t)
 	}
-}
-
-// fontOf is that of a run of the paragraph that is being read.
-func (b *bodyReader) fontOf(rPr *ooxml.Node) string {
-	fonts, ofStyle := rPr.Child("rFonts"), ""
-	if style := b.catalog.catalog.Styles[rPr.Val("rStyle")]; style != nil {
-		ofStyle = style.Text["font"]
-	}
-	return cmp.Or(fonts.Attr("asciiTheme"), fonts.Attr("ascii"), ofStyle, b.paragraphStyle.Text["font"])
 }
 
 func oneIf(b bool) int {

@@ -19,7 +19,7 @@ func splitWrappers(lines []line) {
 	var open []place
 	for i, l := range lines {
 		for j, p := range l.pieces {
-			switch kind, top := p.item[vocab.KindKey], len(open)-1; {
+			switch kind, top := p.kind, len(open)-1; {
 			case vocab.OpensWrapper(kind):
 				open = append(open, place{i, j})
 			case kind == vocab.WrapperEnd && top >= 0:
@@ -69,7 +69,7 @@ func (s *splitter) split(from, to place) {
 		} else {
 			s.ends[i] = append(s.ends[i], end)
 		}
-		if start.item[vocab.KindKey] == vocab.Control {
+		if start.kind == vocab.Control {
 			start.item = start.item.With(property.Props{keyXML: controlWithout(setOf("id"), start.item[keyXML])})
 		}
 	}
