@@ -62,6 +62,7 @@ func NewLimiter(listener net.Listener, slots int, idleAfter time.Duration) *Limi
 }
 
 // Attach sees every request but those in the express lane, where a connection that is at work stays.
+// It takes over the server's IdleTimeout.
 func (l *Limiter) Attach(server *http.Server) {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -97,10 +98,19 @@ func (l *Limiter) Attach(server *http.Server) {
 		}
 		return context.WithValue(ctx, connKey{}, trackedUnder(conn))
 	}
+	// When an HTTP/2 connection closes with a request open, net/http starts its idle timer again,
+	// and that keeps all of its buffers in memory until it fires. So the timers are ours.
+	idleTimeout := server.IdleTimeout
+	server.IdleTimeout = 0
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if c := trackedUnder(conn); c != nil {
 			c.waiting.Store(state == http.StateActive)
 			c.inHead.Store(state == http.StateNew || state == http.StateIdle)
+			if state == http.StateIdle && idleTimeout > 0 {
+				c.idle.Reset(idleTimeout)
+			} else {
+				c.idle.Stop()
+			}
 		}
 	}
 }
@@ -163,6 +173,8 @@ func (l *Limiter) Accept() (net.Conn, error) {
 	c := &trackedConn{Conn: conn, limiter: l, short: l.isNearlyFull(), accepted: time.Now()}
 	c.account = &account{share: l.share, conn: c, longestLoan: l.idleAfter}
 	c.account.open(l.connBytes)
+	c.idle = time.AfterFunc(math.MaxInt64, func() { c.Close() })
+	c.idle.Stop()
 	c.touch()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -213,6 +225,7 @@ type trackedConn struct {
 	accepted  time.Time
 	short     bool // it took one of the last slots
 	account   *account
+	idle      *time.Timer // closes it
 	inHead    atomic.Bool // what is read is for net/http to parse as a header
 	firstRead sync.Once
 	counted   *countedConn // at a secure node

@@ -3,13 +3,16 @@ package conns
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +20,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/capacity"
 )
 
-const smallShare = 4 << 20
+const (
+	smallShare  = 4 << 20
+	idleTimeout = 5 * time.Minute
+)
 
 // pipes is a listener on virtual time.
 type pipes struct {
@@ -40,7 +46,7 @@ func (p pipes) Accept() (net.Conn, error) {
 // shareServer takes a request's host for its owner. Requests for /watch stay open if they may.
 func shareServer(l *Limiter) *http.Server {
 	l.share = NewShare(capacity.NewShare(smallShare), func(r *http.Request) (string, bool) { return r.Host, r.Host != "stranger" })
-	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := &http.Server{IdleTimeout: idleTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/watch" && !MayStay(r.Context()) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else if r.URL.Path == "/watch" {
@@ -156,4 +162,55 @@ func TestEachRequestOverHTTP2IsCounted(t *testing.T) {
 	if open <= 10 {
 		t.Errorf("only %d requests were answered", open)
 	}
+}
+
+func TestConnectionsClosedWithARequestOpenLeaveMemory(t *testing.T) {
+	const connections = 40
+	server := httptest.NewUnstartedServer(nil)
+	l := NewLimiter(server.Listener, manyFiles, time.Hour)
+	server.Listener, server.Config, server.EnableHTTP2 = l, shareServer(l), true
+	var freed atomic.Int64
+	admit := server.Config.ConnContext
+	server.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		runtime.AddCleanup(conn.(*tls.Conn), func(n int64) { freed.Add(n) }, 1)
+		return admit(ctx, conn)
+	}
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	for range connections {
+		client := http.Client{Transport: server.Client().Transport.(*http.Transport).Clone()}
+		answer, err := client.Get(server.URL + "/watch")
+		if err != nil || answer.StatusCode != 200 || answer.ProtoMajor != 2 {
+			t.Fatal(answer, err)
+		}
+		server.CloseClientConnections()
+	}
+	// The runtime drops stopped timers lazily, so some connections may stay.
+	for deadline := time.Now().Add(20 * time.Second); freed.Load() < connections/2; runtime.GC() {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d of %d closed connections were freed", freed.Load(), connections)
+		}
+	}
+}
+
+func TestOnlyIdleConnectionsTimeOut(t *testing.T) {
+	behindShare(t, func(t *testing.T, _ *Share, dial func() net.Conn) {
+		idle, watching := dial(), dial()
+		statusOf(watching, "ann", "/")
+		statusOf(watching, "ann", "/watch")
+		for range 3 {
+			if status := statusOf(idle, "ann", "/"); status != 200 {
+				t.Errorf("a connection in use got %d", status)
+			}
+			time.Sleep(idleTimeout - time.Second)
+		}
+		time.Sleep(2 * time.Second)
+		if statusOf(idle, "ann", "/") != 0 {
+			t.Error("an idle connection stayed open")
+		}
+		watching.SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := io.ReadAll(watching); err == nil {
+			t.Error("a quiet watch was closed")
+		}
+	})
 }

@@ -69,7 +69,7 @@ func (c *conn) survive() {
 
 func (c *conn) write() error {
 	now := time.Now()
-	if idle := c.server.IdleTimeout; now.Sub(c.extended) > idle/8 {
+	if idle := c.server.idleTimeout; now.Sub(c.extended) > idle/8 {
 		c.socket.SetDeadline(now.Add(idle))
 		c.extended = now
 	}

@@ -14,13 +14,15 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Server is an http.Server with an express lane.
 type Server struct {
 	*http.Server
-	handler http.Handler
-	takes   func(path string) bool
+	handler     http.Handler
+	takes       func(path string) bool
+	idleTimeout time.Duration
 
 	returns  returns
 	stopping atomic.Bool
@@ -33,7 +35,7 @@ type Server struct {
 // New adds the lane to a server that has an IdleTimeout. For the paths that it takes, the handler
 // must give a short answer with a body, must not keep the request, and is not told when a client hangs up.
 func New(server *http.Server, takes func(path string) bool) *Server {
-	s := &Server{Server: server, handler: server.Handler, takes: takes, conns: map[*conn]struct{}{}}
+	s := &Server{Server: server, handler: server.Handler, takes: takes, idleTimeout: server.IdleTimeout, conns: map[*conn]struct{}{}}
 	s.returns = returns{conns: make(chan net.Conn), closed: make(chan struct{})}
 	server.Handler = http.HandlerFunc(s.serveFirst)
 	return s
