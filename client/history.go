@@ -18,6 +18,7 @@ type HistoryEntry struct {
 	Reason     string         `json:"reason,omitempty"`
 	State      string         `json:"state" jsonschema:"applied, accepted, rejected or outdated"`
 	DecidedBy  string         `json:"decided_by,omitempty"`
+	Rejection  string         `json:"rejection,omitempty" jsonschema:"why it was rejected"`
 	Formatting bool           `json:"formatting,omitempty"`
 	Truncated  bool           `json:"truncated,omitempty"`
 	Version    string         `json:"version" jsonschema:"the document just after it"`

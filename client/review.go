@@ -234,7 +234,12 @@ func (c *Client) Accept(ctx context.Context, doc, suggestion string) (version st
 
 // Reject discards a suggestion. It refunds nothing.
 func (c *Client) Reject(ctx context.Context, doc, suggestion string) (version string, err error) {
-	return c.act(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/reject", nil)
+	return c.RejectBecause(ctx, doc, suggestion, "")
+}
+
+// RejectBecause is Reject with a reason, which the suggestion's author finds in the History.
+func (c *Client) RejectBecause(ctx context.Context, doc, suggestion, reason string) (version string, err error) {
+	return c.act(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/reject", map[string]string{"reason": reason})
 }
 
 // NewComment is about a range of the text at Base, or else it is a reply.

@@ -27,3 +27,7 @@ A stream that fails after `response.created`, with no usage, is charged in full,
 | **relay it with no hold** | chosen. It costs the pool nothing, so it needs a rate of its own |
 
 The rate, 10 a second for each agent at a node, is a choice and was not measured against a provider's.
+
+## Time
+
+Medians of 21 calls to the stand-in, over links of 40, 80 and 120 ms: a response takes 168 ms, as a chat completion does, and a count 1 to 2 ms. Neither depends on whether the document has one line or 3 MB.

@@ -52,6 +52,9 @@ func printHistoryEntry(e client.HistoryEntry) {
 	if e.Reason != "" {
 		fmt.Printf("  because: %q\n", e.Reason)
 	}
+	if e.Rejection != "" {
+		fmt.Printf("  rejected because: %q\n", e.Rejection)
+	}
 }
 
 // abridged keeps an import or a long paste from filling the screen. The JSON has all of it.

@@ -41,7 +41,10 @@ func init() {
 	flags.BoolVar(&asJSON, "json", false, "print a line of JSON for each")
 
 	addDecision("accept", "Accept suggestions, which changes the text", (*client.Client).Accept)
-	addDecision("reject", "Reject suggestions", (*client.Client).Reject)
+	var reason string
+	addDecision("reject", "Reject suggestions", func(c *client.Client, ctx context.Context, doc, id string) (string, error) {
+		return c.RejectBecause(ctx, doc, id, reason)
+	}).Flags().StringVar(&reason, "reason", "", "why, for whoever made them")
 }
 
 // announceBase chooses the version of a list, and prints it for the command that will act on what was listed.
@@ -53,9 +56,9 @@ func announceBase(ctx context.Context, c *client.Client, doc, purpose string) (c
 	return client.ReadOptions{At: now.Version}, err
 }
 
-func addDecision(verb, short string, decide func(*client.Client, context.Context, string, string) (string, error)) {
+func addDecision(verb, short string, decide func(*client.Client, context.Context, string, string) (string, error)) *cobra.Command {
 	var author, base string
-	flags := addClientCommand(&cobra.Command{
+	command := addClientCommand(&cobra.Command{
 		Use: verb + " DOC [ID...]", Short: short, Args: cobra.MinimumNArgs(1),
 	}, 10*time.Minute, func(ctx context.Context, c *client.Client, args []string) error {
 		doc, ids := args[0], args[1:]
@@ -82,9 +85,11 @@ func addDecision(verb, short string, decide func(*client.Client, context.Context
 		}
 		fmt.Printf("%d of %d %sed.\n", len(ids)-len(failures), len(ids), verb)
 		return errors.Join(failures...)
-	}).Flags()
+	})
+	flags := command.Flags()
 	flags.StringVar(&author, "all-by", "", "all the suggestions of this `author` that were listed at --base")
 	flags.StringVar(&base, "base", "", `the version that "quillmesh suggestions" named`)
+	return command
 }
 
 func init() {

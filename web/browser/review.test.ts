@@ -93,6 +93,20 @@ class Stage {
 }
 
 function story(stage: Stage): void {
+  test("the reason for a rejection reaches the agent, with the reviewer's name", async (t) => {
+    const agent = stage.agent("playbook");
+    await createDocument(stage.cluster, "reasons", "Pay in 30 days.");
+    const { version: base } = await agent.read("reasons", { fresh: true });
+    await agent.replace("reasons", { base, old: "30", new: "45", mode: "suggest", tokens: 1 });
+    const ada = await stage.arrive(t, "Ada", 0, "reasons");
+    await ada.page.evaluate(() => void (window.prompt = () => "Thirty was agreed."));
+    await card(ada, "45").locator('button:text-is("Say why not…")').dispatchEvent("click");
+    await eventually(async () => {
+      const [last] = await all(agent.review("reasons").history({ suggestions: true, fresh: true }));
+      assert.deepEqual([last.state, last.rejection, last.decided_by?.slice(0, 3)], ["rejected", "Thirty was agreed.", "Ada"]);
+    });
+  });
+
   test("a Word file comes in, an agent suggests, two people review while a site is cut off, and it goes out", async (t) => {
     const { cluster, engine } = stage;
     const [varnholm, kestrelBay, northmoor] = cluster.sites;

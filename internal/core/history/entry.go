@@ -37,6 +37,7 @@ type Entry struct {
 	Reason     string
 	State      State
 	DecidedBy  string
+	Rejection  string // why they rejected it
 	Formatting bool
 	Truncated  bool
 	Patches    []Patch
@@ -64,7 +65,7 @@ type Patch struct {
 
 // Bytes is about the size of an entry's text.
 func (e *Entry) Bytes() int {
-	bytes := 200 + len(e.Reason)
+	bytes := 200 + len(e.Reason) + len(e.Rejection)
 	if e.forRevert != nil {
 		bytes += len(e.forRevert.before)
 	}
@@ -92,7 +93,8 @@ const (
 	truncated
 	isCopy
 	hadRivals
-	stateShift = iota
+	stateShift   = iota
+	hasRejection = 4 << stateShift // above the two bits of the state
 )
 
 func flag(set bool, bit byte) byte {
@@ -106,7 +108,7 @@ func flag(set bool, bit byte) byte {
 func (e *Entry) encode(blockMS int64) []byte {
 	w := make(wire.Writer, 0, e.Bytes())
 	w.Byte(byte(e.State)<<stateShift | flag(e.Author.Agent, byAgent) | flag(e.Formatting, formatting) |
-		flag(e.Truncated, truncated) | flag(e.earlier != mesh.Vector{}, isCopy) | flag(e.hadRivals, hadRivals))
+		flag(e.Truncated, truncated) | flag(e.earlier != mesh.Vector{}, isCopy) | flag(e.hadRivals, hadRivals) | flag(e.Rejection != "", hasRejection))
 	w.Text(e.Author.Name)
 	w.Int(e.UnixMS - blockMS)
 	if e.earlier != (mesh.Vector{}) {
@@ -116,6 +118,9 @@ func (e *Entry) encode(blockMS int64) []byte {
 	w.Int(e.Tokens)
 	w.Text(e.Reason)
 	w.Text(e.DecidedBy)
+	if e.Rejection != "" {
+		w.Text(e.Rejection)
+	}
 	w.Count(len(e.Patches))
 	for _, p := range e.Patches {
 		w.Text(p.Deleted)
@@ -170,6 +175,9 @@ func readEntry(r *wire.Reader, blockMS int64) *Entry {
 		Author: text.Author{Name: string(h.author), Agent: h.flags&byAgent != 0}, UnixMS: h.unixMS, State: h.state(),
 		Formatting: h.flags&formatting != 0, Truncated: h.flags&truncated != 0, earlier: h.earlier, hadRivals: h.flags&hadRivals != 0,
 		ID: string(h.id), Tokens: r.Int(), Reason: r.Text(), DecidedBy: r.Text(),
+	}
+	if h.flags&hasRejection != 0 {
+		e.Rejection = r.Text()
 	}
 	e.Patches = make([]Patch, r.Count())
 	for i := range e.Patches {

@@ -183,7 +183,7 @@ func (x *indexer) add(e *document.Edit) (err error) {
 		entry, err = x.entryOf(e, before, outcome)
 	}
 	if entry != nil && x.wordless {
-		entry.Patches, entry.removed, entry.Reason = nil, "", ""
+		entry.Patches, entry.removed, entry.Reason, entry.Rejection = nil, "", "", ""
 	} else if entry != nil && !e.IsBeforeFormat12() {
 		entry.forRevert = &forRevert
 	}
@@ -275,7 +275,7 @@ func (x *indexer) refusal(e *document.Edit, verdict review.Act, id string) (*Ent
 	}
 	entry := &Entry{ID: id, Author: s.Author, UnixMS: e.UnixMS, Tokens: tokens, Reason: s.Reason, State: Outdated}
 	if verdict == review.Rejected {
-		entry.State, entry.DecidedBy = Rejected, e.Author.Name
+		entry.State, entry.DecidedBy, entry.Rejection = Rejected, e.Author.Name, e.Reason
 	}
 	for _, c := range s.Changes() {
 		entry.Patches = append(entry.Patches, Patch{c.Old, c.New})

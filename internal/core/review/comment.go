@@ -144,7 +144,7 @@ func (t Text) Comments(page *Page) (list []*Comment) {
 	for pin := range t.replies() {
 		replyBytes[strings.Clone(commentOf(pin))] += len(pin.Data)
 	}
-	for _, start := range t.commentStarts(page.Within, amended) {
+	for _, start := range t.commentStarts(page, amended) {
 		taken := page.takes(start.PlacedPin)
 		if page.More {
 			break

@@ -77,10 +77,11 @@ func newestLooks(f *text.Frozen, at mesh.Vector, r Range) iter.Seq2[Range, text.
 type startOfComment struct {
 	text.PlacedPin
 	covered Range
+	end     int // only for a page with Reaching
 }
 
-// commentStarts lists the comments that begin within a range and have not been deleted, in the order of the text.
-func (t Text) commentStarts(within Range, amended amendmentsByRemark) (starts []startOfComment) {
+// commentStarts lists the comments in a page's range that have not been deleted, in the order of the text.
+func (t Text) commentStarts(page *Page, amended amendmentsByRemark) (starts []startOfComment) {
 	byCover := map[sheet.ID]int{}
 	for pin := range t.pinsFrom(0, commentStart) {
 		if marksAcceptedWords(pin) || amended.ofComment(commentOf(pin)).isDeleted() {
@@ -89,12 +90,17 @@ func (t Text) commentStarts(within Range, amended amendmentsByRemark) (starts []
 		if cover := decodeComment(pin.Data).Cover; cover != "" {
 			byCover[cover] = len(starts)
 		}
-		starts = append(starts, startOfComment{pin, Range{pin.At, pin.At}})
+		starts = append(starts, startOfComment{PlacedPin: pin, covered: Range{pin.At, pin.At}})
 	}
 	if len(byCover) > 0 {
 		t.findCovered(starts, byCover)
 	}
-	starts = slices.DeleteFunc(starts, func(s startOfComment) bool { return s.covered.From < within.From || s.covered.From > within.To })
+	if page.Reaching {
+		t.findEnds(starts)
+	}
+	starts = slices.DeleteFunc(starts, func(s startOfComment) bool {
+		return s.covered.From < page.Within.From && s.end <= page.Within.From || s.covered.From > page.Within.To
+	})
 	slices.SortStableFunc(starts, func(a, b startOfComment) int { return cmp.Compare(a.covered.From, b.covered.From) })
 	return starts
 }

@@ -32,9 +32,12 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	w.Text(s.ID)
 	w.Text(reviewer.Name)
 	w.Bool(reviewer.Agent)
-	if s.CheckedAt != (mesh.Vector{}) || s.markedLate {
+	if s.CheckedAt != (mesh.Vector{}) || s.markedLate || s.Rejection != "" {
 		w.Vector(s.CheckedAt)
 		w.Bool(s.markedLate)
+	}
+	if s.Rejection != "" {
+		w.Text(s.Rejection)
 	}
 	pins := around(s.Span(), requestStart, requestEnd)
 	pins[0].Data = string(w)
@@ -94,6 +97,8 @@ type Decision struct {
 	// Asked means that a person asked for this acceptance. They have no name if there is no security.
 	Asked    bool
 	Reviewer string
+	// Rejection is the reason that a person gave for one.
+	Rejection string
 }
 
 // Decide answers a request, from the newest text alone. So the caller must see to it that the text has every earlier decision
@@ -124,11 +129,11 @@ func (t Text) decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool)
 	}
 	switch {
 	case len(named) == 1 && named[0].isOrphan:
-		return reject(named, reviewer).answering(r, t.at)
+		return reject(named, asked).answering(r, t.at)
 	case len(named) == 0, r.Lapsed, wanted == Accepted && named[0].head.Kind == outdatedHead:
 		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	case wanted == Rejected:
-		return reject(named, reviewer).answering(r, t.at)
+		return reject(named, asked).answering(r, t.at)
 	case len(named) > 1: // Nothing says which of them the reviewer has read.
 		return named[0].outdate().answering(r, t.at)
 	case t.needsCheckingAgain(d, named[0], asked.checkedAt, usable),
@@ -144,12 +149,12 @@ func (t Text) decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool)
 }
 
 // reject removes all the suggestions that have one ID. Each that is on top of them needs a verdict of its own, so it asks for those.
-func reject(named []*Suggestion, reviewer text.Author) Decision {
-	decision := Decision{Verdict: Rejected, Subject: named[0].ID, On: named[0].On, Edit: text.Edit{Author: reviewer}}
+func reject(named []*Suggestion, asked wish) Decision {
+	decision := Decision{Verdict: Rejected, Subject: named[0].ID, On: named[0].On, Rejection: asked.rejection, Edit: text.Edit{Author: asked.reviewer}}
 	for _, s := range named {
 		decision.Unpins = slices.Concat(decision.Unpins, s.unpins(), s.unpinsOfAccepted())
 		for _, top := range s.tops {
-			decision.Pins = append(decision.Pins, top.RequestPins(Rejected, reviewer)...)
+			decision.Pins = append(decision.Pins, top.RequestPins(Rejected, asked.reviewer)...)
 		}
 	}
 	return decision
@@ -386,6 +391,7 @@ type wish struct {
 	reviewer   text.Author
 	checkedAt  mesh.Vector // see Suggestion.CheckedAt
 	marks      bool        // see Suggestion.MarkAuthor
+	rejection  string
 }
 
 func decodeWish(data string) wish {
@@ -393,6 +399,9 @@ func decodeWish(data string) wish {
 	w := wish{verdict: Act(r.Text()), suggestion: r.Text(), reviewer: text.Author{Name: r.Text(), Agent: r.Bool()}}
 	if len(r.Rest()) > 0 {
 		w.checkedAt, w.marks = r.Vector(), r.Bool()
+	}
+	if len(r.Rest()) > 0 {
+		w.rejection = r.Text()
 	}
 	return w
 }

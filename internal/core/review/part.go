@@ -19,10 +19,13 @@ func (s *Suggestion) Part() *vocab.PartChange {
 }
 
 // headsShownIn yields those of the suggestions that a list shows in a range, in its order. One in a note is shown wherever the note's mark now is.
-func (t Text) headsShownIn(within Range, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
-	agreed := t.sheet()
+func (t Text) headsShownIn(page *Page, kinds text.PinKinds) iter.Seq[text.PlacedPin] {
+	agreed, within := t.sheet(), page.Within
 	inParts := vocab.PartChanges(agreed)
-	if len(inParts) == 0 {
+	var reaching map[text.PinID]bool
+	if page.Reaching {
+		reaching = t.reachingSuggestions(within)
+	} else if len(inParts) == 0 {
 		return t.pins(t.at, within.From, within.To, kinds)
 	}
 	var heads []text.PlacedPin
@@ -34,7 +37,7 @@ func (t Text) headsShownIn(within Range, kinds text.PinKinds) iter.Seq[text.Plac
 				at = agreed.Place(part.Holder).At
 			}
 		}
-		if within.holds(Range{at, at}) {
+		if within.holds(Range{at, at}) || at == head.At && reaching[head.ID] {
 			heads, shownAt[head.ID] = append(heads, head), at
 		}
 	}

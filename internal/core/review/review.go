@@ -107,6 +107,7 @@ func around(r Range, start, end text.PinKind) [2]text.Pin {
 // Page picks part of a list, and is told how that turned out.
 type Page struct {
 	Within      Range // only those that begin here count
+	Reaching    bool  // and so do the comments and open suggestions that reach into it
 	Skip, Limit int
 	OnlyOpen    bool // leaves out the suggestions that the deciding site has found outdated
 	MarkNames   bool // see FromFile

@@ -50,6 +50,8 @@ type Suggestion struct {
 
 	// CheckedAt is for a request to accept a suggestion. It is a version in which no other author's unseen edit lies beside it, unless the text shows that: see Check and Surroundings.
 	CheckedAt mesh.Vector
+	// Rejection is for a request to reject it, and says why.
+	Rejection string
 
 	head       text.PlacedPin
 	hasMargins bool
@@ -217,7 +219,7 @@ func (t Text) Suggestions(page *Page, author string) (list []*Suggestion) {
 	if page.OnlyOpen {
 		kinds = text.KindsOf(openHead)
 	}
-	for head := range t.headsShownIn(page.Within, kinds) {
+	for head := range t.headsShownIn(page, kinds) {
 		if headerOf(head.Data).mode != Settle && (author == "" || page.authorOf(head) == author) && !t.isOrphan(head) && page.takes(head) {
 			s := decodeSuggestion(head)
 			if list = append(list, s); page.MarkNames {

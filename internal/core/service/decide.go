@@ -218,7 +218,7 @@ func (s *Service) addDecision(doc string, p *pipeline, r review.Decision) {
 }
 
 func (s *Service) editOf(doc string, r review.Decision) Edit {
-	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author}
+	edit := Edit{Doc: doc, ID: review.VerdictID(r.Verdict, r.Subject), Author: r.Author, Reason: r.Rejection}
 	edit.setBody(&r.Edit)
 	if r.Verdict == review.Accepted {
 		edit.Digest, edit.Reason = digestOfAcceptance(r.Applies), r.Accepts.Reason

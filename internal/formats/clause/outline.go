@@ -39,60 +39,72 @@ const (
 // It keeps only the page that was asked for, since a text can have a heading in every three bytes.
 func (t *scan) outline(q OutlineQuery, from, to int) (page Outline) {
 	t.useStructure(t.Len())
-	const notOnPage = -1
-	type section struct {
-		rank, heading int
-		place         numbering.Label
-	}
-	var open []section // not yet ended, outermost first
-	unended := 0       // of the headings on the page
-	end := func(rank, offset int) {
-		for len(open) > 0 && open[len(open)-1].rank >= rank {
-			if i := open[len(open)-1].heading; i != notOnPage {
-				page.Headings[i].To = offset
-				unended--
-			}
-			open = open[:len(open)-1]
+	var unended []int // of the headings on the page, outermost first
+	for h := range t.headings() {
+		for len(unended) > 0 && page.Headings[unended[len(unended)-1]].Level >= h.level {
+			page.Headings[unended[len(unended)-1]].To = h.from
+			unended = unended[:len(unended)-1]
 		}
-	}
-	marked := 0 // the rank of the last heading with marks, under which numbered ones nest
-	for offset, line := range t.lines(0, t.Len()) {
-		h := t.headingOf(offset, line)
-		rank := h.rank
-		if rank == 0 {
-			continue
-		}
-		if h.numbered {
-			rank += marked
-		}
-		// Clauses of one list nest as their numbers do, whatever styles they were given.
-		for _, outer := range open {
-			if levels, isInList := h.levelsBelow(outer.place); isInList {
-				rank = outer.rank + levels
-			}
-		}
-		if !h.numbered {
-			marked = rank
-		}
-		end(rank, offset)
-		pageEnded := page.Next != 0 || offset >= to
-		if pageEnded && unended == 0 {
-			return page
-		}
-		opened, level := section{rank, notOnPage, h.place}, len(open)+1
+		pageEnded := page.Next != 0 || h.from >= to
 		switch {
-		case pageEnded || offset < from || level > q.Depth:
+		case pageEnded && len(unended) == 0:
+			return page
+		case pageEnded || h.from < from || h.level > q.Depth:
 		case len(page.Headings) == q.Limit:
-			page.Next = offset
+			page.Next = h.from
 		default:
-			opened.heading = len(page.Headings)
-			page.Headings = append(page.Headings, Heading{Level: level, Label: h.label, Title: shortTitle(h.title), From: offset})
-			unended++
+			unended = append(unended, len(page.Headings))
+			page.Headings = append(page.Headings, h.listed(t.Len()))
 		}
-		open = append(open, opened)
 	}
-	end(0, t.Len())
 	return page
+}
+
+// nested is a heading with its place among the others.
+type nested struct {
+	heading
+	from, level int
+}
+
+func (h nested) listed(to int) Heading {
+	return Heading{Level: h.level, Label: h.label, Title: shortTitle(h.title), From: h.from, To: to}
+}
+
+// headings yields them all. A title is valid until the next.
+func (t *scan) headings() iter.Seq[nested] {
+	return func(yield func(nested) bool) {
+		type section struct {
+			rank  int
+			place numbering.Label
+		}
+		var open []section // not yet ended, outermost first
+		marked := 0        // the rank of the last heading with marks, under which numbered ones nest
+		for offset, line := range t.lines(0, t.Len()) {
+			h := t.headingOf(offset, line)
+			rank := h.rank
+			if rank == 0 {
+				continue
+			}
+			if h.numbered {
+				rank += marked
+			}
+			// Clauses of one list nest as their numbers do, whatever styles they were given.
+			for _, outer := range open {
+				if levels, isInList := h.levelsBelow(outer.place); isInList {
+					rank = outer.rank + levels
+				}
+			}
+			if !h.numbered {
+				marked = rank
+			}
+			for len(open) > 0 && open[len(open)-1].rank >= rank {
+				open = open[:len(open)-1]
+			}
+			if open = append(open, section{rank, h.place}); !yield(nested{h, offset, len(open)}) {
+				return
+			}
+		}
+	}
 }
 
 // nameSections gives each match the title of the innermost section that holds it. The matches are in order.

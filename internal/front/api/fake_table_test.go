@@ -110,6 +110,9 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	sheets.StylesOp.Substitute(t, findsNothing)
 	sheets.SliceOp.Substitute(t, findsNothing)
 	sheets.ToCheckOp.Substitute(t, findsNothing)
+	sheets.ClauseOp.Substitute(t, func(context.Context, sheets.ClauseQuery) (sheets.Answer[sheets.Clause], error) {
+		return sheets.Answer[sheets.Clause]{Of: docs.Text{AsOf: time.Now()}, Found: sheets.Clause{Paragraphs: []sheets.Paragraph{{}}}}, nil
+	})
 	sheets.EditOp.Substitute(t, func(context.Context, sheets.Edit) (sheets.Edited, error) {
 		return sheets.Edited{Proposed: reviews.Proposed{Ack: docs.Ack{Version: "v1"}, State: reviews.Applied}}, nil
 	})

@@ -155,7 +155,8 @@ func (r route) operation() object {
 
 	operation := object{"operationId": r.id, "summary": r.summary, "parameters": parameters, "responses": responses}
 	if r.request != nil {
-		operation["requestBody"] = object{"required": true, "content": contentOf(r.request)}
+		_, isOptional := r.request.(rejectRequest)
+		operation["requestBody"] = object{"required": !isOptional, "content": contentOf(r.request)}
 	}
 	if r.needs.open() {
 		operation["security"] = []object{}

@@ -48,13 +48,14 @@ func (s *server) routes() []route {
 
 		{"GET /v1/docs/{doc}/outline", toRead, opens, byAnswer, s.outline, "outline", "List headings", outlineParameters, nil, outlineAnswer{}},
 		{"GET /v1/docs/{doc}/search", toRead, opens, byAnswer, s.search, "search", "Find words", searchParameters, nil, searchAnswer{}},
+		{"GET /v1/docs/{doc}/clause", toRead, opens, byAnswer, s.clause, "readClause", "Read a clause with its numbers, notes, comments and pending changes", clauseParameters, nil, clauseAnswer{}},
 		{"POST /v1/docs/{doc}/replace", toEdit, unaudited, unmarked, s.replace, "replace", "Edit by quotation, exactly once", nil, replaceRequest{}, ackAnswer{}},
 		{"POST /v1/docs/{doc}/reservations", toReserve, unaudited, unmarked, s.reserve, "reserve", "Hold tokens for a coming edit", nil, reserveRequest{}, reserveAnswer{}},
 		{"DELETE /v1/docs/{doc}/reservations/{reservation}", toReserve, unaudited, unmarked, s.releaseHold, "release", "Return a hold to the pool", nil, nil, nil},
 
 		{"GET /v1/docs/{doc}/suggestions", toRead, opens, byAnswer, s.suggestions, "listSuggestions", "List the undecided suggestions, in pages", suggestionsParameters, nil, suggestionsAnswer{}},
 		{"POST /v1/docs/{doc}/suggestions/{id}/accept", toDecide, unaudited, unmarked, s.decide(review.Accepted), "accept", "Accept a suggestion, at most once", actorParameters, nil, decisionAnswer{}},
-		{"POST /v1/docs/{doc}/suggestions/{id}/reject", toReject, unaudited, unmarked, s.decide(review.Rejected), "reject", "Reject a suggestion", actorParameters, nil, decisionAnswer{}},
+		{"POST /v1/docs/{doc}/suggestions/{id}/reject", toReject, unaudited, unmarked, s.decide(review.Rejected), "reject", "Reject a suggestion", actorParameters, rejectRequest{}, decisionAnswer{}},
 		{"GET /v1/docs/{doc}/conflicts", toRead, opens, byAnswer, s.conflicts, "listConflicts", "List the conflicts that nobody has settled, in pages", reviewParameters, nil, conflictsAnswer{}},
 		{"POST /v1/docs/{doc}/conflicts/{id}/settle", toDecide, unaudited, unmarked, s.settle, "settle", "Put a text in the place of a conflict and close it, at most once", nil, settleRequest{}, ackAnswer{}},
 		{"GET /v1/docs/{doc}/comments", toRead, opens, byAnswer, s.comments, "listComments", "List comments with their replies, in pages", reviewParameters, nil, commentsAnswer{}},

@@ -18,6 +18,8 @@ import (
 
 const maxReason = 2000 // bytes
 
+var errLongReason = problem.New(problem.BadRequest, "reason must be at most %d bytes", maxReason)
+
 var modes = map[string]review.Mode{"": review.Merge, "merge": review.Merge, "suggest": review.Suggest, "if_unchanged": review.IfUnchanged}
 
 // mode is for terms that newEdit has checked.
@@ -29,7 +31,7 @@ func (who caller) checkMode(t editTerms) error {
 	case !known:
 		return problem.New(problem.BadRequest, "mode must be merge, suggest or if_unchanged")
 	case len(t.Reason) > maxReason:
-		return problem.New(problem.BadRequest, "reason must be at most %d bytes", maxReason)
+		return errLongReason
 	case who.credential != nil && who.credential.SuggestOnly && mode != review.Suggest:
 		return problem.New(problem.Forbidden, `this credential may only suggest: send "mode": "suggest"`)
 	}
@@ -186,15 +188,40 @@ type decisionAnswer struct {
 	Version string `json:"version"`
 }
 
+type rejectRequest struct {
+	Reason string `json:"reason,omitzero" jsonschema:"why, for the suggestion's author, who finds it in the history"`
+	Author string `json:"author,omitzero" jsonschema:"in place of the query's"`
+}
+
+// rejectionOf reads a body that may be left out.
+func (s *server) rejectionOf(c *call) (request rejectRequest, err error) {
+	var b body
+	defer s.release(&b)
+	if err := s.readBody(c, &b, maxOtherBody); err != nil || len(b.bytes) == 0 {
+		return request, err
+	}
+	if err = unmarshal(b.bytes, &request); len(request.Reason) > maxReason {
+		return request, errLongReason
+	}
+	return request, err
+}
+
 // decide serves the route that asks for one of the two verdicts.
 func (s *server) decide(verdict review.Act) func(*call) error {
 	return func(c *call) error {
 		id, reviewer, err := c.subjectAndActor()
+		var rejection rejectRequest
+		if err == nil && verdict == review.Rejected {
+			rejection, err = s.rejectionOf(c)
+		}
+		if err == nil && rejection.Author != "" {
+			reviewer, err = c.who.actor(rejection.Author)
+		}
 		if err != nil {
 			return err
 		}
 		onlyOwn := c.who.credential != nil && c.who.credential.SuggestOnly
-		decided, err := reviews.DecideOp.Do(&c.req, reviews.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
+		decided, err := reviews.DecideOp.Do(&c.req, reviews.Decision{Doc: c.doc, Suggestion: id, Verdict: verdict, Reviewer: reviewer, Reason: rejection.Reason, OnlyOwn: onlyOwn, MarkNames: c.who.credential != nil})
 		if err != nil {
 			return err
 		}

@@ -23,12 +23,24 @@ type historyOutput struct {
 }
 
 func history(ctx context.Context, c *client.Client, in historyInput) (historyOutput, error) {
+	return in.latest(ctx, c, client.HistoryFilter{Author: in.Author, Runs: true})
+}
+
+func outcomes(ctx context.Context, c *client.Client, in place) (historyOutput, error) {
+	author, err := authorOf(ctx, c)
+	if err != nil {
+		return historyOutput{}, err
+	}
+	return in.latest(ctx, c, client.HistoryFilter{Author: author, Suggestions: true})
+}
+
+func (p place) latest(ctx context.Context, c *client.Client, filter client.HistoryFilter) (historyOutput, error) {
 	var options client.ReadOptions
-	if in.From > 0 || in.To > 0 {
-		options = in.options()
+	if p.From > 0 || p.To > 0 {
+		options = p.options()
 	}
 	var list reviewOutput
-	entries, err := firstOf(c.History(ctx, in.Doc, client.HistoryFilter{Author: in.Author, Runs: true}, options), &list, shorten)
+	entries, err := firstOf(c.History(ctx, p.Doc, filter, options), &list, shorten)
 	return historyOutput{list.Version, list.Stale, entries, list.More}, err
 }
 

@@ -33,6 +33,7 @@ func (s server) addTools() {
 	add(s, tool("list_documents", "List the documents, with their titles. The other tools take a document's name.", reads), list)
 	add(s, tool("outline", "List a document's headings and numbered clauses, with the range of each. Start with depth 1, then narrow with from and to.", reads), outline)
 	add(s, tool("search", "Find literal words in a document. Gives each place with its surroundings and its heading.", reads), search)
+	add(s, tool("clause", "Read a clause, or a range, with its numbers, notes, comments and pending changes. Quote only from its paragraphs' text.", reads), readClause)
 	add(s, tool("read", "Read a range of a document, of at most 20,000 characters.", reads), read)
 	add(s, tool("pool", "Show today's token limit, and how much is spent and held.", reads), pool)
 	add(s, tool("reserve", "Hold tokens before costly work, so that the edit which follows cannot be refused for lack of them.",
@@ -53,6 +54,7 @@ func (s server) addTools() {
 		sdk.ToolAnnotations{IdempotentHint: true}), check)
 	add(s, tool("review", "List the suggestions, conflicts and comments that begin in a range of a document.", reads), review)
 	add(s, tool("history", "List the latest changes that made a range of a document, deletions included: who, when and why.", reads), history)
+	add(s, tool("outcomes", "List what became of your latest changes and suggestions, with the reason for each rejection.", reads), outcomes)
 	add(s, tool("comment", "Comment on a range, or reply to a comment. It changes no text, and is internal unless you say otherwise. Repeating the very same call is safe.",
 		sdk.ToolAnnotations{DestructiveHint: new(false), IdempotentHint: true}), comment)
 	add(s, tool("amend_comment", "Reword or delete your own comment or reply, or say who may read it.", sdk.ToolAnnotations{IdempotentHint: true}), amendComment)

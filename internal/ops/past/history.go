@@ -45,6 +45,7 @@ type HistoryEntry struct {
 	Reason     string          `json:"reason,omitzero"`
 	State      string          `json:"state" jsonschema:"applied, accepted, rejected or outdated"`
 	DecidedBy  string          `json:"decided_by,omitzero" jsonschema:"who accepted or rejected it"`
+	Rejection  string          `json:"rejection,omitzero" jsonschema:"why they rejected it, if they said"`
 	Formatting bool            `json:"formatting,omitzero" jsonschema:"it changed the document's structure"`
 	Truncated  bool            `json:"truncated,omitzero" jsonschema:"some of its words are left out"`
 	Version    string          `json:"version" jsonschema:"the document just after it"`
@@ -132,7 +133,7 @@ func (o *Ops) listHistory(ctx context.Context, q HistoryQuery, request replica.H
 		page.Entries = make([]HistoryEntry, len(found.Entries))
 		for i, e := range found.Entries {
 			page.Entries[i] = HistoryEntry{
-				Byline: reviews.BylineOf(e.ID, e.Author, e.UnixMS), Tokens: e.Tokens, Reason: e.Reason, State: e.State.String(), DecidedBy: e.DecidedBy,
+				Byline: reviews.BylineOf(e.ID, e.Author, e.UnixMS), Tokens: e.Tokens, Reason: e.Reason, State: e.State.String(), DecidedBy: e.DecidedBy, Rejection: e.Rejection,
 				Formatting: e.Formatting, Truncated: e.Truncated, Version: past.NameOf(e.Version), Patches: e.Patches, Edits: e.Edits,
 			}
 			if e.Edits > 0 {

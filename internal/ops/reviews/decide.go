@@ -25,8 +25,9 @@ type Decision struct {
 	Doc, Suggestion string
 	Verdict         review.Act // Accepted or Rejected
 	Reviewer        docs.Author
-	OnlyOwn         bool // the reviewer may only withdraw what they have suggested
-	MarkNames       bool // see review.FromFile
+	Reason          string // for a rejection
+	OnlyOwn         bool   // the reviewer may only withdraw what they have suggested
+	MarkNames       bool   // see review.FromFile
 }
 
 func (d Decision) mark(s *review.Suggestion) {
@@ -180,6 +181,7 @@ func (o *Ops) request(ctx context.Context, d Decision, listed []*review.Suggesti
 		}
 		listed[0].CheckedAt = checkedAt
 	}
+	listed[0].Rejection = d.Reason
 	_, err := o.docs.EditHere(ctx, docs.Edit{
 		Doc: d.Doc, ID: review.UniqueID(act, d.Suggestion, rand.Uint64()), Author: d.Reviewer, Base: version,
 		Pins: listed[0].RequestPins(d.Verdict, d.Reviewer),

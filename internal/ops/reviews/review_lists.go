@@ -27,6 +27,7 @@ type ReviewListing struct {
 	Author      string       // of suggestions, if it is set
 	OnlyOpen    bool         // as in a review.Page
 	MarkNames   bool         // likewise
+	Reaching    bool         // likewise
 }
 
 // ReviewPage says where a page of such a list is from.
@@ -106,7 +107,7 @@ type Thread struct {
 }
 
 func (q *ReviewListing) page() review.Page {
-	return review.Page{Within: q.Range, Skip: q.Skip, Limit: q.Limit, OnlyOpen: q.OnlyOpen, MarkNames: q.MarkNames, MaxBytes: heavy.PageBytes}
+	return review.Page{Within: q.Range, Reaching: q.Reaching, Skip: q.Skip, Limit: q.Limit, OnlyOpen: q.OnlyOpen, MarkNames: q.MarkNames, MaxBytes: heavy.PageBytes}
 }
 
 // ReadReview is readPage for a list that is made of pins.

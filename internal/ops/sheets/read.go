@@ -55,11 +55,16 @@ func (a *Answer[T]) Unpack(r *wire.Reader, origin time.Time) {
 const itemBytes = 512
 
 // answer lets find go through the whole sheet. That also returns the Bytes of what it has found.
-func answer[T any](ctx context.Context, o *Ops, q Query, find func(*stored.Version) (T, int)) (a Answer[T], err error) {
+func answer[T any](ctx context.Context, o *Ops, q Query, find func(*stored.Version) (T, int)) (Answer[T], error) {
+	return answerFrom(ctx, o, q, func(_ *replica.Reading, v *stored.Version) (T, int) { return find(v) })
+}
+
+// answerFrom is answer for work that needs the plain text too.
+func answerFrom[T any](ctx context.Context, o *Ops, q Query, find func(*replica.Reading, *stored.Version) (T, int)) (a Answer[T], err error) {
 	a.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
 		v := r.Open()
 		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
-			a.Found, a.Bytes = find(v)
+			a.Found, a.Bytes = find(r, v)
 			return nil
 		})
 	})

@@ -11,6 +11,7 @@ var (
 	StylesOp  = dispatch.AtHost(150, dispatch.Reads, docOf, (*Ops).stylesHere)
 	SliceOp   = dispatch.AtHost(151, dispatch.Reads, docOf, (*Ops).sliceHere)
 	ToCheckOp = dispatch.AtHost(152, dispatch.Reads, docOf, (*Ops).toCheckHere)
+	ClauseOp  = dispatch.AtHost(153, dispatch.Reads, func(q ClauseQuery) string { return q.Doc }, (*Ops).clauseHere)
 	EditOp    = dispatch.Declare(dispatch.Changes, (*Ops).Edit)
 )
 

@@ -76,6 +76,8 @@ export interface HistoryEntry extends Byline {
   tokens: number;
   state: "applied" | "accepted" | "rejected" | "outdated";
   decided_by?: string;
+  /** Why it was rejected, if the reviewer said. */
+  rejection?: string;
   reason?: string;
   formatting?: boolean;
   /** With `runs`: the time of the first edit of a run of typing. */
@@ -132,6 +134,11 @@ export class Review {
 
   reject(id: string, signal?: AbortSignal): Promise<Decided> {
     return this.act(`suggestions/${idInPath(id)}/reject`, signal);
+  }
+
+  /** The suggestion's author finds the reason in the history. */
+  rejectBecause(id: string, reason: string, signal?: AbortSignal): Promise<Decided> {
+    return this.client.write(this.doc, `suggestions/${idInPath(id)}/reject`, { body: { reason, author: this.author } }, signal);
   }
 
   conflicts(options: ListOptions = {}): AsyncGenerator<AtVersion<Conflict>> {

@@ -11,6 +11,7 @@ import { action, byline, card, clip, replacement } from "./parts";
 import type { Threads } from "./threads";
 
 const mostPatches = 20;
+const mostReasonBytes = 2000;
 const contextUnits = 24;
 
 /** What the person may do, and what does it. */
@@ -44,14 +45,19 @@ export class Cards {
   private suggestion(mark: SuggestionMark): HTMLElement {
     const { actions } = this;
     const { item } = mark;
-    const decide = (verdict: "accept" | "reject") => async () => {
+    const decide = (verdict: "accept" | "reject", reason?: string) => async () => {
       try {
         const about = clip(item.patches.map((patch) => `${patch.old} → ${patch.new}`).join(" … "), 400);
-        await actions.decide({ path: `suggestions/${idInPath(item.id)}/${verdict}`, about, typed: `to ${verdict} it` });
+        const how = reason ? { body: { reason }, typed: `to ${verdict} it: ${reason}` } : { typed: `to ${verdict} it` };
+        await actions.decide({ path: `suggestions/${idInPath(item.id)}/${verdict}`, about, ...how });
         actions.done(mark);
       } catch (error) {
         throw isFinal(error) && refusals[error.code] ? new Error(refusals[error.code]) : error;
       }
+    };
+    const rejectAndSayWhy = async () => {
+      const reason = askWhy(authorName(item.author));
+      if (reason !== undefined) await decide("reject", reason)();
     };
     const pending = item.state === "pending";
     const reject = action(actions.mayDecide ? "Reject" : "Withdraw", "Saving…", decide("reject"));
@@ -67,6 +73,7 @@ export class Cards {
       item.reason !== "" && h("p", { class: "reason" }, item.reason),
       !pending && h("p", { class: "warning" }, "Outdated: these words have changed since."),
       (actions.mayDecide || actions.isOwn(mark)) && h("div", { class: "row" }, ...buttons),
+      actions.mayDecide && h("div", { class: "row why-not" }, action("Say why not…", "Saving…", rejectAndSayWhy)),
     );
   }
 
@@ -110,6 +117,13 @@ export class Cards {
       h("div", { class: "row" }, h("button", { onclick: () => this.actions.compare(mark) }, "Compare")),
     );
   }
+}
+
+/** Gives undefined if the person cancels. */
+function askWhy(author: string): string | undefined {
+  let reason = prompt(`Reject this suggestion, and tell ${author} why:`);
+  while (reason && new Blob([reason]).size > mostReasonBytes) reason = prompt("That reason is too long. Please shorten it:", reason);
+  return reason?.trim().toWellFormed();
 }
 
 const lastWords = (text: string) => /(\S+ ?)?\S*$/.exec(text.replace(/^.*\n/s, ""))![0];
