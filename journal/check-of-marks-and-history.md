@@ -47,8 +47,8 @@ No meeting of two authors was missed, no two sites differed, and no accept lande
 | In a conflict that had been opened again, a wording lacked words that its side had seen, and was not `cut`. | It has the same cause, and [now says `cut`](wordings.md#bystanders). |
 | `original` repeated words with only two rivals, if their bases differed. | It is [now joined by characters](wordings.md#bystanders). |
 | One author's two replacements of a character were not listed if one came as several patches that touch. | Fixed. Calling each such patch a replacement was not enough: the range then left out the new words. A patch that only deletes is now marked together with those that it touches. |
-| Two reverts put neighbouring deletions back in the wrong order. | `reverts-order-1`, which 0.2 has too. A revert follows offsets, and those do not say on which side of deleted words an insert lies. |
-| The history of a later rival's words does not go on to the words that both replaced. | `range-rivals-1`, which 0.2 has too. The index has what an edit removed, and the later rival removed nothing. |
+| Two reverts put neighbouring deletions back in the wrong order. | Fixed: [reverts-order-1](bugs/reverts-order-1.md), which 0.2 has too. |
+| The history of a later rival's words does not go on to the words that both replaced. | Fixed: [range-rivals-1](bugs/range-rivals-1.md), which 0.2 has too. |
 
 In ten more documents, a range's history lacked a deletion whose characters lay inside it. Two of three that were traced fit `range-rivals-1`. The third was not explained, and the rest were not traced.
 

@@ -88,11 +88,14 @@ const (
 	effectsShift = 3
 )
 
-// add takes the next edit. Its entry may be nil.
-func (b *block) add(edit *document.Edit, effects []effect, e *Entry) {
+// partedKind is that of no mark. What follows it is an edit's parted replacements.
+const partedKind = 2
+
+// add takes the next edit. Its parted replacements and its entry may be nil.
+func (b *block) add(edit *document.Edit, effects []effect, p *parted, e *Entry) {
 	b.to[edit.Site]++
 	b.latestMS = max(b.latestMS, edit.UnixMS)
-	b.trace.Uint(uint64(len(effects))<<effectsShift | uint64(flag(e != nil, hasEntry)) | uint64(edit.Site))
+	b.trace.Uint(uint64(len(effects)+int(flag(p != nil, 1)))<<effectsShift | uint64(flag(e != nil, hasEntry)) | uint64(edit.Site))
 	last := 0
 	for _, f := range effects {
 		b.trace.Count(f.at - last)
@@ -102,6 +105,10 @@ func (b *block) add(edit *document.Edit, effects []effect, e *Entry) {
 			b.trace.Count(f.covers<<2 | int(flag(f.onlyBounds, 2)|flag(f.further, 1)))
 		}
 		last = f.at
+	}
+	if p != nil {
+		b.trace = append(b.trace, 0, 0, 0, partedKind)
+		p.write(&b.trace)
 	}
 	if e == nil {
 		return
@@ -143,6 +150,7 @@ type step struct {
 	site       mesh.Site
 	entry      int // its index among the block's, or noEntry
 	start, end int // of its effects
+	parted     *parted
 }
 
 const noEntry = -1
@@ -168,6 +176,10 @@ func (s *steps) decode(trace []byte) {
 			f := effect{at: at, inserted: number(), deleted: number()}
 			if f.isMark() {
 				kind := number()
+				if kind == partedKind {
+					edit.parted = readParted(r)
+					continue
+				}
 				f.covers, f.onlyBounds, f.further = kind>>2, kind&2 != 0, kind&1 != 0
 			}
 			s.effects = append(s.effects, f)

@@ -22,6 +22,7 @@ type detour struct {
 	// near has place, and the whole of each effect that has touched that. An edit that the version lacks may have shaped those effects.
 	near    review.Range
 	byIndex bool // and not by a replay of the version's own edits
+	old     oldWords
 }
 
 // dot names an edit by its site, and its number there.
@@ -178,10 +179,13 @@ func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
 			return errDisturbed
 		}
 		earlier, made := undo(s.effectsOf(edit), d.place, false)
-		if d.place = earlier; made {
+		if d.place = d.old.goBack(&edit, s.effectsOf(edit), d.reached, d.place, earlier); made {
 			d.makers[name] = true
 		}
 		d.near = undoAround(s.effectsOf(edit), d.near)
+		if d.old.areSought {
+			d.near = hull(d.near, d.old.gap)
+		}
 		d.reached[edit.site]--
 	}
 	return nil

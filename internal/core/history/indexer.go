@@ -178,6 +178,10 @@ func (x *indexer) add(e *document.Edit) (err error) {
 	forRevert := forRevertOf(e, x.hindsight)
 	outcome := x.hindsight.Pass(&e.Edit)
 	x.effects = appendEffects(x.effects[:0], outcome.Splices)
+	var replacements *parted
+	if e.Base != before {
+		replacements = partedOf(&e.Edit, x.effects, x.hindsight)
+	}
 	var entry *Entry
 	if !outcome.Rejected && !isOfVersion01(e) {
 		entry, err = x.entryOf(e, before, outcome)
@@ -186,13 +190,20 @@ func (x *indexer) add(e *document.Edit) (err error) {
 		entry.Patches, entry.removed, entry.Reason, entry.Rejection = nil, "", "", ""
 	} else if entry != nil && !e.IsBeforeFormat12() {
 		entry.forRevert = &forRevert
+		if entry.hadRivals || mayJoinPatches(e, outcome) {
+			forRevert.base = new(e.Base)
+		}
 	}
 	b := x.lastBlock()
 	x.bytes -= b.size()
-	b.add(e, x.effects, entry)
+	b.add(e, x.effects, replacements, entry)
 	x.bytes += b.size()
 	x.head.replay += document.SizeOf(&e.Edit).Time()
 	return err
+}
+
+func mayJoinPatches(e *document.Edit, outcome *text.Outcome) bool {
+	return len(e.Patches) > 1 && !slices.EqualFunc(outcome.Splices, e.Patches, func(s text.Splice, p text.Patch) bool { return s.Deleted == p.Delete })
 }
 
 // isOfVersion01 also knows an edit that a build of format 8 converted, which has no mark but its lack of a time.
@@ -280,15 +291,15 @@ func (x *indexer) refusal(e *document.Edit, verdict review.Act, id string) (*Ent
 	for _, c := range s.Changes() {
 		entry.Patches = append(entry.Patches, Patch{c.Old, c.New})
 	}
-	x.effects = append(x.effects, effect{at: x.placeNow(e.Base, s.Span().From)})
+	x.effects = append(x.effects, effect{at: placeNow(x.hindsight, e.Base, s.Span().From)})
 	return entry, err
 }
 
-func (x *indexer) placeNow(base mesh.Vector, at int) int {
-	if t := x.hindsight.Doc(); at >= t.Len(base) {
-		return t.Len(x.hindsight.Version())
+func placeNow(h *text.Hindsight, base mesh.Vector, at int) int {
+	if t := h.Doc(); at >= t.Len(base) {
+		return t.Len(h.Version())
 	}
-	return x.hindsight.Locate(base, at)
+	return h.Locate(base, at)
 }
 
 // earlierCopies is for an edit that changed no text. It is a retry that another site logged too, or else rivals had done all its deleting.
@@ -344,7 +355,7 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, outcome *text.Outcome
 	left := maxFurtherMarks
 	for _, p := range e.Patches {
 		if isCopy || p.Insert == "" && p.Delete > 0 {
-			x.effects = append(x.effects, effect{at: x.placeNow(e.Base, p.At)})
+			x.effects = append(x.effects, effect{at: placeNow(x.hindsight, e.Base, p.At)})
 		}
 		if p.Delete > 1 {
 			left -= x.markFurtherPieces(e.Base, p, left, seen > maxFurtherMarks)

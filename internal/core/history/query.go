@@ -87,7 +87,7 @@ type Page struct {
 	Entries []*Entry
 	Bytes   int
 	// More says that the list may go on with the edits in Next.
-	// The search had come to Reached. If RangeAt includes that, Range is where the range lay in its text.
+	// The search can go on from Reached. If RangeAt includes that, Range is where the range lay in its text.
 	More          bool
 	Next, Reached mesh.Vector
 	Range         review.Range
@@ -101,6 +101,10 @@ type search struct {
 	// With a floor it takes no entries. It goes back only so far, and sets More if one on the way is not by the Author.
 	floor  *mesh.Vector
 	detour *detour // says which edits made the range, until the search has come to its end
+	old    oldWords
+	// A cursor has no room for old words that are sought. The next page then goes on from the last point without any.
+	resumeAt    mesh.Vector
+	resumeRange review.Range
 
 	runs []*typingRun // that may have earlier edits
 	own  *typingRun   // that the edit in hand is in
@@ -144,11 +148,19 @@ func (s *search) run() (Page, error) {
 		default:
 			s.Reached = b.from
 		}
-		s.More = s.More || q.Tired != nil && !s.onDetour() && q.Tired()
+		s.More = s.More || q.Tired != nil && s.hasMadeHeadway() && q.Tired()
 		return !s.More, err
 	})
 	s.Next = s.Reached.Meet(q.Within)
+	if s.old.areSought {
+		s.Reached, s.Page.Range = s.resumeAt, s.resumeRange
+	}
 	return s.Page, err
+}
+
+// hasMadeHeadway is false if the next page would only do the same again.
+func (s *search) hasMadeHeadway() bool {
+	return !s.onDetour() && !(s.old.areSought && s.Reached.Includes(s.Within))
 }
 
 // begin sets the search at a point of the index that has all the edits to be looked at.
@@ -164,7 +176,8 @@ func (s *search) begin() error {
 		s.Reached = s.Version()
 	default:
 		if s.detour, s.Reached, err = s.detourOf(&s.Query); err == nil {
-			s.Page.Range = s.detour.place
+			s.resumeAt, s.resumeRange = s.RangeAt, *s.Query.Range
+			s.Page.Range, s.old = s.detour.place, s.detour.old
 		}
 	}
 	return err
@@ -175,7 +188,7 @@ func (s *search) onDetour() bool { return s.detour != nil && !s.detour.reached.I
 // follow takes the range back through one block.
 func (s *search) follow(b span, places []byte) error {
 	earlier, touches := passBy(places, s.Page.Range)
-	if touches || s.Reached != b.to || s.onDetour() || len(s.runs) > 0 {
+	if touches || s.Reached != b.to || s.onDetour() || s.old.areSought || len(s.runs) > 0 {
 		return s.visit(b)
 	}
 	s.Page.Range, s.Reached = earlier, b.from
@@ -212,6 +225,12 @@ func (s *search) visit(b span) error {
 			}
 		}
 		s.passRuns(s.steps.effectsOf(*edit))
+		if (s.old.areSought || edit.parted != nil) && s.Query.Range != nil && s.floor == nil && !s.onDetour() {
+			if !s.old.areSought {
+				s.resumeAt, s.resumeRange = s.Reached, s.Page.Range
+			}
+			earlier = s.old.goBack(edit, s.steps.effectsOf(*edit), s.Reached, s.Page.Range, earlier)
+		}
 		s.Page.Range = earlier
 		s.Reached[edit.site]--
 	}

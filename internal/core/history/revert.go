@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -58,7 +59,7 @@ type Work struct {
 // Undo follows some work, but for the edits that somebody else's restore has taken back.
 // Afford is told now and then how much memory that and its Plan will take. Its error ends the search.
 func (r *Reader) Undo(work Work, afford func(bytes int) error) (Undoing, error) {
-	f := follower{Reader: r, Work: work, afford: afford, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}}
+	f := follower{Reader: r, Work: work, afford: afford, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}, reverted: map[string]revertedWork{}}
 	first, err := f.survey()
 	if err != nil {
 		return Undoing{}, err
@@ -85,15 +86,23 @@ type follower struct {
 	afford   func(bytes int) error
 	afforded int
 
-	needsWords map[uint64]bool // by position, the blocks that may have the author's edits or a revert
-	restores   []TakenBack     // by others
+	needsWords map[uint64]bool         // by position, the blocks that may have a revert, or the edits of the author or of one who was reverted
+	restores   []TakenBack             // by others
+	reverted   map[string]revertedWork // of others, by login
 	trail      *sheet.Trail
 	changes    []sheet.Change
 	bytes      int
 	old        oldText
 }
 
-// survey returns the position of the first block that may have an own edit.
+// revertedWork has all of an author's edits that accepted reverts may have taken back.
+// Only those say where the words that came back belong among the ones that are still gone.
+type revertedWork struct {
+	sinceMS int64
+	until   uint64 // the end of the last revert's block
+}
+
+// survey returns the position of the first block that must be followed.
 func (f *follower) survey() (first uint64, err error) {
 	mayHaveAuthor, mayTakeBack := mayHave(f.Author), mayHave(takerBack)
 	first = f.Version().Sum()
@@ -110,17 +119,34 @@ func (f *follower) survey() (first uint64, err error) {
 	for _, s := range takingBack {
 		if err == nil && s.position() >= first {
 			f.needsWords[s.position()] = true
-			err = f.noteRestores(s)
+			err = f.noteTakenBack(s)
 		}
 	}
+	if err != nil || len(f.reverted) == 0 {
+		return first, err
+	}
+	err = f.rows.backwards(summaryRows, f.head.first, f.Version().Sum(), func(s span, authors []byte) (bool, error) {
+		for login, work := range f.reverted {
+			if s.position() < work.until && s.latestMS >= work.sinceMS && mayHave(login)(authors) {
+				f.needsWords[s.position()], first = true, min(first, s.position())
+			}
+		}
+		return true, nil
+	})
 	return first, err
 }
 
-func (f *follower) noteRestores(s span) error {
+func (f *follower) noteTakenBack(s span) error {
 	words, err := f.words(s)
 	for i := 0; err == nil && i < len(words.entries); i++ {
-		if taken := words.undoable(i).takesBack; taken.isOfRestore() && !f.isOwn(words.heading(i)) {
+		switch taken := words.undoable(i).takesBack; {
+		case f.isOwn(words.heading(i)):
+		case taken.isOfRestore():
 			f.restores = append(f.restores, taken)
+		case taken.Author != "" && text.LoginOf(taken.Author) != text.LoginOf(f.Author):
+			login := text.LoginOf(taken.Author)
+			work := cmp.Or(f.reverted[login], revertedWork{sinceMS: taken.SinceMS})
+			f.reverted[login] = revertedWork{min(work.sinceMS, taken.SinceMS), max(work.until, s.to.Sum())}
 		}
 	}
 	return err
@@ -145,17 +171,35 @@ func (f *follower) isRestored(site mesh.Site, number uint64) bool {
 
 func (f *follower) visit(s span, trace []byte) (err error) {
 	var words *block
-	needed, entry := f.needsWords[s.position()], noEntry
+	var base *mesh.Vector
+	needed, entry, baseOf := f.needsWords[s.position()], noEntry, noEntry
 	if needed {
 		words, err = f.words(s)
 	} else if f.past.Stopped != nil {
 		err = f.past.Stopped()
 	}
-	hasWritten := func(inserted string) bool {
+	hasEntry := func() bool {
 		if words == nil && err == nil {
 			words, err = f.words(s)
 		}
-		return err == nil && entry != noEntry && slices.ContainsFunc(words.entry(entry).Patches, func(p Patch) bool { return p.Inserted == inserted })
+		return err == nil && entry != noEntry
+	}
+	other := sheet.Other{
+		Author: func() string {
+			if !hasEntry() {
+				return ""
+			}
+			return text.LoginOf(string(words.heading(entry).author))
+		},
+		HasWritten: func(inserted string) bool {
+			return hasEntry() && slices.ContainsFunc(words.entry(entry).Patches, func(p Patch) bool { return p.Inserted == inserted })
+		},
+		HasMissed: func(e *sheet.Deed) bool {
+			if baseOf != entry && hasEntry() {
+				base, baseOf = words.undoable(entry).base, entry
+			}
+			return baseOf == entry && base != nil && base[e.Site] < e.Number
+		},
 	}
 	f.steps.decode(trace)
 	reached := s.from
@@ -163,20 +207,44 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 		edit, before := f.steps.list[i], reached
 		reached[edit.site]++
 		entry, f.changes = edit.entry, appendChanges(f.changes[:0], f.steps.effectsOf(edit))
-		if !needed || entry == noEntry {
-			f.trail.PassKnowing(f.changes, hasWritten)
-		} else if f.isOwn(words.heading(entry)) && reached[edit.site] <= f.Within[edit.site] && !f.isRestored(edit.site, reached[edit.site]) {
-			err = f.take(words.undoable(entry), before)
-		} else if taken := words.undoable(entry).takesBack; taken.Author != "" && text.LoginOf(taken.Author) == text.LoginOf(f.Author) {
-			f.trail.PassRevert(f.changes, taken.SinceMS)
-		} else {
-			f.trail.PassKnowing(f.changes, hasWritten)
+		deed := sheet.Deed{Site: edit.site, Number: reached[edit.site]}
+		switch {
+		case !needed || entry == noEntry:
+			f.trail.PassKnowing(f.changes, other)
+		case f.isOwn(words.heading(entry)) && deed.Number <= f.Within[deed.Site] && !f.isRestored(deed.Site, deed.Number):
+			err = f.take(words.undoable(entry), deed, before)
+		default:
+			f.pass(words.undoable(entry), deed, before, other)
 		}
 		if bytes := f.trail.Stretches() * bytesPerStretch; err == nil && bytes > f.afforded+1<<20 {
 			f.afforded, err = bytes, f.afford(bytes)
 		}
 	}
 	return err
+}
+
+// pass follows an edit that is not to be undone.
+func (f *follower) pass(u undoable, deed sheet.Deed, before mesh.Vector, other sheet.Other) {
+	login, taken := text.LoginOf(u.Author.Name), u.takesBack
+	work, isReverted := f.reverted[login]
+	switch {
+	case taken.Author != "" && text.LoginOf(taken.Author) == text.LoginOf(f.Author):
+		f.trail.PassRevert(f.changes, "", taken.SinceMS)
+		return
+	case taken.Author != "":
+		f.trail.PassRevert(f.changes, text.LoginOf(taken.Author), taken.SinceMS)
+		return
+	case isReverted && u.UnixMS >= work.sinceMS && before.Sum() < work.until && !f.isRestored(deed.Site, deed.Number):
+		deed.Author = login
+		f.attribute(deed, u.UnixMS)
+	}
+	f.trail.PassKnowing(f.changes, other)
+}
+
+func (f *follower) attribute(deed sheet.Deed, unixMS int64) {
+	for i := range f.changes {
+		f.changes[i].By, f.changes[i].When = &deed, unixMS
+	}
 }
 
 func appendChanges(changes []sheet.Change, effects []effect) []sheet.Change {
@@ -189,7 +257,8 @@ func appendChanges(changes []sheet.Change, effects []effect) []sheet.Change {
 	return changes
 }
 
-func (f *follower) take(u undoable, before mesh.Vector) error {
+func (f *follower) take(u undoable, deed sheet.Deed, before mesh.Vector) error {
+	f.attribute(deed, u.UnixMS)
 	removed := u.removedWords()
 	if f.bytes += len(removed) + len(u.before); f.bytes > maxRestoreBytes {
 		return ErrTooMuch
@@ -203,7 +272,7 @@ func (f *follower) take(u undoable, before mesh.Vector) error {
 		c := &f.changes[i]
 		c.Words, removed = sheet.CutRunes(removed, c.Deleted)
 		c.HasOld = writtenAnew[c.Words]
-		if c.When, c.IsPlain = u.UnixMS, u.isOld; utf8.RuneCountInString(c.Words) < c.Deleted { // The entry was cut short.
+		if c.IsPlain = u.isOld; utf8.RuneCountInString(c.Words) < c.Deleted { // The entry was cut short.
 			return ErrTooMuch
 		}
 	}

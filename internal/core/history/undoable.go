@@ -42,6 +42,8 @@ type forRevert struct {
 	before string // see text.Edit
 	since  []sheet.Change
 	fact   string // an encoded TakenBack, if any
+	// base is kept only if the edit may have deleted on both sides of words that it did not know to be gone.
+	base *mesh.Vector
 }
 
 // forRevertOf is for an edit that a Hindsight is about to pass.
@@ -62,6 +64,9 @@ func (r *forRevert) write(w *wire.Writer) {
 		w.Count(c.Deleted)
 		w.Count(c.Inserted)
 	}
+	if r.base != nil {
+		w.Vector(*r.base)
+	}
 }
 
 // undoable is an entry as a revert needs it.
@@ -81,6 +86,9 @@ func (b *block) undoable(index int) (u undoable) {
 	u.takesBack, u.before = decodeTakenBack(r.Text()), r.Text()
 	for range r.Count() {
 		u.since = append(u.since, sheet.Change{At: int(r.Uint()), Deleted: int(r.Uint()), Inserted: int(r.Uint())})
+	}
+	if len(r.Rest()) > 0 {
+		u.base = new(r.Vector())
 	}
 	return u
 }

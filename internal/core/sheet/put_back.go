@@ -11,31 +11,42 @@ import (
 
 // Words that own edits deleted may have been put back already. A Trail must then not bring them a second time.
 
-// PassRevert follows an edit that has taken back, at its own places, the own changes whose When is since or later.
-func (t *Trail) PassRevert(changes []Change, since int64) {
+// PassRevert follows an edit that has taken back, at its own places, the changes whose When is since or later. Their author is as in a Deed.
+func (t *Trail) PassRevert(changes []Change, author string, since int64) {
 	for _, c := range slices.Backward(changes) {
-		t.passPutBack(c, since)
+		t.passPutBack(c, author, since)
 	}
 }
 
-func (t *Trail) passPutBack(c Change, since int64) {
+// passPutBack gives the words that are back their old places among those that are still absent.
+// If it has written more or fewer than were deleted there, they all go to the first of those places.
+func (t *Trail) passPutBack(c Change, author string, since int64) {
 	left, rest := t.cut(t.tree, c.At, text.Right)
 	place, right := t.cut(rest, c.Deleted, text.Left)
-	inserted := stretch{length: c.Inserted}
-	insert := func() {
-		if inserted.length > 0 {
-			left, inserted.length = concat(left, t.newStretch(inserted)), 0
-		}
-	}
+	isBack := func(s *stretch) bool { return s.isAbsent() && s.by.author() == author && s.when >= since }
+	deleted, unplaced := 0, c.Inserted
 	for s := range place.all() {
-		s.lose(true)
-		if t.count--; s.kind == gone && s.when < since {
-			left = concat(left, t.newStretch(*s))
-		} else if s.kind == gone {
-			insert()
+		if isBack(s) {
+			deleted += s.length
 		}
 	}
-	insert()
+	insert := func(length int, isLater bool) {
+		if length > 0 {
+			left, unplaced = concat(left, t.newStretch(stretch{length: length, isLater: isLater})), unplaced-length
+		}
+	}
+	t.drop(place)
+	for s := range place.all() {
+		switch s.lose(true); {
+		case isBack(s) && deleted == c.Inserted:
+			insert(s.length, s.kind == buried && s.isLater)
+		case isBack(s):
+			insert(unplaced, s.kind == buried && s.isLater)
+		case s.isAbsent():
+			left = concat(left, t.newStretch(*s))
+		}
+	}
+	insert(unplaced, false)
 	t.tree = concat(left, right)
 }
 
@@ -70,7 +81,10 @@ func (t *Trail) SpareWhatIsBack(s *Sheet) {
 		place = place[:0]
 	}
 	for x := range t.tree.all() {
-		if t.count--; !x.isFollowed() {
+		if t.count--; x.kind == buried {
+			continue
+		}
+		if !x.isFollowed() {
 			flush()
 			tree, start = concat(tree, t.newStretch(*x)), start+x.length
 		} else if !x.isOverruled() {

@@ -21,7 +21,7 @@ func (r *replacement) whole() *replacement {
 
 // takeIn makes a stretch part of the replacement, with any other that it is part of.
 func (r *replacement) takeIn(s *stretch) {
-	if r == nil || s.kind == foreign || s.isOverruled() {
+	if r == nil || s.kind == foreign || s.kind == buried || s.isOverruled() {
 		return
 	}
 	r.hasOld = r.hasOld && s.isWrittenAnew()

@@ -17,9 +17,12 @@ type stretch struct {
 	words   string // if they are gone
 	look    text.Look
 	partOf  *replacement // nil for foreign words, and for gone ones that nothing took the place of
-	when    int64        // if they are gone: that of the change which deleted them
+	when    int64        // if they are gone or buried: that of the change which deleted them
 	isPlain bool         // that of the change which deleted them, or wrote them
 	isLater bool         // somebody else has written them beside words that were own or gone by then
+	by      *Deed        // that of the change which deleted them, or else which wrote them
+	writer  string       // of words that were written in the place of absent ones
+	change  uint64       // It is the same for the words that a change wrote and all the absent ones in their place.
 
 	// was and is have the keys that were painted, before the first time and after the last. Each value begins with isSet.
 	was, is         text.Look
@@ -32,7 +35,8 @@ type stretchKind uint8
 const (
 	foreign stretchKind = iota // written by anyone else, or before the trail began
 	own
-	gone // foreign words that an own edit deleted
+	gone   // foreign words that an own edit deleted
+	buried // words that somebody else deleted, and that a revert may put back
 )
 
 // An anchor is the character on which an object was before an own edit moved it.
@@ -42,11 +46,13 @@ type anchor struct {
 }
 
 func (s *stretch) width() int {
-	if s.kind == gone {
+	if s.isAbsent() {
 		return 0
 	}
 	return s.length
 }
+
+func (s *stretch) isAbsent() bool { return s.kind == gone || s.kind == buried }
 
 func (s *stretch) isBare() bool {
 	return s.kind == foreign && s.was == "" && s.wasMark == s.isMark && s.anchors == nil

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Trail follows some edits, its own, through all that came with them and after them, so that they can be taken back.
@@ -14,7 +15,8 @@ import (
 type Trail struct {
 	tree    *stretch
 	made    uint64
-	count   int // of the stretches in the tree
+	changes uint64 // numbers the one in hand
+	count   int    // of the stretches in the tree
 	writes  map[string]*trailedRegister
 	objects map[ID]*trailedObject
 }
@@ -43,11 +45,35 @@ type Change struct {
 	Deleted  int
 	Inserted int
 
+	// These are for an own change, and for another that a revert will take back: see PassRevert.
+	By   *Deed
+	When int64
+
 	// Only an own change needs these.
 	Words   string // those deleted
-	HasOld  bool   // those inserted contain them
-	When    int64  // see PassRevert
 	IsPlain bool   // what it replaced of the structure is not known: see TakeBack
+	HasOld  bool   // those inserted contain them
+}
+
+// Deed names an edit by its site, and its number there.
+type Deed struct {
+	Site   mesh.Site
+	Number uint64
+	Author string // empty for an own edit
+}
+
+func (d *Deed) author() string {
+	if d == nil {
+		return ""
+	}
+	return d.Author
+}
+
+// Other answers questions about somebody else's edit. Any function may be nil.
+type Other struct {
+	Author     func() string
+	HasWritten func(words string) bool // just those, in one patch
+	HasMissed  func(*Deed) bool        // Its base lacks that edit.
 }
 
 // NewTrail returns one that has followed nothing.
@@ -62,23 +88,24 @@ func (t *Trail) Stretches() int { return t.count }
 
 // Pass follows somebody else's edit. What that deletes is not brought back. Nor are words on both sides of which it deletes,
 // or those of whose replacement it deletes the last.
-func (t *Trail) Pass(changes []Change) { t.PassKnowing(changes, nil) }
+func (t *Trail) Pass(changes []Change) { t.PassKnowing(changes, Other{}) }
 
-// PassKnowing is Pass for an edit that can be asked whether one of its patches has written just some words.
-func (t *Trail) PassKnowing(changes []Change, hasWritten func(words string) bool) {
+// PassKnowing is Pass for an edit of which more is known. It does not overrule a deletion that it had missed.
+func (t *Trail) PassKnowing(changes []Change, other Other) {
 	for _, c := range slices.Backward(changes) {
-		if t.tree.resize(c.At, c.At+c.Deleted, c.Inserted-c.Deleted) {
+		if c.By == nil && t.tree.resize(c.At, c.At+c.Deleted, c.Inserted-c.Deleted) {
 			continue
 		}
-		if t.isPutBackBy(c, hasWritten) {
-			t.passPutBack(c, anyTime)
+		if t.isPutBackBy(c, other.HasWritten) {
+			t.passPutBack(c, "", anyTime)
 			continue
 		}
-		t.pass(c)
+		t.pass(c, other)
 	}
 }
 
-func (t *Trail) pass(c Change) {
+func (t *Trail) pass(c Change, other Other) {
+	t.changes++
 	left, right := t.cut(t.tree, c.At, text.Left)
 	var deleted *stretch
 	if c.Deleted > 0 {
@@ -88,35 +115,54 @@ func (t *Trail) pass(c Change) {
 	t.drop(deleted)
 	for s := range deleted.all() {
 		s.lose(true)
-		isLater = isLater || s.isFollowed()
+		isLater = isLater || s.kind != buried && s.isFollowed()
 	}
 	for s := range deleted.all() {
-		if s.kind == gone && s.isReplaced() {
-			left = concat(left, t.newStretch(*s))
+		switch {
+		case s.isAbsent() && (s.isReplaced() || other.HasMissed != nil && other.HasMissed(s.by)):
+			left = t.addAbsent(left, *s)
+		case !s.isAbsent() && c.By != nil && s.by.author() != c.By.Author:
+			left = t.addAbsent(left, stretch{kind: buried, length: s.length, by: c.By, when: c.When, isLater: s.isFollowed()})
 		}
 	}
 	if c.Inserted > 0 {
-		left = t.insertAhead(left, stretch{length: c.Inserted, isLater: isLater}, firstOf(right))
+		left = t.insert(left, c, stretch{length: c.Inserted, isLater: isLater, by: c.By}, firstOf(right), other.Author)
 	}
 	t.tree = concat(left, right)
 }
 
-// insertAhead adds foreign words to a tree. Those that stand ahead of own words also stand ahead of the words which those replaced.
-func (t *Trail) insertAhead(tree *stretch, words stretch, next *stretch) *stretch {
-	if next.kind != own {
-		return concat(tree, t.newStretch(words))
-	}
-	var replaced *stretch
+// addAbsent adds words that lie in the place of the change in hand.
+func (t *Trail) addAbsent(tree *stretch, words stretch) *stretch {
+	words.change = t.changes
+	return concat(tree, t.newStretch(words))
+}
+
+// insert adds the words of the change in hand to a tree. If that deletes nothing, they take the place of the absent words just before them.
+// Words that stand ahead of another writer's also stand ahead of the absent ones in their place.
+// That holds whoever wrote them, so that the trails of different authors agree on where absent words lie.
+func (t *Trail) insert(tree *stretch, c Change, words stretch, next *stretch, writer func() string) *stretch {
 	tree, atEnd := t.cut(tree, widthOf(tree), text.Right)
+	if words.change = t.changes; atEnd != nil && writer != nil {
+		words.writer = writer()
+	}
+	isAhead := !next.isAbsent() && (words.kind != next.kind || words.writer != next.writer)
+	var behind *stretch
 	t.drop(atEnd)
 	for s := range atEnd.all() {
-		if replaced != nil || s.isReplaced() && s.partOf.whole() == next.partOf.whole() {
-			replaced = concat(replaced, t.newStretch(*s))
-		} else {
+		switch {
+		case behind != nil || isAhead && next.isInPlaceOf(s):
+			behind = concat(behind, t.newStretch(*s))
+		case c.Deleted == 0:
+			tree = t.addAbsent(tree, *s)
+		default:
 			tree = concat(tree, t.newStretch(*s))
 		}
 	}
-	return concat(concat(tree, t.newStretch(words)), replaced)
+	return concat(concat(tree, t.newStretch(words)), behind)
+}
+
+func (s *stretch) isInPlaceOf(absent *stretch) bool {
+	return s.change == absent.change || s.kind == own && absent.isReplaced() && absent.partOf.whole() == s.partOf.whole()
 }
 
 func (t *Trail) drop(tree *stretch) {
@@ -125,18 +171,27 @@ func (t *Trail) drop(tree *stretch) {
 	}
 }
 
+// firstOf and lastOf pass over buried words.
 func firstOf(tree *stretch) *stretch {
-	for tree.left != nil {
-		tree = tree.left
+	for s := range tree.all() {
+		if s.kind != buried {
+			return s
+		}
 	}
-	return tree
+	return nil
 }
 
 func lastOf(tree *stretch) *stretch {
-	for tree != nil && tree.right != nil {
-		tree = tree.right
+	if tree == nil {
+		return nil
 	}
-	return tree
+	if last := lastOf(tree.right); last != nil {
+		return last
+	}
+	if tree.kind != buried {
+		return tree
+	}
+	return lastOf(tree.left)
 }
 
 // Take follows an own edit. The changes since turn its base into the text that it was applied to.
@@ -180,7 +235,7 @@ func (t *Trail) update(from, to int, change func(*stretch)) {
 	left, rest := t.cut(t.tree, from, text.Left)
 	middle, right := t.cut(rest, to-from, text.Right)
 	for s := range middle.all() {
-		if s.kind != gone {
+		if !s.isAbsent() {
 			change(s)
 		}
 	}
@@ -241,6 +296,7 @@ func (s State) isUnchosen() bool {
 }
 
 func (t *Trail) replace(c Change) {
+	t.changes++
 	var made *replacement
 	if c.Inserted > 0 {
 		made = &replacement{length: c.Inserted, hasOld: c.Deleted == 0 || c.HasOld}
@@ -258,17 +314,17 @@ func (t *Trail) replace(c Change) {
 		made.takeIn(s)
 		s.lose(false)
 		kept := *s
-		if s.kind != gone {
+		if !s.isAbsent() {
 			kept.words, c.Words = CutRunes(c.Words, s.length)
 			kept.kind, kept.look = gone, s.unpainted(s.look)
-			kept.when, kept.isPlain, kept.partOf = c.When, c.IsPlain, made
+			kept.by, kept.when, kept.isPlain, kept.partOf = c.By, c.When, c.IsPlain, made
 		}
 		if s.kind != own {
-			left = concat(left, t.newStretch(kept))
+			left = t.addAbsent(left, kept)
 		}
 	}
 	if c.Inserted > 0 {
-		left = concat(left, t.newStretch(stretch{kind: own, length: c.Inserted, isPlain: c.IsPlain, partOf: made}))
+		left = t.insert(left, c, stretch{kind: own, length: c.Inserted, isPlain: c.IsPlain, partOf: made}, firstOf(rest), nil)
 	}
 	t.tree = concat(left, rest)
 }
