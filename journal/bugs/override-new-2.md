@@ -60,7 +60,9 @@ That costs a revert up to a second, in a document from before such an override. 
 The same revert was still carried out anew if a hole in the history hid it and its time was beyond the hole's end. A revert may now name a `base`, and our clients always do.
 It undoes no edit that the base lacks, and its first edit is logged on that base, so a retry is a duplicate or gets 410, as any edit's is: `TestAnEmptyRevertWithABaseThatTheHistoryLacksIsNotCarriedOutAnew` and `TestARevertLeavesAloneTheEditsThatItsBaseLacks`.
 
-Without a base, in the hole's case, no disk has a trace of the first request, so its retry cannot be told from a new revert. We saw two ways to avoid the wrong answer, and built neither:
+Without a base, in the hole's case, no disk has a trace of the first request, so its retry cannot be told from a new revert. But the node knows that it cannot know.
+It gives 410 to every revert without a base that it does not find, unless it has searched the whole history, and says to send a base: `TestAnEmptyRevertWithoutABaseThatTheHistoryLacksIsNotCarriedOutAnew`.
+The cost is that such a document takes new reverts only with a base from then on.
 
-- Give 410 to every revert in a document with a hole. That takes reverts from it for good.
-- Refuse a time in the future. The contract allows one, and a client's clock may be fast.
+- Refusing only a time that is still in the future would miss a retry that comes after that time, which is the one that can suggest something.
+- Refusing such a time in the first request would end the case, but the contract allows one, and a client's clock may be fast.

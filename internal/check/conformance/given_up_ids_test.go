@@ -61,7 +61,7 @@ func TestAnEmptyRevertThatTheHistoryLacksTooIsNotCarriedOutAnew(t *testing.T) {
 	if a.status != 410 && !strings.Contains(a.body, `"duplicate":true`) || len(d.list("suggestions")) > 0 {
 		t.Errorf("the retry got %d %s", a.status, a.body)
 	}
-	want(t, d.node, "POST "+d.path+"/revert", toJSON(object{"id": "ann:2", "author": "later", "since": since}), "200")
+	want(t, d.node, "POST "+d.path+"/revert", toJSON(object{"id": "ann:2", "base": d.version(), "author": "later", "since": since}), "200")
 	want(t, d.node, "POST "+d.path+"/suggestions/ann:2~1/accept", "", "200")
 }
 
@@ -90,8 +90,7 @@ func TestAnEmptyRevertSinceAFutureTimeIsNotCarriedOutAnew(t *testing.T) {
 	}
 }
 
-func TestBugAnEmptyRevertWithoutABaseThatTheHistoryLacksIsCarriedOutAnew(t *testing.T) {
-	known.RacyBug(t, "override-new-2", "the retry got")
+func TestAnEmptyRevertWithoutABaseThatTheHistoryLacksIsNotCarriedOutAnew(t *testing.T) {
 	retryABuriedRevert(t, false)
 }
 

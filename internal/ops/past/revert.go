@@ -57,13 +57,14 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 	defer borrowed.Repay()
 	var undoing history.Undoing
 	var base string
-	made, sure := false, true
+	var made bool
+	var doubt error
 	request := replica.History{Doc: r.Doc, After: r.Base, Fresh: true, IfReady: ifReady}
 	_, err = o.work.WithHistory(ctx, r.Caller, request, func(ctx context.Context, past *service.Past, index *history.Reader) error {
 		base = past.NameOf(index.Version())
 		if idsGivenUp {
 			var err error
-			if made, sure, err = r.isMadeIn(ctx, past, index); made || err != nil {
+			if made, doubt, err = r.isMadeIn(ctx, past, index); made || err != nil {
 				return err
 			}
 		}
@@ -75,11 +76,12 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 	if err == nil && !made {
 		proposed, made, err = o.propose(ctx, r, base, undoing, &borrowed)
 	}
-	if len(proposed.pins) > 0 && !sure {
-		proposed, err = proposals{}, errRevertGivenUp
+	isInDoubt := err == nil && !made && doubt != nil && (r.Base == "" || len(proposed.pins) > 0)
+	if isInDoubt {
+		proposed, err = proposals{}, doubt
 	}
 	send := o.docs.EditHere
-	if refusal := err; base != "" && problem.Has(refusal, problem.TooLarge) || refusal == errRevertGivenUp { // An earlier attempt may have had less to undo, or more room.
+	if refusal := err; base != "" && problem.Has(refusal, problem.TooLarge) || isInDoubt { // An earlier attempt may have had less to undo, or more room.
 		send = func(ctx context.Context, edit docs.Edit) (docs.Ack, error) {
 			return docs.AckIfApplied(ctx, edit, refusal, o.docs.EditHere)
 		}
