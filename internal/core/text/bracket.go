@@ -263,7 +263,7 @@ func (p *purge) areCrowded(ends []end) bool {
 		m.add(e)
 	}
 	limits, rivals := p.limits.scene, len(m.patches)+len(m.spans)
-	return rivals > limits.edits || rivals > limits.authors && m.countAuthors(p.folder.details, limits.authors) > limits.authors
+	return rivals > limits.edits || rivals > limits.writers && countWriters(m.all(&p.target, p.folder.details)) > limits.writers
 }
 
 // foldCrowded gives a leaf at most two brackets for a conflict. Its rivals go to the one that ends it.

@@ -328,8 +328,8 @@ func (r *conflictReader) describe(s *extent) Conflict {
 	if ids := set.ids(); len(ids) > 0 {
 		c.ID = ids[0]
 	}
-	if lines, hasScene := r.scriptOf(s); hasScene {
-		lines.describe(&c, set.latest, s.all(r.details))
+	if lines, all, hasScene := r.scriptOf(s); hasScene {
+		lines.describe(&c, set.latest, all)
 	} else {
 		set.describeCrowded(&c, func() map[string]int { return r.charsByAuthor(s.from, s.to) })
 	}

@@ -215,7 +215,7 @@ func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Co
 	all := slices.Clone(set.latest)
 	set.trim()
 	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals(), nil, "", false, set.mayBeCut()}
-	if lines, hasScene := m.scriptOf(c, v, limits); hasScene {
+	if lines, hasScene := m.scriptOf(c, v, limits); hasScene && countWriters(all) <= limits.writers {
 		lines.describe(&described, set.latest, all)
 	} else {
 		set.describeCrowded(&described, func() map[string]int {

@@ -149,34 +149,35 @@ func (m *members) clone() members {
 	return members{slices.Clone(m.patches), slices.Clone(m.packed), slices.Clone(m.spans), m.isFolded}
 }
 
-// countAuthors is for members of which none is folded. It stops once there are more than most.
-func (m *members) countAuthors(details *excerptReader, most int) int {
-	authors := map[string]bool{}
-	for i := 0; i < len(m.packed) && len(authors) <= most; i++ {
-		var alone rivalSet
-		alone.addPacked(m.packed[i])
-		for _, r := range alone.latest {
-			authors[r.excerpt().author] = true
-		}
-	}
-	for i := 0; i < len(m.patches) && len(authors) <= most; i++ {
-		r := details.get(m.patches[i])
-		authors[r.excerpt().author] = true
-	}
-	return len(authors)
-}
-
 // all is for members of which none is folded.
-func (m *members) all(details *excerptReader) (rivals []rival) {
+func (m *members) all(v *versionSet, details *excerptReader) []rival {
+	rivals := make([]rival, 0, len(m.packed)+len(m.patches))
+	var alone rivalSet
 	for _, packed := range m.packed {
-		var alone rivalSet
+		alone.reset()
 		alone.addPacked(packed)
 		rivals = append(rivals, alone.latest...)
 	}
 	for _, id := range m.patches {
-		rivals = append(rivals, details.get(id))
+		rivals = append(rivals, details.rivalAt(v, id))
 	}
 	return rivals
+}
+
+// countWriters sorts some rivals and counts their authors. One counts again for each replacement that was in flight when their last one arrived,
+// as happens when many agents share a name, and never in a run of edits. More rivals never make the count smaller.
+func countWriters(rivals []rival) (n int) {
+	slices.SortFunc(rivals, compareRivals)
+	lastToReplace := map[string]*rival{}
+	for i := range rivals {
+		r, words := &rivals[i], rivals[i].excerpt()
+		last := lastToReplace[words.author]
+		if words.deleted != "" && words.inserted != "" {
+			n, last = n+bit(last != nil && last.edit() != r.edit() && words.base.Sum() <= last.stamp), r
+		}
+		lastToReplace[words.author] = last
+	}
+	return n + len(lastToReplace)
 }
 
 // gather makes s the trimmed set of some members, as a version ranks them.

@@ -14,7 +14,7 @@ import (
 
 // sceneLimits bound what is kept for one conflict. Beyond any of them it is crowded, and has only its rivals' excerpts. All sites must agree on them.
 type sceneLimits struct {
-	authors int // of its rivals
+	writers int // of its rivals: see countWriters
 	edits   int // its rivals' patches, and also the edits that inserted in it
 	bytes   int // of all that those inserted and deleted
 }

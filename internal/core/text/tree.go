@@ -34,7 +34,7 @@ var defaultLimits = limits{
 	segmentBytes: 1000, leafSegments: 192, leafBytes: 16 << 10, leafDots: maxDots - 8, blockLeaves: 96, tidySegments: 12_000,
 	densePatches: 2000, denseShare: 6, shortBlocks: 8, parallelEdits: 32, cachedWindow: 1 << 19,
 	longOldDeletion: 1000, pileFrom: 256, excerptPageBytes: 64 << 10, recentAuthors: 8000,
-	scene:       sceneLimits{authors: 8, edits: 1000, bytes: maxListedDeletions},
+	scene:       sceneLimits{writers: 8, edits: 1000, bytes: maxListedDeletions},
 	coldHistory: coldLimits{minWindow: 4096, charsPerEdit: 4, maxWeight: 80 << 20, maxLogWeight: 8 << 20},
 }
 

@@ -52,17 +52,17 @@ func (lines script) describe(c *Conflict, listed, all []rival) {
 	c.Before = lines.read(nil)
 }
 
-// scriptOf fails for a conflict that is crowded.
-func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
+// scriptOf also gives all the rivals. It fails for a conflict that is crowded.
+func (r *conflictReader) scriptOf(s *extent) (lines script, all []rival, ok bool) {
 	limits := r.limits.scene
 	lacksScene := func(id patchID) bool {
 		return !r.hasScene(id) || r.patches.notesOf(id).passedBy.anyIn(r.at.vector)
 	}
 	if s.isFolded || len(s.patches)+len(s.spans) > limits.edits || slices.ContainsFunc(s.patches, lacksScene) {
-		return nil, false
+		return nil, nil, false
 	}
-	if s.countAuthors(r.details, limits.authors) > limits.authors {
-		return nil, false
+	if all = s.all(&r.at, r.details); countWriters(all) > limits.writers {
+		return nil, nil, false
 	}
 	cast, rivals := r.newCast(r.version, r.details), map[ConflictID]*actor{}
 	for _, id := range s.spans {
@@ -98,11 +98,11 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, ok bool) {
 				lines = r.appendWords(lines, cast.wordsOf(&x, l, open), open, &total)
 			}
 			if total.exceeds(limits) {
-				return nil, false
+				return nil, nil, false
 			}
 		}
 	}
-	return lines, true
+	return lines, all, true
 }
 
 func (r *conflictReader) appendWords(lines script, w words, open spans, total *tally) script {

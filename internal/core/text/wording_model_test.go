@@ -20,7 +20,7 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 		}
 		actors[p.edit.Key] = a
 	}
-	authors, inserters, bytes := map[string]bool{}, map[*actor]bool{}, 0
+	inserters, bytes := map[*actor]bool{}, 0
 	opening, closing := map[int][]span{}, map[int][]span{}
 	for _, p := range c.patches {
 		if p.edit.OfFormat11 || anyIn(p.passedBy, v) {
@@ -28,7 +28,7 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 		}
 		from, to := m.ends(p)
 		s := span{id: ConflictID(PinIDOf(p.edit.Key, p.index)), by: actors[p.edit.Key]}
-		authors[s.by.author], opening[(from+1)/2], closing[to/2] = true, append(opening[(from+1)/2], s), append(closing[to/2], s)
+		opening[(from+1)/2], closing[to/2] = append(opening[(from+1)/2], s), append(closing[to/2], s)
 	}
 	var lines script
 	var open []span
@@ -65,7 +65,7 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 		}
 		lines = append(lines, line{words: w})
 	}
-	if len(authors) > limits.authors || max(len(c.patches), len(inserters)) > limits.edits || bytes > limits.bytes {
+	if max(len(c.patches), len(inserters)) > limits.edits || bytes > limits.bytes {
 		return nil, false
 	}
 	return lines, true

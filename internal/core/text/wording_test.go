@@ -166,7 +166,7 @@ func TestACrowdedConflictHasWordingsOrSaysThatTheyAreCut(t *testing.T) {
 		r := newRivalry("in 30 days")
 		later := r.at(0, "cat", firstVersion, Patch{Insert: "Pay "})
 		var want []Wording
-		for i := range defaultLimits.scene.authors {
+		for i := range defaultLimits.scene.writers {
 			r.edit(fmt.Sprint("a", i), firstVersion, Patch{3, 2, fmt.Sprint(i)}, nil)
 			want = append(want, Wording{fmt.Sprint("a", i), fmt.Sprint(i, " days")})
 		}
@@ -178,6 +178,27 @@ func TestACrowdedConflictHasWordingsOrSaysThatTheyAreCut(t *testing.T) {
 		r.edit("bob", later, Patch{8, 6, "1 weeks"}, nil)
 		if c := r.conflicts()[0]; !c.Cut || len(c.Wordings) != len(want)+1 {
 			t.Errorf("on two bases it is %+v", c)
+		}
+	}
+}
+
+func TestManyAgentsUnderOneNameAreACrowdButARunOfRewritesIsNot(t *testing.T) {
+	for _, isRun := range []bool{false, true} {
+		r := newRivalry("in 30 days")
+		r.at(1, "ann", firstVersion, Patch{3, 2, "45"})
+		base := firstVersion
+		for i := range 2 * defaultLimits.scene.writers {
+			if next := r.at(2, "bot", base, Patch{3, 2, fmt.Sprint(50 + i)}); isRun {
+				base = next
+			}
+		}
+		if isRun {
+			r.wantWordings(t, "30 [{ann 45} {bot 65}]")
+			continue
+		}
+		r.purgeAndRestart()
+		if c := r.conflicts()[0]; !c.Crowded || c.Cut || r.leafAt(address{}).scene != nil {
+			t.Errorf("it is %+v, and its scene %+v", c, r.leafAt(address{}).scene)
 		}
 	}
 }
