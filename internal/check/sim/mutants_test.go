@@ -275,7 +275,7 @@ var mutants = []mutant{
 	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/decision.go", "case hasBase, t.isTouched(s):", "case hasBase:"),
 	one("bug-request-before-acknowledged-edits", "core/service/admit.go", "if edit.asks() && !s.sureFor(c) {", "if false {"),
 	one("conflict-with-oneself", "core/text/mark_search.go", "if other.author().isSame(s.author) || ", "if "),
-	one("conflict-never-with-oneself", "core/text/patches.go", "bit(p.Delete > 0 && p.Insert", "bit(false && p.Insert"),
+	one("conflict-never-with-oneself", "core/text/patches.go", "bit(p.Delete > 0 && (p.Insert", "bit(false && (p.Insert"),
 
 	// Suggestions, decisions and comments.
 	one("review-any-site-decides", "core/service/decide.go", "state.Site() != s.config.Site || ", ""),
