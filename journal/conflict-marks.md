@@ -86,6 +86,32 @@ Each opens with the list that it had, and has that release's list after its next
 | A second look, once all three sites have an edit | One version would have two lists, before it and after. |
 | Ranks | They make images small. They do not relate two patches with different bases, any more than offsets do, without every edit between. |
 
+## What the bytes are
+
+Single runs of `check/engine`, with a heap profile and each part of the image encoded by itself. A heap's rows are the engine's own weights, and the last is what remains. "One author" has a guest for one edit in 5,000.
+
+| MB: heap; image | Peak, 3.6 million edits | one author, 1.2 million | the same, [counting writers](wordings.md#agents-that-share-a-name) |
+| --- | --- | --- | --- |
+| scenes | 17.9; 2.8 | 124.0; 16.6 | 20.0; 2.6 |
+| settled rivals' rows, and their brackets | 16.4; 7.3 | 48.0; 13.2 | 11.7; 4.3 |
+| excerpts of the window's 300,000 patches | 9.1; 9.0 | 9.5; 9.2 | 9.5; 9.2 |
+| their marks and records | 9.5; 2.5 | 9.8; 2.2 | 9.6; 2.1 |
+| text, segments and old versions | 33.6; 7.2 | 29.3; 6.4 | 31.5; 6.2 |
+| all | 86.5; 28.8 | 220.6; 47.6 | 82.3; 24.4 |
+
+**The heap and the image need different cures.** Peak's scenes hold 1.2 MB of words in 18 MB of pointers. Its image is 16 MB of rows that the log has too.
+Of the settled rows, 9.7 MB are those of crowded conflicts. Even with no conflict at all, the image would only just meet 7 MB.
+
+We recommend these steps, in order. None is built, and the gains are estimates.
+
+| step | heap | image | note |
+| --- | --- | --- | --- |
+| Write excerpt pages and packed rivals as chunks beside the image, which a returning site fetches after it serves | none, until they are read from disk | 16 less before serving | Full pages never change, so each is written once. A merge needs only a patch's base, for retries: keep that column in the image. Sweeps and lists wait for the chunks. They belong to the document, so they outlive expiry. |
+| Keep a leaf's scene as the bytes that its codec makes, with only the slots apart | 12 less | none | A sweep already writes a whole scene anew. |
+| Let a rival with a scene keep no row but its ID and stamp | 2 less | 1.5 less | Not worth it: [its quote](wordings.md#bystanders) is now a fact of its own. |
+
+Chunks need nothing from the history, which is why we prefer them to what follows. `flood-1` is the window's marks and excerpts, and stays until those leave the heap.
+
 ## Details from the log
 
 An entry now has what it deleted, so a mark could keep only its latest 20 dots, and read `rivals` and `original` from the log. That is the only way that we see to an image of 7 MB. It has three prices, none yet paid:

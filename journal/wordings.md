@@ -64,6 +64,12 @@ Two patches of one author are rivals if both replace a same character. A claim h
 A deletion of over 1,000 characters claims its whole span instead, and must be asked what its base showed. A sweep may have forgotten who inserted a character by then, so the scene keeps that too, for as long as such a claim is in the window.
 Edits from before format 12 keep the old rule and have no scenes, because some sites have them only in an image.
 
+## Agents that share a name
+
+One author's conflict was crowded only at 1,000 rivals, so a busy document of one author kept a scene for nearly all its edits: [221 MB after 1.2 million](conflict-marks.md#what-the-bytes-are), and growing.
+A lower bound on rivals would cut a long run of keys. The number of sides would do, but a sweep sees too few of the edits to count those.
+So an author can count again for each replacement whose base is no larger than what the site of their last one had applied. A run has none, and more rivals never lower the count. That leaves 82 MB, for an image of 24 where it was 48.
+
 ## Bystanders
 
 An independent check found wrong wordings where a rival's author had a second edit in flight in its span, which was itself no rival: its words were taken for old ones. So were those of a settled conflict that a late rival opened again.
