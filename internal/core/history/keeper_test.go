@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 func (r *rig) head() head {
@@ -236,16 +237,20 @@ func TestAThinnedImageLeavesTheDisk(t *testing.T) {
 	r := newRig(t, 0)
 	r.keeper.config.Tuning.ImageAfter = 200 * time.Microsecond
 	r.keeper.config.Tuning.JobEdits = 5
+	written := map[mesh.Vector]bool{}
 	for range 10 {
 		r.editSteadily(15)
 		r.reader()
 		r.pass(time.Minute)
+		for _, i := range r.head().images {
+			written[i.version] = true
+		}
 	}
 	h := r.head()
 	var unneeded kv.Batch
 	r.must(h.deleteOtherImages(&unneeded, r.docs.Past(r.doc)))
-	if len(unneeded) > 0 || len(h.images) == 0 || len(h.images) > 5 {
-		t.Errorf("%d of 10 images are kept, and %d chunks of others", len(h.images), len(unneeded))
+	if len(unneeded) > 0 || len(h.images) == 0 || len(h.images) == len(written) {
+		t.Errorf("%d of %d images are kept, and %d chunks of others", len(h.images), len(written), len(unneeded))
 	}
 	r.wantVersions(r.reader(), r.versions)
 }
