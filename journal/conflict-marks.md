@@ -117,3 +117,13 @@ Chunks need nothing from the history, which is why we prefer them to what follow
 An entry now has what it deleted, so a mark could keep only its latest 20 dots, and read `rivals` and `original` from the log. That is the only way that we see to an image of 7 MB. It has three prices, none yet paid:
 a page of conflicts would read most of a busy document's segments; a refilled site would answer 503 until it has them; and expiry would have to keep the entries that open conflicts name.
 `wordings` cannot come from the log without a replay, so a conflict that is not crowded keeps [its scene](wordings.md). A scene has all its words, so only crowded conflicts would need the log.
+
+## On real nodes
+
+Three alternate runs of 20 s on 32 quiet cores, with every answer checked. The new build also has [no second text](history-from-the-text.md), and the two gains were not timed apart here.
+
+| acknowledged, p99 above the floor, ms | 7c3e0590 | b8da207a |
+| --- | --- | --- |
+| Peak | 10.4, 9.9, 8.1 | 7.2, 7.8, 7.4 |
+| Hot at 8,000 edits/s | 143, 38, 34 | 16.3, 16.1, 16.3 |
+| the same for 150 s, once | | 17.5 |
