@@ -227,6 +227,24 @@ test("what an input method composes is saved once, though someone edits the same
   assert.equal(await agreed("ime", [ada]), "One and two契約.");
 });
 
+test("composing never takes a suggestion's words for text, even if their element has been copied", async (t) => {
+  await createDocument(cluster, "ime-widget", "One two");
+  const { client } = cluster.sites[0];
+  const { version: base } = await client.read("ime-widget");
+  await client.write("ime-widget", "edits", { body: { id: "bo:1", base, mode: "suggest", patches: [{ at: 7, insert: " three" }] } });
+  const ada = await arrive(t, "Ada", cluster.sites[0], "ime-widget");
+  await ada.page.waitForSelector("ins.suggested");
+  await ada.select("One");
+  await ada.page.evaluate(() => {
+    const copy = () => document.querySelectorAll(".ProseMirror ins").forEach((widget) => widget.replaceWith(widget.cloneNode(true)));
+    document.addEventListener("input", copy, { once: true, capture: true });
+  });
+  const inputMethod = await ada.computer.newCDPSession(ada.page);
+  await inputMethod.send("Input.imeSetComposition", { text: "け", selectionStart: 1, selectionEnd: 1 });
+  await inputMethod.send("Input.insertText", { text: "契約" });
+  await eventually(async () => assert.equal((await client.read("ime-widget")).text, "One契約 two"));
+});
+
 test("a rewrite that arrives in the middle of a run of Backspaces is not eaten by the rest", async (t) => {
   await createDocument(cluster, "backspaces", "EUR 100,000.");
   const ada = await arrive(t, "Ada", cluster.sites[0], "backspaces");

@@ -6,7 +6,7 @@ import { type DirectEditorProps, EditorView } from "prosemirror-view";
 import type { Decorations } from "./decorations";
 import { Places } from "./places";
 import type { Range } from "./positions";
-import { schema } from "./schema";
+import { domParser, schema } from "./schema";
 import { gapHeight, gapView } from "./scroller";
 
 /** A selection in the flat text. With `cells`, it is the rectangle of cells between the two that hold its ends. */
@@ -26,6 +26,7 @@ export class Canvas {
     this.view = new EditorView(parent, {
       ...props,
       state: EditorState.create({ schema, plugins: [tableEditing()] }),
+      domParser,
       nodeViews: { gap: gapView },
       decorations: (state) => decorations.draw(state.doc, this.ranges),
     });

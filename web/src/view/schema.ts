@@ -1,7 +1,7 @@
 // What ProseMirror holds: the paragraphs near the screen, and a gap for each stretch between them.
 // Within a paragraph one of its positions is one unit of the flat text.
 
-import { type Mark, type Node, Schema } from "prosemirror-model";
+import { DOMParser, type Mark, type Node, Schema } from "prosemirror-model";
 import { tableNodes } from "prosemirror-tables";
 import type { Line } from "./flat-text";
 
@@ -42,6 +42,9 @@ export const schema = new Schema({
   },
   marks: { run: { attrs: { attributes }, toDOM: (mark) => ["span", mark.attrs.attributes, 0] } },
 });
+
+/** Reads back what the browser has written. A widget is never text, even one that ProseMirror has lost track of. */
+export const domParser = new DOMParser(schema, [{ tag: ".ProseMirror-widget", ignore: true }, ...DOMParser.fromSchema(schema).rules]);
 
 /** A stretch of a paragraph that looks alike. Its positions are in the flat text. */
 export interface Run {
