@@ -9,6 +9,7 @@ import (
 	"weak"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -237,13 +238,13 @@ func TestAThinnedImageLeavesTheDisk(t *testing.T) {
 	r := newRig(t, 0)
 	r.keeper.config.Tuning.ImageAfter = 200 * time.Microsecond
 	r.keeper.config.Tuning.JobEdits = 5
-	written := map[mesh.Vector]bool{}
+	written := map[mesh.Vector]image{}
 	for range 10 {
 		r.editSteadily(15)
 		r.reader()
 		r.pass(time.Minute)
 		for _, i := range r.head().images {
-			written[i.version] = true
+			written[i.version] = i
 		}
 	}
 	h := r.head()
@@ -251,6 +252,19 @@ func TestAThinnedImageLeavesTheDisk(t *testing.T) {
 	r.must(h.deleteOtherImages(&unneeded, r.docs.Past(r.doc)))
 	if len(unneeded) > 0 || len(h.images) == 0 || len(h.images) == len(written) {
 		t.Errorf("%d of %d images are kept, and %d chunks of others", len(h.images), len(written), len(unneeded))
+	}
+	if needed := thinned(h.images, r.keeper.config.Tuning.ImageAfter); len(needed) < len(h.images) {
+		t.Errorf("%d images are kept, and %d would do", len(h.images), len(needed))
+	}
+	past := r.docs.Past(r.doc)
+	for _, once := range written {
+		for _, ref := range once.chunks {
+			isOnDisk, err := imageStore(past).Has(chunk.ID{Doc: past.Name, Ref: ref})
+			r.must(err)
+			if isNeeded := slices.ContainsFunc(h.images, func(i image) bool { return slices.Contains(i.chunks, ref) }); isOnDisk != isNeeded {
+				t.Errorf("a chunk of image %v is on the disk: %v, and needed: %v", once.version, isOnDisk, isNeeded)
+			}
+		}
 	}
 	r.wantVersions(r.reader(), r.versions)
 }
