@@ -82,6 +82,26 @@ As pandoc reads them, a third of the exports still differ, since suggested words
 With every change rejected, all 69 have the words and looks of the clean export. With every change accepted, 33 of the 38 without rivals have those that accepting here gives, and 0.2 had 31.
 In the other five, suggested words had another look or paragraph style: see [accepted-look-1](bugs/accepted-look-1.md).
 The histories were written again from their seeds after the last of these fixes. All 69 reverted texts were then as in 0.2, and 37 of 38 exports were as here. The other differs in the letter of a cross-reference.
+That one is right: a suggestion moved the clause that it names, from (c) to (b), and a file has the agreed number. The search for others found [references-out-1](bugs/references-out-1.md).
+
+### The exports, element by element
+
+Both builds exported the same stores, and every part was compared. A body was compared with all its changes rejected, and again accepted: its words, looks, links, fields, bookmarks, objects, tables and comments.
+
+With no edits, 20 files gave the same parts byte for byte, whether converted or imported afresh. The one exception is a clean export of a fresh import, which no longer has an empty run where hidden words were.
+The 69 documents with random histories differed as follows.
+
+| documents | difference | |
+| --- | --- | --- |
+| 21 | A field whose words had been deleted in 0.2 went out empty, in the clean export too. Word would fill it with a page's or a note's number again. 0.2 left it out. | fixed: the conversion records that it was emptied |
+| 69 | Internal comments are marked or left out, as are the notes and addresses of deleted text. | promised |
+| 1 | A suggestion that would join cells is a comment. 0.2's tracked change had old numbers in its references. | kept |
+| 25 | Once accepted, suggested words have the look of their plan. So do their paragraphs in 8, and their links and fields in 16. | kept |
+| 7 | Once accepted, a field or a note goes with its deleted words, or keeps its place within rewritten ones. | kept |
+| 1 | An insertion follows the replacement that it touches. | kept |
+| not counted | Equal runs are joined, and bookmarks that Word does not show tie the changes of one suggestion. | harmless |
+
+With the changes rejected, only the first three rows remain.
 
 ## A second attempt at speed
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -21,17 +22,28 @@ import (
 type alteration struct {
 	from, to int // what it deletes of the agreed text
 	vocab.Tracked
-	by *revision // nil for a reference
+	by        *revision // nil for a reference
+	withdrawn []withdrawal
+
+	// For a reference:
+	changes []*alteration // that are suggested of its old words
 
 	// For one that was imported:
 	isImported bool
 	twins      []sheet.ID
-	withdrawn  []withdrawal
 
 	// For any other:
 	row     uint64       // the one that it deletes or inserts, if any
 	restyle *restyle     // of a paragraph whose end stays
 	paints  []text.Paint // of characters that stay
+}
+
+// at is where its new words are written. Those of a reference that a suggestion deletes come before whatever that inserts.
+func (a *alteration) at() int {
+	if len(a.changes) > 0 {
+		return a.from
+	}
+	return a.to
 }
 
 // A withdrawal deletes some of what an alteration inserts.
@@ -57,7 +69,11 @@ func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field,
 		return cmp.Or(cmp.Compare(isNew(a), isNew(b)), oneIf(a.On != "")-oneIf(b.On != ""))
 	})
 	var taken []*alteration // in order, and none overlaps another
-	imported := map[string]*alteration{}
+	imported, updates := map[string]*alteration{}, updatesOf(fields)
+	hasRival := func(a *alteration) bool {
+		isChanged := func(update *alteration) bool { return len(update.changes) > 0 }
+		return len(overlapping(taken, a)) > 0 || slices.ContainsFunc(overlapping(updates, a), isChanged)
+	}
 	for _, s := range suggestions {
 		if ctx.Err() != nil {
 			break
@@ -78,13 +94,13 @@ func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field,
 		switch {
 		case !fits:
 			comments = append(comments, asComment(s, "tracked changes cannot show what it does to the table"))
-		case slices.ContainsFunc(reach, func(a *alteration) bool { return overlaps(taken, a) }):
+		case slices.ContainsFunc(reach, hasRival):
 			comments = append(comments, asComment(s, "another suggestion changes the same words"))
 		default:
 			for _, a := range reach {
 				taken = insertAlteration(taken, a)
 			}
-			tie := tieOf(s, parts)
+			tie := tieOf(s, parts, coverUpdates(updates, parts))
 			for _, a := range parts {
 				shown, imported[s.ID], a.by.tie = append(shown, a), a, tie
 			}
@@ -93,23 +109,35 @@ func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field,
 			}
 		}
 	}
-	shown = append(shown, updatesOf(doc, fields, taken)...)
+	shown = append(shown, updates...)
 	keepOutOfNewRows(doc, shown)
-	slices.SortStableFunc(shown, func(a, b *alteration) int { return cmp.Or(a.to-b.to, a.from-b.from, cmp.Compare(a.Order, b.Order)) })
+	slices.SortStableFunc(shown, func(a, b *alteration) int { return cmp.Or(a.at()-b.at(), a.from-b.from, cmp.Compare(a.Order, b.Order)) })
 	return shown, comments
 }
 
-// updatesOf brings up to date the references that no suggestion changes.
-func updatesOf(doc *read.Document, fields []read.Field, taken []*alteration) (updates []*alteration) {
+// updatesOf brings references up to date.
+func updatesOf(fields []read.Field) (updates []*alteration) {
 	for _, f := range fields {
-		a := &alteration{from: f.From, to: f.To}
-		if f.Value == "" || overlaps(taken, a) || len(updates) > 0 && updates[len(updates)-1].to > f.From {
-			continue
+		if f.Value != "" && (len(updates) == 0 || updates[len(updates)-1].to <= f.From) {
+			a := &alteration{from: f.From, to: f.To}
+			a.Inserted.Text = story.OneLine.Replace(f.Value) // A file's label may hold anything.
+			updates = append(updates, a)
 		}
-		a.Inserted = sheet.Words(story.OneLine.Replace(f.Value), doc.Sheet.LookAt(f.From)) // A file's label may hold anything.
-		updates = append(updates, a)
 	}
 	return updates
+}
+
+// coverUpdates has a suggestion delete all the new words of each reference whose old ones it changes,
+// so that either decision gives in Word what it gives here. It counts those of which it keeps some.
+func coverUpdates(updates, parts []*alteration) (partial int) {
+	for _, a := range parts {
+		for _, u := range overlapping(updates, a) {
+			u.changes, u.withdrawn = append(u.changes, a), []withdrawal{{to: u.Inserted.Len(), by: a.by}}
+			u.Order = math.MaxInt // Whatever else lies at its start belongs before it.
+			partial += oneIf(u.from < a.from || a.to < u.to)
+		}
+	}
+	return partial
 }
 
 // keepOutOfNewRows puts new words behind the insertions at their offset that have another cell than the one there.
@@ -167,9 +195,9 @@ func ownAlterations(doc *read.Document, s *review.Suggestion) (reach, parts []*a
 	return parts, parts, true
 }
 
-func overlaps(sorted []*alteration, a *alteration) bool {
-	i := sort.Search(len(sorted), func(i int) bool { return sorted[i].to > a.from })
-	return i < len(sorted) && sorted[i].from < a.to
+func overlapping(sorted []*alteration, a *alteration) []*alteration {
+	sorted = sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].to > a.from }):]
+	return sorted[:sort.Search(len(sorted), func(i int) bool { return sorted[i].from >= a.to })]
 }
 
 func insertAlteration(sorted []*alteration, a *alteration) []*alteration {

@@ -102,7 +102,11 @@ func (w *weave) events() (events []event) {
 		} else {
 			p.tracking = w.objects[it.ID]
 		}
-		if isUncomputed[it.ID] && (kind == vocab.FieldStart || kind == vocab.SimpleField) {
+		beginsField := kind == vocab.FieldStart || kind == vocab.SimpleField
+		if beginsField && w.Content(it.ID).Get(vocab.EmptiedKey) != "" {
+			p.edited = true
+		}
+		if beginsField && isUncomputed[it.ID] {
 			p.item = p.item.With(property.Props{keyXML: asDirty(p.item[keyXML])})
 		}
 		if address := addresses[it.ID]; address != "" {

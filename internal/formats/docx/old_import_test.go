@@ -55,6 +55,20 @@ func TestAnImportOfFormat11GoesOutAsItCame(t *testing.T) {
 	}
 }
 
+// Word would fill it again.
+func TestAFieldWhoseWordsWereDeletedInFormat11DoesNotGoOut(t *testing.T) {
+	o := openStored(t, "testdata/imported-in-format-11.gob")
+	o.wantInExport(true, map[string]bool{"REF _RefCash": true})
+	from, to := o.find("1.1(a)")
+	o.log(0, text.Edit{Base: o.Docs[0].Version(), Patches: []text.Patch{{At: from, Delete: to - from}}})
+	for range 2 {
+		for _, clean := range []bool{false, true} {
+			o.wantInExport(clean, map[string]bool{"REF _RefCash": false, "REF _RefPay": true})
+		}
+		o.convert(0)
+	}
+}
+
 func TestAnOldImportCanBeDecidedAndExported(t *testing.T) {
 	o := openOldImport(t)
 	o.wantInExport(false, map[string]bool{"Net of tax": true, "REF fees": true})

@@ -4,11 +4,14 @@ import (
 	"bufio"
 	"cmp"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -42,8 +45,14 @@ func (e *exporter) updateParts() error {
 type noteMark struct {
 	tracking
 	content sheet.Props
-	copyID  string               // A pasted copy has its original's ID, but in a file each mark needs a note of its own.
-	values  map[[2]string]string // of the references that are out of date, by their code and their words
+	copyID  string                 // A pasted copy has its original's ID, but in a file each mark needs a note of its own.
+	values  map[placedWords]string // of the references that are out of date
+}
+
+// placedWords are some of a note's, and where they begin, as a story.Result counts.
+type placedWords struct {
+	at    int
+	words string
 }
 
 // noteMarks returns them by the kind and the ID that their notes have in the file. It gives the copies their own IDs.
@@ -76,12 +85,17 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 	return marks, err
 }
 
-func (e *exporter) valuesIn(id sheet.ID) map[[2]string]string {
-	values, note := map[[2]string]string{}, sheet.Object{ID: id, Place: e.doc.Sheet.Place(id)}
-	for _, f := range e.doc.FieldsIn(note) {
-		if f.Value != "" && note.State.IsPlaced() {
-			values[[2]string{vocab.CodeOf(e.doc.Sheet.Content(f.ID)), f.Words()}] = f.Value
-		}
+func (e *exporter) valuesIn(id sheet.ID) map[placedWords]string {
+	note := sheet.Object{ID: id, Place: e.doc.Sheet.Place(id)}
+	stale := slices.DeleteFunc(e.doc.FieldsIn(note), func(f read.Field) bool { return f.Value == "" })
+	if len(stale) == 0 || !note.State.IsPlaced() {
+		return nil
+	}
+	rest, passed := vocab.Agreed(e.doc.Sheet, e.doc.Sheet.Content(id)).Text, 0
+	values, length := map[placedWords]string{}, len(strings.TrimLeftFunc(rest, unicode.IsSpace))
+	for _, f := range stale {
+		_, rest = sheet.CutRunes(rest, f.From-passed)
+		values[placedWords{length - len(rest), f.Words()}], passed = f.Value, f.From
 	}
 	return values
 }
@@ -111,7 +125,7 @@ func (e *exporter) updated(note *ooxml.Node, mark noteMark) string {
 		return xml
 	}
 	return story.Read(ooxml.Scan(xml, note.Prefix()).Next(), e.doc.Catalog.Hides).Reworded(func(r story.Result) string {
-		return mark.values[[2]string{vocab.JoinCode("", r.Code), r.Words}]
+		return mark.values[placedWords{r.At, r.Words}]
 	})
 }
 

@@ -17,9 +17,9 @@ import (
 
 const tiePrefix = "_With_"
 
-// tieOf is empty for a suggestion that is written as one change.
-func tieOf(s *review.Suggestion, parts []*alteration) string {
-	changes := 0
+// tieOf is empty for a suggestion that is written as one change. Each reference that it changes in part adds one.
+func tieOf(s *review.Suggestion, parts []*alteration, references int) string {
+	changes := references
 	for _, a := range parts {
 		changes += oneIf(a.restyle == nil && a.paints == nil)
 	}
@@ -27,7 +27,7 @@ func tieOf(s *review.Suggestion, parts []*alteration) string {
 	case changes < 2:
 		return ""
 	case s.Extra != "": // The paragraphs that are copied from its file have this one.
-		return decodeExtra(s.Extra).tie
+		return cmp.Or(decodeExtra(s.Extra).tie, vocab.Fingerprint(s.ID))
 	}
 	return vocab.Fingerprint(s.ID)
 }

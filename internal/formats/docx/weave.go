@@ -49,8 +49,8 @@ func newWeave(agreed *read.Document, fields []read.Field, alterations []*alterat
 		w.markAgreed(a)
 	}
 	for growth := 0; len(alterations) > 0; {
-		n := sort.Search(len(alterations), func(i int) bool { return alterations[i].to > alterations[0].to })
-		growth += w.insert(alterations[:n], alterations[0].to+growth)
+		n := sort.Search(len(alterations), func(i int) bool { return alterations[i].at() > alterations[0].at() })
+		growth += w.insert(alterations[:n], alterations[0].at()+growth)
 		alterations = alterations[n:]
 	}
 	if withHidden {
@@ -98,7 +98,7 @@ func (w *weave) trackingOf(look text.Look) tracking {
 
 func (w *weave) markAgreed(a *alteration) {
 	if a.by == nil {
-		w.Paint(a.from, a.to, replacedKey, "true")
+		w.markReplaced(a)
 		return
 	}
 	w.delete(withdrawal{a.from, a.to, a.Removed, a.by}, 0)
@@ -111,6 +111,19 @@ func (w *weave) markAgreed(a *alteration) {
 	for _, paint := range a.paints {
 		w.Paint(paint.From, paint.To, paintedKey, w.name(a.by))
 		w.Paint(paint.From, paint.To, paintPrefix+paint.Key, "="+paint.Value)
+	}
+}
+
+// markReplaced leaves out the old words of a reference, but for those that a suggestion to change it would keep. That inserts them.
+func (w *weave) markReplaced(a *alteration) {
+	a.Inserted = sheet.Words(a.Inserted.Text, w.LookAt(a.from)) // With any formatting that is suggested.
+	if len(a.changes) == 0 {
+		w.Paint(a.from, a.to, replacedKey, "true")
+		return
+	}
+	w.Paint(a.from, a.to, insertedKey, w.name(a.changes[0].by))
+	for _, c := range a.changes {
+		w.Paint(max(a.from, c.from), min(a.to, c.to), replacedKey, "true")
 	}
 }
 

@@ -186,5 +186,10 @@ func (b *builder) recordFields() {
 			f.Retag(b.plan, tag.Encode())
 		}
 	}
+	for _, o := range b.plan.AllObjects() {
+		if records[o.ID].IsRetyped { // A field is an object only if it has no words.
+			b.plan.SetContent(o.ID, b.plan.Content(o.ID).With(vocab.EmptiedKey, "true"))
+		}
+	}
 	read.RecordTargets(b.plan)
 }

@@ -62,6 +62,9 @@ const (
 	TargetLabelKey = "target_label"
 	ShortestKey    = "shortest"
 
+	// EmptiedKey is on a field whose words were all deleted in an older format, which left its markers.
+	EmptiedKey = "emptied"
+
 	opensKey, closesKey = "opening", "closing" // a range's markers: see Parts
 )
 
