@@ -83,7 +83,51 @@ The rule was judged on a new seed, 90210, with 60,000 notes for each figure. Onl
 | those lines of licences | 0.97 | **1.00** | 0.05 | 1.5% |
 | 11,951 other lines, of copyright notices | **1.33** | 0.98 | 0.15 | 1.2% |
 
-So short lines still miss the target, narrowly (`wrapped-notes-1`). In most of what is left, chance has built a copy of the note's phrase that fits better than the phrase itself, or in the place of one that was dropped.
+So short lines still missed the target, narrowly (`wrapped-notes-1`). We took what was left to be chance, which was a wrong guess: nearly half of it had a rival that the rule had passed over.
+
+### Rivals that were passed over
+
+We read the cases of seed 78 again, and tried each variant on 60,000 notes of each of the four texts. The copyright notices now had 14,421 lines. No variant moves a note.
+
+| each change adds to the one before | what was wrong | silent in 1,000 on the notices, 1 and 4 clauses | light rewrites that list something |
+| --- | --- | --- | --- |
+| none | | 1.25, 1.25 | 1.5% |
+| only neighbours that are twins bear a word out | an equal neighbour counted, though the comparison had put it elsewhere | 0.87, 1.00 | 1.5% |
+| a rival in another line counts by either neighbour | only the better side was looked at | 0.85, 0.85 | 1.5% |
+| a rival counts if an alignment through it is as long | the words between the two were repeated too | 0.80, 0.75 | 1.6% |
+| a word with a twin counts if it fits better here, and no worse than there | two equal words had changed places | 0.67, 0.72 | 1.7% |
+
+These lost, by what light rewrites then listed on the worst text: any word that moved (5.0%), any rival (5.8%), any with an equal neighbour (3.5%), any next to the note's run of twins (4.3%), and any word with a twin that fits better on one side (2.1%).
+Ruling out a rival only when the run reaches the line's edge or eight words did as well as the last two rows, but makes a threshold of a bound on work.
+
+The rule was then judged once, on the new seed 31337, with 60,000 notes for each figure. Those in brackets are from before.
+
+| text | silent in 1,000: by phrases, 1 clause | 4 clauses | word for word, at most | light rewrites that list something, at most |
+| --- | --- | --- | --- | --- |
+| the contracts' paragraphs | 0.32 (0.45) | 0.42 (0.63) | 0.27 (0.35) | 1.1% (1.0%) |
+| the same, wrapped | 0.50 (0.92) | 0.52 (1.02) | 0.18 (0.22) | 1.3% (1.2%) |
+| lines of licences | 0.52 (0.90) | 0.52 (0.95) | 0.08 (0.08) | 1.2% (1.1%) |
+| lines of copyright notices | 0.50 (0.88) | 0.47 (0.97) | 0.07 (0.08) | 1.7% (1.6%) |
+
+Seed 90210 gives 0.72 and 0.48 on the notices. The price is that rewrites of four clauses, most of them heavy, list 4 to 14% more notes.
+In most of what is left, the note's word was moved or dropped and a copy stands in its very place, or the text has the same line twice.
+
+A clause's ID has no such target. In up to 9 of 1,000 it is not on the line of its first word, and is not in doubt. We have not read those cases.
+
+## New clauses
+
+**Problem.** A new line was like the one beside which it was written. So a heading and its body, put before "6. Limitation of Liability" in a real contract, became headings 6 and 7, in silence.
+
+| option | |
+| --- | --- |
+| Follow the style's `next`, as Word's Enter does | That contract's headings have no `next`. The Common Paper agreement's say Normal, though its bodies are Heading 2. Nor do stored documents have it |
+| Take a short line with no full stop for a heading | It guesses from words |
+| **Follow the clause that the lines were put before** | Chosen. Its heading and the text under it show what a clause is like in this document, with their direct formatting |
+
+Flat text cannot say whether two lines are a heading and a body, two headings, or two more paragraphs of the clause before. So the side on which they were written decides the first line, as in Word, and they are listed either way.
+One line is not listed: it is what typing there would give. A heading that is written where none follows, as at the end of the last clause, cannot be told from any other paragraph, and stays one.
+
+This found another wrong answer. A new line that began like the next one, as "Limitation of Use" does, took that clause's ID, and so its references. A line that is written again as it was now has all its own words. If it was reworded too, the choice is in doubt.
 
 ## Found after the switch
 

@@ -57,14 +57,16 @@ func (c *change) isSureOfHeir(k int) bool {
 		return false
 	}
 	first := c.old.next(l.tokens.from-1, 1)
-	if len(l.children) == 1 || first == none || c.new.lines[l.heir].isRooted {
+	if len(l.children) == 1 || first == none || c.new.lines[l.heir].isRooted || c.sameOfSeveral(k) == l.heir {
 		return true
 	}
 	// If both begin a region, no line before the heir can have had the old one's first words, so any that are borne out will do.
 	r := c.regions[l.region]
 	for i := first; i != none; i = c.old.next(i, 1) {
 		if twin := c.old.tokens[i].twin; twin != none && c.isBorneOut(i, twin) {
-			return c.new.tokens[twin].line == l.heir
+			x := contest{c, &c.new, twin, &c.old, i, c.fitOfTwins(i)}
+			hasRival := func(child int) bool { return child != l.heir && x.hasRivalIn(child) }
+			return c.new.tokens[twin].line == l.heir && !slices.ContainsFunc(l.children, hasRival)
 		} else if k != r.old.from || l.heir != r.new.from {
 			break
 		}
@@ -100,7 +102,7 @@ func (c *change) isRepeated(k int) bool {
 	return c.repeated[k]
 }
 
-// isSureOfTwin reports whether an old token has surely become its twin: its neighbours rule out every other that is left over.
+// isSureOfTwin reports whether an old token has surely become its twin: its neighbours rule out every rival.
 func (c *change) isSureOfTwin(i int) bool {
 	was := &c.old.tokens[i]
 	is := &c.new.tokens[was.twin]
@@ -112,87 +114,4 @@ func (c *change) isSureOfTwin(i int) bool {
 	}
 	// A sign is also as sure as the word that it still follows.
 	return was.kind == sign && i > 0 && was.twin > 0 && c.old.tokens[i-1].counts() && c.old.tokens[i-1].twin == was.twin-1 && c.isUnrivalled(i-1)
-}
-
-func (c *change) isUnrivalled(i int) bool {
-	was := &c.old.tokens[i]
-	own := c.fitOf(i, was.twin)
-	ofOld := func(rival int) fit { return c.fitOf(rival, was.twin) }
-	ofNew := func(rival int) fit { return c.fitOf(i, rival) }
-	return !c.old.hasRival(i, nil, own, ofOld) && !c.new.hasRival(was.twin, c.old.lines[was.line].children, own, ofNew)
-}
-
-// hasRival looks among the tokens like one that are left over. In its line and some related ones, each must be ruled out.
-// Elsewhere, one counts only if it fits as well on the token's better side.
-func (s *side) hasRival(i int, related []int, own fit, fitOf func(rival int) fit) bool {
-	t := &s.tokens[i]
-	for _, line := range append([]int{t.line}, related...) {
-		if slices.ContainsFunc(s.leftOver(trait{t.symbol, 0, line}), func(rival int) bool { return !own.rulesOut(fitOf(rival)) }) {
-			return true
-		}
-	}
-	if own.behind > own.before {
-		return slices.ContainsFunc(s.leftOver(s.beside(i, 1)), func(rival int) bool { return fitOf(rival).behind >= own.behind })
-	}
-	return slices.ContainsFunc(s.leftOver(s.beside(i, -1)), func(rival int) bool { return fitOf(rival).before >= own.before })
-}
-
-// A fit counts the equal tokens on each side of an old token and a new one.
-type fit struct{ before, behind int }
-
-func (c *change) fitOf(i, j int) fit { return fit{c.fitOn(i, j, -1), c.fitOn(i, j, 1)} }
-
-// fitOn takes a line's edge for a neighbour: a note at the end of a line may belong at the end of the new one.
-func (c *change) fitOn(i, j, step int) int {
-	if c.old.next(i, step) == none && c.new.next(j, step) == none {
-		return 1
-	}
-	return c.agreement(i, j, step)
-}
-
-func (c *change) isBorneOut(i, j int) bool { return c.fitOf(i, j) != fit{} }
-
-// rulesOut reports whether a token fits on both sides, and a rival on one at most, and worse there. One side cannot make up for the other:
-// the writer may have changed the words there, and repeated the old ones elsewhere.
-func (f fit) rulesOut(rival fit) bool {
-	return min(rival.before, rival.behind) == 0 && rival.before < f.before && rival.behind < f.behind
-}
-
-// A trait is a token's symbol, with that of its neighbour in one direction, or for no step with its line.
-type trait struct{ symbol, step, with int }
-
-func (s *side) beside(i, step int) trait {
-	t := trait{symbol: s.tokens[i].symbol, step: step}
-	if neighbour := s.next(i, step); neighbour != none {
-		t.with = s.tokens[neighbour].symbol
-	}
-	return t
-}
-
-// leftOver returns the tokens with a trait that have no twin.
-func (s *side) leftOver(with trait) []int {
-	if s.unpaired == nil {
-		s.unpaired = map[trait][]int{}
-		for i, t := range s.tokens {
-			if !t.counts() || t.twin != none {
-				continue
-			}
-			for _, own := range [...]trait{{t.symbol, 0, t.line}, s.beside(i, -1), s.beside(i, 1)} {
-				s.unpaired[own] = append(s.unpaired[own], i)
-			}
-		}
-	}
-	return s.unpaired[with]
-}
-
-// contextReach bounds the work of a fit. Rivals that agree as far as this are alike, and so listed.
-const contextReach = 8
-
-func (c *change) agreement(i, j, step int) (n int) {
-	for ; n < contextReach; n++ {
-		if i, j = c.old.next(i, step), c.new.next(j, step); i == none || j == none || c.old.tokens[i].symbol != c.new.tokens[j].symbol {
-			break
-		}
-	}
-	return n
 }

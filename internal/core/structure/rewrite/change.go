@@ -31,7 +31,10 @@ type side struct {
 	lines  []line
 	length int // up to the end of the last token, in the whole text
 
-	unpaired map[trait][]int // see leftOver
+	// See rivals.go.
+	unpaired     map[trait][]int
+	sorted       []int
+	pairedBefore []int32
 }
 
 // A region is some neighbouring old lines, and the new lines that stand in their place.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
@@ -67,6 +66,10 @@ func TestRewrites(t *testing.T) {
 		"moved by two patches":       {[]string{plainFees + "\n", "", "monthly.\n", "monthly.\n" + plainFees + "\n"}, keptRent + keptFees},
 		"a clause is added before": {[]string{plainRent, "Notices are in writing.\n" + plainRent},
 			keptFees + "Notices are in writing.<+ center>" + keptRent},
+		"a clause that begins alike is added before": {[]string{plainRent, "Rent is fixed.\n" + plainRent},
+			keptFees + "Rent is fixed.<+ center>" + keptRent},
+		"one that begins alike is added before it, and it is reworded": {[]string{plainRent, "Rent is fixed.\nRent is now due monthly."},
+			keptFees + "Rent is fixed.<B? center>Rent is now due monthly.[2]<+ center>"},
 		"the noted words are deleted":    {[]string{" monthly.", ""}, keptFees + "Rent is due<B center> loose:2"},
 		"only the noted sign is deleted": {[]string{"monthly.", "monthly"}, keptFees + "Rent is due monthly[2?]<B center>"},
 		"deleted":                        {[]string{plainFees + "\n", ""}, keptRent + " loose:1"},
@@ -83,12 +86,20 @@ func TestRewrites(t *testing.T) {
 	}
 }
 
-// The writer has put words on both sides of the noted phrase, and among those repeated it with its old neighbours.
-func TestBugANoteGoesToACopyOfItsPhraseInSilence(t *testing.T) {
-	known.Bug(t, "wrapped-notes-1", "the note is firmly on the copy")
-	s := rewritten(t, sheettest.Build("Pay the rent^ when due\n"), "Pay the rent when due", "Pay half the rent now, or Pay the rent when due")
-	if place := s.AllObjects()[0].Place; place.State == sheet.Firm && place.At != len("Pay half the rent") {
-		t.Errorf("the note is firmly on the copy: %s", sheettest.Marked(s))
+// In each the note could as well belong on another word like its own.
+func TestANoteWithARivalIsListed(t *testing.T) {
+	for name, c := range map[string]struct{ old, new string }{
+		"a neighbour went elsewhere":           {"Pay the rent^ when due", "Pay half the rent now, or Pay the rent when due"},
+		"another alignment is as long":         {"Pay all of the rent^ when due", "Pay all of the rent when the rent falls"},
+		"a word that has a twin fits better":   {"Sums of^ rent paid and Sums of tax due", "Sums of tax due of rent paid and Sums"},
+		"another line has its other neighbour": {"Pay all of the rent^ when due\nTax is owed by us both", "Pay all of the rent now\nTax is owed by us both on rent when due"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := rewritten(t, sheettest.Build(c.old+"\n"), strings.ReplaceAll(c.old, "^", ""), c.new)
+			if s.Place("1").State != sheet.Unsure {
+				t.Error(sheettest.Marked(s))
+			}
+		})
 	}
 }
 

@@ -47,7 +47,12 @@ func (c *change) part(j int) {
 }
 
 // compareFamily compares an old line with its children, between the tokens that are kept.
+// A child that is the same as it has all its words, even if an earlier one begins alike.
 func (c *change) compareFamily(k int) {
+	children := c.old.lines[k].children
+	if same := c.sameOfSeveral(k); same != none {
+		children = []int{same}
+	}
 	var was, is []int
 	compare := func() {
 		align(c.old.symbolsOf(was), c.new.symbolsOf(is), func(i, j int) { c.join(was[i], is[j]) })
@@ -61,7 +66,7 @@ func (c *change) compareFamily(k int) {
 			}
 		}
 	}
-	for _, child := range c.old.lines[k].children {
+	for _, child := range children {
 		for j := c.new.lines[child].tokens.from; j < c.new.lines[child].tokens.to; j++ {
 			switch t := &c.new.tokens[j]; {
 			case t.isKept && t.kind != lineEnd && next <= t.twin && t.twin < end:
@@ -76,6 +81,19 @@ func (c *change) compareFamily(k int) {
 	compare()
 }
 
+// sameOfSeveral returns the child that reads just as an old line did, if that has others too, or none.
+func (c *change) sameOfSeveral(k int) int {
+	if children := c.old.lines[k].children; len(children) > 1 {
+		areEqual := func(a, b token) bool { return a.words == b.words }
+		for _, child := range children {
+			if slices.EqualFunc(c.old.tokensOf(k), c.new.tokensOf(child), areEqual) {
+				return child
+			}
+		}
+	}
+	return none
+}
+
 func (s *side) symbolsOf(tokens []int) []int {
 	symbols := make([]int, len(tokens))
 	for n, i := range tokens {
@@ -85,7 +103,8 @@ func (s *side) symbolsOf(tokens []int) []int {
 }
 
 // changedTokens are those that count, and that a patch deletes or writes.
-func (s *side) changedTokens() (tokens []int) {
+func (s *side) changedTokens() []int {
+	tokens := make([]int, 0, len(s.tokens))
 	for i := range s.tokens {
 		if s.tokens[i].counts() && !s.tokens[i].isKept {
 			tokens = append(tokens, i)
