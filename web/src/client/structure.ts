@@ -65,7 +65,8 @@ export interface ItemToCheck {
     | "rivals"
     | "in_text"
     | "torn"
-    | "in_cell";
+    | "in_cell"
+    | "new_clause";
   /** What a reference would read if it followed its target. */
   value?: string;
 }

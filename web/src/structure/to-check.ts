@@ -38,6 +38,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   rivals: "It was changed in two ways at once. This is the one that is kept.",
   torn: "These lines cut a table in two. Put the cursor before or behind them, and place them on that side.",
   in_cell: "A rewrite put these lines in a table. If they belong outside, put the cursor there, and place them.",
+  new_clause: "These lines came as plain text. Give each the style of a heading or of body text, as it should be, and confirm them.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
 
@@ -119,7 +120,7 @@ export class ToCheck {
       item.place && h("button", { onclick: show }, "Show"),
       item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
       canBePlaced(item) && this.action("Place here", [item], place),
-      item.kind !== "table" && this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
+      !["table", "clause"].includes(item.kind) && this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);

@@ -20,7 +20,7 @@ type patched struct {
 	fields  map[sheet.ID][]read.Field
 	objects map[sheet.ID]sheet.Place // they keep this up to date
 	hidden  map[string]sheet.Span
-	tables  map[string]read.Item
+	lines   map[string]read.Item
 }
 
 func (p *planner) current() *patched {
@@ -37,9 +37,9 @@ func (p *planner) current() *patched {
 	for _, words := range d.HiddenWords() {
 		d.hidden[read.HiddenID(words)] = words
 	}
-	d.tables = map[string]read.Item{}
-	for _, it := range d.TablesToCheck() {
-		d.tables[it.ID] = it
+	d.lines = map[string]read.Item{}
+	for _, it := range d.LinesToCheck() {
+		d.lines[it.ID] = it
 	}
 	p.patched = d
 	return d
@@ -61,8 +61,8 @@ func (p *planner) remove(name string) error {
 		p.splices = append(p.splices, splice{from: words.From, to: words.To})
 		return nil
 	}
-	if _, found := d.tables[name]; found {
-		return problem.New(problem.OutOfRange, "%.40q is some paragraphs: confirm or place them, or delete their words", name)
+	if _, found := d.lines[name]; found {
+		return problem.New(problem.OutOfRange, "%.40q is some paragraphs: confirm them, or delete their words", name)
 	}
 	kind := vocab.KindOf(p.Sheet, id)
 	isThere := d.fields[id] != nil || d.objects[id].State != sheet.Gone || p.Base().Place(id).State != sheet.Gone || p.request.Undo
@@ -93,7 +93,7 @@ func (p *planner) confirm(name string) error {
 	if words, found := d.hidden[name]; found {
 		return p.hide(words.From, words.To)
 	}
-	if it, found := d.tables[name]; found {
+	if it, found := d.lines[name]; found {
 		return p.confirmLines(it)
 	}
 	if d.fields[id] != nil {
@@ -141,7 +141,7 @@ func (p *planner) confirmField(id sheet.ID) {
 
 func (p *planner) place(op Operation) error {
 	d, id := p.current(), sheet.ID(op.ID)
-	if it, found := d.tables[op.ID]; found {
+	if it, found := d.lines[op.ID]; found {
 		return p.placeLines(it, op)
 	}
 	content := p.Content(id)

@@ -7,9 +7,10 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// These settle the items of read.TablesToCheck.
+// These settle the items of read.LinesToCheck.
 
 // settleLines takes the doubt from an item's paragraphs, and returns them.
 func (p *planner) settleLines(it read.Item) ([]sheet.Paragraph, error) {
@@ -19,7 +20,7 @@ func (p *planner) settleLines(it read.Item) ([]sheet.Paragraph, error) {
 		return nil, err
 	}
 	for _, line := range lines {
-		if it.Reason == read.InCell {
+		if it.Reason != read.Torn {
 			p.SetProperty(line.From, vocab.DoubtKey, "")
 		}
 	}
@@ -49,6 +50,9 @@ func (p *planner) confirmLines(it read.Item) error {
 
 // placeLines has them lie where their neighbour on the side of At does: in its cell, or outside the table. From and To may choose only some.
 func (p *planner) placeLines(it read.Item, op Operation) error {
+	if it.Kind == read.Clause {
+		return problem.New(problem.OutOfRange, "%.40q is some new paragraphs: give them the styles that they should have, and confirm them", it.ID)
+	}
 	neighbour := it.To + 1
 	if op.At <= *it.At {
 		neighbour = *it.At - 1

@@ -15,7 +15,7 @@ import (
 // Item is one thing on the list To check. A person confirms, places or removes it.
 type Item struct {
 	ID     string `json:"id"`
-	Kind   string `json:"kind" jsonschema:"that of an object or a field; or bookmark, table, or contents for a table of those"`
+	Kind   string `json:"kind" jsonschema:"that of an object or a field; or bookmark, table, clause, or contents for a table of those"`
 	State  string `json:"state" jsonschema:"unsure if it is in the text, or loose if it has no place"`
 	At     *int   `json:"at,omitzero" jsonschema:"absent if it is loose"`
 	Text   string `json:"text"`
@@ -41,6 +41,7 @@ const (
 	InText     Reason = "in_text"     // hidden words are in the text, where plain reads show them
 	Torn       Reason = "torn"        // paragraphs lie between two parts of one table
 	InCell     Reason = "in_cell"     // a plain edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
+	NewClause  Reason = "new_clause"  // a plain edit has put several lines before a heading, and had to choose which of them are headings
 )
 
 // Contents is the Kind of a table of those.
@@ -55,7 +56,7 @@ const longestText = 1000
 // ToCheck goes through the whole document. It gives the items in the text's order, and then those that are loose.
 // It does not quote the words of a hidden object, since agents read the list.
 func (d *Document) ToCheck() []Item {
-	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.objectsToCheck(), d.TablesToCheck())
+	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.objectsToCheck(), d.LinesToCheck())
 	for _, words := range d.HiddenWords() {
 		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}

@@ -102,7 +102,7 @@ func (d *Document) Locate(bookmark sheet.Object) (t Target, found bool) {
 	}
 	if bookmark.State == sheet.Unsure && (!namesLine || d.beginsWithAnotherClause(line, id)) {
 		t.IsUnsure, t.By = true, bookmark.By
-	} else if doubt := line.Props().Get(vocab.DoubtKey); doubt != "" {
+	} else if doubt := doubtOfLine(line); doubt != "" {
 		t.IsUnsure, t.By = true, doubt
 	}
 	return t, namesLine || isPlaced

@@ -6,14 +6,12 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
-	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // Table is the Kind of some paragraphs that may be on the wrong side of a table's edge.
 const Table = "table"
 
-// TablesToCheck lists those. Each item reaches from the start of a paragraph to the end of one.
-func (d *Document) TablesToCheck() (items []Item) {
+func (d *Document) tablesToCheck() (items []Item) {
 	all := d.Paragraphs()
 	add := func(lines []sheet.Paragraph, reason Reason, edit string) {
 		from, to := lines[0].From, lines[len(lines)-1].To
@@ -30,7 +28,7 @@ func (d *Document) TablesToCheck() (items []Item) {
 			}
 			for _, lines := range d.edgesInDoubt(b) {
 				if slices.ContainsFunc(lines, func(p sheet.Paragraph) bool { return p.From < p.To }) {
-					add(lines, InCell, lines[0].Props().Get(vocab.DoubtKey))
+					add(lines, InCell, doubtOfLine(lines[0]))
 				}
 			}
 		}
@@ -47,7 +45,7 @@ func (d *Document) edgesInDoubt(table *grid.Block) [2][]sheet.Paragraph {
 	for _, row := range table.Parts() {
 		cells := row.Parts()
 		for i := row.First; i <= row.Last && len(cells) > 0; i++ {
-			if all[i].Props().Get(vocab.DoubtKey) == "" {
+			if doubtOfLine(all[i]) == "" {
 				first, last = min(first, i, cells[0].Last), max(last, i, cells[len(cells)-1].First)
 			}
 		}

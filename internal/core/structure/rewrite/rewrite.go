@@ -5,10 +5,10 @@
 //     several looks or an object's character, and none deletes or writes a \n, that is all.
 //  2. Each new line gets a parent: the old line that it comes from (parents.go). Cells stay where they are (cells.go).
 //  3. Each parent is compared by words with its lines (align.go, twins.go). Equal words keep their looks and objects.
-//     The line with the parent's earliest words is its heir, and keeps its ID.
+//     The line with the parent's earliest words is its heir, and keeps its ID. New lines beside a heading follow its clause (clauses.go).
 //  4. An object whose word has gone moves to the end of the changed words, and is unsure. If its paragraph has gone,
 //     it is loose, and so is a note whose words nothing replaced (objects.go). No object is ever destroyed.
-//  5. Whatever the words do not prove is listed (certainty.go). So is a link or a field that is left without words (ranges.go).
+//  5. Whatever the words do not prove is listed (certainty.go, rivals.go). So is a link or a field that is left without words (ranges.go).
 package rewrite
 
 import (
@@ -89,6 +89,7 @@ func follow(p *sheet.Plan, patches []text.Patch, looks []text.Look) {
 	splice(p, patches, looks)
 	c.keepLooks(p)
 	c.keepParagraphs(p)
+	c.shapeClauses(p)
 	c.keepObjects(p)
 }
 

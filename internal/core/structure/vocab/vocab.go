@@ -33,6 +33,10 @@ const (
 	DoubtKey = "doubt"
 )
 
+// NewLines comes before the ID in a DoubtKey if that edit wrote the paragraph, and had to choose whether it is a heading.
+// The paragraph itself is then listed. No ID has this character.
+const NewLines = "¶"
+
 // EndsSectionKey is "true" in the definition of a paragraph that ended one of a file's sections. So its later parts can be told from the next section.
 const EndsSectionKey = "ends_section"
 
