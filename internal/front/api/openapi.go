@@ -1,20 +1,16 @@
 package api
 
 import (
-	"reflect"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/google/jsonschema-go/jsonschema"
 
-	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 )
 
-// parameter is one key of a query.
+// parameter is one key of a query. It is optional unless about ends in "; required".
 type parameter struct{ name, kind, about string }
 
 var (
@@ -97,13 +93,13 @@ func (s *server) encodeDescription() ([]byte, error) {
 
 // describe builds the OpenAPI document from the routes, and the types that their handlers use.
 func (s *server) describe() object {
-	paths := map[string]object{}
+	paths, schemas := map[string]object{}, newSchemas()
 	for _, r := range s.routes() {
 		method, path, _ := strings.Cut(r.pattern, " ")
 		if paths[path] == nil {
 			paths[path] = object{}
 		}
-		paths[path][strings.ToLower(method)] = r.operation()
+		paths[path][strings.ToLower(method)] = r.operation(schemas)
 	}
 	return object{
 		"openapi":  "3.1.0",
@@ -111,10 +107,11 @@ func (s *server) describe() object {
 		"paths":    paths,
 		"security": []object{{"credential": []string{}}},
 		"components": object{
+			"schemas":         schemas.named,
 			"securitySchemes": object{"credential": object{"type": "http", "scheme": "bearer"}},
 			"responses": object{"problem": object{
 				"description": "After a 4xx nothing was applied or charged. After a 5xx send the same request again, to any site.",
-				"content":     object{problemType[0]: object{"schema": schemaOf(problemAnswer{})}},
+				"content":     object{problemType[0]: object{"schema": schemas.of(problemAnswer{})}},
 			}},
 		},
 	}
@@ -122,7 +119,7 @@ func (s *server) describe() object {
 
 var pathParameter = regexp.MustCompile(`\{(\w+)\}`)
 
-func (r route) operation() object {
+func (r route) operation(schemas schemas) object {
 	var parameters []object
 	for _, match := range pathParameter.FindAllStringSubmatch(r.pattern, -1) {
 		parameters = append(parameters, object{"in": "path", "name": match[1], "required": true, "schema": object{"type": "string"}})
@@ -132,31 +129,32 @@ func (r route) operation() object {
 		if kind == header {
 			in, kind = header, "string"
 		}
-		parameters = append(parameters, object{"in": in, "name": p.name, "description": p.about, "schema": object{"type": kind}})
+		required := strings.HasSuffix(p.about, "; required")
+		parameters = append(parameters, object{"in": in, "name": p.name, "required": required, "description": p.about, "schema": object{"type": kind}})
 	}
 	responses := object{"default": object{"$ref": "#/components/responses/problem"}}
 	switch r.answer.(type) {
 	case nil:
 		responses["204"] = object{"description": "Done"}
 	case createAnswer:
-		responses["201"] = object{"description": "Created", "content": contentOf(r.answer)}
-		responses["200"] = object{"description": "It existed", "content": contentOf(r.answer)}
+		responses["201"] = object{"description": "Created", "content": schemas.content(r.answer)}
+		responses["200"] = object{"description": "It existed", "content": schemas.content(r.answer)}
 	case importAnswer:
-		responses["201"] = object{"description": "Created", "content": contentOf(r.answer)}
+		responses["201"] = object{"description": "Created", "content": schemas.content(r.answer)}
 	case spreadAnswer, revokeAnswer:
-		responses["200"] = object{"description": "Confirmed", "content": contentOf(r.answer)}
-		responses["202"] = object{"description": "With here: this site enforces it", "content": contentOf(r.answer)}
+		responses["200"] = object{"description": "Confirmed", "content": schemas.content(r.answer)}
+		responses["202"] = object{"description": "With here: this site enforces it", "content": schemas.content(r.answer)}
 	case ackAnswer:
-		responses["200"] = object{"description": "Applied", "content": contentOf(r.answer)}
-		responses["202"] = object{"description": "Recorded as a suggestion", "content": contentOf(r.answer)}
+		responses["200"] = object{"description": "Applied", "content": schemas.content(r.answer)}
+		responses["202"] = object{"description": "Recorded as a suggestion", "content": schemas.content(r.answer)}
 	default:
-		responses["200"] = object{"description": "OK", "content": contentOf(r.answer)}
+		responses["200"] = object{"description": "OK", "content": schemas.content(r.answer)}
 	}
 
 	operation := object{"operationId": r.id, "summary": r.summary, "parameters": parameters, "responses": responses}
 	if r.request != nil {
 		_, isOptional := r.request.(rejectRequest)
-		operation["requestBody"] = object{"required": !isOptional, "content": contentOf(r.request)}
+		operation["requestBody"] = object{"required": !isOptional, "content": schemas.content(r.request)}
 	}
 	if r.needs.open() {
 		operation["security"] = []object{}
@@ -164,44 +162,14 @@ func (r route) operation() object {
 	return operation
 }
 
-func contentOf(example any) object {
+func (s schemas) content(example any) object {
 	switch m, isMedia := example.(media); {
 	case m == ledgerMedia:
-		return object{string(m): object{"schema": schemaOf(chargeAnswer{})}} // of each line
+		return object{string(m): object{"schema": s.of(chargeAnswer{})}} // of each line
 	case m == auditMedia:
-		return object{string(ledgerMedia): object{"schema": schemaOf(audit.Line{})}}
+		return object{string(ledgerMedia): object{"schema": s.of(audit.Line{})}}
 	case isMedia:
 		return object{string(m): object{}}
 	}
-	return object{jsonType[0]: object{"schema": schemaOf(example)}}
-}
-
-func schemaOf(example any) *jsonschema.Schema {
-	schema, err := jsonschema.ForType(reflect.TypeOf(example), &jsonschema.ForOptions{
-		TypeSchemas: map[reflect.Type]*jsonschema.Schema{
-			reflect.TypeFor[time.Time]():           {Type: "string", Format: "date-time"},
-			reflect.TypeFor[operation.HeldSlice](): {Type: "object"},
-		},
-	})
-	if err != nil {
-		panic(err) // a type of our own that JSON cannot hold
-	}
-	loosen(schema)
-	return schema
-}
-
-// loosen allows unknown fields, which both sides must ignore, and drops the null that we never send.
-func loosen(schema *jsonschema.Schema) {
-	if len(schema.Types) == 2 && schema.Types[0] == "null" {
-		schema.Type, schema.Types = schema.Types[1], nil
-	}
-	if schema.Properties != nil {
-		schema.AdditionalProperties = nil
-	}
-	for _, property := range schema.Properties {
-		loosen(property)
-	}
-	if schema.Items != nil {
-		loosen(schema.Items)
-	}
+	return object{jsonType[0]: object{"schema": s.of(example)}}
 }

@@ -14,8 +14,34 @@ type described struct {
 	Content map[string]struct{ Schema *jsonschema.Schema }
 }
 
+type description struct {
+	Paths      map[string]map[string]describedOperation
+	Components struct {
+		Responses map[string]described
+		Schemas   map[string]*jsonschema.Schema
+	}
+}
+
+type describedOperation struct {
+	OperationID, Summary string
+	Parameters           []struct {
+		In, Name string
+		Required bool
+		Schema   *jsonschema.Schema
+	}
+	RequestBody described
+	Responses   map[string]described
+}
+
+func readDescription(t *testing.T, body string) (api description) {
+	if err := json.Unmarshal([]byte(body), &api); err != nil {
+		t.Fatal(err)
+	}
+	return api
+}
+
 // check holds a body to its schema, and also refuses fields that the schema does not name.
-func (d described) check(mediaType, body string) error {
+func (api description) check(d described, mediaType, body string) error {
 	mediaType, _, _ = strings.Cut(mediaType, ";")
 	content, listed := d.Content[mediaType]
 	if !listed && body != "" {
@@ -24,7 +50,7 @@ func (d described) check(mediaType, body string) error {
 	if content.Schema == nil {
 		return nil
 	}
-	tighten(content.Schema)
+	api.tighten(content.Schema)
 	schema, err := content.Schema.Resolve(nil)
 	if err != nil {
 		return err
@@ -36,30 +62,25 @@ func (d described) check(mediaType, body string) error {
 	return schema.Validate(value)
 }
 
-func tighten(s *jsonschema.Schema) {
+// tighten also puts each named schema in the place of its reference.
+func (api description) tighten(s *jsonschema.Schema) {
+	if s.Ref != "" {
+		*s = *api.Components.Schemas[strings.TrimPrefix(s.Ref, schemaPrefix)].CloneSchemas()
+	}
 	if s.Properties != nil {
 		s.AdditionalProperties = &jsonschema.Schema{Not: &jsonschema.Schema{}}
 	}
 	for _, property := range s.Properties {
-		tighten(property)
+		api.tighten(property)
 	}
 	if s.Items != nil {
-		tighten(s.Items)
+		api.tighten(s.Items)
 	}
 }
 
 func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 	r := newRig(t, Options{})
-	var api struct {
-		Paths map[string]map[string]struct {
-			RequestBody described
-			Responses   map[string]described
-		}
-		Components struct{ Responses map[string]described }
-	}
-	if err := json.Unmarshal([]byte(r.want("GET /openapi.json", "", 200).body), &api); err != nil {
-		t.Fatal(err)
-	}
+	api := readDescription(t, r.want("GET /openapi.json", "", 200).body)
 	for _, e := range endpoints {
 		method, path, _ := strings.Cut(e.pattern, " ")
 		if path == "/mcp" || strings.HasPrefix(path, "/debug/") {
@@ -76,10 +97,10 @@ func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 		if !listed {
 			t.Errorf("%s: status %d is not described", e.pattern, a.StatusCode)
 		}
-		if err := operation.RequestBody.check("application/json", body); err != nil {
+		if err := api.check(operation.RequestBody, "application/json", body); err != nil {
 			t.Errorf("%s: request: %v", e.pattern, err)
 		}
-		if err := response.check(a.Header.Get("Content-Type"), a.body); err != nil {
+		if err := api.check(response, a.Header.Get("Content-Type"), a.body); err != nil {
 			t.Errorf("%s: answer %s: %v", e.pattern, a.body, err)
 		}
 	}
@@ -89,7 +110,7 @@ func TestOpenAPIDescribesWhatEachRouteTakesAndGives(t *testing.T) {
 		}
 	}
 	a := r.do("POST /v1/docs/contract/replace", `{"id":"b","base":"v1","old":"may","new":""}`)
-	if err := api.Components.Responses["problem"].check(a.Header.Get("Content-Type"), a.body); err != nil {
+	if err := api.check(api.Components.Responses["problem"], a.Header.Get("Content-Type"), a.body); err != nil {
 		t.Errorf("problem %s: %v", a.body, err)
 	}
 }
