@@ -27,12 +27,12 @@ test-perf:
 %/testdata/node_modules/.package-lock.json: %/testdata/package-lock.json
 	cd $(<D) && npm ci --ignore-scripts --no-audit --no-fund
 
-include web/web.mk
+include web/web.mk clients/python/python.mk
 
-# Static binaries, the TypeScript client's package and their checksums, in out/VERSION. For a release, give VERSION=0.2.0.
+# Static binaries, the clients' packages and their checksums, in out/VERSION. For a release, give VERSION=0.2.0.
 VERSION ?= 0.0.0-g$(shell git rev-parse --short HEAD)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
-release: web/node_modules/.package-lock.json
+release: web/node_modules/.package-lock.json python-tools
 	deploy/release.sh $(VERSION) out/$(VERSION) $(PLATFORMS)
 
 test-package: web/node_modules/.package-lock.json

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds a release into a folder: static binaries, the TypeScript client's package, the files for operators, and their checksums.
+# Builds a release into a folder: static binaries, the clients' packages, the files for operators, and their checksums.
 # Usage: deploy/release.sh VERSION FOLDER [OS/ARCH...]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -18,6 +18,7 @@ for platform in "$@"; do
 		go build -trimpath -ldflags "-X main.release=$version" -o "$out/quillmesh-$version-${platform/\//-}" ./cmd/quillmesh
 done
 node web/package-client.mjs "$version" "$out"
+make wheel WHEEL_DIR="$out"
 cp deploy/quillmesh.service deploy/alerts.yml "$out"
 
 cd "$out"

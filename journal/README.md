@@ -75,6 +75,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [True spend](true-spend.md): a model call's hold is a debt that can only become a charge; budgets as escrow within a shard; what the gateway bounds, and what its checks found.
 - [What the gateway assumed of providers](gateway-bounds.md): replayed thinking, models that search, errors that are not free, and proxies.
 - [Responses with a hard bound](gateway-responses.md): only what a request brings itself; and why a count of tokens has no hold.
+- [The Python client](python-client.md): generated calls over one method that retries, and fresh reads in place of remembering writes.
 - [A clause for an agent](clause-for-agents.md): words that can be quoted, with the rest beside them; and where a rejection's reason is kept.
 - [Who holds the pool](pool-holders.md): holds are listed, bounded for each credential and freed by a revocation; how hard the bound is; no scan of open holds.
 

@@ -144,6 +144,9 @@ func makeTools(packages []*pkg, others []*job) error {
 		if exists(p.dir + "/testdata/package-lock.json") {
 			targets = append(targets, p.dir+"/testdata/node_modules/.package-lock.json")
 		}
+		if p.dir == "internal/check/python" {
+			targets = append(targets, "python-tools")
+		}
 	}
 	for _, j := range others {
 		targets = append(targets, j.tools...)

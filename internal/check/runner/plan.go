@@ -82,7 +82,9 @@ func otherJobs(chosen selection, recorded durations) (jobs []*job) {
 		return nil
 	}
 	const modules = "web/node_modules/.package-lock.json"
-	for target, tools := range map[string][]string{"lint": nil, "test-perf": nil, "lint-web": {modules}, "test-package": {modules}, "test-alerts": {"promtool"}} {
+	for target, tools := range map[string][]string{
+		"lint": nil, "test-perf": nil, "lint-web": {modules}, "test-package": {modules}, "test-alerts": {"promtool"}, "lint-python": {"python-tools"},
+	} {
 		jobs = append(jobs, &job{target: target, tools: tools})
 	}
 	for folder, tools := range map[string][]string{"web/test": {"bundle-tests"}, "web/browser": {"bundle-tests", "firefox"}} {

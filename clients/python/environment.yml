@@ -1,0 +1,43 @@
+# What builds, checks and tests the client. "make test" installs it in .bin/python.
+channels: [conda-forge]
+dependencies:
+  - python=3.11.17 # the oldest that the client supports
+  - httpx=0.28.1
+  - httpx-sse=0.4.3
+  - anthropic=1.4.0
+  - openai=2.29.0
+  - flit-core=4.0.2
+  - mypy=2.3.0
+  - pip=26.2.1
+  - pydantic=2.14.1
+  - pytest=9.1.1
+  - ruff=0.16.9
+  # What those import. C libraries differ between systems, and are left to the solver.
+  - annotated-types=0.8.0
+  - anyio=4.15.1
+  - ast-serialize=0.6.0
+  - distro=1.9.0
+  - docstring_parser=0.18.0
+  - h11=0.16.0
+  - h2=4.4.1
+  - hpack=4.2.0
+  - httpcore=1.0.9
+  - httpcore2=2.13.1
+  - httpx2=2.13.1
+  - hyperframe=6.1.0
+  - idna=3.20
+  - iniconfig=2.3.1
+  - jiter=0.13.0
+  - mypy_extensions=1.1.0
+  - packaging=26.3
+  - pathspec=1.1.1
+  - pluggy=1.7.0
+  - psutil=7.2.2
+  - pydantic-core=2.50.1
+  - pygments=2.21.0
+  - python-librt=0.13.0
+  - sniffio=1.3.1
+  - tqdm=4.70.1
+  - truststore=0.10.5
+  - typing-inspection=0.4.4
+  - typing_extensions=4.16.0

@@ -1,0 +1,7 @@
+"""The Python client of Quillmesh. The types of its answers are in quillmesh.api."""
+
+from .client import Client, Draft
+from .errors import Error, Refused, Unavailable
+from .watch import Event
+
+__all__ = ["Client", "Draft", "Error", "Event", "Refused", "Unavailable"]

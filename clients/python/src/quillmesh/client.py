@@ -1,0 +1,160 @@
+import os
+import secrets
+import ssl
+import threading
+import time
+from collections.abc import Callable, Generator, Sequence
+from dataclasses import asdict, dataclass
+from functools import cached_property, partial
+from typing import Any, Literal, Self
+from urllib.parse import quote
+
+import httpx
+
+from .api import AckAnswer, Calls
+from .errors import Error
+from .nodes import Nodes
+from .watch import Event, Watch
+
+
+@dataclass(frozen=True)
+class Draft:
+    """New words for a rewrite, with the reservation of the model call that wrote them, or else their tokens."""
+
+    new: str
+    reservation: str | None = None
+    tokens: int | None = None
+    reason: str | None = None
+
+
+class Client(Calls):
+    """Talks to one cluster. Threads may share it, but processes may not.
+
+    It numbers edits, sends a call again until its outcome is known, and moves to another node when one fails.
+
+    urls: the nodes, nearest first, as a list or with commas between. Name some at two sites or more.
+    credential: needed unless the cluster runs with --insecure.
+    ca: the file with the certificate that signed the nodes' own, unless that is a public one.
+    timeout: a call begins no new round of the nodes after so many seconds.
+    transport: replaces httpx's own, and then `ca` is not used.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        credential: str | None = None,
+        *,
+        ca: str | os.PathLike[str] | None = None,
+        timeout: float = 60,
+        transport: httpx.BaseTransport | None = None,
+    ) -> None:
+        self._http = httpx.Client(
+            headers={"Content-Type": "application/json"},
+            verify=ssl.create_default_context(cafile=ca) if ca else True,
+            limits=httpx.Limits(max_connections=None),
+            transport=transport,
+        )
+        if credential:
+            self._http.headers["Authorization"] = f"Bearer {credential}".strip()
+        self._nodes = Nodes(urls.replace(",", " ").split() if isinstance(urls, str) else urls, self._http)
+        self._timeout = timeout
+        self._run = secrets.token_hex(8)
+        self._count = 0
+        self._count_lock = threading.Lock()
+
+    def close(self) -> None:
+        self._http.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def next_id(self) -> str:
+        """Returns an ID that no other edit has. Save it first, to send an edit again after your own crash."""
+        writer = f"{self._name}/{self._run}"
+        with self._count_lock:
+            self._count += 1
+            return f"{writer}:{self._count}"
+
+    def rewrite(
+        self,
+        doc: str,
+        think: Callable[[str], Draft | None],
+        *,
+        base: str,
+        old: str,
+        from_: int | None = None,
+        to: int | None = None,
+        tries: int = 3,
+    ) -> AckAnswer | None:
+        """Replaces `old` with what `think` makes of it, unless those words have changed since `base`.
+
+        If they have, `think` gets the words that stand there now, up to `tries` times in all. Each draft is charged.
+        Returns the last draft's answer, whose `state` may not be "applied"; or None if `think` left the words alone.
+        """
+        draft = think(old)
+        if draft is None or draft.new == old:
+            return None
+        send = partial(self.replace, doc, base=base, old=old, from_=from_, to=to, mode="if_unchanged", **asdict(draft))
+        deadline = time.monotonic() + self._timeout
+        ack = send()
+        try:
+            while ack["state"] == "pending" and time.monotonic() < deadline:
+                ack = send(id=ack["id"])  # The node waits for the decision before it answers.
+        except Error as error:
+            error.uncertain = True  # The draft is recorded, whatever became of this attempt.
+            raise
+        now = ack.get("current")
+        if ack["state"] != "outdated" or tries <= 1 or not now or not now["text"]:
+            return ack
+        return self.rewrite(
+            doc, think, base=ack["version"], old=now["text"], from_=now["from"], to=now["to"], tries=tries - 1
+        )
+
+    def watch(self, doc: str, *, since: str | None = None) -> Generator[Event, None, None]:
+        """Follows a document from a version, or else from a reset. It outlasts any outage, and repeats nothing."""
+        return Watch(self._nodes, f"/v1/docs/{_escape(doc)}", since, None).events()
+
+    def watch_range(self, doc: str, from_: int, to: int, *, at: str) -> Generator[Event, None, None]:
+        """Follows the text between two offsets of the version `at`. Its events' offsets count from its start."""
+        return Watch(self._nodes, f"/v1/docs/{_escape(doc)}", at, (from_, to)).events()
+
+    def gateway(self, doc: str, provider: Literal["openai", "anthropic"]) -> str:
+        """Returns the base URL for a provider's SDK, at a node that has just shown that it hears another site."""
+        path = f"/v1/docs/{_escape(doc)}"
+        suffix = {"openai": "/openai/v1", "anthropic": "/anthropic"}[provider]
+
+        def probe(node: str) -> str:
+            self._nodes.send("GET", node + path, {"to": 0, "fresh": True}, {})
+            return node + path + suffix
+
+        return self._nodes.retry(probe, self._timeout)
+
+    @cached_property
+    def _name(self) -> str:
+        """With security on, every ID must begin with the credential's name."""
+        return self.me().get("name") or "python"
+
+    def _call(
+        self, method: str, route: str, path: dict[str, str], query: dict[str, Any], body: dict[str, Any]
+    ) -> object:
+        """`query` and `body` have every field that the route takes, and None for those that were not given."""
+        if "id" in body and body["id"] is None:
+            # Numbering a hold would leave a gap in the count of edits, and nodes remember gaps for ever.
+            is_hold = route.endswith("/reservations")
+            body["id"] = f"{self._name}/{secrets.token_hex(8)}" if is_hold else self.next_id()
+        if "fresh" in query and all(query.get(choice) is None for choice in ("fresh", "at", "after")):
+            query["fresh"] = True  # So a program reads its own writes, wherever it ends up.
+        target = route.format_map({name: _escape(step) for name, step in path.items()})
+        try:
+            return self._nodes.retry(lambda node: self._nodes.send(method, node + target, query, body), self._timeout)
+        except Error as error:
+            error.id = body.get("id")
+            raise
+
+
+def _escape(step: str) -> str:
+    """httpx would resolve a step of dots, and so ask for another path."""
+    return step.replace(".", "%2E") if step in (".", "..") else quote(step, safe="")

@@ -1,0 +1,35 @@
+import httpx
+
+from .api import Match
+
+
+class Error(Exception):
+    """A call has failed."""
+
+    id: str | None = None
+    """The ID under which it was sent, if it has one."""
+
+    uncertain = False
+    """An attempt got no clear answer, and may yet take effect. Send the same call again under `id`, not a new ID."""
+
+
+class Refused(Error):
+    """A node has refused. Branch on `code`; `detail` says what to do."""
+
+    def __init__(self, response: httpx.Response) -> None:
+        super().__init__(response)
+        is_ours = response.headers.get("Content-Type", "").startswith("application/problem+json")  # and not a proxy's
+        problem = response.json() if is_ours else {}
+        seconds = response.headers.get("Retry-After", "")
+        self.status = response.status_code
+        self.code: str = problem.get("code", "")
+        self.detail: str = problem.get("detail", response.reason_phrase)
+        self.matches: list[Match] = problem.get("matches", [])
+        self.retry_after = int(seconds) if seconds.isdecimal() else 0
+
+    def __str__(self) -> str:
+        return f"{self.code or self.status}: {self.detail}"
+
+
+class Unavailable(Error):
+    """No node has answered in time."""

@@ -1,0 +1,92 @@
+"""Which node to ask, and when to ask again."""
+
+import json
+import math
+import random
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from time import monotonic, sleep
+from typing import Any, TypeVar
+
+import httpx
+
+from .errors import Error, Refused, Unavailable
+
+T = TypeVar("T")
+
+PATIENCE_SECONDS = 6  # A node answers everything within 5.
+SLOWEST_BYTES_PER_SECOND = 65_536  # A node waits for a body that comes this slowly.
+AVOID_SECONDS = 10
+
+
+class Nodes:
+    def __init__(self, urls: Sequence[str], http: httpx.Client) -> None:
+        if not urls:
+            raise ValueError("give the URL of at least one node")
+        for url in urls:
+            if not url.startswith(("http://", "https://")) or not httpx.URL(url).host:
+                raise ValueError(f"{url!r} is not a node's URL: it should look like https://host:7401")
+        self._failed_at = {url.rstrip("/"): -math.inf for url in urls}
+        self._http = http
+
+    def __len__(self) -> int:
+        return len(self._failed_at)
+
+    def avoid(self, node: str) -> None:
+        self._failed_at[node] = monotonic()
+
+    def _best_first(self) -> list[str]:
+        """Nearest first, but for those that have failed lately."""
+        long_ago = monotonic() - AVOID_SECONDS
+        return sorted(self._failed_at, key=lambda node: max(self._failed_at[node], long_ago))
+
+    def retry(self, attempt: Callable[[str], T], timeout: float) -> T:
+        """Makes an attempt at one node after another, until it succeeds or is refused for good."""
+        deadline, rounds, uncertain = monotonic() + timeout, 0, False
+        try:
+            while True:
+                failures: dict[str, Exception] = {}
+                for node in self._best_first():
+                    try:
+                        return attempt(node)
+                    except (Refused, httpx.RequestError) as failure:
+                        if isinstance(failure, Refused) and failure.status < 500:
+                            raise
+                        uncertain |= not isinstance(failure, httpx.ConnectError | httpx.ConnectTimeout)
+                        failures[node] = failure
+                        self.avoid(node)
+                rounds += 1
+                pause = _pause(rounds, list(failures.values()))
+                none_is_trusted = all("CERTIFICATE_VERIFY_FAILED" in str(f) for f in failures.values())
+                if none_is_trusted or monotonic() + pause > deadline:
+                    raise Unavailable("; ".join(f"{node}: {f}" for node, f in failures.items()))
+                sleep(pause)
+        except Error as error:
+            error.uncertain = uncertain
+            raise
+
+    @contextmanager
+    def open(self, method: str, url: str, query: dict[str, Any], body: dict[str, Any]) -> Iterator[httpx.Response]:
+        """Sends one request, without the fields that are None, and gives a successful answer unread."""
+        content = json.dumps(_given(body), ensure_ascii=False, separators=(",", ":")).encode() if body else b""
+        timeout = PATIENCE_SECONDS + len(content) / SLOWEST_BYTES_PER_SECOND
+        with self._http.stream(method, url, params=_given(query), content=content, timeout=timeout) as response:
+            if not response.is_success:
+                response.read()
+                raise Refused(response)
+            yield response
+
+    def send(self, method: str, url: str, query: dict[str, Any], body: dict[str, Any]) -> object:
+        with self.open(method, url, query, body) as response:
+            content = response.read()
+            return None if response.status_code == 204 else json.loads(content)
+
+
+def _pause(rounds: int, failures: list[Exception]) -> float:
+    """The seconds to wait when every node has failed once more. Only this heeds Retry-After."""
+    asked = [failure.retry_after for failure in failures if isinstance(failure, Refused)]
+    return max([0.025 * (1 << min(rounds, 5)), *asked]) * random.uniform(1, 1.5)
+
+
+def _given(fields: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value is not None}

@@ -1,0 +1,99 @@
+"""Scripted answers, on virtual time."""
+
+import json
+from dataclasses import dataclass, field
+
+import httpx
+import pytest
+
+from quillmesh import Client, Draft, Refused, Unavailable
+
+
+@dataclass
+class Script:
+    now: float = 0
+    requests: list[httpx.Request] = field(default_factory=list)
+    times: list[float] = field(default_factory=list)
+
+    def sleep(self, seconds: float) -> None:
+        self.now += seconds
+
+    def client(self, *answers: httpx.Response) -> Client:
+        def answer(request: httpx.Request) -> httpx.Response:
+            if request.url.path == "/v1/me":
+                return httpx.Response(200, json={"name": "bot"})
+            self.requests.append(request)
+            self.times.append(self.now)
+            return answers[len(self.requests) - 1]
+
+        return Client("http://near, http://far", transport=httpx.MockTransport(answer))
+
+
+@pytest.fixture
+def script(monkeypatch: pytest.MonkeyPatch) -> Script:
+    script = Script()
+    monkeypatch.setattr("quillmesh.nodes.monotonic", lambda: script.now)
+    monkeypatch.setattr("quillmesh.nodes.sleep", script.sleep)
+    return script
+
+
+def problem(status: int, code: str, retry_after: int = 0) -> httpx.Response:
+    headers = {"Content-Type": "application/problem+json", "Retry-After": str(retry_after)}
+    return httpx.Response(status, json={"code": code}, headers=headers)
+
+
+def ack(state: str) -> httpx.Response:
+    return httpx.Response(200 if state == "applied" else 202, json={"id": "bot:1", "state": state})
+
+
+def test_no_node_is_asked_again_before_its_retry_after(script: Script) -> None:
+    client = script.client(problem(503, "overloaded", 7), httpx.Response(502, html="<h1>A proxy</h1>"), ack("applied"))
+    client.replace("lease", base="v", old="a", new="b")
+    assert [request.url.host for request in script.requests] == ["near", "far", "near"]
+    assert script.times[1] == 0 and script.times[2] >= 7
+    assert len({request.content for request in script.requests}) == 1
+
+
+def test_a_node_that_failed_is_passed_over_for_a_while(script: Script) -> None:
+    client = script.client(problem(503, "cut_off"), *[ack("applied")] * 3)
+    for seconds in (0, 1, 10):
+        script.sleep(seconds)
+        client.replace("lease", base="v", old="a", new="b")
+    assert [request.url.host for request in script.requests] == ["near", "far", "far", "near"]
+
+
+@pytest.mark.parametrize("failures", [0, 1])
+def test_a_refusal_is_final_and_says_whether_an_earlier_attempt_may_count(script: Script, failures: int) -> None:
+    client = script.client(*[problem(503, "cut_off")] * failures, problem(429, "no_headroom", 1))
+    with pytest.raises(Refused) as error:
+        client.replace("lease", id="bot:7", base="v", old="a", new="b")
+    assert (error.value.code, error.value.id, error.value.uncertain) == ("no_headroom", "bot:7", failures > 0)
+
+
+def test_a_call_that_runs_out_of_time_gives_its_id(script: Script) -> None:
+    with pytest.raises(Unavailable) as error:
+        script.client(*[problem(503, "cut_off", 1)] * 200).replace("lease", base="v", old="a", new="b")
+    assert 58 < script.now <= 60
+    assert error.value.uncertain and error.value.id == json.loads(script.requests[0].content)["id"]
+
+
+def test_a_rewrite_waits_for_its_decision(script: Script) -> None:
+    answer = script.client(ack("pending"), ack("applied")).rewrite("lease", lambda _: Draft("b"), base="v", old="a")
+    first, second = (json.loads(request.content) for request in script.requests)
+    assert answer and answer["state"] == "applied"
+    assert second == first | {"id": "bot:1"}
+
+
+def test_a_name_cannot_lead_to_another_path(script: Script) -> None:
+    script.client(ack("applied")).accept("..", "a/b?c")
+    assert script.requests[0].url.raw_path == b"/v1/docs/%2E%2E/suggestions/a%2Fb%3Fc/accept"
+
+
+def test_a_watch_from_too_old_a_version_starts_over_unless_it_has_a_range(script: Script) -> None:
+    stream = 'event: reset\ndata: {"version": "new", "text": "x"}\n\n'
+    reset = httpx.Response(200, text=stream, headers={"Content-Type": "text/event-stream"})
+    too_old = problem(410, "version_too_old")
+    client = script.client(too_old, httpx.Response(200, json={}), reset, too_old)
+    assert next(client.watch("lease", since="old")).apply("earlier") == "x"
+    with pytest.raises(Refused, match="version_too_old"):
+        next(client.watch_range("lease", 0, 5, at="old"))
