@@ -112,7 +112,24 @@ The rule was then judged once, on the new seed 31337, with 60,000 notes for each
 Seed 90210 gives 0.72 and 0.48 on the notices. The price is that rewrites of four clauses, most of them heavy, list 4 to 14% more notes.
 In most of what is left, the note's word was moved or dropped and a copy stands in its very place, or the text has the same line twice.
 
-A clause's ID has no such target. In up to 9 of 1,000 it is not on the line of its first word, and is not in doubt. We have not read those cases.
+Two more changes followed.
+
+- A clause's ID has no target, but up to 9 in 1,000 were not on the line of their first word, and not in doubt. An ID is now in doubt if its first words stand in another line, or a new line may have taken their place.
+  That leaves up to 2.2 in 1,000. Of those that we read, most stayed with the bulk of a clause whose first few words went far away, and the rest went to a line that is nearly the same.
+- Light rewrites of the notices then listed 2.1% on seed 4242. A fifth of those were two words that had changed places, which the comparison took for two replacements. The words that a line has lost are now followed if it has gained just one like each. That gave 1.7%.
+
+The finished rule was judged on new seeds, with 60,000 notes for each figure.
+
+| text | seed | silent in 1,000: by phrases, 1 clause | 4 clauses | word for word, at most | light rewrites that list something, at most |
+| --- | --- | --- | --- | --- | --- |
+| the contracts' paragraphs | 5150 | 0.38 | 0.57 | 0.38 | 1.3% |
+| the same, wrapped | 5150 | 0.57 | 0.63 | 0.08 | 1.0% |
+| lines of licences | 5150 | 0.82 | 0.57 | 0.08 | 0.9% |
+| lines of copyright notices | 5150 | 0.57 | 0.53 | 0.07 | 1.8% |
+| | 8086 | 0.67 | 0.77 | 0.13 | 1.8% |
+| | 1999 | 0.98 | 0.52 | 0.08 | 1.2% |
+
+Both targets are met, but with little room on the notices: a smaller sample of those can miss either by chance.
 
 ## New clauses
 

@@ -13,4 +13,4 @@ A note is firm if no other word could be its own. That judgement trusted neighbo
 `TestANoteWithARivalIsListed` has a case of each kind. `TestRedraftsAreRightOrListed` measures the rate, on any text that `-corpus` names.
 
 ## Cost
-Light rewrites list something in at most 0.2% more cases. Rewrites of four clauses list up to 14% more notes.
+Up to 1.8% of light rewrites list something, where the bound is 2%. Rewrites of four clauses list up to 14% more notes.

@@ -57,21 +57,26 @@ func (c *change) isSureOfHeir(k int) bool {
 		return false
 	}
 	first := c.old.next(l.tokens.from-1, 1)
-	if len(l.children) == 1 || first == none || c.new.lines[l.heir].isRooted || c.sameOfSeveral(k) == l.heir {
+	if first == none || c.new.lines[l.heir].isRooted || c.sameOfSeveral(k) == l.heir {
 		return true
 	}
-	// If both begin a region, no line before the heir can have had the old one's first words, so any that are borne out will do.
-	r := c.regions[l.region]
+	// If no line before the heir can have taken the place of the old one's first words, any that are borne out will do.
+	r, isOnlyChild := c.regions[l.region], len(l.children) == 1
+	isFirst := k == r.old.from && l.heir == r.new.from || isOnlyChild && !c.followsANewLine(l.heir)
 	for i := first; i != none; i = c.old.next(i, 1) {
 		if twin := c.old.tokens[i].twin; twin != none && c.isBorneOut(i, twin) {
 			x := contest{c, &c.new, twin, &c.old, i, c.fitOfTwins(i)}
 			hasRival := func(child int) bool { return child != l.heir && x.hasRivalIn(child) }
 			return c.new.tokens[twin].line == l.heir && !slices.ContainsFunc(l.children, hasRival)
-		} else if k != r.old.from || l.heir != r.new.from {
+		} else if !isFirst {
 			break
 		}
 	}
-	return false
+	return isOnlyChild && isFirst
+}
+
+func (c *change) followsANewLine(i int) bool {
+	return i > c.regions[c.new.lines[i].region].new.from && c.new.lines[i-1].parent == none
 }
 
 // isSureOfCell is for a new line that is no heir. It is true if that has words of an old one, or was written within one whose end stays.

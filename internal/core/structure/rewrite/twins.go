@@ -9,7 +9,7 @@ func (c *change) findTwins() {
 	}
 	c.findMoves()
 	for k := range c.old.lines {
-		c.findMovedWord(k)
+		c.findMovedWords(k)
 	}
 	for i := range c.old.tokens {
 		c.takeSignBehind(i)
@@ -151,20 +151,34 @@ func (c *change) findMoves() {
 	}
 }
 
-// findMovedWord pairs the only word that a line has lost with the only one like it that its children have gained. That is no chance.
-func (c *change) findMovedWord(k int) {
+// findMovedWords pairs the words that a line has lost, if its children have gained just one like each of them. That is no chance.
+func (c *change) findMovedWords(k int) {
 	lost := c.old.wordsWithoutTwins(k)
-	if len(lost) != 1 {
+	if len(lost) == 0 {
 		return
 	}
-	var gained []int
+	gained := map[int]int{} // by symbol, or none if there are several
 	for _, child := range c.old.lines[k].children {
-		gained = append(gained, c.new.wordsWithoutTwins(child)...)
+		for _, j := range c.new.wordsWithoutTwins(child) {
+			symbol := c.new.tokens[j].symbol
+			if _, isRepeat := gained[symbol]; isRepeat {
+				j = none
+			}
+			gained[symbol] = j
+		}
 	}
-	was := &c.old.tokens[lost[0]]
-	if gained = slices.DeleteFunc(gained, func(j int) bool { return c.new.tokens[j].symbol != was.symbol }); len(gained) == 1 {
-		c.join(lost[0], gained[0])
-		was.hasMoved = true
+	var moves []pair
+	for _, i := range lost {
+		symbol := c.old.tokens[i].symbol
+		j, found := gained[symbol]
+		if !found || j == none {
+			return
+		}
+		moves, gained[symbol] = append(moves, pair{i, j}), none
+	}
+	for _, p := range moves {
+		c.join(p.i, p.j)
+		c.old.tokens[p.i].hasMoved = true
 	}
 }
 
