@@ -33,6 +33,7 @@ type ClauseParagraph struct {
 
 // Note is a footnote or an endnote, whose mark is at an offset.
 type Note struct {
+	ID    string `json:"id"`
 	At    int    `json:"at"`
 	Kind  string `json:"kind"`
 	Label string `json:"label"`
@@ -41,6 +42,7 @@ type Note struct {
 
 // Reference is a cross-reference.
 type Reference struct {
+	ID       string `json:"id"`
 	From     int    `json:"from"`
 	To       int    `json:"to"`
 	TargetAt *int   `json:"target_at,omitempty" jsonschema:"the offset that it refers to"`

@@ -85,7 +85,8 @@ type SuggestedFormat struct {
 type SuggestedObject struct {
 	ID     string `json:"id"`
 	Kind   string `json:"kind"`
-	Change string `json:"change"` // "added", "moved" or "removed"
+	Change string `json:"change"`         // "added", "moved" or "removed"
+	Text   string `json:"text,omitempty"` // the words of a note that it adds, or the address of a link
 }
 
 type SuggestedPatch struct {

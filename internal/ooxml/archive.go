@@ -161,6 +161,11 @@ func (a *Archive) Amend(name string, child func(*Node) string) error {
 	return a.Replace(name, func(w *bufio.Writer) error { return a.rewrite(name, w, Change{Child: child}) })
 }
 
+// Append replaces a part with one that has some more elements in its root.
+func (a *Archive) Append(name, xml string) error {
+	return a.Replace(name, func(w *bufio.Writer) error { return a.rewrite(name, w, Change{End: func() string { return xml }}) })
+}
+
 func (a *Archive) wouldDiffer(name string, child func(*Node) string) (differs bool, err error) {
 	err = a.Each(name, func(n *Node) { differs = differs || child(n) != n.Raw })
 	return differs, err

@@ -94,7 +94,7 @@ func (w *weave) events() (events []event) {
 		kind := it.Kind()
 		p := piece{item: loaded[it.Props], kind: kind, edited: edited[it.ID]}
 		if p.item == nil {
-			p.item = vocab.Load(it.Props)
+			p.item = withXML(vocab.Load(it.Props))
 			loaded[it.Props] = p.item
 		}
 		if t, isRange := markers[rangeEnd{it.ID, it.At}]; isRange {

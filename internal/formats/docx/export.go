@@ -77,9 +77,10 @@ type exporter struct {
 	trackedRows map[uint64]tracking
 	lines       []line
 	remarks     []*remark
-	pending     map[string]bool // the IDs of the suggestions in notes and headers
-	orphans     []orphan        // that have yet to be written
-	omitted     map[marker]bool // from what lies outside the paragraphs
+	pending     map[string]bool     // the IDs of the suggestions in notes and headers
+	madeNotes   map[string][]string // the XML of those that have yet to be written, by their kind
+	orphans     []orphan            // that have yet to be written
+	omitted     map[marker]bool     // from what lies outside the paragraphs
 
 	runXML, paragraphXML map[text.Look]string // of their properties
 
@@ -188,6 +189,7 @@ func (e *exporter) write(w io.Writer) error {
 	out.Write(e.file.main, e.writeBody)
 	e.writeStyles(out)
 	e.writeLists(out)
+	e.writeMadeNotes(out)
 	var dropped map[string]bool
 	if e.clean {
 		dropped = e.scrubber.finish(out)

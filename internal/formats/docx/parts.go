@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -20,11 +21,12 @@ import (
 // updateParts gives the file its notes, headers and footers as they now are. The rest of an export then takes them for the file's own.
 func (e *exporter) updateParts() error {
 	marks, err := e.noteMarks()
-	for _, kind := range []string{vocab.Footnote, vocab.Endnote} {
+	for _, kind := range noteKinds {
 		if len(marks) > 0 {
 			err = cmp.Or(err, e.file.Amend(e.file.part(kind+"s"), func(n *ooxml.Node) string { return e.withCopies(n, marks[[2]string{n.Name, n.Attr("id")}]) }))
 		}
 	}
+	err = cmp.Or(err, e.addMadeNotes())
 	for _, id := range vocab.Headers(e.doc.Sheet) {
 		content := e.doc.Sheet.Content(id)
 		root, failure := e.file.Whole(content.Get(vocab.TargetKey))
@@ -44,6 +46,7 @@ func (e *exporter) updateParts() error {
 // A noteMark is one whose note may not go out as it came.
 type noteMark struct {
 	tracking
+	note    sheet.ID
 	content sheet.Props
 	copyID  string                 // A pasted copy has its original's ID, but in a file each mark needs a note of its own.
 	values  map[placedWords]string // of the references that are out of date
@@ -58,14 +61,16 @@ type placedWords struct {
 // noteMarks returns them by the kind and the ID that their notes have in the file. It gives the copies their own IDs.
 func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 	marks, last := map[[2]string][]noteMark{}, map[string]int{}
+	styles := sync.OnceValue(e.doc.Catalog.Styles)
+	e.madeNotes = map[string][]string{}
 	for _, l := range e.lines {
 		for i, p := range l.pieces {
 			if p.note == "" {
 				continue
 			}
 			kind, reference := p.kind, ooxml.Scan(p.item[keyXML], "w:").Next()
-			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
-			if p.item[vocab.CopyKey] != "" {
+			mark := noteMark{tracking: p.tracking, note: p.note, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
+			if p.item[vocab.CopyKey] != "" || p.item[vocab.MadeKey] != "" {
 				if _, isKnown := last[kind]; !isKnown {
 					err = cmp.Or(err, e.file.Each(e.file.part(kind+"s"), func(n *ooxml.Node) {
 						id, _ := n.Int("id")
@@ -76,7 +81,9 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 				mark.copyID = strconv.Itoa(last[kind])
 				l.pieces[i].item = p.item.With(property.Props{keyXML: withID(reference, mark.copyID)})
 			}
-			if len(mark.values) > 0 || cmp.Or(mark.copyID, p.item[keySuggestions], p.item[keyAuthor], p.item[keyDeleter]) != "" {
+			if p.item[vocab.MadeKey] != "" {
+				e.madeNotes[kind] = append(e.madeNotes[kind], e.madeNoteXML(mark.content, mark.copyID, styles()))
+			} else if len(mark.values) > 0 || cmp.Or(mark.copyID, p.item[keySuggestions], p.item[keyAuthor], p.item[keyDeleter], p.item[vocab.RewordedKey]) != "" {
 				original := [2]string{kind, reference.Attr("id")}
 				marks[original] = append(marks[original], mark)
 			}
@@ -118,8 +125,17 @@ func (e *exporter) withCopies(n *ooxml.Node, marks []noteMark) string {
 	return cmp.Or(original, n.Raw) + copies.String()
 }
 
-// updated gives a note with its changes as they have been decided, and its references as they should now read.
+// updated gives a note as it now is.
 func (e *exporter) updated(note *ooxml.Node, mark noteMark) string {
+	xml := e.renumbered(note, mark)
+	if mark.content.Get(vocab.RewordedKey) == "" {
+		return xml
+	}
+	return e.reworded(ooxml.Scan(xml, note.Prefix()).Next(), mark.note)
+}
+
+// renumbered gives a note with its changes as they have been decided, and its references as they should now read.
+func (e *exporter) renumbered(note *ooxml.Node, mark noteMark) string {
 	xml := e.asDecided(note, mark.content, mark.tracking)
 	if len(mark.values) == 0 {
 		return xml

@@ -29,7 +29,10 @@ type Piece struct {
 	Words string
 	// Note is the kind and the ID of the one whose mark it is, if it is one. Its Words only stand in for that one's number.
 	Note [2]string
-	node *ooxml.Node
+
+	node      *ooxml.Node
+	run       *ooxml.Node // that holds it, unless it is a mark
+	isWrapped bool        // in a link or a field
 }
 
 // Tracking has both changes if one deletes what another inserted.
@@ -50,6 +53,7 @@ type Field struct {
 	IsFixed bool
 
 	hasResult bool
+	markers   []*ooxml.Node
 	change    *Change // that inserts or deletes its start
 }
 
@@ -70,23 +74,13 @@ func Read(holder *ooxml.Node, hides Hides) *Story {
 }
 
 // Agreed is the words with every change rejected.
-func (s *Story) Agreed() string {
-	return s.words(func(p Piece) bool { return p.Inserted == nil })
-}
+func (s *Story) Agreed() string { return s.trimmed(AsAgreed) }
 
 // Proposed is the words with every change accepted.
-func (s *Story) Proposed() string {
-	return s.words(func(p Piece) bool { return p.Deleted == nil })
-}
+func (s *Story) Proposed() string { return s.trimmed(AsProposed) }
 
-func (s *Story) words(shows func(Piece) bool) string {
-	var b strings.Builder
-	for _, p := range s.Pieces {
-		if shows(p) {
-			b.WriteString(p.Words)
-		}
-	}
-	return strings.TrimLeft(strings.TrimSuffix(b.String(), "\n"), "\n")
+func (s *Story) trimmed(counts Reading) string {
+	return strings.TrimLeft(strings.TrimSuffix(s.Words(counts), "\n"), "\n")
 }
 
 type reader struct {
@@ -102,9 +96,10 @@ type reader struct {
 // A context is what the elements around a node say of it.
 type context struct {
 	Tracking
-	paragraphStyle, font string
-	note                 [2]string
-	isHidden, inRun      bool
+	paragraphStyle, font    string
+	note                    [2]string
+	run                     *ooxml.Node
+	isHidden, inRun, inLink bool
 }
 
 // wordless are the children of a run that are no objects, even if they give no characters.
@@ -121,6 +116,7 @@ func (r *reader) read(n *ooxml.Node, c context) {
 		r.add(characters, n, c)
 	case n.Name == "footnoteReference" || n.Name == "endnoteReference":
 		c.note = [2]string{strings.Clone(strings.TrimSuffix(n.Name, "Reference")), strings.Clone(n.Attr("id"))}
+		c.run = nil
 		r.add("*", n, c)
 	case n.Name == "p":
 		r.paragraph(n, c)
@@ -145,7 +141,7 @@ func (r *reader) read(n *ooxml.Node, c context) {
 		for mark := range marksOf(n) {
 			c = r.within(mark, c)
 		}
-		c.inRun = false
+		c.inRun, c.inLink = false, c.inLink || n.Name == "hyperlink"
 		r.children(n, c)
 		r.matchFallback(n)
 	}
@@ -174,7 +170,7 @@ func (r *reader) add(words string, n *ooxml.Node, c context) {
 	case c.isHidden:
 		r.unshown(c)
 	default:
-		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, n})
+		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, n, c.run, c.inLink || len(r.open) > 0})
 		r.pass(c)
 	}
 }
@@ -244,7 +240,7 @@ func (r *reader) run(n *ooxml.Node, c context) {
 	case c.Inserted == nil:
 		c.Inserted = r.changeOf(change, c)
 	}
-	c.font, c.inRun = rPr.Child("rFonts").Attr("ascii"), true
+	c.font, c.run, c.inRun = rPr.Child("rFonts").Attr("ascii"), n, true
 	r.children(n, c)
 }
 
@@ -282,7 +278,11 @@ func (r *reader) changeOf(n *ooxml.Node, c context) *Change {
 const longestCode = 4 << 10
 
 func (r *reader) fieldPart(n *ooxml.Node, c context) {
-	switch top, part := len(r.open)-1, n.Attr("fldCharType"); {
+	top, part := len(r.open)-1, n.Attr("fldCharType")
+	if top >= 0 && part != "begin" {
+		r.open[top].markers = append(r.open[top].markers, n)
+	}
+	switch {
 	case part == "begin":
 		r.beginField(n, c)
 	case top < 0:
@@ -302,7 +302,7 @@ func (r *reader) beginField(n *ooxml.Node, c context) {
 	}
 	r.open = append(r.open, Field{
 		Code: n.Attr("instr"), From: len(r.Pieces), IsFixed: slices.Contains([]string{"1", "true", "on"}, n.Attr("fldLock")),
-		hasResult: n.Name == "fldSimple", change: cmp.Or(c.Deleted, c.Inserted),
+		hasResult: n.Name == "fldSimple", markers: []*ooxml.Node{n}, change: cmp.Or(c.Deleted, c.Inserted),
 	})
 }
 

@@ -27,6 +27,7 @@ type SuggestedObject struct {
 	ID     sheet.ID `json:"id"`
 	Kind   string   `json:"kind"`
 	Change string   `json:"change" jsonschema:"added, moved or removed"`
+	Text   string   `json:"text,omitzero" jsonschema:"the words of a note that it adds, or the address of a link"`
 }
 
 // Beneath is the suggestion from whose new words another deletes some.
@@ -195,6 +196,11 @@ func (item *Suggestion) describeObjects(p *sheet.Plan) {
 			object.Change = "moved"
 		default:
 			object.Change = "added"
+			if content := p.Content(id); vocab.IsNote(object.Kind) {
+				object.Text = strings.TrimSpace(vocab.Agreed(p.Sheet, content).Text)
+			} else if object.Kind == vocab.Link {
+				object.Text = content.Get(vocab.TargetKey)
+			}
 		}
 		item.Objects = append(item.Objects, object)
 	}

@@ -157,7 +157,8 @@ func (o *Ops) withPlan(ctx context.Context, edit *docs.Edit, c Change, use func(
 			var result operation.Result
 			result, refusal = operation.Apply(p, operation.Request{
 				Document: edit.Doc, Patches: c.Patches, Operations: c.Operations, Undo: c.Undo, IsExact: c.IsExact, IsUnseen: c.IsUnseen,
-				At: func(version string) (*sheet.Sheet, error) { return versions[version].ForSlices(), nil },
+				IsSuggested: c.Mode != review.Merge,
+				At:          func(version string) (*sheet.Sheet, error) { return versions[version].ForSlices(), nil },
 			})
 			if refusal != nil {
 				return nil

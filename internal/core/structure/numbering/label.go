@@ -128,6 +128,15 @@ func (l Label) Context(here Label) (forms []string, tooShort int) {
 	return forms, tooShort
 }
 
+// InFull is the number as a reference from anywhere would write it, such as "1.1(a)". It is empty for a bullet.
+func (l Label) InFull() string {
+	if !l.IsNumber() {
+		return ""
+	}
+	forms, _ := l.Context(Label{})
+	return strings.Join(strings.Fields(forms[len(forms)-1]), " ")
+}
+
 // AtEveryLevel gives the forms of a label at each level of its list.
 func (l Label) AtEveryLevel() (all []string) {
 	for l.Level = 0; l.List != nil && l.Level < property.MaxLevels; l.Level++ {

@@ -17,13 +17,13 @@ import (
 // So it removes only the objects that it names, and any other on the characters that it deletes is listed.
 
 // exactOperations are those that only an exact request can have. Its patches take care of them.
-var exactOperations = []string{"copy_object", "take", "put"}
+var exactOperations = []string{"make", "copy_object", "take", "put"}
 
 func (p *planner) patchExactly(patches []Patch) error {
 	if p.request.IsUnseen {
 		return problem.New(problem.Forbidden, "an exact request is for a person's editor: leave out exact")
 	}
-	if err := p.each("copy_object", p.copyObject); err != nil {
+	if err := cmp.Or(p.each("make", p.makeObject), p.each("copy_object", p.copyObject)); err != nil {
 		return err
 	}
 	pastes, err := p.readPastes(patches)
@@ -121,6 +121,9 @@ func (p *planner) put(op Operation) error {
 	}
 	if c := (checker{planner: p, counted: map[string]bool{}}); c.has(o.ID, canBeObject) && p.State(o.ID) != sheet.Firm {
 		p.SetPlace(o.ID, place)
+		if content := p.Content(o.ID); content == vocab.NewBookmark(o.ID) {
+			p.nameParagraph(o.ID, o.At)
+		}
 	}
 	return nil
 }

@@ -77,6 +77,11 @@ func (p *planner) stateLook(op Operation) error {
 				p.Paint(span.From, span.To, key, value)
 			}
 		}
+		for id := range vocab.RangesIn(was) {
+			if look.Get(vocab.RangeKey(id)) == "" {
+				p.emptied[id] = true
+			}
+		}
 	}
 	vocab.Hold(p.Plan, sheet.Slice{Runs: []text.Run{{Look: look}}})
 	return nil

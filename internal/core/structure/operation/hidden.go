@@ -21,6 +21,7 @@ type splice struct {
 	from, to int
 	hides    bool
 	shows    sheet.ID
+	refers   sheet.ID // a new reference, which takes the place of the words
 }
 
 // hide makes an object of each paragraph's words in a range. The paragraphs stay.
@@ -58,13 +59,15 @@ func (p *planner) applySplices() error {
 	p.splices = slices.Compact(p.splices)
 	for i := 1; i < len(p.splices); i++ {
 		if p.splices[i].from < p.splices[i-1].to {
-			return problem.New(problem.BadRequest, "the words that a request hides, shows or removes must not overlap")
+			return problem.New(problem.BadRequest, "the words that a request hides, shows, removes or replaces by references must not overlap")
 		}
 	}
 	copier, deleted := p.newCopier(nil), []sheet.Slice(nil)
 	for _, s := range slices.Backward(p.splices) {
 		if s.shows != "" {
 			p.show(s.shows, s.from, copier)
+		} else if s.refers != "" {
+			deleted = append(deleted, p.writeReference(s, copier))
 		} else if words := p.takeOut(s); !s.hides {
 			deleted = append(deleted, words)
 		}
@@ -72,13 +75,13 @@ func (p *planner) applySplices() error {
 			return err
 		}
 	}
-	emptied := map[sheet.ID]bool{}
 	for _, words := range deleted {
 		for _, r := range vocab.Ranges(words.Open(), 0, words.Len()) {
-			emptied[r.ID] = true
+			p.emptied[r.ID] = true
 		}
 	}
-	p.release(emptied)
+	p.release(p.emptied)
+	p.confirmReferences()
 	return nil
 }
 

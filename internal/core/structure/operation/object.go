@@ -110,7 +110,7 @@ func (p *planner) confirm(name string) error {
 		place.State = sheet.Firm
 		p.setPlace(id, place)
 	}
-	p.SetContent(id, p.Content(id)) // This settles any rivals.
+	p.SetContent(id, vocab.Settled(p.Sheet, p.Content(id))) // This settles any rivals.
 	return nil
 }
 
@@ -126,7 +126,7 @@ func (p *planner) confirmField(id sheet.ID) {
 		if f.IsContents() {
 			p.work += p.Len() + workPerThing*len(d.Paragraphs())
 		}
-		if f.Reason != "" || f.IsContents() {
+		if f.Reason != "" || f.IsContents() || f.IsNew() {
 			p.tag(f, d.CheckedTag(f, "").Encode())
 		}
 		if target, isUnsure := f.Doubt(); isUnsure {
@@ -191,8 +191,13 @@ func (p *planner) placeObject(id sheet.ID, op Operation) {
 	p.setPlace(id, place)
 }
 
-// placeBookmark has one at a paragraph's start name that paragraph.
 func (p *planner) placeBookmark(id sheet.ID, at int) {
+	p.nameParagraph(id, at)
+	p.setPlace(id, sheet.Place{State: sheet.Firm, At: at, Side: text.Right, Order: vocab.OrderOf(id)})
+}
+
+// nameParagraph has a bookmark that is to be at a paragraph's start name that paragraph.
+func (p *planner) nameParagraph(id sheet.ID, at int) {
 	line, names := p.lineAt(at), sheet.ID("")
 	if line.From == at {
 		if names = line.ID(); names == "" {
@@ -201,7 +206,6 @@ func (p *planner) placeBookmark(id sheet.ID, at int) {
 		}
 	}
 	p.SetContent(id, p.Content(id).With(vocab.ParagraphKey, string(names)))
-	p.setPlace(id, sheet.Place{State: sheet.Firm, At: at, Side: text.Right, Order: vocab.OrderOf(id)})
 }
 
 // placeTarget mends a broken reference, and all the others with its bookmark. They then name the clause that has an offset, or the note there.

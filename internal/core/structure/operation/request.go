@@ -28,6 +28,8 @@ type Request struct {
 	IsExact bool
 	// IsUnseen says that its author is an agent, or has seen only the text. It then removes no object, and lists those that it would have.
 	IsUnseen bool
+	// IsSuggested says that it is to wait for a verdict.
+	IsSuggested bool
 	// At reads a version that a Copy names.
 	At func(version string) (*sheet.Sheet, error)
 }
@@ -61,9 +63,14 @@ type Copy struct {
 //	confirm            ID of an item to check
 //	remove_object      ID of an object or an item to check. A link or a field leaves its words
 //	hide, unhide       From and To; ID. They change the text, and so apply after all others
+//	add_note           At, Text, Kind
+//	edit_note          ID, Text, Old
+//	add_link           From, To, Target
+//	add_reference      From, To, At: the number of the clause at At takes the place of those words. This too applies after all others
 //
 // An exact request can have these too:
 //
+//	make         ID, Kind, Text, Target: a new note, link, bookmark or reference, which has no place yet
 //	copy_object  ID, Of: a new object or range, like another
 //	take         ID, and At or Deleted: removes an object from that character, or from any that the patches delete
 //	put          Object, after every take
@@ -93,6 +100,11 @@ type Operation struct {
 	Paragraph *Paragraph `json:"paragraph,omitzero"`
 	Was       Values     `json:"was,omitzero"`
 
+	Kind   string `json:"kind,omitzero" jsonschema:"for add_note: footnote, which is the default, or endnote"`
+	Text   string `json:"text,omitzero" jsonschema:"a note's words"`
+	Old    string `json:"old,omitzero" jsonschema:"for edit_note, the words that the client changed, if it read them before base"`
+	Target string `json:"target,omitzero" jsonschema:"a link's address"`
+
 	Of      string     `json:"of,omitzero"`
 	Deleted bool       `json:"deleted,omitzero"`
 	Object  *Object    `json:"object,omitzero"`
@@ -116,7 +128,7 @@ type Dropped struct {
 
 // Apply makes a request's changes in a new plan. After an error, which is a problem that the client may be told, the plan is of no use.
 func Apply(plan *sheet.Plan, r Request) (Result, error) {
-	p := &planner{Plan: plan, request: r, base: read.Open(plan.Base()), dropped: map[string]int{}}
+	p := &planner{Plan: plan, request: r, base: read.Open(plan.Base()), dropped: map[string]int{}, emptied: map[sheet.ID]bool{}}
 	var err error
 	if len(r.Operations) == 1 && len(r.Patches) == 0 && isAlone(r.Operations[0].Op) && len(r.Operations[0].If) == 0 {
 		err = p.applyAlone(r.Operations[0])
@@ -142,11 +154,12 @@ type planner struct {
 	request Request
 	base    *read.Document
 	dropped map[string]int
+	emptied map[sheet.ID]bool // the ranges that operations may have left without words
 
 	paragraphs, work, copied int // spent so far
 
 	patched *patched // nil until it is needed
-	splices []splice // those that hide, unhide and remove_object have asked for
+	splices []splice // those that hide, unhide, remove_object and add_reference have asked for
 }
 
 var errBeyond = problem.New(problem.OutOfRange, "a patch or an operation reaches past the end of the text: read it again")
@@ -209,8 +222,10 @@ func (p *planner) check(op Operation) error {
 		return problem.New(problem.BadRequest, "an operation with if must be in a request with no patches, or in an undo")
 	case len(op.If) > 0 && op.Op != "format" && op.Op != "paragraph":
 		return problem.New(problem.BadRequest, "only format and paragraph can have if")
-	case p.request.IsUnseen && slices.Contains([]string{"place", "confirm", "remove_object", "hide", "unhide"}, op.Op):
+	case p.request.IsUnseen && slices.Contains([]string{"place", "confirm", "remove_object", "hide", "unhide", "edit_note"}, op.Op):
 		return problem.New(problem.Forbidden, "%s is for a person: ask an editor to do this", op.Op)
+	case p.request.IsSuggested && op.Op == "edit_note":
+		return problem.New(problem.BadRequest, "edit_note cannot have a mode: leave that out, or suggest remove_object and add_note")
 	case isAlone(op.Op):
 		return problem.New(problem.BadRequest, "%s must be alone in its request, with no patches", op.Op)
 	}
@@ -244,6 +259,14 @@ func (p *planner) apply(op Operation) error {
 		return p.hide(op.From, op.To)
 	case "unhide":
 		return p.unhide(op.ID)
+	case "add_note":
+		return p.addNote(op)
+	case "edit_note":
+		return p.editNote(op)
+	case "add_link":
+		return p.addLink(op)
+	case "add_reference":
+		return p.addReference(op)
 	case "enter_cell", "leave_table":
 		return problem.New(problem.BadRequest, "%s has gone: give the paragraphs their cells by a slice, or by set_paragraph", op.Op)
 	case "move_object":

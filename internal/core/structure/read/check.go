@@ -23,6 +23,8 @@ type Item struct {
 	Reason Reason `json:"reason"`
 	To     int    `json:"to,omitzero" jsonschema:"where its words end, if it has any in the text"`
 	Value  string `json:"value,omitzero" jsonschema:"what a reference would read if it followed its target"`
+	// Rivals are the other wordings that a note was given at the same time as Text.
+	Rivals []string `json:"rivals,omitempty" jsonschema:"the other wordings that concurrent edits gave a note"`
 }
 
 // Reason says why something is on the list.
@@ -37,7 +39,7 @@ const (
 	Reworded   Reason = "reworded"    // a reference is out of date, in a paragraph whose other words have changed
 	Uncomputed Reason = "uncomputed"  // a reference's target has another number, which we cannot write as it does
 	OutOfDate  Reason = "out_of_date" // the headings of a table of contents have changed
-	Rivals     Reason = "rivals"      // concurrent edits gave an object different contents
+	Rivals     Reason = "rivals"      // concurrent edits gave an object different contents, or some words two links
 	InText     Reason = "in_text"     // hidden words are in the text, where plain reads show them
 	Torn       Reason = "torn"        // paragraphs lie between two parts of one table
 	InCell     Reason = "in_cell"     // a plain edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
@@ -83,6 +85,9 @@ func (d *Document) fieldsToCheck() (items []Item) {
 	compared := 0
 	for _, f := range d.AllFields() {
 		it := Item{ID: string(f.ID), Kind: f.Kind, Reason: f.Reason, Value: f.proposal}
+		if f.Reason == Rivals {
+			it.Value = f.Target
+		}
 		if f.IsContents() && f.Note == "" {
 			it.Kind, it.Reason = Contents, ""
 			if compared++; compared > mostContents && f.Tag.Checked == "" {
@@ -118,10 +123,16 @@ func (d *Document) objectsToCheck() (items []Item) {
 		content := d.Sheet.Content(o.ID)
 		kind := content.Get(vocab.KindKey)
 		it := Item{ID: string(o.ID), Kind: kind, State: o.State.String(), Edit: o.By, Reason: Moved}
+		hasRivals := content.Get(vocab.SliceKey) != "" && len(d.Sheet.RivalContents(o.ID)) > 0 || content.Get(vocab.RivalsKey) != ""
+		if hasRivals && vocab.IsNote(kind) {
+			it.Rivals = vocab.RivalWordings(d.Sheet, o.ID)
+			hasRivals = len(it.Rivals) > 0
+		}
+		hasRivals = hasRivals || len(vocab.Clashes(d.Sheet, content)) > 0
 		switch {
 		case hasWords[o.ID]:
 			continue
-		case content.Get(vocab.SliceKey) != "" && len(d.Sheet.RivalContents(o.ID)) > 0 && (o.State == sheet.Firm || !vocab.IsShown(kind)):
+		case hasRivals && (o.State == sheet.Firm || !vocab.IsShown(kind)):
 			it.State, it.Reason = sheet.Unsure.String(), Rivals
 		case o.State == sheet.Firm:
 			continue

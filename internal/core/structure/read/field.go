@@ -55,7 +55,10 @@ func (d *Document) Fields(from, to int) []Field { return d.fieldsOf(d.Sheet, fro
 
 // FieldsIn is Fields for the text of a note, whose references read as if they stood at its mark.
 func (d *Document) FieldsIn(note sheet.Object) []Field {
-	slice := vocab.Agreed(d.Sheet, d.Sheet.Content(note.ID))
+	return d.fieldsIn(note, vocab.Agreed(d.Sheet, d.Sheet.Content(note.ID)))
+}
+
+func (d *Document) fieldsIn(note sheet.Object, slice sheet.Slice) []Field {
 	if !slices.ContainsFunc(slice.Runs, func(run text.Run) bool { return vocab.HasRanges(run.Look) }) {
 		return nil
 	}
@@ -87,6 +90,7 @@ func (d *Document) fieldsOf(story *sheet.Sheet, from, to int, note *sheet.Object
 		readWords(rest[:n], story.Text(line.From, line.To), line.From)
 		rest = rest[n:]
 	}
+	markRivalLinks(fields)
 	contentsEnd := 0
 	for i := range fields {
 		f, at := &fields[i], fields[i].From
@@ -102,6 +106,26 @@ func (d *Document) fieldsOf(story *sheet.Sheet, from, to int, note *sheet.Object
 	}
 	return fields
 }
+
+// markRivalLinks finds the words that concurrent edits have given two links. It marks one of each pair, until that is confirmed.
+func markRivalLinks(fields []Field) {
+	var reaching *Field
+	for i := range fields {
+		f := &fields[i]
+		if f.Kind != vocab.Link {
+			continue
+		}
+		if reaching != nil && f.From < reaching.To && f.Tag.Checked == "" && cmp.Or(f.content.Get(vocab.MadeKey), reaching.content.Get(vocab.MadeKey)) != "" {
+			f.Reason = Rivals
+		}
+		if reaching == nil || f.To > reaching.To {
+			reaching = f
+		}
+	}
+}
+
+// IsNew is true of a reference that was made here, until it is confirmed.
+func (f *Field) IsNew() bool { return f.Tag.Order == vocab.ReferenceOrder && f.Tag.Checked == "" }
 
 // describe reads a field's code, or a link's address.
 func describe(r vocab.Range, content sheet.Props) Field {

@@ -31,6 +31,7 @@ type ParagraphView struct {
 	To      int             `json:"to"`
 	Text    string          `json:"text"`
 	Label   string          `json:"label,omitzero"`
+	Number  string          `json:"number,omitzero" jsonschema:"its label in full, as a cross-reference gives it"`
 	Format  property.Look   `json:"format,omitempty"`
 	Runs    []RunView       `json:"runs,omitempty"`
 	Fields  []Field         `json:"fields,omitempty"`
@@ -93,6 +94,7 @@ func (d *Document) View(from, to, limit int) View {
 	v.Paragraphs = make([]ParagraphView, 0, last+1-first)
 	for i := first; i <= last; i++ {
 		p := ParagraphView{ID: all[i].ID(), From: all[i].From, To: all[i].To, Label: d.allLabels()[i].String(), Format: d.formatOf(i)}
+		p.Number = d.allLabels()[i].InFull()
 		p.Text, rest, _ = strings.Cut(rest, "\n")
 		p.Cells = tree.Views(i, v.Tables, d.Extent)
 		v.Paragraphs = append(v.Paragraphs, p)
@@ -169,24 +171,8 @@ func (d *Document) addFields(pg page, from, to int) {
 // wordsOf gives an object's, with its references as they should now read.
 func (d *Document) wordsOf(o sheet.Object) string {
 	content := d.Sheet.Content(o.ID)
-	slice := vocab.Agreed(d.Sheet, content)
-	if !vocab.IsNote(content.Get(vocab.KindKey)) {
-		return cmp.Or(slice.Text, content.Get(vocab.TextKey))
+	if vocab.IsNote(content.Get(vocab.KindKey)) {
+		return d.NoteWords(o, content)
 	}
-	words := []rune(slice.Text)
-	end := len(words)
-	computed, at := d.FieldsIn(o), 0
-	for _, run := range slice.Runs {
-		if id := sheet.ID(run.Look.Get(vocab.MarkOfKey)); id != "" {
-			computed = append(computed, Field{From: at, To: at + run.Length, Value: d.noteOf(sheet.Object{ID: id, Place: d.Sheet.Place(id)})})
-		}
-		at += run.Length
-	}
-	slices.SortStableFunc(computed, func(a, b Field) int { return a.From - b.From })
-	for _, f := range slices.Backward(computed) {
-		if f.Value != "" && f.To <= end {
-			words, end = slices.Replace(words, f.From, f.To, []rune(f.Value)...), f.From
-		}
-	}
-	return strings.TrimSpace(string(words))
+	return cmp.Or(vocab.Agreed(d.Sheet, content).Text, content.Get(vocab.TextKey))
 }

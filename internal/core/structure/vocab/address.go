@@ -19,6 +19,9 @@ func addressOf(content sheet.Props) string {
 	return content.Get(TargetKey)
 }
 
+// IsLink is true of a field that is one too.
+func IsLink(content sheet.Props) bool { return addressOf(content) != "" }
+
 // SpellsAddress reports whether a link's first words were its own address.
 func SpellsAddress(content sheet.Props) bool {
 	address := bareAddress(addressOf(content))

@@ -42,7 +42,7 @@ type Part struct {
 }
 
 // Parts gives the markers that come before a range's words, and those that come after.
-// A range has none if it was made here, or if its markers are objects: see Strand.Apart.
+// A range has none if it is a comment that was made here, or if its markers are objects: see Strand.Apart.
 func Parts(content sheet.Props) (opening, closing []Part) {
 	return decodeParts(content.Get(opensKey)), decodeParts(content.Get(closesKey))
 }

@@ -52,8 +52,8 @@ func PartChanges(s *sheet.Sheet) map[string]bool {
 	return ids
 }
 
-// isThere reports whether words with a look are in their part, if the suggestions that are named count as accepted too.
-func isThere(s *sheet.Sheet, look text.Look, alsoAccepted ...string) bool {
+// IsThere reports whether words with a look are in their part, if the suggestions that are named count as accepted too.
+func IsThere(s *sheet.Sheet, look text.Look, alsoAccepted ...string) bool {
 	isAccepted := func(id string) bool { return slices.Contains(alsoAccepted, id) || IsAccepted(s, id) }
 	inserted, deleted := look.Get(InsertedKey), look.Get(DeletedKey)
 	return (inserted == "" || isAccepted(inserted)) && (deleted == "" || !isAccepted(deleted))
@@ -66,7 +66,7 @@ func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice {
 	var kept strings.Builder
 	for _, run := range all.Runs {
 		var words string
-		if words, rest = sheet.CutRunes(rest, run.Length); isThere(s, run.Look) {
+		if words, rest = sheet.CutRunes(rest, run.Length); IsThere(s, run.Look) {
 			kept.WriteString(words)
 			agreed.Runs = append(agreed.Runs, run)
 		}
@@ -92,11 +92,11 @@ func (c PartChange) Quote(s *sheet.Sheet, all sheet.Slice) Quotation {
 	for i, run := range all.Runs {
 		var words string
 		words, rest = sheet.CutRunes(rest, run.Length)
-		if first <= i && i <= last && isThere(s, run.Look, c.On, c.Suggestion) {
+		if first <= i && i <= last && IsThere(s, run.Look, c.On, c.Suggestion) {
 			new.WriteString(words)
 		}
 		switch {
-		case !isThere(s, run.Look, c.On):
+		case !IsThere(s, run.Look, c.On):
 		case i < first:
 			before.WriteString(words)
 		case i > last:
@@ -110,11 +110,16 @@ func (c PartChange) Quote(s *sheet.Sheet, all sheet.Slice) Quotation {
 
 // Retag gives the words of a range within a note another tag, or with "" takes them out of it.
 func Retag(p *sheet.Plan, note, id sheet.ID, tag string) {
-	slice := SliceOf(p.Content(note))
+	SetNote(p, note, Retagged(p.Content(note), id, tag))
+}
+
+// Retagged is the content that Retag leaves.
+func Retagged(content sheet.Props, id sheet.ID, tag string) sheet.Props {
+	slice := SliceOf(content)
 	for i, run := range slice.Runs {
 		if run.Look.Get(RangeKey(id)) != "" {
 			slice.Runs[i].Look = run.Look.With(RangeKey(id), tag)
 		}
 	}
-	p.SetContent(note, WithSlice(p.Content(note), slice))
+	return WithSlice(content, slice)
 }

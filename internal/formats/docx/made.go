@@ -1,0 +1,115 @@
+package docx
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
+)
+
+// The IDs of the bookmarks that were made here lie above those of the tracked changes, and within 31 bits.
+const firstBookmark, bookmarkIDs = 1 << 30, 1 << 30
+
+// withXML gives an item that was made here what an imported one has. A note's mark gets its ID from noteMarks.
+func withXML(item property.Props) property.Props {
+	if item[vocab.MadeKey] == "" {
+		return item
+	}
+	kind := item[vocab.KindKey]
+	if kind == vocab.Bookmark {
+		name := item[vocab.TargetKey]
+		id := ` w:id="` + strconv.FormatUint(firstBookmark+xxhash.Sum64String(name)%bookmarkIDs, 10) + `"`
+		return item.With(property.Props{keyXML: "<w:bookmarkStart" + id + ` w:name="` + name + `"/><w:bookmarkEnd` + id + "/>"})
+	}
+	more := property.Props{keyRun: "true"}
+	if vocab.IsNote(kind) {
+		more[keyRunXML], more[keyXML] = wrapped("rPr", superscript), "<w:"+kind+`Reference w:id="0"/>`
+	}
+	for name, part := range fieldParts {
+		if part == kind {
+			more[keyXML] = `<w:fldChar w:fldCharType="` + name + `"/>`
+		}
+	}
+	return item.With(more)
+}
+
+const superscript = `<w:vertAlign w:val="superscript"/>`
+
+// madeNoteXML writes a note in the file's style for those, or else in the size that Word gives them.
+func (e *exporter) madeNoteXML(content sheet.Props, id string, known catalog.Styles) string {
+	kind, pPr, rPr := content.Get(vocab.KindKey), "", `<w:sz w:val="20"/>`
+	for _, style := range known.Styles {
+		if strings.EqualFold(style.Name, kind+" text") && style.Text["hidden"] != true {
+			pPr, rPr = wrapped("pPr", `<w:pStyle w:val="`+ooxml.Escape(style.ID)+`"/>`), ""
+		}
+	}
+	xml := []string{"<w:" + kind + declareW + ` w:id="` + id + `">`}
+	number := "<w:r>" + wrapped("rPr", superscript) + "<w:" + kind + "Ref/></w:r>"
+	for line := range strings.SplitSeq(" "+vocab.Agreed(e.doc.Sheet, content).Text, "\n") {
+		xml, number = append(xml, "<w:p>", pPr, number, story.Run(rPr, line), "</w:p>"), ""
+	}
+	return strings.Join(xml, "") + "</w:" + kind + ">"
+}
+
+// addMadeNotes is for the kinds of note that the file has a part for.
+func (e *exporter) addMadeNotes() (err error) {
+	for _, kind := range noteKinds {
+		if part := e.file.part(kind + "s"); len(e.madeNotes[kind]) > 0 && e.file.Has(part) {
+			err = cmp.Or(err, e.file.Append(part, strings.Join(e.madeNotes[kind], "")))
+			delete(e.madeNotes, kind)
+		}
+	}
+	return err
+}
+
+// writeMadeNotes is for the others. Word expects such a part to begin with the lines that it draws above the notes.
+func (e *exporter) writeMadeNotes(out *ooxml.Copy) {
+	for _, kind := range noteKinds {
+		if len(e.madeNotes[kind]) == 0 {
+			continue
+		}
+		xml := xmlHeader + "<w:" + kind + "s" + declareW + ">"
+		for i, line := range []string{"separator", "continuationSeparator"} {
+			xml += "<w:" + kind + ` w:type="` + line + `" w:id="` + strconv.Itoa(i-1) + `"><w:p><w:r><w:` + line + "/></w:r></w:p></w:" + kind + ">"
+		}
+		out.Change(e.partFor(kind+"s"), xml+"</w:"+kind+"s>", ooxml.Change{End: func() string { return strings.Join(e.madeNotes[kind], "") }})
+	}
+}
+
+var noteKinds = []string{vocab.Footnote, vocab.Endnote}
+
+// reworded gives the XML of a file's note the words that it has been given here. All else in it stays as it was.
+func (e *exporter) reworded(note *ooxml.Node, id sheet.ID) string {
+	const ours = "reworded" // an attribute that no file's own change has
+	object := sheet.Object{ID: id, Place: e.doc.Sheet.Place(id)}
+	wanted := read.WithValues(vocab.Agreed(e.doc.Sheet, e.doc.Sheet.Content(id)).Text, e.doc.FieldsIn(object))
+	s := story.Read(note, e.doc.Catalog.Hides)
+	words := s.Words(story.AsAgreed)
+	lead := utf8.RuneCountInString(words) - utf8.RuneCountInString(strings.TrimLeftFunc(words, unicode.IsSpace))
+	var patches []story.Patch
+	for _, p := range rewrite.Differences(strings.TrimSpace(words), wanted) {
+		patches = append(patches, story.Patch{At: lead + p.At, Delete: p.Delete, Insert: p.Insert, By: " " + ours + `="1"`})
+	}
+	xml := s.Revise(story.AsAgreed, patches)
+	if note.Prefix() != "w:" && !strings.Contains(note.Tag, "xmlns:w=") {
+		xml = strings.Replace(xml, " ", declareW+" ", 1)
+	}
+	return story.Decide(ooxml.Scan(xml, note.Prefix()).Next(), func(_ int, n *ooxml.Node) story.Verdict {
+		if n.Attr(ours) != "" {
+			return story.Accepted
+		}
+		return story.Pending
+	})
+}
