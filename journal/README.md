@@ -44,6 +44,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 ## Reviewing, history and Word
 
 - [Pins](pins.md): positions in a leaf, which need no stub when their characters are purged.
+- [Writing notes, links and cross-references](writing-notes.md): a link never changes, a note is one register whose rivals are listed, and an export revises the file's own XML.
 - [Sheets](sheets.md): looks on characters and IDs on things, in place of guessing; where the build left its model, and the laws.
 - [Suggestions and comments on sheets](suggested-structure.md): the parts of a plan, one suggestion on top of another, and what a comment costs plain text.
 - [What a sheet's keys mean](sheet-vocabulary.md): ranges without ends, one rule for references, and what is listed to check.

@@ -36,8 +36,8 @@ async function replaceAll(words: string): Promise<void> {
   await ada.page.click("text=Replace all");
 }
 
-test("Find goes through the text and the notes in order, and Replace all says what it left in those", async () => {
-  const inNotes = "in notes, which can be changed only in Word";
+test("Find goes through the text and the notes in order, and Replace all reaches both", async () => {
+  const inNotes = "in notes";
   await findInNew("found", "transfer restrictions");
   await ada.reads(".find .count", `1 of 2; 1 ${inNotes}`);
   await ada.press("Enter");
@@ -46,7 +46,7 @@ test("Find goes through the text and the notes in order, and Replace all says wh
   await ada.press("Enter");
   await ada.page.waitForSelector(".find .footnote", { state: "hidden" });
   await replaceAll("lock-ups");
-  await ada.reads(".find .count", `1 replaced; 1 left ${inNotes}`);
+  await ada.reads(".find .count", "2 replaced");
 });
 
 test("Replace all keeps or lists each note and link within a match, and undo gives them back", async () => {

@@ -35,7 +35,8 @@ export interface Suggestion extends Byline {
   in?: { id?: string; text: string; at: number };
   /** What it sets on words that stay, or on the paragraph that ends at `from`. An empty value removes a property. */
   formats?: { from: number; to: number; look?: Values; paragraph?: Values }[];
-  objects?: { id: string; kind: string; change: "added" | "moved" | "removed" }[];
+  /** `text` has the words of a note that it adds, or the address of a link. */
+  objects?: { id: string; kind: string; change: "added" | "moved" | "removed"; text?: string }[];
   /** Some of its slices, formats or objects are left out. */
   cut?: boolean;
 }
@@ -178,6 +179,26 @@ export class Review {
 
   unhide(base: string, id: string): Promise<Ack> {
     return this.operate(base, [{ op: "unhide", id }]);
+  }
+
+  /** Puts a note's mark at an offset of the text at `base`. */
+  addNote(base: string, at: number, text: string, kind: "footnote" | "endnote" = "footnote"): Promise<Ack> {
+    return this.operate(base, [{ op: "add_note", at, text, kind }]);
+  }
+
+  /** Gives a note other words. Those that stay keep their formatting. */
+  editNote(base: string, id: string, text: string): Promise<Ack> {
+    return this.operate(base, [{ op: "edit_note", id, text }]);
+  }
+
+  /** Has some words lead to an address, whatever they led to before. */
+  addLink(base: string, from: number, to: number, target: string): Promise<Ack> {
+    return this.operate(base, [{ op: "add_link", from, to, target }]);
+  }
+
+  /** Puts the number of the clause that holds an offset in the place of a range, which may be empty. It then follows that clause. */
+  addReference(base: string, from: number, to: number, clause: number): Promise<Ack> {
+    return this.operate(base, [{ op: "add_reference", from, to, at: clause }]);
   }
 
   comments(options: ListOptions = {}): AsyncGenerator<AtVersion<Comment>> {

@@ -69,4 +69,6 @@ export interface ItemToCheck {
     | "new_clause";
   /** What a reference would read if it followed its target. */
   value?: string;
+  /** The other wordings that concurrent edits gave a note. */
+  rivals?: string[];
 }

@@ -1,13 +1,17 @@
+import { isCatchUp } from "../client";
 import { h, onShortcut, setText } from "../pages/dom";
 import { number } from "../pages/words";
+import type { StructureTools } from "../structure";
+import { longestNote, toNoteWords } from "../structure/objects";
 import type { Embedded } from "../structure/protocol";
-import type { Change } from "../sync/change";
 import type { Span } from "../view/decorations";
 import { movePosition, type Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
+import type { EditorContext } from "./context";
 import { patternOf, replacing, type Search } from "./matching";
 
 const mostMarked = 500;
+const readingNotes = "reading the notes…";
 
 /** A match in the text, or else the mark of a note that has one `within` its words. */
 interface Hit extends Range {
@@ -23,22 +27,26 @@ export class Find {
   private wholeWords = h("input", { type: "checkbox", onchange: () => this.go(0) });
   private count = h("span", { class: "count", role: "status" });
   private noteWords = h("p", { class: "footnote", hidden: true });
-  /** The notes as they were when it was opened, or why they are not known. */
+  /** The notes as they were when they were last read, or why they are not known. */
   private notes: Embedded[] | string = [];
+  private areNotesOld = false;
+  private reading?: Promise<void>;
+  private view: TextView;
   /** The hit that was last gone to, if it is in a note. */
   private inNote?: Hit;
   private replaced?: string;
   readonly dom = h("div", { class: "find", role: "search", hidden: true, onkeydown: (event: KeyboardEvent) => this.press(event) });
 
-  /** `readNotes` gives all the document's notes, at their positions in the view, if it can. */
   constructor(
-    private view: TextView,
-    private readNotes: () => Promise<Embedded[] | undefined>,
+    editor: EditorContext,
+    private structure: Pick<StructureTools, "notes" | "rewordNotes">,
   ) {
+    const view = (this.view = editor.view);
+    editor.onEdits((edits) => (this.areNotesOld ||= edits.some((edit) => edit.structure || isCatchUp(edit))));
     const button = (label: string, onclick: () => void) => h("button", { onclick }, label);
     const options = [h("label", {}, this.matchCase, "Match case"), h("label", {}, this.wholeWords, "Whole words")];
     const steps = [button("Previous", () => this.go(-1)), button("Next", () => this.go(1))];
-    const replacing = [this.replacement, button("Replace", () => this.replaceOne()), button("Replace all", () => this.replaceAll())];
+    const replacing = [this.replacement, button("Replace", () => this.replaceOne()), button("Replace all", () => void this.replaceAll())];
     this.dom.append(
       h("div", { class: "row" }, this.query, ...steps, ...options, this.count),
       this.noteWords,
@@ -67,7 +75,7 @@ export class Find {
     const { from, to } = this.view.selection;
     if (from < to && to - from <= 100 && to <= this.view.text.lineAt(from).to) this.query.value = this.view.text.slice(from, to);
     this.dom.hidden = false;
-    void this.fetchNotes();
+    this.reading = this.fetchNotes();
     this.query.select();
     this.query.focus();
     this.view.decorate("find", (range) => this.marks(range));
@@ -90,8 +98,8 @@ export class Find {
   }
 
   private async fetchNotes(): Promise<void> {
-    this.notes = "reading the notes…";
-    this.notes = (await this.readNotes()) ?? "the notes cannot be searched without a connection";
+    [this.notes, this.areNotesOld] = [readingNotes, false];
+    this.notes = (await this.structure.notes()) ?? "the notes cannot be searched without a connection";
     const hits = this.hits();
     if (!this.dom.hidden && !this.replaced && hits.length > 0 && hits.every(({ note }) => note)) this.go(0);
     else this.describe(hits);
@@ -141,7 +149,10 @@ export class Find {
     const hits = this.hits();
     const current = this.currentAmong(hits);
     const nearest = step < 0 ? hits.findLastIndex((hit) => hit.from < from) : hits.findIndex((hit) => hit.from >= (step ? to : from));
-    const hit = hits[current >= 0 ? current + step : nearest] ?? hits.at(step < 0 ? -1 : 0);
+    this.goTo(hits[current >= 0 ? current + step : nearest] ?? hits.at(step < 0 ? -1 : 0), hits);
+  }
+
+  private goTo(hit: Hit | undefined, hits: Hit[]): void {
     if (hit) this.view.select(hit.from, hit.to, "center");
     else this.view.redraw();
     this.inNote = hit?.note && hit;
@@ -149,7 +160,6 @@ export class Find {
     this.describe(hits);
   }
 
-  /** Notes cannot be written here, so it has to say what they have. */
   private describe(hits: Hit[]): void {
     const current = this.currentAmong(hits);
     const inNotes = hits.filter(({ note }) => note).length;
@@ -157,7 +167,7 @@ export class Find {
       hits.length === 0 ? "Not found" : current < 0 ? `${number(hits.length)} found` : `${number(current + 1)} of ${number(hits.length)}`;
     const remarks = [
       this.replaced ?? place,
-      inNotes > 0 && `${number(inNotes)} ${this.replaced ? "left " : ""}in notes, which can be changed only in Word`,
+      inNotes > 0 && !this.replaced && `${number(inNotes)} in notes`,
       typeof this.notes === "string" && this.notes,
     ];
     setText(this.count, this.query.value === "" ? "" : remarks.filter(Boolean).join("; "));
@@ -171,30 +181,50 @@ export class Find {
     this.noteWords.replaceChildren(h("sup", {}, label), text.slice(0, from), h("mark", {}, text.slice(from, to)), text.slice(to));
   }
 
-  /** Reports whether the text has the replacement now. In suggest mode it has not. */
-  private replace(matches: Range[]): boolean {
+  /** Replaces some hits as one step of undo, and counts those that now have the replacement. In suggest mode none has. */
+  private replace(hits: Hit[]): number {
     const { view, search } = this;
-    const changesFor = ({ from, to }: Range): Change[] => replacing(search, view.text.slice(from, to), from, this.replacement.value);
-    const changes = matches.flatMap(changesFor);
-    return changes.length === 0 || view.type(changes, undefined, { isUnread: true });
+    const changesFor = (match: string, from: number) => replacing(search, match, from, this.replacement.value);
+    const inText = hits.filter(({ note }) => !note);
+    const changes = inText.flatMap(({ from, to }) => changesFor(view.text.slice(from, to), from));
+    if (changes.length > 0 ? !view.type(changes, undefined, { isUnread: true }) : view.intercept) return 0;
+    const byNote = Map.groupBy(hits, ({ note }) => note);
+    const rewordings = this.knownNotes.flatMap((note) => {
+      const [old, own] = [note.text ?? "", byNote.get(note) ?? []];
+      const within = own.flatMap(({ within }) => changesFor(old.slice(within!.from, within!.to), within!.from));
+      const text = toNoteWords(within.reduceRight((words, { from, to, insert }) => words.slice(0, from) + insert + words.slice(to), old));
+      // Only a person who is looking at a note can remove it.
+      return own.length > 0 && text !== "" && text.length <= longestNote ? [{ note, id: note.id, old, text, count: own.length }] : [];
+    });
+    if (rewordings.length === 0) return inText.length;
+    if (changes.length === 0) view.beginStep();
+    this.structure.rewordNotes(rewordings);
+    for (const { note, text } of rewordings) note.text = text;
+    view.redraw();
+    return rewordings.reduce((sum, { count }) => sum + count, inText.length);
   }
 
   private replaceOne(): void {
     const { view } = this;
-    const { from, to } = view.selection;
-    const [line, { length }] = [view.text.lineAt(from), view.text];
-    const onMatch = this.matches(line.from, line.to).some((match) => match.from === from && match.to === to);
-    if (onMatch) {
-      this.replace([{ from, to }]);
-      view.select(to + view.text.length - length);
-    }
-    this.go(1);
+    const [hits, { length }] = [this.hits(), view.text];
+    const current = this.currentAmong(hits);
+    if (current < 0) return this.go(1);
+    this.replace([hits[current]]);
+    if (!hits[current].note) view.select(hits[current].to + view.text.length - length);
+    // The replacement may match too, so the next hit is counted from the end.
+    const left = this.hits();
+    this.goTo(left.at(current + 1 - hits.length), left);
   }
 
-  private replaceAll(): void {
-    const matches = this.matches();
-    if (!this.replace(matches)) return;
-    this.replaced = `${number(matches.length)} replaced`;
+  private async replaceAll(): Promise<void> {
+    if (this.areNotesOld) this.reading = this.fetchNotes();
+    if (this.notes === readingNotes) await this.reading;
+    const hits = this.hits();
+    const count = this.replace(hits);
+    if (this.view.intercept && !hits.some(({ note }) => note)) return;
+    this.replaced = this.view.intercept
+      ? "Changes to notes cannot be suggested, so those were left"
+      : `${number(count)} replaced${count < hits.length ? `; ${number(hits.length - count)} left` : ""}`;
     this.describe(this.hits());
     this.view.focus(); // So that Ctrl-Z takes it back.
   }

@@ -65,8 +65,8 @@ class EditorPage implements Host {
     this.view = new TextView(opened.sync.view(), mayEdit(visit.me), layout, (changes) => this.typed(changes));
     this.view.onSelect(() => opened.sync.select(this.view.selectedRanges[0]));
     this.editor = new EditorContext(this.view, this.session);
-    this.find = new Find(this.view, () => this.structure.notes());
     this.structure = new StructureTools(this.editor, visit, () => this.review.flush());
+    this.find = new Find(this.editor, this.structure);
     this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
     this.title = new Title(this.editor, mayEdit(visit.me) && !visit.me.suggest_only);
     this.otherTabs = new OtherTabs(visit, this.session, [opened.key, this.review.outbox.key], {

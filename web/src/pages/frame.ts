@@ -36,6 +36,15 @@ export function tellOnArrival(): void {
   if (message) tell(message);
 }
 
+/** Opens one that leaves the page when it is closed. */
+export function smallDialog(title: string, ...content: Child[]): HTMLDialogElement {
+  const attributes = { class: "question wide", "aria-label": title, onclose: () => dialog.remove() };
+  const dialog: HTMLDialogElement = h("dialog", attributes, h("h2", {}, title), ...content);
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
 interface Question {
   title: string;
   detail: string;

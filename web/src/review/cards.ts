@@ -136,7 +136,8 @@ function effectsOf({ formats = [], objects = [], cut }: Suggestion): string[] {
   const names = settings.map(([key, value]) =>
     value === true ? key : value === false ? `not ${key}` : `${key}: ${value ?? "the style's"}`,
   );
-  const changes = objects.map(({ kind, change }) => `${kind} ${change}`);
+  const changes = objects.filter(({ text }) => !text).map(({ kind, change }) => `${kind} ${change}`);
   const effects = [[...new Set(names)].join(", "), [...new Set(changes)].join(", "), cut ? "it may change more than is shown" : ""];
-  return effects.filter((effect) => effect !== "").map((effect) => sentence(clip(effect.replaceAll("_", " "), 400)));
+  const quoted = objects.flatMap(({ kind, change, text }) => (text ? `${sentence(`${kind} ${change}`).slice(0, -1)}: ${text}` : []));
+  return [...effects.filter((effect) => effect !== "").map((effect) => sentence(clip(effect.replaceAll("_", " "), 400))), ...quoted];
 }

@@ -10,6 +10,9 @@ interface Options<About> {
   cancel?(): void;
   /** Lets the person choose that the other side sees it. */
   mayShare?: boolean;
+  /** What its button says, if not the label. */
+  action?: string;
+  longest?: number;
   /** What to keep with the draft. */
   about?(): About | undefined;
 }
@@ -17,7 +20,7 @@ interface Options<About> {
 /** Names what is being written in one box, by one person. */
 export const draftKey = ({ session }: EditorContext, box: string) => JSON.stringify(["remark", session.doc, session.author, box]);
 
-/** A box for a comment or a reply. Ctrl-Enter sends it. Its tab keeps the words until they are sent or cancelled, also through a reload. */
+/** A box for a comment, a reply or a note. Ctrl-Enter sends it. Its tab keeps the words until they are sent or cancelled, also through a reload. */
 export class RemarkForm<About = never> {
   readonly dom: HTMLFormElement;
   /** What the draft that the form began with was about. */
@@ -30,9 +33,9 @@ export class RemarkForm<About = never> {
   constructor(
     label: string,
     private key: string,
-    { send, cancel, mayShare, about }: Options<About>,
+    { send, cancel, mayShare, about, action = label, longest = mostCommentUnits }: Options<About>,
   ) {
-    const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: mostCommentUnits });
+    const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: longest });
     const draft = JSON.parse(sessionStorage.getItem(key) ?? "{}");
     [this.box, box.value, this.draftedAbout] = [box, draft.text ?? "", draft.about];
     const onsubmit = (event: Event) => {
@@ -42,7 +45,7 @@ export class RemarkForm<About = never> {
       if (text !== "") send(text, external);
     };
     const buttons = [
-      h("button", { class: "primary" }, label),
+      h("button", { class: "primary" }, action),
       cancel && h("button", { type: "button", onclick: () => (this.clear(), cancel()) }, "Cancel"),
     ];
     this.dom = h("form", { onsubmit }, box, h("div", { class: "row" }, ...buttons));

@@ -1,4 +1,4 @@
-import type { Slice, Values } from "../client";
+import type { Slice, StructureOperation, Values } from "../client";
 import { type Change, growth } from "../sync/change";
 import { type Anchored, type Character, lookWith, type Mark, type Stated, toProperties } from "../sync/statement";
 import { lastIndex, movePosition, moveRange, type Range } from "../view/positions";
@@ -190,6 +190,7 @@ export class StructureExcerpt {
   }
 
   apply({ from, to, statement }: Stated): void {
+    if (statement.is === "operation") return this.operate(statement.operation);
     const change = (character: Character): Character => {
       const { look, mark, objects = [] } = character;
       if (statement.is === "new") return statement.character;
@@ -205,6 +206,13 @@ export class StructureExcerpt {
     if (statement.is === "manner") this.structured ||= statement.manner === "stated";
     restyled(this.slice(from, to), change).forEach((character, i) => (this.characters[Math.max(0, from - this.start) + i] = character));
     this.listed = undefined;
+  }
+
+  private operate({ op, id, text }: StructureOperation): void {
+    const note = op === "edit_note" && this.objects.find((object) => object.id === id);
+    if (!note) return;
+    const { at: _, on, ...object } = note;
+    this.apply({ from: on, to: on + 1, statement: { is: "put", object: { ...object, text: text as string } } });
   }
 
   private setMark(end: number, mark: Mark): void {

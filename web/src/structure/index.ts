@@ -6,12 +6,13 @@ import { menu } from "../pages/menu";
 import { chooseWordFile, downloadWordFile, type Edition, editions } from "../pages/word-files";
 import type { Visit } from "../pages/connect";
 import { Clauses } from "./clauses";
-import { pageParagraphs } from "./feed";
 import { Formatter } from "./formatter";
+import { InsertDialogs } from "./insert-dialogs";
 import { Notes } from "./notes";
 import { isNote } from "./objects";
 import { Printer } from "./print";
-import type { Embedded, Structure, Styles } from "./protocol";
+import type { Embedded, Styles } from "./protocol";
+import type { Rewording } from "./steps";
 import { Structured } from "./structured";
 import { ToCheck } from "./to-check";
 import { Toolbar } from "./toolbar";
@@ -22,6 +23,7 @@ export class StructureTools {
 
   private structured: Structured;
   private formatter: Formatter;
+  private dialogs: InsertDialogs;
   private clauses: Clauses;
   private toolbar?: Toolbar;
 
@@ -34,6 +36,7 @@ export class StructureTools {
     const { view } = editor;
     this.structured = new Structured(editor);
     this.formatter = new Formatter(editor, this.structured);
+    this.dialogs = new InsertDialogs(editor, this.structured, this.formatter);
     this.clauses = new Clauses(editor, this.structured);
     const printer = new Printer(editor, this.structured);
     const fileMenu = menu("File", () => ({
@@ -44,14 +47,14 @@ export class StructureTools {
     this.dom.append(fileMenu);
     view.addKeys({ "Mod-Enter": () => this.followReference() });
     if (!view.editable) return;
-    this.toolbar = new Toolbar(editor, this.structured, this.formatter);
+    this.toolbar = new Toolbar(editor, this.structured, this.formatter, this.dialogs);
     this.dom.append(this.toolbar.dom);
   }
 
   start(styles: Promise<Styles>): Promise<void> {
     return this.structured.start(styles, () => {
       this.toolbar?.listStyles();
-      new Notes(this.editor, this.structured, this.formatter);
+      new Notes(this.editor, this.structured, this.formatter, this.dialogs);
       new ToCheck(this.editor, this.structured, this.formatter);
     });
   }
@@ -62,16 +65,14 @@ export class StructureTools {
 
   /** All the notes, at their positions in the view, unless the cluster does not answer. */
   async notes(): Promise<Embedded[] | undefined> {
-    const notes: Embedded[] = [];
-    if (!this.structured.looks.styles.word) return notes;
-    const query = { at: this.editor.session.sync.version, limit: pageParagraphs };
-    for (let from = 0; ;) {
-      const page = await this.editor.read<Structure>("structure", undefined, { ...query, from });
-      if (!page) return undefined;
-      for (const { objects = [] } of page.answer.paragraphs ?? []) notes.push(...objects.filter(isNote));
-      if (page.answer.next === undefined) return notes.map((note) => ({ ...note, at: page.position(note.at) }));
-      from = page.answer.next;
-    }
+    if (!this.structured.hasStructure) return [];
+    const all = await this.structured.wholeDocument();
+    return all?.answer.flatMap(({ objects = [] }) => objects.filter(isNote)).map((note) => ({ ...note, at: all.position(note.at) }));
+  }
+
+  /** Makes that part of the latest step of undo. */
+  rewordNotes(all: Rewording[]): void {
+    this.structured.steps.rewordNotes(all);
   }
 
   /** Forgets what was tied to positions in a text that has been replaced. */

@@ -4,6 +4,7 @@ import { plural } from "../pages/words";
 import type { PlacedObject } from "./excerpt";
 import type { Formatter } from "./formatter";
 import { unhide } from "./hidden";
+import type { InsertDialogs } from "./insert-dialogs";
 import { drawNote, isNote } from "./objects";
 import type { Structured } from "./structured";
 
@@ -18,6 +19,7 @@ export class Notes {
     private editor: EditorContext,
     private structured: Structured,
     private formatter: Formatter,
+    private dialogs: InsertDialogs,
   ) {
     const kept = structured.looks.styles.kept ?? [];
     const items = kept.map(({ what, count }) => h("li", {}, plural(count, what.replaceAll("_", " "))));
@@ -34,9 +36,10 @@ export class Notes {
 
   private draw(note: PlacedObject): HTMLElement {
     const { editor, structured, formatter } = this;
+    const current = () => structured.excerpt.objects.find(({ id }) => id === note.id);
     const button = (label: string, act: (object: PlacedObject) => void) => {
       const onclick = () => {
-        const object = structured.excerpt.objects.find(({ id }) => id === note.id);
+        const object = current();
         if (object && formatter.enabled) act(object);
         editor.view.focus();
         this.refresh();
@@ -48,7 +51,8 @@ export class Notes {
       structured.steps.setObjects([{ on, object }], false);
       editor.view.redraw();
     });
-    if (isNote(note)) return h("div", {}, drawNote(note), remove);
+    const edit = editor.view.editable && h("button", { class: "link", onclick: () => this.dialogs.editNote(current() ?? note) }, "Edit");
+    if (isNote(note)) return h("div", {}, drawNote(note), h("div", { class: "row" }, edit, remove));
     const words = h("p", { class: "footnote" }, h("em", {}, "Hidden: "), note.text ?? "");
     const show = button("Unhide", (object) => unhide(editor, structured, object));
     return h("div", {}, words, h("div", { class: "row" }, show, remove));

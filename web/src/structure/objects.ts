@@ -9,6 +9,26 @@ import type { Embedded, Field } from "./protocol";
 
 export const isNote = ({ kind }: Embedded) => kind === "footnote" || kind === "endnote";
 
+/** The cluster's bound, in characters. */
+export const longestNote = 50_000;
+
+/** Leaves out what the cluster would refuse. */
+export const toNoteWords = (typed: string) =>
+  typed
+    .toWellFormed()
+    .replace(/(?![\n\t\v])[\p{Cc}\ufffe\uffff]/gu, "")
+    .trim();
+
+/** What a person means by an address that they type, or "" if the cluster would refuse it. */
+export function toAddress(typed: string): string {
+  const words = typed.trim();
+  const hasScheme = /^[a-z]+:/i.test(words);
+  const url = URL.parse(hasScheme ? words : /^[^/@]+@[^/@]+$/.test(words) ? `mailto:${words}` : `https://${words}`);
+  const address = url?.href.replace(/[ "\\]|%(?![0-9a-f]{2})/gi, encodeURIComponent) ?? "";
+  const form = /^(https?:\/\/[\w.-]+(:\d+)?\/|(mailto|tel):[\w+])/;
+  return form.test(address) && (hasScheme || words.includes(".")) && address.length <= 2000 ? address : "";
+}
+
 /** Whether a cross-reference's words are not those of its clause's present number. */
 export const isOutdated = (field: Field, text: FlatText) => field.value !== undefined && field.value !== text.slice(field.from, field.to);
 

@@ -69,6 +69,8 @@ export interface Table extends Range {
 
 export interface Paragraph extends Range {
   label?: string;
+  /** Its label in full, as a cross-reference gives it. */
+  number?: string;
   format?: ParagraphFormat;
   runs?: Run[];
   fields?: Field[];

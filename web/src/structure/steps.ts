@@ -1,8 +1,18 @@
 // What a step of undo does to text that stays. Each property that it changed is noted on the very characters, and is
 // changed back only while it still has the value that the step gave it. So a colleague's formatting stays, heard of or not.
 
-import type { Values } from "../client";
-import { type Anchored, differingKeys, general, lookWith, pick, type Setting, type Stated, type Statement } from "../sync/statement";
+import type { StructureOperation, Values } from "../client";
+import {
+  type Anchored,
+  differingKeys,
+  general,
+  lookWith,
+  pick,
+  type Manner,
+  type Setting,
+  type Stated,
+  type Statement,
+} from "../sync/statement";
 import type { Noted } from "../view/history";
 import type { Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
@@ -12,6 +22,12 @@ import type { StructureFeed } from "./feed";
 export interface Formatting extends Range {
   of: "look" | "props";
   setting: Setting;
+}
+
+export interface Rewording {
+  id: string;
+  old: string;
+  text: string;
 }
 
 /** The statements that take back what a step did to some characters, and those that do it again. */
@@ -51,6 +67,34 @@ export class Steps {
       return parts.map(({ from, to, values }) => ({ from, to, note: waysOf(of, values, lookWith(values, setting)) }));
     });
     this.perform(stated, notes);
+  }
+
+  /** Sets any keys of the looks of a range, such as those of links. */
+  setKeys(range: Range, set: Values): void {
+    const runs = this.feed.excerpt.runsIn(range);
+    this.format(runs.map(({ from, to, look }) => ({ of: "look", from, to, setting: { set, was: pick(look, Object.keys(set)) } })));
+  }
+
+  /** `old` is what the person read. The cluster changes only the words that differ from that, so a colleague's stay. */
+  rewordNotes(all: readonly Rewording[]): void {
+    const flip = (undone: boolean, manner: Manner) =>
+      this.operate(
+        all
+          .map(({ id, old, text }) => ({ op: "edit_note", id, old: undone ? text : old, text: undone ? old : text }))
+          .filter(({ text }) => text),
+        manner,
+      );
+    this.view.addToStep({ notes: [], flip: (undone) => flip(undone, "undone") });
+    flip(false, "stated");
+  }
+
+  /** Undo does not take these back. */
+  operate(operations: StructureOperation[], manner: Manner = "stated"): void {
+    const end = { from: this.view.text.length, to: this.view.text.length + 1 };
+    this.feed.state([
+      ...operations.map((operation): Stated => ({ ...end, statement: { is: "operation", operation } })),
+      general({ is: "manner", manner }),
+    ]);
   }
 
   /** Puts objects on characters, or takes them off. They must be sorted, and on different characters. */

@@ -1,5 +1,5 @@
 import type { SliceParagraph } from "../client";
-import type { EditorContext } from "../editor/context";
+import type { EditorContext, Placed } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
 import { rangesOf } from "../sync/statement";
@@ -12,12 +12,12 @@ import { drawBlocks, sparingCells, wholeRows } from "./blocks";
 import { markOf } from "./characters";
 import { Clipboard } from "./clipboard";
 import type { StructureExcerpt } from "./excerpt";
-import { StructureFeed, urgentMs } from "./feed";
+import { pageParagraphs, StructureFeed, urgentMs } from "./feed";
 import { Fitting, reportDropped } from "./fitting";
 import { Looks, noStyles } from "./looks";
 import { decorateObjects } from "./objects";
 import { Planner } from "./planner";
-import type { Styles } from "./protocol";
+import type { Paragraph, Structure, Styles } from "./protocol";
 import { Steps } from "./steps";
 
 /** How long the page waits for the structure before it shows the text without. */
@@ -72,6 +72,19 @@ export class Structured implements Layout {
     const refresh = () => void (document.hidden || this.feed.refresh());
     setInterval(refresh, 110);
     await Promise.race([Promise.all([applied, this.feed.refresh()]), new Promise((resolve) => setTimeout(resolve, firstPatienceMs))]);
+  }
+
+  /** All its paragraphs, unless the cluster does not answer. */
+  async wholeDocument(): Promise<Placed<Paragraph[]> | undefined> {
+    const pages: Paragraph[][] = [];
+    const query = { at: this.editor.session.sync.version, limit: pageParagraphs };
+    for (let from = 0; ;) {
+      const page = await this.editor.read<Structure>("structure", undefined, { ...query, from });
+      if (!page) return undefined;
+      pages.push(page.answer.paragraphs ?? []);
+      if (page.answer.next === undefined) return { answer: pages.flat(), position: page.position };
+      from = page.answer.next;
+    }
   }
 
   blocks(lines: Line[], text: FlatText) {

@@ -35,7 +35,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   reworded: "It is out of date, and the words around it have changed. Confirm it to let it follow its clause.",
   uncomputed: "What it refers to has another number, which has to be written by hand.",
   out_of_date: "The headings have changed. Update it in Word.",
-  rivals: "It was changed in two ways at once. This is the one that is kept.",
+  rivals: "It was changed in two ways at once. This is what is kept. Change it if need be, and confirm it.",
   torn: "These lines cut a table in two. Put the cursor before or behind them, and place them on that side.",
   in_cell: "A rewrite put these lines in a table. If they belong outside, put the cursor there, and place them.",
   new_clause: "These lines came as plain text. Give each the style of a heading or of body text, as it should be, and confirm them.",
@@ -92,7 +92,7 @@ export class ToCheck {
   }
 
   private draw(): void {
-    const key = JSON.stringify(this.items.map(({ id, reason, text, edit, value }) => [id, reason, text, edit, value]));
+    const key = JSON.stringify(this.items.map(({ id, reason, text, edit, value, rivals }) => [id, reason, text, edit, value, rivals]));
     if (key === this.drawn) return;
     this.drawn = key;
     const edits = [...new Set(this.items.map(({ edit }) => edit))];
@@ -125,7 +125,8 @@ export class ToCheck {
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
     const about = h("p", { class: "why" }, reasons[item.reason]);
-    return h("div", { class: "card" }, h("h4", {}, kind), words, about, h("div", { class: "row" }, ...buttons));
+    const rivals = (item.rivals ?? []).map((rival) => h("p", { class: "footnote" }, h("em", {}, "Not kept: "), rival));
+    return h("div", { class: "card" }, h("h4", {}, kind), words, about, ...rivals, h("div", { class: "row" }, ...buttons));
   }
 
   private get review() {

@@ -3,6 +3,7 @@ import { h, svg } from "../pages/dom";
 import { menu } from "../pages/menu";
 import type { Emphasis, Formatter } from "./formatter";
 import { hideSelection } from "./hidden";
+import type { InsertDialogs } from "./insert-dialogs";
 import { isOutdated } from "./objects";
 import type { Structured } from "./structured";
 import type { TableCommand } from "./tables";
@@ -30,6 +31,7 @@ export class Toolbar {
     private editor: EditorContext,
     private structured: Structured,
     private formatter: Formatter,
+    dialogs: InsertDialogs,
   ) {
     const { view } = editor;
     const { styles, aligns } = this;
@@ -63,6 +65,7 @@ export class Toolbar {
       this.button(icon(icons.promote), "Up a level (Ctrl-[)", () => formatter.indent(-1)),
       this.button(icon(icons.demote), "Down a level (Ctrl-])", () => formatter.indent(1)),
       aligns,
+      menu("Insert", () => dialogs.menu()),
       menu("Table", () => this.tableMenu()),
       this.update,
     );

@@ -60,6 +60,7 @@ export function contentOf(layer: Layer): Content {
   others.push({ ...fold(layer.end.sent), at: layer.text.toPoints(layer.text.length) + growth, length: 0, text: "\n" });
 
   const operations = [...new Set(removed)].map((id): StructureOperation => ({ op: "take", id, deleted: true }));
+  for (const statement of layer.end.sent ?? []) if (statement.is === "operation") operations.push(statement.operation);
   const exact = patches.map((patch, i): Patch => {
     const parts = inserted[i];
     const isKnown = parts.length > 0 ? parts.every(({ character }) => character) : !manners.includes("blind");

@@ -1,6 +1,6 @@
 // What the person has done to the structure. A statement stays on its characters, in the draft too, and is sent with the words.
 
-import type { SliceObject, Values } from "../client/structure";
+import type { SliceObject, StructureOperation, Values } from "../client/structure";
 import type { Cell, ParagraphFormat } from "../structure/protocol";
 import type { Range } from "../view/positions";
 
@@ -58,6 +58,8 @@ export type Statement =
   | { is: "mark"; mark: Mark; seen: Mark }
   | { is: "put"; object: Anchored }
   | { is: "take"; id: string }
+  /** It has no offsets. It is stated on the text's end, which nobody can delete, and so goes with the next request. */
+  | { is: "operation"; operation: StructureOperation }
   | General;
 
 /**

@@ -148,7 +148,14 @@ const all = 1 << 30
 
 func describe(s *sheet.Sheet) []string { return strings.Split(sheettest.Describe(s), "\n") }
 
-func viewOf(s *sheet.Sheet) []string { return linesOf(read.Open(s).View(0, all, all)) }
+// viewOf leaves out the numbers in full, which format 11 did not give.
+func viewOf(s *sheet.Sheet) []string {
+	view := read.Open(s).View(0, all, all)
+	for i := range view.Paragraphs {
+		view.Paragraphs[i].Number = ""
+	}
+	return linesOf(view)
+}
 
 func itemsOf(s *sheet.Sheet) (lines []string) {
 	for _, it := range vocab.Items(s, s) {
