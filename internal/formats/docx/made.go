@@ -12,7 +12,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
-	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/ooxml"
@@ -91,10 +90,9 @@ func (e *exporter) writeMadeNotes(out *ooxml.Copy) {
 var noteKinds = []string{vocab.Footnote, vocab.Endnote}
 
 // reworded gives the XML of a file's note the words that it has been given here. All else in it stays as it was.
-func (e *exporter) reworded(note *ooxml.Node, id sheet.ID) string {
+func (e *exporter) reworded(note *ooxml.Node, content sheet.Props) string {
 	const ours = "reworded" // an attribute that no file's own change has
-	object := sheet.Object{ID: id, Place: e.doc.Sheet.Place(id)}
-	wanted := read.WithValues(vocab.Agreed(e.doc.Sheet, e.doc.Sheet.Content(id)).Text, e.doc.FieldsIn(object))
+	wanted := strings.TrimSpace(vocab.Agreed(e.doc.Sheet, content).Text)
 	s := story.Read(note, e.doc.Catalog.Hides)
 	words := s.Words(story.AsAgreed)
 	lead := utf8.RuneCountInString(words) - utf8.RuneCountInString(strings.TrimLeftFunc(words, unicode.IsSpace))

@@ -157,3 +157,15 @@ func TestTheirChangesInARewordedNoteGiveTheSameInWordAsHere(t *testing.T) {
 		o.want(fmt.Sprint("with all accepted, seed ", seed), inWord.notesAt(0)[0].Text, o.notesAt(0)[0].Text)
 	}
 }
+
+func TestAReferenceInARewordedNoteGoesOutRenumberedAndStillAField(t *testing.T) {
+	reference := `<w:fldSimple w:instr="REF fees \r">` + plain("2") + "</w:fldSimple>"
+	fees := para(`<w:bookmarkStart w:id="1" w:name="fees"/><w:bookmarkEnd w:id="1"/>`, plain("Fees"), noteMark1)
+	o := open(t, withParts(t, para(plain("Scope"))+para(plain("Term"))+fees, para(plain("See "), reference)))
+	o.operate(operation.Operation{Op: "paragraph", To: 12, Set: property.Look{"list": "legal"}})
+	o.operate(operation.Operation{Op: "edit_note", ID: o.notesAt(0)[0].ID, Text: "Read clause 3, too."})
+	again := open(t, o.export(false))
+	o.want("the note", again.notesAt(0)[0].Text, "Read clause 3, too.")
+	again.replace("Scope\nTerm\n", "")
+	o.want("the note, renumbered there", again.notesAt(0)[0].Text, "Read clause 1, too.")
+}

@@ -46,7 +46,6 @@ func (e *exporter) updateParts() error {
 // A noteMark is one whose note may not go out as it came.
 type noteMark struct {
 	tracking
-	note    sheet.ID
 	content sheet.Props
 	copyID  string                 // A pasted copy has its original's ID, but in a file each mark needs a note of its own.
 	values  map[placedWords]string // of the references that are out of date
@@ -69,7 +68,7 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 				continue
 			}
 			kind, reference := p.kind, ooxml.Scan(p.item[keyXML], "w:").Next()
-			mark := noteMark{tracking: p.tracking, note: p.note, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
+			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
 			if p.item[vocab.CopyKey] != "" || p.item[vocab.MadeKey] != "" {
 				if _, isKnown := last[kind]; !isKnown {
 					err = cmp.Or(err, e.file.Each(e.file.part(kind+"s"), func(n *ooxml.Node) {
@@ -125,18 +124,12 @@ func (e *exporter) withCopies(n *ooxml.Node, marks []noteMark) string {
 	return cmp.Or(original, n.Raw) + copies.String()
 }
 
-// updated gives a note as it now is.
+// updated gives a note with its changes as they have been decided, the words that it has been given, and its references as they should now read.
 func (e *exporter) updated(note *ooxml.Node, mark noteMark) string {
-	xml := e.renumbered(note, mark)
-	if mark.content.Get(vocab.RewordedKey) == "" {
-		return xml
-	}
-	return e.reworded(ooxml.Scan(xml, note.Prefix()).Next(), mark.note)
-}
-
-// renumbered gives a note with its changes as they have been decided, and its references as they should now read.
-func (e *exporter) renumbered(note *ooxml.Node, mark noteMark) string {
 	xml := e.asDecided(note, mark.content, mark.tracking)
+	if mark.content.Get(vocab.RewordedKey) != "" {
+		xml = e.reworded(ooxml.Scan(xml, note.Prefix()).Next(), mark.content)
+	}
 	if len(mark.values) == 0 {
 		return xml
 	}

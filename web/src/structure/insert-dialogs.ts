@@ -113,7 +113,7 @@ export class InsertDialogs {
       else if (range) this.inserting.reference(range, lineOf(i).from, number);
       close();
     };
-    const list = h("div", { class: "choices" });
+    const list = h("div", { class: "options" });
     const input = h("input", { placeholder: "A number, or some words", autocomplete: "off" });
     const draw = () => {
       const sought = input.value.trim().toLowerCase();

@@ -108,6 +108,7 @@ SuggestedObject = TypedDict("SuggestedObject", {
     "change": str,
     "id": str,
     "kind": str,
+    "text": NotRequired[str],
 })
 
 Beneath = TypedDict("Beneath", {
@@ -356,6 +357,7 @@ ItemToCheck = TypedDict("ItemToCheck", {
     "id": str,
     "kind": str,
     "reason": str,
+    "rivals": NotRequired[list[str]],
     "state": str,
     "text": str,
     "to": NotRequired[int],

@@ -10,13 +10,8 @@ import (
 
 // NoteWords gives what a note with some content shows: its agreed words, with the Computed ones as they should now read.
 func (d *Document) NoteWords(note sheet.Object, content sheet.Props) string {
-	return WithValues(vocab.Agreed(d.Sheet, content).Text, d.Computed(note, content))
-}
-
-// WithValues gives a note's agreed words with some of its fields, which must not overlap, as they should now read.
-func WithValues(agreed string, fields []Field) string {
-	words := []rune(agreed)
-	for _, f := range slices.Backward(fields) {
+	words := []rune(vocab.Agreed(d.Sheet, content).Text)
+	for _, f := range slices.Backward(d.Computed(note, content)) {
 		if f.Value != "" {
 			words = slices.Replace(words, f.From, f.To, []rune(f.Value)...)
 		}
