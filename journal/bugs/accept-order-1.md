@@ -36,3 +36,5 @@ Putting the new words behind the deleted ones makes two patches of one, so a con
 A tester saw "45$" from such an edit too. It is applied at once on its base, like one that merges, and no list has shown anybody an order. "$" was typed outside its words, so they are unchanged.
 The contract asks only that both inserts stay between the neighbours that their authors saw, and that the place is a conflict if the authors differ.
 On real nodes, 10 of 24 such edits gave "45$". All 12 where another author had typed the "$" were listed as a conflict.
+
+**Replaced:** an acceptance is now [applied to the newest text](../acceptances.md), where its words tie with none that its reviewer saw.

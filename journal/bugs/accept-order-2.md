@@ -18,3 +18,5 @@ In `review`: `TestAnAcceptanceFollowsTheWordsOfAnEarlierOne`, and `TestSuggestio
 ## Cost
 An acceptance that has new words beside it reads the leaves there once more.
 The values run out after a chain of 32 that each had to pass the one before. The next is then outdated, rather than put on the wrong side.
+
+**Replaced:** an acceptance is now [applied to the newest text](../acceptances.md), where its words tie with none that its reviewer saw.

@@ -17,7 +17,7 @@ An export plans a suggestion on the present text. An acceptance was planned on i
 
 The law now holds for 30 rounds of random suggestions, formatting and typing in each of 12 real files and two of our own, for suggestions that nothing touches.
 
-## Still open
+## That was not enough, and was wrong
 
-A suggestion beside which somebody has typed or deleted is still accepted on its base, since that is what lists the conflict. Like any edit on an old version, its words get the look of that version, and only formatting that lies on both sides of them.
-A cure would be a second edit, logged with the acceptance, that repaints them.
+A suggestion with an edit beside it was still accepted on its base, and got the look of that version. And margins cannot prove that there is no conflict: an independent check found rivals that were missed.
+Now [every acceptance is made on the newest text, and conflicts as on its base](../acceptances.md). The law's test no longer leaves out suggestions with an edit beside them.

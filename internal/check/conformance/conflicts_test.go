@@ -186,45 +186,54 @@ func TestAConflictOverTheWholeContractCanBeSettled(t *testing.T) {
 	d.post("ann", "/conflicts/"+conflict.ID+"/settle", object{"text": rewritten}, "200")
 }
 
-// A tracked change has no base on which it could conflict.
-func TestATrackedChangeIsNotAcceptedBesideWordsThatItsAuthorNeverSaw(t *testing.T) {
+func TestATrackedChangeConflictsWithWordsThatItsAuthorNeverSaw(t *testing.T) {
 	file := wordFileOf(wordParagraph(wordRun("The fee is "), wordDeletion(1, "100"), wordInsertion(1, "250"), wordRun(" euros.")), "")
 	d := importedDoc(t, nearCluster(t).Nodes[0], file)
 	d.post("bob", "/edits", object{"patches": []object{{"at": 14, "insert": "0"}}}, "200")
-	if a := d.decide("word-change:1", "accept"); a.outcome() != "409 outdated" {
-		t.Errorf("accepting it gets %s, and the text is %q", a.outcome(), d.text())
+	if state := d.list("suggestions")[0].State; state != "pending" || !strings.Contains(d.export(false)["word/document.xml"], "250") {
+		t.Errorf("it is %s, or the export lacks it", state)
+	}
+	if a := d.decide("word-change:1", "accept"); a.outcome() != "200" || d.rivalsOf("word-change:1") != "bob" {
+		t.Fatalf("accepting it gets %s, and the conflicts are %s", a.outcome(), d.get("/conflicts").body)
+	}
+	d.post("cat", "/conflicts/"+d.list("conflicts")[0].ID+"/settle", object{"text": "300"}, "200")
+	if text, left := d.text(), d.list("conflicts"); text != "The fee is 300 euros.\n" || len(left) > 0 {
+		t.Errorf("once that is settled, the text is %q, with the conflicts %v", text, left)
 	}
 }
 
-// Each of these changes touches another, which must not outdate it. Words that somebody has typed beside it must.
-func TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords(t *testing.T) {
+// Each of these changes touches another, which is no rival. Words that somebody has typed beside it are.
+func TestATrackedChangeThatTouchesAnotherConflictsOnlyWithUnseenWords(t *testing.T) {
 	n := nearCluster(t).Nodes[0]
 	file := wordFileOf(wordParagraph(wordRun("The fee is "), wordDeletion(1, "$"), wordInsertion(1, "€"),
 		wordDeletion(2, "100"), wordInsertion(2, "250"), wordDeletion(3, "k"), wordRun(" a day.")), "")
 	for _, c := range []struct {
-		typedAt  int
-		order    string
-		outdated string
-		text     string
+		typedAt int
+		order   string
+		met     string
+		text    string
 	}{
 		{0, "123", "", "0The fee is €250 a day.\n"},
 		{0, "321", "", "0The fee is €250 a day.\n"},
 		{0, "132", "", "0The fee is €250 a day.\n"},
-		{11, "321", "1", "The fee is 0$250 a day.\n"},
-		{12, "123", "12", "The fee is $0100 a day.\n"},
-		{15, "123", "23", "The fee is €1000k a day.\n"},
-		{16, "123", "3", "The fee is €250k0 a day.\n"},
-		{16, "213", "3", "The fee is €250k0 a day.\n"},
+		{11, "321", "1", "The fee is 0€250 a day.\n"},
+		{12, "123", "12", "The fee is €0250 a day.\n"},
+		{15, "123", "23", "The fee is €2500 a day.\n"},
+		{16, "123", "3", "The fee is €2500 a day.\n"},
+		{16, "213", "3", "The fee is €2500 a day.\n"},
 	} {
-		d, outdated := importedDoc(t, n, file), ""
+		d, met := importedDoc(t, n, file), ""
 		d.post("bob", "/edits", object{"patches": []object{{"at": c.typedAt, "insert": "0"}}}, "200")
 		for _, number := range c.order {
-			if d.decide("word-change:"+string(number), "accept").outcome() == "409 outdated" {
-				outdated += string(number)
+			d.decide("word-change:"+string(number), "accept")
+		}
+		for _, number := range "123" {
+			if d.rivalsOf("word-change:"+string(number)) != "" {
+				met += string(number)
 			}
 		}
-		if text := d.text(); outdated != c.outdated || text != c.text {
-			t.Errorf("%+v: %q were outdated, and the text is %q", c, outdated, text)
+		if text := d.text(); met != c.met || text != c.text {
+			t.Errorf("%+v: %q are in conflict, and the text is %q", c, met, text)
 		}
 	}
 }
@@ -241,26 +250,26 @@ func TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour(t *testing.T) {
 }
 
 // The planted build records suggestions as format 8 did, without margins.
-func TestASuggestionOfFormat8IsNotAcceptedBesideUnseenWords(t *testing.T) {
+func TestASuggestionOfFormat8ConflictsWithUnseenWords(t *testing.T) {
 	build := labtest.Plant(t, "core/review/suggestion.go", "s.hasBase() && s.Mode != Settle || s.Group != nil", "false")
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
 	file := wordFileOf(wordParagraph(wordRun("The fee is "), wordDeletion(1, "100"), wordInsertion(1, "250"), wordRun(" euros.")), "")
 	for _, c := range []struct {
-		patch   object
-		outcome string
+		patch  object
+		rivals string
 	}{
-		{object{"at": 14, "insert": "0"}, "409 outdated"},
-		{object{"at": 11, "insert": "1"}, "409 outdated"},
-		{object{"at": 14, "delete": 1}, "409 outdated"},
-		{object{"at": 8, "delete": 3, "insert": "was "}, "409 outdated"},
-		{object{"at": 15, "delete": 5}, "200"},
-		{object{"at": 15, "insert": "new "}, "200"},
-		{object{"at": 8, "delete": 2, "insert": "was"}, "200"},
+		{object{"at": 14, "insert": "0"}, "bob"},
+		{object{"at": 11, "insert": "1"}, "bob"},
+		{object{"at": 14, "delete": 1}, "bob"},
+		{object{"at": 8, "delete": 3, "insert": "was "}, "bob"},
+		{object{"at": 15, "delete": 5}, ""},
+		{object{"at": 15, "insert": "new "}, ""},
+		{object{"at": 8, "delete": 2, "insert": "was"}, ""},
 	} {
 		d := importedDoc(t, n, file)
 		d.post("bob", "/edits", object{"patches": []object{c.patch}}, "200")
-		if a := d.decide("word-change:1", "accept"); a.outcome() != c.outcome {
-			t.Errorf("after %v accepting it gets %s, and the text is %q", c.patch, a.outcome(), d.text())
+		if a := d.decide("word-change:1", "accept"); a.outcome() != "200" || d.rivalsOf("word-change:1") != c.rivals {
+			t.Errorf("after %v accepting it gets %s, and the conflicts are %s", c.patch, a.outcome(), d.get("/conflicts").body)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Edits of one author never conflict, so they cannot garble its suggestion.
-func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testing.T) {
+func TestAnOldSuggestionConflictsOnlyWithAnotherAuthorsEdits(t *testing.T) {
 	_, n, _ := start(t, lab.Config{Binary: withShortWindow(t), Delays: &lab.Delays{}})
 	type change struct {
 		by    string
@@ -20,26 +20,27 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 	}
 	cases := []struct {
 		changes []change
-		outcome string
+		meets   bool
 	}{
-		{[]change{{"ann", object{"at": 6, "delete": 5}}}, "200"},
-		{[]change{{"ann", object{"at": 0, "delete": 4, "insert": "owe "}}}, "200"},
-		{[]change{{"bob", object{"at": 6, "delete": 5}}}, "409 outdated"},
-		{[]change{{"bob", object{"at": 6, "delete": 5}}, {"ann", object{"at": 6, "insert": " weeks"}}}, "409 outdated"},
-		{[]change{{"bob", object{"at": 0, "delete": 4}}, {"ann", object{"at": 0, "insert": "owe "}}}, "409 outdated"},
-		{[]change{{"ann", object{"at": 6, "delete": 5}}, {"ann", object{"at": 6, "insert": " weeks"}}}, "200"},
-		{[]change{{"bob", object{"at": 0, "delete": 4, "insert": "owe "}}}, "409 outdated"},
-		{[]change{{"bob", object{"at": 6, "delete": 1}}, {"ann", object{"at": 6, "delete": 4}}}, "409 outdated"},
-		{[]change{{"ann", object{"at": 3, "delete": 1}}, {"bob", object{"at": 5, "delete": 1}}}, "409 outdated"},
-		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 5, "delete": 1}}}, "409 outdated"},
-		{[]change{{"ann", object{"at": 6, "insert": "zz"}}, {"bob", object{"at": 7, "delete": 1}}}, "409 outdated"},
-		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"ann", object{"at": 5, "delete": 1}}}, "200"},
-		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 2, "delete": 1}}}, "200"},
-		{[]change{{"bob", object{"at": 4, "insert": "z"}}, {"bob", object{"at": 4, "delete": 1}}}, "409 outdated"},
-		{[]change{{"bob", object{"at": 6, "insert": "z"}}, {"bob", object{"at": 6, "delete": 1}}}, "409 outdated"},
-		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 4, "delete": 2}}}, "409 outdated"},
-		{[]change{{"ann", object{"at": 4, "insert": "z"}}, {"ann", object{"at": 4, "delete": 1}}}, "200"},
-		{[]change{{"bob", object{"at": 3, "insert": "z"}}, {"bob", object{"at": 3, "delete": 1}}}, "200"},
+		{[]change{{"ann", object{"at": 6, "delete": 5}}}, false},
+		{[]change{{"ann", object{"at": 0, "delete": 4, "insert": "owe "}}}, false},
+		{[]change{{"bob", object{"at": 6, "delete": 5}}}, true},
+		{[]change{{"bob", object{"at": 6, "delete": 5}}, {"ann", object{"at": 6, "insert": " weeks"}}}, true},
+		{[]change{{"bob", object{"at": 0, "delete": 4}}, {"ann", object{"at": 0, "insert": "owe "}}}, true},
+		{[]change{{"ann", object{"at": 6, "delete": 5}}, {"ann", object{"at": 6, "insert": " weeks"}}}, false},
+		{[]change{{"bob", object{"at": 0, "delete": 4, "insert": "owe "}}}, true},
+		{[]change{{"bob", object{"at": 6, "delete": 1}}, {"ann", object{"at": 6, "delete": 4}}}, true},
+		{[]change{{"ann", object{"at": 3, "delete": 1}}, {"bob", object{"at": 5, "delete": 1}}}, true},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 5, "delete": 1}}}, true},
+		{[]change{{"ann", object{"at": 6, "insert": "zz"}}, {"bob", object{"at": 7, "delete": 1}}}, true},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"ann", object{"at": 5, "delete": 1}}}, false},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 2, "delete": 1}}}, false},
+		{[]change{{"bob", object{"at": 4, "insert": "z"}}, {"bob", object{"at": 4, "delete": 1}}}, true},
+		{[]change{{"bob", object{"at": 6, "insert": "z"}}, {"bob", object{"at": 6, "delete": 1}}}, true},
+		{[]change{{"ann", object{"at": 4, "insert": "zz"}}, {"bob", object{"at": 4, "delete": 2}}}, true},
+		{[]change{{"ann", object{"at": 4, "insert": "z"}}, {"ann", object{"at": 4, "delete": 1}}}, false},
+		{[]change{{"bob", object{"at": 3, "insert": "z"}}, {"bob", object{"at": 3, "delete": 1}}}, false},
+		{[]change{{"bob", object{"at": 5, "insert": "z"}}, {"bob", object{"at": 5, "delete": 1}}}, true},
 	}
 	const clause = "pay 30 days or more. "
 	d := plainDoc(t, n, strings.Repeat(clause, len(cases)))
@@ -60,8 +61,8 @@ func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt(t *testin
 		return ask(t, n, "GET "+d.path+"?at="+base, "").status == 410
 	})
 	for i, c := range cases {
-		if a := d.decide(ids[i], "accept"); a.outcome() != c.outcome {
-			t.Errorf("after %v accepting it gets %s, and the text is %q", c.changes, a.body, d.text()[:length])
+		if a := d.decide(ids[i], "accept"); a.outcome() != "200" || (d.rivalsOf(ids[i]) == "bob") != c.meets {
+			t.Errorf("after %v accepting it gets %s, its rivals are %q, and the text is %q", c.changes, a.body, d.rivalsOf(ids[i]), d.text()[:length])
 		}
 	}
 }

@@ -231,7 +231,7 @@ func TestAnAcceptedSuggestionNeverMeetsAnEditUnseen(t *testing.T) {
 
 			outdated := h.verdicts["s"][0] == review.Outdated
 			listed := len(slices.Collect(h.doc.Freeze().Conflicts(h.doc.Version(), 0))) > 0
-			if outdated != (c.touches && !baseIsUsable) || listed != (c.touches && baseIsUsable) {
+			if outdated || listed != c.touches {
 				t.Errorf("beside %+v, with a usable base: %v, it is %v, and a conflict is listed: %v", c.typed, baseIsUsable, h.verdicts, listed)
 			}
 			h.ask("s", review.Rejected)

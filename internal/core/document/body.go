@@ -22,7 +22,7 @@ type Size struct {
 // SizeOf measures an edit's body.
 func SizeOf(e *text.Edit) Size {
 	values, valueBytes := e.Values.Size()
-	size := Size{Patches: len(e.Patches), Pins: len(e.Pins) + len(e.Unpins) + values, PinBytes: valueBytes + len(e.Before)}
+	size := Size{Patches: len(e.Patches), Pins: len(e.Pins) + len(e.Unpins) + values, PinBytes: valueBytes + len(e.Before) + e.Proposal.Bytes()}
 	if e.Settles != nil {
 		size.Pins++
 	}

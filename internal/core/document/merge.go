@@ -212,7 +212,7 @@ func (d *Document) nextBatch(limit time.Duration) (n int, expected time.Duration
 
 // needsDecoding reports whether any of the first n queued edits needs its payload read, or the text's old versions decoded.
 func (d *Document) needsDecoding(n int) bool {
-	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil || d.text.IsCold(q.Base) })
+	return slices.ContainsFunc(d.queue[:n], func(q Queued) bool { return q.Payload != nil || d.text.IsCold(q.OldestBase()) })
 }
 
 // StartJobs begins whatever is too slow for the caller's goroutine. Call it at the end of a turn,

@@ -178,7 +178,7 @@ func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
 		if slices.ContainsFunc(s.effectsOf(edit), disturbs) {
 			return errDisturbed
 		}
-		earlier, made := undo(s.effectsOf(edit), d.place, false)
+		earlier, made := undo(s.effectsOf(edit), d.place)
 		if d.place = d.old.goBack(&edit, s.effectsOf(edit), d.reached, d.place, earlier); made {
 			d.makers[name] = true
 		}

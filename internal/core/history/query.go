@@ -77,9 +77,6 @@ type Query struct {
 	Limit, MaxBytes int
 	// Tired, if it is set, is asked now and then whether to end the page early.
 	Tired func() bool
-
-	// A revert or a verdict must not take a further mark, where nothing changed, for newer work on the words beside it.
-	skipsFurtherMarks bool
 }
 
 // Page answers a Query.
@@ -98,8 +95,6 @@ type search struct {
 	*Reader
 	Query
 	Page
-	// With a floor it takes no entries. It goes back only so far, and sets More if one on the way is not by the Author.
-	floor  *mesh.Vector
 	detour *detour // says which edits made the range, until the search has come to its end
 	old    oldWords
 	// A cursor has no room for old words that are sought. The next page then goes on from the last point without any.
@@ -116,13 +111,6 @@ func (r *Reader) List(q Query) (Page, error) {
 	return (&search{Reader: r, Query: q}).run()
 }
 
-// MadeOnlyBy reports whether it is sure that no other author has helped to make a range of the Reader's version since an earlier one.
-func (r *Reader) MadeOnlyBy(author string, place review.Range, since mesh.Vector) (bool, error) {
-	q := Query{Author: author, Within: r.Version(), Range: &place, RangeAt: r.Version(), skipsFurtherMarks: true}
-	page, err := (&search{Reader: r, Query: q, floor: &since}).run()
-	return err == nil && !page.More && since.Includes(page.Reached.Join(r.head.expired)), err
-}
-
 func (s *search) run() (Page, error) {
 	r, q := s.Reader, s.Query
 	if err := s.begin(); err != nil {
@@ -136,8 +124,6 @@ func (s *search) run() (Page, error) {
 	err := r.rows.backwards(letter, r.head.first, s.Reached.Sum(), func(b span, rest []byte) (bool, error) {
 		var err error
 		switch s.endPausedRuns(b); {
-		case s.floor != nil && s.floor.Includes(s.Reached):
-			return false, nil
 		case q.Range != nil && !b.to.Includes(s.Reached):
 			return false, nil // The range cannot be followed across a hole.
 		case q.Range != nil:
@@ -211,7 +197,7 @@ func (s *search) visit(b span) error {
 		if s.onDetour() {
 			touched = s.detour.makers[dot{edit.site, s.Reached[edit.site]}]
 		} else if s.Query.Range != nil {
-			earlier, touched = undo(s.steps.effectsOf(*edit), s.Page.Range, s.skipsFurtherMarks)
+			earlier, touched = undo(s.steps.effectsOf(*edit), s.Page.Range)
 		}
 		if touched && edit.entry != noEntry && s.shows(edit.site) {
 			if words == nil {
@@ -225,7 +211,7 @@ func (s *search) visit(b span) error {
 			}
 		}
 		s.passRuns(s.steps.effectsOf(*edit))
-		if (s.old.areSought || edit.parted != nil) && s.Query.Range != nil && s.floor == nil && !s.onDetour() {
+		if (s.old.areSought || edit.parted != nil) && s.Query.Range != nil && !s.onDetour() {
 			if !s.old.areSought {
 				s.resumeAt, s.resumeRange = s.Reached, s.Page.Range
 			}
@@ -246,10 +232,6 @@ func (s *search) shows(site mesh.Site) bool {
 func (s *search) take(words *block, edit *step) (err error) {
 	h := words.heading(edit.entry)
 	byAnother, hidden := s.Author != "" && !s.isBy(h, s.Author), h.state() >= Rejected && !s.Refusals
-	if s.floor != nil {
-		s.More = string(h.author) != s.Author && !hidden && s.Reached[edit.site] > s.floor[edit.site]
-		return nil
-	}
 	if byAnother || hidden || h.repeats(s.Within) {
 		return nil
 	}
@@ -276,7 +258,7 @@ func (s *search) take(words *block, edit *step) (err error) {
 
 // undo says where a range of the text after an edit lay before it, and whether the edit helped to make it.
 // It did if it inserted any of the range, or deleted without inserting inside it or at either end. The earlier range has what that deleted.
-func undo(effects []effect, r review.Range, skipsFurtherMarks bool) (earlier review.Range, touched bool) {
+func undo(effects []effect, r review.Range) (earlier review.Range, touched bool) {
 	earlier = r
 	growth, marked := 0, false
 	for _, f := range effects {
@@ -287,7 +269,7 @@ func undo(effects []effect, r review.Range, skipsFurtherMarks bool) (earlier rev
 		growth += f.inserted - f.deleted
 		switch {
 		case f.isMark(): // A mark moves nothing, and may lie inside the insert before it.
-			marked = marked || f.end() >= r.From && !f.onlyBounds && !(f.further && skipsFurtherMarks)
+			marked = marked || f.end() >= r.From && !f.onlyBounds
 		case f.inserted == 0 && f.at >= r.From, f.at < r.To && end > r.From:
 			touched = true
 			earlier.From, earlier.To = min(earlier.From, wasAt), max(r.To-growth, wasAt+f.deleted)

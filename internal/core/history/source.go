@@ -34,7 +34,7 @@ var errNeedsReplay = errors.New("the text no longer has the base of the next edi
 
 // lookBack is for the edit that follows a version, on the way to a target.
 func (s *source) lookBack(reached mesh.Vector, e *document.Edit, target mesh.Vector) (*text.Hindsight, error) {
-	if s.live != nil && e.Base.Includes(s.live.Watermark()) {
+	if s.live != nil && e.OldestBase().Includes(s.live.Watermark()) {
 		if s.thawed == nil {
 			s.thawed = s.live.Thaw()
 		}
@@ -43,7 +43,7 @@ func (s *source) lookBack(reached mesh.Vector, e *document.Edit, target mesh.Vec
 	if s.neededReplay = true; !s.mayReplay {
 		return nil, errNeedsReplay
 	}
-	if s.text == nil || !e.Base.Includes(s.text.Watermark()) {
+	if s.text == nil || !e.OldestBase().Includes(s.text.Watermark()) {
 		s.text = nil
 		if err := s.replayTo(reached); err != nil {
 			return nil, err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -56,8 +55,7 @@ func TestAcceptingGivesWhatTheListShows(t *testing.T) {
 	}
 }
 
-func TestBugASuggestionThatCannotListItsConflictIsPendingUntilItIsRefused(t *testing.T) {
-	known.Bug(t, "pending-beside-1", `(?s)too old: the list promised accepted.*from a file: the list promised accepted.*changed back: the list promised accepted`)
+func TestASuggestionWithAnEditBesideItIsAcceptedAndListsTheConflict(t *testing.T) {
 	for _, why := range []string{"too old", "from a file", "changed back"} {
 		s := newPaper("pay 300 days")
 		suggestion := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "ann"}, Base: s.Version()}
@@ -74,6 +72,8 @@ func TestBugASuggestionThatCannotListItsConflictIsPendingUntilItIsRefused(t *tes
 		case "changed back":
 			s.write(text.Patch{At: 6, Insert: s.cut(6, 7).Text})
 		}
-		s.wantAsListed(t, why)
+		if verdict, listed := s.wantAsListed(t, why), s.conflicts(); verdict != Accepted || len(listed) != 1 || listed[0].From != 4 || listed[0].To != 7 {
+			t.Errorf("%s: it is %s, with the conflicts %+v", why, verdict, listed)
+		}
 	}
 }

@@ -32,13 +32,10 @@ func (s *Suggestion) RequestPins(verdict Act, reviewer text.Author) []text.Pin {
 	w.Text(s.ID)
 	w.Text(reviewer.Name)
 	w.Bool(reviewer.Agent)
-	if s.CheckedAt != (mesh.Vector{}) || s.markedLate || s.Rejection != "" {
-		w.Vector(s.CheckedAt)
-		w.Bool(s.markedLate)
-	}
-	if s.Rejection != "" {
-		w.Text(s.Rejection)
-	}
+	w.Vector(s.CheckedAt)
+	w.Bool(s.markedLate)
+	w.Text(s.Rejection)
+	text.WriteMeetings(&w, s.Meetings)
 	pins := around(s.Span(), requestStart, requestEnd)
 	pins[0].Data = string(w)
 	if s.isOldInsertion() {
@@ -92,7 +89,6 @@ type Decision struct {
 	On      string      // the ID of the suggestion that this one is on top of, if any
 	Accepts *Suggestion // as it lies at the Base, for its Plan; nil for any other verdict
 	Applies text.PinID  // the first pin of the edit that recorded one that is accepted, which tells it from others under its ID
-	Order   Order       // of one that is accepted; it shapes its Key
 	Request text.PinID  // that it answers; zero if it only expires suggestions
 	// Asked means that a person asked for this acceptance. They have no name if there is no security.
 	Asked    bool
@@ -123,25 +119,23 @@ func (t Text) decide(d *text.Doc, r Request, usable func(base mesh.Vector) bool)
 			s.MarkAuthor()
 		}
 	}
-	hasReturned := len(named) == 1 && (t.hasReturned(named[0]) || named[0].isChangedBack(d, usable))
-	if hasReturned && named[0].hasMargins { // The history is of other characters, so only the text can say what lies beside it.
-		asked.checkedAt = mesh.Vector{}
-	}
+	lapse := Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
 	switch {
 	case len(named) == 1 && named[0].isOrphan:
 		return reject(named, asked).answering(r, t.at)
 	case len(named) == 0, r.Lapsed, wanted == Accepted && named[0].head.Kind == outdatedHead:
-		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
+		return lapse
 	case wanted == Rejected:
 		return reject(named, asked).answering(r, t.at)
 	case len(named) > 1: // Nothing says which of them the reviewer has read.
 		return named[0].outdate().answering(r, t.at)
-	case t.needsCheckingAgain(d, named[0], asked.checkedAt, usable),
-		hasReturned && !named[0].Outdated && !r.Span.holds(named[0].Span()): // Requests wait for each other by their spans, and its words have left this one's.
-		return Decision{Verdict: Cleared, Subject: id, Edit: text.Edit{Author: reviewer}}.answering(r, t.at)
+	case t.hasReturned(named[0]) && !named[0].Outdated && !r.Span.holds(named[0].Span()): // Requests wait for each other by their spans, and its words have left this one's.
+		return lapse
 	}
-	named[0].CheckedAt, named[0].isWrittenAgain = asked.checkedAt, hasReturned
 	decision := t.acceptIfUnchanged(d, r, named[0], usable)
+	if named[0].Mode == Suggest && !t.propose(d, &decision, asked, usable) {
+		return lapse
+	}
 	if decision.Verdict == Accepted {
 		decision.Asked, decision.Reviewer = true, reviewer.Name
 	}
@@ -184,23 +178,18 @@ func (t Text) decideUnasked(d *text.Doc, r Request, usable func(base mesh.Vector
 
 // acceptIfUnchanged otherwise outdates the suggestion.
 func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable func(base mesh.Vector) bool) Decision {
-	if s.Outdated || r.Barred {
-		return s.outdate().answering(r, t.at)
-	}
-	// One that is alone has no conflict to list. On the newest text, it gets the formatting that a list or an export has shown.
-	hasBase, old := s.hasBase() && usable(s.Base) && (s.Mode != Suggest || !s.isWrittenAgain && !t.IsAlone(s)), s.atBase()
 	switch {
-	case hasBase && !old.changedIn(d): // Unless a person accepts them, words that were changed and changed back count as changed.
-		// On its author's own base, it conflicts with whatever it touches that its author had not seen.
-		decision := old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
-		if !s.takeSides(d, &decision) {
-			return s.outdate().answering(r, t.at)
+	case s.Outdated || r.Barred:
+	case s.Mode == Suggest:
+		return s.accept().answering(r, t.at)
+	case s.hasBase() && usable(s.Base):
+		if old := s.atBase(); !old.changedIn(d) { // Unless a person accepts them, words that were changed and changed back count as changed.
+			return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
 		}
-		return decision
-	case hasBase, t.isTouched(s):
-		return s.outdate().answering(r, t.at)
+	case !slices.ContainsFunc(t.gapsOf(s), func(g gap) bool { return g.showsEdit }): // Nobody has asked the history what it would conflict with.
+		return s.accept().answering(r, t.at)
 	}
-	return s.accept().answering(r, t.at)
+	return s.outdate().answering(r, t.at)
 }
 
 // DecideEarly answers the request that an edit carries, though the text does not have that edit yet. The request's Span is at the edit's base.
@@ -226,11 +215,6 @@ func OutdatedEarly(decision *text.Edit) *Suggestion {
 		return nil
 	}
 	return decodeSuggestion(text.PlacedPin{Pin: decision.Pins[0]}).atBase()
-}
-
-// isChangedBack reports whether a suggestion's words read as its author saw them, though some are other characters.
-func (s *Suggestion) isChangedBack(d *text.Doc, usable func(base mesh.Vector) bool) bool {
-	return s.Mode == Suggest && !s.Outdated && s.hasMargins && s.hasBase() && usable(s.Base) && s.atBase().changedIn(d)
 }
 
 // changedIn is for a suggestion as its author placed it.
@@ -390,7 +374,8 @@ type wish struct {
 	suggestion string
 	reviewer   text.Author
 	checkedAt  mesh.Vector // see Suggestion.CheckedAt
-	marks      bool        // see Suggestion.MarkAuthor
+	meetings   []text.Meeting
+	marks      bool // see Suggestion.MarkAuthor
 	rejection  string
 }
 
@@ -402,6 +387,11 @@ func decodeWish(data string) wish {
 	}
 	if len(r.Rest()) > 0 {
 		w.rejection = r.Text()
+	}
+	if len(r.Rest()) > 0 {
+		w.meetings = text.ReadMeetings(r)
+	} else {
+		w.checkedAt = mesh.Vector{} // Up to format 11, a check left out what the text showed.
 	}
 	return w
 }

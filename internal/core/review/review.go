@@ -19,7 +19,6 @@ package review
 import (
 	"iter"
 	"math"
-	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -62,21 +61,21 @@ type Text struct {
 	length func(at mesh.Vector) int
 	runs   func(at mesh.Vector, from, to int) iter.Seq[text.Run]
 
-	isAllBy  func(author string, from, to int) bool // For a Doc it reads the newest text, which is the one that requests are decided on.
 	standIns *standIns
 }
 
 // TextOf is for the goroutine that owns the document.
 func TextOf(d *text.Doc, at mesh.Vector) Text {
-	return Text{d, nil, at, d.Pins, d.Slice, d.Len, d.Runs, d.IsAllBy, nil}.withStandIns(d.MayHavePins)
+	return Text{d, nil, at, d.Pins, d.Slice, d.Len, d.Runs, nil}.withStandIns(d.MayHavePins)
 }
 
 // FrozenTextOf is for any goroutine.
 func FrozenTextOf(f *text.Frozen, at mesh.Vector) Text {
-	return Text{nil, f, at, f.Pins, f.Text, f.Len, f.Runs, func(author string, from, to int) bool {
-		return !slices.ContainsFunc(f.Passages(at, from, to), func(p text.Passage) bool { return p.Author.Name != author })
-	}, nil}.withStandIns(f.MayHavePins)
+	return Text{nil, f, at, f.Pins, f.Text, f.Len, f.Runs, nil}.withStandIns(f.MayHavePins)
 }
+
+// Version is the one that it reads.
+func (t Text) Version() mesh.Vector { return t.at }
 
 // pinsFrom yields the pins of some kinds, from an offset to the end of the text.
 func (t Text) pinsFrom(offset int, kinds ...text.PinKind) iter.Seq[text.PlacedPin] {

@@ -84,100 +84,6 @@ func TestAPageOfCommentsHasTheirRepliesInOrder(t *testing.T) {
 	}
 }
 
-// Edits of one author never conflict, so theirs are no reason to refuse a suggestion whose base is too old.
-func TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt(t *testing.T) {
-	for author, want := range map[string]Act{"Åsa": Accepted, "bob": Outdated} {
-		for _, beside := range []text.Patch{{At: 6, Insert: "0"}, {At: 6, Delete: 5, Insert: " weeks"}, {At: 4, Insert: "1"}} {
-			s := newPaper("påy 30 days")
-			old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "Åsa"}, Base: s.Version()}
-			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
-			s.edit(text.Edit{Pins: old.Pins()})
-			s.edit(text.Edit{Author: text.Author{Name: author}, Patches: []text.Patch{beside}})
-			found := s.newest().Find("a:1", Everywhere)
-			if len(s.newest().Check(found)) > 0 && author == "Åsa" {
-				found.CheckedAt = s.Version() // Only the history can say that nobody else has deleted anything there.
-			}
-			s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
-			if got := Decide(s.Doc, s.newest().Requests()[0], func(v mesh.Vector) bool { return v != old.Base }).Verdict; got != want {
-				t.Errorf("after %+v by %s it is %s", beside, author, got)
-			}
-		}
-	}
-}
-
-func TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut(t *testing.T) {
-	s, ann := newPaper("pay 30 days"), text.Author{Name: "ann"}
-	old := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version()}
-	old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
-	s.edit(text.Edit{Pins: old.Pins()})
-	s.edit(text.Edit{Author: ann, Patches: []text.Patch{{At: 4, Insert: "zz"}}})
-	s.edit(text.Edit{Author: text.Author{Name: "bob"}, Patches: []text.Patch{{At: 5, Delete: 1}}})
-	s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
-	if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != Outdated {
-		t.Errorf("it is %s, and no conflict can be listed", got)
-	}
-}
-
-// Bob types a letter and deletes it, before or after the suggestion is logged. Both edits are then purged.
-func TestAnOldSuggestionIsInDoubtWhereAnEditHasLeftNothing(t *testing.T) {
-	for at, want := range map[int]Act{3: Accepted, 4: Outdated, 6: Outdated, 7: Accepted} {
-		for _, bobIsFirst := range []bool{true, false} {
-			s, bob := newPaper("pay 30 days"), text.Author{Name: "bob"}
-			old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "ann"}, Base: s.Version()}
-			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
-			suggest := func() { s.Apply(&text.Edit{Base: old.Base, Seen: s.Version(), Key: 99, Pins: old.Pins()}) }
-			if !bobIsFirst {
-				suggest()
-			}
-			s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: at, Insert: "z"}}})
-			s.edit(text.Edit{Author: bob, Patches: []text.Patch{{At: at, Delete: 1}}})
-			if bobIsFirst {
-				suggest()
-			}
-			for s.Settle(s.Version()); s.Tidy(); {
-			}
-			s.Doc, _ = text.Decode(s.Freeze().Encode())
-			found := s.newest().Find("a:1", Everywhere)
-			if doubts := s.newest().Check(found); want == Outdated && !reflect.DeepEqual(doubts, []Range{{at, at}}) {
-				t.Errorf("after a letter at %d the history is asked about %v", at, doubts)
-			}
-			s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
-			if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return false }).Verdict; got != want {
-				t.Errorf("after a letter at %d it is %s", at, got)
-			}
-		}
-	}
-}
-
-// An edit that comes between the check of an old suggestion and its decision has it checked again, if it leaves a doubt.
-func TestAnAcceptLapsesIfADoubtArisesAfterItsCheck(t *testing.T) {
-	for _, c := range []struct {
-		typed, by string // by ann before the suggested words; of the racing patch
-		racing    text.Patch
-		want      Act
-	}{
-		{"", "ann", text.Patch{At: 4, Insert: "z"}, Cleared},
-		{"", "bob", text.Patch{At: 4, Insert: "z"}, Outdated},
-		{"zzz", "bob", text.Patch{At: 4, Delete: 1}, Cleared},
-		{"zzz", "bob", text.Patch{Delete: 1}, Accepted},
-	} {
-		s, ann := newPaper("pay 30 days"), text.Author{Name: "ann"}
-		old := Suggestion{ID: "a:1", Mode: Suggest, Author: ann, Base: s.Version()}
-		old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
-		s.edit(text.Edit{Pins: old.Pins()})
-		s.edit(text.Edit{Author: ann, Patches: []text.Patch{{At: 4, Insert: c.typed}}})
-		found := s.newest().Find("a:1", Everywhere)
-		if len(s.newest().Check(found)) > 0 {
-			found.CheckedAt = s.Version()
-		}
-		s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
-		s.edit(text.Edit{Author: text.Author{Name: c.by}, Patches: []text.Patch{c.racing}})
-		if got := Decide(s.Doc, s.newest().Requests()[0], func(v mesh.Vector) bool { return v != old.Base }).Verdict; got != c.want {
-			t.Errorf("%+v: it is %s", c, got)
-		}
-	}
-}
-
 // Bob has two inserts at one place in flight, and Åsa has seen the first. The second lands on one side of it.
 func TestAnOldSuggestionIsOutdatedByAnUnseenInsertOnlyOnItsOwnSide(t *testing.T) {
 	for _, at := range []int{1, 2} {
@@ -250,60 +156,6 @@ func TestACommentKeepsItsRangeOnlyWhileSomeOfItsWordsAreLeft(t *testing.T) {
 	}
 }
 
-// A suggestion with no margins has its surroundings checked before the request is logged. Bob's edit comes between that and the decision.
-func TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck(t *testing.T) {
-	middle, whole := text.Patch{At: 4, Delete: 2, Insert: "45"}, text.Patch{Delete: 11, Insert: "free"}
-	for _, c := range []struct {
-		suggested, racing text.Patch
-		want              Act
-	}{
-		{middle, text.Patch{At: 6, Insert: "0"}, Cleared},
-		{middle, text.Patch{At: 4, Insert: "1"}, Cleared},
-		{middle, text.Patch{At: 6, Delete: 1}, Cleared},
-		{middle, text.Patch{At: 3, Delete: 1}, Cleared},
-		{whole, text.Patch{Insert: "Do not "}, Cleared},
-		{whole, text.Patch{At: 11, Insert: " late"}, Cleared},
-		{middle, text.Patch{At: 5, Insert: "0"}, Outdated},
-		{middle, text.Patch{At: 7, Insert: "working "}, Accepted},
-		{middle, text.Patch{Delete: 3, Insert: "owe"}, Accepted},
-	} {
-		s := newPaper("påy 30 days")
-		s.suggest("a:1", c.suggested)
-		checked := s.newest().Find("a:1", Everywhere)
-		checked.CheckedAt = s.Version()
-		s.edit(text.Edit{Pins: checked.RequestPins(Accepted, text.Author{Name: "cat"})})
-		s.edit(text.Edit{Author: text.Author{Name: "bob"}, Patches: []text.Patch{c.racing}})
-		if got := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return true }).Verdict; got != c.want {
-			t.Errorf("%+v: it is %s", c, got)
-		}
-	}
-}
-
-func TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord(t *testing.T) {
-	for _, beside := range []text.Patch{{At: 6, Delete: 5}, {At: 3, Delete: 1}} {
-		for _, want := range []Act{Accepted, Outdated, Cleared} {
-			s, author := newPaper("påy 30 days."), text.Author{Name: "Åsa"}
-			old := Suggestion{ID: "a:1", Mode: Suggest, Author: author, Base: s.Version()}
-			old.Guards = s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}})
-			s.edit(text.Edit{Pins: old.Pins()})
-			s.edit(text.Edit{Author: author, Patches: []text.Patch{beside}})
-			found := s.newest().Find("a:1", Everywhere)
-			places := s.newest().Check(found)
-			if want != Outdated {
-				found.CheckedAt = s.Version()
-			}
-			s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
-			if want == Cleared { // Another's deletion comes after the check.
-				s.edit(text.Edit{Author: text.Author{Name: "bob"}, Patches: []text.Patch{{At: map[int]int{6: 6, 3: 2}[beside.At], Delete: 1}}})
-			}
-			got := Decide(s.Doc, s.newest().Requests()[0], func(base mesh.Vector) bool { return base != old.Base }).Verdict
-			if got != want || len(places) != 1 {
-				t.Errorf("after %+v it has lost the neighbours at %v, and is %s and not %s", beside, places, got, want)
-			}
-		}
-	}
-}
-
 // acceptAmidTyping records a suggestion, applies some typing, and accepts it. It returns the text, and what the list of suggestions had promised.
 func acceptAmidTyping(random *rand.Rand, guards func(Text) []Guard, typing ...text.Patch) (got, promised string) {
 	s, ann := newPaper("pay 30 days"), text.Author{Name: "ann"}
@@ -326,7 +178,7 @@ func acceptAmidTyping(random *rand.Rand, guards func(Text) []Guard, typing ...te
 	if decision.Verdict != Accepted {
 		return "", ""
 	}
-	decision.Key, decision.Seen = decision.Order.Key(random.Uint64()), s.Version()
+	decision.Key, decision.Seen = random.Uint64(), s.Version()
 	s.Apply(&decision.Edit)
 	return words(), promised
 }
@@ -378,7 +230,7 @@ func TestAnAcceptanceFollowsTheWordsOfAnEarlierOne(t *testing.T) {
 		for i, promised := range []string{"1. I pay $30 now", "1. I pay $45 now"} {
 			s.edit(text.Edit{Pins: s.newest().Find(fmt.Sprint("a:", i), Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
 			decision := Decide(s.Doc, s.newest().Requests()[0], func(mesh.Vector) bool { return true })
-			decision.Key, decision.Seen = decision.Order.Key(hashes[i]), s.Version()
+			decision.Key, decision.Seen = hashes[i], s.Version()
 			s.Apply(&decision.Edit)
 			if got := s.newest().Quote(Range{0, s.Len(s.Version())}); got != promised {
 				t.Errorf("with the hashes %v the list promised %q, and the text is %q", hashes, promised, got)
@@ -398,7 +250,7 @@ func (s *paper) acceptAsListed(id string, hash uint64) (got, promised string, ov
 			promised = promised[:c.At] + c.New + promised[c.At+len(c.Old):]
 		}
 	}
-	decision.Key, decision.Seen = decision.Order.Key(hash), s.Version()
+	decision.Key, decision.Seen = hash, s.Version()
 	overlaps = s.Apply(&decision.Edit).Overlap
 	return words(), promised, overlaps
 }

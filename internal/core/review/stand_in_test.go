@@ -30,7 +30,7 @@ func (s *paper) give(verdict Act, id string) Act {
 	s.edit(text.Edit{Pins: s.newest().Find(id, Everywhere).RequestPins(verdict, text.Author{Name: "cat"})})
 	decision := Decide(s.Doc, s.newest().Requests()[0], func(base mesh.Vector) bool { return base.Includes(s.Watermark()) })
 	s.keys++
-	decision.Key, decision.Seen = decision.Order.Key(s.keys), s.Version()
+	decision.Key, decision.Seen = s.keys, s.Version()
 	s.Apply(&decision.Edit)
 	return decision.Verdict
 }

@@ -48,8 +48,9 @@ type Suggestion struct {
 	Base     mesh.Vector
 	Conflict text.ConflictID
 
-	// CheckedAt is for a request to accept a suggestion. It is a version in which no other author's unseen edit lies beside it, unless the text shows that: see Check and Surroundings.
+	// CheckedAt and Meetings are for a request to accept it. They are a version, and the edits in that which it would conflict with: see meeting.go.
 	CheckedAt mesh.Vector
+	Meetings  []text.Meeting
 	// Rejection is for a request to reject it, and says why.
 	Rejection string
 
@@ -58,8 +59,6 @@ type Suggestion struct {
 	markedLate bool
 	margins    []text.PlacedPin // once the deciding site has placed them
 	piece      int              // see rank
-
-	isWrittenAgain bool // The deciding site has found that its base lacks some of its characters.
 
 	accepted   []*Suggestion // on top of it
 	asRecorded *Guard        // before those took their words out
@@ -305,7 +304,7 @@ func (t Text) placeInText(list []*Suggestion) {
 			t.placeOldInsertion(s)
 		}
 		if !s.isRankedInsertion() {
-			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || s.isParted() || isTangled || slices.ContainsFunc(s.Guards, t.differs) ||
+			s.Outdated = s.head.Kind == outdatedHead || s.hasLostItsWords() || isTangled || slices.ContainsFunc(s.Guards, t.differs) ||
 				t.hasReturnedAmongOthers(s)
 			continue
 		}

@@ -235,7 +235,7 @@ func (s *Service) editOf(doc string, r review.Decision) Edit {
 // logDecision reports whether it is done with a decision.
 func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 	c, edit, d := &r.call, &r.edit, s.state.Docs.Get(r.edit.Doc)
-	if d == nil || !d.Admits(r.Base) {
+	if d == nil || !d.Admits(r.OldestBase()) {
 		r.pipeline.Withdraw(r.Request)
 		s.noteRequests(edit.Doc)
 		return true
@@ -254,7 +254,7 @@ func (s *Service) logDecision(r *unloggedDecision) (done bool) {
 		c.size = document.SizeOf(edit.body())
 		isLarge := c.size.Bytes() >= s.config.PayloadBytes
 		if !isLarge || edit.Digest != "" { // Otherwise it is hashed as it is packed.
-			c.key = r.Order.Key(s.signer.key(edit, r.Base))
+			c.key = s.signer.key(edit, r.Base)
 		}
 		if isLarge {
 			s.pack(c, edit, r.Base)

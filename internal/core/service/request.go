@@ -30,20 +30,20 @@ type Guarded struct {
 
 // Edit changes a document. The caller has checked its form: ID, UTF-8, and the order of its patches.
 type Edit struct {
-	Doc, ID string
-	Base    string
-	Tokens  int64
-	Hold    string // the ID of the pool.Hold that it settles, or a model call's Receipt, if any
-	Author  text.Author
-	Reason  string // why, for the history
-	Patches []text.Patch
-	Pins    []text.Pin
-	Unpins  []text.Unpin
-	Settles *text.Settlement
-	Sides   []text.PatchSide // only a decision has any
-	Retypes bool
-	Values  *text.Values
-	Before  string
+	Doc, ID  string
+	Base     string
+	Tokens   int64
+	Hold     string // the ID of the pool.Hold that it settles, or a model call's Receipt, if any
+	Author   text.Author
+	Reason   string // why, for the history
+	Patches  []text.Patch
+	Pins     []text.Pin
+	Unpins   []text.Unpin
+	Settles  *text.Settlement
+	Proposal *text.Proposal // only a decision has one
+	Retypes  bool
+	Values   *text.Values
+	Before   string
 	// IsPlanned says that the edit states its whole result. Otherwise its patches are plain, and the rule for those gives it its Values and Before.
 	IsPlanned bool
 	// IsComparison says that its plain patches come from comparing two texts, so that the rule is to take all between the first and the last as written anew.
@@ -64,12 +64,12 @@ func (edit *Edit) asks() bool {
 
 func (edit *Edit) setBody(body *text.Edit) {
 	edit.Patches, edit.Pins, edit.Unpins, edit.Settles = body.Patches, body.Pins, body.Unpins, body.Settles
-	edit.Values, edit.Before, edit.Sides, edit.Retypes = body.Values, body.Before, body.Sides, body.Retypes
+	edit.Values, edit.Before, edit.Proposal, edit.Retypes = body.Values, body.Before, body.Proposal, body.Retypes
 }
 
 // body is what the edit changes.
 func (edit *Edit) body() *text.Edit {
-	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles, Values: edit.Values, Before: edit.Before, Sides: edit.Sides, Retypes: edit.Retypes}
+	return &text.Edit{Patches: edit.Patches, Pins: edit.Pins, Unpins: edit.Unpins, Settles: edit.Settles, Values: edit.Values, Before: edit.Before, Proposal: edit.Proposal, Retypes: edit.Retypes}
 }
 
 // Read asks for a Reading of a document. A watcher that starts at a version sets Since.

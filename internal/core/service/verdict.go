@@ -106,11 +106,13 @@ func (s *Service) hasApplied(edit *Edit) (applied, sure bool) {
 	return applied, sure || applied
 }
 
-// keysOfDecision lists the keys that the deciding site may give one that has a Digest.
-func (s *signer) keysOfDecision(decision *Edit) (keys []uint64) {
+// keysOfDecision lists the keys that one with a Digest may have. Releases before 0.3 ordered an acceptance's words by the first bits of its key.
+func (s *signer) keysOfDecision(decision *Edit) []uint64 {
+	const orders, rest = 32, 1<<48 - 1
 	hash := s.key(decision, mesh.Vector{})
-	for order := -review.FurthestOrder; order <= review.FurthestOrder; order++ {
-		keys = append(keys, order.Key(hash))
+	keys := []uint64{hash}
+	for order := range uint64(orders) {
+		keys = append(keys, order<<48|hash&rest, (0xffff-order)<<48|hash&rest)
 	}
 	return keys
 }

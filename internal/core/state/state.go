@@ -208,7 +208,7 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 		m.Docs.PlaceLegalHold(d, site, m)
 	case e.Kind == entry.LiftLegalHold:
 		m.Docs.LiftLegalHold(d, e.Seen, m)
-	case !e.Edit.Base.Includes(d.Watermark()):
+	case !e.Edit.OldestBase().Includes(d.Watermark()):
 		return fmt.Errorf("%w: entry %d of site %d has a base that has been purged", ErrBadEntry, m.applied[site], site)
 	default:
 		m.applyEdit(d, e)

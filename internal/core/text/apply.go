@@ -10,6 +10,7 @@ type merge struct {
 	base, seen versionSet
 	partial    *partialMerge // if it is made in a partition
 
+	index    int // of the patch in hand
 	change   Change
 	growth   int        // of the newest text, by the patches so far
 	author   authorID   // set once the edit has added text
@@ -49,6 +50,7 @@ func (d *Doc) Apply(e *Edit) Change {
 	}
 	for rest := e.Patches; len(rest) > 0; {
 		var p Patch
+		m.index = len(e.Patches) - len(rest)
 		p, rest = firstPatch(rest)
 		m.patch(p)
 		if m.splitsAtOnce() {
@@ -61,7 +63,11 @@ func (d *Doc) Apply(e *Edit) Change {
 		m.split()
 	}
 	m.applyValues()
-	if !d.limits.ignoresConflicts && !e.Converted {
+	switch {
+	case d.limits.ignoresConflicts || e.Converted:
+	case e.Proposal != nil:
+		m.markProposal()
+	default:
 		m.markPatches()
 	}
 	if e.Settles != nil {
@@ -111,14 +117,12 @@ func (m *merge) patch(p Patch) {
 	var c cursor
 	if p.Insert != "" {
 		left := edge
-		if p.At > 0 {
-			c, left = m.cutAfter(p.At - 1)
+		if proposal := m.edit.Proposal; proposal != nil && proposal.Patches[m.index].followsDeleted {
+			c, left = m.cutAfterDeleted(proposal.Patches[m.index])
+		} else if p.At > 0 {
+			c, left = m.cutAfter(m.find(p.At - 1))
 		}
-		var side uint16
-		if m.edit.Sides != nil {
-			side = m.edit.sideAt(p.At)
-		}
-		m.insert(&c, left, p.Insert, side)
+		m.insert(&c, left, p.Insert)
 	} else if p.Delete > 0 {
 		c = m.cutBefore(p.At)
 	}
@@ -127,9 +131,8 @@ func (m *merge) patch(p Patch) {
 	}
 }
 
-// cutAfter returns the position after a code point of the base text, and the segment that ends there.
-func (m *merge) cutAfter(at int) (cursor, insertion) {
-	c, k := m.find(at)
+// cutAfter returns the position after code point k of the segment at c, and the segment that ends there.
+func (m *merge) cutAfter(c cursor, k int) (cursor, insertion) {
 	l := m.cut(&c, k+1)
 	left := l.dots.insertion(&l.segments[c.segment])
 	c.step(l)
@@ -153,8 +156,8 @@ func (m *merge) cut(c *cursor, k int) *leaf {
 }
 
 // insert places text after the segment left, which ends at c. It leaves c after the text.
-func (m *merge) insert(c *cursor, left insertion, text string, side uint16) {
-	g := m.gapAfter(*c, left, orderOf(m.edit.Key, side))
+func (m *merge) insert(c *cursor, left insertion, text string) {
+	g := m.gapAfter(*c, left)
 	var found bool
 	if *c, found = g.position(); found && m.partial != nil {
 		m.partial.abandoned = true
@@ -163,7 +166,7 @@ func (m *merge) insert(c *cursor, left insertion, text string, side uint16) {
 		m.addCopy(*c, &g.end)
 		return
 	}
-	in := insertion{m.dot, head | side}
+	in := insertion{m.dot, head}
 	if g.glued() {
 		in.bits |= glued
 	}

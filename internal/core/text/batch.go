@@ -48,7 +48,7 @@ func (d *Doc) plainEdits(edits []*Edit) (n int) {
 }
 
 func (d *Doc) isPlain(e *Edit) bool {
-	if len(e.Patches) != 1 || len(e.Pins)+len(e.Unpins)+len(e.Sides) > 0 || e.Settles != nil || e.Converted || e.Retypes || !d.isUsable(e.Base) {
+	if len(e.Patches) != 1 || len(e.Pins)+len(e.Unpins) > 0 || e.Proposal != nil || e.Settles != nil || e.Converted || e.Retypes || !d.isUsable(e.Base) {
 		return false
 	}
 	if v := e.Values; v != nil && (!d.hasValues || v.setsRegisters()) {

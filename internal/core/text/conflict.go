@@ -324,8 +324,9 @@ func (r *conflictReader) describe(s *extent) Conflict {
 	set := &r.set
 	set.gather(&s.members, &r.at, r.details)
 	set.readBack(r.Frozen, r.at.vector, s.from, s.to)
-	c := Conflict{From: s.from, To: s.to, Original: set.original(), Rivals: set.rivals(), Cut: set.mayBeCut()}
-	if ids := set.ids(); len(ids) > 0 {
+	ids, isStated := set.ids(), set.dropRestated()
+	c := Conflict{From: s.from, To: s.to, Original: set.original(), Rivals: set.rivals(), Cut: set.mayBeCut() || isStated}
+	if len(ids) > 0 {
 		c.ID = ids[0]
 	}
 	if lines, all, hasScene := r.scriptOf(s); hasScene {

@@ -262,12 +262,6 @@ func (dec *leafDecoder) segment() {
 	if flags&flagGlued != 0 {
 		s.bits |= glued
 	}
-	if flags&flagAhead != 0 {
-		s.bits |= ahead
-	}
-	if flags&flagBehind != 0 {
-		s.bits |= behind
-	}
 	source := &dec.live
 	if flags&flagDeleted != 0 {
 		s.del, source = dec.refer(dec.deletion(colDel+both)), &dec.deleted
@@ -280,7 +274,7 @@ func (dec *leafDecoder) segment() {
 	text := (*source)[:size]
 	*source = (*source)[size:]
 	if size > 0 && !utf8.RuneStart(text[0]) || ins == never || s.is(redeleted) && s.del == refNever ||
-		s.is(ofHead) && !ins.real() {
+		s.is(head|glued) && !ins.real() {
 		dec.part.fail()
 	}
 	dec.out.data = append(dec.out.data, text...)

@@ -9,13 +9,6 @@ type Patch struct {
 	Insert string `json:"insert,omitempty"`
 }
 
-// PatchSide puts the insert of the patch at an offset ahead of all concurrent ones that take no side, or behind them, whatever their keys.
-// Of two that go the same way, the one with the greater key goes further.
-type PatchSide struct {
-	At     int
-	Behind bool
-}
-
 // Author is who wrote an edit.
 type Author struct {
 	Name  string
@@ -40,8 +33,8 @@ type Edit struct {
 	// Patches are sorted, do not overlap, lie within the text at Base and hold valid UTF-8.
 	// The document may keep a long Insert, rather than copy it.
 	Patches []Patch
-	// Sides are in the order of their offsets.
-	Sides []PatchSide
+	// Proposal is nil unless the patches were written on an older version than Base.
+	Proposal *Proposal
 	// Retypes means that its author's next edit writes new words where it deletes, so that it counts as a replacement.
 	Retypes bool
 	// Pins are added, and Unpins removed, together with the patches. Neither need be sorted.

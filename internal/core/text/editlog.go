@@ -51,7 +51,7 @@ const (
 
 func writeExtras(w *wire.Writer, e *Edit) {
 	w.Text(e.ID)
-	WriteOptional(w, &Edit{Settles: e.Settles, Values: e.Values, Sides: e.Sides, Retypes: e.Retypes})
+	WriteOptional(w, &Edit{Settles: e.Settles, Values: e.Values, Proposal: e.Proposal, Retypes: e.Retypes})
 	w.Count(len(e.Pins))
 	numbers := map[string]int{}
 	for _, p := range e.Pins {

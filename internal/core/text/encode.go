@@ -70,8 +70,6 @@ const (
 	flagDeleted
 	flagGlued
 	flagRedeleted
-	flagAhead
-	flagBehind
 	flagLimit
 )
 
@@ -299,8 +297,7 @@ func (f *Frozen) encodeLeaves(d *columnWriter, leaves []*leaf) []byte {
 }
 
 func flagsOf(s *segment) int {
-	return bit(s.is(head))*flagHead | bit(s.del != refNever)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted |
-		bit(s.is(ahead))*flagAhead | bit(s.is(behind))*flagBehind
+	return bit(s.is(head))*flagHead | bit(s.del != refNever)*flagDeleted | bit(s.is(glued))*flagGlued | bit(s.is(redeleted))*flagRedeleted
 }
 
 func rightColumn(flags int, left dot) int {

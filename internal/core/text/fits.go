@@ -7,12 +7,13 @@ import "unicode/utf8"
 // An edit fits if the document has applied its Base and Seen, its Base includes the watermark, and its
 // patches are sorted, do not overlap, hold valid UTF-8 and lie within the text at Base. Its unpins must lie
 // within that text too, and its pins within the patched text, with kinds that are in AllPinKinds. Its Values must Fit.
+// A Proposal must likewise lie within the text at its own Base.
 //
 // The verdict on the patches depends only on the edit and the text at its base, so it is the same at
 // every site. The verdict on the versions depends on what this site has applied and purged. The caller
 // must deliver edits in causal order, and must not raise the watermark past a base that may still arrive.
 func (d *Doc) Fits(e *Edit) bool {
-	if !d.hasVersionsOf(e) {
+	if !d.hasVersionsOf(e) || e.Proposal != nil && !d.proposalFits(e) {
 		return false
 	}
 	length := d.measureLen(e.Base)

@@ -116,7 +116,7 @@ func (h *Hindsight) Doc() *Doc { return h.doc }
 
 // Reaches reports whether the document has a site's next edit, and still has its base.
 func (h *Hindsight) Reaches(e *Edit) bool {
-	return h.version[e.Site] < h.doc.version[e.Site] && e.Base.Includes(h.doc.Watermark())
+	return h.version[e.Site] < h.doc.version[e.Site] && e.OldestBase().Includes(h.doc.Watermark())
 }
 
 func (h *Hindsight) gather() {

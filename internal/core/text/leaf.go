@@ -98,7 +98,7 @@ func (l *leaf) cut(p place, k int) {
 	}
 	body := l.data[p.offset:]
 	size := first.textAt() + byteOffset(first.text(body), first.length(), k)
-	rest := segment{first.ins, first.del, first.size - uint16(size), first.bits&^ofHead - uint16(k)}
+	rest := segment{first.ins, first.del, first.size - uint16(size), first.bits&^(head|glued) - uint16(k)}
 	if first.is(redeleted) {
 		l.data = insertSpace(l.data, p.offset+size, pairSize)
 		copy(l.data[p.offset+size:][:pairSize], l.data[p.offset+first.deletionsAt():])

@@ -16,7 +16,7 @@ func (m *merge) markPatches() {
 	s := m.newSearch()
 	walk := m.newCharWalk()
 	for index, rest := 0, m.edit.Patches; len(rest) > 0; {
-		var p Patch
+		p, first := Patch{}, len(m.edit.Patches)-len(rest)
 		if p, rest = m.edit.firstMarked(rest); p.Delete == 0 && p.Insert == "" {
 			continue
 		}
@@ -36,7 +36,11 @@ func (m *merge) markPatches() {
 		t.records.push(patchRecord{m.dot, never, uint64(s.author) | traits}, &m.generations)
 		t.excerpts.append(m.edit, m.seen.vector, index, p, x.deleted, m.limits.excerptPageBytes)
 		m.weight.estimated += len(x.deleted) / 2
-		m.markPatch(x, &s, id, s.original.plus(index))
+		if m.edit.Proposal != nil {
+			m.markProposedPatch(x, &s, id, s.original.plus(index), first, len(m.edit.Patches)-len(rest))
+		} else {
+			m.markPatch(x, &s, id, s.original.plus(index))
+		}
 		index++
 	}
 	if cap(x.replaced)+cap(x.rivals)+cap(x.deleted)/8 > 256 {

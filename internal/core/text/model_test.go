@@ -22,7 +22,6 @@ type item struct {
 	char        rune
 	left, right *item // nil at the ends of the document
 	edit        *Edit
-	order       []uint64
 	ins, del    []stamp
 	firstDel    []stamp // those whose sites had seen no other
 	index       int
@@ -105,19 +104,13 @@ func (m *model) apply(e *Edit) (overlap bool) {
 		if p.At > 0 {
 			left = base[p.At-1]
 		}
-		order := []uint64{1, e.Key}
-		if slices.Contains(e.Sides, PatchSide{p.At, false}) {
-			order = []uint64{0, ^e.Key}
-		} else if slices.Contains(e.Sides, PatchSide{p.At, true}) {
-			order = []uint64{2, e.Key}
-		}
-		m.insert(e, me, left, inserts[p.At], order)
+		m.insert(e, me, left, inserts[p.At])
 		delete(inserts, p.At)
 	}
 	return m.applyPatches(e, me, base)
 }
 
-func (m *model) insert(e *Edit, me stamp, left *item, text string, order []uint64) {
+func (m *model) insert(e *Edit, me stamp, left *item, text string) {
 	var right *item
 	for _, x := range m.items[indexOr(left, -1)+1:] {
 		if anyIn(x.ins, e.Base) {
@@ -127,7 +120,7 @@ func (m *model) insert(e *Edit, me stamp, left *item, text string, order []uint6
 	}
 	var run []*item
 	for _, char := range text {
-		left = &item{char: char, left: left, right: right, edit: e, order: order, ins: []stamp{me}}
+		left = &item{char: char, left: left, right: right, edit: e, ins: []stamp{me}}
 		run = append(run, left)
 	}
 	if len(run) == 0 {
@@ -161,7 +154,7 @@ func (m *model) position(x *item) (at int) {
 		}
 		o := m.items[i]
 		theirLeft, theirRight := indexOr(o.left, -1), indexOr(o.right, len(m.items))
-		if theirLeft < left || theirLeft == left && theirRight == right && slices.Compare(x.order, o.order) < 0 {
+		if theirLeft < left || theirLeft == left && theirRight == right && x.edit.Key < o.edit.Key {
 			return at
 		} else if theirLeft == left {
 			scanning = theirRight < right

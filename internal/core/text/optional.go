@@ -7,19 +7,19 @@ const (
 	withSettlement = 1 << iota
 	withValues
 	withBefore
-	withSides
+	withProposal
 	retypes
 	allOptional = 1<<iota - 1
 )
 
-// HasOptional reports whether an edit settles a conflict, Retypes, or has Values, Before or Sides.
+// HasOptional reports whether an edit settles a conflict, Retypes, or has Values, Before or a Proposal.
 func (e *Edit) HasOptional() bool {
-	return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" || len(e.Sides) > 0 || e.Retypes
+	return e.Settles != nil || !e.Values.IsEmpty() || e.Before != "" || e.Proposal != nil || e.Retypes
 }
 
-// WriteOptional encodes an edit's Settles, Values, Before, Sides and Retypes.
+// WriteOptional encodes an edit's Settles, Values, Before, Proposal and Retypes.
 func WriteOptional(w *wire.Writer, e *Edit) {
-	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore | bit(len(e.Sides) > 0)*withSides | bit(e.Retypes)*retypes)
+	w.Count(bit(e.Settles != nil)*withSettlement | bit(!e.Values.IsEmpty())*withValues | bit(e.Before != "")*withBefore | bit(e.Proposal != nil)*withProposal | bit(e.Retypes)*retypes)
 	if s := e.Settles; s != nil {
 		w.Fixed64(uint64(s.ID))
 		w.Count(s.From)
@@ -31,12 +31,8 @@ func WriteOptional(w *wire.Writer, e *Edit) {
 	if e.Before != "" {
 		w.Text(e.Before)
 	}
-	if len(e.Sides) > 0 {
-		w.Count(len(e.Sides))
-		for _, side := range e.Sides {
-			w.Count(side.At)
-			w.Bool(side.Behind)
-		}
+	if e.Proposal != nil {
+		e.Proposal.write(w)
 	}
 }
 
@@ -44,7 +40,7 @@ func WriteOptional(w *wire.Writer, e *Edit) {
 func ReadOptional(r *wire.Reader, e *Edit) {
 	flags := r.Below(allOptional + 1)
 	if flags&withSettlement != 0 {
-		e.Settles = &Settlement{ConflictID(r.Fixed64()), int(r.Below(1 << 40)), int(r.Below(1 << 40))}
+		e.Settles = &Settlement{ConflictID(r.Fixed64()), readOffset(r), readOffset(r)}
 	}
 	if flags&withValues != 0 {
 		e.Values = ReadValues(r)
@@ -53,9 +49,7 @@ func ReadOptional(r *wire.Reader, e *Edit) {
 		e.Before = r.Text()
 	}
 	e.Retypes = flags&retypes != 0
-	if flags&withSides != 0 {
-		for range r.Count() {
-			e.Sides = append(e.Sides, PatchSide{int(r.Below(1 << 40)), r.Bool()})
-		}
+	if flags&withProposal != 0 {
+		e.Proposal = readProposal(r)
 	}
 }

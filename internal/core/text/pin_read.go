@@ -188,20 +188,3 @@ func (d *Doc) Unchanged(base mesh.Vector, from, to int) bool {
 		}
 	}
 }
-
-// IsAllBy reports whether one author inserted all of the range [from, to) of the newest text, which must have it.
-func (d *Doc) IsAllBy(name string, from, to int) bool {
-	v := versionSetOf(d.version)
-	c, skip := d.locate(&v, from)
-	for left := to - from + skip; ; d.nextLeaf(&c) {
-		for l := d.leafAt(c.address); c.segment < len(l.segments); c.step(l) {
-			s := &l.segments[c.segment]
-			if s.newest() > 0 && d.names.get(uint32(d.authorOf(l.dots[s.ins]))).Name != name {
-				return false
-			}
-			if left -= s.newest(); left <= 0 {
-				return true
-			}
-		}
-	}
-}

@@ -191,7 +191,7 @@ func (p *purge) settle(out *packer, s segment, body []byte, kept dot) {
 		// Without a fence, new inserts on the left could mingle with the unsettled ones on the right.
 		s.del, s.bits, body, author = refNever, s.bits&copied, nil, 0
 	}
-	s.size, s.bits = uint16(len(body)), s.bits&^ofHead
+	s.size, s.bits = uint16(len(body)), s.bits&^(head|glued)
 	if kept.real() {
 		s.ins = out.dots.refer(kept)
 	} else {

@@ -170,9 +170,6 @@ func (w *world) request(s mesh.Site) Edit {
 			p.Insert += string(rune(w.pick('a', 'à', '中', '😀') + w.IntN(26)))
 		}
 		e.Patches = append(e.Patches, p)
-		if side := (e.Key + uint64(at)) % 5; side < 2 {
-			e.Sides = append(e.Sides, PatchSide{at, side == 1})
-		}
 		at = min(length, at+p.Delete+w.pick(0, 1, 7))
 	}
 	e.ID, e.OfFormat11 = fmt.Sprint("edit-", len(w.requests)), len(w.requests) < w.oldEdits || w.habits.staleness == 10 && e.Key%13 == 0

@@ -421,20 +421,22 @@ func (s *rivalSet) mayBeCut() bool {
 
 const ellipsis = " … "
 
+// JoinScattered gives what a Rival's patches inserted, or deleted, as one string. It reuses the slice.
+func JoinScattered(pieces []string) string {
+	return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
+}
+
 // rivals lists a trimmed set's edits, earliest first.
 func (s *rivalSet) rivals() (rivals []Rival) {
 	var inserted, deleted []string
 	left := allowance(maxListedDeletions)
-	joined := func(pieces []string) string {
-		return strings.Clone(strings.Join(slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), ellipsis))
-	}
 	for i, r := range s.latest {
 		words := r.excerpt()
 		whole, _ := s.inserted(words.inserted)
 		inserted, deleted = append(inserted, whole), append(deleted, words.deleted)
 		if i == len(s.latest)-1 || s.latest[i+1].edit() != r.edit() {
 			scattered := len(inserted) > 1
-			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), joined(inserted), joined(left.take(deleted)), scattered})
+			rivals = append(rivals, Rival{strings.Clone(words.editID), strings.Clone(words.author), JoinScattered(inserted), JoinScattered(left.take(deleted)), scattered})
 			inserted, deleted = inserted[:0], deleted[:0]
 		}
 	}

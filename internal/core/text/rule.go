@@ -1,7 +1,5 @@
 package text
 
-import "sort"
-
 // gap is what lies between two neighbours of an edit's base text: segments that
 // its author had not seen. The merge rule finds the new insert's position there.
 //
@@ -10,7 +8,6 @@ import "sort"
 // deleted or not. Within a gap, the dot of an origin's edit is enough to identify it.
 type gap struct {
 	*merge
-	order          order // of the new insert among its siblings
 	start, end     cursor
 	right          insertion
 	swept, unswept [2]dot       // what the leaves on each side of the sweep call left and right
@@ -18,8 +15,8 @@ type gap struct {
 }
 
 // gapAfter returns the gap after the segment left, which ends at c.
-func (m *merge) gapAfter(c cursor, left insertion, order order) gap {
-	g := gap{merge: m, order: order, start: c, end: c}
+func (m *merge) gapAfter(c cursor, left insertion) gap {
+	g := gap{merge: m, start: c, end: c}
 	g.right = m.nextInserted(&g.end, &m.base)
 	target, done := versionSetOf(m.sweep.target), versionSetOf(m.sweep.done)
 	g.swept = [2]dot{m.originName(left, &target), m.originName(g.right, &target)}
@@ -88,7 +85,7 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 	case left != ourLeft:
 		return follows
 	case right == ourRight:
-		return g.byKey(l, s)
+		return g.byKey(l.dots[s.ins])
 	case !g.includes(&g.base, right) && (s.is(glued) || g.holds(right)):
 		return undecided
 	}
@@ -96,44 +93,14 @@ func (g *gap) judge(c *cursor, l *leaf) verdict {
 }
 
 // byKey orders inserts that have the same origins.
-func (g *gap) byKey(l *leaf, sibling *segment) verdict {
-	switch order := orderOf(g.record(l.dots[sibling.ins]).key(), sibling.bits); {
-	case order.isBefore(g.order):
+func (g *gap) byKey(sibling dot) verdict {
+	switch key := g.record(sibling).key(); {
+	case key < g.edit.Key:
 		return precedes
-	case order != g.order:
+	case key > g.edit.Key:
 		return succeeds
 	}
 	return same
-}
-
-// An order places an insert among those that have the same origins.
-type order struct {
-	side int // -1 for ahead, and 1 for behind
-	key  uint64
-}
-
-// orderOf is given the bits of the insert's head.
-func orderOf(key uint64, bits uint16) order {
-	if bits&ahead != 0 {
-		return order{-1, ^key}
-	}
-	return order{bit(bits&behind != 0), key}
-}
-
-func (o order) isBefore(other order) bool {
-	return o.side < other.side || o.side == other.side && o.key < other.key
-}
-
-// sideAt gives ahead, behind or 0 for the patch at an offset.
-func (e *Edit) sideAt(at int) uint16 {
-	i := sort.Search(len(e.Sides), func(i int) bool { return e.Sides[i].At >= at })
-	switch {
-	case i == len(e.Sides) || e.Sides[i].At != at:
-		return 0
-	case e.Sides[i].Behind:
-		return behind
-	}
-	return ahead
 }
 
 // origins names the new insert's origins as the heads of one leaf would.
@@ -213,7 +180,7 @@ func (g *gap) siblingPrecedes(a address) bool {
 	for c := (cursor{}); c.segment < len(l.segments); c.step(l) {
 		if s := &l.segments[c.segment]; s.is(head) {
 			if left, right := l.dots.origins(l.data[c.offset:]); left == ourLeft && right == ourRight {
-				return g.byKey(l, s) == precedes
+				return g.byKey(l.dots[s.ins]) == precedes
 			}
 		}
 	}

@@ -29,10 +29,6 @@ const (
 	glued     = 1 << 11 // a head whose right origin has the same left origin, so that the two stay together
 	copied    = 1 << 12 // the metadata lists further dots for ins
 	redeleted = 1 << 13 // the body lists further dots for del
-	ahead     = 1 << 14 // a head that goes ahead of its siblings: see PatchSide
-	behind    = 1 << 15 // one that goes behind them
-
-	ofHead = head | glued | ahead | behind
 
 	pairSize = 2
 )

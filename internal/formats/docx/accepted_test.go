@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
@@ -54,7 +53,7 @@ func (o opened) appearance() string {
 	return all.String()
 }
 
-// suggestAmongEdits has people suggest, format and type within a few lines. No suggestion that it leaves has had an edit or another right beside it.
+// suggestAmongEdits has people suggest, format and type within a few lines. No suggestion that it leaves has another right beside it.
 func (o opened) suggestAmongEdits(r *rand.Rand) {
 	start := r.IntN(o.Open(0).Sheet.Len())
 	for range 14 {
@@ -74,9 +73,9 @@ func (o opened) suggestAmongEdits(r *rand.Rand) {
 		}
 	}
 	_ = o.Request(0, nil, operation.Operation{Op: "update_references"}) // An export would.
-	reviewed, end := review.TextOf(o.Docs[0], o.Docs[0].Version()), -1
+	end := -1
 	unwanted := slices.DeleteFunc(o.at(0).Suggestions, func(s *review.Suggestion) bool {
-		if s.Outdated || s.Span().From <= end || !reviewed.IsAlone(s) {
+		if s.Outdated || s.Span().From <= end {
 			return false
 		}
 		_, _, fits := ownAlterations(o.Open(0), s)
@@ -126,8 +125,7 @@ func TestAcceptedWordsGetTheLookThatTheirPlaceHasNow(t *testing.T) {
 	o.want("the text", o.appearance(), "Pay in {bold=true }45{} days.\n\n")
 }
 
-func TestBugWordsAcceptedBesideAnEditGetTheLookThatTheirPlaceHasNow(t *testing.T) {
-	known.Bug(t, "accepted-look-1", "looks different")
+func TestWordsAcceptedBesideAnEditGetTheLookThatTheirPlaceHasNow(t *testing.T) {
 	o := openBolded(t)
 	o.Patch(0, len("Pay in 30"), 0, " working")
 	o.wantSameOnceAccepted("beside an edit")

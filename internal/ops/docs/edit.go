@@ -34,7 +34,7 @@ type Edit struct {
 	Pins         []text.Pin
 	Unpins       []text.Unpin
 	Settles      *text.Settlement
-	Sides        []text.PatchSide
+	Proposal     *text.Proposal
 	Retypes      bool
 	Values       *text.Values
 	Before       string

@@ -41,7 +41,7 @@ type Decided struct{ Version string }
 
 var (
 	errNoSuggestion = problem.New(problem.NotFound, "this document has no such suggestion: list them again")
-	errWordsChanged = problem.New(problem.Outdated, "the words of this suggestion, or those right beside them, have changed since it was made: reject it, or ask its author for another")
+	errWordsChanged = problem.New(problem.Outdated, "the words of this suggestion have changed since it was made: reject it, or ask its author for another")
 	errSharedID     = problem.New(problem.Outdated, "another suggestion was kept under this one's ID, so nothing says which you have read: reject it, and ask its author to send it under a new ID")
 	errNotOwn       = problem.New(problem.Forbidden, "this credential may only suggest, so it may reject only its own suggestions")
 	errUndecided    = problem.New(problem.CutOff, "the deciding site has not answered yet, and this may still take effect: send the same request again, to any site")
@@ -84,11 +84,14 @@ func (o *Ops) askOnce(ctx context.Context, d Decision, began time.Time) (_ Decid
 // listForVerdict finds the suggestions under a decision's ID, and asks the history what an accept needs to know and the text does not.
 func (o *Ops) listForVerdict(ctx context.Context, d Decision) (listed []*review.Suggestion, version string, err error) {
 	var noTurn error
-	var accepts, inDoubt bool
+	var accepts bool
+	var known outlook
 	list := func(t review.Text) bool {
 		listed, noTurn = o.namedInTurn(ctx, t, d)
 		accepts = d.Verdict == review.Accepted && len(listed) == 1 && !listed[0].Outdated
-		inDoubt = accepts && len(t.Check(listed[0])) > 0
+		if accepts {
+			known, listed[0].CheckedAt = outlook{t.ConflictsOnBase(listed[0]), t.IsAlone(listed[0])}, t.Version()
+		}
 		return len(listed) > 0 || noTurn != nil
 	}
 	version, err = o.find(ctx, d.Doc, errNoSuggestion, list)
@@ -97,8 +100,8 @@ func (o *Ops) listForVerdict(ctx context.Context, d Decision) (listed []*review.
 			version, err = o.find(ctx, d.Doc, errNoSuggestion, list)
 		}
 	}
-	if err == nil && inDoubt {
-		listed[0].CheckedAt, err = o.checkDoubts(ctx, d, listed[0].Base)
+	if err == nil && accepts && listed[0].Mode == review.Suggest {
+		err = o.findMeetings(ctx, d, listed[0], known)
 	}
 	return listed, version, cmp.Or(noTurn, err)
 }
@@ -173,13 +176,6 @@ func (o *Ops) request(ctx context.Context, d Decision, listed []*review.Suggesti
 		return errSharedID
 	case d.Verdict == review.Accepted:
 		act = review.AskedToAccept
-	}
-	if d.Verdict == review.Accepted && !listed[0].Outdated && len(listed[0].Surroundings()) > 0 {
-		checkedAt, err := o.checkNeighbours(ctx, d)
-		if err != nil {
-			return err
-		}
-		listed[0].CheckedAt = checkedAt
 	}
 	listed[0].Rejection = d.Reason
 	_, err := o.docs.EditHere(ctx, docs.Edit{

@@ -103,7 +103,7 @@ var plantedBugs = []struct{ name, rule, file, from, to string }{
 	{"each copy of a suggestion is another", "wrong-answer", "core/service/signer.go", "\t\tw.Text(e.Digest)\n", "\t\tdocument.WriteBody(w, e.body())\n"},
 	{"a suggestion is free", "wrong-charge", "ops/reviews/propose.go", "\t\tedit.Patches = nil\n", "\t\tedit.Patches, edit.Tokens = nil, 0\n"},
 	{"a conflict is settled again", "settled-twice", "core/review/decision.go", " || d.SettledSince(s.Base, old.Span().From, old.Span().To)", ""},
-	{"a rewrite is applied on the newest text", "silent-garble", "core/review/decision.go", "!s.takeSides(d, &decision)", "decision = s.accept().answering(r, t.at); false"},
+	{"a rewrite is applied on the newest text", "silent-garble", "core/review/decision.go", "return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)", "return s.accept().answering(r, t.at)"},
 	{"a list is of the newest version", "lists-differ", "ops/reviews/review_lists.go", "fill(a.Reading.Text, a.Reading.At, &page)", "fill(a.Reading.Text, a.Reading.Text.Version(), &page)"},
 }
 

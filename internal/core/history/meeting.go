@@ -1,0 +1,200 @@
+package history
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Meetings lists the conflicts that a suggestion would have on its base, which the text need no longer have. It was read from the text at the Reader's version.
+func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.Meeting, _ error) {
+	for _, place := range t.Places(s) {
+		switch met, isWhole, err := r.meeting(place, s); {
+		case err != nil:
+			return nil, err
+		case len(met.Rivals) > 0:
+			meetings = append(meetings, met)
+		case !isWhole && place.InDoubt:
+			meetings = append(meetings, place.Unexplained())
+		}
+	}
+	return meetings, nil
+}
+
+// meeting lists the other authors' edits since a suggestion's base that touched one of its patches where they took effect.
+// The list is whole unless some history since that base is missing.
+//
+// It goes back to where the patch lay at its base, and then follows its span forwards, since only then is it known which were its neighbours.
+// It looks only at the edits within some range, and begins again with a wider one if the span outgrows that.
+func (r *Reader) meeting(patch review.Place, s *review.Suggestion) (met text.Meeting, isWhole bool, err error) {
+	for within := patch.Range; ; {
+		if stopped := r.past.Stopped; stopped != nil && stopped() != nil {
+			return met, false, stopped()
+		}
+		way := wayBack{Reader: r, base: s.Base, reached: r.Version(), within: within, patch: patch}
+		if err := r.rows.backwards(placesRows, r.head.first, way.reached.Sum(), way.pass); err != nil {
+			return met, false, err
+		}
+		met = way.follow(patch, s)
+		if within.From <= met.From && met.To <= within.To {
+			return met, way.hasArrived() && s.Base.Join(way.reached).Includes(r.head.expired), nil
+		}
+		slack := met.To - met.From
+		within = review.Range{From: min(within.From, met.From) - slack, To: max(within.To, met.To) + slack}
+	}
+}
+
+// wayBack takes a patch, and a range around it, back through the edits.
+type wayBack struct {
+	*Reader
+	base, reached mesh.Vector
+	within        review.Range
+	patch         review.Place
+	passed        []passedEdit // that touch the range, newest first
+	foundOrigin   bool         // It has passed the edit that wrote all the words which the patch stays with.
+}
+
+type passedEdit struct {
+	effects       []effect
+	before, after review.Range // where the patch lay
+	entry         *Entry       // nil unless the base lacks it
+	addsNothing   bool         // to a span, since the suggestion's author saw its words
+}
+
+func (w *wayBack) hasArrived() bool { return w.foundOrigin || w.base.Includes(w.reached) }
+
+// pass goes back through one block.
+func (w *wayBack) pass(b span, places []byte) (more bool, err error) {
+	if w.hasArrived() || b.to != w.reached { // Nothing can be followed across a hole.
+		return false, nil
+	}
+	if earlier, touches := passBy(places, w.within); !touches {
+		w.patch.Range, w.within, w.reached = shifted(w.patch.Range, earlier.From-w.within.From), earlier, b.from
+		return true, nil
+	}
+	whole, err := w.rows.whole(b.position())
+	if err != nil {
+		return false, err
+	}
+	w.steps.decode(whole.trace)
+	for _, edit := range slices.Backward(w.steps.list) {
+		if w.hasArrived() {
+			break
+		}
+		w.passEdit(whole, edit)
+		w.reached[edit.site]--
+	}
+	return true, nil
+}
+
+func (w *wayBack) passEdit(words *block, edit step) {
+	effects, after, touches := w.steps.effectsOf(edit), w.patch.Range, false
+	for _, f := range effects {
+		touches = touches || w.within.Touches(review.Range{From: f.at, To: f.end()})
+	}
+	for _, f := range slices.Backward(effects) {
+		first, last := w.patch.Chars()
+		w.foundOrigin = w.foundOrigin || f.at <= first && last < f.at+f.inserted
+		back := effect{at: f.at, inserted: f.deleted, deleted: f.inserted}
+		w.within = back.widen(w.within)
+		w.patch.From, w.patch.To = back.move(w.patch.From, w.patch.Sides[0]), back.move(w.patch.To, w.patch.Sides[1])
+		w.patch.From = min(w.patch.From, w.patch.To)
+	}
+	if !touches {
+		return
+	}
+	number := w.reached[edit.site]
+	passed := passedEdit{effects: slices.Clone(effects), before: w.patch.Range, after: after, addsNothing: w.foundOrigin || number <= w.base[edit.site]}
+	if edit.entry != noEntry && number > max(w.base[edit.site], w.head.expired[edit.site]) {
+		passed.entry = words.entry(edit.entry)
+	}
+	w.passed = append(w.passed, passed)
+}
+
+// follow goes forwards again, to where the patch lies now.
+func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeting) {
+	patch := w.patch.Range
+	own, all := reach{Range: patch}, reach{Range: patch} // its span, and that together with those of its rivals
+	for _, edit := range slices.Backward(w.passed) {
+		moved := edit.before.From - patch.From
+		own.Range, all.Range, patch = shifted(own.Range, moved), shifted(all.Range, moved), edit.after
+		e := edit.entry
+		isRival := e != nil && e.State < Rejected && len(e.Patches) > 0 && !s.CameWith(e.ID) && text.LoginOf(e.Author.Name) != text.LoginOf(s.Author.Name)
+		var touching []int
+		ownBefore, allBefore := own, all
+		for i, f := range edit.effects {
+			touches := own.Touches(review.Range{From: f.at, To: f.at + f.deleted + f.covers}) && !f.onlyBounds
+			own.follow(f)
+			all.follow(f)
+			if touches && isRival {
+				touching = append(touching, i)
+				all.lostNeighbour, all.From = all.lostNeighbour && all.From < f.at, min(all.From, f.at)
+			}
+		}
+		if edit.addsNothing || e != nil && s.CameWith(e.ID) {
+			own, all = ownBefore.movedWith(edit), allBefore.movedWith(edit)
+		}
+		if len(touching) > 0 && !slices.ContainsFunc(met.Rivals, func(r text.Rival) bool { return r.ID == e.ID }) {
+			met.Rivals = append(met.Rivals, edit.asRival(touching))
+		}
+	}
+	all.Range = shifted(all.Range, now.From-patch.From)
+	met.From, met.To = max(0, min(all.From, now.From)), max(all.To, now.To)
+	return met
+}
+
+// reach is all that lies between two characters, which may have been deleted.
+type reach struct {
+	review.Range
+	lostNeighbour bool // The first has. Words that take its place go before it, and so outside.
+}
+
+func (r *reach) follow(f effect) {
+	r.lostNeighbour = r.lostNeighbour || f.at < r.From && r.From <= f.at+f.deleted
+	from := f.move(r.From, text.Right)
+	if r.Range = f.widen(r.Range); r.lostNeighbour {
+		r.From = from
+	}
+}
+
+// movedWith keeps its ends as far from those of the patch as they were.
+func (r reach) movedWith(edit passedEdit) reach {
+	r.From, r.To = r.From+edit.after.From-edit.before.From, r.To+edit.after.To-edit.before.To
+	return r
+}
+
+// asRival quotes the patches of some effects, or all if they cannot be told apart.
+func (p passedEdit) asRival(effects []int) text.Rival {
+	var inserted, deleted []string
+	for i, patch := range p.entry.Patches {
+		if len(p.effects) != len(p.entry.Patches) || slices.Contains(effects, i) {
+			inserted, deleted = append(inserted, patch.Inserted), append(deleted, patch.Deleted)
+		}
+	}
+	return text.Rival{ID: strings.Clone(p.entry.ID), Author: strings.Clone(p.entry.Author.Name), Text: text.JoinScattered(inserted), Deleted: text.JoinScattered(deleted)}
+}
+
+func shifted(r review.Range, by int) review.Range {
+	return review.Range{From: r.From + by, To: r.To + by}
+}
+
+// move says where an offset lies after an effect. One that the effect touches goes to the given side of what it inserts.
+func (f effect) move(offset int, side text.Side) int {
+	switch {
+	case offset < f.at:
+		return offset
+	case offset > f.at+f.deleted:
+		return offset + f.inserted - f.deleted
+	case side == text.Left:
+		return f.at
+	}
+	return f.at + f.inserted
+}
+
+// widen moves a range, which takes in what the effect inserts if they touch.
+func (f effect) widen(r review.Range) review.Range {
+	return review.Range{From: f.move(r.From, text.Left), To: f.move(r.To, text.Right)}
+}
