@@ -95,6 +95,10 @@ func (o *Ops) listForVerdict(ctx context.Context, d Decision) (listed []*review.
 		return len(listed) > 0 || noTurn != nil
 	}
 	version, err = o.find(ctx, d.Doc, errNoSuggestion, list)
+	if err == nil && d.Verdict == review.Accepted && len(listed) == 1 && listed[0].Outdated {
+		// Its words may be back at another site, and a request that is not around them would lapse.
+		version, err = o.lookFor(ctx, replica.Read{Doc: d.Doc, Fresh: true}, errNoSuggestion, list)
+	}
 	if err == nil && accepts && listed[0].MayLackEdges() {
 		if err = o.restoreEdges(ctx, d); err == nil {
 			version, err = o.find(ctx, d.Doc, errNoSuggestion, list)
