@@ -89,6 +89,8 @@ Our first draft gave them to the rival alone and said nothing: the independent o
 `original` is joined by the scene's characters, not by offsets, so bases do not matter. Two rivals that saw different words in one place still give two pieces, since each one's words must be there whole.
 On random patches over a plain string, with several in flight for an author, about one conflict in fifty is `cut`, and all the others match.
 
+[Since then](exact-wordings.md), a bystander's words go to no side, a reopened conflict keeps its scene, and `original` has each word once.
+
 ## How we know
 
 `TestAgreesWithModel` reads each conflict from characters that it never purges, with bounds so small that histories cross them. It found a closing end that was missed in the middle of a sweep, and an image that did not encode the same twice.

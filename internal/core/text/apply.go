@@ -9,6 +9,7 @@ type merge struct {
 	dot        dot
 	base, seen versionSet
 	partial    *partialMerge // if it is made in a partition
+	closed     closedSpans   // by a settlement
 
 	index    int // of the patch in hand
 	change   Change
@@ -37,13 +38,17 @@ func (d *Doc) Apply(e *Edit) Change {
 	if !fits {
 		e = &Edit{Site: e.Site, Base: d.version}
 	}
+	var closed closedSpans
+	if e.Settles != nil {
+		closed = d.spansClosedBy(e)
+	}
 	d.logColdEdit(e)
 	seen := e.Seen.Join(e.Base)
 	seen[e.Site] = d.version[e.Site]
 	d.version[e.Site]++
 	d.records[e.Site].push(record{}, &d.generations)
 	d.weight.estimated += estimateWeight(e)
-	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: versionSetOf(e.Base), seen: versionSetOf(seen)}
+	m := merge{Doc: d, edit: e, dot: dotOf(e.Site, d.version[e.Site]), base: versionSetOf(e.Base), seen: versionSetOf(seen), closed: closed}
 	m.change.Rejected = !fits
 	if m.dense = d.isDense(e); m.dense {
 		m.change.Patches = make([]Patch, 0, len(e.Patches))

@@ -94,9 +94,10 @@ func (p *purge) prepareFolding(budget int) (work int) {
 	}
 	if !f.isCounted {
 		f.isCounted, f.depth, f.oldest = true, 0, p.patches.end()
-		f.stage = stage{cast: f.stage.cast}
+		f.stage = stage{cast: f.stage.cast, recalled: p.recalledInWindow()}
 		for a := (address{}); a.before(p.sweep.next); a = p.following(a) {
 			f.pass(p.leafAt(a), p.sweep.target)
+			f.stage.recall(p.leafAt(a))
 			p.passScene(p.leafAt(a))
 		}
 	}
@@ -149,6 +150,8 @@ func (p *purge) settleMarks(a address) (work int, wasFolded bool) {
 		}
 		if c.hasEnd() && !notes.settled.anyIn(target) {
 			p.keepEnds(own, c, notes.settled)
+		} else if c.hasEnd() && f.stage.recalled[notes.id] {
+			f.stage.ends = p.appendEndsOf(f.stage.ends, c)
 		}
 		return true
 	})

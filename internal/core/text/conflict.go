@@ -332,7 +332,9 @@ func (r *conflictReader) describe(s *extent) Conflict {
 	if lines, all, hasScene := r.scriptOf(s); hasScene {
 		lines.describe(&c, set.latest, all)
 	} else {
-		set.describeCrowded(&c, func() map[string]int { return r.charsByAuthor(s.from, s.to) })
+		set.describeCrowded(&c, func() (string, map[string]int) {
+			return r.Text(r.at.vector, s.from, s.to), r.charsByAuthor(s.from, s.to)
+		})
 	}
 	return c
 }
@@ -408,6 +410,11 @@ func (m *merge) settleConflict() {
 	}
 	base := m.base // a copy, so that other edits need not allocate their merge
 	m.passBy(&base, site, *m.edit.Settles)
+	if own := m.patches.end().plus(-1); !m.closed.isEmpty() && m.patches.records.count > 0 && m.patches.record(own).dot == m.dot {
+		notes := m.patches.notesOf(own)
+		notes.closed = m.closed
+		m.setNotes(notes.first, notes)
+	}
 	for e, a := range m.endsWithin(&base, m.edit.Settles.From, m.edit.Settles.To) {
 		settled := m.settlersOf(e).with(site, m.version[site])
 		if e.index < 0 {

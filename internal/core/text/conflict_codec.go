@@ -88,12 +88,13 @@ func (t *patchTable) encodeHead(out *columnWriter, groups [][]*leaf) []byte {
 		w.Vector(mesh.Vector(notes.settled))
 		w.Vector(mesh.Vector(notes.passedBy))
 		w.Fixed64(uint64(notes.id))
+		w.Text(notes.closed.packed())
 	}
 	return out.pack(0, 1)
 }
 
 func readRestOfNotes(r *wire.Reader, notes *patchNotes) {
-	notes.passedBy, notes.id = firsts(r.Vector()), ConflictID(r.Fixed64())
+	notes.passedBy, notes.id, notes.closed = firsts(r.Vector()), ConflictID(r.Fixed64()), newClosedSpans(string(r.Bytes()))
 }
 
 // decodePatches reads the head, the excerpts and the records, and returns the groups of leaves.

@@ -26,7 +26,10 @@ type modelPatch struct {
 	rivals             []*modelPatch
 	covers, coveredBy  []*modelPatch
 	settlers, passedBy []stamp
+	closed             closedSpans
 }
+
+func (p *modelPatch) id() ConflictID { return ConflictID(PinIDOf(p.edit.Key, p.index)) }
 
 // sides lists, as ranks, the sides of characters that a patch claims.
 func (m *model) sides(p *modelPatch) (ranks []int) {
@@ -111,6 +114,7 @@ func (m *model) straddles(q, p *modelPatch) bool {
 
 // applyPatches reports whether a new edit has rivals.
 func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
+	var closed closedSpans
 	if e.Settles != nil {
 		for _, p := range m.applied {
 			from, _ := m.ends(p)
@@ -119,6 +123,10 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 			}
 		}
 		for _, c := range m.conflictsAt(e.Base) {
+			if rivals := m.rivalsOf(c, e.Base); c.from == e.Settles.From && e.spansItsConflict() && countWriters(rivals) <= m.limits.writers {
+				lines, _ := m.scriptOf(c, e.Base, m.limits)
+				closed = lines.spansToRecall(rivals, m.limits)
+			}
 			for _, p := range c.patches {
 				if c.from == e.Settles.From {
 					p.settlers = append(p.settlers, me)
@@ -134,7 +142,7 @@ func (m *model) applyPatches(e *Edit, me stamp, base []*item) (overlap bool) {
 		}
 	}
 	for index, rest := 0, e.Patches; len(rest) > 0 && !isCopy; {
-		p := &modelPatch{edit: e, index: index, copies: []stamp{me}, stamps: []uint64{e.Seen.Sum()}}
+		p := &modelPatch{edit: e, index: index, copies: []stamp{me}, stamps: []uint64{e.Seen.Sum()}, closed: closed}
 		p.Patch, rest = e.firstMarked(rest)
 		if p.Delete == 0 && p.Insert == "" {
 			continue
@@ -184,9 +192,7 @@ func (m *model) conflictsAt(v mesh.Vector) (conflicts []modelConflict) {
 	return conflicts
 }
 
-// describe gives all of a conflict's patches to a rivalSet at once. A Doc folds them a few at a time.
-func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Conflict, []ConflictID) {
-	var set rivalSet
+func (m *model) rivalsOf(c modelConflict, v mesh.Vector) (all []rival) {
 	for _, p := range c.patches {
 		e := p.edit
 		words := excerpt{base: e.Base, at: p.At, editID: e.ID, author: e.Author.Name, inserted: p.Insert}
@@ -198,7 +204,7 @@ func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Co
 		}
 		var body wire.Writer
 		words.write(&body)
-		r := rival{id: ConflictID(PinIDOf(e.Key, p.index)), index: p.index, stamp: 1<<64 - 1, body: string(body)}
+		r := rival{id: p.id(), index: p.index, stamp: 1<<64 - 1, body: string(body)}
 		if r.excerpt() != words {
 			panic(fmt.Sprintf("%+v is read back as %+v", words, r.excerpt()))
 		}
@@ -210,25 +216,33 @@ func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Co
 		if e.Settles != nil && p.index == 0 {
 			r.isSettling, r.reopens = true, e.Settles.ID
 		}
-		set.latest = append(set.latest, r)
+		all = append(all, r)
 	}
-	all := slices.Clone(set.latest)
+	return all
+}
+
+// describe gives all of a conflict's patches to a rivalSet at once. A Doc folds them a few at a time.
+func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Conflict, []ConflictID) {
+	all := m.rivalsOf(c, v)
+	set := rivalSet{latest: slices.Clone(all)}
 	set.trim()
 	described := Conflict{set.ids()[0], c.from, c.to, set.original(), set.rivals(), nil, "", false, set.mayBeCut()}
 	if lines, hasScene := m.scriptOf(c, v, limits); hasScene && countWriters(all) <= limits.writers {
 		lines.describe(&described, set.latest, all)
 	} else {
-		set.describeCrowded(&described, func() map[string]int {
+		set.describeCrowded(&described, func() (string, map[string]int) {
 			chars := map[string]int{}
 			for _, x := range m.visible(v)[c.from:c.to] {
 				chars[x.edit.Author.Name]++
 			}
-			return chars
+			return string([]rune(m.text(v))[c.from:c.to]), chars
 		})
 	}
 	for _, r := range set.latest {
-		if !strings.Contains(described.Original, r.excerpt().deleted) {
-			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.excerpt().deleted))
+		for _, word := range wordsAndSpaces(r.excerpt().deleted) {
+			if !strings.Contains(described.Original, word) {
+				panic(fmt.Sprintf("the original %q lacks %q", described.Original, word))
+			}
 		}
 	}
 	return described, set.ids()

@@ -15,6 +15,7 @@ type model struct {
 	inserts map[uint64][]*item // by key
 	applied []*modelPatch
 	pins    map[PinID]*modelPin
+	limits  sceneLimits
 	modelValues
 }
 
@@ -35,7 +36,7 @@ type stamp struct {
 
 func newModel(start mesh.Vector) *model {
 	values := modelValues{looks: map[*item][]modelWrite{}, registers: map[string][]modelWrite{}}
-	return &model{version: start, inserts: map[uint64][]*item{}, pins: map[PinID]*modelPin{}, modelValues: values}
+	return &model{version: start, limits: defaultLimits.scene, inserts: map[uint64][]*item{}, pins: map[PinID]*modelPin{}, modelValues: values}
 }
 
 func anyIn(stamps []stamp, v mesh.Vector) bool {

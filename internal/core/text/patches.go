@@ -75,7 +75,7 @@ func crossedAt(index uint32) dot { return dot(index&crossedMask)<<2 | noSite }
 
 var noDots = dots{never, never, never}
 
-// patchNotes are for a patch that has copies, or that a settlement has seen.
+// patchNotes are for a settlement, a patch that one has seen, or a patch that has copies.
 // Copies have a record each. The first to arrive speaks for all, and the notes of the others only name it.
 type patchNotes struct {
 	first    patchID
@@ -83,7 +83,8 @@ type patchNotes struct {
 	copies   dots
 	stamps   [mesh.Sites]uint64 // of each of copies but the first; see rival
 	settled  firsts
-	passedBy firsts // see Doc.passBy
+	passedBy firsts      // see Doc.passBy
+	closed   closedSpans // of a settlement
 }
 
 func (t *patchTable) first() patchID { return patchID(t.records.first) & patchIDMask }

@@ -103,6 +103,7 @@ func newWorld(t testing.TB, seed uint64) *world {
 	}
 	for s := range w.sites {
 		w.sites[s] = site{newDoc(w.start, &w.limits), newModel(w.start), ""}
+		w.sites[s].model.limits = w.limits.scene
 	}
 	w.oldEdits = [...]int{0, 0, 0, 25, 0, 0, 0, 0, 0, 1000, 0}[seed%11]
 	w.valueRand = rand.New(rand.NewPCG(seed, 1))

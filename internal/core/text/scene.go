@@ -10,7 +10,8 @@ import (
 // A sweep forgets both. So where a conflict is open, it first copies them to the leaf's scene (scene_sweep.go).
 //
 // A rival's span is all that lies between its neighbours. An edit takes part at a character if an open rival's span
-// has that character, and the edit is that rival or had seen it. Nothing else is kept, and nothing else counts.
+// has that character, and the edit is that rival or had seen it. So it does with a closed rival that an open one recalls (scene_closed.go).
+// Nothing else is kept, and nothing else counts.
 
 // sceneLimits bound what is kept for one conflict. Beyond any of them it is crowded, and has only its rivals' excerpts. All sites must agree on them.
 type sceneLimits struct {
@@ -25,6 +26,7 @@ type actor struct {
 	author string
 	base   mesh.Vector
 	copies firsts
+	closed closedSpans
 }
 
 func (a *actor) isIn(v mesh.Vector) bool { return a.copies.anyIn(v) }

@@ -88,6 +88,7 @@ func (e *sceneEncoder) actor(a *actor) {
 		e.columns[colSceneWords].Text(a.author)
 		w.Vector(a.base)
 		w.Vector(mesh.Vector(a.copies))
+		w.Text(a.closed.packed())
 	}
 }
 
@@ -161,6 +162,6 @@ func (dec *sceneDecoder) actor() *actor {
 	}
 	return readUse(dec.part[colSceneNumbers], &dec.actors, func() *actor {
 		r := dec.part[colSceneActors]
-		return &actor{dec.span(), dec.part[colSceneWords].Text(), r.Vector(), firsts(r.Vector())}
+		return &actor{dec.span(), dec.part[colSceneWords].Text(), r.Vector(), firsts(r.Vector()), newClosedSpans(string(r.Bytes()))}
 	})
 }

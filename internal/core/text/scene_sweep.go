@@ -8,10 +8,11 @@ import (
 // stage is the state that one sweep needs for keeping scenes.
 type stage struct {
 	cast     *cast
-	open     spans     // at the end of the leaves that have been swept. Their rivals have settled, and some usable version has them in conflict.
-	tally    tally     // of what has been kept for the lasting ones among those
-	isMarked bool      // a bracket says that they are crowded
-	ends     []markEnd // of the marks that are leaving this leaf
+	open     spans               // at the end of the leaves that have been swept. Their rivals have settled, and some usable version has them in conflict.
+	tally    tally               // of what has been kept for the lasting ones among those
+	isMarked bool                // a bracket says that they are crowded
+	ends     []markEnd           // of the marks that are leaving this leaf
+	recalled map[ConflictID]bool // by the settlements in the window, and in the leaves so far
 	room     stageRoom
 }
 
@@ -63,7 +64,8 @@ func (p *purge) passScene(l *leaf) (isStale bool) {
 		case t.by == nil:
 		case t.depth > 0:
 			b := l.bracketOf(t.span)
-			s.open = append(s.open, span{t.span, t.by, b != nil && b.when.lastsFrom(p.sweep.target), nil})
+			s.open = append(s.open, span{id: t.span, by: t.by, lasts: b != nil && b.when.lastsFrom(p.sweep.target), isClosed: b == nil && s.recalled[t.span]})
+			isStale = isStale || b == nil && !s.recalled[t.span]
 		default:
 			isStale = s.close(t.span) == nil || isStale
 		}
@@ -82,6 +84,7 @@ func (a *anchors) bracketOf(span ConflictID) *bracket {
 func (p *purge) keepScene(a address, wasFolded bool) (work int) {
 	l, s := p.leafAt(a), &p.folder.stage
 	defer func() { s.ends = s.ends[:0] }()
+	s.recall(l)
 	if !wasFolded && !slices.ContainsFunc(l.dots, func(d dot) bool { return d.real() && p.target.has(d) }) {
 		s.room.open = append(s.room.open[:0], s.open...)
 		tally, isMarked := s.tally, s.isMarked
@@ -112,7 +115,8 @@ func (p *purge) hasSpanToKeep(l *leaf) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.span != 0 })
+	isRecalled := func(e markEnd) bool { return p.folder.stage.recalled[e.span] }
+	return slices.ContainsFunc(l.brackets, func(b bracket) bool { return b.span != 0 }) || slices.ContainsFunc(p.folder.stage.ends, isRecalled)
 }
 
 // findPurged lists the runs of a leaf's characters that the sweep is about to remove.
@@ -133,7 +137,8 @@ func (p *purge) waitsForCopy(id patchID) bool {
 	if !hasNotes {
 		return false
 	}
-	return p.hasScene(id) && p.patches.rivalsOf(id) != noDots && p.target.hasAny(notes.copies) && !p.hasAll(notes.copies) && !notes.settled.anyIn(p.sweep.target)
+	isNeeded := !notes.settled.anyIn(p.sweep.target) || p.folder.stage.recalled[notes.id]
+	return p.hasScene(id) && p.patches.rivalsOf(id) != noDots && p.target.hasAny(notes.copies) && !p.hasAll(notes.copies) && isNeeded
 }
 
 func (p *purge) writeScene(l *leaf) *scene {
@@ -238,10 +243,15 @@ func (p *purge) appendEnd(traces []trace, l *leaf, ends leafEnds, t trace) []tra
 		if t.by == nil {
 			t.by = s.cast.ofPatch(patch)
 		}
-		s.open = append(s.open, span{t.span, t.by, l.brackets[i].when == nil, l.brackets[i].when})
+		s.open = append(s.open, span{id: t.span, by: t.by, lasts: l.brackets[i].when == nil, when: l.brackets[i].when})
 	case isMarked && p.waitsForCopy(patch):
 		t.by = s.cast.ofPatch(patch)
 		s.open = append(s.open, span{id: t.span, by: t.by})
+	case s.recalled[t.span] && (t.by != nil || isMarked && p.hasAll(p.patches.copiesOf(patch))):
+		if t.by == nil {
+			t.by = s.cast.ofPatch(patch)
+		}
+		s.open = append(s.open, span{id: t.span, by: t.by, isClosed: true})
 	default:
 		t.by = nil
 	}
@@ -271,5 +281,5 @@ func (p *purge) crowdsOut(w words) bool {
 	if !s.tally.exceeds(p.limits.scene) {
 		s.tally.add(w, lasting)
 	}
-	return s.tally.exceeds(p.limits.scene) && len(lasting) == len(s.open)
+	return s.tally.exceeds(p.limits.scene) && !slices.ContainsFunc(s.open, func(x span) bool { return !x.lasts && !x.isClosed })
 }

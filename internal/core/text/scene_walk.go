@@ -118,8 +118,9 @@ type span struct {
 	id ConflictID
 	by *actor
 	// lasts means that every usable version has the rival in conflict. Only a sweep sets it.
-	lasts bool
-	when  *condition // of its bracket, if it has one and does not last. Only a sweep sets it.
+	lasts    bool
+	isClosed bool       // it is only recalled
+	when     *condition // of its bracket, if it has one and does not last. Only a sweep sets it.
 }
 
 // spans are those that are open at some place.
@@ -189,7 +190,7 @@ func (c *cast) ofPatch(id patchID) *actor {
 	if c.byDot[own] == nil {
 		details := c.details.get(id)
 		excerpt := details.excerpt()
-		a := &actor{edit: details.edit(), author: unique.Make(excerpt.author).Value(), base: excerpt.base}
+		a := &actor{edit: details.edit(), author: unique.Make(excerpt.author).Value(), base: excerpt.base, closed: c.patches.notes[id].closed}
 		for _, d := range c.patches.copiesOf(id) {
 			if d != never {
 				a.copies[d.site()] = c.numberOf(d)

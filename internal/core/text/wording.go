@@ -29,18 +29,21 @@ func (s side) has(edit ConflictID) bool {
 type script []line
 
 type line struct {
-	span      span // that opens or closes, if depth is not 0
-	depth     int8
-	isOuter   bool // the end's neighbour is the conflict's too
-	words          // An inserter that does not take part is nil. The deleters all take part.
-	isAdopted bool // a bystander of the inserter's wrote the words
+	span       span // that opens or closes, if depth is not 0
+	depth      int8
+	words           // An inserter that does not take part is nil. The deleters all take part.
+	isRestored bool // from the quote of their one deleter, since a bystander had deleted some of them
 }
 
 // describe gives a conflict the wordings of its latest sides, in the order of their rivals that are listed.
 func (lines script) describe(c *Conflict, listed, all []rival) {
 	sides := lines.sides()
-	lines, original, isSure := lines.checkedAgainst(all, sides)
-	c.Original, c.Cut = cmp.Or(original, c.Original), c.Cut || !isSure
+	if whole, disturbed, ok := lines.mended(all); ok {
+		lines, c.Original = whole, whole.original(all)
+		c.Cut = c.Cut || slices.ContainsFunc(sides, func(s side) bool { return slices.ContainsFunc(disturbed, s.mayHaveSeenBystanderOf) })
+	} else {
+		lines, c.Cut = lines.withoutDoubtfulWords(all), true
+	}
 	rank := func(s side) int { return slices.IndexFunc(listed, func(r rival) bool { return s.has(r.edit()) }) }
 	slices.SortStableFunc(sides, func(a, b side) int { return cmp.Compare(rank(a), rank(b)) })
 	left := allowance(2 * maxListedDeletions)
@@ -64,36 +67,33 @@ func (r *conflictReader) scriptOf(s *extent) (lines script, all []rival, ok bool
 	if all = s.all(&r.at, r.details); countWriters(all) > limits.writers {
 		return nil, nil, false
 	}
-	cast, rivals := r.newCast(r.version, r.details), map[ConflictID]*actor{}
+	cast, isRival := r.newCast(r.version, r.details), map[ConflictID]bool{}
+	marked := map[ConflictID]*actor{} // The others' traces have their actors.
 	for _, id := range s.spans {
-		rivals[id] = nil // Its trace has the actor.
+		isRival[id] = true
 	}
 	for _, id := range s.patches {
-		rivals[r.idOf(id)] = cast.ofPatch(id)
+		isRival[r.idOf(id)] = true
 	}
 	var open spans
 	var total tally
 	var list traceList
-	for l, start := range r.around(&r.at, s.from, s.to) {
-		slots := r.readSlots(l, &r.at, start)
-		livesAt := func(end slot, offset int) bool {
-			at, isMissing := slots.read(end)
-			return at == offset && !isMissing
-		}
+	recalled := recalledAmong(all, func(id ConflictID) closedSpans { return r.closedBy(s, id) })
+	for l := range r.around(&r.at, s.from, s.to) {
 		var ends []markEnd
 		for c := range l.marks.ends {
-			if _, isRival := rivals[r.idOf(c.patch())]; isRival {
-				ends = r.appendEndsOf(ends, c)
+			id := r.idOf(c.patch())
+			if isRival[id] || recalled[id] {
+				ends, marked[id] = r.appendEndsOf(ends, c), cast.ofPatch(c.patch())
 			}
 		}
 		for x := range r.strands(l, &r.at, list.of(l.scene, ends)) {
-			by, isRival := rivals[x.span]
 			switch {
-			case x.depth > 0 && isRival:
-				open = append(open, span{id: x.span, by: cmp.Or(by, x.by)})
-				lines = append(lines, line{span: open[len(open)-1], depth: 1, isOuter: livesAt(x.slot, s.from)})
+			case x.depth > 0 && (isRival[x.span] || recalled[x.span]):
+				open = append(open, span{id: x.span, by: cmp.Or(marked[x.span], x.by), isClosed: !isRival[x.span]})
+				lines = append(lines, line{span: open[len(open)-1], depth: 1})
 			case x.depth < 0 && open.close(x.span) != nil:
-				lines = append(lines, line{span: span{id: x.span}, depth: -1, isOuter: livesAt(x.slot, s.to)})
+				lines = append(lines, line{span: span{id: x.span}, depth: -1})
 			case x.depth == 0 && len(open) > 0:
 				lines = r.appendWords(lines, cast.wordsOf(&x, l, open), open, &total)
 			}
@@ -131,7 +131,7 @@ func (lines script) sides() (sides []side) {
 		return slices.ContainsFunc(inserters, func(b *actor) bool { return b.edit == a.edit })
 	}
 	for _, l := range lines {
-		if l.depth > 0 {
+		if l.depth > 0 && !l.span.isClosed {
 			actors[l.span.by.edit], isRival[l.span.by.edit] = l.span.by, true
 		}
 		for _, d := range l.deleters {
@@ -182,7 +182,8 @@ func (lines script) read(s side) string {
 			replacing = append(replacing, l.span)
 		case l.depth != 0:
 			replacing.close(l.span.id)
-		case l.inserter != nil && !s.includes(l.inserter) && !(l.isAdopted && s.mayHaveSeenBystanderOf(l.inserter)):
+		case l.inserter != nil && !s.includes(l.inserter):
+		case l.isRestored && s.mayHaveSeenBystanderOf(l.deleters[0]):
 		case !slices.ContainsFunc(l.deleters, s.includes) && !slices.ContainsFunc(replacing, wasReplaced):
 			text.WriteString(l.text)
 		}

@@ -14,7 +14,7 @@ var modelScenes = [...]sceneLimits{{100, 10_000, 1 << 20}, {2, 10_000, 1 << 20},
 func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (script, bool) {
 	actors := map[uint64]*actor{}
 	for _, p := range m.applied {
-		a := &actor{edit: ConflictID(PinIDOf(p.edit.Key, 0)), author: p.edit.Author.Name, base: p.edit.Base}
+		a := &actor{edit: ConflictID(PinIDOf(p.edit.Key, 0)), author: p.edit.Author.Name, base: p.edit.Base, closed: p.closed}
 		for _, copy := range p.copies {
 			a.copies = a.copies.with(copy.site, copy.n)
 		}
@@ -22,12 +22,18 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 	}
 	inserters, bytes := map[*actor]bool{}, 0
 	opening, closing := map[int][]span{}, map[int][]span{}
-	for _, p := range c.patches {
-		if p.edit.OfFormat11 || anyIn(p.passedBy, v) {
+	recalled := recalledAmong(m.rivalsOf(c, v), func(id ConflictID) closedSpans {
+		return c.patches[slices.IndexFunc(c.patches, func(p *modelPatch) bool { return p.id() == id })].closed
+	})
+	for _, p := range m.applied {
+		isOpen := slices.Contains(c.patches, p)
+		if isOpen && (p.edit.OfFormat11 || anyIn(p.passedBy, v)) {
 			return nil, false
+		} else if !isOpen && !recalled[p.id()] {
+			continue
 		}
 		from, to := m.ends(p)
-		s := span{id: ConflictID(PinIDOf(p.edit.Key, p.index)), by: actors[p.edit.Key]}
+		s := span{id: p.id(), by: actors[p.edit.Key], isClosed: !isOpen}
 		opening[(from+1)/2], closing[to/2] = append(opening[(from+1)/2], s), append(closing[to/2], s)
 	}
 	var lines script
@@ -35,14 +41,12 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 	takesPart := func(a *actor) bool {
 		return slices.ContainsFunc(open, func(s span) bool { return s.by == a || s.by.isIn(a.base) })
 	}
-	visible := slices.Concat([]*item{{index: -1}}, m.visible(v), []*item{{index: len(m.items)}})
-	livesAt := func(index, offset int) bool { return visible[offset+1].index == index }
 	for i := range len(m.items) + 1 {
 		for _, s := range opening[i] {
-			open, lines = append(open, s), append(lines, line{span: s, depth: 1, isOuter: livesAt(i-1, c.from-1)})
+			open, lines = append(open, s), append(lines, line{span: s, depth: 1})
 		}
 		for _, s := range closing[i] {
-			open, lines = slices.DeleteFunc(open, func(o span) bool { return o == s }), append(lines, line{span: s, depth: -1, isOuter: livesAt(i, c.to)})
+			open, lines = slices.DeleteFunc(open, func(o span) bool { return o == s }), append(lines, line{span: s, depth: -1})
 		}
 		if len(open) == 0 || !anyIn(m.items[i].ins, v) {
 			continue
@@ -50,7 +54,7 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 		x, isGone := m.items[i], false
 		w := words{text: string(x.char)}
 		for _, d := range x.firstDel {
-			if a := actors[d.key]; a.isIn(v) {
+			if a := actors[d.key]; a != nil && a.isIn(v) {
 				w.deleters, isGone = append(w.deleters, a), isGone || !takesPart(a)
 			}
 		}

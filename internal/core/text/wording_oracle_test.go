@@ -5,14 +5,13 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // The oracle is the patches, applied to a plain string. Their bases differ by edits that lie beyond them all.
-// Authors may have several edits in flight. One that is no rival goes with its author's rival whose span has it.
+// Authors may have several edits in flight. One that is no rival is in no wording.
 func TestAWordingIsItsSidesPatchAppliedToTheOldWords(t *testing.T) {
 	whole, cut := 0, 0
 	for seed := range uint64(3000) {
@@ -29,7 +28,7 @@ func TestAWordingIsItsSidesPatchAppliedToTheOldWords(t *testing.T) {
 			patches[fmt.Sprint(author, ":", r.Version().Sum())] = p
 			r.at(mesh.Site(random.IntN(mesh.Sites)), author, bases[random.IntN(len(bases))], p)
 		}
-		conflicts, merged := r.conflicts(), r.Slice(r.Version(), 0, 99)
+		conflicts := r.conflicts()
 		if r.purgeAndRestart(); !reflect.DeepEqual(r.conflicts(), conflicts) {
 			t.Fatalf("seed %d: purging changed the list", seed)
 		}
@@ -39,26 +38,18 @@ func TestAWordingIsItsSidesPatchAppliedToTheOldWords(t *testing.T) {
 				continue
 			}
 			whole++
-			from, to, strays := len(old), 0, merged[c.From:c.To]
+			from, to := len(old), 0
 			for _, rival := range c.Rivals {
 				p := patches[rival.ID]
-				from, to, strays = min(from, p.At), max(to, p.At+p.Delete), strings.Replace(strays, p.Insert, "", 1)
+				from, to = min(from, p.At), max(to, p.At+p.Delete)
 			}
-			var got, want []Wording
+			var want []Wording
 			for _, rival := range c.Rivals {
 				p := patches[rival.ID]
 				want = append(want, Wording{rival.Author, old[from-1:p.At-1] + p.Insert + old[p.At-1+p.Delete:to-1]})
 			}
-			for _, w := range c.Wordings {
-				for id, p := range patches {
-					if strings.HasPrefix(id, w.Author) && strings.Contains(strays, p.Insert) && strings.Contains(w.Text, p.Insert) {
-						w.Text, strays = strings.Replace(w.Text, p.Insert, "", 1), strings.Replace(strays, p.Insert, "", 1)
-					}
-				}
-				got = append(got, w)
-			}
-			if before := old[from-1 : to-1]; !slices.Equal(got, want) || strays != "" || c.Before != before || c.Original != before {
-				t.Errorf("seed %d: %v of %s gives %+v\nwant %v of %q; no wording has %q", seed, patches, old, c, want, before, strays)
+			if before := old[from-1 : to-1]; !slices.Equal(c.Wordings, want) || c.Before != before || c.Original != before {
+				t.Errorf("seed %d: %v of %s gives %+v\nwant %v of %q", seed, patches, old, c, want, before)
 			}
 		}
 	}

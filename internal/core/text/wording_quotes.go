@@ -9,59 +9,74 @@ import (
 // A bystander is an edit in a rival's span that is no open rival, though neither had seen the other. A sweep may forget it
 // before the conflict has a scene, so a script shows its work as if that were old. The rival's quote tells the two apart.
 //
-// One by the rival's own author counts as part of that rival. Any other has been closed by a settlement, for which the rival came late.
+// It is by the rival's own author, or else was closed by a settlement that does not recall it. It belongs to no side.
 
-// checkedAgainst makes a script agree with the quotes of all its rivals, and joins those if it can. It reports whether that left no doubt of any side's wording.
-func (lines script) checkedAgainst(rivals []rival, sides []side) (mended script, original string, isSure bool) {
+// mended gives a script that agrees with the quotes of all its rivals, as if there had been no bystanders, and lists the rivals that had some.
+func (lines script) mended(rivals []rival) (whole script, disturbed []*actor, ok bool) {
 	slices.SortFunc(rivals, func(a, b rival) int { return cmp.Compare(a.id, b.id) })
-	settlements := slices.DeleteFunc(slices.Clone(rivals), func(r rival) bool { return !r.isSettling })
-	isLate := func(a *actor) bool {
-		return !slices.ContainsFunc(settlements, func(r rival) bool { return r.edit() == a.edit }) &&
-			slices.ContainsFunc(settlements, func(r rival) bool { return !a.base.Includes(r.excerpt().base) })
+	if slices.ContainsFunc(rivals, func(r rival) bool { return lines.hidesClosedRivals(r, rivals) }) {
+		return nil, nil, false
 	}
-	var disturbed []*actor // the rivals that had bystanders
-	if len(settlements) == 0 {
-		disturbed = lines.adoptStrays()
-	}
-	// What a late rival's base had went with the settled conflict's scene. That leaves a side that has one only what it wrote itself.
-	isInDoubt := func(s side) bool {
-		hasLate := func(l line) bool { return l.depth > 0 && isLate(l.span.by) && s.includes(l.span.by) }
-		return len(settlements) > 0 && slices.ContainsFunc(lines, hasLate) && !lines.isSpannedBy(s[0])
-	}
-	if slices.ContainsFunc(lines, line.isStray) || slices.ContainsFunc(sides, isInDoubt) {
-		return lines, "", false
-	}
-	var late []string
-	var timely []ConflictID
+	whole, disturbed = lines.withoutStrays()
 	for _, r := range rivals {
-		d, quote := lines.deletedBy(r.id), r.excerpt().deleted
+		d, quote := whole.deletedBy(r.id), r.excerpt().deleted
 		if d.by == nil {
-			return lines, "", false // Only a forged image lacks a span.
-		} else if isLate(d.by) {
-			late = append(late, quote)
+			return nil, nil, false // Only a forged image lacks a span.
+		} else if whole.textOf(d) == quote {
 			continue
+		} else if whole.textOf(d) != lines.textOf(lines.deletedBy(r.id)) {
+			return nil, nil, false // It had seen a stray.
 		}
-		if timely = append(timely, r.id); lines.textOf(d) != quote {
-			if lines, isSure = lines.restored(r.id, quote); !isSure {
-				return lines, "", false
+		if whole, ok = whole.restored(r.id, quote); !ok {
+			return nil, nil, false
+		}
+		disturbed = append(disturbed, d.by)
+	}
+	return whole, disturbed, len(disturbed) == 0 || whole.agreesWith(rivals)
+}
+
+// agreesWith reports whether a script shows no sign of a bystander.
+func (lines script) agreesWith(rivals []rival) bool {
+	return !slices.ContainsFunc(lines, line.isStray) && !slices.ContainsFunc(rivals, func(r rival) bool { return lines.isInDoubt(r, rivals) })
+}
+
+// isInDoubt reports whether words that look old in a rival's span may not be.
+func (lines script) isInDoubt(r rival, all []rival) bool {
+	return lines.hidesClosedRivals(r, all) || lines.textOf(lines.deletedBy(r.id)) != r.excerpt().deleted
+}
+
+// hidesClosedRivals is true of a settlement's patch, if the script lacks the rivals that it closed.
+func (lines script) hidesClosedRivals(r rival, all []rival) bool {
+	if !r.isSettling {
+		return r.index > 0 && slices.ContainsFunc(all, func(first rival) bool { return first.isSettling && first.id == r.edit() })
+	}
+	first, last := lines.ends(r.id)
+	if last == 0 || lines[first].span.by.closed.isEmpty() {
+		return true
+	}
+	missing := map[ConflictID]bool{}
+	lines[first].span.by.closed.addTo(missing)
+	for _, l := range lines {
+		delete(missing, l.span.id)
+	}
+	return len(missing) > 0
+}
+
+// withoutDoubtfulWords is for a script that cannot be mended. No wording of what is left has words that its side never had.
+func (lines script) withoutDoubtfulWords(rivals []rival) script {
+	sure, _ := lines.withoutStrays()
+	for _, r := range slices.DeleteFunc(slices.Clone(rivals), func(r rival) bool { return !sure.isInDoubt(r, rivals) }) {
+		for i, last := sure.ends(r.id); i < last; i++ {
+			if sure[i].inserter == nil {
+				sure[i].text = ""
 			}
-			disturbed = append(disturbed, d.by)
 		}
 	}
-	isSure = !slices.ContainsFunc(sides, func(s side) bool { return slices.ContainsFunc(disturbed, s.mayHaveSeenBystanderOf) })
-	return lines, joinPieces(append(late, lines.joinedDeletions(timely)...)), isSure
+	return sure
 }
 
 func (s side) mayHaveSeenBystanderOf(a *actor) bool {
 	return len(s) > 0 && !s.has(a.edit) && !a.base.Includes(s[0].base)
-}
-
-// isSpannedBy reports whether one patch of an edit has the whole conflict.
-func (lines script) isSpannedBy(a *actor) bool {
-	return slices.ContainsFunc(lines, func(first line) bool {
-		closesIt := func(last line) bool { return last.depth < 0 && last.isOuter && last.span.id == first.span.id }
-		return first.depth > 0 && first.isOuter && first.span.by.edit == a.edit && slices.ContainsFunc(lines, closesIt)
-	})
 }
 
 // isIn reports whether an edit's base had a line's words.
@@ -73,24 +88,25 @@ func (l line) isIn(a *actor) bool {
 // isStray is true of words that a bystander inserted. A rival would have deleted old ones.
 func (l line) isStray() bool { return l.text != "" && l.inserter == nil && len(l.deleters) == 0 }
 
-// adoptStrays gives each to the latest rival whose span has it, and lists those rivals. Words are also strays if an edit deleted them that had seen such a rival.
-func (lines script) adoptStrays() (adopters []*actor) {
+// withoutStrays also lists the rivals whose spans had them. Words are strays too if an edit deleted them that had seen such a rival.
+func (lines script) withoutStrays() (rest script, disturbed []*actor) {
 	var open spans
-	for i, l := range lines {
-		wasOutlived := func(x span) bool {
-			return slices.ContainsFunc(l.deleters, func(d *actor) bool { return x.by.isIn(d.base) })
+	for _, l := range lines {
+		hadAsStray := func(x span) bool {
+			return l.isStray() || slices.ContainsFunc(l.deleters, func(d *actor) bool { return x.by.isIn(d.base) })
 		}
 		if l.depth > 0 {
 			open = append(open, l.span)
 		} else if l.depth < 0 {
 			open.close(l.span.id)
-		} else if l.isStray() || l.inserter == nil && slices.ContainsFunc(open, wasOutlived) {
-			unaware := slices.DeleteFunc(slices.Clone(open), func(x span) bool { return !l.isStray() && !wasOutlived(x) })
-			by := slices.MaxFunc(unaware, func(a, b span) int { return compareActors(a.by, b.by) }).by
-			lines[i].inserter, lines[i].isAdopted, adopters = by, true, append(adopters, by)
+		} else if l.inserter == nil && slices.ContainsFunc(open, hadAsStray) {
+			unaware := slices.DeleteFunc(slices.Clone(open), func(x span) bool { return !hadAsStray(x) })
+			disturbed = append(disturbed, slices.MaxFunc(unaware, func(a, b span) int { return compareActors(a.by, b.by) }).by)
+			continue
 		}
+		rest = append(rest, l)
 	}
-	return adopters
+	return rest, disturbed
 }
 
 // ends finds the lines that open and close a span.
@@ -167,7 +183,7 @@ func (lines script) restored(id ConflictID, quote string) (whole script, ok bool
 					return lines, false
 				}
 				kept := slices.DeleteFunc(whole[stretch.line:], func(l line) bool { return l.isIn(by) })
-				whole = append(whole[:stretch.line+len(kept)], line{words: words{text: piece, deleters: []*actor{by}}})
+				whole = append(whole[:stretch.line+len(kept)], line{words: words{text: piece, deleters: []*actor{by}}, isRestored: true})
 			}
 			stretch.line, stretch.left, stretch.quote = len(whole)+1, passed, at
 		}
@@ -199,49 +215,4 @@ func placeIn(quote, before, after string) (at int, isSure bool) {
 		}
 	}
 	return at, places == 1
-}
-
-// joinedDeletions joins what some rivals deleted wherever it overlaps or touches, whatever their bases.
-func (lines script) joinedDeletions(rivals []ConflictID) (pieces []string) {
-	var each, joined []deletion
-	for _, id := range rivals {
-		if d := lines.deletedBy(id); len(d.lines) > 0 {
-			each = append(each, d)
-		}
-	}
-	slices.SortFunc(each, func(a, b deletion) int { return cmp.Or(a.lines[0]-b.lines[0], compareActors(a.by, b.by)) })
-	for _, d := range each {
-		i := 0
-		for i < len(joined) && !lines.extend(&joined[i], d) {
-			i++
-		}
-		if i == len(joined) {
-			joined = append(joined, d)
-		}
-	}
-	slices.SortStableFunc(joined, func(a, b deletion) int { return cmp.Compare(a.age, b.age) })
-	for left := maxListedDeletions; len(joined) > 0 && left >= 0; joined = joined[1:] {
-		pieces = append(pieces, lines.textOf(joined[0]))
-		left -= len(pieces[len(pieces)-1])
-	}
-	return pieces
-}
-
-// extend adds a deletion to one that begins no later, if they agree where they overlap, or lay side by side in both bases.
-func (lines script) extend(d *deletion, next deletion) bool {
-	start, _ := slices.BinarySearch(d.lines, next.lines[0])
-	shared := min(len(d.lines)-start, len(next.lines))
-	if !slices.Equal(d.lines[start:start+shared], next.lines[:shared]) {
-		return false
-	}
-	if last, first := d.lines[len(d.lines)-1], next.lines[0]; shared == 0 {
-		isInEither := func(l line) bool { return l.isIn(d.by) || l.isIn(next.by) }
-		if !lines[last].isIn(next.by) || !lines[first].isIn(d.by) || slices.ContainsFunc(lines[last+1:first], isInEither) {
-			return false
-		}
-	}
-	if d.age = min(d.age, next.age); shared < len(next.lines) {
-		d.lines, d.by = append(d.lines, next.lines[shared:]...), next.by
-	}
-	return true
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -158,7 +157,7 @@ func TestARivalThatTheSettlerHadNotSeenHasItsOwnWording(t *testing.T) {
 	c := r.conflicts()[0]
 	r.edit("eve", r.Version(), Patch{3, 4, "50"}, &Settlement{c.ID, c.From, c.To})
 	r.edit("cat", firstVersion, Patch{3, 7, "a week"}, nil)
-	r.wantWordings(t, r.Slice(mesh.Vector{3}, 3, 99)+" [{eve 50 days} {cat a week}]")
+	r.wantWordings(t, "30 days [{eve 50 days} {cat a week}]")
 }
 
 func TestACrowdedConflictHasWordingsOrSaysThatTheyAreCut(t *testing.T) {
@@ -252,24 +251,24 @@ func TestASweepKeepsFewSpansOfAFloodWithALateRival(t *testing.T) {
 	}
 }
 
-func TestAnEditInFlightInItsAuthorsRivalIsPartOfThatSide(t *testing.T) {
+func TestAnEditInFlightInItsAuthorsRivalIsInNoWording(t *testing.T) {
 	for _, second := range []Patch{{4, 1, "ZZ"}, {5, 0, "ZZ"}, {4, 1, ""}} {
 		for _, order := range [][]Patch{{second, {1, 4, ""}}, {{1, 4, ""}, second}} {
 			r := newRivalry("xABCDy")
 			r.edit("dan", firstVersion, order[0], nil)
 			r.edit("dan", firstVersion, order[1], nil)
 			r.edit("eve", firstVersion, Patch{At: 3, Insert: "ee"}, nil)
-			r.wantWordings(t, "ABCD [{dan "+second.Insert+"} {eve ABeeCD}]")
+			r.wantWordings(t, "ABCD [{dan } {eve ABeeCD}]")
 		}
 	}
 }
 
-func TestASideKeepsWhatItMayHaveSeenOfAnothersEditInFlight(t *testing.T) {
+func TestASideThatMayHaveSeenAnothersEditInFlightIsCut(t *testing.T) {
 	r := newRivalry("xABCDy")
 	withZZ := r.at(1, "dan", firstVersion, Patch{At: 3, Insert: "ZZ"})
 	r.at(1, "eve", withZZ, Patch{At: 4, Insert: "e"})
 	r.at(2, "dan", firstVersion, Patch{At: 1, Delete: 4})
-	r.wantWordings(t, "ABCD [{dan ZZ} {eve ABZeZCD}] cut")
+	r.wantWordings(t, "ABCD [{dan } {eve ABeCD}] cut")
 }
 
 // Cat had seen neither Ann's edit nor Bob's, and her span has only a part of what Eve settled.
@@ -305,8 +304,20 @@ func reopenedAndFollowed() rivalry {
 	return r
 }
 
+// Cat comes late to a part of a settled conflict that had no scene.
+func reopenedCrowd() rivalry {
+	r := newRivalry("in 30 days.")
+	for i := range defaultLimits.scene.writers + 1 {
+		r.edit(fmt.Sprint("a", i), firstVersion, Patch{3, 7, fmt.Sprint(i)}, nil)
+	}
+	c := r.conflicts()[0]
+	r.edit("eve", r.Version(), Patch{c.From, c.To - c.From, "a year"}, &Settlement{c.ID, c.From, c.To})
+	r.edit("cat", firstVersion, Patch{3, 2, "90"}, nil)
+	return r
+}
+
 func TestWordingsThatCannotBeKnownAreCut(t *testing.T) {
-	for _, r := range []rivalry{reopenedInPart(), reopenedAndFollowed(), bystanderReplaced()} {
+	for _, r := range []rivalry{reopenedCrowd(), bystanderReplaced()} {
 		for range 2 {
 			if c := r.conflicts()[0]; !c.Cut {
 				t.Errorf("it is %+v", c)
@@ -328,9 +339,54 @@ func TestPatchesThatTouchAreOneReplacementAgainstTheirAuthorsOther(t *testing.T)
 	}
 }
 
-func TestBugALateRivalsWordingHasTheSettledConflictsWords(t *testing.T) {
-	known.Bug(t, "wordings-2", "the late rival's wording")
-	if got := reopenedInPart().conflicts()[0].Wordings[1]; got.Text != "90 days" {
-		t.Errorf("the late rival's wording is %v", got)
+func TestALateRivalsWordingHasTheWordsThatItsAuthorSaw(t *testing.T) {
+	r := reopenedInPart()
+	if got := r.conflicts()[0].Original; got != "30 days … "+r.Slice(mesh.Vector{3}, 3, 20) {
+		t.Errorf("the original is %q", got)
+	}
+	r.wantWordings(t, "30 days [{eve a year} {cat 90 days}]")
+
+	r = reopenedInPart()
+	c := r.conflicts()[0]
+	r.edit("eve", r.Version(), Patch{c.From, c.To - c.From, "a month"}, &Settlement{c.ID, c.From, c.To})
+	r.edit("dan", firstVersion, Patch{6, 0, "working "}, nil)
+	r.wantWordings(t, "30 days [{eve a month} {dan 30 working days}]")
+
+	r = reopenedAndFollowed()
+	seenByFay := strings.Replace(strings.TrimSuffix(r.Slice(mesh.Vector{4}, 3, 99), "."), "45", "4f5", 1)
+	r.wantWordings(t, "30 days [{cat a week} {eve 50 days} {fay "+seenByFay+"}]")
+
+	r = reopenedCrowd()
+	r.wantWordings(t, " [{eve a year} {cat 90}] cut")
+}
+
+func TestAnOriginalIsTheOldRangeAndThenEachOtherDeletedWordOnce(t *testing.T) {
+	r := newRivalry("pay within 30 days.")
+	ann := r.at(1, "ann", firstVersion, Patch{12, 1, "1 working"})
+	r.at(1, "bob", ann, Patch{4, 22, "now"})
+	r.at(2, "cat", firstVersion, Patch{4, 14, "soon"})
+	for range 2 {
+		if c := r.conflicts()[0]; c.Original != "within 30 days … 31 working" || c.Cut {
+			t.Errorf("it is %+v", c)
+		}
+		r.purgeAndRestart()
+	}
+}
+
+func TestACrowdIsCutThoughItsQuotesOrItsLengthsLookAlike(t *testing.T) {
+	for name, last := range map[string]func(r rivalry){
+		"the same words beside them, on another base": func(r rivalry) { r.edit("bob", mesh.Vector{2}, Patch{3, 2, "x"}, nil) },
+		"as many other words": func(r rivalry) {
+			r.edit("a0", r.Version(), Patch{strings.Index(r.Slice(r.Version(), 0, 99), "0"), 1, "x"}, nil)
+		},
+	} {
+		r := newRivalry("<abab>")
+		r.edit("cat", firstVersion, Patch{At: 6, Insert: "."}, nil)
+		for i := range defaultLimits.scene.writers + 1 {
+			r.edit(fmt.Sprint("a", i), firstVersion, Patch{1, 2, fmt.Sprint(i)}, nil)
+		}
+		if last(r); !r.conflicts()[0].Cut {
+			t.Errorf("with %s it is %+v", name, r.conflicts()[0])
+		}
 	}
 }
