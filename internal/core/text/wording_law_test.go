@@ -81,11 +81,12 @@ func (m *model) story() (story string) {
 func (m *model) faultOfOriginal(c Conflict, want modelConflict) string {
 	for _, x := range m.items {
 		isDeleted := slices.ContainsFunc(want.patches, func(p *modelPatch) bool { return slices.Contains(p.deleted, x) })
-		if n := strings.Count(c.Original, string(x.char)); n > 0 && !isDeleted && !strings.ContainsRune(c.Before, x.char) || n == 0 && isDeleted || n > 1 && !c.Cut {
+		if n := strings.Count(c.Original, string(x.char)); (n > 0) != isDeleted || n > 1 && !c.Cut {
 			return fmt.Sprintf("the original has %c %d times", x.char, n)
 		}
 	}
-	if !c.Cut && !strings.HasPrefix(c.Original, c.Before) {
+	isReopened := len(m.withClosed(want.patches)) > len(want.patches)
+	if !c.Cut && !isReopened && !strings.HasPrefix(c.Original, c.Before) {
 		return "the original does not begin with the old range"
 	}
 	return ""

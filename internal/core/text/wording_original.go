@@ -19,10 +19,7 @@ func (lines script) original(rivals []rival) string {
 		}
 	}
 	o := originalWords{isShown: make([]bool, len(lines)), known: map[string]bool{}}
-	for i, l := range lines {
-		o.isShown[i] = l.inserter == nil
-	}
-	o.pieces = []string{lines.read(nil)}
+	o.addOldWords(lines, each)
 	for left, rest := maxListedDeletions, lines.joined(each); len(rest) > 0 && left >= 0; rest = rest[1:] {
 		for _, piece := range o.newWords(lines, rest[0]) {
 			o.pieces, left = append(o.pieces, piece), left-len(piece)
@@ -37,6 +34,24 @@ type originalWords struct {
 	isShown []bool          // of each line
 	known   map[string]bool // the words of so many pieces:
 	counted int
+}
+
+// addOldWords adds them in one piece, unless a settlement has closed the only rivals that deleted some. Those are left out.
+func (o *originalWords) addOldWords(lines script, each []deletion) {
+	for _, d := range each {
+		for _, i := range d.lines {
+			o.isShown[i] = lines[i].inserter == nil
+		}
+	}
+	var piece deletion
+	for i, l := range lines {
+		if o.isShown[i] {
+			piece.lines = append(piece.lines, i)
+		} else if l.inserter == nil && l.text != "" {
+			o.pieces, piece = append(o.pieces, lines.textOf(piece)), deletion{}
+		}
+	}
+	o.pieces = append(o.pieces, lines.textOf(piece))
 }
 
 // newWords gives the stretches of a deletion's words that the pieces do not show yet, and notes that its lines are now shown.

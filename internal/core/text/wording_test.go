@@ -341,7 +341,7 @@ func TestPatchesThatTouchAreOneReplacementAgainstTheirAuthorsOther(t *testing.T)
 
 func TestALateRivalsWordingHasTheWordsThatItsAuthorSaw(t *testing.T) {
 	r := reopenedInPart()
-	if got := r.conflicts()[0].Original; got != "30 days … "+r.Slice(mesh.Vector{3}, 3, 20) {
+	if got := r.conflicts()[0].Original; got != "30 … "+r.Slice(mesh.Vector{3}, 3, 20) {
 		t.Errorf("the original is %q", got)
 	}
 	r.wantWordings(t, "30 days [{eve a year} {cat 90 days}]")
