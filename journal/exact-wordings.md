@@ -1,0 +1,41 @@
+# Wordings that are exact, or say so
+
+**Problem.** A late rival's [wording](wordings.md) had the words of rivals that a settlement had closed. A bystander's words went to sides that never saw them. And `original` repeated words, 198 times in an independent check's 2,522 conflicts.
+
+**The law.** A wording is the whole range as it would read had only that side written. If that is not known, the conflict is `cut`, and the wording only lacks words. `original` has each deleted word once, unless it is `cut`.
+
+## A reopened conflict
+
+Only the first and the last of these were built.
+
+| option | verdict |
+| --- | --- |
+| Leave out what lies under the settlement, and say `cut` | Honest, but Cat's wording is "90" and not "90 days". It remains for a conflict that was crowded or had a bystander when it was settled. |
+| When the second of the two arrives, quote the late rival's base across the settlement's span | That base may be below one site's watermark by then, and one version would have two lists. |
+| Keep the old range with the settlement, and find the late rival's quote in it | An insert has no quote, and matching guesses. |
+| Count the closed rivals as open again | It lists edits that a person has settled. |
+| **The settlement recalls the spans that it closed, and the scene keeps those while the settlement is a rival** | Chosen. The usual reading then gives every wording, and the special rules for late sides went. |
+
+A settlement reads its conflict once as it is applied, and keeps 8 bytes for each closed rival. One that gets no rival leaves nothing after its sweep. An actor grew from 72 bytes to 80, which is the same size class.
+
+## Bystanders
+
+To know them always, a merge would have to find each author's own concurrent patches, which it skips so that one author's flood is cheap. We did not build that.
+Their words are now in no wording, since a side is only edits that are based on each other. Words that are put back from a quote are left out for a side that may have seen them deleted.
+
+## Crowds
+
+A crowd could look exact when it was not: if rivals on two bases deleted equal words side by side, if one insert had seen another, or if an author had since written as many other characters. Those are now cut.
+
+## The original
+
+Two rivals may delete "within 30 days" and "within 31 working days". No string has both unbroken and each word once. We keep the words whole, not the deletions: "within 30 days … 31 working". Each rival's `deleted` is still unbroken.
+The model and the simulator had required the unbroken deletion. They now require each of its words, and the simulator also that none is repeated.
+Without a scene, nothing says whether equal words of two bases are the same words, so a cut conflict's pieces can still overlap.
+
+## How we know
+
+`TestWordingsAreExactOrCutAndNeverHaveAnothersWords` judges by characters that are never purged, and shares no code with the reading of scripts. Four authors edit and settle on any earlier version, and a tenth of the histories have bounds that make crowds.
+It judges the sides that are one edit. In 150,000 histories, 81,557 conflicts were exact and 14,651 cut, and none broke the law.
+It found two mistakes of our drafts: restored words shown to a side that had seen them go, and a bystander's words put back from the quote of a rival that had deleted them.
+`TestAgreesWithModel` passed 1,000 histories, which shows that sweeps, copies and restarts do not change what is recalled.
