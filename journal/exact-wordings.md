@@ -23,6 +23,11 @@ A settlement reads its conflict once as it is applied, and keeps 8 bytes for eac
 To know them always, a merge would have to find each author's own concurrent patches, which it skips so that one author's flood is cheap. We did not build that.
 Their words are now in no wording, since a side is only edits that are based on each other. Words that are put back from a quote are left out for a side that may have seen them deleted.
 
+## Copies
+
+An independent check found one version with two lists. A deletion was logged at two sites, and the characters knew only the copy that the version lacked. It counted all the same, once it had arrived.
+A scene now notes which copy deleted. That takes no more memory, and a byte of the image only for an edit with copies.
+
 ## Crowds
 
 A crowd could look exact when it was not: if rivals on two bases deleted equal words side by side, if one insert had seen another, or if an author had since written as many other characters. Those are now cut.
@@ -36,6 +41,6 @@ Without a scene, nothing says whether equal words of two bases are the same word
 ## How we know
 
 `TestWordingsAreExactOrCutAndNeverHaveAnothersWords` judges by characters that are never purged, and shares no code with the reading of scripts. Four authors edit and settle on any earlier version, and a tenth of the histories have bounds that make crowds.
-It judges the sides that are one edit. In 150,000 histories, 81,557 conflicts were exact and 14,651 cut, and none broke the law.
+It judges the sides that are one edit. In 150,000 histories, 81,668 conflicts were exact and 14,540 cut, and none broke the law.
 It found two mistakes of our drafts: restored words shown to a side that had seen them go, and a bystander's words put back from the quote of a rival that had deleted them.
 `TestAgreesWithModel` passed 1,000 histories, which shows that sweeps, copies and restarts do not change what is recalled.

@@ -31,6 +31,10 @@ type actor struct {
 
 func (a *actor) isIn(v mesh.Vector) bool { return a.copies.anyIn(v) }
 
+func (a *actor) hasCopies() bool {
+	return a != nil && mesh.Vector(a.copies).Sum() != slices.Max(a.copies[:])
+}
+
 // scene is what a leaf keeps of its settled edits.
 type scene struct {
 	inserters runList[*actor]
@@ -51,6 +55,7 @@ type trace struct {
 type purgedWords struct {
 	text     string
 	deleters []*actor // nil stands for one that every rival here had seen
+	sites    deletingSites
 }
 
 func newScene(inserters runList[*actor], traces []trace) *scene {

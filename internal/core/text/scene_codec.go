@@ -69,8 +69,10 @@ func (e *sceneEncoder) leaf(l *leaf) {
 		}
 		e.columns[colSceneWords].Text(t.purged.text)
 		w.Count(len(t.purged.deleters))
-		for _, d := range t.purged.deleters {
-			e.actor(d)
+		for i, d := range t.purged.deleters {
+			if e.actor(d); d.hasCopies() {
+				w.Count(int(t.purged.sites[i]))
+			}
 		}
 	}
 }
@@ -142,9 +144,14 @@ func (dec *sceneDecoder) trace(at slot) trace {
 		t.span = dec.span()
 		return t
 	}
-	t.purged = &purgedWords{dec.part[colSceneWords].Text(), make([]*actor, r.Below(mesh.Sites+1))}
+	t.purged = &purgedWords{text: dec.part[colSceneWords].Text(), deleters: make([]*actor, r.Below(mesh.Sites+1))}
 	for i := range t.purged.deleters {
-		t.purged.deleters[i] = dec.actor()
+		d := dec.actor()
+		if t.purged.deleters[i] = d; d.hasCopies() {
+			t.purged.sites[i] = mesh.Site(r.Below(mesh.Sites))
+		} else if d != nil {
+			t.purged.sites[i] = mesh.Site(slices.Index(d.copies[:], slices.Max(d.copies[:])))
+		}
 	}
 	if !utf8.ValidString(t.purged.text) {
 		dec.fail()

@@ -60,7 +60,7 @@ func (p *purge) passScene(l *leaf) (isStale bool) {
 	for _, t := range l.scene.traces {
 		switch {
 		case t.depth == 0:
-			isStale = len(s.open) == 0 || p.crowdsOut(words{t.purged.text, t.by, t.purged.deleters}) || isStale
+			isStale = len(s.open) == 0 || p.crowdsOut(words{t.purged.text, t.by, t.purged.deleters, t.purged.sites}) || isStale
 		case t.by == nil:
 		case t.depth > 0:
 			b := l.bracketOf(t.span)
@@ -179,7 +179,7 @@ func (p *purge) writeScene(l *leaf) *scene {
 				inserters = inserters.extended(x.slot.char(), nil).extended(x.slot.char()+x.length, by)
 			}
 		case matters:
-			traces = append(traces, trace{slot: x.slot, by: w.inserter, purged: &purgedWords{strings.Clone(w.text), slices.Clone(w.deleters)}})
+			traces = append(traces, trace{slot: x.slot, by: w.inserter, purged: &purgedWords{strings.Clone(w.text), slices.Clone(w.deleters), w.sites}})
 		}
 	}
 	s.room.inserters, s.room.traces = inserters, traces

@@ -151,6 +151,15 @@ type words struct {
 	text     string
 	inserter *actor
 	deleters []*actor
+	sites    deletingSites
+}
+
+// deletingSites says which copy of each deleter the characters know. They leave out one whose site had seen them deleted.
+type deletingSites [mesh.Sites]mesh.Site
+
+// hasDeleterIn goes by that copy alone, or a version would read differently once a copy that it lacks had arrived.
+func (w *words) hasDeleterIn(i int, v mesh.Vector) bool {
+	return w.deleters[i] == nil || w.deleters[i].copies[w.sites[i]] <= v[w.sites[i]]
 }
 
 // matter reports whether some wording could show words that a version does not, or leave out some that it shows.
@@ -159,8 +168,8 @@ func (s spans) matter(w words, v mesh.Vector) bool {
 		return true
 	}
 	isDeleted := false
-	for _, d := range w.deleters {
-		if d == nil || d.isIn(v) {
+	for i, d := range w.deleters {
+		if w.hasDeleterIn(i, v) {
 			if !s.involve(d) {
 				return false
 			}
@@ -223,12 +232,13 @@ func (c *cast) ofDot(d dot, open spans) *actor {
 // wordsOf is for a strand that has characters. Its text lies in the leaf, and its deleters are valid until the next call.
 func (c *cast) wordsOf(s *strand, l *leaf, open spans) words {
 	if s.segment == nil {
-		return words{s.purged.text, s.by, s.purged.deleters}
+		return words{s.purged.text, s.by, s.purged.deleters, s.purged.sites}
 	}
 	w := c.insertedWords(s, l, open)
 	w.deleters = c.deleters[:0]
 	for _, d := range l.dots.deletions(s.segment, s.body) {
 		if d != never {
+			w.sites[len(w.deleters)] = d.site()
 			w.deleters = append(w.deleters, c.ofDot(d, open))
 		}
 	}

@@ -112,7 +112,13 @@ func (r *conflictReader) appendWords(lines script, w words, open spans, total *t
 	if !open.involve(w.inserter) {
 		w.inserter = nil
 	}
-	w.deleters = slices.DeleteFunc(slices.Clone(w.deleters), func(d *actor) bool { return d != nil && !d.isIn(r.at.vector) })
+	var deleters []*actor
+	for i, d := range w.deleters {
+		if w.hasDeleterIn(i, r.at.vector) {
+			deleters = append(deleters, d)
+		}
+	}
+	w.deleters = deleters
 	if slices.ContainsFunc(w.deleters, func(d *actor) bool { return !open.involve(d) }) {
 		if w.inserter == nil {
 			return lines

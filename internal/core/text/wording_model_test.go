@@ -54,7 +54,7 @@ func (m *model) scriptOf(c modelConflict, v mesh.Vector, limits sceneLimits) (sc
 		x, isGone := m.items[i], false
 		w := words{text: string(x.char)}
 		for _, d := range x.firstDel {
-			if a := actors[d.key]; a != nil && a.isIn(v) {
+			if a := actors[d.key]; d.n <= v[d.site] {
 				w.deleters, isGone = append(w.deleters, a), isGone || !takesPart(a)
 			}
 		}

@@ -18,14 +18,15 @@ func (lines script) mended(rivals []rival) (whole script, disturbed []*actor, ok
 		return nil, nil, false
 	}
 	whole, disturbed = lines.withoutStrays()
+	withOutlived := slices.DeleteFunc(slices.Clone(lines), line.isStray) // It keeps the strays that are gone.
 	for _, r := range rivals {
 		d, quote := whole.deletedBy(r.id), r.excerpt().deleted
 		if d.by == nil {
 			return nil, nil, false // Only a forged image lacks a span.
 		} else if whole.textOf(d) == quote {
 			continue
-		} else if whole.textOf(d) != lines.textOf(lines.deletedBy(r.id)) {
-			return nil, nil, false // It had seen a stray.
+		} else if whole.textOf(d) != withOutlived.textOf(withOutlived.deletedBy(r.id)) {
+			return nil, nil, false // Its quote may have a stray.
 		}
 		if whole, ok = whole.restored(r.id, quote); !ok {
 			return nil, nil, false

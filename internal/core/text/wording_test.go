@@ -3,6 +3,7 @@ package text
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -388,5 +389,23 @@ func TestACrowdIsCutThoughItsQuotesOrItsLengthsLookAlike(t *testing.T) {
 		if last(r); !r.conflicts()[0].Cut {
 			t.Errorf("with %s it is %+v", name, r.conflicts()[0])
 		}
+	}
+}
+
+func TestACopyThatAVersionLacksDoesNotChangeItsWordings(t *testing.T) {
+	r := newRivalry("abcdefghijkl")
+	r.edit("ann", firstVersion, Patch{8, 4, "XY"}, nil)
+	deletion := Edit{Base: firstVersion, Key: 99, ID: "ann:99", Author: Author{Name: "ann"}, Patches: []Patch{{At: 8, Delete: 4}}}
+	r.Apply(&deletion)
+	r.edit("ann", firstVersion, Patch{6, 3, "PQR"}, nil)
+	version, want := r.Version(), r.conflicts()
+	deletion.Site = 1
+	r.Apply(&deletion)
+	for range 2 {
+		if got := slices.Collect(r.Freeze().Conflicts(version, 0)); !reflect.DeepEqual(got, want) {
+			t.Errorf("it is %+v, and was %+v", got, want)
+		}
+		r.Settle(version)
+		tidyAll(r.Doc)
 	}
 }
