@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -56,6 +57,9 @@ type gap struct {
 func (t Text) gapsOf(s *Suggestion) (gaps []gap) {
 	hasReturned, first := t.hasReturned(s), 0
 	add := func(r Range, margin text.PlacedPin, patch int) {
+		if hasReturned && r.From > r.To && !margin.Dead && t.readsAlike(r, margin.Side) {
+			r.From = r.To // A restore may put the words beyond their neighbour, and write that again.
+		}
 		// The edit that put its words back has been there too, and so have the other changes of its file.
 		wasVisited := !margin.Alone && s.hasBase() && s.Rank == 0 && !hasReturned
 		gaps = append(gaps, gap{r, patch, margin.Dead, r.From != r.To || margin.Dead || wasVisited, hasReturned})
@@ -73,6 +77,12 @@ func (t Text) gapsOf(s *Suggestion) (gaps []gap) {
 		}
 	}
 	return gaps
+}
+
+// readsAlike reports whether a range's two ends have equal characters on one side.
+func (t Text) readsAlike(r Range, side text.Side) bool {
+	a, b := sheet.Place{At: r.From, Side: side}.Char(), sheet.Place{At: r.To, Side: side}.Char()
+	return min(a, b) >= 0 && t.slice(t.at, a, a+1) == t.slice(t.at, b, b+1)
 }
 
 // marginsAtBase is for guards that lie as their author placed them.

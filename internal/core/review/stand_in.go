@@ -203,7 +203,7 @@ func (t Text) hasReturned(s *Suggestion) bool {
 	return t.standIns != nil && t.standIns.hasAny(s.unpins())
 }
 
-// hasReturnedAmongOthers reports whether such a suggestion lacks a neighbour that its author saw. Its acceptance could list no conflict with what is there instead.
+// hasReturnedAmongOthers reports whether such a suggestion lacks a neighbour that its author saw. Nothing says which edits it would conflict with there.
 func (t Text) hasReturnedAmongOthers(s *Suggestion) bool {
 	if t.standIns == nil || s.Mode != Suggest || !s.hasBase() || !t.hasReturned(s.atBase()) {
 		return false
