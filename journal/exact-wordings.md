@@ -2,7 +2,7 @@
 
 **Problem.** A late rival's [wording](wordings.md) had the words of rivals that a settlement had closed. A bystander's words went to sides that never saw them. And `original` repeated words, 198 times in an independent check's 2,522 conflicts.
 
-**The law.** A wording is the whole range as it would read had only that side written. If that is not known, the conflict is `cut`, and the wording only lacks words. `original` has each deleted word once, unless it is `cut`.
+**The law.** A wording is the whole range as it would read had only that side written. If that is not known, the conflict is `cut`, and the wording only lacks words. `original` has the old range and each rival's deletion, unbroken, and no piece twice.
 
 ## A reopened conflict
 
@@ -34,9 +34,8 @@ A crowd could look exact when it was not: if rivals on two bases deleted equal w
 
 ## The original
 
-Two rivals may delete "within 30 days" and "within 31 working days". No string has both unbroken and each word once. We keep the words whole, not the deletions: "within 30 days … 31 working". Each rival's `deleted` is still unbroken.
-The model and the simulator had required the unbroken deletion. They now require each of its words, and the simulator also that none is repeated.
-Without a scene, nothing says whether equal words of two bases are the same words, so a cut conflict's pieces can still overlap.
+Two rivals may delete "within 30 days" and "within 31 working days". No string has both unbroken and each word once. We first kept each word once: "within 30 days … 31 working". That needed a weaker check in the model and the simulator, which require each deletion unbroken, as a program written for 0.2 may. And "31 working" is a phrase that nobody had read.
+So the deletions stay whole, and those checks as they were: "within 30 days … within 31 working days". Such a repeat is two true quotations, and was never a wrong answer.
 
 ## How we know
 

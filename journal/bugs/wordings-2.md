@@ -4,7 +4,6 @@ Found by an independent check of conflicts. It needed no fault.
 
 ## How it showed
 Ann and Bob each replaced "30 days", and Eve settled. Cat's late edit changed "30" to "90", and her wording was "90" and then Ann's and Bob's words. A wording could also have the words of an edit that a rival's author had in flight.
-And `original` repeated words when one rival had deleted another's together with old ones.
 
 ## Cause
 A settled conflict's scene was dropped, so its words looked old. Words in doubt were left in.

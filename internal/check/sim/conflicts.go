@@ -192,12 +192,8 @@ func (w *World) checkRival(d *history, r *reading, c text.Conflict, rival text.R
 		return
 	}
 	e := d.edits[i]
-	for _, word := range e.deletes { // Each character is one.
-		if n := strings.Count(c.Original, string(word)); n == 0 {
-			w.failf("conflict: the original %q lacks what edit %s deleted", c.Original, rival.ID)
-		} else if n > 1 && !c.Cut {
-			w.failf("conflict: the original %q repeats what edit %s deleted", c.Original, rival.ID)
-		}
+	if !strings.Contains(c.Original, string(e.deletes)) {
+		w.failf("conflict: the original %q lacks what edit %s deleted", c.Original, rival.ID)
 	}
 	couldBeRival := func(other *edit) bool {
 		if other == e || e.sawAnyOf(other) || other.sawAnyOf(e) {

@@ -239,10 +239,8 @@ func (m *model) describe(c modelConflict, v mesh.Vector, limits sceneLimits) (Co
 		})
 	}
 	for _, r := range set.latest {
-		for _, word := range wordsAndSpaces(r.excerpt().deleted) {
-			if !strings.Contains(described.Original, word) {
-				panic(fmt.Sprintf("the original %q lacks %q", described.Original, word))
-			}
+		if !strings.Contains(described.Original, r.excerpt().deleted) {
+			panic(fmt.Sprintf("the original %q lacks %q", described.Original, r.excerpt().deleted))
 		}
 	}
 	return described, set.ids()

@@ -81,13 +81,18 @@ func (m *model) story() (story string) {
 func (m *model) faultOfOriginal(c Conflict, want modelConflict) string {
 	for _, x := range m.items {
 		isDeleted := slices.ContainsFunc(want.patches, func(p *modelPatch) bool { return slices.Contains(p.deleted, x) })
-		if n := strings.Count(c.Original, string(x.char)); (n > 0) != isDeleted || n > 1 && !c.Cut {
+		if n := strings.Count(c.Original, string(x.char)); (n > 0) != isDeleted {
 			return fmt.Sprintf("the original has %c %d times", x.char, n)
 		}
 	}
 	isReopened := len(m.withClosed(want.patches)) > len(want.patches)
-	if !c.Cut && !isReopened && !strings.HasPrefix(c.Original, c.Before) {
-		return "the original does not begin with the old range"
+	if !c.Cut && !isReopened && !strings.Contains(c.Original, c.Before) {
+		return "the original lacks the old range"
+	}
+	for piece := range strings.SplitSeq(c.Original, ellipsis) {
+		if strings.Count(c.Original, piece) > 1 {
+			return fmt.Sprintf("the original has the piece %q twice", piece)
+		}
 	}
 	return ""
 }

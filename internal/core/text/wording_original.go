@@ -2,14 +2,10 @@ package text
 
 import (
 	"cmp"
-	"iter"
 	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 )
 
-// original gives the range as it read before any side wrote, and then the other words that rivals deleted, each once.
+// original gives the range as it read before any side wrote, and then each rival's deletion that is not part of that, unbroken.
 // The script must agree with their quotes.
 func (lines script) original(rivals []rival) string {
 	var each []deletion
@@ -18,90 +14,34 @@ func (lines script) original(rivals []rival) string {
 			each = append(each, d)
 		}
 	}
-	o := originalWords{isShown: make([]bool, len(lines)), known: map[string]bool{}}
-	o.addOldWords(lines, each)
+	pieces := lines.oldWords(each)
 	for left, rest := maxListedDeletions, lines.joined(each); len(rest) > 0 && left >= 0; rest = rest[1:] {
-		for _, piece := range o.newWords(lines, rest[0]) {
-			o.pieces, left = append(o.pieces, piece), left-len(piece)
-		}
+		piece := lines.textOf(rest[0])
+		pieces, left = append(pieces, piece), left-len(piece)
 	}
-	return joinPieces(o.pieces)
+	return joinPieces(pieces)
 }
 
-// originalWords is an original in the making.
-type originalWords struct {
-	pieces  []string
-	isShown []bool          // of each line
-	known   map[string]bool // the words of so many pieces:
-	counted int
-}
-
-// addOldWords adds them in one piece, unless a settlement has closed the only rivals that deleted some. Those are left out.
-func (o *originalWords) addOldWords(lines script, each []deletion) {
+// oldWords gives them in one piece, unless a settlement has closed the only rivals that deleted some. Those are left out.
+func (lines script) oldWords(each []deletion) (pieces []string) {
+	isDeleted := make([]bool, len(lines))
 	for _, d := range each {
 		for _, i := range d.lines {
-			o.isShown[i] = lines[i].inserter == nil
+			isDeleted[i] = true
 		}
 	}
 	var piece deletion
 	for i, l := range lines {
-		if o.isShown[i] {
-			piece.lines = append(piece.lines, i)
-		} else if l.inserter == nil && l.text != "" {
-			o.pieces, piece = append(o.pieces, lines.textOf(piece)), deletion{}
-		}
-	}
-	o.pieces = append(o.pieces, lines.textOf(piece))
-}
-
-// newWords gives the stretches of a deletion's words that the pieces do not show yet, and notes that its lines are now shown.
-// A word of old letters is new too, if those between them had gone.
-func (o *originalWords) newWords(lines script, d deletion) (stretches []string) {
-	text := lines.textOf(d)
-	isNew := make([]bool, 0, len(text)) // of each byte
-	for _, i := range d.lines {
-		isNew = append(isNew, slices.Repeat([]bool{!o.isShown[i]}, len(lines[i].text))...)
-		o.isShown[i] = true
-	}
-	if !slices.Contains(isNew, false) {
-		return []string{text}
-	} else if slices.ContainsFunc(o.pieces, func(piece string) bool { return strings.Contains(piece, text) }) {
-		return nil
-	}
-	for ; o.counted < len(o.pieces); o.counted++ {
-		for _, word := range wordsAndSpaces(o.pieces[o.counted]) {
-			o.known[word] = true
-		}
-	}
-	start, end := 0, 0
-	for at, word := range wordsAndSpaces(text) {
-		if o.known[word] && !slices.Contains(isNew[at:at+len(word)], true) {
+		if l.inserter != nil {
 			continue
 		}
-		if end == 0 || strings.TrimSpace(text[end:at]) != "" {
-			stretches, start = append(stretches, ""), at
-		}
-		end = at + len(word)
-		stretches[len(stretches)-1] = text[start:end]
-	}
-	return stretches
-}
-
-// wordsAndSpaces yields all of a text, with offsets. Each space comes by itself, and so does each ideograph, since no space parts those.
-func wordsAndSpaces(text string) iter.Seq2[int, string] {
-	standsAlone := func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Han, r) }
-	return func(yield func(int, string) bool) {
-		for at, size := 0, 0; at < len(text); at += size {
-			if size = strings.IndexFunc(text[at:], standsAlone); size < 0 {
-				size = len(text) - at
-			} else if size == 0 {
-				_, size = utf8.DecodeRuneInString(text[at:])
-			}
-			if !yield(at, text[at:at+size]) {
-				return
-			}
+		if isDeleted[i] {
+			piece.lines = append(piece.lines, i)
+		} else if l.text != "" {
+			pieces, piece = append(pieces, lines.textOf(piece)), deletion{}
 		}
 	}
+	return append(pieces, lines.textOf(piece))
 }
 
 // joined joins deletions wherever they overlap or touch, whatever their bases. The oldest comes first.

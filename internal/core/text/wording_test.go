@@ -361,13 +361,13 @@ func TestALateRivalsWordingHasTheWordsThatItsAuthorSaw(t *testing.T) {
 	r.wantWordings(t, " [{eve a year} {cat 90}] cut")
 }
 
-func TestAnOriginalIsTheOldRangeAndThenEachOtherDeletedWordOnce(t *testing.T) {
+func TestAnOriginalIsTheOldRangeAndThenEachOtherDeletionUnbroken(t *testing.T) {
 	r := newRivalry("pay within 30 days.")
 	ann := r.at(1, "ann", firstVersion, Patch{12, 1, "1 working"})
 	r.at(1, "bob", ann, Patch{4, 22, "now"})
 	r.at(2, "cat", firstVersion, Patch{4, 14, "soon"})
 	for range 2 {
-		if c := r.conflicts()[0]; c.Original != "within 30 days … 31 working" || c.Cut {
+		if c := r.conflicts()[0]; c.Original != "within 30 days … within 31 working days" || c.Cut {
 			t.Errorf("it is %+v", c)
 		}
 		r.purgeAndRestart()
