@@ -69,7 +69,7 @@ func cutSpan(row []byte) (s span, rest []byte) {
 // One that neither inserts nor deletes only marks the place of an edit that changed nothing there, such as one whose words a rival had deleted.
 type effect struct {
 	at, inserted, deleted int
-	// A further mark is for a piece of a patch's deletion that others' words have parted from its start.
+	// A further mark is for a piece of a patch's deletion that others' words have parted from its start, or may have from its new words.
 	further bool
 	// One may stand for all the pieces in so many characters. With onlyBounds it stands for none, and only says where the patch's marks could be.
 	covers     int

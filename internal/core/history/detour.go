@@ -179,12 +179,13 @@ func (d *detour) goBack(s *steps, version, point mesh.Vector) error {
 			return errDisturbed
 		}
 		earlier, made := undo(s.effectsOf(edit), d.place)
+		made = made || d.old.isWedgedIn(&edit, s.effectsOf(edit), d.reached, d.place)
 		if d.place = d.old.goBack(&edit, s.effectsOf(edit), d.reached, d.place, earlier); made {
 			d.makers[name] = true
 		}
 		d.near = undoAround(s.effectsOf(edit), d.near)
 		if d.old.areSought {
-			d.near = hull(d.near, d.old.gap)
+			d.near = hull(d.near, d.old.gap.Range)
 		}
 		d.reached[edit.site]--
 	}

@@ -129,6 +129,14 @@ func TestARangesHistoryDoesNotDependOnADeletionNearbyThatItsVersionLacks(t *test
 	})
 }
 
+func TestARangesHistoryDoesNotDependOnARivalOfAnotherPatchThatItsVersionLacks(t *testing.T) {
+	wantOneHistory(t, "abcdefgh", review.Range{To: 1}, [...]text.Edit{
+		editOf(1, text.Patch{At: 2, Delete: 1, Insert: "C"}),
+		editOf(2, text.Patch{At: 5, Delete: 2, Insert: "FG"}),
+		editOf(3, text.Patch{Delete: 2, Insert: "AB"}, text.Patch{At: 3, Delete: 1, Insert: "DD"}, text.Patch{At: 6, Delete: 2, Insert: "GH"}),
+	})
+}
+
 func TestNoRangesHistoryDependsOnAnEditThatItsVersionLacks(t *testing.T) {
 	const first = "abcdefgh"
 	for seed := range uint64(200) {

@@ -64,7 +64,7 @@ func (h *head) deleteOtherImages(batch *kv.Batch, p *document.Past) error {
 }
 
 // layout changes whenever these rows do. An index with another is made afresh.
-const layout = 9
+const layout = 10
 
 func rowsOf(p *document.Past, disk kv.Reader) rows {
 	return rows{disk: disk, table: p.Tables.Index.Within(p.Name)}

@@ -347,50 +347,10 @@ func (x *indexer) addWords(entry *Entry, e *document.Edit, outcome *text.Outcome
 		entry.Patches = append(entry.Patches, Patch{cut(deleted), cut(p.Insert)})
 		readable, seen = readable-length, seen+p.Delete
 	}
-	isCopy := entry.earlier != mesh.Vector{}
-	if seen == removed && !isCopy {
-		return
+	if isCopy := (entry.earlier != mesh.Vector{}); isCopy || seen != removed {
+		entry.hadRivals, entry.removed = true, cut(string(outcome.Deleted))
 	}
-	entry.hadRivals, entry.removed = true, cut(string(outcome.Deleted))
-	left := maxFurtherMarks
-	for _, p := range e.Patches {
-		if isCopy || p.Insert == "" && p.Delete > 0 {
-			x.effects = append(x.effects, effect{at: placeNow(x.hindsight, e.Base, p.At)})
-		}
-		if p.Delete > 1 {
-			left -= x.markFurtherPieces(e.Base, p, left, seen > maxFurtherMarks)
-		}
-	}
-	slices.SortStableFunc(x.effects, func(a, b effect) int { return a.at - b.at })
-}
-
-// markFurtherPieces marks each place but the first at which a patch's deleted characters lie, up to so many, and returns how many.
-// Whether there are more depends on edits that some version may lack. So if there could be, it also notes all that they lie within.
-func (x *indexer) markFurtherPieces(base mesh.Vector, p text.Patch, most int, mayHaveMore bool) (marks int) {
-	placeOf := func(i int) int { return x.hindsight.Locate(base, p.At+i) }
-	start, end := placeOf(0), placeOf(p.Delete-1)
-	marked := start
-	var bisect func(first, last, firstPlace, lastPlace int)
-	bisect = func(first, last, firstPlace, lastPlace int) {
-		switch {
-		case firstPlace == lastPlace || marks == most:
-		case first+1 == last:
-			x.effects, marks, marked = append(x.effects, effect{at: lastPlace, further: true}), marks+1, lastPlace
-		default:
-			middle := (first + last) / 2
-			place := placeOf(middle)
-			bisect(first, middle, firstPlace, place)
-			bisect(middle, last, place, lastPlace)
-		}
-	}
-	bisect(0, p.Delete-1, start, end)
-	if marked < end {
-		x.effects = append(x.effects, effect{at: marked, further: true, covers: end - marked})
-	}
-	if mayHaveMore && start < end {
-		x.effects = append(x.effects, effect{at: start, further: true, covers: end - start, onlyBounds: true})
-	}
-	return marks
+	x.markPatches(e, entry, seen > maxFurtherMarks)
 }
 
 // saveImage keeps a text as it is now.

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -198,6 +199,7 @@ func (s *search) visit(b span) error {
 			touched = s.detour.makers[dot{edit.site, s.Reached[edit.site]}]
 		} else if s.Query.Range != nil {
 			earlier, touched = undo(s.steps.effectsOf(*edit), s.Page.Range)
+			touched = touched || s.old.isWedgedIn(edit, s.steps.effectsOf(*edit), s.Reached, s.Page.Range)
 		}
 		if touched && edit.entry != noEntry && s.shows(edit.site) {
 			if words == nil {
@@ -260,7 +262,7 @@ func (s *search) take(words *block, edit *step) (err error) {
 // It did if it inserted any of the range, or deleted without inserting inside it or at either end. The earlier range has what that deleted.
 func undo(effects []effect, r review.Range) (earlier review.Range, touched bool) {
 	earlier = r
-	growth, marked := 0, false
+	growth, marked := 0, review.Range{From: math.MaxInt}
 	for _, f := range effects {
 		if f.at > r.To {
 			break
@@ -269,7 +271,9 @@ func undo(effects []effect, r review.Range) (earlier review.Range, touched bool)
 		growth += f.inserted - f.deleted
 		switch {
 		case f.isMark(): // A mark moves nothing, and may lie inside the insert before it.
-			marked = marked || f.end() >= r.From && !f.onlyBounds
+			if f.end() >= r.From && !f.onlyBounds {
+				marked = hull(marked, review.Range{From: max(f.at, r.From), To: min(f.end(), r.To)})
+			}
 		case f.inserted == 0 && f.at >= r.From, f.at < r.To && end > r.From:
 			touched = true
 			earlier.From, earlier.To = min(earlier.From, wasAt), max(r.To-growth, wasAt+f.deleted)
@@ -277,7 +281,10 @@ func undo(effects []effect, r review.Range) (earlier review.Range, touched bool)
 			earlier = review.Range{From: r.From - growth, To: r.To - growth}
 		}
 	}
-	return earlier, touched || marked
+	if marked.From <= marked.To { // A replacement beside a mark may have the words that the mark stands for.
+		return hull(earlier, undoAround(effects, marked)), true
+	}
+	return earlier, touched
 }
 
 // Passed reports whether the index goes through exactly this version, as it does unless that lacks an edit which comes before some of its own.

@@ -81,10 +81,10 @@ type passedLeaf struct {
 
 // changedPiece is a segment that some of the edits insert or delete.
 type changedPiece struct {
-	start, leaf, offset int32 // The start is in the text at from, and the offset in the leaf's data.
-	size, length        uint16
-	isHead              bool
-	inserted, deleted   bool // so far
+	start, leaf, offset   int32 // The start is in the text at from, and the offset in the leaf's data.
+	segment, size, length uint16
+	isHead                bool
+	inserted, deleted     bool // so far
 }
 
 // pieceTouch is one edit's insertion or deletion of a piece. A copy or a rival may have come first.
@@ -156,7 +156,9 @@ func (h *Hindsight) gatherLeaf(l *leaf, start int, from, to *versionSet) int {
 			}
 		}
 	}
+	segment := uint16(0)
 	for s, body := range l.all() {
+		segment++
 		deletions := l.dots.deletions(s, body)
 		if s.length() == 0 || from.hasAny(deletions) {
 			continue
@@ -173,7 +175,7 @@ func (h *Hindsight) gatherLeaf(l *leaf, start int, from, to *versionSet) int {
 		if len(h.touches) > before {
 			h.pieces = append(h.pieces, changedPiece{
 				start: int32(start), leaf: int32(len(h.leaves) - 1), offset: int32(len(l.data) - len(body) + s.textAt()),
-				size: s.size - uint16(s.textAt()), length: uint16(s.length()), isHead: s.is(head), inserted: wasThere,
+				segment: segment - 1, size: s.size - uint16(s.textAt()), length: uint16(s.length()), isHead: s.is(head), inserted: wasThere,
 			})
 		}
 		start += s.length() * bit(wasThere)
@@ -276,6 +278,62 @@ func (h *Hindsight) pinKindsOf(e *Edit) (kinds PinKinds) {
 		}
 	}
 	return kinds
+}
+
+// MayHaveRivalAfterInsert is for the edit that has just been passed. If it is false, rivals have made no change
+// between any of its inserts and the next character that it kept, which is still there. It is much quicker than Locate.
+func (h *Hindsight) MayHaveRivalAfterInsert(e *Edit) bool {
+	earlier := h.version
+	earlier[e.Site]--
+	base, before, now := versionSetOf(e.Base), versionSetOf(earlier), versionSetOf(h.version)
+	mayHaveRival := func(p *changedPiece) bool {
+		l := h.leaves[p.leaf]
+		body := l.data[p.offset:][p.size:]
+		for _, s := range l.segments[p.segment+1:] {
+			isIn := func(v *versionSet) bool { return h.doc.lengthAt(v, l.dots, &s, body) > 0 }
+			if wasSeen := isIn(&base); wasSeen != isIn(&before) || h.cameAndWent(&base, &before, l.leaf, &s, body) {
+				return true
+			} else if wasSeen && isIn(&now) {
+				return false
+			}
+			body = body[s.size:]
+		}
+		return true
+	}
+	for i := h.first[e.Site][earlier[e.Site]-h.from[e.Site]]; i != noTouch; i = h.touches[i].next {
+		if touch := &h.touches[i]; !touch.deletes && mayHaveRival(&h.pieces[touch.piece]) {
+			return true
+		}
+	}
+	return false
+}
+
+// cameAndWent reports whether a segment was both inserted and deleted between two versions.
+func (h *Hindsight) cameAndWent(earlier, later *versionSet, l *leaf, s *segment, body []byte) bool {
+	return s.length() > 0 && later.hasAny(l.dots.deletions(s, body)) && !h.doc.inserted(earlier, l.dots.insertion(s))
+}
+
+// HasRemovedAt reports whether words that have been written since a base, and deleted again, would otherwise lie at an offset.
+// The search begins at a code point of the base, which must lie before that place.
+func (h *Hindsight) HasRemovedAt(at int, base mesh.Vector, char int) bool {
+	then, now := versionSetOf(base), versionSetOf(h.version)
+	a, _ := h.doc.leafOf(&then, char)
+	leaves := h.leaves[h.blocks[a.block]+a.leaf:]
+	place := int(leaves[0].start) + h.growth.before(leaves[0].firstPiece)
+	for _, l := range leaves {
+		if l.newest == 0 && l.touched.allIn(&then) {
+			continue
+		}
+		for s, body := range l.all() {
+			if place += h.doc.lengthAt(&now, l.dots, s, body); place > at {
+				return false
+			}
+			if place == at && h.cameAndWent(&then, &now, l.leaf, s, body) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // placedRun is the code points [from, to) of a base, and where they lie at the Hindsight's version.

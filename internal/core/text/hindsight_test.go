@@ -76,11 +76,29 @@ func (w *world) checkHindsight(d *Doc, random *rand.Rand) (compared int) {
 			w.Fatalf("%+v\ngives %+v\nwant  %+v", e, *got, want)
 		}
 		w.checkPlaces(h, oracle, e.Base)
+		if slices.ContainsFunc(want.Splices, func(s Splice) bool { return s.Inserted > 0 }) && !h.MayHaveRivalAfterInsert(e) {
+			w.checkFollowersSurvive(h, oracle, e)
+		}
 		if random.IntN(10) == 0 {
 			h.to = h.version // as after gatheredEdits
 		}
 	}
 	return len(edits)
+}
+
+func (w *world) checkFollowersSurvive(h *Hindsight, oracle *Doc, e *Edit) {
+	if p := e.Patches[0]; len(e.Patches) == 1 && p.At > 0 && p.Delete == 0 && h.HasRemovedAt(h.outcome.Splices[0].At+h.outcome.Splices[0].Inserted, e.Base, p.At-1) {
+		w.Fatalf("%+v\nis said to have no rival after its insert, but words are gone there", e)
+	}
+	follower, laterAt := 0, -1
+	for _, p := range slices.Backward(e.Patches) {
+		if p.At+p.Delete != laterAt {
+			follower = p.At + p.Delete
+		}
+		if laterAt = p.At; p.Insert != "" && follower < oracle.Len(e.Base) && !oracle.Unchanged(e.Base, follower, follower+1) {
+			w.Fatalf("%+v\nis said to have no rival after an insert, but character %d is gone", e, follower)
+		}
+	}
 }
 
 func (w *world) checkPlaces(h *Hindsight, oracle *Doc, base mesh.Vector) {
