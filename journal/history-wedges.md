@@ -29,3 +29,11 @@ Locating every insert's neighbours made indexing 5 to 18% slower. A look at the 
 - A mark for the old words of every replacement that lost them to a rival failed: of "45" and "61", which both replace "30", one got the other's edit. So a range may have only one of the rivals that replaced a letter.
 
 The price is that where three concurrent edits touch, a range can have a neighbouring replacement that another order would leave out.
+
+## Acceptances and reverts
+
+An acceptance is logged on the newest text, where the old words are gone, so it had no wedge. Its gaps are now found on its author's base. Accepted words then have the same makers as a merge that lands in the same place.
+That base is unknown once it has expired, and says nothing if the words around the suggestion were written again elsewhere. The acceptance then counts as words typed after the replacement, which is what its reviewer saw.
+
+The same check found one revert in 199 that forgot a letter. A rival's insert had parted a replacement into several effects, and the later ones counted as plain deletions. So they stayed gone when somebody deleted around them, and came back when somebody deleted all the new words.
+The trace's gaps already say which effects belong together, so a revert now reads those. The law, that old words come back while any of the new ones are left, failed at seed 33 and now holds for 40,000.

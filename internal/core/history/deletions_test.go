@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -20,6 +21,7 @@ type deletedLetter struct {
 	at       int
 	letter   byte
 	replaces bool
+	newWords string // of its patch
 }
 
 // writeLate makes edits of a short text, each by another author and on any earlier version. It gives each insert between the neighbours that it had, with a wall for the end of the text.
@@ -44,7 +46,7 @@ func (r *rig) writeLate() (written []string, deletions []deletedLetter, story st
 				written = append(written, string(was[max(p.At-1, 0):p.At])+p.Insert+(string(was) + wall)[p.At+p.Delete:][:1])
 			}
 			for at := p.At; at < p.At+p.Delete; at++ {
-				deletions = append(deletions, deletedLetter{fmt.Sprint(n), base, at, was[at], isInReplacement(patches, i)})
+				deletions = append(deletions, deletedLetter{fmt.Sprint(n), base, at, was[at], isInReplacement(patches, i), p.Insert})
 			}
 		}
 		merged := r.textAt(r.text.Version())
@@ -158,6 +160,87 @@ func TestAnInsertHasTheSameMakersWhetherItCameBeforeOrAfterARivalsReplacement(t 
 			}
 			if answers[0] != answers[1] {
 				t.Errorf("seed %d: typing at %d gives %q", seed, typedAt, answers)
+			}
+		}
+	}
+}
+
+// accept logs an insert that was written on a base as an acceptance does, on the newest text.
+func (r *rig) accept(author string, base mesh.Vector, p text.Patch) {
+	r.pass(time.Second)
+	now, proposal := r.text.Version(), &text.Proposal{Base: base, Patches: []text.ProposedPatch{{At: p.At}}}
+	place, _, _ := between(r.text.LookBack(now), base, review.Range{From: p.At, To: p.At})
+	p.At = place.From
+	r.text.Align(proposal, []text.Patch{p})
+	r.apply(document.Edit{UnixMS: r.clock.Wall.UnixMilli(), Edit: text.Edit{
+		ID: author, Author: text.Author{Name: author}, Key: r.rand.Uint64(), Base: now, Seen: now, Patches: []text.Patch{p}, Proposal: proposal,
+	}})
+}
+
+func TestAcceptedWordsHaveTheMakersThatAMergeInTheSamePlaceHas(t *testing.T) {
+	t.Parallel()
+	compared := 0
+	for seed := range uint64(1500) {
+		var letters, makers []string
+		for _, accepts := range []bool{false, true} {
+			r := newRig(t, seed)
+			r.letter = 'A'
+			r.writeLate()
+			base := r.versions[1+r.rand.IntN(len(r.versions)-1)]
+			if p := (text.Patch{At: r.rand.IntN(r.text.Len(base) + 1), Insert: "+"}); accepts {
+				r.accept("typist", base, p)
+			} else {
+				r.write("typist", base, p)
+			}
+			at := strings.Index(r.textAt(r.text.Version()), "+")
+			letters, makers = append(letters, r.allLetters()), append(makers, fmt.Sprint(r.makersOf(at, at+1)))
+		}
+		if letters[0] != letters[1] {
+			continue
+		}
+		if compared++; makers[0] != makers[1] {
+			t.Fatalf("seed %d: merged words were made by %s, and accepted ones by %s", seed, makers[0], makers[1])
+		}
+	}
+	if compared < 750 {
+		t.Errorf("only %d landed in the same place", compared)
+	}
+}
+
+func TestARevertPutsBackAllOfAReplacementThatRivalsWroteInside(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(1500) {
+		r := newRig(t, seed)
+		r.letter = 'A'
+		_, deletions, story := r.writeLate()
+		present, undone := r.textAt(r.text.Version()), map[string]string{}
+		for _, d := range deletions {
+			isShared := slices.ContainsFunc(deletions, func(other deletedLetter) bool { return other.letter == d.letter && other != d })
+			if isShared || !strings.ContainsAny(present, d.newWords) {
+				continue
+			}
+			if _, isKnown := undone[d.author]; !isKnown {
+				undone[d.author] = r.undone(d.author, 0)
+			}
+			if strings.IndexByte(undone[d.author], d.letter) < 0 {
+				t.Fatalf("seed %d: undoing %s gives %s, which lacks %c:%s", seed, d.author, undone[d.author], d.letter, story)
+			}
+		}
+	}
+}
+
+func TestARevertTreatsAReplacementAlikeWhetherItCameBeforeOrAfterTypingInsideIt(t *testing.T) {
+	for deleted, want := range map[string]string{"+fg": "abcde", "NEW": "ab+fg"} {
+		for _, order := range [][]string{{"bot", "typist"}, {"typist", "bot"}} {
+			r := newRig(t, 0)
+			r.write("ann", r.text.Version(), text.Patch{Insert: "abcdefg"})
+			base, patches := r.text.Version(), map[string]text.Patch{"bot": {At: 2, Delete: 3, Insert: "NEW"}, "typist": {At: 3, Insert: "+"}}
+			for _, author := range order {
+				r.write(author, base, patches[author])
+			}
+			r.write("ann", r.text.Version(), text.Patch{At: strings.Index(r.textAt(r.text.Version()), deleted), Delete: len(deleted)})
+			if got := r.undone("bot", 0); got != want {
+				t.Errorf("in the order %v, and without %q, undoing gives %q", order, deleted, got)
 			}
 		}
 	}

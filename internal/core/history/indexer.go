@@ -179,8 +179,8 @@ func (x *indexer) add(e *document.Edit) (err error) {
 	outcome := x.hindsight.Pass(&e.Edit)
 	x.effects = appendEffects(x.effects[:0], outcome.Splices)
 	var replacements *parted
-	if e.Base != before {
-		replacements = partedOf(&e.Edit, x.effects, x.hindsight)
+	if len(x.effects) > 0 && e.OldestBase() != before {
+		replacements = partedOf(e.AsWritten(), x.effects, x.hindsight)
 	}
 	var entry *Entry
 	if !outcome.Rejected && !isOfVersion01(e) {

@@ -206,7 +206,7 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 	for i := 0; i < len(f.steps.list) && err == nil; i++ {
 		edit, before := f.steps.list[i], reached
 		reached[edit.site]++
-		entry, f.changes = edit.entry, appendChanges(f.changes[:0], f.steps.effectsOf(edit))
+		entry, f.changes = edit.entry, appendChanges(f.changes[:0], f.steps.effectsOf(edit), edit.parted)
 		deed := sheet.Deed{Site: edit.site, Number: reached[edit.site]}
 		switch {
 		case !needed || entry == noEntry:
@@ -247,12 +247,14 @@ func (f *follower) attribute(deed sheet.Deed, unixMS int64) {
 	}
 }
 
-func appendChanges(changes []sheet.Change, effects []effect) []sheet.Change {
-	growth := 0
+func appendChanges(changes []sheet.Change, effects []effect, p *parted) []sheet.Change {
+	growth, replacedTo := 0, -1
 	for _, f := range effects {
-		if !f.isMark() {
-			changes, growth = append(changes, sheet.Change{At: f.at - growth, Deleted: f.deleted, Inserted: f.inserted}), growth+f.inserted-f.deleted
+		if f.isMark() {
+			continue
 		}
+		changes = append(changes, sheet.Change{At: f.at - growth, Deleted: f.deleted, Inserted: f.inserted, Continues: f.deleted > 0 && f.at <= replacedTo})
+		growth, replacedTo = growth+f.inserted-f.deleted, max(replacedTo, p.endOfReplacement(f))
 	}
 	return changes
 }

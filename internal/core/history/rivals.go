@@ -111,6 +111,25 @@ func between(h *text.Hindsight, base mesh.Vector, r review.Range) (place review.
 	return place, lostLeft, lostRight
 }
 
+// endOfReplacement gives the last place of any old words that an effect's new ones were parted from, or else -1.
+func (p *parted) endOfReplacement(f effect) int {
+	if p == nil || f.inserted == 0 {
+		return -1
+	}
+	for _, g := range slices.Backward(p.gapsWith(f.at, f.at+f.inserted)) {
+		if g.sought&replacedWords != 0 {
+			return g.To
+		}
+	}
+	return -1
+}
+
+// gapsWith gives those that have any of a range.
+func (p *parted) gapsWith(from, to int) []gap {
+	gaps := p.gaps[sort.Search(len(p.gaps), func(i int) bool { return p.gaps[i].To > from }):]
+	return gaps[:sort.Search(len(gaps), func(i int) bool { return gaps[i].From >= to })]
+}
+
 func (p *parted) write(w *wire.Writer) {
 	w.Vector(p.base)
 	w.Count(len(p.gaps))
@@ -179,10 +198,7 @@ func (o *oldWords) seek(p *parted, effects []effect, r review.Range) {
 		if from >= to {
 			continue
 		}
-		for _, g := range p.gaps[sort.Search(len(p.gaps), func(i int) bool { return p.gaps[i].To > from }):] {
-			if g.From >= to {
-				break
-			}
+		for _, g := range p.gapsWith(from, to) {
 			if !o.areSought {
 				*o = oldWords{true, p.base, g}
 			}

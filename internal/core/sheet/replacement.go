@@ -9,6 +9,21 @@ type replacement struct {
 	joinedTo  *replacement // which then holds the other fields for both
 }
 
+// replacementsOf gives the one that each of an edit's changes is part of, or nil for a plain deletion.
+func replacementsOf(changes []Change) []*replacement {
+	made := make([]*replacement, len(changes))
+	for i, c := range changes {
+		switch {
+		case c.Continues:
+			made[i] = made[i-1]
+			made[i].length, made[i].hasOld = made[i].length+c.Inserted, false
+		case c.Inserted > 0:
+			made[i] = &replacement{length: c.Inserted, hasOld: c.Deleted == 0 || c.HasOld}
+		}
+	}
+	return made
+}
+
 func (r *replacement) whole() *replacement {
 	for r.joinedTo != nil {
 		if next := r.joinedTo.joinedTo; next != nil {

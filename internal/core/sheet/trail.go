@@ -53,6 +53,8 @@ type Change struct {
 	Words   string // those deleted
 	IsPlain bool   // what it replaced of the structure is not known: see TakeBack
 	HasOld  bool   // those inserted contain them
+	// It Continues the replacement of the change before it, from which a rival's words have parted it.
+	Continues bool
 }
 
 // Deed names an edit by its site, and its number there.
@@ -213,8 +215,8 @@ func (t *Trail) Take(changes []Change, r Replaced, since []Change) {
 	for _, m := range r.moves {
 		t.noteMove(m, survivors)
 	}
-	for _, c := range slices.Backward(changes) {
-		t.replace(c)
+	for i, made := range slices.Backward(replacementsOf(changes)) {
+		t.replace(changes[i], made)
 	}
 }
 
@@ -295,12 +297,8 @@ func (s State) isUnchosen() bool {
 	return s == Loose || s == Unsure
 }
 
-func (t *Trail) replace(c Change) {
+func (t *Trail) replace(c Change, made *replacement) {
 	t.changes++
-	var made *replacement
-	if c.Inserted > 0 {
-		made = &replacement{length: c.Inserted, hasOld: c.Deleted == 0 || c.HasOld}
-	}
 	left, rest := t.cut(t.tree, c.At, text.Left)
 	var deleted *stretch
 	if c.Deleted > 0 {

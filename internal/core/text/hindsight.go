@@ -193,7 +193,7 @@ func (h *Hindsight) use(base mesh.Vector) {
 
 // Fits is as for a Doc. Call it, or Pass, before reading the Doc at an edit's base.
 func (h *Hindsight) Fits(e *Edit) bool {
-	h.use(e.Base)
+	h.use(e.OldestBase())
 	return h.doc.Fits(e)
 }
 

@@ -80,6 +80,18 @@ func (d *Doc) proposalFits(e *Edit) bool {
 	return patchesFit(e.asProposed().Patches, length) && !slices.ContainsFunc(e.Proposal.Meetings, isOutside)
 }
 
+// AsWritten is the edit on its author's base, unless its words have been carried to another place since.
+func (e *Edit) AsWritten() *Edit {
+	if e.Proposal == nil || anyIsDisplaced(e.Proposal.Patches) {
+		return e
+	}
+	return e.asProposed()
+}
+
+func anyIsDisplaced(patches []ProposedPatch) bool {
+	return slices.ContainsFunc(patches, func(p ProposedPatch) bool { return p.isDisplaced })
+}
+
 // asProposed is the edit as conflicts see it.
 func (e *Edit) asProposed() *Edit {
 	proposed := *e
@@ -119,7 +131,7 @@ func (m *merge) markProposedPatch(x *marking, s *search, id, original patchID, f
 	if slices.ContainsFunc(m.edit.Proposal.Meetings, func(met Meeting) bool { return met.From <= to && from <= met.To }) {
 		m.patches.noteRival(id, m.dot, nil, &m.generations)
 	}
-	if slices.ContainsFunc(patches, func(p ProposedPatch) bool { return p.isDisplaced }) {
+	if anyIsDisplaced(patches) {
 		notes := m.patches.notesOf(id)
 		notes.passedBy = notes.passedBy.with(m.edit.Site, m.version[m.edit.Site])
 		m.setNotes(notes.first, notes)
