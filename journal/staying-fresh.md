@@ -90,6 +90,17 @@ The worst finding outlived all of this: after a restart and a few short cuts, on
 The vigil could not reproduce it, which was the clue. A trace of a real run showed fetches that went unanswered by *both* other sites, while small messages passed. A second trace showed the link holding 96 bulk lanes, every one suspect, with 3.5 MB waiting:
 each short cut had condemned a set of 32, suspect lanes are kept for 8 s in case they were only slow, and 96 is the most that a link may have. Now the oldest suspect makes way (d7efd87).
 
+## Two later seeds
+
+In each, a healthy site was stale by up to 1.04 s, and said so. No answer was wrong.
+
+| seed | cause | change |
+| --- | --- | --- |
+| 235, over a handoff | A successor asked for entries from a site that then crashed. It did not serve yet, so it waited 700 ms to ask the other, and its view change waited too. | A replica for which a view waits has the short patience of one that serves. |
+| 2285 | A restarted site proposed its return, and one of the others promised 2 ms before their own view change would have ended. | A restarted site lets a view change of two finish, for up to a timeout. |
+
+Waiting for any view change, also one of three, was tried. The scenario `registration-without-install` then failed, and the other two cannot finish such a change alone.
+
 ## Not built
 
 - **A witness holds its vote until the owner's has come.** No tail could then be stuck, but every acknowledgement would wait for the slower of two syncs, and that is our main number.

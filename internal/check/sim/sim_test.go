@@ -138,6 +138,22 @@ func TestHealthySitesStayFreshBesideIDConflicts(t *testing.T) {
 	}
 }
 
+// A restarted site once proposed its return just as the other two were about to finish a view change.
+func TestARestartedSiteLetsThePairFinishItsViewChange(t *testing.T) {
+	t.Parallel()
+	if err := Liveness(2285, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+// A successor once held up a view change, while it waited for entries from a site that had just crashed.
+func TestASuccessorThatAViewWaitsForSoonAsksTheOtherSite(t *testing.T) {
+	t.Parallel()
+	if err := LivenessOverHandoff(235, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestHandoffCostsNoAvailability(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, *seeds/4, LivenessOverHandoff)

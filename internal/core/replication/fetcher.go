@@ -178,13 +178,14 @@ func (f *Fetcher) worthWaiting(s *Situation, donors mesh.SiteSet) bool {
 	return !betterDonor && !linkMended
 }
 
-// patience is short for a replica that keeps up: it lacks little, and grows stale while it waits.
+// patience is short for a replica that keeps up: it lacks little, and grows stale while it waits. So do the sites that wait for it to install a view.
 func (f *Fetcher) patience(s *Situation) time.Duration {
-	if f.caughtUp && s.Serving {
+	// Its answer may be behind the other shards' on a full link, and to ask the other site would only fill that more.
+	mayBeQueued := f.config.Health.Link(f.donor.First()).ArrivingAt > f.askedAt
+	if f.caughtUp && (s.Serving || s.AllPromised && !mayBeQueued) {
 		return min(f.config.Retry, f.config.Health.RoundTrip(f.donor.First())+f.config.FetchAfter/2)
 	}
-	// Its answer may be behind the other shards' on a full link, and to ask the other site would only fill that more.
-	if f.config.Health.Link(f.donor.First()).ArrivingAt > f.askedAt {
+	if mayBeQueued {
 		return 2 * f.config.Retry
 	}
 	return f.config.Retry

@@ -63,7 +63,7 @@ func (m *Machine) Propose(caughtUp bool) *Proposal {
 	if p.wantedSince.IsZero() {
 		p.wantedSince, p.backoff = m.now(), m.drawBackoff()
 	}
-	if m.since(p.wantedSince) < p.backoff || !m.statesAreCurrent(sites) {
+	if m.since(p.wantedSince) < p.backoff || !m.statesAreCurrent(sites) || m.wouldInterruptPair(sites) {
 		return nil
 	}
 	proposal, err := m.plan(sites)
@@ -241,6 +241,22 @@ func (m *Machine) statesAreCurrent(sites mesh.SiteSet) bool {
 		}
 	}
 	return true
+}
+
+// wouldInterruptPair reports whether this replica has restarted, and the other two are amid a view change of their own.
+// It lets them finish, for up to a timeout. Otherwise they would commit nothing through two view changes in a row, and become stale.
+func (m *Machine) wouldInterruptPair(sites mesh.SiteSet) bool {
+	if !m.state.Installed.IsZero() || sites != mesh.Everyone || m.since(m.proposer.wantedSince) >= m.config.Timeout {
+		return false
+	}
+	for s := range m.otherSites().All() {
+		theirs := &m.others[s].state
+		isOfTwo := theirs.Voters.Since.Less(theirs.Promised) // A promise to all three renews the voters.
+		if isOfTwo && theirs.Installed.Less(theirs.Promised) && theirs.KeptRunning() {
+			return true
+		}
+	}
+	return false
 }
 
 // request gathers what this replica knows of a view change among the given sites.
