@@ -28,7 +28,7 @@ An acceptance has a `text.Proposal`: its author's base, and its patches' offsets
 If its first neighbour has been deleted, its words go after that character, where any other insert would go before it. Otherwise they would lie outside their own span, and be in every wording.
 The sides, the ordered keys, and two reasons for refusing went.
 
-If the base has expired, or the suggestion came in a file, the asking site reads the history. The request names the rivals up to that version, which becomes the Proposal's base, so the text finds any edit that races with it.
+If the base has expired, or the suggestion came in a file, [its lookouts](lookouts.md) name the rivals. For one from before format 12, which has none, the asking site reads the history. The request names the rivals up to that version, which becomes the Proposal's base, so the text finds any edit that races with it.
 The text keeps such a conflict as it keeps a crowded one. It has no scene, and says `cut`.
 
 The history goes back to where the patch lay at its base, and then forwards. Going only backwards cannot tell a deleted neighbour from a deleted character beyond it.
@@ -39,4 +39,4 @@ A first version let the import's own insert widen the span, and listed the whole
 - In random histories with a late rival, an acceptance lists the same conflicts, rivals and wordings as a merge that lands in the same place, before and after a sweep.
 - In 20,000 histories without races, the history named the same rivals and range as a merge.
 - The history knows where an edit took effect, and not its neighbours. In 10,000 histories in which three authors raced within 14 characters, it differed from a merge in 69: in 22 it named nobody where a merge did, and in 27 the reverse.
-  That is [the rule that an expired base already had](bugs/garble-beyond-a-neighbour.md). To be exact, the index would have to keep every raced patch's span and base.
+  That is [the rule that an expired base already had](bugs/garble-beyond-a-neighbour.md). It is why new suggestions have lookouts.

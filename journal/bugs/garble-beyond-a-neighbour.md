@@ -1,6 +1,6 @@
 # garble-beyond-a-neighbour: the simulator wanted a conflict between edits that did not touch
 
-Found by the simulator, on new seeds. It was a false alarm, and the system has not changed.
+Found by the simulator, on new seeds. It was taken for a false alarm. [Lookouts](../lookouts.md) have since made the system list such a pair, and the excuse below has gone.
 
 ## How it showed
 

@@ -249,9 +249,9 @@ func TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour(t *testing.T) {
 	}
 }
 
-// The planted build records suggestions as format 8 did, without margins.
+// The planted build records suggestions as format 8 did, without margins or lookouts.
 func TestASuggestionOfFormat8ConflictsWithUnseenWords(t *testing.T) {
-	build := labtest.Plant(t, "core/review/suggestion.go", "s.hasBase() && s.Mode != Settle || s.Group != nil", "false")
+	build := labtest.Plant(t, "core/review/suggestion.go", "s.hasBase() && s.Mode == Suggest || s.Group != nil, s.lookoutPins()", "false, []text.Pin{}")
 	_, n, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
 	file := wordFileOf(wordParagraph(wordRun("The fee is "), wordDeletion(1, "100"), wordInsertion(1, "250"), wordRun(" euros.")), "")
 	for _, c := range []struct {

@@ -24,7 +24,6 @@ type edit struct {
 	composed, acked    time.Duration
 	shown              bool
 	shownIn            int       // the number of the first read that showed it
-	shownLate          bool      // its base may have left the window by then
 	proposal           *proposal // if it is sent as a suggestion
 }
 

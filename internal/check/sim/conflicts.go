@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -100,7 +99,7 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 			if a == b || slices.Contains(a.base.text, y) || slices.Contains(b.base.text, x) {
 				continue
 			}
-			if !a.meets(b) || w.isKeptApart(a, b) || w.isKeptApart(b, a) {
+			if !a.meets(b) {
 				w.checkSideBySide(r, k, i)
 				continue
 			}
@@ -113,50 +112,11 @@ func (w *World) checkNoneMissing(r *reading, watermark mesh.Vector) {
 				w.conflictsSeen.PairsPurged++
 			}
 			isListed := slices.ContainsFunc(r.conflicts, func(c text.Conflict) bool { return c.From <= k && i < c.To })
-			if !isListed && !w.liesBeyond(a, b, y, a.left) && !w.liesBeyond(b, a, b.right, x) {
+			if !isListed {
 				w.failf("garble: edits %s and %s met unseen at %d to %d of %v, and the list is %+v", a.request.ID, b.request.ID, k, i, r.at, r.conflicts)
 			}
 		}
 	}
-}
-
-// mayHaveLostItsBase reports whether an edit is a suggestion that may have been accepted on the newest text, since its base was too old.
-func (e *edit) mayHaveLostItsBase() bool {
-	return e.proposal != nil && e.proposal.mode != review.Settle && e.shownLate
-}
-
-// liesBeyond is for a suggestion that may have lost its base. An edit that had not seen one of its neighbours may have the other in common with it,
-// and yet have landed on the far side of the first. It does not touch the suggestion if it deleted nothing on the near side.
-// Before and after are that neighbour and a character of the edit, in the order that some text must have shown.
-func (w *World) liesBeyond(suggested, other *edit, before, after rune) bool {
-	isNear := func(c rune) bool {
-		return c == suggested.left || c == suggested.right || slices.Contains(suggested.deletes, c)
-	}
-	if !suggested.mayHaveLostItsBase() || slices.ContainsFunc(other.deletes, isNear) {
-		return false
-	}
-	for _, r := range w.docs[suggested.request.Doc].texts {
-		if at := slices.Index(r.text, before); at >= 0 && slices.Contains(r.text[at+1:], after) {
-			return true
-		}
-	}
-	return false
-}
-
-// isKeptApart is for a suggestion that may have lost its base. Words that its own author has put beside it are then its neighbours.
-// An edit that saw those, and lies beyond them, shares only a former neighbour with it, and does not touch it.
-func (w *World) isKeptApart(suggested, other *edit) bool {
-	if !suggested.mayHaveLostItsBase() || len(suggested.deletes) == 0 {
-		return false
-	}
-	seen := other.base.text
-	first, last := slices.Index(seen, suggested.deletes[0]), slices.Index(seen, suggested.deletes[len(suggested.deletes)-1])
-	from := slices.Index(seen, other.left) + 1
-	to := from + len(other.deletes)
-	isOwn := func(c rune) bool {
-		return w.byRune[c].request.Author.Name == suggested.request.Author.Name && !slices.Contains(suggested.base.text, c)
-	}
-	return last >= 0 && last < from && slices.ContainsFunc(seen[last+1:from], isOwn) || to <= first && slices.ContainsFunc(seen[to:first], isOwn)
 }
 
 // checkSideBySide is for two characters whose authors had not seen each other's, and had no neighbour in common.

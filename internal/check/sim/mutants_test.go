@@ -269,7 +269,7 @@ var mutants = []mutant{
 	one("conflict-lapses", "core/text/bracket.go", "if rivals == noDots {", "if true {"),
 	one("bug-insert-between-deleted-neighbours", "core/text/mark_search.go", "w.accepts(m) && !s.canPass", "w.accepts(m) && (m.from == w.firstTo || m.to == w.lastFrom) && !s.canPass"),
 	one("bug-accepted-on-the-newest-text", "core/review/meeting.go", "acceptance.Proposal = proposal", ""),
-	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/meeting.go", "case len(asked.meetings) == 0 && t.IsAlone(s):", "case !usable(s.Base):"),
+	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/meeting.go", "proposal.Meetings = meetings", ""),
 	one("bug-request-before-acknowledged-edits", "core/service/admit.go", "if edit.asks() && !s.sureFor(c) {", "if false {"),
 	one("conflict-with-oneself", "core/text/mark_search.go", "if other.author().isSame(s.author) || ", "if "),
 	one("conflict-never-with-oneself", "core/text/patches.go", "bit(p.Delete > 0 && (p.Insert", "bit(false && (p.Insert"),

@@ -335,7 +335,6 @@ func (w *World) checkText(r *reading) {
 		e := w.byRune[c]
 		if !e.shown {
 			e.shown, e.shownIn = true, w.Reads
-			_, _, e.shownLate = w.ageOf(e.request.Doc, e.base.at)
 		}
 		left, hasLeft := place[e.left]
 		right, hasRight := place[e.right]

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	index "quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -175,64 +174,28 @@ func (w *World) raceToDecide(p *proposal) {
 	}
 }
 
-// decide does as a node does: it asks the history what an acceptance meets, if the suggestion's base is too old.
 func (w *World) decide(at *process, p *proposal, verdict review.Act) {
-	w.submit(at, p.request.Doc, &pendingRequest{request: &replica.Read{Doc: p.request.Doc}, then: func(a replica.Answer) {
-		if a.Err != nil {
+	w.onNewestText(at, p.request.Doc, func(t review.Text, version string) {
+		s := t.Find(p.request.ID, review.Everywhere)
+		if s == nil {
+			w.askVerdict(at, p, 0)
 			return
 		}
-		w.after(0, func() {
-			switch s := review.FrozenTextOf(a.Reading.Text, a.Reading.At).Find(p.request.ID, review.Everywhere); {
-			case s == nil:
-				w.askVerdict(at, p, 0)
-			case verdict == review.Accepted && s.Mode == review.Suggest && !s.Outdated && !s.Base.Includes(a.Reading.OldestBase):
-				w.acceptOld(at, p)
-			default:
-				w.requestVerdict(at, p, s, verdict, a.Version)
-			}
-		})
-	}})
-}
-
-func (w *World) acceptOld(at *process, p *proposal) {
-	w.submit(at, p.request.Doc, &pendingRequest{request: &replica.History{Doc: p.request.Doc, Fresh: true}, then: func(a replica.Answer) {
-		if a.Err != nil {
-			return
+		reviewer := text.Author{Name: "reviewer"}
+		request := replica.Edit{
+			Doc: p.request.Doc, ID: review.UniqueID(review.AskedToAccept, s.ID, w.rand.Uint64()), Base: version,
+			Author: reviewer, Pins: s.RequestPins(verdict, reviewer),
 		}
-		w.withIndex(a, func(r *index.Reader) {
-			d, err := r.TextAt(r.Version())
-			if err != nil {
-				return
+		p.wanted = append(p.wanted, verdict)
+		timelines := w.timelines
+		w.ifRecorded(at, request, func() {
+			p.asked = append(p.asked, verdict)
+			if p.lastAskedIn == nil {
+				p.lastAskedIn = map[review.Act]int{}
 			}
-			t := review.TextOf(d, r.Version())
-			s := t.Find(p.request.ID, review.Everywhere)
-			if s == nil || s.Outdated {
-				return
-			}
-			if s.Meetings, err = r.Meetings(t, s); err == nil {
-				s.CheckedAt = r.Version()
-				w.after(0, func() { w.requestVerdict(at, p, s, review.Accepted, a.Past.NameOf(s.CheckedAt)) })
-			}
+			p.lastAskedIn[verdict] = max(p.lastAskedIn[verdict], timelines)
+			w.askVerdict(at, p, verdictWait, review.Accepted, review.Rejected, review.Outdated)
 		})
-	}})
-}
-
-func (w *World) requestVerdict(at *process, p *proposal, s *review.Suggestion, verdict review.Act, version string) {
-	reviewer := text.Author{Name: "reviewer"}
-	request := replica.Edit{
-		Doc: p.request.Doc, ID: review.UniqueID(review.AskedToAccept, s.ID, w.rand.Uint64()), Base: version,
-		Author: reviewer, Pins: s.RequestPins(verdict, reviewer),
-	}
-	p.wanted = append(p.wanted, verdict)
-	timelines := w.timelines
-	w.ifRecorded(at, request, func() {
-		p.asked = append(p.asked, verdict)
-		if p.lastAskedIn == nil {
-			p.lastAskedIn = map[review.Act]int{}
-		}
-		p.checkedAt = append(p.checkedAt, s.CheckedAt)
-		p.lastAskedIn[verdict] = max(p.lastAskedIn[verdict], timelines)
-		w.askVerdict(at, p, verdictWait, review.Accepted, review.Rejected, review.Outdated)
 	})
 }
 

@@ -10,7 +10,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // reviewing is the oracle's part in the runs with reviews.
@@ -49,7 +48,6 @@ type proposal struct {
 	recorded      time.Duration       // when that was first acknowledged
 	told          map[review.Act]bool // by any site
 	wanted, asked []review.Act        // by people, and of those the requests that were acknowledged
-	checkedAt     []mesh.Vector       // of each of those
 	lastAskedIn   map[review.Act]int  // the count of timelines when the last of those was sent
 	siteTexts     [][]rune            // what its site had shown as each copy was sent, or nil
 }
@@ -315,14 +313,8 @@ func (w *World) auditProposal(p *proposal, listed bool) {
 }
 
 // stillAsks reports whether a person's request was logged in the last timeline. An earlier one may have lapsed, and its client was not acknowledged.
-// So may one that rests on the history, once the version at which that was asked is too old.
 func (w *World) stillAsks(p *proposal, verdict review.Act) bool {
-	for i, checkedAt := range p.checkedAt {
-		if _, _, mayExpire := w.ageOf(p.request.Doc, checkedAt); p.asked[i] == verdict && (checkedAt == mesh.Vector{} || !mayExpire) {
-			return p.lastAskedIn[verdict] == w.timelines
-		}
-	}
-	return false
+	return slices.Contains(p.asked, verdict) && p.lastAskedIn[verdict] == w.timelines
 }
 
 // auditGuard checks that an applied suggestion's words had been changed neither at its own site, nor by an acknowledged edit, nor by an earlier decision.

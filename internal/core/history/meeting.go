@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
-// Meetings lists the conflicts that a suggestion would have on its base, which the text need no longer have. It was read from the text at the Reader's version.
+// Meetings lists the conflicts that a suggestion from before format 12 would have on its base, which the text need no longer have. It was read from the text at the Reader's version.
 func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.Meeting, _ error) {
 	for _, place := range t.Places(s) {
 		switch met, isWhole, err := r.meeting(place, s); {
@@ -17,7 +17,7 @@ func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.
 			return nil, err
 		case len(met.Rivals) > 0:
 			meetings = append(meetings, met)
-		case !isWhole && place.InDoubt:
+		case !isWhole:
 			meetings = append(meetings, place.Unexplained())
 		}
 	}

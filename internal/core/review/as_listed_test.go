@@ -80,13 +80,15 @@ func TestASuggestionWithAnEditBesideItIsAcceptedAndListsTheConflict(t *testing.T
 
 // A restore of " $30" before " days" may as well write "$30 " after the space.
 func TestASuggestionComesBackBeyondANeighbourThatIsWrittenAgain(t *testing.T) {
-	s := newPaper("pay $30 days")
-	s.suggestAs("a:1", "ann", s.newest().Guards([]text.Patch{{At: 5, Delete: 2, Insert: "45"}}))
-	slice := s.cut(4, 7)
-	s.write(text.Patch{At: 3, Delete: 1})
-	s.write(text.Patch{At: 4, Insert: " "})
-	s.edit(s.pasting(4, slice))
-	if verdict := s.wantAsListed(t, "restored"); verdict != Accepted || len(s.conflicts()) > 0 {
-		t.Errorf("it is %s, with the conflicts %v", verdict, s.listing())
+	for author, conflicts := range map[string]int{"": 0, "ann": 1} { // The edits have no author.
+		s := newPaper("pay $30 days")
+		s.suggestAs("a:1", author, s.newest().Guards([]text.Patch{{At: 5, Delete: 2, Insert: "45"}}))
+		slice := s.cut(4, 7)
+		s.write(text.Patch{At: 3, Delete: 1})
+		s.write(text.Patch{At: 4, Insert: " "})
+		s.edit(s.pasting(4, slice))
+		if verdict := s.wantAsListed(t, "restored"); verdict != Accepted || len(s.conflicts()) != conflicts {
+			t.Errorf("%q: it is %s, with the conflicts %v", author, verdict, s.listing())
+		}
 	}
 }

@@ -186,7 +186,7 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 		if old := s.atBase(); !old.changedIn(d) { // Unless a person accepts them, words that were changed and changed back count as changed.
 			return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
 		}
-	case !slices.ContainsFunc(t.gapsOf(s), func(g gap) bool { return g.showsEdit }): // Nobody has asked the history what it would conflict with.
+	case s.lookoutCount > 0 && !slices.ContainsFunc(s.meetingsIn(d), hasRivals), len(s.places(nil)) == 0:
 		return s.accept().answering(r, t.at)
 	}
 	return s.outdate().answering(r, t.at)
@@ -245,7 +245,8 @@ func (s *Suggestion) atBase() *Suggestion {
 			g.To = g.From + g.Patches[0].Delete // It need not keep the words, which are never compared.
 		}
 	}
-	old.head.At, old.margins = old.Span().From, old.marginsAtBase()
+	old.head.At = old.Span().From
+	old.placeMarginsAtBase()
 	return &old
 }
 
@@ -262,7 +263,7 @@ func (s *Suggestion) unpins() []text.Unpin {
 	for i, g := range s.Guards {
 		unpins = append(unpins, text.Unpin{ID: s.boundID(i), At: g.From}, text.Unpin{ID: s.boundID(i) + 1, At: g.To})
 	}
-	for _, pin := range s.margins {
+	for _, pin := range slices.Concat(s.margins, s.lookouts) {
 		unpins = append(unpins, text.Unpin{ID: pin.ID, At: pin.At})
 	}
 	return unpins
@@ -304,7 +305,7 @@ func (s *Suggestion) accept() Decision {
 func (s *Suggestion) outdate() Decision {
 	decision := s.decision(Outdated)
 	outdated := *s
-	if outdated.hasMargins = false; s.asRecorded != nil {
+	if outdated.hasMargins, outdated.lookoutCount = false, 0; s.asRecorded != nil {
 		outdated.Guards = []Guard{s.Guards[0]}
 		outdated.Guards[0].Patches, outdated.Guards[0].Tracked = s.asRecorded.Patches, s.asRecorded.Tracked
 	}

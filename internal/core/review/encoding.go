@@ -76,7 +76,11 @@ func (s *Suggestion) encode() string {
 	}
 	w.EmptyExtension()
 	w.Count(s.Rank)
-	w.Bool(s.hasMargins)
+	outerPins := s.lookoutCount << 1
+	if s.hasMargins {
+		outerPins |= 1
+	}
+	w.Count(outerPins)
 	if s.HasStructure() || s.TakesBack != "" {
 		s.writeStructure(&w)
 	}
@@ -131,7 +135,8 @@ func decodeSuggestion(head text.PlacedPin) *Suggestion {
 	}
 	r.SkipExtension()
 	if len(r.Rest()) > 0 { // Format 8 ends with the extension.
-		s.Rank, s.hasMargins = int(r.Uint()), r.Bool()
+		rank, outerPins := int(r.Uint()), int(r.Uint())
+		s.Rank, s.hasMargins, s.lookoutCount = rank, outerPins&1 != 0, outerPins>>1
 	}
 	if len(r.Rest()) > 0 {
 		s.readStructure(r)

@@ -15,6 +15,9 @@ import (
 
 // marginPins follow the bounds of a new suggestion.
 func (s *Suggestion) marginPins() (pins []text.Pin) {
+	if !s.hasMargins {
+		return nil
+	}
 	for _, g := range s.Guards {
 		if s.Group != nil {
 			g.Range = *s.Group
@@ -24,24 +27,50 @@ func (s *Suggestion) marginPins() (pins []text.Pin) {
 	return pins
 }
 
-// placeMargins finds those of a suggestion that has been placed, if it has any. They are nearly always within its span.
-func (t Text) placeMargins(s *Suggestion) {
-	if !s.hasMargins {
-		return
+// firstLookout names the pin that follows its margins.
+func (s *Suggestion) firstLookout() text.PinID {
+	if s.hasMargins {
+		return s.boundID(2 * len(s.Guards))
 	}
+	return s.boundID(len(s.Guards))
+}
+
+// placeMargins finds those of a suggestion that has been placed, and its lookouts. They are nearly always within its span.
+func (t Text) placeMargins(s *Suggestion) {
 	first := s.boundID(len(s.Guards))
+	count := int(s.firstLookout()-first) + 2*s.lookoutCount
+	var pins []text.PlacedPin
 	for _, within := range []Range{s.Span(), Everywhere} {
-		s.margins = s.margins[:0]
+		if len(pins) == count {
+			break
+		}
+		pins = pins[:0]
 		for pin := range t.pins(t.at, within.From, within.To, text.KindsOf(margin)) {
-			if pin.ID-first < text.PinID(2*len(s.Guards)) {
-				s.margins = append(s.margins, pin)
+			if pin.ID-first < text.PinID(count) {
+				pins = append(pins, pin)
 			}
 		}
-		if len(s.margins) == 2*len(s.Guards) {
-			slices.SortFunc(s.margins, func(a, b text.PlacedPin) int { return cmp.Compare(a.ID-first, b.ID-first) })
-			return
-		}
 	}
+	slices.SortFunc(pins, func(a, b text.PlacedPin) int { return cmp.Compare(a.ID-first, b.ID-first) })
+	s.setMargins(pins)
+}
+
+// placeMarginsAtBase is for guards that lie as their author placed them.
+func (s *Suggestion) placeMarginsAtBase() {
+	pins := s.marginPins()
+	if s.lookoutCount > 0 {
+		pins = append(pins, s.lookoutPins()...)
+	}
+	placed := make([]text.PlacedPin, len(pins))
+	for i, pin := range pins {
+		placed[i] = text.PlacedPin{Pin: pin, ID: s.boundID(len(s.Guards)) + text.PinID(i)}
+	}
+	s.setMargins(placed)
+}
+
+func (s *Suggestion) setMargins(pins []text.PlacedPin) {
+	n := max(0, len(pins)-2*s.lookoutCount)
+	s.margins, s.lookouts = pins[:n], pins[n:]
 }
 
 // A gap lies between an end of a guard that a patch reaches, and the neighbour that its author saw there. It is empty at first.
@@ -60,9 +89,7 @@ func (t Text) gapsOf(s *Suggestion) (gaps []gap) {
 		if hasReturned && r.From > r.To && !margin.Dead && t.readsAlike(r, margin.Side) {
 			r.From = r.To // A restore may put the words beyond their neighbour, and write that again.
 		}
-		// The edit that put its words back has been there too, and so have the other changes of its file.
-		wasVisited := !margin.Alone && s.hasBase() && s.Rank == 0 && !hasReturned
-		gaps = append(gaps, gap{r, patch, margin.Dead, r.From != r.To || margin.Dead || wasVisited, hasReturned})
+		gaps = append(gaps, gap{r, patch, margin.Dead, r.From != r.To || margin.Dead, hasReturned})
 	}
 	for i := range len(s.margins) / 2 {
 		g, before, after := s.Guards[i], s.margins[2*i], s.margins[2*i+1]
@@ -83,17 +110,6 @@ func (t Text) gapsOf(s *Suggestion) (gaps []gap) {
 func (t Text) readsAlike(r Range, side text.Side) bool {
 	a, b := sheet.Place{At: r.From, Side: side}.Char(), sheet.Place{At: r.To, Side: side}.Char()
 	return min(a, b) >= 0 && t.slice(t.at, a, a+1) == t.slice(t.at, b, b+1)
-}
-
-// marginsAtBase is for guards that lie as their author placed them.
-func (s *Suggestion) marginsAtBase() (margins []text.PlacedPin) {
-	if !s.hasMargins {
-		return nil
-	}
-	for i, pin := range s.marginPins() {
-		margins = append(margins, text.PlacedPin{Pin: pin, ID: s.boundID(len(s.Guards)) + text.PinID(i)})
-	}
-	return margins
 }
 
 // reachOf is a guard's range, with any words between that and its margins.

@@ -131,11 +131,8 @@ func (s oldSuggestion) by(author string, p text.Patch) {
 	s.edit(text.Edit{ID: author + ":1", Author: text.Author{Name: author}, Patches: []text.Patch{p}})
 }
 
-// ask requests its acceptance, with what the history is taken to have said.
-func (s oldSuggestion) ask(met ...text.Meeting) {
-	found := s.newest().Find("a:1", Everywhere)
-	found.CheckedAt, found.Meetings = s.Version(), met
-	s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
+func (s oldSuggestion) ask() {
+	s.edit(text.Edit{Pins: s.newest().Find("a:1", Everywhere).RequestPins(Accepted, text.Author{Name: "cat"})})
 }
 
 // answer gives each conflict's words, and its rivals' IDs.
@@ -187,7 +184,7 @@ func TestAStatedConflictLastsUntilItIsSettled(t *testing.T) {
 		s.by("bob", text.Patch{At: 6, Delete: 5, Insert: " weeks"})
 		sweepIf(1)
 		bob := text.Rival{ID: "bob:1", Author: "bob", Text: " weeks", Deleted: " days"}
-		s.ask(text.Meeting{From: 4, To: 12, Rivals: []text.Rival{bob}})
+		s.ask()
 		earlier := s.Version()
 		if got := s.answer(); got != "[45 weeks] bob:1 a:1" || len(slices.Collect(s.Freeze().Conflicts(earlier, 0))) > 0 {
 			t.Fatalf("%d: the conflicts are %q, or an earlier version has one", sweeps, got)
@@ -208,26 +205,25 @@ func TestAStatedRivalThatWasInConflictAlreadyIsListedOnce(t *testing.T) {
 	base := s.Version()
 	s.by("bob", text.Patch{At: 6, Delete: 1})
 	s.Apply(&text.Edit{Base: base, Key: 99, ID: "cat:1", Author: text.Author{Name: "cat"}, Patches: []text.Patch{{At: 7, Delete: 1}}})
-	s.ask(text.Meeting{From: 4, To: 6, Rivals: []text.Rival{{ID: "bob:1", Author: "bob", Deleted: " "}}})
+	s.ask()
 	if got := s.answer(); got != "[45] bob:1 cat:1 a:1" {
 		t.Errorf("the conflicts are %q", got)
 	}
 }
 
-func TestAnAcceptLapsesIfItsBaseExpiresAfterItsCheck(t *testing.T) {
-	s := newOldSuggestion()
-	s.by("bob", text.Patch{At: 4, Insert: "z"})
-	found := s.newest().Find("a:1", Everywhere)
-	found.CheckedAt = s.base
-	s.edit(text.Edit{Pins: found.RequestPins(Accepted, text.Author{Name: "cat"})})
-	if got := Decide(s.Doc, s.newest().Requests()[0], func(v mesh.Vector) bool { return v != s.base }).Verdict; got != Cleared {
-		t.Errorf("it is %s", got)
+func TestASuggestionWithNoLookoutsSaysThatItsRivalsAreUnknownIfNothingTellsThem(t *testing.T) {
+	s := oldSuggestion{paper: newPaper("pay 30 days")}
+	s.base = s.Version()
+	old := Suggestion{ID: "a:1", Mode: Suggest, Base: s.base, Guards: s.newest().Guards([]text.Patch{{At: 4, Delete: 2, Insert: "45"}}), hasMargins: true}
+	s.edit(text.Edit{Pins: append(old.pinsAs(openHead, openBound), old.marginPins()...)})
+	if s.ask(); s.answer() != "[45]  a:1" {
+		t.Errorf("the conflicts are %v", s.listing())
 	}
 }
 
 // Bob types a letter and deletes it, before or after the suggestion is logged. Both edits are then purged.
-func TestAnOldSuggestionIsInDoubtWhereAnEditHasLeftNothing(t *testing.T) {
-	for at, isAlone := range map[int]bool{3: true, 4: false, 6: false, 7: true} {
+func TestAnOldSuggestionConflictsWithAnEditThatHasLeftNothing(t *testing.T) {
+	for at, isAlone := range map[int]bool{3: true, 4: false, 5: false, 6: false, 7: true} {
 		for _, bobIsFirst := range []bool{true, false} {
 			s, bob := newPaper("pay 30 days"), text.Author{Name: "bob"}
 			old := Suggestion{ID: "a:1", Mode: Suggest, Author: text.Author{Name: "ann"}, Base: s.Version()}
@@ -243,7 +239,7 @@ func TestAnOldSuggestionIsInDoubtWhereAnEditHasLeftNothing(t *testing.T) {
 			}
 			s.sweep()
 			s = s.clone()
-			if s.newest().IsAlone(s.newest().Find("a:1", Everywhere)) != isAlone || s.give(Accepted, "a:1") != Accepted || (len(s.conflicts()) == 0) != isAlone {
+			if s.give(Accepted, "a:1") != Accepted || (len(s.conflicts()) == 0) != isAlone {
 				t.Errorf("after a letter at %d the conflicts are %v", at, s.listing())
 			}
 		}

@@ -7,7 +7,7 @@
 //	bounds   a start and an end for each range, whose IDs follow the head's
 //	margins  the same again, but staying with the characters just outside the range (margin.go)
 //
-// Those pins follow their characters through an undo or a paste (stand_in.go).
+// Those pins follow their characters through an undo or a paste (stand_in.go). After them come its lookouts, which stay where they are (meeting.go).
 //
 // A request asks the deciding site to accept or reject a suggestion. It is a pair of pins around the suggestion.
 // That site answers each request with one edit, a decision, which removes the request (decision.go).
@@ -34,9 +34,9 @@ const (
 	commentStart
 	commentEnd
 	commentReply
-	commentMark // resolves a comment, or amends a remark
-	rankEdge    // see rank.go
-	margin      = text.Watchful
+	commentMark                    // resolves a comment, or amends a remark
+	rankEdge                       // see rank.go
+	margin      = text.LookoutKind // A margin has no data, and so is no lookout.
 )
 
 var (

@@ -48,7 +48,7 @@ type Suggestion struct {
 	Base     mesh.Vector
 	Conflict text.ConflictID
 
-	// CheckedAt and Meetings are for a request to accept it. They are a version, and the edits in that which it would conflict with: see meeting.go.
+	// CheckedAt and Meetings are for a request to accept it. They are a version, and the edits in that which it would conflict with: see meeting_format11.go.
 	CheckedAt mesh.Vector
 	Meetings  []text.Meeting
 	// Rejection is for a request to reject it, and says why.
@@ -59,6 +59,9 @@ type Suggestion struct {
 	markedLate bool
 	margins    []text.PlacedPin // once the deciding site has placed them
 	piece      int              // see rank
+
+	lookoutCount int
+	lookouts     []text.PlacedPin // are placed with the margins
 
 	accepted   []*Suggestion // on top of it
 	asRecorded *Guard        // before those took their words out
@@ -142,11 +145,9 @@ func (s *Suggestion) Pins() []text.Pin {
 	for i := range s.Guards {
 		s.Guards[i].atBase = s.Guards[i].From
 	}
-	s.hasMargins = s.hasBase() && s.Mode != Settle || s.Group != nil
-	pins := s.pinsAs(openHead, openBound)
-	if s.hasMargins {
-		pins = append(pins, s.marginPins()...)
-	}
+	hasMargins, lookouts := s.hasBase() && s.Mode == Suggest || s.Group != nil, s.lookoutPins()
+	s.hasMargins, s.lookoutCount = hasMargins, len(lookouts)/2
+	pins := slices.Concat(s.pinsAs(openHead, openBound), s.marginPins(), lookouts)
 	if s.Mode == Suggest {
 		return append(pins, s.edgesAtImport()...)
 	}

@@ -42,10 +42,6 @@ func (d *Doc) markLeaf(a address, m mark) {
 	own := d.ownAnchors(a)
 	d.addMark(&own.marks, m)
 	own.opened += int32(m.depth())
-	if own.pins.standing.Has(Watchful) && m.hasEnd() {
-		own.pins.join(m.from)
-		own.pins.join(m.to)
-	}
 }
 
 // markBetween marks all that lies between two leaves.

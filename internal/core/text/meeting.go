@@ -69,20 +69,29 @@ func (r *rival) clientsID() string {
 // maxStatedBytes bounds the words that one edit's Meetings quote.
 const maxStatedBytes = 1 << 20
 
+// state gives as much of some rivals as an edit may state.
+func (left *allowance) state(rivals []Rival) (stated []Rival) {
+	quote := func(words string) string { return strings.Clone(left.take([]string{quoteShort(words)})[0]) }
+	for _, r := range rivals[max(0, len(rivals)-maxRivals):] {
+		stated = append(stated, Rival{ID: r.ID, Author: r.Author, Text: quote(r.Text), Deleted: quote(r.Deleted)})
+	}
+	return stated
+}
+
 // WriteMeetings encodes as much of each as a conflict lists.
 func WriteMeetings(w *wire.Writer, meetings []Meeting) {
 	left := allowance(maxStatedBytes)
 	w.Count(len(meetings))
 	for _, m := range meetings {
-		latest := m.Rivals[max(0, len(m.Rivals)-maxRivals):]
+		latest := left.state(m.Rivals)
 		w.Count(m.From)
 		w.Count(m.To)
 		w.Count(len(latest))
 		for _, r := range latest {
 			w.Text(r.ID)
 			w.Text(r.Author)
-			w.Text(left.take([]string{quoteShort(r.Text)})[0])
-			w.Text(left.take([]string{quoteShort(r.Deleted)})[0])
+			w.Text(r.Text)
+			w.Text(r.Deleted)
 		}
 	}
 }

@@ -64,6 +64,4 @@ type PlacedPin struct {
 	Pin
 	ID   PinID
 	Dead bool // the character that it stays with has been deleted
-	// Alone is for a Watchful pin, and is so of the newest version. It is false for one that an earlier format stored.
-	Alone bool
 }

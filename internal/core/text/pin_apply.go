@@ -95,9 +95,6 @@ func (m *merge) addPins() {
 			first = i
 		}
 		leaf, pins[i].slot = a, slotOf(char, pins[i].slot.part())
-		if pins[i].isAlone && m.hasUnseenEndAt(a, pins[i].slot) {
-			pins[i] = pins[i].joined()
-		}
 	}
 	m.ownLeaf(leaf).pins.add(pins[first:])
 	m.pinKinds |= m.change.PinKinds
@@ -116,7 +113,7 @@ func (m *merge) newPins() []storedPin {
 		p.At = 0
 		value := values[p]
 		if value == nil {
-			value = &pinValue{firstID: PinIDOf(e.Key, 0), data: unique.Make(p.Data), kind: p.Kind, side: p.Side, isAlone: p.Kind == Watchful}
+			value = &pinValue{firstID: PinIDOf(e.Key, 0), data: unique.Make(p.Data), kind: p.Kind, side: p.Side, sightings: newSightings(e, p)}
 			value.added[e.Site] = m.version[e.Site]
 			values[p] = value
 			m.change.PinKinds |= 1 << p.Kind
@@ -125,7 +122,7 @@ func (m *merge) newPins() []storedPin {
 		pins[i] = newStoredPin(at, uint32(i), value)
 	}
 	for p, value := range values {
-		value.share = 1 + int32(bytesPerPinValue+len(p.Data))/value.share
+		value.share = 1 + int32(bytesPerPinValue+len(p.Data)+value.sightings.weight())/value.share
 	}
 	slices.SortFunc(pins, comparePins)
 	return pins

@@ -38,7 +38,10 @@ func (f *Frozen) encodePins(out *columnWriter) []byte {
 			w.Vector(mesh.Vector(p.added))
 			w.Vector(mesh.Vector(p.removed))
 			w.Count(int(p.share))
-			w.Byte(byte(bit(p.isAlone))<<6 | byte(p.kind)<<1 | byte(p.side))
+			w.Byte(byte(bit(p.sightings != nil))<<6 | byte(p.kind)<<1 | byte(p.side))
+			if p.sightings != nil {
+				p.sightings.write(w)
+			}
 			if writeUse(w, data, p.data) {
 				c[colPinData].Text(p.data.Value())
 			}
@@ -81,7 +84,10 @@ func decodePins(p part, leaves []*leaf) error {
 		r := p[colPinFields]
 		v := &pinValue{firstID: PinID(r.Fixed64()), added: firsts(r.Vector()), removed: firsts(r.Vector()), share: int32(r.Below(1 << 31))}
 		kindAndSide := r.Below(128)
-		v.isAlone, v.kind, v.side = kindAndSide>>6 != 0, PinKind(kindAndSide>>1&31), Side(kindAndSide&1)
+		v.kind, v.side = PinKind(kindAndSide>>1&31), Side(kindAndSide&1)
+		if kindAndSide>>6 != 0 {
+			v.sightings = readSightings(r)
+		}
 		v.data = readUse(r, &data, func() unique.Handle[string] { return unique.Make(p[colPinData].Text()) })
 		return v
 	}

@@ -51,7 +51,8 @@ type pinValue struct {
 	share   int32 // of its weight, for each pin that has it
 	kind    PinKind
 	side    Side
-	isAlone bool // see Watchful
+
+	sightings *sightings // nil but for a lookout's first pin
 }
 
 // firsts holds, for each site, the number of its first edit that did something, or 0.

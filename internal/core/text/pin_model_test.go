@@ -74,7 +74,7 @@ func (m *model) pinsAt(v mesh.Vector, from, to int, kinds PinKinds) (placed []Pl
 		}
 		at := offsetOfRank(visible, m.rank(p))
 		if len(data) > 0 && !anyIn(p.del, v) && kinds.Has(p.Kind) && from <= at && at <= to {
-			placed = append(placed, PlacedPin{Pin{at, p.Side, p.Kind, slices.Min(data)}, p.id, p.char != nil && anyIn(p.char.del, v), false})
+			placed = append(placed, PlacedPin{Pin{at, p.Side, p.Kind, slices.Min(data)}, p.id, p.char != nil && anyIn(p.char.del, v)})
 		}
 	}
 	return placed

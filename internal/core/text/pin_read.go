@@ -112,7 +112,7 @@ func (q *pinQuery) search(l *leaf, start int, yield func(PlacedPin) bool) bool {
 		if at > q.to {
 			return false
 		}
-		if at >= q.from && !yield(PlacedPin{Pin{at, p.side, p.kind, p.data.Value()}, p.id(), dead, p.isAlone}) {
+		if at >= q.from && !yield(PlacedPin{Pin{at, p.side, p.kind, p.data.Value()}, p.id(), dead}) {
 			return false
 		}
 	}

@@ -9,6 +9,7 @@ type purge struct {
 	done, target versionSet
 	reach        versionSet // of target
 	folder       *folder
+	rounds       rounds
 
 	names []dot      // of the settled segments, with those on either side of the leaf
 	heads []openHead // the heads that stay

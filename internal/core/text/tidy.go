@@ -56,6 +56,7 @@ func (d *Doc) sweepStep() (more bool) {
 	d.generations.reclaim()
 	p := s.purge
 	work := p.prepareFolding(budget)
+	work += p.surveyLookouts(budget - work)
 	for work += p.foldRegisters(budget - work); work < budget; {
 		work += p.nextLeaf()
 		if s.next.block == len(d.blocks) {
@@ -108,8 +109,9 @@ func (d *Doc) worthSweeping() bool {
 // nextLeaf advances the sweep by one leaf, and returns the work done, in segments.
 func (p *purge) nextLeaf() (work int) {
 	a := p.sweep.next
-	work, wasFolded := p.settleMarks(a)
-	work += p.keepScene(a, wasFolded)
+	work = p.keepRelics(a)
+	folding, wasFolded := p.settleMarks(a)
+	work += folding + p.keepScene(a, wasFolded)
 	if l := p.leafAt(a); l.touched != noLatest {
 		work += len(l.segments) + len(l.data)/64
 		p.leaf(a)

@@ -86,8 +86,8 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 			if got := decoded[struct{ Text string }](d.site().want("GET "+d.path+"?fresh=true", "", 200)).Text; got != want {
 				t.Errorf("the text is %q, and not %q", got, want)
 			}
-			// A paste within its words is like typing them again, so the suggestion meets it.
-			for list, hasAny := range map[string]bool{"suggestions": false, "conflicts": way == "paste" && isInside} {
+			// The suggestion meets the edit that took its words, as a merge on its base would.
+			for list, hasAny := range map[string]bool{"suggestions": false, "conflicts": true} {
 				if a := d.site().want("GET "+d.path+"/"+list+"?fresh=true", "", 200); strings.Contains(a.body, `"id"`) != hasAny {
 					t.Errorf("it has left %s", a.body)
 				}

@@ -84,14 +84,11 @@ func (o *Ops) askOnce(ctx context.Context, d Decision, began time.Time) (_ Decid
 // listForVerdict finds the suggestions under a decision's ID, and asks the history what an accept needs to know and the text does not.
 func (o *Ops) listForVerdict(ctx context.Context, d Decision) (listed []*review.Suggestion, version string, err error) {
 	var noTurn error
-	var accepts bool
-	var known outlook
+	var accepts, conflictsOnBase bool
 	list := func(t review.Text) bool {
 		listed, noTurn = o.namedInTurn(ctx, t, d)
 		accepts = d.Verdict == review.Accepted && len(listed) == 1 && !listed[0].Outdated
-		if accepts {
-			known, listed[0].CheckedAt = outlook{t.ConflictsOnBase(listed[0]), t.IsAlone(listed[0])}, t.Version()
-		}
+		conflictsOnBase = accepts && t.ConflictsOnBase(listed[0])
 		return len(listed) > 0 || noTurn != nil
 	}
 	version, err = o.find(ctx, d.Doc, errNoSuggestion, list)
@@ -104,8 +101,8 @@ func (o *Ops) listForVerdict(ctx context.Context, d Decision) (listed []*review.
 			version, err = o.find(ctx, d.Doc, errNoSuggestion, list)
 		}
 	}
-	if err == nil && accepts && listed[0].Mode == review.Suggest {
-		err = o.findMeetings(ctx, d, listed[0], known)
+	if err == nil && accepts && listed[0].LacksLookouts() {
+		err = o.findMeetings(ctx, d, listed[0], conflictsOnBase)
 	}
 	return listed, version, cmp.Or(noTurn, err)
 }

@@ -2,7 +2,6 @@ package reviews
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -18,41 +17,24 @@ import (
 // latestChanges is how many of those to one place are looked at.
 const latestChanges = 100
 
-// An outlook is what the text says of the conflicts that accepting a suggestion would list.
-type outlook struct{ conflictsOnBase, isAlone bool }
-
-// findMeetings asks the history which edits a suggestion would conflict with, unless the deciding site can tell. It sets CheckedAt and Meetings.
-func (o *Ops) findMeetings(ctx context.Context, d Decision, listed *review.Suggestion, known outlook) error {
-	if known.conflictsOnBase {
-		a, err := o.node.Ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, Brief: true, Bare: true})
-		if err != nil || listed.Base.Includes(a.Reading.OldestBase) {
-			listed.CheckedAt = listed.Base // If it expires before the decision, the request lapses.
-			return err
-		}
-	} else if known.isAlone {
-		return nil
+// findMeetings asks the history which edits a suggestion from before format 12 would conflict with. It sets CheckedAt and Meetings.
+func (o *Ops) findMeetings(ctx context.Context, d Decision, listed *review.Suggestion, conflictsOnBase bool) error {
+	a, err := o.node.Ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, Brief: true, Bare: true})
+	if err != nil || conflictsOnBase && listed.Base.Includes(a.Reading.OldestBase) {
+		return err // The deciding site can tell.
 	}
-	if !known.isAlone {
-		listed.CheckedAt = mesh.Vector{}
-	}
-	// One that is alone can only have met edits that left its words as they were. That is not worth a long wait.
-	request := replica.History{Doc: d.Doc, Fresh: true, IfReady: known.isAlone}
-	err := o.withSuggestion(ctx, d, request, func(_ *service.Past, r *history.Reader, t review.Text, s *review.Suggestion) error {
+	return o.withSuggestion(ctx, d, func(_ *service.Past, r *history.Reader, t review.Text, s *review.Suggestion) error {
 		d.mark(s) // A colleague of the same name is another author.
 		meetings, err := r.Meetings(t, s)
 		listed.CheckedAt, listed.Meetings = r.Version(), meetings
 		return err
 	})
-	if errors.Is(err, service.ErrHistoryUnready) {
-		return nil
-	}
-	return err
 }
 
 // withSuggestion runs some work on the history and the text at its version, unless the suggestion is gone or outdated there.
 // The deciding site answers those.
-func (o *Ops) withSuggestion(ctx context.Context, d Decision, request replica.History, work func(*service.Past, *history.Reader, review.Text, *review.Suggestion) error) error {
-	_, err := o.work.WithHistory(ctx, d.Reviewer.Name, request, func(ctx context.Context, past *service.Past, r *history.Reader) error {
+func (o *Ops) withSuggestion(ctx context.Context, d Decision, work func(*service.Past, *history.Reader, review.Text, *review.Suggestion) error) error {
+	_, err := o.work.WithHistory(ctx, d.Reviewer.Name, replica.History{Doc: d.Doc, Fresh: true}, func(ctx context.Context, past *service.Past, r *history.Reader) error {
 		a, err := o.node.Ask(ctx, mesh.ShardOf(d.Doc), &replica.Read{Doc: d.Doc, At: past.NameOf(r.Version()), Brief: true})
 		if err != nil {
 			return err
@@ -70,7 +52,7 @@ func (o *Ops) withSuggestion(ctx context.Context, d Decision, request replica.Hi
 // restoreEdges marks the words of a file's later changes that went ahead of an insertion, so that it goes back before them.
 func (o *Ops) restoreEdges(ctx context.Context, d Decision) error {
 	edit := docs.Edit{Doc: d.Doc, ID: review.UniqueID(review.AskedToAccept, d.Suggestion, rand.Uint64()), Author: d.Reviewer}
-	err := o.withSuggestion(ctx, d, replica.History{Doc: d.Doc, Fresh: true}, func(past *service.Past, r *history.Reader, t review.Text, s *review.Suggestion) (err error) {
+	err := o.withSuggestion(ctx, d, func(past *service.Past, r *history.Reader, t review.Text, s *review.Suggestion) (err error) {
 		pins, hasPlace := t.MissingEdges(s, func(char int) (id, words string) {
 			if err == nil {
 				id, words, err = originOf(r, char)

@@ -1,0 +1,209 @@
+package text
+
+import (
+	"cmp"
+	"slices"
+)
+
+// survey finds the patches whose spans share a gap with those of some lookouts. It passes all the leaves in order, and can then say what each lookout has met.
+//
+// A purge brings slots together, and their order is then lost. But every two spans have been compared by then, so that a lookout remembers those that it had touched.
+type survey struct {
+	*metadata
+	wants   func(lookout PinID) bool
+	details *excerptReader
+	passed  int // leaves
+
+	watches []*watch
+	// These go on beyond the point that it has reached.
+	openWatches map[PinID]*watch
+	openPatches map[ConflictID]*sighted
+	near        *[]*sighted // of those watches
+	ends        []spanEnd
+}
+
+// point orders the slots of all the leaves.
+type point int64
+
+func pointOf(leaf int, s slot) point { return point(leaf)<<32 | point(s-startSlot) }
+
+func (p point) leaf() int  { return int(p >> 32) }
+func (p point) slot() slot { return slot(p) + startSlot }
+
+type interval struct{ from, to point }
+
+// watch is a lookout where it lies.
+type watch struct {
+	interval
+	Lookout
+	sightings
+	id, firstOfEdit PinID
+	near            *[]*sighted // has all that touch it, newest first. Lookouts that overlap share it.
+}
+
+// sighted is a patch where it lies. In mid-sweep, its first end may be a relic's and its last a mark's.
+type sighted struct {
+	interval
+	id      ConflictID
+	patch   patchID
+	hasMark bool
+	relic   string
+	details *rival // once they have been read
+}
+
+// spanEnd is a pin of a lookout or a relic, or else an end of a patch's mark.
+type spanEnd struct {
+	storedPin
+	patch  patchID
+	closes bool
+}
+
+func (r *metadata) newSurvey(wants func(PinID) bool) *survey {
+	return &survey{metadata: r, wants: wants, details: r.newExcerptReader(readerBytes), openWatches: map[PinID]*watch{}, openPatches: map[ConflictID]*sighted{}}
+}
+
+// pass takes the next leaf, and returns the work done.
+func (s *survey) pass(l *leaf) (work int) {
+	s.gatherEnds(l)
+	slices.SortFunc(s.ends, func(a, b spanEnd) int { return cmp.Or(cmp.Compare(a.slot, b.slot), bit(a.closes)-bit(b.closes)) })
+	for _, e := range s.ends {
+		if at := pointOf(s.passed, e.slot); e.tag.kind() == LookoutKind {
+			s.passLookout(e, at)
+		} else {
+			s.passPatch(e, at)
+		}
+	}
+	s.passed++
+	return 1 + len(l.marks.spread)/16 + workPerBracket*len(s.ends)
+}
+
+// gatherEnds leaves out the marks that lie wholly in a leaf which no lookout reaches.
+func (s *survey) gatherEnds(l *leaf) {
+	s.ends = s.ends[:0]
+	isWatched := len(s.openWatches) > 0
+	if l.pins.standing&KindsOf(LookoutKind, relicKind) != 0 {
+		for _, p := range l.pins.pins {
+			if isWanted := p.isLookout() && s.wants(p.id()); isWanted || p.tag.kind() == relicKind {
+				s.ends, isWatched = append(s.ends, spanEnd{storedPin: p, closes: p.side == Right}), isWatched || isWanted
+			}
+		}
+	}
+	for c := range l.marks.ends {
+		if c.opens() && (isWatched || !c.closes()) {
+			s.ends = append(s.ends, spanEnd{storedPin{slot: c.from}, c.patch(), false})
+		}
+		if c.closes() && (isWatched || !c.opens()) {
+			s.ends = append(s.ends, spanEnd{storedPin{slot: c.to}, c.patch(), true})
+		}
+	}
+}
+
+func (s *survey) passLookout(e spanEnd, at point) {
+	id := e.id() - PinID(bit(e.closes))
+	switch w := s.openWatches[id]; {
+	case w == nil && !e.closes:
+		if len(s.openWatches) == 0 {
+			s.near = new([]*sighted)
+			for _, p := range s.openPatches {
+				*s.near = append(*s.near, p)
+			}
+		}
+		w = &watch{interval{at, at}, decodeLookout(e.data.Value()), *e.sightings, id, e.firstID, s.near}
+		s.watches, s.openWatches[id] = append(s.watches, w), w
+	case w != nil && e.closes:
+		w.to = at
+		if delete(s.openWatches, id); len(s.openWatches) == 0 {
+			slices.SortFunc(*s.near, s.newestFirst)
+		}
+	case w != nil && len(w.met) == 0: // A copy of the pin may have come since the last survey.
+		w.met = e.sightings.met
+	}
+}
+
+func (s *survey) passPatch(e spanEnd, at point) {
+	isMark := e.pinValue == nil
+	var id ConflictID
+	if isMark {
+		id = s.idOf(e.patch)
+	} else {
+		id = e.relicOf()
+	}
+	p := s.openPatches[id]
+	if !e.closes {
+		p = &sighted{interval: interval{at, at}, id: id}
+		if s.openPatches[id] = p; !isMark {
+			p.relic = e.data.Value()
+		}
+		if len(s.openWatches) > 0 {
+			*s.near = append(*s.near, p)
+		}
+	} else if p != nil { // A sweep may have dropped its first end.
+		p.to = at
+		delete(s.openPatches, id)
+	}
+	if p != nil && isMark {
+		p.patch, p.hasMark = e.patch, true
+	}
+}
+
+func (s *survey) newestFirst(a, b *sighted) int {
+	switch {
+	case a.hasMark && b.hasMark:
+		return b.patch.compare(a.patch)
+	case a.hasMark || b.hasMark:
+		return bit(b.hasMark) - bit(a.hasMark)
+	}
+	return compareRivals(s.rivalOf(b), s.rivalOf(a))
+}
+
+func (s *survey) rivalOf(p *sighted) rival {
+	if p.details == nil && p.relic == "" {
+		p.details = new(s.details.get(p.patch))
+	} else if p.details == nil {
+		var set rivalSet
+		set.addPacked(p.relic)
+		p.details = &set.latest[0]
+	}
+	return *p.details
+}
+
+// met gives as many of a lookout's rivals as a conflict lists, and the two that reach furthest. It also gives all that they and the lookout reach over.
+func (s *survey) met(w *watch) (met []*sighted, reach interval) {
+	var first, last *sighted
+	reach = w.interval
+	for _, p := range *w.near {
+		addsNothing := len(met) == maxRivals && reach.from <= p.from && p.to <= reach.to
+		if p.to < w.from || w.to < p.from || addsNothing || !s.isRival(p, w) {
+			continue
+		}
+		if len(met) < maxRivals {
+			met = append(met, p)
+		}
+		if p.from < reach.from {
+			first, reach.from = p, p.from
+		}
+		if p.to > reach.to {
+			last, reach.to = p, p.to
+		}
+	}
+	for _, p := range []*sighted{first, last} {
+		if p != nil && !slices.Contains(met, p) {
+			met = append(met, p)
+		}
+	}
+	return met, reach
+}
+
+// isRival is for a patch that has a slot in common with a lookout.
+func (s *survey) isRival(p *sighted, w *watch) bool {
+	if slices.Contains(w.met, p.id) {
+		return true
+	} else if !p.hasMark || p.to == w.from || w.to == p.from {
+		return false
+	}
+	base, isOfOwnEdit := versionSetOf(w.base), PinID(p.id)-w.firstOfEdit <= tagIDMask
+	if isOfOwnEdit || base.hasAny(s.patches.copiesOf(p.patch)) || !w.MeetsOwn && s.patches.record(p.patch).author().isSame(w.author) {
+		return false
+	}
+	return w.KinPrefix == "" || !w.isKin(s.rivalOf(p))
+}
