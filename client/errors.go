@@ -23,6 +23,7 @@ const (
 	Ambiguous      = "ambiguous"
 	AlreadyDecided = "already_decided"
 	Unsettled      = "unsettled"
+	NotAReply      = "not_a_reply"
 	WordsChanged   = "outdated"
 	Changed        = "changed" // it is no longer as it was read: for a setting, see ETag
 )

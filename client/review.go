@@ -49,6 +49,9 @@ type Suggestion struct {
 	State   State            `json:"state"`
 	Reason  string           `json:"reason"`
 	Patches []SuggestedPatch `json:"patches"`
+	// Theirs is true if it came in the other side's reply to a turn, and Untracked if they had not tracked it.
+	Theirs    bool `json:"theirs,omitempty"`
+	Untracked bool `json:"untracked,omitempty"`
 	// On is set if it deletes some of another suggestion's new words. Its own patch is then empty.
 	On *Beneath `json:"on,omitempty"`
 	// Part is "footnote", "endnote", "header" or "footer" if it lies in one. Its one patch then quotes the words of that, and not of the text.

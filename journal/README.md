@@ -69,6 +69,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
   **Partly replaced:** the pins, by [Word files on sheets](word-on-sheets.md): an export that weaves one sheet, hidden words as objects, and what Word shows.
 - [What goes out](what-goes-out.md): internal comments, amendments that need no order, and pruning the kept file by what the export refers to.
+- [Turns of a negotiation](turns.md): comparing files and not histories, one step at a time, and what an editor changes by saving.
 
 ## The pool
 

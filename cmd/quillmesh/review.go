@@ -25,6 +25,9 @@ func init() {
 		}
 		return printList(c.Suggestions(ctx, args[0], author, now), asJSON, func(s client.Suggestion) {
 			fmt.Printf("%s, %s\n", byline(s.Byline), s.State)
+			if s.Untracked {
+				fmt.Println("  UNTRACKED: the other side made this change without marking it")
+			}
 			if s.In != nil {
 				fmt.Printf("  in this %s: %q\n", s.Part, s.In.Text)
 			}

@@ -137,11 +137,14 @@ func (a *Archive) Whole(name string) (*Node, error) {
 	return root, s.Err()
 }
 
-// Replace gives a part other bytes for all later reads and copies. They are kept packed.
+// Replace adds a part, or gives one other bytes, for all later reads and copies. They are kept packed.
 func (a *Archive) Replace(name string, write func(*bufio.Writer) error) error {
 	var packed bytes.Buffer
 	c, old := a.CopyTo(&packed), a.byName[strings.ToLower(name)]
-	c.Write(old.Name, write)
+	if old != nil {
+		name = old.Name
+	}
+	c.Write(name, write)
 	if err := errors.Join(c.err, c.zip.Close()); err != nil {
 		return err
 	}
@@ -149,8 +152,42 @@ func (a *Archive) Replace(name string, write func(*bufio.Writer) error) error {
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) {
 		return err
 	}
+	if old == nil {
+		old = new(zip.File)
+		a.files, a.byName[strings.ToLower(name)] = append(a.files, old), old
+	}
 	*old = *z.File[0]
 	return nil
+}
+
+// Put is Replace with some bytes.
+func (a *Archive) Put(name, content string) error {
+	return a.Replace(name, func(w *bufio.Writer) error {
+		_, err := w.WriteString(content)
+		return err
+	})
+}
+
+// Change rewrites a part. If there is none, it starts from the empty one that is given.
+func (a *Archive) Change(name, empty string, change Change) error {
+	return a.Replace(name, a.changed(name, empty, change))
+}
+
+func (a *Archive) changed(name, empty string, change Change) func(*bufio.Writer) error {
+	return func(w *bufio.Writer) error {
+		if a.Has(name) {
+			return a.rewrite(name, w, change)
+		}
+		return NewStream(strings.NewReader(empty)).rewrite(w, change)
+	}
+}
+
+// Checksum tells a part from those with other bytes, without unpacking it. It is empty if there is none of that name.
+func (a *Archive) Checksum(name string) string {
+	if f := a.byName[strings.ToLower(name)]; f != nil {
+		return fmt.Sprint(f.CRC32, "/", f.UncompressedSize64)
+	}
+	return ""
 }
 
 // Amend replaces a part with one whose elements have been rewritten, if any would differ. It may ask about each twice.
@@ -304,12 +341,7 @@ const firstDay = 1<<5 | 1
 
 // Change rewrites a part. If there is none, it starts from the empty one that is given.
 func (c *Copy) Change(name, empty string, change Change) {
-	c.Write(name, func(w *bufio.Writer) error {
-		if c.from.Has(name) {
-			return c.from.rewrite(name, w, change)
-		}
-		return NewStream(strings.NewReader(empty)).rewrite(w, change)
-	})
+	c.Write(name, c.from.changed(name, empty, change))
 }
 
 // Amend is like Change, but leaves a part as it is, packed or missing, unless one of its elements would differ. It may ask about each twice.

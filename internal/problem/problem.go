@@ -26,6 +26,7 @@ const (
 	AlreadyDecided  Code = "already_decided"
 	Outdated        Code = "outdated"
 	Unsettled       Code = "unsettled"
+	NotAReply       Code = "not_a_reply"
 	Changed         Code = "changed"
 )
 

@@ -29,6 +29,8 @@ const (
 	Refused Act = "refused"
 	// Reverted records the suggestions that undo an author's work. Its subject is the request for that.
 	Reverted Act = "reverted"
+	// Negotiated records a turn, or a reply with its suggestions and comments. Its subject counts those of the document.
+	Negotiated Act = "negotiated"
 	// Converted brings a document's structure up to format 12. Its subject names the version that it converts.
 	Converted Act = "converted"
 	// Cleared removes a request that came too late, or the oldest outdated suggestions.

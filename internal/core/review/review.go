@@ -108,9 +108,10 @@ type Page struct {
 	Within      Range // only those that begin here count
 	Reaching    bool  // and so do the comments and open suggestions that reach into it
 	Skip, Limit int
-	OnlyOpen    bool // leaves out the suggestions that the deciding site has found outdated
-	MarkNames   bool // see FromFile
-	MaxBytes    int  // ends a page early, though never before its first item
+	OnlyOpen    bool                   // leaves out the suggestions that the deciding site has found outdated
+	Only        func(*Suggestion) bool // if it is set, picks among them. They have not been placed
+	MarkNames   bool                   // see FromFile
+	MaxBytes    int                    // ends a page early, though never before its first item
 
 	More  bool // the list goes on
 	Bytes int  // of the page's items

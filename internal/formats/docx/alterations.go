@@ -172,12 +172,12 @@ func nameOf(s *review.Suggestion) string {
 }
 
 func revisionOf(s *review.Suggestion) *revision {
-	return &revision{author: nameOf(s), unixMS: s.UnixMS}
+	return &revision{author: nameOf(s), unixMS: s.UnixMS, isLater: s.IsFromReply()}
 }
 
 // ownAlterations gives the ranges that a suggestion changes, what is written for it, and whether tracked changes can do what it does.
 func ownAlterations(doc *read.Document, s *review.Suggestion) (reach, parts []*alteration, fits bool) {
-	if s.Extra == "" {
+	if s.Extra == "" || s.Guards[0].Effect != "" {
 		return proposalOf(doc, s).alterations()
 	}
 	for _, g := range s.Guards {

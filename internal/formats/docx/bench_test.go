@@ -3,11 +3,15 @@ package docx
 import (
 	"context"
 	"encoding/xml"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
@@ -156,4 +160,40 @@ func BenchmarkReadXML(b *testing.B) {
 			}
 		}
 	})
+}
+
+// BenchmarkTurns has each side change so many words of the contract. They track half of theirs.
+func BenchmarkTurns(b *testing.B) {
+	for _, changes := range []int{2000, 20_000} {
+		n := &talks{opened: open(b, contract()), theirs: contract()}
+		words := []rune(n.Text(0))
+		var patches []text.Patch
+		for i := range changes {
+			at := i * (len(words) / changes)
+			patches = append(patches, text.Patch{At: at + slices.IndexFunc(words[at:], unicode.IsSpace), Insert: fmt.Sprint(" ours", i)})
+		}
+		n.Apply(0, text.Edit{Patches: patches})
+		b.Run(fmt.Sprint("send-", changes), func(b *testing.B) {
+			for b.ReportAllocs(); b.Loop(); {
+				n.send()
+			}
+		})
+		other := counterpartyWith(b, n.send(), rand.New(rand.NewPCG(1, 1)))
+		runs := strings.SplitAfter(other.parts[mainPart], "</w:t></w:r>")
+		for i := range changes {
+			added := runOf(nil, "w:t", other.word()+" ")
+			if i%2 == 0 {
+				added = "<w:ins" + other.attributes() + ">" + added + "</w:ins>"
+			}
+			runs[i*(len(runs)-1)/changes] += added
+		}
+		other.parts[mainPart] = strings.Join(runs, "")
+		theirs := other.file()
+		b.Run(fmt.Sprint("receive-", changes), func(b *testing.B) {
+			for b.ReportAllocs(); b.Loop(); {
+				_, counts := n.compare(theirs)
+				b.ReportMetric(float64(counts.Suggestions), "suggestions")
+			}
+		})
+	}
 }

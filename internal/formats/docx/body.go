@@ -116,6 +116,7 @@ func (b *bodyReader) countFormatChanges(xml string) {
 	for n := range ooxml.StartTags(xml) {
 		if isFormatChange(strings.TrimPrefix(n.Name, b.stream.Prefix())) {
 			b.kept[formatChanges]++
+			b.authors[story.RevisionOf(n).Author] = true
 		}
 	}
 }

@@ -289,11 +289,11 @@ func styleXML(id string, doc *catalog.Catalog) string {
 		wrapped("pPr", pPr.String()) + runProperties(nil, s.Text) + "</w:style>"
 }
 
-// listXML defines one of the built-in lists, under a number that serves for both its halves.
-func listXML(id string, number int) (abstract, concrete string) {
+// listXML defines a list that the file lacks, under a number that serves for both its halves.
+func listXML(list *numbering.List, number int) (abstract, concrete string) {
 	abstract = fmt.Sprintf(`<w:abstractNum%s w:abstractNumId="%d"><w:multiLevelType w:val="multilevel"/>`, declareW, number)
-	for index, l := range numbering.BuiltInList(id).Levels {
-		abstract += fmt.Sprintf(`<w:lvl w:ilvl="%d">`, index) + valued("start", "1") + valued("numFmt", l.Format) + valued("lvlText", l.Text) + valued("lvlJc", "left") +
+	for index, l := range list.Levels {
+		abstract += fmt.Sprintf(`<w:lvl w:ilvl="%d">`, index) + valued("start", strconv.Itoa(l.Start)) + valued("numFmt", l.Format) + valued("lvlText", l.Text) + valued("lvlJc", "left") +
 			wrapped("pPr", paragraphProperties(nil, l.Paragraph, nil).String()) + "</w:lvl>"
 	}
 	return abstract + "</w:abstractNum>", fmt.Sprintf(`<w:num%s w:numId="%d"><w:abstractNumId w:val="%d"/></w:num>`, declareW, number, number)

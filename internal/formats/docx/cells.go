@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -152,6 +153,35 @@ func trackedRows(alterations []*alteration) map[uint64]tracking {
 		}
 	}
 	return rows
+}
+
+// laterTracking is that of a row or a cell which the changes of a negotiation insert or delete whole.
+func (e *exporter) laterTracking(b *grid.Block) tracking {
+	isOurs := func(by *revision) bool { return e.turn != nil && by == e.turn.as }
+	isLater := e.turn != nil && b.Kind == grid.Cell // Its row may have gained a cell of ours.
+	goesIf := func(accepts func(*revision) bool) bool {
+		return (b.Kind == grid.Row || b.Kind == grid.Cell) && e.holdsOnly(b, func(t tracking) bool {
+			isLater = isLater || t.isLater()
+			return t.inserted != nil && !accepts(t.inserted) || t.deleted != nil && accepts(t.deleted)
+		}) && isLater
+	}
+	switch t := e.lines[b.Last].mark; {
+	case !goesIf(isOurs) && !goesIf(func(by *revision) bool { return !isOurs(by) }):
+		return tracking{}
+	case t.deleted != nil:
+		return tracking{deleted: t.deleted}
+	default:
+		return t
+	}
+}
+
+// asTrackedCell is asTracked for a cell that comes or goes without its row.
+func (e *exporter) asTrackedCell(before string, t tracking) string {
+	all := elementsOf(ooxml.Parse(before), strings.Fields("tcPr *"))
+	tcPr, name := elementsOf(all.get("tcPr"), cellOrder), elementFor(t, "cellIns", "cellDel")
+	tcPr.set(name, e.withFreshIDs("<w:"+name+cmp.Or(t.deleted, t.inserted).withID()+"/>"))
+	all.set("tcPr", wrapped("tcPr", tcPr.String()))
+	return all.String()
 }
 
 // asTracked marks a row so, in what comes before its cells.

@@ -97,11 +97,7 @@ func (c *changes) write(s *vocab.Strand, t token) (id sheet.ID) {
 	case t.kind == textToken:
 		s.Text(t.text, c.builder.Look(t.format))
 	case t.kind == endToken:
-		path := make([]grid.Container, len(t.path))
-		for i, container := range t.path {
-			path[i] = container.Container
-		}
-		s.EndParagraph(c.builder.Mark(t.source, t.def, path), c.builder.Look(t.format))
+		s.EndParagraph(c.builder.Mark(t.source, t.def, t.containers()), c.builder.Look(t.format))
 	case t.itemType == vocab.Hidden:
 		c.hidden += oneIf(s == c.body.Strand)
 		hidden := s.Hidden()
@@ -135,6 +131,14 @@ func (c *changes) affordRanges(t token) {
 	case kind == vocab.FieldEnd || kind == commentEnd || kind == vocab.WrapperEnd:
 		c.depth = max(0, c.depth-1)
 	}
+}
+
+func (t token) containers() []grid.Container {
+	path := make([]grid.Container, len(t.path))
+	for i, container := range t.path {
+		path[i] = container.Container
+	}
+	return path
 }
 
 func (t token) characters() string {
@@ -256,7 +260,7 @@ func objectsIn(inserted []token) string {
 		case t.itemType == vocab.Hidden:
 			lines.WriteString("Adds hidden words.\n") // Agents read this, so it does not quote them.
 		case t.words != "":
-			fmt.Fprintf(&lines, "Adds this %s: %s\n", strings.ReplaceAll(t.itemType, "_", " "), t.words)
+			fmt.Fprintf(&lines, "Adds this %s: %s\n", spoken(t.itemType), t.words)
 		}
 	}
 	return strings.TrimSpace(lines.String())

@@ -18,6 +18,7 @@ import (
 const (
 	inBody    = "b"
 	elsewhere = "e" // in a note or a text box, or nowhere
+	inReply   = "r" // in one of the other side's replies. No ID follows
 )
 
 type importedComments struct {
@@ -124,7 +125,10 @@ type remark struct {
 	needsMark  bool     // it is internal, and the file does not say so yet
 }
 
-func (r *remark) isNew() bool { return !r.IsFromFile() }
+func (r *remark) isNew() bool { return !isImported(&r.Remark) }
+
+// isImported is true of a remark that the imported file has.
+func isImported(r *review.Remark) bool { return r.IsFromFile() && r.Extra != inReply }
 
 func (r *remark) isInternal() bool { return !r.External || !r.thread.External }
 

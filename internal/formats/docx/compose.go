@@ -15,28 +15,42 @@ import (
 
 // A line is a paragraph as Word shows it, with the tracked changes in it.
 type line struct {
-	source  int // its number in the file, or 0
-	props   sheet.Props
-	path    []grid.Container
-	pieces  []piece
-	mark    tracking // of its end
-	restyle *restyle
-	section string   // the properties of the section that it ends, if any
-	adopted []string // what lay beside the paragraphs whose place it took, within a table or a control
+	source   int // its number in the file, or 0
+	props    sheet.Props
+	path     []grid.Container
+	pieces   []piece
+	mark     tracking // of its end
+	restyle  *restyle
+	end      int      // its offset in the weave
+	isUnseen bool     // its end lies in hidden words
+	section  string   // the properties of the section that it ends, if any
+	adopted  []string // what lay beside the paragraphs whose place it took, within a table or a control
 }
 
 // A piece is some characters of one format, or an item.
 type piece struct {
 	tracking
-	text   string
-	format format
-	item   property.Props
-	kind   string   // of the item
-	note   sheet.ID // if the item is one
-	edited bool     // the item begins a field or a control whose words someone may have changed
+	text     string
+	format   format
+	item     property.Props
+	kind     string   // of the item
+	note     sheet.ID // if the item is one
+	isUnseen bool     // Word would hide it
+	at       int      // its offset in the weave
+	id       sheet.ID // of the item
+	edited   bool     // the item begins a field or a control whose words someone may have changed
 }
 
 func pieceOf(item property.Props) piece { return piece{item: item, kind: item[vocab.KindKey]} }
+
+func wordsPiece(words string, look text.Look, isUnseen bool) piece {
+	return piece{text: words, format: format{look: look}, isUnseen: isUnseen}
+}
+
+// noteName is the kind and the ID by which a file knows the note of a mark.
+func (p piece) noteName() [2]string {
+	return [2]string{p.kind, ooxml.Scan(p.item[keyXML], "w:").Next().Attr("id")}
+}
 
 func (p piece) isShown() bool {
 	return p.text != "" || vocab.IsShown(p.kind) && !p.isHidden()
@@ -60,9 +74,13 @@ type event struct {
 const rankCommentEnd, rankCommentStart = -1, 1
 
 // compose returns the paragraphs to write. With no remarks, it leaves out the file's own comments too.
-func (w *weave) compose(remarks []*remark, isClean bool) []line {
+func (w *weave) compose(remarks []*remark, isClean bool, turn *sending) []line {
+	w.findsUnseen = turn != nil
 	lines := w.lines(w.placeComments(w.events(), remarks))
 	dropComments(lines, remarks)
+	if turn != nil {
+		lines = turn.track(lines)
+	}
 	splitWrappers(lines)
 	balance(lines, isClean)
 	if isClean {
@@ -92,7 +110,7 @@ func (w *weave) events() (events []event) {
 	events = slices.Grow(events, len(items))
 	for _, it := range items {
 		kind := it.Kind()
-		p := piece{item: loaded[it.Props], kind: kind, edited: edited[it.ID]}
+		p := piece{item: loaded[it.Props], kind: kind, edited: edited[it.ID], at: it.At, id: it.ID, isUnseen: w.held[it.ID]}
 		if p.item == nil {
 			p.item = withXML(vocab.Load(it.Props))
 			loaded[it.Props] = p.item
@@ -189,7 +207,7 @@ func (w *weave) lines(events []event) (lines []line) {
 	spans, whole, passed := sheet.Collect(w.Spans(0, length)), w.Text(0, length), 0 // passed is in bytes
 	var scratch []piece
 	for p := range w.Paragraphs(0, length) {
-		l := line{source: vocab.File("").Source(p.Mark), props: p.Props(), pieces: scratch}
+		l := line{source: vocab.File("").Source(p.Mark), props: p.Props(), pieces: scratch, end: p.To}
 		if taken[l.source] {
 			l.source = 0
 		}
@@ -213,7 +231,8 @@ func (w *weave) lines(events []event) (lines []line) {
 				end = min(end, events[0].at)
 			}
 			words, _ := sheet.CutRunes(whole[passed:], end-at)
-			next := piece{tracking: w.trackingOf(look), format: w.formatOf(look, l.props)}
+			next := piece{tracking: w.trackingOf(look), format: w.formatOf(look, l.props), at: at}
+			next.isUnseen = w.findsUnseen && w.agreed.Hides(next.format.look, l.props)
 			switch last := len(l.pieces) - 1; {
 			case look.Get(replacedKey) != "":
 				joinable = 0
@@ -227,7 +246,7 @@ func (w *weave) lines(events []event) (lines []line) {
 		}
 		l.pieces, scratch = slices.Clone(l.pieces), l.pieces[:0]
 		if p.To < length {
-			l.mark, passed = w.trackingOf(spans[0].Look), passed+1
+			l.mark, l.isUnseen, passed = w.trackingOf(spans[0].Look), spans[0].Look.Get(hiddenKey) != "", passed+1
 		}
 		if l.mark.inserted == nil {
 			l.restyle = w.restyles[w.agreedOffset(p.To)]

@@ -34,20 +34,13 @@ type Document struct {
 	Suggestions []*review.Suggestion
 	Comments    []*review.Comment
 
+	turn     *sending        // if the file is one of a negotiation
 	withheld map[string]bool // the IDs of the file's own comments that are not among Comments
 }
 
 // Export writes a Word file.
 func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) error {
-	origin, bytes := &origin{prologue: blankPrologue, epilogue: blankEpilogue}, blankFile()
-	var err error
-	if vocab.OpenCatalog(doc.Sheet).IsImported() {
-		origin, bytes, err = unpack(vocab.Package(doc.Sheet, ""))
-	}
-	if err != nil {
-		return err
-	}
-	f, err := openFile(bytes, func(int) bool { return ctx.Err() == nil }) // The import has said what memory that takes: see PackageBytes.
+	origin, f, err := openPackage(ctx, doc.Sheet)
 	if err == nil {
 		doc.disownRivals()
 		doc, err = doc.narrowedTo(edition, f)
@@ -62,12 +55,28 @@ func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) err
 	return nil
 }
 
+// openPackage gives the file from which a document came, with the parts that replies have brought.
+func openPackage(ctx context.Context, s *sheet.Sheet) (_ *origin, f file, err error) {
+	origin, bytes := &origin{prologue: blankPrologue, epilogue: blankEpilogue}, blankFile()
+	if vocab.OpenCatalog(s).IsImported() {
+		origin, bytes, err = unpack(vocab.Package(s, ""))
+	}
+	if err == nil {
+		f, err = openFile(bytes, func(int) bool { return ctx.Err() == nil }) // The import has said what memory that takes: see PackageBytes.
+	}
+	if err == nil {
+		err = cmp.Or(f.addCarried(s), f.addHeaders(s, origin))
+	}
+	return origin, f, err
+}
+
 type exporter struct {
 	doc      *read.Document
 	file     file
 	origin   *origin
 	clean    bool // its edition is Clean
 	edition  Edition
+	turn     *sending
 	scrubber *scrubber // only if it is clean
 	pruner   *pruner   // only if it is not
 	prefix   string    // of the main part's root
@@ -77,10 +86,12 @@ type exporter struct {
 	trackedRows map[uint64]tracking
 	lines       []line
 	remarks     []*remark
-	pending     map[string]bool     // the IDs of the suggestions in notes and headers
-	madeNotes   map[string][]string // the XML of those that have yet to be written, by their kind
-	orphans     []orphan            // that have yet to be written
-	omitted     map[marker]bool     // from what lies outside the paragraphs
+	pending     map[string]*revision // see pendingInParts
+	madeNotes   map[string][]string  // the XML of those that have yet to be written, by their kind
+	orphans     []orphan             // that have yet to be written
+	omitted     map[marker]bool      // from what lies outside the paragraphs
+
+	trackedCells map[*grid.Block]tracking // how the rows are tracked whose cells are being written
 
 	runXML, paragraphXML map[text.Look]string // of their properties
 
@@ -108,30 +119,28 @@ func newExporter(ctx context.Context, doc Document, f file, origin *origin, edit
 	e := &exporter{
 		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
 		runXML: map[text.Look]string{}, paragraphXML: map[text.Look]string{},
-		written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: map[string]bool{},
+		written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: pendingInParts(doc.Suggestions),
 	}
 	if e.clean {
 		e.scrubber = newScrubber(f, e.doc)
 	} else {
 		e.pruner = newPruner(f, doc.withheld, edition == Internal)
 	}
-	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" && s.Part() == nil })
-	for _, s := range doc.Suggestions {
-		if s.Part() != nil && !s.Outdated {
-			e.pending[s.ID] = true
-		}
+	if e.turn = doc.turn; e.turn != nil {
+		e.turn.begin(e)
 	}
+	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" && s.Part() == nil && !s.IsFromReply() })
 	fields := e.doc.Fields(0, doc.Sheet.Len())
 	alterations, rivals := alterationsOf(ctx, e.doc, fields, doc.Suggestions)
 	e.weave, e.remarks = newWeave(e.doc, fields, alterations, !e.clean), listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
-	e.trackedRows = trackedRows(alterations)
+	e.trackedRows, e.trackedCells = trackedRows(alterations), map[*grid.Block]tracking{}
 	e.layOut()
 	return e
 }
 
 // layOut works out the paragraphs to write.
 func (e *exporter) layOut() {
-	e.lines, e.orphans = e.weave.compose(e.remarks, e.clean), nil
+	e.lines, e.orphans = e.weave.compose(e.remarks, e.clean, e.turn), nil
 	for i := range e.lines {
 		l := &e.lines[i]
 		l.section = e.sourceOf(l).section
@@ -363,7 +372,7 @@ func (e *exporter) numberOf(list string) string {
 	if list == "none" {
 		return "0"
 	}
-	if numbering.BuiltInList(list) == nil {
+	if numbering.BuiltInList(list) == nil && !strings.HasPrefix(list, theirListPrefix) {
 		return list
 	}
 	if _, isUsed := e.listIndex[list]; !isUsed {
@@ -413,7 +422,7 @@ func (e *exporter) writeLists(out *ooxml.Copy) {
 	}
 	var all, concretes strings.Builder
 	for i, id := range e.usedLists {
-		abstract, concrete := listXML(id, e.firstList+i)
+		abstract, concrete := listXML(e.doc.Catalog.List(id), e.firstList+i)
 		all.WriteString(abstract)
 		concretes.WriteString(concrete)
 	}

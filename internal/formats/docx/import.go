@@ -90,6 +90,7 @@ type importer struct {
 	formats       map[string]string      // of the notes' numbers, by their type
 	restartsNotes bool                   // by its settings
 	kept          map[string]int
+	authors       map[string]bool // of the tracked changes
 
 	markNames bool
 
@@ -103,30 +104,44 @@ type importer struct {
 // Import reads a Word file. Its errors are the context's, or problems that a client may be told.
 // Where authors are known by their credentials, markNames keeps the names in the file from passing for theirs.
 func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) (*Imported, error) {
-	plan := sheet.NewPlan(sheet.Empty(), review.ImportID, 0)
-	im := &importer{
-		plan: plan, builder: vocab.NewBuilder(plan, ""), markNames: markNames, ctx: ctx, reserve: reserve,
-		links: map[string]string{}, notes: map[[2]string]*part{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
-	}
+	im := newImporter(ctx, markNames, reserve)
 	imported, err := im.run(bytes)
-	switch {
-	case im.refusal != nil:
-		return nil, im.refusal
-	case errors.Is(err, ooxml.ErrTooLarge):
-		return nil, problem.New(problem.TooLarge, "this Word file cannot be taken: %v. Split it, or remove its largest pictures", err)
-	case err != nil:
-		return nil, problem.New(problem.BadRequest, "this is not a Word file that can be read: %v. Open it in Word, and save it as .docx", err)
+	if err = im.explain(err); err != nil {
+		return nil, err
 	}
 	return imported, nil
 }
 
+func newImporter(ctx context.Context, markNames bool, reserve Reserve) *importer {
+	plan := sheet.NewPlan(sheet.Empty(), review.ImportID, 0)
+	return &importer{
+		plan: plan, builder: vocab.NewBuilder(plan, ""), markNames: markNames, ctx: ctx, reserve: reserve, authors: map[string]bool{},
+		links: map[string]string{}, notes: map[[2]string]*part{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
+	}
+}
+
+// explain gives the error that a client is told.
+func (im *importer) explain(err error) error {
+	switch {
+	case im.refusal != nil:
+		return im.refusal
+	case errors.Is(err, ooxml.ErrTooLarge):
+		return problem.New(problem.TooLarge, "this Word file cannot be taken: %v. Split it, or remove its largest pictures", err)
+	case err != nil:
+		return problem.New(problem.BadRequest, "this is not a Word file that can be read: %v. Open it in Word, and save it as .docx", err)
+	}
+	return nil
+}
+
 const fromFile = review.FromFile
 
-func (im *importer) author(who revision) text.Author {
-	if im.markNames {
-		return text.Author{Name: who.author + fromFile}
+func (im *importer) author(who revision) text.Author { return authorOf(who.author, im.markNames) }
+
+func authorOf(name string, isMarked bool) text.Author {
+	if isMarked {
+		name += fromFile
 	}
-	return text.Author{Name: who.author}
+	return text.Author{Name: name}
 }
 
 // afford reports whether there is the memory and the time for something, and so whether to go on.
@@ -166,20 +181,23 @@ func (im *importer) affordCopies(props property.Props) bool {
 	return im.afford(definitionCopies * bytes)
 }
 
-func (im *importer) run(bytes []byte) (_ *Imported, err error) {
+func (im *importer) read(bytes []byte) (body *bodyReader, comments *importedComments, err error) {
 	im.file, err = openFile(bytes, im.affordAgain)
 	if err != nil || !im.afford(2*len(bytes)) {
-		return nil, err
+		return nil, nil, err
 	}
-	err = cmp.Or(im.readCatalog(), im.readOtherParts())
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(im.readCatalog(), im.readOtherParts()); err != nil {
+		return nil, nil, err
 	}
-	comments, err := im.readComments()
-	if err != nil {
-		return nil, err
+	if comments, err = im.readComments(); err != nil {
+		return nil, nil, err
 	}
-	body, err := im.readBody()
+	body, err = im.readBody()
+	return body, comments, err
+}
+
+func (im *importer) run(bytes []byte) (*Imported, error) {
+	body, comments, err := im.read(bytes)
 	if err != nil || im.refusal != nil {
 		return nil, err
 	}
@@ -266,6 +284,7 @@ func (im *importer) countRevisions(n *ooxml.Node, what string) {
 	n.Walk(func(n *ooxml.Node) bool {
 		if story.IsInsertion(n.Name) || story.IsDeletion(n.Name) || isFormatChange(n.Name) {
 			im.kept[what]++
+			im.authors[story.RevisionOf(n).Author] = true
 		}
 		return true
 	})

@@ -21,6 +21,7 @@ const trackedInParts = "tracked change in a header, footer or note"
 type part struct {
 	pieces     []story.Piece
 	references []story.Field // those that give the number of a clause or of a note
+	recomputed []story.Field // see recomputedFields
 	changes    []*story.Change
 	tracked    []*story.Change
 
@@ -45,6 +46,8 @@ func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
 	for _, f := range s.Fields {
 		if f.From == f.To {
 			unread += oneIf(!silentFields[numbering.VerbOf(f.Code)])
+		} else if isRecomputed(f) && im.afford(pieceBytes+len(f.Code)) {
+			p.recomputed = append(p.recomputed, story.Field{Code: strings.Clone(f.Code), From: f.From, To: f.To})
 		} else if !f.IsFixed && vocab.GivesNumber(f.Code) && im.afford(pieceBytes+len(f.Code)) {
 			f.Code = strings.Clone(f.Code)
 			p.references = append(p.references, f)

@@ -16,9 +16,10 @@ import (
 
 // A revision is who made a tracked change, and when.
 type revision struct {
-	author string
-	unixMS int64  // 0 if the file does not say
-	tie    string // see ties.go
+	author  string
+	unixMS  int64  // 0 if the file does not say
+	tie     string // see ties.go
+	isLater bool   // it was made in a turn, so the imported file does not have it
 }
 
 // tracking says whether something is a pending insertion or deletion. It is both if one author has deleted what another inserted.
@@ -26,6 +27,10 @@ type tracking struct{ inserted, deleted *revision }
 
 func (t tracking) within(outer tracking) tracking {
 	return tracking{cmp.Or(t.inserted, outer.inserted), cmp.Or(t.deleted, outer.deleted)}
+}
+
+func (t tracking) isLater() bool {
+	return t.inserted != nil && t.inserted.isLater || t.deleted != nil && t.deleted.isLater
 }
 
 func sameRevision(a, b *revision) bool {
@@ -44,7 +49,7 @@ func readRevision(n *ooxml.Node) *revision {
 func (b *bodyReader) revision(n *ooxml.Node) *revision {
 	id, _ := n.Int("id")
 	r := readRevision(n)
-	b.origin.lastRevision = max(b.origin.lastRevision, id)
+	b.origin.lastRevision, b.authors[r.author] = max(b.origin.lastRevision, id), true
 	return r
 }
 

@@ -1,7 +1,6 @@
 package docx
 
 import (
-	"bufio"
 	"cmp"
 	"regexp"
 	"slices"
@@ -33,12 +32,12 @@ func (e *exporter) updateParts() error {
 		if err = cmp.Or(err, failure); err != nil {
 			break
 		}
-		if xml := e.asDecided(root, content, tracking{}); xml != root.Raw {
-			err = e.file.Replace(content.Get(vocab.TargetKey), func(w *bufio.Writer) error {
-				_, err := w.WriteString(xmlHeader + xml)
-				return err
-			})
+		if xml := e.withTheirChanges(e.updated(root, noteMark{content: content}), content); xml != root.Raw {
+			err = e.file.Put(content.Get(vocab.TargetKey), xmlHeader+xml)
 		}
+	}
+	if e.turn != nil && err == nil {
+		err = cmp.Or(e.turn.trackHeaders(), e.turn.forgetOurPast())
 	}
 	return err
 }
@@ -47,6 +46,7 @@ func (e *exporter) updateParts() error {
 type noteMark struct {
 	tracking
 	content sheet.Props
+	theirs  *part                  // for a turn, the note in their wording
 	copyID  string                 // A pasted copy has its original's ID, but in a file each mark needs a note of its own.
 	values  map[placedWords]string // of the references that are out of date
 }
@@ -69,6 +69,9 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 			}
 			kind, reference := p.kind, ooxml.Scan(p.item[keyXML], "w:").Next()
 			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
+			if e.turn != nil {
+				mark.theirs = e.turn.theirNotes[p.note]
+			}
 			if p.item[vocab.CopyKey] != "" || p.item[vocab.MadeKey] != "" {
 				if _, isKnown := last[kind]; !isKnown {
 					err = cmp.Or(err, e.file.Each(e.file.part(kind+"s"), func(n *ooxml.Node) {
@@ -81,8 +84,8 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 				l.pieces[i].item = p.item.With(property.Props{keyXML: withID(reference, mark.copyID)})
 			}
 			if p.item[vocab.MadeKey] != "" {
-				e.madeNotes[kind] = append(e.madeNotes[kind], e.madeNoteXML(mark.content, mark.copyID, styles()))
-			} else if len(mark.values) > 0 || cmp.Or(mark.copyID, p.item[keySuggestions], p.item[keyAuthor], p.item[keyDeleter], p.item[vocab.RewordedKey]) != "" {
+				e.madeNotes[kind] = append(e.madeNotes[kind], e.negotiatedNote(e.madeNoteXML(mark.content, mark.copyID, styles()), mark))
+			} else if len(mark.values) > 0 || e.turn != nil || mark.isLater() || cmp.Or(mark.copyID, p.item[keySuggestions], p.item[keyAuthor], p.item[keyDeleter], p.item[vocab.RewordedKey]) != "" {
 				original := [2]string{kind, reference.Attr("id")}
 				marks[original] = append(marks[original], mark)
 			}
@@ -115,10 +118,10 @@ func (e *exporter) withCopies(n *ooxml.Node, marks []noteMark) string {
 		case copies.Len() > longestLine:
 			e.err = errTooLong
 		case mark.copyID != "":
-			xml := withID(ooxml.Scan(e.updated(n, mark), n.Prefix()).Next(), mark.copyID)
-			copies.WriteString(e.withFreshIDs(revisionID.ReplaceAllString(unrepeatable.ReplaceAllString(xml, ""), "${1}"+freshID+`"`)))
+			xml := withID(ooxml.Scan(e.negotiatedNote(e.updated(n, mark), mark), n.Prefix()).Next(), mark.copyID)
+			copies.WriteString(e.renumbered(unrepeatable.ReplaceAllString(xml, "")))
 		case original == "":
-			original = e.updated(n, mark)
+			original = e.negotiatedNote(e.updated(n, mark), mark)
 		}
 	}
 	return cmp.Or(original, n.Raw) + copies.String()
@@ -146,7 +149,7 @@ func (e *exporter) asDecided(holder *ooxml.Node, content sheet.Props, mark track
 		switch {
 		case isSuggested && vocab.IsAccepted(e.doc.Sheet, suggestions[i]):
 			return story.Accepted
-		case isSuggested && e.pending[suggestions[i]]:
+		case isSuggested && e.pending[suggestions[i]] != nil:
 			return story.Pending
 		case isSuggested:
 			return story.Rejected

@@ -29,6 +29,8 @@ type pruner struct {
 	file
 	keepsAll bool            // it is for the firm's own copy
 	withheld map[string]bool // the IDs of comments
+	// discreet is set for a turn, if the imported file was our own. It takes our past out of some XML.
+	discreet func(xml string) string
 
 	named    map[string]map[string]bool // for each part that it has read: whether each relationship has been named
 	notes    map[[2]string]bool         // those that have been referred to, by kind and ID
@@ -62,7 +64,9 @@ func (p *pruner) pass(part, xml string) string {
 	if p.keepsAll && !strings.Contains(xml, "dataBinding") {
 		return xml
 	}
-	xml = p.withoutAnchors(xml)
+	if xml = p.withoutAnchors(xml); p.discreet != nil {
+		xml = p.discreet(xml)
+	}
 	named, mayName := p.begin(part), hasOtherPrefix(xml)
 	if !mayName && !strings.Contains(xml, "Reference") && !strings.Contains(xml, "Binding") {
 		return xml
@@ -117,7 +121,7 @@ func (p *pruner) withoutAnchors(xml string) string {
 func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 	isInk := r.Type == "customXml" && path.Base(path.Dir(r.Target)) == "ink"
 	switch named, wasRead := p.named[part]; {
-	case macros[r.Type], p.stale[r.Target]:
+	case macros[r.Type], p.stale[r.Target], p.discreet != nil && personalParts[r.Type]:
 		return false
 	case p.keepsAll || !wasRead:
 		return true

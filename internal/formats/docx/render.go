@@ -226,9 +226,26 @@ func (e *exporter) tagsOf(b, table *grid.Block) (tag, before, end string) {
 			before += markers
 		}
 	}
-	if t, isTracked := e.trackedRows[b.ID]; isTracked && b.Kind == grid.Row && e.isPending(b) {
-		before = e.asTracked(before, t)
+	t := e.laterTracking(b)
+	if own, isTracked := e.trackedRows[b.ID]; isTracked && b.Kind == grid.Row && e.isPending(b) {
+		t = own
 	}
+	if b.Kind == grid.Row && e.isPending(b) {
+		for _, cell := range b.Parts() {
+			e.trackedCells[cell] = t
+			if t == (tracking{}) && e.doc.Definition(b.Def)[keyTracked] != "" && e.keepsItsMarks(b) {
+				e.trackedCells[cell] = e.laterTracking(cell)
+			}
+		}
+	}
+	switch {
+	case t == tracking{}:
+	case b.Kind == grid.Row:
+		before = e.asTracked(before, t)
+	case (t.deleted == nil) != (e.trackedCells[b].deleted == nil) || (t.inserted == nil) != (e.trackedCells[b].inserted == nil):
+		before = e.asTrackedCell(before, t)
+	}
+	delete(e.trackedCells, b)
 	return tag, before, end
 }
 

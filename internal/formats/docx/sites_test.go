@@ -135,7 +135,9 @@ func (s sites) Storm(r *rand.Rand, edits int) {
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 // randomEdit ignores refusals, since it does not look where it edits.
-func (s sites) randomEdit(r *rand.Rand, site mesh.Site) {
+func (s sites) randomEdit(r *rand.Rand, site mesh.Site) { s.randomEditWith(r, site, true) }
+
+func (s sites) randomEditWith(r *rand.Rand, site mesh.Site, nestedTables bool) {
 	d := s.Open(site)
 	length := d.Sheet.Len()
 	from := r.IntN(length + 1)
@@ -158,7 +160,7 @@ func (s sites) randomEdit(r *rand.Rand, site mesh.Site) {
 			property.Look{"align": "center", "indent": 18.0, "first_line": -9.0, "before": 3.0})
 		_ = s.Request(site, nil, operation.Operation{Op: "paragraph", From: from, To: to, Set: set, Clear: r.IntN(8) == 0})
 	case 7:
-		if r.IntN(3) == 0 {
+		if r.IntN(3) == 0 && (nestedTables || len(cellOf(d.ParagraphAt(from))) == 0) {
 			_ = s.Request(site, []text.Patch{{At: from, Insert: "\na\nb\nc\nd\n"}}, operation.Operation{Op: "make_table", From: from + 1, To: from + 9, Columns: 2})
 		}
 	default:

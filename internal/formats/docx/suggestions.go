@@ -11,7 +11,7 @@ import (
 
 // suggest makes a suggestion of each change, once their slices are there.
 func (c *changes) suggest() {
-	groups := c.groups()
+	groups := groupsOf(c.all)
 	// Of the changes that are tied together, the first, and the first that can take the others.
 	first, whole := map[revision]*review.Suggestion{}, map[revision]*review.Suggestion{}
 	for i, change := range c.all {
@@ -77,9 +77,9 @@ type group struct {
 	changes int // with those on top of them
 }
 
-func (c *changes) groups() map[*change]*group {
+func groupsOf(changes []*change) map[*change]*group {
 	groups, current := map[*change]*group{}, &group{Range: review.Range{To: -1}}
-	for _, change := range c.all {
+	for _, change := range changes {
 		if change.on == nil && change.From != current.To {
 			current = &group{Range: change.Range}
 		}

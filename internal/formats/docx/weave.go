@@ -19,10 +19,12 @@ type weave struct {
 	agreed *read.Document
 	fields []read.Field // of the agreed text
 
-	revisions []*revision           // that the keys name, by their index
-	objects   map[sheet.ID]tracking // of those that are tracked
-	restyles  map[int]*restyle      // by the ends of their paragraphs in the agreed text
-	added     []addition            // in order
+	revisions   []*revision           // that the keys name, by their index
+	objects     map[sheet.ID]tracking // of those that are tracked
+	restyles    map[int]*restyle      // by the ends of their paragraphs in the agreed text
+	held        map[sheet.ID]bool     // the objects that lie among hidden words
+	findsUnseen bool                  // its pieces say whether Word would hide them
+	added       []addition            // in order
 }
 
 const (
@@ -43,7 +45,7 @@ type addition struct{ from, to, agreedAt int }
 
 // newWeave leaves out hidden words unless it is asked for them.
 func newWeave(agreed *read.Document, fields []read.Field, alterations []*alteration, withHidden bool) *weave {
-	w := &weave{Plan: sheet.NewPlan(agreed.Sheet, "", unloggedKey), agreed: agreed, fields: fields, objects: map[sheet.ID]tracking{}, restyles: map[int]*restyle{}}
+	w := &weave{Plan: sheet.NewPlan(agreed.Sheet, "", unloggedKey), agreed: agreed, fields: fields, objects: map[sheet.ID]tracking{}, restyles: map[int]*restyle{}, held: map[sheet.ID]bool{}}
 	w.locateBookmarks()
 	for _, a := range alterations {
 		w.markAgreed(a)
@@ -187,6 +189,9 @@ func (w *weave) insertHidden() {
 			w.markAdded(o.At+growth, held[i].Inserted, w.objects[o.ID])
 			w.Paint(o.At+growth, o.At+growth+held[i].Inserted.Len(), hiddenKey, "true")
 			growth += held[i].Inserted.Len()
+			for _, object := range held[i].Inserted.Objects {
+				w.held[object.ID] = true
+			}
 		}
 		objects = objects[n:]
 	}

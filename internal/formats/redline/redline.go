@@ -168,3 +168,27 @@ func words(s string) iter.Seq[string] {
 }
 
 func endsWord(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !unicode.IsMark(r) }
+
+// Unequal yields the runs in which two lists differ, as their ranges in the first and in the second. It is bounded as CompareInSteps is.
+func Unequal(old, new []string, steps int) iter.Seq2[[2]int, [2]int] {
+	numbers := map[string]int32{}
+	number := func(items []string) []int32 {
+		tokens := make([]int32, len(items))
+		for i, item := range items {
+			if _, known := numbers[item]; !known {
+				numbers[item] = int32(len(numbers))
+			}
+			tokens[i] = numbers[item]
+		}
+		return tokens
+	}
+	return func(yield func(old, new [2]int) bool) {
+		m := myers{a: number(old), b: number(new), effort: &effort{steps: steps}}
+		m.compare(span{0, len(old), 0, len(new)})
+		for _, s := range m.spans {
+			if !yield([2]int{s.oldStart, s.oldEnd}, [2]int{s.newStart, s.newEnd}) {
+				return
+			}
+		}
+	}
+}

@@ -24,6 +24,7 @@ var statusOf = map[problem.Code]int{
 	problem.MethodNotAllowed: http.StatusMethodNotAllowed,
 	problem.IDReused:         http.StatusConflict,
 	problem.Unsettled:        http.StatusConflict,
+	problem.NotAReply:        http.StatusUnprocessableEntity,
 	problem.Changed:          http.StatusPreconditionFailed,
 	problem.AlreadyDecided:   http.StatusConflict,
 	problem.Outdated:         http.StatusConflict,

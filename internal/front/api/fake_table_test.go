@@ -128,6 +128,13 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	docs.StalenessOp.Substitute(t, func(ctx context.Context, q docs.StalenessQuery) (time.Duration, error) {
 		return n.Staleness(ctx, q.Doc, q.Fresh)
 	})
+	word.SendOp.Substitute(t, answersNothing[word.Sending, word.Sent])
+	word.ReceiveOp.Substitute(t, answersNothing[word.Receiving, word.Received])
+	word.NextTurnOp.Substitute(t, answersNothing[word.Sending, word.WordFile])
+	word.TurnFileOp.Substitute(t, answersNothing[word.TurnFile, word.WordFile])
+	word.TurnsOp.Substitute(t, answersNothing[docs.Choice, word.Turns])
+	word.RecogniseOp.Substitute(t, answersNothing[word.Receiving, word.Recognised])
+	word.CounterOp.Substitute(t, answersNothing[word.Counter, docs.Ack])
 	word.ImportOp.Substitute(t, func(ctx context.Context, q word.WordImport) (word.Imported, error) {
 		return n.ImportWord(ctx, q.Doc, q.Author, q.File, q.MarkNames)
 	})
@@ -186,3 +193,5 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 	})
 	return s
 }
+
+func answersNothing[Q, A any](context.Context, Q) (nothing A, _ error) { return nothing, nil }

@@ -39,6 +39,8 @@ var (
 	suggestionsParameters = slices.Concat(reviewParameters, []parameter{
 		{"author", "string", "only this author's"},
 		{"open", "boolean", "leave out those that the deciding site has found outdated"},
+		{"untracked", "boolean", "only those that the other side made without tracking them"},
+		{"words", "string", "only those that would insert these words, in any case"},
 	})
 	actorParameters = []parameter{{"author", "string", "who does this, for the history; with security on, only the credential's name"}}
 	watchParameters = []parameter{

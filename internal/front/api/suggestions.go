@@ -139,7 +139,7 @@ func (c *call) reviewListing() (reviews.ReviewListing, error) {
 		// open leaves out the outdated ones. Off because the contract lists all that are undecided; turn it on to list what can be accepted. Not
 		// measured; no journal entry.
 		Limit: q.pageSize(), Range: review.Everywhere, Author: q.Get("author"), OnlyOpen: q.flag("open"),
-		MarkNames: c.who.credential != nil,
+		MarkNames: c.who.credential != nil, Untracked: q.flag("untracked"), Words: q.Get("words"),
 	}
 	if read.Range != nil {
 		listing.Range = review.Range(*read.Range)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"net/http"
 	"slices"
 	"strconv"
 
@@ -46,10 +45,7 @@ func (s *server) importWord(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.begin()
-	c.w.WriteHeader(http.StatusCreated)
-	writeJSON(c.w, importAnswer{imported.Version, imported.Report})
-	return nil
+	return c.replyCreated(true, importAnswer{imported.Version, imported.Report})
 }
 
 func (c *call) choice(read docs.Read) docs.Choice {
@@ -71,7 +67,10 @@ func (s *server) exportWord(c *call) error {
 	case internal:
 		export.Edition, c.detail = docx.Internal, "internal"
 	}
-	file, err := word.ExportOp.Do(&c.req, export)
+	return c.replyWithWord(word.ExportOp.Do(&c.req, export))
+}
+
+func (c *call) replyWithWord(file word.WordFile, err error) error {
 	if err == nil {
 		err = c.chargeAnswer(len(file.Bytes))
 	}

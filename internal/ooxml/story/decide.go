@@ -134,3 +134,13 @@ func (d *decider) remains(gone *ooxml.Node) {
 		return n.Name != "r"
 	})
 }
+
+// Reversed writes an insertion as a deletion of the same content, or a deletion as an insertion. It is given the start tag to rename.
+func Reversed(change *ooxml.Node, tag string) string {
+	name, d := map[string]string{"ins": "del", "del": "ins"}[change.Name], decider{}
+	if d.write(strings.Replace(tag, change.Name, name, 1)); !change.IsEmpty() {
+		d.children(change, name == "del")
+		d.write("</" + change.Prefix() + name + ">")
+	}
+	return string(d.out)
+}

@@ -25,6 +25,8 @@ type ReviewListing struct {
 	Skip, Limit int
 	Range       review.Range // in which they begin
 	Author      string       // of suggestions, if it is set
+	Untracked   bool         // only the suggestions that the other side did not track
+	Words       string       // only those that would insert these
 	OnlyOpen    bool         // as in a review.Page
 	MarkNames   bool         // likewise
 	Reaching    bool         // likewise
@@ -70,15 +72,17 @@ func BylineOf(id string, author docs.Author, unixMS int64) Byline {
 
 type Suggestion struct {
 	Byline
-	State   State             `json:"state" jsonschema:"pending, or outdated if its words have changed"`
-	Reason  string            `json:"reason"`
-	Patches []SuggestedPatch  `json:"patches"`
-	On      *Beneath          `json:"on,omitzero" jsonschema:"it deletes some of another suggestion's new words, and its own patch is empty"`
-	Part    string            `json:"part,omitzero" jsonschema:"footnote, endnote, header or footer, if it lies in one. Its patch then quotes the words of that, and at is only where to show it"`
-	In      *InPart           `json:"in,omitzero"`
-	Formats []SuggestedFormat `json:"formats,omitempty"`
-	Objects []SuggestedObject `json:"objects,omitempty"`
-	Cut     bool              `json:"cut,omitzero" jsonschema:"some of its slices, formats or objects are left out"`
+	State     State             `json:"state" jsonschema:"pending, or outdated if its words have changed"`
+	Reason    string            `json:"reason"`
+	Patches   []SuggestedPatch  `json:"patches"`
+	Theirs    bool              `json:"theirs,omitzero" jsonschema:"it came in the other side's reply to a turn"`
+	Untracked bool              `json:"untracked,omitzero" jsonschema:"they made it without tracking it"`
+	On        *Beneath          `json:"on,omitzero" jsonschema:"it deletes some of another suggestion's new words, and its own patch is empty"`
+	Part      string            `json:"part,omitzero" jsonschema:"footnote, endnote, header or footer, if it lies in one. Its patch then quotes the words of that, and at is only where to show it"`
+	In        *InPart           `json:"in,omitzero"`
+	Formats   []SuggestedFormat `json:"formats,omitempty"`
+	Objects   []SuggestedObject `json:"objects,omitempty"`
+	Cut       bool              `json:"cut,omitzero" jsonschema:"some of its slices, formats or objects are left out"`
 }
 
 type SuggestedPatch struct {
@@ -141,6 +145,11 @@ func (o *Ops) readPage(ctx context.Context, q ReviewListing, fill func(*text.Fro
 func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Suggestions, err error) {
 	result.ReviewPage, err = o.readPage(ctx, q, func(f *text.Frozen, at mesh.Vector, page *ReviewPage) {
 		filled, version := q.page(), stored.At(f, at)
+		if q.Untracked || q.Words != "" {
+			filled.Only = func(s *review.Suggestion) bool {
+				return (!q.Untracked || s.IsUntracked()) && (q.Words == "" || s.Inserts(q.Words))
+			}
+		}
 		var additions []read.Addition
 		for _, s := range review.FrozenTextOf(f, at).Suggestions(&filled, q.Author) {
 			item := itemOf(s)
@@ -152,6 +161,7 @@ func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Sugg
 					item.describe(s, version.Sheet(), q.Doc)
 				}
 			}
+			item.quoteWholeNote(s, version)
 			if item.addsParagraphs() && !version.IsOfFormat11() && ctx.Err() == nil {
 				additions = append(additions, item.additions(s, version.Sheet())...)
 			}

@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -62,8 +63,25 @@ func (item *Suggestion) quote(ctx context.Context, part *vocab.PartChange, s *sh
 	item.Patches = []SuggestedPatch{{At: at, Old: q.Old, New: q.New}}
 }
 
+// quoteWholeNote lists a reply's change that only adds a note, or only removes one, as a change in that note.
+func (item *Suggestion) quoteWholeNote(s *review.Suggestion, v *stored.Version) {
+	g := s.Guards[0]
+	if !item.Theirs || len(item.Patches) > 0 || g.Tracked == nil || len(g.Tracked.Removed)+len(g.Tracked.Inserted.Objects) != 1 {
+		return
+	}
+	patch, ids := SuggestedPatch{At: g.From + g.Offset}, g.Tracked.Removed
+	words := &patch.Old
+	if len(ids) == 0 {
+		ids, words = []sheet.ID{g.Tracked.Inserted.Objects[0].ID}, &patch.New
+	}
+	if content := v.Sheet().Content(ids[0]); vocab.IsNote(content.Get(vocab.KindKey)) {
+		*words = strings.TrimSpace(vocab.Agreed(v.Sheet(), content).Text)
+		item.Part, item.In, item.Patches = content.Get(vocab.KindKey), &InPart{ID: ids[0], Text: patch.Old}, []SuggestedPatch{patch}
+	}
+}
+
 func itemOf(s *review.Suggestion) Suggestion {
-	item := Suggestion{Byline: BylineOf(s.ID, s.Author, s.UnixMS), State: Pending, Reason: s.Reason}
+	item := Suggestion{Byline: BylineOf(s.ID, s.Author, s.UnixMS), State: Pending, Reason: s.Reason, Theirs: s.IsFromReply(), Untracked: s.IsUntracked()}
 	if s.Outdated {
 		item.State = Outdated
 	}

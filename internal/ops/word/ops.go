@@ -1,7 +1,9 @@
-// Package word imports and exports Word files.
+// Package word imports and exports Word files, and keeps the turns of a negotiation.
 package word
 
 import (
+	"golang.org/x/sync/singleflight"
+
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -12,6 +14,8 @@ type Ops struct {
 	node *node.Runtime
 	work *heavy.Work
 	docs *docs.Ops
+
+	stepping singleflight.Group
 }
 
 func New(n *node.Runtime, work *heavy.Work, d *docs.Ops) *Ops {

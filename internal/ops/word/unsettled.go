@@ -6,32 +6,46 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-var errConflictOpen = problem.New(problem.Unsettled, "this document has a conflict that nobody has settled, so rival wordings would run together in the file: "+
-	"settle its conflicts, or add force=true")
+// unsettled refuses a version that has anything on which a person must still decide before it is final. The caller has the memory for that.
+func unsettled(r *replica.Reading, v *stored.Version) error {
+	return cmp.Or(openConflict(r), itemsToCheck(v))
+}
 
-// checkSettled refuses a version that has anything on which a person must still decide before it is final. Each kind of those is checked here.
+// checkSettled is unsettled for a caller that does not.
 func (o *Ops) checkSettled(ctx context.Context, r *replica.Reading) (refusal error) {
-	err := o.work.WithConflicts(ctx, r.Text, func() {
-		for range r.Text.Conflicts(r.At, 0) {
-			refusal = errConflictOpen
-			break
-		}
-	})
+	err := o.work.WithConflicts(ctx, r.Text, func() { refusal = openConflict(r) })
 	v := r.Open()
 	if err != nil || refusal != nil || v.IsPlain() {
 		return cmp.Or(err, refusal)
 	}
 	err = o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
-		if items := read.Open(v.Sheet()).ToCheck(); len(items) > 0 {
-			refusal = problem.New(problem.Unsettled, "this document's list To check is not empty, so a note or a reference may be missing or misplaced in the file: "+
-				"confirm, place or remove its items (%d), or add force=true", len(items))
-		}
+		refusal = itemsToCheck(v)
 		return nil
 	})
 	return cmp.Or(err, refusal)
+}
+
+func openConflict(r *replica.Reading) error {
+	for range r.Text.Conflicts(r.At, 0) {
+		return problem.New(problem.Unsettled, "this document has a conflict that nobody has settled, so rival wordings would run together in the file: "+
+			"settle its conflicts, or add force=true")
+	}
+	return nil
+}
+
+func itemsToCheck(v *stored.Version) error {
+	if v.IsPlain() {
+		return nil
+	}
+	if items := read.Open(v.Sheet()).ToCheck(); len(items) > 0 {
+		return problem.New(problem.Unsettled, "this document's list To check is not empty, so a note or a reference may be missing or misplaced in the file: "+
+			"confirm, place or remove its items (%d), or add force=true", len(items))
+	}
+	return nil
 }

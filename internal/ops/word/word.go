@@ -13,9 +13,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
@@ -103,8 +105,9 @@ type WordExport struct {
 
 // WordFile answers a WordExport.
 type WordFile struct {
-	Of    docs.Text // without the text itself
-	Bytes []byte
+	Of      docs.Text // without the text itself
+	Bytes   []byte
+	Preview docx.TurnPreview // of a turn that has not been recorded
 }
 
 func (f *WordFile) Arrived(time.Time) { f.Of.Staleness = time.Since(f.Of.AsOf) }
@@ -138,6 +141,10 @@ func weightOfVersion(r *replica.Reading) int {
 	return min(weight, whole)
 }
 
+func exportBytes(r *replica.Reading, v *stored.Version) int {
+	return exportPerWeight*weightOfVersion(r) + heavy.SheetBytes(r, v) - r.Text.Weight() + v.PackageBytes()
+}
+
 func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err error) {
 	writing, cancel := context.WithTimeout(ctx, wordWithin)
 	defer cancel()
@@ -149,16 +156,15 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 			}
 		}
 		v := r.Open()
-		mostBytes := exportPerWeight*weightOfVersion(r) + heavy.SheetBytes(r, v) - r.Text.Weight() + v.PackageBytes()
+		mostBytes := exportBytes(r, v)
 		if q.Edition != docx.Clean {
 			mostBytes += suggestedLineBytes * countSuggestedLines(r)
 		}
 		return o.work.WithStructure(ctx, mostBytes, func() []memory.Piece {
 			out := boundedFile{room: min(emptyFileBytes+mostBytes, o.node.Answers().Largest())}
 			doc := docx.Document{Sheet: v.Sheet()}
-			if reviewed := review.FrozenTextOf(r.Text, r.At); q.Edition != docx.Clean {
-				doc.Suggestions, doc.Comments = reviewed.Suggestions(review.Whole(), ""), reviewed.Comments(review.Whole())
-				review.FrozenTextOf(r.Text, r.Text.Version()).MarkWithdrawn(doc.Comments)
+			if q.Edition != docx.Clean {
+				doc = documentOf(r, v)
 			}
 			failure = docx.Export(writing, &out, doc, q.Edition)
 			file.Bytes = out.bytes
@@ -201,9 +207,11 @@ func (f *WordFile) Pieces() []memory.Piece { return []memory.Piece{memory.Slice(
 func (f *WordFile) Pack(w *wire.Writer, origin time.Time) {
 	f.Of.Pack(w, origin)
 	w.Bytes(f.Bytes)
+	node.WriteJSON(w, f.Preview)
 }
 
 func (f *WordFile) Unpack(r *wire.Reader, origin time.Time) {
 	f.Of.Unpack(r, origin)
 	f.Bytes = bytes.Clone(r.Bytes())
+	node.ReadJSON(r, &f.Preview)
 }

@@ -71,3 +71,13 @@ func NeedsPlan(d *text.Doc, base mesh.Vector, patches []text.Patch) bool {
 	}
 	return false
 }
+
+// EmitAside is Emit for a plan that changes nothing that a reader sees: it has only comments' covers, and registers that nothing names yet.
+// Plain text stays plain, and no revert takes the edit back.
+func (v *Version) EmitAside(p *sheet.Plan, e *text.Edit) {
+	if v.IsPlain() {
+		p.SetValue(commentedKey, "1")
+	}
+	v.EmitPlain(p, text.Editing, e)
+	e.Before = ""
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// What a turn is tracked against, until a reply has come.
+const (
+	AgainstImport = "import" // The imported file was theirs.
+	AgainstNone   = "none"   // It is a first draft of our own.
+)
+
+// Sending says how a document goes to the other side.
+type Sending struct {
+	ID      string `json:"id"`                // chosen by the client if it is empty
+	As      string `json:"as,omitempty"`      // the name under which our changes are tracked; that of the last turn if it is empty
+	Against string `json:"against,omitempty"` // needed until a reply has come
+	Version string `json:"version,omitempty"` // the present one if it is empty
+	Force   bool   `json:"force,omitempty"`   // sends what is Unsettled
+}
+
+// Turn says that a version went to the other side.
+type Turn struct {
+	ID      string    `json:"id"`
+	Version string    `json:"version"`
+	Time    time.Time `json:"time"`
+	By      string    `json:"by"`
+	As      string    `json:"as"`
+	Replies []struct {
+		ID   string    `json:"id"`
+		Time time.Time `json:"time"`
+		By   string    `json:"by"`
+		Received
+	} `json:"replies"`
+}
+
+// Received counts what was new in a reply.
+type Received struct {
+	Suggestions int `json:"suggestions"`
+	Untracked   int `json:"untracked"` // of those
+	Comments    int `json:"comments"`
+}
+
+func turnPath(doc, turn string) string { return docPath(doc) + "/turns/" + url.PathEscape(turn) }
+
+// Send records a turn, and gives its ID and its version. TurnFile then gives the file.
+func (c *Client) Send(ctx context.Context, doc string, s Sending) (turn Turn, err error) {
+	if s.ID == "" {
+		s.ID, err = c.NextID(ctx)
+	}
+	if err == nil {
+		err = c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/turns", body: s}, &turn)
+	}
+	return turn, err
+}
+
+// TurnFile writes the .docx of a turn. After an error, discard what was written.
+func (c *Client) TurnFile(ctx context.Context, doc, turn string, to io.Writer) error {
+	return c.download(ctx, turnPath(doc, turn)+"/docx", to)
+}
+
+// Turns lists all that have been acknowledged, oldest first.
+func (c *Client) Turns(ctx context.Context, doc string) (turns []Turn, err error) {
+	for query := (url.Values{"fresh": {"true"}}); ; {
+		var page struct {
+			Turns []Turn `json:"turns"`
+			Next  string `json:"next"`
+		}
+		err := c.call(ctx, request{method: http.MethodGet, path: docPath(doc) + "/turns", query: query}, &page)
+		if turns = append(turns, page.Turns...); err != nil || page.Next == "" {
+			return turns, err
+		}
+		query.Set("after", page.Next)
+	}
+}
+
+// WhichTurn gives the ID of the turn that a file answers, or "" if that cannot be told.
+func (c *Client) WhichTurn(ctx context.Context, doc string, file []byte) (string, error) {
+	var answer struct {
+		Turn string `json:"turn"`
+	}
+	err := c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/which-turn", body: rawBody{wordType, file}}, &answer)
+	return answer.Turn, err
+}
+
+// Receiving is the other side's file.
+type Receiving struct {
+	ID    string // chosen by the client if it is empty
+	Turn  string
+	File  []byte
+	Force bool // takes what is NotAReply
+}
+
+// Receive records a reply, whole or not at all. Their changes become suggestions, and the agreed text stays as it is.
+func (c *Client) Receive(ctx context.Context, doc string, r Receiving) (received Received, err error) {
+	if r.ID == "" {
+		if r.ID, err = c.NextID(ctx); err != nil {
+			return Received{}, err
+		}
+	}
+	query := url.Values{"id": {r.ID}}
+	if r.Force {
+		query.Set("force", "true")
+	}
+	err = c.call(ctx, request{method: http.MethodPost, path: turnPath(doc, r.Turn) + "/reply", query: query, body: rawBody{wordType, r.File}}, &received)
+	return received, err
+}
+
+// Counter makes one of their changes with other words in the place of some that it inserts, or of all if old is empty, and closes it.
+// The base is a version that lists it.
+func (c *Client) Counter(ctx context.Context, doc, base, suggestion, old, text string) (Ack, error) {
+	body := struct {
+		ID   string `json:"id"`
+		Base string `json:"base"`
+		Old  string `json:"old"`
+		Text string `json:"text"`
+	}{"", base, old, text}
+	return c.post(ctx, doc, "/suggestions/"+url.PathEscape(suggestion)+"/counter", &body.ID, base, &body)
+}

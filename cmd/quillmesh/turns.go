@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+func init() {
+	var sending client.Sending
+	var again string
+	flags := addClientCommand(&cobra.Command{
+		Use: "send DOC FILE", Short: "Record a turn of a negotiation, and write the Word file for the other side", Args: cobra.ExactArgs(2),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		return send(ctx, c, args[0], args[1], sending, again)
+	}).Flags()
+	flags.StringVar(&sending.As, "as", "", "the `name` under which our changes are tracked (default: that of the last turn)")
+	flags.StringVar(&sending.Against, "against", "", "until a reply has come: `import` if the imported file was theirs, or none for a first draft of our own")
+	flags.StringVar(&sending.ID, "id", "", "the turn's `ID`, which makes the command safe to repeat")
+	flags.StringVar(&again, "turn", "", "record nothing, and write the file of the turn with this `ID` again")
+	// --force sends rival wordings and misplaced notes as they stand. It is off because the other side would read those as ours. See journal/turns.md.
+	flags.BoolVar(&sending.Force, "force", false, "send even while a conflict or an item to check is open")
+
+	var receiving client.Receiving
+	flags = addClientCommand(&cobra.Command{
+		Use: "receive DOC FILE", Short: "Take the other side's Word file as suggestions and comments", Args: cobra.ExactArgs(2),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		return receive(ctx, c, args[0], args[1], receiving)
+	}).Flags()
+	flags.StringVar(&receiving.Turn, "turn", "", "the `ID` of the turn that it answers (default: what the file says)")
+	flags.StringVar(&receiving.ID, "id", "", "the reply's `ID`")
+	// --force is for a draft that they have written anew. It is off because a wrong file would close all their pending changes. See journal/turns.md.
+	flags.BoolVar(&receiving.Force, "force", false, "take even a file that does not seem to be a reply")
+
+	addClientCommand(&cobra.Command{
+		Use: "turns DOC", Short: "List the turns of a negotiation, with their replies", Args: cobra.ExactArgs(1),
+	}, usualTimeout, func(ctx context.Context, c *client.Client, args []string) error {
+		turns, err := c.Turns(ctx, args[0])
+		for _, turn := range turns {
+			fmt.Printf("%s  %s  sent by %s as %s\n", turn.ID, turn.Time.Format(time.RFC3339), turn.By, turn.As)
+			for _, reply := range turn.Replies {
+				fmt.Printf("  reply %s  %s  received by %s. %s\n", reply.ID, reply.Time.Format(time.RFC3339), reply.By, describeReply(reply.Received))
+			}
+		}
+		return err
+	})
+}
+
+func send(ctx context.Context, c *client.Client, doc, path string, sending client.Sending, id string) error {
+	if !isWordFile(path) {
+		return fmt.Errorf("a turn is a Word file, so %s must end in .docx", path)
+	}
+	if id == "" {
+		turn, err := c.Send(ctx, doc, sending)
+		switch id = turn.ID; {
+		case client.Code(err) == client.Unsettled:
+			return errUnsettled(doc)
+		case isInDoubt(err):
+			return fmt.Errorf("%w\nThe turn may have been recorded. Look at: quillmesh turns %s", err, doc)
+		case err != nil:
+			return err
+		}
+		fmt.Printf("Turn %s has version %s.\n", turn.ID, turn.Version)
+	}
+	var file bytes.Buffer
+	err := c.TurnFile(ctx, doc, id, &file)
+	if err == nil {
+		err = saveExport(ctx, path, file.Bytes())
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nTo get the file, run: quillmesh send %s FILE --turn %s", err, doc, id)
+	}
+	fmt.Fprintf(os.Stderr, "Wrote %s.\n", path)
+	return nil
+}
+
+func receive(ctx context.Context, c *client.Client, doc, path string, r client.Receiving) (err error) {
+	if r.File, err = os.ReadFile(path); err == nil && r.Turn == "" {
+		r.Turn, err = c.WhichTurn(ctx, doc, r.File)
+	}
+	if err != nil {
+		return err
+	} else if r.Turn == "" {
+		return fmt.Errorf("%s does not say which turn it answers. Add --turn with one of: quillmesh turns %s", path, doc)
+	}
+	received, err := c.Receive(ctx, doc, r)
+	if err == nil {
+		fmt.Printf("It answers turn %s. %s\n", r.Turn, describeReply(received))
+	}
+	return err
+}
+
+func describeReply(r client.Received) string {
+	return fmt.Sprintf("Suggestions: %d. Of those, untracked: %d. Comments: %d.", r.Suggestions, r.Untracked, r.Comments)
+}

@@ -1,0 +1,84 @@
+package docx
+
+import (
+	"cmp"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+)
+
+// Editors move properties between a run and its style as they please, so drafts are compared by what they show.
+
+// comparedText has the properties of text that are compared, each with the value that turns it off.
+var comparedText = map[string]string{
+	"bold": "false", "italic": "false", "underline": "false", "strike": "false", "caps": "false", "small_caps": "false",
+	"script": "none", "highlight": "none", "color": "000000", "size": "10",
+}
+
+// shownLook has all of comparedText, as characters with a look show them in a paragraph.
+func (d *draft) shownLook(look text.Look, paragraph sheet.Props) text.Look {
+	key := [2]text.Look{look, text.Look(paragraph.Get("style"))}
+	shown, known := d.looks[key]
+	if known {
+		return shown
+	}
+	for name, off := range comparedText {
+		own := look.Get(name)
+		if style := look.Get("style"); style != "" {
+			own = cmp.Or(own, d.doc.Catalog.Style(style).Text[name])
+		}
+		shown = shown.With(name, cmp.Or(own, d.doc.Catalog.Style(d.styleOf(paragraph)).Text[name], off))
+	}
+	d.looks[key] = shown.With("color", strings.ToUpper(shown.Get("color")))
+	return d.looks[key]
+}
+
+// styleOf is the default style for a paragraph that names none which is defined.
+func (d *draft) styleOf(paragraph sheet.Props) string {
+	if id := paragraph.Get("style"); id != "" && d.doc.Catalog.Style(id).Name != "" {
+		return id
+	}
+	return d.doc.Catalog.DefaultStyle()
+}
+
+// A shape is what is compared of a paragraph's properties.
+type shape struct{ style, align, list, level string }
+
+// shapeOf has the name of the style, since editors translate its ID.
+func (d *draft) shapeOf(paragraph sheet.Props) shape {
+	s, known := d.shapes[paragraph]
+	if known {
+		return s
+	}
+	s = shape{align: cmp.Or(d.doc.Effective(paragraph, "align"), "left"), list: "none"}
+	if id := d.styleOf(paragraph); id != d.doc.Catalog.DefaultStyle() {
+		s.style = strings.ToLower(d.doc.Catalog.Style(id).Name)
+	}
+	if list := d.doc.Effective(paragraph, "list"); d.doc.Catalog.List(list) != nil {
+		s.list, s.level = list, cmp.Or(d.doc.Effective(paragraph, "level"), "0")
+	}
+	d.shapes[paragraph] = s
+	return s
+}
+
+// reformatted gives a look the properties in which two shown looks differ.
+func reformatted(look, shown, wanted text.Look) text.Look {
+	for name, value := range sheet.Changes(shown, wanted) {
+		look = look.With(name, value)
+	}
+	return look
+}
+
+// formatter is who has tracked a change of the properties with which a run or a paragraph was read, or nil.
+func (d *draft) formatter(stored text.Look) *revision {
+	if xml := d.doc.Definition(vocab.DefOf(stored))[keyXML]; strings.Contains(xml, "PrChange") {
+		properties := ooxml.Parse(xml)
+		if change := cmp.Or(properties.Child("rPrChange"), properties.Child("pPrChange")); change != nil {
+			return readRevision(change)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package docx
+
+import (
+	"cmp"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
+)
+
+// The imported file's XML has none of the changes that a negotiation has made to a note or a header. An export writes them into it.
+
+// negotiatedNote is given a note as it is otherwise to go out. Its words come and go with its mark, as in Word.
+func (e *exporter) negotiatedNote(xml string, mark noteMark) string {
+	xml = e.withTheirChanges(xml, mark.content)
+	if mark.theirs != nil {
+		xml = e.trackedAgainst(xml, mark.theirs, e.turn.as)
+	}
+	if mark.inserted != nil && mark.inserted.isLater {
+		xml = e.trackedAgainst(xml, &part{}, mark.inserted)
+	}
+	if mark.deleted != nil && mark.deleted.isLater {
+		s := e.storyOf(xml)
+		xml = e.renumbered(s.Revise(story.AsProposed, []story.Patch{{Delete: len(xml), By: mark.deleted.withAnyID()}}))
+	}
+	if e.turn != nil {
+		e.turn.previewPart(mark.content.Get(vocab.KindKey), xml)
+	}
+	return xml
+}
+
+func (r *revision) withAnyID() string { return ` w:id="0"` + r.attributes() }
+
+func (e *exporter) renumbered(xml string) string {
+	return e.withFreshIDs(revisionID.ReplaceAllString(xml, "${1}"+freshID+`"`))
+}
+
+// storyOf binds the prefix w, for what is to be written into it.
+func (e *exporter) storyOf(xml string) *story.Story {
+	root := ooxml.Scan(xml, "w:").Next()
+	if root.Prefix() != "w:" && !strings.Contains(root.Tag, "xmlns:w=") {
+		xml = strings.Replace(xml, " ", declareW+" ", 1)
+	}
+	return story.Read(ooxml.Scan(xml, root.Prefix()).Next(), e.doc.Catalog.Hides)
+}
+
+// withTheirChanges adds those of a holder that came in replies, and are pending.
+func (e *exporter) withTheirChanges(xml string, content sheet.Props) string {
+	if content.Get(keyReplied) == "" {
+		return xml
+	}
+	held, s := draftOfHolder(e.doc.Sheet, content, e.pending), e.storyOf(xml)
+	written, proposed := draftOfStory(s.Pieces, nil).view(isAgreed), held.view(isProposed)
+	renumbering := collate.Compare(held.view(isAgreed).Text, written.Text)
+	var patches []story.Patch
+	for _, c := range held.changes(isAgreed, isProposed) {
+		if from, to := written.runesBefore(collate.Follow(renumbering, c.Old.From)), written.runesBefore(collate.Follow(renumbering, c.Old.To)); c.by.isLater {
+			patches = append(patches, story.Patch{At: from, Delete: to - from, Insert: c.New.Of(proposed.Words), By: c.by.withAnyID()})
+		}
+	}
+	return e.renumbered(s.Revise(story.AsAgreed, patches))
+}
+
+// trackedAgainst marks all in which some XML differs from a part of theirs. It tracks the way to their words, and then turns those changes round.
+func (e *exporter) trackedAgainst(xml string, theirs *part, by *revision) string {
+	s := e.storyOf(xml)
+	old, new := theirs.draft().view(isProposed), draftOfStory(s.Pieces, s.Fields).view(isProposed)
+	var patches []story.Patch
+	for _, h := range collate.Compare(old.Text, new.Text, new.insertions()...) {
+		if at, attributes := new.runesBefore(h.New.From), by.withAnyID()+backwards; !isFromSaving(old, new, h) {
+			patches = append(patches, story.Patch{At: at, Insert: h.Old.Of(old.Words), By: attributes}, story.Patch{At: at, Delete: utf8.RuneCountInString(h.New.Of(new.Words)), By: attributes})
+		}
+	}
+	if len(patches) == 0 {
+		return xml
+	}
+	return e.renumbered(replacing(ooxml.Scan(s.Revise(story.AsProposed, patches), "w:").Next(), func(n *ooxml.Node) (string, bool) {
+		if !strings.Contains(n.Tag, backwards) {
+			return "", false
+		}
+		return story.Reversed(n, strings.Replace(n.Tag, backwards, "", 1)), true
+	}))
+}
+
+// backwards is an attribute that no file's own change has.
+const backwards = ` backwards="1"`
+
+// trackHeaders is for after they have been brought up to date. It also lists the changes in them.
+func (s *sending) trackHeaders() error {
+	if s.theirs == nil {
+		return nil
+	}
+	isDone := map[string]bool{"": true}
+	for ours, theirs := range pairHeaders(s.file.shownHeaders(s.lines, s.origin.lastSection()), s.theirs.headers) {
+		if isDone[ours.target] {
+			continue
+		}
+		isDone[ours.target] = true
+		root, err := s.file.Whole(ours.target)
+		if err != nil {
+			return err
+		}
+		xml := s.trackedAgainst(root.Raw, theirs.part, s.as)
+		if s.previewPart(ours.kind, xml); xml != root.Raw {
+			s.err = cmp.Or(s.err, s.file.Put(ours.target, xmlHeader+xml))
+		}
+	}
+	return nil
+}
+
+// named gives a note of theirs, which goes out as deleted, a content in the plan.
+func (t *tracker) named(p piece) piece {
+	if vocab.IsNote(p.kind) {
+		p.note = t.plan.NewID()
+		t.plan.SetContent(p.note, vocab.Store(p.item).With(sheet.NameKey, ""))
+		p.item = withXML(p.item)
+	}
+	return p
+}

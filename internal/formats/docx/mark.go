@@ -1,0 +1,132 @@
+package docx
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quillmesh.dev/quillmesh/internal/ooxml"
+)
+
+// The file of a turn has a mark, by which a reply is known. It is a custom property, since Word and LibreOffice both keep those.
+// Each document has a property of its own, so that the other side may use this product too.
+const markPrefix = "Quillmesh-"
+
+// Mark names a document and one of its turns, in letters and digits that say nothing to others.
+type Mark struct{ Document, Turn string }
+
+func (m Mark) hasDocumentOf(other Mark) bool { return m.Document == other.Document }
+
+const (
+	customProperties  = "custom-properties"
+	declareProperties = ` xmlns="http://schemas.openxmlformats.org/officeDocument/2006/custom-properties"`
+	declareVariants   = ` xmlns:vt="http://schemas.openxmlformats.org/officeDocument/2006/docPropsVTypes"`
+)
+
+func (f file) propertiesPart() string {
+	related, _ := f.Relationships("") // Opening the file has read them.
+	return file{related: related}.part(customProperties)
+}
+
+// marks gives none if the properties cannot be read.
+func (f file) marks() (marks []Mark) {
+	_ = f.Each(f.propertiesPart(), func(n *ooxml.Node) {
+		for value := range n.Children() {
+			if document, isMark := strings.CutPrefix(n.Attr("name"), markPrefix); isMark && value.Name != "" && len(marks) < mostMarks {
+				marks = append(marks, Mark{strings.Clone(shorten(document)), strings.Clone(shorten(value.Text()))})
+			}
+		}
+	})
+	return marks
+}
+
+const mostMarks = 1000
+
+// MarksOf gives those that a file still has, and reads no more of it. It has the errors of Import.
+func MarksOf(ctx context.Context, bytes []byte, reserve Reserve) ([]Mark, error) {
+	im := newImporter(ctx, false, reserve)
+	f, err := openFile(bytes, im.afford)
+	if err != nil {
+		return nil, im.explain(err)
+	}
+	return f.marks(), im.refusal
+}
+
+// setMark replaces the document's earlier one, or else all the properties.
+func (f file) setMark(m Mark, keepsOthers bool) error {
+	empty := xmlHeader + "<Properties" + declareProperties + "/>"
+	if f.propertiesPart() == "" {
+		part := addedPart{"rIdAddedProperties", officeRelationship + customProperties, "docProps/custom.xml", "application/vnd.openxmlformats-officedocument.custom-properties+xml", empty}
+		if err := f.add("", part); err != nil {
+			return err
+		}
+	}
+	name, last := f.propertiesPart(), 1
+	if f.Each(name, func(*ooxml.Node) {}) != nil || !keepsOthers {
+		if err := f.Put(name, empty); err != nil {
+			return err
+		}
+	}
+	return f.Change(name, empty, ooxml.Change{
+		Child: func(n *ooxml.Node) string {
+			if n.Attr("name") == markPrefix+m.Document {
+				return ""
+			}
+			number, _ := n.Int("pid")
+			last = max(last, number)
+			return n.Raw
+		},
+		End: func() string {
+			return fmt.Sprintf(`<property%s fmtid="{D5CDD505-2E9C-101B-9397-08002B2CF9AE}" pid="%d" name="%s"><vt:lpwstr%s>%s</vt:lpwstr></property>`,
+				declareProperties, last+1, markPrefix+m.Document, declareVariants, m.Turn)
+		},
+	})
+}
+
+// Answers reports whether a file can be a reply to one that was sent with a mark. It is if it has that document's mark, and is not if it has gained
+// only another's. If an editor has dropped the marks, the shorter file must have a fifth of its phrases from the other.
+func (r *Reading) Answers(sent *Reading, mark Mark) bool {
+	marks, earlier := r.marks(), sent.marks()
+	if slices.ContainsFunc(marks, mark.hasDocumentOf) {
+		return true
+	} else if slices.ContainsFunc(marks, func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }) {
+		return false
+	}
+	ours, theirs, length := sent.wordHashes(), r.wordHashes(), 3
+	if max(len(ours), len(theirs)) < 10*length { // One change would leave few phrases of such a text.
+		length = 1
+	}
+	phrasesOf := func(words []uint64) map[uint64]bool {
+		phrases := map[uint64]bool{}
+		for ; len(words) >= length; words = words[1:] {
+			phrase := uint64(0)
+			for _, word := range words[:length] {
+				phrase = 31*phrase + word
+			}
+			phrases[phrase] = true
+		}
+		return phrases
+	}
+	a, b, shared := phrasesOf(ours), phrasesOf(theirs), 0
+	for phrase := range a {
+		shared += oneIf(b[phrase])
+	}
+	return len(ours) == 0 || shared > 0 && 5*shared >= min(len(a), len(b))
+}
+
+func (r *Reading) wordHashes() (hashes []uint64) {
+	var words strings.Builder
+	for _, l := range r.lines {
+		words.Reset()
+		for _, p := range l.pieces {
+			words.WriteString(p.text)
+		}
+		for word := range strings.FieldsSeq(words.String()) {
+			hashes = append(hashes, xxhash.Sum64String(word))
+		}
+	}
+	return hashes
+}

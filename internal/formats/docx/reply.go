@@ -1,0 +1,269 @@
+package docx
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+// Counterparty is the author of a change that the other side did not track.
+const Counterparty = "Counterparty"
+
+// Reply is a file that the other side has sent back.
+type Reply struct {
+	// Files gives the one that was sent, and theirs. They may be read while the document is.
+	Files        func() (sent, returned *Reading, _ error)
+	UnixMS       int64    // when it was received
+	Step         int      // of the negotiation
+	OurNames     []string // under which our changes have been tracked
+	ImportIsOurs bool
+	MarkNames    bool // as for Import
+}
+
+// Received is what a reply adds to a document, and takes from it, besides the values of the plan that Receive was given.
+type Received struct {
+	Pins   []text.Pin
+	Unpins []text.Unpin
+	ReplyCounts
+	Names []string // theirs
+}
+
+// ReplyCounts are of what is new in a reply.
+type ReplyCounts struct {
+	Suggestions int `json:"suggestions"`
+	Untracked   int `json:"untracked" jsonschema:"those of the suggestions that they did not track"`
+	Comments    int `json:"comments" jsonschema:"with the replies to comments"`
+}
+
+// A receiver compares three texts: the agreed one that was sent, their wording, and the agreed one as it now is.
+// The first two are read from files in the same way, so nothing that an export or a reading does to a text can pass for a change.
+type receiver struct {
+	Reply
+	sentFile, theirFile *Reading
+	ctx                 context.Context
+	doc                 Document
+	reviewed            review.Text
+	plan                *sheet.Plan
+	weave               *weave // of the agreed text with their pending changes
+
+	comparison // of the bodies
+	agreed     *view
+	ours       []collate.Hunk // from what was sent to that
+	ourReaches []collate.Span
+	between    []collate.Hunk // from their wording to the agreed text
+	translator *translator
+
+	earlier []*review.Suggestion // all theirs that are undecided
+	inParts map[string]*revision // see pendingInParts
+	stays   map[*review.Suggestion]bool
+	made    []*review.Suggestion
+	changes []*change      // of words, in order
+	groups  []review.Range // of those
+	numbers int            // given to suggestions
+	Received
+}
+
+// Receive makes a suggestion of each difference between what was sent and their wording, and a comment of each of theirs that is new.
+// The document is the text's, and the plan is on that. It gets no words.
+func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *sheet.Plan, reply Reply) (Received, error) {
+	doc.Sheet = doc.Sheet.Loaded()
+	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}}
+	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
+	r.inParts = pendingInParts(r.earlier)
+	for _, step := range []func() error{r.compare, r.suggestWords, r.suggestFormats, r.suggestInParts, r.addComments} {
+		if err := cmp.Or(step(), ctx.Err()); err != nil {
+			return Received{}, err
+		}
+	}
+	r.keepOutdated()
+	for _, s := range r.made {
+		r.Pins = append(r.Pins, s.Pins()...)
+	}
+	isClosed := map[*review.Suggestion]bool{}
+	known := map[string]bool{}
+	for _, s := range r.earlier {
+		isClosed[s], known[s.ID] = !r.stays[s], true
+	}
+	for _, s := range r.made {
+		r.Suggestions, r.Untracked = r.Suggestions+oneIf(!known[s.ID]), r.Untracked+oneIf(!known[s.ID] && s.IsUntracked())
+	}
+	closed := slices.DeleteFunc(r.earlier, func(s *review.Suggestion) bool { return !isClosed[s] })
+	staying := slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return isClosed[s] })
+	r.Unpins = append(reviewed.Close(closed), reviewed.ClearEdges(r.groups, staying)...)
+	r.Names = r.theirNames()
+	return r.Received, nil
+}
+
+// theirNames are those in their file, but for the ones that we have written under.
+func (r *receiver) theirNames() []string {
+	isOurs := map[string]bool{}
+	for _, c := range r.doc.Comments {
+		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
+			isOurs[m.Author.Name] = isOurs[m.Author.Name] || !m.IsFromFile()
+		}
+	}
+	return slices.DeleteFunc(r.theirFile.Authors(), func(name string) bool { return isOurs[name] || r.isOurs(name) })
+}
+
+func (r *receiver) isOurs(author string) bool { return slices.Contains(r.OurNames, author) }
+
+func (r *receiver) compare() error {
+	_, f, err := openPackage(r.ctx, r.doc.Sheet)
+	if err != nil {
+		return err
+	}
+	agreed := read.Open(r.doc.Sheet)
+	fields := agreed.Fields(0, r.doc.Sheet.Len())
+	alterations, _ := alterationsOf(r.ctx, agreed, fields, review.OutgoingSuggestions(r.earlier))
+	r.weave = newWeave(agreed, fields, alterations, true)
+	r.weave.findsUnseen = true
+	lines := r.weave.lines(r.weave.events())
+	if r.sentFile, r.theirFile, err = r.Files(); err != nil {
+		return err
+	}
+
+	letters, wasHidden, isSent := alphabet{}, map[string]bool{}, accepting(r.isOurs)
+	isNew := func(words string, _ tracking) bool { return !wasHidden[words] && strings.TrimSpace(words) != "" }
+	sent := r.sentFile.draft(letters, func(words string, t tracking) bool { wasHidden[words] = wasHidden[words] || isSent(t); return false })
+	returned := r.theirFile.draft(letters, isNew)
+	now := newDraft(agreed, f, lines, letters, func(words string, t tracking) bool { return t.inserted != nil && isNew(words, t) })
+
+	r.comparison, r.agreed = r.compareFiles(sent, returned), now.view(isAgreed)
+	r.theirs = r.tidy(r.theirs)
+	r.ours = collate.Compare(r.sent.Text, r.agreed.Text)
+	r.ourReaches = collate.Reaches(r.sent.Words, r.agreed.Words, r.ours)
+	r.between = collate.Compose(collate.Invert(r.theirs), r.ours)
+	into := *now
+	into.doc = read.Open(r.plan.Sheet) // That has the lists which the translator defines.
+	r.translator = newTranslator(returned, &into, r.plan, matches(r.wording, r.agreed, r.between))
+	return nil
+}
+
+// tidy gives their hunks the form in which they are best suggested.
+func (r *receiver) tidy(hunks []collate.Hunk) []collate.Hunk {
+	sent, wording := r.sent.Words, r.wording.Words
+	// A reading takes the last end of a cell for agreed, so the paragraph that they added or took there seems to have an untracked one.
+	isBareEnd := func(h collate.Hunk) bool { return h.By == 0 && h.Old.Of(sent)+h.New.Of(wording) == "\n" }
+	hunks = collate.Join(hunks, func(a, b collate.Hunk) bool { return a.Old.To == b.Old.From && (isBareEnd(a) || isBareEnd(b)) })
+	hunks = slices.DeleteFunc(hunks, func(h collate.Hunk) bool {
+		return h.Old.Of(sent) == h.New.Of(wording) && !strings.Contains(h.Old.Of(sent), "\n") &&
+			leadsTo(r.sent.atomAt(h.Old.From).field) == leadsTo(r.wording.atomAt(h.New.From).field)
+	})
+	hunks = withRedirections(r.sent, r.wording, hunks)
+
+	// Word tracks a new paragraph by the end of the one before. Here that end is the earlier paragraph, which references name.
+	wasSent := map[collate.Span]bool{}
+	for _, c := range r.sentChanges() {
+		wasSent[c.Old] = true
+	}
+	for i, h := range hunks {
+		if wasSent[h.Old] || min(h.Old.Len(), h.New.Len()) > 0 {
+			continue
+		}
+		v, s := r.sent, h.Old
+		if s.Len() == 0 {
+			v, s = r.wording, h.New
+		}
+		if (i+1 == len(hunks) || hunks[i+1].Old.From > h.Old.To) && v.Words[s.From] == '\n' && v.hasParagraphAfter(s.To) {
+			hunks[i] = shifted(h, 1, 1)
+		} else if (i == 0 || hunks[i-1].Old.To < h.Old.From) && v.hasParagraphAfter(s.From-1) && v.endsCell(s.To-1) { // But Word keeps a cell's last end.
+			hunks[i] = shifted(h, -1, -1)
+		}
+	}
+	return r.beforeLastEnd(hunks)
+}
+
+func shifted(h collate.Hunk, start, end int) collate.Hunk {
+	h.Old.From, h.New.From, h.Old.To, h.New.To = h.Old.From+start, h.New.From+start, h.Old.To+end, h.New.To+end
+	return h
+}
+
+// hasParagraphAfter reports whether a byte is the end of one, which another follows in the same cell, or like it in none.
+func (v *view) hasParagraphAfter(at int) bool {
+	return at >= 0 && at+1 < len(v.Words) && v.Words[at] == '\n' && slices.Equal(v.cellAt(at), v.cellAt(at+1))
+}
+
+// cellAt is the path of the paragraph that has a byte, without its wrappers.
+func (v *view) cellAt(at int) []grid.Container {
+	if end := strings.IndexByte(v.Words[at:], '\n'); end >= 0 {
+		return withoutWrappers(v.lineOf(v.atomAt(at + end)).path)
+	}
+	return nil
+}
+
+func (v *view) endsCell(at int) bool {
+	cell := v.cellAt(at)
+	return v.Words[at] == '\n' && len(cell) > 0 && !slices.Contains(v.cellAt(at+1), cell[len(cell)-1])
+}
+
+// beforeLastEnd is for a text whose last line has no \n, though a file gives it one. It keeps the hunks away from that.
+func (r *receiver) beforeLastEnd(hunks []collate.Hunk) []collate.Hunk {
+	last, lines := len(hunks)-1, r.agreed.lines
+	if last < 0 || hunks[last].Old.To < len(r.sent.Words) || len(lines) == 0 || lines[len(lines)-1].end < r.weave.Len() {
+		return hunks
+	}
+	for ; last > 0 && hunks[last-1].Old.To == hunks[last].Old.From; last-- {
+		hunks[last-1] = collate.Join(hunks[last-1:last+1], func(_, _ collate.Hunk) bool { return true })[0]
+	}
+	if h := hunks[last]; min(h.Old.Len(), h.New.Len()) > 0 {
+		hunks[last] = shifted(h, 0, -1)
+	} else if h.Old.From > 0 {
+		hunks[last] = shifted(h, -1, -1)
+	}
+	return hunks[:last+1]
+}
+
+// newSuggestion is untracked if it is by nobody.
+func (r *receiver) newSuggestion(by *revision, tie string) *review.Suggestion {
+	r.numbers++
+	s := &review.Suggestion{ID: review.ReplyID(review.ImportedChangePrefix, r.Step, r.numbers), Mode: review.Suggest, Extra: extra{tie: tie}.encode()}
+	if by == nil || r.isOurs(by.author) || by.author == Counterparty {
+		by, s.Extra = &revision{author: Counterparty, unixMS: r.UnixMS}, review.UntrackedMark+tie
+	}
+	s.Author, s.UnixMS = authorOf(by.author, r.MarkNames), by.unixMS
+	r.made = append(r.made, s)
+	return s
+}
+
+// suggestOutdated records a change that cannot be accepted, at an offset of the text. Its guard has words, and no range that could come to hold them.
+func (r *receiver) suggestOutdated(by *revision, at int, old, new, reason string) *review.Suggestion {
+	s := r.newSuggestion(by, "")
+	g := (&change{Range: review.Range{From: at, To: at + len([]rune(old))}, words: old}).withWords(new).guard()
+	g.To, g.Words = at, cmp.Or(old, " ")
+	s.Reason, s.Guards = reason, []review.Guard{g}
+	return s
+}
+
+// keepOutdated spares each of their earlier changes that is outdated, and that this reply would record again as such.
+func (r *receiver) keepOutdated() {
+	quote := func(s *review.Suggestion) (words [3]string) {
+		for _, c := range s.Changes() {
+			words[0], words[1] = words[0]+c.Old, words[1]+c.New
+		}
+		if words == [3]string{} {
+			words[2] = s.Reason
+		}
+		return words
+	}
+	earlier := map[[3]string][]*review.Suggestion{}
+	for _, s := range r.earlier {
+		if s.Outdated && s.Part() == nil {
+			earlier[quote(s)] = append(earlier[quote(s)], s)
+		}
+	}
+	r.made = slices.DeleteFunc(r.made, func(s *review.Suggestion) bool {
+		if g := s.Guards[0]; g.From < g.To || g.Words == "" || len(earlier[quote(s)]) == 0 {
+			return false
+		}
+		r.stays[earlier[quote(s)][0]], earlier[quote(s)] = true, earlier[quote(s)][1:]
+		return true
+	})
+}

@@ -1,0 +1,154 @@
+package docx
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+func (c *change) withWords(inserted string) *change {
+	c.tracked.Inserted.Text = inserted
+	return c
+}
+
+// changeFor says what accepting a hunk does to the sheet, as if an imported file had tracked it. It also gives the kinds of the objects that it cannot bring.
+func (r *receiver) changeFor(h collate.Hunk) (_ *change, lost []string) {
+	agreed := r.doc.Sheet
+	c := &change{Range: r.rangeOf(h.Old), reason: r.objectsAdded(h.New)}
+	c.words = agreed.Text(c.From, c.To)
+	into := &line{}
+	if a := cmp.Or(r.agreed.atomAt(h.Old.To), r.agreed.atomAt(h.Old.To-1)); a != nil {
+		into = r.agreed.lineOf(a)
+	}
+	field, ranges := r.rangesFor(h, c)
+	p := r.translator.passage(r.theirFile, r.wording, h.New, into, field)
+	c.tracked.Inserted = r.sliceOf(p, ranges)
+
+	goes := map[sheet.ID]bool{}
+	for a := range r.agreed.within(h.Old) {
+		if piece := r.agreed.pieceOf(a); piece != nil && piece.id != "" && (len(p.lost) == 0 || c.words != "") {
+			goes[piece.id] = true
+			c.reason = strings.TrimSpace(c.reason + "\n" + r.objectRemoved(piece, len(c.reason)))
+		}
+	}
+	objects := agreed.Objects(c.From, c.To)
+	for _, o := range objects {
+		isWithin := c.From < o.At && o.At < c.To
+		if kind := vocab.KindOf(agreed, o.ID); goes[o.ID] || isWithin && (kind == vocab.Hidden || vocab.IsListedRange(kind)) {
+			c.tracked.Removed = append(c.tracked.Removed, o.ID)
+		}
+	}
+	for _, within := range vocab.Ranges(agreed, max(0, c.From-1), c.To+1) {
+		isEmptied := c.From <= within.From && within.To <= c.To && (h.New.Len() == 0 || ranges.Get(vocab.RangeKey(within.ID)) == "")
+		if isEmptied && vocab.IsListedRange(vocab.KindOf(agreed, within.ID)) {
+			c.tracked.Removed = append(c.tracked.Removed, within.ID)
+		}
+	}
+	c.tracked.Order = r.orderFor(h, c, objects)
+	return c, p.lost
+}
+
+func (r *receiver) objectRemoved(p *piece, said int) string {
+	words := p.item[vocab.TextKey]
+	if p.note != "" {
+		words = r.proposedWords(p.note)
+	}
+	if said >= longestReason {
+		return ""
+	}
+	return "Removes this " + spoken(p.kind) + ": " + cmp.Or(excerpt(words), "(no words)")
+}
+
+// rangesFor gives the field of ours in which a hunk's new words lie, and the keys of all the ranges that are to hold them.
+func (r *receiver) rangesFor(h collate.Hunk, c *change) (field string, keys text.Look) {
+	agreed, first, last := r.doc.Sheet, r.wording.atomAt(h.New.From), r.wording.atomAt(h.New.To-1)
+	if h.New.Len() == 0 {
+		return "", ""
+	}
+	add := func(at, alsoAt int, isWanted func(kind string) bool) {
+		for id, tag := range vocab.RangesIn(agreed.LookAt(at)) {
+			if agreed.LookAt(alsoAt).Get(vocab.RangeKey(id)) != "" && isWanted(vocab.KindOf(agreed, id)) {
+				theirs := vocab.DecodeTag(tag)
+				theirs.Words = "" // Their file has the field with these words, so nobody has typed over it.
+				keys = keys.With(vocab.RangeKey(id), theirs.Encode())
+			}
+		}
+	}
+	if c.From > 0 {
+		add(c.From-1, c.To, func(string) bool { return true })
+	}
+	if c.From < c.To {
+		add(c.From, c.To-1, func(kind string) bool { return kind == vocab.Comment })
+	}
+	for i, at := range []int{h.Old.From, h.Old.From - 1} {
+		a := r.agreed.atomAt(at)
+		if a != nil && a.field != "" && first.field != "" && first.field == last.field && leadsTo(a.field) == leadsTo(first.field) {
+			add(c.From-i, c.From-i, func(kind string) bool { return kind != vocab.Comment })
+			return first.field, keys
+		}
+	}
+	return "", keys
+}
+
+// sliceOf gives the plan the contents of a passage's objects and fields.
+func (r *receiver) sliceOf(p passage, ranges text.Look) sheet.Slice {
+	within := func(look text.Look) text.Look {
+		for key, tag := range ranges.All() {
+			look = look.With(key, tag)
+		}
+		return look
+	}
+	s := r.translator.builder.NewStory()
+	for i, l := range p.lines {
+		var look text.Look
+		for _, piece := range l.pieces {
+			switch {
+			case piece.isUnseen:
+				s.Hidden().Text(piece.text, piece.format.look)
+			case piece.text != "":
+				look = piece.format.look
+				s.Text(piece.text, within(look))
+			default:
+				s.Item(vocab.Store(piece.item))
+			}
+		}
+		if i < len(p.lines)-1 {
+			var mark sheet.Mark
+			if l.props != "" {
+				mark = sheet.NewMark(r.plan.NewID(), l.props)
+			}
+			s.EndParagraph(mark, within(look))
+		}
+	}
+	return s.Finish()
+}
+
+// orderFor ranks a hunk's new words among the objects of its range, which are in the text's order.
+func (r *receiver) orderFor(h collate.Hunk, c *change, objects []sheet.Object) int {
+	var shownBefore sheet.ID
+	if a := r.agreed.atomAt(h.Old.From - 1); a != nil && r.agreed.pieceOf(a) != nil {
+		shownBefore = r.agreed.pieceOf(a).id
+	}
+	isAbove := c.words == "" && strings.HasSuffix(c.tracked.Inserted.Text, "\n")
+	beginsLine := h.Old.From == 0 || r.agreed.Words[h.Old.From-1] == '\n'
+	before := slices.IndexFunc(objects, func(o sheet.Object) bool { return o.ID == shownBefore }) + 1
+	for ; before < len(objects); before++ {
+		o := objects[before]
+		if o.At > c.From || vocab.IsShown(vocab.KindOf(r.doc.Sheet, o.ID)) || o.Side == text.Right && (isAbove || c.words == "" && !beginsLine) {
+			break
+		}
+	}
+	switch {
+	case before > 0:
+		return objects[before-1].Order + 1
+	case len(objects) > 0:
+		const room = 1000 // for the objects of this change, and of those that touch it
+		return objects[0].Order - room
+	}
+	return 0
+}

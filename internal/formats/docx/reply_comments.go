@@ -1,0 +1,215 @@
+package docx
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+// Editors renumber comments, round their dates, and may take replies out of their threads. So a remark is known by its author and its words.
+type saying struct{ author, words string }
+
+func sayingOf(m review.Remark) saying {
+	words := strings.Join(strings.Fields(strings.Map(asWritten, strings.ReplaceAll(m.Text, "\n", " "))), "")
+	return saying{cmp.Or(shorten(strings.TrimSuffix(m.Author.Name, fromFile)), "Unknown"), words}
+}
+
+// A knownThread is one that the document has, or that the sent file had.
+type knownThread struct {
+	now     *review.Comment // nil if it has been deleted
+	replies map[saying]int  // that the returned file has yet to show
+	isFound bool
+}
+
+// knownThreads gives them by what their first remark says now, and by what it said in the sent file.
+func (r *receiver) knownThreads() (bySaying map[saying][]*knownThread, all []*knownThread) {
+	bySaying = map[saying][]*knownThread{}
+	type stamp struct {
+		author string
+		second int64
+	}
+	byStamp := map[stamp][]*knownThread{}
+	add := func(k *knownThread, c *review.Comment) {
+		replies := map[saying]int{}
+		for _, reply := range c.Replies {
+			replies[sayingOf(reply)]++
+			k.replies[sayingOf(reply)] = max(k.replies[sayingOf(reply)], replies[sayingOf(reply)])
+		}
+		if k.now == c || k.now == nil || sayingOf(k.now.Remark) != sayingOf(c.Remark) {
+			bySaying[sayingOf(c.Remark)] = append(bySaying[sayingOf(c.Remark)], k)
+		}
+	}
+	for _, c := range r.doc.Comments {
+		k, when := &knownThread{now: c, replies: map[saying]int{}}, stamp{sayingOf(c.Remark).author, c.UnixMS / 1000}
+		add(k, c)
+		all, byStamp[when] = append(all, k), append(byStamp[when], k)
+	}
+	for _, c := range r.sentFile.comments {
+		when, k := stamp{sayingOf(c.Remark).author, c.UnixMS / 1000}, &knownThread{replies: map[saying]int{}}
+		if same := byStamp[when]; len(same) > 0 {
+			i := max(0, slices.IndexFunc(same, func(k *knownThread) bool { return sayingOf(k.now.Remark) == sayingOf(c.Remark) }))
+			k, byStamp[when] = same[i], slices.Concat(same[:i], same[i+1:])
+		} else {
+			all = append(all, k)
+		}
+		add(k, c)
+	}
+	return bySaying, all
+}
+
+// addComments records the remarks of the returned file that are not known, and resolves the threads that they have resolved.
+func (r *receiver) addComments() error {
+	bySaying, known := r.knownThreads()
+	anchors := r.wording.anchors()
+	var strangers []*review.Comment
+	for _, c := range r.theirFile.comments {
+		c.Range = r.rangeOf(r.inAgreed(anchors[c.Extra[1:]]))
+		var nearest *knownThread
+		distance := func(k *knownThread) int {
+			if k.now == nil {
+				return r.doc.Sheet.Len() + 1
+			}
+			return max(k.now.From-c.From, c.From-k.now.From)
+		}
+		for _, k := range bySaying[sayingOf(c.Remark)] {
+			if !k.isFound && (nearest == nil || distance(k) < distance(nearest)) {
+				nearest = k
+			}
+		}
+		if nearest == nil {
+			strangers = append(strangers, c)
+			continue
+		}
+		nearest.isFound = true
+		if added := withoutKnown(c.Replies, nearest.replies); nearest.now != nil {
+			r.goOn(nearest.now, added, c.Resolved)
+		} else if len(added) > 0 {
+			r.begin(c, added)
+		}
+	}
+	strayed := map[saying]int{}
+	for _, k := range known {
+		for reply, count := range k.replies {
+			strayed[reply] += count
+		}
+	}
+	for _, c := range strangers {
+		if added := withoutKnown(append([]review.Remark{c.Remark}, c.Replies...), strayed); len(added) > 0 {
+			r.begin(c, added)
+		}
+	}
+	return nil
+}
+
+// withoutKnown uses up those that it leaves out.
+func withoutKnown(remarks []review.Remark, known map[saying]int) (added []review.Remark) {
+	for _, m := range remarks {
+		if known[sayingOf(m)] > 0 {
+			known[sayingOf(m)]--
+		} else {
+			added = append(added, m)
+		}
+	}
+	return added
+}
+
+func (r *receiver) newRemark(theirs review.Remark, follows int) review.Remark {
+	r.Comments++
+	return review.Remark{
+		ID: review.ReplyID(review.ImportedCommentPrefix, r.Step, r.Comments), Author: authorOf(theirs.Author.Name, r.MarkNames),
+		UnixMS: theirs.UnixMS, Text: theirs.Text, Extra: inReply, External: true, Follows: follows,
+	}
+}
+
+func (r *receiver) goOn(thread *review.Comment, replies []review.Remark, isResolved bool) {
+	for i, reply := range replies {
+		r.Pins = append(r.Pins, review.ReplyPin(thread.ID, r.newRemark(reply, len(thread.Replies)+i)))
+	}
+	if isResolved && !thread.Resolved {
+		r.Pins = append(r.Pins, review.ResolvedPin(thread.ID))
+	}
+}
+
+// begin records some remarks as a thread, where one of theirs lies.
+func (r *receiver) begin(theirs *review.Comment, remarks []review.Remark) {
+	c := review.Comment{Remark: r.newRemark(remarks[0], 0), Range: theirs.Range, Quote: r.reviewed.Quote(theirs.Range), Resolved: theirs.Resolved}
+	for i, reply := range remarks[1:] {
+		c.Replies = append(c.Replies, r.newRemark(reply, i))
+	}
+	if r.isCrowded(c.Range) {
+		r.Pins = append(r.Pins, c.Pins()...)
+		return
+	}
+	c.Cover = vocab.NewCover(r.plan, c.ID)
+	vocab.Cover(r.plan, c.From, c.To, c.Cover)
+	for _, s := range r.insertionsIn(c.Range) { // The comment is to be on their words, once those are accepted.
+		inserted := s.Guards[0].Tracked.Inserted
+		for i, run := range inserted.Runs {
+			inserted.Runs[i].Look = run.Look.With(vocab.RangeKey(c.Cover), vocab.Tag{}.Encode())
+		}
+		c.Quote = cmp.Or(c.Quote, excerpt(inserted.Text))
+	}
+	r.Pins = append(r.Pins, c.Pins()...)
+}
+
+// isCrowded reports whether either end of a range lies in as many others as it may: see review.MaxCovers.
+func (r *receiver) isCrowded(words review.Range) bool {
+	ranges := 0
+	for _, at := range []int{words.From, max(words.From, words.To-1)} {
+		for range vocab.RangesIn(r.plan.LookAt(at)) {
+			ranges++
+		}
+	}
+	return ranges >= review.MaxCovers
+}
+
+// insertionsIn gives the new suggestions that change words of a range, and no others.
+func (r *receiver) insertionsIn(words review.Range) (within []*review.Suggestion) {
+	for _, c := range r.changes[sort.Search(len(r.changes), func(i int) bool { return r.changes[i].From >= words.From }):] {
+		if c.To > words.To || len(within) == review.MaxCovers {
+			break
+		}
+		within = append(within, c.suggestion)
+	}
+	return within
+}
+
+// inAgreed is a span of their wording, with all the old words of the changes that it reaches into.
+func (r *receiver) inAgreed(s collate.Span) collate.Span {
+	from := collate.Follow(r.between, s.From)
+	if s.Len() == 0 {
+		return collate.Span{From: from, To: from}
+	}
+	to := collate.Follow(r.between, s.To-1) + 1
+	if i := sort.Search(len(r.between), func(i int) bool { return r.between[i].Old.To >= s.To }); i < len(r.between) && r.between[i].Old.From < s.To {
+		to = r.between[i].New.To
+	}
+	return collate.Span{From: from, To: to}
+}
+
+// anchors gives the span of each comment, by its ID in the file.
+func (v *view) anchors() map[string]collate.Span {
+	spans, hasEnded, next := map[string]collate.Span{}, map[string]bool{}, 0
+	for i, l := range v.lines {
+		for j, p := range l.pieces {
+			id := p.item[keyComment]
+			if id == "" || hasEnded[id] {
+				continue
+			}
+			for next < len(v.shown) && cmp.Or(int(v.atoms[v.shown[next]].line)-i, int(v.atoms[v.shown[next]].piece)-j) < 0 {
+				next++
+			}
+			s, hasBegun := spans[id]
+			if !hasBegun {
+				s.From = v.starts[next]
+			}
+			spans[id], hasEnded[id] = collate.Span{From: s.From, To: v.starts[next]}, p.kind != commentStart
+		}
+	}
+	return spans
+}

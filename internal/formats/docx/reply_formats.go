@@ -1,0 +1,167 @@
+package docx
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+// A reformatting sets some properties of a range's characters, or of the paragraph that ends at its start.
+type reformatting struct {
+	review.Range
+	set map[string]string
+	by  *revision
+}
+
+// suggestFormats is for the words that all three texts have. It suggests a property if theirs is not ours, and they have changed it or still track it.
+func (r *receiver) suggestFormats() error {
+	back := collate.Invert(r.theirs)
+	asSent := newTranslator(r.wording.draft, r.sent.draft, sheet.NewPlan(sheet.Empty(), "", unloggedKey), matches(r.wording, r.sent, back))
+	var looks, paragraphs []reformatting
+	for m := range matches(r.wording, r.agreed, r.between) {
+		theirLine, ourLine, from := r.wording.lineOf(m.old), r.agreed.lineOf(m.new), collate.Follow(back, m.Old.From)
+		theirs, ours := r.wording.pieceOf(m.old), r.agreed.pieceOf(m.new)
+		for a, s := range r.sent.within(collate.Span{From: from, To: from + m.Old.Len()}) {
+			sentLine, sent := r.sent.lineOf(a), r.sent.pieceOf(a)
+			if theirs == nil {
+				was := r.sent.shapeOf(sentLine.props)
+				wanted, isBlank := asSent.shapeFor(theirLine.props, was), m.Old.From == 0 || r.wording.Words[m.Old.From-1] == '\n'
+				if wanted != was && (!isBlank || wanted.list != was.list) || r.wasPending(sentLine.props) {
+					set := maps.Collect(sheet.Changes(ourLine.props, r.translator.reshaped(ourLine.props, theirLine.props)))
+					end := r.weave.agreedOffset(ourLine.end)
+					paragraphs = appendReformatting(paragraphs, reformatting{review.Range{From: end, To: end}, set, r.reshaper(m)})
+				}
+				continue
+			}
+			if theirs.text == "" || sent.text == "" || ours.text == "" {
+				continue
+			}
+			wanted, was := r.wording.shownLook(theirs.format.look, theirLine.props), r.sent.shownLook(sent.format.look, sentLine.props)
+			wasPending := r.wasPending(sent.format.look)
+			if wanted == was && !wasPending {
+				continue
+			}
+			set := maps.Collect(sheet.Changes(r.agreed.shownLook(ours.format.look, r.translator.reshaped(ourLine.props, theirLine.props)), wanted))
+			maps.DeleteFunc(set, func(name, value string) bool {
+				return !wasPending && was.Get(name) == value || r.sent.mayShow(a, name, value)
+			})
+			words := r.rangeOf(collate.Span{From: m.New.From + s.From - from, To: m.New.From + s.To - from})
+			looks = appendReformatting(looks, reformatting{words, set, r.wording.formatter(theirs.format.look)})
+		}
+	}
+
+	earlier := map[string]*review.Suggestion{}
+	for _, s := range r.earlier {
+		if s.Guards[0].Effect != "" && !s.Outdated {
+			earlier[fmt.Sprint(s.Span(), decodeExtra(s.Extra).tie)] = s
+		}
+	}
+	suggest := func(f reformatting, parts []sheet.Part) {
+		if len(parts) == 0 {
+			return
+		}
+		reason := describeProperties(f.set)
+		tie := vocab.Fingerprint(fmt.Sprint(f.set, len(parts)))
+		if was := earlier[fmt.Sprint(review.Range{From: parts[0].From, To: parts[len(parts)-1].To}, tie)]; was != nil {
+			r.stays[was] = true
+			return
+		}
+		s := r.newSuggestion(f.by, tie)
+		s.Reason, s.Guards = reason, r.reviewed.GuardsOf(parts)
+	}
+	for _, f := range looks {
+		p := sheet.NewPlan(r.doc.Sheet, "", unloggedKey)
+		for name, value := range f.set {
+			p.Paint(f.From, f.To, name, value)
+		}
+		suggest(f, p.Parts())
+	}
+	r.suggestParagraphs(paragraphs, suggest)
+	return nil
+}
+
+// wasPending is for the properties of a run or a paragraph in the file that was sent.
+func (r *receiver) wasPending(stored text.Look) bool {
+	by := r.sent.formatter(stored)
+	return by != nil && !r.isOurs(by.author)
+}
+
+// reshaper is who tracked the change of a paragraph's properties, or else the split or the join by which it got those.
+func (r *receiver) reshaper(end match) *revision {
+	if by := r.wording.formatter(r.wording.lineOf(end.old).props); by != nil {
+		return by
+	}
+	start := strings.LastIndexByte(r.wording.Words[:end.Old.From], '\n') + 1
+	for _, h := range r.theirs[sort.Search(len(r.theirs), func(i int) bool { return r.theirs[i].New.To >= start }):] {
+		if h.New.From > end.Old.From {
+			break
+		}
+		if strings.Contains(h.Old.Of(r.sent.Words)+h.New.Of(r.wording.Words), "\n") {
+			return r.trackerOf(h)
+		}
+	}
+	return nil
+}
+
+func appendReformatting(all []reformatting, f reformatting) []reformatting {
+	switch last := len(all) - 1; {
+	case len(f.set) == 0:
+	case last >= 0 && all[last].To == f.From && maps.Equal(all[last].set, f.set) && sameRevision(all[last].by, f.by):
+		all[last].To = f.To
+	default:
+		all = append(all, f)
+	}
+	return all
+}
+
+// suggestParagraphs makes one suggestion of all that are to be numbered by one new list, since some alone would number wrongly.
+func (r *receiver) suggestParagraphs(all []reformatting, suggest func(reformatting, []sheet.Part)) {
+	if len(all) == 0 {
+		return
+	}
+	p := sheet.NewPlan(r.doc.Sheet, "", keyOf(r.plan.NewID()))
+	for _, f := range all {
+		for _, name := range slices.Sorted(maps.Keys(f.set)) {
+			p.SetProperty(f.From, name, f.set[name])
+		}
+	}
+	parts, firstOfList := make([][]sheet.Part, len(all)), map[string]int{}
+	for _, part := range p.Parts() {
+		i := sort.Search(len(all)-1, func(i int) bool { return all[i].From >= part.From })
+		if list := all[i].set["list"]; strings.HasPrefix(list, theirListPrefix) {
+			if _, found := firstOfList[list]; !found {
+				firstOfList[list] = i
+			}
+			i = firstOfList[list]
+		}
+		parts[i] = append(parts[i], part)
+	}
+	for i, f := range all {
+		suggest(f, parts[i])
+	}
+}
+
+func describeProperties(set map[string]string) string {
+	var changes []string
+	for _, name := range slices.Sorted(maps.Keys(set)) {
+		switch value := set[name]; {
+		case name == "list" && value != "none":
+			changes = append(changes, "other numbers")
+		case value == "true":
+			changes = append(changes, spoken(name))
+		case value == "false" || value == "none" || value == "":
+			changes = append(changes, "no "+spoken(name))
+		default:
+			changes = append(changes, name+" "+value)
+		}
+	}
+	return "Changes the formatting: " + strings.Join(changes, ", ") + "."
+}

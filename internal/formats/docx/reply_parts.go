@@ -1,0 +1,211 @@
+package docx
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/clause"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+// pendingInParts gives the authors of the suggestions in notes and headers, by their IDs.
+func pendingInParts(all []*review.Suggestion) map[string]*revision {
+	pending := map[string]*revision{}
+	for _, s := range all {
+		if s.Part() != nil && !s.Outdated {
+			pending[s.ID] = revisionOf(s)
+		}
+	}
+	return pending
+}
+
+func (r *receiver) proposedWords(note sheet.ID) string {
+	return draftOfHolder(r.doc.Sheet, r.doc.Sheet.Content(note), r.inParts).proposedWords()
+}
+
+// A partPair is a note or a header as it was sent, and as it has come back.
+type partPair struct {
+	kind           string
+	sent, returned *part
+	at             int
+	holder         func() sheet.ID // is asked only if they have changed it. It gives "" if the document no longer has it
+}
+
+// suggestInParts is for the notes whose marks they have kept, and for the headers.
+func (r *receiver) suggestInParts() error {
+	within := map[sheet.ID][]*review.Suggestion{}
+	for _, s := range r.earlier {
+		if part := s.Part(); part != nil && !s.Outdated {
+			within[part.Holder], r.stays[s] = append(within[part.Holder], s), true
+		}
+	}
+	compare := func(p partPair, holder sheet.ID) {
+		for _, s := range within[holder] {
+			r.stays[s] = false
+		}
+		r.comparePart(p, within[holder])
+	}
+	for m := range matches(r.sent, r.wording, r.theirs) {
+		sent, theirs := r.sent.pieceOf(m.old), r.wording.pieceOf(m.new)
+		if sent == nil || !vocab.IsNote(sent.kind) || sent.kind != theirs.kind {
+			continue
+		}
+		var id sheet.ID
+		at := collate.Follow(r.ours, m.Old.From)
+		if a := r.agreed.atomAt(at); a != nil && a.key == m.old.key && collate.Follow(r.ours, m.Old.From+1) > at {
+			id = r.agreed.pieceOf(a).note
+		}
+		compare(partPair{sent.kind, r.sentFile.noteOf(sent), r.theirFile.noteOf(theirs), r.offsetOf(at), func() sheet.ID { return id }}, id)
+	}
+
+	holders, wordings, isNoticed := map[string]sheet.ID{}, map[string]string{}, map[string]bool{}
+	for _, id := range vocab.Headers(r.doc.Sheet) {
+		holders[r.doc.Sheet.Content(id).Get(vocab.TargetKey)] = id
+	}
+	for sent, theirs := range pairHeaders(r.sentFile.headers, r.theirFile.headers) {
+		name, words := cmp.Or(sent.target, r.agreed.file.addedHeader(sent.kind)), theirs.draft().proposedWords()
+		if first, isDone := wordings[name]; isDone {
+			if reason := "Gives some pages a " + sent.kind + " of their own, which cannot be taken over here: " + cmp.Or(excerpt(words), "(no words)"); !isNoticed[reason] && !sent.isSpare && withoutDigits(first) != withoutDigits(words) {
+				r.suggestOutdated(nil, 0, "", "", reason)
+				isNoticed[reason] = true
+			}
+			continue
+		}
+		wordings[name] = words
+		compare(partPair{sent.kind, sent.part, theirs.part, 0, func() sheet.ID {
+			if holders[name] != "" {
+				return holders[name]
+			}
+			content := sheet.Props("").With(vocab.KindKey, sent.kind).With(vocab.TargetKey, name)
+			return r.translator.builder.AddPart(vocab.WithSlice(content, sheet.Slice{Text: sent.draft().view(accepting(r.isOurs)).Words}))
+		}}, holders[name])
+	}
+	return nil
+}
+
+// withoutDigits is for headers that may differ in the number of a page.
+func withoutDigits(words string) string {
+	return strings.Join(strings.FieldsFunc(words, func(r rune) bool { return '0' <= r && r <= '9' }), "")
+}
+
+// A partEdit is a suggestion's change to the characters [from, to) of a part's agreed words.
+type partEdit struct {
+	from, to int
+	words    string
+	id       string
+}
+
+// comparePart does for a part what suggestWords does for the body.
+func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
+	if len(p.sent.changes)+len(p.returned.changes) == 0 && p.sent.wordsWith("") == p.returned.wordsWith("") {
+		return
+	}
+	c := r.compareFiles(p.sent.draft(), p.returned.draft())
+	c.theirs = slices.DeleteFunc(c.theirs, func(h collate.Hunk) bool {
+		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || h.By == 0 && isFromSaving(c.sent, c.wording, h)
+	})
+	if len(c.theirs) == 0 {
+		return
+	}
+	holder := p.holder()
+	content := r.plan.Content(holder)
+	agreed := draftOfHolder(r.doc.Sheet, content, r.inParts).view(isAgreed)
+	proposed, ours := agreed.view(isProposed), collate.Compare(c.sent.Text, agreed.Text)
+	reaches := collate.Reaches(c.sent.Words, agreed.Words, ours)
+	var wanted []collate.Hunk
+	for _, h := range c.theirs {
+		if from := collate.Follow(ours, h.Old.From); holder != "" && !collate.Meets(reaches, h.Old) {
+			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
+		} else {
+			r.outdateInPart(p, c, h)
+		}
+	}
+	if collate.Apply(agreed.Words, c.wording.Words, collate.Span{To: len(agreed.Words)}, wanted) == proposed.Words {
+		for _, s := range earlier {
+			r.stays[s] = true
+		}
+		return
+	}
+	var edits []partEdit
+	for i, h := range wanted {
+		edit := partEdit{agreed.runesBefore(h.Old.From), agreed.runesBefore(h.Old.To), h.New.Of(c.wording.Words), ""}
+		isAlone := (i == 0 || wanted[i-1].Old.To < h.Old.From) && (i+1 == len(wanted) || h.Old.To < wanted[i+1].Old.From)
+		same := slices.IndexFunc(earlier, func(s *review.Suggestion) bool {
+			q := s.Part().Quote(r.doc.Sheet, vocab.SliceOf(content))
+			return isAlone && s.Part().On == "" && len([]rune(q.Before)) == edit.from && q.Old == h.Old.Of(agreed.Words) && q.New == edit.words
+		})
+		if same >= 0 {
+			r.stays[earlier[same]] = true
+		} else {
+			edit.id = r.suggestInPart(c.trackerOf(h), holder, p.at).ID
+			edits = append(edits, edit)
+		}
+	}
+	content = content.With(vocab.RewordedKey, "true").With(keyReplied, "true")
+	vocab.SetNote(r.plan, holder, vocab.WithSlice(content, r.withEdits(vocab.SliceOf(content), edits)))
+}
+
+func (r *receiver) suggestInPart(by *revision, holder sheet.ID, at int) *review.Suggestion {
+	s := r.newSuggestion(by, "")
+	change := &vocab.PartChange{Holder: holder, Suggestion: s.ID}
+	change.SetAccepted(r.plan, false)
+	s.Guards = []review.Guard{{Range: review.Range{From: at, To: at}, Tracked: &vocab.Tracked{Part: change}}}
+	return s
+}
+
+// outdateInPart gives a change whose words we have changed a holder of its own, with the words that were sent, so that it can still quote them.
+func (r *receiver) outdateInPart(p partPair, c comparison, h collate.Hunk) {
+	old, new := h.Old.Of(c.sent.Words), h.New.Of(c.wording.Words)
+	for _, s := range r.earlier {
+		if part := s.Part(); part != nil && s.Outdated && !r.stays[s] {
+			if q := part.Quote(r.doc.Sheet, vocab.SliceOf(r.doc.Sheet.Content(part.Holder))); q.Old == old && q.New == new {
+				r.stays[s] = true
+				return
+			}
+		}
+	}
+	holder, before := r.plan.NewID(), clause.Tail(c.sent.Words[:h.Old.From], previewContext)
+	s := r.suggestInPart(c.trackerOf(h), holder, p.at)
+	edit := partEdit{len([]rune(before)), len([]rune(before + old)), new, s.ID}
+	words := r.withEdits(sheet.Slice{Text: before + old + clause.Head(c.sent.Words[h.Old.To:], previewContext)}, []partEdit{edit})
+	r.plan.SetContent(holder, vocab.WithOverwritten(vocab.WithSlice(sheet.Props("").With(vocab.KindKey, p.kind), words), s.ID))
+}
+
+// withEdits writes some, which are in order, into a holder's slice.
+func (r *receiver) withEdits(all sheet.Slice, edits []partEdit) sheet.Slice {
+	var words strings.Builder
+	var runs []text.Run
+	write := func(char rune, look text.Look) {
+		if words.WriteRune(char); len(runs) == 0 || runs[len(runs)-1].Look != look {
+			runs = append(runs, text.Run{Look: look})
+		}
+		runs[len(runs)-1].Length++
+	}
+	insertUpTo := func(at int) {
+		for ; len(edits) > 0 && edits[0].to <= at; edits = edits[1:] {
+			for _, char := range edits[0].words {
+				write(char, text.Look("").With(vocab.InsertedKey, edits[0].id))
+			}
+		}
+	}
+	at := 0
+	eachRun(all, func(run string, look text.Look) {
+		isThere := vocab.IsThere(r.doc.Sheet, look)
+		for _, char := range run {
+			if insertUpTo(at); isThere && len(edits) > 0 && edits[0].from <= at {
+				write(char, look.With(vocab.DeletedKey, edits[0].id))
+			} else {
+				write(char, look)
+			}
+			at += oneIf(isThere)
+		}
+	})
+	insertUpTo(math.MaxInt)
+	return sheet.Slice{Text: words.String(), Runs: runs}
+}

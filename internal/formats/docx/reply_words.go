@@ -1,0 +1,267 @@
+package docx
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+	"unicode/utf8"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+// A cluster is some changes that touch: those of theirs that are pending, and those that their wording now has. The old spans of both are in the agreed view.
+type cluster struct {
+	review.Range
+	pending, wanted []collate.Hunk
+	earlier         []*review.Suggestion
+	isAsItWas       bool
+}
+
+// suggestWords leaves a cluster alone if its pending changes already give their wording. Otherwise it closes those, and records what is wanted.
+func (r *receiver) suggestWords() error {
+	proposed := r.agreed.view(isProposed)
+	pending := hunksOf(r.agreed.changes(isAgreed, isProposed))
+	clusters := r.clusters(pending, r.follow(proposed, pending))
+	for _, c := range clusters {
+		c.isAsItWas = r.hasSameResult(c, proposed)
+	}
+	r.keepUntouched(clusters)
+	for _, c := range clusters {
+		if !c.isAsItWas && r.ctx.Err() == nil {
+			r.record(c)
+		}
+	}
+	return nil
+}
+
+// keepUntouched finds the pending changes that stay. One is recorded anew, with all its clusters, if any within its reach is.
+func (r *receiver) keepUntouched(clusters []*cluster) {
+	touching := func(words review.Range) []*cluster {
+		rest := clusters[sort.Search(len(clusters), func(i int) bool { return clusters[i].To >= words.From }):]
+		return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].From > words.To })]
+	}
+	holders, dependents := map[*review.Suggestion][]*cluster{}, map[*cluster][]*review.Suggestion{}
+	for _, s := range r.earlier {
+		if s.Outdated || s.Part() != nil || s.Guards[0].Effect != "" {
+			continue
+		}
+		for _, g := range s.Guards {
+			at, reach := g.From+g.Offset, g.Range
+			if len(g.Patches) > 0 && s.On == "" {
+				at += g.Patches[0].At
+			}
+			if s.Rank > 0 {
+				reach = r.reviewed.Reach(s)
+			}
+			for _, c := range touching(review.Range{From: at, To: at}) {
+				holders[s], c.earlier = append(holders[s], c), append(c.earlier, s)
+			}
+			for _, c := range touching(reach) {
+				dependents[c] = append(dependents[c], s)
+			}
+		}
+		r.stays[s] = true
+	}
+	changed := slices.DeleteFunc(slices.Clone(clusters), func(c *cluster) bool { return c.isAsItWas })
+	for ; len(changed) > 0; changed = changed[1:] {
+		for _, s := range dependents[changed[0]] {
+			for _, c := range holders[s] {
+				if c.isAsItWas {
+					c.isAsItWas, changed = false, append(changed, c)
+				}
+			}
+			r.stays[s], holders[s] = false, nil
+		}
+	}
+}
+
+// follow moves their hunks to the agreed text. It records as outdated each whose words we have changed since, unless it is pending there all the same.
+func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []collate.Hunk) {
+	for _, h := range r.wholeReferences(r.theirs) {
+		if h.By == 0 && isFromSaving(r.sent, r.wording, h) {
+			continue
+		}
+		from, to := collate.Follow(r.ours, h.Old.From), collate.Follow(r.ours, h.Old.To)
+		if !collate.Meets(r.ourReaches, h.Old) {
+			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
+			continue
+		}
+		if k := sort.Search(len(r.ours), func(k int) bool { return r.ours[k].Old.To >= h.Old.From }); k < len(r.ours) && r.ours[k].Old.From <= h.Old.To {
+			from, to = min(from, r.ours[k].New.From), max(to, r.ours[k].New.To)
+		}
+		if len(wanted) > 0 {
+			from = max(from, wanted[len(wanted)-1].Old.To)
+		}
+		pending = pending[sort.Search(len(pending), func(i int) bool { return pending[i].Old.From >= from }):]
+		near := pending[:sort.Search(len(pending), func(i int) bool { return pending[i].Old.To > to })]
+		isSame := func(p collate.Hunk) bool {
+			return p.Old.Of(r.agreed.Words) == h.Old.Of(r.sent.Words) && p.New.Of(proposed.Words) == h.New.Of(r.wording.Words)
+		}
+		if i := slices.IndexFunc(near, isSame); i >= 0 {
+			wanted, pending = append(wanted, collate.Hunk{Old: near[i].Old, New: h.New, By: h.By}), pending[i+1:]
+		} else {
+			r.suggestOutdated(r.trackerOf(h), r.offsetOf(from), r.sent.wordsIn(h.Old), r.wording.wordsIn(h.New), r.objectsAdded(h.New))
+		}
+	}
+	return wanted
+}
+
+// wholeReferences widens the hunks that begin or end within a reference which went out renumbered, since the text has other words for that.
+func (r *receiver) wholeReferences(hunks []collate.Hunk) (widened []collate.Hunk) {
+	around := func(at int) (before, after int) {
+		at = collate.Follow(r.ours, at)
+		a := r.agreed.atomAt(at)
+		if a == nil || a.field == "" || r.agreed.starts[r.agreed.indexAt(at)] == at {
+			return 0, 0
+		}
+		if p := r.agreed.pieceOf(a); r.weave.agreedOffset(p.at) < r.weave.agreedOffset(p.at+1) {
+			return 0, 0
+		}
+		before = at - r.agreed.starts[r.agreed.indexAt(at)]
+		return before, len(a.key) - before
+	}
+	for _, h := range hunks {
+		before, _ := around(h.Old.From)
+		_, after := around(h.Old.To)
+		if wide := shifted(h, -before, after); !collate.Meets(r.ourReaches, wide.Old) {
+			h = wide
+		}
+		widened = append(widened, h)
+	}
+	return collate.Join(widened, func(a, b collate.Hunk) bool { return a.Old.To > b.Old.From })
+}
+
+// offsetOf is the offset in the text behind the agreed view's bytes up to one.
+func (r *receiver) offsetOf(at int) int {
+	a := r.agreed.atomAt(at - 1)
+	if a == nil {
+		return 0
+	}
+	p := r.agreed.pieceOf(a)
+	switch {
+	case p == nil:
+		return min(r.weave.agreedOffset(r.agreed.lineOf(a).end)+1, r.doc.Sheet.Len())
+	case p.text == "":
+		return r.weave.agreedOffset(p.at)
+	}
+	return r.weave.agreedOffset(p.at + utf8.RuneCountInString(r.agreed.Words[r.agreed.starts[r.agreed.indexAt(at-1)]:at]))
+}
+
+func (r *receiver) rangeOf(s collate.Span) review.Range {
+	return review.Range{From: r.offsetOf(s.From), To: r.offsetOf(s.To)}
+}
+
+func (r *receiver) clusters(pending, wanted []collate.Hunk) (all []*cluster) {
+	for len(pending)+len(wanted) > 0 {
+		next := &wanted
+		if len(wanted) == 0 || len(pending) > 0 && pending[0].Old.From <= wanted[0].Old.From {
+			next = &pending
+		}
+		h := (*next)[0]
+		words := r.rangeOf(h.Old)
+		if len(all) == 0 || all[len(all)-1].To < words.From {
+			all = append(all, &cluster{Range: words})
+		}
+		c := all[len(all)-1]
+		if c.To, *next = max(c.To, words.To), (*next)[1:]; next == &pending {
+			c.pending = append(c.pending, h)
+		} else {
+			c.wanted = append(c.wanted, h)
+		}
+	}
+	return all
+}
+
+func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
+	if len(c.pending) == 0 {
+		return false
+	}
+	within := c.pending[0].Old
+	for _, h := range slices.Concat(c.pending, c.wanted) {
+		within = collate.Span{From: min(within.From, h.Old.From), To: max(within.To, h.Old.To)}
+	}
+	ourNote := func(p *piece) string { return r.proposedWords(p.note) }
+	theirNote := func(p *piece) string { return r.theirFile.noteOf(p).draft().proposedWords() }
+	return collate.Apply(r.agreed.Words, proposed.Words, within, c.pending) == collate.Apply(r.agreed.Words, r.wording.Words, within, c.wanted) &&
+		slices.Equal(unseenIn(proposed, c.pending, ourNote), unseenIn(r.wording, c.wanted, theirNote))
+}
+
+// unseenIn lists what some insertions bring that their words do not show: the words of notes, and where links lead.
+func unseenIn(v *view, hunks []collate.Hunk, note func(*piece) string) (unseen []string) {
+	for _, h := range hunks {
+		for a := range v.within(h.New) {
+			if p := v.pieceOf(a); p != nil && vocab.IsNote(p.kind) {
+				unseen = append(unseen, note(p))
+			} else if strings.HasPrefix(a.field, `HYPERLINK "`) {
+				unseen = append(unseen, leadsTo(a.field))
+			}
+		}
+	}
+	return slices.Compact(unseen)
+}
+
+// record makes a suggestion of each hunk that is wanted. One that was pending by itself keeps its ID, its author and its date.
+func (r *receiver) record(c *cluster) {
+	var changes []*change
+	for _, h := range c.wanted {
+		made, lost := r.changeFor(h)
+		for _, kind := range lost {
+			r.suggestOutdated(r.trackerOf(h), made.From, "", "", "Adds or changes this, which cannot be taken over here: "+spoken(kind)+". Look at it in their file.")
+		}
+		isRenumbering := made.words == made.tracked.Inserted.Text && h.Old.Of(r.agreed.Words) != h.New.Of(r.wording.Words) // They have only taken one back.
+		if (isRenumbering || made.words+made.tracked.Inserted.Text == "") && len(made.tracked.Inserted.Objects)+len(made.tracked.Removed) == 0 {
+			continue
+		}
+		if last := len(changes) - 1; last >= 0 && changes[last].To == made.From {
+			made.tracked.Order = max(made.tracked.Order, changes[last].tracked.Order+len(changes[last].tracked.Inserted.Objects)+1)
+		}
+		for i := range made.tracked.Inserted.Objects {
+			made.tracked.Inserted.Objects[i].Order = made.tracked.Order + i
+		}
+		made.suggestion, changes = r.newSuggestion(r.trackerOf(h), ""), append(changes, made)
+	}
+	earlier := map[review.Change]*review.Suggestion{}
+	for _, s := range c.earlier {
+		if own := s.Changes(); len(own) == 1 && s.On == "" {
+			earlier[own[0]] = s
+		}
+	}
+	groups := groupsOf(changes)
+	for _, made := range changes {
+		s, same := made.suggestion, review.Change{At: made.From, Old: made.words, New: made.tracked.Inserted.Text}
+		if was := earlier[same]; was != nil && (was.IsFromReply() || !strings.Contains(same.Old+same.New, "\n")) { // See revision.isLater.
+			s.ID, s.Author, s.UnixMS, s.Extra = was.ID, was.Author, was.UnixMS, extra{}.encode()
+			if delete(earlier, same); was.IsUntracked() {
+				s.Extra = review.UntrackedMark
+			}
+		}
+		s.Reason, s.Guards, s.Base = made.reason, []review.Guard{made.guard()}, r.reviewed.Version()
+		rank(s, groups[made], r.Step*ranksPerStep+len(r.groups))
+		r.changes, r.groups = append(r.changes, made), append(r.groups, groups[made].Range)
+	}
+}
+
+// ranksPerStep keeps the ranks of one reply apart from those of any other file.
+const ranksPerStep = 1 << 24
+
+func spoken(kind string) string { return strings.ReplaceAll(kind, "_", " ") }
+
+// objectsAdded tells a reviewer of what a span of their wording has besides its words.
+func (r *receiver) objectsAdded(s collate.Span) string {
+	var added []token
+	for a := range r.wording.within(s) {
+		switch p := r.wording.pieceOf(a); {
+		case p == nil:
+		case p.isUnseen:
+			added = append(added, token{itemType: vocab.Hidden})
+		case vocab.IsNote(p.kind):
+			added = append(added, token{itemType: p.kind, words: excerpt(r.theirFile.noteOf(p).draft().proposedWords())})
+		case p.text == "":
+			added = append(added, token{itemType: p.kind, words: cmp.Or(excerpt(r.wording.wordsOf(*p)), "(no words)")})
+		}
+	}
+	return objectsIn(added)
+}

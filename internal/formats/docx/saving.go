@@ -1,0 +1,80 @@
+package docx
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+)
+
+// An editor changes some things whenever it saves a file. Those are nobody's changes, so they are neither suggested nor taken over.
+
+// recomputedFields are those whose words depend on the layout, the day or the file's name.
+var recomputedFields = setOf("PAGE NUMPAGES SECTIONPAGES PAGEREF DATE TIME SAVEDATE PRINTDATE FILENAME")
+
+// recomputedField is what fieldOf gives for any of those.
+const recomputedField = "~"
+
+// isFromSaving is true of new words for such a field, of a filler, and of the loss of an empty paragraph that only ended a section.
+func isFromSaving(sent, saved *view, h collate.Hunk) bool {
+	if h.Old.Len() == 0 {
+		return isFiller(sent, saved, h)
+	}
+	if h.New.Len() == 0 {
+		return h.Old.Of(sent.Words) == "\n" && (h.Old.From == 0 || sent.Words[h.Old.From-1] == '\n') && sent.lineOf(sent.atomAt(h.Old.From)).section != ""
+	}
+	isRecomputed := func(v *view, s collate.Span) bool {
+		for a := range v.within(s) {
+			if a.field != recomputedField {
+				return false
+			}
+		}
+		return true
+	}
+	return isRecomputed(sent, h.Old) && isRecomputed(saved, h.New)
+}
+
+// isFiller is true of the empty cell with which LibreOffice fills a row that stopped short of its table's edge.
+func isFiller(sent, saved *view, h collate.Hunk) bool {
+	if h.Old.From == 0 || h.New.From == 0 || h.Old.Len() > 0 || h.New.Of(saved.Words) != "\n" {
+		return false
+	}
+	cellAt := func(v *view, at int) (cell grid.Container, stopsShort bool) {
+		if path := v.cellAt(at); len(path) > 0 {
+			return path[len(path)-1], v.doc.Definition(path[len(path)-2].Def)[grid.RowEnd] != ""
+		}
+		return cell, false
+	}
+	_, stoppedShort := cellAt(sent, h.Old.From-1)
+	before, _ := cellAt(saved, h.New.From-1)
+	added, stopsShort := cellAt(saved, h.New.From)
+	return stoppedShort && !stopsShort && added.Line > before.Line
+}
+
+// mayShow reports whether some words may have shown a property that shownLook does not give them. LibreOffice writes what a table's style gives
+// into each run, and takes the look of a link from the entries of a table of contents.
+func (d *draft) mayShow(a *atom, name, value string) bool {
+	if d.pieceOf(a).format.look.Get(name) != "" {
+		return false
+	} else if strings.HasPrefix(a.field, `HYPERLINK \l`) {
+		return value == comparedText[name]
+	}
+	if d.tableLooks == nil {
+		d.tableLooks = map[[3]string]bool{}
+		_ = d.file.Each(d.file.part("styles"), func(style *ooxml.Node) { // Reading the file has checked it.
+			style.Walk(func(n *ooxml.Node) bool {
+				if n.Name == "rPr" {
+					for name, value := range readRunProperties(n) {
+						d.tableLooks[[3]string{strings.Clone(style.Attr("styleId")), name, value}] = true
+					}
+				}
+				return style.Attr("type") == "table"
+			})
+		})
+	}
+	return slices.ContainsFunc(d.lineOf(a).path, func(c grid.Container) bool {
+		return c.Kind == grid.Table && d.tableLooks[[3]string{ooxml.Parse(d.doc.Definition(c.Def)[keyXML]).Child("tblPr").Val("tblStyle"), name, value}]
+	})
+}

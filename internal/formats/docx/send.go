@@ -1,0 +1,88 @@
+package docx
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+)
+
+// Turn says how a version goes to the other side.
+type Turn struct {
+	As     string // the name under which our changes are tracked
+	UnixMS int64
+	Mark   Mark
+	// Theirs gives the last file that they sent. It is nil for a first draft of our own.
+	Theirs func() (*Reading, error)
+	// ImportIsOurs makes all that came in the imported file internal, but for what it shows.
+	ImportIsOurs bool
+}
+
+// sending is a Turn while its file is written.
+type sending struct {
+	Turn
+	*exporter
+	TurnPreview
+	plan      *sheet.Plan // whose sheet the exporter reads. It gets what their deleted words need
+	as        *revision
+	pendingBy map[revision]bool // the authors and the dates of their suggestions
+
+	isPreviewed map[string]bool
+	theirs      *Reading
+	theirNotes  map[sheet.ID]*part // by our notes, those that theirs have been found to be
+}
+
+// ImportedFile is the one from which a document came, or nil.
+func ImportedFile(s *sheet.Sheet) ([]byte, error) {
+	if !vocab.OpenCatalog(s).IsImported() {
+		return nil, nil
+	}
+	_, file, err := unpack(vocab.Package(s, ""))
+	return file, err
+}
+
+// isTheirs is true of a suggestion that came in one of the other side's files.
+func isTheirs(s *review.Suggestion, importIsOurs bool) bool {
+	return s.IsFromReply() || s.Extra != "" && !importIsOurs
+}
+
+// Send writes the file of a turn. That is an outgoing export with only their suggestions, in which
+// all that differs from their wording is tracked as ours.
+func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPreview, error) {
+	const second = 1000
+	s := &sending{Turn: turn, as: &revision{author: turn.As, unixMS: turn.UnixMS / second * second, isLater: true}, pendingBy: map[revision]bool{}, isPreviewed: map[string]bool{}}
+	doc := Document{Sheet: all.Sheet, turn: s}
+	doc.Suggestions = slices.DeleteFunc(slices.Clone(all.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, turn.ImportIsOurs) })
+	doc.Comments = slices.DeleteFunc(slices.Clone(all.Comments), func(c *review.Comment) bool { return turn.ImportIsOurs && isImported(&c.Remark) })
+	s.Withheld.Suggestions = len(all.Suggestions) - len(doc.Suggestions)
+	origin, f, err := openPackage(ctx, doc.Sheet)
+	if err == nil {
+		doc.disownRivals()
+		doc, err = doc.narrowedTo(Outgoing, f)
+		err = cmp.Or(err, f.setMark(turn.Mark, !turn.ImportIsOurs))
+	}
+	if err == nil {
+		for _, pending := range doc.Suggestions {
+			s.pendingBy[revision{author: nameOf(pending), unixMS: pending.UnixMS / second * second}] = true
+		}
+		s.Withheld.Comments = len(all.Comments) - len(doc.Comments)
+		s.addComments(doc.Comments)
+		s.plan = sheet.NewPlan(doc.Sheet.Loaded(), "", unloggedKey+1)
+		doc.Sheet = s.plan.Sheet
+		err = newExporter(ctx, doc, f, origin, Outgoing).write(w)
+	}
+	if err != nil {
+		return TurnPreview{}, cmp.Or(ctx.Err(), err)
+	}
+	return s.TurnPreview, nil
+}
+
+func (s *sending) begin(e *exporter) {
+	if s.exporter = e; s.ImportIsOurs {
+		e.pruner.discreet = s.withoutOurPast
+	}
+}

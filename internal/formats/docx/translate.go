@@ -1,0 +1,234 @@
+package docx
+
+import (
+	"cmp"
+	"encoding/json"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
+)
+
+// A translator says in the document's own terms what the other side's file has. That file may have given every style, list and table
+// another ID, so the translator learns which are which from the words that both have.
+type translator struct {
+	from, into *draft
+	plan       *sheet.Plan // gets the definitions that the document lacks
+	builder    *vocab.Builder
+
+	looks, paragraphs map[text.Look]text.Look
+	styles            map[string]string // the document's, by their names
+	lists             map[string]string
+	containers        map[uint64][]grid.Container // each with the path to it
+	columns           map[[2]uint64]uint64        // the lines, by their table and their line there
+}
+
+// newTranslator is given all that their draft, as the old one, has in common with ours.
+func newTranslator(from, into *draft, plan *sheet.Plan, common iter.Seq[match]) *translator {
+	t := &translator{
+		from: from, into: into, plan: plan, builder: vocab.NewBuilder(plan, vocab.File(plan.NewID())),
+		looks: map[text.Look]text.Look{}, paragraphs: map[text.Look]text.Look{}, styles: map[string]string{},
+		containers: map[uint64][]grid.Container{}, columns: map[[2]uint64]uint64{},
+	}
+	for _, style := range into.doc.Catalog.Styles().Styles {
+		t.styles[strings.ToLower(style.Name)] = style.ID
+	}
+	uses := map[[2]sheet.Props]int{}
+	for m := range common {
+		theirs, ours := from.lineOf(m.old), into.lineOf(m.new)
+		if p, q := from.pieceOf(m.old), into.pieceOf(m.new); p == nil || q == nil {
+			t.learn(t.paragraphs, theirs.props, ours.props)
+			t.learnPath(withoutWrappers(theirs.path), ours.path)
+			uses[[2]sheet.Props{theirs.props, ours.proposedProps().With(vocab.PathKey, "")}]++
+		} else if p.text != "" && q.text != "" {
+			t.learn(t.looks, p.format.look, q.format.look)
+		}
+	}
+	t.lists = t.pairLists(uses)
+	return t
+}
+
+func (t *translator) learn(known map[text.Look]text.Look, theirs, ours text.Look) {
+	if _, found := known[theirs]; !found && t.mayRepeat(ours) {
+		known[theirs] = ours
+	}
+}
+
+// mayRepeat reports whether the document has the definition of a look or a paragraph, and that may serve for another.
+func (t *translator) mayRepeat(stored text.Look) bool {
+	def := t.into.doc.Definition(vocab.DefOf(stored))
+	return (def != nil || vocab.DefOf(stored) == 0) && def[vocab.EndsSectionKey] == "" && !strings.Contains(def[keyXML], "author=")
+}
+
+func (t *translator) learnPath(theirs, ours []grid.Container) {
+	if len(theirs) != len(withoutWrappers(ours)) {
+		return
+	}
+	next := 0
+	for i, c := range ours {
+		if c.Kind == grid.BlockWrapper {
+			continue
+		}
+		if t.containers[theirs[next].ID] = ours[: i+1 : i+1]; c.Kind == grid.Cell {
+			t.columns[[2]uint64{theirs[next-2].ID, theirs[next].Line}] = c.Line
+		}
+		next++
+	}
+}
+
+// pairLists takes each of their lists for the one of ours that has most of its paragraphs, unless that would give any of them another label.
+func (t *translator) pairLists(uses map[[2]sheet.Props]int) map[string]string {
+	votes, lists := map[[2]string]int{}, map[string]string{"none": "none"}
+	for props, count := range uses {
+		if theirs, ours := t.from.shapeOf(props[0]), t.into.shapeOf(props[1]); ours.list != "none" {
+			votes[[2]string{theirs.list, ours.list}] += count
+		}
+	}
+	for _, pair := range slices.SortedFunc(maps.Keys(votes), func(a, b [2]string) int { return cmp.Or(votes[b]-votes[a], slices.Compare(a[:], b[:])) }) {
+		lists[pair[0]] = cmp.Or(lists[pair[0]], pair[1])
+	}
+	theirCounts, ourCounts := numbering.Counters{}, numbering.Counters{}
+	for _, l := range t.from.lines {
+		s := t.from.shapeOf(l.props)
+		if s.list == "none" || !isProposed(l.mark) {
+			continue
+		}
+		level, _ := strconv.Atoi(s.level)
+		theirs := theirCounts.Next(t.from.doc.Catalog.List(s.list), level).String()
+		if lists[s.list] == "" {
+			continue
+		}
+		isNumber := func(r rune) bool { return unicode.IsDigit(r) || unicode.IsLetter(r) }
+		if ours := ourCounts.Next(t.into.doc.Catalog.List(lists[s.list]), level).String(); ours != theirs && strings.ContainsFunc(ours+theirs, isNumber) {
+			delete(lists, s.list)
+		}
+	}
+	return lists
+}
+
+// theirListPrefix begins the ID of a list that a reply has brought. An export defines it, as it does one that is built in.
+const theirListPrefix = "theirs:"
+
+// listFor names one of their lists. If the document lacks it, define gives it that.
+func (t *translator) listFor(theirs string) string {
+	if t.lists[theirs] == "" {
+		record, _ := json.Marshal(t.from.doc.Catalog.List(theirs)) // Our own plain type.
+		t.lists[theirs] = theirListPrefix + vocab.Fingerprint(theirs+string(record))
+	}
+	return t.lists[theirs]
+}
+
+func (t *translator) defineList(theirs string) string {
+	id := t.listFor(theirs)
+	if strings.HasPrefix(id, theirListPrefix) && t.plan.Value(catalog.ListPrefix+id) == "" {
+		record, _ := json.Marshal(numbering.List{Counter: id, Levels: t.from.doc.Catalog.List(theirs).Levels})
+		t.plan.SetValue(catalog.ListPrefix+id, string(record))
+	}
+	return id
+}
+
+// shapeFor is that of one of their paragraphs. A style that the document lacks is taken for the one that ours has.
+func (t *translator) shapeFor(theirs sheet.Props, ours shape) shape {
+	s := t.from.shapeOf(theirs)
+	if s.list = t.listFor(s.list); s.style != "" && t.styles[s.style] == "" {
+		s.style = ours.style
+	}
+	return s
+}
+
+// reshaped gives one of our paragraphs the shape of one of theirs.
+func (t *translator) reshaped(ours, theirs sheet.Props) sheet.Props {
+	shown := t.into.shapeOf(ours)
+	wanted := t.shapeFor(theirs, shown)
+	if shown.style != wanted.style {
+		ours = ours.With("style", t.styles[wanted.style])
+		shown = t.into.shapeOf(ours)
+	}
+	if shown.align != wanted.align {
+		ours = ours.With("align", wanted.align)
+	}
+	if shown.list != wanted.list || shown.level != wanted.level {
+		ours = ours.With("list", t.defineList(t.from.shapeOf(theirs).list)).With("level", wanted.level)
+	}
+	return ours
+}
+
+// own gives a look or a paragraph of theirs that has no counterpart, with only what the document defines.
+func (t *translator) own(theirs text.Look) text.Look {
+	if style := theirs.Get("style"); style != "" {
+		theirs = theirs.With("style", t.styles[strings.ToLower(t.from.doc.Catalog.Style(style).Name)])
+	}
+	if t.mayRepeat(theirs) {
+		return theirs
+	}
+	if story.IsSymbolFont(theirs.Get("font")) { // The text has the characters that it draws.
+		theirs = theirs.With("font", "")
+	}
+	return vocab.WithDef(theirs, 0)
+}
+
+// look is for their words in a paragraph of theirs, which are to lie in one of ours.
+func (t *translator) look(theirs text.Look, theirParagraph, ourParagraph sheet.Props) text.Look {
+	look, found := t.looks[theirs]
+	if !found {
+		look = t.own(theirs)
+	}
+	return reformatted(look, t.into.shownLook(look, ourParagraph), t.from.shownLook(theirs, theirParagraph))
+}
+
+// paragraph is for one of theirs that is to lie beside one of ours.
+func (t *translator) paragraph(theirs, beside *line) sheet.Props {
+	props, found := t.paragraphs[theirs.props]
+	if !found {
+		props = t.own(theirs.props)
+	}
+	path := t.path(withoutWrappers(theirs.path))
+	if slices.Equal(withoutWrappers(path), withoutWrappers(beside.path)) {
+		path = beside.path
+	}
+	return t.reshaped(props, theirs.props).With(vocab.DoubtKey, "").With(vocab.PathKey, vocab.EncodePath(path))
+}
+
+// path makes the tables, rows and cells that the document lacks.
+func (t *translator) path(theirs []grid.Container) []grid.Container {
+	if len(theirs) == 0 {
+		return nil
+	}
+	c := theirs[len(theirs)-1]
+	if path, found := t.containers[c.ID]; found {
+		return path
+	}
+	made := grid.Container{Kind: c.Kind, ID: keyOf(t.plan.NewID())>>12 | grid.FirstNewID, Line: c.Line}
+	if c.Kind == grid.Cell {
+		made.Line = cmp.Or(t.columns[[2]uint64{theirs[len(theirs)-3].ID, c.Line}], c.Line)
+	}
+	def := t.from.doc.Definition(c.Def)
+	properties := elementsOf(ooxml.Parse(untracked(ooxml.Parse(def[keyXML]))), nil)
+	properties.nodes = slices.DeleteFunc(properties.nodes, func(n *ooxml.Node) bool { return !strings.HasSuffix(n.Name, "Pr") || !isPlainWord(n) })
+	made.Def = t.builder.Define(def.With(property.Props{keyXML: properties.String(), keyOpen: "", keyClose: "", keyTracked: ""}))
+	t.builder.Mark(0, 0, []grid.Container{made}) // That records the definition's use.
+	t.containers[c.ID] = append(slices.Clip(t.path(theirs[:len(theirs)-1])), made)
+	return t.containers[c.ID]
+}
+
+// keyOf makes a number of a new ID.
+func keyOf(id sheet.ID) uint64 { return xxhash.Sum64String(string(id)) }
+
+// isPlainWord reports whether an element needs no namespace but that of the prefix w.
+func isPlainWord(element *ooxml.Node) bool {
+	return element.Prefix() == "w:" && strings.Count(element.Raw, ":") == strings.Count(element.Raw, "w:")
+}

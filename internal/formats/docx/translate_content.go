@@ -1,0 +1,126 @@
+package docx
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
+)
+
+// A passage is a span of their wording in the document's own terms. Its last line has no end.
+type passage struct {
+	lines []line
+	lost  []string // the kinds of the objects that could not be brought
+}
+
+// passage is for a span that is to lie in one of our lines, and there in some field or none.
+func (t *translator) passage(r *Reading, theirs *view, span collate.Span, into *line, field string) (p passage) {
+	var current line
+	open := ""
+	setField := func(code string) {
+		if code == field || !t.canLeadTo(code) {
+			code = ""
+		}
+		if code != open {
+			current.pieces, open = append(current.pieces, fieldMarkers(open != "", code)...), code
+		}
+	}
+	for a, s := range theirs.within(span) {
+		from, piece := theirs.lineOf(a), theirs.pieceOf(a)
+		if current.pieces == nil {
+			current.props = into.props
+			if rest := strings.IndexByte(theirs.Words[s.From:span.To], '\n'); rest >= 0 {
+				current.props = t.paragraph(theirs.lineOf(theirs.atomAt(s.From+rest)), into)
+			}
+		}
+		switch setField(a.field); {
+		case piece == nil:
+			current.path = vocab.PathOf(current.props)
+			p.lines, current = append(p.lines, current), line{}
+		case piece.isUnseen:
+			words, _ := hiddenStretch(from.pieces[a.piece:])
+			current.pieces = append(current.pieces, wordsPiece(words, t.look(piece.format.look, from.props, current.props).With("hidden", "true"), true))
+		case piece.text != "":
+			current.pieces = append(current.pieces, wordsPiece(s.Of(theirs.Words), t.look(piece.format.look, from.props, current.props), false))
+		default:
+			if item := t.object(r, piece); item != nil {
+				current.pieces = append(current.pieces, pieceOf(item))
+			} else {
+				p.lost = append(p.lost, piece.kind)
+			}
+		}
+	}
+	setField("")
+	p.lines = append(p.lines, current)
+	return p
+}
+
+// canLeadTo is true of a link, and of a cross-reference to a bookmark that the document has.
+func (t *translator) canLeadTo(field string) bool {
+	return strings.HasPrefix(field, `HYPERLINK "`) || leadsTo(field) != "" && len(t.plan.Named(vocab.BookmarkName(leadsTo(field)))) > 0
+}
+
+// fieldMarkers may end one field, and begin one with a code.
+func fieldMarkers(ends bool, code string) (markers []piece) {
+	add := func(kind, part string) {
+		item := property.Props{vocab.KindKey: kind, keyRun: "true", vocab.OpensKey: trueIf(kind != vocab.FieldEnd)}
+		if kind == vocab.FieldCode {
+			item[vocab.TextKey] = " " + code + " "
+		} else {
+			item[keyXML] = `<w:fldChar w:fldCharType="` + part + `"/>`
+		}
+		markers = append(markers, pieceOf(item))
+	}
+	if ends {
+		add(vocab.FieldEnd, "end")
+	}
+	if code != "" {
+		add(vocab.FieldStart, "begin")
+		add(vocab.FieldCode, "")
+		add(vocab.FieldResult, "separate")
+	}
+	return markers
+}
+
+// object is nil for one that needs more of their file than its pictures, as a chart does.
+func (t *translator) object(r *Reading, p *piece) property.Props {
+	if vocab.IsNote(p.kind) {
+		words := slices.DeleteFunc(slices.Clone(r.noteOf(p).pieces), func(piece story.Piece) bool { return piece.Note[0] != "" }) // The marks of other notes only stand in.
+		return vocab.Load(vocab.NewNote(t.plan.Base(), p.kind, draftOfStory(words, nil).proposedWords()))
+	}
+	object := ooxml.Scan(p.item[keyXML], "w:").Next()
+	xml := story.Decide(object, func(int, *ooxml.Node) story.Verdict { return story.Accepted })
+	for _, related := range t.from.relatedTo(object) {
+		id := carry(t.plan, r.file, related)
+		if id == "" {
+			return nil
+		}
+		xml = strings.ReplaceAll(xml, `="`+ooxml.Escape(related.ID)+`"`, `="`+id+`"`)
+	}
+	xml = withNamespaces(unrepeatable.ReplaceAllString(xml, ""), r.root)
+	words := story.Read(ooxml.Parse(xml), r.doc.Catalog.Hides).Agreed()
+	return property.Props{vocab.KindKey: p.kind, keyXML: xml}.With(property.Props{keyRun: p.item[keyRun], vocab.TextKey: words})
+}
+
+// withNamespaces has an element declare those that it uses, and that the root of its part declared.
+func withNamespaces(element, prologue string) string {
+	_, root := ooxml.NewStream(strings.NewReader(prologue)).Root()
+	n, declarations := ooxml.Scan(element, "w:").Next(), maps.Collect(root.Attrs())
+	for name := range n.Attrs() {
+		delete(declarations, name)
+	}
+	added := ""
+	for _, name := range slices.Sorted(maps.Keys(declarations)) {
+		if prefix, declares := strings.CutPrefix(name, "xmlns:"); declares && prefix != "w" && (strings.Contains(element, prefix+":") || strings.Contains(element, `"`+prefix+`"`)) {
+			added += " " + name + `="` + strings.ReplaceAll(declarations[name], `"`, "&quot;") + `"`
+		}
+	}
+	nameEnd := cmp.Or(max(0, strings.IndexAny(element, " \t\r\n/>")), len(element))
+	return element[:nameEnd] + added + element[nameEnd:]
+}

@@ -1,0 +1,115 @@
+package word
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/formats/docx"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Receiving asks for the other side's file to be recorded as a reply to a turn.
+type Receiving struct {
+	Terms
+	Turn      string
+	File      []byte
+	Force     bool // takes even a file that does not seem to be a reply
+	MarkNames bool // as for docx.Import
+}
+
+// Received answers a Receiving.
+type Received struct {
+	docx.ReplyCounts
+	IsNew bool
+}
+
+// MarkFirst is for node.Repeatable.
+func (r *Received) MarkFirst(time.Time) bool {
+	r.IsNew = true
+	return true
+}
+
+var errNoReply = problem.New(problem.NotAReply, "this file was made from another document, or has next to none of the words that were sent: "+
+	"choose the file that answers this one, or add force=true to take all of it as their changes")
+
+func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
+	wanted := step{ID: q.ID, Turn: q.Turn, Request: hashOf([]byte(q.Turn + hashOf(q.File)))}
+	reply, isNew, err := o.take(ctx, q.Terms, wanted, func(ctx context.Context, s *stepping) error {
+		turn, err := s.earlier.turn(q.Turn)
+		if err != nil {
+			return err
+		}
+		sent := beginReading(ctx, s.memory, func() ([]byte, error) { return o.readFile(ctx, q.Doc, turn.File) })
+		defer sent()
+		returned := beginReading(ctx, s.memory, func() ([]byte, error) { return q.File, nil })
+		defer returned()
+		reply := docx.Reply{
+			UnixMS: s.UnixMS, Step: len(s.earlier) + 1, OurNames: s.earlier.ourNames(), MarkNames: q.MarkNames,
+			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone,
+		}
+		reply.Files = func() (*docx.Reading, *docx.Reading, error) {
+			theirs, err := returned()
+			ours, failure := sent()
+			if err = cmp.Or(err, failure); err != nil {
+				return nil, nil, err
+			} else if !q.Force && !theirs.Answers(ours, turn.Mark) {
+				return nil, nil, errNoReply
+			}
+			return ours, theirs, nil
+		}
+		received, err := docx.Receive(ctx, documentOf(s.Reading, s.version), review.FrozenTextOf(s.Text, s.At), s.plan, reply)
+		s.file, s.Counts, s.Names, s.body.Pins, s.body.Unpins = q.File, received.ReplyCounts, received.Names, received.Pins, received.Unpins
+		s.version.EmitAside(s.plan, &s.body)
+		return err
+	})
+	return Received{reply.Counts, isNew}, err
+}
+
+// A recognition asks which turn a file answers, given its marks.
+type recognition struct {
+	Doc   string
+	Marks []docx.Mark
+}
+
+// Recognised has no turn if that cannot be told.
+type Recognised struct {
+	Turn string `json:"turn,omitzero" jsonschema:"absent if it cannot be told"`
+	How  string `json:"how" jsonschema:"mark if the file says so itself, only if there is no other turn, or else unknown"`
+}
+
+// recognise reads the marks here, and sends only those on.
+func (o *Ops) recognise(ctx context.Context, q Receiving) (Recognised, error) {
+	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
+	defer endTurn()
+	if err != nil {
+		return Recognised{}, err
+	}
+	memory := o.allowance(q.Caller)
+	defer memory.repay()
+	marks, err := docx.MarksOf(ctx, q.File, memory.reserve)
+	if err != nil {
+		return Recognised{}, err
+	}
+	return methodRecognise.On(ctx, o.node, mesh.ShardOf(q.Doc), recognition{q.Doc, marks})
+}
+
+func (o *Ops) recogniseHere(ctx context.Context, q recognition) (Recognised, error) {
+	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, Fresh: true, Brief: true})
+	if err != nil {
+		return Recognised{}, node.InTime(err)
+	}
+	defer a.Reading.Text.Release()
+	turns := slices.DeleteFunc(negotiationOf(a.Reading), step.isReply)
+	if turn, isMarked := turns.last(func(s step) bool { return slices.Contains(q.Marks, s.Mark) }); isMarked {
+		return Recognised{turn.ID, "mark"}, nil
+	} else if len(turns) == 1 {
+		return Recognised{turns[0].ID, "only"}, nil
+	}
+	return Recognised{How: "unknown"}, nil
+}

@@ -1,0 +1,44 @@
+# Turns of a negotiation
+
+## The problem
+
+In a trial, three rounds with the other side made three unrelated documents. Their untracked change from "professional and workmanlike" to "commercially reasonable", and a footnote that they had planted, reached the final copy unflagged.
+Our own accepted changes went out unmarked, as if we had hidden them.
+
+## Where the differences come from
+
+| option | |
+| --- | --- |
+| Follow the log: ours are the edits since their file came | The history expires, and versions stop being usable after a week. A rejection is no edit at all, yet must show as a change of ours. Not built |
+| Trust their tracked changes | That is the fault that the trial found |
+| Import their file as a sheet, and use `Plan.Restore` | That compares IDs and definitions. LibreOffice gives every list, note and comment another ID, and every run other XML, so all would differ. It also takes the whole import, where reading takes about 0.5 s. Not built |
+| **Compare what a reader sees** | Chosen. A *draft* has words, paragraph ends, and one character for each object. It is made from a file's tokens, or from the lines that an export is about to write |
+
+**Sending** weaves their pending changes into the agreed text, as any export does. It compares what accepting those would leave with their wording, and marks each difference as ours. Both laws then hold by construction.
+
+**Receiving** reads the sent file and the returned one with the same reader, so whatever an export does to a text cancels out. Three scripts are composed: the changes of the sent file that they decided their way, what else differs untracked, and their tracked changes.
+A plain comparison cut one rejected replacement into pieces, which is why the first is apart. A second comparison, with the present text, moves each hunk there or outdates it. The results are ordinary tracked-change suggestions, so accepting needed nothing new.
+
+Their formatting is not copied as XML, which would need their namespaces, styles and lists. A translator learns which of ours stands for which of theirs from the words that both have, and then sets the properties that still differ.
+
+## Where it is kept
+
+A turn or a reply is a *step*: one register of the document, written by the edit that also adds the suggestions and comments. So it is whole or absent, and is refilled, backed up and erased as the text is.
+The edit's ID is the step's number. Of two steps that follow the same one, the rule of one content under an ID applies one, and the other is worked out again. Only the deciding site logs a step, as for an import, so that holds even if a site is lost during the race.
+Naming the edit after the client's ID would have let two sites take one file under two IDs, and double every suggestion.
+
+The files are hidden documents, named by their hashes. As registers they would have stayed in the memory of a busy document for ever, at up to 32 MiB each.
+
+## What failed
+
+- **Replacing a row that had gained a cell.** Every program reads that, but it rejected all their pending changes in the table. Cells now come and go by themselves.
+- **Keeping a moved insertion of theirs as theirs, struck out by us.** Rejecting ours brought it back in both places. It is left out of its new place.
+- **Pairing lists by their definitions.** LibreOffice made four lists of one that restarts. Lists are now the same if they give the same labels.
+- **Taking every difference for theirs.** Files that LibreOffice 7.4 had only opened and saved gave 22, 12, 7, 1 and 1 suggestions in five of the real files: a table style written into each run, today's date, a table of contents without its look, and filler cells.
+  With those passed over, two are left in all, and both are real losses of a paragraph's style or alignment.
+- **Leaving a pending change alone whenever their file still had it.** If we had deleted its neighbour, it could never be accepted. It is now recorded again under its ID.
+
+## Switches and guesses
+
+`force` is off for a turn because rival wordings would run together. It is off for a reply because a wrong file would close all their pending changes.
+One threshold guesses: a file without any mark needs a fifth of its phrases from the sent one. It can only refuse, and says how to overrule it.
