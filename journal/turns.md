@@ -42,3 +42,20 @@ The files are hidden documents, named by their hashes. As registers they would h
 
 `force` is off for a turn because rival wordings would run together. It is off for a reply because a wrong file would close all their pending changes.
 One threshold guesses: a file without any mark needs a fifth of its phrases from the sent one. It can only refuse, and says how to overrule it.
+
+## Figures
+
+A generated contract of 3 million characters, with so many changes by each side, on three nodes that shared eight cores with no other load. One run each, in seconds, by the client's clock.
+
+| changes | send | its file, at another site | receive | send again, with theirs pending |
+| --- | --- | --- | --- | --- |
+| 2,000 | 2.8 | 0.4 | 2.6 | 2.1 |
+| 20,000 | 3.0 | 0.6 | 5.6 | 2.9 |
+
+The reply with 20,000 got 503 after 4.8 s, and its retry found it done. That is why the work outlasts its request. No node passed 480 MB. The effect on edits at Peak was not measured.
+`go test ./internal/formats/docx -run none -bench Turns` times the comparison alone.
+
+## Left open
+
+The sent file and the present text are compared by what they read. In two places Word's rules make a file read otherwise than the text: it needs a paragraph behind a table that ends a cell, and cannot join words to the cell below them.
+That looks like an edit of ours, so their change right there is outdated (`reply-outdated-1`). It is still listed, and nothing is taken unseen. The cure is a place in the text for the paragraph that only the file has.

@@ -15,6 +15,9 @@ import (
 // lookoutPins follow the margins of a new suggestion. One that waits for a person has a lookout for each patch.
 // Any other only needs to know whether there has been an edit, so one for each guard will do.
 func (s *Suggestion) lookoutPins() (pins []text.Pin) {
+	if g := s.Guards[0]; g.From == g.To && g.Words != "" { // A reply's change can be outdated from the start, and its patch is then not in the text.
+		return nil
+	}
 	for _, g := range s.Guards {
 		patches := g.placedPatches()
 		switch last := len(patches) - 1; {

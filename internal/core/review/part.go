@@ -58,7 +58,7 @@ func (t Text) outdateParts(list []*Suggestion) {
 		if part := s.Part(); part != nil {
 			lacksNote := vocab.IsNote(vocab.KindOf(agreed, part.Holder)) && !agreed.Place(part.Holder).State.IsPlaced() && !undecided[part.WithMark]
 			lacksWords := part.On != "" && !vocab.IsAccepted(agreed, part.On) && !undecided[part.On]
-			s.Outdated = s.Outdated || lacksNote || lacksWords || part.IsOverwritten(agreed)
+			s.Outdated = s.Outdated || lacksNote || lacksWords || part.IsOverwritten(agreed) || s.IsFromReply() && !part.IsHeld(agreed)
 		}
 	}
 }

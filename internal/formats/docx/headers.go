@@ -77,9 +77,10 @@ func pairHeaders(ours, theirs []shownHeader) iter.Seq2[shownHeader, shownHeader]
 	at := func(all []shownHeader, i int) shownHeader { return all[min(i, len(all)-perSection+i%perSection)] }
 	return func(yield func(ours, theirs shownHeader) bool) {
 		for i := range max(len(ours), len(theirs)) {
-			ours, theirs := at(ours, i), at(theirs, i)
-			isDropped := ours.isSpare && (ours.target == "" || theirs.wordsWith("") == "" && len(theirs.changes) == 0) // LibreOffice keeps none that no page shows.
-			if !isDropped && !yield(ours, theirs) {
+			// LibreOffice keeps none that no page shows. It writes none there, or else the one that is shown.
+			words := at(theirs, i).wordsWith("")
+			isDropped := at(ours, i).isSpare && (at(ours, i).target == "" || len(at(theirs, i).changes) == 0 && (words == "" || words == at(theirs, i-1).wordsWith("")))
+			if !isDropped && !yield(at(ours, i), at(theirs, i)) {
 				return
 			}
 		}

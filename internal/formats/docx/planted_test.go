@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -178,4 +180,45 @@ func TestAFirstDraftOfOurOwnHasNothingOfOurPast(t *testing.T) {
 		n.want("what is new if it comes back", n.receive(n.sent), ReplyCounts{})
 		n.want("our own suggestions", len(n.changes()), pending)
 	})
+}
+
+func TestAPlantedEmbeddedDocumentIsListed(t *testing.T) {
+	n := theirDraft(t)
+	other := n.other()
+	other.swap(t, mainPart, "<w:tbl>", `<w:altChunk`+declareR+` r:id="chunk"/><w:tbl>`)
+	n.receive(other.file())
+	n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake("embedded document")})
+}
+
+func TestRestoringANoteOutdatesTheChangesThatAReplyMadeInIt(t *testing.T) {
+	n := theirDraft(t)
+	other, before := n.other(), n.Open(0).Sheet.Content("1")
+	other.swap(t, notesPart, "Net of", "With")
+	n.receive(other.file())
+	_ = n.Plan(0, text.Edit{}, func(p *sheet.Plan) error {
+		p.SetContent("1", before)
+		return nil
+	})
+	n.want("whether it is outdated", n.at(0).Suggestions[0].Outdated, true)
+}
+
+func TestBugTheirWordsBehindATableThatEndsACellCanBeAccepted(t *testing.T) {
+	known.Bug(t, "reply-outdated-1", "outdated")
+	n := theirDraft(t)
+	from, to := n.find("1,000")
+	n.want("the error", n.Request(0, nil, operation.Operation{Op: "make_table", From: from, To: to, Columns: 1}), nil)
+	other := counterpartyWith(t, n.send(), rand.New(rand.NewPCG(1, 1)))
+	other.swap(t, mainPart, "</w:tbl><w:p/>", "</w:tbl><w:p>"+plainRun("Plus tax.")+"</w:p>")
+	n.receive(other.file())
+	n.acceptLawfully(other.Rand)
+}
+
+func TestAnOutdatedChangeMayBeLongerThanTheTextThatIsLeft(t *testing.T) {
+	n := theirDraft(t)
+	other := n.other()
+	n.replace("Signed.", "")
+	other.swap(t, mainPart, "Signed.", "Sealed")
+	n.receive(other.file())
+	n.want("the list", n.changes(), []string{"Counterparty (outdated): Signed.→Sealed"})
+	n.decideAll(review.Rejected)
 }

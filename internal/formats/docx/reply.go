@@ -83,6 +83,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 			return Received{}, err
 		}
 	}
+	r.noticeUnread()
 	r.keepOutdated()
 	for _, s := range r.made {
 		r.Pins = append(r.Pins, s.Pins()...)
@@ -240,6 +241,19 @@ func (r *receiver) suggestOutdated(by *revision, at int, old, new, reason string
 	g.To, g.Words = at, cmp.Or(old, " ")
 	s.Reason, s.Guards = reason, []review.Guard{g}
 	return s
+}
+
+// noticeUnread is for words that Word would show, and that no draft has.
+func (r *receiver) noticeUnread() {
+	for _, what := range []string{"embedded document", "text that cannot be shown"} {
+		if r.theirFile.unread[what] > r.sentFile.unread[what] {
+			r.suggestOutdated(nil, 0, "", "", cannotTake(what))
+		}
+	}
+}
+
+func cannotTake(what string) string {
+	return "Adds or changes this, which cannot be taken over here: " + what + ". Look at it in their file."
 }
 
 // keepOutdated spares each of their earlier changes that is outdated, and that this reply would record again as such.

@@ -209,7 +209,7 @@ func (r *receiver) record(c *cluster) {
 	for _, h := range c.wanted {
 		made, lost := r.changeFor(h)
 		for _, kind := range lost {
-			r.suggestOutdated(r.trackerOf(h), made.From, "", "", "Adds or changes this, which cannot be taken over here: "+spoken(kind)+". Look at it in their file.")
+			r.suggestOutdated(r.trackerOf(h), made.From, "", "", cannotTake(spoken(kind)))
 		}
 		isRenumbering := made.words == made.tracked.Inserted.Text && h.Old.Of(r.agreed.Words) != h.New.Of(r.wording.Words) // They have only taken one back.
 		if (isRenumbering || made.words+made.tracked.Inserted.Text == "") && len(made.tracked.Inserted.Objects)+len(made.tracked.Removed) == 0 {

@@ -29,7 +29,7 @@ for _ in range(600):
         time.sleep(0.1)
 desktop = remote.ServiceManager.createInstanceWithContext("com.sun.star.frame.Desktop", remote)
 try:
-    doc = desktop.loadComponentFromURL("file://" + folder + "/turn.docx", "_blank", 0, ())
+    doc = desktop.loadComponentFromURL("file://" + folder + "/turn.docx", "_blank", 0, (PropertyValue("Hidden", 0, True, 0),))
     if action.startswith(".uno:"):
         remote.ServiceManager.createInstanceWithContext("com.sun.star.frame.DispatchHelper", remote).executeDispatch(doc.CurrentController.Frame, action, "", 0, ())
     for tracks, old, new in zip((True, False), sys.argv[3::2], sys.argv[4::2]):
@@ -47,8 +47,11 @@ finally:
 func savedByLibreOffice(t *testing.T, file []byte, action string, oldAndNew ...string) []byte {
 	j := judge{t, t.TempDir()}
 	j.save("turn", file)
+	if j.libreOffice(j.dir+"/turn.docx") == nil { // That also makes its profile, without which it can fail as it starts.
+		t.Skip("LibreOffice cannot open this file")
+	}
 	if out, err := exec.Command("/usr/bin/python3", append([]string{"-c", byLibreOffice, j.dir, action}, oldAndNew...)...).CombinedOutput(); err != nil {
-		t.Skipf("%v: %s", err, out)
+		t.Fatalf("%v: %s", err, out)
 	}
 	return []byte(readFile(t, j.dir+"/saved.docx"))
 }
@@ -59,6 +62,9 @@ func TestTurnsByOutsideTools(t *testing.T) {
 	}
 	eachFile(t, func(t *testing.T, file []byte) {
 		n, r, j := &talks{opened: open(t, file), theirs: file}, rand.New(rand.NewPCG(1, 44)), judge{t, t.TempDir()}
+		if n.report.Comments > 0 {
+			t.Skip("LibreOffice without a screen crashes when it shows a comment")
+		}
 		n.decideAll(review.Accepted)
 		n.theirs = n.export(false)
 		byPandoc := func(file []byte, changes string) string {
@@ -77,7 +83,7 @@ func TestTurnsByOutsideTools(t *testing.T) {
 				})
 				n.Patch(0, pick(r, paragraphs...).To, 0, " "+word+" and so on")
 			}
-			sent := n.sendLawfully()
+			sent := n.send()
 			n.wantSame("accepted by pandoc", byPandoc(sent, "accept"), byPandoc(n.export(false), "accept"))
 			n.wantSame("rejected by pandoc", byPandoc(sent, "reject"), byPandoc(n.theirs, "accept"))
 			n.wantSame("accepted by LibreOffice", numeral.ReplaceAllString(wordsOf(savedByLibreOffice(t, sent, ".uno:AcceptAllTrackedChanges")), ""),

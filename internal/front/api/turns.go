@@ -45,7 +45,7 @@ var (
 	replyParameters = append([]parameter{
 		{"id", "string", "chosen as an edit's is; required"}, {"force", "boolean", "takes even a file that does not seem to be a reply"},
 	}, actorParameters...)
-	turnsParameters = append([]parameter{freshParameter}, listParameters...)
+	turnsParameters = append([]parameter{freshParameter, {"at", "string", "lists those that this version had"}}, listParameters...)
 )
 
 // longestAs is what a Word file is read to have of an author.
@@ -119,7 +119,7 @@ func (s *server) turnFile(c *call) error {
 
 func (s *server) turns(c *call) error {
 	q := c.query()
-	choice, limit := docs.Choice{Doc: c.doc, Fresh: q.flag("fresh"), Caller: c.who.name()}, q.pageSize()
+	choice, limit := docs.Choice{Doc: c.doc, At: q.version("at"), Fresh: q.flag("fresh"), Caller: c.who.name()}, q.pageSize()
 	if q.err != nil {
 		return q.err
 	}

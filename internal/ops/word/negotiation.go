@@ -250,7 +250,7 @@ type TurnReply struct {
 
 func (o *Ops) turnsHere(ctx context.Context, q docs.Choice) (turns Turns, err error) {
 	turns.Of, err = o.docs.WithReading(ctx, q, func(_ context.Context, r *replica.Reading) error {
-		n, index := negotiationOf(r), map[string]int{}
+		n, index := negotiationAt(r, r.At), map[string]int{}
 		turns.NeedsAgainst, turns.IsImported = n.origin() == "", r.Open().PackageBytes() > 0
 		for _, s := range n {
 			if when := time.UnixMilli(s.UnixMS).UTC(); s.isReply() {

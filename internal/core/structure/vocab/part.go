@@ -75,16 +75,22 @@ func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice {
 	return agreed
 }
 
+// IsHeld is false of one that a reply brought, once its holder has been restored to a version from before that.
+func (c PartChange) IsHeld(s *sheet.Sheet) bool {
+	return slices.ContainsFunc(SliceOf(s.Content(c.Holder)).Runs, c.isOwn)
+}
+
+func (c PartChange) isOwn(run text.Run) bool {
+	return run.Look.Get(InsertedKey) == c.Suggestion || run.Look.Get(DeletedKey) == c.Suggestion
+}
+
 // Quotation is what accepting a PartChange would do: put New in the place of Old, between the rest of its part's words.
 type Quotation struct{ Before, Old, New, After string }
 
 // Quote is given the SliceOf its holder. It takes the change that this one is On to be accepted.
 func (c PartChange) Quote(s *sheet.Sheet, all sheet.Slice) Quotation {
-	isOwn := func(run text.Run) bool {
-		return run.Look.Get(InsertedKey) == c.Suggestion || run.Look.Get(DeletedKey) == c.Suggestion
-	}
-	first, last := slices.IndexFunc(all.Runs, isOwn), len(all.Runs)-1
-	for last >= 0 && !isOwn(all.Runs[last]) {
+	first, last := slices.IndexFunc(all.Runs, c.isOwn), len(all.Runs)-1
+	for last >= 0 && !c.isOwn(all.Runs[last]) {
 		last--
 	}
 	var before, old, new, after strings.Builder
