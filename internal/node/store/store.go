@@ -104,7 +104,7 @@ func (s *Store) load() (err error) {
 	if err := makeDir(s.fs, s.files.dir); err != nil {
 		return err
 	}
-	options, tables := s.options(), &heldTables{FS: s.logs}
+	options, tables := s.options(), &heldTables{FS: walFS{s.logs}}
 	options.FS, options.ErrorIfNotExists = tables, s.holdsData()
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
 		return s.health.judgeOpen(err)
