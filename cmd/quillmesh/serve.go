@@ -79,8 +79,8 @@ neighbours, if it has any, and lets open model calls finish.`,
 			}
 			slog.SetDefault(slog.New(flags.logHandler()).With("node", config.Self.String()))
 			go cli.ReserveDescriptors()
-			go heap.Pace(command.Context())
 			heap.Limit(config.Memory.Heap())
+			go heap.Pace(command.Context())
 			reportLiveHeap()
 			reportExpiry(keys)
 			signOn, err := signOnFor(config.Cluster.SignOn, keys)

@@ -72,6 +72,7 @@ func (b *batching) adjust(rate float64, late time.Duration, ready bool) {
 	}
 	b.links.Gather(writes)
 	b.disk.Gather(syncs)
+	heap.Working(rate)
 	heap.Busy(busy)
 	heap.Starved(starved || !ready) // A start is short of CPU before it has any rate of entries.
 }

@@ -22,6 +22,10 @@ const (
 	leastPercent = 25
 	// A busy node gets more: each collection is a tenth of a second of late edits.
 	busyRoom = 512 << 20
+	// Edits are late while the collector marks. With so much room for each entry a second, it marks for well under 1% of the time.
+	// That room is at most one part in workShare of the limit.
+	roomPerEntry = 80 << 10
+	workShare    = 8
 	// Stacks are far slower to scan than the heap, and their goroutines are made to help. Thousands of open streams get up to busyRoom too.
 	roomPerStackByte = 16
 	// A starved node allocates slowly while waiting requests swell its heap. Pacing by that rate would take ever more of its CPU.
@@ -32,7 +36,14 @@ const (
 	startHeap = 240 << 20
 )
 
-var busy, starved atomic.Bool
+var (
+	busy, starved atomic.Bool
+	workRoom      atomic.Uint64
+	limit         atomic.Int64 // the runtime's
+)
+
+// Working says how many entries a second the node has lately kept up.
+func Working(rate float64) { workRoom.Store(uint64(rate * roomPerEntry)) }
 
 // Busy says whether the process has so much to do that rare collections are worth more memory.
 func Busy(is bool) { busy.Store(is) }
@@ -47,11 +58,12 @@ func Limit(bytes int) {
 	}
 }
 
-// Pace adjusts the collector until ctx ends. It leaves an operator's GOGC alone.
+// Pace adjusts the collector until ctx ends. Call Limit first. It leaves an operator's GOGC alone.
 func Pace(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	limit.Store(debug.SetMemoryLimit(-1))
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var allocated, lately, sustained uint64
 	set, began := 100, time.Now()
@@ -79,6 +91,7 @@ func Pace(ctx context.Context) {
 
 func percent(live, stacks, perSecond uint64, age time.Duration) int {
 	room, extra := min(max(perSecond, minRoom), maxRoom), min(roomPerStackByte*stacks, busyRoom)
+	extra = max(extra, min(workRoom.Load(), uint64(limit.Load())/workShare))
 	if busy.Load() {
 		extra = busyRoom
 	}

@@ -37,3 +37,16 @@ func TestManyGoroutinesMakeCollectionsRare(t *testing.T) {
 		t.Errorf("the heap may grow by %d%% with few stacks, and by %d%% with many", few, many)
 	}
 }
+
+func TestAWorkingNodeGetsRoomForItsRateWithinItsLimit(t *testing.T) {
+	const live, perSecond = 100 << 20, 20 << 20
+	Working(2048)
+	defer Working(0)
+	defer limit.Store(0)
+	for bytes, want := range map[int64]int{8 << 30: 160, 400 << 20: 50, 160 << 20: leastPercent} {
+		limit.Store(bytes)
+		if got := percent(live, 0, perSecond, time.Hour); got != want {
+			t.Errorf("under a limit of %d MB the heap may grow by %d%%", bytes>>20, got)
+		}
+	}
+}
