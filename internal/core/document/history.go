@@ -74,14 +74,19 @@ func (s *openSegment) add(e *Edit, now time.Time) {
 	}
 }
 
+func (e *Edit) readFromSegment(r *wire.Reader) {
+	*e = Edit{}
+	e.Site, e.Tokens = r.Site(), r.Int()
+	e.Read(r)
+}
+
 // editsOf yields the edits of a segment that begins at from, each with its number among its site's edits.
 // The reader fails if they are malformed.
 func editsOf(r *wire.Reader, from mesh.Vector) iter.Seq2[uint64, *Edit] {
 	return func(yield func(uint64, *Edit) bool) {
 		for version := from; len(r.Rest()) > 0; {
 			e := new(Edit)
-			e.Site, e.Tokens = r.Site(), r.Int()
-			e.Read(r)
+			e.readFromSegment(r)
 			version[e.Site]++
 			if r.Err() != nil || !yield(version[e.Site], e) {
 				return

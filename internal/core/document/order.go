@@ -34,18 +34,19 @@ type segmentReader struct {
 
 // take gives the edit that follows a version at a site, or nil if the segment is malformed.
 func (r *segmentReader) take(site mesh.Site, version mesh.Vector) *Edit {
-	if r.read[site] <= version[site] {
-		for number, e := range editsOf(r.rest, r.read) {
-			if r.read[e.Site] = number; number > version[e.Site] {
-				r.waiting[e.Site] = append(r.waiting[e.Site], e)
-			}
-			if r.read[site] > version[site] {
-				break
-			}
+	var unwanted *Edit // A read often begins thousands of edits into a segment.
+	for r.read[site] <= version[site] {
+		e := unwanted
+		if e == nil {
+			e = new(Edit)
 		}
-	}
-	if r.read[site] <= version[site] {
-		return nil
+		if e.readFromSegment(r.rest); r.rest.Err() != nil {
+			return nil
+		}
+		unwanted = e
+		if r.read[e.Site]++; r.read[e.Site] > version[e.Site] {
+			r.waiting[e.Site], unwanted = append(r.waiting[e.Site], e), nil
+		}
 	}
 	waiting := r.waiting[site]
 	waiting = waiting[len(waiting)-int(r.read[site]-version[site]):]

@@ -220,14 +220,14 @@ func (r rows) askFor(bytes int) error {
 
 func (r rows) of(letter byte) kv.Table { return append(slices.Clip(r.table), letter) }
 
-func (r rows) put(batch *kv.Batch, b *block) {
+func (r rows) put(batch *kv.Batch, b *block, scratch *placer) {
 	words := make(wire.Writer, 0, b.bytes+4*len(b.entries))
 	for _, e := range b.entries {
 		words.Bytes(e)
 	}
 	batch.Set(r.of(summaryRows).Key(b.position()), b.row(b.authors))
 	batch.Set(r.of(traceRows).Key(b.position()), b.row(b.trace))
-	batch.Set(r.of(placesRows).Key(b.position()), b.row(placesOf(b.trace)))
+	batch.Set(r.of(placesRows).Key(b.position()), b.row(scratch.placesOf(b.trace)))
 	batch.Set(r.of(wordsRows).Key(b.position()), chunk.Pack(words))
 	if len(b.costs) > 0 {
 		batch.Set(r.of(costsRows).Key(b.position()), b.costs)

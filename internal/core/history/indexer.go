@@ -388,9 +388,10 @@ func (x *indexer) commit() error {
 			return err
 		}
 	}
+	var scratch placer
 	for _, b := range x.blocks {
 		if b.from != b.to {
-			x.rows.put(&x.batch, b)
+			x.rows.put(&x.batch, b, &scratch)
 		}
 	}
 	x.tokens.addTo(&x.batch)

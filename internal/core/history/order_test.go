@@ -178,7 +178,7 @@ func TestABlockThatIsTakenOutGivesBackTheCostsThatItTook(t *testing.T) {
 		r.must(err)
 		var batch kv.Batch
 		r.must(index.deleteFrom(&batch, position))
-		index.put(&batch, b)
+		index.put(&batch, b, new(placer))
 		c.addTo(&batch)
 		r.must(r.tables.Disk.Commit(batch))
 		return before

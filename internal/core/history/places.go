@@ -11,12 +11,17 @@ import (
 
 // Most blocks have nothing to do with a given range, and only move it. Their places say so without a look at each edit.
 
+// A placer's memory serves one block after another.
+type placer struct {
+	steps
+	places []effect
+}
+
 // placesOf joins the effects of a trace into ones that do not touch each other, in the order of the text after the block.
 // Each is encoded as its distance from the last, its length, and by how much it has grown.
-func placesOf(trace []byte) []byte {
-	var s steps
+func (s *placer) placesOf(trace []byte) []byte {
 	s.decode(trace)
-	var places []effect
+	places := s.places[:0]
 	for _, edit := range s.list {
 		for _, f := range s.effectsOf(edit) {
 			places = join(places, f)
@@ -27,7 +32,8 @@ func placesOf(trace []byte) []byte {
 			}
 		}
 	}
-	var w wire.Writer
+	s.places = places
+	w := make(wire.Writer, 0, 4*len(places))
 	end := 0
 	for _, p := range places {
 		w.Count(p.at - end)
