@@ -54,9 +54,12 @@ func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 		if role.Learner() {
 			topic = topicFromLearner + peer.Topic(shard)
 		}
-		if e.Bulk {
+		switch {
+		case e.Need != mesh.ForEdit:
+			n.links.SendCopy(to, topic, peer.Copy{Need: e.Need, Answers: e.Answers}, e.Data)
+		case e.Bulk:
 			n.links.SendBulk(to, topic, e.Data)
-		} else {
+		default:
 			n.links.Send(to, topic, e.Data)
 		}
 	}

@@ -21,6 +21,10 @@ func (l stampingLinks) SendBulk(to string, topic peer.Topic, message []byte) {
 	l.Mesh.SendBulk(to, l.stamped(topic), message)
 }
 
+func (l stampingLinks) SendCopy(to string, topic peer.Topic, about peer.Copy, message []byte) {
+	l.Mesh.SendCopy(to, l.stamped(topic), about, message)
+}
+
 // stamped exempts only the topics that it names, so a new one is safe.
 func (l stampingLinks) stamped(topic peer.Topic) peer.Topic {
 	labelled := topic | peer.Topic(wire.FormatOn()-wire.BaseFormat)<<topicBits

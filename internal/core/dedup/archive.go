@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -33,6 +34,8 @@ type Peers interface {
 	Nearest(sites, failed mesh.SiteSet) mesh.Site
 	// Archived is how far a site has last said that its archive goes.
 	Archived(site mesh.Site) mesh.Vector
+	// Link describes the way to a site.
+	Link(mesh.Site) health.Link
 	// Send may lose the message.
 	Send(to mesh.Site, m proto.Message)
 }

@@ -16,8 +16,15 @@ import (
 // Backfill asks for the next piece of the records that a snapshot skipped. Only the ledger waits for the last.
 func (a *Archive) Backfill() {
 	if !a.Backfilled() && !a.busy && !a.awaits(a.backfill, a.config.BulkRetry) {
+		if a.mayBeAnswering() {
+			a.backfill = pending{} // That site has not failed. If it is asked again it sends no second copy, but the other would.
+		}
 		a.backfill = a.ask(a.backfill, &pb.ArchiveRequest{After: pb.Numbers(a.archived), Until: pb.Numbers(a.recent.evicted)})
 	}
+}
+
+func (a *Archive) mayBeAnswering() bool {
+	return a.backfill.site != 0 && a.config.Peers.Link(a.backfill.site.First()).ArrivingAt > a.backfill.at
 }
 
 // GiveUp ends a backfill that no site can serve, after an override.

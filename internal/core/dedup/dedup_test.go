@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -231,3 +232,5 @@ func TestNoUsedNumberIsNewAfterASnapshot(t *testing.T) {
 		}
 	}
 }
+
+func (peersOf) Link(mesh.Site) health.Link { return health.Link{} }

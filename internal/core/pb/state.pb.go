@@ -1027,7 +1027,9 @@ type ChunkRequest struct {
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Chunks []*Chunk               `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`
 	// The same in a reminder, so that a donor sends a large reply only once.
-	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// A mesh.Need.
+	Need          uint32 `protobuf:"varint,4,opt,name=need,proto3" json:"need,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1081,13 @@ func (x *ChunkRequest) GetChunks() []*Chunk {
 func (x *ChunkRequest) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ChunkRequest) GetNeed() uint32 {
+	if x != nil {
+		return x.Need
 	}
 	return 0
 }
@@ -2280,11 +2289,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12%\n" +
 	"\x03ref\x18\x02 \x01(\v2\x13.quillmesh.ChunkRefR\x03ref\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06erased\x18\x04 \x01(\bR\x06erased\"j\n" +
+	"\x06erased\x18\x04 \x01(\bR\x06erased\"~\n" +
 	"\fChunkRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x10.quillmesh.ChunkR\x06chunks\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"N\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x12\n" +
+	"\x04need\x18\x04 \x01(\rR\x04need\"N\n" +
 	"\n" +
 	"ChunkReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +

@@ -104,7 +104,7 @@ func (m *control) deliver(r *Replica, from Address) {
 	if m.namesByNumbers() && (m.origin != r.origin() || r.installing()) {
 		return
 	}
-	reply := func(answer proto.Message) { r.sendControl(answer, from) }
+	reply := func(answer proto.Message) { r.sendControl(answer, replyTo(m.body, from)) }
 	switch body := m.body.(type) {
 	case *pb.SnapshotRequest:
 		if r.checkpoints.Order(from.Site, from.Node, body, reply) {
@@ -128,6 +128,19 @@ func (m *control) deliver(r *Replica, from Address) {
 	}
 }
 
+// replyTo is the envelope for the answer to a request.
+func replyTo(request proto.Message, from Address) Envelope {
+	switch m := request.(type) {
+	case *pb.SnapshotRequest:
+		return Envelope{To: from, Need: mesh.ForVote}
+	case *pb.ChunkRequest:
+		return Envelope{To: from, Need: mesh.Need(m.Need), Answers: m.Number}
+	case *pb.ArchiveRequest:
+		return Envelope{To: from, Need: mesh.ForLedger, Answers: 1 + pb.Vector(m.After).Sum()}
+	}
+	return Envelope{To: from}
+}
+
 // namesByNumbers is true of the replies that name entries and edits by their numbers, which mean the same only on one timeline.
 func (m *control) namesByNumbers() bool {
 	switch m.body.(type) {
@@ -138,14 +151,15 @@ func (m *control) namesByNumbers() bool {
 }
 
 // sendControl keeps the body. A message with much data is put together in a job.
-func (r *Replica) sendControl(body proto.Message, to ...Address) {
+func (r *Replica) sendControl(body proto.Message, to ...Envelope) {
 	m, attachedBytes := &control{r.origin(), body}, 0
 	for _, c := range m.chunks() {
 		attachedBytes += len(c.Data)
 	}
 	send := func(data []byte) {
-		for _, address := range to {
-			r.reply(address, data)
+		for _, e := range to {
+			e.Data = data
+			r.reply(e)
 		}
 	}
 	if attachedBytes <= wire.Piece {
@@ -167,12 +181,14 @@ func (o otherSites) Nearest(sites, failed mesh.SiteSet) mesh.Site {
 }
 func (o otherSites) Link(site mesh.Site) health.Link     { return o.r.health.Link(site) }
 func (o otherSites) Archived(site mesh.Site) mesh.Vector { return o.r.peers.Of(site).Archived }
-func (o otherSites) Send(to mesh.Site, m proto.Message)  { o.r.sendControl(m, Address{Site: to}) }
+func (o otherSites) Send(to mesh.Site, m proto.Message) {
+	o.r.sendControl(m, Envelope{To: Address{Site: to}})
+}
 
 func (o otherSites) Broadcast(m proto.Message) {
-	var to []Address
+	var to []Envelope
 	for site := range o.Reachable().All() {
-		to = append(to, Address{Site: site})
+		to = append(to, Envelope{To: Address{Site: site}})
 	}
 	o.r.sendControl(m, to...)
 }

@@ -86,10 +86,15 @@ func (r *Replica) tell(sites mesh.SiteSet, m message) {
 	}
 }
 
-func (r *Replica) send(to Address, data []byte) { r.post(to, data, len(data) >= bulkBytes) }
+func (r *Replica) send(to Address, data []byte) {
+	r.out.Messages = append(r.out.Messages, Envelope{To: to, Bulk: len(data) >= bulkBytes, Data: data})
+}
 
-func (r *Replica) reply(to Address, data []byte) { r.post(to, data, len(data) >= bulkReplyBytes) }
-
-func (r *Replica) post(to Address, data []byte, bulk bool) {
-	r.out.Messages = append(r.out.Messages, Envelope{To: to, Bulk: bulk, Data: data})
+// reply sends a small answer at once if anything waits for it.
+func (r *Replica) reply(e Envelope) {
+	e.Bulk = len(e.Data) >= bulkReplyBytes
+	if !e.Bulk && e.Need <= mesh.ForClient {
+		e.Need = mesh.ForEdit
+	}
+	r.out.Messages = append(r.out.Messages, e)
 }

@@ -92,6 +92,9 @@ type Envelope struct {
 	To   Address
 	Bulk bool // too large for the connection that carries acknowledgements
 	Data []byte
+	Need mesh.Need
+	// Answers names a request, if it is not zero. A second answer may be dropped while the first is on its way.
+	Answers uint64
 }
 
 // Lag is the FreshAt of one document.

@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -89,10 +90,13 @@ func (r *Replica) replicate() {
 func (r *Replica) sendUpdate(to Address, u *update) {
 	data := encodeMessage(u)
 	r.sender.Sending(to.Site, &u.Update, len(data))
-	if u.Fetched != 0 {
-		r.reply(to, data)
-	} else {
+	switch asker := r.peers.Of(to.Site); {
+	case u.Fetched == 0:
 		r.send(to, data)
+	case asker.Installed && asker.CaughtUp && to.Node == "":
+		r.reply(Envelope{To: to, Data: data})
+	default:
+		r.reply(Envelope{To: to, Data: data, Need: mesh.ForVote})
 	}
 }
 

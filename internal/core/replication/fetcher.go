@@ -98,6 +98,9 @@ func (f *Fetcher) Plan(s *Situation) Plan {
 
 	health := f.config.Health
 	donor := health.Nearest(health.Best(supply.withTail), f.donor)
+	if f.donor&supply.withTail != 0 && f.mayBeAnswering() {
+		donor = f.donor.First() // It ignores the fetch if its answer is on its way. The other site would send a second copy.
+	}
 	f.donor, f.askedAt, f.donorWasUp = mesh.SiteSetOf(donor), now, health.Up().Has(donor)
 	f.fetches++
 	plan := Plan{Fetch: Fetch{f.fetches, supply.view, supply.have, f.config.Logs.Committed()}, FetchFrom: f.donor}
@@ -176,6 +179,12 @@ func (f *Fetcher) worthWaiting(s *Situation, donors mesh.SiteSet) bool {
 	betterDonor := f.donor&health.Best(donors|f.donor) == 0
 	linkMended := health.Link(f.donor.First()).ReplacedSince(f.askedAt) || !f.donorWasUp && f.donor&health.Up() != 0
 	return !betterDonor && !linkMended
+}
+
+// mayBeAnswering reports whether this replica is behind, and large messages are still coming from the site that it asked.
+func (f *Fetcher) mayBeAnswering() bool {
+	arrivingAt := f.config.Health.Link(f.donor.First()).ArrivingAt
+	return !f.caughtUp && arrivingAt != 0 && f.config.Now().Sub(arrivingAt) < 2*f.config.Retry
 }
 
 // patience is short for a replica that keeps up: it lacks little, and grows stale while it waits. So do the sites that wait for it to install a view.

@@ -217,6 +217,23 @@ func TestAFetchIsRepeatedOnANewLinkAndWaitsLongerOnAFullOne(t *testing.T) {
 	}
 }
 
+func TestAFetchKeepsToASiteThatIsStillSending(t *testing.T) {
+	r := newRig()
+	for _, site := range []mesh.Site{1, 2} {
+		r.peers.Record(site, &peers.Progress{Serial: 1, Held: mesh.Vector{0, 5}})
+	}
+	r.plan()
+	r.now = r.now.Add(150 * time.Millisecond)
+	first := r.plan().FetchFrom
+	r.now = r.now.Add(time.Second)
+	var links [mesh.Sites]health.Link
+	links[first.First()] = health.Link{ArrivingAt: r.now, ReplacedAt: r.now}
+	r.fetcher.config.Health.SetLinks(links)
+	if second := r.plan().FetchFrom; second != first {
+		t.Errorf("it asks %v, though the answer of %v may be arriving", second, first)
+	}
+}
+
 func TestANodeKeepsOnlySoMuchLogForASiteThatIsAway(t *testing.T) {
 	const tail, entries = 160_000, 70
 	shared, kept := capacity.NewShare(2*tail), 0

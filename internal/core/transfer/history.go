@@ -65,6 +65,7 @@ func (r *Refiller) fetchHistory(f *refill, m *pb.ManifestReply) {
 		}
 		r.docs.HistoryArrived(f.name, segments, last)
 	})
+	f.fetch.history = true
 }
 
 // finishPass reports whether the gap needs no more passes.

@@ -33,7 +33,8 @@ type Fetch struct {
 	// Urgent means that a client is waiting. It may be set at any time.
 	Urgent bool
 
-	holdsUpLog bool   // it is for the payload of an entry
+	holdsUpLog bool // it is for the payload of an entry
+	history    bool
 	rank       uint64 // the highest goes first, among those that are as urgent
 	from       mesh.SiteSet
 	todo       []chunk.ID // not yet asked for
@@ -52,9 +53,11 @@ type request struct {
 	fetches    []*Fetch // of each chunk
 	bytes      int
 	urgent     bool
+	need       mesh.Need
 	wait       Wait
 	attempt    uint32
 	strikes    int // against its site
+	answers    int // that the node had had from that site by the last attempt
 	travelTime time.Duration
 	writing    bool
 }
@@ -94,6 +97,18 @@ func (f *Fetch) Cancel() {
 }
 
 func (f *Fetch) ended() bool { return f.done == nil }
+
+func (f *Fetch) need() mesh.Need {
+	switch {
+	case f.rank == firstRank:
+		return mesh.ForVote
+	case f.Urgent:
+		return mesh.ForClient
+	case f.history:
+		return mesh.ForHistory
+	}
+	return mesh.ForText
+}
 
 func (f *Fetch) outranks(other *Fetch) bool {
 	if f.Urgent != other.Urgent {
@@ -261,14 +276,14 @@ func sizeOf(ids []chunk.ID) (bytes int) {
 
 // ask sends one new request, and reports whether there was anything to ask for.
 func (p *Puller) ask(site mesh.Site, urgent bool) bool {
-	r := &request{site: site, urgent: urgent, wait: NewWait(p.config.Now())}
+	r := &request{site: site, urgent: urgent, need: mesh.ForHistory, wait: NewWait(p.config.Now())}
 	for _, f := range p.fetches {
 		for f.from.Has(site) && f.Urgent == urgent && len(f.todo) > 0 && f.inFlight.total() < p.windowBytes() && r.hasRoom(f.todo[0], p.config.RequestBytes) {
 			id := f.todo[0]
 			if !p.hasRoomFor(f, r.bytes+id.Size) {
 				break
 			}
-			f.todo = f.todo[1:]
+			f.todo, r.need = f.todo[1:], min(r.need, f.need())
 			f.inFlight.add(urgent, max(1, id.Size))
 			r.chunks, r.fetches, r.bytes = append(r.chunks, id), append(r.fetches, f), r.bytes+id.Size
 		}
@@ -277,6 +292,7 @@ func (p *Puller) ask(site mesh.Site, urgent bool) bool {
 		return false
 	}
 	r.number, p.requests = p.nextNumber(), append(p.requests, r)
+	r.answers = p.config.Window.answers[site]
 	p.count(urgent, r.bytes)
 	p.config.Disk.Spend(r.bytes)
 	p.send(r)
@@ -296,7 +312,7 @@ func (r *request) hasRoom(id chunk.ID, limit int) bool {
 }
 
 func (p *Puller) send(r *request) {
-	m := &pb.ChunkRequest{Number: r.number, Attempt: r.attempt}
+	m := &pb.ChunkRequest{Number: r.number, Attempt: r.attempt, Need: uint32(r.need)}
 	for _, id := range r.chunks {
 		m.Chunks = append(m.Chunks, id.Proto(nil))
 	}
@@ -315,7 +331,12 @@ func (p *Puller) repeatIfDue(r *request) {
 	case Silent:
 		p.tryAgain(r, 2)
 	case Late:
-		p.tryAgain(r, 1)
+		if answers := c.Window.answers[r.site]; answers > r.answers && !awaited {
+			r.answers = answers
+			p.tryAgain(r, 0) // The site is at work on what is needed sooner.
+		} else {
+			p.tryAgain(r, 1)
+		}
 	}
 }
 
@@ -353,6 +374,7 @@ func (p *Puller) Receive(m *pb.ChunkReply) {
 	}
 	r, chunks := p.requests[i], p.config.Tables.Chunks()
 	r.writing = true
+	p.config.Window.answers[r.site]++
 	if r.strikes == 0 {
 		p.givenUp[r.site] = 0
 	}

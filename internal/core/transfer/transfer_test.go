@@ -182,7 +182,7 @@ func (r *rig) finish() {
 			}
 		}
 	}
-	if r.window != (Window{}) {
+	if r.window != (Window{answers: r.window.answers}) {
 		r.t.Errorf("the window is left at %+v", r.window)
 	}
 }

@@ -1,6 +1,10 @@
 package transfer
 
-import "time"
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 // Window counts the bytes that all of one node's replicas have asked for and not yet written. It bounds the memory
 // that transfers take at both ends, and how much can be in front of a document that a client is waiting for.
@@ -9,7 +13,8 @@ type Window struct {
 	flight
 	// Of all the node's large fetches, the leader should end first, and the busiest is of the most edited document. They may be nil.
 	leader, busiest *Fetch
-	awaited         int // snapshots, any of which may bring a new leader
+	awaited         int             // snapshots, any of which may bring a new leader
+	answers         [mesh.Sites]int // counts each site's replies
 }
 
 const (

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -20,9 +21,11 @@ const (
 
 // bulk is a link's queue of chunks, and the bulk connections that carry them.
 type bulk struct {
-	queue      chunkQueue
-	progressAt time.Duration // when a chunk was last taken, or none was waiting
-	takenAt    time.Duration // when one was last taken
+	queue        chunkQueue
+	progressAt   time.Duration // when a chunk was last taken, or none was waiting
+	takenAt      time.Duration // when one was last taken
+	pacing       pacing
+	greetedStart int64 // when the latest process at the other end started
 
 	bulkConns      []*conn
 	dialGeneration uint64 // counts the link's recoveries, and numbers its bulk connections
@@ -42,27 +45,36 @@ func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 		m.Send(to, topic, payload)
 		return
 	}
+	m.sendLarge(to, topic, Copy{}, payload)
+}
+
+func (m *Mesh) sendLarge(to string, topic Topic, about Copy, payload []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l, now := m.links[to], m.now()
-	if l == nil {
+	k := chunk{largeMessage: largeMessage{m.config.Self, to, rand.Uint64(), topic, len(payload)}, Copy: about, queuedAt: now}
+	if l == nil || about.Answers != 0 && m.isAnswering(k) {
 		return
 	}
-	l = l.carrier(now)
-	if !l.hasRoomFor(len(payload)) {
+	l = l.carrier(&k, now)
+	if !l.hasRoomFor(len(payload), k.Need) {
 		m.config.Log.Warn("dropped a large message: too much is waiting", "peer", to, "bytes", len(payload))
 		return
 	}
-	p := largeMessage{m.config.Self, to, rand.Uint64(), topic, len(payload)}
-	for i := range p.chunks() {
-		l.queue.push(chunk{p, i, payload[i*chunkSize : min((i+1)*chunkSize, p.size)], now})
+	for k.index = range k.chunks() {
+		k.data = payload[k.index*chunkSize : min((k.index+1)*chunkSize, k.size)]
+		l.queue.push(k)
 	}
 	l.dispatch(now)
 }
 
-func (l *link) hasRoomFor(bytes int) bool {
-	waiting := l.queue.bytes + bytes
-	return waiting <= MaxBulk && (l.queue.bytes == 0 || waiting <= cmp.Or(l.mesh.config.MaxWaiting, MaxBulk))
+// hasRoomFor keeps half of the room from the ledger, which all shards ask for at once.
+func (l *link) hasRoomFor(bytes int, need mesh.Need) bool {
+	waiting, room := l.queue.bytes+bytes, cmp.Or(l.mesh.config.MaxWaiting, MaxBulk)
+	if need == mesh.ForLedger {
+		room /= 2
+	}
+	return waiting <= MaxBulk && (l.queue.bytes == 0 || waiting <= room)
 }
 
 // Warm dials a share, up to 1, of a link's bulk connections ahead of need, which saves a large message one round
@@ -88,7 +100,11 @@ func (m *Mesh) Warm(to string, share float64) {
 }
 
 // carrier is the link that takes this node's chunks for l. Bulk connections may come up before the control connection.
-func (l *link) carrier(now time.Duration) *link {
+// A copy waits for connections that were only reset: a relay would take it faster than it can pass it on, over the line that the other two sites rely on.
+func (l *link) carrier(k *chunk, now time.Duration) *link {
+	if k.isCopy() && now-l.policy.DirectAt() < l.patience() {
+		return l
+	}
 	for _, c := range l.bulkConns {
 		if c.Hearing(now) && !c.stalled {
 			return l
@@ -120,7 +136,8 @@ func (c *conn) handleChunk(r *wire.Reader) {
 func (m *Mesh) relayChunk(from *link, k chunk) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l := m.links[k.to]; l != nil && k.from == from.name && l.hasRoomFor(len(k.data)) {
+	if l := m.links[k.to]; l != nil && k.from == from.name && l.hasRoomFor(len(k.data), k.Need) {
+		k.queuedAt = m.now()
 		l.queue.push(k)
 		l.dispatch(m.now())
 	}
@@ -129,6 +146,7 @@ func (m *Mesh) relayChunk(from *link, k chunk) {
 // maintainBulk runs on each tick.
 func (l *link) maintainBulk(now time.Duration) {
 	l.maintainBulkConns(now)
+	l.maintainPacing(now)
 	if l.queue.bytes == 0 {
 		l.queue = chunkQueue{}
 		if l.inFlight() == 0 {
@@ -152,22 +170,28 @@ func (l *link) maintainBulk(now time.Duration) {
 // One that goes through a relay counts until the relay has it.
 func (m *Mesh) undelivered(now time.Duration) map[string]time.Duration {
 	ages := map[string]time.Duration{}
-	note := func(chunks []chunk) {
+	for chunks := range m.unanswered {
 		for i := range chunks {
 			if k := &chunks[i]; k.from == m.config.Self {
 				ages[k.to] = max(ages[k.to], now-k.queuedAt)
 			}
 		}
 	}
+	return ages
+}
+
+// unanswered yields the chunks that are queued or in flight.
+func (m *Mesh) unanswered(yield func([]chunk) bool) {
 	for _, l := range m.links {
-		note(l.queue.chunks)
+		if !yield(l.queue.chunks) {
+			return
+		}
 		for _, c := range slices.Concat(l.bulkConns, l.controlConns()) {
-			if !c.stalled {
-				note(c.chunks)
+			if !c.stalled && !yield(c.chunks) {
+				return
 			}
 		}
 	}
-	return ages
 }
 
 // reroute moves this node's own chunks to whichever link should now carry them.
@@ -176,7 +200,7 @@ func (l *link) reroute(now time.Duration) {
 	l.queue = chunkQueue{}
 	for _, k := range waiting {
 		if to := m.links[k.to]; to != nil && k.from == m.config.Self {
-			to.carrier(now).queue.push(k)
+			to.carrier(&k, now).queue.push(k)
 		} else if to != nil {
 			l.queue.push(k)
 		}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/node/routes"
-
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -18,9 +16,9 @@ const (
 	firstWindow = 256 << 10
 	maxWindow   = 1 << 20
 	// spareWindow is the first for a connection that stands in for a stalled one. That may only be slow, and still be sending the same chunks.
-	spareWindow = 2 * chunkSize
+	spareWindow = 64 << 10
 	// controlWindow is for when no bulk connection can be had: slow, but acknowledgements barely wait.
-	controlWindow = 2 * chunkSize
+	controlWindow = 64 << 10
 	bulkIdleTime  = 15 * time.Second
 )
 
@@ -39,6 +37,7 @@ func (c *conn) carry(k chunk, now time.Duration) {
 	if c.inFlight == 0 {
 		c.movedAt = now
 	}
+	k.sentAt = now
 	c.chunks, c.inFlight = append(c.chunks, k), c.inFlight+len(k.data)
 	c.enqueue(k.head(), k.data)
 }
@@ -48,6 +47,9 @@ func (c *conn) chunkTaken(now time.Duration) {
 		return
 	}
 	size := len(c.chunks[0].data)
+	if l := c.link; c.chunks[0].isCopy() && l.queue.bytes > 0 && l.pacing.window != nil {
+		l.pacing.window.Delivered(size, now-c.chunks[0].sentAt)
+	}
 	c.chunks[0], c.chunks = chunk{}, c.chunks[1:]
 	c.inFlight, c.window = c.inFlight-size, min(c.window+size, maxWindow)
 	c.stalled = c.stalled && c.inFlight > 0
@@ -110,25 +112,33 @@ func (l *link) dispatch(now time.Duration) {
 	}
 	load := l.queue.bytes + l.inFlight()
 	if l.controlConn() != nil && l.controlConn().Hearing(now) {
-		l.provide((load+chunkSize-1)/chunkSize, now)
+		l.provide(1+(load+chunkSize-1)/chunkSize, now)
 	}
 	// A socket's buffer would swallow far more than its share before the other bulk connections connect.
 	share := load
 	if l.dialling > 0 && !l.dialsFail {
 		share = max(1, load/(l.dialling+l.openCount()))
 	}
-	for l.queue.bytes > 0 {
-		c := l.emptiestBulkConn()
-		if c == nil || c.inFlight >= share {
-			break
-		}
-		c.carry(l.queue.pop(), now)
+	for l.queue.bytes > 0 && l.carryNext(share, now) {
 	}
 	if l.policy.Direct() && l.dialsFail && !slices.ContainsFunc(l.bulkConns, l.trusts) {
 		for l.queue.bytes > 0 && !l.controlConn().stalled && l.controlConn().inFlight < controlWindow {
 			l.controlConn().carry(l.queue.pop(), now)
 		}
 	}
+}
+
+// carryNext reports false if the next chunk must wait.
+func (l *link) carryNext(share int, now time.Duration) bool {
+	if l.queue.chunks[0].isCopy() && !l.isLocal() {
+		return l.carryCopy(now)
+	}
+	c := l.emptiestBulkConn(nil)
+	if c == nil || c.inFlight >= share {
+		return false
+	}
+	c.carry(l.queue.pop(), now)
+	return true
 }
 
 // trusts lets chunks leave with a bulk connection's hello, unless our dials are known to fail.
@@ -142,9 +152,9 @@ func (l *link) leadsToReplaced(c *conn) bool {
 	return c.Greeted() && l.policy.Direct() && c.PeerStarted() < l.policy.PeerStarted()
 }
 
-func (l *link) emptiestBulkConn() (best *conn) {
+func (l *link) emptiestBulkConn(except *conn) (best *conn) {
 	for _, c := range l.bulkConns {
-		if l.trusts(c) && c.inFlight < c.window && (best == nil || c.inFlight < best.inFlight) {
+		if c != except && l.trusts(c) && c.inFlight < c.window && (best == nil || c.inFlight < best.inFlight) {
 			best = c
 		}
 	}
@@ -184,7 +194,7 @@ func (l *link) openBulkConns(count int, now time.Duration) {
 	if l.addr == "" || now < l.nextBulkDialAt {
 		return
 	}
-	if routes.SiteOf(l.name) == routes.SiteOf(l.mesh.config.Self) {
+	if l.isLocal() {
 		count = min(count, localBulkConns)
 	}
 	if l.dialsFail {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
@@ -119,7 +118,7 @@ func TestAssemblyDeliversOnceAndForgetsDeadSenders(t *testing.T) {
 	var a assembly
 	payload := noise(chunkSize + 1)
 	p := largeMessage{id: 1, size: len(payload)}
-	first, second := chunk{p, 0, payload[:chunkSize], 0}, chunk{p, 1, payload[chunkSize:], 0}
+	first, second := chunk{largeMessage: p, data: payload[:chunkSize]}, chunk{largeMessage: p, index: 1, data: payload[chunkSize:]}
 	for i, k := range []chunk{second, second, first, first, second} {
 		if got := a.add(k, 0); (i == 2) != (got != nil) || i == 2 && !bytes.Equal(got, payload) {
 			t.Fatalf("chunk %d gave %d bytes, or the wrong ones", i, len(got))
@@ -267,9 +266,8 @@ func TestALargeMessageCountsAsUndeliveredUntilItIsTaken(t *testing.T) {
 	eventually(t, "nothing is on its way", func() bool { return age() == 0 })
 }
 
-// At 2 MB/s each of two donors' bulk connections gets about 30 KB a second, so a chunk takes longer than the link's patience.
-func TestBugChunksThatAreStillArrivingOnAVeryNarrowLinkAreRecalled(t *testing.T) {
-	known.RacyBug(t, "narrow-return-2", "were recalled")
+// At 2 MB/s each of two donors' bulk connections gets about 30 KB a second.
+func TestChunksThatAreStillArrivingOnAVeryNarrowLinkAreNotRecalled(t *testing.T) {
 	w := newNetwork(t, 0, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
 	w.settle(t)

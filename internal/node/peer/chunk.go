@@ -3,16 +3,18 @@ package peer
 import (
 	"cmp"
 	"container/heap"
+	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 const (
 	// MaxBulk is the largest payload.
 	MaxBulk = 1 << 30
-	// chunkSize is about two round trips of slow start, so that 1 MB already spreads over every bulk connection.
-	chunkSize = 32 << 10
+	// chunkSize fits in a new connection's first round trip, and holds up a line of 5 MB/s for under 3 ms.
+	chunkSize = 12 << 10
 )
 
 // largeMessage describes one message that is sent in chunks. Its id is random.
@@ -31,7 +33,8 @@ type chunk struct {
 	index int
 	data  []byte
 
-	queuedAt time.Duration // only at the node that it comes from
+	Copy                           // A relay is told only the need.
+	queuedAt, sentAt time.Duration // at this node
 }
 
 func (k chunk) head() []byte {
@@ -42,12 +45,14 @@ func (k chunk) head() []byte {
 	w.Uint(uint64(k.topic))
 	w.Count(k.size)
 	w.Count(k.index)
+	w.Byte(byte(k.Need))
 	return w
 }
 
 func readChunk(r *wire.Reader) chunk {
 	k := chunk{largeMessage: largeMessage{r.Text(), r.Text(), r.Fixed64(), readTopic(r), int(r.Below(MaxBulk + 1))}}
 	k.index = int(r.Below(uint64(k.chunks())))
+	k.Need = mesh.Need(r.Byte())
 	k.data = r.Rest()
 	if len(k.data) != min(chunkSize, k.size-k.index*chunkSize) {
 		r.Fail()
@@ -55,7 +60,7 @@ func readChunk(r *wire.Reader) chunk {
 	return k
 }
 
-// chunkQueue yields the smallest large message first, so that a paste does not wait behind a snapshot.
+// chunkQueue yields what is needed soonest. Of messages that are waited for, the smallest goes first, and of the others the oldest.
 type chunkQueue struct {
 	chunks chunkHeap
 	bytes  int
@@ -72,6 +77,14 @@ func (q *chunkQueue) pop() chunk {
 	return k
 }
 
+func (q *chunkQueue) deleteIf(unwanted func(chunk) bool) {
+	kept := slices.DeleteFunc(q.chunks, unwanted)
+	*q = chunkQueue{}
+	for _, k := range kept {
+		q.push(k)
+	}
+}
+
 type chunkHeap []chunk
 
 func (h chunkHeap) Len() int      { return len(h) }
@@ -80,7 +93,13 @@ func (h *chunkHeap) Push(k any)   { *h = append(*h, k.(chunk)) }
 
 func (h chunkHeap) Less(i, j int) bool {
 	a, b := &h[i], &h[j]
-	return cmp.Or(cmp.Compare(a.size, b.size), cmp.Compare(a.id, b.id), cmp.Compare(a.index, b.index)) < 0
+	switch {
+	case a.Need != b.Need:
+		return a.Need < b.Need
+	case a.Need > mesh.ForClient && a.queuedAt != b.queuedAt:
+		return a.queuedAt < b.queuedAt
+	}
+	return cmp.Or(cmp.Compare(a.size, b.size), cmp.Compare(a.queuedAt, b.queuedAt), cmp.Compare(a.id, b.id), cmp.Compare(a.index, b.index)) < 0
 }
 
 func (h *chunkHeap) Pop() any {

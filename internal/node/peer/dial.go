@@ -108,6 +108,7 @@ func (l *link) answered(c *conn, h hello) bool {
 
 func (c *conn) greet(h hello) {
 	c.Greet(h.started, c.link.mesh.now())
+	c.link.dropOldCopies(h.started)
 	if c.link.refusal != nil {
 		c.link.refusal = nil
 		nudge(c.link.mesh.changed)

@@ -14,11 +14,12 @@ import (
 //	length (2) | checksum (4) | content (length)
 //
 // The checksum runs on from frame to frame, so a proxy that swallows whole frames is caught too.
-// Frames are small, so that a link shows signs of life in the middle of a large message.
+// Frames are small, so that a link shows signs of life in the middle of a large message, and a chunk does not wait for much of the next.
 const (
 	frameHeader = 6
-	maxFrame    = 16 << 10
+	maxFrame    = 2 << 10
 	maxContent  = maxFrame - frameHeader
+	readBytes   = 16 << 10
 )
 
 var (
@@ -51,7 +52,7 @@ type unframer struct {
 }
 
 func newUnframer(source io.Reader) *unframer {
-	return &unframer{source: bufio.NewReaderSize(source, maxFrame), onFrame: func() {}}
+	return &unframer{source: bufio.NewReaderSize(source, readBytes), onFrame: func() {}}
 }
 
 func (u *unframer) fill() error {

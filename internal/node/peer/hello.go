@@ -16,7 +16,7 @@ import (
 const (
 	magic = "QMSH"
 	// protocol changes only with an incompatible change to a record after the hello.
-	protocol = "1"
+	protocol = "2"
 	maxHello = 8 << 10
 )
 

@@ -3,8 +3,6 @@ package peer
 import (
 	"math/rand/v2"
 	"time"
-
-	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
 // Each round trip with a loss halves a connection's window, and three in quick succession leave too little.
@@ -53,7 +51,7 @@ func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
 
 // noteLosses reads the control connection and one redundant connection. Within a site, a loss costs too little to matter.
 func (l *link) noteLosses(now time.Duration) {
-	if l.controlConn() == nil || routes.SiteOf(l.name) == routes.SiteOf(l.mesh.config.Self) {
+	if l.controlConn() == nil || l.isLocal() {
 		return
 	}
 	was, conns := l.losses.lossy(now), []*conn{l.controlConn()}

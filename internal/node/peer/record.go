@@ -3,6 +3,7 @@ package peer
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -21,6 +22,8 @@ const (
 	kindOpenBulk                  // to, count: asks the receiver to dial bulk connections
 	kindPieces                    // see repetition.go
 	kindPiecesTaken               // answers each of those, in order
+	kindProbe                     // the sender's clock
+	kindProbeAnswer               // the same again
 )
 
 var errGoodbye = errors.New("closed by the other end")
@@ -86,6 +89,12 @@ func (c *conn) handleControl(kind byte, r *wire.Reader) {
 		c.link.policy.Advertisement(c.Conn, readAdvertisement(r), m.now())
 	case kindChunkTaken:
 		c.chunkTaken(m.now())
+	case kindProbe:
+		c.sendProbe(kindProbeAnswer, time.Duration(r.Int()))
+	case kindProbeAnswer:
+		if sentAt, window := time.Duration(r.Int()), c.link.pacing.window; window != nil {
+			window.Probed(sentAt, m.now())
+		}
 	case kindPiecesTaken:
 		c.piecesTaken(m.now())
 	case kindOpenBulk:

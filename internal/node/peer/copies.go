@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/congestion"
+	"quillmesh.dev/quillmesh/internal/node/routes"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// Copy describes a message that brings another node up to date.
+type Copy struct {
+	Need mesh.Need
+	// Answers names the request, if it is not zero. A second answer on one topic is dropped while the first is on its way.
+	Answers uint64
+}
+
+// SendCopy is SendBulk for a message of any size that no edit waits for. Between sites it takes only what the line has to spare.
+func (m *Mesh) SendCopy(to string, topic Topic, about Copy, payload []byte) {
+	m.sendLarge(to, topic, about, payload)
+}
+
+// pacing spaces out a link's copies.
+type pacing struct {
+	window *congestion.Window // nil until the link has worked
+	since  time.Duration      // when that was made, or last used
+	timer  *time.Timer
+}
+
+func (k *chunk) isCopy() bool { return k.Need != mesh.ForEdit }
+
+// maintainPacing forgets what was learned of an idle line. It also keeps the round trip, for once another node's copies may have filled the line.
+func (l *link) maintainPacing(now time.Duration) {
+	p, roundTrip := &l.pacing, l.policy.RoundTrip()
+	switch {
+	case roundTrip == 0:
+	case p.window == nil || now-p.since > bulkIdleTime:
+		p.window, p.since = congestion.New(roundTrip), now
+	default:
+		p.window.Measured(roundTrip)
+	}
+}
+
+// carryCopy gives the next chunk, which is of a copy, to a bulk connection. It reports false if the chunk must wait.
+func (l *link) carryCopy(now time.Duration) bool {
+	// Probes have a connection to themselves, so that they wait for the line and not for TCP's window.
+	var prober *conn
+	for _, c := range l.bulkConns {
+		if l.trusts(c) && c.Greeted() {
+			prober = c
+			break
+		}
+	}
+	p := &l.pacing
+	if prober == nil {
+		return false
+	} else if p.window == nil {
+		p.window = congestion.New(l.patience())
+	}
+	c := l.emptiestBulkConn(prober)
+	if c == nil && l.dialling == 0 {
+		c = l.emptiestBulkConn(nil)
+	}
+	if c == nil || !p.window.HasRoom(l.inFlight()) {
+		return false
+	}
+	if wait := p.window.SendAt() - now; wait > 0 {
+		l.dispatchAfter(wait)
+		return false
+	}
+	k := l.queue.pop()
+	if p.since = now; p.window.Sending(len(k.data), now) {
+		prober.sendProbe(kindProbe, now)
+	}
+	c.carry(k, now)
+	return true
+}
+
+func (l *link) isLocal() bool { return routes.SiteOf(l.name) == routes.SiteOf(l.mesh.config.Self) }
+
+func (l *link) dispatchAfter(wait time.Duration) {
+	if l.pacing.timer != nil {
+		l.pacing.timer.Reset(wait)
+		return
+	}
+	l.pacing.timer = time.AfterFunc(wait, func() {
+		l.mesh.mu.Lock()
+		defer l.mesh.mu.Unlock()
+		l.dispatch(l.mesh.now())
+	})
+}
+
+func (c *conn) sendProbe(kind byte, sentAt time.Duration) {
+	w := wire.Writer{kind}
+	w.Int(int64(sentAt))
+	c.enqueue(w, nil)
+}
+
+// isAnswering reports whether a message like this chunk's is still on its way.
+func (m *Mesh) isAnswering(like chunk) bool {
+	same := func(k chunk) bool { return k.Copy == like.Copy && k.topic == like.topic && k.to == like.to }
+	for chunks := range m.unanswered {
+		if slices.ContainsFunc(chunks, same) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropOldCopies runs when a node is greeted. If that is a new process, it will ask for what it needs,
+// and should not first be sent all that its predecessor had asked for.
+func (l *link) dropOldCopies(started int64) {
+	if started <= l.greetedStart {
+		return
+	}
+	if l.greetedStart != 0 {
+		l.queue.deleteIf(func(k chunk) bool { return k.isCopy() && k.to == l.name && k.queuedAt <= l.policy.DirectAt() })
+	}
+	l.greetedStart = started
+}
