@@ -75,6 +75,9 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 	} else {
 		fmt.Fprintf(out, "%s does not hold a full copy yet: restart no other site.\n", s.Site)
 	}
+	if s.FullCopyInSeconds > 0 {
+		fmt.Fprintf(out, "At the present rate, the copying will take about %v more.\n", time.Duration(s.FullCopyInSeconds)*time.Second)
+	}
 	for _, why := range s.Waiting {
 		fmt.Fprintf(out, "Waiting: %s\n", why)
 	}

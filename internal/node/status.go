@@ -29,6 +29,8 @@ type Status struct {
 	// Backfilled is true while every replica at this site is a full copy, ledger and old IDs included, none is moving,
 	// and their nodes and this one have fetched the audit log.
 	Backfilled bool `json:"backfilled"`
+	// FullCopyInSeconds estimates when the copying will end. It is absent if nothing is being copied, or some replica does not yet know what it lacks.
+	FullCopyInSeconds int64 `json:"full_copy_in_seconds,omitempty"`
 	// Restores are those of the whole cluster that keep out everyone but administrators, until one confirms them.
 	Restores []string     `json:"restores,omitempty"`
 	Format   FormatStatus `json:"format"`
@@ -72,6 +74,8 @@ type ShardStatus struct {
 	GivenUp     int              `json:"given_up,omitempty"` // documents whose texts an override has given up
 	MovingTo    string           `json:"moving_to,omitempty"`
 	Docs        int              `json:"docs"` // in memory
+	// FullCopyInSeconds is for all the replicas of its node, which share the line.
+	FullCopyInSeconds int64 `json:"full_copy_in_seconds,omitempty"`
 	// LacksAuditLog is true while the replica's node has yet to fetch some of that.
 	LacksAuditLog bool `json:"lacks_audit_log,omitempty"`
 }
@@ -118,6 +122,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	if layout.Table.Founded.Len() > 0 { // Before that, this node knows of no edits to give up, so an override is no remedy.
 		s.Awaited = n.awaited(s.Shards, layout)
 	}
+	s.FullCopyInSeconds = timeToFullCopy(s.Shards)
 	s.Waiting = append(s.Waiting, n.failingNodes(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeBadDisks(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeGivenUp(s.Shards)...)
@@ -177,6 +182,7 @@ func (n *Node) describeAbsent(shard mesh.Shard, layout *directory.Layout) ShardS
 
 func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ error) {
 	layout, lacksAuditLog := n.directory.Layout(), !n.audit.Current()
+	lacksBytes := 0
 	for shard := range placement.All.Each() {
 		h := n.replicas.Current(shard)
 		if h == nil {
@@ -197,7 +203,12 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 		if planned := n.replicas.Planned(shard); planned != n.Name() {
 			s.MovingTo = planned
 		}
-		shards = append(shards, s)
+		shards, lacksBytes = append(shards, s), lacksBytes+condition.LacksBytes
+	}
+	for i := range shards {
+		if shards[i].State == "backfilling" {
+			shards[i].FullCopyInSeconds = n.timeToCopy(lacksBytes)
+		}
 	}
 	return shards, nil
 }

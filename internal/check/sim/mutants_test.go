@@ -166,7 +166,7 @@ var mutants = []mutant{
 	one("window-ignores-time", "core/document/window.go", "return age >= s.tuning.WindowTime && ", "return age >= 0 && "),
 	one("trim-applied", "core/state/state.go", "\t\tstable = stable.Meet(seen)\n", ""),
 	one("snapshot-drops-own-tail", "core/checkpoint/receiver.go", "sameView && held > longest.End()", "false"),
-	all("snapshot-goes-back", change{"core/checkpoint/receiver.go", "applied.Includes(r.writer.state.Applied()) && ", ""},
+	all("snapshot-goes-back", change{"core/checkpoint/receiver.go", "applied.Includes(r.reached()) && ", ""},
 		change{"core/checkpoint/checkpoint.go", " || !w.state.Applied().Includes(pb.Vector(m.Applied))", ""}),
 
 	// IDs, order and versions.
@@ -199,6 +199,24 @@ var mutants = []mutant{
 	one("early-payload-drop", "core/transfer/payload.go", "} else if !inHistory {", "} else if !inHistory || true {"),
 	one("expire-recorded-payload", "core/checkpoint/checkpoint.go", "!copying && !around.Refers(id)", "!copying"),
 	one("skip-missing-payload", "core/replica/follow.go", "r.transfer.Payloads.Require(id, site)", "r.transfer.Payloads.Require(id, site) || true"),
+
+	// Records that are listed after a partial snapshot.
+	one("listing-applies-unknown", "core/replica/listing.go", "if !docs.Knows(e.Doc) {", "if false {"),
+	one("listing-applies-twice", "core/replica/listing.go", "= seq <= through, 0", "= false, 0"),
+	one("listing-skips-the-id", "core/state/state.go", "\tm.chargeOnce(e)\n\tmade :=", "\tmade :="),
+	one("listing-misnumbers-an-edit", "core/state/state.go", " - uint64(e.LaterEdits)", ""),
+	one("listing-answers-unknown", "core/document/listing.go", "return s.Knows(name) && ", "return "),
+	one("listing-answers-ahead", "core/document/listing.go", "d != nil && s.isAhead(d, at)", "false"),
+	one("listing-forgets-the-owner", "core/document/listing.go", "s.knowsOrAsks(ownerOf(name))", "true"),
+	one("listing-replaces-a-record", "core/document/listing.go", "\t\tcase s.isListed(doc.Name):\n", ""),
+	one("listing-without-tombstones", "core/document/listing.go", "s.Erase(doc.Name, at)", ""),
+	one("listing-ends-ahead", "core/document/listing.go", " && at.Applied().Includes(s.listing.through)", ""),
+	one("listing-forgets-ahead", "core/document/set.go", "d.touched.Join(at.Applied())", "at.Applied()"),
+	one("listing-has-all-texts", "core/document/gap.go", " && s.listing == nil", ""),
+	one("listing-from-a-listing-donor", "core/checkpoint/lister.go", "if l.writer.state.Docs.Listing() {", "if false {"),
+	one("listing-from-an-old-donor", "core/checkpoint/lister.go", "!l.writer.saved.Includes(pb.Vector(m.Since))", "false"),
+	one("listing-takes-uncommitted", "core/checkpoint/lister.go", "if slices.ContainsFunc(m.Documents, isEarly) {", "if isEarly == nil {"),
+	one("listing-without-the-third", "core/checkpoint/receiver.go", "!textsMayWait && in.message.Partial", "false"),
 
 	// Documents that are applied apart, and copied after their snapshot.
 	one("install-without-texts", "core/checkpoint/receiver.go", "!textsMayWait {", "!textsMayWait && false {"),

@@ -37,7 +37,7 @@ type message struct {
 
 // kinds names a replica's messages by their first byte.
 var kinds = []string{"update", "fetch", "promise", "refusal", "snapshot-wanted", "snapshot", "dedup-wanted", "dedup", "speculative", "ahead", "kept",
-	"chunks-wanted", "chunks", "manifest-wanted", "manifest", "ids-wanted", "ids"}
+	"chunks-wanted", "chunks", "manifest-wanted", "manifest", "ids-wanted", "ids", "records-wanted", "records"}
 
 // receiver is whichever process the sender takes for the site: with a zombie about, it may be that.
 func (w *World) receiver(m message) *process {

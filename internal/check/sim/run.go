@@ -113,6 +113,9 @@ const slowTextSeeds = exitSeeds / 2
 
 // drawSetup shrinks every size and window, so that a run of seconds meets what takes a real cluster hours.
 func drawSetup(seed uint64) Setup {
+	if listsRecords(seed) {
+		return drawListing(seed)
+	}
 	w := &World{rand: rand.New(rand.NewPCG(seed, 1))}
 	t := replica.Standard
 	t.DropAfter, t.RetireAfter = pick(w, 1300*time.Millisecond, 3*time.Second), pick(w, 2*time.Second, time.Minute)
@@ -180,6 +183,9 @@ func (w *World) chaos(d time.Duration, calm bool) {
 	}
 	if w.setup.Seals {
 		chosen = append(chosen, sealFaults...)
+	}
+	if w.setup.Listings {
+		chosen = append(chosen, (*World).wipe, (*World).wipe)
 	}
 	if calm {
 		chosen = pick(w, nil, []func(*World){(*World).move}) // a planned move loses no site

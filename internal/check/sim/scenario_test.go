@@ -132,6 +132,9 @@ func scenarioSetup(c command) Setup {
 	if slices.Contains(c.words, "images") {
 		t.MinReplay = time.Microsecond
 	}
+	if slices.Contains(c.words, "partial") {
+		t.PageRecords = 1
+	}
 	if slices.Contains(c.words, "large") {
 		t.PayloadBytes = 1
 	}

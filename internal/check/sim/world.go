@@ -51,6 +51,7 @@ type Setup struct {
 	Dry       bool     // the others have spent their share, so that the sites can see the pool run out
 	Exits     bool     // processes are reported to have ended, truly or not
 	Seals     bool     // a process that is killed leaves a seal
+	Listings  bool     // snapshots may be partial, and sites are often wiped
 	Erases    bool     // clients also make, hold and erase documents of their own
 	Settings  bool     // clients also race to change settings, with requests that are held back
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds

@@ -3,6 +3,7 @@
 // A checkpoint writes only what is new since the last, and waits for no document's text. A snapshot is a checkpoint
 // and the log beyond it. It lists the documents' chunks and holds none, so it is small however large the shard is.
 // A Writer takes checkpoints and sends snapshots. A Receiver asks for a snapshot, and decides when it may be installed.
+// A Lister copies the records that a partial snapshot leaves out.
 package checkpoint
 
 import (
@@ -53,6 +54,7 @@ type Config struct {
 	PayloadLife time.Duration // after which a large edit that was never logged is deleted
 	Retry       time.Duration // of a small message that has had no answer
 	BulkRetry   time.Duration // of a large one, while others are arriving
+	PageRecords int           // as in document.Tuning
 	BulkBytes   int           // from which a snapshot outlasts a broken connection
 }
 
@@ -87,11 +89,12 @@ type Writer struct {
 
 // order is a snapshot that the next checkpoint is to provide.
 type order struct {
-	site  mesh.Site
-	node  string
-	nonce uint64
-	since mesh.Vector
-	reply transfer.Reply
+	site    mesh.Site
+	node    string
+	nonce   uint64
+	since   mesh.Vector
+	reply   transfer.Reply
+	partial bool
 }
 
 func NewWriter(config *Config) *Writer { return &Writer{config: config} }
@@ -121,7 +124,8 @@ func (w *Writer) Order(site mesh.Site, node string, m *pb.SnapshotRequest, reply
 	}
 	w.ordered[site] = m.Nonce
 	w.orders = slices.DeleteFunc(w.orders, func(o order) bool { return o.site == site && o.node == node })
-	w.orders = append(w.orders, order{site, node, m.Nonce, pb.Vector(m.Since), reply})
+	partial := m.MayBePartial && w.state.PlacesTaken() >= uint64(w.config.PageRecords)
+	w.orders = append(w.orders, order{site, node, m.Nonce, pb.Vector(m.Since), reply, partial})
 	return true
 }
 
@@ -145,7 +149,7 @@ func (w *Writer) Due() bool {
 	c.Budget.bytes += w.logBytes - w.countedBytes
 	w.countedBytes = w.logBytes
 	leftOver := c.Now().Since(w.savedAt) >= c.PayloadLife && c.Transfer.Payloads.Overdue(c.PayloadLife)
-	if w.state.Docs.WantsSave() || c.Transfer.Donor.WantsSave() || leftOver {
+	if w.state.Docs.WantsSave() || w.state.Docs.ListingIsOver(w.state) || c.Transfer.Donor.WantsSave() || leftOver {
 		return true
 	}
 	overBudget := c.Budget.bytes >= 2*c.LogBytes && w.logBytes >= c.Budget.bytes/mesh.Shards
@@ -200,6 +204,7 @@ func (w *Writer) Begin(around Surroundings) func() job.Result {
 	// While chunks are being copied to this disk, one that nothing refers to yet may be about to be needed.
 	copying := around.Receiving || w.state.Docs.Gaps() > 0
 	docs := w.state.Docs.BeginSave(!copying && !c.Transfer.Donor.Lending())
+	finishListing := w.state.Docs.SaveListing(&batch, w.state)
 	payloads := c.Transfer.Payloads.BeginCleanup(docs, c.PayloadLife, func(id chunk.ID) bool { return !copying && !around.Refers(id) })
 
 	return func() job.Result {
@@ -215,6 +220,7 @@ func (w *Writer) Begin(around Surroundings) func() job.Result {
 		}
 		return job.Result{Err: err, Then: func() {
 			docs.Finish()
+			finishListing()
 			payloads.Finish()
 			around.Cleaning.Finish()
 			w.saved, w.busy = applied, false
@@ -229,18 +235,19 @@ type snapshots struct {
 	orders   []order
 	messages []*pb.Snapshot
 	inUse    map[string]bool
+	busiest  []string
 }
 
 func (w *Writer) takeOrders(around Surroundings) *snapshots {
 	s := new(snapshots)
 	if len(w.orders) > 0 && w.state.Docs.HasAllTexts() {
-		s.orders, s.inUse = w.orders, w.state.Docs.InUse()
+		s.orders, s.inUse, s.busiest = w.orders, w.state.Docs.InUse(), w.state.Docs.Busiest()
 		w.config.Transfer.Donor.Lend()
 	}
 	w.orders = nil
 	for _, o := range s.orders {
 		s.messages = append(s.messages, &pb.Snapshot{
-			View: around.View, Tail: around.Tail,
+			View: around.View, Tail: around.Tail, Partial: o.partial,
 			Since: pb.Numbers(o.since), Applied: pb.Numbers(w.state.Applied()), Floor: pb.Numbers(w.state.Floor()),
 		})
 	}
@@ -250,8 +257,15 @@ func (w *Writer) takeOrders(around Surroundings) *snapshots {
 // fill reads the documents' records, once the checkpoint is on the disk.
 func (s *snapshots) fill(docs document.Tables, encodedState []byte) (err error) {
 	for i := 0; i < len(s.messages) && err == nil; i++ {
-		s.messages[i].State = encodedState
-		s.messages[i].Documents, err = docs.ChangedSince(s.orders[i].since, s.inUse)
+		m := s.messages[i]
+		if m.State = encodedState; !m.Partial {
+			m.Documents, err = docs.ChangedSince(s.orders[i].since, s.inUse)
+			continue
+		}
+		m.Documents, err = docs.Named(s.busiest)
+		for _, doc := range m.Documents {
+			doc.InUse = doc.Document != nil
+		}
 	}
 	return err
 }

@@ -28,7 +28,8 @@ type Receiver struct {
 	nonce uint64
 	wait  transfer.Wait
 
-	incoming *Incoming
+	incoming   *Incoming
+	needsWhole bool // the last snapshot was partial, and could not be installed
 }
 
 // Incoming is a snapshot that has arrived, and is not yet installed.
@@ -37,6 +38,7 @@ type Incoming struct {
 	View  view.View
 
 	message         *pb.Snapshot
+	arrivedAt       mesh.Instant
 	tail            []shardlog.Run
 	adopting        bool
 	adoptedAt       mesh.Vector // the entries that were saved by then
@@ -96,8 +98,17 @@ func (r *Receiver) Ask(donors mesh.SiteSet) {
 	} else if !r.repeatIsDue(donors) {
 		return
 	}
-	c.Send(r.donor.First(), &pb.SnapshotRequest{Nonce: r.nonce, Since: pb.Numbers(r.writer.saved), Applied: pb.Numbers(r.writer.state.Applied())})
+	c.Send(r.donor.First(), &pb.SnapshotRequest{
+		Nonce: r.nonce, Since: pb.Numbers(r.writer.saved), Applied: pb.Numbers(r.reached()), MayBePartial: r.isBlank() && !r.needsWhole,
+	})
 }
+
+// reached is the entries of which the state holds any effect.
+func (r *Receiver) reached() mesh.Vector {
+	return r.writer.state.Applied().Join(r.writer.state.Docs.ListedThrough())
+}
+
+func (r *Receiver) isBlank() bool { return r.config.Logs.Held() == mesh.Vector{} }
 
 // chooseDonor begins a new attempt. It avoids the site that did not answer the last, or else one that has sent no chunks.
 func (r *Receiver) chooseDonor(donors mesh.SiteSet) {
@@ -118,9 +129,9 @@ func (r *Receiver) repeatIsDue(donors mesh.SiteSet) bool {
 func (r *Receiver) Receive(from mesh.Site, m *pb.Snapshot) {
 	tail := wire.NewReader(m.Tail)
 	donorsView, err := view.FromProto(m.View)
-	in := &Incoming{Donor: mesh.SiteSetOf(from), View: donorsView, message: m, tail: shardlog.ReadRuns(tail)}
+	in := &Incoming{Donor: mesh.SiteSetOf(from), View: donorsView, message: m, arrivedAt: r.config.Now(), tail: shardlog.ReadRuns(tail)}
 	if r.incoming == nil && r.donor != 0 && errors.Join(err, tail.End()) == nil {
-		r.incoming, r.donor = in, 0
+		r.incoming, r.donor, r.needsWhole = in, 0, r.needsWhole && m.Partial
 		r.writer.Need() // It may have applied more since it asked.
 	}
 }
@@ -161,7 +172,7 @@ func (r *Receiver) leadsForwards(in *Incoming, s Situation) bool {
 	if in.View.Ballot.Less(s.View) || sameView && r.config.Logs.Held().Includes(applied) {
 		return false
 	}
-	complete := applied.Includes(r.writer.state.Applied()) && r.writer.saved.Includes(pb.Vector(in.message.Since))
+	complete := applied.Includes(r.reached()) && r.writer.saved.Includes(pb.Vector(in.message.Since)) && (r.isBlank() || !in.message.Partial)
 	return complete && (sameView || s.MayEnter(&in.View))
 }
 
@@ -203,8 +214,12 @@ func (r *Receiver) hasChunksFor(in *Incoming) bool {
 	third := (mesh.Everyone.Without(c.Site) &^ in.Donor).First()
 	p := c.Peers.Of(third)
 	thirdHasTexts := r.canRecover(third, in)
-	historyMayWait := thirdHasTexts && !p.HasGaps || c.Logs.Held() == mesh.Vector{}
+	historyMayWait := thirdHasTexts && !p.HasGaps || r.isBlank()
 	textsMayWait := thirdHasTexts && historyMayWait
+	if !textsMayWait && in.message.Partial {
+		r.awaitThird(in, third)
+		return false
+	}
 
 	here := r.require(in, &in.payloads, in.tailPayloads)
 	if !textsMayWait {
@@ -214,6 +229,18 @@ func (r *Receiver) hasChunksFor(in *Incoming) bool {
 		here = r.requireHistory(in) && here
 	}
 	return here
+}
+
+// awaitThird gives the third site some time to show that it has the texts. Otherwise they must be copied first, which takes a whole snapshot.
+func (r *Receiver) awaitThird(in *Incoming, third mesh.Site) {
+	patience := r.config.BulkRetry
+	if r.config.Health.Heard().Has(third) {
+		patience = r.config.Retry
+	}
+	if r.config.Now().Sub(in.arrivedAt) >= patience {
+		r.needsWhole = true
+		r.drop()
+	}
 }
 
 // canRecover reports whether a site is heard, and has the effect of all the entries that a snapshot's log leaves out.
@@ -278,6 +305,9 @@ func (r *Receiver) Install(in *Incoming, own view.Ballot, write uint64, reload f
 	var batch kv.Batch
 	batch.Set(tables.View, pb.Encode(in.message.View))
 	batch.Set(tables.State, in.message.State)
+	if in.message.Partial {
+		tables.Docs.BeginListing(&batch, pb.Vector(in.message.Applied))
+	}
 	r.writer.state.Archive.KeepSpares(&batch, r.writer.state.Applied())
 	batch.DeleteRange(tables.Log, tables.Log.End())
 	batch.Set(tables.Log.Key(write), r.logBeyond(in, in.View.Ballot == own).Encode())

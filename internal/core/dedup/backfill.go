@@ -27,6 +27,11 @@ func (a *Archive) mayBeAnswering() bool {
 	return a.backfill.site != 0 && a.config.Peers.Link(a.backfill.site.First()).ArrivingAt > a.backfill.at
 }
 
+// Missing counts the entries whose records are still to be copied.
+func (a *Archive) Missing() int {
+	return int(a.recent.evicted.Join(a.archived).Sum() - a.archived.Sum())
+}
+
 // GiveUp ends a backfill that no site can serve, after an override.
 func (a *Archive) GiveUp(overridden mesh.Vector, timeline uint32) {
 	if !a.Lacking() || !a.stranded(overridden) {

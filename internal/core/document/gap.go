@@ -69,10 +69,15 @@ func (g *gaps) worthSaving() bool {
 }
 
 // HasAllTexts reports whether every document could be loaded from this disk, also after a restart. Like Gaps, it leaves out those that were given up.
-func (s *Set) HasAllTexts() bool { return s.gaps.missing == 0 }
+func (s *Set) HasAllTexts() bool { return s.gaps.missing == 0 && s.listing == nil }
 
-// Gaps counts the documents of which this disk lacks the text or some history.
-func (s *Set) Gaps() int { return len(s.gaps.text) }
+// Gaps counts the documents of which this disk lacks the text or some history. All that are still to be listed count as one.
+func (s *Set) Gaps() int {
+	if s.listing != nil {
+		return len(s.gaps.text) + 1
+	}
+	return len(s.gaps.text)
+}
 
 // TakeGaps returns the documents that were found to have gaps since the last call, and those whose texts are wanted now.
 func (s *Set) TakeGaps() (found, wanted []string) {
@@ -84,7 +89,7 @@ func (s *Set) TakeGaps() (found, wanted []string) {
 // Hurry has a text that a snapshot has changed copied and loaded, as one that a client waits for.
 // It leaves any other alone, since a snapshot may be about to replace it.
 func (s *Set) Hurry(name string) {
-	if !s.gaps.has(name) {
+	if !s.Knows(name) || !s.gaps.has(name) {
 		return
 	}
 	if d := s.Get(name); d != nil && !d.IsResident() {

@@ -25,6 +25,8 @@ type Tables struct {
 	Tombstones kv.Table // by name: a pb.Tombstone
 	Erasing    kv.Table // the same, for as long as the disk may hold anything else of that name
 
+	Listing kv.Table // one row, or none: a pb.Listing
+
 	Damage *chunk.Damage // of the chunks
 }
 

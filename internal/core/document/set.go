@@ -35,6 +35,7 @@ type Tuning struct {
 	ChunkBytes  int           // of an image
 	GrowthEdits uint64        // between two reports by TakeGrown
 	ShortEdits  uint64        // a history of fewer small edits is not reported, since it is quick to replay whole
+	PageRecords int           // in one page of a listing. A shard with fewer has no partial snapshots.
 	MaxBacklog  int           // of edits waiting to be merged, before the document takes no more from this site
 }
 
@@ -95,12 +96,13 @@ type Set struct {
 	session  session
 	closed   atomic.Bool // which its jobs read too
 
-	byName map[string]*Document
-	open   []*Document // those whose records are in memory, in the order in which they came
-	active []*Document // those with something to load, merge, purge or write
-	dirty  []*Document // those whose records have changed since the last checkpoint began
-	gaps   gaps
-	stored map[string]*stored // by name, for documents that lack their texts
+	byName  map[string]*Document
+	open    []*Document // those whose records are in memory, in the order in which they came
+	active  []*Document // those with something to load, merge, purge or write
+	dirty   []*Document // those whose records have changed since the last checkpoint began
+	gaps    gaps
+	listing *listing           // nil unless records are missing
+	stored  map[string]*stored // by name, for documents that lack their texts
 
 	mending mending
 
@@ -140,6 +142,7 @@ type Document struct {
 
 	usedAt                  mesh.Instant
 	isActive, isDirty, busy bool // busy: a checkpoint is writing its record
+	onlyListed              bool // a listing brought it into memory, and no entry has changed it since
 	erased                  bool // it has left its Set, and only jobs that were under way still refer to it
 }
 
@@ -152,7 +155,7 @@ func Open(config Config) (*Set, error) {
 	if err := s.gaps.load(s.tables); err != nil {
 		return nil, err
 	}
-	return s, s.loadErasures()
+	return s, errors.Join(s.loadListing(), s.loadErasures())
 }
 
 // Close gives back the Set's memory. Its long jobs give up, and all their results are ignored from now on.
@@ -282,7 +285,7 @@ func (s *Set) Apply(d *Document, e *Edit, tag any, at Position) {
 }
 
 func (s *Set) touch(d *Document, at Position) {
-	d.touched = at.Applied()
+	d.touched, d.onlyListed = d.touched.Join(at.Applied()), false
 	s.markDirty(d)
 	s.activate(d)
 }
@@ -335,6 +338,9 @@ func (s *Set) List(prefix, after string, limit int, filter func(name string) boo
 // Evict lets go of the documents that nobody has used for a while. It may be called as often as the caller likes.
 // Shards take turns, so that documents which fall idle together do not have all their checkpoints written at once.
 func (s *Set) Evict() {
+	if s.listing != nil {
+		s.dropListed()
+	}
 	// Small documents are quick to read again, so they go early when there are too many records.
 	smallIdleAfter := s.tuning.IdleAfter
 	if s.node.records.Full() {
@@ -362,12 +368,17 @@ func (s *Set) Evict() {
 		if d.isDirty || d.busy || s.awaitsPromise(&d.window) {
 			return false
 		}
-		s.dropEarlier(d)
-		s.forgetStoredIfPassed(d)
-		delete(s.byName, d.name)
-		s.node.records.Add(-recordBytes)
+		s.forget(d)
 		return true
 	})
+}
+
+// forget is for a document that its caller takes out of open.
+func (s *Set) forget(d *Document) {
+	s.dropEarlier(d)
+	s.forgetStoredIfPassed(d)
+	delete(s.byName, d.name)
+	s.node.records.Add(-recordBytes)
 }
 
 // releaseOldVersions shrinks the texts whose clients have stopped using old versions.

@@ -90,7 +90,7 @@ func (s *Set) noteCandidate(d *Document, at Position) {
 			return
 		}
 	}
-	w.candidates, w.notedAt = append(w.candidates, candidate{d.version, s.now.Instant}), at.Applied()
+	w.candidates, w.notedAt = append(w.candidates, candidate{d.version, s.now.Instant}), at.Applied().Join(d.touched)
 }
 
 // expired reports whether the versions that a candidate includes need no longer be usable.
@@ -113,6 +113,9 @@ func (s *Set) DuePromises(at Position) (due []Promise) {
 	s.promisesAt = s.now.Instant
 	s.sweep(at)
 	for _, d := range s.open {
+		if s.isAhead(d, at) {
+			continue // Its entry would name a version that it has not seen.
+		}
 		// The candidate before the newest expired one may be promised: that one includes every version which the promise rules out.
 		w, version := &d.window, mesh.Vector{}
 		for len(w.candidates) > 1 && s.expired(d, w.candidates[1]) {

@@ -63,6 +63,10 @@ type Local struct {
 	Record  *dedup.Record // an edit's reservation of its ID, from when it is logged
 	Request any           // to be answered when the entry has been applied, if it came in here
 
+	// InRecord means that its document's record came from a site that had applied it, and so many later edits of the same log.
+	InRecord   bool
+	LaterEdits uint32
+
 	// These are set when it is applied.
 	Payer     *dedup.Record // the copy of the edit that is charged
 	Duplicate bool          // another copy of the edit was applied first, or the document existed

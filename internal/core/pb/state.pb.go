@@ -801,8 +801,10 @@ type SnapshotRequest struct {
 	// The same in each repeat of one request, so that a donor sends a large snapshot only once.
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The asker has every document that has not changed since these entries.
-	Since         []uint64 `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
-	Applied       []uint64 `protobuf:"varint,3,rep,packed,name=applied,proto3" json:"applied,omitempty"`
+	Since   []uint64 `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
+	Applied []uint64 `protobuf:"varint,3,rep,packed,name=applied,proto3" json:"applied,omitempty"`
+	// The asker's disk is blank, and it can list the records afterwards.
+	MayBePartial  bool `protobuf:"varint,4,opt,name=may_be_partial,json=mayBePartial,proto3" json:"may_be_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -858,6 +860,13 @@ func (x *SnapshotRequest) GetApplied() []uint64 {
 	return nil
 }
 
+func (x *SnapshotRequest) GetMayBePartial() bool {
+	if x != nil {
+		return x.MayBePartial
+	}
+	return false
+}
+
 // Snapshot is a donor's checkpoint, without the chunks, and its log beyond that.
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -865,10 +874,12 @@ type Snapshot struct {
 	Since   []uint64               `protobuf:"varint,2,rep,packed,name=since,proto3" json:"since,omitempty"`
 	Applied []uint64               `protobuf:"varint,3,rep,packed,name=applied,proto3" json:"applied,omitempty"`
 	// The tail holds the entries beyond the floor.
-	Floor         []uint64         `protobuf:"varint,4,rep,packed,name=floor,proto3" json:"floor,omitempty"`
-	Tail          []byte           `protobuf:"bytes,5,opt,name=tail,proto3" json:"tail,omitempty"`
-	State         []byte           `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	Documents     []*NamedDocument `protobuf:"bytes,7,rep,name=documents,proto3" json:"documents,omitempty"`
+	Floor     []uint64         `protobuf:"varint,4,rep,packed,name=floor,proto3" json:"floor,omitempty"`
+	Tail      []byte           `protobuf:"bytes,5,opt,name=tail,proto3" json:"tail,omitempty"`
+	State     []byte           `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	Documents []*NamedDocument `protobuf:"bytes,7,rep,name=documents,proto3" json:"documents,omitempty"`
+	// Those are only the busiest.
+	Partial       bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +963,217 @@ func (x *Snapshot) GetDocuments() []*NamedDocument {
 	return nil
 }
 
+func (x *Snapshot) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+// Listing is on a disk for as long as that lacks some of the records that a partial snapshot left out.
+type Listing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries that the snapshot had applied.
+	Since []uint64 `protobuf:"varint,1,rep,packed,name=since,proto3" json:"since,omitempty"`
+	// All the names before this have been listed.
+	Next  string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Ended bool   `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The entries that the listed records hold.
+	Through []uint64 `protobuf:"varint,4,rep,packed,name=through,proto3" json:"through,omitempty"`
+	// How many documents the pages have had.
+	Documents     uint64 `protobuf:"varint,5,opt,name=documents,proto3" json:"documents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Listing) Reset() {
+	*x = Listing{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Listing) ProtoMessage() {}
+
+func (x *Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Listing.ProtoReflect.Descriptor instead.
+func (*Listing) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Listing) GetSince() []uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Listing) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *Listing) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Listing) GetThrough() []uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *Listing) GetDocuments() uint64 {
+	if x != nil {
+		return x.Documents
+	}
+	return 0
+}
+
+// RecordRequest asks for the records of some names or, with none, for a page of all records.
+type RecordRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The donor's checkpoint must have applied these entries.
+	Since         []uint64 `protobuf:"varint,1,rep,packed,name=since,proto3" json:"since,omitempty"`
+	Names         []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	From          string   `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRequest) Reset() {
+	*x = RecordRequest{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRequest) ProtoMessage() {}
+
+func (x *RecordRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
+func (*RecordRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecordRequest) GetSince() []uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *RecordRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *RecordRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+type RecordReply struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Request   *RecordRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Documents []*NamedDocument       `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty"`
+	// Where the next page begins; empty after the last.
+	Next          string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordReply) Reset() {
+	*x = RecordReply{}
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordReply) ProtoMessage() {}
+
+func (x *RecordReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordReply.ProtoReflect.Descriptor instead.
+func (*RecordReply) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecordReply) GetRequest() *RecordRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RecordReply) GetDocuments() []*NamedDocument {
+	if x != nil {
+		return x.Documents
+	}
+	return nil
+}
+
+func (x *RecordReply) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Document string                 `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
@@ -966,7 +1188,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1200,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[11]
+	mi := &file_internal_core_pb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1213,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetDocument() string {
@@ -1036,7 +1258,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1270,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[12]
+	mi := &file_internal_core_pb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1283,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChunkRequest) GetNumber() uint64 {
@@ -1102,7 +1324,7 @@ type ChunkReply struct {
 
 func (x *ChunkReply) Reset() {
 	*x = ChunkReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1336,7 @@ func (x *ChunkReply) String() string {
 func (*ChunkReply) ProtoMessage() {}
 
 func (x *ChunkReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[13]
+	mi := &file_internal_core_pb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1349,7 @@ func (x *ChunkReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkReply.ProtoReflect.Descriptor instead.
 func (*ChunkReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChunkReply) GetNumber() uint64 {
@@ -1160,7 +1382,7 @@ type ManifestRequest struct {
 
 func (x *ManifestRequest) Reset() {
 	*x = ManifestRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1394,7 @@ func (x *ManifestRequest) String() string {
 func (*ManifestRequest) ProtoMessage() {}
 
 func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[14]
+	mi := &file_internal_core_pb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1407,7 @@ func (x *ManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestRequest.ProtoReflect.Descriptor instead.
 func (*ManifestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ManifestRequest) GetNumber() uint64 {
@@ -1248,7 +1470,7 @@ type ManifestReply struct {
 
 func (x *ManifestReply) Reset() {
 	*x = ManifestReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1482,7 @@ func (x *ManifestReply) String() string {
 func (*ManifestReply) ProtoMessage() {}
 
 func (x *ManifestReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[15]
+	mi := &file_internal_core_pb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1495,7 @@ func (x *ManifestReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestReply.ProtoReflect.Descriptor instead.
 func (*ManifestReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ManifestReply) GetNumber() uint64 {
@@ -1328,7 +1550,7 @@ type PayloadPush struct {
 
 func (x *PayloadPush) Reset() {
 	*x = PayloadPush{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1562,7 @@ func (x *PayloadPush) String() string {
 func (*PayloadPush) ProtoMessage() {}
 
 func (x *PayloadPush) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[16]
+	mi := &file_internal_core_pb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1575,7 @@ func (x *PayloadPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadPush.ProtoReflect.Descriptor instead.
 func (*PayloadPush) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PayloadPush) GetChunk() *Chunk {
@@ -1374,7 +1596,7 @@ type PayloadSaved struct {
 
 func (x *PayloadSaved) Reset() {
 	*x = PayloadSaved{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1608,7 @@ func (x *PayloadSaved) String() string {
 func (*PayloadSaved) ProtoMessage() {}
 
 func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[17]
+	mi := &file_internal_core_pb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1621,7 @@ func (x *PayloadSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayloadSaved.ProtoReflect.Descriptor instead.
 func (*PayloadSaved) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PayloadSaved) GetDocument() string {
@@ -1427,7 +1649,7 @@ type ArchiveRequest struct {
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1661,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[18]
+	mi := &file_internal_core_pb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1674,7 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArchiveRequest) GetAfter() []uint64 {
@@ -1483,7 +1705,7 @@ type ArchiveReply struct {
 
 func (x *ArchiveReply) Reset() {
 	*x = ArchiveReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1717,7 @@ func (x *ArchiveReply) String() string {
 func (*ArchiveReply) ProtoMessage() {}
 
 func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[19]
+	mi := &file_internal_core_pb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1730,7 @@ func (x *ArchiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply.ProtoReflect.Descriptor instead.
 func (*ArchiveReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArchiveReply) GetAfter() []uint64 {
@@ -1553,7 +1775,7 @@ type IDRow struct {
 
 func (x *IDRow) Reset() {
 	*x = IDRow{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1787,7 @@ func (x *IDRow) String() string {
 func (*IDRow) ProtoMessage() {}
 
 func (x *IDRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[20]
+	mi := &file_internal_core_pb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1800,7 @@ func (x *IDRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRow.ProtoReflect.Descriptor instead.
 func (*IDRow) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IDRow) GetDocument() string {
@@ -1627,7 +1849,7 @@ type IDRequest struct {
 
 func (x *IDRequest) Reset() {
 	*x = IDRequest{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1861,7 @@ func (x *IDRequest) String() string {
 func (*IDRequest) ProtoMessage() {}
 
 func (x *IDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[21]
+	mi := &file_internal_core_pb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1874,7 @@ func (x *IDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDRequest.ProtoReflect.Descriptor instead.
 func (*IDRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IDRequest) GetThrough() []uint64 {
@@ -1683,7 +1905,7 @@ type IDReply struct {
 
 func (x *IDReply) Reset() {
 	*x = IDReply{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1917,7 @@ func (x *IDReply) String() string {
 func (*IDReply) ProtoMessage() {}
 
 func (x *IDReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[22]
+	mi := &file_internal_core_pb_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1930,7 @@ func (x *IDReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDReply.ProtoReflect.Descriptor instead.
 func (*IDReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IDReply) GetThrough() []uint64 {
@@ -1748,7 +1970,7 @@ type Document_Promise struct {
 
 func (x *Document_Promise) Reset() {
 	*x = Document_Promise{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1982,7 @@ func (x *Document_Promise) String() string {
 func (*Document_Promise) ProtoMessage() {}
 
 func (x *Document_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[23]
+	mi := &file_internal_core_pb_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2016,7 @@ type Document_Candidate struct {
 
 func (x *Document_Candidate) Reset() {
 	*x = Document_Candidate{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +2028,7 @@ func (x *Document_Candidate) String() string {
 func (*Document_Candidate) ProtoMessage() {}
 
 func (x *Document_Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[24]
+	mi := &file_internal_core_pb_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2068,7 @@ type Document_Fork struct {
 
 func (x *Document_Fork) Reset() {
 	*x = Document_Fork{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2080,7 @@ func (x *Document_Fork) String() string {
 func (*Document_Fork) ProtoMessage() {}
 
 func (x *Document_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[25]
+	mi := &file_internal_core_pb_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2124,7 @@ type Document_Gap struct {
 
 func (x *Document_Gap) Reset() {
 	*x = Document_Gap{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2136,7 @@ func (x *Document_Gap) String() string {
 func (*Document_Gap) ProtoMessage() {}
 
 func (x *Document_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[26]
+	mi := &file_internal_core_pb_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2194,7 @@ type Document_Title struct {
 
 func (x *Document_Title) Reset() {
 	*x = Document_Title{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2206,7 @@ func (x *Document_Title) String() string {
 func (*Document_Title) ProtoMessage() {}
 
 func (x *Document_Title) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[27]
+	mi := &file_internal_core_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2260,7 @@ type Checkpoint_Seen struct {
 
 func (x *Checkpoint_Seen) Reset() {
 	*x = Checkpoint_Seen{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2272,7 @@ func (x *Checkpoint_Seen) String() string {
 func (*Checkpoint_Seen) ProtoMessage() {}
 
 func (x *Checkpoint_Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[28]
+	mi := &file_internal_core_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2306,7 @@ type Decider_Asked struct {
 
 func (x *Decider_Asked) Reset() {
 	*x = Decider_Asked{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2318,7 @@ func (x *Decider_Asked) String() string {
 func (*Decider_Asked) ProtoMessage() {}
 
 func (x *Decider_Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[29]
+	mi := &file_internal_core_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2358,7 @@ type ArchiveReply_Block struct {
 
 func (x *ArchiveReply_Block) Reset() {
 	*x = ArchiveReply_Block{}
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2370,7 @@ func (x *ArchiveReply_Block) String() string {
 func (*ArchiveReply_Block) ProtoMessage() {}
 
 func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_state_proto_msgTypes[30]
+	mi := &file_internal_core_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2383,7 @@ func (x *ArchiveReply_Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReply_Block.ProtoReflect.Descriptor instead.
 func (*ArchiveReply_Block) Descriptor() ([]byte, []int) {
-	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_core_pb_state_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ArchiveReply_Block) GetSite() uint32 {
@@ -2272,11 +2494,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\bdocument\x18\x02 \x01(\v2\x13.quillmesh.DocumentR\bdocument\x12\x15\n" +
 	"\x06in_use\x18\x03 \x01(\bR\x05inUse\x122\n" +
-	"\ttombstone\x18\x04 \x01(\v2\x14.quillmesh.TombstoneR\ttombstone\"W\n" +
+	"\ttombstone\x18\x04 \x01(\v2\x14.quillmesh.TombstoneR\ttombstone\"}\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x18\n" +
-	"\aapplied\x18\x03 \x03(\x04R\aapplied\"\xd7\x01\n" +
+	"\aapplied\x18\x03 \x03(\x04R\aapplied\x12$\n" +
+	"\x0emay_be_partial\x18\x04 \x01(\bR\fmayBePartial\"\xf1\x01\n" +
 	"\bSnapshot\x12#\n" +
 	"\x04view\x18\x01 \x01(\v2\x0f.quillmesh.ViewR\x04view\x12\x14\n" +
 	"\x05since\x18\x02 \x03(\x04R\x05since\x12\x18\n" +
@@ -2284,7 +2507,22 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x03(\x04R\x05floor\x12\x12\n" +
 	"\x04tail\x18\x05 \x01(\fR\x04tail\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\fR\x05state\x126\n" +
-	"\tdocuments\x18\a \x03(\v2\x18.quillmesh.NamedDocumentR\tdocuments\"v\n" +
+	"\tdocuments\x18\a \x03(\v2\x18.quillmesh.NamedDocumentR\tdocuments\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\"\x81\x01\n" +
+	"\aListing\x12\x14\n" +
+	"\x05since\x18\x01 \x03(\x04R\x05since\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12\x14\n" +
+	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x18\n" +
+	"\athrough\x18\x04 \x03(\x04R\athrough\x12\x1c\n" +
+	"\tdocuments\x18\x05 \x01(\x04R\tdocuments\"O\n" +
+	"\rRecordRequest\x12\x14\n" +
+	"\x05since\x18\x01 \x03(\x04R\x05since\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\"\x8d\x01\n" +
+	"\vRecordReply\x122\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.quillmesh.RecordRequestR\arequest\x126\n" +
+	"\tdocuments\x18\x02 \x03(\v2\x18.quillmesh.NamedDocumentR\tdocuments\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"v\n" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12%\n" +
 	"\x03ref\x18\x02 \x01(\v2\x13.quillmesh.ChunkRefR\x03ref\x12\x12\n" +
@@ -2356,7 +2594,7 @@ func file_internal_core_pb_state_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_state_proto_rawDescData
 }
 
-var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_core_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_core_pb_state_proto_goTypes = []any{
 	(*ChunkRef)(nil),           // 0: quillmesh.ChunkRef
 	(*Segment)(nil),            // 1: quillmesh.Segment
@@ -2369,63 +2607,68 @@ var file_internal_core_pb_state_proto_goTypes = []any{
 	(*NamedDocument)(nil),      // 8: quillmesh.NamedDocument
 	(*SnapshotRequest)(nil),    // 9: quillmesh.SnapshotRequest
 	(*Snapshot)(nil),           // 10: quillmesh.Snapshot
-	(*Chunk)(nil),              // 11: quillmesh.Chunk
-	(*ChunkRequest)(nil),       // 12: quillmesh.ChunkRequest
-	(*ChunkReply)(nil),         // 13: quillmesh.ChunkReply
-	(*ManifestRequest)(nil),    // 14: quillmesh.ManifestRequest
-	(*ManifestReply)(nil),      // 15: quillmesh.ManifestReply
-	(*PayloadPush)(nil),        // 16: quillmesh.PayloadPush
-	(*PayloadSaved)(nil),       // 17: quillmesh.PayloadSaved
-	(*ArchiveRequest)(nil),     // 18: quillmesh.ArchiveRequest
-	(*ArchiveReply)(nil),       // 19: quillmesh.ArchiveReply
-	(*IDRow)(nil),              // 20: quillmesh.IDRow
-	(*IDRequest)(nil),          // 21: quillmesh.IDRequest
-	(*IDReply)(nil),            // 22: quillmesh.IDReply
-	(*Document_Promise)(nil),   // 23: quillmesh.Document.Promise
-	(*Document_Candidate)(nil), // 24: quillmesh.Document.Candidate
-	(*Document_Fork)(nil),      // 25: quillmesh.Document.Fork
-	(*Document_Gap)(nil),       // 26: quillmesh.Document.Gap
-	(*Document_Title)(nil),     // 27: quillmesh.Document.Title
-	(*Checkpoint_Seen)(nil),    // 28: quillmesh.Checkpoint.Seen
-	(*Decider_Asked)(nil),      // 29: quillmesh.Decider.Asked
-	(*ArchiveReply_Block)(nil), // 30: quillmesh.ArchiveReply.Block
-	(*View)(nil),               // 31: quillmesh.View
+	(*Listing)(nil),            // 11: quillmesh.Listing
+	(*RecordRequest)(nil),      // 12: quillmesh.RecordRequest
+	(*RecordReply)(nil),        // 13: quillmesh.RecordReply
+	(*Chunk)(nil),              // 14: quillmesh.Chunk
+	(*ChunkRequest)(nil),       // 15: quillmesh.ChunkRequest
+	(*ChunkReply)(nil),         // 16: quillmesh.ChunkReply
+	(*ManifestRequest)(nil),    // 17: quillmesh.ManifestRequest
+	(*ManifestReply)(nil),      // 18: quillmesh.ManifestReply
+	(*PayloadPush)(nil),        // 19: quillmesh.PayloadPush
+	(*PayloadSaved)(nil),       // 20: quillmesh.PayloadSaved
+	(*ArchiveRequest)(nil),     // 21: quillmesh.ArchiveRequest
+	(*ArchiveReply)(nil),       // 22: quillmesh.ArchiveReply
+	(*IDRow)(nil),              // 23: quillmesh.IDRow
+	(*IDRequest)(nil),          // 24: quillmesh.IDRequest
+	(*IDReply)(nil),            // 25: quillmesh.IDReply
+	(*Document_Promise)(nil),   // 26: quillmesh.Document.Promise
+	(*Document_Candidate)(nil), // 27: quillmesh.Document.Candidate
+	(*Document_Fork)(nil),      // 28: quillmesh.Document.Fork
+	(*Document_Gap)(nil),       // 29: quillmesh.Document.Gap
+	(*Document_Title)(nil),     // 30: quillmesh.Document.Title
+	(*Checkpoint_Seen)(nil),    // 31: quillmesh.Checkpoint.Seen
+	(*Decider_Asked)(nil),      // 32: quillmesh.Decider.Asked
+	(*ArchiveReply_Block)(nil), // 33: quillmesh.ArchiveReply.Block
+	(*View)(nil),               // 34: quillmesh.View
 }
 var file_internal_core_pb_state_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Segment.chunk:type_name -> quillmesh.ChunkRef
 	0,  // 1: quillmesh.Segment.payloads:type_name -> quillmesh.ChunkRef
 	0,  // 2: quillmesh.Manifest.image:type_name -> quillmesh.ChunkRef
 	1,  // 3: quillmesh.Manifest.tail:type_name -> quillmesh.Segment
-	23, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
-	24, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
-	25, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
+	26, // 4: quillmesh.Document.promises:type_name -> quillmesh.Document.Promise
+	27, // 5: quillmesh.Document.candidates:type_name -> quillmesh.Document.Candidate
+	28, // 6: quillmesh.Document.forks:type_name -> quillmesh.Document.Fork
 	2,  // 7: quillmesh.Document.manifest:type_name -> quillmesh.Manifest
-	26, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
-	27, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
+	29, // 8: quillmesh.Document.gap:type_name -> quillmesh.Document.Gap
+	30, // 9: quillmesh.Document.titles:type_name -> quillmesh.Document.Title
 	4,  // 10: quillmesh.Document.settings:type_name -> quillmesh.Setting
-	28, // 11: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
+	31, // 11: quillmesh.Checkpoint.seen:type_name -> quillmesh.Checkpoint.Seen
 	7,  // 12: quillmesh.Checkpoint.decider:type_name -> quillmesh.Decider
 	4,  // 13: quillmesh.Checkpoint.settings:type_name -> quillmesh.Setting
-	29, // 14: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
+	32, // 14: quillmesh.Decider.asked:type_name -> quillmesh.Decider.Asked
 	3,  // 15: quillmesh.NamedDocument.document:type_name -> quillmesh.Document
 	5,  // 16: quillmesh.NamedDocument.tombstone:type_name -> quillmesh.Tombstone
-	31, // 17: quillmesh.Snapshot.view:type_name -> quillmesh.View
+	34, // 17: quillmesh.Snapshot.view:type_name -> quillmesh.View
 	8,  // 18: quillmesh.Snapshot.documents:type_name -> quillmesh.NamedDocument
-	0,  // 19: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
-	11, // 20: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
-	11, // 21: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
-	2,  // 22: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
-	1,  // 23: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
-	11, // 24: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
-	0,  // 25: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
-	30, // 26: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
-	20, // 27: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
-	20, // 28: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 19: quillmesh.RecordReply.request:type_name -> quillmesh.RecordRequest
+	8,  // 20: quillmesh.RecordReply.documents:type_name -> quillmesh.NamedDocument
+	0,  // 21: quillmesh.Chunk.ref:type_name -> quillmesh.ChunkRef
+	14, // 22: quillmesh.ChunkRequest.chunks:type_name -> quillmesh.Chunk
+	14, // 23: quillmesh.ChunkReply.chunks:type_name -> quillmesh.Chunk
+	2,  // 24: quillmesh.ManifestReply.manifest:type_name -> quillmesh.Manifest
+	1,  // 25: quillmesh.ManifestReply.history:type_name -> quillmesh.Segment
+	14, // 26: quillmesh.PayloadPush.chunk:type_name -> quillmesh.Chunk
+	0,  // 27: quillmesh.PayloadSaved.ref:type_name -> quillmesh.ChunkRef
+	33, // 28: quillmesh.ArchiveReply.blocks:type_name -> quillmesh.ArchiveReply.Block
+	23, // 29: quillmesh.IDRequest.rows:type_name -> quillmesh.IDRow
+	23, // 30: quillmesh.IDReply.rows:type_name -> quillmesh.IDRow
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_state_proto_init() }
@@ -2440,7 +2683,7 @@ func file_internal_core_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_state_proto_rawDesc), len(file_internal_core_pb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,9 @@ func (r *Replica) apply() {
 	if r.installing() {
 		return
 	}
+	if r.state.Docs.Listing() {
+		r.lister.TakeAnswers()
+	}
 	budget, first := r.config.Tuning.ApplyBatch, mesh.Site(0)
 	if r.backlog() > budget {
 		first = r.config.Site // Acknowledgements wait only for this site's entries.
@@ -42,6 +45,9 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 		if r.logs.Learn(e.Seen) {
 			r.out.Wake = 0
 		}
+		return false
+	}
+	if r.state.Docs.Listing() && !r.hasRecordFor(e, site, seq) {
 		return false
 	}
 	size := entry.Size(r.logs.Take(site, seq).Data)

@@ -38,6 +38,7 @@ var controlTypes = [messageKinds]proto.Message{
 	isChunkRequest: new(pb.ChunkRequest), isChunkReply: new(pb.ChunkReply),
 	isManifestRequest: new(pb.ManifestRequest), isManifestReply: new(pb.ManifestReply),
 	isIDRequest: new(pb.IDRequest), isIDReply: new(pb.IDReply),
+	isRecordRequest: new(pb.RecordRequest), isRecordReply: new(pb.RecordReply),
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -120,6 +121,14 @@ func (m *control) deliver(r *Replica, from Address) {
 		r.state.Archive.ServeIDs(body, r.state.Stable, reply)
 	case *pb.IDReply:
 		r.state.Archive.ReceiveIDs(body)
+	case *pb.RecordRequest:
+		r.lister.Serve(body, func(answer proto.Message) {
+			if m.origin == r.origin() && !r.installing() { // Otherwise its job may have read another timeline's records.
+				reply(answer)
+			}
+		})
+	case *pb.RecordReply:
+		r.lister.Receive(body)
 	case *pb.PayloadSaved:
 		r.transfer.Payloads.NoteSaved(from.Site, body)
 		r.service.Wake()
@@ -135,16 +144,21 @@ func replyTo(request proto.Message, from Address) Envelope {
 		return Envelope{To: from, Need: mesh.ForVote}
 	case *pb.ChunkRequest:
 		return Envelope{To: from, Need: mesh.Need(m.Need), Answers: m.Number}
+	case *pb.RecordRequest:
+		if len(m.Names) > 0 {
+			return Envelope{To: from, Need: mesh.ForVote}
+		}
+		return Envelope{To: from, Need: mesh.ForText, Answers: 1 + uint64(crc32.Checksum([]byte(m.From), castagnoli))}
 	case *pb.ArchiveRequest:
 		return Envelope{To: from, Need: mesh.ForLedger, Answers: 1 + pb.Vector(m.After).Sum()}
 	}
 	return Envelope{To: from}
 }
 
-// namesByNumbers is true of the replies that name entries and edits by their numbers, which mean the same only on one timeline.
+// namesByNumbers is true of the messages that name entries and edits by their numbers, which mean the same only on one timeline.
 func (m *control) namesByNumbers() bool {
 	switch m.body.(type) {
-	case *pb.ManifestReply, *pb.ArchiveReply, *pb.IDReply:
+	case *pb.ManifestReply, *pb.ArchiveReply, *pb.IDReply, *pb.RecordRequest, *pb.RecordReply:
 		return true
 	}
 	return false

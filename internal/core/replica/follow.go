@@ -106,6 +106,9 @@ func (r *Replica) mayAdopt(next *view.View) bool { return r.out.Err == nil && !r
 
 // enter has each part forget all that held only within the view before.
 func (r *Replica) enter(next view.View) {
+	if next.Timeline != r.view.Current().Timeline {
+		r.lister.Forget()
+	}
 	r.logs.Enter(shardlog.View{Ballot: next.Ballot, Base: next.Base, Members: next.Members, Start: next.Start}, r.view.Witnesses())
 	r.view.Enter(next)
 	r.fresh.Enter(next.Start)

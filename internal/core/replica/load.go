@@ -90,6 +90,7 @@ func (r *Replica) loadLogs() error {
 		return kv.Damaged("log", malformed)
 	}
 	r.savedCommitted = r.logs.Committed()
+	r.logs.Learn(r.state.Docs.ListedThrough())
 	r.checkpoints.Loaded(r.state, bytes)
 	r.sender.Rewind(held[r.config.Site])
 	r.sender.Skip(held[r.config.Site])

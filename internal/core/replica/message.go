@@ -32,6 +32,8 @@ const (
 	isManifestReply
 	isIDRequest
 	isIDReply
+	isRecordRequest
+	isRecordReply
 	messageKinds
 )
 

@@ -82,6 +82,7 @@ type Replica struct {
 	service     *service.Service
 	checkpoints *checkpoint.Writer
 	snapshots   *checkpoint.Receiver
+	lister      *checkpoint.Lister
 	transfer    *transfer.Endpoint
 	cleaner     *erasure.Cleaner
 
@@ -139,10 +140,11 @@ func (r *Replica) assembleState() (err error) {
 		Site: config.Site, Tables: r.tables.Tables, Logs: r.logs, Health: r.health, Peers: &r.peers, Transfer: r.transfer,
 		Budget: &config.Shared.replay, Start: r.startJob, Now: r.instant, Random: r.random, Send: otherSites{r}.Send,
 		LogBytes: tuning.CheckpointBytes, PayloadLife: max(tuning.IdleAfter, 2*tuning.Patience), Retry: tuning.Retry, BulkRetry: tuning.BulkRetry,
-		BulkBytes: bulkReplyBytes,
+		BulkBytes: bulkReplyBytes, PageRecords: tuning.PageRecords,
 	}
 	r.checkpoints = checkpoint.NewWriter(shared)
 	r.snapshots = checkpoint.NewReceiver(shared, r.checkpoints)
+	r.lister = checkpoint.NewLister(shared, r.checkpoints)
 	r.service = service.New(service.Config{
 		Site: config.Site, Secure: config.Secure, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
 		Start: r.startJob, Random: r.random, Fail: r.fail,
@@ -289,6 +291,9 @@ func (r *Replica) advance(tick bool) {
 
 	// Write and send what the turn has logged.
 	r.catchUp()
+	if r.state.Docs.Listing() && !r.installing() {
+		r.askForRecords(tick)
+	}
 	r.pace(tick)
 	r.persist()
 	r.sendSpeculation()

@@ -57,12 +57,14 @@ type Condition struct {
 	Foreign    mesh.SiteSet // sites whose replicas belong to another cluster
 	BadDisks   mesh.SiteSet // the sites whose blank or old disks it waits because of
 	Backfilled bool         // it has every text, all history and the whole ledger
+	Listing    bool         // it lacks some documents' records, so it cannot answer a List
 	Preloading bool         // it is a learner, and is still loading the texts that are being edited
 	Erasures   bool         // some document of the shard has been erased
 	Retiring   bool         // it was told to retire a site, and that is not yet on disk at both survivors
 	View       uint64
 	Applied    mesh.Vector
 	Docs       int // in memory
+	LacksBytes int // about how much it has still to copy
 	GivenUp    int // the documents whose texts an override has given up
 	Counters
 }
@@ -91,6 +93,7 @@ func (r *Replica) Condition() Condition {
 		View: r.view.Current().Number, Applied: r.state.Applied(), Docs: r.state.Docs.InMemory(), Counters: r.counters,
 	}
 	c.Erasures, c.Preloading = r.state.Docs.HasErasures(), r.view.Learner() && r.preloading()
+	c.Listing, c.LacksBytes = r.state.Docs.Listing(), r.lacksBytes()
 	c.Counters.Counters = r.checkpoints.Counters
 	c.PulledChunkBytes, c.GivenUp = r.transfer.Puller.Pulled, r.state.Docs.GivenUp()
 	if why, _ := r.unwritable(); why != nil {
@@ -100,4 +103,10 @@ func (r *Replica) Condition() Condition {
 		c.BadDisks = r.view.BadDisks()
 	}
 	return c
+}
+
+func (r *Replica) lacksBytes() int {
+	const recordBytes, ledgerRowBytes = 200, 20 // as is usual
+	unlisted := r.state.Docs.Unlisted(int(r.state.PlacesTaken()))
+	return r.transfer.Lacking(unlisted) + unlisted*recordBytes + r.state.Archive.Missing()*ledgerRowBytes
 }

@@ -108,6 +108,10 @@ func (s *Service) noteRequests(doc string) {
 }
 
 func (s *Service) decideFor(doc string) {
+	if !s.state.Docs.Current(doc, s.state) {
+		s.noteRequests(doc)
+		return
+	}
 	d := s.state.Docs.Get(doc)
 	if d == nil {
 		return // It has been erased, and the entry that says so will end its requests.

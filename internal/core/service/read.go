@@ -97,6 +97,9 @@ func (q *Staleness) try(s *Service, c *call) *problem.Error {
 }
 
 func (list *List) try(s *Service, c *call) *problem.Error {
+	if s.state.Docs.Listing() {
+		return s.awaitNews(c, errListing)
+	}
 	names, err := s.state.Docs.List(list.Prefix, list.After, list.Limit, func(name string) bool { return list.System || !strings.Contains(name, "~") })
 	s.config.Fail(err)
 	return s.answer(c, Answer{Docs: names})

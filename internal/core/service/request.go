@@ -20,6 +20,8 @@ type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
 	// or returns the error to give if the request's patience ends first.
 	try(s *Service, c *call) *problem.Error
+	// documents names those that try looks at.
+	documents() []string
 }
 
 // Guarded is a request whose sender may lose the right to it while it waits. Nothing is logged for it once Lapsed, which must be quick, says so.

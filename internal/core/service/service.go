@@ -304,7 +304,12 @@ func (s *Service) try(c *call) {
 		s.refuse(c, ErrLapsed)
 		return
 	}
-	why := c.request.try(s, c)
+	var why *problem.Error
+	if s.state.Docs.Listing() && !s.areCurrent(c.request.documents()) {
+		why = s.awaitNews(c, errListing)
+	} else {
+		why = c.request.try(s, c)
+	}
 	if why != nil && s.outOfPatience(c) {
 		s.refuse(c, why)
 	} else if why != nil {

@@ -145,7 +145,10 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 			m.Records.AddPayment(site, m.applied[site], e.Op)
 		}
 	case entry.Create:
-		e.Duplicate = !m.create(e.Doc)
+		e.Duplicate = !m.create(e.Doc) && !e.InRecord
+		if e.InRecord {
+			m.documents++
+		}
 	case entry.Appoint:
 		m.Decider.Appoint(e.Members.First())
 	case entry.Decided:
@@ -200,6 +203,9 @@ func (m *Machine) applyToDocument(site mesh.Site, e *entry.Entry) error {
 	switch {
 	case d == nil || !d.Version().Includes(e.Edit.Base.Join(e.Edit.Seen)):
 		return fmt.Errorf("%w: entry %d of site %d comes before its document or its base", ErrBadEntry, m.applied[site], site)
+	case e.InRecord && e.Kind == entry.Edit:
+		m.passOver(d, e)
+	case e.InRecord:
 	case e.Kind == entry.OldestBase:
 		m.Docs.ApplyPromise(d, site, e.Edit.Base, m.members, m)
 	case e.Kind == entry.Set:
@@ -266,6 +272,19 @@ func (m *Machine) applyEdit(d *document.Document, e *entry.Entry) {
 	m.Docs.Apply(d, &e.Edit, tag, m)
 	if e.Edit.Asks {
 		m.Decider.Ask(d.Name(), d.Version())
+	}
+}
+
+// passOver does all that applyEdit does outside the document.
+func (m *Machine) passOver(d *document.Document, e *entry.Entry) {
+	m.chargeOnce(e)
+	made := e.Edit.Seen
+	made[e.Edit.Site] = d.Version()[e.Edit.Site] - uint64(e.LaterEdits)
+	if e.Edit.GivesTitle() {
+		e.Record.Made = &made
+	}
+	if e.Edit.Asks {
+		m.Decider.Ask(d.Name(), made)
 	}
 }
 

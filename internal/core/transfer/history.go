@@ -51,6 +51,7 @@ func (r *Refiller) fetchHistory(f *refill, m *pb.ManifestReply) {
 		segment := document.SegmentFrom(listed)
 		segments, refs = append(segments, segment), append(refs, segment.Chunks()...)
 	}
+	r.sizes.historyEdits -= r.sizes.noteSegments(segments)
 	f.fetch = r.puller.Fetch(idsOf(f.name, refs), f.asked, r.early, func(ok bool) {
 		f.fetch = nil
 		if !ok {

@@ -34,6 +34,7 @@ type Refiller struct {
 	texts, histories, givenUp []string // the documents that wait their turn
 	running                   []*refill
 	scavenges                 []*scavenge
+	sizes                     sizes
 }
 
 // refill is the copying of one document's text, or of its history.
@@ -169,7 +170,7 @@ func (r *Refiller) step(f *refill) {
 		f.ended, r.histories = true, append(r.histories, f.name)
 	case f.arrived != nil:
 		if r.docs.TextArrived(f.name, *f.arrived) {
-			f.ended, r.histories = true, append(r.histories, f.name)
+			r.step(f) // Most small documents have no history left to wait for.
 		}
 	default:
 		r.copyText(f, gap, manifest)
@@ -196,6 +197,9 @@ func (r *Refiller) copyText(f *refill, gap *document.Gap, manifest document.Mani
 	var from mesh.SiteSet
 	if untried != 0 {
 		from = mesh.SiteSetOf(r.config.Peers.Nearest(untried, 0))
+	}
+	if f.tried == 0 && !f.lookedHere {
+		r.sizes.noteText(manifest, gap)
 	}
 	f.tried, f.lookedHere = f.tried|from, true
 	r.fetchText(f, manifest, from)

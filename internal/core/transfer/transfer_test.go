@@ -290,3 +290,36 @@ type nothingErased struct{}
 
 func (nothingErased) Erased(string) bool { return false }
 func (nothingErased) HeardErased(string) {}
+
+func TestEachRequestSaysWhatItIsNeededFor(t *testing.T) {
+	r := newRig(t)
+	r.snapshot("archive", 5)
+	r.snapshot("contract", 5)
+	r.wanted = []string{"contract"}
+	needs := map[string]mesh.Need{}
+	r.lose = func(m proto.Message) bool {
+		if request, ok := m.(*pb.ChunkRequest); ok {
+			needs[request.Chunks[0].Document] = mesh.Need(request.Need)
+		}
+		return false
+	}
+	if r.finish(); needs["contract"] != mesh.ForClient || needs["archive"] != mesh.ForText {
+		t.Errorf("the needs are %v", needs)
+	}
+}
+
+func TestWhatIsLackingIsEstimatedFromTheFirstDocuments(t *testing.T) {
+	const documents, chunks, contractChunks = 200, 3, 100
+	r := newRig(t)
+	r.snapshot("contract", contractChunks)
+	for n := range documents {
+		r.snapshot(fmt.Sprint("doc", n), chunks)
+	}
+	const all = (documents*chunks + contractChunks) * chunkBytes
+	for _, pulled := range []int{1, all / 2, all} {
+		r.runUntil(func() bool { return r.sites[0].Puller.Pulled >= pulled })
+		if estimate, left := r.sites[0].Lacking(0), all-r.sites[0].Puller.Pulled; estimate > left || estimate < left*9/10 {
+			t.Errorf("%d bytes are lacking, and the estimate is %d", left, estimate)
+		}
+	}
+}

@@ -127,6 +127,9 @@ func (c *conn) handleChunk(r *wire.Reader) {
 		m.relayChunk(c.link, k)
 	} else if m.knows(k.from) {
 		m.config.Arriving(k.from)
+		if k.isCopy() {
+			m.inflow.add(len(k.data), m.now())
+		}
 		if payload := m.assembly.add(k, m.now()); payload != nil {
 			m.config.Receive(k.from, k.topic, payload)
 		}

@@ -72,6 +72,7 @@ type Mesh struct {
 	changed  chan struct{}
 	arrivals arrivals
 	assembly assembly
+	inflow   inflow
 	gather   atomic.Int64
 
 	byName sync.Map // links again, so that Send need not take mu
