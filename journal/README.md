@@ -26,6 +26,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
   **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).
 - [Documents apart](documents-apart.md): the shard applies an entry without its text, so a slow or a large document delays only itself.
 - [Chunks](chunks.md): a snapshot lists chunks and holds none; when a replica may vote before they have come.
+- [Partial snapshots](partial-snapshots.md): a wiped shard votes and serves before it has every document's record.
 - [Settings keep their order](settings.md): one version, one ID and one decision for five kinds of change, and a witness for each wall, share and revocation.
 - [Erasing a document](erasing.md): redacting the log in place, a legal hold that no erasure can beat, and scrubbing the store.
 - [A refill that lost history](whole-history.md): a learner that gave up too soon, and two sites that gave up their logs.
@@ -99,6 +100,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Links](links.md): suspect early, close late, relay around a cut, and stripe large messages.
   **Partly replaced:** its own timeouts, by [one failure detector](node-parts.md).
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
+- [Paced copies](paced-copies.md): a return takes only what the line has to spare, in order of need.
 - [Packet loss](links-loss.md): a lossy link is braided over many connections, each with one write in flight.
 - [Starts with a large snapshot](large-starts.md): lanes dialled while it is encoded, and decoding beside the meeting.
   **Partly replaced:** snapshots that held the texts, by [chunks](chunks.md).

@@ -101,7 +101,7 @@ func (r *Resources) MaxWeight(size Size) int {
 // MaxWeightBesideTyping is the weight to which pastes, suggestions and comments may take a document.
 func (r *Resources) MaxWeightBesideTyping() int { return min(r.sharedLimit()/2*3/4, maxPasted) }
 
-// MaxDocuments bounds one shard's documents. A snapshot lists them all, and each takes about 1,400 bytes while it is installed.
+// MaxDocuments bounds one shard's documents. A whole snapshot lists them all, and each takes about 1,400 bytes while it is installed.
 func (r *Resources) MaxDocuments() int { return min(r.sharedLimit()/2048, 250_000) }
 
 const (

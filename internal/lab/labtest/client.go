@@ -45,7 +45,7 @@ type Reply struct {
 	Body    string `json:"-"`
 	Receipt string `json:"-"` // The reservation of a model call.
 
-	Code, Version, Reservation       string
+	Code, Version, Reservation, Text string
 	Doc, ID, Model, Name, Node       string
 	Tokens, Used, Held, Spent, Limit int64
 	Overrun, Unrecovered             int64
