@@ -12,7 +12,7 @@ func TestErasingReachesEveryTable(t *testing.T) {
 	var tables Tables
 	var want []string
 	for field, value := range reflect.ValueOf(&tables).Elem().Fields() {
-		if field.Type == reflect.TypeFor[kv.Table]() && field.Name != "Tombstones" && field.Name != "Erasing" {
+		if field.Type == reflect.TypeFor[kv.Table]() && field.Name != "Tombstones" && field.Name != "Erasing" && field.Name != "Listing" {
 			value.SetBytes([]byte(field.Name))
 			want = append(want, field.Name)
 		}

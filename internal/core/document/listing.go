@@ -26,6 +26,7 @@ type listing struct {
 	ended     bool        // and so have all others
 	through   mesh.Vector // the entries that the listed records hold
 	documents int         // that the pages have had
+	saved     bool        // a checkpoint has ended, so some records may leave memory
 
 	absent map[string]bool // the names that had no document when the snapshot was taken
 	asked  map[string]bool
@@ -212,14 +213,20 @@ func (s *Set) SaveListing(batch *kv.Batch, at Position) (finish func()) {
 		batch.Set(s.tables.Listing, pb.Encode(&pb.Listing{
 			Since: pb.Numbers(l.since), Next: l.next, Ended: l.ended, Through: pb.Numbers(l.through), Documents: uint64(l.documents),
 		}))
+		return func() { l.saved = true }
 	}
 	return func() {}
 }
 
 // dropListed lets go of the records that only a listing has brought into memory, once their texts are on the disk.
 func (s *Set) dropListed() {
+	s.listing.saved = false
 	s.open = slices.DeleteFunc(s.open, func(d *Document) bool {
-		unused := d.onlyListed && !d.lacksText() && !d.IsResident() && !d.isActive && !d.isDirty && !d.busy && !d.imaging
+		unused := d.onlyListed && !d.lacksText() && !d.IsResident() && !d.isDirty && !d.busy && !d.imaging
+		if unused && d.isActive {
+			s.listing.saved = true // The checkpoint has it looked at once more.
+			return false
+		}
 		if unused {
 			s.forget(d)
 		}

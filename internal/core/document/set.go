@@ -338,7 +338,7 @@ func (s *Set) List(prefix, after string, limit int, filter func(name string) boo
 // Evict lets go of the documents that nobody has used for a while. It may be called as often as the caller likes.
 // Shards take turns, so that documents which fall idle together do not have all their checkpoints written at once.
 func (s *Set) Evict() {
-	if s.listing != nil {
+	if s.listing != nil && s.listing.saved {
 		s.dropListed()
 	}
 	// Small documents are quick to read again, so they go early when there are too many records.

@@ -98,7 +98,7 @@ func (f *Fetcher) Plan(s *Situation) Plan {
 
 	health := f.config.Health
 	donor := health.Nearest(health.Best(supply.withTail), f.donor)
-	if f.donor&supply.withTail != 0 && f.mayBeAnswering() {
+	if f.donor&supply.withTail != 0 && f.mayBeAnswering(s) {
 		donor = f.donor.First() // It ignores the fetch if its answer is on its way. The other site would send a second copy.
 	}
 	f.donor, f.askedAt, f.donorWasUp = mesh.SiteSetOf(donor), now, health.Up().Has(donor)
@@ -182,9 +182,9 @@ func (f *Fetcher) worthWaiting(s *Situation, donors mesh.SiteSet) bool {
 }
 
 // mayBeAnswering reports whether this replica is behind, and large messages are still coming from the site that it asked.
-func (f *Fetcher) mayBeAnswering() bool {
+func (f *Fetcher) mayBeAnswering(s *Situation) bool {
 	arrivingAt := f.config.Health.Link(f.donor.First()).ArrivingAt
-	return !f.caughtUp && arrivingAt != 0 && f.config.Now().Sub(arrivingAt) < 2*f.config.Retry
+	return !(f.caughtUp && s.Serving) && arrivingAt != 0 && f.config.Now().Sub(arrivingAt) < 2*f.config.Retry
 }
 
 // patience is short for a replica that keeps up: it lacks little, and grows stale while it waits. So do the sites that wait for it to install a view.

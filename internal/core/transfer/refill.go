@@ -60,7 +60,7 @@ type refill struct {
 }
 
 // maxRunning documents are copied at once, besides those that clients are waiting for.
-const maxRunning = 32
+const maxRunning = 128
 
 // maxEndedInTurn bounds a turn's work when many documents turn out to need nothing, since each costs a read of its record.
 const maxEndedInTurn = 512

@@ -48,7 +48,7 @@ func (w *Window) hasRoom(urgent bool, size int) bool {
 	if urgent {
 		return w.urgent < urgentWindows*size
 	}
-	return w.urgent == 0 && w.background < size
+	return w.urgent < size/windowRequests && w.background < size // Clients who keep opening small documents must not stop the rest.
 }
 
 // chooseLeader is given each replica's fetches in turn. A small one never leads: it would soon end, and leave no leader for a moment.
