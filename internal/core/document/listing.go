@@ -213,7 +213,6 @@ func (s *Set) SaveListing(batch *kv.Batch, at Position) (finish func()) {
 		batch.Set(s.tables.Listing, pb.Encode(&pb.Listing{
 			Since: pb.Numbers(l.since), Next: l.next, Ended: l.ended, Through: pb.Numbers(l.through), Documents: uint64(l.documents),
 		}))
-		return func() { l.saved = true }
 	}
 	return func() {}
 }

@@ -103,6 +103,9 @@ func (sv *Saving) Payloads(visit func(chunk.ID)) {
 
 // Finish is called once the batch is on the disk.
 func (sv *Saving) Finish() {
+	if l := sv.set.listing; l != nil {
+		l.saved = true
+	}
 	for _, saved := range sv.docs {
 		d := saved.doc
 		if d.erased {
