@@ -168,7 +168,9 @@ Suggestion = TypedDict("Suggestion", {
     "patches": list[SuggestedPatch],
     "reason": str,
     "state": str,
+    "theirs": NotRequired[bool],
     "time": str,
+    "untracked": NotRequired[bool],
 })
 
 ClauseAnswer = TypedDict("ClauseAnswer", {
@@ -678,11 +680,13 @@ class Calls(ABC):
         limit: int | None = None,
         author: str | None = None,
         open: bool | None = None,
+        untracked: bool | None = None,
+        words: str | None = None,
     ) -> SuggestionsAnswer:
         """List the undecided suggestions, in pages."""
         return cast(SuggestionsAnswer, self._call(
             "GET", "/v1/docs/{doc}/suggestions", {"doc": doc},
-            query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "limit": limit, "author": author, "open": open},
+            query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "limit": limit, "author": author, "open": open, "untracked": untracked, "words": words},
             body={},
         ))
 
