@@ -19,6 +19,7 @@ type ReadOptions struct {
 	// Fresh rules out a text that lacks an acknowledged edit. It is off because it waits for another site, and fails at one that is cut off; turn
 	// it on before acting on what others wrote. Its gain was not measured; see journal/staying-fresh.md.
 	Fresh bool // a version that includes every edit acknowledged anywhere so far
+	Local bool // from the site's own copy, and never through another site
 }
 
 // Document is a text at one version.
@@ -62,6 +63,9 @@ func (o ReadOptions) query() url.Values {
 	setIfAny(query, "after", o.After)
 	if o.Fresh {
 		query.Set("fresh", "true")
+	}
+	if o.Local {
+		query.Set("local", "true")
 	}
 	return query
 }

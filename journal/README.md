@@ -108,6 +108,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Probes](node-probes.md): one for all the shards that two nodes share.
 - [The seal](seal.md): memory that outlives the process proves that a disk is current, so a crash needs only one other site.
 - [Recovery without an operator](recovery-without-an-operator.md): retire a dead node at once and a silent site after 15 s; the waits that the model shows to be needed.
+- [Through another site](through-another-site.md): pass requests on while a shard has no host, and change back behind a barrier in time.
 - [Half alive](half-alive.md): grade a site or a node by its work, so that a crash loop, a narrow link or a limp is no worse than death.
 - [Placement](node-placement.md): claims in a gossiped table, with the other sites as witnesses.
 - [Recovery](node-recovery.md): why node groups were late after a fault, and the crowd of clients at a starting node.

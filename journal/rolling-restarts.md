@@ -41,3 +41,12 @@ A node in a group now takes 3.5 to 4 s to stop, where it took 0.2 to 0.5, and as
 - An edit that its old host had logged is acknowledged without the hints `overlap` and `to_check`, which no record keeps.
 - Nothing was measured with many documents, or with a long history. A node that cannot copy its shards within `--stop-within` leaves the rest as a crash does.
 - A node that restarts twice within 15 s counts as unsteady, though its stops were clean, and gets its shards back only after that time.
+
+## An independent check
+
+Six nodes with TLS were upgraded in turn under Peak, and a newer format was turned on. Beside that, clients who never change node made 18 kinds of request. It was one run.
+No answer was wrong, and no edit or model call was refused. Their longest edit took 808 ms, and a watcher's longest pause 816. A format that nobody reads, an older one, none, and an editor's credential were each refused clearly.
+
+- **Nine ledgers were broken off** at nodes that were running, each as a shard left its host. The old copy is now kept for its reader, and a node that is stopping waits for that.
+- The rolling-upgrade test excused a neighbour from a kill until the victim had its shards back. Promise 16 does not cover a kill, but it does cover the return. Only the edits that were under way are excused now.
+- On starved cores, a node that was stopping once retired a site that was only slow, and that shard then waited for the node's return. That was left.

@@ -70,6 +70,9 @@ func printStatus(out io.Writer, s node.Status, everyShard bool) {
 		readiness = "not ready"
 	}
 	fmt.Fprintf(out, "%s/%s is %s.\n", s.Site, s.Node, readiness)
+	if s.Serving == node.ThroughAnotherSite {
+		fmt.Fprintln(out, "It serves some documents through another site.")
+	}
 	if s.Backfilled {
 		fmt.Fprintf(out, "%s holds a full copy.\n", s.Site)
 	} else {

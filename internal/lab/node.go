@@ -205,11 +205,11 @@ func (n *Node) PID() int {
 	return n.process.Pid
 }
 
-// Ready asks the node once whether it may answer.
+// Ready asks the node once whether it has caught up, and may answer. To pass requests to another site is not enough.
 func (n *Node) Ready(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+"/readyz?local=true", nil)
 	if err != nil {
 		return false
 	}

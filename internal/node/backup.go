@@ -40,13 +40,13 @@ var (
 // CopyDisk writes this site's shards and this node's own records, for RestoreDisk at any node of the site. Each node's part is of one instant.
 // It writes nothing unless the site has a full copy. It takes as long as that needs, and may fail part-way: the caller must then break off its response.
 func (n *Node) CopyDisk(ctx context.Context, w io.Writer) error {
-	if !n.Ready() || !n.policy.Complete() {
+	if !n.CaughtUp() || !n.policy.Complete() {
 		return problem.New(problem.Recovering, "this node is starting or stopping, so a copy of its disk may not be a full one: ask again")
 	}
 	if err := n.awaitAuditLog(ctx); err != nil {
 		return err
 	}
-	parts := Everywhere(ctx, n.Runtime, methodOpenCopy, func(shards placement.Set) copyOf { return copyOf{Shards: shards} })
+	parts := atOwnHosts(ctx, n.Runtime, methodOpenCopy, func(shards placement.Set) copyOf { return copyOf{Shards: shards} })
 	own, err := n.openCopyHere(ctx, copyOf{OwnRecords: true})
 	parts = append(parts, Part[uint64]{Answer: own, Err: err})
 	defer func() {

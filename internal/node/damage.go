@@ -130,7 +130,7 @@ func (n *Node) keepPatrolling(ctx context.Context) {
 
 // patrolOnceReady tells the replicas of the chunks that a salvage could not read.
 func (n *Node) patrolOnceReady(ctx context.Context) {
-	for ticks := time.Tick(patrolStep); !n.Ready(); {
+	for ticks := time.Tick(patrolStep); !n.CaughtUp(); {
 		select {
 		case <-ticks:
 		case <-ctx.Done():

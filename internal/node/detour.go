@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -9,40 +11,202 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
-// When the link between two nodes of a site fails, the mesh finds a way around it within a second.
-// What was sent meanwhile is lost, so reads and edits wait for the new way, and are sent once more.
+// A request tries three ways in turn: its site's host, if that can answer at once; the other sites; and its site's host again, for as long as there is hope.
 
-// A neighbour that is graded Slow may only have lost its link, so they wait for it. One that is Down is not waited for.
+// On runs the method at a host of a document. It goes on to another only if it is sure that nothing was done, or to that host's successor.
+func (m Method[Q, A]) On(ctx context.Context, n *Runtime, doc string, question Q) (A, error) {
+	o := m.onDoc(ctx, n, doc, question)
+	return o.answer, o.err
+}
+
+// OnShard is On, for a question that is about no one document.
+func (m Method[Q, A]) OnShard(ctx context.Context, n *Runtime, shard mesh.Shard, question Q) (A, error) {
+	o := m.route(ctx, n, shard, nil, question)
+	return o.answer, o.err
+}
+
+// ByAnyWay is like On, but it may send the question a second time, by another way.
+// Twice reports whether it did. The other copy may then have arrived, or may yet.
+func (m Method[Q, A]) ByAnyWay(ctx context.Context, n *Runtime, doc string, question Q) (answer A, twice bool, err error) {
+	m.repeatable = true
+	o := m.onDoc(ctx, n, doc, question)
+	return o.answer, o.twice, o.err
+}
+
+// AllByAnyWay is ByAnyWay for several documents of one shard.
+func (m Method[Q, A]) AllByAnyWay(ctx context.Context, n *Runtime, docs []string, question Q) (answer A, twice bool, err error) {
+	m.repeatable = true
+	o := m.route(ctx, n, mesh.ShardOf(docs[0]), docs, question)
+	return o.answer, o.twice, o.err
+}
+
+// Read is ByAnyWay for a question that changes nothing.
+func (m Method[Q, A]) Read(ctx context.Context, n *Runtime, doc string, question Q) (A, error) {
+	answer, _, err := m.ByAnyWay(ctx, n, doc, question)
+	return answer, err
+}
+
+type outcome[A any] struct {
+	answer A
+	twice  bool
+	err    error
+}
+
+// onDoc spares the usual request the making of its terms.
+func (m Method[Q, A]) onDoc(ctx context.Context, n *Runtime, doc string, question Q) (o outcome[A]) {
+	shard := mesh.ShardOf(doc)
+	if !n.servesPlainly(shard) || n.marks[shard].of(doc).read() != 0 {
+		return m.route(ctx, n, shard, []string{doc}, question)
+	}
+	began := n.clock.Now()
+	if o.answer, o.err = m.At(ctx, n, nil, question); !m.mayGoOn(o.err) {
+		return o
+	}
+	return m.detour(ctx, n, shard, []string{doc}, question, began, o)
+}
+
+func (m Method[Q, A]) route(ctx context.Context, n *Runtime, shard mesh.Shard, docs []string, question Q) outcome[A] {
+	began, c := n.clock.Now(), n.Neighbour(shard)
+	o, t := outcome[A]{err: ErrNotHosted}, terms{subject: about(shard, docs...), promptly: true}
+	switch {
+	case !n.isPrompt(c):
+	case c != nil && m.repeatable:
+		o = m.race(ctx, n, c, shard, t, question)
+	default:
+		o.answer, o.err = m.atOwnHost(ctx, n, c, t, question, nil)
+	}
+	if !m.mayGoOn(o.err) {
+		return o
+	}
+	return m.detour(ctx, n, shard, docs, question, began, o)
+}
+
+// isPrompt reports whether a host at this site is worth asking first. This node is given as nil.
+func (n *Runtime) isPrompt(c *directory.Peer) bool {
+	return c == nil || n.isUp(c) && c.Steady(n.clock.Now()) && !c.Ended()
+}
+
+func (m Method[Q, A]) mayGoOn(err error) bool {
+	return err != nil && (Left(err) || Interrupted(err) || m.repeatable && err == rpc.ErrUnreachable)
+}
+
+// atOwnHost asks a host at this site, under this node's marks.
+func (m Method[Q, A]) atOwnHost(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q, late func()) (A, error) {
+	if t.versioned = m.versioned; !m.versioned {
+		t.after = n.markOf(t.subject)
+	}
+	answer, err := m.under(ctx, n, c, t, question, late)
+	if err == nil && t.after != 0 && !staysAtSite(ctx) {
+		n.clearMarks(t.subject, t.after)
+	}
+	return answer, err
+}
+
+// detour takes a question on from the outcome of its first way.
+func (m Method[Q, A]) detour(ctx context.Context, n *Runtime, shard mesh.Shard, docs []string, question Q, began mesh.Instant, o outcome[A]) outcome[A] {
+	rest, cancel := context.WithDeadline(ctx, n.clock.timeOf(began.Add(rpc.Within)))
+	defer cancel()
+	s, interrupted := about(shard, docs...), Interrupted(o.err)
+	o.twice = o.twice || o.err == rpc.ErrUnreachable
+	if m.repeatable || !interrupted {
+		o.answer, o.err = m.passOn(rest, n, shard, s, question)
+		if Interrupted(o.err) {
+			o.err = rpc.ErrUnreachable // Its successor is not at this site.
+		}
+	}
+	for p := new(Pursuit); m.mayGoOn(o.err) && p.Again(rest, n, s.Shards); {
+		interrupted = interrupted || Interrupted(o.err)
+		twice := o.twice || o.err == rpc.ErrUnreachable
+		o = m.patiently(rest, n, n.Neighbour(shard), terms{subject: s}, question)
+		o.twice = o.twice || twice
+	}
+	if o.err == context.DeadlineExceeded && Ended(ctx) == nil {
+		o.err = rpc.ErrUnreachable
+	}
+	if interrupted {
+		o.err = n.AfterInterruption(&o.answer, o.err)
+	}
+	return o
+}
+
+// spoiltFor is how long a late neighbour is still waited for, if only it can give a proper answer.
+const spoiltFor = 300 * time.Millisecond
+
+// race asks a neighbour, and another site too if the neighbour is late. It takes an answer that the other copy has not spoilt.
+func (m Method[Q, A]) race(ctx context.Context, n *Runtime, c *directory.Peer, shard mesh.Shard, t terms, question Q) (first outcome[A]) {
+	var passing sync.Once
+	second, due := outcome[A]{twice: true, err: ErrNotHosted}, time.Now().Add(rpc.Within)
+	patience, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	var late atomic.Bool
+	first.answer, first.err = m.atOwnHost(patience, n, c, t, question, func() {
+		late.Store(true)
+		passing.Do(func() {
+			rest, cancel := context.WithDeadline(patience, due)
+			defer cancel()
+			giveUpAt := time.Now().Add(spoiltFor)
+			if second.answer, second.err = m.passOn(rest, n, shard, t.subject, question); second.isUnspoilt() {
+				giveUp()
+			} else if !Left(second.err) {
+				time.AfterFunc(time.Until(giveUpAt), giveUp)
+			}
+		})
+	})
+	if late.Load() && first.isUnspoilt() {
+		return first
+	}
+	passing.Do(func() {}) // This waits for the second copy, or rules it out.
+	if Left(second.err) {
+		return first
+	}
+	if first.err != nil || second.isUnspoilt() {
+		return second
+	}
+	first.twice = true
+	return first
+}
+
+// Spoilable is the answer to a change. To one that was sent twice, it may be the work of the other copy.
+type Spoilable interface {
+	// IsFirst reports whether all that was asked for was done, and none of it before.
+	IsFirst() bool
+}
+
+func (o outcome[A]) isUnspoilt() bool {
+	answer, spoilable := any(&o.answer).(Spoilable)
+	return o.err == nil && (!spoilable || answer.IsFirst())
+}
+
+// When the link between two nodes of a site fails, the mesh finds a way around it within a second.
+// A neighbour that is graded Slow may only have lost its link, so a repeatable question waits for it. One that is Down is not waited for.
 
 // wayCheck is how often a waiting request looks at the grade.
 const wayCheck = 10 * time.Millisecond
 
-// ByAnyWay is like the method on, but it may send the question a second time, by another way.
-// Twice reports whether it did. The first copy may then have arrived, or may yet.
-func (m Method[Q, A]) ByAnyWay(ctx context.Context, n *Runtime, shard mesh.Shard, question Q) (answer A, twice bool, err error) {
-	answer, twice, err = m.AtByAnyWay(ctx, n, n.Neighbour(shard), question)
-	if Left(err) || Interrupted(err) {
-		answer, err = m.pursue(ctx, n, shard, question, err)
-	}
-	return answer, twice, err
+// AtByAnyWay is At for a question that changes nothing.
+func (m Method[Q, A]) AtByAnyWay(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (A, error) {
+	m.repeatable = true
+	o := m.patiently(ctx, n, c, terms{}, question)
+	return o.answer, o.err
 }
 
-func (m Method[Q, A]) AtByAnyWay(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (answer A, twice bool, err error) {
+func (m Method[Q, A]) patiently(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q) (o outcome[A]) {
 	began := n.clock.Now()
-	if c == nil || c.Up(began) {
-		if answer, err = m.At(ctx, n, c, question); c == nil || err != rpc.ErrUnreachable {
-			return answer, false, err
+	if mayWait := c != nil && m.repeatable; !mayWait || c.Up(began) {
+		if o.answer, o.err = m.atOwnHost(ctx, n, c, t, question, nil); !mayWait || o.err != rpc.ErrUnreachable {
+			return o
 		}
-		twice = true
+		o.twice = true
 	}
 	rest, cancel := context.WithDeadline(ctx, n.clock.timeOf(began.Add(rpc.Within)))
 	defer cancel()
-	for rest.Err() == nil && n.links.Reachable(c.ID) && !c.Down(n.clock.Now()) {
+	for rest.Err() == nil && n.MayBeRunning(c) {
 		if !c.Up(n.clock.Now()) {
 			time.Sleep(wayCheck)
-		} else if answer, err = m.forward(rest, n, c, question); err != context.DeadlineExceeded {
-			return answer, twice, err
+		} else if o.answer, o.err = m.atOwnHost(rest, n, c, t, question, nil); o.err != context.DeadlineExceeded {
+			return o
 		}
 	}
-	return answer, twice, rpc.ErrUnreachable
+	o.err = rpc.ErrUnreachable
+	return o
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -232,8 +233,14 @@ func statusOf(t *testing.T, n *lab.Node) (s node.Status) {
 // settle waits until a site's shards are spread evenly over just these nodes, as full copies.
 func settle(t *testing.T, hosts ...*lab.Node) (placed []string) {
 	t.Helper()
-	eventually(t, func() error {
-		status := statusOf(t, hosts[0])
+	return settleAt(labtest.Client{T: t, HTTP: http.DefaultClient}, hosts...)
+}
+
+func settleAt(c labtest.Client, hosts ...*lab.Node) (placed []string) {
+	c.Helper()
+	eventually(c.T, func() error {
+		var status node.Status
+		must(c.T, json.Unmarshal([]byte(c.Want(http.StatusOK, c.Do(hosts[0], c.Admin, "GET /v1/status", "")).Body), &status))
 		counts := map[string]int{}
 		placed = nil
 		for _, shard := range status.Shards {

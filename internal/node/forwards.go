@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -57,6 +58,23 @@ func (n *Runtime) packWhenRoom(ctx context.Context, w *wire.Writer, answer any, 
 	Pack(w, answer, received)
 	forwards.Track(owner, memory.Slice(*w, 0))
 	return nil
+}
+
+// compress writes an answer for another site. Texts shrink to under half, on a line that may be busy with a refill.
+func compress(w *wire.Writer, answer []byte) {
+	const onePacket = 1400
+	worthwhile := onePacket < len(answer) && len(answer) <= chunk.Ceiling
+	if w.Bool(worthwhile); worthwhile {
+		answer = chunk.Pack(answer)
+	}
+	w.Bytes(answer)
+}
+
+func decompressed(r *wire.Reader) *wire.Reader {
+	if r.Bool() {
+		return wire.NewReader(chunk.Unpack(r.Bytes()))
+	}
+	return wire.NewReader(r.Bytes())
 }
 
 // largeMessage is what each of a credential's open requests may take without being counted.

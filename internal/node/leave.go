@@ -24,7 +24,7 @@ func (n *Node) Leave(ctx context.Context) {
 	}
 }
 
-// isHandingOver reports whether any of some shards can still move from this node, or has moved and may need it for its handoff state.
+// isHandingOver reports whether any of some shards can still move from this node, or has moved and may need it for its handoff state, or for a reader.
 func (n *Node) isHandingOver(shards placement.Set) bool {
 	layout, now, wanted := n.directory.Layout(), n.clock.Now(), n.replicas.HasWillingNeighbour()
 	for shard := range shards.Each() {
@@ -32,6 +32,8 @@ func (n *Node) isHandingOver(shards placement.Set) bool {
 			if wanted && layout.SoundAtOtherSites(shard, now) {
 				return true
 			}
+		} else if n.replicas.IsKept(shard) {
+			return true
 		} else if report, _ := layout.Neighbour(shard).Report(shard, now); !report.Sound || report.Asked < layout.HandedOverAt[shard] {
 			if n.handingOff(placement.Set(0).With(shard)) {
 				return true

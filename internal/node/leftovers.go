@@ -27,7 +27,7 @@ type erasedNames struct {
 func (n *Node) askErased(ctx context.Context, q erasedSince) (erasedNames, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	return methodErased.On(ctx, n.Runtime, q.Shard, q)
+	return methodErased.OnShard(AtThisSite(ctx), n.Runtime, q.Shard, q)
 }
 
 // purgeOldCopy starts to take out of this node's copy of a shard what the shard's present host has erased. No replica may run on it meanwhile.

@@ -11,4 +11,5 @@ var (
 	methodCopyPage  = Declare(141, (*Node).copyPageHere)
 	methodCloseCopy = Declare(142, (*Node).closeCopyHere)
 	methodFormat    = Declare(143, (*Node).formatHere)
+	methodMark      = Declare(144, (*Runtime).markHere)
 )

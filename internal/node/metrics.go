@@ -22,7 +22,7 @@ func (collector) Describe(out chan<- *prometheus.Desc) {
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	m := meter(out)
-	m.gauge("ready", readyHelp, one(c.Ready()))
+	m.gauge("ready", readyHelp, one(c.CaughtUp()))
 	m.gauge("audit_log_incomplete", "Whether this node has yet to fetch some of the audit log.", one(!c.audit.Current()))
 	for _, node := range c.describeNodes(c.directory.Layout())[1:] {
 		id := node.Site + "/" + node.Node
@@ -35,6 +35,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		m.gauge("pool_spent_tokens", "Today's charges, as this site knows them.", float64(today.Spent))
 		m.gauge("pool_held_tokens", "Today's open reservations.", float64(today.Held))
 	}
+	m.counter("requests_passed_on_total", "Requests that another site has taken in the place of this one.", c.passed.Load())
 	c.collectShards(m)
 	c.collectWork(m)
 	c.collectBudget(m)

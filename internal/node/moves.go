@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/loop"
@@ -13,7 +14,7 @@ import (
 )
 
 // While one running node hands a shard to another, nobody at their site answers for it, for the length of one view change.
-// Requests are not refused for that. One that the old host turns away follows the shard, and the new host holds it until it serves.
+// Requests are not refused for that. One that no other site takes follows the shard, and the new host holds it until it serves.
 
 const (
 	// handoffWithin leaves a request that was held in vain the time to be answered at another site.
@@ -43,6 +44,19 @@ func (n *Runtime) AwaitHost(shard mesh.Shard) (*loop.Host, error) {
 	}
 }
 
+// KeepCopy lets a long reading of a shard's data go on after a handoff, until ctx ends. A node that is stopping waits for that too.
+func (n *Runtime) KeepCopy(ctx context.Context, shard mesh.Shard) {
+	context.AfterFunc(ctx, n.replicas.Keep(shard))
+}
+
+// CheckCopy fails if a replica's data may no longer be whole.
+func (n *Runtime) CheckCopy(shard mesh.Shard, h *loop.Host) error {
+	if h.Err() != loop.ErrStopped || n.replicas.LastCurrent(shard) != h {
+		return h.Err()
+	}
+	return nil
+}
+
 // Pursuit takes one request after its shard. The zero value is ready for use.
 type Pursuit struct {
 	since mesh.Instant
@@ -64,8 +78,10 @@ func (p *Pursuit) Again(ctx context.Context, n *Runtime, shards placement.Set) b
 	return true
 }
 
-// Left reports whether an error says that a replica has left the node which was asked, before it logged anything for the request.
-func Left(err error) bool { return isCopyOf(err, ErrNotHosted) || isCopyOf(err, loop.ErrGone) }
+// Left reports whether an error says that a replica has left the node which was asked, or is not ready, and has logged nothing for the request.
+func Left(err error) bool {
+	return isCopyOf(err, ErrNotHosted) || isCopyOf(err, loop.ErrGone) || isCopyOf(err, service.ErrUnready) || isCopyOf(err, service.ErrBarrierUnmet)
+}
 
 // Interrupted reports whether an error says that a replica has stopped with the request in its log, so that its successor may yet apply that.
 func Interrupted(err error) bool { return isCopyOf(err, loop.ErrInterrupted) }
@@ -113,18 +129,4 @@ func (n *Runtime) AfterInterruption(answer any, err error) error {
 		return loop.ErrInterrupted
 	}
 	return nil
-}
-
-// pursue follows a shard with a question that its last host turned away, or left unanswered.
-func (m Method[Q, A]) pursue(ctx context.Context, n *Runtime, shard mesh.Shard, question Q, err error) (answer A, _ error) {
-	var p Pursuit
-	interrupted := false
-	for (Left(err) || Interrupted(err)) && p.Again(ctx, n, placement.Set(0).With(shard)) {
-		interrupted = interrupted || Interrupted(err)
-		answer, err = m.At(ctx, n, n.Neighbour(shard), question)
-	}
-	if interrupted {
-		err = n.AfterInterruption(&answer, err)
-	}
-	return answer, err
 }

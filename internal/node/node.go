@@ -108,7 +108,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	}, directoryIO{n.clock, n})
 	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: found.copies, Log: slog.Default()}, reconcilerIO{n.clock, n})
 	n.disk.OnDamagedValue(n.noteDamagedValue)
-	n.prober = newProber(n.directory)
+	n.prober = newProber(n.directory, n.calls.NoteLate)
 	if err := n.connect(listener); err != nil {
 		n.disk.Close()
 		return nil, err
@@ -123,7 +123,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	close(n.wired)
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
-		n.emptyLeftovers, n.keepErasingGivenUp, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs, n.keepFollowingLeastMemory,
+		n.emptyLeftovers, n.keepErasingGivenUp, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs, n.keepFollowingLeastMemory, n.awaitWeaning,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}
@@ -138,12 +138,6 @@ func (n *Node) Site() string { return n.config.Self.Site }
 
 // Name is this node's name within its site.
 func (n *Node) Name() string { return n.config.Self.Name }
-
-// Ready reports whether the replicas that this node hosts have caught up and may answer.
-// Once ready, a node stays so until it is closed, unless its loop hangs: cut off, it still serves reads, marked stale.
-func (n *Runtime) Ready() bool {
-	return n.replicas.Ready() && !n.stopping.Load() && !n.loopPulse.stalled()
-}
 
 // Failed is closed if the node cannot go on. Close then says why.
 func (n *Node) Failed() <-chan struct{} { return n.life.Done() }

@@ -21,12 +21,13 @@ const urgentGap = 2 * time.Millisecond
 // prober times a directory's probes.
 type prober struct {
 	directory *directory.Directory
+	late      func(neighbour string)
 	urgent    atomic.Uint64 // the shards that want a probe now
 	wake      chan struct{}
 }
 
-func newProber(d *directory.Directory) *prober {
-	return &prober{directory: d, wake: make(chan struct{}, 1)}
+func newProber(d *directory.Directory, late func(neighbour string)) *prober {
+	return &prober{directory: d, late: late, wake: make(chan struct{}, 1)}
 }
 
 // want asks for some shards' other replicas to be probed ahead of the next round.
@@ -43,12 +44,21 @@ func (p *prober) run(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			p.directory.ProbeRound(round)
+			p.reportLate()
 			round++
 		case <-p.wake:
 			p.directory.ProbeFor(placement.Set(p.urgent.Swap(0)))
 			time.Sleep(urgentGap)
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+func (p *prober) reportLate() {
+	for _, c := range p.directory.Peers() {
+		if c.Late() {
+			p.late(c.ID)
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (r reconcilerIO) Promote(shard mesh.Shard, learner *loop.Host, committed me
 	n.workers.Go(func() {
 		var state handoffState
 		if predecessor != nil {
-			state, _ = methodHandOff.forward(n.life, n.Runtime, predecessor, successor{shard, committed})
+			state, _ = methodHandOff.At(n.life, n.Runtime, predecessor, successor{shard, committed})
 		}
 		learner.Do(func(r *replica.Replica) { r.Promote(state) })
 	})

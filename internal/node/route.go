@@ -17,11 +17,12 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// Method is something that one node can ask of another at its site, or of itself.
-// Other sites are asked only to count holds, and for what needs a history that this one does not have ready.
+// Method is something that one node can ask of another, or of itself.
 type Method[Q, A any] struct {
 	number byte // never reused, so that nodes can be upgraded one at a time
 	run    func(*Runtime, context.Context, Q) (A, error)
+
+	versioned, repeatable bool
 }
 
 // declared is a method as its number finds it.
@@ -46,7 +47,7 @@ func DeclareOneStep[P, Q, A any](number byte, run func(P, context.Context, Q) (A
 	if methods[number] != nil {
 		panic(fmt.Sprintf("two methods have the number %d", number))
 	}
-	m := Method[Q, A]{number, func(n *Runtime, ctx context.Context, question Q) (A, error) {
+	m := Method[Q, A]{number: number, run: func(n *Runtime, ctx context.Context, question Q) (A, error) {
 		return run(n.parts[number].(P), ctx, question)
 	}}
 	belongsTo := func(part any) bool {
@@ -71,37 +72,57 @@ var (
 	ErrGarbled   = problem.New(problem.Recovering, "two nodes of this site did not understand each other, as may happen during an upgrade: send the request again, to another site")
 )
 
-// On runs the method at the node that hosts a shard, and follows the shard if it is handed over meanwhile.
-func (m Method[Q, A]) On(ctx context.Context, n *Runtime, shard mesh.Shard, question Q) (A, error) {
-	answer, err := m.At(ctx, n, n.Neighbour(shard), question)
-	if Left(err) || Interrupted(err) {
-		return m.pursue(ctx, n, shard, question, err)
-	}
-	return answer, err
+// Versioned is the method, for questions that name the version which they are about. Any site may answer those as soon as it has that.
+func (m Method[Q, A]) Versioned() Method[Q, A] {
+	m.versioned = true
+	return m
+}
+
+// HereBy is the method, with another function for when its host is this very node.
+func (m Method[Q, A]) HereBy(run func(context.Context, Q) (A, error)) Method[Q, A] {
+	m.run = func(_ *Runtime, ctx context.Context, question Q) (A, error) { return run(ctx, question) }
+	return m
 }
 
 // At runs the method at another node, or here if that is nil.
-func (m Method[Q, A]) At(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (_ A, err error) {
-	defer problem.Survive(&err) // Many callers ask several nodes or shards at once.
-	if c == nil {
-		return m.run(n, ctx, question)
-	}
-	return m.forward(ctx, n, c, question)
+func (m Method[Q, A]) At(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (A, error) {
+	return m.under(ctx, n, c, terms{}, question, nil)
 }
 
-func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer, question Q) (answer A, err error) {
-	if !c.Up(n.clock.Now()) || !n.links.Reachable(c.ID) {
+// under is At, on some terms. Late, unless it is nil, is called if the node is slow to answer its probes meanwhile.
+func (m Method[Q, A]) under(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q, late func()) (none A, err error) {
+	defer problem.Survive(&err) // Many callers ask several nodes or shards at once.
+	if c != nil {
+		return m.forward(ctx, n, c, t, question, late)
+	}
+	if t.Shards != 0 {
+		if err := n.meet(ctx, t); err != nil {
+			return none, err
+		}
+	}
+	return m.run(n, ctx, question)
+}
+
+func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q, late func()) (answer A, err error) {
+	if !n.isUp(c) {
 		return answer, rpc.ErrUnreachable
 	}
+	abroad := c.Site != n.site
 	sent := time.Now()
-	r, err := n.calls.Call(ctx, c.ID, func(w *wire.Writer) {
+	r, err := n.calls.CallOrElse(ctx, c.ID, late, func(w *wire.Writer) {
 		w.Byte(m.number)
 		writeCaller(ctx, w)
 		w.Text(memory.Owner(ctx))
+		w.Bool(abroad)
+		w.Bool(abroad || staysAtSite(ctx))
+		t.write(w, n.clock.Now())
 		Pack(w, &question, sent)
 	})
 	if err != nil {
 		return answer, err
+	}
+	if abroad {
+		r = decompressed(r)
 	}
 	err = Unpack(r, &answer, sent)
 	if large, ok := any(&answer).(InPieces); ok && err == nil {
@@ -113,15 +134,26 @@ func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer
 func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
 	received := time.Now()
 	ctx = memory.WithOwner(ctx, r.Text())
+	abroad, stays := r.Bool(), r.Bool()
+	if stays {
+		ctx = AtThisSite(ctx)
+	}
+	t := readTerms(r, n.clock.Now())
 	var question Q
 	if err := Unpack(r, &question, received); err != nil {
 		return err
 	}
-	answer, err := m.run(n, ctx, question)
+	answer, err := m.under(ctx, n, nil, t, question, nil)
 	if err != nil {
 		return err
 	}
-	return n.packWhenRoom(ctx, w, &answer, received)
+	if !abroad {
+		return n.packWhenRoom(ctx, w, &answer, received)
+	}
+	var plain wire.Writer
+	err = n.packWhenRoom(ctx, &plain, &answer, received)
+	compress(w, plain)
+	return err
 }
 
 func (n *Runtime) serve(ctx context.Context, r *wire.Reader, w *wire.Writer) error {
@@ -172,8 +204,38 @@ type Part[A any] struct {
 	Err    error
 }
 
-// Everywhere runs a method at every node of this site that hosts a shard.
-func Everywhere[Q, A any](ctx context.Context, n *Runtime, m Method[Q, A], question func(placement.Set) Q) []Part[A] {
+// Everywhere asks about every shard, with one question for each of their hosts. It changes nothing.
+// For each host's shards it takes the same three ways as On.
+func Everywhere[Q, A any](ctx context.Context, n *Runtime, m Method[Q, A], question func(placement.Set) Q) (parts []Part[A]) {
+	unanswered, due := placement.All, time.Now().Add(rpc.Within)
+	keepAnswers := func(tried []Part[A]) {
+		for _, p := range tried {
+			if !Left(p.Err) && p.Err != rpc.ErrUnreachable {
+				parts, unanswered = append(parts, p), unanswered&^p.Shards
+			}
+		}
+	}
+	keepAnswers(atHostsOf(n, n.site, unanswered, func(c *directory.Peer, shards placement.Set) (none A, _ error) {
+		if !n.isPrompt(c) {
+			return none, ErrNotHosted
+		}
+		return m.atOwnHost(ctx, n, c, terms{subject: subject{Shards: shards}, promptly: true}, question(shards), nil)
+	}))
+	ctx, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	for _, site := range n.otherSites(ctx, unanswered) {
+		keepAnswers(atHostsOf(n, site, unanswered, func(c *directory.Peer, shards placement.Set) (A, error) {
+			return m.passTo(ctx, n, c, subject{Shards: shards}, question(shards))
+		}))
+	}
+	return append(parts, atEachHost(ctx, n, unanswered, func(c *directory.Peer, shards placement.Set) (A, error) {
+		o := m.patiently(ctx, n, c, terms{subject: subject{Shards: shards}}, question(shards))
+		return o.answer, o.err
+	})...)
+}
+
+// atOwnHosts is Everywhere for a question about this site's own replicas.
+func atOwnHosts[Q, A any](ctx context.Context, n *Runtime, m Method[Q, A], question func(placement.Set) Q) []Part[A] {
 	return atEachHost(ctx, n, placement.All, func(c *directory.Peer, shards placement.Set) (A, error) { return m.At(ctx, n, c, question(shards)) })
 }
 

@@ -40,6 +40,11 @@ type Runtime struct {
 	budget    *budget
 	policy    *policy.List
 
+	marks        [mesh.Shards]shardMarks
+	passingEarly atomic.Int64  // the requests that left for other sites before this node had caught up, and are still there
+	passed       atomic.Uint64 // all that other sites have taken
+	weaned       atomic.Bool
+
 	lastRetention atomic.Pointer[retentionRead]
 
 	parts [methodNumbers]any // by the number of each method that they run

@@ -7,7 +7,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
-	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/placement"
@@ -21,23 +20,20 @@ type stalenessOf struct {
 // Staleness bounds the age of anything acknowledged that this site has not applied: about one document, or about all if doc is empty.
 // With fresh, it first waits for all that was acknowledged before the call. A text that is slow to merge may be staler, and says so itself.
 func (n *Runtime) Staleness(ctx context.Context, doc string, fresh bool) (time.Duration, error) {
-	wanted := placement.All
+	asked := time.Now()
 	if doc != "" {
-		wanted = placement.Set(0).With(mesh.ShardOf(doc))
+		earlier, err := methodStaleness.Read(ctx, n, doc, stalenessOf{about(mesh.ShardOf(doc)).Shards, fresh})
+		return time.Since(asked) + earlier, InTime(err)
 	}
-	parts := atEachHost(ctx, n, wanted, func(c *directory.Peer, hosted placement.Set) (asOf time.Time, err error) {
-		asked := time.Now()
-		earlier, _, err := methodStaleness.AtByAnyWay(ctx, n, c, stalenessOf{hosted, fresh})
-		return asked.Add(-earlier), err
-	})
-	var most time.Duration
-	for _, p := range parts {
+	method, most := methodStaleness, time.Duration(0)
+	method.repeatable = true
+	for _, p := range Everywhere(ctx, n, method, func(hosted placement.Set) stalenessOf { return stalenessOf{hosted, fresh} }) {
 		if p.Err != nil {
 			return 0, InTime(p.Err)
 		}
-		most = max(most, time.Since(p.Answer))
+		most = max(most, p.Answer)
 	}
-	return most, nil
+	return time.Since(asked) + most, nil
 }
 
 // stalenessHere counts back from when the question came, so that it needs no common clock.

@@ -19,7 +19,8 @@ import (
 type Status struct {
 	Site    string        `json:"site"`
 	Node    string        `json:"node"`
-	Ready   bool          `json:"ready"`
+	Ready   bool          `json:"ready"` // its own replicas have caught up, and vote
+	Serving Serving       `json:"serving"`
 	Waiting []string      `json:"waiting,omitempty"` // what this site's replicas wait for, and what an operator can do
 	Clocks  []string      `json:"clocks,omitempty"`  // a warning for each clock that disagrees with the cluster's time
 	Awaited []AwaitedNode `json:"awaited,omitempty"` // the silent nodes that they wait for; Waiting has a sentence for each
@@ -70,8 +71,9 @@ type ShardStatus struct {
 	StalenessMS int64            `json:"staleness_ms"`
 	Quota       int64            `json:"quota"` // today's tokens that this replica may spend
 	Backfilled  bool             `json:"backfilled"`
-	Erasures    bool             `json:"erasures,omitempty"` // some document of the shard has been erased
-	GivenUp     int              `json:"given_up,omitempty"` // documents whose texts an override has given up
+	LacksTexts  bool             `json:"lacks_texts,omitempty"` // some are still being copied
+	Erasures    bool             `json:"erasures,omitempty"`    // some document of the shard has been erased
+	GivenUp     int              `json:"given_up,omitempty"`    // documents whose texts an override has given up
 	MovingTo    string           `json:"moving_to,omitempty"`
 	Docs        int              `json:"docs"` // in memory
 	// FullCopyInSeconds is for all the replicas of its node, which share the line.
@@ -101,7 +103,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	layout := n.directory.Layout()
-	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.Ready(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
+	s := Status{Site: n.Site(), Node: n.Name(), Ready: n.CaughtUp(), Sites: n.sites, Nodes: n.describeNodes(layout), Backfilled: n.audit.Current()}
 	s.Memory, s.Disk = n.budget.describeMemory(), n.budget.describeDisk()
 	s.Memory.Warning = describeUnequalMemory(s.Nodes, s.Memory.LeastBudgetBytes)
 	s.Format = describeFormat(s.Nodes)
@@ -109,13 +111,14 @@ func (n *Node) Status(ctx context.Context) Status {
 	for shard := range placement.All.Each() {
 		s.Shards = append(s.Shards, n.describeAbsent(shard, layout))
 	}
-	for _, p := range Everywhere(ctx, n.Runtime, methodDescribe, func(placement.Set) struct{} { return struct{}{} }) {
+	for _, p := range atOwnHosts(ctx, n.Runtime, methodDescribe, func(placement.Set) struct{} { return struct{}{} }) {
 		for _, described := range p.Answer {
 			if p.Shards.Has(mesh.Shard(described.Shard)) {
 				s.Shards[described.Shard] = described
 			}
 		}
 	}
+	s.Serving = n.serving(s.Shards)
 	if silent := n.directory.Unmet(); len(silent) > 0 && layout.Table.Founded != placement.All {
 		s.Waiting = append(s.Waiting, fmt.Sprintf("a new cluster opens once its nodes have heard from each other, since a silent one may hold an earlier cluster: start %v, or check the addresses", silent))
 	}
@@ -195,7 +198,7 @@ func (n *Node) describeHere(context.Context, struct{}) (shards []ShardStatus, _ 
 			Epoch: condition.View, Roster: n.directory.SiteNames(status.Members), Applied: condition.Applied,
 			Lag: n.lagOf(shard, layout, status), StalenessMS: time.Since(n.clock.timeOf(h.FreshAt())).Milliseconds(),
 			Quota: report.Quota, Backfilled: status.Sound, Docs: condition.Docs, Erasures: condition.Erasures,
-			BadDisks: n.directory.SiteNames(condition.BadDisks), GivenUp: condition.GivenUp, LacksAuditLog: lacksAuditLog,
+			BadDisks: n.directory.SiteNames(condition.BadDisks), GivenUp: condition.GivenUp, LacksAuditLog: lacksAuditLog, LacksTexts: condition.LacksTexts,
 		}
 		if status.Retired {
 			s.Retired = n.directory.SiteNames(mesh.Everyone &^ status.Members)[0]

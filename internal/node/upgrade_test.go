@@ -157,10 +157,11 @@ func TestRollingUpgradeAndDowngradeUnderLoad(t *testing.T) {
 	// The downgrade begins with a lost disk, so this build is refilled by the later one.
 	last := cluster.Nodes[len(cluster.Nodes)-1]
 	r.restarts[last].Add(1)
-	r.restarts[cluster.Nodes[0]].Add(1) // That is no clean stop, so its neighbour may refuse too.
+	r.restarts[cluster.Nodes[0]].Add(1) // Its neighbour cannot know what has become of the edits that were under way.
 	must(t, last.Wipe())
-	r.startNode(last, this)
+	r.progress()
 	r.restarts[cluster.Nodes[0]].Add(1)
+	r.startNode(last, this)
 	r.roll(cluster.Except(lab.Group{last}), this)
 	r.auditAll()
 	checkNothingMisread(t, cluster)

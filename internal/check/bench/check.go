@@ -52,7 +52,7 @@ func (r *run) agree(ctx context.Context, doc *document) error {
 	}
 	var versions []string
 	for _, s := range r.sites {
-		read, err := s.client.Read(ctx, doc.name, client.ReadOptions{Range: &client.Range{}})
+		read, err := s.client.Read(ctx, doc.name, client.ReadOptions{Range: &client.Range{}, Local: true})
 		if err != nil {
 			return fmt.Errorf("reading %s at %s: %w", doc.name, s.name, err)
 		}
@@ -81,7 +81,7 @@ func (r *run) checkText(ctx context.Context, doc *document) {
 		for i, s := range r.sites {
 			var err error
 			if read[i].Version != version {
-				read[i], err = s.client.Read(ctx, doc.name, client.ReadOptions{At: version})
+				read[i], err = s.client.Read(ctx, doc.name, client.ReadOptions{At: version, Local: true})
 			}
 			if err != nil {
 				r.fail("final read", "%s at %s: %v", doc.name, s.name, err)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,7 +68,7 @@ func (o outage) begin(ctx context.Context) (time.Duration, error) {
 	}
 	r.stage("waiting for " + o.site.name + " to be failed from outside")
 	for wellAt := r.now(); ; {
-		if doc, err := o.glance(ctx, 0); err == nil && !doc.Stale {
+		if doc, err := o.glance(ctx, "local=true&to=0"); err == nil && !doc.Stale {
 			wellAt = r.now() - time.Duration(doc.StalenessMS)*time.Millisecond
 		} else if r.now()-wellAt > time.Second {
 			return wellAt, nil
@@ -78,9 +79,9 @@ func (o outage) begin(ctx context.Context) (time.Duration, error) {
 	}
 }
 
-// end returns when the fault was mended, and when the site then served the whole text, not stale and the
-// same as another site's. From outside, a start shows as the first sign of life, and a heal does not show.
-func (o outage) end(ctx context.Context) (mended, well time.Duration, err error) {
+// end returns when the fault was mended, when the site then served the text in any way, and when its own copy did.
+// From outside, a start shows as the first sign of life, and a heal does not show.
+func (o outage) end(ctx context.Context) (mended, serving, well time.Duration, err error) {
 	r := o.run
 	if r.lab != nil {
 		mended, err = r.now(), o.mend(r.lab, r.lab.Site(o.site.name))
@@ -91,28 +92,44 @@ func (o outage) end(ctx context.Context) (mended, well time.Duration, err error)
 		r.stage("waiting for " + o.site.name + " to be brought back from outside")
 		mended, err = o.signOfLife(ctx)
 	}
+	if err != nil {
+		return 0, 0, 0, err
+	}
+	var at [2]time.Duration
+	err = each(ctx, len(at), func(ctx context.Context, i int) (err error) {
+		at[i], err = o.awaitText(ctx, fmt.Sprint("local=", i == 1))
+		return err
+	})
+	r.figure("caught_up_unix", Number(r.start.Add(at[1]).UnixMilli())/1000)
+	return mended, min(at[0], at[1]), at[1], err
+}
+
+// awaitText returns when the site gave the whole text, not stale and the same as another site's.
+func (o outage) awaitText(ctx context.Context, query string) (time.Duration, error) {
 	var doc client.Document
-	if err == nil {
-		err = until(ctx, 10*time.Millisecond, func() (err error) {
-			if doc, err = o.glance(ctx, 0); err == nil && !doc.Stale {
-				doc, err = o.glance(ctx, 1<<30)
+	err := until(ctx, 10*time.Millisecond, func() (err error) {
+		if doc.Stale { // The whole text is not worth reading again before that has changed.
+			if head, err := o.glance(ctx, query+"&to=0"); err != nil || head.Stale {
+				return cmp.Or(err, errStillStale)
 			}
-			if err == nil && doc.Stale {
-				return fmt.Errorf("%s is still stale", o.site.name)
-			}
-			return err
-		})
+		}
+		if doc, err = o.glance(ctx, query); err == nil && doc.Stale {
+			return errStillStale
+		}
+		return err
+	})
+	r, at := o.run, o.run.now()
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", o.site.name, err)
 	}
-	if well = r.now(); err != nil {
-		return 0, 0, err
-	}
-	r.figure("caught_up_unix", Number(r.start.Add(well).UnixMilli())/1000)
 	theirs, err := o.site.nearest[1].client.Read(ctx, r.Doc, client.ReadOptions{At: doc.Version})
 	if err == nil && theirs.Text != doc.Text {
 		r.fail("texts differ", "%s came back with another text for version %s", o.site.name, doc.Version)
 	}
-	return mended, well, err
+	return at, err
 }
+
+var errStillStale = errors.New("it is still stale")
 
 // signOfLife returns never if the process was alive all along.
 func (o outage) signOfLife(ctx context.Context) (time.Duration, error) {
@@ -129,9 +146,9 @@ func (o outage) signOfLife(ctx context.Context) (time.Duration, error) {
 	return o.run.now(), err
 }
 
-// glance reads the start of the text at the failed site, once.
-func (o outage) glance(ctx context.Context, length int) (doc client.Document, err error) {
-	err = o.run.getJSON(ctx, fmt.Sprintf("%s/v1/docs/%s?to=%d", o.site.senders[0].url, o.run.Doc, length), &doc)
+// glance reads the text at the failed site, once.
+func (o outage) glance(ctx context.Context, query string) (doc client.Document, err error) {
+	err = o.run.getJSON(ctx, fmt.Sprintf("%s/v1/docs/%s?%s", o.site.senders[0].url, o.run.Doc, query), &doc)
 	return doc, err
 }
 
@@ -152,9 +169,9 @@ func (o outage) retire(ctx context.Context) error {
 // comeBack ends an outage under load, and returns the other sites' window from then until a second after it is well.
 func (o outage) comeBack(ctx context.Context) (window, error) {
 	r := o.run
-	var mended, well time.Duration
+	var mended, serving, well time.Duration
 	w, err := r.during(ctx, "while "+o.site.name+" returns", func() (err error) {
-		if mended, well, err = o.end(ctx); err != nil {
+		if mended, serving, well, err = o.end(ctx); err != nil {
 			return err
 		}
 		return sleep(ctx, time.Second)
@@ -162,6 +179,7 @@ func (o outage) comeBack(ctx context.Context) (window, error) {
 	w.away = o.site
 	if mended != never {
 		w.from = mended
+		r.figure("serving_ms", millis(serving-mended))
 		r.figure("caught_up_ms", millis(well-mended))
 	} else { // The wait for an unseen heal would dilute the figures.
 		w.from = max(w.from, well-3*time.Second)

@@ -104,15 +104,16 @@ func (o outage) returnAgain(ctx context.Context, c comeback, n, cold int) (err e
 		healed <- 0
 	}
 	name, sentBefore := fmt.Sprintf("%s_%d", c.name, n), r.lab.Carried(r.lab.Except(nodes), nodes)
-	var mended, well, votes, full time.Duration
+	var mended, serving, well, votes, full time.Duration
 	w, err := r.during(ctx, name, func() error {
 		var all errgroup.Group
-		all.Go(func() (err error) { mended, well, err = o.end(ctx); return err })
+		all.Go(func() (err error) { mended, serving, well, err = o.end(ctx); return err })
 		all.Go(func() (err error) { votes, full, err = o.followRefill(ctx, cold); return err })
 		return all.Wait()
 	})
 	w.away = o.site
 	back := r.readNode(ctx, r.docs[0].sender(o.site))
+	r.figure(name+"_serving_ms", millis(serving-mended))
 	r.figure(name+"_ms", millis(max(0, well-max(mended, <-healed))))
 	r.figure(name+"_votes_ms", millis(votes-mended))
 	r.figure(name+"_full_copy_ms", millis(full-mended))

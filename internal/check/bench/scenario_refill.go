@@ -133,7 +133,7 @@ func (r *run) randomDocuments(bytes int64) (texts []storedText) {
 			return err
 		}
 		check := func(ctx context.Context, c *client.Client) error {
-			doc, err := c.Read(ctx, name, client.ReadOptions{})
+			doc, err := c.Read(ctx, name, client.ReadOptions{Local: true})
 			if err == nil && doc.Text != randomText(n) {
 				return fmt.Errorf("it has another text, of %d characters", doc.Length)
 			}

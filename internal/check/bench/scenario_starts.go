@@ -76,15 +76,16 @@ type start struct {
 func (r *run) playStarts(ctx context.Context, rounds int, oldest []client.Edit) error {
 	kill := func(g lab.Group) error { g.Kill(); return nil }
 	for _, s := range []start{{"restart_one", r.sites[2:], kill}, {"restart_all", r.sites, kill}, {"blank", r.sites[2:], lab.Group.Wipe}} {
-		var slowest time.Duration
+		var slowestToServe, slowest time.Duration
 		var largest int64
 		for range rounds {
-			took, peak, err := r.playStart(ctx, s, oldest)
+			serving, took, peak, err := r.playStart(ctx, s, oldest)
 			if err != nil {
 				return fmt.Errorf("%s: %w", s.name, err)
 			}
-			slowest, largest = max(slowest, took), max(largest, peak)
+			slowestToServe, slowest, largest = max(slowestToServe, serving), max(slowest, took), max(largest, peak)
 		}
+		r.figure(s.name+"_serving_ms", millis(slowestToServe))
 		r.figure(s.name+"_ms", millis(slowest))
 		r.figure(s.name+"_peak_mb", megabytes(largest))
 	}
@@ -93,19 +94,22 @@ func (r *run) playStarts(ctx context.Context, rounds int, oldest []client.Edit) 
 	return err
 }
 
-// playStart returns how long it took, under load, until each of the sites had acknowledged a new edit in every document,
-// and the most memory that any of their nodes has had since it started.
-func (r *run) playStart(ctx context.Context, s start, oldest []client.Edit) (took time.Duration, peak int64, err error) {
+// playStart returns how long it took, under load, until each of the sites had acknowledged a new edit in every document;
+// how long until its own copies were current too; and the most memory that any of their nodes has had since it started.
+func (r *run) playStart(ctx context.Context, s start, oldest []client.Edit) (serving, took time.Duration, peak int64, err error) {
 	began, err := r.causeStart(ctx, s)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	err = each(ctx, len(s.sites), func(ctx context.Context, i int) error {
 		_, err := r.firstAcknowledgements(ctx, s.sites[i])
 		return err
 	})
+	if serving = r.now() - began; err == nil {
+		err = each(ctx, len(s.sites), func(ctx context.Context, i int) error { return r.awaitOwnCopies(ctx, s.sites[i]) })
+	}
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	took = r.now() - began
 	if r.lab == nil {
@@ -116,7 +120,7 @@ func (r *run) playStart(ctx context.Context, s start, oldest []client.Edit) (too
 	}
 	after, err := r.hold(ctx, fmt.Sprintf("after %s, which took %v ms", s.name, millis(took)), r.steady(peakRate), r.lasting(10*time.Second))
 	r.show(after)
-	return took, r.largestMemory(ctx, s.sites).peak, err
+	return serving, took, r.largestMemory(ctx, s.sites).peak, err
 }
 
 // causeStart returns when the nodes were started. In a cluster that is not our own,
@@ -156,6 +160,15 @@ func (r *run) firstAcknowledgements(ctx context.Context, s *site) ([]client.Edit
 		return err
 	})
 	return edits, err
+}
+
+func (r *run) awaitOwnCopies(ctx context.Context, s *site) error {
+	ctx, cancel := context.WithTimeout(ctx, giveUp)
+	defer cancel()
+	return each(ctx, len(r.docs), func(ctx context.Context, i int) error {
+		url := r.docs[i].sender(s).url + "/v1/docs/" + r.docs[i].name + "?local=true&to=0"
+		return until(ctx, 20*time.Millisecond, func() error { return r.getJSON(ctx, url, new(client.Document)) })
+	})
 }
 
 // checkRemembered sends the run's oldest edits again.

@@ -98,6 +98,11 @@ func (s *Set) Hurry(name string) {
 	}
 }
 
+// AwaitsCopy reports whether a document has no text here, not even an earlier one, until another site's has been copied.
+func (s *Set) AwaitsCopy(d *Document) bool {
+	return d.lacksText() && !d.TextGivenUp() && d.earlier == nil && s.stored[d.name] == nil
+}
+
 // GapOf returns what a document lacks, or nil, and its manifest.
 func (s *Set) GapOf(name string) (*Gap, Manifest) {
 	if d := s.Get(name); d != nil {

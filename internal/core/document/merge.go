@@ -139,6 +139,18 @@ func (s *Set) ShowAll() {
 	}
 }
 
+// ShowEach is Show for the chosen documents.
+func (s *Set) ShowEach(chosen func(name string) bool) {
+	for _, d := range s.open {
+		if d.shown != d.version && chosen(d.name) {
+			d.Show()
+		}
+	}
+}
+
+// IsCatchingUp reports whether a text is being loaded, or has a backlog to merge.
+func (s *Set) IsCatchingUp(d *Document) bool { return d.inJob && d.text == nil || s.Backlogged(d) }
+
 // Shown is the least version that a read may give, so that a client sees what it has been told is there.
 func (d *Document) Shown() mesh.Vector { return d.shown }
 

@@ -58,6 +58,7 @@ type Condition struct {
 	BadDisks   mesh.SiteSet // the sites whose blank or old disks it waits because of
 	Backfilled bool         // it has every text, all history and the whole ledger
 	Listing    bool         // it lacks some documents' records, so it cannot answer a List
+	LacksTexts bool         // some are still to be copied
 	Preloading bool         // it is a learner, and is still loading the texts that are being edited
 	Erasures   bool         // some document of the shard has been erased
 	Retiring   bool         // it was told to retire a site, and that is not yet on disk at both survivors
@@ -94,7 +95,7 @@ func (r *Replica) Condition() Condition {
 	}
 	c.Erasures, c.Preloading = r.state.Docs.HasErasures(), r.view.Learner() && r.preloading()
 	c.Listing, c.LacksBytes = r.state.Docs.Listing(), r.lacksBytes()
-	c.Counters.Counters = r.checkpoints.Counters
+	c.Counters.Counters, c.LacksTexts = r.checkpoints.Counters, !r.state.Docs.HasAllTexts()
 	c.PulledChunkBytes, c.GivenUp = r.transfer.Puller.Pulled, r.state.Docs.GivenUp()
 	if why, _ := r.unwritable(); why != nil {
 		c.Waiting = why.Detail

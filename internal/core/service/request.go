@@ -14,7 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *List, *Summaries, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set and *Erase.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set and *Erase.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;

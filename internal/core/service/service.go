@@ -324,6 +324,11 @@ func (s *Service) refuseForNow(c *call) {
 		s.state.Docs.Hurry(request.Doc)
 	case *Edit:
 		s.state.Docs.Hurry(request.Doc)
+	case *Barrier:
+		if request.hurry(s); request.Promptly {
+			s.refuse(c, ErrUnready)
+			return
+		}
 	}
 	why, _ := s.config.Log.Unwritable()
 	s.refuse(c, why)
@@ -338,7 +343,7 @@ func (s *Service) outOfPatience(c *call) bool {
 		} else if request.Brief && c.atLeast == nil {
 			patience /= 2
 		}
-	case *Staleness:
+	case *Staleness, *Barrier:
 		patience /= 2
 	}
 	return s.now().Sub(c.arrived) >= patience

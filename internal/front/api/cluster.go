@@ -22,7 +22,14 @@ func (s *server) healthz(c *call) error {
 }
 
 func (s *server) readyz(c *call) error {
-	if !s.node.Ready() || !s.knowsPolicy() {
+	q, ready := c.query(), s.node.Ready()
+	if q.flag(localParameter.name) {
+		ready = ready && s.node.CaughtUp()
+	}
+	if q.err != nil {
+		return q.err
+	}
+	if !ready || !s.knowsPolicy() {
 		return problem.New(problem.Recovering, "this node is catching up: ask another, or see GET /v1/status for what it waits for")
 	}
 	return s.healthz(c)

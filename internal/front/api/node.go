@@ -14,6 +14,7 @@ type Node interface {
 	Site() string
 	Name() string
 	Ready() bool
+	CaughtUp() bool
 	Period() time.Duration
 	Status(ctx context.Context) node.Status
 	Owner(doc string) node.Owner

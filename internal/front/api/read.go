@@ -2,11 +2,13 @@ package api
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 )
 
@@ -43,11 +45,18 @@ func (q *query) read(doc string) docs.Read {
 	return read
 }
 
+var localParameter = parameter{"local", "boolean", "by this site's own copy, and never through another site"}
+
+var textParameters = slices.Concat(readParameters, []parameter{localParameter})
+
 // read streams a readAnswer, so that many readers of one text share it. The
 // staleness comes last, and counts the time that the text took to send.
 func (s *server) read(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
+	if q.flag(localParameter.name) {
+		c.req.Context = node.AtThisSite(c.req.Context)
+	}
 	if q.err != nil {
 		return q.err
 	}
@@ -118,6 +127,9 @@ type passage struct {
 func (s *server) passages(c *call) error {
 	q := c.query()
 	read := q.read(c.doc)
+	if q.flag(localParameter.name) {
+		c.req.Context = node.AtThisSite(c.req.Context)
+	}
 	if q.err != nil {
 		return q.err
 	}

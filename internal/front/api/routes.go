@@ -37,7 +37,7 @@ func (s *server) routes() []route {
 	return []route{
 		{"GET /v1/docs", toRead, unaudited, bySite, s.list, "listDocuments", "List or search documents, in pages", documentsParameters, nil, listAnswer{}},
 		{"PUT /v1/docs/{doc}", toCreate, "create", bySite, s.create, "createDocument", "Create an empty document, unless it exists", nil, nil, createAnswer{}},
-		{"GET /v1/docs/{doc}", toRead, opens, byAnswer, s.read, "read", "Read a document, or a range of it", readParameters, nil, readAnswer{}},
+		{"GET /v1/docs/{doc}", toRead, opens, byAnswer, s.read, "read", "Read a document, or a range of it", textParameters, nil, readAnswer{}},
 		{"GET /v1/docs/{doc}/title", toRead, unaudited, byAnswer, s.title, "title", "Show a document's title, and when it last changed", titleParameters, nil, describedAnswer{}},
 		{"PUT /v1/docs/{doc}/title", toImport, "set_title", unmarked, s.setTitle, "setTitle", "Give a document a title", fenceParameters, titleRequest{}, titleAnswer{}},
 		{"POST /v1/docs/{doc}/edits", toEdit, unaudited, unmarked, s.edit, "edit", "Edit a document, exactly once", nil, describedEdit{}, ackAnswer{}},
@@ -148,7 +148,7 @@ func (s *server) routes() []route {
 		{"GET /v1/admin/audit", toAdminister, "read_audit", byLinks, s.readAudit, "audit", "Stream the audit log of every site, oldest first", auditParameters, nil, auditMedia},
 
 		{"GET /healthz", toNothing, unaudited, unmarked, s.healthz, "healthz", "200 while the process lives", nil, nil, media("text/plain")},
-		{"GET /readyz", toNothing, unaudited, unmarked, s.readyz, "readyz", "200 once the node may answer", nil, nil, media("text/plain")},
+		{"GET /readyz", toNothing, unaudited, unmarked, s.readyz, "readyz", "200 once the node may answer", []parameter{localParameter}, nil, media("text/plain")},
 		{"GET /metrics", toNothing, unaudited, unmarked, s.metrics, "metrics", "Metrics for Prometheus; the pool's need a credential", nil, nil, media("text/plain")},
 		{"GET /openapi.json", toNothing, unaudited, unmarked, s.openAPI, "openapi", "This description", nil, nil, media("application/json")},
 	}

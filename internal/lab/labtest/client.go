@@ -45,6 +45,8 @@ type Reply struct {
 	Body    string `json:"-"`
 	Receipt string `json:"-"` // The reservation of a model call.
 
+	BrokenOff bool `json:"-"`
+
 	Code, Version, Reservation, Text string
 	Doc, ID, Model, Name, Node       string
 	Tokens, Used, Held, Spent, Limit int64
@@ -76,8 +78,8 @@ func (c Client) Once(n *lab.Node, credential, request, body string) Reply {
 		return Reply{Body: err.Error()}
 	}
 	defer response.Body.Close()
-	data, _ := io.ReadAll(response.Body)
-	r := Reply{Status: response.StatusCode, Body: string(data), Receipt: response.Header.Get("Quillmesh-Reservation")}
+	data, err := io.ReadAll(response.Body)
+	r := Reply{Status: response.StatusCode, Body: string(data), Receipt: response.Header.Get("Quillmesh-Reservation"), BrokenOff: err != nil}
 	_ = json.Unmarshal(data, &r) // Some answers are not JSON.
 	return r
 }

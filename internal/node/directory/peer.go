@@ -25,6 +25,10 @@ type Peer struct {
 
 	endedRun atomic.Uint64 // the last of its processes that is known to have ended
 
+	// These are kept only for a neighbour.
+	rounds atomic.Int32 // of probes, since it last answered
+	lateAt atomic.Int64
+
 	mu      sync.Mutex
 	tracker *probe.Tracker
 	pongs   pongs
@@ -41,6 +45,25 @@ func (p *Peer) Up(now mesh.Instant) bool { return p.Grade(now) == liveness.Up }
 
 // Down reports whether that is liveness.Down.
 func (p *Peer) Down(now mesh.Instant) bool { return p.Grade(now) == liveness.Down }
+
+// LateAfter is far beyond a round trip within a site.
+const LateAfter = 2 * ProbeEvery
+
+// Late reports whether a neighbour has left a probe unanswered for so long that another site would have been quicker.
+// It counts rounds and not time, so that a pause of this process is not blamed on the neighbour.
+func (p *Peer) Late() bool { return p.rounds.Load() > int32(LateAfter/ProbeEvery) }
+
+// Steady reports whether a neighbour has worked for long enough since it was last late.
+func (p *Peer) Steady(now mesh.Instant) bool {
+	lateAt := mesh.Instant(p.lateAt.Load())
+	return lateAt == 0 || now.Sub(lateAt) > replica.Standard.Silence
+}
+
+// RoundTrip is that of the last probe that it answered.
+func (p *Peer) RoundTrip() time.Duration {
+	reading := p.Clock()
+	return reading.Heard.Sub(reading.Asked)
+}
 
 // HeardAt is when its last pong came, or zero.
 func (p *Peer) HeardAt() mesh.Instant { return p.detector.HeardAt() }

@@ -19,7 +19,17 @@ const (
 )
 
 // ProbeRound sends one round's probes. The caller counts the rounds from zero.
-func (d *Directory) ProbeRound(round int) { d.probeAll(round%distantEvery == 0) }
+func (d *Directory) ProbeRound(round int) {
+	for _, p := range d.Peers() {
+		if p.Site == d.site && p.HasAnswered() {
+			p.rounds.Add(1)
+		}
+		if p.Late() {
+			p.lateAt.Store(int64(d.env.Now()))
+		}
+	}
+	d.probeAll(round%distantEvery == 0)
+}
 
 // ProbeAll probes every node now, which also spreads a change to the table.
 func (d *Directory) ProbeAll() { d.probeAll(true) }
@@ -172,6 +182,7 @@ func (d *Directory) HearPong(p *Peer, message []byte) {
 	p.news, p.digest, p.run = news, gossip.digest, pong.At.Run
 	p.foreign.Store(false)
 	p.detector.Heard(now)
+	p.rounds.Store(0)
 	d.env.HeardClock(pong.Ping.Sent, now, p.Site, news.Wall)
 	if p.Site == d.site {
 		return

@@ -8,8 +8,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
-// awaitNeighboursFor is how long readiness waits for shards that this node only forwards to, if all sites answer.
-const awaitNeighboursFor = 2500 * time.Millisecond
+// StartWithin is the time of an ordinary start. For so long, readiness waits for shards that this node only forwards to, if all sites answer.
+const StartWithin = 2500 * time.Millisecond
 
 // noteReadiness finds the moment when every shard has a host at this site, and those here may answer.
 func (r *Reconciler[R]) noteReadiness(layout *directory.Layout, now mesh.Instant) {
@@ -26,7 +26,7 @@ func (r *Reconciler[R]) noteReadiness(layout *directory.Layout, now mesh.Instant
 		return
 	}
 	age := now.Sub(r.startedAt)
-	if recovering && (age < awaitNeighboursFor || !hearsEverySite(r.directory, now)) {
+	if recovering && (age < StartWithin || !hearsEverySite(r.directory, now)) {
 		return
 	}
 	r.ready.Store(true)

@@ -78,6 +78,7 @@ type Reconciler[R Replica] struct {
 	// current are the replicas that answer for this site, and learners those that are being copied here.
 	current, learners [mesh.Shards]atomic.Pointer[run[R]]
 	lastCurrent       [mesh.Shards]atomic.Pointer[run[R]] // though it may have stopped, for its successor
+	readers           [mesh.Shards]atomic.Int32           // see Keep
 	plan              atomic.Pointer[[mesh.Shards]string]
 	ready             atomic.Bool
 	draining          atomic.Bool
@@ -155,6 +156,15 @@ func (r *Reconciler[R]) Running(shard mesh.Shard) R {
 
 // LastCurrent is the replica that has, or will have, the shard's handoff state.
 func (r *Reconciler[R]) LastCurrent(shard mesh.Shard) R { return r.lastCurrent[shard].Load().get() }
+
+// Keep puts off the erasing of a copy that has been handed over, for somebody who is still reading it. It is whole for as long as its replica is LastCurrent.
+func (r *Reconciler[R]) Keep(shard mesh.Shard) (release func()) {
+	r.readers[shard].Add(1)
+	return func() { r.readers[shard].Add(-1) }
+}
+
+// IsKept reports whether somebody is.
+func (r *Reconciler[R]) IsKept(shard mesh.Shard) bool { return r.readers[shard].Load() > 0 }
 
 // Planned names the node of this site that ought to host a shard.
 func (r *Reconciler[R]) Planned(shard mesh.Shard) string { return r.plan.Load()[shard] }

@@ -150,7 +150,7 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 func (r *Reconciler[R]) retireOldCopy(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) {
 	slot := &r.slots[shard]
 	switch unusedFor := now.Sub(slot.wantedAt); {
-	case !r.copies.Has(shard):
+	case !r.copies.Has(shard), r.IsKept(shard) && unusedFor <= keepOldCopyFor:
 	case replaced(shard, layout, now, unusedFor):
 		r.erase(shard)
 	case unusedFor > keepOldCopyFor && now.Sub(slot.purgedAt) >= purgeEvery:

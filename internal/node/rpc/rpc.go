@@ -20,7 +20,7 @@ const maxCalls = 1 << 15
 
 var (
 	// ErrUnreachable ends a call whose outcome is unknown.
-	ErrUnreachable = problem.New(problem.Recovering, "the node of this site that hosts the shard is not answering, and a neighbour will take over: send the request again, to another site")
+	ErrUnreachable = problem.New(problem.Recovering, "the node that hosts the shard is not answering, and this may still be applied: send the same request again, to any site")
 	errBusy        = problem.New(problem.Overloaded, "too many requests are being passed between this site's nodes: send the request again shortly, to any site")
 )
 
@@ -48,6 +48,7 @@ type Exchange struct {
 type waiter struct {
 	to     string
 	result chan result
+	late   func()
 }
 
 type result struct {
@@ -63,7 +64,12 @@ func New(ctx context.Context, send func(to string, message []byte), handle Handl
 
 // Call sends what write writes, and waits for the answer.
 func (x *Exchange) Call(ctx context.Context, to string, write func(*wire.Writer)) (*wire.Reader, error) {
-	w := waiter{to: to, result: make(chan result, 1)}
+	return x.CallOrElse(ctx, to, nil, write)
+}
+
+// CallOrElse is Call, and also starts late, once, if NoteLate names the node meanwhile.
+func (x *Exchange) CallOrElse(ctx context.Context, to string, late func(), write func(*wire.Writer)) (*wire.Reader, error) {
+	w := waiter{to: to, result: make(chan result, 1), late: late}
 	id, ok := x.await(w)
 	if !ok {
 		return nil, errBusy
@@ -82,6 +88,19 @@ func (x *Exchange) Call(ctx context.Context, to string, write func(*wire.Writer)
 	case <-ctx.Done():
 		x.end(id, to, result{})
 		return nil, ctx.Err()
+	}
+}
+
+// NoteLate tells the calls to a node that it may have stopped. They go on waiting.
+func (x *Exchange) NoteLate(node string) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for id, w := range x.waiting {
+		if w.to == node && w.late != nil {
+			go w.late()
+			w.late = nil
+			x.waiting[id] = w
+		}
 	}
 }
 

@@ -20,7 +20,6 @@ type Erasure = replica.Erase
 // When it returns, any site that has not heard of that says that it is stale. It takes ErasureWait longer than other calls.
 func (o *Ops) Erase(ctx context.Context, erasure Erasure) error {
 	doc, fence := erasure.Doc, erasure.Fence
-	shard := mesh.ShardOf(doc)
 	if len(fence.IfMatch) == 0 {
 		owner, _, _ := strings.Cut(doc, mesh.VersionMark)
 		// A document that is not found may be one that an earlier attempt has erased.
@@ -28,7 +27,7 @@ func (o *Ops) Erase(ctx context.Context, erasure Erasure) error {
 			return err
 		}
 	}
-	if _, err := methodErase.On(ctx, o.node, shard, Erasure{Doc: doc, Fence: fence}); problem.Has(err, problem.Changed) && fence.Implied {
+	if _, err := methodErase.On(ctx, o.node, doc, Erasure{Doc: doc, Fence: fence}); problem.Has(err, problem.Changed) && fence.Implied {
 		return errOvertaken
 	} else if err != nil {
 		return err
@@ -38,7 +37,7 @@ func (o *Ops) Erase(ctx context.Context, erasure Erasure) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	_, err := methodReleaseAll.On(ctx, o.node, shard, doc)
+	_, err := methodReleaseAll.On(ctx, o.node, doc, doc)
 	return err
 }
 

@@ -45,9 +45,16 @@ func shardOfSetting(doc string) mesh.Shard {
 	return mesh.ShardOf(doc)
 }
 
+func onSetting[Q any](ctx context.Context, n *node.Runtime, m node.Method[Q, Setting], doc string, question Q) (Setting, error) {
+	if doc == "" {
+		return m.OnShard(ctx, n, service.ClusterShard, question)
+	}
+	return m.On(ctx, n, doc, question)
+}
+
 // Setting reads a setting.
 func (o *Ops) Setting(ctx context.Context, q SettingQuery) (Setting, error) {
-	return methodSetting.On(ctx, o.node, shardOfSetting(q.Doc), q)
+	return onSetting(ctx, o.node, methodSetting, q.Doc, q)
 }
 
 func (o *Ops) settingHere(ctx context.Context, q SettingQuery) (Setting, error) {
@@ -71,7 +78,7 @@ func (o *Ops) ChangeSetting(ctx context.Context, change SettingChange) (Setting,
 				return Setting{}, err
 			}
 		}
-		changed, err := methodChangeSetting.On(ctx, o.node, shardOfSetting(change.Doc), change)
+		changed, err := onSetting(ctx, o.node, methodChangeSetting, change.Doc, change)
 		switch lifts := change.Kind == setting.LegalHold && !change.Value.On(); {
 		case problem.Has(err, problem.Changed) && bare && lifts:
 			return Setting{}, errOvertaken

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -47,18 +46,17 @@ func Declare[P, Q, A any](effect Effect, run func(P, context.Context, Q) (A, err
 	})
 }
 
-// AtHost is Declare for a method that runs at the node of this site that hosts the question's document.
+// AtHost is Declare for a method that runs at a host of the question's document: this site's, if that can answer.
 // The number names it between nodes, and is never reused.
 func AtHost[P, Q, A any](number byte, effect Effect, docOf func(Q) string, run func(P, context.Context, Q) (A, error)) Op[Q, A] {
 	method := node.Declare(number, run)
 	return declare(effect, func(n *node.Runtime, _ P) Func[Q, A] {
 		return func(ctx context.Context, question Q) (A, error) {
-			shard := mesh.ShardOf(docOf(question))
 			if effect != Reads {
-				return method.On(ctx, n, shard, question)
+				return method.On(ctx, n, docOf(question), question)
 			}
 			asked := time.Now()
-			answer, _, err := method.ByAnyWay(ctx, n, shard, question)
+			answer, err := method.Read(ctx, n, docOf(question), question)
 			if aging, ok := any(&answer).(Aging); ok {
 				aging.Arrived(asked)
 			}

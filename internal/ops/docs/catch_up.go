@@ -35,7 +35,7 @@ type CaughtUp struct {
 func (o *Ops) CatchUp(ctx context.Context, q CatchUp) (CaughtUp, error) {
 	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
 	defer cancel()
-	answer, err := methodCatchUp.On(ctx, o.node, mesh.ShardOf(q.Doc), q)
+	answer, err := methodCatchUp.Read(ctx, o.node, q.Doc, q)
 	answer.Staleness = time.Since(answer.asOf)
 	return answer, node.InTime(err)
 }

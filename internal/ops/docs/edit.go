@@ -10,7 +10,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -65,6 +64,9 @@ func (a *Ack) MarkFirst(today time.Time) bool {
 	return !a.Uncounted
 }
 
+// IsFirst is for node.Spoilable.
+func (a *Ack) IsFirst() bool { return !a.Duplicate }
+
 // Created answers Create.
 type Created struct {
 	Version string
@@ -79,7 +81,7 @@ func (c *Created) MarkFirst(time.Time) bool {
 
 // Create makes an empty document, unless it exists. It counts against the context's owner.
 func (o *Ops) Create(ctx context.Context, doc string) (Created, error) {
-	return methodCreate.On(ctx, o.node, mesh.ShardOf(doc), replica.Create{Doc: doc, By: memory.Owner(ctx)})
+	return methodCreate.On(ctx, o.node, doc, replica.Create{Doc: doc, By: memory.Owner(ctx)})
 }
 
 func (o *Ops) createHere(ctx context.Context, create replica.Create) (Created, error) {
@@ -93,7 +95,7 @@ func (o *Ops) Edit(ctx context.Context, edit Edit) (ack Ack, err error) {
 	if err := edit.ResolveHold(); err != nil {
 		return Ack{}, err
 	}
-	ack, twice, err := methodEdit.ByAnyWay(context.WithoutCancel(ctx), o.node, mesh.ShardOf(edit.Doc), edit)
+	ack, twice, err := methodEdit.ByAnyWay(context.WithoutCancel(ctx), o.node, edit.Doc, edit)
 	if twice {
 		return OfSecondCopy(ack, err)
 	}

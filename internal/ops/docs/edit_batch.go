@@ -2,6 +2,7 @@ package docs
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -68,10 +69,11 @@ func (o *Ops) editShard(ctx context.Context, shard mesh.Shard, indexes []int, ed
 
 func (o *Ops) sendToShard(ctx context.Context, shard mesh.Shard, indexes []int, edits []Edit, outcomes []Outcome) {
 	question := shardEdits{shard: shard, edits: make([]*Edit, len(indexes))}
+	docs := make([]string, len(indexes))
 	for k, i := range indexes {
-		question.edits[k] = &edits[i]
+		question.edits[k], docs[k] = &edits[i], edits[i].Doc
 	}
-	answer, twice, err := methodEdits.ByAnyWay(context.WithoutCancel(ctx), o.node, shard, question)
+	answer, twice, err := methodEdits.AllByAnyWay(context.WithoutCancel(ctx), o.node, slices.Compact(docs), question)
 	if err == nil && len(answer) != len(indexes) {
 		err = node.ErrGarbled
 	}
@@ -95,6 +97,11 @@ type (
 	}
 	shardOutcomes []Outcome
 )
+
+// IsFirst is for node.Spoilable.
+func (o *shardOutcomes) IsFirst() bool {
+	return !slices.ContainsFunc(*o, func(o Outcome) bool { return o.Err != nil || o.Ack.Duplicate })
+}
 
 func (o *Ops) editsHere(ctx context.Context, q shardEdits) (shardOutcomes, error) {
 	h, err := o.node.AwaitHost(q.shard)

@@ -29,14 +29,14 @@ type Inspected struct {
 
 // Inspect answers at the node that hosts the document, from the text where it lies.
 func (o *Ops) Inspect(ctx context.Context, q Inspection) (Inspected, error) {
-	asked, shard := time.Now(), mesh.ShardOf(q.Doc)
-	result, _, err := methodInspect.ByAnyWay(ctx, o.node, shard, q)
+	asked := time.Now()
+	result, err := methodInspect.Read(ctx, o.node, q.Doc, q)
 	took := time.Since(asked)
 	if err == nil && q.At == "" && agedOnTheWay(time.Since(result.Of.AsOf), took) {
 		ctx, cancel := context.WithTimeout(ctx, min(node.StaleAfter, node.ReadWithin-took))
 		defer cancel()
 		q.After, q.Fresh = result.Of.Version, false
-		again, err := methodInspect.On(ctx, o.node, shard, q)
+		again, err := methodInspect.Versioned().On(ctx, o.node, q.Doc, q)
 		if err == nil && again.Of.AsOf.After(result.Of.AsOf) {
 			result = again
 		}

@@ -57,7 +57,7 @@ func (o *Ops) List(ctx context.Context, q ListQuery) ([]string, error) {
 	var parts []node.Part[[]string]
 	if list.System { // They all sit in the shard of what comes before the '~'.
 		shard := mesh.ShardOf(q.Prefix)
-		docs, err := methodList.On(ctx, o.node, shard, listing{placement.Set(0).With(shard), list})
+		docs, err := methodList.Read(ctx, o.node, q.Prefix, listing{placement.Set(0).With(shard), list})
 		parts = append(parts, node.Part[[]string]{Answer: docs, Err: err})
 	} else {
 		parts = node.Everywhere(ctx, o.node, methodList, func(shards placement.Set) listing { return listing{shards, list} })

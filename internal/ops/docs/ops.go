@@ -13,7 +13,7 @@ type Ops struct {
 	work   *heavy.Work
 	tokens *tokens.Ops
 
-	texts texts
+	texts, passedTexts texts
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {

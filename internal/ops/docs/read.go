@@ -52,7 +52,7 @@ type Text struct {
 // Read returns a document's text, or part of it.
 func (o *Ops) Read(ctx context.Context, read Read) (Text, error) {
 	asked := time.Now()
-	t, _, err := methodRead.ByAnyWay(ctx, o.node, mesh.ShardOf(read.Doc), read)
+	t, err := o.fetch(ctx, read)
 	if took := time.Since(asked); err == nil && read.At == "" && agedOnTheWay(time.Since(t.AsOf), took) {
 		t = o.renew(ctx, t, read, min(node.StaleAfter, node.ReadWithin-took))
 	}

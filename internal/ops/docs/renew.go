@@ -50,10 +50,9 @@ func renewed(old Text, read Read, again func(Read) (Text, error), changesTo func
 func (o *Ops) renew(ctx context.Context, old Text, read Read, within time.Duration) Text {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	shard := mesh.ShardOf(read.Doc)
 	return renewed(old, read,
-		func(q Read) (Text, error) { return methodRead.On(ctx, o.node, shard, q) },
-		func(q changesAfter) (changes, error) { return methodChanges.On(ctx, o.node, shard, q) })
+		func(q Read) (Text, error) { return methodRead.Versioned().On(ctx, o.node, read.Doc, q) },
+		func(q changesAfter) (changes, error) { return methodChanges.Versioned().On(ctx, o.node, read.Doc, q) })
 }
 
 // changesAfter asks for the changes from a version to the newest.

@@ -26,12 +26,12 @@ var (
 // What the nodes of a site ask of each other for this package.
 var (
 	methodCreate    = node.Declare(1, (*Ops).createHere)
-	methodEdit      = node.DeclareOneStep(2, (*Ops).EditHere)
+	methodEdit      = node.DeclareOneStep(2, (*Ops).EditHere).Versioned()
 	methodRead      = node.DeclareOneStep(3, (*Ops).ReadHere)
 	methodList      = node.Declare(7, (*Ops).listHere)
 	methodSummaries = node.Declare(120, (*Ops).summariesHere)
 	methodChanges   = node.Declare(14, (*Ops).changesHere)
 	methodCatchUp   = node.Declare(16, (*Ops).catchUpHere)
 	methodInspect   = node.Declare(40, (*Ops).inspectHere)
-	methodEdits     = node.DeclareOneStep(30, (*Ops).editsHere)
+	methodEdits     = node.DeclareOneStep(30, (*Ops).editsHere).Versioned()
 )

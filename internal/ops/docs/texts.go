@@ -26,6 +26,7 @@ type rendered struct {
 	timeline document.Timeline
 	vector   mesh.Vector
 	text     Text
+	askedAt  time.Time // if another site was
 	expiry   *time.Timer
 }
 

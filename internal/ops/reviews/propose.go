@@ -49,6 +49,9 @@ type Proposed struct {
 // MarkFirst is for node.Repeatable.
 func (p *Proposed) MarkFirst(today time.Time) bool { return p.Ack.MarkFirst(today) }
 
+// IsFirst is for node.Spoilable.
+func (p *Proposed) IsFirst() bool { return p.Ack.IsFirst() }
+
 // Wording is what now stands in the place of a suggestion's words.
 type Wording struct {
 	From int    `json:"from"`
@@ -79,7 +82,11 @@ func (o *Ops) Propose(ctx context.Context, p Proposal) (Proposed, error) {
 	if err := p.Edit.ResolveHold(); err != nil {
 		return Proposed{}, err
 	}
-	return methodPropose.On(ctx, o.node, mesh.ShardOf(p.Edit.Doc), p)
+	proposed, twice, err := methodPropose.ByAnyWay(ctx, o.node, p.Edit.Doc, p)
+	if twice {
+		proposed.Ack, err = docs.OfSecondCopy(proposed.Ack, err)
+	}
+	return proposed, err
 }
 
 // ProposeHere is Propose at the node that hosts the document.

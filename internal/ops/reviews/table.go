@@ -27,5 +27,5 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodPropose = node.Declare(70, (*Ops).ProposeHere)
+	methodPropose = node.Declare(70, (*Ops).ProposeHere).Versioned()
 )

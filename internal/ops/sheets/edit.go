@@ -55,7 +55,7 @@ func (o *Ops) Edit(ctx context.Context, edit Edit) (Edited, error) {
 	if err := edit.Terms.ResolveHold(); err != nil {
 		return Edited{}, err
 	}
-	edited, twice, err := methodEdit.ByAnyWay(ctx, o.node, mesh.ShardOf(edit.Terms.Doc), edit)
+	edited, twice, err := methodEdit.ByAnyWay(ctx, o.node, edit.Terms.Doc, edit)
 	if twice {
 		edited.Ack, err = docs.OfSecondCopy(edited.Ack, err)
 	}

@@ -33,18 +33,18 @@ type callStep struct {
 // OweCall holds the most that a call can cost, as durably as an edit, and returns the reservation that an edit may name.
 // Unless the call is renewed or reported in time, it is charged in full.
 func (o *Ops) OweCall(ctx context.Context, call ModelCall, tokens int64, lasting time.Duration) (reservation string, err error) {
-	return methodCallStep.On(ctx, o.node, mesh.ShardOf(call.Doc), callStep{call, pool.Owe, tokens, lasting})
+	return methodCallStep.On(ctx, o.node, call.Doc, callStep{call, pool.Owe, tokens, lasting})
 }
 
 // RenewCall says that a call is still running.
 func (o *Ops) RenewCall(ctx context.Context, call ModelCall, lasting time.Duration) error {
-	_, err := methodCallStep.On(ctx, o.node, mesh.ShardOf(call.Doc), callStep{call, pool.Renew, 0, lasting})
+	_, err := methodCallStep.On(ctx, o.node, call.Doc, callStep{call, pool.Renew, 0, lasting})
 	return err
 }
 
 // ReportCall says what a call cost. That is charged with the edit that names it, or alone if none does in time. It may be repeated.
 func (o *Ops) ReportCall(ctx context.Context, call ModelCall, tokens int64, lasting time.Duration) error {
-	_, err := methodCallStep.On(ctx, o.node, mesh.ShardOf(call.Doc), callStep{call, pool.ReportUsage, tokens, lasting})
+	_, err := methodCallStep.On(ctx, o.node, call.Doc, callStep{call, pool.ReportUsage, tokens, lasting})
 	return err
 }
 

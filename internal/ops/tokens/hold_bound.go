@@ -85,8 +85,7 @@ func (o *Ops) countAt(ctx context.Context, sites mesh.SiteSet, within time.Durat
 				if c == nil && site != o.node.OwnSite() {
 					return pool.Count{}, node.ErrNotHosted
 				}
-				count, _, err := methodUsage.AtByAnyWay(ctx, o.node, c, q)
-				return count, err
+				return methodUsage.AtByAnyWay(ctx, o.node, c, q)
 			})
 		})
 	}

@@ -102,24 +102,25 @@ type ledger struct {
 	cancel context.CancelFunc
 }
 
-// shardLedger is sound for as long as its replica runs: after that, its data may be erased.
+// shardLedger is sound until its replica's data may have been erased.
 type shardLedger struct {
 	*dedup.Ledger
-	host *loop.Host
+	host      *loop.Host
+	checkCopy func() error
 }
 
 // checkWhole takes the error with which a reading of the ledger ended.
 func (l shardLedger) checkWhole(err error) error {
-	if err = cmp.Or(err, l.host.Err()); err != nil {
+	if err = cmp.Or(err, l.checkCopy()); err != nil {
 		return problem.New(problem.Recovering, "this site could not finish reading its ledger (%v): ask again, at any site", err)
 	}
 	return nil
 }
 
 func (o *Ops) ledgersOf(ctx context.Context, q dayOf) ([]shardLedger, error) {
-	return node.EachHere(o.node, q.Shards, func(_ mesh.Shard, h *loop.Host) (shardLedger, error) {
+	return node.EachHere(o.node, q.Shards, func(shard mesh.Shard, h *loop.Host) (shardLedger, error) {
 		a, err := h.Call(ctx, &replica.Ledger{Day: q.Day})
-		return shardLedger{a.Charges, h}, err
+		return shardLedger{a.Charges, h, func() error { return o.node.CheckCopy(shard, h) }}, err
 	})
 }
 
@@ -137,6 +138,9 @@ func (o *Ops) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
 	id, l := rand.Uint64(), &ledger{pages: make(chan page)}
 	ctx, l.cancel = context.WithCancel(o.node.Life())
 	ls.open[id] = l
+	for shard := range q.Shards.Each() {
+		o.node.KeepCopy(ctx, shard)
+	}
 	go func() {
 		l.err = l.read(ctx, shards)
 		close(l.pages)

@@ -79,7 +79,7 @@ func (o *Ops) FreshUse(ctx context.Context) (int64, error) {
 }
 
 func (o *Ops) askPool(ctx context.Context, shard mesh.Shard, request pool.Request) error {
-	_, err := methodPool.On(ctx, o.node, shard, poolRequest{shard, request})
+	_, err := methodPool.OnShard(ctx, o.node, shard, poolRequest{shard, request})
 	return err
 }
 

@@ -50,7 +50,7 @@ func SpenderOf(id string, secure bool) string {
 func (o *Ops) Spend(ctx context.Context, q SpendQuery) (spend.Page, error) {
 	if q.Only.Doc != "" {
 		shard := mesh.ShardOf(q.Only.Doc)
-		return methodSpend.On(ctx, o.node, shard, spendOf{placement.Set(0).With(shard), q})
+		return methodSpend.OnShard(ctx, o.node, shard, spendOf{placement.Set(0).With(shard), q})
 	}
 	var pages []spend.Page
 	for _, p := range node.Everywhere(ctx, o.node, methodSpend, func(shards placement.Set) spendOf { return spendOf{shards, q} }) {

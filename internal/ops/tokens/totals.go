@@ -112,7 +112,7 @@ func (o *Ops) sumDay(ctx context.Context, day pool.Day, shares *shares) (sum tot
 	}
 	if missing := shares.note(answers, asked, o.node.Now()); missing == 0 {
 		sum = shares.sum()
-	} else if reported, complete := o.node.Board().Totals(day); complete && o.node.Ready() {
+	} else if reported, complete := o.node.Board().Totals(day); complete && o.node.CaughtUp() {
 		sum, moving = totals{reported, true}, missing&lost == 0 // What the shards last reported is still true, if old.
 	} else {
 		return totals{}, false, why

@@ -1,4 +1,4 @@
-// Package watch feeds the changes of a document to its watchers, from whichever node of the site hosts it.
+// Package watch feeds the changes of a document to its watchers, from whichever node can answer for it.
 package watch
 
 import (

@@ -13,8 +13,8 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodPull    = node.DeclareOneStep(4, (*Ops).pullHere)
+	methodPull    = node.DeclareOneStep(4, (*Ops).pullHere).Versioned()
 	methodNewest  = node.Declare(5, (*Ops).newestHere)
-	methodBridge  = node.Declare(6, (*Ops).bridgeHere)
-	methodExcerpt = node.Declare(31, (*Ops).excerptHere)
+	methodBridge  = node.Declare(6, (*Ops).bridgeHere).Versioned()
+	methodExcerpt = node.Declare(31, (*Ops).excerptHere).Versioned()
 )

@@ -48,12 +48,12 @@ func (o *Ops) Watch(ctx context.Context, q Query) (Watcher, error) {
 // join asks for the newest version first, so that a request that must fail does so before it costs a feed.
 func (o *Ops) join(ctx context.Context, q Query) (*feed.Watcher, error) {
 	if q.Range != nil {
-		if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(q.Doc), newest{q.Doc, q.Range.At}); err != nil {
+		if _, err := methodNewest.Versioned().Read(ctx, o.node, q.Doc, newest{q.Doc, q.Range.At}); err != nil {
 			return nil, err
 		}
 		return o.feeds.WatchRange(ctx, q.Doc, *q.Range)
 	}
-	if _, err := methodNewest.On(ctx, o.node, mesh.ShardOf(q.Doc), newest{q.Doc, q.Since}); unusable(err) {
+	if _, err := methodNewest.Versioned().Read(ctx, o.node, q.Doc, newest{q.Doc, q.Since}); unusable(err) {
 		q.Since = ""
 	} else if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func unusable(err error) bool {
 	return ok && p.Code == problem.VersionTooOld
 }
 
-// source feeds a document from its replica if that is here, and else from the feed beside it.
+// source feeds a document from its replica if that is here and ready, and else from the feed beside one that is.
 type source struct {
 	node *node.Runtime
 	doc  string
@@ -79,25 +79,25 @@ type source struct {
 }
 
 func (s *source) Pull(ctx context.Context, from feed.Mark) (feed.Update, error) {
-	shard := mesh.ShardOf(s.doc)
 	if s.subscription != nil && s.at == from {
 		return s.draw(ctx)
 	}
 	s.Close()
-	if c := s.node.Neighbour(shard); c != nil {
-		u, err := methodPull.At(ctx, s.node, c, pull{s.doc, from})
-		return feed.Update(u), err
-	}
-	h, err := s.node.Host(shard)
+	u, err := methodPull.HereBy(s.subscribe).Read(ctx, s.node, s.doc, pull{s.doc, from})
+	return feed.Update(u), err
+}
+
+func (s *source) subscribe(ctx context.Context, p pull) (update, error) {
+	h, err := s.node.Host(mesh.ShardOf(s.doc))
 	if err != nil {
-		return feed.Update{}, err
+		return update{}, err
 	}
 	subscription, start, err := h.Subscribe(ctx, s.doc)
 	if err != nil {
-		return feed.Update{}, err
+		return update{}, err
 	}
 	s.subscription, s.at, s.beatAt = subscription, start.Head, time.Now().Add(feed.BeatEvery)
-	return feed.Update{Gap: start.Head != from, Head: start.Head, AsOf: s.node.TimeOf(start.FreshAt), Beat: true}, nil
+	return update{Gap: start.Head != p.From, Head: start.Head, AsOf: s.node.TimeOf(start.FreshAt), Beat: true}, nil
 }
 
 var errSubscriptionBroke = errors.New("the replica has stopped, or jumped to a snapshot")
@@ -134,15 +134,18 @@ func (s *source) Close() {
 }
 
 func (s *source) Newest(ctx context.Context, after string) (feed.Mark, error) {
-	return methodNewest.On(ctx, s.node, mesh.ShardOf(s.doc), newest{s.doc, after})
+	if after != "" {
+		return methodNewest.Versioned().Read(ctx, s.node, s.doc, newest{s.doc, after})
+	}
+	return methodNewest.Read(ctx, s.node, s.doc, newest{s.doc, after})
 }
 
 func (s *source) Bridge(ctx context.Context, since string, to feed.Mark) ([]byte, error) {
-	return methodBridge.On(ctx, s.node, mesh.ShardOf(s.doc), bridge{s.doc, since, to.Version})
+	return methodBridge.Read(ctx, s.node, s.doc, bridge{s.doc, since, to.Version})
 }
 
 func (s *source) Excerpt(ctx context.Context, since string, r feed.Range, to feed.Mark) (feed.Excerpt, error) {
-	e, err := methodExcerpt.On(ctx, s.node, mesh.ShardOf(s.doc), excerptOf{s.doc, cmp.Or(since, to.Version), to.Version, r})
+	e, err := methodExcerpt.Read(ctx, s.node, s.doc, excerptOf{s.doc, cmp.Or(since, to.Version), to.Version, r})
 	return feed.Excerpt(e), err
 }
 

@@ -96,7 +96,7 @@ func (o *Ops) recognise(ctx context.Context, q Receiving) (Recognised, error) {
 	if err != nil {
 		return Recognised{}, err
 	}
-	return methodRecognise.On(ctx, o.node, mesh.ShardOf(q.Doc), recognition{q.Doc, marks})
+	return methodRecognise.On(ctx, o.node, q.Doc, recognition{q.Doc, marks})
 }
 
 func (o *Ops) recogniseHere(ctx context.Context, q recognition) (Recognised, error) {

@@ -16,7 +16,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -57,7 +56,7 @@ func (o *Ops) ImportWord(ctx context.Context, q WordImport) (Imported, error) {
 	if err != nil {
 		return Imported{}, err
 	}
-	version, err := methodImport.On(ctx, o.node, mesh.ShardOf(q.Doc), importing{Doc: q.Doc, Author: q.Author, Text: content.Text, Pins: content.Pins, Values: content.Values})
+	version, err := methodImport.On(ctx, o.node, q.Doc, importing{Doc: q.Doc, Author: q.Author, Text: content.Text, Pins: content.Pins, Values: content.Values})
 	return Imported{version, content.Report}, err
 }
 

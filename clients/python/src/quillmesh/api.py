@@ -428,11 +428,12 @@ class Calls(ABC):
         after: str | None = None,
         at: str | None = None,
         fresh: bool | None = None,
+        local: bool | None = None,
     ) -> ReadAnswer:
         """Read a document, or a range of it."""
         return cast(ReadAnswer, self._call(
             "GET", "/v1/docs/{doc}", {"doc": doc},
-            query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh},
+            query={"from": from_, "to": to, "after": after, "at": at, "fresh": fresh, "local": local},
             body={},
         ))
 

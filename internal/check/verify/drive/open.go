@@ -73,7 +73,7 @@ func (r *Round) create(ctx context.Context, doc *document) error {
 
 // head reads a document's version and length, without its text.
 func (r *Round) head(ctx context.Context, node int, doc *document) (head record.Text, err error) {
-	err = failure(r.call(ctx, node, http.MethodGet, "/v1/docs/"+doc.name+"?from=0&to=0", nil, &head))
+	err = failure(r.call(ctx, node, http.MethodGet, "/v1/docs/"+doc.name+"?from=0&to=0&local=true", nil, &head))
 	return head, err
 }
 

@@ -1,0 +1,198 @@
+// Package passing searches a model of serving through another site: see "Passing requests on" in docs/protocol.md.
+//
+// It takes the log as given: edits commit in one order, and each replica applies them at its own pace. So a moment is named
+// by the count of edits that were committed by then, and a replica is sure after that moment once it has applied as many.
+// Two nodes of one site take reads and edits. Each may send any request to any replica, and answers take any time to come back.
+package passing
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Weakening takes one rule out.
+type Weakening string
+
+const (
+	NoBarrierAbroad Weakening = "let another site answer with whatever it has"
+	NoMark          Weakening = "leave it to the host to remember what was passed on"
+	MarkWhenAsked   Weakening = "date a mark from the question, and not from the answer"
+	HostIsNotTold   Weakening = "keep a mark from the host"
+	EditClearsMark  Weakening = "let an edit, which waits for no barrier, clear a mark"
+	ClearAnyMark    Weakening = "clear a mark that has risen since the read was sent"
+)
+
+var Weakenings = []Weakening{NoBarrierAbroad, NoMark, MarkWhenAsked, HostIsNotTold, EditClearsMark, ClearAnyMark}
+
+const (
+	sites   = 2 // The second stands for both others, so it may have applied any of the edits.
+	home    = 0
+	nodes   = 2
+	edits   = 2
+	clients = 2 // whose requests may overlap
+)
+
+type count = uint8
+
+type stage uint8
+
+const (
+	idle stage = iota
+	sent
+	answered
+)
+
+type request struct {
+	stage      stage
+	isEdit     bool
+	node, site uint8
+	barrier    count
+	due        count // what had been shown when it was sent
+	answer     count
+}
+
+type state struct {
+	committed count
+	applied   count // at home
+	marks     [nodes]count
+	hostsMark count
+	shown     [nodes]count
+	// shownAtSite leaves out what a node has shown while it could not reach the host.
+	shownAtSite count
+	requests    [clients]request
+}
+
+type step struct {
+	from state
+	who  int
+	what string
+}
+
+type search struct {
+	weakened Weakening
+	from     map[state]step
+	queue    []state
+}
+
+// Check visits every state, and returns how many there are, or the shortest history in which a read goes backwards.
+func Check(weakened Weakening) (states int, err error) {
+	m := &search{weakened: weakened, from: map[state]step{{}: {}}, queue: []state{{}}}
+	for ; len(m.queue) > 0; m.queue = m.queue[1:] {
+		s := m.queue[0]
+		m.replicate(s)
+		for client, r := range s.requests {
+			switch {
+			case r.stage == idle:
+				for node := range uint8(nodes) {
+					m.send(s, client, node)
+				}
+			case r.stage == sent:
+				m.serve(s, client)
+			case r.answer < r.due:
+				return len(m.from), fmt.Errorf("a read has %d edits, though %d had been shown, after %q", r.answer, r.due, m.historyOf(s))
+			default:
+				m.deliver(s, client)
+			}
+		}
+	}
+	return len(m.from), nil
+}
+
+func (m *search) reach(from, next state, what string, who int) {
+	if _, seen := m.from[next]; !seen {
+		m.from[next], m.queue = step{from, who, what}, append(m.queue, next)
+	}
+}
+
+func (m *search) historyOf(s state) (history []string) {
+	for ; s != (state{}); s = m.from[s].from {
+		history = slices.Insert(history, 0, fmt.Sprintf(m.from[s].what, m.from[s].who))
+	}
+	return history
+}
+
+func (m *search) replicate(s state) {
+	if next := s; s.committed < edits {
+		next.committed++
+		m.reach(s, next, "edit %d commits elsewhere", int(next.committed))
+	}
+	if next := s; s.applied < s.committed {
+		next.applied++
+		m.reach(s, next, "the host applies edit %d", int(next.applied))
+	}
+	next := s
+	next.applied, next.hostsMark = s.committed, 0
+	m.reach(s, next, "a new host at site %d proves that it is fresh", home)
+}
+
+func (m *search) send(s state, client int, node uint8) {
+	for site := range uint8(sites) {
+		next := s
+		next.requests[client] = request{stage: sent, isEdit: true, node: node, site: site}
+		m.reach(s, next, "client %d edits", client)
+
+		read := request{stage: sent, node: node, site: site, due: max(s.shown[node], s.shownAtSite)}
+		if site == home && m.weakened != NoMark {
+			read.barrier = s.marks[node]
+		} else if site != home && m.weakened != NoBarrierAbroad {
+			read.barrier = s.committed
+		}
+		next.requests[client] = read
+		m.reach(s, next, "client %d reads", client)
+	}
+}
+
+func (m *search) serve(s state, client int) {
+	next := s
+	r := &next.requests[client]
+	switch {
+	case r.isEdit && s.committed == edits:
+		*r = request{}
+		m.reach(s, next, "client %d is refused", client)
+		return
+	case r.isEdit:
+		next.committed++
+		r.answer = next.committed
+	case r.site != home:
+		for r.stage, r.answer = answered, r.barrier; r.answer <= s.committed; r.answer++ {
+			m.reach(s, next, "another site answers client %d", client)
+		}
+		return
+	case s.applied < max(r.barrier, s.hostsMark):
+		return
+	default:
+		r.answer, next.hostsMark = s.applied, 0
+	}
+	if r.stage = answered; r.site == home {
+		next.applied = r.answer
+	}
+	m.reach(s, next, "a replica answers client %d", client)
+}
+
+func (m *search) deliver(s state, client int) {
+	next, r, node := s, s.requests[client], s.requests[client].node
+	next.requests[client], next.shown[node] = request{}, max(s.shown[node], r.answer)
+	if r.site == home {
+		if m.clears(r, s.marks[node]) {
+			next.marks[node] = 0
+		}
+	} else {
+		next.marks[node] = s.committed
+		if m.weakened == MarkWhenAsked && !r.isEdit {
+			next.marks[node] = max(s.marks[node], r.barrier)
+		}
+		m.reach(s, next, "client %d has its answer, and the host is out of reach", client)
+		if m.weakened != HostIsNotTold {
+			next.hostsMark = max(s.hostsMark, next.marks[node])
+		}
+	}
+	next.shownAtSite = max(s.shownAtSite, r.answer)
+	m.reach(s, next, "client %d has its answer", client)
+}
+
+func (m *search) clears(r request, mark count) bool {
+	if r.isEdit {
+		return m.weakened == EditClearsMark
+	}
+	return r.barrier == mark || m.weakened == ClearAnyMark
+}

@@ -1,0 +1,75 @@
+package service
+
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+// Barrier comes before a request that another site could answer too, or that follows one which another site has answered.
+// Once it is answered, reads of its documents show all that was committed by the moment After.
+type Barrier struct {
+	Docs  []string
+	After mesh.Instant
+	// Covers, if it is set, chooses more documents for which that must hold.
+	Covers func(doc string) bool
+	// Promptly refuses it while a text is being copied, because the caller can ask elsewhere.
+	Promptly bool
+	// Bypassed says that the caller has been asking elsewhere. With Promptly, that goes on until nothing at all would wait here.
+	Bypassed bool
+	// IfMet refuses it with ErrBarrierUnmet, in the place of a wait.
+	IfMet bool
+}
+
+var (
+	ErrUnready    = problem.New(problem.Recovering, "this site's copy is not ready yet: send the request again, to any site")
+	ErrBarrierUnmet = problem.New(problem.Behind, "this site's copy may lack what another site has answered in its place: try again, or at another site")
+)
+
+func (b *Barrier) try(s *Service, c *call) *problem.Error {
+	if b.Promptly && b.wouldWait(s) {
+		return s.refuse(c, ErrUnready)
+	}
+	if !s.config.Log.SureAfter(b.After) {
+		if b.IfMet {
+			return s.refuse(c, ErrBarrierUnmet)
+		}
+		s.probeFor(c)
+		return s.awaitNews(c, ErrBarrierUnmet)
+	}
+	for _, name := range b.Docs {
+		if d := s.state.Docs.Get(name); d != nil && b.After != 0 {
+			d.Show()
+		}
+	}
+	if b.Covers != nil {
+		s.state.Docs.ShowEach(b.Covers)
+	}
+	return s.answer(c, Answer{})
+}
+
+// documents gives none if the caller would rather ask elsewhere than wait for their records.
+func (b *Barrier) documents() []string {
+	if b.Promptly {
+		return nil
+	}
+	return b.Docs
+}
+
+func (b *Barrier) wouldWait(s *Service) bool {
+	b.hurry(s)
+	if s.state.Docs.Listing() && (len(b.Docs) == 0 || !s.areCurrent(b.Docs)) {
+		return true
+	}
+	return b.Bypassed && !s.config.Log.Writable() || slices.ContainsFunc(b.Docs, func(name string) bool {
+		d := s.state.Docs.Get(name)
+		return d != nil && (s.state.Docs.AwaitsCopy(d) || b.Bypassed && s.state.Docs.IsCatchingUp(d))
+	})
+}
+
+func (b *Barrier) hurry(s *Service) {
+	for _, name := range b.Docs {
+		s.state.Docs.Hurry(name)
+	}
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+	"quillmesh.dev/quillmesh/internal/wire"
+)
+
+// No read goes backwards, wherever it is answered, by three rules. internal/check/model/passing models them.
+//
+//  1. Another site answers only once it has applied all that was committed before the question left.
+//  2. The node marks the moment at which that answer came, and has the shard's host at its own site do so too.
+//  3. That host answers only once it has applied all that was committed by the asker's mark, and by its own. Those are then cleared.
+//
+// A request that names its version shows nothing else, so it waits for neither of these barriers.
+
+// mark is when another site last answered in the place of this one, or zero if this site's replica has since caught up with that.
+type mark struct{ at atomic.Int64 }
+
+func (m *mark) read() mesh.Instant { return mesh.Instant(m.at.Load()) }
+
+func (m *mark) raise(to mesh.Instant) {
+	for at := m.at.Load(); at < int64(to) && !m.at.CompareAndSwap(at, int64(to)); {
+		at = m.at.Load()
+	}
+}
+
+func (m *mark) clear(met mesh.Instant) {
+	if at := m.at.Load(); at != 0 && at <= int64(met) {
+		m.at.CompareAndSwap(at, 0)
+	}
+}
+
+// shardMarks has a fixed size. Documents that share a mark only wait for each other's barriers.
+type shardMarks struct {
+	ofAny  mark
+	ofDocs [256]mark
+}
+
+var markSeed = maphash.MakeSeed()
+
+// of gives a document and its companions one mark.
+func (s *shardMarks) of(doc string) *mark {
+	doc, _, _ = strings.Cut(doc, "~")
+	return &s.ofDocs[maphash.String(markSeed, doc)%uint64(len(s.ofDocs))]
+}
+
+// subject is what a question is about: some documents of one shard, or else some shards as a whole.
+type subject struct {
+	Shards placement.Set
+	Docs   []string
+}
+
+func about(shard mesh.Shard, docs ...string) subject {
+	return subject{placement.Set(0).With(shard), docs}
+}
+
+func (n *Runtime) eachMark(s subject, visit func(*mark)) {
+	for shard := range s.Shards.Each() {
+		if len(s.Docs) == 0 {
+			visit(&n.marks[shard].ofAny)
+		}
+		for _, doc := range s.Docs {
+			visit(n.marks[shard].of(doc))
+		}
+	}
+}
+
+func (n *Runtime) markOf(s subject) (latest mesh.Instant) {
+	n.eachMark(s, func(m *mark) { latest = max(latest, m.read()) })
+	return latest
+}
+
+func (n *Runtime) clearMarks(s subject, met mesh.Instant) {
+	n.eachMark(s, func(m *mark) { m.clear(met) })
+}
+
+func (n *Runtime) markHere(_ context.Context, s subject) (struct{}, error) {
+	now := n.clock.Now()
+	n.eachMark(s, func(m *mark) { m.raise(now) })
+	n.eachMark(subject{Shards: s.Shards}, func(m *mark) { m.raise(now) })
+	return struct{}{}, nil
+}
+
+// terms go with a question to a host. The zero value asks nothing of it.
+type terms struct {
+	subject
+	after     mesh.Instant // the asker's barrier
+	versioned bool         // the question names its version, and so needs no barrier
+	promptly  bool         // the asker can go elsewhere, so a replica that is not ready must refuse
+}
+
+// write sends the barrier as an age. That can only make it later, whatever the clocks say.
+func (t *terms) write(w *wire.Writer, now mesh.Instant) {
+	w.Uint(uint64(t.Shards))
+	w.Count(len(t.Docs))
+	for _, doc := range t.Docs {
+		w.Text(doc)
+	}
+	w.Bool(t.versioned)
+	w.Bool(t.promptly)
+	if w.Bool(t.after != 0); t.after != 0 {
+		w.Int(int64(now.Sub(t.after)))
+	}
+}
+
+func readTerms(r *wire.Reader, now mesh.Instant) (t terms) {
+	t.Shards = placement.Set(r.Uint())
+	for range r.Count() {
+		t.Docs = append(t.Docs, r.Text())
+	}
+	t.versioned, t.promptly = r.Bool(), r.Bool()
+	if r.Bool() {
+		t.after = max(now-mesh.Instant(r.Int()), 1)
+	}
+	return t
+}
+
+// servesPlainly reports whether a replica here has every text, and may answer.
+func (n *Runtime) servesPlainly(shard mesh.Shard) bool {
+	h := n.replicas.Current(shard)
+	return h != nil && h.Condition().Serving && h.Condition().Backfilled
+}
+
+// meet returns once this node's replicas meet some terms.
+func (n *Runtime) meet(ctx context.Context, t terms) error {
+	var doubtful placement.Set
+	for shard := range t.Shards.Each() {
+		if t.after != 0 || n.markOf(about(shard, t.Docs...)) != 0 || t.promptly && !n.servesPlainly(shard) {
+			doubtful = doubtful.With(shard)
+		}
+	}
+	if doubtful == 0 {
+		return nil
+	}
+	var barriers errgroup.Group
+	for shard := range doubtful.Each() {
+		barriers.Go(func() error { return n.barrier(ctx, shard, t) })
+	}
+	return barriers.Wait()
+}
+
+func (n *Runtime) barrier(ctx context.Context, shard mesh.Shard, t terms) error {
+	find := n.AwaitHost
+	if t.promptly {
+		find = n.Host
+	}
+	h, err := find(shard)
+	if err != nil {
+		return err
+	}
+	here, marks := about(shard, t.Docs...), &n.marks[shard]
+	marked := n.markOf(here)
+	barrier := &service.Barrier{Docs: t.Docs, After: max(t.after, marked), Promptly: t.promptly, Bypassed: marked != 0, IfMet: t.versioned}
+	if clears := marked != 0 || t.after != 0 && !staysAtSite(ctx); clears && len(t.Docs) > 0 {
+		barrier.Covers = func(other string) bool {
+			return slices.ContainsFunc(t.Docs, func(doc string) bool { return marks.of(doc) == marks.of(other) })
+		}
+	}
+	switch _, err = h.Call(ctx, barrier); {
+	case err == nil:
+		n.clearMarks(here, marked)
+	case err == service.ErrBarrierUnmet && t.versioned:
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+)
+
+// While a shard has no host at this site that can answer, its requests are passed to the nearest site that can. marks.go keeps the answers in order.
+
+type staysKey struct{}
+
+// AtThisSite returns a context whose requests are never passed to another site. One that has come from another has it, so none can loop.
+func AtThisSite(ctx context.Context) context.Context { return context.WithValue(ctx, staysKey{}, true) }
+
+func staysAtSite(ctx context.Context) bool { return ctx.Value(staysKey{}) != nil }
+
+// otherSites lists the sites that may answer for some shards, nearest first. There are none for a node that may lack a wall or a revocation.
+func (n *Runtime) otherSites(ctx context.Context, shards placement.Set) (sites []mesh.Site) {
+	var away [mesh.Sites]time.Duration
+	for site := range mesh.Everyone.Without(n.site).All() {
+		for shard := range shards.Each() {
+			if c := n.HostAt(site, shard); n.isUp(c) {
+				sites, away[site] = append(sites, site), c.RoundTrip()
+				break
+			}
+		}
+	}
+	if len(sites) == 0 || staysAtSite(ctx) || n.Secure() && !n.policy.Current() && n.policy.AwaitCurrent(ctx) != nil {
+		return nil
+	}
+	slices.SortFunc(sites, func(a, b mesh.Site) int { return cmp.Compare(away[a], away[b]) })
+	return sites
+}
+
+func (n *Runtime) isUp(c *directory.Peer) bool {
+	return c != nil && c.Up(n.clock.Now()) && n.links.Reachable(c.ID)
+}
+
+// passOn asks the other sites in turn, until one has not turned the question away.
+func (m Method[Q, A]) passOn(ctx context.Context, n *Runtime, shard mesh.Shard, s subject, question Q) (answer A, err error) {
+	for _, site := range n.otherSites(ctx, s.Shards) {
+		if answer, err = m.passTo(ctx, n, n.HostAt(site, shard), s, question); !Left(err) {
+			return answer, err
+		}
+	}
+	return answer, ErrNotHosted
+}
+
+func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer, s subject, question Q) (answer A, err error) {
+	if !n.isUp(c) {
+		return answer, ErrNotHosted
+	}
+	t := terms{subject: s, versioned: m.versioned, promptly: true}
+	if !m.versioned {
+		t.after = n.clock.Now()
+	}
+	if !n.replicas.Ready() {
+		n.passingEarly.Add(1)
+		defer n.passingEarly.Add(-1)
+	}
+	if answer, err = m.under(ctx, n, c, t, question, nil); !Left(err) {
+		n.passed.Add(1)
+		n.markAtSite(ctx, s)
+	}
+	return answer, err
+}
+
+// markAtSite does not wait for a host that is late. Its own clients may then miss this answer, as they would at another site.
+func (n *Runtime) markAtSite(ctx context.Context, s subject) {
+	_, _ = n.markHere(ctx, s)
+	ctx, cancel := context.WithTimeout(ctx, directory.LateAfter)
+	defer cancel()
+	atHostsOf(n, n.site, s.Shards, func(c *directory.Peer, hosted placement.Set) (struct{}, error) {
+		if c == nil || c.Late() || c.Ended() {
+			return struct{}{}, nil
+		}
+		return methodMark.At(ctx, n, c, subject{hosted, s.Docs})
+	})
+}
+
+// IsPassedOn reports whether a request about a document is likely to go to another site.
+func (n *Runtime) IsPassedOn(ctx context.Context, doc string) bool {
+	shard := mesh.ShardOf(doc)
+	h := n.replicas.Current(shard)
+	unready := h != nil && (!h.Condition().Serving || h.Condition().LacksTexts) || !n.isPrompt(n.Neighbour(shard))
+	return (unready || n.marks[shard].of(doc).read() != 0) && !staysAtSite(ctx)
+}
