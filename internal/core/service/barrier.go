@@ -23,7 +23,7 @@ type Barrier struct {
 }
 
 var (
-	ErrUnready    = problem.New(problem.Recovering, "this site's copy is not ready yet: send the request again, to any site")
+	ErrUnready      = problem.New(problem.Recovering, "this site's copy is not ready yet: send the request again, to any site")
 	ErrBarrierUnmet = problem.New(problem.Behind, "this site's copy may lack what another site has answered in its place: try again, or at another site")
 )
 
