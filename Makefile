@@ -97,6 +97,8 @@ mutants:
 model:
 	go test ./internal/check/model -v -timeout 0 -long -walks 10000000
 	go test ./internal/check/model/marks -v -timeout 0 -seeds 100000 -length 1 -entries 3
+	go test ./internal/check/model/precedence -v -timeout 0 -authors 3
+	go test ./internal/check/model/precedence -v -timeout 0 -replacements 3
 
 # Takes the figures of docs/performance.md afresh. BASELINE is a commit, or a folder with its source.
 BASELINE ?= 834a5a7

@@ -31,6 +31,7 @@ const (
 	topicPolicy
 	topicProcessEnded
 	topicAudit
+	topicNotice
 
 	// The replicas' messages: add the shard's number.
 	topicFromHost    peer.Topic = 1 << 8
@@ -138,6 +139,8 @@ func (n *Node) dispatch(c *directory.Peer, topic peer.Topic, payload []byte) {
 	case c.Foreign():
 	case topic >= topicFromHost:
 		n.hearReplica(c, topic, payload)
+	case topic == topicNotice:
+		n.hearNotice(c, payload)
 	case topic == topicReports:
 		n.quota.hearReports(payload)
 	case topic == topicAsk:

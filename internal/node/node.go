@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/audit"
@@ -85,7 +86,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	}}
 	n.copies.open = map[uint64]*openCopy{}
 	n.budget = newBudget(config.Memory, func() time.Duration { return time.Since(n.clock.started) })
-	n.shared = replica.NewShared(n.budget.documents, n.budget.replicas)
+	n.shared = replica.NewShared(n.budget.documents, precedence.NewNode(site, rand.Uint64()|1, n.clock.Now()), n.budget.replicas)
 	n.life, n.end = context.WithCancelCause(context.Background())
 	n.calls = rpc.New(n.life, func(to string, message []byte) { n.links.Send(to, topicCall, message) }, n.serve)
 
@@ -124,6 +125,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	for _, work := range []func(context.Context){
 		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
 		n.emptyLeftovers, n.keepErasingGivenUp, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs, n.keepFollowingLeastMemory, n.awaitWeaning,
+		n.keepSendingNotices,
 	} {
 		n.workers.Go(func() { work(n.life) })
 	}

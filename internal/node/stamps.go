@@ -33,6 +33,8 @@ func (l stampingLinks) stamped(topic peer.Topic) peer.Topic {
 		return labelled
 	case topicReports, topicAsk: // They tell only of counts of tokens.
 		return labelled
+	case topicNotice: // It tells only that nothing has been done.
+		return labelled
 	case topicPolicy: // It brings the list for which the others wait.
 		return labelled
 	}

@@ -17,6 +17,8 @@ Any two sites then know of every commit, and keep one copy, whether the third is
 
 That made three things needless, and they are gone: the wait for a slow member (which was [known-14](known-14.md)), the record of what had been sent to whom, and the limit on taking entries from a site that has promised.
 
+A site is [no longer free to show either copy](../one-trip.md), which has taken away the cost below.
+
 ## Tests
 `TestOneOfTwoContentsUnderAnIDIsAppliedBesideASlowSite` (the reproduction, unchanged; long). The scenarios `conflict-beside-a-slow-site`, `conflict-lost-site`, `conflict-across-restarts` and `successor-knows-what-it-counted`.
 `model/conflicts` searches every state of the rule, and has a counterexample for each part of it.

@@ -10,6 +10,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
@@ -49,6 +50,8 @@ type site struct {
 	disk     *kvtest.Disk
 	board    *pool.Board
 	gate     *pool.Gate
+	marks    *precedence.Node
+	markAt   mesh.Instant
 	status   replica.Status
 	wakeAt   mesh.Instant
 	versions []string // that it has answered with
@@ -59,13 +62,14 @@ func newCluster(t *testing.T) *cluster {
 	for id := range mesh.Everyone.All() {
 		s := &site{id: id, disk: kvtest.NewDisk(), board: pool.NewBoard(id, limit), gate: pool.NewGate(id, 24*time.Hour)}
 		s.board.ExpectOnly([]mesh.Shard{shard})
-		shared := replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), replica.Capacity{})
+		s.marks = precedence.NewNode(id, 1, 0)
+		shared := replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), s.marks, replica.Capacity{})
 		var err error
 		s.Replica, err = replica.Open(replica.Config{Site: id, Shard: shard, Disk: s.disk, Board: s.board, Shared: shared, Limit: limit,
 			Rand: rand.NewPCG(uint64(id), 0), Tuning: replica.Standard})
 		must(t, err)
 		s.MayFound(true)
-		s.Watch(func(string) bool { return true })
+		s.Watch(func(string) bool { return true }, func() bool { return true })
 		c.sites[id] = s
 	}
 	c.wait(5 * time.Second)
@@ -111,8 +115,12 @@ func (c *cluster) wall() time.Time {
 
 // after hands a site an input.
 func (c *cluster) after(delay time.Duration, to *site, input func()) {
+	c.schedule(delay, func() { input(); to.wakeAt = 0 })
+}
+
+func (c *cluster) schedule(delay time.Duration, do func()) {
 	at := (c.ticks + int(delay/tick)) % len(c.due)
-	c.due[at] = append(c.due[at], func() { input(); to.wakeAt = 0 })
+	c.due[at] = append(c.due[at], do)
 }
 
 func (c *cluster) wait(d time.Duration) {
@@ -129,6 +137,9 @@ func (c *cluster) wait(d time.Duration) {
 			}
 			if s.wakeAt <= c.now() {
 				c.step(s)
+			}
+			if s.markAt <= c.now() {
+				c.mark(s)
 			}
 		}
 	}
@@ -164,6 +175,22 @@ func (c *cluster) step(s *site) {
 	}
 	if ready.Probe {
 		c.probe(s)
+	}
+}
+
+func (c *cluster) mark(s *site) {
+	name := func(site mesh.Site, _ mesh.Shard) string { return "ABC"[site : site+1] }
+	notices, wait := s.marks.Due(c.now(), name)
+	s.markAt = c.now().Add(wait)
+	for _, e := range notices {
+		c.work["messages"]++
+		c.work["bytes sent"] += float64(len(e.Data))
+		to := c.sites[e.Site]
+		c.schedule(lab.Standard[s.id][to.id], func() {
+			if to.marks.Hear(c.now(), precedence.Envelope{Site: s.id, Node: name(s.id, 0), Data: e.Data}) != nil {
+				to.wakeAt = 0
+			}
+		})
 	}
 }
 

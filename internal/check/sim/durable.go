@@ -13,7 +13,7 @@ import (
 func (p *process) checkDisk(h *hosted) {
 	w, claimed := p.w, &h.status
 	shadow, err := replica.Open(replica.Config{
-		Site: p.site.id, Shard: h.shard, Disk: p.disk, Board: p.board, Shared: w.newShared(), Limit: w.setup.Limit,
+		Site: p.site.id, Shard: h.shard, Disk: p.disk, Board: p.board, Shared: p.newShared(), Limit: w.setup.Limit,
 		Rand: rand.NewPCG(1, 1), Tuning: w.setup.Tuning, Learner: true,
 	})
 	if err != nil {

@@ -51,7 +51,7 @@ func (g *groups) start(m *machine) {
 		started: w.now - time.Hour, // so that an instant of zero can mean never
 		board:   pool.NewBoard(m.site, w.setup.Limit), gate: pool.NewGate(m.site, w.setup.Period),
 	}
-	p.loop, p.shared = loop.New(p), w.newShared()
+	p.loop, p.shared = loop.New(p), p.newShared()
 	n := &node{process: p, groups: g, machine: m}
 	m.node, p.forward = n, n.forward
 
@@ -65,6 +65,7 @@ func (g *groups) start(m *machine) {
 	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: copies, Log: slog.New(slog.DiscardHandler)}, n)
 	n.links = newLinks(n)
 	n.every(reconciler.StepEvery, func() { n.replicas.Step() })
+	n.keepMarking(n.hostOfShard, n.sendMarks)
 	round := 0
 	n.every(directory.ProbeEvery, func() {
 		n.directory.ProbeRound(round)

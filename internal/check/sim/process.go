@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -91,7 +92,7 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 		board: pool.NewBoard(s.id, w.setup.Limit), gate: pool.NewGate(s.id, w.setup.Period),
 	}
 	p.board.ExpectOnly(w.shards)
-	p.loop, p.shared = loop.New(p), w.newShared()
+	p.loop, p.shared = loop.New(p), p.newShared()
 	*role, w.processes = p, append(w.processes, p)
 	for _, shard := range w.shards {
 		p.open(shard)
@@ -100,11 +101,15 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 		p.spendOtherShards()
 	}
 	p.beat()
+	if !w.setup.Unmarked {
+		p.keepMarking(onlyHost, p.sendMarks)
+	}
 }
 
 // newShared has a stopwatch that stands still, since a core takes no virtual time.
-func (w *World) newShared() *replica.Shared {
-	return replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), replica.Capacity{})
+func (p *process) newShared() *replica.Shared {
+	marks := precedence.NewNode(p.site.id, p.w.serial+1, p.Now())
+	return replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), marks, replica.Capacity{})
 }
 
 func (p *process) open(shard mesh.Shard) {
@@ -125,7 +130,7 @@ func (p *process) open(shard mesh.Shard) {
 
 func (p *process) newHosted(r *replica.Replica, shard mesh.Shard) *hosted {
 	h := &hosted{Replica: r, process: p, shard: shard, shown: map[string]mesh.Vector{}, watchers: map[string]*watcher{}}
-	r.Watch(func(doc string) bool { return h.watchers[doc] != nil })
+	r.Watch(func(doc string) bool { return h.watchers[doc] != nil }, func() bool { return len(h.watchers) > 0 })
 	return h
 }
 

@@ -146,8 +146,8 @@ func scenarioSetup(c command) Setup {
 	}
 	return Setup{
 		Docs: []string{scenarioDoc}, Limit: mesh.Shards * c.number("pool", 1000), Period: c.duration("day", 24*time.Hour), Tuning: t,
-		Seals: slices.Contains(c.words, "sealed"),
-		Dry:   slices.Contains(c.words, "dry"), Patient: sites("patient"), Unsaved: sites("unsaved"), Keeping: sites("keeping"),
+		Seals: slices.Contains(c.words, "sealed"), Unmarked: slices.Contains(c.words, "unmarked"),
+		Dry: slices.Contains(c.words, "dry"), Patient: sites("patient"), Unsaved: sites("unsaved"), Keeping: sites("keeping"),
 	}
 }
 

@@ -52,6 +52,7 @@ type Setup struct {
 	Exits     bool     // processes are reported to have ended, truly or not
 	Seals     bool     // a process that is killed leaves a seal
 	Listings  bool     // snapshots may be partial, and sites are often wiped
+	Unmarked  bool     // every notice of marks is lost
 	Erases    bool     // clients also make, hold and erase documents of their own
 	Settings  bool     // clients also race to change settings, with requests that are held back
 	SlowTexts bool     // during the faults, a job that keeps a core busy can take seconds

@@ -236,6 +236,9 @@ func (s *Set) Get(name string) *Document {
 	return d
 }
 
+// AnyOpen reports whether any document has been used lately.
+func (s *Set) AnyOpen() bool { return len(s.open) > 0 }
+
 // Peek returns the version of a document whose record is in memory, and does not count as a use of it.
 func (s *Set) Peek(name string) mesh.Vector {
 	if d := s.byName[name]; d != nil {

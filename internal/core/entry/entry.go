@@ -8,6 +8,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -39,6 +40,9 @@ const (
 	kinds
 )
 
+// stamped is set in the first byte of an entry that has stamps. None has before format 12.
+const stamped = 0x40
+
 // Entry is one step of one site's log.
 type Entry struct {
 	Kind Kind
@@ -49,6 +53,8 @@ type Entry struct {
 	// Redacted means that the edit has lost its words, because an erasure of Doc is committed.
 	Redacted bool
 	Setting  setting.Register
+	// Stamps order an entry that has an ID before or after a rival, at each other site.
+	Stamps precedence.Stamps
 
 	// Of the view that it begins.
 	View     uint64
@@ -97,7 +103,7 @@ func (e *Entry) HasWords() bool { return e.Kind == Edit && !e.Redacted }
 // Redact leaves only what the shard needs of an edit of an erased document: its place, its ID and its charge.
 func (e *Entry) Redact() {
 	kept := document.Edit{Edit: text.Edit{Site: e.Edit.Site, Key: e.Edit.Key, ID: e.Edit.ID}}
-	*e = Entry{Kind: Edit, Seen: e.Seen, Op: e.Op, Doc: e.Doc, Edit: kept, Redacted: true, Local: e.Local}
+	*e = Entry{Kind: Edit, Seen: e.Seen, Op: e.Op, Doc: e.Doc, Edit: kept, Redacted: true, Stamps: e.Stamps, Local: e.Local}
 }
 
 // Payload names the chunk that holds a large edit's patches.
@@ -125,7 +131,7 @@ func Size(data []byte) int {
 }
 
 func decodeLarge(data []byte) *Entry {
-	if len(data) == 0 || Kind(data[0]) != largeEdit {
+	if len(data) == 0 || Kind(data[0]&^stamped) != largeEdit {
 		return nil
 	}
 	e, err := Decode(0, data)
@@ -141,7 +147,7 @@ func Content(key uint64, tokens int64) uint32 {
 }
 
 func (e *Entry) Encode() []byte {
-	w := make(wire.Writer, 0, 112+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(&e.Edit.Edit).Bytes()+e.Edit.Facts.Bytes())
+	w := make(wire.Writer, 0, 120+len(e.Doc)+len(e.Edit.ID)+len(e.Edit.Author.Name)+document.SizeOf(&e.Edit.Edit).Bytes()+e.Edit.Facts.Bytes())
 	switch {
 	case e.Redacted:
 		w.Byte(byte(redactedEdit))
@@ -149,6 +155,12 @@ func (e *Entry) Encode() []byte {
 		w.Byte(byte(largeEdit))
 	default:
 		w.Byte(byte(e.Kind))
+	}
+	if e.Stamps != (precedence.Stamps{}) {
+		w[0] |= stamped
+		for _, stamp := range e.Stamps {
+			w.Uint(uint64(stamp))
+		}
 	}
 	w.Vector(e.Seen)
 	e.Op.Encode(&w)
@@ -178,7 +190,14 @@ func (e *Entry) Encode() []byte {
 // Decode reads an entry of the given site's log.
 func Decode(site mesh.Site, data []byte) (*Entry, error) {
 	r := wire.NewReader(data)
-	e := &Entry{Kind: Kind(r.Below(uint64(kinds))), Seen: r.Vector(), Op: pool.DecodeOp(r)}
+	first := r.Byte()
+	e := &Entry{Kind: Kind(first &^ stamped)}
+	if first&stamped != 0 {
+		for s := range e.Stamps {
+			e.Stamps[s] = precedence.Stamp(r.Uint())
+		}
+	}
+	e.Seen, e.Op = r.Vector(), pool.DecodeOp(r)
 	if e.Kind == largeEdit || e.Kind == redactedEdit {
 		e.Kind, e.Redacted = Edit, e.Kind == redactedEdit
 	}
@@ -198,7 +217,7 @@ func Decode(site mesh.Site, data []byte) (*Entry, error) {
 		e.Doc, e.Edit.ID, e.Setting = r.Text(), r.Text(), setting.ReadRegister(r)
 		e.Edit.Key = e.Setting.Tag
 	}
-	if e.Kind == Begin && !e.Members.Has(site) || !utf8.ValidString(e.Doc) {
+	if e.Kind >= kinds || e.Kind == Begin && !e.Members.Has(site) || !utf8.ValidString(e.Doc) {
 		r.Fail()
 	}
 	return e, r.End()

@@ -5,7 +5,19 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 )
+
+func TestARedactedEditKeepsItsStamps(t *testing.T) {
+	for _, stamps := range []precedence.Stamps{{}, {0, 7, 1 << 40}} {
+		e := &Entry{Kind: Edit, Doc: "contract", Stamps: stamps}
+		e.Edit.ID = "a:1"
+		e.Redact()
+		if read, err := Decode(0, e.Encode()); err != nil || read.Stamps != stamps || !read.Redacted {
+			t.Errorf("with %v, it is read as %+v, %v", stamps, read, err)
+		}
+	}
+}
 
 func TestANoOpStillPaysItsDebt(t *testing.T) {
 	const limit = 1e9

@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -92,7 +93,7 @@ func FuzzRecords(f *testing.F) {
 }
 
 func configOn(disk kv.Disk) Config {
-	shared := NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), Capacity{})
+	shared := NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), precedence.NewNode(0, 1, 0), Capacity{})
 	return Config{Disk: disk, Board: pool.NewBoard(0, 1000), Shared: shared, Limit: 1000, Rand: rand.NewPCG(1, 2), Tuning: Standard}
 }
 

@@ -21,6 +21,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/peers"
 	"quillmesh.dev/quillmesh/internal/core/pool"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
@@ -77,6 +78,10 @@ type Replica struct {
 	sleep   sleep
 	seal    view.Seal
 
+	marks       *precedence.Shard
+	neededMarks precedence.Stamps // as in a precedence.Position
+	anyWatched  func() bool
+
 	// The parts that apply the logs, answer clients, and copy the result.
 	state       *state.Machine
 	service     *service.Service
@@ -102,6 +107,7 @@ type Replica struct {
 // Open starts a new incarnation on whatever the disk holds. It may be called on any goroutine.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{config: config, tables: tablesOf(config.Disk, config.Shard)}
+	r.marks, r.anyWatched = config.Shared.Marks.Shard(config.Shard), func() bool { return false }
 	hard, err := loadRow(config.Disk, r.tables.hardState, "hard state", new(pb.HardState), view.HardStateFromProto)
 	if err != nil {
 		return nil, err
@@ -124,6 +130,7 @@ func (r *Replica) Close() {
 	r.transfer.Close()
 	r.checkpoints.Close()
 	r.sender.Close()
+	r.marks.Close()
 	r.usage.set(r.config.Shared, 0, 0)
 }
 
@@ -305,6 +312,7 @@ func (r *Replica) advance(tick bool) {
 	r.trim()
 	r.startJobs()
 	r.report()
+	r.reportPosition()
 	if tick {
 		r.fallAsleepIfIdle()
 	}

@@ -4,6 +4,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replication"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -28,6 +29,9 @@ func (u *update) deliver(r *Replica, from Address) {
 	}
 	for _, run := range u.Runs {
 		r.receive(u.Progress.View, run)
+	}
+	if u.Mark != 0 {
+		r.marks.Hear(from.Site, precedence.Mark{End: precedence.End{View: u.Progress.View, Seq: u.Progress.Held[from.Site]}, Stamp: u.Mark})
 	}
 	if u.Awaited {
 		r.sender.Await(from.Site, u.Progress.Held[from.Site])
@@ -82,6 +86,9 @@ func (r *Replica) replicate() {
 		u, ok := r.sender.Next(s, &progress, r.view.Current())
 		if !ok {
 			continue
+		}
+		if r.givesMarks() {
+			u.Mark = r.marks.Mark(r.clock.Now, s)
 		}
 		r.sendUpdate(Address{Site: s}, &update{u})
 	}

@@ -46,9 +46,12 @@ func (r *Replica) Submit(request Request, tag any) { r.service.Submit(request, t
 // Logged lists the tags of the requests that have no answer yet, and for which an entry has been logged.
 func (r *Replica) Logged() []any { return r.service.Logged() }
 
-// Watch tells the replica how to find out whether a document has watchers here.
-// Only then is it sure to report each of the document's edits as a Change.
-func (r *Replica) Watch(watched func(doc string) bool) { r.service.Watch(watched) }
+// Watch tells the replica how to find out whether a document has watchers here, and whether any has.
+// Only for a watched document is it sure to report each edit as a Change.
+func (r *Replica) Watch(watched func(doc string) bool, anyWatched func() bool) {
+	r.service.Watch(watched)
+	r.anyWatched = anyWatched
+}
 
 // Asked hands over another account's request for tokens.
 func (r *Replica) Asked(ask pool.Ask) { r.inputs = append(r.inputs, func() { r.service.Asked(ask) }) }

@@ -4,6 +4,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/checkpoint"
 	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/transfer"
 )
 
@@ -16,6 +17,7 @@ type Capacity struct {
 // Shared is what all of one node's replicas share. It belongs to the goroutine that runs them.
 type Shared struct {
 	Capacity
+	Marks       *precedence.Node // which any goroutine may use
 	documents   *document.Resources
 	transfers   transfer.Window
 	replay      checkpoint.ReplayBudget
@@ -25,9 +27,9 @@ type Shared struct {
 // maxAbsentTails is a quarter of a second on a link of 25 MB/s.
 const maxAbsentTails = 6 << 20
 
-func NewShared(documents *document.Resources, room Capacity) *Shared {
+func NewShared(documents *document.Resources, marks *precedence.Node, room Capacity) *Shared {
 	documents.Disk = room.Disk
-	return &Shared{Capacity: room, documents: documents, absentTails: capacity.NewShare(maxAbsentTails)}
+	return &Shared{Capacity: room, Marks: marks, documents: documents, absentTails: capacity.NewShare(maxAbsentTails)}
 }
 
 // follows reports whether the replicas listen to the other sites. With a disk that is all but full they do not,

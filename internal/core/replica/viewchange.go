@@ -102,7 +102,7 @@ func (r *Replica) resolveIDConflicts(start mesh.Vector) []shardlog.Dot {
 			for other := range r.state.Records.Copies(mine.Key) {
 				copies = append(copies, copyOf(other))
 			}
-			candidates = append(candidates, view.Candidate{Copy: copyOf(mine), Copies: copies})
+			candidates = append(candidates, view.Candidate{Copy: copyOf(mine), Copies: copies, Stamps: slot.Entry.Stamps})
 		}
 	}
 	losers := r.view.NoOps(candidates)
@@ -118,7 +118,7 @@ func (r *Replica) resolveIDConflicts(start mesh.Vector) []shardlog.Dot {
 }
 
 func copyOf(record *dedup.Record) view.Copy {
-	return view.Copy{Dot: shardlog.Dot{Site: record.Site, Seq: record.Seq}, Content: record.Content}
+	return view.Copy{Dot: shardlog.Dot{Site: record.Site, Seq: record.Seq}, Content: record.Content, Applied: record.Applied()}
 }
 
 // commit casts the votes that the view allows, and counts them with the other sites'.
@@ -126,6 +126,7 @@ func (r *Replica) commit() {
 	r.logs.Vote(r.view.MayVote())
 	r.logs.VoteLate(r.view.MayVoteAfter())
 	r.logs.Commit(r.view.Installed(), r.view.Witnesses())
+	r.commitUnrivalled()
 }
 
 // Retire drops and retires a site that does no work now, if there is one. Condition says when it is done.

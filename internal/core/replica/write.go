@@ -69,6 +69,9 @@ var errAlone = problem.New(problem.Recovering, "this node has started and hears 
 // append adds an entry to this site's log, and debits it in the same step.
 func (r *Replica) append(e *entry.Entry) {
 	e.Seen = r.state.Applied()
+	if e.HasID() {
+		r.stamp(e)
+	}
 	if s := (slot{Data: e.Encode(), Entry: e}); r.writable() {
 		r.appendTo(r.config.Site, s)
 	} else {

@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -67,6 +68,8 @@ type Update struct {
 	Runs     []shardlog.Run
 	Fetched  uint64 // the number of the Fetch that it answers, if any
 	Awaited  bool   // acknowledgements wait for the receiver's vote on these entries
+	// Mark is the least stamp of the sender's entries beyond Progress.Held.
+	Mark precedence.Stamp
 }
 
 // Size is about the length of its encoding.
@@ -76,6 +79,7 @@ func (u *Update) Write(w *wire.Writer) {
 	u.Progress.Write(w)
 	w.Uint(u.Fetched)
 	w.Bool(u.Awaited)
+	w.Uint(uint64(u.Mark))
 	shardlog.WriteRuns(w, u.Runs)
 	if u.View == nil {
 		w.EmptyExtension()
@@ -85,7 +89,7 @@ func (u *Update) Write(w *wire.Writer) {
 }
 
 func ReadUpdate(r *wire.Reader) Update {
-	u := Update{Progress: peers.ReadProgress(r), Fetched: r.Uint(), Awaited: r.Bool(), Runs: shardlog.ReadRuns(r)}
+	u := Update{Progress: peers.ReadProgress(r), Fetched: r.Uint(), Awaited: r.Bool(), Mark: precedence.Stamp(r.Uint()), Runs: shardlog.ReadRuns(r)}
 	if extension := r.Bytes(); len(extension) > 0 {
 		if err := u.readExtension(extension); err != nil {
 			r.Fail()

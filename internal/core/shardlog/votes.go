@@ -110,6 +110,7 @@ func (l *Logs[E]) Count(site mesh.Site, report Report) {
 //
 // In a view of three, an entry's own site must be the one to count its vote, with that of one of its witnesses. The others wait
 // for its word, or for each other's votes. So any two sites know between them of every commit, and can resolve an ID conflict without the third.
+// The caller may Learn more of what is Seconded: see package precedence.
 func (l *Logs[E]) Commit(installed bool, witnesses mesh.SiteSet) {
 	v := &l.votes
 	votes, voters := v.others, v.installed
@@ -130,6 +131,13 @@ func (l *Logs[E]) Commit(installed bool, witnesses mesh.SiteSet) {
 		}
 	}
 	l.Learn(committed.Join(v.reported))
+}
+
+// Seconded is the other sites' entries that both their own site and this one have voted for. This site must have installed the view.
+// Every later view starts with them, but may make no-ops of those that have rivals.
+func (l *Logs[E]) Seconded() mesh.Vector {
+	v := &l.votes
+	return v.own.Meet(mesh.Vector{v.others[0][0], v.others[1][1], v.others[2][2]})
 }
 
 // Learn takes in entries that are known to be committed, as far as they and their causes are held, and reports whether any was news.

@@ -1,28 +1,43 @@
 package view
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // Copy is one logged copy of an edit. Copies under one ID conflict if their contents differ.
 type Copy struct {
 	Dot     shardlog.Dot
 	Content uint32 // a hash
+	Applied bool   // here, so that it is no Candidate
 }
 
 // Candidate is an edit that the Decided view starts with, and that is not yet applied here.
 type Candidate struct {
 	Copy
 	Copies []Copy // every copy that this replica knows of under its ID, itself included
+	Stamps precedence.Stamps
+}
+
+// placeAt puts an arbiter's own copy last. It can show that only on another site's vote, which a promise tells.
+func (c *Candidate) placeAt(arbiter mesh.Site) precedence.Stamp {
+	if c.Dot.Site == arbiter {
+		return math.MaxUint64
+	}
+	return c.Stamps[arbiter]
 }
 
 // NoOps picks the edits that the Decided view turns into no-ops, so that each ID keeps one content.
 // The candidates are in the order of their sites, and then of their numbers.
 //
-// A copy that may be committed stays, since it may have been shown. Of the others, a copy stays only if no
-// different one does. The answer depends only on the promises and the logs, so every participant comes to the same.
+// A copy that may be committed stays, since it may have been shown. The others are taken in their arbiter's order, since that site may have
+// shown the first, and a copy stays only if no different one does. The answer depends only on the promises and the logs, so every participant comes to the same.
+// One may have applied a copy on the arbiter's word, of which the promises say nothing. That copy comes first at the other participants.
 func (m *Machine) NoOps(candidates []Candidate) []shardlog.Dot {
 	promises := m.change.promises
 	_, start := promises.start()
@@ -39,6 +54,9 @@ func (m *Machine) NoOps(candidates []Candidate) []shardlog.Dot {
 		return promises.mayBeCommitted(&m.current, c.Dot, rivalsOf(c, copies))
 	}
 
+	if arbiter, found := promises.unaccountedFor(&m.current); found {
+		slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.placeAt(arbiter), b.placeAt(arbiter)) })
+	}
 	var noOps []shardlog.Dot
 	kept := map[shardlog.Dot]bool{}
 	for _, c := range candidates {
@@ -46,7 +64,7 @@ func (m *Machine) NoOps(candidates []Candidate) []shardlog.Dot {
 			continue
 		}
 		loses := slices.ContainsFunc(rivalsOf(c.Copy, c.Copies), func(rival Copy) bool {
-			return kept[rival.Dot] || mayBeCommitted(rival, c.Copies)
+			return rival.Applied || kept[rival.Dot] || mayBeCommitted(rival, c.Copies)
 		})
 		if loses {
 			noOps = append(noOps, c.Dot)

@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/peers"
+	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -330,7 +331,7 @@ func TestASuccessorIsAQuorumWithOneOtherSite(t *testing.T) {
 // B has restarted, and may have counted a vote of C's. What C's predecessor handed over is of another view.
 func TestAConflictKeepsEveryCopyThatNobodyCanAccountFor(t *testing.T) {
 	m := founded(t).sites[a].Machine
-	view, ofB := m.current.Ballot, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
+	view, ofB := m.current.Ballot, Copy{Dot: shardlog.Dot{Site: b, Seq: 1}, Content: 2}
 	promises := &Promises{Proposal: &Proposal{Members: mesh.Everyone}}
 	for s := range mesh.Everyone.Without(a).All() {
 		promises.Proposal.Registrations[s].Since = Ballot{Round: view.Round + 2}
@@ -338,7 +339,7 @@ func TestAConflictKeepsEveryCopyThatNobodyCanAccountFor(t *testing.T) {
 	promises.add(a, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{1, 0}}})
 	promises.add(b, Promise{View: view, Held: mesh.Vector{1, 1}})
 	promises.add(c, Promise{View: view, Votes: Votes{View: Ballot{Round: view.Round + 1}}})
-	if !promises.mayBeCommitted(&m.current, ofB.Dot, []Copy{{shardlog.Dot{Site: a, Seq: 1}, 1}}) {
+	if !promises.mayBeCommitted(&m.current, ofB.Dot, []Copy{{Dot: shardlog.Dot{Site: a, Seq: 1}, Content: 1}}) {
 		t.Error("B's copy is free to become a no-op")
 	}
 }
@@ -346,30 +347,33 @@ func TestAConflictKeepsEveryCopyThatNobodyCanAccountFor(t *testing.T) {
 // C's process has installed a view, but another spoke for C after that, and B has counted that one's vote.
 func TestAProcessThatIsRegisteredAgainCannotAccountForItsSitesVotes(t *testing.T) {
 	m := founded(t).sites[a].Machine
-	view, earlier, ofB := m.current.Ballot, Ballot{Round: 1}, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
+	view, earlier, ofB := m.current.Ballot, Ballot{Round: 1}, Copy{Dot: shardlog.Dot{Site: b, Seq: 1}, Content: 2}
 	promises := &Promises{Proposal: &Proposal{Members: mesh.Everyone}}
 	promises.Proposal.Fingerprints[c].Installed, promises.Proposal.Registrations[c].Since = earlier, Ballot{Round: view.Round + 1}
 	promises.add(a, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{1, 0}}})
 	promises.add(b, Promise{View: view, Held: mesh.Vector{1, 1}, Votes: Votes{View: view, Voted: mesh.Vector{0, 1}, Counted: 1}})
 	promises.add(c, Promise{View: earlier, Votes: Votes{View: earlier}})
-	if !promises.mayBeCommitted(&m.current, ofB.Dot, []Copy{{shardlog.Dot{Site: a, Seq: 1}, 1}}) {
+	if !promises.mayBeCommitted(&m.current, ofB.Dot, []Copy{{Dot: shardlog.Dot{Site: a, Seq: 1}, Content: 1}}) {
 		t.Error("B's copy is free to become a no-op")
 	}
 }
 
 func TestAConflictKeepsTheCopyThatMayHaveBeenShown(t *testing.T) {
-	ofA, ofB := Copy{shardlog.Dot{Site: a, Seq: 1}, 1}, Copy{shardlog.Dot{Site: b, Seq: 1}, 2}
+	ofA, ofB := Copy{Dot: shardlog.Dot{Site: a, Seq: 1}, Content: 1}, Copy{Dot: shardlog.Dot{Site: b, Seq: 1}, Content: 2}
 	both := []Copy{ofA, ofB}
 	for name, test := range map[string]struct {
-		voteOfC mesh.Vector
-		absent  bool
-		counted uint64 // by B
-		late    uint64 // A's vote on B's log
-		noOps   []shardlog.Dot
+		voteOfC   mesh.Vector
+		absent    bool
+		counted   uint64 // by B
+		late      uint64 // A's vote on B's log
+		stampsOfA precedence.Stamps
+		noOps     []shardlog.Dot
 	}{
 		"C voted for neither":                           {noOps: []shardlog.Dot{ofB.Dot}},
 		"C voted for B's":                               {voteOfC: mesh.Vector{0, 1}, noOps: []shardlog.Dot{ofA.Dot}},
 		"C is absent, and nobody has heard of its vote": {absent: true, noOps: []shardlog.Dot{ofB.Dot}},
+		"C is absent, and B's comes first there":        {absent: true, stampsOfA: precedence.Stamps{0, 1, 6}, noOps: []shardlog.Dot{ofA.Dot}},
+		"C is absent, and A's comes first there":        {absent: true, stampsOfA: precedence.Stamps{0, 6, 4}, noOps: []shardlog.Dot{ofB.Dot}},
 		"C is absent, and B has counted its vote":       {absent: true, counted: 1, noOps: []shardlog.Dot{ofA.Dot}},
 		"C is absent, and A has repeated its vote":      {absent: true, late: 1, noOps: []shardlog.Dot{ofA.Dot}},
 	} {
@@ -383,7 +387,7 @@ func TestAConflictKeepsTheCopyThatMayHaveBeenShown(t *testing.T) {
 				promises.add(c, Promise{View: view, Held: test.voteOfC, Votes: Votes{View: view, Voted: test.voteOfC}})
 			}
 			m.change.promises = promises
-			if got := m.NoOps([]Candidate{{ofA, both}, {ofB, both}}); !slices.Equal(got, test.noOps) {
+			if got := m.NoOps([]Candidate{{ofA, both, test.stampsOfA}, {ofB, both, precedence.Stamps{5, 0, 5}}}); !slices.Equal(got, test.noOps) {
 				t.Errorf("the no-ops are %v, not %v", got, test.noOps)
 			}
 		})

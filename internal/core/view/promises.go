@@ -139,6 +139,17 @@ func (p *Promises) voteMayCount(site mesh.Site, base *View, dot shardlog.Dot) bo
 	return true
 }
 
+// unaccountedFor finds a member of a view of three whose votes the promises do not tell.
+// If there are two, whatever either may have shown counts as committed anyway.
+func (p *Promises) unaccountedFor(base *View) (site mesh.Site, found bool) {
+	for s := range base.Members.All() {
+		if !p.tellsVotes(s, base.Ballot) {
+			return s, base.Members == mesh.Everyone
+		}
+	}
+	return 0, false
+}
+
 // tellsVotes reports whether a site's promise accounts for all that any of its incarnations did in a view.
 func (p *Promises) tellsVotes(site mesh.Site, view Ballot) bool {
 	votes := &p.Of[site].Votes

@@ -85,6 +85,11 @@ func (l *Layout) Receiver(shard mesh.Shard, to replica.Address) string {
 	return to.Node
 }
 
+// HostOf names the node that hosts a shard at another site, or none.
+func (l *Layout) HostOf(site mesh.Site, shard mesh.Shard) string {
+	return l.Receiver(shard, replica.Address{Site: site})
+}
+
 // Sender is the address of a replica whose message has come. It is false for one
 // that must not be heard: at this site, or on a node that is no longer the shard's host.
 func (l *Layout) Sender(shard mesh.Shard, from *Peer, learner bool) (replica.Address, bool) {

@@ -203,7 +203,7 @@ func (o *owner) join(l *Loop, opened *replica.Replica, err error) {
 		return
 	}
 	o.replica, o.slot = opened, l.Add(opened, o)
-	opened.Watch(func(doc string) bool { return o.subscriptions[doc] != nil })
+	opened.Watch(func(doc string) bool { return o.subscriptions[doc] != nil }, func() bool { return len(o.subscriptions) > 0 })
 	o.wake()
 }
 

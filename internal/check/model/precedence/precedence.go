@@ -1,0 +1,309 @@
+// Package precedence is a model of showing an edit on a voter's own word, with one content under each ID.
+//
+// Two rival copies are logged at two sites, so only the third, their arbiter, can vote for either. Their stamps give them an order.
+// The arbiter shows one at once only if the other site's mark says that no rival can still come before it,
+// and a view change without the arbiter's word keeps the first, unless one was counted.
+//
+// Any site may log either content at any time, move, resume on a seal, or be replaced. Stamps and marks rise in any way at all,
+// which covers every clock, every choice of a middle site, and every change of it. Continued votes are left to the simulator.
+//
+// A view change goes by one arbiter's order at most, so by symmetry only the last site's stamps are modelled.
+// The other two show whatever they vote for, which is more than any stamps would let them.
+package precedence
+
+import (
+	"fmt"
+	"math/bits"
+)
+
+// Weakening takes one part of the rule away. The empty one leaves it whole.
+type Weakening string
+
+const (
+	IgnoreMarks    Weakening = "show a copy without a mark from the other site"
+	MarkMayEqual   Weakening = "show a copy whose stamp only equals the mark"
+	MarkOvertakes  Weakening = "use a mark without the entries that were logged before it"
+	BreakMark      Weakening = "log a copy with a stamp below the site's mark"
+	SuccessorMarks Weakening = "let a successor give marks in its predecessor's view"
+	ShowBeside     Weakening = "show a copy though a rival is held"
+	KeepLowestSite Weakening = "keep the lowest site's copy"
+	OnlyIfAbsent   Weakening = "go by the stamps only if the arbiter is absent, and not if it has restarted"
+	IgnoreCounts   Weakening = "keep the first copy though the other was counted"
+)
+
+// Weakenings lists them all.
+var Weakenings = []Weakening{IgnoreMarks, MarkMayEqual, MarkOvertakes, BreakMark, SuccessorMarks, ShowBeside, KeepLowestSite, OnlyIfAbsent, IgnoreCounts}
+
+// set is a set of sites, or of copies. Copy i is in the log of site i.
+type set uint8
+
+const (
+	sites    = 3
+	arbiter  = 2
+	allSites = set(1<<sites - 1)
+	stamps   = 2
+)
+
+func only(i int) set         { return 1 << i }
+func (s set) has(i int) bool { return s&only(i) != 0 }
+
+type replica struct {
+	content     uint8 // of its own copy: 0 until it logs one
+	stamp, mark uint8 // the highest mark that it has sent with an empty log. Once that has its copy, any mark is true.
+
+	held, voted set
+	counted     bool // its own copy, as committed
+	inactive    bool // it has promised, moved or resumed, so it logs nothing, and casts only late votes
+	crashed     bool
+	witnesses   set
+}
+
+// promises adds up those for the view change that is being checked.
+type promises struct {
+	from, held, counted set
+	voted               [sites]set
+}
+
+type state struct {
+	replicas [sites]replica
+	promises promises
+	shown    set // whatever may be shown is shown at once, which is the worst case
+}
+
+// A search follows one view change, whose outcome depends on its own promises alone.
+type search struct {
+	weakened     Weakening
+	authors      set
+	participants set
+	replaced     set // by a new incarnation, which cannot tell what its site has voted for
+	bad          set // the one of those whose disk is empty, and whose old process runs on
+}
+
+// Check searches every state in which the first so many sites may log a copy, and so many be replaced. It counts the states.
+func Check(authors, replacements int, weakened Weakening) (states int, err error) {
+	searches := []search{{participants: allSites &^ only(arbiter)}}
+	for replaced := range allSites + 1 {
+		for _, bad := range []set{0, only(0), only(1), only(2)} {
+			anotherArbiter := replaced == only(0) || replaced == only(1)
+			if bad&^replaced == 0 && !anotherArbiter && bits.OnesCount8(uint8(replaced)) <= replacements {
+				searches = append(searches, search{participants: allSites, replaced: replaced, bad: bad})
+			}
+		}
+	}
+	for _, m := range searches {
+		m.weakened, m.authors = weakened, only(authors)-1
+		n, err := m.run()
+		if states += n; err != nil {
+			return states, err
+		}
+	}
+	return states, nil
+}
+
+func (m *search) run() (states int, err error) {
+	var start state
+	for site := range sites {
+		start.replicas[site].witnesses = allSites &^ only(site)
+	}
+	seen := map[state]bool{start: true}
+	for queue := []state{start}; len(queue) > 0; queue = queue[1:] {
+		s := queue[0]
+		if err := m.check(&s); err != nil {
+			return len(seen), err
+		}
+		for site := range sites {
+			m.steps(&s, site, func(next state) {
+				next.simplify()
+				m.show(&next)
+				if next != s && !seen[next] {
+					seen[next], queue = true, append(queue, next)
+				}
+			})
+		}
+	}
+	return len(seen), nil
+}
+
+// steps visits what one site can do next. It may hear of any vote or mark that has been sent, however much later.
+func (m *search) steps(s *state, site int, visit func(state)) {
+	r := s.replicas[site]
+	if r.crashed {
+		return
+	}
+	next := new(state)
+	step := func(change func(*replica)) {
+		*next = *s
+		change(&next.replicas[site])
+		visit(*next)
+	}
+	if m.mayLog(&r, site) {
+		for content := uint8(1); content <= s.contents(); content++ {
+			for stamp := range uint8(stamps) {
+				if stamp >= r.mark || m.weakened == BreakMark {
+					step(func(r *replica) { r.content, r.stamp, r.held = content, stamp, only(site) })
+				}
+			}
+		}
+	}
+	if r.mark < stamps && !r.held.has(site) && (!r.inactive || m.weakened == SuccessorMarks) {
+		step(func(r *replica) { r.mark++ })
+	}
+	for i := range sites {
+		voters := s.votersFor(i)
+		witnessed := voters&^only(i)&r.witnesses != 0
+		switch {
+		case s.replicas[i].content == 0:
+		case !r.held.has(i):
+			step(func(r *replica) { r.held |= only(i) })
+		case !r.voted.has(i) && (!r.inactive && !s.clash(r.held) || site != i && witnessed):
+			step(func(r *replica) { r.voted |= only(i) })
+		case site == i && voters.has(i) && witnessed:
+			step(func(r *replica) { r.counted = true })
+		}
+	}
+	// It hands off, or promises another view change. If it resumes on a seal, it may also have lost a copy that it had not synced.
+	for lost := range sites {
+		step(func(r *replica) { r.inactive, r.held = true, r.held&^only(lost)|r.voted })
+	}
+	if m.participants.has(site) && !s.promises.from.has(site) {
+		step(func(*replica) { m.promise(next, site) })
+	}
+}
+
+func (m *search) mayLog(r *replica, site int) bool {
+	return m.authors.has(site) && r.held == 0 && !r.inactive
+}
+
+func (m *search) promise(s *state, site int) {
+	p, r := &s.promises, &s.replicas[site]
+	p.from |= only(site)
+	switch {
+	case m.bad.has(site):
+	case m.replaced.has(site):
+		p.held |= r.voted
+		r.crashed, r.inactive, r.held = true, true, r.voted
+	default:
+		p.held, p.voted[site] = p.held|r.held, r.voted&^only(site)
+		if r.counted && m.weakened != IgnoreCounts {
+			p.counted |= only(site)
+		}
+		r.inactive, r.witnesses = true, r.witnesses&m.participants&^m.replaced
+	}
+}
+
+// simplify makes states equal that differ in nothing that matters.
+func (s *state) simplify() {
+	for site := range sites {
+		r := &s.replicas[site]
+		if site == arbiter {
+			r.stamp, r.mark = 0, 0
+		} else if r.content == 0 && (r.held != 0 || r.inactive) {
+			r.mark = stamps // It has logged nothing, so it may have sent any mark.
+		}
+		r.mark = max(r.mark, r.stamp)
+	}
+}
+
+// show adds the copies that some site may show.
+func (m *search) show(s *state) {
+	for i := range sites {
+		voters := s.votersFor(i)
+		others := voters &^ only(i)
+		onOwnVote := voters.has(i) && (others&^only(arbiter) != 0 || others.has(arbiter) && m.isUnrivalled(s, i))
+		if s.replicas[i].counted || others == allSites&^only(i) || onOwnVote {
+			s.shown |= only(i)
+		}
+	}
+}
+
+// isUnrivalled is the arbiter's half of the rule.
+func (m *search) isUnrivalled(s *state, author int) bool {
+	other := 1 - author
+	held, theirs := s.replicas[arbiter].held, &s.replicas[other]
+	if s.replicas[arbiter].crashed || s.clash(held) && m.weakened != ShowBeside {
+		return false
+	}
+	mark, stamp := theirs.mark, s.replicas[author].stamp
+	if held.has(other) || m.weakened == MarkOvertakes {
+		mark = stamps
+	}
+	return stamp < mark || stamp == mark && m.weakened == MarkMayEqual || m.weakened == IgnoreMarks
+}
+
+// contents leaves out half of the states by symmetry: the first copy has content 1.
+func (s *state) contents() uint8 {
+	return min(2, 1+s.replicas[0].content+s.replicas[1].content+s.replicas[2].content)
+}
+
+func (s *state) clash(copies set) bool {
+	var contents set
+	for i := range sites {
+		if copies.has(i) {
+			contents |= only(int(s.replicas[i].content))
+		}
+	}
+	return contents == 0b110
+}
+
+func (s *state) votersFor(i int) (voters set) {
+	for site := range sites {
+		if s.replicas[site].voted.has(i) {
+			voters |= only(site)
+		}
+	}
+	return voters
+}
+
+func (m *search) check(s *state) error {
+	if s.clash(s.shown) {
+		return fmt.Errorf("two contents are shown: %+v", s.replicas)
+	}
+	if s.promises.from != m.participants {
+		return nil
+	}
+	switch kept, twoRestarted := m.decide(s), m.replaced&^only(arbiter) != 0; {
+	case s.shown&^kept != 0:
+		return fmt.Errorf("the view change %+v keeps %03b, and %03b has been shown: %+v", *m, kept, s.shown, s.replicas)
+	case s.clash(kept) && !twoRestarted:
+		return fmt.Errorf("the view change %+v keeps two contents: %+v", *m, s.replicas)
+	}
+	return nil
+}
+
+// decide is the view change's half of the rule: the copies that it keeps.
+func (m *search) decide(s *state) (kept set) {
+	start, tell := s.promises.held, m.participants&^m.replaced
+	for i := range sites {
+		if start.has(i) && s.mayBeCounted(i, tell) {
+			kept |= only(i)
+		}
+	}
+	order := []int{0, 1, arbiter}
+	byStamps := !tell.has(arbiter) && m.weakened != KeepLowestSite && (m.weakened != OnlyIfAbsent || !m.participants.has(arbiter))
+	if byStamps && s.replicas[1].stamp < s.replicas[0].stamp {
+		order = []int{1, 0, arbiter}
+	}
+	for _, i := range order {
+		if start.has(i) && !s.clash(kept|only(i)) {
+			kept |= only(i)
+		}
+	}
+	return kept
+}
+
+// mayBeCounted reports whether a copy stays whatever its stamp, given the sites whose promises tell their votes.
+func (s *state) mayBeCounted(i int, tell set) bool {
+	p := &s.promises
+	for voter := range sites {
+		loggedRival := p.held.has(voter) && s.clash(only(voter)|only(i))
+		switch {
+		case voter == i:
+		case p.voted[voter].has(i):
+			return true
+		case tell.has(voter) || loggedRival:
+		case tell|only(voter) != allSites || p.counted.has(i):
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// setDelays gives the links these delays, one way, in ms.
+func (w *World) setDelays(ab, bc, ac time.Duration) {
+	for from := range mesh.Everyone.All() {
+		for to := range mesh.Everyone.Without(from).All() {
+			w.detours[from][to] = [...]time.Duration{bc, ac, ab}[mesh.Third(from, to)]*time.Millisecond - standardDelay[from][to]
+		}
+	}
+}
+
+func (s *scenario) do(format string, args ...any) {
+	c := parse(fmt.Sprintf(format, args...))
+	commands[c.verb](s, c)
+}
+
+// expectOneTrip makes a lone edit at each site, and times it at the other two.
+func (s *scenario) expectOneTrip() {
+	margin := 3*s.setup.Tuning.Beat + 3*time.Millisecond // for the push, the syncs and the vote
+	for from := range mesh.Everyone.All() {
+		s.run(time.Second + s.upTo(time.Second))
+		before, sentAt := s.sites[from].process.hosted[0].AppliedTo(scenarioDoc)[from], s.now
+		s.do("send %s %c", siteName(from), 'a'+len(s.edits))
+		waiting := mesh.Everyone.Without(from)
+		s.runUntil(time.Second, func() bool {
+			for to := range waiting.All() {
+				trip := standardDelay[from][to] + s.detours[from][to]
+				if s.sites[to].process.hosted[0].AppliedTo(scenarioDoc)[from] > before {
+					waiting = waiting.Without(to)
+				} else if s.now-sentAt > trip+margin {
+					s.failf("%s has not shown an edit of %s's, %v away, after %v", siteName(to), siteName(from), trip, s.now-sentAt)
+				}
+			}
+			return waiting == 0
+		})
+	}
+}
+
+func TestAnEditIsShownAfterOneTripOnAnyLinks(t *testing.T) {
+	t.Parallel()
+	triangles := [][3]time.Duration{{40, 80, 120}, {120, 40, 80}, {80, 120, 40}, {60, 60, 60}, {30, 40, 50}, {1, 100, 100}, {1, 1, 1}}
+	eachSeed(t, max(*seeds/10, 1), func(seed uint64, trace io.Writer) error {
+		s := &scenario{World: NewWorld(seed, scenarioSetup(command{}), trace), edits: map[string]*edit{}}
+		s.found()
+		for range 6 {
+			links, site := pick(s.World, triangles...), siteName(s.anySite())
+			s.setDelays(links[0], links[1], links[2])
+			s.do("skew A by=%v", s.upTo(time.Minute)-30*time.Second)
+			switch s.rand.IntN(3) {
+			case 0:
+				s.do("crash %s", site)
+				s.do("start %s", site)
+			case 1:
+				s.do("learn %s", site)
+				s.do("until new%s has copied", site)
+				s.do("promote new%s", site)
+			}
+			s.run(5 * time.Second)
+			s.expectOneTrip()
+		}
+		return s.failure
+	})
+}
