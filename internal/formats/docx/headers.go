@@ -75,11 +75,16 @@ func (im *importer) readHeaders(lines []line, lastSection string) ([]shownHeader
 // pairHeaders goes by the order of the sections. Those that one file has more are taken for the other's last.
 func pairHeaders(ours, theirs []shownHeader) iter.Seq2[shownHeader, shownHeader] {
 	at := func(all []shownHeader, i int) shownHeader { return all[min(i, len(all)-perSection+i%perSection)] }
+	isShown := map[string]bool{"": true}
+	for i, h := range theirs {
+		if !at(ours, i).isSpare {
+			isShown[h.wordsWith("")] = true
+		}
+	}
 	return func(yield func(ours, theirs shownHeader) bool) {
 		for i := range max(len(ours), len(theirs)) {
-			// LibreOffice keeps none that no page shows. It writes none there, or else the one that is shown.
-			words := at(theirs, i).wordsWith("")
-			isDropped := at(ours, i).isSpare && (at(ours, i).target == "" || len(at(theirs, i).changes) == 0 && (words == "" || words == at(theirs, i-1).wordsWith("")))
+			// LibreOffice keeps none that no page shows. It writes none there, or else one that is shown.
+			isDropped := at(ours, i).isSpare && (at(ours, i).target == "" || len(at(theirs, i).changes) == 0 && isShown[at(theirs, i).wordsWith("")])
 			if !isDropped && !yield(at(ours, i), at(theirs, i)) {
 				return
 			}
