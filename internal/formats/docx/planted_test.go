@@ -222,3 +222,17 @@ func TestAnOutdatedChangeMayBeLongerThanTheTextThatIsLeft(t *testing.T) {
 	n.want("the list", n.changes(), []string{"Counterparty (outdated): Signed.→Sealed"})
 	n.decideAll(review.Rejected)
 }
+
+func TestAParagraphForATablesFirstRowLeavesOneTable(t *testing.T) {
+	row := func(words string) string { return "<w:tr><w:tc><w:p>" + plainRun(words) + "</w:p></w:tc></w:tr>" }
+	file := func(before, rows string) []byte {
+		return bodyFile("<w:p>" + plainRun("Fees") + "</w:p>" + before + `<w:tbl><w:tblPr/><w:tblGrid><w:gridCol w:w="900"/></w:tblGrid>` + rows + "</w:tbl><w:p/>")
+	}
+	rest := row("Hosting for one year") + row("Support on working days")
+	first := file("", row("Item")+rest)
+	n := &talks{opened: open(t, first), theirs: first}
+	n.sendLawfully()
+	n.receive(file("<w:p>"+plainRun("Plus tax:")+"</w:p>", rest))
+	n.want("the tables that go out", strings.Count(partsOf(t, n.sendLawfully())[mainPart], "<w:tbl>"), 1)
+	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+}

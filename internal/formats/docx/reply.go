@@ -179,7 +179,23 @@ func (r *receiver) tidy(hunks []collate.Hunk) []collate.Hunk {
 			hunks[i] = shifted(h, -1, -1)
 		}
 	}
-	return r.beforeLastEnd(hunks)
+	return r.beforeLastEnd(r.beforeTables(hunks))
+}
+
+// beforeTables parts each hunk that has paragraphs for a table's first rows. They would be written behind those, and cut the table in two.
+func (r *receiver) beforeTables(hunks []collate.Hunk) (parted []collate.Hunk) {
+	for _, h := range hunks {
+		if strings.HasSuffix(h.Old.Of(r.sent.Words), "\n") && strings.HasSuffix(h.New.Of(r.wording.Words), "\n") {
+			depth, last, next := len(r.wording.cellAt(h.New.To-1)), r.sent.cellAt(h.Old.To-1), r.sent.cellAt(h.Old.To)
+			if min(len(last), len(next)) > depth && last[depth] == next[depth] {
+				added := h
+				added.Old.To, h.New.From = h.Old.From, h.New.To
+				parted = append(parted, added)
+			}
+		}
+		parted = append(parted, h)
+	}
+	return parted
 }
 
 func shifted(h collate.Hunk, start, end int) collate.Hunk {
