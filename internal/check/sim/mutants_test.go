@@ -301,7 +301,10 @@ var mutants = []mutant{
 	one("bug-insert-between-deleted-neighbours", "core/text/mark_search.go", "w.accepts(m) && !s.canPass", "w.accepts(m) && (m.from == w.firstTo || m.to == w.lastFrom) && !s.canPass"),
 	one("bug-accepted-on-the-newest-text", "core/review/meeting.go", "acceptance.Proposal = proposal", ""),
 	one("bug-old-suggestion-accepted-beside-a-rival", "core/review/meeting.go", "proposal.Meetings = meetings", ""),
-	one("bug-request-before-acknowledged-edits", "core/service/admit.go", "if edit.asks() && !s.sureFor(c) {", "if false {"),
+	one("bug-request-before-acknowledged-edits", "core/service/arrivals.go", "return s.state.Applied().Includes(*b.needed)", "return true"),
+	one("request-not-held-back", "core/decider/pipeline.go", " || p.holdsBack(r.ID)", ""),
+	one("request-without-their-votes", "core/freshness/request.go", "v.Cast[other].Join(v.Committed)", "v.Committed"),
+	one("request-without-own-votes", "core/freshness/request.go", "max(byBoth[third], v.Cast[v.Site][third])", "max(byBoth[third], 0)"),
 	one("conflict-with-oneself", "core/text/mark_search.go", "if other.author().isSame(s.author) || ", "if "),
 	one("conflict-never-with-oneself", "core/text/patches.go", "bit(p.Delete > 0 && (p.Insert", "bit(false && (p.Insert"),
 
@@ -328,11 +331,6 @@ var mutants = []mutant{
 	one("review-settlement-in-flight", "core/decider/pipeline.go", " || f.settles && busy.settling", ""),
 	one("bug-successor-forgets-decisions", "core/replica/handoff.go", "r.fresh.Decided(h.Decided)", ""),
 	one("bug-snapshot-of-a-past-timeline", "core/replica/control.go", "r.snapshots.GiveUpOn(from.Site)", ""),
-	one("early-decision-outlives-its-request", "core/replica/viewchange.go", "noOps = append(noOps, next)", ""),
-	one("early-decision-beside-a-rival", "core/decider/pipeline.go", "slices.ContainsFunc(busy.words, f.request.Span.Touches)", "false"),
-	one("early-decision-claims-nothing", "core/decider/pipeline.go", "busy.add(f.requestIn(d), f.effect)", ""),
-	one("early-decision-lands-at-once", "core/decider/pipeline.go", "f.seq <= seq && ", ""),
-	one("early-decision-loses-its-pipeline", "core/service/decide.go", " && !p.AwaitsRequests()", ""),
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),
 
 	one("history-lists-copies", "core/history/query.go", " || h.repeats(s.Within)", ""),

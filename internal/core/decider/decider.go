@@ -4,8 +4,6 @@
 // a stretch of one view, which begins with that view or with the entry by which the last decider appointed this one.
 // A site writes in a view only once it has applied the view's start, and an appointment follows its maker's decisions in one log.
 // So when a term begins, its decider has applied every earlier decision that will ever be committed. Its own are in its Pipeline.
-//
-// The decider may answer a request of its own early, in the next entry of its log. That entry is committed only with the request.
 package decider
 
 import (

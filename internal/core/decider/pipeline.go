@@ -19,7 +19,7 @@ type Pipeline struct {
 	lapsed    map[text.PinID]bool   // the requests of that version; nil until a text has been seen
 	inFlight  map[text.PinID]effect // by request
 	barred    map[text.PinID]bool   // requests whose suggestions must not be accepted
-	early     []earlyDecision
+	arrivals  []*arrival
 	putOff    bool // a request waits for a decision in flight
 	cutShort  bool // the last Decide left some requests for the next
 }
@@ -30,23 +30,11 @@ type effect struct {
 	accepts, settles bool
 }
 
-// earlyDecision is a decision that was logged right behind its request. The text may never show that request, so it cannot tell when this has been merged.
-type earlyDecision struct {
-	effect
-	request   review.Request // as it lies at base
-	base      mesh.Vector    // the newest version when it was decided
-	seq       uint64         // its place in this site's log
-	appliedAt *mesh.Vector   // a version that has it, once it is applied
-}
-
 // NewPipeline is given the document's applied version, which has the decisions of all earlier terms,
 // and the version that it had when the present timeline began.
 func NewPipeline(applied, inherited mesh.Vector) *Pipeline {
 	return &Pipeline{since: applied, inherited: inherited, inFlight: map[text.PinID]effect{}, barred: map[text.PinID]bool{}}
 }
-
-// Since is the least version of the text that Decide may be given.
-func (p *Pipeline) Since() mesh.Vector { return p.since }
 
 // wordsAtOnce is the code points of suggestions after which Decide stops, since it copies and compares them on the node's loop.
 const wordsAtOnce = 1 << 20
@@ -55,15 +43,16 @@ const wordsAtOnce = 1 << 20
 // The caller must log each decision in this term, or else Withdraw it.
 func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit int) (decisions []review.Decision, requests int) {
 	all := review.TextOf(d, d.Version()).Requests()
-	busy := p.forgetMerged(d, all)
-	p.putOff, p.cutShort = false, false
+	busy := p.forgetMerged(all)
+	p.forgetDue(d.Version())
+	p.putOff, p.cutShort = false, slices.ContainsFunc(p.arrivals, (*arrival).isReleased)
 	if p.lapsed == nil {
 		p.lapsed = review.RequestsMadeBy(d, p.inherited)
 	}
 	words := 0
 	for _, r := range all {
 		_, answered := p.inFlight[r.ID]
-		if answered || busy.requests[r.ID] {
+		if answered || p.holdsBack(r.ID) {
 			continue
 		}
 		if slices.ContainsFunc(busy.words, r.Span.Touches) || busy.subjects[r.Subject()] {
@@ -86,61 +75,17 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 			break
 		}
 	}
-	return decisions, len(all) + len(p.early)
+	return decisions, len(all)
 }
 
 // CutShort reports whether Decide may have more to answer at once.
 func (p *Pipeline) CutShort() bool { return p.cutShort }
 
-// DecideEarly answers the request of an edit that this site has just logged, unless a decision in flight could change the answer.
-// The text must have all that is applied. The caller must log the decision next, at the given place in the log.
-func (p *Pipeline) DecideEarly(d *text.Doc, e *text.Edit, seq uint64) (review.Decision, bool) {
-	decision, r, decided := review.DecideEarly(d, e)
-	if !decided {
-		return review.Decision{}, false
-	}
-	f := earlyDecision{effect: effect{subject: decision.Subject, accepts: decision.Verdict == review.Accepted}, request: r, base: e.Base, seq: seq}
-	f.request, f.base = f.requestIn(d), d.Version()
-	busy := p.forgetMerged(d, review.TextOf(d, d.Version()).Requests())
-	if busy.subjects[f.subject] || f.accepts && slices.ContainsFunc(busy.words, f.request.Span.Touches) {
-		return review.Decision{}, false
-	}
-	p.early = append(p.early, f)
-	return decision, true
-}
-
-// requestIn places the request in the newest text, if its decision changes any words.
-func (f *earlyDecision) requestIn(d *text.Doc) review.Request {
-	r := f.request
-	if f.accepts {
-		r.Span = review.Range{From: d.Locate(f.base, r.Span.From), To: d.Locate(f.base, r.Span.To-1) + 1}
-	}
-	return r
-}
-
-// Applied is told how much of this site's log is applied, and the document's version then.
-func (p *Pipeline) Applied(seq uint64, version mesh.Vector) {
-	for i := range p.early {
-		if f := &p.early[i]; f.seq <= seq && f.appliedAt == nil {
-			f.appliedAt = new(version)
-		}
-	}
-}
-
-// Affects reports whether Decide has new work once an edit is merged that adds a request, or else removes one.
-func (p *Pipeline) Affects(id string, asks bool) bool {
-	decided := func(f earlyDecision) bool { return f.subject == id }
-	return p.putOff || asks && !slices.ContainsFunc(p.early, decided)
-}
-
-// AwaitsRequests reports whether it has decided requests that may not be applied yet.
-func (p *Pipeline) AwaitsRequests() bool { return len(p.early) > 0 }
+// HasPutOff reports whether Decide may have more to answer once a decision is merged.
+func (p *Pipeline) HasPutOff() bool { return p.putOff }
 
 // Withdraw has a request decided again, because its decision was not logged.
 func (p *Pipeline) Withdraw(request text.PinID) { delete(p.inFlight, request) }
-
-// WithdrawEarly is Withdraw for the decision that DecideEarly has just made.
-func (p *Pipeline) WithdrawEarly() { p.early = p.early[:len(p.early)-1] }
 
 // Bar is Withdraw for a request whose suggestion has turned out to share its ID with one that has been decided.
 func (p *Pipeline) Bar(request text.PinID) {
@@ -151,7 +96,6 @@ func (p *Pipeline) Bar(request text.PinID) {
 // affected is what the decisions in flight may change.
 type affected struct {
 	words    []review.Range
-	requests map[text.PinID]bool // that were decided early
 	subjects map[string]bool
 	settling bool // Two requests can be about one conflict though their words have drifted apart.
 }
@@ -167,16 +111,8 @@ func (a *affected) add(r review.Request, f effect) {
 }
 
 // forgetMerged forgets the decisions that have reached the text, and returns what the others may change.
-func (p *Pipeline) forgetMerged(d *text.Doc, requests []review.Request) affected {
-	busy := affected{requests: map[text.PinID]bool{}, subjects: map[string]bool{}}
-	p.early = slices.DeleteFunc(p.early, func(f earlyDecision) bool {
-		// Its base can be purged only after it has been merged.
-		return f.appliedAt != nil && d.Version().Includes(*f.appliedAt) || !f.base.Includes(d.Watermark())
-	})
-	for _, f := range p.early {
-		busy.requests[f.request.ID] = true
-		busy.add(f.requestIn(d), f.effect)
-	}
+func (p *Pipeline) forgetMerged(requests []review.Request) affected {
+	busy := affected{subjects: map[string]bool{}}
 	remaining := make(map[text.PinID]effect, len(p.inFlight))
 	for _, r := range requests {
 		if f, answered := p.inFlight[r.ID]; answered {

@@ -173,20 +173,6 @@ func TestTheOldestOutdatedSuggestionsExpire(t *testing.T) {
 	}
 }
 
-// An insert at an end guards that end too, which only its pins can show.
-func TestAnEarlyDecisionIsOnlyForWordsThatNeedNoPins(t *testing.T) {
-	for at, want := range map[int]review.Act{0: "", 2: review.Accepted, 4: review.Outdated, 7: ""} {
-		h := newHarness(t, "one two")
-		base := h.doc.Version()
-		h.apply(text.Edit{Base: base, Patches: []text.Patch{{Insert: "<"}, {At: 4, Insert: "+"}, {At: 7, Insert: ">"}}})
-		s := review.Suggestion{ID: "s", Mode: review.IfUnchanged, Base: base, Guards: review.TextOf(h.doc, base).Guards([]text.Patch{{At: at, Insert: "x"}})}
-		decision, _ := h.pipeline.DecideEarly(h.doc, &text.Edit{Base: base, Pins: s.Pins()}, 1)
-		if decision.Verdict != want {
-			t.Errorf("an insert at %d is %q, not %q", at, decision.Verdict, want)
-		}
-	}
-}
-
 func TestOnlyOneSettlementIsInFlightHoweverFarApartTheirWordsAre(t *testing.T) {
 	k := newHarness(t, "one and then two")
 	first := k.doc.Version()

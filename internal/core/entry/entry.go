@@ -68,6 +68,7 @@ type Entry struct {
 type Local struct {
 	Record  *dedup.Record // an edit's reservation of its ID, from when it is logged
 	Request any           // to be answered when the entry has been applied, if it came in here
+	OwnVote *mesh.Vector  // this site's, when an edit that Asks was logged
 
 	// InRecord means that its document's record came from a site that had applied it, and so many later edits of the same log.
 	InRecord   bool

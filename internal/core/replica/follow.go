@@ -51,6 +51,9 @@ func (r *Replica) appendTo(site mesh.Site, s slot) {
 	if s.Entry.HasID() {
 		r.reserveID(s.Entry, site, seq)
 	}
+	if s.Entry.Edit.Asks {
+		s.Entry.OwnVote = new(r.logs.Voted())
+	}
 }
 
 // reserveID notices two contents under one ID, unless a view change has already kept both.

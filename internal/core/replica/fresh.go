@@ -26,3 +26,15 @@ func (r *Replica) freshen(tick bool) {
 		r.service.Changed()
 	}
 }
+
+func (l serviceLog) AcknowledgedBefore(entries mesh.Vector, ownVote *mesh.Vector) (bound mesh.Vector, isKnown bool) {
+	logs := l.r.logs
+	votes := freshness.Votes{Site: l.r.config.Site, Committed: logs.KnownCommitted()}
+	for s := range l.r.others().All() {
+		votes.Cast[s] = logs.VoteOf(s)
+	}
+	if votes.Cast[votes.Site] = logs.Voted(); ownVote != nil {
+		votes.Cast[votes.Site] = ownVote.Meet(logs.Voted()) // It may be from a view that has been cut.
+	}
+	return votes.AcknowledgedBefore(entries)
+}

@@ -192,24 +192,7 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	return s.outdate().answering(r, t.at)
 }
 
-// DecideEarly answers the request that an edit carries, though the text does not have that edit yet. The request's Span is at the edit's base.
-// It leaves alone all but an if_unchanged edit whose words can be compared without their pins. The caller's duties are as for Decide.
-func DecideEarly(d *text.Doc, e *text.Edit) (decision Decision, r Request, decided bool) {
-	if len(e.Pins) <= requestPins || e.Pins[0].Kind != requestStart || e.Pins[0].Data != "" {
-		return Decision{}, Request{}, false
-	}
-	s := decodeSuggestion(text.PlacedPin{Pin: e.Pins[requestPins], ID: text.PinIDOf(e.Key, requestPins)}).atBase()
-	if s.Mode != IfUnchanged || slices.ContainsFunc(s.Guards, func(g Guard) bool { return g.AtStart || g.AtEnd || g.From == g.To }) {
-		return Decision{}, Request{}, false
-	}
-	r = Request{ID: text.PinIDOf(e.Key, 0), Span: s.Span()}
-	if s.changedIn(d) {
-		return s.outdate().answering(r, s.Base), r, true
-	}
-	return s.accept().answering(r, s.Base), r, true
-}
-
-// OutdatedEarly gives the suggestion that a decision of DecideEarly has outdated, which the text at that decision's base lacks.
+// OutdatedEarly gives the suggestion that a decision has outdated. Up to format 11 one could be logged right behind its request, on a base that lacks it.
 func OutdatedEarly(decision *text.Edit) *Suggestion {
 	if len(decision.Pins) == 0 || decision.Pins[0].Kind != outdatedHead {
 		return nil

@@ -97,10 +97,6 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if s.mayMissErasure(c) {
 		return s.awaitNews(c, errUnsure)
 	}
-	// A request follows all that was acknowledged before it, so the deciding site, which applies it, will compare its words with those too.
-	if edit.asks() && !s.sureFor(c) {
-		return s.awaitNews(c, errUnconfirmed)
-	}
 	if s.converting[edit.Doc] && (c.planning.begun || base.Vector == d.Version()) {
 		return s.awaitNews(c, errConverting)
 	}
@@ -353,7 +349,6 @@ func (s *Service) logEdit(c *call, d *document.Document, edit *Edit, base mesh.V
 		why = s.payForEdit(c, e, edit)
 	}
 	if c.logged && e.Edit.Asks {
-		s.decideEarly(c, d, e)
 		s.nominate()
 	}
 	if c.logged && c.large == nil {

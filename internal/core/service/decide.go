@@ -31,6 +31,8 @@ type termState struct {
 	view, number uint64
 	resigned     bool         // it has logged the appointment of another site
 	nominee      mesh.SiteSet // the site that another member would rather have
+	inherited    *barrier     // nil once it has been passed
+	arrivals     []*arrival
 	pipelines    map[string]*pipeline
 	due          []string // the documents whose requests may have changed
 	unlogged     []*unloggedDecision
@@ -51,12 +53,17 @@ type unloggedDecision struct {
 	call     call
 }
 
-// mayDecide reports whether this site may log decisions now. It also forgets what it knew in a term that has ended.
-func (s *Service) mayDecide() bool {
-	term, state := &s.term, &s.state.Decider
-	if term.view != s.state.View() || term.number != state.Term() {
-		*term = termState{view: s.state.View(), number: state.Term()}
+// beginTermIfDue forgets what this site knew in a term that has ended.
+func (s *Service) beginTermIfDue() {
+	if s.term.view != s.state.View() || s.term.number != s.state.Decider.Term() {
+		s.term = termState{view: s.state.View(), number: s.state.Decider.Term(), inherited: &barrier{entries: s.state.Applied()}}
 	}
+}
+
+// mayDecide reports whether this site may log decisions now.
+func (s *Service) mayDecide() bool {
+	s.beginTermIfDue()
+	term, state := &s.term, &s.state.Decider
 	barred := state.Site() != s.config.Site || term.resigned
 	return !barred && s.config.Log.Serving() && s.config.Log.Writable()
 }
@@ -80,11 +87,14 @@ func (s *Service) decide(tick bool) {
 			}
 		}
 		maps.DeleteFunc(term.pipelines, func(doc string, p *pipeline) bool {
-			return !state.Asked(doc) && !p.AwaitsRequests() || s.state.Docs.Erased(doc)
+			return !state.Asked(doc) || s.state.Docs.Erased(doc)
 		})
 	}
+	if term.nominee = 0; !s.releaseArrivals() {
+		return
+	}
 	due := term.due
-	term.due, term.nominee = nil, 0
+	term.due = nil
 	for _, doc := range due {
 		if state.Asked(doc) {
 			s.decideFor(doc)
@@ -94,8 +104,8 @@ func (s *Service) decide(tick bool) {
 }
 
 // requestsChanged is told of each merged edit that added or removed a request. Listing them all is the dearest part of deciding.
-func (s *Service) requestsChanged(doc, id string, asks bool) {
-	if p := s.term.pipelines[doc]; p == nil || p.Affects(id, asks) {
+func (s *Service) requestsChanged(doc string) {
+	if p := s.term.pipelines[doc]; p == nil || p.HasPutOff() {
 		s.noteRequests(doc)
 	}
 }
@@ -122,7 +132,6 @@ func (s *Service) decideFor(doc string) {
 		s.noteRequests(doc)
 		return
 	}
-	p.Applied(s.state.Applied()[s.config.Site], d.Version())
 	p.lookedAt = mesh.At(s.now())
 	var cold *mesh.Vector // a base that the text holds only in compact form
 	usable := func(base mesh.Vector) bool {
@@ -152,36 +161,6 @@ func (s *Service) decideFor(doc string) {
 		s.addDecision(doc, p, r)
 		s.expireSometimes(doc, p, t, r.Verdict)
 	}
-}
-
-// decideEarly is called when this site has just logged a request. If it can, it logs the decision right behind, so that one round trip commits both.
-// Should the request become a no-op, so does its decision: see Entry.Decides.
-func (s *Service) decideEarly(c *call, d *document.Document, request *entry.Entry) {
-	// A decision is at most about as large as its request, and must not wait for a payload, nor for its pins.
-	if !s.mayDecide() || 2*c.size.Bytes() >= s.config.PayloadBytes || request.Record == nil {
-		return
-	}
-	t, _ := s.state.Docs.Text(d, d.Version())
-	if t == nil {
-		return
-	}
-	if logged, sure := s.hasVerdict(d.Name(), request.Edit.ID); logged || !sure {
-		return
-	}
-	p := s.pipelineOf(d.Name(), d)
-	p.Applied(s.state.Applied()[s.config.Site], d.Version())
-	r, decided := p.DecideEarly(t, &request.Edit.Edit, request.Record.Seq+1)
-	if !decided {
-		return
-	}
-	edit := s.editOf(d.Name(), r)
-	decision := &call{key: s.signer.key(&edit, r.Base), planning: planning{accepts: r.Accepts}}
-	if decision.planning.isNeeded(t, r.Base, &edit) && !s.planAtOnce(decision, t, &edit, r.Base) {
-		p.WithdrawEarly()
-		return
-	}
-	s.config.Log.AppendDecision(s.entryOf(decision, d, &edit, r.Base))
-	s.expireSometimes(d.Name(), p, t, r.Verdict)
 }
 
 // pipelineOf keeps a pipeline until the document has had no request for a while.

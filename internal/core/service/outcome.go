@@ -44,7 +44,9 @@ func (s *Service) Applied(e *entry.Entry) {
 		s.steerSoon = s.steerSoon || e.Op != pool.Op{} // What it gives may be this site's to take.
 		s.answerPool(e)
 	case e.Kind == entry.Edit:
-		s.appliedEdit(e)
+		if s.appliedEdit(e); e.Edit.Asks {
+			s.noteArrival(e)
+		}
 	case e.Kind == entry.Nominate:
 		s.term.nominee = e.Members.Without(s.config.Site)
 	case e.Kind == entry.Appoint:
@@ -95,7 +97,7 @@ func (s listener) Merged(d *document.Document, at mesh.Vector, edits []document.
 	}
 	for i, edit := range edits {
 		if changes[i].PinKinds&review.RequestKinds != 0 {
-			s.requestsChanged(d.Name(), edit.ID, edit.Asks)
+			s.requestsChanged(d.Name())
 		}
 		e, tagged := edit.Tag.(*entry.Entry)
 		if tagged {

@@ -56,6 +56,8 @@ type Log interface {
 	HasRecentNews() bool
 	// SureAfter reports whether every entry that was committed by that moment is applied here.
 	SureAfter(mesh.Instant) bool
+	// AcknowledgedBefore is as for freshness.Votes, while the log is writable. It is given this site's vote from when it held those entries, or nil for its latest.
+	AcknowledgedBefore(entries mesh.Vector, ownVote *mesh.Vector) (bound mesh.Vector, isKnown bool)
 	// FreshAt is when the applied entries were last known to hold every acknowledged edit.
 	FreshAt() mesh.Instant
 	// MayAcknowledge reports whether an applied entry may be acknowledged at this site.
@@ -185,6 +187,7 @@ func (s *Service) Close() { s.history.Close() }
 // SetState is called at the start, and again after a snapshot.
 func (s *Service) SetState(m *state.Machine) {
 	s.state, s.changed = m, true
+	s.term.inherited = &barrier{entries: m.Applied()}
 	s.expireAwaited(true)
 }
 

@@ -35,8 +35,9 @@ type rig struct {
 	serving  bool
 	writable bool // usually not, so that the account does not steer
 	cutOff   bool
-	replaced bool // it follows a view that it has not installed
-	changing bool // its view may yet change
+	replaced bool        // it follows a view that it has not installed
+	changing bool        // its view may yet change
+	voted    mesh.Vector // by another site
 	appended []*entry.Entry
 	answers  map[any]Answer
 }
@@ -58,6 +59,10 @@ func (r *rig) FreshAt() mesh.Instant                 { return r.clock.Add(-r.lag
 func (r *rig) MayAcknowledge(mesh.Site, uint64) bool { return true }
 func (r *rig) Follows(_, _ document.Timeline) bool   { return false }
 func (r *rig) MayChangeView() bool                   { return r.changing }
+
+func (r *rig) AcknowledgedBefore(entries mesh.Vector, _ *mesh.Vector) (mesh.Vector, bool) {
+	return entries.Join(r.voted), true
+}
 
 func (r *rig) Slow() mesh.SiteSet { return 0 }
 
@@ -467,28 +472,6 @@ func TestStaleSiteLogsNoEditOrHoldForADocumentThatMayBeErased(t *testing.T) {
 		if got := r.answers[tag]; got.Err != errErased {
 			t.Errorf("the %s got %+v", tag, got)
 		}
-	}
-}
-
-// Until its request is applied, nothing else tells the decider that those words are about to change.
-func TestAnEarlyDecisionIsRememberedBeforeItsRequestIsApplied(t *testing.T) {
-	r := newRig(t, 1<<30)
-	r.insert("w:1", "one two three")
-	r.ask(&Read{Doc: "lease"})
-	d := r.state.Docs.Get("lease")
-	words, _ := r.state.Docs.Text(d, d.Version())
-	decidesEarly := func(id string) bool {
-		guards := review.TextOf(words, d.Version()).Guards([]text.Patch{{At: 4, Delete: 3, Insert: id}})
-		s := review.Suggestion{ID: id, Mode: review.IfUnchanged, Base: d.Version(), Guards: guards}
-		_, decided := r.pipelineOf("lease", d).DecideEarly(words, &text.Edit{Base: d.Version(), Pins: s.Pins()}, 100)
-		return decided
-	}
-	r.writable = true
-	if !r.mayDecide() || !decidesEarly("bot:1") {
-		t.Fatal("the first rewrite is not decided")
-	}
-	if r.decide(true); decidesEarly("bot:2") {
-		t.Error("its rival is accepted too")
 	}
 }
 

@@ -11,6 +11,9 @@ func PinIDOf(key uint64, index int) PinID {
 	return PinID(key^key>>31) + PinID(index)
 }
 
+// IsOfEdit reports whether a pin is among those of an edit, given the ID of its first.
+func (id PinID) IsOfEdit(first PinID) bool { return id-first <= tagIDMask }
+
 // PinKind says what a pin is for. It is below 32: kind 1 belongs to package sheet,
 // 2 and 4 to 15 to review, and 16 to 31 to package structure. No edit may add the others.
 type PinKind uint8

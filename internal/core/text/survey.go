@@ -201,7 +201,7 @@ func (s *survey) isRival(p *sighted, w *watch) bool {
 	} else if !p.hasMark || p.to == w.from || w.to == p.from {
 		return false
 	}
-	base, isOfOwnEdit := versionSetOf(w.base), PinID(p.id)-w.firstOfEdit <= tagIDMask
+	base, isOfOwnEdit := versionSetOf(w.base), PinID(p.id).IsOfEdit(w.firstOfEdit)
 	if isOfOwnEdit || base.hasAny(s.patches.copiesOf(p.patch)) || !w.MeetsOwn && s.patches.record(p.patch).author().isSame(w.author) {
 		return false
 	}

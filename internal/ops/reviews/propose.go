@@ -111,13 +111,15 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 
 	result := Proposed{Ack: ack, State: Pending}
-	if ack.Duplicate || p.Mode == review.Suggest { // Any other was logged by a site that was up to date.
+	if ack.Duplicate || p.Mode == review.Suggest {
 		if err := o.recallState(ctx, edit, &result, began); err != nil {
 			return Proposed{}, err
 		}
 	}
 	if p.Mode != review.Suggest && result.State == Pending {
-		_ = o.awaitState(ctx, edit, &result, verdictWithin-o.node.Now().Sub(began)) // The decision follows by itself.
+		if err := o.awaitDecision(ctx, edit, &result, began); err != nil {
+			return Proposed{}, err
+		}
 	}
 	if span != nil && (result.State == Outdated || result.State == Pending && p.Mode == review.Suggest) {
 		o.compareWords(ctx, edit, *span, &result)
@@ -252,6 +254,19 @@ func (o *Ops) confirmPending(ctx context.Context, edit docs.Edit, result *Propos
 		result.note(verdicts, version)
 	}
 	return err
+}
+
+// awaitDecision is for a suggestion whose decision follows by itself. Its site may have taken a retry for a first attempt,
+// so it leaves that pending only if it has all that was acknowledged before the request began.
+func (o *Ops) awaitDecision(ctx context.Context, edit docs.Edit, result *Proposed, began mesh.Instant) error {
+	if _ = o.awaitState(ctx, edit, result, verdictWithin-o.node.Now().Sub(began)); result.State != Pending {
+		return nil
+	}
+	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
+		return err
+	}
+	_ = o.awaitState(ctx, edit, result, 0)
+	return nil
 }
 
 // awaitState leaves the suggestion pending if no verdict can be had in time.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -22,7 +21,7 @@ var (
 
 // settleHere records a settlement under an ID of its own, and waits a while for the decision. That takes the client's ID only if it applies it.
 func (o *Ops) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
-	began, edit := time.Now(), p.Edit
+	began, edit := o.node.Now(), p.Edit
 	if result, known, err := o.recallSettlement(ctx, edit); known {
 		return result, err
 	}
@@ -41,7 +40,9 @@ func (o *Ops) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
 		return Proposed{}, err
 	}
 	result := Proposed{Ack: ack, State: Pending}
-	o.awaitState(ctx, docs.Edit{Doc: edit.Doc, ID: id, Author: edit.Author}, &result, verdictWithin-time.Since(began))
+	if err := o.awaitDecision(ctx, docs.Edit{Doc: edit.Doc, ID: id, Author: edit.Author}, &result, began); err != nil {
+		return Proposed{}, err
+	}
 	if result.State == Rejected { // Another site may have given its ID to another edit meanwhile.
 		if _, _, err := o.recallSettlement(ctx, edit); problem.Has(err, problem.IDReused) {
 			return Proposed{}, err
