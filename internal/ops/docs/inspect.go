@@ -58,11 +58,13 @@ func (o *Ops) inspectHere(ctx context.Context, q Inspection) (Inspected, error) 
 	result := Inspected{Of: Text{Length: reader.Len(), Version: a.Version, AsOf: o.node.TimeOf(a.FreshAt)}}
 	endTurn := func() {}
 	defer func() { endTurn() }()
-	result.Answer, err = clause.Ask(reader, a.Reading.Open(), q.Question, func() (err error) {
+	source := clause.Source{Doc: q.Doc, Version: a.Version}
+	result.Answer, err = clause.Ask(reader, a.Reading.Open(), o.searches.Narrow(source, q.Question), func() (err error) {
 		endTurn, err = o.work.TakeTurn(ctx, q.Caller)
 		return err
 	})
 	if err == nil {
+		o.searches.Note(source, reader.Len(), q.Question, result.Answer)
 		err = o.node.KeepIfRoom(ctx, result.Pieces())
 	}
 	return result, err

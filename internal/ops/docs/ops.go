@@ -2,6 +2,7 @@
 package docs
 
 import (
+	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
@@ -14,10 +15,11 @@ type Ops struct {
 	tokens *tokens.Ops
 
 	texts, passedTexts texts
+	searches           clause.Memo
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
-	o := &Ops{node: n, work: work, tokens: t}
+	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo()}
 	n.Attach(o)
 	return o
 }
