@@ -59,6 +59,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Each side's whole wording](wordings.md): who wrote and deleted each character is kept where a conflict is open, and what that costs.
 - [Acceptances](acceptances.md): applied to the newest text, and in conflict as on their authors' bases.
 - [Lookouts](lookouts.md): the text keeps a waiting suggestion's rivals, so its base may expire.
+- [A request as its own probe](request-as-probe.md): a decision takes one round trip.
 - [Wordings that are exact, or say so](exact-wordings.md): a settlement recalls the rivals that it closed, and words in doubt are left out.
 - [Conflicts as marks](conflict-marks.md): one rule for patches that meet, found with no ranks and no search that grows; what it gained, and which targets it misses.
 - [Reviewing in the page](reviewing-in-the-page.md): why a phrase must be one suggestion, what the screenshots showed, and titles in the document's record.

@@ -18,7 +18,7 @@ func TestARequestWaitsForWhatItsSiteHadVotedFor(t *testing.T) {
 		r.config.MaxOutdated = 100
 		r.insert("w:1", "30 days")
 		turns := func() {
-			for range 5 {
+			for range 30 {
 				r.writable = true
 				r.decide(true)
 				r.writable = false

@@ -1,0 +1,24 @@
+# A request's votes are its probe
+
+## The problem
+
+An `if_unchanged` edit, an accept and a settlement are checked against every edit that was acknowledged before they were sent. Their site made sure of that with a probe, before it logged the request.
+That was a whole round trip before the one that the decision needs, and two more messages each way for every request.
+
+## Options
+
+| | verdict |
+| --- | --- |
+| The request carries its site's votes | Works, but changes the entry, and leaves the decider's own requests with a probe. |
+| A lease: the outer sites acknowledge on each other's votes only after 200 ms | One round trip at the decider too, but safety would rest on the rate of clocks. |
+| **Any other site's vote for the request is the probe's answer** | Chosen. Votes are sent anyway, so nothing new is stored or sent, and one rule serves all three sites. |
+
+The decider's own requests take two round trips: one for the vote, and one for the decision. A probe and an [early decision](deciding-site.md#one-round-trip-at-the-decider) took two as well, so early decisions have gone.
+
+Each request waits by itself. A single wait for the document would never end under load, since there is always a newer request.
+The decider goes by its own vote as of the request's arrival, since a later one has entries that it cannot apply yet.
+
+## Checks
+
+- `model/requests` has one edit and one request in any two logs, with snapshots: 868,736 states. Each of nine weakenings has a counterexample. With reports from both other sites and a queue for each, 47.8 million states passed too.
+- `TestARequestWaitsForWhatItsSiteHadVotedFor` has a request overtake an edit: in the log, before the term, and in a snapshot.
