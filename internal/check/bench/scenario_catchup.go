@@ -158,7 +158,7 @@ func (o outage) followRefill(ctx context.Context, cold int) (votes, full time.Du
 func (o outage) checkCold(ctx context.Context, i int) {
 	var doc client.Document
 	r := o.run
-	err := r.getJSON(ctx, o.site.senders[0].url+"/v1/docs/"+r.docName(i), &doc)
+	err := r.getJSON(ctx, o.site.senders[0].url+"/v1/docs/"+r.docName(i)+"?local=true", &doc)
 	if err != nil || doc.Text != firstDraft(i, archivedSize) {
 		r.fail("cold document", "%s did not give %s as it was written: %v", o.site.name, r.docName(i), err)
 	}

@@ -4,7 +4,7 @@ package conformance
 
 import (
 	"crypto/rand"
-	"encoding/base64"
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"sync"
@@ -16,10 +16,10 @@ import (
 )
 
 // Every answer is late on such a line, and none may be sent again for that.
+// The words compress to half, so the site lacks as much whether it fetches the log, or the texts and their history.
 func TestAWipedSiteOnAVeryNarrowLineIsSentOneCopy(t *testing.T) {
 	const writers, edits, editBytes = 40, 30, 10_000
 	const written = writers * edits * editBytes
-	const lacked = 2 * written * 3 / 4 // The texts and their history, each compressed.
 	const delay = 30 * time.Millisecond
 	c := labtest.StartWithClient(t, lab.Config{Secure: true, Bandwidth: 2e6, Delays: new(lab.Triangle(delay, delay, delay))})
 	wiped, others := c.Nodes[:1], c.Nodes[1:]
@@ -27,11 +27,11 @@ func TestAWipedSiteOnAVeryNarrowLineIsSentOneCopy(t *testing.T) {
 	var all sync.WaitGroup
 	for writer := range writers {
 		all.Go(func() {
-			doc, noise := docs[writer%len(docs)], make([]byte, editBytes*3/4)
+			doc, noise := docs[writer%len(docs)], make([]byte, editBytes/2)
 			base := c.Do(wiped[0], c.Admin, "PUT "+doc, "").Version
 			for n := range edits {
 				rand.Read(noise)
-				edit := fmt.Sprintf(`{"id":"root:%d","base":%q,"patches":[{"at":0,"insert":%q}]}`, writer*edits+n, base, base64.StdEncoding.EncodeToString(noise))
+				edit := fmt.Sprintf(`{"id":"root:%d","base":%q,"patches":[{"at":0,"insert":%q}]}`, writer*edits+n, base, hex.EncodeToString(noise))
 				base = c.Do(wiped[0], c.Admin, "POST "+doc+"/edits", edit).Version
 			}
 		})
@@ -53,7 +53,7 @@ func TestAWipedSiteOnAVeryNarrowLineIsSentOneCopy(t *testing.T) {
 			c.Heal()
 		}
 		c.Eventually("the wiped site holds a full copy", func() bool { return isRefilled(c, wiped[0]) })
-		if t.Logf("with %d resets, %d bytes were sent for %d, in %v", resets, sent(), lacked, time.Since(began)); sent() > lacked*13/10 {
+		if t.Logf("with %d resets, %d bytes were sent for %d, in %v", resets, sent(), written, time.Since(began)); sent() > written*13/10 {
 			t.Fail()
 		}
 		for _, doc := range docs {

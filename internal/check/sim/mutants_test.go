@@ -213,6 +213,14 @@ var mutants = []mutant{
 	one("expire-recorded-payload", "core/checkpoint/checkpoint.go", "!copying && !around.Refers(id)", "!copying"),
 	one("skip-missing-payload", "core/replica/follow.go", "r.transfer.Payloads.Require(id, site)", "r.transfer.Payloads.Require(id, site) || true"),
 
+	// Copies between sites. Their own packages notice these.
+	one("copy-is-not-paced", "node/peer/bulk_conns.go", "l.queue.chunks[0].isCopy() && !l.isLocal()", "false"),
+	one("copy-in-any-order", "node/peer/chunk.go", "case a.Need != b.Need:", "case false:"),
+	one("copy-is-queued-twice", "node/peer/bulk.go", " || about.Answers != 0 && m.isAnswering(k)", ""),
+	one("copy-is-relayed-at-once", "node/peer/bulk.go", "k.isCopy() && now-l.policy.DirectAt() < l.patience()", "false"),
+	one("copy-fills-the-queue", "node/congestion/congestion.go", "\t\tw.cut(roundTrip, now)\n", ""),
+	one("copy-from-both-donors", "core/replication/fetcher.go", "f.donor&supply.withTail != 0 && f.mayBeAnswering(s)", "false"),
+
 	// Records that are listed after a partial snapshot.
 	one("listing-applies-unknown", "core/replica/listing.go", "if !docs.Knows(e.Doc) {", "if false {"),
 	one("listing-applies-twice", "core/replica/listing.go", "= seq <= through, 0", "= false, 0"),

@@ -65,9 +65,15 @@ func readFetch(r *wire.Reader) *fetch {
 func (f *fetch) deliver(r *Replica, from Address) {
 	progress := r.progress()
 	u, ok := r.sender.Answer(from.Site, &f.Fetch, &progress, r.view.Current())
-	if ok {
-		r.sendUpdate(from, &update{u})
+	if !ok {
+		return
 	}
+	answer := Envelope{To: from, Data: r.encodeUpdate(from.Site, &update{u}), Need: mesh.ForVote}
+	// What is known of the asker may be from before a wipe, so the fetch must bear it out.
+	if asker := r.peers.Of(from.Site); asker.Installed && asker.CaughtUp && f.Have.Includes(asker.Committed) {
+		answer.Need = mesh.ForEdit
+	}
+	r.reply(answer)
 }
 
 // pace lets work that no acknowledgement waits for be batched, but only while all is steady.
@@ -90,21 +96,15 @@ func (r *Replica) replicate() {
 		if r.givesMarks() {
 			u.Mark = r.marks.Mark(r.clock.Now, s)
 		}
-		r.sendUpdate(Address{Site: s}, &update{u})
+		r.send(Address{Site: s}, r.encodeUpdate(s, &update{u}))
 	}
 }
 
-func (r *Replica) sendUpdate(to Address, u *update) {
+// encodeUpdate is for an update that is about to be sent.
+func (r *Replica) encodeUpdate(to mesh.Site, u *update) []byte {
 	data := encodeMessage(u)
-	r.sender.Sending(to.Site, &u.Update, len(data))
-	switch asker := r.peers.Of(to.Site); {
-	case u.Fetched == 0:
-		r.send(to, data)
-	case asker.Installed && asker.CaughtUp && to.Node == "":
-		r.reply(Envelope{To: to, Data: data})
-	default:
-		r.reply(Envelope{To: to, Data: data, Need: mesh.ForVote})
-	}
+	r.sender.Sending(to, &u.Update, len(data))
+	return data
 }
 
 // catchUp asks for whatever the other sites have and this one lacks.

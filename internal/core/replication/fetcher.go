@@ -181,10 +181,11 @@ func (f *Fetcher) worthWaiting(s *Situation, donors mesh.SiteSet) bool {
 	return !betterDonor && !linkMended
 }
 
-// mayBeAnswering reports whether this replica is behind, and large messages are still coming from the site that it asked.
+// mayBeAnswering reports whether this replica is behind, and the site that it asked is still sending large messages, or has only just been reconnected.
 func (f *Fetcher) mayBeAnswering(s *Situation) bool {
-	arrivingAt := f.config.Health.Link(f.donor.First()).ArrivingAt
-	return !(f.caughtUp && s.Serving) && arrivingAt != 0 && f.config.Now().Sub(arrivingAt) < 2*f.config.Retry
+	link := f.config.Health.Link(f.donor.First())
+	signAt := max(link.ArrivingAt, link.ReplacedAt)
+	return !(f.caughtUp && s.Serving) && signAt != 0 && f.config.Now().Sub(signAt) < 2*f.config.Retry
 }
 
 // patience is short for a replica that keeps up: it lacks little, and grows stale while it waits. So do the sites that wait for it to install a view.

@@ -10,10 +10,12 @@ import "time"
 const (
 	// tolerance is how late a probe may be before the line counts as full.
 	tolerance = 3 * time.Millisecond
-	// firstSize is about what TCP lets a link's new connections send in their first round trip.
-	firstSize = 512 << 10
+	// firstRate, in bytes a second, is about what TCP lets a long link's new connections send in their first round trip.
+	firstRate = 3 << 20
 	minSize   = 24 << 10
 	maxSize   = 32 << 20
+	// longestRoundTrip is that of the longest link. A first estimate beyond it was probably held up.
+	longestRoundTrip = 240 * time.Millisecond
 	// afterCut is the share of a full line that is used just after it was found full.
 	afterCut = 0.9
 	// maxCuts in a row leave a quarter of the window.
@@ -52,9 +54,9 @@ type estimate struct {
 	full float64 // the size at which the line was last found full, or 0
 }
 
-// New takes an estimate of the round trip, which may be too long.
+// New takes an estimate of the round trip.
 func New(roundTrip time.Duration) *Window {
-	return &Window{estimate: estimate{size: firstSize}, base: roundTrip}
+	return &Window{estimate: estimate{size: max(firstRate*min(roundTrip, longestRoundTrip).Seconds(), minSize)}, base: roundTrip}
 }
 
 // Measured takes in a round trip that was timed in any other way.

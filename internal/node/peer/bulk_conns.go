@@ -111,7 +111,8 @@ func (l *link) dispatch(now time.Duration) {
 		return
 	}
 	load := l.queue.bytes + l.inFlight()
-	if l.controlConn() != nil && l.controlConn().Hearing(now) {
+	justReset := len(l.bulkConns) == 0 && now-l.policy.DirectAt() < l.patience() // Their handshakes need not wait for the control connection's.
+	if justReset || l.controlConn() != nil && l.controlConn().Hearing(now) {
 		l.provide(1+(load+chunkSize-1)/chunkSize, now)
 	}
 	// A socket's buffer would swallow far more than its share before the other bulk connections connect.

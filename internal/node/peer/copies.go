@@ -54,10 +54,8 @@ func (l *link) carryCopy(now time.Duration) bool {
 		}
 	}
 	p := &l.pacing
-	if prober == nil {
+	if l.maintainPacing(now); prober == nil || p.window == nil {
 		return false
-	} else if p.window == nil {
-		p.window = congestion.New(l.patience())
 	}
 	c := l.emptiestBulkConn(prober)
 	if c == nil && l.dialling == 0 {

@@ -111,3 +111,24 @@ func TestTheControlConnectionCarriesCopiesAsALastResort(t *testing.T) {
 	a.SendCopy(b.name, 1, Copy{Need: mesh.ForText}, noise(1<<20))
 	b.expect(t, a, 1, noise(1<<20))
 }
+
+func TestAfterAResetACopyDialsAtOnceAndKeepsOffTheRelay(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, 0, "a/1", "b/1", "c/1")
+	a, b := w.nodes[0], w.nodes[1]
+	w.settle(t)
+	cuts["refused"](w, a, b, true)
+	eventually(t, "the link is relayed", func() bool { return a.status(b).Via != "" })
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l, k := a.links[b.name], chunk{Copy: Copy{Need: mesh.ForText}, data: noise(10)}
+	resetAt := l.policy.DirectAt()
+	if l.carrier(&k, resetAt+tick) != l || l.carrier(&k, resetAt+l.patience()) == l {
+		t.Error("a copy takes the relay at once, or never")
+	}
+	l.queue.push(k)
+	if l.dispatch(resetAt + tick); l.dialling == 0 {
+		t.Error("no bulk connection is being dialled")
+	}
+	l.queue = chunkQueue{}
+}
