@@ -54,7 +54,7 @@ var (
 		{name: "hot", args: "hot --duration 15s --warm-up 2s", figures: steadyFigures},
 		{name: "ceiling", args: "ceiling --rate 30000 --duration 4s --warm-up 2s", figures: "ceiling rate node_cores"},
 		// Twice the ceiling that latency sets is no overload, so this offers twice Hot.
-		{name: "overload", args: "overload --rate 50000 --duration 6s --warm-up 2s",
+		{name: "overload", args: "overload --rate 50000 --times 2 --writers 5000 --duration 6s --warm-up 2s",
 			figures: "rate ack_p99_ms goodput_percent recovered_ms shed_unsent resident_mb"},
 	}
 )

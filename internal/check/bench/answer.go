@@ -25,6 +25,7 @@ type edit struct {
 	body, id []byte
 	baseAge  time.Duration
 	shed     bool // do not send it again after overload
+	insist   bool // unless it is still wanted
 	inDoubt  bool // an attempt may have been applied without our hearing of it
 
 	batch []*edit // if set, it only carries these, and has nothing else
@@ -82,7 +83,7 @@ func (r *run) answered(e *edit, status int, body []byte, err error) {
 		r.end(e, unknown)
 	case status == http.StatusTooManyRequests && e.tokens > 0:
 		r.end(e, refused)
-	case answer.Code == problem.Overloaded && e.shed:
+	case answer.Code == problem.Overloaded && e.shed && !e.insist:
 		r.end(e, shed)
 	case status == http.StatusServiceUnavailable:
 		r.again(e, string(answer.Code))

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -24,6 +25,9 @@ type cast struct {
 	even                      bool  // each of those as often as any other, and not by Zipf's law
 	agents, editors, watchers int   // in the whole cluster; watchers only drain, apart from the mirrors
 	moreWatchers              int   // that the scenario will add itself
+	sameWriters               bool  // each writes in all the documents
+	lightWriters              bool  // each site has one
+	unwatched                 int   // the last so many documents, whose edits are all made on the version first read
 }
 
 // A document is one that is being edited.
@@ -32,6 +36,7 @@ type document struct {
 	name, post      string
 	agents, editors [3][]*writer
 	mirrors         [3]*mirror // nil where it is not followed
+	unwatched       *mirror    // in their place: it follows nothing, and has one view
 	owners          [3]*sender // nil where any node will do
 	turn            atomic.Uint32
 }
@@ -45,7 +50,7 @@ func (d *document) route(home *site, attempt int, now time.Duration) *site {
 // source returns the mirror to take bases from for an edit that goes to a site: that site's if it is lively,
 // or else the one heard from last. A long-dead site's newest version is too old to be a base.
 func (d *document) source(s *site, now time.Duration) *mirror {
-	best := d.mirrors[s.index]
+	best := cmp.Or(d.mirrors[s.index], d.unwatched)
 	if best != nil && best.lively(now) {
 		return best
 	}
@@ -75,6 +80,11 @@ func (r *run) open(ctx context.Context, c cast) error {
 		doc := r.newDocument(i, c)
 		r.docs = append(r.docs, doc)
 		followers += len(doc.followers())
+	}
+	if c.lightWriters {
+		for _, s := range r.homes {
+			s.light = r.newLightWriter(s)
+		}
 	}
 	if err := r.shareConnections(followers + c.watchers + c.moreWatchers); err != nil {
 		return err
@@ -109,27 +119,38 @@ func (r *run) newDocument(i int, c cast) *document {
 		return doc
 	}
 	share := r.zipf.share(i, c.active)
-	if c.even {
+	if c.sameWriters {
+		share = 1
+	} else if c.even {
 		share = 1 / float64(c.active)
 	}
 	hire := func(s *site, kind string, inCluster int) (writers []*writer) {
 		for range max(1, int(math.Round(float64(inCluster)*share/3))) {
-			w := &writer{name: fmt.Sprintf("%s%s-%s%d", r.prefix, r.id, kind, len(r.writers)), index: len(r.hired), site: s}
-			r.writers[w.name], r.hired = w, append(r.hired, w)
-			writers = append(writers, w)
+			writers = append(writers, r.hire(s, kind))
 		}
 		return writers
 	}
+	if i >= c.active-c.unwatched {
+		doc.unwatched = new(mirror)
+	}
 	for _, s := range r.sites {
 		home := slices.Contains(r.homes, s)
-		if home {
+		if first := r.Part; c.sameWriters && i > first {
+			doc.agents, doc.editors = r.docs[first].agents, r.docs[first].editors
+		} else if home {
 			doc.agents[s.index], doc.editors[s.index] = hire(s, "a", c.agents), hire(s, "e", c.editors)
 		}
-		if home || i < watchedAfar {
+		if doc.unwatched == nil && (home || i < watchedAfar) {
 			doc.mirrors[s.index] = &mirror{run: r, doc: doc, site: s}
 		}
 	}
 	return doc
+}
+
+func (r *run) hire(s *site, kind string) *writer {
+	w := &writer{name: fmt.Sprintf("%s%s-%s%d", r.prefix, r.id, kind, len(r.writers)), index: len(r.hired), site: s}
+	r.writers[w.name], r.hired = w, append(r.hired, w)
+	return w
 }
 
 func (d *document) followers() []*mirror {
@@ -187,6 +208,9 @@ func (r *run) clientOf(l *sender) (*client.Client, error) {
 func (r *run) attach(ctx context.Context, doc *document) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
+	if doc.unwatched != nil {
+		return until(ctx, 100*time.Millisecond, func() error { return r.readOnce(ctx, doc) })
+	}
 	for _, m := range doc.followers() {
 		if err := until(ctx, 100*time.Millisecond, func() error { return r.hasText(ctx, m) }); err != nil {
 			return err
@@ -206,6 +230,19 @@ func (r *run) attach(ctx context.Context, doc *document) error {
 		}
 		return nil
 	})
+}
+
+// readOnce gives an unwatched document its one view.
+func (r *run) readOnce(ctx context.Context, doc *document) error {
+	read, err := r.homes[0].client.Read(ctx, doc.name, client.ReadOptions{Fresh: true})
+	if err != nil {
+		return err
+	}
+	doc.unwatched.take(client.Event{Kind: client.Reset, Version: read.Version, Text: read.Text}, r.now())
+	if doc.unwatched.newest.Load() == nil {
+		return fmt.Errorf("%s has no numbered clauses", doc.name)
+	}
+	return nil
 }
 
 func (r *run) hasText(ctx context.Context, m *mirror) error {

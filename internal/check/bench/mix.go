@@ -76,7 +76,11 @@ func (a author) sizes(newest *view, clause int) (remove, insert int) {
 // keystroke is an editor's edit, on the newest version that its watch has shown.
 func (a author) keystroke(doc *document, home *site, m *mirror) draft {
 	editors := doc.editors[home.index]
-	w, base := editors[a.IntN(len(editors))], m.newest.Load()
+	return a.keystrokeBy(editors[a.IntN(len(editors))], m)
+}
+
+func (a author) keystrokeBy(w *writer, m *mirror) draft {
+	base := m.newest.Load()
 	jump := w.offset == 0 || a.Float64() < jumpShare
 	if jump {
 		w.clause = a.clause(len(base.clauses))

@@ -15,6 +15,8 @@ type pace struct {
 	agents   [3]float64 // each site's share of the agents' edits; equal if zero
 	workday  bool       // the mix is Day's
 	shed     bool       // an edit that meets overload is not sent again
+	insist   bool       // or only until it is shedAfter late
+	light    float64    // the edits a second of each site's light writer
 }
 
 // at returns one site's rate, and how much of that is agents'.
@@ -51,20 +53,23 @@ func (r *run) drive(ctx context.Context, home *site) {
 			}
 			alarm.SleepUntil(r.start.Add(due))
 		}
+		if current.light > 0 {
+			r.issueLight(a, home, due, current.light)
+		}
 		switch agent := a.Float64() < agents; {
 		case current.workday:
 			r.workday.issue(a, home, due, agent)
 		case r.workday != nil: // Day first ages its contract with Peak's mix.
-			r.issueTo(r.docs[0], a, home, due, agent, current.shed)
+			r.issueTo(r.docs[0], a, home, due, agent, current)
 		case r.even:
-			r.issueTo(r.docs[a.IntN(len(r.docs))], a, home, due, agent, current.shed)
+			r.issueTo(r.docs[a.IntN(len(r.docs))], a, home, due, agent, current)
 		default:
-			r.issueTo(r.docs[r.zipf.draw(a.Rand, len(r.docs))], a, home, due, agent, current.shed)
+			r.issueTo(r.docs[r.zipf.draw(a.Rand, len(r.docs))], a, home, due, agent, current)
 		}
 	}
 }
 
-func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, agent, shed bool) {
+func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, agent bool, p *pace) {
 	if !r.plays(doc.index) {
 		return
 	}
@@ -79,9 +84,16 @@ func (r *run) issueTo(doc *document, a author, home *site, due time.Duration, ag
 	if a.Float64() < gapShare {
 		d.writer.number(gap)
 	}
+	e := r.newEdit(doc, a, home, due, d)
+	e.shed, e.insist = p.shed, p.insist
+	doc.sender(to).submit(e)
+}
+
+// newEdit records an edit, which must then be sent.
+func (r *run) newEdit(doc *document, a author, home *site, due time.Duration, d draft) *edit {
 	index, rec := home.records.add(due, doc.index, d.tokens, d.insert > 0)
-	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at, shed: shed}
+	e := &edit{record: rec, doc: doc, home: home, line: doc.post, baseAge: due - d.base.at}
 	e.body, e.id = a.encode(d, r.ids, d.writer.number(index))
 	home.inFlight.Add(1)
-	doc.sender(to).submit(e)
+	return e
 }

@@ -29,6 +29,7 @@ type record struct {
 	tokens  int16
 	inserts bool    // else it may change nothing, and a watcher need not hear of it
 	guarded bool    // sent with if_unchanged, so that its answer waits for a decision
+	light   bool    // its writer is a lightWriter
 	charged [3]bool // found in each site's ledger, at the end
 
 	outdated atomic.Bool // acknowledged and charged, but it must change nothing

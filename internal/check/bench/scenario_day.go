@@ -116,7 +116,7 @@ func (w *workday) issue(a author, home *site, due time.Duration, agent bool) {
 		doc = r.docs[1+r.zipf.draw(a.Rand, w.others)]
 	}
 	if !agent {
-		r.issueTo(doc, a, home, due, false, false)
+		r.issueTo(doc, a, home, due, false, new(pace))
 		return
 	}
 	t := &task{guarded: !w.mergeOnly && a.IntN(2) == 0, workday: w, author: author{Writer: prose.New(a.Uint64()), zipf: a.zipf}, doc: doc, home: home}

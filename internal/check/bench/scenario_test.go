@@ -15,6 +15,7 @@ func TestScenariosPlayToTheEnd(t *testing.T) {
 		"peak":         nil,
 		"idle":         nil,
 		"hot":          nil,
+		"overload":     {"--documents=110", "--retry", "--ids=uuid"},
 		"day":          {"--documents=3", "--cold=5", "--longest-wait=1s", "--period=2s"},
 		"catch-up":     {"--behind=1000", "--fault=wipe", "--retire"},
 		"starts":       {"--edits=1000", "--ids=uuid", "--documents=2"},

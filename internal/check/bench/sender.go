@@ -44,7 +44,7 @@ func (l *sender) failedLately() bool {
 }
 
 func (l *sender) submit(e *edit) {
-	if l.run.Batch > 0 && e.line == e.doc.post {
+	if l.run.Batch > 0 && e.line == e.doc.post && !e.light {
 		l.gather(e)
 		return
 	}

@@ -26,6 +26,7 @@ type site struct {
 	senders []*sender
 	client  *client.Client // stays at this site
 	nearest []*site        // all three, itself first
+	light   *lightWriter   // if the cast has them
 
 	records   records
 	timings   timings
