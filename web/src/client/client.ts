@@ -3,7 +3,7 @@ import { EventParser } from "./events";
 import { type Call, Link, type Query } from "./link";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { isFinal, routeOf, Uncertain } from "./protocol";
+import { isFinal, Problem, routeOf, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 import type { Slice } from "./structure";
 
@@ -51,6 +51,9 @@ type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 /** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
 const mostVersions = 4;
 const homeEveryMs = 30_000;
+/** How often a request waits for a busy node before it goes to another. A busy document is as busy at every site. */
+const busyTries = 3;
+const busyMs = 1000;
 
 const wallsPath = "/v1/admin/walls";
 /** An ETag that matches none. */
@@ -403,7 +406,7 @@ export class Client {
   }
 
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    for (;;) {
+    for (let nodeWasBusy = 0; ;) {
       signal?.throwIfAborted();
       const { link, leave, credential } = this;
       try {
@@ -414,6 +417,10 @@ export class Client {
         // Someone has signed in again meanwhile. Passing this on would ask them to do it once more.
         if (isFinal(error) && error.status === 401 && credential !== this.credential) continue;
         if (isFinal(error)) throw error;
+        if (error instanceof Problem && error.busy) {
+          await pause(busyMs * (1 + Math.random() / 2));
+          if (error.busy === "document" || ++nodeWasBusy % busyTries !== 0) continue;
+        }
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
         this.failures++;
