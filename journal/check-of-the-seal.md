@@ -56,7 +56,7 @@ It now loses a second site only if the first was taken back in the last 15 s. No
 ## Left open
 
 - A site whose link flaps for 15 s while it stays a member is retired, as a dead one is. If another is lost before it returns, writes wait. They used not to.
-- `crash-loop-1`: in 1 seed of 300, the first lives of a crash loop hold up a guarded edit for just over the simulator's 4 s. Two of them propose a view and die before they install it.
+- `crash-loop-1`: in 1 seed of 300, the first lives of a crash loop hold up a guarded edit for just over the simulator's 4 s. Two of them propose a view and die before they install it. It has since been [fixed](bugs/crash-loop-1.md#the-start-of-a-loop).
 - A node whose clock is over a second behind never resumes, as the manual says.
 
 ## The checker

@@ -38,3 +38,10 @@ A crash loop still costs pauses of some seconds, since a life that gets far enou
 ## Tried and given up
 - **Dropping from the second start.** The pauses were at most 5.4 s. But one failed start is no loop, and it changed the course of the scenario `bug-reregistered-voter`.
 - **Clearing the count only for a life of 1.2 s.** Side by side it was no better. It also took two processes that answer in turn for a loop, and changed the course of that scenario and of `probe-revived-registration`.
+
+## The start of a loop
+
+With a seal, each life of the deciding site could propose a view and die before it installed that. Every such view kept it as the decider, and began the wait to drop it anew. In 2 seeds of 800 a guarded edit waited over 4 s, and in a third beside a narrow link.
+
+Now a site whose client has waited a second logs a claim, and the next view gives it the role. 1,600 seeds pass.
+A first try needed no entry: it moved the role if the decider had logged no edit while requests waited. But sites can differ on both, after an erasure or in the order of applying, and would then have two deciders.

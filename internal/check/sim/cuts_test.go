@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -75,10 +74,26 @@ func TestHalfAliveSiteThatGetsWellIsReadyInTime(t *testing.T) {
 	})
 }
 
-// Two of its first three lives each propose a view, and end before they install it.
-func TestBugTheStartOfACrashLoopHoldsUpAGuardedEdit(t *testing.T) {
-	known.RacyBug(t, "crash-loop-1", "held up") // Any change to the messages may move this seed.
-	if err := besideAnAilingSite(sealSeeds+285, nil); err != nil {
-		t.Error(err)
+// Each life lasts just long enough to propose a view, and the next begins before the others would drop it.
+func TestADeciderThatBeginsViewAfterViewAndWorksInNoneLosesItsRole(t *testing.T) {
+	const decider = mesh.Site(1)
+	doc := docIn[0]
+	for down := 700 * time.Millisecond; down <= 1200*time.Millisecond; down += 50 * time.Millisecond {
+		w := NewWorld(1, Setup{Docs: []string{doc}, Reviews: true, Seals: true, Limit: mesh.Shards * 1e9, Period: time.Hour, Tuning: replica.Standard}, nil)
+		w.dearest = 1
+		w.found()
+		base := w.docs[doc].texts[w.call(w.sites[0].process, doc, &pendingRequest{request: &replica.Read{Doc: doc}}).Version]
+		w.expectGuardedEdits(mesh.Everyone, base, 2*time.Second, time.Second)
+		w.chaosEnds = w.now + time.Minute
+		var crash func()
+		crash = func() {
+			w.stop(decider)
+			w.afterInChaos(down, func() { w.revive(decider) })
+			w.afterInChaos(down+190*time.Millisecond, crash)
+		}
+		crash()
+		if w.expectGuardedEdits(mesh.Everyone.Without(decider), base, 10*time.Second, 4*time.Second); w.failure != nil {
+			t.Errorf("down for %v: %v", down, w.failure)
+		}
 	}
 }

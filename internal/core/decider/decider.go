@@ -19,19 +19,27 @@ type State struct {
 	site  mesh.Site
 	term  uint64
 	asked map[string]mesh.Vector // by document: a version that has all its requests
+
+	claimants mesh.SiteSet // in this view
 }
 
 // Site is the decider, and Term counts the terms.
 func (s *State) Site() mesh.Site { return s.site }
 func (s *State) Term() uint64    { return s.term }
 
-// BeginView keeps the decider if it is a member.
+// BeginView keeps the decider if it is a member, and no other member has claimed its role.
 func (s *State) BeginView(members mesh.SiteSet) {
-	if !members.Has(s.site) {
+	if claimants := (s.claimants & members).Without(s.site); !members.Has(s.site) {
 		s.site = members.First()
+	} else if claimants != 0 {
+		s.site = claimants.First()
 	}
+	s.claimants = 0
 	s.term++
 }
+
+// Claim applies a site's word that the decider has left requests waiting. One in a crash loop may be a member of view after view, and never live to work in one.
+func (s *State) Claim(site mesh.Site) { s.claimants = s.claimants.With(site) }
 
 // Appoint applies the decider's entry that hands its role to another member.
 func (s *State) Appoint(site mesh.Site) {
@@ -70,7 +78,7 @@ func (s *State) Docs() []string { return slices.Sorted(maps.Keys(s.asked)) }
 
 // Proto is for a checkpoint.
 func (s *State) Proto() *pb.Decider {
-	m := &pb.Decider{Site: uint32(s.site), Term: s.term}
+	m := &pb.Decider{Site: uint32(s.site), Term: s.term, Claimants: uint32(s.claimants)}
 	for _, doc := range s.Docs() {
 		m.Asked = append(m.Asked, &pb.Decider_Asked{Doc: doc, Version: pb.Numbers(s.asked[doc])})
 	}
@@ -79,7 +87,7 @@ func (s *State) Proto() *pb.Decider {
 
 // StateFrom undoes Proto.
 func StateFrom(m *pb.Decider) State {
-	s := State{site: mesh.Site(m.GetSite() % mesh.Sites), term: m.GetTerm()}
+	s := State{site: mesh.Site(m.GetSite() % mesh.Sites), term: m.GetTerm(), claimants: mesh.SiteSet(m.GetClaimants())}
 	for _, asked := range m.GetAsked() {
 		s.Ask(asked.GetDoc(), pb.Vector(asked.GetVersion()))
 	}

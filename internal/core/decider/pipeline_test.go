@@ -267,3 +267,19 @@ func TestLargeSuggestionsAreDecidedOneAtATimeAndEachIsReadOnce(t *testing.T) {
 		t.Errorf("the requests that wait for those decisions took %d bytes to put off", copied)
 	}
 }
+
+func TestEachRequestWaitsForTheTextThatItWasReleasedFor(t *testing.T) {
+	h := newHarness(t, "one and two")
+	base := h.doc.Version()
+	for i, id := range []string{"due", "ahead"} {
+		s := review.Suggestion{ID: id, Mode: review.IfUnchanged, Base: base, Guards: review.TextOf(h.doc, base).Guards([]text.Patch{{At: 8 * i, Delete: 3}})}
+		e := text.Edit{Base: base, Seen: h.doc.Version(), Key: uint64(1000 + i), Pins: s.Pins()}
+		h.doc.Apply(&e)
+		needed := h.doc.Version()
+		needed[2] += uint64(i)
+		h.pipeline.Arrive(e.Key)(needed)
+	}
+	if h.decide(true); len(h.inFlight) != 1 || !h.pipeline.CutShort() || h.doc.Version().Includes(h.pipeline.Since()) {
+		t.Errorf("%d are decided, and the rest wait for %v", len(h.inFlight), h.pipeline.Since())
+	}
+}

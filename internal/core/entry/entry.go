@@ -37,6 +37,7 @@ const (
 	Decided  // is the decider's word that Doc holds no request at Edit.Base
 	Set      // changes a Setting of Doc or of the cluster, under Edit.ID, with what that does to the pool
 	Refuse   // records under Edit.ID that a change of a setting, or an erasure, was refused
+	Claim    // asks that its site be the next view's decider
 	kinds
 )
 

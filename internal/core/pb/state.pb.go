@@ -666,10 +666,12 @@ func (x *Checkpoint) GetSettings() []*Setting {
 
 // Decider is the site that decides a shard's suggestions, and the documents that may hold requests for it.
 type Decider struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Asked         []*Decider_Asked       `protobuf:"bytes,3,rep,name=asked,proto3" json:"asked,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Asked []*Decider_Asked       `protobuf:"bytes,3,rep,name=asked,proto3" json:"asked,omitempty"`
+	// The sites that have claimed the role in this view, as bits.
+	Claimants     uint32 `protobuf:"varint,4,opt,name=claimants,proto3" json:"claimants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +725,13 @@ func (x *Decider) GetAsked() []*Decider_Asked {
 		return x.Asked
 	}
 	return nil
+}
+
+func (x *Decider) GetClaimants() uint32 {
+	if x != nil {
+		return x.Claimants
+	}
+	return 0
 }
 
 // NamedDocument is one row of a snapshot.
@@ -2482,11 +2491,12 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x06erased\x18\r \x01(\x04R\x06erased\x12.\n" +
 	"\bsettings\x18\x14 \x03(\v2\x12.quillmesh.SettingR\bsettings\x1a \n" +
 	"\x04Seen\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x04R\aentries\"\x96\x01\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\"\xb4\x01\n" +
 	"\aDecider\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12.\n" +
-	"\x05asked\x18\x03 \x03(\v2\x18.quillmesh.Decider.AskedR\x05asked\x1a3\n" +
+	"\x05asked\x18\x03 \x03(\v2\x18.quillmesh.Decider.AskedR\x05asked\x12\x1c\n" +
+	"\tclaimants\x18\x04 \x01(\rR\tclaimants\x1a3\n" +
 	"\x05Asked\x12\x10\n" +
 	"\x03doc\x18\x01 \x01(\tR\x03doc\x12\x18\n" +
 	"\aversion\x18\x02 \x03(\x04R\aversion\"\x9f\x01\n" +

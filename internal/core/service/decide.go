@@ -30,6 +30,7 @@ const (
 type termState struct {
 	view, number uint64
 	resigned     bool         // it has logged the appointment of another site
+	claimed      bool         // another site decides, and this one has logged a Claim
 	nominee      mesh.SiteSet // the site that another member would rather have
 	inherited    *barrier     // nil once it has been passed
 	arrivals     []*arrival
@@ -72,7 +73,9 @@ func (s *Service) mayDecide() bool {
 func (s *Service) decide(tick bool) {
 	term, state := &s.term, &s.state.Decider
 	if !s.mayDecide() {
-		term.due = nil
+		if term.due = nil; tick {
+			s.claim()
+		}
 		return
 	}
 	if successor := term.nominee & s.state.Members() & s.config.Log.Heard(); successor != 0 {
@@ -284,5 +287,14 @@ func (s *Service) nominate() {
 	if s.state.Members().Has(third) && s.config.Log.MuchNearer(third, current) {
 		s.nominatedAt = mesh.At(s.now())
 		s.config.Log.Append(&entry.Entry{Kind: entry.Nominate, Members: mesh.SiteSetOf(third)})
+	}
+}
+
+// claim asks for the role in the next view, if a client has waited long for the decider.
+func (s *Service) claim() {
+	isOverdue := len(s.awaited.inOrder) > 0 && s.now().Sub(s.awaited.inOrder[0].arrived) >= restAfter
+	if isOverdue && !s.term.claimed && s.config.Log.Writable() {
+		s.term.claimed = true
+		s.config.Log.Append(&entry.Entry{Kind: entry.Claim})
 	}
 }

@@ -151,6 +151,8 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 		}
 	case entry.Appoint:
 		m.Decider.Appoint(e.Members.First())
+	case entry.Claim:
+		m.Decider.Claim(site)
 	case entry.Decided:
 		m.Decider.Decided(e.Doc, e.Edit.Base)
 	case entry.Refuse:
