@@ -342,7 +342,7 @@ var mutants = []mutant{
 	one("review-list-of-the-newest-version", "core/review/review.go", " at, f.Pins,", " f.Version(), f.Pins,"),
 	one("review-settled-again", "core/review/decision.go", " || d.SettledSince(s.Base, old.Span().From, old.Span().To)", ""),
 	one("review-settling-closes-nothing", "core/review/decision.go", "decision.Settles = &", "_ = &"),
-	one("review-settlement-in-flight", "core/decider/pipeline.go", " || f.settles && busy.settling", ""),
+	one("review-settlement-in-flight", "core/decider/pipeline.go", "(busy.conflicts, f.reachIn(d).Touches)", "(busy.conflicts[:0], f.reachIn(d).Touches)"),
 	one("bug-successor-forgets-decisions", "core/replica/handoff.go", "r.fresh.Decided(h.Decided)", ""),
 	one("bug-snapshot-of-a-past-timeline", "core/replica/control.go", "r.snapshots.GiveUpOn(from.Site)", ""),
 	one("bug-request-leaves-its-head", "core/review/suggestion.go", "request[0].Side = pins[0].Side", ""),

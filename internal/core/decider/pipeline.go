@@ -26,8 +26,26 @@ type Pipeline struct {
 
 // effect is what a decision will do once it reaches the text.
 type effect struct {
-	subject          string // For a suggestion on top of another it is that other, so that they are decided in turn.
-	accepts, settles bool
+	subject string // For a suggestion on top of another it is that other, so that they are decided in turn.
+	accepts bool
+	settles *text.Settlement // may be nil
+	base    mesh.Vector      // of that
+}
+
+// reachIn gives a range of the newest text that has both ends of every patch which a settlement closes.
+// Two settlements can be about one conflict though their own words have drifted apart.
+func (f effect) reachIn(d *text.Doc) review.Range {
+	reach := review.Everywhere
+	if !f.base.Includes(d.Watermark()) || d.IsCold(f.base) {
+		return reach
+	}
+	if f.settles.From > 0 {
+		reach.From = d.Locate(f.base, f.settles.From-1)
+	}
+	if f.settles.To < d.Len(f.base) {
+		reach.To = d.Locate(f.base, f.settles.To)
+	}
+	return reach
 }
 
 // NewPipeline is given the document's applied version, which has the decisions of all earlier terms,
@@ -43,7 +61,7 @@ const wordsAtOnce = 1 << 20
 // The caller must log each decision in this term, or else Withdraw it.
 func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit int) (decisions []review.Decision, requests int) {
 	all := review.TextOf(d, d.Version()).Requests()
-	busy := p.forgetMerged(all)
+	busy := p.forgetMerged(d, all)
 	p.forgetDue(d.Version())
 	p.putOff, p.cutShort = false, slices.ContainsFunc(p.arrivals, (*arrival).isReleased)
 	if p.lapsed == nil {
@@ -61,13 +79,13 @@ func (p *Pipeline) Decide(d *text.Doc, usable func(base mesh.Vector) bool, limit
 		}
 		r.Barred, r.Lapsed = p.barred[r.ID], p.lapsed[r.ID]
 		decision := review.Decide(d, r, usable)
-		f := effect{cmp.Or(decision.On, decision.Subject), decision.Verdict == review.Accepted, decision.Settles != nil}
-		if busy.subjects[f.subject] || f.settles && busy.settling {
+		f := effect{cmp.Or(decision.On, decision.Subject), decision.Verdict == review.Accepted, decision.Settles, decision.Base}
+		if busy.subjects[f.subject] || f.settles != nil && slices.ContainsFunc(busy.conflicts, f.reachIn(d).Touches) {
 			p.putOff = true
 			continue
 		}
 		p.inFlight[r.ID] = f
-		busy.add(r, f)
+		busy.add(d, r, f)
 		decisions = append(decisions, decision)
 		words += r.Span.To - r.Span.From
 		if len(decisions) == limit || words > wordsAtOnce {
@@ -95,29 +113,31 @@ func (p *Pipeline) Bar(request text.PinID) {
 
 // affected is what the decisions in flight may change.
 type affected struct {
-	words    []review.Range
-	subjects map[string]bool
-	settling bool // Two requests can be about one conflict though their words have drifted apart.
+	words     []review.Range
+	subjects  map[string]bool
+	conflicts []review.Range
 }
 
-func (a *affected) add(r review.Request, f effect) {
+func (a *affected) add(d *text.Doc, r review.Request, f effect) {
 	if f.subject != "" {
 		a.subjects[f.subject] = true
 	}
 	if f.accepts {
 		a.words = append(a.words, r.Span)
 	}
-	a.settling = a.settling || f.settles
+	if f.settles != nil {
+		a.conflicts = append(a.conflicts, f.reachIn(d))
+	}
 }
 
 // forgetMerged forgets the decisions that have reached the text, and returns what the others may change.
-func (p *Pipeline) forgetMerged(requests []review.Request) affected {
+func (p *Pipeline) forgetMerged(d *text.Doc, requests []review.Request) affected {
 	busy := affected{subjects: map[string]bool{}}
 	remaining := make(map[text.PinID]effect, len(p.inFlight))
 	for _, r := range requests {
 		if f, answered := p.inFlight[r.ID]; answered {
 			remaining[r.ID] = f
-			busy.add(r, f)
+			busy.add(d, r, f)
 		}
 	}
 	p.inFlight = remaining

@@ -173,24 +173,44 @@ func TestTheOldestOutdatedSuggestionsExpire(t *testing.T) {
 	}
 }
 
-func TestOnlyOneSettlementIsInFlightHoweverFarApartTheirWordsAre(t *testing.T) {
-	k := newHarness(t, "one and then two")
-	first := k.doc.Version()
+// withTwoConflicts has one in "annbob" at each end of the text.
+func withTwoConflicts(t *testing.T) *harness {
+	h := newHarness(t, "one and then two")
+	first := h.doc.Version()
 	for _, author := range []string{"ann", "bob"} {
-		k.apply(text.Edit{Base: first, Author: text.Author{Name: author}, Patches: []text.Patch{{Delete: 3, Insert: author}, {At: 13, Delete: 3, Insert: author}}})
+		h.apply(text.Edit{Base: first, Author: text.Author{Name: author}, Patches: []text.Patch{{Delete: 3, Insert: author}, {At: 13, Delete: 3, Insert: author}}})
 	}
-	base := k.doc.Version()
-	for conflict := range k.doc.Freeze().Conflicts(base, 0) {
-		patch := text.Patch{At: conflict.From, Delete: conflict.To - conflict.From, Insert: "x"}
-		s := review.Suggestion{ID: conflict.ID.String(), Mode: review.Settle, Base: base, Conflict: conflict.ID, Guards: review.TextOf(k.doc, base).Guards([]text.Patch{patch})}
-		k.apply(text.Edit{Base: base, Pins: s.Pins()})
+	return h
+}
+
+func (h *harness) askToSettle(index int, words string) {
+	base := h.doc.Version()
+	conflict := slices.Collect(h.doc.Freeze().Conflicts(base, 0))[index]
+	patch := text.Patch{At: conflict.From, Delete: conflict.To - conflict.From, Insert: words}
+	s := review.Suggestion{ID: words, Mode: review.Settle, Base: base, Conflict: conflict.ID, Guards: review.TextOf(h.doc, base).Guards([]text.Patch{patch})}
+	h.apply(text.Edit{Base: base, Pins: s.Pins()})
+}
+
+func TestSettlementsOfDifferentConflictsAreInFlightTogether(t *testing.T) {
+	h := withTwoConflicts(t)
+	h.askToSettle(0, "x")
+	h.askToSettle(1, "y")
+	if h.decide(true); len(h.inFlight) != 2 {
+		t.Errorf("%d are decided at once", len(h.inFlight))
 	}
-	if requests := k.decide(true); requests != 2 || len(k.inFlight) != 1 {
-		t.Errorf("of %d requests, %d are decided at once", requests, len(k.inFlight))
+	if h.finish(); h.words(h.doc.Version()) != "x and then y" {
+		t.Errorf("the text is %q", h.words(h.doc.Version()))
 	}
-	k.finish()
-	if words := k.words(k.doc.Version()); words != "x and then x" {
-		t.Errorf("the text is %q", words)
+}
+
+func TestOnlyOneSettlementOfAConflictIsInFlightHoweverFarApartTheirWordsAre(t *testing.T) {
+	h := withTwoConflicts(t)
+	h.askToSettle(0, "x")
+	h.apply(text.Edit{Base: h.doc.Version(), Patches: []text.Patch{{Delete: 6, Insert: "new"}}})
+	h.askToSettle(0, "y")
+	h.apply(text.Edit{Base: h.doc.Version(), Patches: []text.Patch{{At: 3, Insert: " between"}}})
+	if requests := h.decide(true); requests != 2 || len(h.inFlight) != 1 {
+		t.Errorf("of %d requests, %d are decided at once", requests, len(h.inFlight))
 	}
 }
 
