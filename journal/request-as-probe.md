@@ -22,3 +22,16 @@ The decider goes by its own vote as of the request's arrival, since a later one 
 
 - `model/requests` has one edit and one request in any two logs, with snapshots: 868,736 states. Each of nine weakenings has a counterexample. With reports from both other sites and a queue for each, 47.8 million states passed too.
 - `TestARequestWaitsForWhatItsSiteHadVotedFor` has a request overtake an edit: in the log, before the term, and in a snapshot.
+- Each rule has a mutant. The simulator's usual seeds do not notice when the wait is taken out, but the tests of `service`, `decider` and `freshness` kill all nine.
+
+## Where the time goes
+
+On virtual time, with every site typing, in ms above each site's floor:
+
+| | Varnholm | Kestrel Bay, which decides | Northmoor |
+| --- | --- | --- | --- |
+| median | 7 | 81 | 10 |
+| worst of 20 | 11 | 83 | 16 |
+
+A request whose words an accepted rival is about to change waits until that is merged, for up to one more round trip. Day aims one task in twenty at another's words, so we take that for its p99.
+Settlements had a worse tail: a document had only one in flight, so each further one waited a round trip. Now only those whose conflicts may be one wait for each other.

@@ -82,3 +82,11 @@ Building filters is a quarter of the questions' cost. Most of the rest is visiti
 - The oracle tests (`TestPiecesAgreeWithModel`, `TestAgreesWithOracle`) caught each of seven faults that we put in by hand, such as a summary that outlives an edit, and one that ignores a copied insert.
 - On a machine that had no CPU to spare (load average 110 to 325), Day at its full rate collapsed twice. Slow answers make clients open more connections, and a quarter of the node's CPU then went to TLS handshakes.
   In the run that we read to its end, the load ran out of file descriptors, and 223 requests went unanswered for 45 s. No answer was wrong.
+
+## A replace after a search
+
+An agent searches, and then quotes what it found, on that version. Finding the quotation again was 18% of a node in one profile of Day, since it must be shown to occur only once.
+A handle in the search's answer would need new clients. Instead the node remembers the range that held all the matches, by a hash of the document, the version and the folded words (`clause.Memo`).
+The quotation is still looked for in the text, but only in that range. A search that was paged or had a range is not remembered, and a replace at another site searches as before.
+
+In one profile at 250 edits/s, searches took 7.9% of a node, and the quotations that followed them 0.85%.
