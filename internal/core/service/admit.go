@@ -37,11 +37,10 @@ var (
 		"read again, and redo the edit on the text that is left")
 	ErrIDsGivenUp = problem.New(problem.VersionTooOld, "an override gave up the record of some edits to that version, so this one may or may not have been applied: "+
 		"read again, and redo it only if it is not there")
-	errReused      = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
-	errNameTaken   = problem.New(problem.IDReused, "a revert or an import has made suggestions or comments under IDs like this one, or would: use a new ID")
-	errUnconfirmed = problem.New(problem.CutOff, "no second site has confirmed that this one is up to date, which a decision needs: send the same request again, to any site")
-	errTooLarge    = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
-	errTooHeavy    = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
+	errReused    = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
+	errNameTaken = problem.New(problem.IDReused, "a revert or an import has made suggestions or comments under IDs like this one, or would: use a new ID")
+	errTooLarge  = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
+	errTooHeavy  = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
 		"copy its text to a new document, or have the operator raise --memory")
 	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
 	errCallerGone = problem.New(problem.Overloaded, "this edit waited for too long: send it again")
