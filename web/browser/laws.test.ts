@@ -5,7 +5,7 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { after, before, describe, test } from "node:test";
+import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { ItemToCheck } from "../src/client";
 import { pause } from "../src/client/client";
@@ -57,6 +57,7 @@ class Lawyer {
   constructor(
     private person: Person,
     private random: Random,
+    private inserts = false,
   ) {}
 
   async act(): Promise<void> {
@@ -78,6 +79,14 @@ class Lawyer {
       table: () => this.changeTable(),
       "table again": () => this.changeTable(),
       references: () => this.person.page.dispatchEvent("[aria-label='Update references']", "click"),
+      ...(this.inserts && {
+        note: () => this.insert("Footnote", "A note.", "Control+Enter"),
+        "note again": () => this.insert("Endnote", "Another.", "Control+Enter"),
+        link: () => this.insert("Link", "example.com", "Enter"),
+        "link again": () => this.insert("Link", "example.org", "Enter"),
+        refer: () => this.insert("Cross-reference", "", "Enter"),
+        "refer again": () => this.insert("Cross-reference", "II", "Enter"),
+      }),
     };
     const [name, act] = this.pick(Object.entries(acts));
     await this.select(name.startsWith("table") && !this.random.oneIn(4) ? "td p" : "p");
@@ -112,6 +121,15 @@ class Lawyer {
 
   private async press(...keys: string[]): Promise<void> {
     await this.person.press(...keys);
+  }
+
+  private async insert(name: string, words: string, key: string): Promise<void> {
+    const { page } = this.person;
+    await this.saved();
+    await page.click(`.toolbar button:text-is("Insert")`);
+    await page.getByRole("menuitem", { name }).click();
+    await page.locator("dialog[open]").getByRole("textbox").fill(words);
+    await this.press(key);
   }
 
   private async carry(key: string): Promise<void> {
@@ -190,13 +208,13 @@ async function typeMeanwhile(person: Person, random: Random, work: Promise<void>
 describe("random work", () => {
   const first = Number(process.env.SEED ?? 1);
   for (let seed = first; seed < first + Number(process.env.SEEDS ?? 4); seed++) {
-    test(`is undone and redone exactly, spares a colleague, and loses no object (seed ${seed})`, async (t) => {
-      const [doc, random, [{ client, url }]] = [`laws-${seed}`, new Random(seed), cluster.sites];
+    const alone = (inserts: boolean) => async (t: TestContext) => {
+      const [doc, random, [{ client, url }]] = [`laws-${seed}-${inserts}`, new Random(seed), cluster.sites];
       await createContract(doc);
       const person = await Person.arrive(browser, "Ada");
       t.after(() => person.computer.close());
       await person.open(`${url}/d/${doc}`);
-      const ada = new Lawyer(person, random);
+      const ada = new Lawyer(person, random, inserts);
       const same = ada.assertSame.bind(ada);
 
       const start = await sheetOf(doc);
@@ -234,7 +252,9 @@ describe("random work", () => {
       ];
       same(spared, [start.text, places.length, start.notes, []], "undo beside a colleague");
       same(person.troubles, [], "the page had trouble");
-    });
+    };
+    test(`is undone and redone exactly, spares a colleague, and loses no object (seed ${seed})`, alone(false));
+    test(`keeps those laws with new notes, links and references (seed ${seed})`, alone(true));
 
     test(`beside a colleague who types is undone without loss to either (seed ${seed})`, async (t) => {
       const [doc, [here, , far]] = [`beside-${seed}`, cluster.sites];

@@ -227,7 +227,14 @@ func judgeFile(t *testing.T, file []byte) {
 		"clean": j.save("clean", agreed.export(true)), "accepted": j.save("accepted", accepted.export(false)),
 		"rewritten": j.save("rewritten", rewritten.export(false)), "stormy": j.save("stormy", stormy(t, file, 1)),
 	}
+	noted := open(t, file)
+	noted.operate(operation.Operation{Op: "add_note", At: 1, Text: "A footnote of ours."})
+	for r := rand.New(rand.NewPCG(1, 0)); len(noted.notesAt(0)) < len(agreed.notesAt(0))+6; {
+		noted.makeAtRandom(r, 0)
+	}
+	exports["noted"] = j.save("noted", noted.export(true))
 	if pandocErr == nil {
+		j.wantText("the export with new notes, links and references", noted, exports["noted"], "accept")
 		j.wantText("the original", agreed, original, "reject")
 		j.wantText("the original", accepted, original, "accept")
 		j.wantAnyOrder(original)

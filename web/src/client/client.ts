@@ -1,6 +1,7 @@
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link, type Query } from "./link";
+import { Negotiation } from "./negotiation";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
 import { isFinal, Problem, routeOf, Uncertain } from "./protocol";
@@ -187,6 +188,11 @@ export class Client {
     return new Review(this, doc, author);
   }
 
+  /** Sends a document to the other side, and takes in their answers. */
+  negotiation(doc: string, author?: string): Negotiation {
+    return new Negotiation(this, doc, author);
+  }
+
   share(doc: string, share: Share): Promise<void> {
     return this.call(`${docPath(doc)}/shares/${idInPath(share.id)}`, fenced({ method: "PUT", body: share }));
   }
@@ -244,7 +250,12 @@ export class Client {
 
   /** Gives a document as a .docx, with every edit that has been acknowledged anywhere. By default it has no internal matter. */
   exportWord(doc: string, query: WordExport = {}, signal?: AbortSignal): Promise<Blob> {
-    return this.persist((link) => link.file(`${docPath(doc)}/docx`, { query }), signal);
+    return this.file(`${docPath(doc)}/docx`, query, signal);
+  }
+
+  /** Is like `call`, for an answer that is a file. */
+  file(path: string, query: Query, signal?: AbortSignal): Promise<Blob> {
+    return this.persist((link) => link.file(path, { query }), signal);
   }
 
   /** Begins later IDs with another name, as after signing in. */

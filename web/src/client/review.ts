@@ -27,6 +27,10 @@ export interface Suggestion extends Byline {
   state: "pending" | "outdated";
   reason: string;
   patches: { at: number; old: string; new: string; slice?: Slice; labels?: string[] }[];
+  /** It came in the other side's reply to a turn. */
+  theirs?: boolean;
+  /** They made it without tracking it. */
+  untracked?: boolean;
   /** It deletes some of another suggestion's new words, and its own patch is empty. */
   on?: { id: string; at: number; old: string };
   /** It is about the words of a note, a header or a footer. Its patch quotes those, and is `at` the note's mark. */
@@ -123,8 +127,10 @@ export class Review {
     private author?: string,
   ) {}
 
-  /** The undecided ones, in the order of the text. `open` leaves out those that the deciding site has found outdated. */
-  suggestions(options: ListOptions & { author?: string; open?: boolean } = {}): AsyncGenerator<AtVersion<Suggestion>> {
+  /** The undecided ones, in the order of the text. `open` leaves out those that the deciding site has found outdated, and `words` searches the new words. */
+  suggestions(
+    options: ListOptions & { author?: string; open?: boolean; untracked?: boolean; words?: string } = {},
+  ): AsyncGenerator<AtVersion<Suggestion>> {
     return this.list("suggestions", options);
   }
 
@@ -140,6 +146,11 @@ export class Review {
   /** The suggestion's author finds the reason in the history. */
   rejectBecause(id: string, reason: string, signal?: AbortSignal): Promise<Decided> {
     return this.client.write(this.doc, `suggestions/${idInPath(id)}/reject`, { body: { reason, author: this.author } }, signal);
+  }
+
+  /** Closes the other side's change, and puts `text` in the place of its new words. The next turn tracks that on top of theirs. */
+  counter({ id, version }: AtVersion<Pick<Suggestion, "id">>, text: string, signal?: AbortSignal): Promise<Ack> {
+    return this.post(`suggestions/${idInPath(id)}/counter`, { base: version, text, author: this.author }, signal);
   }
 
   conflicts(options: ListOptions = {}): AsyncGenerator<AtVersion<Conflict>> {

@@ -7,9 +7,9 @@ import type { EditorContext } from "./context";
 /** The document's title in the bar, where an editor can change it. Without one, the document goes by its name. */
 export class Title {
   readonly dom = h("h1");
+  shown = "";
 
   private input?: HTMLInputElement;
-  private shown = "";
   private outdated = true;
   /** Of the title that was last shown or saved, which is the one that the next replaces. */
   private etag?: string;

@@ -14,6 +14,7 @@ import { SetAsidePanel } from "../editor/set-aside";
 import { plainParagraph } from "../editor/typography";
 import { Title } from "../editor/title";
 import { Versions } from "../editor/versions";
+import { NegotiationTools } from "../negotiation";
 import { ReviewTools } from "../review";
 import { StructureTools } from "../structure";
 import { noStyles } from "../structure/looks";
@@ -210,6 +211,7 @@ class EditorPage implements Host {
     editor.addButton("Authors", flipAuthors, false);
     this.review.start();
     editor.addPanel("Versions", versions.dom, () => versions.refresh());
+    new NegotiationTools(editor, this.visit, this.review, () => this.title.shown);
     if (this.visit.me.secure) editor.tools.append(shareButton(this.visit, this.doc));
     editor.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
   }

@@ -18,24 +18,33 @@ const uncheckedWarning =
   "This document has notes, links or references that an edit has moved or left without a place. One that has no place will not be in the file. " +
   "To deal with them, cancel and press To check.\n\nDownload it anyway?";
 
-/** Lets Word files be dropped anywhere on the page. Each becomes a new document. */
+let takeDropped: (files: File[]) => void;
+
+export function takeDroppedFiles(take: typeof takeDropped): void {
+  takeDropped = take;
+}
+
+/** Lets Word files be dropped anywhere on the page. Each becomes a new document, unless something else takes them. */
 export function acceptWordFiles(visit: Visit): void {
+  takeDroppedFiles((files) => void openWordFiles(visit, files));
   const hasFiles = (event: DragEvent) => !!event.dataTransfer?.types.includes("Files");
   addEventListener("dragover", (event) => hasFiles(event) && event.preventDefault());
   addEventListener("drop", (event) => {
     const files = [...(event.dataTransfer?.files ?? [])];
     if (files.length === 0) return;
     event.preventDefault();
-    void openWordFiles(visit, files);
+    takeDropped(files);
   });
 }
 
-export function chooseWordFile(visit: Visit): void {
+export const chooseWordFile = (visit: Visit) => chooseFiles((files) => void openWordFiles(visit, files));
+
+export function chooseFiles(take: (files: File[]) => void): void {
   const input: HTMLInputElement = h("input", {
     type: "file",
     accept: ".docx",
     multiple: true,
-    onchange: () => openWordFiles(visit, [...input.files!]),
+    onchange: () => take([...input.files!]),
   });
   input.click();
 }
@@ -47,7 +56,7 @@ interface Outcome {
 }
 
 /** A single new document opens. Several are shown in the list. */
-async function openWordFiles(visit: Visit, files: File[]): Promise<void> {
+export async function openWordFiles(visit: Visit, files: File[]): Promise<void> {
   if (!mayEdit(visit.me)) return tell("Your credential does not let you add documents.");
   const outcomes: Outcome[] = [];
   for (const file of files) outcomes.push(await addDocument(visit, file));
@@ -127,7 +136,11 @@ export async function downloadWordFile({ client }: Visit, doc: string, version: 
   if ((!conflict.done && !confirm(unsettledWarning)) || (!item.done && !confirm(uncheckedWarning))) return;
   const isUnsettled = !conflict.done || !item.done;
   const file = await client.exportWord(doc, { ...query, after: version, force: isUnsettled }, AbortSignal.timeout(downloadPatienceMs));
+  saveFile(file, `${doc}${suffix}.docx`);
+}
+
+export function saveFile(file: Blob, name: string): void {
   const href = URL.createObjectURL(file);
-  h("a", { href, download: `${doc}${suffix}.docx` }).click();
+  h("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

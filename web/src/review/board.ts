@@ -7,6 +7,11 @@ const allKinds: Kind[] = ["suggestions", "comments", "conflicts"];
 /** How long something that was decided from here is hidden, while the lists may still have it. */
 const decidedMs = 10_000;
 
+/** The place before every mark. */
+export const start = { from: -1, key: "" };
+
+const isUntracked = (mark: Mark) => mark.kind === "suggestions" && !!mark.item.untracked;
+
 /** Everything to be reviewed near the screen, and which of it the person is at. */
 export class Board {
   /** Whether resolved comments, and the rewrites that lost to a rival, are shown. */
@@ -21,6 +26,7 @@ export class Board {
     private editor: EditorContext,
     private isHidden: (mark: Mark) => boolean,
     private changed: () => void,
+    private hasUntracked: () => boolean,
   ) {
     this.lists = allKinds.map((kind) => new Nearby(editor, kind, () => this.listChanged(kind)));
     this.showClosed = false;
@@ -74,11 +80,18 @@ export class Board {
     this.changed();
   }
 
-  /** Goes to the next mark after the active one or the cursor, or to the one before, round the document's ends. */
+  /** Goes to the next mark after the active one or the cursor, or to the one before, round the document's ends. Untracked changes come before all others. */
   async step(direction: 1 | -1, kinds = allKinds, from: Pick<Mark, "from" | "key"> = this.place()): Promise<Mark | undefined> {
     const lists = this.lists.filter((list) => kinds.includes(list.kind));
-    for (const place of [from, { from: direction > 0 ? -1 : Infinity, key: "" }]) {
-      const found = await Promise.all(lists.map((list) => list.seek(place, direction, (mark) => this.shows(mark))));
+    const edge = direction > 0 ? start : { from: Infinity, key: "" };
+    const inUntracked = from === start || !this.activeMark || isUntracked(this.activeMark);
+    const stages: [typeof from, boolean?][] =
+      (this.hasUntracked() || (this.activeMark && inUntracked)) && kinds === allKinds
+        ? [[this.activeMark ? from : edge, inUntracked], [edge, !inUntracked], [edge]]
+        : [[from], [edge]];
+    for (const [place, untracked] of stages) {
+      const wanted = (mark: Mark) => this.shows(mark) && (untracked === undefined || untracked === isUntracked(mark));
+      const found = await Promise.all(lists.map((list) => list.seek(place, direction, wanted)));
       const marks = found.filter((mark) => mark !== undefined).sort(byPlace);
       const mark = marks.at(direction > 0 ? 0 : -1);
       if (!mark) continue;

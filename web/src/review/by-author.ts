@@ -7,7 +7,7 @@ import { byline, openDialog } from "./parts";
 const atOnce = () => (location.protocol === "https:" ? 24 : 4);
 
 interface Group {
-  who: Pick<Suggestion, "author" | "agent">;
+  who: Pick<Suggestion, "author" | "agent" | "untracked">;
   pending: string[];
   outdated: string[];
 }
@@ -24,14 +24,15 @@ export async function showByAuthor(review: Review, mayDecide: boolean): Promise<
   async function count(note = ""): Promise<void> {
     const groups = new Map<string, Group>();
     let total = 0;
-    for await (const { id, author, agent, state } of review.suggestions({ signal })) {
-      if (!groups.has(author)) groups.set(author, { who: { author, agent }, pending: [], outdated: [] });
+    for await (const { id, author, agent, untracked, state } of review.suggestions({ signal })) {
+      if (!groups.has(author)) groups.set(author, { who: { author, agent, untracked }, pending: [], outdated: [] });
       groups.get(author)![state].push(id);
       total++;
     }
     status.textContent = `${note}${total > 0 ? plural(total, "suggestion") : "No suggestions"} to decide.`;
     list.inert = false;
-    list.replaceChildren(...[...groups.values()].sort((a, b) => b.pending.length - a.pending.length).map(row));
+    const rank = ({ who, pending }: Group) => (who.untracked ? total : 0) + pending.length;
+    list.replaceChildren(...[...groups.values()].sort((a, b) => rank(b) - rank(a)).map(row));
   }
 
   async function decideAll(verdict: "accept" | "reject", ids: string[]): Promise<void> {
@@ -61,7 +62,7 @@ export async function showByAuthor(review: Review, mayDecide: boolean): Promise<
       mayDecide && ids.length > 0 && h("button", { onclick: () => decideAll(verdict, ids).catch(complain) }, label);
     const counts = `${number(pending.length)} pending${outdated.length > 0 ? `, ${number(outdated.length)} outdated` : ""}`;
     const buttons = [button("Accept all", "accept", pending), button("Reject all", "reject", [...pending, ...outdated])];
-    return h("li", {}, h("div", {}, byline(who), h("small", {}, counts)), ...buttons);
+    return h("li", {}, h("div", {}, byline(who), h("small", {}, who.untracked ? `Not tracked: ${counts}` : counts)), ...buttons);
   }
 
   function complain(error: Error): void {

@@ -5,9 +5,10 @@ import { authorName, plural, sentence } from "../pages/words";
 import { countUnits } from "../sync/change";
 import { toProperties } from "../sync/statement";
 import type { FlatText } from "../view/flat-text";
+import { canBeCountered } from "./counter";
 import { type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import type { Decision } from "./outbox";
-import { action, byline, card, clip, replacement } from "./parts";
+import { action, byline, card, clip, inPart, replacement } from "./parts";
 import type { Threads } from "./threads";
 
 const mostPatches = 20;
@@ -22,6 +23,7 @@ export interface Actions {
   /** Is told that the cluster has confirmed a decision. */
   done(mark: Mark): void;
   compare(mark: ConflictMark): void;
+  counter(mark: SuggestionMark): void;
 }
 
 const refusals: Record<string, string> = {
@@ -61,12 +63,14 @@ export class Cards {
     };
     const pending = item.state === "pending";
     const reject = action(actions.mayDecide ? "Reject" : "Withdraw", "Saving…", decide("reject"));
-    const buttons = [actions.mayDecide && pending && action("Accept", "Saving…", decide("accept"), true), reject];
+    const counter = actions.mayDecide && canBeCountered(item) && h("button", { onclick: () => actions.counter(mark) }, "Counter…");
+    const buttons = [actions.mayDecide && pending && action("Accept", "Saving…", decide("accept"), true), reject, counter];
     return card(
       mark,
       `Suggestion by ${authorName(item.author)}`,
+      !!item.untracked && h("div", { class: "flag" }, "They did not track this"),
       byline(item),
-      !!item.part && h("small", {}, `In ${item.part === "endnote" ? "an" : "a"} ${item.part}`),
+      inPart(item.part),
       !!item.on && h("small", {}, "Within words that are themselves suggested"),
       h("p", { class: "words", style: `--hue: ${hueOf(item)}` }, ...this.words(mark)),
       ...effectsOf(item).map((effect) => h("p", { class: "effect" }, effect)),

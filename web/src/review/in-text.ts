@@ -16,6 +16,7 @@ export interface Pen {
   key: string;
   hue: number;
   active?: boolean;
+  untracked?: boolean;
   /** The suggestions that delete some of its new words, in the order of those. */
   onTop?: SuggestionMark[];
 }
@@ -40,7 +41,13 @@ export function decorate(mark: Mark, all: Mark[], active: boolean, within: Range
   const { key, from, to } = mark;
   if (mark.kind === "suggestions") {
     const onTop = all.filter((other): other is SuggestionMark => other.kind === "suggestions" && other.item.on?.id === mark.item.id);
-    const pen = { key, hue: hueOf(mark.item), active, onTop: onTop.sort((a, b) => a.item.on!.at - b.item.on!.at) };
+    const pen = {
+      key,
+      hue: hueOf(mark.item),
+      active,
+      untracked: mark.item.untracked,
+      onTop: onTop.sort((a, b) => a.item.on!.at - b.item.on!.at),
+    };
     return mark.item.state === "pending" ? decorateSuggestion(mark, pen, within, view) : [];
   }
   const look = classOf(mark.kind === "comments" ? "commented" : "conflict", { active });
@@ -48,7 +55,8 @@ export function decorate(mark: Mark, all: Mark[], active: boolean, within: Range
   return [{ at: from, key: `${key} ${look}`, draw: () => h("span", { class: `${look} gone`, "data-mark": key }) }];
 }
 
-const classOf = (name: string, { active }: Pick<Pen, "active">) => (active ? `${name} active` : name);
+const classOf = (name: string, { active, untracked }: Pick<Pen, "active" | "untracked">) =>
+  name + (active ? " active" : "") + (untracked ? " untracked" : "");
 
 const keyOf = ({ key, active, onTop = [] }: Pen) => `${key} ${active} ${onTop.map((mark) => mark.key)}`;
 

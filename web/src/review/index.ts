@@ -8,11 +8,12 @@ import { menu } from "../pages/menu";
 import type { Change } from "../sync/change";
 import type { Decoration } from "../view/decorations";
 import { type Range, touches } from "../view/positions";
-import { Board } from "./board";
+import { Board, start } from "./board";
 import { showByAuthor } from "./by-author";
 import { Cards } from "./cards";
 import { Commenting, newCommentKey } from "./commenting";
 import { ConflictDialog } from "./conflicts";
+import { askForCounter } from "./counter";
 import { HistoryPanel } from "./history";
 import { decorate, redline } from "./in-text";
 import { Margin, type Note } from "./margin";
@@ -22,6 +23,7 @@ import { type Decision, Outbox } from "./outbox";
 import { Suggesting } from "./suggesting";
 import { Threads } from "./threads";
 import { UnsentPanel } from "./unsent";
+import { Untracked } from "./untracked";
 
 /** All that the editor's page has for suggestions, conflicts, comments and history. */
 export class ReviewTools {
@@ -31,6 +33,7 @@ export class ReviewTools {
 
   private mayDecide: boolean;
   private board: Board;
+  private untracked: Untracked;
   private cards: Cards;
   private threads: Threads;
   private suggesting: Suggesting;
@@ -54,7 +57,9 @@ export class ReviewTools {
     this.mayDecide = mayEdit(me) && !me.suggest_only;
     this.outbox = new Outbox(session, me);
     this.margin = new Margin(view);
-    this.board = new Board(editor, (mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id), redraw);
+    this.untracked = new Untracked(editor);
+    const isHidden = (mark: Mark) => mark.kind === "suggestions" && this.suggesting.hides(mark.item.id);
+    this.board = new Board(editor, isHidden, redraw, () => this.untracked.count > 0);
     this.suggesting = new Suggesting(editor, this.outbox, {
       listed: () => this.ownSuggestions(),
       typed,
@@ -69,6 +74,8 @@ export class ReviewTools {
       done: (mark: Mark) => this.board.hide(mark),
       reply: this.commenting.reply.bind(this.commenting),
       compare: (mark: ConflictMark) => this.compare(mark),
+      counter: (mark: SuggestionMark) =>
+        askForCounter(editor, mark, (decision) => this.outbox.decide(decision).then(() => this.board.hide(mark))),
     };
     this.threads = new Threads(editor, actions);
     this.cards = new Cards(view.text, actions, this.threads);
@@ -98,6 +105,12 @@ export class ReviewTools {
   flush(): boolean {
     this.suggesting.close();
     return this.outbox.waiting;
+  }
+
+  /** Goes to the first thing to review. */
+  async begin(): Promise<void> {
+    await this.untracked.refresh();
+    await this.step(1, start);
   }
 
   private review(): Review {
@@ -140,7 +153,9 @@ export class ReviewTools {
         modeButton,
         button("Comment", "Comment on the selection (Ctrl-Alt-M)", () => this.comment()),
       );
+    this.untracked.dom.onclick = () => void this.step(1, start);
     this.bar.append(
+      this.untracked.dom,
       button("Previous", "The suggestion, comment or conflict before (Shift-F8)", () => this.step(-1)),
       button("Next", "The next suggestion, comment or conflict (F8)", () => this.step(1)),
       button("By author", "Accept or reject all of an author's suggestions", () => showByAuthor(this.review(), this.mayDecide)),
@@ -198,9 +213,9 @@ export class ReviewTools {
     this.redraw();
   }
 
-  private async step(direction: 1 | -1): Promise<void> {
+  private async step(direction: 1 | -1, from?: typeof start): Promise<void> {
     try {
-      const mark = await this.board.step(direction);
+      const mark = await this.board.step(direction, undefined, from);
       if (!mark) return tell("There are no suggestions, open comments or conflicts.");
       this.margin.dom.hidden = this.marginClosed = false;
       this.placeCards();

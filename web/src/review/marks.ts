@@ -43,7 +43,10 @@ export function moveMark(mark: Mark, changes: readonly Change[]): void {
 export const byPlace = (a: Pick<Mark, "from" | "key">, b: Pick<Mark, "from" | "key">) =>
   a.from - b.from || Number(a.key > b.key) - Number(a.key < b.key);
 
-export const hueOf = ({ author, agent }: { author: string; agent?: boolean }) => (agent ? agentHue : hue(authorName(author)));
+const redHue = 25;
+
+export const hueOf = ({ author, agent, untracked }: { author: string; agent?: boolean; untracked?: boolean }) =>
+  untracked ? redHue : agent ? agentHue : hue(authorName(author));
 
 /** Shows each end of a paragraph, which would otherwise be invisible. */
 export const withPilcrows = (text: string) => text.replace(/\r?\n/g, "¶\n");

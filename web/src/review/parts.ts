@@ -16,6 +16,9 @@ export function byline(who: { author: string; agent?: boolean; time?: string }):
   );
 }
 
+/** Says that a change is not in the body. */
+export const inPart = (part?: string): Child => !!part && h("small", {}, `In ${part === "endnote" ? "an" : "a"} ${part}`);
+
 export const clip = (text: string, longest: number) => (text.length > longest ? `${text.slice(0, longest).toWellFormed()}…` : text);
 
 /** Old words struck through, and new ones underlined. */

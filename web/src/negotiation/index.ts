@@ -1,0 +1,149 @@
+import { isFinal, type Negotiation, type Received, type Turn, type Turns } from "../client";
+import { pause } from "../client/client";
+import type { EditorContext } from "../editor/context";
+import { mayEdit, type Visit } from "../pages/connect";
+import { h } from "../pages/dom";
+import { smallDialog, tell } from "../pages/frame";
+import { chooseFiles, openWordFiles, saveFile, takeDroppedFiles } from "../pages/word-files";
+import { authorName, number, plural, sentence, when } from "../pages/words";
+import type { ReviewTools } from "../review";
+import { action } from "../review/parts";
+import { showSending } from "./send";
+
+/** Long enough to try every site. */
+const patience = () => AbortSignal.timeout(30_000);
+
+const nameOf = (turns: Turn[], id: string) => `turn ${turns.findIndex((turn) => turn.id === id) + 1}`;
+
+function complain(error: Error): void {
+  tell(isFinal(error) ? sentence(`nothing was changed: ${error.message}`) : "That needs a connection. Nothing was changed.");
+}
+
+function describe({ suggestions, untracked, comments }: Received): string {
+  const changes = `${plural(suggestions, "new change")}${untracked > 0 ? ` (${number(untracked)} not tracked)` : ""}`;
+  return `${changes} and ${plural(comments, "new comment")}`;
+}
+
+/** Sends the document to the other side, takes in their answers, and lists those turns. */
+export class NegotiationTools {
+  private list = h("div");
+  private dom = h("aside", { class: "panel turns", "aria-label": "Negotiation" }, h("h2", {}, "Negotiation"));
+
+  /** `title` gives the document's, for the names of files. */
+  constructor(
+    private editor: EditorContext,
+    private visit: Visit,
+    private review: ReviewTools,
+    private title: () => string,
+  ) {
+    if (mayEdit(visit.me) && !visit.me.suggest_only) {
+      const take = (files: File[]) => void this.take(files).catch(complain);
+      takeDroppedFiles(take);
+      this.dom.append(
+        h("button", { class: "primary", onclick: () => this.send().catch(complain) }, "Send to the other side…"),
+        h("button", { onclick: () => chooseFiles(take) }, "Open their answer…"),
+      );
+    }
+    this.dom.append(this.list);
+    editor.addPanel("Negotiation", this.dom, () => void this.refresh());
+  }
+
+  private get negotiation(): Negotiation {
+    const { client, doc, author } = this.editor.session;
+    return client.negotiation(doc, author);
+  }
+
+  private async refresh(): Promise<void> {
+    const turns = (await this.negotiation.turns(patience()).catch(() => undefined))?.turns;
+    const none = h("p", { class: "empty" }, turns ? "Nothing has been sent yet." : "The turns cannot be listed without a connection.");
+    this.list.replaceChildren(...(turns?.length ? turns.map((turn) => this.draw(turn, nameOf(turns, turn.id))).reverse() : [none]));
+  }
+
+  private draw({ id, time, by, replies }: Turn, name: string): HTMLElement {
+    const answers = replies.map((reply) => h("p", {}, `Their answer, ${when(reply.time)}: ${describe(reply)}.`));
+    return h(
+      "section",
+      { class: "card" },
+      h("h3", {}, name),
+      h("p", {}, `Sent by ${authorName(by)}, ${when(time)}.`),
+      ...(answers.length > 0 ? answers : [h("p", { class: "empty" }, "When their answer comes, drop it on this page.")]),
+      h(
+        "div",
+        { class: "row" },
+        action("Download again", "Writing…", () => this.download(id, name)),
+      ),
+    );
+  }
+
+  private async download(id: string, name: string): Promise<void> {
+    saveFile(await this.negotiation.file(id, patience()), `${this.title()} (${name}).docx`);
+  }
+
+  private async send(): Promise<void> {
+    const { negotiation } = this;
+    if (!(await this.editor.whenSaved(() => this.review.flush()))) return;
+    const known = await negotiation.turns(patience());
+    showSending(negotiation, known, async (terms) => {
+      const { id } = await negotiation.send(terms);
+      void this.refresh();
+      await this.download(id, `turn ${known.turns.length + 1}`).then(
+        () => tell("The turn is recorded. Send them the file that was downloaded, and drop their answer on this page."),
+        () => tell("The turn is recorded, but the download failed. Press Download again, under Negotiation."),
+      );
+    });
+  }
+
+  /** Files that cannot be an answer become documents of their own. */
+  private async take(files: File[]): Promise<void> {
+    const [file] = files;
+    const { turns } = await this.negotiation.turns(patience());
+    if (turns.length === 0 || !/\.docx$/i.test(file.name)) return openWordFiles(this.visit, files);
+    if (files.length > 1) return tell("Drop one answer at a time. To open new documents, drop them on the list of documents.");
+    tell(`Reading ${file.name}…`);
+    try {
+      const turn = await this.negotiation.whichTurn(file, patience());
+      if (turn) await this.receive(file, turns, turn);
+      else this.askWhichTurn(file, turns, "Nothing in it says which turn it answers.", false);
+    } catch (error) {
+      if (!isFinal(error) || error.code !== "not_a_reply") throw error;
+      this.askWhichTurn(
+        file,
+        turns,
+        "It does not seem to be an answer to this document. Taken as one, it may suggest replacing all the text.",
+        true,
+      );
+    }
+  }
+
+  private askWhichTurn(file: File, turns: Turn[], why: string, force: boolean): void {
+    const button = (label: string, act: () => Promise<void>) =>
+      h("button", { onclick: () => (dialog.close(), act().catch(complain)) }, label);
+    const options = turns.map(({ id, time, by }) =>
+      button(`It answers ${nameOf(turns, id)}, sent by ${authorName(by)}, ${when(time)}`, () => this.receive(file, turns, id, force)),
+    );
+    const others = [button("Open it as a new document", () => openWordFiles(this.visit, [file])), button("Cancel", async () => {})];
+    document.querySelector(".notice")?.remove();
+    const lists = [h("div", { class: "options" }, ...options.reverse()), h("div", { class: "row" }, ...others)];
+    const dialog: HTMLDialogElement = smallDialog(`What is ${file.name}?`, h("p", {}, why), ...lists);
+    others[1].focus();
+  }
+
+  private async receive(file: File, turns: Turn[], turn: string, force = false): Promise<void> {
+    tell(`Comparing ${file.name} with ${nameOf(turns, turn)}…`);
+    const received = await this.negotiation.receive(turn, file, force);
+    const age = turn === turns.at(-1)!.id ? "" : ", which is not the latest";
+    tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}.`);
+    void this.refresh();
+    if (received.suggestions + received.comments === 0) return;
+    await this.untilViewHasMore(turns);
+    await this.review.begin();
+  }
+
+  /** The stream may bring a reply a little after its acknowledgement. */
+  private async untilViewHasMore(before: Turn[]): Promise<void> {
+    const replies = (turns: Turn[] = []) => turns.flatMap((turn) => turn.replies).length;
+    for (const signal = patience(); !signal.aborted; await pause(100)) {
+      if (replies((await this.editor.read<Turns>("turns"))?.answer.turns) > replies(before)) return;
+    }
+  }
+}
