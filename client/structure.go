@@ -58,15 +58,16 @@ func (c *Client) post(ctx context.Context, doc, path string, id *string, base st
 
 // ItemToCheck is a note, a picture, a link or a reference that an edit has left in doubt.
 type ItemToCheck struct {
-	ID     string   `json:"id"`
-	Kind   string   `json:"kind"`
-	State  string   `json:"state"`        // "unsure" if it is in the text, or "loose" if it has no place
-	At     *int     `json:"at,omitempty"` // nil if it is loose
-	Text   string   `json:"text"`
-	Edit   string   `json:"edit"` // the ID of the edit that left it so, if one did
-	Reason string   `json:"reason"`
-	Value  string   `json:"value,omitempty"`  // what a reference would read if it followed its target
-	Rivals []string `json:"rivals,omitempty"` // the other wordings that concurrent edits gave a note
+	ID       string   `json:"id"`
+	Kind     string   `json:"kind"`
+	State    string   `json:"state"`        // "unsure" if it is in the text, or "loose" if it has no place
+	At       *int     `json:"at,omitempty"` // nil if it is loose
+	Text     string   `json:"text"`
+	Edit     string   `json:"edit"` // the ID of the edit that left it so, if one did
+	Reason   string   `json:"reason"`
+	Value    string   `json:"value,omitempty"`     // what a reference would read if it followed its target
+	TargetAt *int     `json:"target_at,omitempty"` // where the clause that a typed reference means begins: Place makes it a live one
+	Rivals   []string `json:"rivals,omitempty"`    // the other wordings that concurrent edits gave a note
 }
 
 // ToCheck lists the items in the options' range, and then those that are loose.

@@ -27,3 +27,8 @@ Writing a reworded note afresh would lose its italics, links and pictures, which
 Accepting already knew how to join paragraphs and to drop an emptied link, and a turn of a negotiation needs the tracked form anyway.
 
 The law is tested on random work in the real files: importing any export gives the notes, links and references that a reader saw.
+
+## Typed references
+One real agreement has 51 typed references and no fields. Making them all fields at the import would change a file that nobody has touched, on a guess. So they stay words, and the import records which clauses each number named.
+That record is by number and caption, and not by place, so it outlives moves and rewrites. Its price is that a right number which is typed later can be listed, until somebody confirms it.
+With every clause of the two Common Paper agreements that have captions renumbered, all 69 captioned references went wrong, were listed, and were right again once made live.

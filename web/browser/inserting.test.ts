@@ -180,3 +180,18 @@ test("Replace all reaches a Word file's notes, and one undo takes all of it back
   await comesToHave(doc, ...was);
   assert.deepEqual([await newest(site, doc), ada.troubles], [text, []]);
 });
+
+test("a typed reference is listed once a new clause has made it wrong, and is made live", async (t) => {
+  const [doc, [site]] = ["typed", cluster.sites];
+  await createLease(doc);
+  const ada = await lawyerAt(t, browser, site, doc);
+  await ada.select("See clause ");
+  await ada.type("2.1 (Late fees)");
+  await ada.select("Term");
+  await ada.press("Enter");
+  await ada.page.getByRole("button", { name: "To check (1)" }).click();
+  await ada.reads(".to-check .footnote", "2.1 → 3.1");
+  await ada.page.screenshot({ path: `/tmp/page/shot-typed.png` }); //SHOT
+  await ada.page.getByRole("button", { name: "Make it live" }).click();
+  await comesToHave(doc, "3.1 > Late fees");
+});

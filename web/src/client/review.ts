@@ -178,6 +178,12 @@ export class Review {
     return this.operate(base, [{ op: "place", id, at: from, from, to }], signal);
   }
 
+  /** Makes live references of typed ones, which have a `target_at` and were listed at one version. */
+  makeLive(items: AtVersion<ItemToCheck>[], signal?: AbortSignal): Promise<Ack> {
+    const operations = items.map(({ id, target_at }) => ({ op: "place", id, at: target_at }));
+    return this.operate(items[0].version, operations, signal);
+  }
+
   /** A link or a field leaves its words. */
   remove({ id, version }: AtVersion<Pick<ItemToCheck, "id">>, signal?: AbortSignal): Promise<Ack> {
     return this.operate(version, [{ op: "remove_object", id }], signal);

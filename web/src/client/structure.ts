@@ -60,6 +60,7 @@ export interface ItemToCheck {
     | "broken"
     | "doubt"
     | "reworded"
+    | "renumbered"
     | "uncomputed"
     | "out_of_date"
     | "rivals"
@@ -69,6 +70,8 @@ export interface ItemToCheck {
     | "new_clause";
   /** What a reference would read if it followed its target. */
   value?: string;
+  /** Where the clause that a typed reference means begins. Placing it there makes it a live one. */
+  target_at?: number;
   /** The other wordings that concurrent edits gave a note. */
   rivals?: string[];
 }

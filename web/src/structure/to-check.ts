@@ -21,6 +21,7 @@ const patienceMs = 10_000;
 
 const kinds: Record<string, string> = {
   reference: "cross-reference",
+  typed_reference: "typed reference",
   control: "form field",
   contents: "table of contents",
   hidden: "hidden words",
@@ -33,6 +34,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   broken: "What it referred to has gone. Put the cursor in the right clause, and place it.",
   doubt: "Its clause was rewritten. Does it still name the right one?",
   reworded: "It is out of date, and the words around it have changed. Confirm it to let it follow its clause.",
+  renumbered: "The clause that it named has another number, or has gone. A live reference follows its clause.",
   uncomputed: "What it refers to has another number, which has to be written by hand.",
   out_of_date: "The headings have changed. Update it in Word.",
   rivals: "It was changed in two ways at once. This is what is kept. Change it if need be, and confirm it.",
@@ -42,7 +44,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
 
-const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken", "torn", "in_cell"].includes(reason);
+const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken", "renumbered", "torn", "in_cell"].includes(reason);
 
 /** The list To check, grouped by the edit that caused each item, and a mark on each that is in the text. */
 export class ToCheck {
@@ -103,9 +105,11 @@ export class ToCheck {
   private group(items: Item[]): HTMLElement {
     const [{ edit }] = items;
     const title = edit ? `After an edit by ${authorName(edit.replace(/:[^:]*$/, ""))}` : "In the document";
-    const unsure = items.filter(({ state }) => state === "unsure");
+    const unsure = items.filter(({ state, reason }) => state === "unsure" && reason !== "renumbered");
+    const typed = items.filter(({ target_at }) => target_at !== undefined);
+    const allLive = typed.length > 1 && this.action("Make all live", typed, (now) => this.review.makeLive(now, AbortSignal.timeout(patienceMs)));
     const all = unsure.length > 1 && this.action("Confirm all", unsure, (now) => this.review.confirm(now, AbortSignal.timeout(patienceMs)));
-    return h("section", {}, h("header", { class: "row" }, h("h3", { title: edit }, title), all), ...items.map((item) => this.card(item)));
+    return h("section", {}, h("header", { class: "row" }, h("h3", { title: edit }, title), all, allLive), ...items.map((item) => this.card(item)));
   }
 
   private card(item: Item): HTMLElement {
@@ -118,9 +122,10 @@ export class ToCheck {
     const place = () => this.review.place(item, session.sync.version, this.editor.offsets(view.selection), signal());
     const buttons = [
       item.place && h("button", { onclick: show }, "Show"),
+      item.target_at !== undefined && this.action("Make it live", [item], (now) => this.review.makeLive(now, signal())),
       item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
       canBePlaced(item) && this.action("Place here", [item], place),
-      !["table", "clause"].includes(item.kind) && this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
+      !["table", "clause", "typed_reference"].includes(item.kind) && this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);

@@ -2,6 +2,7 @@ package operation
 
 import (
 	"cmp"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -49,7 +50,7 @@ func (p *planner) makeObject(op Operation) error {
 	case vocab.Bookmark:
 		p.SetContent(id, vocab.NewBookmark(id))
 	case "reference":
-		p.SetContent(id, vocab.NewReference(p.Plan, sheet.ID(op.Target), op.Text))
+		p.SetContent(id, vocab.NewReference(p.Plan, sheet.ID(op.Target), op.Text, false))
 	default:
 		return p.makeNote(id, op)
 	}
@@ -105,8 +106,7 @@ func (p *planner) addLink(op Operation) error {
 }
 
 // addReference bookmarks the clause at once. The number is written with the other splices.
-func (p *planner) addReference(op Operation) error {
-	number := p.current().PlaceInList(op.At).InFull()
+func (p *planner) addReference(op Operation, number string) error {
 	switch {
 	case number == "":
 		return problem.New(problem.OutOfRange, "the paragraph at %d has no number to refer to: give an offset in a numbered clause as at", op.At)
@@ -116,7 +116,7 @@ func (p *planner) addReference(op Operation) error {
 	bookmark, id := p.NewID(), p.NewID()
 	p.SetContent(bookmark, vocab.NewBookmark(bookmark))
 	p.placeBookmark(bookmark, p.lineAt(op.At).From)
-	p.SetContent(id, vocab.NewReference(p.Plan, bookmark, number))
+	p.SetContent(id, vocab.NewReference(p.Plan, bookmark, number, number != p.current().PlaceInList(op.At).InFull()))
 	p.splices = append(p.splices, splice{from: op.From, to: op.To, refers: id})
 	return p.spend(1, op.To-op.From)
 }
@@ -138,10 +138,21 @@ func (p *planner) writeReference(s splice, copier *copier) (deleted sheet.Slice)
 }
 
 // confirmReferences has the new ones follow their clauses from now on. That depends on their paragraphs' words, so it comes last.
+// The other references there go on following theirs.
 func (p *planner) confirmReferences() {
 	written := slices.DeleteFunc(p.splices, func(s splice) bool { return s.refers == "" })
+	if len(written) == 0 {
+		return
+	}
+	before := p.patched.fields // as addReference read them
 	p.patched = nil
 	for _, s := range written {
 		p.confirmField(s.refers)
+	}
+	for _, id := range slices.Sorted(maps.Keys(before)) {
+		if was, pieces := before[id][0], p.current().fields[id]; len(pieces) == 1 && was.IsInItsSetting() && !pieces[0].IsInItsSetting() {
+			was.Tag.Setting = p.current().CheckedTag(pieces[0], "").Setting
+			p.tag(pieces[0], was.Tag.Encode())
+		}
 	}
 }

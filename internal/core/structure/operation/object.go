@@ -17,10 +17,11 @@ import (
 // since none of them moves a character.
 type patched struct {
 	*read.Document
-	fields  map[sheet.ID][]read.Field
-	objects map[sheet.ID]sheet.Place // they keep this up to date
-	hidden  map[string]sheet.Span
-	lines   map[string]read.Item
+	fields    map[sheet.ID][]read.Field
+	objects   map[sheet.ID]sheet.Place // they keep this up to date
+	hidden    map[string]sheet.Span
+	citations []read.Item // nil until they are needed
+	lines     map[string]read.Item
 }
 
 func (p *planner) current() *patched {
@@ -198,12 +199,9 @@ func (p *planner) placeBookmark(id sheet.ID, at int) {
 
 // nameParagraph has a bookmark that is to be at a paragraph's start name that paragraph.
 func (p *planner) nameParagraph(id sheet.ID, at int) {
-	line, names := p.lineAt(at), sheet.ID("")
-	if line.From == at {
-		if names = line.ID(); names == "" {
-			names = p.NewID()
-			p.SetMark(at, line.WithID(names))
-		}
+	var names sheet.ID
+	if p.lineAt(at).From == at {
+		names = vocab.NameParagraph(p.Plan, at)
 	}
 	p.SetContent(id, p.Content(id).With(vocab.ParagraphKey, string(names)))
 }

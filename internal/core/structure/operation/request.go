@@ -236,6 +236,9 @@ func (p *planner) apply(op Operation) error {
 	if p.request.IsExact && slices.Contains(exactOperations, op.Op) {
 		return nil
 	}
+	if isAboutCitation(op) {
+		return p.checkCitation(op)
+	}
 	switch op.Op {
 	case "format":
 		return p.format(op)
@@ -266,7 +269,7 @@ func (p *planner) apply(op Operation) error {
 	case "add_link":
 		return p.addLink(op)
 	case "add_reference":
-		return p.addReference(op)
+		return p.addReference(op, p.current().PlaceInList(op.At).InFull())
 	case "enter_cell", "leave_table":
 		return problem.New(problem.BadRequest, "%s has gone: give the paragraphs their cells by a slice, or by set_paragraph", op.Op)
 	case "move_object":

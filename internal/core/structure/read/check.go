@@ -14,15 +14,16 @@ import (
 
 // Item is one thing on the list To check. A person confirms, places or removes it.
 type Item struct {
-	ID     string `json:"id"`
-	Kind   string `json:"kind" jsonschema:"that of an object or a field; or bookmark, table, clause, or contents for a table of those"`
-	State  string `json:"state" jsonschema:"unsure if it is in the text, or loose if it has no place"`
-	At     *int   `json:"at,omitzero" jsonschema:"absent if it is loose"`
-	Text   string `json:"text"`
-	Edit   string `json:"edit" jsonschema:"the ID of the edit that left it so; empty if no one edit did"`
-	Reason Reason `json:"reason"`
-	To     int    `json:"to,omitzero" jsonschema:"where its words end, if it has any in the text"`
-	Value  string `json:"value,omitzero" jsonschema:"what a reference would read if it followed its target"`
+	ID       string `json:"id"`
+	Kind     string `json:"kind" jsonschema:"that of an object or a field; or bookmark, typed_reference, table, clause, or contents for a table of those"`
+	State    string `json:"state" jsonschema:"unsure if it is in the text, or loose if it has no place"`
+	At       *int   `json:"at,omitzero" jsonschema:"absent if it is loose"`
+	Text     string `json:"text"`
+	Edit     string `json:"edit" jsonschema:"the ID of the edit that left it so; empty if no one edit did"`
+	Reason   Reason `json:"reason"`
+	To       int    `json:"to,omitzero" jsonschema:"where its words end, if it has any in the text"`
+	Value    string `json:"value,omitzero" jsonschema:"what a reference would read if it followed its target"`
+	TargetAt *int   `json:"target_at,omitzero" jsonschema:"where the clause that a typed reference means begins"`
 	// Rivals are the other wordings that a note was given at the same time as Text.
 	Rivals []string `json:"rivals,omitempty" jsonschema:"the other wordings that concurrent edits gave a note"`
 }
@@ -37,6 +38,7 @@ const (
 	Broken     Reason = "broken"      // a reference no longer names a clause, a note or a place
 	InDoubt    Reason = "doubt"       // an edit had to choose which line a reference's clause became
 	Reworded   Reason = "reworded"    // a reference is out of date, in a paragraph whose other words have changed
+	Renumbered Reason = "renumbered"  // the clause that a typed reference means has another number, or has gone
 	Uncomputed Reason = "uncomputed"  // a reference's target has another number, which we cannot write as it does
 	OutOfDate  Reason = "out_of_date" // the headings of a table of contents have changed
 	Rivals     Reason = "rivals"      // concurrent edits gave an object different contents, or some words two links
@@ -58,7 +60,7 @@ const longestText = 1000
 // ToCheck goes through the whole document. It gives the items in the text's order, and then those that are loose.
 // It does not quote the words of a hidden object, since agents read the list.
 func (d *Document) ToCheck() []Item {
-	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.objectsToCheck(), d.LinesToCheck())
+	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck())
 	for _, words := range d.HiddenWords() {
 		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}

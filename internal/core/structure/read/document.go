@@ -28,6 +28,7 @@ type Document struct {
 	byID       map[sheet.ID]int
 	defs       map[property.Def]property.Props
 	landmarks  *landmarks
+	typed      *citing
 }
 
 // Open reads nothing yet.

@@ -124,6 +124,9 @@ func markRivalLinks(fields []Field) {
 	}
 }
 
+// IsInItsSetting reports whether its paragraph's other words are as they were recorded.
+func (f *Field) IsInItsSetting() bool { return f.Tag.Setting == f.setting }
+
 // IsNew is true of a reference that was made here, until it is confirmed.
 func (f *Field) IsNew() bool { return f.Tag.Order == vocab.ReferenceOrder && f.Tag.Checked == "" }
 
@@ -243,7 +246,7 @@ func (f *Field) follow(isAsImported bool) {
 	case f.IsRetyped:
 	case !canCompute && !f.isAsChecked(), f.number.CannotBeLengthened() && f.Tag.Checked != vocab.Fingerprint(f.label):
 		f.Reason = Uncomputed
-	case f.proposal != "" && f.Tag.Setting != f.setting:
+	case f.proposal != "" && !f.IsInItsSetting():
 		f.Reason = Reworded
 	default:
 		f.Value = f.proposal
@@ -312,4 +315,5 @@ func RecordTargets(p *sheet.Plan) {
 			p.SetContent(f.ID, content)
 		}
 	}
+	d.recordCitations(p)
 }

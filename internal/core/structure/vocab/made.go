@@ -35,9 +35,12 @@ func NewBookmark(id sheet.ID) sheet.Props {
 	return made(Bookmark).With(TargetKey, name).With(sheet.NameKey, BookmarkName(name))
 }
 
-// NewReference is the content of one that gives the full number of the clause with a NewBookmark.
-func NewReference(p *sheet.Plan, bookmark sheet.ID, words string) sheet.Props {
+// NewReference is the content of one that gives the full number of the clause with a NewBookmark. A bare one leaves out the label's words, such as "Article".
+func NewReference(p *sheet.Plan, bookmark sheet.ID, words string, isBare bool) sheet.Props {
 	code := "REF " + NewBookmark(bookmark).Get(TargetKey) + ` \w \h`
+	if isBare {
+		code += ` \t`
+	}
 	return withMarkers(p, made(Field).With(TargetKey, code), code, words)
 }
 
@@ -52,4 +55,15 @@ func withMarkers(p *sheet.Plan, content sheet.Props, code, words string) sheet.P
 	opening := []Part{part(made(FieldStart)), part(made(FieldCode).With(TextKey, " "+code+" ")), part(made(FieldResult))}
 	quoted, _ := sheet.CutRunes(words, longestQuote)
 	return content.With(TextKey, quoted).With(opensKey, encodeParts(opening)).With(closesKey, encodeParts([]Part{part(made(FieldEnd))}))
+}
+
+// NameParagraph gives the ID of the one at an offset, which gets one if it has none.
+func NameParagraph(p *sheet.Plan, at int) sheet.ID {
+	line := p.ParagraphAt(at)
+	id := line.ID()
+	if id == "" {
+		id = p.NewID()
+		p.SetMark(at, line.WithID(id))
+	}
+	return id
 }
