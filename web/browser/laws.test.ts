@@ -40,13 +40,15 @@ async function sheetOf(doc: string) {
   };
 }
 
-async function createContract(doc: string): Promise<void> {
+async function createContract(doc: string, isNumbered = false): Promise<void> {
   const [{ client }] = cluster.sites;
   await client.importWord(doc, new Blob([readFileSync("../internal/formats/docx/testdata/docxodus-xref-footnotes.docx")]));
   const { version: base, text } = await client.read(doc);
   const at = text.indexOf("\n") + 1;
   const operations = [{ op: "make_table", from: at, to: at + 20, columns: 2 }];
-  await client.edit(doc, { base, patches: [{ at, insert: "Item\nFee\nSet-up\n100\n" }], operations });
+  const { version } = await client.edit(doc, { base, patches: [{ at, insert: "Item\nFee\nSet-up\n100\n" }], operations });
+  const numbering = { op: "paragraph", from: at + 20, to: text.length, set: { list: "legal" } };
+  if (isNumbered) await client.edit(doc, { base: version, patches: [], operations: [numbering] });
 }
 
 class Lawyer {
@@ -85,7 +87,7 @@ class Lawyer {
         link: () => this.insert("Link", "example.com", "Enter"),
         "link again": () => this.insert("Link", "example.org", "Enter"),
         refer: () => this.insert("Cross-reference", "", "Enter"),
-        "refer again": () => this.insert("Cross-reference", "II", "Enter"),
+        "refer again": () => this.insert("Cross-reference", "2", "Enter"),
       }),
     };
     const [name, act] = this.pick(Object.entries(acts));
@@ -210,7 +212,7 @@ describe("random work", () => {
   for (let seed = first; seed < first + Number(process.env.SEEDS ?? 4); seed++) {
     const alone = (inserts: boolean) => async (t: TestContext) => {
       const [doc, random, [{ client, url }]] = [`laws-${seed}-${inserts}`, new Random(seed), cluster.sites];
-      await createContract(doc);
+      await createContract(doc, inserts);
       const person = await Person.arrive(browser, "Ada");
       t.after(() => person.computer.close());
       await person.open(`${url}/d/${doc}`);

@@ -107,9 +107,15 @@ export class ToCheck {
     const title = edit ? `After an edit by ${authorName(edit.replace(/:[^:]*$/, ""))}` : "In the document";
     const unsure = items.filter(({ state, reason }) => state === "unsure" && reason !== "renumbered");
     const typed = items.filter(({ target_at }) => target_at !== undefined);
-    const allLive = typed.length > 1 && this.action("Make all live", typed, (now) => this.review.makeLive(now, AbortSignal.timeout(patienceMs)));
+    const allLive =
+      typed.length > 1 && this.action("Make all live", typed, (now) => this.review.makeLive(now, AbortSignal.timeout(patienceMs)));
     const all = unsure.length > 1 && this.action("Confirm all", unsure, (now) => this.review.confirm(now, AbortSignal.timeout(patienceMs)));
-    return h("section", {}, h("header", { class: "row" }, h("h3", { title: edit }, title), all, allLive), ...items.map((item) => this.card(item)));
+    return h(
+      "section",
+      {},
+      h("header", { class: "row" }, h("h3", { title: edit }, title), all, allLive),
+      ...items.map((item) => this.card(item)),
+    );
   }
 
   private card(item: Item): HTMLElement {
@@ -125,7 +131,8 @@ export class ToCheck {
       item.target_at !== undefined && this.action("Make it live", [item], (now) => this.review.makeLive(now, signal())),
       item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
       canBePlaced(item) && this.action("Place here", [item], place),
-      !["table", "clause", "typed_reference"].includes(item.kind) && this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
+      !["table", "clause", "typed_reference"].includes(item.kind) &&
+        this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
