@@ -22,7 +22,9 @@ const (
 	maxOperations    = 10_000
 )
 
-var structureParameters = slices.Concat(readParameters, []parameter{{"limit", "integer", "paragraphs: at most 5,000; 500 if absent"}})
+var structureParameters = slices.Concat(readParameters, []parameter{{"limit", "integer", "paragraphs: at most 5,000; 500 if absent"}, anyAgeParameter})
+
+var anyAgeParameter = parameter{"any_age", "boolean", "at may be any version that the history holds"}
 
 // sheetQuery is about the version and the range that a read asks for.
 func (c *call) sheetQuery(read docs.Read) sheets.Query {
@@ -50,6 +52,7 @@ type structureAnswer struct {
 func (s *server) structure(c *call) error {
 	q := c.query()
 	query := c.sheetQuery(q.read(c.doc))
+	query.AnyAge = q.flag("any_age")
 	if query.Limit = q.number("limit", 500, 1, 5000); q.err != nil {
 		return q.err
 	}

@@ -65,7 +65,7 @@ func (s *server) nameVersion(c *call) error {
 }
 
 type versionsAnswer struct {
-	Versions []versions.Label `json:"versions"`
+	Versions []versions.Dated `json:"versions"`
 	Stale    bool             `json:"stale"`
 }
 

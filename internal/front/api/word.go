@@ -22,6 +22,7 @@ var (
 		{"internal", "boolean", "the firm's own copy, with internal comments, reasons and outdated suggestions"},
 		{"clean", "boolean", "only the agreed text, with no tracked changes and no comments"},
 		{"force", "boolean", "gives a clean file even while a conflict or an item to check is open"},
+		anyAgeParameter,
 	})
 )
 
@@ -57,11 +58,14 @@ func (s *server) exportWord(c *call) error {
 	q := c.query()
 	export := word.WordExport{Choice: c.choice(q.read(c.doc)), Force: q.flag("force")}
 	export.Fresh = export.Fresh || export.At == ""
+	export.AnyAge = q.flag("any_age")
 	switch clean, internal := q.flag("clean"), q.flag("internal"); {
 	case q.err != nil:
 		return q.err
 	case clean && internal:
 		return problem.New(problem.BadRequest, "a clean file has no internal matter: ask for clean or for internal, not both")
+	case export.AnyAge && !clean:
+		return problem.New(problem.BadRequest, "any_age needs clean=true, since an old version may have comments that were taken back later")
 	case clean:
 		export.Edition, c.detail = docx.Clean, "clean"
 	case internal:

@@ -18,6 +18,7 @@ type Choice struct {
 	Doc       string
 	After, At string
 	Fresh     bool
+	AnyAge    bool   `json:",omitzero"` // lets package past make At from the history
 	Caller    string // whose other heavy work this may have to wait for
 }
 

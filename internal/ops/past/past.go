@@ -98,6 +98,27 @@ func (o *Ops) readWithStructure(ctx context.Context, doc, caller, version string
 	return old, old.whole.Release, nil
 }
 
+// WithReading is that of package docs, and heeds AnyAge. A Reading that was made from the history has no later version.
+func (o *Ops) WithReading(ctx context.Context, q docs.Choice, work func(context.Context, *replica.Reading) error) (_ docs.Text, err error) {
+	t, err := o.docs.WithReading(ctx, q, work)
+	if !q.AnyAge || q.At == "" || !problem.Has(err, problem.VersionTooOld) {
+		return t, err
+	}
+	defer problem.Survive(&err)
+	ctx, cancel := context.WithTimeout(memory.WithOwner(ctx, q.Caller), node.ReadWithin)
+	defer cancel()
+	old, err := o.replayed(ctx, replayKey{doc: q.Doc, caller: q.Caller, version: q.At, withStructure: true})
+	if err != nil {
+		return t, err
+	}
+	endTurn, err := o.work.TakeTurn(ctx, q.Caller)
+	defer endTurn()
+	if err == nil {
+		err = work(memory.WithHeld(ctx, old.Pieces()), &replica.Reading{Text: old.whole, At: old.at})
+	}
+	return old.text, node.InTime(err)
+}
+
 // replayed makes a version from the history, or waits for that.
 func (o *Ops) replayed(ctx context.Context, key replayKey) (oldVersion, error) {
 	var r *replay

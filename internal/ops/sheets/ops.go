@@ -5,6 +5,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
 )
 
@@ -14,10 +15,11 @@ type Ops struct {
 	work    *heavy.Work
 	docs    *docs.Ops
 	reviews *reviews.Ops
+	past    *past.Ops
 }
 
-func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, r *reviews.Ops) *Ops {
-	o := &Ops{node: n, work: work, docs: d, reviews: r}
+func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, r *reviews.Ops, p *past.Ops) *Ops {
+	o := &Ops{node: n, work: work, docs: d, reviews: r, past: p}
 	n.Attach(o)
 	return o
 }

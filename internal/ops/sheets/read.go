@@ -61,7 +61,7 @@ func answer[T any](ctx context.Context, o *Ops, q Query, find func(*stored.Versi
 
 // answerFrom is answer for work that needs the plain text too.
 func answerFrom[T any](ctx context.Context, o *Ops, q Query, find func(*replica.Reading, *stored.Version) (T, int)) (a Answer[T], err error) {
-	a.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+	a.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
 		v := r.Open()
 		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
 			a.Found, a.Bytes = find(r, v)

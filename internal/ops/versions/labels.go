@@ -3,6 +3,7 @@ package versions
 import (
 	"crypto/rand"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -18,6 +19,14 @@ const labelIndexMark = "~labels"
 type indexLine struct {
 	Label
 	Written bool `json:"written,omitzero"`
+	// Time is that of an attempt. It is not in the copy, which must be the same for every retry.
+	Time time.Time `json:"time,omitzero"`
+}
+
+// Dated is a label as it is listed.
+type Dated struct {
+	Label
+	Time time.Time `json:"time,omitzero" jsonschema:"when it was named; absent if that was before release 0.3"`
 }
 
 // addToIndex inserts at the start, so that concurrent lines never cut into each other.
@@ -29,20 +38,23 @@ func addToIndex(r *dispatch.Request, doc string, line indexLine) error {
 	return prepend(r, doc+labelIndexMark, rand.Text(), line.Author, string(encoded)+"\n")
 }
 
-// indexedLabels gives the labels of which the index is sure, by name. Without the index it gives none.
-func indexedLabels(r *dispatch.Request, doc string) map[string]Label {
+// indexedLabels gives the labels of which the index is sure, and the time of the first attempt at each. Without the index it gives none.
+func indexedLabels(r *dispatch.Request, doc string) (map[string]Label, map[Label]time.Time) {
 	index, err := docs.ReadOp.Do(r, docs.Read{Doc: doc + labelIndexMark})
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	var lines []indexLine
-	sure := map[string]Label{}
+	sure, times := map[string]Label{}, map[Label]time.Time{}
 	for encoded := range strings.Lines(index.Text) {
 		var line indexLine
 		if json.Unmarshal([]byte(encoded), &line) != nil {
-			return nil
+			return nil, nil
 		}
 		lines = append(lines, line)
+		if first := times[line.Label]; first.IsZero() || !line.Time.IsZero() && line.Time.Before(first) {
+			times[line.Label] = line.Time
+		}
 		if line.Written {
 			sure[line.Name] = line.Label
 		}
@@ -52,5 +64,5 @@ func indexedLabels(r *dispatch.Request, doc string) map[string]Label {
 			delete(sure, line.Name)
 		}
 	}
-	return sure
+	return sure, times
 }

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -187,7 +188,7 @@ func write(r *dispatch.Request, doc string, l Label, text string) error {
 		return err
 	}
 	// The attempt comes first, so that any site that has this copy also knows that the name was tried.
-	if err := addToIndex(r, doc, indexLine{Label: l}); err != nil {
+	if err := addToIndex(r, doc, indexLine{Label: l, Time: time.Now().UTC().Truncate(time.Millisecond)}); err != nil {
 		return err
 	}
 	err = prepend(r, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+text)
@@ -214,7 +215,7 @@ func prepend(r *dispatch.Request, doc, id, author, text string) error {
 }
 
 // Labels has no pages, and a document may have tens of thousands. So each caller's lists are made one at a time.
-func (k *Keeper) Labels(r *dispatch.Request, caller, doc string) (labels []Label, err error) {
+func (k *Keeper) Labels(r *dispatch.Request, caller, doc string) (labels []Dated, err error) {
 	if caller != "" {
 		ctx, cancel := r.Deadline()
 		defer cancel()
@@ -224,19 +225,20 @@ func (k *Keeper) Labels(r *dispatch.Request, caller, doc string) (labels []Label
 		}
 		defer endTurn()
 	}
-	indexed := sync.OnceValue(func() map[string]Label { return indexedLabels(r, doc) })
+	indexed := sync.OnceValues(func() (map[string]Label, map[Label]time.Time) { return indexedLabels(r, doc) })
 	for hidden, err := range eachCopy(r, doc) {
 		if err != nil {
 			return nil, err
 		}
 		name := strings.TrimPrefix(hidden, doc+versionMark)
-		if l, known := indexed()[name]; known {
-			labels = append(labels, l)
+		sure, times := indexed()
+		if l, known := sure[name]; known {
+			labels = append(labels, Dated{l, times[l]})
 			continue
 		}
 		version, err := Read(r, doc, name, false)
 		if err == nil {
-			labels = append(labels, version.Label)
+			labels = append(labels, Dated{version.Label, times[version.Label]})
 		} else if !problem.Has(err, problem.NoSuchVersion) {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
+	"quillmesh.dev/quillmesh/internal/ops/past"
 )
 
 // Ops carries out this package's operations at one node.
@@ -14,12 +15,13 @@ type Ops struct {
 	node *node.Runtime
 	work *heavy.Work
 	docs *docs.Ops
+	past *past.Ops
 
 	stepping singleflight.Group
 }
 
-func New(n *node.Runtime, work *heavy.Work, d *docs.Ops) *Ops {
-	o := &Ops{node: n, work: work, docs: d}
+func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, p *past.Ops) *Ops {
+	o := &Ops{node: n, work: work, docs: d, past: p}
 	n.Attach(o)
 	return o
 }

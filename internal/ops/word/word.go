@@ -148,7 +148,7 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 	writing, cancel := context.WithTimeout(ctx, wordWithin)
 	defer cancel()
 	var failure error
-	file.Of, err = o.docs.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
+	file.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
 		if q.Edition == docx.Clean && !q.Force {
 			if err := o.checkSettled(ctx, r); err != nil {
 				return err

@@ -147,10 +147,14 @@ export interface NamedVersion {
   name: string;
   version: string;
   author: string;
+  /** When it was named, unless that was before release 0.3. */
+  time?: string;
 }
 
 export interface Redline {
-  changes: { at: number; deleted?: string; inserted?: string }[] | null;
+  from: string;
+  to: string;
+  changes: { at: number; new_at: number; deleted?: string; inserted?: string }[] | null;
 }
 
 export interface Me {

@@ -24,6 +24,9 @@ export class EditorContext {
   /** Is called when a new suggestion has been listed near the screen. The stream does not say where one is. */
   suggestedNearby = () => {};
 
+  /** As the bar shows it. */
+  title = "";
+
   private editListeners: ((edits: ChangeEvent["edits"]) => void)[] = [];
 
   constructor(

@@ -1,21 +1,32 @@
 import type { Redline, Session, Snapshot } from "../client";
 import { type Child, h } from "../pages/dom";
 import { plural } from "../pages/words";
+import { clip } from "../review/parts";
+import { Looks } from "../structure/looks";
+import type { Paragraph, Styles } from "../structure/protocol";
 import type { Change } from "../sync/change";
 import { Rope } from "../sync/rope";
+import { lastIndex } from "../view/positions";
+import { paragraphsAt } from "./earlier";
 
 const pageSize = 200;
 
 /** Shows every paragraph that differs between a named version and another, or the current text if `to` is empty. */
-export async function showRedline({ client, doc, sync }: Session, from: string, to: string): Promise<void> {
+export async function showRedline(session: Session, from: string, to: string): Promise<void> {
+  const { client, doc, sync } = session;
   const [{ text }, redline] = await Promise.all([
     client.call<Snapshot>(`/v1/docs/${doc}/versions/${from}`),
     client.call<Redline>(`/v1/docs/${doc}/redline`, { query: { from: `@${from}`, to: to ? `@${to}` : sync.latest, context: 0 } }),
   ]);
+  // A version from a backup has only its text.
+  const sides = [redline.from, redline.to].map((version) => (version.startsWith("restored-") ? [] : paragraphsAt(session, version)));
+  const [styles, older, newer] = await Promise.all([client.call<Styles>(`/v1/docs/${doc}/styles`), sides[0], sides[1]]);
+  const [inOlder, inNewer] = [older, newer].map((side) => clausesOf(side, new Looks(styles)));
   const rope = new Rope(text);
-  const changes = (redline.changes ?? []).map(({ at, deleted = "", inserted = "" }) => {
+  const changes = (redline.changes ?? []).map(({ at, new_at, deleted = "", inserted = "" }) => {
     const start = rope.toUnits(at);
-    return { from: start, to: start + deleted.length, insert: inserted };
+    const isGone = inserted === "" && deleted.endsWith("\n") && (start === 0 || text[start - 1] === "\n");
+    return { from: start, to: start + deleted.length, insert: inserted, ...(isGone ? inOlder(at) : inNewer(new_at)) };
   });
 
   const remaining = paragraphs(text, changes);
@@ -49,18 +60,33 @@ export async function showRedline({ client, doc, sync }: Session, from: string, 
   dialog.showModal();
 }
 
+interface Clause {
+  number?: string;
+  heading?: string;
+}
+
+/** Tells which clause an offset is in. A heading has an outline level, or is a clause of the first level. */
+function clausesOf(all: Paragraph[], looks: Looks): (at: number) => Clause {
+  const headings = all.filter(({ format = {}, number }) => looks.paragraphFormat(format).outline || (number && !format.level));
+  return (at) => {
+    const [own, heading]: (Paragraph | undefined)[] = [all, headings].map((list) => list[lastIndex(list, ({ from }) => from <= at)]);
+    return { number: own?.number, heading: heading && clip(`${heading.label ?? ""} ${heading.text}`.trim(), 100) };
+  };
+}
+
 /** The changed paragraphs in order, with a title wherever they enter a new section. */
-function* paragraphs(text: string, changes: Change[]): Generator<HTMLElement, void> {
+function* paragraphs(text: string, changes: (Change & Clause)[]): Generator<HTMLElement, void> {
   const lineStart = (at: number) => (at === 0 ? 0 : text.lastIndexOf("\n", at - 1) + 1);
   const lineEnd = (at: number) => (text.indexOf("\n", at) + 1 || text.length + 1) - 1;
-  let section = -1;
+  let section = "";
   for (let i = 0; i < changes.length;) {
     let done = lineStart(changes[i].from);
-    const heading = text.lastIndexOf("\n#", done - 1) + 1;
-    if (heading !== section && text[heading] === "#") yield h("h3", {}, text.slice(heading, lineEnd(heading)).replace(/^#+\s*/, ""));
+    const marked = text.lastIndexOf("\n#", done - 1) + 1;
+    const { number, heading = text[marked] === "#" ? text.slice(marked, lineEnd(marked)).replace(/^#+\s*/, "") : "" } = changes[i];
+    if (heading !== section && heading !== "") yield h("h3", {}, heading);
     section = heading;
 
-    const parts: Child[] = [];
+    const parts: Child[] = [!!number && h("b", {}, `${number} `)];
     do {
       const { from, to, insert } = changes[i++];
       parts.push(text.slice(done, from), to > from && h("del", {}, text.slice(from, to)), insert !== "" && h("ins", {}, insert));

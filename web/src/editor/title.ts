@@ -7,7 +7,6 @@ import type { EditorContext } from "./context";
 /** The document's title in the bar, where an editor can change it. Without one, the document goes by its name. */
 export class Title {
   readonly dom = h("h1");
-  shown = "";
 
   private input?: HTMLInputElement;
   private outdated = true;
@@ -23,7 +22,7 @@ export class Title {
   ) {
     if (mayChange) {
       const onkeydown = (event: KeyboardEvent) => {
-        if (event.key === "Escape") this.input!.value = this.shown;
+        if (event.key === "Escape") this.input!.value = this.editor.title;
         if (event.key !== "Escape" && (event.key !== "Enter" || event.isComposing)) return;
         event.preventDefault();
         editor.view.focus();
@@ -59,7 +58,7 @@ export class Title {
   }
 
   private show(title: string): void {
-    this.shown = title;
+    this.editor.title = title;
     document.title = `${title} · Quillmesh`;
     if (!this.input) return void (this.dom.textContent = title);
     this.input.value = title;
@@ -69,7 +68,7 @@ export class Title {
   private save(): void {
     const { client, doc, author } = this.editor.session;
     const title = toTitle(this.input!.value);
-    if (title === this.shown) return;
+    if (title === this.editor.title) return;
     this.show(title || doc);
     this.unanswered++;
     this.saving = this.saving

@@ -1,9 +1,11 @@
-import type { NamedVersion, Session } from "../client";
+import type { NamedVersion } from "../client";
 import { h } from "../pages/dom";
-import { authorName, slug } from "../pages/words";
+import { authorName, slug, when } from "../pages/words";
+import type { EditorContext } from "./context";
+import { openVersion } from "./earlier";
 import { showRedline } from "./redline";
 
-/** Names versions, and compares any two. */
+/** Names and opens versions, and compares any two. */
 export class Versions {
   readonly dom = h("aside", { class: "panel", hidden: true, "aria-label": "Versions" });
 
@@ -11,8 +13,9 @@ export class Versions {
   private complaint = h("p", { class: "complaint", role: "alert" });
 
   constructor(
-    private session: Session,
+    private editor: EditorContext,
     mayName: boolean,
+    private mayRestore: boolean,
   ) {
     const input = h("input", { placeholder: "Sent to the buyer", "aria-label": "Name for this version", required: true });
     const onsubmit = (event: Event) => {
@@ -34,29 +37,32 @@ export class Versions {
   }
 
   private async name(input: HTMLInputElement): Promise<void> {
-    const { client, doc, sync, author } = this.session;
+    const { client, doc, sync, author } = this.editor.session;
     const name = slug(input.value);
     if (name === "") throw new Error("A name needs at least one Latin letter or digit.");
-    await this.session.saved();
+    await this.editor.session.saved();
     await client.call(`/v1/docs/${doc}/versions/${name}`, { method: "PUT", body: { version: sync.version, author } });
     input.value = "";
     await this.load();
   }
 
   private async load(): Promise<void> {
-    const { client, doc } = this.session;
+    const { client, doc } = this.editor.session;
     const versions = (await client.call<{ versions: NamedVersion[] | null }>(`/v1/docs/${doc}/versions`)).versions ?? [];
     if (versions.length === 0) return this.list.replaceChildren(h("p", { class: "empty" }, "No version has been named yet."));
 
+    const age = ({ time }: NamedVersion) => (time ? -Date.parse(time) : 0);
+    versions.sort((a, b) => age(a) - age(b) || b.name.localeCompare(a.name, "en", { numeric: true }));
     const options = () => versions.map(({ name }) => h("option", { value: name }, name));
     const from = h("select", {}, ...options());
     const to = h("select", {}, h("option", { value: "" }, "the current text"), ...options());
-    const compare = (older: string, newer: string) => this.attempt(() => showRedline(this.session, older, newer));
-    const rows = versions.map(({ name, author }) =>
+    const compare = (older: string, newer: string) => this.attempt(() => showRedline(this.editor.session, older, newer));
+    const rows = versions.map(({ name, version, author, time }) =>
       h(
         "li",
         {},
-        h("span", {}, name, !!author && h("small", {}, authorName(author))),
+        h("span", {}, name, h("small", {}, [author && authorName(author), time && when(time)].filter(Boolean).join(", "))),
+        h("button", { onclick: () => this.attempt(() => openVersion(this.editor, version, name, this.mayRestore)) }, "Open"),
         h("button", { onclick: () => compare(name, "") }, "Changes since"),
       ),
     );

@@ -1,6 +1,7 @@
 import { isFinal, type Negotiation, type Received, type Turn, type Turns } from "../client";
 import { pause } from "../client/client";
 import type { EditorContext } from "../editor/context";
+import { openVersion } from "../editor/earlier";
 import { mayEdit, type Visit } from "../pages/connect";
 import { h } from "../pages/dom";
 import { smallDialog, tell } from "../pages/frame";
@@ -29,14 +30,12 @@ export class NegotiationTools {
   private list = h("div");
   private dom = h("aside", { class: "panel turns", "aria-label": "Negotiation" }, h("h2", {}, "Negotiation"));
 
-  /** `title` gives the document's, for the names of files. */
   constructor(
     private editor: EditorContext,
     private visit: Visit,
     private review: ReviewTools,
-    private title: () => string,
   ) {
-    if (mayEdit(visit.me) && !visit.me.suggest_only) {
+    if (this.mayDecide) {
       const take = (files: File[]) => void this.take(files).catch(complain);
       takeDroppedFiles(take);
       this.dom.append(
@@ -46,6 +45,10 @@ export class NegotiationTools {
     }
     this.dom.append(this.list);
     editor.addPanel("Negotiation", this.dom, () => void this.refresh());
+  }
+
+  private get mayDecide(): boolean {
+    return mayEdit(this.visit.me) && !this.visit.me.suggest_only;
   }
 
   private get negotiation(): Negotiation {
@@ -59,7 +62,7 @@ export class NegotiationTools {
     this.list.replaceChildren(...(turns?.length ? turns.map((turn) => this.draw(turn, nameOf(turns, turn.id))).reverse() : [none]));
   }
 
-  private draw({ id, time, by, replies }: Turn, name: string): HTMLElement {
+  private draw({ id, version, time, by, replies }: Turn, name: string): HTMLElement {
     const answers = replies.map((reply) => h("p", {}, `Their answer, ${when(reply.time)}: ${describe(reply)}.`));
     return h(
       "section",
@@ -70,13 +73,14 @@ export class NegotiationTools {
       h(
         "div",
         { class: "row" },
+        action("Open", "Reading…", () => openVersion(this.editor, version, name, this.mayDecide)),
         action("Download again", "Writing…", () => this.download(id, name)),
       ),
     );
   }
 
   private async download(id: string, name: string): Promise<void> {
-    saveFile(await this.negotiation.file(id, patience()), `${this.title()} (${name}).docx`);
+    saveFile(await this.negotiation.file(id, patience()), `${this.editor.title} (${name}).docx`);
   }
 
   private async send(): Promise<void> {

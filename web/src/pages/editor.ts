@@ -80,7 +80,7 @@ class EditorPage implements Host {
     this.authors = new Authors(this.editor);
     this.overlaps = new Overlaps(this.view);
     this.setAside = new SetAsidePanel(this.view, this.session);
-    this.versions = new Versions(this.session, mayEdit(visit.me));
+    this.versions = new Versions(this.editor, mayEdit(visit.me), mayEdit(visit.me) && !visit.me.suggest_only);
   }
 
   async start(styles: Promise<Styles>): Promise<void> {
@@ -211,7 +211,7 @@ class EditorPage implements Host {
     editor.addButton("Authors", flipAuthors, false);
     this.review.start();
     editor.addPanel("Versions", versions.dom, () => versions.refresh());
-    new NegotiationTools(editor, this.visit, this.review, () => this.title.shown);
+    new NegotiationTools(editor, this.visit, this.review);
     if (this.visit.me.secure) editor.tools.append(shareButton(this.visit, this.doc));
     editor.tools.append(h("a", { class: "tab", href: "/cluster", target: "_blank" }, "Cluster"));
   }

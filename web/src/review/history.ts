@@ -1,13 +1,12 @@
 import type { HistoryEntry, Review } from "../client";
 import type { EditorContext } from "../editor/context";
+import { offerToRestore } from "../editor/earlier";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
-import { authorName, number, plural, sentence, when } from "../pages/words";
-import { differingParagraphs } from "./compare";
+import { authorName, plural, sentence, when } from "../pages/words";
 import { action, byline, clip, openDialog, replacement } from "./parts";
 
 const entriesAtOnce = 100;
-const mostParagraphs = 300;
 
 /** Who changed a clause or the whole document, and when, with the ways back. */
 export class HistoryPanel {
@@ -117,32 +116,7 @@ export class HistoryPanel {
     tell(made > 0 ? `${plural(made, "suggestion")} would undo ${name}'s changes.` : `Nothing is left of ${name}'s changes since then.`);
   }
 
-  /** Restoring is based on the text that the comparison shows, so it deletes nothing that came later. */
-  private async showVersion({ version, time, author }: HistoryEntry): Promise<void> {
-    const { view, session } = this.editor;
-    const earlier = await this.review().textAt({ version });
-    if (!(await this.editor.whenSaved(() => false))) return;
-    const [base, now] = [session.sync.version, view.text.toString()];
-    const differences = differingParagraphs(now, earlier.text);
-    const body = h("div", { class: "paragraphs" });
-    for (const { before, old, now, after } of differences.slice(0, mostParagraphs)) {
-      body.append(h("p", {}, before, ...replacement(old, now), after));
-    }
-    if (differences.length > mostParagraphs) body.append(h("p", {}, `And ${number(differences.length - mostParagraphs)} more.`));
-
-    const restore = async () => {
-      await this.review()
-        .restore(base, version)
-        .finally(() => dialog.close());
-      tell(`The text reads as it did at ${when(time)}. The history keeps what it replaced.`);
-      await this.load();
-    };
-    const same = now === earlier.text;
-    const changes = differences.length > 0 ? plural(differences.length, "paragraph") : "only blank lines";
-    const buttons = [this.mayDecide && !same && action("Restore", "Saving…", restore, true)];
-    const subtitle = same
-      ? "The document reads the same now."
-      : `Restoring the whole document to this would change ${changes}. Its formatting would be as it was then, too.`;
-    const dialog = openDialog(`After ${authorName(author)}'s change, ${when(time)}`, subtitle, buttons, body);
+  private showVersion({ version, time, author }: HistoryEntry): Promise<void> {
+    return offerToRestore(this.editor, version, `After ${authorName(author)}'s change, ${when(time)}`, this.mayDecide, () => this.load());
   }
 }
