@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"iter"
 	"maps"
 	"net/http"
@@ -113,11 +114,12 @@ type Remark struct {
 // Comment is a remark about a range, which is empty once its words are gone.
 type Comment struct {
 	Remark
-	From     int      `json:"from"`
-	To       int      `json:"to"`
-	Quote    string   `json:"quote"`
-	Resolved bool     `json:"resolved"`
-	Replies  []Remark `json:"replies"`
+	From       int      `json:"from"`
+	To         int      `json:"to"`
+	Quote      string   `json:"quote"`
+	Resolved   bool     `json:"resolved"`
+	ResolvedBy string   `json:"resolved_by,omitempty"`
+	Replies    []Remark `json:"replies"`
 }
 
 // Conflict is a place where edits met that had not seen each other.
@@ -305,7 +307,17 @@ func remarkPath(doc, remark string) string {
 
 // Resolve marks a comment as dealt with.
 func (c *Client) Resolve(ctx context.Context, doc, comment string) error {
-	_, err := c.act(ctx, doc, "/comments/"+url.PathEscape(comment)+"/resolve", nil)
+	return c.setResolved(ctx, doc, comment, "/resolve")
+}
+
+// ReopenComment undoes Resolve.
+func (c *Client) ReopenComment(ctx context.Context, doc, comment string) error {
+	return c.setResolved(ctx, doc, comment, "/reopen")
+}
+
+func (c *Client) setResolved(ctx context.Context, doc, comment, action string) error {
+	path := docPath(doc) + "/comments/" + url.PathEscape(comment) + action
+	_, err := c.change(ctx, doc, request{method: http.MethodPost, path: path, query: url.Values{"key": {rand.Text()}}})
 	return err
 }
 

@@ -25,7 +25,7 @@ test("a named version has a date, gives a redline by clause, and is opened, down
   await press("Changes since");
   await ada.page.waitForSelector(".redline h3");
   await ada.page.screenshot({ path: `/tmp/page/v1.png` }); //SHOT
-  assert.match((await ada.page.textContent(".redline .paragraphs"))!, /^(\d)\. [A-Z][^\d]+\1\.\d .*careful/);
+  assert.match((await ada.page.textContent(".redline .paragraphs"))!, /^2\.1 Statements of WorkProvider .*careful/);
   await press("Close");
 
   await press("Open");

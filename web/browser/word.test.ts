@@ -105,7 +105,7 @@ function testIn(engine: "Chromium" | "Firefox"): void {
       await holds(doc, ...numbered.slice(0, 3), "3. ", "");
 
       // A clause that takes in a deeper one stays at its own level, and undo parts them as they were.
-      await ada.press("Tab", "x", "ArrowLeft", "Backspace");
+      await ada.press("Tab", "x", "ArrowLeft", "ArrowLeft", "Delete");
       await holds(doc, ...numbered.slice(0, 2), "2. Lawx", "");
       await ada.press("Control+z");
       await holds(doc, ...numbered.slice(0, 3), "2.1 x", "");

@@ -144,10 +144,10 @@ func (m Amendable) Pin(c Amendment) text.Pin {
 	return text.Pin{Kind: commentMark, Data: string(w)}
 }
 
-// isAmendment is for a pin of the kind commentMark. One that resolves a comment has only that comment's ID.
+// isAmendment is for a pin of the kind commentMark. Any other is a Resolution, which names no remark.
 func isAmendment(mark text.PlacedPin) bool {
 	_, rest := cutShort(mark.Data)
-	return rest != ""
+	return rest != "" && rest[0] != 0
 }
 
 // A remarkID names a reply, or else a comment twice.

@@ -8,7 +8,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/wire"
 )
 
 // Remark is what one person said: a comment, or a reply to one.
@@ -32,13 +31,14 @@ func (m *Remark) IsFromFile() bool { return m.Extra != "" }
 // Comment is a remark about a range of the text.
 type Comment struct {
 	Remark
-	Range           // empty once its words are gone
-	Quote    string // the words as its author saw them
-	Replies  []Remark
-	Resolved bool
-	Cover    sheet.ID   // names the key that its characters have in their looks. Without one, it lies between two pins
-	Among    []sheet.ID // the covers that tell its own characters between those: see Tie. With neither, it is from before format 12: see gone.go
-	Pin      text.PinID // its first, once it has been read from a text
+	Range             // empty once its words are gone
+	Quote      string // the words as its author saw them
+	Replies    []Remark
+	Resolved   bool
+	ResolvedBy string     // if that is known
+	Cover      sheet.ID   // names the key that its characters have in their looks. Without one, it lies between two pins
+	Among      []sheet.ID // the covers that tell its own characters between those: see Tie. With neither, it is from before format 12: see gone.go
+	Pin        text.PinID // its first, once it has been read from a text
 }
 
 // MaxQuote is how many code points of a comment's words are kept with it.
@@ -69,19 +69,13 @@ func ReplyPin(comment string, reply Remark) text.Pin {
 	return text.Pin{Kind: commentReply, Data: reply.encode(comment, "", "")}
 }
 
-// ResolvedPin marks a comment as resolved.
-func ResolvedPin(comment string) text.Pin {
-	var w wire.Writer
-	writeShort(&w, comment)
-	return text.Pin{Kind: commentMark, Data: string(w)}
-}
-
 // Thread is what a reply or a resolution needs to know of a comment.
 type Thread struct {
-	Comment  string
-	Replies  int // with those that have been deleted
-	Resolved bool
-	Deleted  bool
+	Comment string
+	Replies int // with those that have been deleted
+	Deleted bool
+
+	resolutions resolutions
 }
 
 // Thread finds the comment that has an ID, or that has a reply with that ID.
@@ -97,7 +91,7 @@ func (t Text) Thread(id string) (thread Thread, found bool) {
 		if pin.Kind == commentReply {
 			thread.Replies++
 		} else if !isAmendment(pin) {
-			thread.Resolved = true
+			thread.resolutions = append(thread.resolutions, resolutionOf(pin))
 		}
 	}
 	thread.Deleted = t.amendments().ofComment(thread.Comment).isDeleted()
@@ -194,10 +188,13 @@ func (t Text) addReplies(comments map[string]*Comment, amended amendmentsByRemar
 		}
 	}
 	slices.SortFunc(pins, func(a, b text.PlacedPin) int { return cmp.Compare(a.ID, b.ID) })
+	made := map[*Comment]resolutions{}
 	for _, pin := range pins {
 		c := comments[commentOf(pin)]
 		if pin.Kind == commentMark {
-			c.Resolved = c.Resolved || !isAmendment(pin)
+			if !isAmendment(pin) {
+				made[c] = append(made[c], resolutionOf(pin))
+			}
 			continue
 		}
 		reply, _, _ := decodeRemark(pin.Data)
@@ -206,6 +203,9 @@ func (t Text) addReplies(comments map[string]*Comment, amended amendmentsByRemar
 		}
 	}
 	for _, c := range comments {
+		if last := made[c].last(); !last.Reopens {
+			c.Resolved, c.ResolvedBy = true, last.By
+		}
 		slices.SortStableFunc(c.Replies, func(a, b Remark) int { return cmp.Or(a.Follows-b.Follows, cmp.Compare(a.UnixMS, b.UnixMS)) })
 	}
 }

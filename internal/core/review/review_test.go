@@ -79,7 +79,7 @@ func TestAPageOfCommentsHasTheirRepliesInOrder(t *testing.T) {
 	if len(got) != 1 || !reflect.DeepEqual(*got[0], want) || !page.More {
 		t.Errorf("the page is %+v, with more: %v", got[0], page.More)
 	}
-	if thread, _ := s.newest().Thread("late"); thread != (Thread{Comment: "c2", Replies: 2, Resolved: true}) {
+	if thread, _ := s.newest().Thread("late"); thread.Comment != "c2" || thread.Replies != 2 || thread.Deleted || thread.Needs(Resolution{}) {
 		t.Errorf("the thread of a reply is %+v", thread)
 	}
 }

@@ -120,16 +120,25 @@ type resolvedAnswer struct {
 	Version  string `json:"version"`
 }
 
-func (s *server) resolve(c *call) error {
+var resolveParameters = append([]parameter{{"key", "string", "of this request, so that a late retry cannot undo a later one"}}, actorParameters...)
+
+func (s *server) resolve(c *call) error       { return c.setResolved(true) }
+func (s *server) reopenComment(c *call) error { return c.setResolved(false) }
+
+func (c *call) setResolved(resolved bool) error {
+	change := review.Resolution{Key: c.query().Get("key"), Reopens: !resolved}
+	if len(change.Key) > longestAmendmentKey {
+		return problem.New(problem.BadRequest, "a key may have up to %d bytes", longestAmendmentKey)
+	}
 	id, actor, err := c.subjectAndActor()
 	if err != nil {
 		return err
 	}
-	ack, err := reviews.ResolveOp.Do(&c.req, reviews.Resolution{Doc: c.doc, Comment: id, Author: actor})
+	ack, err := reviews.ResolveOp.Do(&c.req, reviews.Resolution{Resolution: change, Doc: c.doc, Comment: id, Author: actor})
 	if err != nil {
 		return err
 	}
-	return c.reply(resolvedAnswer{true, ack.Version})
+	return c.reply(resolvedAnswer{resolved, ack.Version})
 }
 
 type commentsAnswer struct {

@@ -93,6 +93,7 @@ var endpoints = []endpoint{
 	{"PATCH /v1/docs/{doc}/comments/{id}", "", `{"external":true}`, "eam"},
 	{"DELETE /v1/docs/{doc}/comments/{id}", "", "", "eam"},
 	{"POST /v1/docs/{doc}/comments/{id}/resolve", "", "", "eam"},
+	{"POST /v1/docs/{doc}/comments/{id}/reopen", "", "", "eam"},
 	{"GET /v1/docs/{doc}/history", "", "", "ream"},
 	{"GET /v1/docs/{doc}/history/text", "?version=v1", "", "ream"},
 	{"POST /v1/docs/{doc}/restore", "", `{"id":"$ID:7","base":"v1","version":"v1"}`, "em"},

@@ -300,6 +300,16 @@ func checkComments(t *testing.T, d reviewed) {
 	}
 	d.sites[2].want("POST "+d.path+"/edits", fmt.Sprintf(`{"id":"ann:3","base":%q,"patches":[{"at":19,"delete":15}]}`, d.base), 200)
 	d.sites[0].want("GET "+comments+"?fresh=true", "", 200, `"from":19,"to":19,"quote":"30 days"`)
+	for i, step := range [][2]string{
+		{"reopen?key=a", `"resolved":false`},
+		{"resolve?key=b&author=cy", `"resolved":true,"resolved_by":"cy"`},
+		{"reopen?key=a", `"resolved":true,"resolved_by":"cy"`}, // a late retry
+		{"reopen", `"resolved":false`},
+		{"resolve?key=b&author=cy", `"resolved":false`},
+	} {
+		d.sites[i%3].want("POST "+comments+"/ann:2/"+step[0], "", 200)
+		d.sites[0].want("GET "+comments+"?fresh=true", "", 200, step[1])
+	}
 }
 
 func checkPages(t *testing.T, d reviewed) {

@@ -64,7 +64,8 @@ func (s *server) routes() []route {
 		{"POST /v1/docs/{doc}/comments", toEdit, unaudited, unmarked, s.comment, "comment", "Comment on a range, or reply to a comment, exactly once", nil, commentRequest{}, commentAnswer{}},
 		{"PATCH /v1/docs/{doc}/comments/{id}", toEdit, unaudited, unmarked, s.amendComment, "amendComment", "Reword one's own comment or reply, or say whether it goes to the other side", actorParameters, amendRequest{}, amendAnswer{}},
 		{"DELETE /v1/docs/{doc}/comments/{id}", toEdit, unaudited, unmarked, s.deleteComment, "deleteComment", "Delete one's own reply, or one's own comment with its replies", actorParameters, nil, amendAnswer{}},
-		{"POST /v1/docs/{doc}/comments/{id}/resolve", toEdit, unaudited, unmarked, s.resolve, "resolve", "Mark a comment as dealt with", actorParameters, nil, resolvedAnswer{}},
+		{"POST /v1/docs/{doc}/comments/{id}/resolve", toEdit, unaudited, unmarked, s.resolve, "resolve", "Mark a comment as dealt with", resolveParameters, nil, resolvedAnswer{}},
+		{"POST /v1/docs/{doc}/comments/{id}/reopen", toEdit, unaudited, unmarked, s.reopenComment, "reopenComment", "Open a resolved comment again", resolveParameters, nil, resolvedAnswer{}},
 
 		{"PUT /v1/docs/{doc}/docx", toImport, "import", unmarked, s.importWord, "importWord", "Create a document from a Word file", actorParameters, wordMedia, importAnswer{}},
 		{"GET /v1/docs/{doc}/docx", toRead, "export", byAnswer, s.exportWord, "exportWord", "Write any document as a Word file", exportParameters, nil, wordMedia},

@@ -233,7 +233,7 @@ func (s *server) decide(verdict review.Act) func(*call) error {
 var revertsNumber = regexp.MustCompile(`(.)` + review.RevertInfix + `[0-9]{1,4}$`)
 
 // pathlikeID finds the IDs that a ServeMux would take for part of the path, however a client encodes them.
-var pathlikeID = regexp.MustCompile(`^(/v1/docs/[^/]+/(?:suggestions|comments)/)(\.\.?|%2[Ff])(/(?:accept|reject|resolve)|)$`)
+var pathlikeID = regexp.MustCompile(`^(/v1/docs/[^/]+/(?:suggestions|comments)/)(\.\.?|%2[Ff])(/(?:accept|reject|resolve|reopen)|)$`)
 
 // idShield is put before those. It is in no ID. A browser, which would clean the path itself, sends it too.
 const idShield = "\x00"

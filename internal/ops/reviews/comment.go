@@ -24,8 +24,9 @@ type Comment struct {
 	External bool
 }
 
-// Resolution marks a comment as dealt with.
+// Resolution marks a comment as dealt with, or reopens it.
 type Resolution struct {
+	review.Resolution
 	Doc, Comment string
 	Author       docs.Author
 }
@@ -102,8 +103,9 @@ func hasThread(id string, thread *review.Thread) func(review.Text) bool {
 
 func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
 	var thread review.Thread
-	version, err := o.find(ctx, r.Doc, errNoComment, hasThread(r.Comment, &thread))
-	if err != nil || thread.Resolved {
+	r.By = r.Author.Name
+	version, err := o.lookFor(ctx, replica.Read{Doc: r.Doc, Fresh: true}, errNoComment, hasThread(r.Comment, &thread))
+	if err != nil || !thread.Needs(r.Resolution) {
 		return docs.Ack{Version: version, Duplicate: true}, err
 	}
 	if thread.Deleted {
@@ -111,6 +113,6 @@ func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
 	}
 	return o.docs.EditHere(ctx, docs.Edit{
 		Doc: r.Doc, ID: review.UniqueID(review.Resolved, thread.Comment, rand.Uint64()), Author: r.Author, Base: version,
-		Pins: []text.Pin{review.ResolvedPin(thread.Comment)},
+		Pins: []text.Pin{thread.Pin(r.Resolution)},
 	})
 }

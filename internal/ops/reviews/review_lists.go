@@ -103,11 +103,12 @@ type Reply struct {
 
 type Thread struct {
 	Reply
-	From     int     `json:"from"`
-	To       int     `json:"to" jsonschema:"equal to from once its words are gone"`
-	Quote    string  `json:"quote" jsonschema:"the words as its author saw them, cut to 16,384 characters"`
-	Resolved bool    `json:"resolved"`
-	Replies  []Reply `json:"replies"`
+	From       int     `json:"from"`
+	To         int     `json:"to" jsonschema:"equal to from once its words are gone"`
+	Quote      string  `json:"quote" jsonschema:"the words as its author saw them, cut to 16,384 characters"`
+	Resolved   bool    `json:"resolved"`
+	ResolvedBy string  `json:"resolved_by,omitzero"`
+	Replies    []Reply `json:"replies"`
 }
 
 func (q *ReviewListing) page() review.Page {
@@ -181,7 +182,7 @@ func (o *Ops) commentsHere(ctx context.Context, q ReviewListing) (result Comment
 	}
 	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
 		for _, c := range t.Comments(page) {
-			item := Thread{Reply: replyOf(c.Remark), From: c.From, To: c.To, Quote: c.Quote, Resolved: c.Resolved}
+			item := Thread{Reply: replyOf(c.Remark), From: c.From, To: c.To, Quote: c.Quote, Resolved: c.Resolved, ResolvedBy: c.ResolvedBy}
 			for _, reply := range c.Replies {
 				item.Replies = append(item.Replies, replyOf(reply))
 			}

@@ -19,7 +19,7 @@ var (
 	CommentOp = dispatch.AtHost(73, dispatch.Changes, func(q Comment) string { return q.Doc }, (*Ops).commentHere)
 	// AmendOp is as durable as an edit, and follows every amendment that was acknowledged anywhere before it.
 	AmendOp = dispatch.AtHost(76, dispatch.Changes, func(q Amendment) string { return q.Doc }, (*Ops).amendHere)
-	// ResolveOp does nothing to a comment that is resolved already.
+	// ResolveOp does nothing to a comment that is already as it asks.
 	ResolveOp = dispatch.AtHost(74, dispatch.Changes, func(q Resolution) string { return q.Doc }, (*Ops).resolveHere)
 	// CommentsOp lists them all, in the order of the text.
 	CommentsOp = dispatch.AtHost(75, dispatch.Reads, func(q ReviewListing) string { return q.Doc }, (*Ops).commentsHere)

@@ -60,6 +60,7 @@ export interface Comment extends Reply {
   to: number;
   quote: string;
   resolved: boolean;
+  resolved_by?: string;
   replies: Reply[] | null;
 }
 
@@ -243,7 +244,11 @@ export class Review {
   }
 
   resolve(comment: string): Promise<{ version: string }> {
-    return this.act(`comments/${idInPath(comment)}/resolve`);
+    return this.act(`comments/${idInPath(comment)}/resolve`, undefined, this.client.nextID());
+  }
+
+  reopen(comment: string): Promise<{ version: string }> {
+    return this.act(`comments/${idInPath(comment)}/reopen`, undefined, this.client.nextID());
   }
 
   /** Changes, newest first. `suggestions` adds those that were rejected or outdated. `runs` joins each run of typing. */
@@ -290,8 +295,8 @@ export class Review {
     return query.at || query.fresh ? query : { ...query, ...this.client.afterOwnWrites(this.doc) };
   }
 
-  private act<T extends { version: string }>(route: string, signal?: AbortSignal): Promise<T> {
-    return this.client.write(this.doc, route, { query: { author: this.author } }, signal);
+  private act<T extends { version: string }>(route: string, signal?: AbortSignal, key?: string): Promise<T> {
+    return this.client.write(this.doc, route, { query: { author: this.author, key } }, signal);
   }
 
   private post<T extends { version: string }>(route: string, body: object, signal?: AbortSignal): Promise<T> {

@@ -1,6 +1,6 @@
-import { isCatchUp } from "../client";
+import { isCatchUp, type Suggestion } from "../client";
 import { h, onShortcut, setText } from "../pages/dom";
-import { number } from "../pages/words";
+import { authorName, number } from "../pages/words";
 import type { StructureTools } from "../structure";
 import { longestNote, toNoteWords } from "../structure/objects";
 import type { Embedded } from "../structure/protocol";
@@ -11,17 +11,20 @@ import type { EditorContext } from "./context";
 import { patternOf, replacing, type Search } from "./matching";
 
 const mostMarked = 500;
+const afterTypingMs = 300;
 const readingNotes = "reading the notes…";
 
-/** A match in the text, or else the mark of a note that has one `within` its words. */
+/** A match in the text, or else the place of a note or a suggestion that has one `within` its words. */
 interface Hit extends Range {
   note?: Embedded;
   within?: Range;
 }
 
+const isSuggested = ({ note }: Hit) => note?.kind === "suggestion";
+
 /** Finds and replaces in the whole text. The browser's own search would see only what is drawn. */
 export class Find {
-  private query = h("input", { placeholder: "Find", "aria-label": "Find", oninput: () => this.go(0) });
+  private query = h("input", { placeholder: "Find", "aria-label": "Find", oninput: () => (this.go(0), this.fetchSuggestedSoon()) });
   private replacement = h("input", { placeholder: "Replace with", "aria-label": "Replace with" });
   private matchCase = h("input", { type: "checkbox", onchange: () => this.go(0) });
   private wholeWords = h("input", { type: "checkbox", onchange: () => this.go(0) });
@@ -29,6 +32,9 @@ export class Find {
   private noteWords = h("p", { class: "footnote", hidden: true });
   /** The notes as they were when they were last read, or why they are not known. */
   private notes: Embedded[] | string = [];
+  /** The new words of the suggestions that have what is sought. */
+  private suggested: Embedded[] = [];
+  private typing?: ReturnType<typeof setTimeout>;
   private areNotesOld = false;
   private reading?: Promise<void>;
   private view: TextView;
@@ -38,7 +44,7 @@ export class Find {
   readonly dom = h("div", { class: "find", role: "search", hidden: true, onkeydown: (event: KeyboardEvent) => this.press(event) });
 
   constructor(
-    editor: EditorContext,
+    private editor: EditorContext,
     private structure: Pick<StructureTools, "notes" | "rewordNotes">,
   ) {
     const view = (this.view = editor.view);
@@ -59,7 +65,7 @@ export class Find {
     );
     view.onSelect(() => (this.inNote = undefined));
     view.follow((changes) => {
-      for (const note of this.knownNotes) note.at = movePosition(note.at, changes, -1);
+      for (const note of [...this.knownNotes, ...this.suggested]) note.at = movePosition(note.at, changes, -1);
     });
     onShortcut("f", () => this.open());
     view.addKeys({
@@ -76,6 +82,7 @@ export class Find {
     if (from < to && to - from <= 100 && to <= this.view.text.lineAt(from).to) this.query.value = this.view.text.slice(from, to);
     this.dom.hidden = false;
     this.reading = this.fetchNotes();
+    this.fetchSuggestedSoon();
     this.query.select();
     this.query.focus();
     this.view.decorate("find", (range) => this.marks(range));
@@ -83,7 +90,7 @@ export class Find {
 
   private close(): void {
     this.dom.hidden = true;
-    this.notes = [];
+    [this.notes, this.suggested] = [[], []];
     this.view.decorate("find", []);
     this.view.focus();
   }
@@ -100,6 +107,26 @@ export class Find {
   private async fetchNotes(): Promise<void> {
     [this.notes, this.areNotesOld] = [readingNotes, false];
     this.notes = (await this.structure.notes()) ?? "the notes cannot be searched without a connection";
+    this.showFetched();
+  }
+
+  private fetchSuggestedSoon(): void {
+    clearTimeout(this.typing);
+    this.typing = setTimeout(() => void this.fetchSuggested(), afterTypingMs);
+  }
+
+  private async fetchSuggested(): Promise<void> {
+    const { words } = this.search;
+    const query = { words, open: true, limit: mostMarked };
+    const page = words.trim() && (await this.editor.read<{ suggestions: Suggestion[] | null }>("suggestions", undefined, query));
+    if (!page || words !== this.search.words) return;
+    this.suggested = (page.answer.suggestions ?? []).flatMap(({ id, author, patches }) =>
+      patches.map((patch) => ({ id, at: page.position(patch.at), kind: "suggestion", label: authorName(author), text: patch.new })),
+    );
+    if (this.suggested.length > 0) this.showFetched();
+  }
+
+  private showFetched(): void {
     const hits = this.hits();
     if (!this.dom.hidden && !this.replaced && hits.length > 0 && hits.every(({ note }) => note)) this.go(0);
     else this.describe(hits);
@@ -125,7 +152,7 @@ export class Find {
 
   /** In the order of the text. */
   private hits(): Hit[] {
-    const inNotes = this.knownNotes.flatMap((note) =>
+    const inNotes = [...this.knownNotes, ...this.suggested].flatMap((note) =>
       this.matchesIn(note.text ?? "").map((within) => ({ from: note.at, to: note.at, note, within })),
     );
     return [...inNotes, ...this.matches()].sort((a, b) => a.from - b.from);
@@ -162,12 +189,14 @@ export class Find {
 
   private describe(hits: Hit[]): void {
     const current = this.currentAmong(hits);
-    const inNotes = hits.filter(({ note }) => note).length;
+    const suggested = hits.filter(isSuggested).length;
+    const inNotes = hits.filter(({ note }) => note).length - suggested;
     const place =
       hits.length === 0 ? "Not found" : current < 0 ? `${number(hits.length)} found` : `${number(current + 1)} of ${number(hits.length)}`;
     const remarks = [
       this.replaced ?? place,
       inNotes > 0 && !this.replaced && `${number(inNotes)} in notes`,
+      suggested > 0 && `${number(suggested)} in suggestions`,
       typeof this.notes === "string" && this.notes,
     ];
     setText(this.count, this.query.value === "" ? "" : remarks.filter(Boolean).join("; "));
@@ -219,7 +248,7 @@ export class Find {
   private async replaceAll(): Promise<void> {
     if (this.areNotesOld) this.reading = this.fetchNotes();
     if (this.notes === readingNotes) await this.reading;
-    const hits = this.hits();
+    const hits = this.hits().filter((hit) => !isSuggested(hit));
     const count = this.replace(hits);
     if (this.view.intercept && !hits.some(({ note }) => note)) return;
     this.replaced = this.view.intercept

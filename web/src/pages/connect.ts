@@ -22,7 +22,12 @@ export async function connect(): Promise<Visit> {
   }
 
   const complaint = await returnFromProvider(client);
-  const slow = setTimeout(() => showPage("Quillmesh", h("p", { class: "lede" }, "Looking for a site that answers…")), 1500);
+  const safe = h(
+    "p",
+    {},
+    "Any words that you had not yet saved are kept in this browser, and are sent when one does. Do not clear its data.",
+  );
+  const slow = setTimeout(() => showPage("Quillmesh", h("p", { class: "lede" }, "Looking for a site that answers…"), safe), 1500);
   const me = await whoAmI(client)
     .finally(() => clearTimeout(slow))
     .catch((error) => {

@@ -36,7 +36,8 @@ interface Part {
 /** Tokens by day, for the firm or for the document in `?doc=`. Someone who may not see the firm's gets their first document. */
 export async function showSpend({ client, me }: Visit): Promise<void> {
   const choices = new URLSearchParams(location.search);
-  const { docs } = await client.call<{ docs: { name: string }[] | null }>("/v1/docs", { query: { limit: 200 } });
+  const { docs } = await client.call<{ docs: { name: string; title?: string }[] | null }>("/v1/docs", { query: { limit: 200 } });
+  const titleOf = (doc: string) => docs?.find(({ name }) => name === doc)?.title ?? doc;
   const names = (docs ?? []).map(({ name }) => name);
   const seesAll = await client.call("/v1/pool/spend", { query: { by: "day" } }).then(
     () => true,
@@ -66,9 +67,9 @@ export async function showSpend({ client, me }: Visit): Promise<void> {
     h("a", { href: URL.createObjectURL(await response.blob()), download: `${doc || "all"}-spend.csv` }).click();
   }
 
-  const documents = [...new Set([...(seesAll ? [""] : []), ...names, doc])].map((name) => [name, name || "All documents"]);
+  const documents = [...new Set([...(seesAll ? [""] : []), ...names, doc])].map((name) => [name, titleOf(name) || "All documents"]);
   const periods = ["1", "7", "14", "30", "90"].map((count) => [count, count === "1" ? "Today" : `${count} days`]);
-  const parts = partsOf(spend.rows, by);
+  const parts = partsOf(spend.rows, by).map((part) => (by === "doc" ? { ...part, name: titleOf(part.name) } : part));
   showPage(
     "Spend · Quillmesh",
     h(

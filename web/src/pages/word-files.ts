@@ -130,13 +130,19 @@ export const editions = [
 export type Edition = (typeof editions)[number];
 
 /** The file has at least what `version` has. */
-export async function downloadWordFile({ client }: Visit, doc: string, version: string, { query, suffix }: Edition): Promise<void> {
+export async function downloadWordFile(
+  { client }: Visit,
+  doc: string,
+  title: string,
+  version: string,
+  { query, suffix }: Edition,
+): Promise<void> {
   const [review, first] = [client.review(doc), { fresh: true, limit: 1, signal: AbortSignal.timeout(downloadPatienceMs) }];
   const [conflict, item] = await Promise.all([review.conflicts(first).next(), review.toCheck(first).next()]);
   if ((!conflict.done && !confirm(unsettledWarning)) || (!item.done && !confirm(uncheckedWarning))) return;
   const isUnsettled = !conflict.done || !item.done;
   const file = await client.exportWord(doc, { ...query, after: version, force: isUnsettled }, AbortSignal.timeout(downloadPatienceMs));
-  saveFile(file, `${doc}${suffix}.docx`);
+  saveFile(file, `${title}${suffix}.docx`);
 }
 
 export function saveFile(file: Blob, name: string): void {

@@ -4,7 +4,7 @@ import { offerToRestore } from "../editor/earlier";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
 import { authorName, plural, sentence, when } from "../pages/words";
-import { action, byline, clip, openDialog, replacement } from "./parts";
+import { action, byline, clip, replacement } from "./parts";
 
 const entriesAtOnce = 100;
 

@@ -38,7 +38,7 @@ export interface Outgoing {
   reword?(): boolean;
 }
 
-/** Accepts, rejects, resolves, settles, amends or deletes something. Each is safe to repeat, however much later. */
+/** Accepts, rejects, resolves, reopens, counters, settles, amends or deletes something. Each is safe to repeat, however much later. */
 export type Decision = Required<Pick<Outgoing, "path" | "about" | "typed">> & Pick<Outgoing, "body" | "method">;
 
 /**
@@ -224,7 +224,9 @@ export class Outbox {
     if (path)
       return void (await client.write(doc, path, {
         method: method ?? "POST",
-        ...(body ? { body: { ...body, id, author } } : { query: { author } }),
+        ...(body
+          ? { body: { ...body, id, author } }
+          : { query: { author, key: path.startsWith("comments/") && !method ? id : undefined } }),
       }));
     const ignoring = (status: number[]) => (error: unknown) => {
       if (!isFinal(error) || !status.includes(error.status)) throw error;

@@ -52,6 +52,8 @@ export class Threads {
       await actions.decide({ path: `comments/${idInPath(item.id)}/resolve`, about: clip(item.text, 400), typed: "to resolve it" });
       actions.done(mark);
     };
+    const reopen = () =>
+      actions.decide({ path: `comments/${idInPath(item.id)}/reopen`, about: clip(item.text, 400), typed: "to reopen it" });
     const open = actions.mayComment && !item.resolved;
     return card(
       mark,
@@ -59,7 +61,8 @@ export class Threads {
       this.remark(boxes, item),
       mark.from === mark.to && item.quote !== "" && h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
       ...(item.replies ?? []).map((reply) => this.remark(boxes, reply)),
-      item.resolved && h("p", { class: "reason" }, "Resolved"),
+      item.resolved && h("p", { class: "reason" }, item.resolved_by ? `Resolved by ${authorName(item.resolved_by)}` : "Resolved"),
+      item.resolved && actions.mayComment && h("div", { class: "row" }, action("Reopen", "Saving…", reopen)),
       (open || boxes.reply.isInUse) && boxes.reply.dom,
       open && h("div", { class: "row resolve" }, action("Resolve", "Saving…", resolve)),
     );

@@ -9,6 +9,7 @@ import type { Structure } from "./protocol";
 
 /** How much is held beyond what is drawn. More is asked for when less than a third of that is left. */
 const marginUnits = 12_000;
+const beyondAnyText = 2 ** 30;
 export const pageParagraphs = 5000;
 /** The least time between two questions: after a change of structure or of the paragraphs, and after a change of words. */
 export const urgentMs = 300;
@@ -190,7 +191,8 @@ export class StructureFeed {
   private async load(range: Range, question: Question, ended = () => {}): Promise<boolean> {
     const { sync } = this.session;
     const [version, unsent, shared] = [sync.version, sync.unsent(), sync.toShared(range.from)];
-    const offsets = { from: sync.toOffset(range.from), to: sync.toOffset(range.to) };
+    // An unsaved deletion of the last LF has joined paragraphs to the text that lie beyond its end's offset.
+    const offsets = { from: sync.toOffset(range.from), to: range.to < this.view.text.length ? sync.toOffset(range.to) : beyondAnyText };
     this.question = question;
     const answer = await this.fetch(version, offsets, !!question.jobs).catch(() => undefined);
     for (let i = 0; i < (question.jobs?.length ?? 0); i++) await question.jobs![i].job.awaits;

@@ -2,6 +2,7 @@ import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Heading } from "../editor/headings";
 import { h } from "../pages/dom";
+import { askToErase } from "../pages/erasing";
 import { menu } from "../pages/menu";
 import { chooseWordFile, downloadWordFile, type Edition, editions } from "../pages/word-files";
 import type { Visit } from "../pages/connect";
@@ -43,6 +44,7 @@ export class StructureTools {
       ...(view.editable && { "Open a Word file…": () => chooseWordFile(visit) }),
       ...Object.fromEntries(editions.map((edition) => [edition.label, () => void this.download(edition)])),
       Print: () => void printer.print(),
+      ...(visit.me.role === "administrator" && { "Erase this document…": () => askToErase(visit, editor.session.doc, editor.title) }),
     }));
     this.dom.append(fileMenu);
     view.addKeys({ "Mod-Enter": () => this.followReference() });
@@ -83,7 +85,9 @@ export class StructureTools {
   private async download(edition: Edition): Promise<void> {
     const { sync, doc } = this.editor.session;
     if (!(await this.editor.whenSaved(this.othersUnsaved))) return;
-    await downloadWordFile(this.visit, doc, sync.version, edition).catch((error) => tell(`The download failed: ${error.message}`));
+    await downloadWordFile(this.visit, doc, this.editor.title, sync.version, edition).catch((error) =>
+      tell(`The download failed: ${error.message}`),
+    );
   }
 
   private followReference(): boolean {

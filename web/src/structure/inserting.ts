@@ -2,7 +2,7 @@
 
 import type { EditorContext } from "../editor/context";
 import { snap } from "../sync/change";
-import { type Anchored, rangePrefix, withValues } from "../sync/statement";
+import { type Anchored, rangePrefix, rangesOf, withValues } from "../sync/statement";
 import { movePosition, type Range } from "../view/positions";
 import { newID } from "./characters";
 import type { Field } from "./protocol";
@@ -14,6 +14,8 @@ const referenceTag = "2147483647";
 const linkColor = "0563C1";
 
 export class Inserting {
+  private made = new Map<string, Pick<Field, "kind" | "target">>();
+
   constructor(
     private editor: EditorContext,
     private structured: Structured,
@@ -21,10 +23,22 @@ export class Inserting {
 
   /** The link or the reference that holds the selection. A cursor at either end is outside it. */
   selected(kind: Field["kind"]): Field | undefined {
-    const { excerpt } = this.structured;
     const { from, to } = this.editor.view.selection;
-    const holds = (field: Field) => (from < to ? field.from <= from && to <= field.to : field.from < from && to < field.to);
-    return excerpt.fields.find((field) => field.kind === kind && holds(field) && excerpt.at(field.from)?.look[rangePrefix + field.id]);
+    const holds = (field: Field) => (from < to ? field.from <= from && to <= field.to : field.from < from);
+    return this.fieldsAt(from, kind).find(holds);
+  }
+
+  /** The looks say where they are, since the cluster's list of them may lack the latest. */
+  private fieldsAt(at: number, kind: Field["kind"]): Field[] {
+    const { excerpt } = this.structured;
+    return rangesOf(excerpt.at(at)?.look ?? {}).flatMap((id) => {
+      const known = excerpt.fields.find((field) => field.id === id) ?? this.made.get(id);
+      if (known?.kind !== kind) return [];
+      const field = { ...known, id, from: at, to: at };
+      while (excerpt.at(field.from - 1)?.look[rangePrefix + id]) field.from--;
+      while (excerpt.at(field.to)?.look[rangePrefix + id]) field.to++;
+      return field;
+    });
   }
 
   /** Puts its mark behind the selection. */
@@ -48,13 +62,13 @@ export class Inserting {
     const { excerpt, feed, steps } = this.structured;
     if (from < to) view.beginStep();
     else if (view.type([{ from, to, insert: target }])) to += target.length;
-    const links = excerpt.fields.filter((field) => field.kind === "link" && field.from < to && from < field.to);
+    const links = excerpt.runsIn({ from, to }).flatMap((run) => this.fieldsAt(run.from, "link"));
     const set = Object.fromEntries(links.map(({ id }) => [rangePrefix + id, ""]));
     const id = newID();
     if (target) {
       steps.operate([{ op: "make", id, kind: "link", target, text: view.text.slice(from, to) }]);
       feed.kinds.set(id, "link");
-      excerpt.fields.push({ id, kind: "link", from, to, target });
+      this.made.set(id, { kind: "link", target });
     }
     Object.assign(
       set,
@@ -74,6 +88,7 @@ export class Inserting {
     const look = withValues(typed.look, { ...(replaced && { [rangePrefix + replaced.id]: "" }), [rangePrefix + id]: referenceTag });
     const characters = new Array(number.length).fill({ look, copies: typed.copies, confirms: id });
     feed.kinds.set(id, "field");
+    this.made.set(id, { kind: "reference" });
     steps.operate([
       { op: "make", id: bookmark, kind: "bookmark" },
       { op: "make", id, kind: "reference", target: bookmark, text: number },

@@ -68,6 +68,7 @@ export interface Table extends Range {
 }
 
 export interface Paragraph extends Range {
+  text?: string;
   label?: string;
   /** Its label in full, as a cross-reference gives it. */
   number?: string;

@@ -2,6 +2,7 @@ import type { EditorContext } from "../editor/context";
 import { h, svg } from "../pages/dom";
 import { menu } from "../pages/menu";
 import type { Emphasis, Formatter } from "./formatter";
+import { addWordHabits } from "./habits";
 import { hideSelection } from "./hidden";
 import type { InsertDialogs } from "./insert-dialogs";
 import { isOutdated } from "./objects";
@@ -70,9 +71,7 @@ export class Toolbar {
       this.update,
     );
 
-    // Tab leaves the text, as it must for whoever has no mouse, except in a clause that has just been begun.
-    const inNewClause = () =>
-      formatter.paragraph.label !== "" && !formatter.paragraph.inTable && view.text.lineAt(view.selection.head).text === "";
+    addWordHabits(editor, structured, formatter);
     view.addKeys({
       "Mod-b": () => formatter.toggle("bold"),
       "Mod-i": () => formatter.toggle("italic"),
@@ -80,8 +79,6 @@ export class Toolbar {
       "Mod-\\": () => formatter.clearText(),
       "Mod-]": () => formatter.indent(1),
       "Mod-[": () => formatter.indent(-1),
-      Tab: () => inNewClause() && formatter.indent(1),
-      "Shift-Tab": () => inNewClause() && formatter.indent(-1),
     });
     editor.every(170, () => this.refresh());
   }

@@ -89,8 +89,8 @@ function copy(view: TextView, event: ClipboardEvent): void {
   if (put(view, event.clipboardData, event.type === "cut") && event.type === "cut") cutSelection(view);
 }
 
-function paste(view: TextView, data: DataTransfer | null, intent: Intent = {}): void {
-  if (!data || view.layout.paste?.(data, intent)) return;
+function paste(view: TextView, data: DataTransfer | null, intent: Intent = {}, isPlain = false): void {
+  if (!data || (!isPlain && view.layout.paste?.(data, intent))) return;
   const text = data.getData("text/plain").replace(/\r?\n/g, lineEndAt(view.text, view.selection.from));
   if (text !== "") view.replaceSelection(text, intent);
 }
@@ -124,13 +124,15 @@ export function inputHandlers(view: TextView): EditorProps["handleDOMEvents"] {
   let dragging = false;
   return {
     keypress: () => true,
+    keyup: () => (view.pastesPlainly = false),
     beforeinput: instead((event, drawn) => beforeInput(view, drawn, event)),
     copy: instead((event) => copy(view, event)),
     cut: instead((event) => copy(view, event)),
     paste: instead((event) => {
       view.readSelection();
       event.preventDefault();
-      paste(view, event.clipboardData);
+      paste(view, event.clipboardData, {}, view.pastesPlainly);
+      view.pastesPlainly = false;
     }),
     drop: instead((event, drawn) => drop(view, drawn, event, dragging)),
     // The browser would move only the part of a selection that is drawn, and delete it by itself.

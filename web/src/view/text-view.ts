@@ -75,6 +75,9 @@ export class TextView {
   /** Gets the person's sorted changes before they are made. If it returns true they are not made. */
   intercept?: (changes: Change[]) => boolean;
 
+  /** Ctrl-Shift-V is down. The event of its paste does not say so. */
+  pastesPlainly = false;
+
   private canvas: Canvas;
   private scroller: Scroller;
   private history: History;
@@ -335,6 +338,7 @@ export class TextView {
 
   private keyDown(view: EditorView, event: KeyboardEvent): void {
     this.readSelection();
+    this.pastesPlainly = event.key.toLowerCase() === "v" && event.shiftKey && (event.ctrlKey || event.metaKey);
     // ProseMirror passes no keys on in a text that cannot be edited.
     if (!this.editable && this.press(view, event)) event.preventDefault();
   }

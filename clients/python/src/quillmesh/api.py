@@ -50,6 +50,7 @@ Thread = TypedDict("Thread", {
     "quote": str,
     "replies": list[Reply],
     "resolved": bool,
+    "resolved_by": NotRequired[str],
     "revision": int,
     "text": str,
     "time": str,
@@ -361,6 +362,7 @@ ItemToCheck = TypedDict("ItemToCheck", {
     "reason": str,
     "rivals": NotRequired[list[str]],
     "state": str,
+    "target_at": NotRequired[int],
     "text": str,
     "to": NotRequired[int],
     "value": NotRequired[str],
@@ -510,12 +512,13 @@ class Calls(ABC):
         doc: str,
         id: str,
         *,
+        key: str | None = None,
         author: str | None = None,
     ) -> ResolvedAnswer:
         """Mark a comment as dealt with."""
         return cast(ResolvedAnswer, self._call(
             "POST", "/v1/docs/{doc}/comments/{id}/resolve", {"doc": doc, "id": id},
-            query={"author": author},
+            query={"key": key, "author": author},
             body={},
         ))
 

@@ -1,0 +1,141 @@
+// Three rounds with the other side, as docs/guides/negotiating.md tells them.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { startCluster } from "./cluster";
+import { lawyerAt, newest } from "./lawyer";
+import { launch } from "./person";
+import { wordFile, zip } from "./word-file";
+import { partsOf } from "./zip";
+
+const run = (words: string) => `<w:r><w:t xml:space="preserve">${words}</w:t></w:r>`;
+
+const contract = (lines: string[], note: string) =>
+  wordFile({
+    document: `<w:body>${lines.map((line, i) => `<w:p>${run(line)}${i === 0 ? '<w:r><w:footnoteReference w:id="1"/></w:r>' : ""}</w:p>`).join("")}</w:body>`,
+    footnotes: `<w:footnote w:id="1"><w:p>${run(note)}</w:p></w:footnote>`,
+  });
+
+const firstDraft = [
+  "The Customer pays each invoice within 30 days.",
+  "The Supplier works in a professional manner.",
+  "This agreement lasts for two years.",
+  "Notices are sent by post.",
+];
+
+const acceptAll = (xml: string) => xml.replace(/<w:del .*?<\/w:del>|<\/?w:ins\b[^>]*>/g, "");
+
+function tracked(old: string, words: string): string {
+  const by = (id: number) => `w:id="${id + old.length}" w:author="Sam Reed" w:date="2027-01-05T10:00:00Z"`;
+  const change = `<w:del ${by(100)}><w:r><w:delText>${old}</w:delText></w:r></w:del><w:ins ${by(200)}>${run(words)}</w:ins>`;
+  return `</w:t></w:r>${change}<w:r><w:t xml:space="preserve">`;
+}
+
+/** Each tracked change of a part, with its author. */
+const changesIn = (xml: string) =>
+  [...xml.matchAll(/<w:(ins|del) [^>]*author="([^"]*)"[^>]*>(.*?)<\/w:\1>/g)].map(
+    ([, kind, by, runs]) => `${by} ${kind} ${runs.replace(/<[^>]*>/g, "")}`,
+  );
+
+test("a contract is negotiated through three rounds", async (t) => {
+  const [browser, cluster] = await Promise.all([launch(), startCluster("--size=2000")]);
+  t.after(() => Promise.all([browser.close(), cluster.stop()]));
+  const [doc, [site, other], body, notes] = ["services", cluster.sites, "word/document.xml", "word/footnotes.xml"];
+  const { version: base } = await site.client.importWord(doc, new Blob([contract(firstDraft, "Fees are in euros.")]));
+  await other.client.review(doc, "Bo").comment({ base, from: 38, to: 40, text: "We can go to 45." });
+  const ada = await lawyerAt(t, browser, site, doc);
+  const { page } = ada;
+  let n = 0;
+  const shot = () => page.screenshot({ path: `/tmp/page/n${++n}.png` }); //SHOT
+  const press = (name: string) => page.getByRole("button", { name, exact: true }).last().click();
+  const decide = async (words: string, name: string) => {
+    const card = page.locator(".of-suggestions", { hasText: words });
+    await card.getByRole("button", { name, exact: true }).click();
+    if (name !== "Counter…") await card.waitFor({ state: "detached" });
+  };
+  const download = async () => {
+    await page.waitForSelector(".preview section");
+    await shot(); //SHOT
+    const [file] = await Promise.all([page.waitForEvent("download"), press("Record and download")]);
+    const parts = partsOf(readFileSync(await file.path()));
+    assert.doesNotMatch(Object.values(parts).join(""), /We can go|"(Ada|Bo)"/);
+    return parts;
+  };
+  const shown = (section: string, ...words: string[]) => ada.reads(`.preview [aria-label^='${section}'] :is(del, ins)`, ...words);
+
+  // Our first draft. They track two changes, and slip in two more.
+  await press("Negotiation");
+  await press("Send to the other side…");
+  await page.getByLabel("Our changes carry the name").fill("Lind LLP");
+  await page.getByLabel("our own first draft").check();
+  await page.waitForSelector(".preview >> text=1 internal comment");
+  const first = await download();
+  assert.deepEqual(changesIn(first[body]), []);
+  first[body] = first[body]
+    .replace("30 days", `${tracked("30", "60")} days`)
+    .replace("post", tracked("post", "courier"))
+    .replace("professional", "reasonable");
+  first[notes] = first[notes].replace("euros", "pounds");
+  await ada.drop("Reply.docx", zip(first));
+  await ada.reads(".notice", "Reply.docx answers turn 1. It has 4 new changes (2 not tracked) and 0 new comments.Close");
+  await ada.reads(".review-bar .untracked", "2 not tracked");
+  for (const words of ["pounds", "reasonable"]) {
+    await ada.reads(".card.active :is(.flag, ins)", "They did not track this", words);
+    await shot(); //SHOT
+    await ada.press("F8");
+  }
+  await page.waitForSelector(".card.active:not(:has(.flag))");
+  assert.equal(await newest(site, doc), `${firstDraft.join("\n")}\n`);
+  await ada.press("Control+f");
+  await page.getByPlaceholder("Find").fill("courier");
+  await ada.reads(".find .count", "1 of 1; 1 in suggestions");
+  await ada.press("Escape");
+  await decide("pounds", "Accept");
+  await decide("reasonable", "Reject");
+  await page.waitForSelector(".review-bar .untracked", { state: "hidden" });
+  await decide("60", "Counter…");
+  await page.getByLabel("Our words").fill("45");
+  await shot(); //SHOT
+  await press("Counter");
+  await page.waitForSelector(".ProseMirror >> text=within 45 days");
+
+  // Our answer is tracked against their wording. What a colleague writes after she has looked at it does not go.
+  await press("Send to the other side…");
+  await shown("Our changes", "60", "45", "reasonable", "professional");
+  await shown("Their changes", "post", "courier");
+  await other.client.replace(doc, { base: (await other.client.read(doc, { fresh: true })).version, old: "two", new: "three" });
+  const second = await download();
+  const ours = ["del 60", "ins 45", "del reasonable", "ins professional"].map((change) => `Lind LLP ${change}`);
+  assert.deepEqual(changesIn(second[body]), [...ours, "Sam Reed del post", "Sam Reed ins courier"]);
+  second[body] = acceptAll(second[body]).replace("each", tracked("each", "every"));
+  await ada.drop("Reply 2.docx", zip(second));
+  await ada.reads(".notice", "Reply 2.docx answers turn 2. It has 1 new change and 0 new comments.Close");
+  await decide("every", "Accept");
+  await decide("courier", "Accept");
+
+  // They agree to the rest, in a file that has lost all trace of ours.
+  await page.locator(".note-mark").click();
+  await press("Edit");
+  await page.getByLabel("The note").fill("Fees are in pounds sterling.");
+  await press("Save");
+  await press("Send to the other side…");
+  await shown("Our changes", "two", "three", " sterling");
+  const third = await download();
+  assert.deepEqual(changesIn(third[body] + third[notes]), ["Lind LLP del two", "Lind LLP ins three", "Lind LLP ins  sterling"]);
+  const agreed = [
+    "The Customer pays every invoice within 45 days.",
+    firstDraft[1],
+    "This agreement lasts for three years.",
+    "Notices are sent by courier.",
+  ];
+  await ada.drop("Damaged.docx", new Uint8Array(100));
+  await page.waitForSelector(".notice >> text=Nothing was changed");
+  await ada.drop("Final.docx", contract(agreed, "Fees are in pounds sterling."));
+  await page.waitForSelector("dialog[open]");
+  await shot(); //SHOT
+  await page.getByRole("button", { name: "It answers turn 3" }).click();
+  await ada.reads(".notice", "Final.docx answers turn 3. It has 0 new changes and 0 new comments.Close");
+  await ada.reads(".turns h3", "turn 3", "turn 2", "turn 1");
+  assert.equal(await newest(site, doc), `${agreed.join("\n")}\n`);
+});
