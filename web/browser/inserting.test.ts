@@ -191,7 +191,6 @@ test("a typed reference is listed once a new clause has made it wrong, and is ma
   await ada.press("Enter");
   await ada.page.getByRole("button", { name: "To check (1)" }).click();
   await ada.reads(".to-check .footnote", "2.1 → 3.1");
-  await ada.page.screenshot({ path: `/tmp/page/shot-typed.png` }); //SHOT
   await ada.page.getByRole("button", { name: "Make it live" }).click();
   await comesToHave(doc, "3.1 > Late fees");
 });

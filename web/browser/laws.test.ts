@@ -70,7 +70,7 @@ class Lawyer {
     const acts = {
       type: () => this.person.type("ab"),
       enter: pressing("Enter"),
-      backspace: pressing("Backspace", "Backspace"),
+      backspace: () => this.backspace().then(() => this.backspace()),
       delete: pressing("Delete"),
       bold: pressing("Control+b"),
       indent: pressing("Control+]"),
@@ -123,6 +123,17 @@ class Lawyer {
 
   private async press(...keys: string[]): Promise<void> {
     await this.person.press(...keys);
+  }
+
+  /** Right behind a note's mark, that removes the note, and says so. */
+  private async backspace(): Promise<void> {
+    const { page } = this.person;
+    const notes = () => page.$$eval(".note-mark", (marks) => marks.map((mark) => mark.getAttribute("title")!));
+    await page.evaluate(() => document.querySelector(".notice")?.remove());
+    const before = await notes();
+    await this.press("Backspace");
+    const after = await notes();
+    if (await page.locator(".notice >> text=was removed").count()) this.chosen.add(before.find((note, i) => note !== after[i])!);
   }
 
   private async insert(name: string, words: string, key: string): Promise<void> {

@@ -11,11 +11,15 @@ import { partsOf } from "./zip";
 
 const run = (words: string) => `<w:r><w:t xml:space="preserve">${words}</w:t></w:r>`;
 
-const contract = (lines: string[], note: string) =>
-  wordFile({
-    document: `<w:body>${lines.map((line, i) => `<w:p>${run(line)}${i === 0 ? '<w:r><w:footnoteReference w:id="1"/></w:r>' : ""}</w:p>`).join("")}</w:body>`,
-    footnotes: `<w:footnote w:id="1"><w:p>${run(note)}</w:p></w:footnote>`,
+/** `notes` are by the numbers of their lines, from 1. */
+function contract(lines: string[], notes: Record<number, string>) {
+  const mark = (id: number) => (notes[id] ? `<w:r><w:footnoteReference w:id="${id}"/></w:r>` : "");
+  const footnotes = Object.entries(notes).map(([id, words]) => `<w:footnote w:id="${id}"><w:p>${run(words)}</w:p></w:footnote>`);
+  return wordFile({
+    document: `<w:body>${lines.map((line, i) => `<w:p>${run(line)}${mark(i + 1)}</w:p>`).join("")}</w:body>`,
+    footnotes: footnotes.join(""),
   });
+}
 
 const firstDraft = [
   "The Customer pays each invoice within 30 days.",
@@ -42,12 +46,10 @@ test("a contract is negotiated through three rounds", async (t) => {
   const [browser, cluster] = await Promise.all([launch(), startCluster("--size=2000")]);
   t.after(() => Promise.all([browser.close(), cluster.stop()]));
   const [doc, [site, other], body, notes] = ["services", cluster.sites, "word/document.xml", "word/footnotes.xml"];
-  const { version: base } = await site.client.importWord(doc, new Blob([contract(firstDraft, "Fees are in euros.")]));
+  const { version: base } = await site.client.importWord(doc, new Blob([contract(firstDraft, { 1: "Fees are in euros." })]));
   await other.client.review(doc, "Bo").comment({ base, from: 38, to: 40, text: "We can go to 45." });
   const ada = await lawyerAt(t, browser, site, doc);
   const { page } = ada;
-  let n = 0;
-  const shot = () => page.screenshot({ path: `/tmp/page/n${++n}.png` }); //SHOT
   const press = (name: string) => page.getByRole("button", { name, exact: true }).last().click();
   const decide = async (words: string, name: string) => {
     const card = page.locator(".of-suggestions", { hasText: words });
@@ -56,7 +58,6 @@ test("a contract is negotiated through three rounds", async (t) => {
   };
   const download = async () => {
     await page.waitForSelector(".preview section");
-    await shot(); //SHOT
     const [file] = await Promise.all([page.waitForEvent("download"), press("Record and download")]);
     const parts = partsOf(readFileSync(await file.path()));
     assert.doesNotMatch(Object.values(parts).join(""), /We can go|"(Ada|Bo)"/);
@@ -82,7 +83,6 @@ test("a contract is negotiated through three rounds", async (t) => {
   await ada.reads(".review-bar .untracked", "2 not tracked");
   for (const words of ["pounds", "reasonable"]) {
     await ada.reads(".card.active :is(.flag, ins)", "They did not track this", words);
-    await shot(); //SHOT
     await ada.press("F8");
   }
   await page.waitForSelector(".card.active:not(:has(.flag))");
@@ -91,12 +91,12 @@ test("a contract is negotiated through three rounds", async (t) => {
   await page.getByPlaceholder("Find").fill("courier");
   await ada.reads(".find .count", "1 of 1; 1 in suggestions");
   await ada.press("Escape");
+  await press("2 not tracked");
   await decide("pounds", "Accept");
   await decide("reasonable", "Reject");
   await page.waitForSelector(".review-bar .untracked", { state: "hidden" });
   await decide("60", "Counter…");
   await page.getByLabel("Our words").fill("45");
-  await shot(); //SHOT
   await press("Counter");
   await page.waitForSelector(".ProseMirror >> text=within 45 days");
 
@@ -119,10 +119,14 @@ test("a contract is negotiated through three rounds", async (t) => {
   await press("Edit");
   await page.getByLabel("The note").fill("Fees are in pounds sterling.");
   await press("Save");
+  await ada.select("courier.");
+  await ada.press("Control+Alt+f");
+  await page.getByLabel("The note").fill("Signed for.");
+  await press("Save");
   await press("Send to the other side…");
-  await shown("Our changes", "two", "three", " sterling");
+  await shown("Our changes", "two", "three", "[a note or a picture]", "Signed for.", " sterling");
   const third = await download();
-  assert.deepEqual(changesIn(third[body] + third[notes]), ["Lind LLP del two", "Lind LLP ins three", "Lind LLP ins  sterling"]);
+  assert.match(changesIn(third[body] + third[notes]).join(), /^Lind LLP del two,Lind LLP ins three,.*ins  sterling,.*ins Signed for\.$/);
   const agreed = [
     "The Customer pays every invoice within 45 days.",
     firstDraft[1],
@@ -131,9 +135,8 @@ test("a contract is negotiated through three rounds", async (t) => {
   ];
   await ada.drop("Damaged.docx", new Uint8Array(100));
   await page.waitForSelector(".notice >> text=Nothing was changed");
-  await ada.drop("Final.docx", contract(agreed, "Fees are in pounds sterling."));
+  await ada.drop("Final.docx", contract(agreed, { 1: "Fees are in pounds sterling.", 4: "Signed for." }));
   await page.waitForSelector("dialog[open]");
-  await shot(); //SHOT
   await page.getByRole("button", { name: "It answers turn 3" }).click();
   await ada.reads(".notice", "Final.docx answers turn 3. It has 0 new changes and 0 new comments.Close");
   await ada.reads(".turns h3", "turn 3", "turn 2", "turn 1");

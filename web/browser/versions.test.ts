@@ -24,13 +24,11 @@ test("a named version has a date, gives a redline by clause, and is opened, down
   await ada.page.waitForSelector(".ProseMirror >> text=careful", { state: "attached" });
   await press("Changes since");
   await ada.page.waitForSelector(".redline h3");
-  await ada.page.screenshot({ path: `/tmp/page/v1.png` }); //SHOT
   assert.match((await ada.page.textContent(".redline .paragraphs"))!, /^2\.1 Statements of WorkProvider .*careful/);
   await press("Close");
 
   await press("Open");
   await ada.page.waitForSelector(".earlier >> text=workmanlike", { state: "attached" });
-  await ada.page.screenshot({ path: `/tmp/page/v2.png` }); //SHOT
   const [download] = await Promise.all([ada.page.waitForEvent("download"), press("Download")]);
   assert.equal(download.suggestedFilename(), "Services (draft, clean).docx");
   assert.match(unzip(readFileSync(await download.path()), "word/document.xml"), /workmanlike/);

@@ -253,7 +253,7 @@ func TestNamedVersionsAndRedline(t *testing.T) {
 	r.want("PUT "+versions+"/draft", `{"version":"v1"}`, 200, label)
 	r.want("PUT "+versions+"/late", `{"version":"v1"}`, 410)
 	r.node.Create(t.Context(), "contract~v~abandoned")
-	r.want("GET "+versions, "", 200, `{"versions":[`+label+`],"stale":false}`)
+	r.want("GET "+versions, "", 200, `{"versions":[`+strings.TrimSuffix(label, "}")+`,"time":"`, `Z"}],"stale":false}`)
 	r.want("PUT "+versions+"/abandoned", `{"version":"v2"}`, 200)
 	r.want("GET "+versions+"/draft", "", 200, `"text":"# Sale\n`, `Buyer may`, `None.\n","stale":false}`)
 	r.want("GET /v1/docs/contract/redline?from=@draft&context=6", "", 200,

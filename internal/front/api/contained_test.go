@@ -59,7 +59,7 @@ func TestListingVersionsLoadsNoCopy(t *testing.T) {
 	defer other.Close()
 	r.url = other.URL
 	r.want("GET /v1/docs/contract/versions", "", 200,
-		`[{"name":"a","version":"v1","author":"ann"},{"name":"b","version":"v1","author":"ann"},{"name":"c","version":"v1","author":"ann"}]`)
+		`[{"name":"a","version":"v1","author":"ann","time":`, `},{"name":"b","version":"v1","author":"ann","time":`, `},{"name":"c","version":"v1","author":"ann","time":`)
 	if read := counting.copiesRead.Load(); read != 0 {
 		t.Errorf("the listing read %d copies", read)
 	}

@@ -57,6 +57,14 @@ func TestNotesLinksAndReferencesCanBeMadeSuggestedAndTakenBack(t *testing.T) {
 			d.Error("a revert did not give back the earlier document")
 		}
 	})
+	run("negotiated", func(d noted, additions []client.Operation) {
+		makeAll(d, additions)
+		for _, turn := range []string{"first", "second"} {
+			d.want("POST "+d.path+"/turns", `{"id":"`+turn+`","as":"Lind LLP","against":"import"}`, 201)
+			file := d.want("GET "+d.path+"/turns/"+turn+"/docx", "", 200).body
+			d.want("POST "+d.path+"/turns/"+turn+"/reply?id=to-"+turn, file, 201, `"suggestions":0`)
+		}
+	})
 	run("suggested", func(d noted, additions []client.Operation) {
 		before := d.shown()
 		d.send("/structure", "bot:1", d.base, `"mode":"suggest","tokens":5,`+operationsField(additions...), 202)

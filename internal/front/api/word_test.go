@@ -81,5 +81,6 @@ func TestWordAcrossRealSites(t *testing.T) {
 		r.eventually("the same file", func() bool { return r.do("GET "+doc+"/docx?fresh=true", "").body == exported })
 	}
 	s[1].want("PUT /v1/docs/again/docx", exported, 201, fmt.Sprintf(`"suggestions":%d`, len(list.Suggestions)-1))
-	s[1].want("PUT /v1/docs/clean/docx", s[0].want("GET "+doc+"/docx?clean=true", "", 200).body, 201, `"suggestions":0,"comments":0`)
+	s[0].want("GET "+doc+"/to-check", "", 200, `"reason":"renumbered"`) // by the new first clause
+	s[1].want("PUT /v1/docs/clean/docx", s[0].want("GET "+doc+"/docx?clean=true&force=true", "", 200).body, 201, `"suggestions":0,"comments":0`)
 }

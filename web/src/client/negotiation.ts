@@ -41,7 +41,17 @@ export interface TurnTerms {
 /** The tracked changes and the comments of the file that a turn would be. */
 export interface TurnPreview {
   version: string;
-  changes: { author: string; ours: boolean; old: string; new: string; before: string; after: string; part?: Suggestion["part"] }[];
+  /** An object reads as U+FFFC. With `format`, only the formatting changes. */
+  changes: {
+    author: string;
+    ours: boolean;
+    old: string;
+    new: string;
+    before: string;
+    after: string;
+    part?: Suggestion["part"];
+    format?: boolean;
+  }[];
   /** Some changes are left out. */
   cut: boolean;
   comments: { author: string; text: string; quote: string; replies: { author: string; text: string }[] }[];
@@ -75,10 +85,9 @@ export class Negotiation {
     return this.client.file(`${docPath(this.doc)}/turns/${idInPath(turn)}/docx`, {}, signal);
   }
 
-  /** The ID of the turn that a file answers, or null if the cluster cannot tell. It throws `not_a_reply` for another document's. */
-  async whichTurn(file: Blob, signal?: AbortSignal): Promise<string | null> {
-    return (await this.client.call<{ turn: string | null }>(`${docPath(this.doc)}/which-turn`, { method: "POST", body: file }, signal))
-      .turn;
+  /** The ID of the turn that a file answers, unless the cluster cannot tell. It throws `not_a_reply` for another document's. */
+  async whichTurn(file: Blob, signal?: AbortSignal): Promise<string | undefined> {
+    return (await this.client.call<{ turn?: string }>(`${docPath(this.doc)}/which-turn`, { method: "POST", body: file }, signal)).turn;
   }
 
   /** Makes suggestions of the changes in their file. `force` takes even one that does not seem to be a reply. */

@@ -8,6 +8,9 @@ const origins = {
   none: "This is our own first draft. Track nothing.",
 };
 
+/** How much the cluster quotes on each side of a change. */
+const contextLength = 60;
+
 const unsettled =
   "A conflict is unsettled, or something is left to check. Rival wordings would run together, and a note with no place would be missing. " +
   "Close this, and press Conflicts and To check.";
@@ -95,14 +98,15 @@ function drawPreview({ changes, cut, comments, withheld }: TurnPreview): Child[]
 }
 
 function drawChange(change: TurnPreview["changes"][number]): HTMLElement {
-  const words = change.old + change.new === "" ? [h("i", {}, " (a change of formatting) ")] : replacement(change.old, change.new, Infinity);
-  return h(
-    "div",
-    { class: "item" },
-    byline(change),
-    inPart(change.part),
-    h("p", { class: "words" }, change.before, ...words, change.after),
+  const [lead, rest] = [change.before.split("\n").at(-1)!, change.after.split("\n")[0]];
+  const isCut = (words: string) => words.length >= contextLength;
+  const [before, after] = [isCut(lead) ? lead.replace(/^\S*/, "…") : lead, isCut(rest) ? rest.replace(/\S*$/, "…") : rest].map((words) =>
+    words.replaceAll("\ufffc", ""),
   );
+  const [old, now] = [change.old, change.new].map((words) => words.replaceAll("\ufffc", "[a note or a picture]"));
+  const words = change.format ? [h("mark", {}, now || old)] : replacement(old, now, Infinity);
+  const remarks = [inPart(change.part), !!change.format && h("small", {}, "A change of formatting")];
+  return h("div", { class: "item" }, byline(change), ...remarks, h("p", { class: "words" }, before, ...words, after));
 }
 
 function drawThread(comment: TurnPreview["comments"][number]): HTMLElement {

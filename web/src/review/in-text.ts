@@ -61,6 +61,10 @@ const classOf = (name: string, { active, untracked }: Pick<Pen, "active" | "untr
 const keyOf = ({ key, active, onTop = [] }: Pen) => `${key} ${active} ${onTop.map((mark) => mark.key)}`;
 
 function decorateSuggestion(mark: SuggestionMark, pen: Pen, within: Range, view: TextView): Decoration[] {
+  if (mark.item.part && pen.untracked) {
+    const attributes = { class: `${classOf("suggested", pen)} in-note`, style: `--hue: ${pen.hue}`, "data-mark": pen.key };
+    return [{ at: mark.from, key: keyOf(pen), draw: () => h("sup", attributes, `${mark.item.part} changed`) }];
+  }
   const isBlock = ({ from, to, insert }: Change) =>
     from === to && insert.endsWith("\n") && insert.length <= mostInlineUnits && view.text.lineAt(from).from === from;
   const blocks = mark.changes.flatMap((change, i) =>

@@ -43,10 +43,19 @@ export function moveMark(mark: Mark, changes: readonly Change[]): void {
 export const byPlace = (a: Pick<Mark, "from" | "key">, b: Pick<Mark, "from" | "key">) =>
   a.from - b.from || Number(a.key > b.key) - Number(a.key < b.key);
 
-const redHue = 25;
+const [redHue, pinkHue, blueHue] = [25, 345, 245];
 
-export const hueOf = ({ author, agent, untracked }: { author: string; agent?: boolean; untracked?: boolean }) =>
-  untracked ? redHue : agent ? agentHue : hue(authorName(author));
+/** Of the other side's changes, only the untracked ones are red. */
+export function hueOf({
+  author,
+  agent,
+  theirs,
+  untracked,
+}: Pick<Suggestion, "author" | "theirs" | "untracked"> & { agent?: boolean }): number {
+  if (untracked) return redHue;
+  const own = agent ? agentHue : hue(authorName(author));
+  return theirs && (own === redHue || own === pinkHue) ? blueHue : own;
+}
 
 /** Shows each end of a paragraph, which would otherwise be invisible. */
 export const withPilcrows = (text: string) => text.replace(/\r?\n/g, "¶\n");
