@@ -54,8 +54,3 @@ A generated contract of 3 million characters, with so many changes by each side,
 
 The reply with 20,000 got 503 after 4.8 s, and its retry found it done. That is why the work outlasts its request. No node passed 480 MB. The effect on edits at Peak was not measured.
 `go test ./internal/formats/docx -run none -bench Turns` times the comparison alone.
-
-## Left open
-
-The sent file and the present text are compared by what they read. In two places Word's rules make a file read otherwise than the text: it needs a paragraph behind a table that ends a cell, and cannot join words to the cell below them.
-That looks like an edit of ours, so their change right there is outdated (`reply-outdated-1`). It is still listed, and nothing is taken unseen. The cure is a place in the text for the paragraph that only the file has.

@@ -25,6 +25,8 @@ type line struct {
 	isUnseen bool     // its end lies in hidden words
 	section  string   // the properties of the section that it ends, if any
 	adopted  []string // what lay beside the paragraphs whose place it took, within a table or a control
+
+	isEndKept bool // a file tracked its end, but Word would keep that whatever is decided
 }
 
 // A piece is some characters of one format, or an item.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
@@ -202,15 +201,33 @@ func TestRestoringANoteOutdatesTheChangesThatAReplyMadeInIt(t *testing.T) {
 	n.want("whether it is outdated", n.at(0).Suggestions[0].Outdated, true)
 }
 
-func TestBugTheirWordsBehindATableThatEndsACellCanBeAccepted(t *testing.T) {
-	known.Bug(t, "reply-outdated-1", "outdated")
+func TestTheirWordsBehindATableThatEndsACellCanBeAccepted(t *testing.T) {
 	n := theirDraft(t)
 	from, to := n.find("1,000")
 	n.want("the error", n.Request(0, nil, operation.Operation{Op: "make_table", From: from, To: to, Columns: 1}), nil)
 	other := counterpartyWith(t, n.send(), rand.New(rand.NewPCG(1, 1)))
 	other.swap(t, mainPart, "</w:tbl><w:p/>", "</w:tbl><w:p>"+plainRun("Plus tax.")+"</w:p>")
-	n.receive(other.file())
+	n.want("what is new if it comes back as it went", n.receive(n.sent), ReplyCounts{})
+	sent, _ := n.read(n.sendLawfully())
+	n.want("who has changes in the next turn", len(sent.Authors()), 0)
+	n.want("the counts", n.receive(other.file()), ReplyCounts{Suggestions: 1, Untracked: 1})
+	n.want("what is new after another round", n.receive(n.sendLawfully()), ReplyCounts{})
 	n.acceptLawfully(other.Rand)
+}
+
+func TestTheirChangeToWordsThatWeJoinedToACellCanBeAccepted(t *testing.T) {
+	above, below := "<w:p>"+plainRun("Fees due")+"</w:p>", "<w:p>"+plainRun("Signed today")+"</w:p>"
+	first := bodyFile(above + `<w:tbl><w:tblPr/><w:tblGrid><w:gridCol w:w="900"/></w:tblGrid><w:tr><w:tc><w:p>` + plainRun("1,000") + "</w:p></w:tc></w:tr></w:tbl>" + below)
+	n := &talks{opened: open(t, first), theirs: first}
+	n.sendLawfully()
+	n.receive(bodyFile(above + below))
+	cell, _ := n.find("1,000")
+	n.Patch(0, cell-1, 1, "")
+	other := n.other()
+	other.swap(t, mainPart, "Fees", "Charges")
+	n.receive(other.file())
+	n.want("their change", n.changes()[0], "Counterparty: Fees→Charges")
+	n.want("whether any is outdated", strings.Contains(strings.Join(n.changes(), ""), "outdated"), false)
 }
 
 func TestAnOutdatedChangeMayBeLongerThanTheTextThatIsLeft(t *testing.T) {

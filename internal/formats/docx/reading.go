@@ -60,7 +60,7 @@ func (im *importer) linesOf(body *bodyReader) (lines []line) {
 			pieces = append(pieces, piece{tracking: t.tracking, item: items[t.content], kind: t.itemType, isUnseen: t.isHidden})
 		default:
 			l := line{path: t.containers(), pieces: slices.Clip(pieces[first:]), mark: t.tracking, isUnseen: t.isHidden, section: body.origin.sources[t.source-1].section}
-			l.props = im.builder.Mark(0, t.def, nil).Props()
+			l.props, l.isEndKept = im.builder.Mark(0, t.def, nil).Props(), body.origin.sources[t.source-1].stillTracked
 			lines, first = sheet.Append(lines, l), len(pieces)
 		}
 	}

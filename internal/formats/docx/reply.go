@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -138,9 +139,9 @@ func (r *receiver) compare() error {
 	now := newDraft(agreed, f, lines, letters, func(words string, t tracking) bool { return t.inserted != nil && isNew(words, t) })
 
 	r.comparison, r.agreed = r.compareFiles(sent, returned), now.view(isAgreed)
+	r.findOurs()
+	r.dropEndsOfTheFile()
 	r.theirs = r.tidy(r.theirs)
-	r.ours = collate.Compare(r.sent.Text, r.agreed.Text)
-	r.ourReaches = collate.Reaches(r.sent.Words, r.agreed.Words, r.ours)
 	r.between = collate.Compose(collate.Invert(r.theirs), r.ours)
 	into := *now
 	into.doc = read.Open(r.plan.Sheet) // That has the lists which the translator defines.
@@ -148,11 +149,42 @@ func (r *receiver) compare() error {
 	return nil
 }
 
+func (r *receiver) findOurs() {
+	r.ours = collate.Compare(r.sent.Text, r.agreed.Text)
+	r.ourReaches = collate.Reaches(r.sent.Words, r.agreed.Words, r.ours)
+}
+
+// dropEndsOfTheFile is for the paragraphs' ends that the sent file had only because Word needs them. That the text lacks one
+// is no change of ours. So it does not count as sent, and their wording adds it if it has it.
+func (r *receiver) dropEndsOfTheFile() {
+	var added []collate.Hunk
+	for i, index := range r.sent.shown {
+		a, end := &r.sent.atoms[index], collate.Span{From: r.sent.starts[i], To: r.sent.starts[i+1]}
+		if a.key != "\n" || !r.sent.lineOf(a).isEndKept && !r.sent.closesCell(end.From) || !r.lacks(end) {
+			continue
+		}
+		at := end.From - len(added)
+		a.inserted, added = &revision{author: Counterparty}, append(added, collate.Hunk{Old: collate.Span{From: at, To: at}, New: end})
+	}
+	if len(added) > 0 {
+		r.sent, r.theirs = r.sent.view(accepting(r.isOurs)), collate.Compose(added, r.theirs)
+		r.findOurs()
+	}
+}
+
+// lacks reports whether the agreed text may be said to have lost some bytes of what was sent.
+func (r *receiver) lacks(s collate.Span) bool {
+	i := sort.Search(len(r.ourReaches), func(i int) bool { return r.ourReaches[i].To >= s.To })
+	return i < len(r.ourReaches) && r.ourReaches[i].From <= s.From
+}
+
 // tidy gives their hunks the form in which they are best suggested.
 func (r *receiver) tidy(hunks []collate.Hunk) []collate.Hunk {
 	sent, wording := r.sent.Words, r.wording.Words
 	// A reading takes the last end of a cell for agreed, so the paragraph that they added or took there seems to have an untracked one.
-	isBareEnd := func(h collate.Hunk) bool { return h.By == 0 && h.Old.Of(sent)+h.New.Of(wording) == "\n" }
+	isBareEnd := func(h collate.Hunk) bool {
+		return h.By == 0 && h.Old.Of(sent)+h.New.Of(wording) == "\n" && !isFiller(r.sent, r.wording, h)
+	}
 	hunks = collate.Join(hunks, func(a, b collate.Hunk) bool { return a.Old.To == b.Old.From && (isBareEnd(a) || isBareEnd(b)) })
 	hunks = slices.DeleteFunc(hunks, func(h collate.Hunk) bool {
 		return h.Old.Of(sent) == h.New.Of(wording) && !strings.Contains(h.Old.Of(sent), "\n") &&

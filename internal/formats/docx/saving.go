@@ -36,7 +36,8 @@ func isFromSaving(sent, saved *view, h collate.Hunk) bool {
 	return isRecomputed(sent, h.Old) && isRecomputed(saved, h.New)
 }
 
-// isFiller is true of the empty cell with which LibreOffice fills a row that stopped short of its table's edge.
+// isFiller is true of the empty cell with which LibreOffice fills a row that stopped short of its table's edge,
+// and of the empty paragraph that closes a cell.
 func isFiller(sent, saved *view, h collate.Hunk) bool {
 	if h.Old.From == 0 || h.New.From == 0 || h.Old.Len() > 0 || h.New.Of(saved.Words) != "\n" {
 		return false
@@ -50,7 +51,16 @@ func isFiller(sent, saved *view, h collate.Hunk) bool {
 	_, stoppedShort := cellAt(sent, h.Old.From-1)
 	before, _ := cellAt(saved, h.New.From-1)
 	added, stopsShort := cellAt(saved, h.New.From)
-	return stoppedShort && !stopsShort && added.Line > before.Line
+	return stoppedShort && !stopsShort && added.Line > before.Line || saved.closesCell(h.New.From)
+}
+
+// closesCell reports whether a byte is the empty paragraph that Word needs behind a table which ends a cell.
+func (v *view) closesCell(at int) bool {
+	if at == 0 || v.Words[at-1] != '\n' || !v.endsCell(at) {
+		return false
+	}
+	cell, above := v.cellAt(at), v.cellAt(at-1)
+	return len(above) > len(cell) && slices.Equal(above[:len(cell)], cell)
 }
 
 // mayShow reports whether some words may have shown a property that shownLook does not give them. LibreOffice writes what a table's style gives
