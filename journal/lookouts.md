@@ -14,7 +14,7 @@ The first three were only reasoned about.
 | The index keeps each raced patch's span, as offsets | It would miss nothing, but name more innocents. Where neighbours have been deleted, two spans have the same offsets whether or not they touch. Nearly every edit is raced, so each would cost the index two more look-ups. |
 | The index also says which edit deleted each such neighbour | Exact, but the reader must rebuild the order of the deleted characters, and the indexer needs versions that may have expired. It still knows nothing while it is rebuilt. |
 | Replay the text wherever the index is in doubt | Seconds for each doubt, and a busy clause has hundreds. |
-| **The text keeps what it is about to forget** | Chosen. The merge's own marks give the answer, a plain edit does no more work, and an accept needs no history. |
+| **The text keeps what it is about to forget** | Chosen. The merge's own marks give the answer, merging an edit does no more work, and an accept needs no history. |
 
 ## The design
 
@@ -25,6 +25,19 @@ The deciding site makes the same survey for one suggestion, and states the resul
 A lookout must remember, and a survey must look at unsettled marks too. A purge brings deleted neighbours to one slot, after which nothing says whether two spans had touched.
 
 An accept no longer carries a version at which the history was read, so it cannot lapse when that expires. The simulator had excused such a lapse, and two kinds of unlisted pair (`liesBeyond`, `isKeptApart`). All three excuses have gone.
+
+## Cost
+
+One run of 150,000 edits in 3 MB, with a window of 50,000, on a busy machine. A tenth of the edits fall in one clause.
+
+| waiting patches | sweeping, µs an edit | weight, MB | one survey for an acceptance, ms |
+| --- | --- | --- | --- |
+| none | 1.7 | 13 | |
+| 5,000, spread out | 7.8 | 18 | 0.6 |
+| 5,000, in that clause | 12 | 17 | 2.1 |
+| 50,000, spread out | 25 | 57 | 1.7 |
+
+An acceptance first surveyed the whole text, which took 12, 6 and 53 ms on the loop. It now begins with the lookout's own leaves, and widens only while a rival's end is missing.
 
 ## What is still not as in a merge
 

@@ -40,9 +40,10 @@ func (s *Suggestion) kinPrefix() string {
 	return strings.TrimRight(s.ID, "0123456789")
 }
 
-// meetingsIn gives one for each lookout.
+// meetingsIn gives one for each lookout. They must have been placed in the newest text.
 func (s *Suggestion) meetingsIn(d *text.Doc) []text.Meeting {
-	return d.Meetings(s.firstLookout(), s.lookoutCount)
+	byOffset := func(a, b text.PlacedPin) int { return a.At - b.At }
+	return d.Meetings(s.firstLookout(), s.lookoutCount, slices.MinFunc(s.lookouts, byOffset).At, slices.MaxFunc(s.lookouts, byOffset).At)
 }
 
 func hasRivals(m text.Meeting) bool { return len(m.Rivals) > 0 }

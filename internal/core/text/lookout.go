@@ -1,6 +1,7 @@
 package text
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"unique"
@@ -80,15 +81,10 @@ func readSightings(r *wire.Reader) *sightings {
 	return s
 }
 
-// Meetings says what each of some lookouts has met, given the first of their pins, whose IDs are consecutive.
-// The ranges are in the newest text. One that has met nothing has no Rivals.
-func (d *Doc) Meetings(first PinID, count int) []Meeting {
-	s := d.newSurvey(func(id PinID) bool { return id-first < PinID(2*count) })
-	var addresses []address
-	for a := (address{}); a.block < len(d.blocks); a = d.following(a) {
-		addresses = append(addresses, a)
-		s.pass(d.leafAt(a))
-	}
+// Meetings says what each of some lookouts has met, given the first of their pins, whose IDs are consecutive, and a range that has them all.
+// All ranges are in the newest text. One that has met nothing has no Rivals.
+func (d *Doc) Meetings(first PinID, count, from, to int) []Meeting {
+	s, addresses := d.surveyAround(from, to, func(id PinID) bool { return id-first < PinID(2*count) })
 	newest := versionSetOf(d.version)
 	offsetOf := func(p point) int {
 		a := addresses[p.leaf()]
@@ -108,6 +104,56 @@ func (d *Doc) Meetings(first PinID, count int) []Meeting {
 		meetings[(w.id-first)/2] = Meeting{offsetOf(reach.from), offsetOf(reach.to), left.state(set.rivals())}
 	}
 	return meetings
+}
+
+// surveyAround passes the leaves of a range, and ever more on each side until it has both ends of every rival. It also gives those leaves.
+func (d *Doc) surveyAround(from, to int, wants func(PinID) bool) (*survey, []address) {
+	var inner []address
+	for a := range d.addressesAround(new(versionSetOf(d.version)), from, to) {
+		inner = append(inner, a)
+	}
+	first, last := inner[0], inner[len(inner)-1]
+	leaving := slices.Concat(d.patchesLeaving(first), d.patchesLeaving(last))
+	untold, isKnown := d.sweep.sightings()
+	for addresses, blocks := inner, 0; ; blocks = 2*blocks + 1 {
+		s := d.newSurvey(wants)
+		s.whole = map[ConflictID]bool{}
+		for _, a := range addresses {
+			s.pass(d.leafAt(a))
+		}
+		lacksEnds := func(w *watch) bool { return !isKnown || s.lacksEnds(w, untold[w.id], leaving) }
+		if blocks > 2*len(d.blocks) || !slices.ContainsFunc(s.watches, lacksEnds) {
+			return s, addresses
+		}
+		addresses = nil
+		for a := (address{block: max(0, first.block-blocks)}); a.block < min(len(d.blocks), last.block+blocks+1); a = d.following(a) {
+			addresses = append(addresses, a)
+		}
+	}
+}
+
+// sightings gives what a sweep that is under way has yet to tell the lookouts, though it may have dropped some of those patches' marks.
+// One that has been decoded in mid-sweep does not know before its next steps.
+func (s *sweep) sightings() (met map[PinID][]ConflictID, isKnown bool) {
+	if s.purge != nil && s.purge.rounds.survey == nil {
+		return s.purge.rounds.met, true
+	}
+	return nil, s.next == address{}
+}
+
+// patchesLeaving lists those whose spans reach into a leaf, and beyond it.
+func (d *Doc) patchesLeaving(a address) (patches []*sighted) {
+	add := func(l *markList, accepts func(mark) bool) {
+		for m := range l.of(d.patches.first(), d.patches.end(), accepts) {
+			if !m.is(echo | exact) {
+				patches = append(patches, &sighted{interval: interval{-1, math.MaxInt64}, id: d.idOf(m.patch()), patch: m.patch(), hasMark: true})
+			}
+		}
+	}
+	add(&d.leafAt(a).marks, func(m mark) bool { return m.from == beforeAll || m.to == endSlot })
+	add(&d.blocks[a.block].marks, around(a.leaf, a.leaf).accepts)
+	add(&d.marks, around(a.block, a.block).accepts)
+	return patches
 }
 
 // rounds is a sweep's survey, which it makes in steps.

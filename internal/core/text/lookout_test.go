@@ -52,6 +52,16 @@ func (p waitingPatch) byMerge(d *Doc) (from, to int, ids []string) {
 	return from, to, ids
 }
 
+func meetingOf(d *Doc, lookout PinID) Meeting {
+	var at []int
+	for pin := range d.Pins(d.Version(), 0, 1<<30, KindsOf(LookoutKind)) {
+		if pin.ID-lookout < 2 {
+			at = append(at, pin.At)
+		}
+	}
+	return d.Meetings(lookout, 1, at[0], at[1])[0]
+}
+
 func countRelics(d *Doc) (n int) {
 	for l := range d.Freeze().leaves() {
 		for _, p := range l.pins.pins {
@@ -96,7 +106,7 @@ func TestALookoutMeetsWhatAMergeOnItsBaseWould(t *testing.T) {
 				apply(&retry)
 			}
 			for _, p := range waiting {
-				got := swept.Meetings(PinIDOf(p.edit.Key, 0), 1)[0]
+				got := meetingOf(swept, PinIDOf(p.edit.Key, 0))
 				var ids []string
 				for _, r := range got.Rivals {
 					ids = append(ids, r.ID)
@@ -131,7 +141,7 @@ func TestALookoutKeepsFewRelicsAndTheyGoWithIt(t *testing.T) {
 		edit(Edit{ID: fmt.Sprint([]string{"bob:", "kin:"}[i/50], i), Patches: []Patch{{At: 6 + i, Insert: "z"}}})
 	}
 	first := PinIDOf(2, 0)
-	if met := d.Meetings(first, 1)[0]; countRelics(d) != 2*maxRivals || len(met.Rivals) != maxRivals || met.Rivals[maxRivals-1].ID != "bob:49" {
+	if met := meetingOf(d, first); countRelics(d) != 2*maxRivals || len(met.Rivals) != maxRivals || met.Rivals[maxRivals-1].ID != "bob:49" {
 		t.Errorf("it has met %+v, and has %d relics", met, countRelics(d))
 	}
 	if edit(Edit{Unpins: []Unpin{{first, 4}, {first + 1, 106}}}); countRelics(d) > 0 {

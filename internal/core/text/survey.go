@@ -15,6 +15,7 @@ type survey struct {
 	passed  int // leaves
 
 	watches []*watch
+	whole   map[ConflictID]bool // the patches of which it has passed both ends; nil if nobody asks
 	// These go on beyond the point that it has reached.
 	openWatches map[PinID]*watch
 	openPatches map[ConflictID]*sighted
@@ -138,7 +139,9 @@ func (s *survey) passPatch(e spanEnd, at point) {
 			*s.near = append(*s.near, p)
 		}
 	} else if p != nil { // A sweep may have dropped its first end.
-		p.to = at
+		if p.to = at; s.whole != nil {
+			s.whole[id] = true
+		}
 		delete(s.openPatches, id)
 	}
 	if p != nil && isMark {
@@ -192,6 +195,12 @@ func (s *survey) met(w *watch) (met []*sighted, reach interval) {
 		}
 	}
 	return met, reach
+}
+
+// lacksEnds is for a survey of only some leaves, and is given the patches that may reach beyond those.
+func (s *survey) lacksEnds(w *watch, untold []ConflictID, leaving []*sighted) bool {
+	return slices.ContainsFunc(slices.Concat(w.met, untold), func(id ConflictID) bool { return !s.whole[id] }) ||
+		slices.ContainsFunc(leaving, func(p *sighted) bool { return !s.whole[p.id] && s.isRival(p, w) })
 }
 
 // isRival is for a patch that has a slot in common with a lookout.
