@@ -23,14 +23,14 @@ func (s *scenario) do(format string, args ...any) {
 	commands[c.verb](s, c)
 }
 
-// expectOneTrip makes a lone edit at each site, and times it at the other two.
-func (s *scenario) expectOneTrip() {
-	margin := 3*s.setup.Tuning.Beat + 3*time.Millisecond // for the push, the syncs and the vote
-	for from := range mesh.Everyone.All() {
+// expectOneTrip makes a lone edit at each of some sites, and times it at the others.
+func (s *scenario) expectOneTrip(sites mesh.SiteSet) {
+	margin := 3*s.setup.Tuning.Beat + 6*time.Millisecond // and two syncs, and a mark
+	for from := range sites.All() {
 		s.run(time.Second + s.upTo(time.Second))
 		before, sentAt := s.sites[from].process.hosted[0].AppliedTo(scenarioDoc)[from], s.now
 		s.do("send %s %c", siteName(from), 'a'+len(s.edits))
-		waiting := mesh.Everyone.Without(from)
+		waiting := sites.Without(from)
 		s.runUntil(time.Second, func() bool {
 			for to := range waiting.All() {
 				trip := standardDelay[from][to] + s.detours[from][to]
@@ -65,8 +65,31 @@ func TestAnEditIsShownAfterOneTripOnAnyLinks(t *testing.T) {
 				s.do("promote new%s", site)
 			}
 			s.run(5 * time.Second)
-			s.expectOneTrip()
+			s.expectOneTrip(mesh.Everyone)
 		}
 		return s.failure
 	})
+}
+
+func TestWatchersSoonStopWaitingForASiteThatHasFailed(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"crash", "pause", "isolate"} {
+		for victim := range mesh.Everyone.All() {
+			s, play := script(t)
+			play("begin\nwait 1s")
+			others := mesh.Everyone.Without(victim)
+			for site := range others.All() {
+				p := s.sites[site].process
+				p.hosted[0].watchers[scenarioDoc] = &watcher{reading: *s.newestAt(p)}
+			}
+			for site := range others.All() {
+				s.stream(siteName(site))
+			}
+			play(fault + " " + siteName(victim) + "\nwait 1500ms")
+			clear(s.waits)
+			if s.expectOneTrip(others); s.failure != nil {
+				t.Errorf("%s %s: %v", fault, siteName(victim), s.failure)
+			}
+		}
+	}
 }

@@ -41,6 +41,11 @@ func (r *Replica) commitUnrivalled() {
 	r.logs.Learn(entries)
 }
 
+// watchersWaitFor reports whether an edit is being shown late for want of a site's marks.
+func (r *Replica) watchersWaitFor(site mesh.Site) bool {
+	return r.neededMarks[site] != 0 && r.anyWatched()
+}
+
 // reportPosition lets the node give this replica's marks, and take in the other sites', while the replica takes no step.
 func (r *Replica) reportPosition() {
 	site, current := r.config.Site, r.view.Current().Ballot

@@ -32,7 +32,7 @@ type Config struct {
 
 	Now      func() mesh.Instant
 	Random   func() uint64               // unguessable, and never zero
-	WaitsFor func(absent mesh.Site) bool // whether requests wait for tokens that it holds, or for its decisions
+	WaitsFor func(absent mesh.Site) bool // whether clients wait for tokens that it holds, its decisions or its marks
 
 	SendPromises func(to mesh.SiteSet, promises *Promises)
 	SendRefusal  func(to mesh.SiteSet, ballot Ballot)

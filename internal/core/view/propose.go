@@ -141,7 +141,7 @@ func (m *Machine) withoutAbsentMember() mesh.SiteSet {
 func (m *Machine) DropSilent() { m.proposer.dropAsked = m.now() }
 
 // shouldDrop reports whether to drop an absent member, which frees its tokens and lets old entries be forgotten.
-// Writes go on without that, so there is no hurry unless its tokens or its decisions are wanted, it is to be retired, or DropSilent was called.
+// Writes go on without that, so there is no hurry unless its tokens, decisions or marks are wanted, it is to be retired, or DropSilent was called.
 func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	absence := m.Absence(site)
 	if m.config.Health.Heard().Has(site) {
