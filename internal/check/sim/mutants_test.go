@@ -186,7 +186,8 @@ var mutants = []mutant{
 	one("stamp-below-a-mark", "core/precedence/shard.go", "stamps[arbiter] = max(s.floor[arbiter], ", "stamps[arbiter] = max(0, "),
 	one("successor-gives-marks", "core/replica/precedence.go", "return r.writable() && ", "return r.view.Installed() && "),
 	one("keep-the-lowest-sites-copy", "core/view/conflict.go", "return c.Stamps[arbiter]", "return 0"),
-	one("arbiters-copy-comes-first", "core/view/conflict.go", "if c.Dot.Site == arbiter {", "if false {"),
+	one("arbiters-copy-comes-first", "core/view/conflict.go", "if c.Dot.Site == arbiter {", "if false {").
+		because("an arbiter that has a copy shows no rival of it, so the copy's place only decides which client is refused"),
 	one("keep-a-rival-of-what-is-applied", "core/view/conflict.go", "rival.Applied || ", ""),
 	one("redaction-drops-the-stamps", "core/entry/entry.go", " Stamps: e.Stamps,", ""),
 	one("no-handoff-state", "core/view/handoff.go", "votes = m.succession.votes", ""),

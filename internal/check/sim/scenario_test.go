@@ -122,7 +122,7 @@ func scenarioSetup(c command) Setup {
 	t.Patience = 3500 * time.Millisecond // The scenarios hold messages back for nearly that long.
 	t.DropAfter, t.WindowTime = c.duration("drop-after", t.DropAfter), c.duration("window", t.WindowTime)
 	t.WindowEdits, t.CandidateEdits = uint64(c.number("window-edits", int64(t.WindowEdits))), 2
-	t.ErasureWait = c.duration("erasure-wait", t.ErasureWait)
+	t.ErasureWait, t.Beat = c.duration("erasure-wait", t.ErasureWait), c.duration("beat", t.Beat)
 	if keep := c.duration("keep", 0); keep > 0 {
 		t.History.Keep = func() time.Duration { return keep }
 	}

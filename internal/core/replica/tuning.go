@@ -43,7 +43,7 @@ type Tuning struct {
 // Standard is the tuning of every real node.
 var Standard = Tuning{
 	Tick: 20 * time.Millisecond, IdleTick: 250 * time.Millisecond, SleepTick: 900 * time.Millisecond, Patience: 3 * time.Second,
-	Beat: 5 * time.Millisecond,
+	Beat: 2 * time.Millisecond,
 
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, ViewChangeTimeout: 900 * time.Millisecond,

@@ -1,6 +1,10 @@
 package replication
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 // pacer tells urgent work from the rest. An acknowledgement waits only for the quickest voter, so that one
 // is sent entries, syncs them and answers at once. Every other sync and message serves only to show edits
@@ -13,8 +17,8 @@ type pacer struct {
 	overdue  bool        // the quickest voter has not voted when it should have
 }
 
-// overdueBeats without a new vote, when one is expected, are taken for the start of a failure.
-const overdueBeats = 3
+// So long without a new vote, when one is expected, is taken for the start of a failure.
+const overdueAfter = 15 * time.Millisecond
 
 // Pace decides whether this turn does all its work, or only what is urgent. Work is put off only if the caller allows.
 func (s *Sender) Pace(mayBatch bool) {
@@ -67,7 +71,7 @@ func (s *Sender) watchVotes() {
 		link, vote := &s.links[site], s.voteOf(site)
 		if vote != link.lastVote {
 			link.lastVote = vote
-			link.voteDue = now.Add(overdueBeats * s.config.Beat)
+			link.voteDue = now.Add(overdueAfter)
 		}
 		if vote < link.pushed && now > link.voteDue && s.isQuickest(site) {
 			s.overdue = true
@@ -92,7 +96,7 @@ func (s *Sender) reliesOn(site mesh.Site) bool { return s.overdue || s.isQuickes
 func (s *Sender) expectVote(site mesh.Site) {
 	link := &s.links[site]
 	if s.voteOf(site) >= link.pushed {
-		link.voteDue = s.config.Now().Add(s.config.Health.RoundTrip(site) + overdueBeats*s.config.Beat)
+		link.voteDue = s.config.Now().Add(s.config.Health.RoundTrip(site) + overdueAfter)
 	}
 }
 

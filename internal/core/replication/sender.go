@@ -66,7 +66,8 @@ func (s *Sender) unpushed(to mesh.Site) []shardlog.Run {
 	// A site that is being refilled fetches its own old entries, and must not push them back.
 	link.pushed = max(link.pushed, min(held, s.config.Peers.Of(to).Committed[site]))
 	after := max(link.pushed, logs.Trimmed()[site])
-	if after >= held || s.waits(s.reliesOn(to)) {
+	// They also go with a vote that cannot wait, since that costs no message.
+	if after >= held || s.waits(s.reliesOn(to) || s.owesVote(to)) {
 		return nil
 	}
 	s.expectVote(to)

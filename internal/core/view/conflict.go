@@ -24,7 +24,7 @@ type Candidate struct {
 	Stamps precedence.Stamps
 }
 
-// placeAt puts an arbiter's own copy last. It can show that only on another site's vote, which a promise tells.
+// placeAt puts an arbiter's own copy last. Any place would be safe, but the other sites' clients are still there to be answered.
 func (c *Candidate) placeAt(arbiter mesh.Site) precedence.Stamp {
 	if c.Dot.Site == arbiter {
 		return math.MaxUint64
