@@ -81,7 +81,7 @@ attacks:
 
 # The simulator's full count: about three hours of CPU. Pass more flags as SIM="-first 100001".
 sim:
-	go test ./internal/check/sim -run 'Seeds|Seals|Erasing|Reviews|Holds|Calls|Clocks|NodeGroups|OldDisks' -v -timeout 0 -seeds 100000 -groups 500 $(SIM)
+	go test ./internal/check/sim -run 'Seeds|Rivals|Seals|Erasing|Reviews|Holds|Calls|Clocks|NodeGroups|OldDisks' -v -timeout 0 -seeds 100000 -groups 500 $(SIM)
 
 # The time limits of promise 6, in the simulator. A rare seed may fail: see journal/one-view-change-rule.md.
 liveness:

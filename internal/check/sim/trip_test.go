@@ -3,11 +3,19 @@ package sim
 import (
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
+
+// drawDelays puts any site in the middle, or none.
+func (w *World) drawDelays() {
+	triangles := [][3]time.Duration{{40, 80, 120}, {120, 40, 80}, {80, 120, 40}, {60, 60, 60}, {30, 40, 50}, {1, 100, 100}, {1, 1, 1}}
+	links := pick(w, triangles...)
+	w.setDelays(links[0], links[1], links[2])
+}
 
 // setDelays gives the links these delays, one way, in ms.
 func (w *World) setDelays(ab, bc, ac time.Duration) {
@@ -47,13 +55,12 @@ func (s *scenario) expectOneTrip(sites mesh.SiteSet) {
 
 func TestAnEditIsShownAfterOneTripOnAnyLinks(t *testing.T) {
 	t.Parallel()
-	triangles := [][3]time.Duration{{40, 80, 120}, {120, 40, 80}, {80, 120, 40}, {60, 60, 60}, {30, 40, 50}, {1, 100, 100}, {1, 1, 1}}
 	eachSeed(t, max(*seeds/10, 1), func(seed uint64, trace io.Writer) error {
 		s := &scenario{World: NewWorld(seed, scenarioSetup(command{}), trace), edits: map[string]*edit{}}
 		s.found()
 		for range 6 {
-			links, site := pick(s.World, triangles...), siteName(s.anySite())
-			s.setDelays(links[0], links[1], links[2])
+			site := siteName(s.anySite())
+			s.drawDelays()
 			s.do("skew A by=%v", s.upTo(time.Minute)-30*time.Second)
 			switch s.rand.IntN(3) {
 			case 0:
@@ -92,4 +99,38 @@ func TestWatchersSoonStopWaitingForASiteThatHasFailed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The other random runs seldom lose a site just after it has shown one of two rivals.
+func TestRivalsRaceWhileASiteFails(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, *seeds, func(seed uint64, trace io.Writer) error {
+		s := &scenario{World: NewWorld(seed, scenarioSetup(parse("begin sealed")), trace), edits: map[string]*edit{}, versions: map[string]*reading{}}
+		s.intercept = s.applyRules
+		s.drawDelays()
+		s.found()
+		victim := siteName(s.anySite())
+		s.do("learn %s", victim)
+		s.do("until new%s has copied", victim)
+		s.do("read A as=first")
+		s.drawDelays()
+		s.run(s.upTo(3 * time.Second))
+
+		s.do("%s %s>", pick(s.World, "drop", "hold"), victim)
+		for range 8 {
+			from, letter := s.anySite(), s.rand.IntN(6)
+			if s.chance(0.5) {
+				s.do("hold %s>%s %s", siteName(from), siteName(s.anySite()), pick(s.World, "update", "update", "marks", ""))
+			}
+			s.do("send %s %c base=first id=k:%d", siteName(from), 'a'+letter, letter/2)
+			s.run(s.spread(400 * time.Millisecond))
+			s.do("read %s", victim)
+		}
+
+		fault := pick(s.World, "pause ?", "promote new?", "promote new? votes-only", "crash ?,start ?", "crash ?,reboot ?,start ?", "crash ?,start ? disk=empty")
+		for step := range strings.SplitSeq(fault+",release,heal,wait 4s,resume ?,audit", ",") {
+			s.do("%s", strings.ReplaceAll(step, "?", victim))
+		}
+		return s.failure
+	})
 }
