@@ -34,9 +34,55 @@ These were tried on a simulated line with one queue. The figures are the queue's
 
 The fourth failed because the other sender's cut looks like a delay that passed.
 
+## What it gains
+
+All runs were on a busy machine, once each, so the times are high and the percentiles are rough.
+
+**Peak**, with TLS, on the lab's links and eight cores. A reset came in the first 2 s, and times are from the start. "Before" is d3a664f6, and "after" also has other changes of that day.
+
+    quillmesh-lab bench catch-up --secure --bandwidth 5000000 --again 1 --batch 10ms --connections 200 --watchers 3 --age 0 --behind 150000 --age-tail 5s --duration 3s
+
+| before; after | votes, s | full copy, s | sent, MB | of which snapshot and chunks, after |
+| --- | --- | --- | --- | --- |
+| 5 MB/s, stale | 2.7; 2.5 | 8.0; 8.3 | 38; 32 | 23 |
+| wiped | 3.3; 2.6 | 14.3; 9.9 | 68; 39 | 28 |
+| stale, with a reset | 3.1; 3.1 | 28.8; 11.0 | 148; 43 | 31 |
+| wiped, with a reset | 12.8; 3.4 | 20.5; 13.5 | 102; 52 | 37 |
+| 25 MB/s, stale | 1.6; 1.3 | 2.6; 2.8 | 27; 29 | 22 |
+| wiped | 1.7; 1.3 | 2.7; 2.6 | 31; 32 | 26 |
+| stale, with a reset | 2.5; 2.1 | 5.0; 3.8 | 60; 35 | 28 |
+| wiped, with a reset | 2.4; 2.1 | 3.9; 4.0 | 40; 42 | 31 |
+
+The rest of what was sent is the ledger, the edits made meanwhile, and any waste. Those were not told apart.
+The others' p99 above the floor rose from 19 ms to 23-27 at 5 MB/s, where it had reached 2,700. At 25 MB/s it went from 39 to 36-89, and in an earlier run from 70 to 28-34, so that is not settled.
+
+**One link over real TCP**, through a TUN device with 160 ms, packets of 1,500 bytes and a queue of 200 ms. Small messages shared the line. This was before the first window was scaled by the round trip.
+
+| unpaced; paced | time, s | the small messages' delay, p50 | p99 | p99 after 3 s |
+| --- | --- | --- | --- | --- |
+| 40 MB at 5 MB/s | 9.1; 10.7 | 122; 2 ms | 1,168; 34 ms | 314; 11 ms |
+| 150 MB at 25 MB/s | 7.1; 7.9 | 76; 1 ms | 658; 51 ms | 501; 38 ms |
+
+**Each change by itself**, in `TestAWipedSiteOnAVeryNarrowLineIsSentOneCopy`: MB sent for 12, at 2 MB/s.
+
+| | no reset | three resets |
+| --- | --- | --- |
+| before | not whole in a minute | |
+| all but the window | 122, in 48 s | 22 |
+| all but staying with the donor | 21 | 24 |
+| all but keeping off the relay | 14 | 23, in 20 s |
+| all | 13.5, in 7.7 s | 14.4, in 9.2 s |
+
+The order of need, and the dropping of second answers and of a dead process's, were not timed by themselves.
+
+That test first failed, with 16 to 30 MB. We took that for the history on top of the texts, and raised its limit, which was wrong. A trace showed two real faults, and the limit went back.
+A donor took the wiped site for a working member, by what it had last heard of it, and so sent the log unpaced. And a reset before the first chunk made the asker change donors.
+
 ## What is not met
 
+- With a reset at 5 MB/s, the votes come up to 0.4 s after the 3 s.
+- Over real TCP, other messages on the very same line still wait over 10 ms at p99.
 - **The first second.** The window doubles until a queue is heard of, a round trip late. So each copy begins with one queue, for a few round trips. Timing trains of chunks might find the rate without that, and was not tried.
-- Four senders on a line of 2 or 5 MB/s keep a queue of 43 or 23 ms.
-- A copy gives way to other traffic that queues for 100 ms at a time, down to a quarter of the line in one seed of five. It does not give way to a steady delay.
+- Four senders on a line of 2 or 5 MB/s keep a queue of 51 or 16 ms.
+- A copy gives way to other traffic that queues for 100 ms at a time, down to between a quarter and three fifths of the line in the worst seed of five. It does not give way to a steady delay.
 - A large edit is not paced, and still fills a narrow line.

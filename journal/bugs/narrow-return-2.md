@@ -17,8 +17,9 @@ A compiler and the simulator shared the cores during the runs of 50 and 60 s. Li
 Only the run of 19 s was traced. Each of the two donors sent all 12 MB, and they recalled 7 MB, nearly all while their links did not count as full.
 A link uses 32 connections however narrow it is. At 2 MB/s each gets about 30 KB a second, so a chunk takes as long as the link's patience, and few seem to be moving.
 
-## Still open
-Nothing was tried, for lack of time. A cure would fit the number of connections, and the bytes in flight, to the rate at which chunks are taken.
+## Fix
+[Copies are paced](../paced-copies.md), so only about a round trip's bytes are in flight, and a fetch stays with a donor that is still sending. Chunks and frames are smaller, so a slow connection still shows progress.
+On the lab's links at 2 MB/s the site is whole in under 8 s, with 13 MB. With three resets it takes 9 to 11 s, and 14 MB. The whole return was not run again over real TCP.
 
 ## Tests
-`TestBugChunksThatAreStillArrivingOnAVeryNarrowLinkAreRecalled`, in `internal/node/peer`, shows such a recall. It does not show the whole return.
+`TestAWipedSiteOnAVeryNarrowLineIsSentOneCopy` has the whole return, and `TestChunksThatAreStillArrivingOnAVeryNarrowLinkAreNotRecalled` the recall.
