@@ -26,6 +26,23 @@ Each of its nine rules gives a wrong answer when it is taken out. The rules were
 One earlier idea deadlocks: to make every other entry of a document wait until its record is no longer ahead. Two records from two donors can each be ahead in a different log, and then each waits for the other.
 So a concurrent entry is applied on top, and `touched` is joined, not replaced.
 
+## What it gains
+
+One run each, with documents of 2 KB, the standard delays, 25 MB/s and no TLS. All three nodes shared eight cores and one busy disk.
+Twenty clients edited random cold documents at the other sites, and six of them read each edit back at the wiped site's own copy. No answer was wrong, and 6,000 documents were compared afterwards.
+
+| documents | votes, s | full copy, s | peak memory; budget, MB | sent; a donor's disk, MB | the others' edits, p50 and p99 | those reads, p50 and p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000, at first | 1.26 | 53 | 303; 1,000 | 352; 312 | 90 and 141 ms | 350 and 845 ms |
+| 200,000 | 1.25 | 27 | 364; 1,000 | 329; 316 | 95 and 170 ms | 665 and 2,035 ms |
+| 1,000,000 | 1.27 | 179 | 509; 512 | 1,754; 1,563 | 97 and 573 ms | 740 and 2,565 ms |
+
+The second row copies 128 documents of a shard at once, for 32, and a small wanted document no longer stops the others. That halves the refill, and doubles the wait for a cold document that is not passed to another site.
+
+With a million, 3 of 17,507 edits and 8 of 953 reads failed or were not answered in time. That was not traced. The live heap was about 100 MB, and the rest was the collector's slack.
+**The full copy is bound by the wiped node, not the line**: 2.7 cores for 10 MB/s, much of it in reads of the store on the loop.
+`status` estimated the end at 175, 213, 141, 169, 218, 190, 154 and 171 s, as the copy went on.
+
 ## What it costs
 
 - The first edit of a document that is not yet listed holds up its shard's applying, at the wiped site only, for a round trip. Votes do not wait.
