@@ -32,12 +32,35 @@ So for the first 2.5 s it waits for the node's own replicas, and for those to ha
 ## Figures
 
 `go test ./internal/node -run MeasureClientsWhoStay -v -stay PROGRAM` has two nodes a site, TLS and the standard links. Its clients never change node, and check every answer.
-For this table they ran beside Peak, on eight cores, and the victim was the contract's host. Each row is one run, and counts only nodes that were well.
+Here they ran beside Peak, on eight cores, and the victim was the contract's host. Each figure is one run, and counts only nodes that were well.
 
 | the node is | at | longest edit, ms | longest read | longest pause of a watcher |
 | --- | --- | --- | --- | --- |
-| killed | Northmoor | 532 | 812 | 821 |
+| killed | Northmoor | 532; 559 | 812; 574 | 821; 795 |
 | frozen | Varnholm | 771 | 849 | 562 |
-| frozen | Northmoor | 773 | 843 | 928 |
-| in a crash loop | Kestrel Bay | 1,279 | 1,260 | 888 |
+| frozen | Northmoor | 773; 493 | 843; 671 | 928; 920 |
+| in a crash loop | Kestrel Bay | **1,279**; 827 | 1,260; 886 | 888; 395 |
 | running a tenth of the time | Northmoor | 922 | 820 | 917 |
+| running a tenth of the time | Varnholm | 869 | 994 | 698 |
+
+In the second run, all of Peak went to the victims' neighbours. One in a thousand of its edits took over 780 ms, and the longest at each site **2.0, 1.1 and 1.4 s**, which was not traced. Its checks passed.
+In the first, its check of the ledger failed, since the other clients were still spending while it read the three sites'. On three crowded cores, the longest edit of those who stay took 1.0 s, and the longest pause 1.1.
+
+Northmoor returned after 8 s, with TLS, 45 s into Peak, on eight cores. Each row is one run, in seconds from its start. Of each, 0.8 s goes before it knows the walls and revocations.
+
+| line | disk | the whole contract | `/readyz` | its own copy |
+| --- | --- | --- | --- | --- |
+| 25 MB/s | wiped | 1.28 | 2.05 | 2.15 |
+| 25 MB/s | stale | 1.40 | 1.84 | 1.97 |
+| 5 MB/s | wiped | 1.66 | 2.53 | 4.10 |
+| 5 MB/s | stale | 1.49 | 2.52 | 2.92 |
+
+Before copies yielded to other large messages, the text queued behind the image, and took 2.4 s at 25 MB/s, after 200,000 edits.
+On three cores, `bench catch-up --behind 60000 --again 1` at 25 MB/s served it after 1.4, 1.4 and 2.5 s, and with a reset after 2.0 and 3.6.
+
+## Left
+
+- Day was not measured. On three cores, at a quarter of its rate, it overloaded the two sites that were left, and the third never rejoined. Nor were real TCP, or 60,000 documents on the victim.
+- A replica that serves, but lacks old ledger rows, still keeps the ledger and the spend report waiting. Passing those on would also blind the checks that compare the sites' ledgers.
+- A ledger that is passed on takes a round trip for each page.
+- A decision, a comment or a hold that is under way at a frozen node gets 503 after 0.8 s. With its retry it took up to 1.8 s.
