@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// markEvery is the longest that an edit waits for a mark, on steady links.
+	// markEvery is about the longest that an edit waits for a mark, on steady links.
 	markEvery = 3 * time.Millisecond
 	// tellEvery is the time between notices on a link whose marks nobody wants.
 	tellEvery = 200 * time.Millisecond
