@@ -89,7 +89,8 @@ An agent searches, and then quotes what it found, on that version. Finding the q
 A handle in the search's answer would need new clients. Instead the node remembers the range that held all the matches, by a hash of the document, the version and the folded words (`clause.Memo`).
 The quotation is still looked for in the text, but only in that range. A search that was paged or had a range is not remembered, and a replace at another site searches as before.
 
-In one profile at 250 edits/s, searches took 7.9% of a node, and the quotations that followed them 0.85%.
+In one profile at 250 edits/s, searches took 7.9% of a node, and the quotations that followed them 0.85%. At 700 they took 6.6% and 1.7%.
+The rest of that profile is flat: the loop 25%, watchers 9%, the scheduler 7%, the collector 7%, the history's index 5%.
 
 We also tried keeping each block's filters' headers side by side, to spare a search two cache misses for each leaf. In seven pairs of runs on a busy machine, a search took 610 to 1,010 µs against 560 to 1,400, with medians of 700 and 960.
 That is at most 3% of a node, it lost in two pairs, and every edit would have had to invalidate it, so we left it out.
