@@ -21,7 +21,8 @@ The decider goes by its own vote as of the request's arrival, since a later one 
 ## Checks
 
 - `model/requests` has one edit and one request in any two logs, with snapshots: 868,736 states. Each of nine weakenings has a counterexample. With reports from both other sites and a queue for each, 47.8 million states passed too.
-- `TestARequestWaitsForWhatItsSiteHadVotedFor` has a request overtake an edit: in the log, before the term, and in a snapshot.
+- `TestARequestWaitsForWhatItsSiteHadVotedFor` has a request overtake an edit: in the log, before the term, and in a snapshot. A scripted run of the simulator does so on three replicas.
+  A test on real nodes passed even without the wait, so it is not kept.
 - Each rule has a mutant. The simulator's usual seeds do not notice when the wait is taken out, but the tests of `service`, `decider` and `freshness` kill all nine.
 
 ## Where the time goes
@@ -32,6 +33,8 @@ On virtual time, with every site typing, in ms above each site's floor:
 | --- | --- | --- | --- |
 | median | 7 | 81 | 10 |
 | worst of 20 | 11 | 83 | 16 |
+
+Under Day, on a noisy machine, the medians went from 370, 195 and 439 to 22, 104 and 24. That includes showing an edit after one trip; this change was not timed by itself.
 
 A request whose words an accepted rival is about to change waits until that is merged, for up to one more round trip. Day aims one task in twenty at another's words, so we take that for its p99.
 Settlements had a worse tail: a document had only one in flight, so each further one waited a round trip. Now only those whose conflicts may be one wait for each other.

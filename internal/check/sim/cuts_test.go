@@ -77,13 +77,8 @@ func TestHalfAliveSiteThatGetsWellIsReadyInTime(t *testing.T) {
 // Each life lasts just long enough to propose a view, and the next begins before the others would drop it.
 func TestADeciderThatBeginsViewAfterViewAndWorksInNoneLosesItsRole(t *testing.T) {
 	const decider = mesh.Site(1)
-	doc := docIn[0]
 	for down := 700 * time.Millisecond; down <= 1200*time.Millisecond; down += 50 * time.Millisecond {
-		w := NewWorld(1, Setup{Docs: []string{doc}, Reviews: true, Seals: true, Limit: mesh.Shards * 1e9, Period: time.Hour, Tuning: replica.Standard}, nil)
-		w.dearest = 1
-		w.found()
-		base := w.docs[doc].texts[w.call(w.sites[0].process, doc, &pendingRequest{request: &replica.Read{Doc: doc}}).Version]
-		w.expectGuardedEdits(mesh.Everyone, base, 2*time.Second, time.Second)
+		w, base := newDecidingWorld(Setup{Seals: true})
 		w.chaosEnds = w.now + time.Minute
 		var crash func()
 		crash = func() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -87,5 +88,26 @@ func TestTheHistoryMissesNoEditThatTookEffectBesideASuggestion(t *testing.T) {
 		if slices.ContainsFunc(want.Rivals, isMissed) {
 			t.Errorf("seed %d: the history has %+v, and a merge %+v", seed, got, want)
 		}
+	}
+}
+
+// Cat had not seen Bob's letter, so her insert has a neighbour in common with Ann's, though it lands beyond that letter.
+func TestBugTheHistoryMissesARivalThatARaceHasPutBeyondANeighbour(t *testing.T) {
+	known.Bug(t, "old-suggestion-1", "a merge lists a conflict")
+	r := newRig(t, 0)
+	edit := func(author string, base int, e text.Edit) {
+		e.ID, e.Author.Name, e.Key, e.Base, e.Seen = author, author, uint64(len(r.versions)), r.versions[base], r.text.Version()
+		r.apply(document.Edit{Edit: e})
+	}
+	edit("first", 0, text.Edit{Patches: []text.Patch{{Insert: "xy"}}})
+	edit("bob", 1, text.Edit{Patches: []text.Patch{{At: 1, Insert: "b"}}})
+	patches := []text.Patch{{At: 1, Insert: "a"}}
+	s := &review.Suggestion{ID: "ann", Mode: review.Suggest, Author: text.Author{Name: "ann"}, Base: r.versions[2], Guards: review.TextOf(r.text, r.versions[2]).Guards(patches)}
+	edit("ann", 2, text.Edit{Pins: s.Pins()})
+	edit("cat", 1, text.Edit{Patches: []text.Patch{{At: 1, Insert: "c"}}})
+	now := review.TextOf(r.text, r.text.Version())
+	met, err := r.reader().Meetings(now, now.Find(s.ID, review.Everywhere))
+	if r.must(err); len(met) == 0 && r.text.Apply(&text.Edit{Key: 9, Base: s.Base, Seen: r.text.Version(), Author: s.Author, Patches: patches}).Overlap {
+		t.Error("a merge lists a conflict, and the history none")
 	}
 }
