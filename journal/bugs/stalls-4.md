@@ -56,3 +56,8 @@ The order of the texts alone gave 4.5 s, and with the bound on the logs 3.2 s. L
 
 ## Independent check of the order of texts
 The four quick tests of the latest change fail without it, and a reading found no way for a fetch to wait for ever. No times were measured.
+
+## Since copies are paced
+A returning site now passes its requests on, so at Peak it answered after 1.3 to 2.3 s. The two tests ask for its own copy.
+With [paced copies](../paced-copies.md) that took 2.2 to 3.05 s in five returns at Peak, on the lab's links with TLS. The test that wants all 201 documents failed in both of its runs, once at 3.0 s. So the marks stay.
+The logs that a vote needs now go ahead of the contract, and a copy begins slowly. Either may have made this later; the test was not timed on the build before. Real TCP was not tried again.
