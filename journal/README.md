@@ -98,6 +98,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
+- [The WAL goes past the page cache](direct-wal.md): whole blocks into filled files, and a simulated disk that tears them.
 - [Links](links.md): suspect early, close late, relay around a cut, and stripe large messages.
   **Partly replaced:** its own timeouts, by [one failure detector](node-parts.md).
 - [Congestion control](links-congestion.md): Reno, after BBR spoiled the p99 and CUBIC the heals.
@@ -119,6 +120,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Watchers](node-watchers.md): each is a place in one shared backlog, with no queue of its own.
 - [Scale](scale.md): the Firm load on many nodes, and spreading shards by load.
 - [The tail at sixteen](scale-tail.md): watchers' packets, checkpoints all at once, and who takes a dead node's hot shard.
+- [Peak's tail and its CPU](peak-tail.md): rarer collections, what did not help, and how far an edit is from its roofline.
 - [The tail on separate machines, and Firm](tail-and-firm.md): Peak against a bare relay, Firm after the rebuild, what limits one document, and what would break first at 100 and 1,000 nodes. *Record.*
 
 ## What clients meet
