@@ -41,7 +41,7 @@ The files are hidden documents, named by their hashes. As registers they would h
 ## Switches and guesses
 
 `force` is off for a turn because rival wordings would run together. It is off for a reply because a wrong file would close all their pending changes.
-One threshold guesses: a file without any mark needs a fifth of its phrases from the sent one. It can only refuse, and says how to overrule it.
+A file without any mark at first needed a fifth of its phrases from the sent one. That guess refused a true reply which had rewritten a short text, so it is gone.
 
 ## Figures
 
@@ -54,3 +54,12 @@ A generated contract of 3 million characters, with so many changes by each side,
 
 The reply with 20,000 got 503 after 4.8 s, and its retry found it done. That is why the work outlasts its request. No node passed 480 MB. The effect on edits at Peak was not measured.
 `go test ./internal/formats/docx -run none -bench Turns` times the comparison alone.
+
+## What an independent check found
+
+It played about 240 negotiations of three rounds on real processes, with a reader and a writer of Word files of its own. Over half ran while one site was killed, paused or wiped. Another 240 were on a small text with a table.
+
+- A paragraph and a table that came together were taken for the last paragraphs of a cell, which moved their last words into another (`isLastOfCell`).
+- An insertion of theirs that touched a deletion was outdated by accepting that, if we had edited behind both. A reply now records such a group again, under its IDs.
+- Words could be made unreadable unnoticed, by shading, a theme's colour or their width, and in a note or a header by any formatting. Those are now listed. Files that LibreOffice had only saved gave no such notice.
+  Deciding what is too pale or too small to read would have been a guess, so any change counts.

@@ -70,3 +70,17 @@ func (t Text) Reach(s *Suggestion) Range {
 	t.placeMargins(s)
 	return Range{s.reachOf(0).From, s.reachOf(len(s.Guards) - 1).To}
 }
+
+// HasOtherBounds is true of a tracked insertion whose group is no longer just some range, or has lost a character beside it.
+// Accepting a deletion in that group could then outdate it.
+func (t Text) HasOtherBounds(s *Suggestion, group Range) bool {
+	if !s.isRankedInsertion() {
+		return false
+	}
+	for pin := range t.pins(t.at, group.From, group.To, text.KindsOf(openBound)) {
+		if pin.Dead && (pin.ID == s.boundID(0) || pin.ID == s.boundID(0)+1) {
+			return true
+		}
+	}
+	return s.Span() != group
+}

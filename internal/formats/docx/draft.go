@@ -37,6 +37,7 @@ type atom struct {
 	tracking
 	key         string // what is compared: the words, or one character that stands for the rest
 	field       string // see fieldOf
+	run         string // in a note or a header: see runOf
 	line, piece int32  // An end lies behind its line's last piece.
 }
 
@@ -48,6 +49,14 @@ func (d *draft) pieceOf(a *atom) *piece {
 		return &pieces[a.piece]
 	}
 	return nil
+}
+
+// runOf gives the XML of the properties with which some words were read.
+func (d *draft) runOf(a *atom) string {
+	if p := d.pieceOf(a); p != nil {
+		return d.doc.Definition(vocab.DefOf(p.format.look))[keyXML]
+	}
+	return a.run
 }
 
 // An alphabet gives objects that are alike one character, from a plane for private use.

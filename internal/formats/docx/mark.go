@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
@@ -86,47 +84,10 @@ func (f file) setMark(m Mark, keepsOthers bool) error {
 	})
 }
 
-// Answers reports whether a file can be a reply to one that was sent with a mark. It is if it has that document's mark, and is not if it has gained
-// only another's. If an editor has dropped the marks, the shorter file must have a fifth of its phrases from the other.
+// Answers reports whether a file can be a reply to one that was sent with a mark. It is not if it lacks that document's mark, and has gained another's.
+// Its words prove nothing, since the other side may write a draft anew.
 func (r *Reading) Answers(sent *Reading, mark Mark) bool {
 	marks, earlier := r.marks(), sent.marks()
-	if slices.ContainsFunc(marks, mark.hasDocumentOf) {
-		return true
-	} else if slices.ContainsFunc(marks, func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }) {
-		return false
-	}
-	ours, theirs, length := sent.wordHashes(), r.wordHashes(), 3
-	if max(len(ours), len(theirs)) < 10*length { // One change would leave few phrases of such a text.
-		length = 1
-	}
-	phrasesOf := func(words []uint64) map[uint64]bool {
-		phrases := map[uint64]bool{}
-		for ; len(words) >= length; words = words[1:] {
-			phrase := uint64(0)
-			for _, word := range words[:length] {
-				phrase = 31*phrase + word
-			}
-			phrases[phrase] = true
-		}
-		return phrases
-	}
-	a, b, shared := phrasesOf(ours), phrasesOf(theirs), 0
-	for phrase := range a {
-		shared += oneIf(b[phrase])
-	}
-	return len(ours) == 0 || shared > 0 && 5*shared >= min(len(a), len(b))
-}
-
-func (r *Reading) wordHashes() (hashes []uint64) {
-	var words strings.Builder
-	for _, l := range r.lines {
-		words.Reset()
-		for _, p := range l.pieces {
-			words.WriteString(p.text)
-		}
-		for word := range strings.FieldsSeq(words.String()) {
-			hashes = append(hashes, xxhash.Sum64String(word))
-		}
-	}
-	return hashes
+	isGained := func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }
+	return slices.ContainsFunc(marks, mark.hasDocumentOf) || !slices.ContainsFunc(marks, isGained)
 }

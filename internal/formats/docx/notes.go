@@ -40,8 +40,10 @@ func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
 	s := story.Read(holder, im.catalog.hides)
 	p, unread := &part{changes: s.Changes, tracked: s.Tracked}, s.Objects
 	for _, piece := range s.Pieces {
-		im.afford(pieceBytes + len(piece.Words))
-		p.pieces = append(p.pieces, story.Piece{Tracking: piece.Tracking, Words: strings.Clone(piece.Words), Note: piece.Note})
+		if piece = piece.Copy(); !im.afford(pieceBytes + len(piece.Words) + len(piece.Properties)) {
+			return &part{}, 0
+		}
+		p.pieces = append(p.pieces, piece)
 	}
 	for _, f := range s.Fields {
 		if f.From == f.To {
@@ -56,7 +58,7 @@ func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
 	return p, unread
 }
 
-const pieceBytes = 80
+const pieceBytes = 96
 
 func (im *importer) readNote(holder *ooxml.Node) {
 	if note, unread := im.readPart(holder); im.afford(tokenBytes) {

@@ -31,7 +31,7 @@ func partDraft(atoms []atom) *draft {
 	for _, a := range append(atoms, atom{key: "\n"}) {
 		for line := range strings.Lines(a.key) {
 			words, ends := strings.CutSuffix(line, "\n")
-			d.atoms = append(d.atoms, atom{tracking: a.tracking, key: words, field: a.field}, atom{tracking: a.tracking, key: strings.Repeat("\n", oneIf(ends))})
+			d.atoms = append(d.atoms, atom{tracking: a.tracking, key: words, field: a.field, run: a.run}, atom{tracking: a.tracking, key: strings.Repeat("\n", oneIf(ends))})
 		}
 	}
 	d.atoms = slices.DeleteFunc(d.atoms, func(a atom) bool { return a.key == "" })
@@ -48,7 +48,7 @@ func draftOfStory(pieces []story.Piece, fields []story.Field) *draft {
 	}
 	atoms := make([]atom, len(pieces))
 	for i, p := range pieces {
-		atoms[i] = atom{tracking: tracking{by(p.Inserted), by(p.Deleted)}, key: p.Words}
+		atoms[i] = atom{tracking: tracking{by(p.Inserted), by(p.Deleted)}, key: p.Words, run: p.Properties}
 	}
 	for _, f := range fields {
 		for i := f.From; i < f.To && isRecomputed(f); i++ {

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
@@ -181,6 +182,34 @@ func TestAFirstDraftOfOurOwnHasNothingOfOurPast(t *testing.T) {
 	})
 }
 
+func TestWordsThatTheyMakeUnreadableAreListed(t *testing.T) {
+	for _, c := range []struct{ part, words, rPr, listed string }{
+		{mainPart, "not ", `<w:color w:val="000000" w:themeColor="background1"/>`, "the theme colour of “not” in the body"},
+		{mainPart, "not ", `<w:shd w:val="clear" w:fill="000000"/>`, "the shading of “not” in the body"},
+		{mainPart, "not ", `<w:w w:val="1"/>`, "the width of “not” in the body"},
+		{mainPart, "not ", `<w:spacing w:val="-200"/>`, "the spacing of “not” in the body"},
+		{mainPart, "not ", `<w:dstrike/>`, "the double striking of “not” in the body"},
+		{mainPart, "not ", `<w14:textFill` + declareW14 + `><w14:noFill/></w14:textFill>`, "the fill of “not” in the body"},
+		{"word/header9.xml", "Subject to contract", `<w:color w:val="FFFFFF"/>`, "the colour of “Subject to contract” in the header"},
+		{"word/header9.xml", "Subject to contract", `<w:sz w:val="2"/>`, "the size of “Subject to contract” in the header"},
+	} {
+		n := theirDraft(t)
+		other := n.other()
+		other.swap(t, c.part, plainRun(c.words), runOf(ooxml.Parse(c.rPr), "w:t", c.words))
+		n.receive(other.file())
+		n.want("what is new if it comes again", n.receive(other.file()), ReplyCounts{})
+		n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake(c.listed)})
+	}
+}
+
+func TestOnlyAnotherDocumentsMarkShowsThatAFileIsNoReply(t *testing.T) {
+	n := theirDraft(t)
+	unmarked, _ := n.read(bodyFile("<w:p>" + plainRun("Utterly other words") + "</w:p>"))
+	marked, _ := n.read(n.send())
+	n.want("whether a draft that was written anew is one", unmarked.Answers(marked, Mark{Document: "D"}), true)
+	n.want("whether another document's file is one", marked.Answers(unmarked, Mark{Document: "E"}), false)
+}
+
 func TestAPlantedEmbeddedDocumentIsListed(t *testing.T) {
 	n := theirDraft(t)
 	other := n.other()
@@ -211,6 +240,7 @@ func TestTheirWordsBehindATableThatEndsACellCanBeAccepted(t *testing.T) {
 	sent, _ := n.read(n.sendLawfully())
 	n.want("who has changes in the next turn", len(sent.Authors()), 0)
 	n.want("the counts", n.receive(other.file()), ReplyCounts{Suggestions: 1, Untracked: 1})
+	n.want("the list", n.changes(), []string{"Counterparty: →Plus tax.\n"})
 	n.want("what is new after another round", n.receive(n.sendLawfully()), ReplyCounts{})
 	n.acceptLawfully(other.Rand)
 }
@@ -252,4 +282,31 @@ func TestAParagraphForATablesFirstRowLeavesOneTable(t *testing.T) {
 	n.receive(file("<w:p>"+plainRun("Plus tax:")+"</w:p>", rest))
 	n.want("the tables that go out", strings.Count(partsOf(t, n.sendLawfully())[mainPart], "<w:tbl>"), 1)
 	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+}
+
+func TestATableThatComesOrGoesWithItsHeadingKeepsItsCells(t *testing.T) {
+	p := func(words string) string { return "<w:p>" + plainRun(words) + "</w:p>" }
+	table := `<w:tbl><w:tblPr/><w:tblGrid><w:gridCol w:w="900"/><w:gridCol w:w="900"/></w:tblGrid><w:tr><w:tc>` + p("Hosting") + "</w:tc><w:tc>" + p("1,000") + "</w:tc></w:tr></w:tbl>"
+	with, without := bodyFile(p("Terms")+p("Fees")+table+p("Signed.")), bodyFile(p("Terms")+p("Signed."))
+	for _, files := range [][2][]byte{{without, with}, {with, without}} {
+		n := &talks{opened: open(t, files[0]), theirs: files[0]}
+		n.sendLawfully()
+		n.receive(files[1])
+		n.sendLawfully()
+		n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+	}
+}
+
+func TestTouchingChangesBesideAnEditOfOursAreAcceptedInAnyOrder(t *testing.T) {
+	for _, deleted := range []int{0, 1} {
+		n := theirDraft(t)
+		other := n.other()
+		other.swap(t, mainPart, plainRun("not "), plainRun("always ")+"<w:del"+byOlga+">"+runOf(nil, "w:delText", "not ")+"</w:del>")
+		n.receive(other.file())
+		behind, _ := n.find("due in")
+		n.Patch(0, behind, deleted*len("due "), strings.Repeat("yet ", 1-deleted))
+		n.want("what is new", n.receive(n.sendLawfully()), ReplyCounts{})
+		n.decide(n.at(0).Suggestions[1].ID, review.Accepted)
+		n.want("what is left", n.changes(), []string{"Counterparty: →always "})
+	}
 }

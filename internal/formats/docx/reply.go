@@ -85,6 +85,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 		}
 	}
 	r.noticeUnread()
+	r.noticeDisguises(r.comparison, "body", 0)
 	r.keepOutdated()
 	for _, s := range r.made {
 		r.Pins = append(r.Pins, s.Pins()...)
@@ -207,7 +208,7 @@ func (r *receiver) tidy(hunks []collate.Hunk) []collate.Hunk {
 		}
 		if (i+1 == len(hunks) || hunks[i+1].Old.From > h.Old.To) && v.Words[s.From] == '\n' && v.hasParagraphAfter(s.To) {
 			hunks[i] = shifted(h, 1, 1)
-		} else if (i == 0 || hunks[i-1].Old.To < h.Old.From) && v.hasParagraphAfter(s.From-1) && v.endsCell(s.To-1) { // But Word keeps a cell's last end.
+		} else if (i == 0 || hunks[i-1].Old.To < h.Old.From) && v.isLastOfCell(s) { // But Word keeps a cell's last end.
 			hunks[i] = shifted(h, -1, -1)
 		}
 	}
@@ -246,6 +247,11 @@ func (v *view) cellAt(at int) []grid.Container {
 		return withoutWrappers(v.lineOf(v.atomAt(at + end)).path)
 	}
 	return nil
+}
+
+// isLastOfCell reports whether a span is the last paragraphs of a cell that has others before them.
+func (v *view) isLastOfCell(s collate.Span) bool {
+	return v.hasParagraphAfter(s.From-1) && v.endsCell(s.To-1) && slices.Equal(v.cellAt(s.From-1), v.cellAt(s.To-1))
 }
 
 func (v *view) endsCell(at int) bool {

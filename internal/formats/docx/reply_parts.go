@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // pendingInParts gives the authors of the suggestions in notes and headers, by their IDs.
@@ -103,10 +104,12 @@ type partEdit struct {
 
 // comparePart does for a part what suggestWords does for the body.
 func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
-	if len(p.sent.changes)+len(p.returned.changes) == 0 && p.sent.wordsWith("") == p.returned.wordsWith("") {
+	isSame := func(a, b story.Piece) bool { return a.Words == b.Words && a.Properties == b.Properties }
+	if len(p.sent.changes)+len(p.returned.changes) == 0 && slices.EqualFunc(p.sent.pieces, p.returned.pieces, isSame) {
 		return
 	}
 	c := r.compareFiles(p.sent.draft(), p.returned.draft())
+	r.noticeDisguises(c, p.kind, p.at)
 	c.theirs = slices.DeleteFunc(c.theirs, func(h collate.Hunk) bool {
 		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || h.By == 0 && isFromSaving(c.sent, c.wording, h)
 	})

@@ -65,6 +65,11 @@ func (r *receiver) keepUntouched(clusters []*cluster) {
 		}
 		r.stays[s] = true
 	}
+	for _, c := range clusters {
+		if len(c.earlier) > 1 && slices.ContainsFunc(c.earlier, func(s *review.Suggestion) bool { return r.reviewed.HasOtherBounds(s, c.Range) }) {
+			c.isAsItWas = false
+		}
+	}
 	changed := slices.DeleteFunc(slices.Clone(clusters), func(c *cluster) bool { return c.isAsItWas })
 	for ; len(changed) > 0; changed = changed[1:] {
 		for _, s := range dependents[changed[0]] {

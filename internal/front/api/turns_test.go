@@ -9,11 +9,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"quillmesh.dev/quillmesh/internal/prose"
 )
 
-// edited is a Word file with some of its body's XML replaced.
+// edited is a Word file with some XML of its body, or of its properties, replaced.
 func edited(t *testing.T, file string, oldAndNew ...string) string {
 	z, err := zip.NewReader(strings.NewReader(file), int64(len(file)))
 	if err != nil {
@@ -24,7 +22,7 @@ func edited(t *testing.T, file string, oldAndNew ...string) string {
 	for _, f := range z.File {
 		part, _ := f.Open()
 		content, _ := io.ReadAll(part)
-		if f.Name == "word/document.xml" {
+		if f.Name == "word/document.xml" || f.Name == "docProps/custom.xml" {
 			content = []byte(strings.NewReplacer(oldAndNew...).Replace(string(content)))
 		}
 		to, _ := w.Create(f.Name)
@@ -60,7 +58,7 @@ func checkTurns(t *testing.T, d reviewed) {
 	r.want(reply, theirs, 400)
 	r.want(reply+"r1", "not a file", 400)
 	r.want(reply+"r1", theirs[:len(theirs)/2], 400)
-	r.want(reply+"r1", string(prose.New(1).WordContract(prose.WordOptions{Size: 5000})), 422, "not_a_reply")
+	r.want(reply+"r1", edited(t, theirs, `name="Quillmesh-`, `name="Quillmesh-OTHER`), 422, "not_a_reply")
 	r.want("POST "+turns+"/nothing/reply?id=r1", theirs, 404)
 	r.want("POST "+d.path+"/which-turn", theirs, 200, `"turn":"ann:t1","how":"mark"`)
 	counts := `"suggestions":2,"untracked":1,"comments":0`

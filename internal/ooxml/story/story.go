@@ -29,10 +29,17 @@ type Piece struct {
 	Words string
 	// Note is the kind and the ID of the one whose mark it is, if it is one. Its Words only stand in for that one's number.
 	Note [2]string
+	// Properties is the XML of those of its run. Only a Copy has it.
+	Properties string
 
 	node      *ooxml.Node
 	run       *ooxml.Node // that holds it, unless it is a mark
 	isWrapped bool        // in a link or a field
+}
+
+// Copy shares no memory with the XML that was read.
+func (p Piece) Copy() Piece {
+	return Piece{Tracking: p.Tracking, Words: strings.Clone(p.Words), Note: p.Note, Properties: strings.Clone(propertiesOf(p.run))}
 }
 
 // Tracking has both changes if one deletes what another inserted.
@@ -170,7 +177,7 @@ func (r *reader) add(words string, n *ooxml.Node, c context) {
 	case c.isHidden:
 		r.unshown(c)
 	default:
-		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, n, c.run, c.inLink || len(r.open) > 0})
+		r.Pieces = append(r.Pieces, Piece{c.Tracking, words, c.note, "", n, c.run, c.inLink || len(r.open) > 0})
 		r.pass(c)
 	}
 }

@@ -35,7 +35,7 @@ func (r *Received) MarkFirst(time.Time) bool {
 	return true
 }
 
-var errNoReply = problem.New(problem.NotAReply, "this file was made from another document, or has next to none of the words that were sent: "+
+var errNoReply = problem.New(problem.NotAReply, "this file was made from another document: "+
 	"choose the file that answers this one, or add force=true to take all of it as their changes")
 
 func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
