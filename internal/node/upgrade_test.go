@@ -59,7 +59,7 @@ var laterChanges = []struct{ file, from, to string }{
 	{"internal/node/peer/policy.go", "w.Text(name)\n\t}", "w.Text(name)\n}\n w = append(w, " + laterField + "...)"},
 
 	// New kinds of message between replicas, of topic, of message about revocations and about calls, and of call.
-	{"internal/core/replica/replicate.go", "data := encodeMessage(u)", "data := encodeMessage(u)\n r.send(to, []byte{200, 1, 2})"},
+	{"internal/core/replica/replicate.go", "data := encodeMessage(u)", "data := encodeMessage(u)\n r.send(Address{Site: to}, []byte{200, 1, 2})"},
 	{"internal/node/links.go", "links.Send(c.ID, topic, message)", `links.Send(c.ID, topic, message)
 		links.Send(c.ID, 200, message)
 		links.Send(c.ID, 3<<8, message)
