@@ -57,9 +57,10 @@ The reply with 20,000 got 503 after 4.8 s, and its retry found it done. That is 
 
 ## What an independent check found
 
-It played about 240 negotiations of three rounds on real processes, with a reader and a writer of Word files of its own. Over half ran while one site was killed, paused or wiped. Another 240 were on a small text with a table.
+It played 330 negotiations of three rounds on real processes, with a reader and a writer of Word files of its own. Over half ran while one site was killed, paused or wiped. Another 240 were on a small text with a table.
 
 - A paragraph and a table that came together were taken for the last paragraphs of a cell, which moved their last words into another (`isLastOfCell`).
 - An insertion of theirs that touched a deletion was outdated by accepting that, if we had edited behind both. A reply now records such a group again, under its IDs.
+- If a comparison took a note for moved, their undecided words in it went out as ours. They now go out as rejected, as in a moved clause.
 - Words could be made unreadable unnoticed, by shading, a theme's colour or their width, and in a note or a header by any formatting. Those are now listed. Files that LibreOffice had only saved gave no such notice.
   Deciding what is too pale or too small to read would have been a guess, so any change counts.

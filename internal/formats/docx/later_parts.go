@@ -17,6 +17,9 @@ import (
 // negotiatedNote is given a note as it is otherwise to go out. Its words come and go with its mark, as in Word.
 func (e *exporter) negotiatedNote(xml string, mark noteMark) string {
 	xml = e.withTheirChanges(xml, mark.content)
+	if e.turn != nil && mark.inserted == e.turn.as { // We have moved it, so all its words go out as ours. Their undecided ones must not.
+		xml = story.Decide(ooxml.Scan(xml, "w:").Next(), func(int, *ooxml.Node) story.Verdict { return story.Rejected })
+	}
 	if mark.theirs != nil {
 		xml = e.trackedAgainst(xml, mark.theirs, e.turn.as)
 	}

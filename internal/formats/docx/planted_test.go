@@ -310,3 +310,15 @@ func TestTouchingChangesBesideAnEditOfOursAreAcceptedInAnyOrder(t *testing.T) {
 		n.want("what is left", n.changes(), []string{"Counterparty: →always "})
 	}
 }
+
+func TestANoteThatGoesOutAsOursHasNoUndecidedWordsOfTheirs(t *testing.T) {
+	n := theirDraft(t)
+	other := n.other()
+	other.swap(t, notesPart, "Net of", "With")
+	n.receive(other.file())
+	_, mark := n.find("workmanlike")
+	cell, _ := n.find("1,000")
+	n.Patch(0, mark+1, cell-mark-1, "")
+	sent, _ := n.read(n.sendLawfully())
+	n.want("who has changes", sent.Authors(), []string{ourFirm})
+}
