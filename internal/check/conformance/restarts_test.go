@@ -37,7 +37,7 @@ func TestARetiredSiteEndsTheWaitOfTwoThatRestartedOnAnyDisk(t *testing.T) {
 		must(t, n.Start())
 		labtest.WaitReady(t, c.Nodes)
 		for _, node := range c.Nodes {
-			a := retryFor(node, "GET /v1/docs/d?fresh=true", "", 20*time.Second)
+			a := retryFor(node, "GET /v1/docs/d?fresh=true&local=true", "", 20*time.Second)
 			for _, words := range acknowledged {
 				if !strings.Contains(a.Text, words) {
 					t.Fatalf("with %s on its %sdisk, %s lacks %q: %s", n, disk, node, words, a.body)

@@ -14,7 +14,7 @@ import (
 
 // script plays a scenario's commands from a test that also needs Go.
 func script(t *testing.T) (s *scenario, play func(commands string) string) {
-	s = &scenario{disks: map[string]*disk{}, edits: map[string]*edit{}, versions: map[string]*reading{}, waits: map[string]time.Duration{}}
+	s = newScenario()
 	return s, func(commands string) string { return s.play(t, &datadriven.TestData{Input: commands}) }
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,9 +23,27 @@ const scenarios = "testdata/scenarios"
 // The oracle of the random runs watches them too, so that -rewrite cannot bless a broken promise.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, scenarios, func(t *testing.T, path string) {
-		s := &scenario{disks: map[string]*disk{}, edits: map[string]*edit{}, versions: map[string]*reading{}, waits: map[string]time.Duration{}}
-		datadriven.RunTest(t, path, s.play)
+		datadriven.RunTest(t, path, newScenario().play)
 	})
+}
+
+// A script that loses every notice of marks comes out differently with them, so here only the oracle judges it.
+func TestUnmarkedScenariosBreakNoPromiseWithMarks(t *testing.T) {
+	datadriven.Walk(t, scenarios, func(t *testing.T, path string) {
+		script := string(must(os.ReadFile(path)))
+		if !strings.Contains(script, "begin unmarked") {
+			return
+		}
+		s := newScenario()
+		datadriven.RunTestFromString(t, strings.ReplaceAll(script, "begin unmarked", "begin"), func(t *testing.T, d *datadriven.TestData) string {
+			s.play(t, d)
+			return d.Expected
+		})
+	})
+}
+
+func newScenario() *scenario {
+	return &scenario{disks: map[string]*disk{}, edits: map[string]*edit{}, versions: map[string]*reading{}, waits: map[string]time.Duration{}}
 }
 
 // scenario is a World in which nothing goes wrong but what the script says.
