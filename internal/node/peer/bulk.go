@@ -171,11 +171,12 @@ func (l *link) maintainBulk(now time.Duration) {
 
 // undelivered says, for each node, how long the oldest of this node's large messages to it has been on its way.
 // One that goes through a relay counts until the relay has it.
+// Texts, history and the ledger do not count. They may wait for as long as a refill lasts, and entries that were lost must be sent again sooner.
 func (m *Mesh) undelivered(now time.Duration) map[string]time.Duration {
 	ages := map[string]time.Duration{}
 	for chunks := range m.unanswered {
 		for i := range chunks {
-			if k := &chunks[i]; k.from == m.config.Self {
+			if k := &chunks[i]; k.from == m.config.Self && k.Need <= mesh.ForVote {
 				ages[k.to] = max(ages[k.to], now-k.queuedAt)
 			}
 		}

@@ -132,3 +132,17 @@ func TestAfterAResetACopyDialsAtOnceAndKeepsOffTheRelay(t *testing.T) {
 	}
 	l.queue = chunkQueue{}
 }
+
+// A donor does not answer a fetch again while an older message counts as undelivered.
+func TestCopiesThatMayWaitForAWholeRefillDoNotCountAsUndelivered(t *testing.T) {
+	for need := mesh.ForEdit; need <= mesh.ForLedger; need++ {
+		a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
+		a.SendCopy("b/1", 1, Copy{Need: need}, noise(50_000))
+		a.mu.Lock()
+		_, counts := a.undelivered(a.now())["b/1"]
+		a.mu.Unlock()
+		if mayHoldEntries := need == mesh.ForEdit || need == mesh.ForVote; counts != mayHoldEntries {
+			t.Errorf("a message of need %d counts: %v", need, counts)
+		}
+	}
+}

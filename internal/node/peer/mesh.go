@@ -52,7 +52,7 @@ type Config struct {
 	// Rerouted, if set, hears that small messages to a node now take another connection, so that those on their way may be lost.
 	// Arriving, if set, hears of each piece of a large message from a node. Both must be quick, and must not call the Mesh.
 	Rerouted, Arriving func(name string)
-	// Undelivered, if set, hears on each tick how long the oldest large message to each node has been on its way. It must be quick.
+	// Undelivered, if set, hears on each tick how long the oldest large message to each node, of those for edits and votes, has been on its way. It must be quick.
 	Undelivered func(ages map[string]time.Duration)
 	// MaxWaiting bounds the bytes of large messages that wait for one link, unless there is only one. Zero means MaxBulk.
 	MaxWaiting int
