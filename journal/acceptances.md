@@ -39,4 +39,4 @@ A first version let the import's own insert widen the span, and listed the whole
 - In random histories with a late rival, an acceptance lists the same conflicts, rivals and wordings as a merge that lands in the same place, before and after a sweep.
 - In 20,000 histories without races, the history named the same rivals and range as a merge.
 - The history knows where an edit took effect, and not its neighbours. In 10,000 histories in which three authors raced within 14 characters, it differed from a merge in 69: in 22 it named nobody where a merge did, and in 27 the reverse.
-  That is [the rule that an expired base already had](bugs/garble-beyond-a-neighbour.md). It is why new suggestions have lookouts.
+  That is [the rule that an expired base already had](bugs/garble-beyond-a-neighbour.md). It is why new suggestions have lookouts. For the others, the history now [reads the bases in the log](bugs/old-suggestion-1.md), and misses none.

@@ -42,9 +42,9 @@ An acceptance first surveyed the whole text, which took 12, 6 and 53 ms on the l
 ## What is still not as in a merge
 
 - A suggestion from before format 12 has no lookouts, and still goes by the history. It now always waits for that, and says that its rivals are unknown if the history has a hole.
-- The author's own edits are never rivals. A merge lists one that replaced the same characters, which here must have been undone since.
-- An edit that arrives after the acceptance meets it between its nearest neighbours that are still there. That misses nothing, but can take in an edit at the same offset beyond a deleted neighbour.
-
+  After a race it [misses no rival, but may name more](bugs/old-suggestion-1.md).
+- The author's own edits are never rivals. A merge lists one that replaced the same characters, which here must have been undone since. That is the open bug `own-rival-1`.
+- An edit that arrives after the acceptance meets it between its nearest neighbours that are still there. That misses nothing, but can take in an edit at the same offset beyond a deleted neighbour. The two then touch in the text, and neither author had seen the other's.
 ## Checks
 
 `TestALookoutMeetsWhatAMergeOnItsBaseWould` races three authors within 14 characters, with retries, partial sweeps, cold windows and restarts.

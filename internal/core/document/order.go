@@ -113,6 +113,14 @@ func (o *Order) choose() (first *Edit, err error) {
 	return first, nil
 }
 
+// SkipTo goes on from a later version, which must have every edit that has been peeked at.
+func (o *Order) SkipTo(version mesh.Vector) {
+	o.version = version
+	for site := range o.sites {
+		o.sites[site].next = nil
+	}
+}
+
 // Peek gives a site's next edit, perhaps without its body, or nil if it has no more.
 func (o *Order) Peek(site mesh.Site) (*Edit, error) {
 	s, wanted := &o.sites[site], o.version[site]+1

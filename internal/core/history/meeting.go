@@ -1,9 +1,11 @@
 package history
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -11,39 +13,48 @@ import (
 
 // Meetings lists the conflicts that a suggestion from before format 12 would have on its base, which the text need no longer have. It was read from the text at the Reader's version.
 func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.Meeting, _ error) {
+	common, err := r.commonBase(s)
+	hasHole := errors.Is(err, document.ErrNotHeld)
+	if err != nil && !hasHole {
+		return nil, err
+	}
 	for _, place := range t.Places(s) {
-		switch met, isWhole, err := r.meeting(place, s); {
+		switch met, isWhole, err := r.meeting(place, s, common); {
 		case err != nil:
 			return nil, err
 		case len(met.Rivals) > 0:
+			met.To = min(met.To, t.Len()) // An unsure span may be too long.
 			meetings = append(meetings, met)
-		case !isWhole:
+		case hasHole || !isWhole:
 			meetings = append(meetings, place.Unexplained())
 		}
 	}
 	return meetings, nil
 }
 
-// meeting lists the other authors' edits since a suggestion's base that touched one of its patches where they took effect.
+// meeting lists the other authors' edits since a suggestion's base that touched one of its patches, or may have in a race (meeting_races.go).
 // The list is whole unless some history since that base is missing.
 //
 // It goes back to where the patch lay at its base, and then follows its span forwards, since only then is it known which were its neighbours.
-// It looks only at the edits within some range, and begins again with a wider one if the span outgrows that.
-func (r *Reader) meeting(patch review.Place, s *review.Suggestion) (met text.Meeting, isWhole bool, err error) {
-	for within := patch.Range; ; {
-		if stopped := r.past.Stopped; stopped != nil && stopped() != nil {
-			return met, false, stopped()
+// It looks only at the edits within some range, and begins again with a wider one if the span outgrows that, or a rival could lie beyond.
+func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.Vector) (met text.Meeting, isWhole bool, err error) {
+	for within := (review.Range{From: patch.From - 1, To: patch.To + 1}); ; {
+		if err := r.stopped(); err != nil {
+			return met, false, err
 		}
-		way := wayBack{Reader: r, base: s.Base, reached: r.Version(), within: within, patch: patch}
+		way := wayBack{Reader: r, base: s.Base, common: common, reached: r.Version(), within: within, patch: patch}
 		if err := r.rows.backwards(placesRows, r.head.first, way.reached.Sum(), way.pass); err != nil {
 			return met, false, err
 		}
-		met = way.follow(patch, s)
-		if within.From <= met.From && met.To <= within.To {
-			return met, way.hasArrived() && s.Base.Join(way.reached).Includes(r.head.expired), nil
+		needed := within
+		if way.isWalledIn(patch.Range, within) {
+			if met, err = way.follow(patch, s); err != nil || within.From <= met.From && met.To <= within.To {
+				return met, way.hasArrived() && !way.lacksBases && s.Base.Join(way.reached).Includes(r.head.expired), err
+			}
+			needed = review.Range{From: met.From, To: met.To}
 		}
-		slack := met.To - met.From
-		within = review.Range{From: min(within.From, met.From) - slack, To: max(within.To, met.To) + slack}
+		slack := needed.To - needed.From
+		within = review.Range{From: min(within.From, needed.From) - slack, To: max(within.To, needed.To) + slack}
 	}
 }
 
@@ -51,20 +62,27 @@ func (r *Reader) meeting(patch review.Place, s *review.Suggestion) (met text.Mee
 type wayBack struct {
 	*Reader
 	base, reached mesh.Vector
+	common        mesh.Vector // see commonBase
+	lacksBases    bool        // The log has lost an edit that it has passed.
 	within        review.Range
 	patch         review.Place
 	passed        []passedEdit // that touch the range, newest first
-	foundOrigin   bool         // It has passed the edit that wrote all the words which the patch stays with.
+	foundOrigin   bool         // It has passed the edit that wrote all the words which the patch stays with, and that the base lacks.
+	hasSeenOrigin bool         // It has passed an edit of the base that wrote some of them.
 }
 
 type passedEdit struct {
+	site          mesh.Site
+	follows       mesh.Vector // the edits before it
 	effects       []effect
 	before, after review.Range // where the patch lay
 	entry         *Entry       // nil unless the base lacks it
 	addsNothing   bool         // to a span, since the suggestion's author saw its words
 }
 
-func (w *wayBack) hasArrived() bool { return w.foundOrigin || w.base.Includes(w.reached) }
+func (p passedEdit) isIn(version mesh.Vector) bool { return p.follows[p.site] < version[p.site] }
+
+func (w *wayBack) hasArrived() bool { return w.foundOrigin || w.common.Includes(w.reached) }
 
 // pass goes back through one block.
 func (w *wayBack) pass(b span, places []byte) (more bool, err error) {
@@ -91,14 +109,19 @@ func (w *wayBack) pass(b span, places []byte) (more bool, err error) {
 }
 
 func (w *wayBack) passEdit(words *block, edit step) {
+	number := w.reached[edit.site]
 	effects, after, touches := w.steps.effectsOf(edit), w.patch.Range, false
 	for _, f := range effects {
 		touches = touches || w.within.Touches(review.Range{From: f.at, To: f.end()})
 	}
 	for _, f := range slices.Backward(effects) {
 		first, last := w.patch.Chars()
-		w.foundOrigin = w.foundOrigin || f.at <= first && last < f.at+f.inserted
-		back := effect{at: f.at, inserted: f.deleted, deleted: f.inserted}
+		if number <= w.base[edit.site] {
+			w.hasSeenOrigin = w.hasSeenOrigin || f.inserts(first) || f.inserts(last)
+		} else if !w.hasSeenOrigin && f.at <= first && last < f.at+f.inserted {
+			w.foundOrigin = true
+		}
+		back := f.undone()
 		w.within = back.widen(w.within)
 		w.patch.From, w.patch.To = back.move(w.patch.From, w.patch.Sides[0]), back.move(w.patch.To, w.patch.Sides[1])
 		w.patch.From = min(w.patch.From, w.patch.To)
@@ -106,8 +129,9 @@ func (w *wayBack) passEdit(words *block, edit step) {
 	if !touches {
 		return
 	}
-	number := w.reached[edit.site]
 	passed := passedEdit{effects: slices.Clone(effects), before: w.patch.Range, after: after, addsNothing: w.foundOrigin || number <= w.base[edit.site]}
+	passed.site, passed.follows = edit.site, w.reached
+	passed.follows[edit.site]--
 	if edit.entry != noEntry && number > max(w.base[edit.site], w.head.expired[edit.site]) {
 		passed.entry = words.entry(edit.entry)
 	}
@@ -115,10 +139,14 @@ func (w *wayBack) passEdit(words *block, edit step) {
 }
 
 // follow goes forwards again, to where the patch lies now.
-func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeting) {
+func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeting, err error) {
+	races, err := w.readRaces(s)
+	if w.lacksBases = errors.Is(err, document.ErrNotHeld); err != nil && !w.lacksBases {
+		return met, err
+	}
 	patch := w.patch.Range
 	own, all := reach{Range: patch}, reach{Range: patch} // its span, and that together with those of its rivals
-	for _, edit := range slices.Backward(w.passed) {
+	for index, edit := range slices.Backward(w.passed) {
 		moved := edit.before.From - patch.From
 		own.Range, all.Range, patch = shifted(own.Range, moved), shifted(all.Range, moved), edit.after
 		e := edit.entry
@@ -137,13 +165,22 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 		if edit.addsNothing || e != nil && s.CameWith(e.ID) {
 			own, all = ownBefore.movedWith(edit), allBefore.movedWith(edit)
 		}
+		if isRival && len(touching) == 0 && races != nil && !edit.addsNothing {
+			if err := w.stopped(); err != nil {
+				return met, err
+			}
+			touching = w.reaching(index, races[index])
+			for _, i := range touching {
+				all.takeIn(edit.effects[i])
+			}
+		}
 		if len(touching) > 0 && !slices.ContainsFunc(met.Rivals, func(r text.Rival) bool { return r.ID == e.ID }) {
 			met.Rivals = append(met.Rivals, edit.asRival(touching))
 		}
 	}
 	all.Range = shifted(all.Range, now.From-patch.From)
 	met.From, met.To = max(0, min(all.From, now.From)), max(all.To, now.To)
-	return met
+	return met, nil
 }
 
 // reach is all that lies between two characters, which may have been deleted.
@@ -158,6 +195,10 @@ func (r *reach) follow(f effect) {
 	if r.Range = f.widen(r.Range); r.lostNeighbour {
 		r.From = from
 	}
+}
+
+func (r *reach) takeIn(f effect) {
+	r.lostNeighbour, r.From, r.To = r.lostNeighbour && r.From < f.at, min(r.From, f.at), max(r.To, f.end())
 }
 
 // movedWith keeps its ends as far from those of the patch as they were.
@@ -180,6 +221,10 @@ func (p passedEdit) asRival(effects []int) text.Rival {
 func shifted(r review.Range, by int) review.Range {
 	return review.Range{From: r.From + by, To: r.To + by}
 }
+
+func (f effect) undone() effect { return effect{at: f.at, inserted: f.deleted, deleted: f.inserted} }
+
+func (f effect) inserts(char int) bool { return f.at <= char && char < f.at+f.inserted }
 
 // move says where an offset lies after an effect. One that the effect touches goes to the given side of what it inserts.
 func (f effect) move(offset int, side text.Side) int {

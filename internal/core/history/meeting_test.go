@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 var meetings = flags.Uint64("meetings", 1500, "how many random histories a suggestion's rivals are sought in")
@@ -52,10 +52,7 @@ func meetAfterScribbles(t *testing.T, seed uint64, lag int) (got, want text.Meet
 	if s = now.Find("s", review.Everywhere); s.Outdated {
 		return got, want, false
 	}
-	got, isWhole, err := r.reader().meeting(now.Places(s)[0], s)
-	if r.must(err); !isWhole {
-		t.Errorf("seed %d: some history is missing", seed)
-	}
+	got = r.meetingOf(now, s)
 	overlaps = calm.Apply(&text.Edit{ID: "s", Key: 3, Base: base, Seen: r.text.Version(), Author: s.Author, Patches: []text.Patch{patch}}).Overlap
 	for c := range calm.Freeze().Conflicts(calm.Version(), 0) {
 		if last := len(c.Rivals) - 1; c.Rivals[last].ID == "s" {
@@ -82,18 +79,14 @@ func TestTheHistoryNamesTheRivalsThatAMergeWouldHave(t *testing.T) {
 func TestTheHistoryMissesNoEditThatTookEffectBesideASuggestion(t *testing.T) {
 	for seed := range *meetings {
 		got, want, _ := meetAfterScribbles(t, seed, 3)
-		isMissed := func(r text.Rival) bool {
-			return !slices.ContainsFunc(got.Rivals, func(named text.Rival) bool { return named.ID == r.ID })
-		}
-		if slices.ContainsFunc(want.Rivals, isMissed) {
+		if missesAny(got, want) || slices.Contains(got.Rivals, text.Rival{}) {
 			t.Errorf("seed %d: the history has %+v, and a merge %+v", seed, got, want)
 		}
 	}
 }
 
 // Cat had not seen Bob's letter, so her insert has a neighbour in common with Ann's, though it lands beyond that letter.
-func TestBugTheHistoryMissesARivalThatARaceHasPutBeyondANeighbour(t *testing.T) {
-	known.Bug(t, "old-suggestion-1", "a merge lists a conflict")
+func TestTheHistoryNamesARivalThatARaceHasPutBeyondANeighbour(t *testing.T) {
 	r := newRig(t, 0)
 	edit := func(author string, base int, e text.Edit) {
 		e.ID, e.Author.Name, e.Key, e.Base, e.Seen = author, author, uint64(len(r.versions)), r.versions[base], r.text.Version()
@@ -106,8 +99,79 @@ func TestBugTheHistoryMissesARivalThatARaceHasPutBeyondANeighbour(t *testing.T) 
 	edit("ann", 2, text.Edit{Pins: s.Pins()})
 	edit("cat", 1, text.Edit{Patches: []text.Patch{{At: 1, Insert: "c"}}})
 	now := review.TextOf(r.text, r.text.Version())
-	met, err := r.reader().Meetings(now, now.Find(s.ID, review.Everywhere))
-	if r.must(err); len(met) == 0 && r.text.Apply(&text.Edit{Key: 9, Base: s.Base, Seen: r.text.Version(), Author: s.Author, Patches: patches}).Overlap {
-		t.Error("a merge lists a conflict, and the history none")
+	if met := r.meetingOf(now, now.Find(s.ID, review.Everywhere)); !slices.Equal(met.Rivals, []text.Rival{{ID: "cat", Author: "cat", Text: "c"}}) {
+		t.Errorf("the history has %+v", met)
 	}
+}
+
+// meetingOf is for a suggestion of one patch.
+func (r *rig) meetingOf(now review.Text, s *review.Suggestion) text.Meeting {
+	met, err := r.reader().Meetings(now, s)
+	if r.must(err); len(met) == 0 {
+		return text.Meeting{}
+	}
+	return met[0]
+}
+
+// race has three sites write, each of which hears of the others late. In their midst Ann suggests something, with a lookout.
+func (r *rig) race() (lookout text.PinID) {
+	r.apply(document.Edit{Edit: text.Edit{ID: "first", Key: 1, Patches: []text.Patch{{Insert: "abcdefghijklmn"}}}})
+	seen := [mesh.Sites]mesh.Vector{r.text.Version(), r.text.Version(), r.text.Version()}
+	suggestAt := r.rand.IntN(8)
+	for i := range suggestAt + 2 + r.rand.IntN(8) {
+		site := mesh.Site(r.rand.IntN(mesh.Sites))
+		if r.rand.IntN(2) == 0 {
+			seen[site] = seen[site].Join(seen[r.rand.IntN(mesh.Sites)])
+		}
+		e := text.Edit{Site: site, ID: fmt.Sprint("edit:", i), Key: r.rand.Uint64(), Base: seen[site], Seen: seen[site]}
+		e.Author.Name = []string{"ann", "bob", "cat"}[r.rand.IntN(3)]
+		for at, length := 0, r.text.Len(e.Base); len(e.Patches) == 0 || at <= length && r.rand.IntN(4) == 0; {
+			p := text.Patch{At: at + r.rand.IntN(length-at+1)}
+			if p.Delete = min(r.rand.IntN(3), length-p.At); p.Delete == 0 || r.rand.IntN(2) == 0 {
+				r.letter += 3
+				p.Insert = string([]rune{r.letter, r.letter + 1, r.letter + 2}[r.rand.IntN(3):])
+			}
+			e.Patches, at = append(e.Patches, p), p.At+p.Delete+1
+		}
+		if p := e.Patches[0]; i == suggestAt {
+			s := &review.Suggestion{ID: "s", Mode: review.Suggest, Author: text.Author{Name: "ann"}, Base: e.Base, Guards: review.TextOf(r.text, e.Base).Guards(e.Patches[:1])}
+			e.ID, e.Author, e.Patches, e.Pins = s.ID, s.Author, nil, s.Pins()
+			lookout, e.Pins = text.PinIDOf(e.Key, len(e.Pins)), append(e.Pins, text.Lookout{Author: "ann"}.Pins(p.At, p.At+p.Delete)...)
+		}
+		r.apply(document.Edit{Edit: e, UnixMS: r.clock.Wall.UnixMilli() + int64(i)})
+		seen[site][site]++
+	}
+	return lookout
+}
+
+// A lookout in a text that forgets nothing reads the merge's own marks.
+func TestTheHistoryMissesNoRivalInARace(t *testing.T) {
+	rivals, named := 0, 0
+	seeds := []uint64{779, 74199, 74306, 82869, 98734} // In these, the order of deleted characters matters.
+	for seed := range *meetings {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		r := newRig(t, seed)
+		lookout := r.race()
+		now, length := review.TextOf(r.text, r.text.Version()), r.text.Len(r.text.Version())
+		s := now.Find("s", review.Everywhere)
+		if s.Outdated {
+			continue
+		}
+		got, want := r.meetingOf(now, s), r.text.Meetings(lookout, 1, 0, length)[0]
+		if missesAny(got, want) || got.To > length || slices.Contains(got.Rivals, text.Rival{}) {
+			t.Errorf("seed %d: the history has %+v, and a merge %+v, in %d characters", seed, got, want, length)
+		}
+		rivals, named = rivals+len(want.Rivals), named+len(got.Rivals)
+	}
+	if t.Logf("%d edits were named, for %d rivals", named, rivals); rivals < int(*meetings)/10 || named > rivals*3/2 {
+		t.Error("too few were rivals")
+	}
+}
+
+func missesAny(got, want text.Meeting) bool {
+	return slices.ContainsFunc(want.Rivals, func(r text.Rival) bool {
+		return !slices.ContainsFunc(got.Rivals, func(named text.Rival) bool { return named.ID == r.ID })
+	})
 }

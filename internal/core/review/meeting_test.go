@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -256,5 +257,40 @@ func TestARewriteOfWordsThatWereTypedAgainSaysThatItsWordingIsInDoubt(t *testing
 			t.Errorf("the conflicts are %v", s.listing())
 		}
 		s.sweep()
+	}
+}
+
+// Ann replaces a character that her suggestion replaces too, and then types it again.
+func TestBugAnOldSuggestionDoesNotConflictWithItsAuthorsOwnReplacement(t *testing.T) {
+	known.Bug(t, "own-rival-1", "a merge lists a conflict")
+	listed := map[bool]string{}
+	for _, hasExpired := range []bool{false, true} {
+		s := oldSuggestion{paper: newPaper("pay 300 days")}
+		if hasExpired {
+			s.base = s.Version()
+		}
+		s.suggestAs("a:1", "ann", s.newest().Guards([]text.Patch{{At: 4, Delete: 3, Insert: "45"}}))
+		s.by("ann", text.Patch{At: 5, Delete: 1, Insert: "6"})
+		s.by("ann", text.Patch{At: 5, Delete: 1, Insert: "0"})
+		s.ask()
+		listed[hasExpired] = s.answer()
+	}
+	if listed[false] != "" && listed[true] == "" {
+		t.Errorf("a merge lists a conflict, %q, and the lookout none", listed[false])
+	}
+}
+
+// Bob had seen the space that Ann deleted, so a merge would list nothing. But his letter lands right beside her words, and neither had seen the other's.
+func TestALateEditBeyondAnOldSuggestionsDeletedNeighbourConflictsOnlyIfTheyTouchNow(t *testing.T) {
+	for at, want := range map[int]int{6: 1, 7: 1, 8: 0} {
+		s := newOldSuggestion()
+		base := s.Version()
+		s.by("ann", text.Patch{At: 6, Delete: 1})
+		s.ask()
+		s.answer()
+		s.Apply(&text.Edit{Base: base, Seen: s.Version(), Key: 99, ID: "bob:1", Author: text.Author{Name: "bob"}, Patches: []text.Patch{{At: at, Insert: "z"}}})
+		if len(s.conflicts()) != want {
+			t.Errorf("in %q the conflicts are %v", s.newest().Quote(Everywhere), s.listing())
+		}
 	}
 }

@@ -133,3 +133,6 @@ func (p *Page) takes(item text.PlacedPin) bool {
 	p.Bytes += len(item.Data)
 	return true
 }
+
+// Len counts its characters.
+func (t Text) Len() int { return t.length(t.at) }
