@@ -86,3 +86,12 @@ A donor took the wiped site for a working member, by what it had last heard of i
 - Four senders on a line of 2 or 5 MB/s keep a queue of 51 or 16 ms.
 - A copy gives way to other traffic that queues for 100 ms at a time, down to between a quarter and three fifths of the line in the worst seed of five. It does not give way to a steady delay.
 - A large edit is not paced, and still fills a narrow line.
+
+## A fetch that waited for the ledger
+
+An independent check wiped a site under load, and made its link to one donor silent for about 2 s as it started. Once, one shard stayed out of every view for 73 s, and joined just as the refill ended. Clients saw little, since the site passed their requests on.
+
+A donor ignores a repeated fetch while any older large message is on its way to that site. Once copies left in order of need, that could be history or the ledger, which wait for all the texts. So only messages for edits and votes now count.
+That cause was found by reading, and no trace shows what became of the first answer.
+
+With one seed for that fault, the slowest of 21 starts was ready after 11.8 s before the change, and four took over 6 s. After it the slowest of 27 took 6.0 s. Each was one run, on busy cores, and the times include the cut.
