@@ -155,6 +155,7 @@ Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *c
 - [Send while syncing](speed-parallel-send.md): the two disks work in parallel.
 - [The beat](speed-beat.md): what no acknowledgement waits for is gathered for a few ms.
 - [Showing an edit after one trip](one-trip.md): rival copies of an ID are ordered by stamps; a shorter beat and pause.
+- [Figures after the path was shortened](figures-after-one-trip.md): Peak, Day, Hot, overload and a return, beside 0.2.
   **Partly replaced:** the gap between pushes, which [the work on Peak](speed-peak.md) took out.
 - [Peak](speed-peak.md): a hush for Go's monitor thread, an alarm when the nearest witness is late, and watchers written in rounds. Half a core is still missed.
   **Partly replaced:** the shared writer for watchers, which [no longer paid](speed-hacks.md).
