@@ -24,6 +24,8 @@ The deciding site makes the same survey for one suggestion, and states the resul
 
 A lookout must remember, and a survey must look at unsettled marks too. A purge brings deleted neighbours to one slot, after which nothing says whether two spans had touched.
 
+The author's own edit is a rival only if [both replace a same character](bugs/own-rival-1.md). So a survey also notes which characters in a lookout's span are not its own.
+
 An accept no longer carries a version at which the history was read, so it cannot lapse when that expires. The simulator had excused such a lapse, and two kinds of unlisted pair (`liesBeyond`, `isKeptApart`). All three excuses have gone.
 
 ## Cost
@@ -43,9 +45,10 @@ An acceptance first surveyed the whole text, which took 12, 6 and 53 ms on the l
 
 - A suggestion from before format 12 has no lookouts, and still goes by the history. It now always waits for that, and says that its rivals are unknown if the history has a hole.
   After a race it [misses no rival, but may name more](bugs/old-suggestion-1.md).
-- The author's own edits are never rivals. A merge lists one that replaced the same characters, which here must have been undone since. That is the open bug `own-rival-1`.
+- If a rival had deleted a character already, the author's own replacement of it may go unnamed. Those two have a conflict of their own, and the rival is named.
 - An edit that arrives after the acceptance meets it between its nearest neighbours that are still there. That misses nothing, but can take in an edit at the same offset beyond a deleted neighbour. The two then touch in the text, and neither author had seen the other's.
+
 ## Checks
 
-`TestALookoutMeetsWhatAMergeOnItsBaseWould` races three authors within 14 characters, with retries, partial sweeps, cold windows and restarts.
+`TestALookoutMeetsWhatAMergeOnItsBaseWould` races one author, and then three, within 14 characters, with retries, partial sweeps, cold windows and restarts.
 After each of 80 steps it compares every lookout's rivals and range with the merge's own search in a text that forgets nothing.

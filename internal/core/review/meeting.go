@@ -18,16 +18,19 @@ func (s *Suggestion) lookoutPins() (pins []text.Pin) {
 	if g := s.Guards[0]; g.From == g.To && g.Words != "" { // A reply's change can be outdated from the start, and its patch is then not in the text.
 		return nil
 	}
+	var waiting []text.Patch
 	for _, g := range s.Guards {
 		patches := g.placedPatches()
 		switch last := len(patches) - 1; {
 		case s.Mode == Suggest:
-			for _, p := range patches {
-				pins = append(pins, text.Lookout{Author: s.Author.Name, KinPrefix: s.kinPrefix()}.Pins(p.At, p.At+p.Delete)...)
-			}
+			waiting = append(waiting, patches...)
 		case s.Mode == IfUnchanged && last >= 0:
 			pins = append(pins, text.Lookout{MeetsOwn: true}.Pins(patches[0].At, patches[last].At+patches[last].Delete)...)
 		}
+	}
+	for i, replaces := range text.Replacements(waiting) {
+		lookout, p := text.Lookout{Author: s.Author.Name, Replaces: replaces, KinPrefix: s.kinPrefix()}, waiting[i]
+		pins = append(pins, lookout.Pins(p.At, p.At+p.Delete)...)
 	}
 	return pins
 }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -260,23 +260,38 @@ func TestARewriteOfWordsThatWereTypedAgainSaysThatItsWordingIsInDoubt(t *testing
 	}
 }
 
-// Ann replaces a character that her suggestion replaces too, and then types it again.
-func TestBugAnOldSuggestionDoesNotConflictWithItsAuthorsOwnReplacement(t *testing.T) {
-	known.Bug(t, "own-rival-1", "a merge lists a conflict")
-	listed := map[bool]string{}
-	for _, hasExpired := range []bool{false, true} {
-		s := oldSuggestion{paper: newPaper("pay 300 days")}
-		if hasExpired {
-			s.base = s.Version()
+// Ann suggests 45 for 300. Then she edits there herself, and leaves 300 as it was.
+func TestAnOldSuggestionConflictsWithItsAuthorOnlyIfBothReplaceASameCharacter(t *testing.T) {
+	swap := func(at int, letter string) text.Patch { return text.Patch{At: at, Delete: 1, Insert: letter} }
+	whole := []text.Patch{{At: 4, Delete: 3, Insert: "45"}}
+	for name, c := range map[string]struct {
+		suggested, edits []text.Patch
+		conflicts        bool
+	}{
+		"replaced":            {whole, []text.Patch{swap(5, "6"), swap(5, "0")}, true},
+		"suggested in halves": {[]text.Patch{{At: 4, Delete: 3}, swap(7, "45-")}, []text.Patch{swap(5, "6"), swap(5, "0")}, true},
+		"suggested to go":     {[]text.Patch{{At: 4, Delete: 3}}, []text.Patch{swap(5, "6"), swap(5, "0")}, false},
+		"deleted":             {whole, []text.Patch{swap(5, ""), {At: 5, Insert: "0"}}, false},
+		"replaced beside":     {whole, []text.Patch{{At: 7, Insert: "x"}, swap(7, "y")}, false},
+		"replaced within":     {whole, []text.Patch{{At: 5, Insert: "x"}, swap(5, "y"), swap(5, "")}, false},
+	} {
+		for _, age := range []string{"usable", "expired", "swept"} {
+			s := oldSuggestion{paper: newPaper("pay 300 days")}
+			if age != "usable" {
+				s.base = s.Version()
+			}
+			s.suggestAs("a:1", "ann", s.newest().Guards(c.suggested))
+			for _, p := range c.edits {
+				if s.by("ann", p); age == "swept" {
+					s.sweep()
+					s.paper = s.clone()
+				}
+			}
+			s.ask()
+			if got := s.answer(); strings.Contains(got, "ann:1 a:1") != c.conflicts || (got != "") != c.conflicts || strings.Contains(s.newest().Quote(Everywhere), "300") {
+				t.Errorf("%s, %s: in %q the conflicts are %q", name, age, s.newest().Quote(Everywhere), got)
+			}
 		}
-		s.suggestAs("a:1", "ann", s.newest().Guards([]text.Patch{{At: 4, Delete: 3, Insert: "45"}}))
-		s.by("ann", text.Patch{At: 5, Delete: 1, Insert: "6"})
-		s.by("ann", text.Patch{At: 5, Delete: 1, Insert: "0"})
-		s.ask()
-		listed[hasExpired] = s.answer()
-	}
-	if listed[false] != "" && listed[true] == "" {
-		t.Errorf("a merge lists a conflict, %q, and the lookout none", listed[false])
 	}
 }
 

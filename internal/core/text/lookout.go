@@ -23,14 +23,16 @@ const (
 // Lookout says which patches would be rivals, of those that the base of its pins' edit lacks.
 type Lookout struct {
 	Author    string // whose own are none,
-	MeetsOwn  bool   // unless this is set
-	KinPrefix string // unless it is empty, nor are those whose edits' IDs begin with it
+	MeetsOwn  bool   // unless this is set,
+	Replaces  bool   // or the waiting patch has new words for a character that they replace too
+	KinPrefix string // unless it is empty, those whose edits' IDs begin with it are none
 }
 
 // Pins is given the range that the waiting patch replaces. They must be added one after the other.
 func (l Lookout) Pins(from, to int) []Pin {
 	var w wire.Writer
 	w.Bool(l.MeetsOwn)
+	w.Bool(l.Replaces)
 	w.Text(l.Author)
 	w.Text(l.KinPrefix)
 	data := string(w)
@@ -39,14 +41,15 @@ func (l Lookout) Pins(from, to int) []Pin {
 
 func decodeLookout(data string) Lookout {
 	r := wire.NewReader(readOnly(data))
-	return Lookout{MeetsOwn: r.Bool(), Author: view(r.Bytes()), KinPrefix: view(r.Bytes())}
+	return Lookout{MeetsOwn: r.Bool(), Replaces: r.Bool(), Author: view(r.Bytes()), KinPrefix: view(r.Bytes())}
 }
 
 // sightings belong to a lookout's first pin. They never change, and sites need not agree on them.
 type sightings struct {
-	base   mesh.Vector
-	author authorCode
-	met    []ConflictID // as of the last survey
+	base      mesh.Vector
+	author    authorCode
+	met       []ConflictID // as of the last survey
+	strangers strangers
 }
 
 func newSightings(e *Edit, p Pin) *sightings {
@@ -57,16 +60,17 @@ func newSightings(e *Edit, p Pin) *sightings {
 }
 
 func (s *sightings) weight() int {
-	const bytesPerSightings = 64
+	const bytesPerSightings = 112
 	if s == nil {
 		return 0
 	}
-	return bytesPerSightings + 8*len(s.met)
+	return bytesPerSightings + 8*len(s.met) + 16*len(s.strangers.runs)
 }
 
 func (s *sightings) write(w *wire.Writer) {
 	w.Vector(s.base)
 	w.Fixed64(uint64(s.author))
+	s.strangers.write(w)
 	w.Count(len(s.met))
 	for _, id := range s.met {
 		w.Fixed64(uint64(id))
@@ -74,7 +78,7 @@ func (s *sightings) write(w *wire.Writer) {
 }
 
 func readSightings(r *wire.Reader) *sightings {
-	s := &sightings{base: r.Vector(), author: authorCode(r.Fixed64())}
+	s := &sightings{base: r.Vector(), author: authorCode(r.Fixed64()), strangers: readStrangers(r)}
 	for range r.Count() {
 		s.met = append(s.met, ConflictID(r.Fixed64()))
 	}
@@ -116,7 +120,7 @@ func (d *Doc) surveyAround(from, to int, wants func(PinID) bool) (*survey, []add
 	leaving := slices.Concat(d.patchesLeaving(first), d.patchesLeaving(last))
 	untold, isKnown := d.sweep.sightings()
 	for addresses, blocks := inner, 0; ; blocks = 2*blocks + 1 {
-		s := d.newSurvey(wants)
+		s := d.newSurvey(d.sweep.done, wants)
 		s.whole = map[ConflictID]bool{}
 		for _, a := range addresses {
 			s.pass(d.leafAt(a))
@@ -162,9 +166,10 @@ type rounds struct {
 	frozen  *Frozen // that it reads
 	leaves  []*leaf // that it has yet to pass
 
-	met    map[PinID][]ConflictID
-	relics map[ConflictID]bool
-	fresh  map[patchID]string // the data of the relics that are to be made
+	met       map[PinID][]ConflictID
+	strangers map[PinID]strangers
+	relics    map[ConflictID]bool
+	fresh     map[patchID]string // the data of the relics that are to be made
 }
 
 // surveyLookouts goes on until its budget is spent, and returns the work done. No leaf may be swept before it is done.
@@ -173,8 +178,8 @@ func (p *purge) surveyLookouts(budget int) (work int) {
 	if r.met == nil {
 		r.met, r.relics, r.fresh = map[PinID][]ConflictID{}, map[ConflictID]bool{}, map[patchID]string{}
 		if p.pinKinds.Has(LookoutKind) && !p.limits.ignoresConflicts {
-			r.frozen = p.Freeze()
-			r.survey, r.leaves = r.frozen.newSurvey(func(PinID) bool { return true }), slices.Collect(r.frozen.leaves())
+			r.frozen, r.strangers = p.Freeze(), map[PinID]strangers{}
+			r.survey, r.leaves = r.frozen.newSurvey(p.sweep.done, func(PinID) bool { return true }), slices.Collect(r.frozen.leaves())
 		}
 	}
 	for r.survey != nil && work < budget {
@@ -195,6 +200,10 @@ func (p *purge) surveyLookouts(budget int) (work int) {
 }
 
 func (r *rounds) visit(w *watch, target *versionSet) (work int) {
+	found, work := r.strangersAt(target, w)
+	if found.at != (mesh.Vector{}) {
+		r.strangers[w.id] = found
+	}
 	met, _ := r.survey.met(w)
 	for _, p := range met {
 		if !r.relics[p.id] && p.hasMark && target.has(r.patches.record(p.patch).dot) {
@@ -227,7 +236,10 @@ func (p *purge) keepRelics(a address) (work int) {
 	}
 	isSpent := func(pin storedPin) bool { return pin.tag.kind() == relicKind && !r.relics[pin.relicOf()] }
 	hasNews := func(pin storedPin) bool {
-		return pin.isLookout() && pin.sightings != nil && !slices.Equal(pin.sightings.met, r.met[pin.id()])
+		if !pin.isLookout() || pin.sightings == nil {
+			return false
+		}
+		return !slices.Equal(pin.sightings.met, r.met[pin.id()]) || pin.sightings.strangers.at != r.strangers[pin.id()].at
 	}
 	changes := func(pin storedPin) bool { return isSpent(pin) || hasNews(pin) }
 	if len(added) == 0 && (l.pins.standing&KindsOf(LookoutKind, relicKind) == 0 || !slices.ContainsFunc(l.pins.pins, changes)) {
@@ -237,7 +249,7 @@ func (p *purge) keepRelics(a address) (work int) {
 	own.pins = slices.DeleteFunc(own.pins, isSpent)
 	for i, pin := range own.pins {
 		if hasNews(pin) {
-			own.pins[i] = pin.havingMet(r.met[pin.id()])
+			own.pins[i] = pin.havingMet(r.met[pin.id()], r.strangers[pin.id()])
 		}
 	}
 	own.summarize()
@@ -257,9 +269,9 @@ func (p storedPin) isLookout() bool {
 	return p.tag.kind() == LookoutKind && !p.tag.removed() && p.data.Value() != ""
 }
 
-func (p storedPin) havingMet(met []ConflictID) storedPin {
+func (p storedPin) havingMet(met []ConflictID, found strangers) storedPin {
 	v := *p.pinValue
-	v.sightings = &sightings{v.sightings.base, v.sightings.author, slices.Clone(met)}
+	v.sightings = &sightings{v.sightings.base, v.sightings.author, slices.Clone(met), found}
 	v.share = int32(bytesPerPinValue + len(v.data.Value()) + v.sightings.weight())
 	return storedPin{p.slot, p.tag, &v}
 }

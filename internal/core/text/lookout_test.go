@@ -14,12 +14,35 @@ import (
 type waitingPatch struct {
 	edit     *Edit
 	from, to int
+	replaces bool
+}
+
+// replacesSameAs is the rule for one author, read from the two bases.
+func (p waitingPatch) replacesSameAs(d *Doc, e *Edit) bool {
+	charsOf := func(e *Edit, from, to int) (chars []position) {
+		m := merge{Doc: d, edit: e, base: versionSetOf(e.Base)}
+		for at := from; at < to; at++ {
+			_, char := m.spanOf(at, at)
+			chars = append(chars, char)
+		}
+		return chars
+	}
+	other, own := e.Patches[0], charsOf(p.edit, p.from, p.to)
+	isOwn := func(char position) bool { return slices.Contains(own, char) }
+	return e.Author == p.edit.Author && p.replaces && other.Insert != "" && slices.ContainsFunc(charsOf(e, other.At, other.At+other.Delete), isOwn)
 }
 
 // byMerge runs the search of a merge on its base, in a document that has forgotten nothing.
-func (p waitingPatch) byMerge(d *Doc) (from, to int, ids []string) {
-	m := merge{Doc: d, edit: p.edit, base: versionSetOf(p.edit.Base), seen: versionSetOf(p.edit.Base)}
+// That may pass over the author's second replacement of a character, which is in conflict with the first already. It counts if the lookout has named it.
+func (p waitingPatch) byMerge(d *Doc, named map[string]*Edit) (from, to int, ids []string) {
+	m := merge{Doc: d, edit: p.edit, dot: never, base: versionSetOf(p.edit.Base), seen: versionSetOf(p.edit.Base)}
 	s := search{Doc: d, base: m.base, seen: m.seen, seenByAll: versionSetOf(mesh.Vector{}), author: codeOfAuthor(p.edit), oldest: d.patches.first(), earlier: noDots}
+	s.login = LoginOf(p.edit.Author.Name)
+	var x marking
+	m.findSpan(&x, new(m.newCharWalk()), Patch{At: p.from, Delete: p.to - p.from}, p.replaces)
+	for _, r := range x.replaced {
+		s.meetOwn(r, never)
+	}
 	start, end := m.spanOf(p.from, p.to)
 	s.between(start, end)
 	offsetOf := func(p position) int {
@@ -30,6 +53,15 @@ func (p waitingPatch) byMerge(d *Doc) (from, to int, ids []string) {
 	var rivals []patchID
 	for _, r := range s.rivals {
 		rivals = append(rivals, d.patches.notesOf(r.patch()).first)
+	}
+	for id := d.patches.first(); id != d.patches.end(); id = id.plus(1) {
+		if !d.patches.record(id).author().isSame(s.author) || !s.isConcurrent(id) {
+			continue
+		}
+		r := s.excerpts().get(id)
+		if e := named[r.clientsID()]; e != nil && p.replacesSameAs(d, e) {
+			rivals = append(rivals, d.patches.notesOf(id).first)
+		}
 	}
 	slices.Sort(rivals)
 	rivals = slices.Compact(rivals)
@@ -72,12 +104,20 @@ func countRelics(d *Doc) (n int) {
 }
 
 func TestALookoutMeetsWhatAMergeOnItsBaseWould(t *testing.T) {
+	for _, authors := range []int{1, 3} {
+		t.Run(fmt.Sprint(authors, " writing"), func(t *testing.T) { compareLookoutsWithMerges(t, authors) })
+	}
+}
+
+func compareLookoutsWithMerges(t *testing.T, authors int) {
 	met, relics := 0, 0
 	for seed := range *seeds {
 		small := newWorld(t, seed).limits
 		w := proposer{Rand: rand.New(rand.NewPCG(seed, 11)), d: New()}
 		swept := newDoc(mesh.Vector{}, &small)
+		edits := map[string]*Edit{}
 		apply := func(e *Edit) {
+			edits[e.ID] = e
 			w.d.Apply(e)
 			swept.Apply(e)
 		}
@@ -93,10 +133,11 @@ func TestALookoutMeetsWhatAMergeOnItsBaseWould(t *testing.T) {
 				swept = reopened(t, swept)
 			}
 			base := w.versions[max(0, len(w.versions)-1-w.IntN(proposersLag))]
-			e := &Edit{Site: mesh.Site(w.IntN(2)), Base: base, Seen: w.d.Version(), Key: w.Uint64(), ID: fmt.Sprint(step), Author: Author{Name: fmt.Sprint(w.IntN(3))}}
+			e := &Edit{Site: mesh.Site(w.IntN(2)), Base: base, Seen: w.d.Version(), Key: w.Uint64(), ID: fmt.Sprint(step), Author: Author{Name: fmt.Sprint(w.IntN(authors))}}
 			p := Patch{At: w.IntN(w.d.Len(base) + 1), Insert: "xyz"[w.IntN(4):]}
 			if p.Delete = min(w.IntN(4), w.d.Len(base)-p.At); w.IntN(8) == 0 {
-				e.Pins, waiting = Lookout{Author: e.Author.Name}.Pins(p.At, p.At+p.Delete), append(waiting, waitingPatch{e, p.At, p.At + p.Delete})
+				l := Lookout{Author: e.Author.Name, Replaces: p.Delete > 0 && p.Insert != ""}
+				e.Pins, waiting = l.Pins(p.At, p.At+p.Delete), append(waiting, waitingPatch{e, p.At, p.At + p.Delete, l.Replaces})
 			} else {
 				e.Patches = []Patch{p}
 			}
@@ -108,11 +149,12 @@ func TestALookoutMeetsWhatAMergeOnItsBaseWould(t *testing.T) {
 			for _, p := range waiting {
 				got := meetingOf(swept, PinIDOf(p.edit.Key, 0))
 				var ids []string
+				named := map[string]*Edit{}
 				for _, r := range got.Rivals {
-					ids = append(ids, r.ID)
+					ids, named[r.ID] = append(ids, r.ID), edits[r.ID]
 				}
 				slices.Sort(ids)
-				from, to, want := p.byMerge(w.d)
+				from, to, want := p.byMerge(w.d, named)
 				isInnocent := func(id string) bool { return !slices.Contains(want, id) }
 				if from != got.From || to != got.To || len(slices.Compact(ids)) != min(len(want), maxRivals) || slices.ContainsFunc(ids, isInnocent) {
 					t.Fatalf("seed %d, step %d: lookout %s has met %v in %d to %d, and a merge %v in %d to %d", seed, step, p.edit.ID, ids, got.From, got.To, want, from, to)

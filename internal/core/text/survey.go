@@ -3,6 +3,8 @@ package text
 import (
 	"cmp"
 	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 // survey finds the patches whose spans share a gap with those of some lookouts. It passes all the leaves in order, and can then say what each lookout has met.
@@ -12,7 +14,8 @@ type survey struct {
 	*metadata
 	wants   func(lookout PinID) bool
 	details *excerptReader
-	passed  int // leaves
+	swept   mesh.Vector // by the last sweep that has ended
+	passed  []*leaf
 
 	watches []*watch
 	whole   map[ConflictID]bool // the patches of which it has passed both ends; nil if nobody asks
@@ -39,7 +42,8 @@ type watch struct {
 	Lookout
 	sightings
 	id, firstOfEdit PinID
-	near            *[]*sighted // has all that touch it, newest first. Lookouts that overlap share it.
+	near            *[]*sighted        // has all that touch it, newest first. Lookouts that overlap share it.
+	deleted         map[dot][]interval // see deletionsOf; nil until it is needed
 }
 
 // sighted is a patch where it lies. In mid-sweep, its first end may be a relic's and its last a mark's.
@@ -59,8 +63,8 @@ type spanEnd struct {
 	closes bool
 }
 
-func (r *metadata) newSurvey(wants func(PinID) bool) *survey {
-	return &survey{metadata: r, wants: wants, details: r.newExcerptReader(readerBytes), openWatches: map[PinID]*watch{}, openPatches: map[ConflictID]*sighted{}}
+func (r *metadata) newSurvey(swept mesh.Vector, wants func(PinID) bool) *survey {
+	return &survey{metadata: r, swept: swept, wants: wants, details: r.newExcerptReader(readerBytes), openWatches: map[PinID]*watch{}, openPatches: map[ConflictID]*sighted{}}
 }
 
 // pass takes the next leaf, and returns the work done.
@@ -68,13 +72,13 @@ func (s *survey) pass(l *leaf) (work int) {
 	s.gatherEnds(l)
 	slices.SortFunc(s.ends, func(a, b spanEnd) int { return cmp.Or(cmp.Compare(a.slot, b.slot), bit(a.closes)-bit(b.closes)) })
 	for _, e := range s.ends {
-		if at := pointOf(s.passed, e.slot); e.tag.kind() == LookoutKind {
+		if at := pointOf(len(s.passed), e.slot); e.tag.kind() == LookoutKind {
 			s.passLookout(e, at)
 		} else {
 			s.passPatch(e, at)
 		}
 	}
-	s.passed++
+	s.passed = append(s.passed, l)
 	return 1 + len(l.marks.spread)/16 + workPerBracket*len(s.ends)
 }
 
@@ -109,15 +113,15 @@ func (s *survey) passLookout(e spanEnd, at point) {
 				*s.near = append(*s.near, p)
 			}
 		}
-		w = &watch{interval{at, at}, decodeLookout(e.data.Value()), *e.sightings, id, e.firstID, s.near}
+		w = &watch{interval{at, at}, decodeLookout(e.data.Value()), *e.sightings, id, e.firstID, s.near, nil}
 		s.watches, s.openWatches[id] = append(s.watches, w), w
 	case w != nil && e.closes:
 		w.to = at
 		if delete(s.openWatches, id); len(s.openWatches) == 0 {
 			slices.SortFunc(*s.near, s.newestFirst)
 		}
-	case w != nil && len(w.met) == 0: // A copy of the pin may have come since the last survey.
-		w.met = e.sightings.met
+	case w != nil && len(w.met) == 0 && w.strangers.at == mesh.Vector{}: // A copy of the pin may have come since the last survey.
+		w.met, w.strangers = e.sightings.met, e.sightings.strangers
 	}
 }
 
@@ -211,7 +215,10 @@ func (s *survey) isRival(p *sighted, w *watch) bool {
 		return false
 	}
 	base, isOfOwnEdit := versionSetOf(w.base), PinID(p.id).IsOfEdit(w.firstOfEdit)
-	if isOfOwnEdit || base.hasAny(s.patches.copiesOf(p.patch)) || !w.MeetsOwn && s.patches.record(p.patch).author().isSame(w.author) {
+	if isOfOwnEdit || base.hasAny(s.patches.copiesOf(p.patch)) {
+		return false
+	}
+	if !w.MeetsOwn && s.patches.record(p.patch).author().isSame(w.author) && !s.replacesSame(p, w) {
 		return false
 	}
 	return w.KinPrefix == "" || !w.isKin(s.rivalOf(p))
