@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -101,6 +102,27 @@ func TestTheHistoryNamesARivalThatARaceHasPutBeyondANeighbour(t *testing.T) {
 	now := review.TextOf(r.text, r.text.Version())
 	if met := r.meetingOf(now, now.Find(s.ID, review.Everywhere)); !slices.Equal(met.Rivals, []text.Rival{{ID: "cat", Author: "cat", Text: "c"}}) {
 		t.Errorf("the history has %+v", met)
+	}
+}
+
+// Ann replaces a character that her suggestion replaces too, and then types it again.
+func TestBugTheHistoryDoesNotNameTheAuthorsOwnReplacement(t *testing.T) {
+	known.Bug(t, "own-rival-2", "a merge lists a conflict")
+	r := newRig(t, 0)
+	edit := func(e text.Edit) {
+		e.ID, e.Author.Name, e.Key, e.Base, e.Seen = fmt.Sprint("ann:", len(r.versions)), "ann", uint64(len(r.versions)), r.text.Version(), r.text.Version()
+		r.apply(document.Edit{Edit: e})
+	}
+	edit(text.Edit{Patches: []text.Patch{{Insert: "pay 300 days"}}})
+	base, patches := r.text.Version(), []text.Patch{{At: 4, Delete: 3, Insert: "45"}}
+	s := &review.Suggestion{ID: "s", Mode: review.Suggest, Author: text.Author{Name: "ann"}, Base: base, Guards: review.TextOf(r.text, base).Guards(patches)}
+	edit(text.Edit{Pins: s.Pins()})
+	edit(text.Edit{Patches: []text.Patch{{At: 5, Delete: 1, Insert: "6"}}})
+	edit(text.Edit{Patches: []text.Patch{{At: 5, Delete: 1, Insert: "0"}}})
+	now := review.TextOf(r.text, r.text.Version())
+	met := r.meetingOf(now, now.Find(s.ID, review.Everywhere))
+	if r.text.Apply(&text.Edit{Key: 99, Base: base, Seen: r.text.Version(), Author: s.Author, Patches: patches}).Overlap && len(met.Rivals) == 0 {
+		t.Error("a merge lists a conflict, and the history none")
 	}
 }
 
