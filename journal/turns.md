@@ -64,3 +64,6 @@ It played 330 negotiations of three rounds on real processes, with a reader and 
 - If a comparison took a note for moved, their undecided words in it went out as ours. They now go out as rejected, as in a moved clause.
 - Words could be made unreadable unnoticed, by shading, a theme's colour or their width, and in a note or a header by any formatting. Those are now listed. Files that LibreOffice had only saved gave no such notice.
   Deciding what is too pale or too small to read would have been a guess, so any change counts.
+- A text need not end with a line break, but a file must. That implied end was written untracked, so an empty last paragraph came or went in 15 negotiations. It is now tracked with the change that brings or takes it (`trackLastEnd`).
+  Always writing it into the text would have been simpler, but every change to a last word would then have quoted a line break.
+- A file's default colour reached words only through its styles, so white went unflagged in a file without a default style. Drafts now read the defaults themselves.

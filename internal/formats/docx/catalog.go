@@ -26,6 +26,10 @@ type catalogReader struct {
 	defaultTableStyle string
 }
 
+func newCatalogReader() *catalogReader {
+	return &catalogReader{styles: map[string]*style{}, abstracts: map[string]*abstractList{}, lists: map[string]*concreteList{}}
+}
+
 type style struct {
 	catalog.Style
 	basedOn   string
@@ -55,11 +59,11 @@ type level struct {
 const catalogEntryBytes = 2 << 10
 
 func (im *importer) readCatalog() error {
-	c := &catalogReader{styles: map[string]*style{}, abstracts: map[string]*abstractList{}, lists: map[string]*concreteList{}}
+	c := newCatalogReader()
 	im.catalog = c
 	read := func(n *ooxml.Node) {
 		if im.afford(catalogEntryBytes + 2*len(n.Raw)) {
-			c.read(ooxml.Parse(strings.Clone(n.Raw)).Child(n.Name))
+			c.readCopy(n)
 		}
 	}
 	err := cmp.Or(im.Each(im.part("styles"), read), im.Each(im.part("numbering"), read))
@@ -85,8 +89,9 @@ func (im *importer) affordEntry(entry any) {
 	im.afford(max(catalogEntryBytes, definitionCopies*len(stored)))
 }
 
-func (c *catalogReader) read(n *ooxml.Node) {
-	if n == nil {
+// readCopy keeps nothing of the part's window.
+func (c *catalogReader) readCopy(n *ooxml.Node) {
+	if n = ooxml.Parse(strings.Clone(n.Raw)).Child(n.Name); n == nil {
 		return
 	}
 	switch n.Name {

@@ -81,7 +81,7 @@ func (w *weave) compose(remarks []*remark, isClean bool, turn *sending) []line {
 	lines := w.lines(w.placeComments(w.events(), remarks))
 	dropComments(lines, remarks)
 	if turn != nil {
-		lines = turn.track(lines)
+		lines = turn.track(w.trackLastEnd(lines))
 	}
 	splitWrappers(lines)
 	balance(lines, isClean)

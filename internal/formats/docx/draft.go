@@ -28,6 +28,7 @@ type draft struct {
 
 	looks      map[[2]text.Look]text.Look // see shownLook
 	shapes     map[sheet.Props]shape
+	ownStyles  *catalogReader     // see inherited
 	tableLooks map[[3]string]bool // see mayShow
 	targets    map[string]ooxml.Relationship
 }

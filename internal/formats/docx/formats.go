@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ooxml"
@@ -25,15 +26,30 @@ func (d *draft) shownLook(look text.Look, paragraph sheet.Props) text.Look {
 	if known {
 		return shown
 	}
+	inherited := d.inherited(paragraph)
 	for name, off := range comparedText {
 		own := look.Get(name)
 		if style := look.Get("style"); style != "" {
 			own = cmp.Or(own, d.doc.Catalog.Style(style).Text[name])
 		}
-		shown = shown.With(name, cmp.Or(own, d.doc.Catalog.Style(d.styleOf(paragraph)).Text[name], off))
+		shown = shown.With(name, cmp.Or(own, inherited[name], off))
 	}
 	d.looks[key] = shown.With("color", strings.ToUpper(shown.Get("color")))
 	return d.looks[key]
+}
+
+// inherited is what a paragraph gives its characters. A catalog has a file's defaults only within the styles that the file defines.
+func (d *draft) inherited(paragraph sheet.Props) property.Props {
+	if d.ownStyles == nil {
+		d.ownStyles = newCatalogReader()
+		_ = d.file.Each(d.file.part("styles"), d.ownStyles.readCopy) // Reading the file has checked it.
+	}
+	own, id := d.ownStyles, d.styleOf(paragraph)
+	styled := d.doc.Catalog.Style(id).Text
+	if own.catalog.DefaultStyle == "" && id != paragraph.Get("style") {
+		return styled.With(own.defaults.Text)
+	}
+	return own.defaults.Text.With(styled)
 }
 
 // styleOf is the default style for a paragraph that names none which is defined.

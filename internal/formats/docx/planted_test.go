@@ -322,3 +322,19 @@ func TestANoteThatGoesOutAsOursHasNoUndecidedWordsOfTheirs(t *testing.T) {
 	sent, _ := n.read(n.sendLawfully())
 	n.want("who has changes", sent.Authors(), []string{ourFirm})
 }
+
+func TestAWhiteDefaultIsFlaggedWithOrWithoutADefaultStyle(t *testing.T) {
+	const normal = ` w:type="paragraph" w:styleId="Normal"><w:name w:val="Normal"/></w:style>`
+	colored := func(color string) string { return `<w:rPr><w:color w:val="` + color + `"/><w:sz w:val="24"/></w:rPr>` }
+	for _, style := range []string{"", "<w:style" + normal, `<w:style w:default="1"` + normal} {
+		file := func(color string) []byte {
+			c := counterpartyWith(t, bodyFile("<w:p>"+plainRun("Not ")+"<w:r>"+colored("000000")+"<w:t>due</w:t></w:r></w:p>"), rand.New(rand.NewPCG(1, 1)))
+			c.parts["word/styles.xml"] = "<w:styles" + declareW + "><w:docDefaults><w:rPrDefault>" + colored(color) + "</w:rPrDefault></w:docDefaults>" + style + "</w:styles>"
+			return c.file()
+		}
+		n := &talks{opened: open(t, file("000000")), theirs: file("000000")}
+		n.want("whether any formatting is tracked", strings.Contains(partsOf(t, n.sendLawfully())[mainPart], "PrChange"), false)
+		n.receive(file("FFFFFF"))
+		n.want("the list", n.changes(), []string{"Counterparty: Changes the formatting: color FFFFFF."})
+	}
+}

@@ -128,7 +128,7 @@ func (r *receiver) compare() error {
 	alterations, _ := alterationsOf(r.ctx, agreed, fields, review.OutgoingSuggestions(r.earlier))
 	r.weave = newWeave(agreed, fields, alterations, true)
 	r.weave.findsUnseen = true
-	lines := r.weave.lines(r.weave.events())
+	lines := r.weave.trackLastEnd(r.weave.lines(r.weave.events()))
 	if r.sentFile, r.theirFile, err = r.Files(); err != nil {
 		return err
 	}
@@ -257,23 +257,6 @@ func (v *view) isLastOfCell(s collate.Span) bool {
 func (v *view) endsCell(at int) bool {
 	cell := v.cellAt(at)
 	return v.Words[at] == '\n' && len(cell) > 0 && !slices.Contains(v.cellAt(at+1), cell[len(cell)-1])
-}
-
-// beforeLastEnd is for a text whose last line has no \n, though a file gives it one. It keeps the hunks away from that.
-func (r *receiver) beforeLastEnd(hunks []collate.Hunk) []collate.Hunk {
-	last, lines := len(hunks)-1, r.agreed.lines
-	if last < 0 || hunks[last].Old.To < len(r.sent.Words) || len(lines) == 0 || lines[len(lines)-1].end < r.weave.Len() {
-		return hunks
-	}
-	for ; last > 0 && hunks[last-1].Old.To == hunks[last].Old.From; last-- {
-		hunks[last-1] = collate.Join(hunks[last-1:last+1], func(_, _ collate.Hunk) bool { return true })[0]
-	}
-	if h := hunks[last]; min(h.Old.Len(), h.New.Len()) > 0 {
-		hunks[last] = shifted(h, 0, -1)
-	} else if h.Old.From > 0 {
-		hunks[last] = shifted(h, -1, -1)
-	}
-	return hunks[:last+1]
 }
 
 // newSuggestion is untracked if it is by nobody.
