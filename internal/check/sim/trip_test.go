@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -78,6 +79,16 @@ func TestAnEditIsShownAfterOneTripOnAnyLinks(t *testing.T) {
 	})
 }
 
+func (s *scenario) watchAndStream(sites mesh.SiteSet) {
+	for site := range sites.All() {
+		p := s.sites[site].process
+		p.hosted[0].watchers[scenarioDoc] = &watcher{reading: *s.newestAt(p)}
+	}
+	for site := range sites.All() {
+		s.stream(siteName(site))
+	}
+}
+
 func TestWatchersSoonStopWaitingForASiteThatHasFailed(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"crash", "pause", "isolate"} {
@@ -85,18 +96,52 @@ func TestWatchersSoonStopWaitingForASiteThatHasFailed(t *testing.T) {
 			s, play := script(t)
 			play("begin\nwait 1s")
 			others := mesh.Everyone.Without(victim)
-			for site := range others.All() {
-				p := s.sites[site].process
-				p.hosted[0].watchers[scenarioDoc] = &watcher{reading: *s.newestAt(p)}
-			}
-			for site := range others.All() {
-				s.stream(siteName(site))
-			}
+			s.watchAndStream(others)
 			play(fault + " " + siteName(victim) + "\nwait 1500ms")
 			clear(s.waits)
 			if s.expectOneTrip(others); s.failure != nil {
 				t.Errorf("%s %s: %v", fault, siteName(victim), s.failure)
 			}
+		}
+	}
+}
+
+// delayByLateSite holds back all that goes to a site for a time. It returns the most that an edit at the other two then waited, beyond their own round trip.
+func (s *scenario) delayByLateSite(victim mesh.Site, late time.Duration) (delay time.Duration) {
+	others := mesh.Everyone.Without(victim)
+	s.watchAndStream(others)
+	s.do("hold >%s", siteName(victim))
+	s.run(late)
+	s.do("release")
+	s.run(1200 * time.Millisecond)
+	for site := range others.All() {
+		delay = max(delay, s.waits[siteName(site)]-2*standardDelay[site][mesh.Third(site, victim)])
+	}
+	return delay
+}
+
+// A site's line fills for a moment as it begins to copy texts, which is just after it has rejoined.
+func TestASiteThatIsLateAfterItsReturnDelaysNoEditAtTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []string{"3s", "11s", "20s"} {
+		for late := 200 * time.Millisecond; late <= 700*time.Millisecond; late += 50 * time.Millisecond {
+			s, play := script(t)
+			play("begin pool=1000000\ncrash B\nwait " + outage + "\nstart B disk=empty\nuntil B active in ABC\nwait 400ms")
+			if delay := s.delayByLateSite(1, late); delay > 20*time.Millisecond || s.failure != nil {
+				t.Errorf("B was away for %s, then late for %v, and delayed an edit by %v: %v", outage, late, delay, s.failure)
+			}
+		}
+	}
+}
+
+func TestBugAReturnAmidItsDropDelaysTheOthersEdits(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "return-amid-drop-1", "delayed an edit by")
+	for late := 1200 * time.Millisecond; late <= 1700*time.Millisecond; late += 50 * time.Millisecond {
+		s, play := script(t)
+		play("begin pool=1000000\nwait 1s")
+		if delay := s.delayByLateSite(1, late); delay > 20*time.Millisecond || s.failure != nil {
+			t.Errorf("B was silent for %v, and delayed an edit by %v: %v", late, delay, s.failure)
 		}
 	}
 }

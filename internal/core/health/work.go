@@ -88,6 +88,9 @@ func (r *Record) Flapping(now mesh.Instant) bool {
 // Arrears is that of a site's Record.
 func (d *Detector) Arrears(s mesh.Site) time.Duration { return d.sites[s].work.Arrears(d.now) }
 
+// Unsteady is that of a site's Record.
+func (d *Detector) Unsteady(s mesh.Site) bool { return d.sites[s].work.Unsteady(d.now) }
+
 // Overdue reports whether a site that was last seen at work at some moment should have been again by now.
 func (d *Detector) Overdue(seen mesh.Moment) bool { return d.now.Since(seen) >= d.silence/overdueShare }
 
@@ -113,5 +116,5 @@ func (d *Detector) Flapping() (sites mesh.SiteSet) {
 
 // Dependable reports whether a site is Up, and can be expected to stay so.
 func (d *Detector) Dependable(s mesh.Site) bool {
-	return d.up.Has(s) && d.Arrears(s) < d.silence && !d.sites[s].work.Unsteady(d.now)
+	return d.up.Has(s) && d.Arrears(s) < d.silence && !d.Unsteady(s)
 }

@@ -32,7 +32,9 @@ type Config struct {
 
 	Now      func() mesh.Instant
 	Random   func() uint64               // unguessable, and never zero
-	WaitsFor func(absent mesh.Site) bool // whether clients wait for tokens that it holds, its decisions or its marks
+	WaitsFor func(absent mesh.Site) bool // whether requests wait for tokens that it holds, or for its decisions
+
+	WatchersWaitFor func(absent mesh.Site) bool // whether edits are shown late for want of its marks
 
 	SendPromises func(to mesh.SiteSet, promises *Promises)
 	SendRefusal  func(to mesh.SiteSet, ballot Ballot)

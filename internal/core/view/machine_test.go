@@ -89,6 +89,7 @@ func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool)
 	s.Machine = NewMachine(Config{
 		Site: site, Learner: learner, Logs: s, Health: s.health, Peers: &s.peers,
 		Now: func() mesh.Instant { return k.now }, Random: func() uint64 { return k.random.Uint64() | 1 }, WaitsFor: func(mesh.Site) bool { return false },
+		WatchersWaitFor: func(mesh.Site) bool { return false },
 		SendPromises: func(to mesh.SiteSet, promises *Promises) {
 			sent := *promises
 			send(to, func(other *testSite) {

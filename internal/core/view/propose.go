@@ -150,7 +150,9 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 			return true
 		}
 		if m.config.Peers.Of(site).Active {
-			return absence >= m.config.DropAfter || stopped && m.arrears(site) >= m.config.DropAfter
+			// The arrears of a single outage say nothing of a site that has just restarted, and whose line is full of copies.
+			keepsFailing := m.config.Health.Unsteady(site) && m.arrears(site) >= m.config.DropAfter
+			return absence >= m.config.DropAfter || stopped && keepsFailing
 		}
 		// It is catching up, and will propose a view of its own, unless it dies first as it did the last two times.
 		return absence >= min(2*m.config.DropAfter, m.config.RetireAfter) || m.others[site].crashLoop
@@ -163,10 +165,12 @@ func (m *Machine) shouldDrop(site, partner mesh.Site) bool {
 	case absence < m.config.Silence:
 		return false
 	}
-	return absence >= m.config.DropAfter || m.inAHurry(site)
+	// Watchers count only now. A site that is merely late may be back before the partner answers,
+	// which would then refuse, and this site's edits would wait for a second view change.
+	return absence >= m.config.DropAfter || m.inAHurry(site) || m.config.WatchersWaitFor(site)
 }
 
-// inAHurry reports whether something waits for a view without an absent member.
+// inAHurry reports whether a request waits for a view without an absent member.
 func (m *Machine) inAHurry(absent mesh.Site) bool {
 	return m.retirement.asked || m.since(m.proposer.dropAsked) < m.config.Silence || m.config.WaitsFor(absent)
 }
