@@ -145,7 +145,6 @@ type batchResult struct {
 	Status     int    `json:"status"`
 	Code       string `json:"code"`
 	Detail     string `json:"detail"`
-	Busy       string `json:"busy"`
 	RetryAfter int    `json:"retry_after"`
 }
 
@@ -153,6 +152,6 @@ func (r *batchResult) outcome(node string) (Ack, error) {
 	if r.Status < 300 {
 		return r.Ack, nil
 	}
-	refusal := &Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Busy: r.Busy, RetryAfter: time.Duration(r.RetryAfter) * time.Second}
+	refusal := &Error{Status: r.Status, Code: r.Code, Detail: r.Detail, RetryAfter: time.Duration(r.RetryAfter) * time.Second}
 	return Ack{}, fmt.Errorf("%s: %w", node, refusal)
 }

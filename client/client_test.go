@@ -76,17 +76,6 @@ func TestAnEditKeepsItsIDFromSiteToSite(t *testing.T) {
 	s.expect(t, "a w:1", "b w:1", "a w:1", "b w:1", "b w:2")
 }
 
-func TestABusyDocumentIsWaitedForAndABusyNodeForAWhile(t *testing.T) {
-	for busy, last := range map[string]string{"document": "a", "node": "b"} {
-		refusal := `503 {"code":"overloaded","busy":"` + busy + `"}`
-		c, s := play(t, refusal, refusal, refusal, at("v1"))
-		if _, err := c.Edit(t.Context(), "d", Edit{}); err != nil {
-			t.Fatal(err)
-		}
-		s.expect(t, "a w:1", "a w:1", "a w:1", last+" w:1")
-	}
-}
-
 func TestARefusalSaysWhetherAnEarlierAttemptMayCount(t *testing.T) {
 	const empty = `429 {"code":"no_headroom"}`
 	c, _ := play(t, empty, cutOff, empty)

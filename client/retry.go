@@ -19,9 +19,6 @@ import (
 // avoidFor is how long a node that failed is passed over, if another works.
 const avoidFor = 10 * time.Second
 
-// busyTries is how often a request waits for a busy node before it goes to another. A busy document is as busy at every site.
-const busyTries = 3
-
 type node struct {
 	url    string
 	failed time.Time
@@ -65,7 +62,6 @@ func (c *Client) retry(ctx context.Context, attempt func(node string) error) err
 // retryCounting keeps the number of the attempt in count, which one that has worked for a while may set back.
 func (c *Client) retryCounting(ctx context.Context, count *int, attempt func(node string) error) error {
 	var last error
-	nodeWasBusy := 0
 	for *count = 1; ; *count++ {
 		node := c.pick()
 		err := attempt(node)
@@ -80,33 +76,18 @@ func (c *Client) retryCounting(ctx context.Context, count *int, attempt func(nod
 		if err != nil && ctx.Err() != nil {
 			return errors.Join(err, last)
 		}
+		c.report(node, err)
 		if err == nil {
-			c.report(node, nil)
 			return nil
 		}
 		last = err
-		busy := whatIsBusy(err)
-		if busy == "node" {
-			nodeWasBusy++
-		}
-		if busy == "" || nodeWasBusy == busyTries {
-			c.report(node, err)
-			nodeWasBusy = 0
-		}
-		if (busy != "" || tries%len(c.nodes) == 0) && !pause(ctx, tries/len(c.nodes), err) {
+		if tries%len(c.nodes) == 0 && !pause(ctx, tries/len(c.nodes), err) {
 			return errors.Join(ctx.Err(), last)
 		}
 	}
 }
 
-func whatIsBusy(err error) string {
-	if e, ok := errors.AsType[*Error](err); ok {
-		return e.Busy
-	}
-	return ""
-}
-
-// pause waits when a node is busy or every node has failed once more, and reports whether to go on.
+// pause waits after every node has failed once more, and reports whether to go on.
 func pause(ctx context.Context, rounds int, cause error) bool {
 	wait := 25 * time.Millisecond << min(rounds, 5)
 	if e, ok := errors.AsType[*Error](cause); ok {

@@ -51,22 +51,11 @@ const (
 type Error struct {
 	Code   Code
 	Detail string
-	Busy   Busy // only with Overloaded
 }
-
-// Busy says what is offered more than it can carry. The client should wait before it tries again anywhere.
-type Busy string
-
-const (
-	BusyNode     Busy = "node"
-	BusyDocument Busy = "document" // which is as busy at every site
-)
 
 func New(code Code, format string, args ...any) *Error {
-	return &Error{Code: code, Detail: fmt.Sprintf(format, args...)}
+	return &Error{code, fmt.Sprintf(format, args...)}
 }
-
-func NewBusy(what Busy, detail string) *Error { return &Error{Overloaded, detail, what} }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
 

@@ -36,20 +36,6 @@ test("an edit with no definite answer goes unchanged to the next site", async (t
   assert.match(nodes[2].asked[1], /:2"/);
 });
 
-test("a busy document is waited for where it is, and a busy node three times", async (t) => {
-  const play = async (busy: string) => {
-    const refusal: Reply = [503, { code: "overloaded", busy }];
-    const nodes = [await node(t, refusal, refusal, refusal, [200, {}]), await node(t, [200, {}])];
-    const began = performance.now();
-    await new Client({ urls: nodes.map((n) => n.url) }).edit("d", edit);
-    assert.ok(performance.now() - began > 2900);
-    return nodes.map((n) => n.asked.length);
-  };
-  const [document, busyNode] = await Promise.all([play("document"), play("node")]);
-  assert.deepEqual(document, [4, 0]);
-  assert.deepEqual(busyNode, [3, 1]);
-});
-
 test("a refusal is final", async (t) => {
   const nodes = [await node(t, [429, { code: "no_headroom", detail: "wait" }]), await node(t)];
   await assert.rejects(new Client({ urls: nodes.map((n) => n.url) }).edit("d", edit), {

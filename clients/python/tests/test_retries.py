@@ -37,9 +37,9 @@ def script(monkeypatch: pytest.MonkeyPatch) -> Script:
     return script
 
 
-def problem(status: int, code: str, retry_after: int = 0, busy: str = "") -> httpx.Response:
+def problem(status: int, code: str, retry_after: int = 0) -> httpx.Response:
     headers = {"Content-Type": "application/problem+json", "Retry-After": str(retry_after)}
-    return httpx.Response(status, json={"code": code, "busy": busy}, headers=headers)
+    return httpx.Response(status, json={"code": code}, headers=headers)
 
 
 def ack(state: str) -> httpx.Response:
@@ -52,14 +52,6 @@ def test_no_node_is_asked_again_before_its_retry_after(script: Script) -> None:
     assert [request.url.host for request in script.requests] == ["near", "far", "near"]
     assert script.times[1] == 0 and script.times[2] >= 7
     assert len({request.content for request in script.requests}) == 1
-
-
-@pytest.mark.parametrize(("busy", "last"), [("document", "near"), ("node", "far")])
-def test_what_is_busy_is_waited_for(script: Script, busy: str, last: str) -> None:
-    client = script.client(*[problem(503, "overloaded", 1, busy)] * 3, ack("applied"))
-    client.replace("lease", base="v", old="a", new="b")
-    assert [request.url.host for request in script.requests] == ["near", "near", "near", last]
-    assert all(later - earlier >= 1 for earlier, later in zip(script.times, script.times[1:], strict=False))
 
 
 def test_a_node_that_failed_is_passed_over_for_a_while(script: Script) -> None:

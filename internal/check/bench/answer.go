@@ -77,7 +77,6 @@ func (r *run) answered(e *edit, status int, body []byte, err error) {
 		r.checkWording(e, answer.decision)
 		r.end(e, acknowledged)
 	case charged && applied:
-		e.doc.acknowledged(answer.Version)
 		r.days.add(answer.Day)
 		r.end(e, acknowledged)
 	case status == http.StatusTooManyRequests && e.tokens > 0 && e.inDoubt:

@@ -27,7 +27,7 @@ type cast struct {
 	moreWatchers              int   // that the scenario will add itself
 	sameWriters               bool  // each writes in all the documents
 	lightWriters              bool  // each site has one
-	unwatched                 int   // the last so many documents, each edited on the version last acknowledged
+	unwatched                 int   // the last so many documents, whose edits are all made on the version first read
 }
 
 // A document is one that is being edited.
@@ -36,7 +36,7 @@ type document struct {
 	name, post      string
 	agents, editors [3][]*writer
 	mirrors         [3]*mirror // nil where it is not followed
-	unwatched       *mirror    // in their place: it follows nothing, and its clauses stay as they were first read
+	unwatched       *mirror    // in their place: it follows nothing, and has one view
 	owners          [3]*sender // nil where any node will do
 	turn            atomic.Uint32
 }
@@ -232,27 +232,17 @@ func (r *run) attach(ctx context.Context, doc *document) error {
 	})
 }
 
-// readOnce gives an unwatched document its view.
+// readOnce gives an unwatched document its one view.
 func (r *run) readOnce(ctx context.Context, doc *document) error {
 	read, err := r.homes[0].client.Read(ctx, doc.name, client.ReadOptions{Fresh: true})
 	if err != nil {
 		return err
 	}
-	doc.unwatched.take(client.Event{Kind: client.Reset, Version: read.Version, Text: read.Text[:len(read.Text)*9/10]}, r.now()) // The rest is for backspaces to take.
+	doc.unwatched.take(client.Event{Kind: client.Reset, Version: read.Version, Text: read.Text}, r.now())
 	if doc.unwatched.newest.Load() == nil {
 		return fmt.Errorf("%s has no numbered clauses", doc.name)
 	}
 	return nil
-}
-
-// acknowledged moves an unwatched document's base on. Its offsets stay within the text, because no rewrite shortens that.
-func (d *document) acknowledged(version string) {
-	if m := d.unwatched; m != nil {
-		v := *m.newest.Load()
-		v.version = version
-		m.history.Store(nil)
-		m.newest.Store(&v)
-	}
 }
 
 func (r *run) hasText(ctx context.Context, m *mirror) error {

@@ -54,9 +54,6 @@ func (a author) rewrite(doc *document, home *site, m *mirror, now time.Duration)
 	remove, insert := a.sizes(newest, clause)
 	from, room := editable(base, clause)
 	remove = min(remove, room)
-	if doc.unwatched != nil {
-		remove = min(remove, insert)
-	}
 	return draft{writer: agents[a.IntN(len(agents))], base: base, at: from + a.IntN(room-remove+1),
 		remove: remove, insert: insert, tokens: leastTokens + a.IntN(topTokens-leastTokens+1)}
 }

@@ -47,7 +47,7 @@ func (r *rig) Skipped(_ *Document, edits []Queued) {
 
 var testTuning = Tuning{
 	WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,
-	IdleAfter: time.Minute, InlineTime: 500 * time.Microsecond, MinReplay: time.Millisecond, ChunkBytes: 256, MaxQueue: 2000,
+	IdleAfter: time.Minute, InlineTime: 500 * time.Microsecond, MinReplay: time.Millisecond, ChunkBytes: 256, MaxBacklog: 100,
 }
 
 func newRig(t *testing.T, memory int) *rig {
@@ -214,8 +214,8 @@ func TestASlowDocumentLeavesTheLoopAndItsAuthorPays(t *testing.T) {
 		t.Fatalf("%d slow edits were merged outside the heavy jobs, and two are enough to know", len(r.merged))
 	}
 	r.StartJobs()
-	if !slices.ContainsFunc(r.jobs.Jobs, func(j job.Job) bool { return j.Class == job.Heavy }) {
-		t.Fatalf("the rest went to %+v", r.jobs.Jobs)
+	if !slices.ContainsFunc(r.jobs.Jobs, func(j job.Job) bool { return j.Class == job.Heavy }) || !r.Backlogged(r.Get("attacked")) {
+		t.Fatalf("the rest went to %+v, and the document still takes edits", r.jobs.Jobs)
 	}
 
 	r.perLook = 0
@@ -248,35 +248,11 @@ func TestWaitingForAProcessorIsNotHeldAgainstAnEdit(t *testing.T) {
 	if r.node.Overdrawn("alice", r.clock.Instant) {
 		t.Error("the author is charged for the waiting")
 	}
-}
-
-// Each merge here takes 100 ms.
-func TestABacklogIsReportedAsAWaitAndAStallIsNot(t *testing.T) {
-	waits := func(edits int) (longest time.Duration) {
-		r := newRig(t, 1<<30)
-		r.apply("lease", "w:0", text.Patch{Insert: "words"})
-		r.read("lease")
-		r.perLook = 100 * time.Millisecond
-		for i := range edits {
-			r.apply("lease", fmt.Sprint("alice:", i), text.Patch{Insert: "x"})
-		}
-		r.MergeInline()
-		pass := func(d time.Duration) {
-			r.clock.Instant = r.clock.Instant.Add(d)
-			r.SetTime(r.clock)
-		}
-		for pass(5 * time.Second); len(r.Get("lease").queue) > 0; {
-			r.StartJobs()
-			pass(r.perLook)
-			r.jobs.Run(t)
-			for _, w := range r.TakeWaits() {
-				longest = max(longest, w.Wait)
-			}
-		}
-		return longest
+	for i := range 50 {
+		r.apply("lease", fmt.Sprint("bob:", i), text.Patch{Insert: "x"})
 	}
-	if few, many := waits(3), waits(30); few > 100*time.Millisecond || many < 2*time.Second {
-		t.Errorf("after a stall, 3 edits are said to wait %v, and 30 %v", few, many)
+	if r.Backlogged(r.Get("lease")) {
+		t.Error("a millisecond of merging counts as a backlog")
 	}
 }
 
@@ -547,7 +523,7 @@ func TestATextIsKeptHoweverManyEditsCameWhileItWasLoading(t *testing.T) {
 	r.restart()
 	r.Text(r.Get("lease"), r.Get("lease").version)
 	r.StartJobs()
-	edits := 2 * testTuning.MaxQueue
+	edits := 2 * reloadBacklogs * testTuning.MaxBacklog
 	for i := range edits {
 		r.apply("lease", fmt.Sprint("w:", i), text.Patch{Insert: "b"})
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -16,8 +17,8 @@ const (
 	reservedShare = 0.75
 	// inflowBurst is how much of its rate a limited document may take at once.
 	inflowBurst = 250 * time.Millisecond
-	// longestTurn is how long an edit may wait for the limit. The node sees that wait, and admits fewer edits long before.
-	longestTurn = 2 * time.Second
+	// A payer is taken for a typist while it has offered no more than typistEdits in this second and the last.
+	typistEdits = 30
 )
 
 // inflow is the rate limit of one document at one site. Each site may always take a third of the rate, and
@@ -29,14 +30,16 @@ type inflow struct {
 	own, common float64 // the edits that this site may take now, and that all may. Either can be a debt.
 	fromAfar    uint64  // the other sites' edits that have been counted
 	earnedAt    mesh.Instant
-	lastTurn    mesh.Instant
+
+	offered, offeredBefore capacity.Tally // edits by payer, in this second and the last
+	secondBegan            mesh.Instant
 }
 
-// TakeInflow counts another edit from this site, and says how long it must wait for its turn. It counts none that would wait too long.
-func (s *Set) TakeInflow(d *Document) (wait time.Duration, ok bool) {
+// TakeInflow reports whether a document may take another edit from this site now, and if so counts it.
+func (s *Set) TakeInflow(d *Document, payer string) bool {
 	if d.version.Sum()-d.window.watermark.Sum() <= s.tuning.WindowEdits {
 		d.inflow = nil
-		return 0, true
+		return true
 	}
 	now, fromAfar := s.now.Instant, d.version.Sum()-d.version[s.site]
 	if d.inflow == nil {
@@ -50,39 +53,34 @@ func (s *Set) TakeInflow(d *Document) (wait time.Duration, ok bool) {
 	if now.Sub(f.ratedAt) >= inflowBurst {
 		f.rate, f.ratedAt = s.allowedRate(d), now
 	}
-	if math.IsInf(f.rate, 1) {
-		return 0, true
-	}
-	return f.take(fromAfar, now)
+	isTypist := f.isTypist(payer, now)
+	return math.IsInf(f.rate, 1) || f.take(isTypist, fromAfar, now)
 }
 
-// wait is how long the last edit that was counted has still to wait. The inflow may be nil.
-func (f *inflow) wait(now mesh.Instant) time.Duration {
-	if f == nil {
-		return 0
+// isTypist also counts an edit that the payer offers.
+func (f *inflow) isTypist(payer string, now mesh.Instant) bool {
+	if now.Sub(f.secondBegan) >= time.Second {
+		f.offered, f.offeredBefore, f.secondBegan = capacity.Tally{}, f.offered, now
 	}
-	return max(0, f.lastTurn.Sub(now))
+	f.offered.Add(payer, 1)
+	return f.offered.Of(payer)+f.offeredBefore.Of(payer) <= typistEdits
 }
 
-func (f *inflow) take(fromAfar uint64, now mesh.Instant) (wait time.Duration, ok bool) {
+// take lets a typist borrow a little of the site's share, which the flood then waits for.
+func (f *inflow) take(isTypist bool, fromAfar uint64, now mesh.Instant) bool {
 	earned, burst := f.rate*now.Sub(f.earnedAt).Seconds(), max(mesh.Sites, f.rate*inflowBurst.Seconds())
 	f.own = min(f.own+earned/mesh.Sites, burst/mesh.Sites)
 	// The debt is bounded, so that it does not outlast its flood.
 	f.common = min(max(f.common+earned-float64(fromAfar-f.fromAfar), -4*burst), burst)
 	f.fromAfar, f.earnedAt = fromAfar, now
 	switch {
-	case f.own >= 1:
+	case f.own >= 1, isTypist && f.own >= 1-burst/mesh.Sites:
 		f.own--
 	case f.common < 1:
-		seconds := (1 - f.own) / (f.rate / mesh.Sites)
-		if seconds > longestTurn.Seconds() {
-			return 0, false
-		}
-		wait = time.Duration(seconds * float64(time.Second))
-		f.own, f.lastTurn = f.own-1, now.Add(wait)
+		return false
 	}
 	f.common--
-	return wait, true
+	return true
 }
 
 // allowedRate is infinite while a text has room to grow at the reserved rate, whenever its present versions expire. Otherwise it is that rate.

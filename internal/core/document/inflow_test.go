@@ -18,7 +18,7 @@ func newFloodRig(t *testing.T) *rig { return newFloodRigWith(t, 6<<20) }
 
 func newFloodRigWith(t *testing.T, memory int) *rig {
 	r := newRig(t, memory)
-	r.tuning.WindowEdits, r.tuning.CandidateEdits, r.tuning.MinReplay, r.tuning.MaxQueue = 1000, 2, time.Hour, 20_000
+	r.tuning.WindowEdits, r.tuning.CandidateEdits, r.tuning.MinReplay, r.tuning.MaxBacklog = 1000, 2, time.Hour, 1000
 	r.apply("lease", "first:1", text.Patch{Insert: strings.Repeat("x", leaseLength)})
 	r.read("lease")
 	return r
@@ -38,10 +38,7 @@ func (r *rig) offer(here, afar, seconds int) []int {
 			apply(1)
 		}
 		for range here / steps {
-			if d.weight >= r.node.MaxWeight(Size{}) || d.inflow.wait(r.clock.Instant) > 0 { // The node admits no more while they wait.
-				break
-			}
-			if _, ok := r.TakeInflow(d); ok {
+			if d.weight < r.node.MaxWeight(Size{}) && r.TakeInflow(d, "flood") {
 				apply(0)
 				taken[step/steps]++
 			}
@@ -67,29 +64,32 @@ func TestASteadyRateThatFitsIsNotLimited(t *testing.T) {
 func TestAFloodAtAnotherSiteLeavesThisOneItsShare(t *testing.T) {
 	r := newFloodRig(t)
 	r.offer(0, 600, 15)
-	if taken := r.offer(600, 160, 10); slices.Min(taken[1:]) < 20 || slices.Max(taken[1:]) > 50 || taken[0] > 70 {
+	if taken := r.offer(600, 160, 10); slices.Min(taken[1:]) < 20 || slices.Max(taken) > 60 {
 		t.Errorf("the edits taken in each second were %v", taken)
 	}
 }
 
-// That wait is how the node knows to admit fewer edits, of which a typist's go first.
-func TestALimitedEditWaitsForItsTurnAndThatIsReported(t *testing.T) {
+func TestATypistGoesOnBesideAFlood(t *testing.T) {
 	r := newFloodRig(t)
-	r.offer(600, 0, 20)
-	d := r.Get("lease")
-	var waits []time.Duration
-	for wait, ok := r.TakeInflow(d); ok && len(waits) < 600; wait, ok = r.TakeInflow(d) {
-		waits = append(waits, wait)
+	r.offer(600, 0, 15)
+	d, limited := r.Get("lease"), 0
+	for range 20 {
+		r.offer(600, 0, 1)
+		taken := 0
+		for taken < 600 && r.TakeInflow(d, "flood") {
+			taken++
+		}
+		if taken < 600 {
+			limited++
+		}
+		for range 5 {
+			if !r.TakeInflow(d, "ann") {
+				t.Fatal("a keystroke is refused")
+			}
+		}
 	}
-	last := waits[len(waits)-1]
-	if !slices.IsSorted(waits) || last < longestTurn*9/10 || last > longestTurn {
-		t.Fatalf("the edits are to wait %v", waits)
-	}
-	r.TakeWaits()
-	r.apply("lease", "ann:1", text.Patch{Insert: "a"})
-	r.settle()
-	if got := r.TakeWaits(); !slices.Equal(got, []Wait{{"lease", 1, last}}) {
-		t.Errorf("reported %v, though the last edit waits %v", got, last)
+	if limited < 10 {
+		t.Errorf("the flood was limited in only %d seconds", limited)
 	}
 }
 

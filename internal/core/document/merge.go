@@ -45,7 +45,6 @@ type Queued struct {
 	*Edit
 	Tag any
 
-	at        mesh.Instant  // when it was applied
 	expected  time.Duration // of its merge
 	watermark mesh.Vector   // as it was when the edit was applied
 	freshAt   mesh.Instant  // of the text without this edit
@@ -60,6 +59,8 @@ const (
 	// One edit can take time in proportion to its document's weight, whatever its own size. Above inlineWeight
 	// that is too long to risk on the caller's goroutine.
 	inlineWeight = 128 << 20
+	// A queue of more than reloadBacklogs times MaxBacklog is dropped. Those edits are in the history, where they take less room.
+	reloadBacklogs = 20
 )
 
 // IsResident reports whether its text is in memory, or is being loaded.
@@ -147,38 +148,15 @@ func (s *Set) ShowEach(chosen func(name string) bool) {
 	}
 }
 
-// IsCatchingUp reports whether a text is being loaded, or has more to merge than one job can.
-func (s *Set) IsCatchingUp(d *Document) bool {
-	n, _ := d.nextBatch(mergeTime)
-	return d.inJob && d.text == nil || d.IsResident() && n < len(d.queue)
-}
+// IsCatchingUp reports whether a text is being loaded, or has a backlog to merge.
+func (s *Set) IsCatchingUp(d *Document) bool { return d.inJob && d.text == nil || s.Backlogged(d) }
 
 // Shown is the least version that a read may give, so that a client sees what it has been told is there.
 func (d *Document) Shown() mesh.Vector { return d.shown }
 
-// Wait says that some edits have been merged, and how long a document's edits wait for that, or for its rate limit.
-type Wait struct {
-	Doc   string
-	Edits int
-	Wait  time.Duration
-}
-
-// TakeWaits returns those since the last call, which are valid until the next merge. Edits that were merged at once have none.
-func (s *Set) TakeWaits() []Wait {
-	waits := s.waits
-	s.waits = s.waits[:0]
-	return waits
-}
-
-// noteWait follows a merge that began at some moment. There is a backlog only if even the last edit merged had been waiting by then,
-// and those that are left will wait too. A load or a stall causes only the first, and one long edit only the second.
-func (s *Set) noteWait(d *Document, done []Queued, began mesh.Instant) {
-	took, paced := s.now.Instant.Sub(began), d.inflow.wait(s.now.Instant)
-	if len(done) == 0 || took == 0 && paced == 0 {
-		return
-	}
-	waited, willWait := began.Sub(done[len(done)-1].at), took*time.Duration(len(d.queue))/time.Duration(len(done))
-	s.waits = append(s.waits, Wait{d.name, len(done), min(waited, willWait) + paced})
+// Backlogged reports whether edits come faster than they can be merged, so that this site should admit none.
+func (s *Set) Backlogged(d *Document) bool {
+	return d.IsResident() && (len(d.queue) > s.tuning.MaxBacklog || time.Duration(len(d.queue))*d.pace > time.Second)
 }
 
 // FreshAt is when the merged text was last known to hold every acknowledged edit, given that of the applied entries.
@@ -205,7 +183,7 @@ func (s *Set) enqueue(d *Document, q Queued) {
 	if len(d.queue) == 0 {
 		d.merged = d.version
 	}
-	q.at, q.watermark, q.freshAt = s.now.Instant, d.window.watermark, s.now.FreshAt
+	q.watermark, q.freshAt = d.window.watermark, s.now.FreshAt
 	d.queue = append(d.queue, q)
 }
 
@@ -218,7 +196,7 @@ func (s *Set) MergeInline() {
 			s.skipQueue(d)
 		}
 		d.queuedInLoad = min(d.queuedInLoad, len(d.queue))
-		if len(d.queue)-d.queuedInLoad > s.tuning.MaxQueue && !d.inJob {
+		if len(d.queue)-d.queuedInLoad > reloadBacklogs*s.tuning.MaxBacklog && !d.inJob {
 			s.unload(d)
 		}
 		if d.text == nil || len(d.queue) == 0 || d.weight > inlineWeight {
@@ -226,7 +204,7 @@ func (s *Set) MergeInline() {
 		}
 		if n, expected := d.nextBatch(s.tuning.InlineTime); n == len(d.queue) && expected <= s.tuning.InlineTime && !d.needsDecoding(n) {
 			b := &s.scratch
-			b.queued, b.group, b.began = d.queue, 1, s.now.Instant
+			b.queued, b.group = d.queue, 1
 			b.run(d.text, s.tables.Chunks(), d.name, s.node, 2*s.tuning.InlineTime)
 			s.finishMerge(d, d.text, b)
 		}
@@ -342,7 +320,7 @@ func (s *Set) startMerge(d *Document) {
 		return
 	}
 	s.countJob(bytes)
-	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128, began: s.now.Instant, stopped: s.stopped}, job.Quick
+	b, class := &batch{queued: slices.Clone(d.queue[:n]), group: 128, stopped: s.stopped}, job.Quick
 	s.takeUnpacked(d, b.queued)
 	if d.pace > freeTime {
 		b.group = 1 // to find out whose edits are the slow ones
@@ -373,7 +351,6 @@ func (s *Set) startMerge(d *Document) {
 type batch struct {
 	queued  []Queued
 	group   int          // how many to merge together, which is quicker, between looks at the stopwatch
-	began   mesh.Instant // the turn in which it was made
 	stopped func() error // nil unless it is for a job
 
 	edits   []*text.Edit
@@ -450,7 +427,6 @@ func (s *Set) finishMerge(d *Document, t *text.Doc, b *batch) {
 	}
 	done := d.queue[:len(b.changes)]
 	d.queue = d.queue[len(done):]
-	s.noteWait(d, done, b.began)
 	suspected := d.pace > jobTime
 	for i, q := range done {
 		surprise := max(0, b.times[i]-q.size().Time())

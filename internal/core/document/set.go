@@ -36,7 +36,7 @@ type Tuning struct {
 	GrowthEdits uint64        // between two reports by TakeGrown
 	ShortEdits  uint64        // a history of fewer small edits is not reported, since it is quick to replay whole
 	PageRecords int           // in one page of a listing. A shard with fewer has no partial snapshots.
-	MaxQueue    int           // of edits waiting to be merged. A longer queue is dropped: they are in the history, where they take less room.
+	MaxBacklog  int           // of edits waiting to be merged, before the document takes no more from this site
 }
 
 // Config is what a Set is opened with.
@@ -117,7 +117,6 @@ type Set struct {
 	evictedAt  mesh.Instant
 	promisesAt mesh.Instant
 	sweeping   sweeping
-	waits      []Wait
 	scratch    batch
 	ahead      *unpacked
 }

@@ -18,7 +18,7 @@ import (
 func BenchmarkIndexing(b *testing.B) {
 	const clauses, perSecond, usable, inFlight = 3000, 2000, 250_000, 100
 	r, words := newRig(b, 0), prose.New(1)
-	r.open(document.Tuning{GrowthEdits: 1024, ChunkBytes: chunk.Size, MaxQueue: 100_000, IdleAfter: time.Hour, MinReplay: time.Hour})
+	r.open(document.Tuning{GrowthEdits: 1024, ChunkBytes: chunk.Size, MaxBacklog: 5000, IdleAfter: time.Hour, MinReplay: time.Hour})
 	r.keeper.config.Tuning = Tuning{BlockEdits: 512, JobEdits: 65_536, JobTime: time.Second, FarBehind: usable, ImageAfter: 3 * time.Second, IdleAfter: time.Minute}
 	var indexing time.Duration
 	r.keeper.config.Start = func(class job.Class, run func() job.Result) {

@@ -64,7 +64,7 @@ func newRig(t testing.TB, seed uint64) *rig {
 	return r
 }
 
-var rigTuning = document.Tuning{GrowthEdits: 50, ChunkBytes: 1000, MaxQueue: 20_000, IdleAfter: time.Hour}
+var rigTuning = document.Tuning{GrowthEdits: 50, ChunkBytes: 1000, MaxBacklog: 1000, IdleAfter: time.Hour}
 
 func (r *rig) restart() {
 	r.checkpoint()

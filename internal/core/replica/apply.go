@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -29,7 +27,9 @@ func (r *Replica) apply() {
 			}
 		}
 	}
-	r.reportApplied(r.config.Tuning.ApplyBatch - budget)
+	if budget == 0 {
+		r.out.Wake = 0
+	}
 	r.state.Docs.MergeInline()
 }
 
@@ -62,17 +62,10 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	return true
 }
 
-// reportApplied says how many entries this turn applied. If the last one too could not apply all, the time between them tells how long the rest will take.
-func (r *Replica) reportApplied(entries int) {
-	before := r.fullBatchAt
-	r.out.Applied, r.fullBatchAt = entries, 0
-	if entries < r.config.Tuning.ApplyBatch {
-		return
-	}
-	r.out.Wake, r.fullBatchAt = 0, r.instant()
-	if before != 0 {
-		r.out.ApplyWait = r.instant().Sub(before) * time.Duration(r.backlog()) / time.Duration(entries)
-	}
+// overloaded reports whether committed entries arrive faster than they can be applied. Every site
+// applies all of them, so each can tell from its own backlog that all must admit fewer.
+func (r *Replica) overloaded() bool {
+	return r.backlog() > r.config.Tuning.MaxBacklog && r.writable()
 }
 
 // backlog counts the entries that are committed and not yet applied.

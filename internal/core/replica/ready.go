@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -64,11 +63,8 @@ type Ready struct {
 	Lagging []Lag
 	Answers []Answer
 	Asks    []pool.Ask
-	// Applied counts the step's entries, and ApplyWait is how long the committed ones that are left will take.
-	// The caller must admit fewer edits when that or MergeWaits grows, for the replica does not.
-	Applied    int
-	ApplyWait  time.Duration
-	MergeWaits []document.Wait
+	// Overloaded means that any Edit would be refused as overloaded, so the caller may spare the replica the trouble.
+	Overloaded bool
 	// Probe asks for the other sites to be probed now, ahead of the usual beat.
 	Probe bool
 	// Asleep means that the replica has nothing to do, and takes most answers to probes without a step: see Reassure.

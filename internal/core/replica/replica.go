@@ -60,13 +60,12 @@ type Config struct {
 
 // Replica is one incarnation, in the sense of package view.
 type Replica struct {
-	config      Config
-	tables      tables
-	clock       Clock
-	inputs      []func()
-	out         Ready
-	fullBatchAt mesh.Instant // of the last turn, if it applied all the entries that one may
-	tickAt      mesh.Instant
+	config Config
+	tables tables
+	clock  Clock
+	inputs []func()
+	out    Ready
+	tickAt mesh.Instant
 
 	// The parts that agree on the logs.
 	view    *view.Machine
@@ -328,7 +327,7 @@ func (r *Replica) report() {
 	r.state.Docs.Lagging(func(d *document.Document) {
 		r.out.Lagging = append(r.out.Lagging, Lag{d.Name(), d.FreshAt(r.out.FreshAt)})
 	})
-	r.out.MergeWaits = r.state.Docs.TakeWaits()
+	r.out.Overloaded = r.overloaded()
 	if until, deferred := r.sender.Deferred(); deferred {
 		r.out.Wake = min(r.out.Wake, until.Sub(r.clock.Now))
 	}

@@ -43,9 +43,9 @@ var (
 	errTooHeavy  = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
 		"copy its text to a new document, or have the operator raise --memory")
 	errOverdrawn  = problem.New(problem.Overloaded, "this client's edits have had more than their share of the node's time: send this one again in a few seconds")
-	errCallerGone = problem.New(problem.Overloaded, "this edit waited for too long: send it again")
-	errFlooded    = problem.NewBusy(problem.BusyDocument, "this document's recent edits have filled its share of the node's memory: send this one again in a minute or two")
-	errTooFast    = problem.NewBusy(problem.BusyDocument, "this document's edits come faster than the node's memory could keep their versions: send this one again shortly")
+	errBacklogged = problem.New(problem.Overloaded, "this document's edits come faster than they can be merged: send this one again shortly")
+	errFlooded    = problem.New(problem.Overloaded, "this document's recent edits have filled its share of the node's memory: send this one again in a minute or two")
+	errTooFast    = problem.New(problem.Overloaded, "this document's edits come faster than the node's memory could keep their versions: send this one again shortly")
 	errHugeEdit   = problem.New(problem.TooLarge, "one edit, or the text of one named version, may be up to %d bytes: split the document", maxEditBytes)
 	errLogsFull   = problem.New(problem.Overloaded, "this node's memory is full of edits that have yet to reach every site: send this one again shortly")
 	errDiskFull   = problem.New(problem.Overloaded, "this node's disk is nearly full, so it takes no new edits: try another site, and tell the operator")
@@ -57,11 +57,8 @@ var (
 // try admits an edit. The order matters: a retry is recognised before anything can refuse it for good.
 func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	log := s.config.Log
-	if caller, ok := c.tag.(Caller); ok && caller.Gone() {
-		return s.refuse(c, errCallerGone)
-	}
-	if s.now() < c.turnAt {
-		return errTooFast
+	if log.Overloaded() {
+		return s.refuse(c, ErrOverloaded)
 	}
 	if s.travelling(c) {
 		return errTravelling
@@ -229,6 +226,8 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
 	case !c.large.pushed() && !c.planning.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
+	case s.state.Docs.Backlogged(d):
+		return false, s.refuse(c, errBacklogged)
 	}
 	if why := s.checkDisk(c, edit.payer()); why != nil {
 		return false, s.refuse(c, why)
@@ -253,15 +252,10 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		}
 		return false, s.refuseOnceFresh(c, errTooHeavy)
 	}
-	if c.turnAt == 0 {
-		wait, ok := s.state.Docs.TakeInflow(d)
-		if !ok {
-			return false, s.refuse(c, errTooFast)
-		}
-		if c.turnAt = s.now().Add(wait); wait > 0 {
-			return false, errTooFast
-		}
+	if !c.admitted && !s.state.Docs.TakeInflow(d, edit.payer()) {
+		return false, s.refuse(c, errTooFast)
 	}
+	c.admitted = true
 	return true, nil
 }
 

@@ -30,9 +30,6 @@ type Guarded struct {
 	Lapsed func() bool
 }
 
-// Caller may be the tag of a request. No edit is logged once its Caller is Gone, which must be quick.
-type Caller interface{ Gone() bool }
-
 // Edit changes a document. The caller has checked its form: ID, UTF-8, and the order of its patches.
 type Edit struct {
 	Doc, ID  string
@@ -60,8 +57,6 @@ type Edit struct {
 	Digest string
 	// Names is the IDs of the suggestions that a revert is about to make. It is refused if any is in use.
 	Names []string
-	// Connection is a hash of the one that it came by. Under overload it tells apart the senders of IDs that name no writer.
-	Connection uint32
 }
 
 // asks reports whether the edit adds a request for the deciding site.

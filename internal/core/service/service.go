@@ -41,6 +41,8 @@ type Log interface {
 	AwaitsOwn(such func(*entry.Entry) bool) bool
 	// AppendDecision is Append for the decider's answer to a request. Other sites may acknowledge it as soon as they have applied it.
 	AppendDecision(*entry.Entry)
+	// Overloaded reports whether committed entries arrive faster than they can be applied.
+	Overloaded() bool
 	// Crowded reports whether the node's logs have used up their memory, and this one is among the causes.
 	Crowded() bool
 
@@ -137,11 +139,11 @@ type call struct {
 	tag      any
 	lapsed   func() bool // if it was Guarded
 	arrived  mesh.Instant
-	turnAt   mesh.Instant // when its document's rate limit lets it be logged; zero until that has counted it
-	probed   bool         // a probe was sent for its sake
-	logged   bool         // an entry stands for it
-	recalled bool         // one did, so its ID was new here
-	unpaid   bool         // it has had to wait for tokens
+	probed   bool // a probe was sent for its sake
+	logged   bool // an entry stands for it
+	recalled bool // one did, so its ID was new here
+	unpaid   bool // it has had to wait for tokens
+	admitted bool // its document's rate limit has counted it
 	done     bool
 
 	awaitsTerm bool   // it has had to wait for this site to become the decider

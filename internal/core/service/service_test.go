@@ -51,6 +51,7 @@ func (r *rig) Append(e *entry.Entry)                 { r.appended = append(r.app
 func (r *rig) AppendDecision(e *entry.Entry)         { r.Append(e) }
 func (r *rig) MuchNearer(_, _ mesh.Site) bool        { return false }
 func (r *rig) MayAcknowledgeDecisions() bool         { return !r.replaced }
+func (r *rig) Overloaded() bool                      { return false }
 func (r *rig) Crowded() bool                         { return false }
 func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }
@@ -89,7 +90,7 @@ func (r *rig) open(disk kv.Disk, resources *document.Resources) {
 		Account: pool.NewAccount(0, 0, 1000),
 		Docs: document.Config{
 			Tables: document.Tables{Disk: disk, Records: kv.Table("d"), Gaps: kv.Table("g"), Segments: kv.Table("h"), Data: kv.Table("k"), Index: kv.Table("I"), Listing: kv.Table("n"), Tombstones: kv.Table("x"), Erasing: kv.Table("y")},
-			Tuning: document.Tuning{MinReplay: time.Hour, MaxQueue: 2000, WindowEdits: 500}, // No time is allowed inline, so every merge is a job.
+			Tuning: document.Tuning{MinReplay: time.Hour, MaxBacklog: 100, WindowEdits: 500}, // No time is allowed inline, so every merge is a job.
 			Node:   resources, Start: r.jobs.Add, Listener: r.Listener(),
 		},
 		Archive: dedup.Config{Tables: dedup.Tables{Disk: disk, Archived: kv.Table("a")}},
@@ -369,22 +370,6 @@ func TestAFloodThatFillsADocumentIsShedAndNotRefusedForGood(t *testing.T) {
 	}
 	if refused != "overloaded" {
 		t.Errorf("edit %d got %s", edits, refused)
-	}
-}
-
-type caller struct{ gone bool }
-
-func (c *caller) Gone() bool { return c.gone }
-
-func TestAnEditWhoseCallerHasGoneIsNotLogged(t *testing.T) {
-	for _, gone := range []bool{false, true} {
-		r := newRig(t, 1<<30)
-		base := r.insert("alice:1", "a").Version
-		r.Submit(&Edit{Doc: "lease", ID: "alice:2", Base: base, Patches: []text.Patch{{Insert: "b"}}}, &caller{gone})
-		r.Serve(true)
-		if logged := len(r.Logged()) > 0; logged == gone {
-			t.Errorf("gone is %v, and logged %v", gone, logged)
-		}
 	}
 }
 

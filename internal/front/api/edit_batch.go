@@ -59,7 +59,6 @@ type batchAnswer struct {
 		Title      string           `json:"title,omitzero"`
 		Code       problem.Code     `json:"code,omitzero"`
 		Detail     string           `json:"detail,omitzero"`
-		Busy       problem.Busy     `json:"busy,omitzero"`
 		RetryAfter int              `json:"retry_after,omitzero" jsonschema:"in seconds, where an edit alone would have had the header Retry-After"`
 	} `json:"results" jsonschema:"one for each edit, in the same order"`
 }

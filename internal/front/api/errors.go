@@ -59,7 +59,6 @@ type problemAnswer struct {
 	Status  int            `json:"status"`
 	Code    problem.Code   `json:"code"`
 	Detail  string         `json:"detail"`
-	Busy    problem.Busy   `json:"busy,omitzero" jsonschema:"node or document, if that is offered more edits than it can carry: wait before sending this again"`
 	Matches []clause.Match `json:"matches,omitempty" jsonschema:"the first places that an ambiguous quotation matches"`
 }
 
@@ -69,7 +68,7 @@ func answerFor(err error) problemAnswer {
 	if !known {
 		status = http.StatusInternalServerError
 	}
-	answer := problemAnswer{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: p.Code, Detail: p.Detail, Busy: p.Busy}
+	answer := problemAnswer{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: p.Code, Detail: p.Detail}
 	if ambiguous, ok := errors.AsType[*clause.AmbiguousError](err); ok {
 		answer.Matches = ambiguous.Matches
 	}

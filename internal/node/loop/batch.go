@@ -16,9 +16,6 @@ type batch struct {
 // CallAll submits requests in order, in one message to the loop, and waits for all their answers.
 // Each is admitted or refused alone, as if by Call. A refusal is in its answer's Err.
 func (h *Host) CallAll(requests []replica.Request) []Answer {
-	if len(requests) == 0 {
-		return nil
-	}
 	b := &batch{done: make(chan struct{}, 1)}
 	b.unanswered.Store(int64(len(requests)))
 	all := make([]call, len(requests))
@@ -26,14 +23,18 @@ func (h *Host) CallAll(requests []replica.Request) []Answer {
 	for i, request := range requests {
 		c := &all[i]
 		c.request, c.batch = request, b
-		if h.admit(c) {
+		if why := h.admit(request); why != nil {
+			c.refuse(why)
+		} else {
 			admitted = append(admitted, c)
 		}
 	}
-	h.submit(admitted...)
-	select {
-	case <-b.done:
-	case <-time.After(patience):
+	if len(admitted) > 0 {
+		h.putAll(admitted)
+		select {
+		case <-b.done:
+		case <-time.After(patience):
+		}
 	}
 
 	answers := make([]Answer, len(all))
@@ -41,11 +42,32 @@ func (h *Host) CallAll(requests []replica.Request) []Answer {
 		if all[i].answered.Load() {
 			answers[i] = all[i].answer
 		} else {
-			all[i].gone.Store(true)
 			answers[i].Err = errStuck
 		}
 	}
 	return answers
+}
+
+// putAll queues as many calls as there is room for, and refuses the rest.
+func (h *Host) putAll(calls []*call) {
+	h.mu.Lock()
+	room, why := min(len(calls), maxQueued-h.queued), errBusy
+	if h.err != nil {
+		room, why = 0, ErrGone
+	}
+	first := len(h.inbox) == 0 && room > 0
+	for _, c := range calls[:room] {
+		h.inbox = append(h.inbox, input{call: c})
+	}
+	h.queued += room
+	h.mu.Unlock()
+
+	if first {
+		h.runner.post(h.wake)
+	}
+	for _, c := range calls[room:] {
+		c.refuse(why)
+	}
 }
 
 // finish passes on a call's answer. Only the last answer of a batch wakes its caller.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/node/admission"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -18,6 +17,7 @@ var (
 	// ErrInterrupted ends a request that the replica had logged when it stopped, and ErrGone any other.
 	ErrInterrupted = problem.New(problem.Recovering, "this site's replica restarted or moved to another node, and this may still be applied: send the same request again, to any site")
 	ErrGone        = problem.New(problem.Recovering, "this site's replica is restarting or moving to another node: send the request again, to any site")
+	errBusy        = problem.New(problem.Overloaded, "too many requests are queued for this document's shard: send the request again shortly, to any site")
 	errStuck       = problem.New(problem.Overloaded, "this site's replica did not answer in time: send the request again, to any site")
 )
 
@@ -33,11 +33,6 @@ type call struct {
 	done         chan struct{}
 	timer        *time.Timer
 
-	// An edit has these too.
-	host   *Host
-	ticket admission.Ticket
-	gone   atomic.Bool // its caller has stopped waiting
-
 	// A call of a batch has these in place of done and timer.
 	batch    *batch
 	answered atomic.Bool
@@ -49,23 +44,36 @@ var calls = sync.Pool{New: func() any {
 
 // Call submits a request, and waits for its answer.
 func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
+	if why := h.admit(request); why != nil {
+		return Answer{}, why
+	}
 	return h.call(ctx, request, nil)
+}
+
+// admit refuses a request that should not reach the loop.
+func (h *Host) admit(request replica.Request) *problem.Error {
+	if guarded, ok := request.(*replica.Guarded); ok {
+		request = guarded.Request
+	}
+	if _, edit := request.(*replica.Edit); edit && h.overloaded.Load() {
+		return errBusy // Clients that retry at once must not take the time that would end the backlog.
+	}
+	return nil
 }
 
 func (h *Host) call(ctx context.Context, request replica.Request, subscription *Subscription) (Answer, error) {
 	c := calls.Get().(*call)
 	c.request, c.subscription = request, subscription
-	if h.admit(c) {
-		h.submit(c)
+	if err := h.put(input{call: c}); err != nil {
+		c.recycle()
+		return Answer{}, err
 	}
 	c.timer.Reset(patience)
 	select {
 	case <-c.done:
 	case <-c.timer.C:
-		c.gone.Store(true)
 		return Answer{}, errStuck // The replica still has the call, so it is not reused.
 	case <-ctx.Done():
-		c.gone.Store(true)
 		return Answer{}, ctx.Err()
 	}
 	answer := c.answer
@@ -79,13 +87,12 @@ func (h *Host) call(ctx context.Context, request replica.Request, subscription *
 func (c *call) recycle() {
 	c.timer.Stop()
 	c.request, c.subscription, c.answer = nil, nil, Answer{}
-	c.host, c.ticket = nil, admission.Ticket{}
 	calls.Put(c)
 }
 
-func (h *Host) refuse(c *call, why *problem.Error) {
-	h.runner.gates.Leave(&c.ticket)
-	c.Refused(why)
+func (c *call) refuse(why *problem.Error) {
+	c.answer.Err = why
+	c.finish()
 }
 
 // manyAnswers are worth another goroutine: waking a caller costs a tenth of merging its edit.
@@ -97,7 +104,6 @@ func (o *owner) answer(answers []replica.Answer) {
 		a := &answers[i]
 		c := a.Tag.(*call)
 		o.forget(c)
-		o.host.runner.gates.Leave(&c.ticket)
 		if c.subscription != nil && a.Err == nil {
 			o.attach(c.subscription, a)
 		}

@@ -22,10 +22,10 @@ type Surroundings struct {
 }
 
 const (
-	// While the node's share for messages is full, one is dropped if it is over smallMessage, or if longInbox inputs are ahead of it.
-	// The replica fetches again what it has lost.
+	// maxQueued requests wait for one replica: about 100 ms of work. More would only be late.
+	maxQueued = 8192
+	// A larger message is dropped while the node's share for messages is full. The replica fetches again what it has lost.
 	smallMessage  = 16 << 10
-	longInbox     = 8192
 	describeEvery = 50 * time.Millisecond
 )
 
@@ -42,20 +42,20 @@ type input struct {
 
 // Host is how other goroutines reach one run of one replica in a Runner. It is safe for concurrent use.
 type Host struct {
-	runner    *Runner
-	owner     *owner
-	wake      func()        // the event that tells the loop of input
-	left      chan struct{} // closed once the replica has stopped
-	done      chan struct{}
-	freshAt   atomic.Int64
-	condition atomic.Pointer[replica.Condition]
+	runner     *Runner
+	owner      *owner
+	wake       func()        // the event that tells the loop of input
+	left       chan struct{} // closed once the replica has stopped
+	done       chan struct{}
+	freshAt    atomic.Int64
+	condition  atomic.Pointer[replica.Condition]
+	overloaded atomic.Bool
 
-	mu          sync.Mutex
-	inbox       []input
-	inboxSince  time.Time // when its first input came; zero if it has none
-	queuedBytes int
-	err         error
-	predecessor *replica.Predecessor // nil if the replica panicked, or never opened
+	mu                  sync.Mutex
+	inbox               []input
+	queued, queuedBytes int
+	err                 error
+	predecessor         *replica.Predecessor // nil if the replica panicked, or never opened
 }
 
 // Start opens a replica in the background, and runs it until it fails or is stopped.
@@ -145,64 +145,39 @@ func (h *Host) close(why error) {
 	}
 }
 
-func (h *Host) put(in input) {
+func (h *Host) put(in input) error {
 	h.mu.Lock()
 	// Votes and small entries are not dropped for the sake of a large message ahead of them.
-	noRoom := h.runner.messages.Full() && (len(in.message) > smallMessage || len(h.inbox) >= longInbox)
-	if h.err != nil || in.message != nil && noRoom {
+	noRoom := h.runner.messages.Full() && (len(in.message) > smallMessage || len(h.inbox) >= maxQueued)
+	switch {
+	case h.err != nil:
 		h.mu.Unlock()
-		return
+		return ErrGone
+	case in.call != nil && h.queued >= maxQueued, in.message != nil && noRoom:
+		h.mu.Unlock()
+		return errBusy
+	case in.call != nil:
+		h.queued++
 	}
 	h.queuedBytes += len(in.message)
 	h.runner.messages.Add(len(in.message))
 	h.inbox = append(h.inbox, in)
-	h.unlockAndAnnounce()
-}
-
-// submit hands over calls that have been admitted.
-func (h *Host) submit(calls ...*call) {
-	if len(calls) == 0 || h.putCalls(calls...) {
-		return
-	}
-	for _, c := range calls {
-		h.refuse(c, ErrGone)
-	}
-}
-
-// putCalls reports false if the host has stopped.
-func (h *Host) putCalls(calls ...*call) bool {
-	h.mu.Lock()
-	if h.err != nil {
-		h.mu.Unlock()
-		return false
-	}
-	for _, c := range calls {
-		h.inbox = append(h.inbox, input{call: c})
-	}
-	h.unlockAndAnnounce()
-	return true
-}
-
-// unlockAndAnnounce follows an addition to the inbox. It wakes the loop if that was the first.
-func (h *Host) unlockAndAnnounce() {
-	first := h.inboxSince.IsZero()
-	if first {
-		h.inboxSince = time.Now()
-	}
+	first := len(h.inbox) == 1
 	h.mu.Unlock()
 	if first {
 		h.runner.post(h.wake)
 	}
+	return nil
 }
 
 // take swaps the inbox for an empty one.
-func (h *Host) take(empty []input) (inbox []input, since time.Time) {
+func (h *Host) take(empty []input) []input {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	inbox, since = h.inbox, h.inboxSince
+	inbox := h.inbox
 	h.runner.messages.Add(-h.queuedBytes)
-	h.inbox, h.inboxSince, h.queuedBytes = empty, time.Time{}, 0
-	return inbox, since
+	h.inbox, h.queued, h.queuedBytes = empty, 0, 0
+	return inbox
 }
 
 // owner is the part of a Host that belongs to the loop's goroutine.
@@ -212,10 +187,9 @@ type owner struct {
 	replica *replica.Replica
 	slot    *Slot // nil until the replica has been opened
 
-	inputs        []input   // taken from the inbox
-	fed           int       // how many of those the replica has
-	fedSince      time.Time // when the first of those came
-	calls         []*call   // that the replica has
+	inputs        []input // taken from the inbox
+	fed           int     // how many of those the replica has
+	calls         []*call // that the replica has
 	subscriptions map[string]*Subscription
 	lagging       []*Subscription // those whose documents have edits still to be merged
 	status        replica.Status
@@ -246,8 +220,7 @@ func (o *owner) wake() {
 func (o *owner) Feed(limit int) (more bool) {
 	leftOver := o.fed < len(o.inputs)
 	if !leftOver {
-		o.inputs, o.fedSince = o.host.take(o.inputs[:0])
-		o.fed = 0
+		o.inputs, o.fed = o.host.take(o.inputs[:0]), 0
 	}
 	for end := min(o.fed+limit, len(o.inputs)); o.fed < end; {
 		in := o.inputs[o.fed]
@@ -284,7 +257,7 @@ func (o *owner) Publish(ready *replica.Ready) {
 	o.notify(ready.Jumped, ready.Changes)
 	o.noteLags(ready.Lagging)
 	h.freshAt.Store(int64(ready.FreshAt))
-	o.reportWaits(ready)
+	h.overloaded.Store(ready.Overloaded)
 	o.answer(ready.Answers)
 	for _, ask := range ready.Asks {
 		o.around.Ask(ask)
@@ -304,6 +277,7 @@ func (o *owner) Freshen(at mesh.Instant) { o.host.freshAt.Store(int64(at)) }
 func (o *owner) Stopped(why error) {
 	h := o.host
 	h.close(why)
+	h.overloaded.Store(false)
 	if o.replica != nil {
 		_ = catch(o.replica.Close) // If it has panicked once, it may again.
 	}
@@ -311,17 +285,16 @@ func (o *owner) Stopped(why error) {
 		h.predecessor = o.replica.Leave()
 	}
 	close(h.left)
-	inbox, _ := h.take(nil)
-	for _, in := range append(o.inputs, inbox...) {
+	for _, in := range append(o.inputs, h.take(nil)...) {
 		if in.call != nil {
-			h.refuse(in.call, ErrGone)
+			in.call.refuse(ErrGone)
 		}
 	}
 	if o.replica != nil {
 		_ = catch(o.interruptLogged)
 	}
 	for _, c := range o.calls {
-		h.refuse(c, ErrGone)
+		c.refuse(ErrGone)
 	}
 	o.notify(true, nil)
 	o.inputs, o.calls = nil, nil
@@ -331,7 +304,7 @@ func (o *owner) interruptLogged() {
 	for _, tag := range o.replica.Logged() {
 		c := tag.(*call)
 		o.forget(c)
-		o.host.refuse(c, ErrInterrupted)
+		c.refuse(ErrInterrupted)
 	}
 }
 

@@ -186,13 +186,12 @@ func WriteError(w *wire.Writer, err error) {
 	}
 	w.Text(string(p.Code))
 	w.Text(p.Detail)
-	w.Text(string(p.Busy))
 	w.EmptyExtension()
 }
 
 // ReadError reads what WriteError wrote.
 func ReadError(r *wire.Reader) *problem.Error {
-	p := &problem.Error{Code: problem.Code(r.Text()), Detail: r.Text(), Busy: problem.Busy(r.Text())}
+	p := &problem.Error{Code: problem.Code(r.Text()), Detail: r.Text()}
 	r.SkipExtension()
 	if r.End() != nil {
 		return ErrUnreachable

@@ -10,7 +10,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
-	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -43,7 +42,6 @@ type Edit struct {
 	TakesBack    string   // likewise, and is not passed between nodes
 	Digest       string   // of a suggestion or a comment: see service.Edit
 	Names        []string // is not passed between nodes
-	Connection   uint32   // see service.Edit
 }
 
 // Ack says that an edit is charged and on two sites' disks.
@@ -133,18 +131,6 @@ func (o *Ops) EditHere(ctx context.Context, edit Edit) (Ack, error) {
 	return o.ackOf(&a), err
 }
 
-// Shed refuses an edit at once if this node hosts its document, and is too busy for it.
-func (o *Ops) Shed(edit *Edit) error {
-	h, err := o.node.Host(mesh.ShardOf(edit.Doc))
-	if err != nil {
-		return nil
-	}
-	if why := h.Sheds((*replica.Edit)(edit)); why != nil {
-		return why
-	}
-	return nil
-}
-
 // mayBeRetry reports whether the history may show that an edit which was refused is the retry of one that is applied.
 func (o *Ops) mayBeRetry(edit *Edit, refusal error) bool {
 	return refusal == service.ErrIDsGivenUp || o.mayBeRenamed(edit, refusal)
@@ -186,7 +172,6 @@ func (e *Edit) Pack(w *wire.Writer, _ time.Time) {
 	WriteAuthor(w, e.Author)
 	w.Bool(e.IsPlanned)
 	w.Bool(e.IsComparison)
-	w.Uint(uint64(e.Connection))
 	body := text.Edit{Patches: e.Patches, Pins: e.Pins, Unpins: e.Unpins, Settles: e.Settles, Values: e.Values, Before: e.Before, Retypes: e.Retypes}
 	w.Bool(document.HasPins(&body))
 	document.WriteBody(w, &body)
@@ -194,7 +179,6 @@ func (e *Edit) Pack(w *wire.Writer, _ time.Time) {
 
 func (e *Edit) Unpack(r *wire.Reader, _ time.Time) {
 	*e = Edit{Doc: r.Text(), ID: r.Text(), Base: r.Text(), Hold: r.Text(), Reason: r.Text(), Digest: r.Text(), Tokens: r.Int(), Author: ReadAuthor(r), IsPlanned: r.Bool(), IsComparison: r.Bool()}
-	e.Connection = uint32(r.Below(1 << 32))
 	var body text.Edit
 	document.ReadBody(r, &body, r.Bool())
 	e.setBody(&body)

@@ -132,9 +132,6 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 // record makes an edit with no patches, which build completes from the text at its base. The edit must have its Digest.
 // A retry is acknowledged even if that can no longer be done.
 func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Reading, *docs.Edit) error) (docs.Ack, error) {
-	if err := o.docs.Shed(&edit); err != nil {
-		return docs.Ack{}, err
-	}
 	a, refusal := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
 	if refusal == nil {
 		edit.Patches = nil

@@ -4,7 +4,7 @@ import { type Call, Link, type Query } from "./link";
 import { Negotiation } from "./negotiation";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { isFinal, Problem, routeOf, Uncertain } from "./protocol";
+import { isFinal, routeOf, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 import type { Slice } from "./structure";
 
@@ -52,9 +52,6 @@ type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 /** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
 const mostVersions = 4;
 const homeEveryMs = 30_000;
-/** How often a request waits for a busy node before it goes to another. A busy document is as busy at every site. */
-const busyTries = 3;
-const busyMs = 1000;
 
 const wallsPath = "/v1/admin/walls";
 /** An ETag that matches none. */
@@ -417,7 +414,7 @@ export class Client {
   }
 
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    for (let nodeWasBusy = 0; ;) {
+    for (;;) {
       signal?.throwIfAborted();
       const { link, leave, credential } = this;
       try {
@@ -428,10 +425,6 @@ export class Client {
         // Someone has signed in again meanwhile. Passing this on would ask them to do it once more.
         if (isFinal(error) && error.status === 401 && credential !== this.credential) continue;
         if (isFinal(error)) throw error;
-        if (error instanceof Problem && error.busy) {
-          await pause(busyMs * (1 + Math.random() / 2));
-          if (error.busy === "document" || ++nodeWasBusy % busyTries !== 0) continue;
-        }
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
         this.failures++;

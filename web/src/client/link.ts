@@ -125,5 +125,5 @@ export class Link {
 
 async function toProblem(response: Response): Promise<Problem> {
   const body = await response.json().catch(() => ({}));
-  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`, body.busy);
+  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`);
 }

@@ -227,8 +227,6 @@ export class Problem extends Error {
     readonly status: number,
     readonly code: string,
     detail: string,
-    /** What is offered more edits than it can carry, if that is the reason. */
-    readonly busy?: "node" | "document",
   ) {
     super(detail);
   }

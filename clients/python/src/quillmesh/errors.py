@@ -25,7 +25,6 @@ class Refused(Error):
         self.code: str = problem.get("code", "")
         self.detail: str = problem.get("detail", response.reason_phrase)
         self.matches: list[Match] = problem.get("matches", [])
-        self.busy: str = problem.get("busy", "")  # "node" or "document", if that has more edits than it can carry
         self.retry_after = int(seconds) if seconds.isdecimal() else 0
 
     def __str__(self) -> str:

@@ -17,7 +17,6 @@ T = TypeVar("T")
 PATIENCE_SECONDS = 6  # A node answers everything within 5.
 SLOWEST_BYTES_PER_SECOND = 65_536  # A node waits for a body that comes this slowly.
 AVOID_SECONDS = 10
-BUSY_TRIES = 3  # at a busy node, before another is tried. A busy document is as busy at every site.
 
 
 class Nodes:
@@ -43,7 +42,7 @@ class Nodes:
 
     def retry(self, attempt: Callable[[str], T], timeout: float) -> T:
         """Makes an attempt at one node after another, until it succeeds or is refused for good."""
-        deadline, rounds, node_was_busy, uncertain = monotonic() + timeout, 0, 0, False
+        deadline, rounds, uncertain = monotonic() + timeout, 0, False
         try:
             while True:
                 failures: dict[str, Exception] = {}
@@ -55,13 +54,7 @@ class Nodes:
                             raise
                         uncertain |= not isinstance(failure, httpx.ConnectError | httpx.ConnectTimeout)
                         failures[node] = failure
-                        busy = failure.busy if isinstance(failure, Refused) else ""
-                        node_was_busy += busy == "node"
-                        if not busy or node_was_busy == BUSY_TRIES:
-                            self.avoid(node)
-                            node_was_busy = 0
-                        if busy:
-                            break
+                        self.avoid(node)
                 rounds += 1
                 pause = _pause(rounds, list(failures.values()))
                 none_is_trusted = all("CERTIFICATE_VERIFY_FAILED" in str(f) for f in failures.values())
@@ -90,7 +83,7 @@ class Nodes:
 
 
 def _pause(rounds: int, failures: list[Exception]) -> float:
-    """The seconds to wait when a node is busy, or every node has failed once more. Only this heeds Retry-After."""
+    """The seconds to wait when every node has failed once more. Only this heeds Retry-After."""
     asked = [failure.retry_after for failure in failures if isinstance(failure, Refused)]
     return max([0.025 * (1 << min(rounds, 5)), *asked]) * random.uniform(1, 1.5)
 
