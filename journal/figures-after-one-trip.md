@@ -36,7 +36,7 @@ Five seconds after ageing by 200,000 edits, Peak's p99 at 9ccd5e53 was 10.8 to 1
 
 ## Overload
 
-One run of each at b98b7d49, for 45 s, in batches of 10 ms and without retries. The ceilings were supposed, not searched for.
+These runs, like the others here, had [the admission that was then taken back](admission.md#taken-back). One run of each at b98b7d49, for 45 s, in batches of 10 ms and without retries. The ceilings were supposed, not searched for.
 
 | | offered a second | acknowledged | in the last fifth | light edits taken | a refusal, p50 | p99 within 100 ms again |
 | --- | --- | --- | --- | --- | --- | --- |
