@@ -43,3 +43,6 @@ So the deletions stay whole, and those checks as they were: "within 30 days … 
 It judges the sides that are one edit. In 150,000 histories, 81,668 conflicts were exact and 14,540 cut, and none broke the law.
 It found two mistakes of our drafts: restored words shown to a side that had seen them go, and a bystander's words put back from the quote of a rival that had deleted them.
 `TestAgreesWithModel` passed 1,000 histories, which shows that sweeps, copies and restarts do not change what is recalled.
+
+Sides of several edits escaped that law. A key that was typed after its author had seen a rival's deletion has those words in its span, and its wording lost them: "60" for "60 days". A span now replaces only the words that its base had.
+It showed on real nodes once edits were seen after one trip.

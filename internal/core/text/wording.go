@@ -182,7 +182,7 @@ func (lines script) read(s side) string {
 	var text strings.Builder
 	var replacing spans // those that the side includes
 	for _, l := range lines {
-		wasReplaced := func(x span) bool { return l.inserter == nil || l.inserter.isIn(x.by.base) }
+		wasReplaced := func(x span) bool { return l.isIn(x.by) }
 		switch {
 		case l.depth > 0 && s.includes(l.span.by):
 			replacing = append(replacing, l.span)

@@ -409,3 +409,25 @@ func TestACopyThatAVersionLacksDoesNotChangeItsWordings(t *testing.T) {
 		tidyAll(r.Doc)
 	}
 }
+
+func TestASideKeepsWordsThatItsLaterKeySawARivalDelete(t *testing.T) {
+	for _, bobs := range []mesh.Site{1, 2} {
+		r := newRivalry("pay 30 days.")
+		for site := mesh.Site(1); site <= 2; site++ {
+			if site == bobs {
+				r.at(site, "bob", firstVersion, Patch{4, 2, "6"})
+			} else {
+				r.at(site, "cat", firstVersion, Patch{4, 7, "1"})
+			}
+		}
+		both := r.Version()
+		r.at(0, "ann", firstVersion, Patch{7, 4, "weeks"})
+		r.at(bobs, "bob", both, Patch{At: strings.Index(r.Slice(both, 0, 99), "6") + 1, Insert: "0"})
+		for range 2 {
+			if c := r.conflicts()[0]; !slices.Contains(c.Wordings, Wording{"bob", "60 days"}) || c.Cut {
+				t.Errorf("with Bob at site %d it is %+v", bobs, c)
+			}
+			r.purgeAndRestart()
+		}
+	}
+}
