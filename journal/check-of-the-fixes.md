@@ -1,6 +1,6 @@
 # The check of the fixes
 
-An independent check of the merged fixes against the promises of f9f5be0, on real processes, while the last fixes were still coming in. [The result](../docs/promises.md#the-latest-results) is with the promises.
+An independent check of the merged fixes against the promises of f9f5be0, on real processes, while the last fixes were still coming in. [The result](#the-result-by-promise) is at the end.
 It made 34 runs with 531 faults. `verify` had 1,357,387 edits acknowledged, and the black-box checker recorded 420,957 requests and faults. **No run lost or doubled an edit, overspent, or gave a wrong text.**
 
 It found five bugs. The fixes had brought in three: [check-3](bugs/check-3.md), [check-4](bugs/check-4.md) and [check-5](bugs/check-5.md). [check-1](bugs/check-1.md) and [check-2](bugs/check-2.md) are older, and were staged from earlier runs.
@@ -290,3 +290,24 @@ These leads were not traced:
 
 The core's tester's check ran again on a72359a, with seeds from 970101: 25 runs, nine at a time, with about 390 faults. Only the undoing of a fix in the editor came later. 24 held, and none reported a lost or doubled edit, an overspent pool or a missed time limit of `verify`.
 The other is the reproduction of [slow-budget-1](bugs/slow-budget-1.md), which is open.
+
+## The result, by promise
+
+This is from [the sixth check](#the-sixth-check). *Held* means only that those runs found nothing. The last column has what was still open some way into the work on 0.3.
+
+| promises | in the runs | still broken |
+| --- | --- | --- |
+| Durable | no edit was lost with one bad disk at a time | Two bad disks at once (known-22) |
+| Convergent | the texts agreed, though late in one run on crowded cores | The 3 s after a wipe or a long outage (stalls-4) |
+| Causal and honest | held | |
+| The pool and IDs | the pool held. A budget was **broken** by an earlier one that had failed, since fixed | override-new-1 |
+| Available | **broken** beside a site in a crash loop, and for budgets beside a slow site, both since fixed | Refills (known-32) |
+| Suggestions, conflicts and comments | **broken** only as was known | known-42 |
+| History, restore, revert and named versions | **broken** by reverts that left out or doubled words, and by gaps in a range's history; since fixed | known-31 |
+| Agents' tools, MCP and model calls | **broken** by calls that were charged though a silent connection had swallowed them, since fixed | |
+| Word files and structure | **broken** by exports that showed hidden words, since narrowed, or lost an agreed row, since fixed | |
+| Erasing and legal holds | **broken** only as was known | Erased text in stores that were set aside (known-40) |
+| Security | **broken** by an administrator's act that was not audited, since fixed | A cut-off site serves its old text by the walls and revocations that it had; known-38 |
+| Contained | 8 of the 39 attacks ran, on very crowded cores. No node passed its memory, but six held others up for over 500 ms. The worst has since been fixed | flood-1 |
+| Backups and upgrades | held. An override after a restore to fewer nodes did nothing, since fixed | |
+| Clients, the command line and the editor | **broken** by watches that hung in both clients, and by commands that took an empty flag for none, and by undo, all since fixed | |

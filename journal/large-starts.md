@@ -45,4 +45,4 @@ The largest snapshots were 11.8 and 13.7 MB before, and 12.4 and 9.9 MB after. T
 - **The second try at the meeting** is a duel: the two sites that waited both call the moment that the third has caught up, which costs 0.25 s. Restarting their deference then ends it,
   but the story `seat-without-install` needs the present timing to reach its state, so we left it.
 - **Sending parts as they are encoded** would hide the donor's 0.1 to 0.9 s. A snapshot is one message, read back from a finished checkpoint.
-- The time still grows with the snapshot, and [that limit](../docs/architecture.md#limits) stands.
+- The time still grows with the snapshot, and [that limit](../docs/limits.md) stands.

@@ -9,7 +9,7 @@ A late answer may stand only once its cause is known. We read the records, and r
 | "acknowledged no edit for 3 s" | the client was charged for the node's own waits | mended in f4227fe |
 | the same, for a document with few edits | a handoff's 503s, and then a dry pool | [stands](release-check.md#findings), as finding 29 |
 | slow or stale reads after a move | the new host loaded the text after the handoff | changed in 6887358 |
-| starts of over 3 s, answers after over 5 s, stale reads after a fault or as a round begins, and a watch that took 3 to 4 s to open | no idle core | [a stated limit](../docs/architecture.md#limits) |
+| starts of over 3 s, answers after over 5 s, stale reads after a fault or as a round begins, and a watch that took 3 to 4 s to open | no idle core | [a stated limit](../docs/limits.md) |
 | a node was not seen to recover | the same, for minutes | inferred, and not mended |
 | one shard was stale for 3.3 s after overlapping faults | a view change that took 2 s | **open** |
 
@@ -88,7 +88,7 @@ The first two met again 0.9 s after the cut had healed, and 63 shards had a view
 
 At 85be5ce a healthy site was stale for 1.1 s. The check stops at the first breach, which is why it had seemed to miss by 1 ms.
 B restarted just as an ID conflict began a view change. The first proposal named B's old incarnation, the next two crossed and were refused, and B paused for 0.3 s before the fourth succeeded. No replica was asleep.
-That is the [stated limit](../docs/architecture.md#limits) of a conflict beside a site that fails again and again. The seed passes since 0785792 or earlier, but only because its run has changed. Nothing was mended.
+That is the [stated limit](../docs/limits.md) of a conflict beside a site that fails again and again. The seed passes since 0785792 or earlier, but only because its run has changed. Nothing was mended.
 
 ## Pauses, and resets during a catch-up
 

@@ -97,7 +97,7 @@ What else grows is each document's window of 250,000 edits, which a start must d
 
 ## What remains
 
-- A start still decodes the document and replays up to 4 MB of log, and a snapshot still grows with what was deleted. The 2.63 s above was all three sites at once, with 15 MB, before these changes; [that limit](../docs/architecture.md#limits) stands.
+- A start still decodes the document and replays up to 4 MB of log, and a snapshot still grows with what was deleted. The 2.63 s above was all three sites at once, with 15 MB, before these changes; [that limit](../docs/limits.md) stands.
   A log counts towards a checkpoint by its bytes, though an edit of many patches costs more to replay; and the log is read before the decoding begins, not beside it. Neither was tried.
 - A site that adopts an epoch just as its donor leaves it may not learn what was committed, and then waits 700 ms for a fetch that the donor ignores. We saw that once.
 - A site whose disk was slow is the latest in the simulator, at 2.8 s amid clashes: syncs that began slow still take up to 2 s.

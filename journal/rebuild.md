@@ -41,7 +41,7 @@ The wrong answers of a034b5a were all [reads of a text whose merging lagged afte
 In node groups on eight cores, late answers are **more frequent than in 0.1**. The machines' speed varied, so we cannot say how much of that is ours.
 
 Seed 916473025, with the extended faults, very large edits, batches and watches of ranges, ran 20 rounds of two minutes on c21c6b1 with no wrong answer. One round had 16,952 late ones.
-In it a retired site came back, and a second site was killed 0.8 s later, before three shards had taken the first back. Those waited 32 s for the second to return, which is a [stated limit](../docs/architecture.md#limits).
+In it a retired site came back, and a second site was killed 0.8 s later, before three shards had taken the first back. Those waited 32 s for the second to return, which is a [stated limit](../docs/limits.md).
 
 ### The seeds again, with review, Word and spend
 

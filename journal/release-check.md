@@ -149,7 +149,7 @@ There were two. Their tables are in this file as of b141565 and a2d6e0b. In neit
 | 4 | late | One small document was stale by 3.4 s while another site had a slow disk. | fixed in f83be41 |
 | 5, 8, 15 | late | Stale sites and pools: in node groups, and under packet loss. | partly mended, and went on as 22, 24 and 20 |
 | 7 | late | On separate machines, with very large edits, starts of 3.1 to 3.9 s. | [made faster](large-starts.md); now at most 2.6 s there |
-| 9 | late | Starts of up to 7.5 s after eight minutes of about one very large edit a second. | [a stated limit](../docs/architecture.md#limits); not run again |
+| 9 | late | Starts of up to 7.5 s after eight minutes of about one very large edit a second. | [a stated limit](../docs/limits.md); not run again |
 | 10 | late | At 10,000 edits/s, sites were stale by a second or two. | five times the stated load; not seen under the mended rig |
 | 11 | late | The judge did not excuse a listed double fault. | the rule was wrong, and was replaced |
 | 12 | crash | After every disk had gone back a few seconds, a node panicked over an old version. | fixed in 16e02d3: [such versions get 410](branches.md) |

@@ -1,6 +1,6 @@
 # Reviewing under faults
 
-Suggestions, `if_unchanged`, settling and comments had been tested only on a healthy cluster. Someone who had not written them listed what they promise ([the list](../docs/promises.md#reviewing)),
+Suggestions, `if_unchanged`, settling and comments had been tested only on a healthy cluster. Someone who had not written them listed what they promise ([the list](../docs/checking.md#reviewing)),
 and checked that in two ways: in the simulator (`TestReviewsUnderFaults`), and on real processes (`quillmesh verify reviews`). No run applied two rivals, decided anything twice or charged twice. They found five other faults.
 
 ## What was wrong

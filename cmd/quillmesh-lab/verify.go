@@ -34,7 +34,7 @@ func init() {
 		Use:   "verify",
 		Short: "Check every promise from outside, while nodes fail under load",
 		Long: `Starts a cluster on this machine, loads it through the public API, breaks it with faults drawn from a seed,
-records all that clients send and get back, and judges the record. docs/promises.md says what is checked.
+records all that clients send and get back, and judges the record. docs/checking.md says what is checked.
 The folder keeps report.html, the nodes' logs, and the record of any round that broke a rule.
 Slow, full and failing disks are drawn only if the program was built with "-tags faults".`,
 		Args: cobra.NoArgs,

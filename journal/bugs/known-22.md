@@ -53,5 +53,5 @@ The new scenario lost an edit that way: two sites restarted before C had missed 
 Replication-4's reproduction and the scenario `two-restarted-voters` now require the wait, give an override, and then check for the edit as before.
 `TestOldDisksUnderFaults` allowed its two bad disks to go on or to wait, and now requires the wait. `two-old-disks-just-after-a-cut` is case 3, and has a mutant.
 The two scenarios in which C knows of a lost entry now wait before any promise. Each has a twin, `…-one-unknown`, that still reaches the later check.
-Cases 1, 2 and 4 are [limits](../../docs/architecture.md#what-no-build-can-fix).
+Cases 1, 2 and 4 are [limits](../../docs/limits.md#what-no-build-can-fix).
 [The seal](../seal.md) narrows 1 and 2: a node marks an old copy by itself, unless it has rebooted or run on another disk since the copy was taken.

@@ -22,4 +22,4 @@ The steps of `make disks` were then run on ce0558e, on five shared cores. The si
 Both silences were of one watcher: a reset of 3 MB took 1.6 s, and the statuses behind it, written half a second apart by their staleness, were recorded all at once. The 585 were not traced.
 
 ## Cost
-A watcher at a site that is one to three seconds behind must ask again. A new watch still hears nothing while its text is loaded: see [the limits](../../docs/architecture.md#limits).
+A watcher at a site that is one to three seconds behind must ask again. A new watch still hears nothing while its text is loaded: see [the limits](../../docs/limits.md).

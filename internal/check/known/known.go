@@ -32,7 +32,7 @@ func RacyBug(t *testing.T, name, symptom string) {
 	expect(t, name, symptom, true)
 }
 
-// Limit is Bug for what no build can fix, because the facts no longer exist. docs/architecture.md describes each.
+// Limit is Bug for what no build can fix, because the facts no longer exist. docs/limits.md describes each.
 func Limit(t *testing.T, name, symptom string) {
 	t.Helper()
 	expect(t, name, symptom, false)

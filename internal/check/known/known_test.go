@@ -15,7 +15,7 @@ func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 }
 
 func TestTheLimitsAreThoseThatTestsShow(t *testing.T) {
-	wantDescribed(t, `known\.(?:Racy)?Limit\(\s*\w+, `, "docs/architecture.md", "### What no build can fix")
+	wantDescribed(t, `known\.(?:Racy)?Limit\(\s*\w+, `, "docs/limits.md", "## What no build can fix")
 }
 
 // wantDescribed demands that a page, from a heading on, has just the names that tests give to a mark.

@@ -1,5 +1,5 @@
 // Package model is a bounded model of one shard's replication protocol, small enough to search exhaustively.
-// It shares no code with the replica: it checks the rules of docs/architecture.md, and the simulator checks the code.
+// It shares no code with the replica: it checks the rules of docs/protocol.md, and the simulator checks the code.
 //
 // The protocol is a relative of Paxos and Viewstamped Replication, and the model uses their words:
 //

@@ -1,6 +1,6 @@
 // Package verify checks Quillmesh's promises from outside, while nodes fail under load.
 //
-// It was written from the contract and the documents alone; docs/promises.md lists what it checks.
+// It was written from the contract and the documents alone; docs/checking.md lists what it checks.
 //
 //	drive    clients: load the public API, and write down all that they send and get back
 //	storm    faults, drawn from a seed

@@ -2,7 +2,7 @@
 // and the other sites, and gives them their turns in the right order. It makes few decisions of its own.
 //
 // A Replica has no clock, socket or goroutine. Its caller hands it inputs (Step, Submit, Probed, Synced, Finish),
-// then calls Ready and does what that says. It is for one goroutine. docs/architecture.md follows an edit through it.
+// then calls Ready and does what that says. It is for one goroutine. CONTRIBUTING.md follows an edit through it.
 package replica
 
 import (

@@ -66,7 +66,7 @@ type Row struct {
 	client.Charge
 }
 
-// Finding is one breach of a rule. docs/promises.md lists the rules.
+// Finding is one breach of a rule. docs/checking.md lists the rules.
 type Finding struct{ Rule, Detail string }
 
 // Verdict has the findings, and counts that show what the run reached.

@@ -10,7 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/verify/record"
 )
 
-// A Rule is one thing that the judge checks. docs/promises.md maps each promise to its rules.
+// A Rule is one thing that the judge checks. docs/checking.md maps each promise to its rules.
 type Rule struct {
 	Name    string
 	Promise string

@@ -13,7 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
-// Verdict has the findings by rule, and counts that show what the run reached. docs/promises.md lists the rules.
+// Verdict has the findings by rule, and counts that show what the run reached. docs/checking.md lists the rules.
 type Verdict struct {
 	Findings map[string][]string
 
