@@ -36,4 +36,4 @@ sends unknown kinds of message, topic and call; and writes an unknown row. Four 
 Three deliberate faults each fail it: closing a link on an unknown record, refusing an extension, and calling a row with an unknown field damaged.
 The third passed the audit of edits, because the node was quietly refilled. Only the test's reading of the logs catches it.
 
-**Not solved.** A build that cannot read a log entry cannot apply it either, so a new kind of entry takes two releases. [The rule](../docs/operations.md#changing-a-format) says how.
+**Not solved.** A build that cannot read a log entry cannot apply it either, so a new kind of entry takes two releases. [The rule](../docs/formats.md) says how.

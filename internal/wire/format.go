@@ -3,7 +3,7 @@ package wire
 import "sync/atomic"
 
 // A format is the layout and meaning of all that a node keeps on disk or sends to another.
-// docs/operations.md#changing-a-format says which changes need a new one.
+// docs/formats.md says which changes need a new one.
 const (
 	// BaseFormat is that of a new store. Every later one is turned on while the cluster runs.
 	BaseFormat = 12
