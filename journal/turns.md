@@ -67,3 +67,4 @@ It played 330 negotiations of three rounds on real processes, with a reader and 
 - A text need not end with a line break, but a file must. That implied end was written untracked, so an empty last paragraph came or went in 15 negotiations. It is now tracked with the change that brings or takes it (`trackLastEnd`).
   Always writing it into the text would have been simpler, but every change to a last word would then have quoted a line break.
 - A file's default colour reached words only through its styles, so white went unflagged in a file without a default style. Drafts now read the defaults themselves.
+- A pending paragraph names the cell that it was suggested for, so it cut in two a cell that we had merged since. It now goes out in the merged one, and a reply records it there. One that has come to end a cell is tracked by the end before it.

@@ -142,6 +142,47 @@ func wholeRow(above sheet.Paragraph, side, other []sheet.Paragraph) int {
 	return 0
 }
 
+// keepRowsWhole is for pending paragraphs, which name the cells that they were suggested for. After an edit of the table, that may cut
+// an agreed cell or row in two, which rejecting them would not mend. So they go into the cell of the next agreed one.
+func keepRowsWhole(lines []line) {
+	above := -1
+	for i, l := range lines {
+		if !isAgreed(l.mark) {
+			continue
+		}
+		for k := above + 1; above >= 0 && k < i; k++ {
+			isCut := func(c grid.Container) bool {
+				return (c.Kind == grid.Row || c.Kind == grid.Cell) && slices.Contains(lines[above].path, c) && !slices.Contains(lines[k].path, c)
+			}
+			if pending := &lines[k]; slices.ContainsFunc(l.path, isCut) {
+				pending.path, pending.props, pending.isRehoused = l.path, pending.props.With(vocab.PathKey, l.props.Get(vocab.PathKey)), true
+			}
+		}
+		above = i
+	}
+}
+
+// keepEndsOfCells has the pending paragraphs that have come to be the last of a cell come or go by the ends of those before them.
+func keepEndsOfCells(lines []line) {
+	for last, l := range lines {
+		cell := withoutWrappers(l.path)
+		if len(cell) == 0 || last+1 < len(lines) && slices.Contains(lines[last+1].path, cell[len(cell)-1]) {
+			continue
+		}
+		first := last
+		for first > 0 && lines[first].isTrackedWhole() && slices.Equal(lines[first-1].path, l.path) {
+			first--
+		}
+		for i := first; i < last && lines[i].mark == (tracking{}); i++ {
+			lines[i].mark, lines[i+1].mark = lines[i+1].mark, tracking{}
+		}
+	}
+}
+
+func (l *line) isTrackedWhole() bool {
+	return l.mark != (tracking{}) && !slices.ContainsFunc(l.pieces, func(p piece) bool { return p.isShown() && !p.same(l.mark) })
+}
+
 // trackedRows gives those that suggestions would delete or insert, by ID.
 func trackedRows(alterations []*alteration) map[uint64]tracking {
 	rows := map[uint64]tracking{}

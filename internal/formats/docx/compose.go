@@ -26,7 +26,8 @@ type line struct {
 	section  string   // the properties of the section that it ends, if any
 	adopted  []string // what lay beside the paragraphs whose place it took, within a table or a control
 
-	isEndKept bool // a file tracked its end, but Word would keep that whatever is decided
+	isEndKept  bool // a file tracked its end, but Word would keep that whatever is decided
+	isRehoused bool // see keepRowsWhole
 }
 
 // A piece is some characters of one format, or an item.

@@ -129,6 +129,7 @@ func (r *receiver) compare() error {
 	r.weave = newWeave(agreed, fields, alterations, true)
 	r.weave.findsUnseen = true
 	lines := r.weave.trackLastEnd(r.weave.lines(r.weave.events()))
+	keepRowsWhole(lines)
 	if r.sentFile, r.theirFile, err = r.Files(); err != nil {
 		return err
 	}

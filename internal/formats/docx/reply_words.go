@@ -181,7 +181,7 @@ func (r *receiver) clusters(pending, wanted []collate.Hunk) (all []*cluster) {
 }
 
 func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
-	if len(c.pending) == 0 {
+	if len(c.pending) == 0 || slices.ContainsFunc(c.pending, proposed.addsRehoused) {
 		return false
 	}
 	within := c.pending[0].Old
@@ -192,6 +192,16 @@ func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
 	theirNote := func(p *piece) string { return r.theirFile.noteOf(p).draft().proposedWords() }
 	return collate.Apply(r.agreed.Words, proposed.Words, within, c.pending) == collate.Apply(r.agreed.Words, r.wording.Words, within, c.wanted) &&
 		slices.Equal(unseenIn(proposed, c.pending, ourNote), unseenIn(r.wording, c.wanted, theirNote))
+}
+
+// addsRehoused reports whether accepting a hunk would put a paragraph into another cell than the view shows.
+func (v *view) addsRehoused(h collate.Hunk) bool {
+	for a := range v.within(h.New) {
+		if a.key == "\n" && v.lineOf(a).isRehoused {
+			return true
+		}
+	}
+	return false
 }
 
 // unseenIn lists what some insertions bring that their words do not show: the words of notes, and where links lead.

@@ -28,6 +28,8 @@ func (s *sending) track(lines []line) []line {
 	letters, sent := alphabet{}, map[string]bool{}
 	theirs := s.theirs.draft(letters, func(words string, t tracking) bool { sent[words] = true; return false }).view(isProposed)
 	dropHidden(lines, sent)
+	keepRowsWhole(lines)
+	keepEndsOfCells(lines)
 	ours := newDraft(s.doc, s.file, lines, letters, func(string, tracking) bool { return false }).view(isProposed)
 
 	pending := ours.insertions()

@@ -1,10 +1,10 @@
 package docx
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
@@ -21,15 +21,15 @@ func fileOfCells(cells string) []byte {
 	return bodyFile(paragraphsOfLines("Fees\n") + body + "</w:tbl>" + paragraphsOfLines("Signed\n"))
 }
 
-func TestBugTheLawsHoldIfWeMergeCellsBesideAPendingChange(t *testing.T) {
-	known.Bug(t, "turn-cells-1", "accepting ours and rejecting theirs has")
+func TestTheLawsHoldIfWeMergeCellsBesideAPendingChange(t *testing.T) {
 	first := fileOfCells("Rent|ten‖Tax|two")
-	for _, theirs := range []string{"Rent|just\nten‖Tax|two", "Rent|ten\nnet‖Tax|two", "Rent|a|ten‖Tax|b|two"} {
+	for _, theirs := range []string{"Rent|just\nten‖Tax|two", "Rent|ten\nnet‖Tax|two", "Rent|a|ten‖Tax|b|two", "Rent‖Tax"} {
 		n := &talks{opened: open(t, first), theirs: first}
 		n.send()
 		n.receive(fileOfCells(theirs))
 		cell, _ := n.find("Rent")
 		n.want("the error", n.Request(0, nil, operation.Operation{Op: "merge_cells", At: cell}), nil)
-		n.sendLawfully()
+		n.receive(n.sendLawfully())
+		n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
 	}
 }
