@@ -45,7 +45,7 @@ An acceptance first surveyed the whole text, which took 12, 6 and 53 ms on the l
 
 - A suggestion from before format 12 has no lookouts, and still goes by the history. It now always waits for that, and says that its rivals are unknown if the history has a hole.
   After a race it [misses no rival, but may name more](bugs/old-suggestion-1.md).
-  That is of other authors: it never names the author's own replacement, which is the open bug `own-rival-2`.
+  So it may if [the first or last of its words was typed back](bugs/own-rival-2.md). If they were pasted back with their neighbours, the rivals before that are unknown, and it says so.
 - If a rival had deleted a character already, the author's own replacement of it may go unnamed. Those two have a conflict of their own, and the rival is named.
 - An edit that arrives after the acceptance meets it between its nearest neighbours that are still there. That misses nothing, but can take in an edit at the same offset beyond a deleted neighbour. The two then touch in the text, and neither author had seen the other's.
 

@@ -33,7 +33,8 @@ func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.
 }
 
 // meeting lists the other authors' edits since a suggestion's base that touched one of its patches, or may have in a race (meeting_races.go).
-// The list is whole unless some history since that base is missing.
+// It adds the author's own that replaced a same character (meeting_self.go).
+// The list is whole unless some history since that base is missing, or the words have been carried here from another place.
 //
 // It goes back to where the patch lay at its base, and then follows its span forwards, since only then is it known which were its neighbours.
 // It looks only at the edits within some range, and begins again with a wider one if the span outgrows that, or a rival could lie beyond.
@@ -49,7 +50,7 @@ func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.V
 		needed := within
 		if way.isWalledIn(patch.Range, within) {
 			if met, err = way.follow(patch, s); err != nil || within.From <= met.From && met.To <= within.To {
-				return met, way.hasArrived() && !way.lacksBases && s.Base.Join(way.reached).Includes(r.head.expired), err
+				return met, way.hasArrived() && !way.lacksBases && !way.endsAtPaste(s) && s.Base.Join(way.reached).Includes(r.head.expired), err
 			}
 			needed = review.Range{From: met.From, To: met.To}
 		}
@@ -78,6 +79,11 @@ type passedEdit struct {
 	before, after review.Range // where the patch lay
 	entry         *Entry       // nil unless the base lacks it
 	addsNothing   bool         // to a span, since the suggestion's author saw its words
+}
+
+// isLater reports whether a suggestion's author had not seen the edit.
+func (p passedEdit) isLater(s *review.Suggestion) bool {
+	return p.entry != nil && !s.CameWith(p.entry.ID)
 }
 
 func (p passedEdit) isIn(version mesh.Vector) bool { return p.follows[p.site] < version[p.site] }
@@ -118,7 +124,10 @@ func (w *wayBack) passEdit(words *block, edit step) {
 		first, last := w.patch.Chars()
 		if number <= w.base[edit.site] {
 			w.hasSeenOrigin = w.hasSeenOrigin || f.inserts(first) || f.inserts(last)
-		} else if !w.hasSeenOrigin && f.at <= first && last < f.at+f.inserted {
+			if w.hasSeenOrigin { // Earlier, only a neighbour bounds what a race has deleted of the words.
+				w.patch.Sides = [2]text.Side{text.Left, text.Right}
+			}
+		} else if !w.patch.IsAsWritten && !w.hasSeenOrigin && f.at <= first && last < f.at+f.inserted {
 			w.foundOrigin = true
 		}
 		back := f.undone()
@@ -138,19 +147,31 @@ func (w *wayBack) passEdit(words *block, edit step) {
 	w.passed = append(w.passed, passed)
 }
 
+// endsAtPaste reports whether one edit put back the words and their neighbours. Nothing says where they were before.
+func (w *wayBack) endsAtPaste(s *review.Suggestion) bool {
+	return w.foundOrigin && w.passed[len(w.passed)-1].isLater(s)
+}
+
 // follow goes forwards again, to where the patch lies now.
 func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeting, err error) {
-	races, err := w.readRaces(s)
+	logged, isRaced, err := w.readLog(s)
 	if w.lacksBases = errors.Is(err, document.ErrNotHeld); err != nil && !w.lacksBases {
 		return met, err
 	}
-	patch := w.patch.Range
+	patch, hasLostWords := w.patch.Range, false
 	own, all := reach{Range: patch}, reach{Range: patch} // its span, and that together with those of its rivals
 	for index, edit := range slices.Backward(w.passed) {
 		moved := edit.before.From - patch.From
 		own.Range, all.Range, patch = shifted(own.Range, moved), shifted(all.Range, moved), edit.after
 		e := edit.entry
-		isRival := e != nil && e.State < Rejected && len(e.Patches) > 0 && !s.CameWith(e.ID) && text.LoginOf(e.Author.Name) != text.LoginOf(s.Author.Name)
+		isRival := edit.isLater(s) && e.State < Rejected && len(e.Patches) > 0
+		if isRival {
+			deletes, replaces := w.takesOwnWords(index)
+			hasLostWords = hasLostWords || deletes
+			if text.LoginOf(e.Author.Name) == text.LoginOf(s.Author.Name) {
+				isRival = !w.lacksBases && logged[index].meetsOwn(deletes, replaces, isRaced && hasLostWords)
+			}
+		}
 		var touching []int
 		ownBefore, allBefore := own, all
 		for i, f := range edit.effects {
@@ -165,11 +186,11 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 		if edit.addsNothing || e != nil && s.CameWith(e.ID) {
 			own, all = ownBefore.movedWith(edit), allBefore.movedWith(edit)
 		}
-		if isRival && len(touching) == 0 && races != nil && !edit.addsNothing {
+		if isRival && len(touching) == 0 && isRaced && !edit.addsNothing {
 			if err := w.stopped(); err != nil {
 				return met, err
 			}
-			touching = w.reaching(index, races[index])
+			touching = w.reaching(index, logged[index])
 			for _, i := range touching {
 				all.takeIn(edit.effects[i])
 			}

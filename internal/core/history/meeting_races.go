@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -46,12 +47,14 @@ func (w *wayBack) isWalledIn(patch, within review.Range) bool {
 type written struct {
 	base          mesh.Vector
 	before, after int // An acceptance's spans may take in so many characters of its base.
+
+	replaces, retypes, settles bool // Before format 12 no edit counted as a replacement.
 }
 
-// readRaces gives one for each passed edit. It gives nil if each had seen all the earlier ones, and the suggestion's author the first few.
-func (w *wayBack) readRaces(s *review.Suggestion) ([]written, error) {
+// readLog gives one for each passed edit. They did not race if each had seen all the earlier ones, and the suggestion's author the first few.
+func (w *wayBack) readLog(s *review.Suggestion) (_ []written, isRaced bool, _ error) {
 	all, log := make([]written, len(w.passed)), w.past.InOrder(w.reached, w.Version())
-	earlier, isRaced := mesh.Vector{}, false
+	var earlier mesh.Vector
 	for i, edit := range slices.Backward(w.passed) {
 		log.SkipTo(edit.follows)
 		e, err := log.Peek(edit.site)
@@ -59,9 +62,10 @@ func (w *wayBack) readRaces(s *review.Suggestion) ([]written, error) {
 			err = cmp.Or(w.past.ReadBody(e), w.stopped())
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		all[i].base = e.OldestBase()
+		all[i] = written{base: e.OldestBase(), retypes: e.Retypes, settles: e.Settles != nil}
+		all[i].replaces = !e.IsBeforeFormat12() && (e.Retypes || slices.Contains(text.Replacements(e.Patches), true))
 		if len(e.Patches) == 0 || isOfVersion01(e) || edit.entry != nil && s.CameWith(edit.entry.ID) {
 			continue
 		}
@@ -73,10 +77,7 @@ func (w *wayBack) readRaces(s *review.Suggestion) ([]written, error) {
 		isRaced = isRaced || !e.OldestBase().Includes(earlier) || edit.isIn(w.base) && !w.base.Includes(earlier) || all[i].before+all[i].after > 0
 		earlier[edit.site] = edit.follows[edit.site] + 1
 	}
-	if !isRaced {
-		return nil, nil
-	}
-	return all, nil
+	return all, isRaced, nil
 }
 
 // reaching lists the effects of a passed edit that nothing surely parts from the patch.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -105,24 +104,31 @@ func TestTheHistoryNamesARivalThatARaceHasPutBeyondANeighbour(t *testing.T) {
 	}
 }
 
-// Ann replaces a character that her suggestion replaces too, and then types it again.
-func TestBugTheHistoryDoesNotNameTheAuthorsOwnReplacement(t *testing.T) {
-	known.Bug(t, "own-rival-2", "a merge lists a conflict")
-	r := newRig(t, 0)
-	edit := func(e text.Edit) {
-		e.ID, e.Author.Name, e.Key, e.Base, e.Seen = fmt.Sprint("ann:", len(r.versions)), "ann", uint64(len(r.versions)), r.text.Version(), r.text.Version()
-		r.apply(document.Edit{Edit: e})
-	}
-	edit(text.Edit{Patches: []text.Patch{{Insert: "pay 300 days"}}})
-	base, patches := r.text.Version(), []text.Patch{{At: 4, Delete: 3, Insert: "45"}}
+func (r *rig) editAsAnn(e text.Edit) {
+	e.ID, e.Author.Name, e.Key, e.Base, e.Seen = fmt.Sprint("ann:", len(r.versions)), "ann", uint64(len(r.versions)), r.text.Version(), r.text.Version()
+	r.apply(document.Edit{Edit: e})
+}
+
+func (r *rig) suggestAsAnn(patches []text.Patch) *review.Suggestion {
+	base := r.text.Version()
 	s := &review.Suggestion{ID: "s", Mode: review.Suggest, Author: text.Author{Name: "ann"}, Base: base, Guards: review.TextOf(r.text, base).Guards(patches)}
-	edit(text.Edit{Pins: s.Pins()})
-	edit(text.Edit{Patches: []text.Patch{{At: 5, Delete: 1, Insert: "6"}}})
-	edit(text.Edit{Patches: []text.Patch{{At: 5, Delete: 1, Insert: "0"}}})
+	r.editAsAnn(text.Edit{Pins: s.Pins()})
+	return s
+}
+
+// Ann replaces a character that her suggestion replaces too, and then types it again.
+func TestTheHistoryNamesTheAuthorsOwnReplacement(t *testing.T) {
+	r := newRig(t, 0)
+	r.editAsAnn(text.Edit{Patches: []text.Patch{{Insert: "pay 300 days"}}})
+	patches := []text.Patch{{At: 4, Delete: 3, Insert: "45"}}
+	s := r.suggestAsAnn(patches)
+	r.editAsAnn(text.Edit{Patches: []text.Patch{{At: 5, Delete: 1, Insert: "6"}}})
+	r.editAsAnn(text.Edit{Patches: []text.Patch{{At: 5, Delete: 1, Insert: "0"}}})
 	now := review.TextOf(r.text, r.text.Version())
 	met := r.meetingOf(now, now.Find(s.ID, review.Everywhere))
-	if r.text.Apply(&text.Edit{Key: 99, Base: base, Seen: r.text.Version(), Author: s.Author, Patches: patches}).Overlap && len(met.Rivals) == 0 {
-		t.Error("a merge lists a conflict, and the history none")
+	overlaps := r.text.Apply(&text.Edit{Key: 99, Base: s.Base, Seen: r.text.Version(), Author: s.Author, Patches: patches}).Overlap
+	if !overlaps || !slices.Equal(met.Rivals, []text.Rival{{ID: "ann:3", Author: "ann", Text: "6", Deleted: "0"}}) {
+		t.Errorf("the history has %+v. Does a merge list a conflict? %v", met, overlaps)
 	}
 }
 

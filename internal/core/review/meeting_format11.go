@@ -16,29 +16,41 @@ import (
 // Place is where one of a suggestion's patches lies.
 type Place struct {
 	Range
-	// Sides say with which character each end stays. That is one of its guard's.
+	// Sides say with which character each end stays. That is one of its guard's, unless the guard has lost its own.
+	// It is then the neighbour, so that the patch takes in the lost character on its way back through the history.
 	Sides [2]text.Side
 	// InDoubt means that the text shows an edit right beside it. Only the history knows whose that is.
 	InDoubt bool
+	// Replaces means that the patch puts new words in the place of these, alone or with those that it touches.
+	Replaces bool
+	// IsAsWritten means that its base has the words, and that no paste can have carried them elsewhere.
+	IsAsWritten bool
 
-	span Range // up to the neighbours that its author saw
+	span      Range        // up to the neighbours that its author saw
+	charSides [2]text.Side // see Chars
 }
 
-// Chars gives the characters that its ends stay with.
+// Chars gives the characters that its ends stay with. Those of a change that came in a file are always its guard's, since the import may have written no neighbour.
 func (p Place) Chars() (first, last int) {
-	return sheet.Place{At: p.From, Side: p.Sides[0]}.Char(), sheet.Place{At: p.To, Side: p.Sides[1]}.Char()
+	return sheet.Place{At: p.From, Side: p.charSides[0]}.Char(), sheet.Place{At: p.To, Side: p.charSides[1]}.Char()
 }
 
 // Places is for a suggestion that was read from this text.
 func (t Text) Places(s *Suggestion) []Place {
 	t.placeMargins(s)
-	return s.places(t.gapsOf(s))
+	places := s.places(t.gapsOf(s))
+	isAsWritten := s.hasBase() && !t.hasReturned(s)
+	for i := range places {
+		places[i].IsAsWritten = isAsWritten
+	}
+	return places
 }
 
 func (s *Suggestion) places(gaps []gap) (places []Place) {
 	if s.On != "" {
 		return nil
 	}
+	var patches []text.Patch
 	for _, g := range s.Guards {
 		start := g.From + g.Offset
 		end := start + utf8.RuneCountInString(g.Words)
@@ -51,8 +63,18 @@ func (s *Suggestion) places(gaps []gap) (places []Place) {
 			if r.To == end && start < end {
 				p.Sides[1] = text.Left
 			}
-			places = append(places, p)
+			p.charSides = p.Sides
+			if g.lostAnEnd {
+				p.Sides = [2]text.Side{text.Left, text.Right}
+			}
+			if s.hasBase() {
+				p.charSides = p.Sides
+			}
+			places, patches = append(places, p), append(patches, patch)
 		}
+	}
+	for i, replaces := range text.Replacements(patches) {
+		places[i].Replaces = replaces
 	}
 	for _, g := range gaps {
 		p := &places[g.patch]

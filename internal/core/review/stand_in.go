@@ -198,6 +198,12 @@ func (s *standIns) hasAny(unpins []text.Unpin) bool {
 	return slices.ContainsFunc(unpins, func(u text.Unpin) bool { _, found := s.of(u.ID); return found })
 }
 
+// hasLostChar reports whether the character that a pin was given has been deleted.
+func (t Text) hasLostChar(pin text.PlacedPin) bool {
+	_, hasMoved := t.standIns.of(pin.ID)
+	return pin.Dead || hasMoved
+}
+
 // hasReturned reports whether some of a suggestion's words, or their neighbours if its margins have been placed, were deleted and put back.
 func (t Text) hasReturned(s *Suggestion) bool {
 	return t.standIns != nil && t.standIns.hasAny(s.unpins())

@@ -90,6 +90,8 @@ type Guard struct {
 	AtStart, AtEnd bool
 
 	atBase int // where the range began in the text at Base
+
+	lostAnEnd bool // Its first or last character has been deleted, though another may stand for it.
 }
 
 // GuardOf guards the words that a patch replaces, or the two neighbours of a pure insert. It is given the length of the text, and a way to read it.
@@ -296,7 +298,8 @@ func (t Text) placeInText(list []*Suggestion) {
 	bounds, edges := t.boundsOf(list), map[Range][]edge{}
 	for _, s := range list {
 		for i := range s.Guards {
-			s.Guards[i].Range = Range{bounds[s.boundID(i)].At, bounds[s.boundID(i)+1].At}
+			g, first, last := &s.Guards[i], bounds[s.boundID(i)], bounds[s.boundID(i)+1]
+			g.Range, g.lostAnEnd = Range{first.At, last.At}, t.hasLostChar(first) || t.hasLostChar(last)
 		}
 		isTangled := t.hasReturned(s) && s.untangle()
 		if s.Guards[0].Tracked != nil {
