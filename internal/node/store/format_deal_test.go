@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,19 +21,43 @@ import (
 // A deal is a Word document that has been through everything. One is written before the checkpoint, and the other after it.
 var savedDeal, loggedDeal = besideContract("saved-deal-"), besideContract("logged-deal-")
 
-// ask repeats a request while the node is behind, and panics on any other refusal.
-func ask(ctx context.Context, n *lab.Node, method, path, body string) map[string]any {
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// call repeats a request while the node is behind. Its headers are given as names and values in turn.
+func call(ctx context.Context, n *lab.Node, method, path, body string, headers ...string) answer {
 	for {
-		response := must(http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, method, n.URL+path, strings.NewReader(body)))))
-		answer := must(io.ReadAll(response.Body))
-		must(0, response.Body.Close())
-		if response.StatusCode < http.StatusMultipleChoices {
-			return decoded(answer).(map[string]any)
+		request := must(http.NewRequestWithContext(ctx, method, n.URL+path, strings.NewReader(body)))
+		for header := range slices.Chunk(headers, 2) {
+			request.Header.Set(header[0], header[1])
 		}
-		if response.StatusCode != http.StatusServiceUnavailable {
-			panic(fmt.Sprintf("%s %s: %s", method, path, answer))
+		response := must(http.DefaultClient.Do(request))
+		got := answer{response.StatusCode, response.Header, must(io.ReadAll(response.Body))}
+		must(0, response.Body.Close())
+		if got.status != http.StatusServiceUnavailable {
+			return got
 		}
 	}
+}
+
+// ask is call for an answer in JSON. It panics on a refusal.
+func ask(ctx context.Context, n *lab.Node, method, path, body string) map[string]any {
+	got := call(ctx, n, method, path, body)
+	if got.status >= http.StatusMultipleChoices {
+		panic(fmt.Sprintf("%s %s: %s", method, path, got.body))
+	}
+	return decoded(got.body).(map[string]any)
+}
+
+// lasting takes out of an answer what differs between sites and moments.
+func lasting(answer map[string]any) map[string]any {
+	for _, passing := range []string{"stale", "staleness_ms", "site"} {
+		delete(answer, passing)
+	}
+	return answer
 }
 
 func writeDeal(ctx context.Context, nodes lab.Group, doc string) {
@@ -89,10 +114,7 @@ func sampleReads(stamp string) string { return filepath.Join("testdata", stamp, 
 func readDeals(ctx context.Context, n *lab.Node) map[string]any {
 	reads := map[string]any{}
 	read := func(path string) map[string]any {
-		answer := ask(ctx, n, "GET", path, "")
-		for _, passing := range []string{"stale", "staleness_ms", "site"} {
-			delete(answer, passing)
-		}
+		answer := lasting(ask(ctx, n, "GET", path, ""))
 		reads[path] = answer
 		return answer
 	}

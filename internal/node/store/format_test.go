@@ -17,6 +17,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/prose"
+	"quillmesh.dev/quillmesh/internal/standin"
 )
 
 // -keep-sample keeps disks for later builds to be tested against. Off because it writes to testdata; turn it on for a release that closes a format.
@@ -33,11 +34,13 @@ func sampleOf(stamp string, n *lab.Node) string {
 	return filepath.Join("testdata", stamp, n.Name+".tar.zst")
 }
 
-func clusterAt(t *testing.T, binary string, now time.Time) *lab.Cluster {
-	return labtest.New(t, lab.Config{Binary: binary, Delays: &lab.Delays{}, Prepare: func(n *lab.Node) error {
+func clusterAt(t *testing.T, config lab.Config, now time.Time) *lab.Cluster {
+	config.Delays = &lab.Delays{}
+	config.Prepare = func(n *lab.Node) error {
 		n.ClockOffset = time.Until(now)
 		return nil
-	}})
+	}
+	return labtest.New(t, config)
 }
 
 // The pastes bring on a checkpoint, and the edits after them stay in the log.
@@ -49,12 +52,15 @@ var (
 )
 
 func writeSample(ctx context.Context, t *testing.T, stamp string) {
-	c := clusterAt(t, *sampleBuild, sampleTaken)
+	provider := must(standin.Start(nil))
+	defer provider.Close()
+	c := clusterAt(t, lab.Config{Binary: *sampleBuild, Flags: provider.Flags(), Env: provider.Env()}, sampleTaken)
 	must(0, c.Nodes.Start())
 	labtest.WaitReady(t, c.Nodes)
 	api := clientOf(t, c.Nodes[0])
 	writeMatter(ctx, api, savedMatter)
 	writeDeal(ctx, c.Nodes, savedDeal)
+	writeNegotiation(ctx, c.Nodes, savedNegotiation)
 	ack := client.Ack{Version: must(api.Create(ctx, "contract"))}
 	for range samplePastes {
 		ack = must(api.Edit(ctx, "contract", client.Edit{Base: ack.Version, Patches: []client.Patch{{Insert: samplePaste}}}))
@@ -65,6 +71,7 @@ func writeSample(ctx context.Context, t *testing.T, stamp string) {
 	}
 	writeMatter(ctx, api, loggedMatter)
 	writeDeal(ctx, c.Nodes, loggedDeal)
+	writeNegotiation(ctx, c.Nodes, loggedNegotiation)
 	must(0, api.SetLimit(ctx, 7_654_321))
 	for _, n := range c.Nodes {
 		must(0, os.MkdirAll(filepath.Dir(sampleOf(stamp, n)), 0o755))
@@ -74,6 +81,12 @@ func writeSample(ctx context.Context, t *testing.T, stamp string) {
 	}
 	must(0, os.WriteFile(sampleAnswers(stamp), describeMatters(ctx, api), 0o644))
 	must(0, os.WriteFile(sampleReads(stamp), must(json.MarshalIndent(readDeals(ctx, c.Nodes[0]), "", " ")), 0o644))
+	must(0, os.WriteFile(sampleNegotiations(stamp), must(json.MarshalIndent(readNegotiations(ctx, c.Nodes[0]), "", " ")), 0o644))
+	runCommand(ctx, c.Nodes[0], "backup", sampleZip(stamp), "--url", c.Nodes[0].URL)
+	c.Nodes.Kill()
+	for _, n := range c.Nodes {
+		packFiles(n, sampleFiles(stamp, n))
+	}
 }
 
 // Two Word documents share the contract's shard. One is written before the checkpoint, and the other after it.
@@ -152,20 +165,29 @@ func TestDisksOfReleasedFormatsStillMeanTheSame(t *testing.T) {
 	for _, folder := range must(filepath.Glob(filepath.Join("testdata", stampPrefix+"*"))) {
 		t.Run(filepath.Base(folder), func(t *testing.T) {
 			t.Parallel()
-			checkSample(t, filepath.Base(folder))
+			checkSample(t, filepath.Base(folder), func(n *lab.Node) { unpackSample(filepath.Base(folder), n) })
 		})
 	}
 }
 
-// checkSample starts nodes on the sample's very files, as after an upgrade.
-func checkSample(t *testing.T, stamp string) {
+// unpackSample gives a node the sample's store as it is, as in an upgrade.
+func unpackSample(stamp string, n *lab.Node) {
+	name := sampleFiles(stamp, n)
+	if _, err := os.Stat(name); err != nil {
+		name = sampleOf(stamp, n)
+	}
+	file := must(os.Open(name))
+	defer file.Close()
+	must(0, unpack(rootIn(n.Data), file))
+}
+
+// checkSample starts nodes on the stores that fill gives them.
+func checkSample(t *testing.T, stamp string, fill func(*lab.Node)) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	c := clusterAt(t, labtest.Binary(t, "faults"), sampleTaken.Add(time.Hour))
+	c := clusterAt(t, lab.Config{Binary: labtest.Binary(t, "faults")}, sampleTaken.Add(time.Hour))
 	for _, n := range c.Nodes {
-		file := must(os.Open(sampleOf(stamp, n)))
-		defer file.Close()
-		must(0, unpack(rootIn(n.Data), file))
+		fill(n)
 	}
 	must(0, c.Nodes.Start())
 	labtest.WaitReady(t, c.Nodes)
@@ -175,7 +197,8 @@ func checkSample(t *testing.T, stamp string) {
 		if doc.Text != sampleText {
 			t.Errorf("%s has %d bytes that begin %.20q", n, len(doc.Text), doc.Text)
 		}
-		if charges := must(api.Charges(ctx, "")); len(charges) != 3 || charges[0].Tokens != 60 {
+		charges := slices.DeleteFunc(must(api.Charges(ctx, "")), func(c client.Charge) bool { return c.Doc == savedNegotiation || c.Doc == loggedNegotiation })
+		if len(charges) != 3 || charges[0].Tokens != 60 {
 			t.Errorf("the ledger at %s is %v", n, charges)
 		}
 		if got := describeMatters(ctx, api); !includes(decoded(got), decoded(must(os.ReadFile(sampleAnswers(stamp))))) {
@@ -189,6 +212,9 @@ func checkSample(t *testing.T, stamp string) {
 		if said := n.LogTail(1000); strings.Contains(said, "damaged") { // and was refilled by a site that could read its own
 			t.Errorf("%s could not read its disk:\n%s", n, said)
 		}
+	}
+	if _, err := os.Stat(sampleNegotiations(stamp)); err == nil {
+		checkNegotiations(ctx, t, c.Nodes, stamp)
 	}
 	for _, doc := range []string{savedMatter, loggedMatter} {
 		checkConversion(ctx, t, c.Nodes, doc)
