@@ -17,16 +17,17 @@ func init() {
 	})
 }
 
-// release is set by `make release`.
-var release string
+// release is this source's number, unless `make release` is given another.
+var release = "0.3.0"
 
-// build is the release, or else the tag or commit that Go stamped, or "(devel)" if it was built outside a checkout.
+// build is the release, and the commit if Go stamped one, which tells apart the builds between two releases.
 func build() string {
-	if release != "" {
-		return release
-	}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.8s", release, setting.Value)
+			}
+		}
 	}
-	return "unknown"
+	return release
 }
