@@ -6,6 +6,7 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 *The contract* is the [promises](../docs/promises.md) and the [API](../docs/api.md). *Peak*, *Hot*, *Firm* and *the floor* are [defined with the benchmarks](../docs/bench.md).
 *The design*, with its *model*, *studies* and *prototype*, is the work that came before this code. It is not in the repository, and its figures are marked as its own.
 Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *card* and *heir*. [This table](words.md) gives today's word for each.
+The *testers*, *reviewers* and *independent checks* in these entries were models that had not written the code in question, and not people.
 
 **A decision still stands unless its line says otherwise.** *Partly replaced* names the part that has gone, and what took its place; the rest of that entry stands.
 *Record* marks measurements or a check of one build. The fixes that it led to stand, but its figures are that build's alone.

@@ -1,6 +1,6 @@
 # A site loses power for 30 minutes
 
-The brief's own outage: under Day, one site loses power for half an hour. The others' p99 should hold, and the contract should be identical at all three sites within 3 s of its return.
+The outage that Quillmesh is built for: under Day, one site loses power for half an hour. The others' p99 should hold, and the contract should be identical at all three sites within 3 s of its return.
 
 **Both were missed, in one run of 608a663.** The contract came back after 18.6 s, and the others' p99 rose from 25 ms to 159 and 252. The texts were identical, and no edit was lost or charged twice.
 One check of replaces failed, and a second cluster showed a livelock.

@@ -30,7 +30,7 @@ A suggestion that nobody has come near still needs no history. One that an earli
 
 ## Tried and failed
 **Asking the history for every accept on an expired base.** That was built, and finds the case. But a busy node indexes only in its spare time.
-After 503,000 edits, with three nodes on two cores, the accept of a suggestion that nobody had come near got 503 for 8.4 s, where a rejection took 21 ms. At the brief's load every suggestion is that old after two minutes,
+After 503,000 edits, with three nodes on two cores, the accept of a suggestion that nobody had come near got 503 for 8.4 s, where a rejection took 21 ms. At Peak every suggestion is that old after two minutes,
 so all reviewing would wait for the index, and stop for minutes after a refill (known-31). Nor does it list the conflict: it answers `outdated` for words that have not changed.
 
 The characters cannot tell. Once they are purged, they are the same whether or not anything was typed and deleted there.

@@ -27,7 +27,7 @@ None.
 
 ## Tried and failed
 
-Keeping every ID: after 3,000,000 edits of `BenchmarkPeak`, which is 25 minutes of the brief's load, the image had 46 MB for 25, and it grew by over a gigabyte a day. A refill within 3 seconds is then impossible.
+Keeping every ID: after 3,000,000 edits of `BenchmarkPeak`, which is 25 minutes of Peak, the image had 46 MB for 25, and it grew by over a gigabyte a day. A refill within 3 seconds is then impossible.
 An ID cannot carry its place, since that moves. The ID that the settler's `base` lists always works.
 
 **Keeping only the IDs that some version may have listed.** A conflict is named after its earliest patch. So no version lists the ID of a patch that was born in conflict, nor of one that lies inside an older conflict which its base had.

@@ -11,7 +11,7 @@ No time limit is. This is from reading the contract and the code, and not from a
 - The 3 s of promise 2 are for the text, and those of promise 6 for being ready. Neither waits for the index.
 - Promise 9 says that every change can be traced, and gives no time. Nothing is lost, and no page is incomplete.
 
-But part 2 says that everything "works at any site", and for those minutes this does not. After a refill the other two sites can answer, if they have an index. After a flood none may have one. So it stays a known issue.
+But the contract says that everything "works at any site", and for those minutes this does not. After a refill the other two sites can answer, if they have an index. After a flood none may have one. So it stays a known issue.
 
 ## What a fix would take
 

@@ -38,5 +38,5 @@ Two more ways were then tried on a text of 3 million characters, again on a crow
 
 ## The outdated ones
 A list gives each suggestion's offsets at its version, which only its pins in the text can tell. A rewrite that loses is outdated, and stays until a person rejects it.
-With 200 bytes for each, a tenth of the brief's 2,000 edits a second would add 3.5 GB a day. So in memory no fix is possible: the node would pass its budget, or the document refuse all edits.
+With 200 bytes for each, a tenth of Peak's 2,000 edits a second would add 3.5 GB a day. So in memory no fix is possible: the node would pass its budget, or the document refuse all edits.
 Listing them from the history would give no offsets without following each through all later edits. That was not built.

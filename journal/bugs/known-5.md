@@ -33,7 +33,7 @@ A new field. A long deletion keeps a second copy of its words for as long as it 
 
 - **Quoting inserts whole.** Every paste then weighs double for up to seven days, rival or not. Six tests of how texts share a node's memory failed, one with the contract out of memory for a minute.
 - **Keeping every base.** After 1,000,000 edits of `BenchmarkPeak` the text took 94 MB for 73, which is some gigabytes a day. The run of 3,000,000 was given up after eleven minutes.
-  Under the brief's load, with nobody settling, the contract would fill its share of memory within hours, and then refuse all edits.
+  At Peak, with nobody settling, the contract would fill its share of memory within hours, and then refuse all edits.
 - On paper: the text's own tombstones are purged at different times at each site. The history has the words, but expires, and is 503 for minutes after a refill, so one version would not have one list.
 
 ## Why `original` cannot always be whole

@@ -39,7 +39,7 @@ The edits of such a run were replayed after an image of the first 340,000, once 
 | µs an edit, in three stretches | before | after |
 | --- | --- | --- |
 | one author | 77, 104, 61 | 19, 23, 23 |
-| each writer its own author, as in the brief | 21, 22, 29 | 20, 22, 24 |
+| each writer its own author, as in a firm | 21, 22, 29 | 20, 22, 24 |
 | one author, and another for one edit in 5,000 | 71, 108, 128 | 50, 71, 78 |
 
 The conflicts were the same before and after. In the last case, an edit of the first minutes took 100 to 220 µs.

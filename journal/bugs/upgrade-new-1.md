@@ -5,7 +5,7 @@ An independent check ran the black-box load on f9f5be0, killed every node, and s
 Each retry of an earlier `replace` in the mode `suggest` or `if_unchanged`, without `to`, got 409 `id_reused`. That tells the client that it was not applied, and to send it under a new ID.
 
 ## Cause
-Such a request is known by a digest, in which an absent `to` stood as the largest offset. A fix of this round had lowered that offset.
+Such a request is known by a digest, in which an absent `to` stood as the largest offset. An earlier fix for 0.2 had lowered that offset.
 
 ## Fix
 An absent `to` has a constant of its own, with the old value.

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// CONTRACT.md, Word files: an import "creates the document: 201, 409 exists". Here the third site only pauses for 2 s, from before the race begins.
+// docs/word.md: an import creates the document with 201, or gets 409 exists. Here the third site only pauses for 2 s, from before the race begins.
 func TestAnImportThatIsAcknowledgedIsTheWholeDocument(t *testing.T) {
 	t.Parallel()
 	r := stage(t, 1)
@@ -39,7 +39,7 @@ func TestAnImportThatIsAcknowledgedIsTheWholeDocument(t *testing.T) {
 }
 
 // Imports race for names while the last copy of a full backup is taken. No site fails, and each loser is told 409.
-// CONTRACT.md, Errors: "After a 4xx, this request was neither applied nor charged".
+// docs/api.md: after a 4xx nothing was applied or charged.
 func TestARestoredBackupHasNoImportThatWasRefused(t *testing.T) {
 	t.Parallel()
 	r := stage(t, 1)

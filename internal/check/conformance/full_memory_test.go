@@ -66,7 +66,7 @@ func TestPeakDoesNotFillTheContractAt400MB(t *testing.T) { keepsUpWithPeak(t, 40
 
 func TestPeakDoesNotFillTheContractOnTheLeastBudget(t *testing.T) { keepsUpWithPeak(t, 256_000_000) }
 
-// keepsUpWithPeak checks promise 6 under the brief's own load, on nodes with a small budget.
+// keepsUpWithPeak checks promise 6 under the load Peak, on nodes with a small budget.
 // A version expires only when it is 250,000 edits or 7 days behind. So once edits are refused, waiting frees no memory.
 func keepsUpWithPeak(t *testing.T, budget memory.Size) {
 	c := labtest.Start(t, lab.Config{Memory: budget, PoolLimit: 1e15})
