@@ -46,3 +46,21 @@ It found two mistakes of our drafts: restored words shown to a side that had see
 
 Sides of several edits escaped that law. A key that was typed after its author had seen a rival's deletion has those words in its span, and its wording lost them: "60" for "60 days". A span now replaces only the words that its base had.
 It showed on real nodes once edits were seen after one trip.
+
+## Sides of several edits
+
+The law now judges every side whose edits are each based on the one before, and the order of its words too. Up to four people type, backspace and retype at three sites that hear of each other late, with sweeps between.
+Plain typing broke nothing: in 50,000 histories, 47,460 conflicts were exact and 5 cut. The wider law found four other mistakes.
+
+| mistake | mended |
+| --- | --- |
+| An insert was placed in a quote by its neighbours, though a bystander that had seen it may delete one. It landed on the wrong side, uncut. | A place is sure only if what is left of the quote allows no other. |
+| In a crowd, an insert went before the old words if those began the text. That was cut, but a cut wording may only lack words. | It stands alone. |
+| A side kept words that its own edit had deleted, if another had deleted them first and a settlement that is a rival had closed both. | A recalled edit joins its author's side. |
+| The same, if the settlement is no rival: "fiftyforty days". | Words beside such an edit, that another deleted at the same time, are left out, and the conflict is cut. |
+
+For the last we also considered having a settlement mark every span around its range. It would have to search all the leaves before it.
+A patch of a closed edit that only deleted what another had deleted first leaves no trace. It then counts as no part of its side.
+
+After these, the law held in 120,000 histories of rewrites, and in 37,500 each of typing amid settlements and under a shared name. Of those two, 5% and 15% of the conflicts were cut.
+The judge has one wider excuse than before: words may be missing if every rival over them had seen them deleted, even by different edits.

@@ -31,8 +31,9 @@ type script []line
 type line struct {
 	span       span // that opens or closes, if depth is not 0
 	depth      int8
-	words           // An inserter that does not take part is nil. The deleters all take part.
-	isRestored bool // from the quote of their one deleter, since a bystander had deleted some of them
+	words               // An inserter that does not take part is nil. The deleters all take part.
+	isRestored bool     // from the quote of their one deleter, since a bystander had deleted some of them
+	suspects   []*actor // may have deleted them too: see noteSuspects
 }
 
 // describe gives a conflict the wordings of its latest sides, in the order of their rivals that are listed.
@@ -44,15 +45,16 @@ func (lines script) describe(c *Conflict, listed, all []rival) {
 	} else {
 		lines, c.Cut = lines.withoutDoubtfulWords(all), true
 	}
+	lines.noteSuspects()
 	rank := func(s side) int { return slices.IndexFunc(listed, func(r rival) bool { return s.has(r.edit()) }) }
 	slices.SortStableFunc(sides, func(a, b side) int { return cmp.Compare(rank(a), rank(b)) })
 	left := allowance(2 * maxListedDeletions)
 	for _, side := range sides[max(0, len(sides)-maxRivals):] {
-		whole := lines.read(side)
+		whole, isSure := lines.read(side)
 		text := left.take([]string{whole})[0]
-		c.Wordings, c.Cut = append(c.Wordings, Wording{side[0].author, text}), c.Cut || text != whole
+		c.Wordings, c.Cut = append(c.Wordings, Wording{side[0].author, text}), c.Cut || !isSure || text != whole
 	}
-	c.Before = lines.read(nil)
+	c.Before, _ = lines.read(nil)
 }
 
 // scriptOf also gives all the rivals. It fails for a conflict that is crowded.
@@ -137,8 +139,8 @@ func (lines script) sides() (sides []side) {
 		return slices.ContainsFunc(inserters, func(b *actor) bool { return b.edit == a.edit })
 	}
 	for _, l := range lines {
-		if l.depth > 0 && !l.span.isClosed {
-			actors[l.span.by.edit], isRival[l.span.by.edit] = l.span.by, true
+		if a := l.span.by; l.depth > 0 {
+			actors[a.edit], isRival[a.edit] = a, isRival[a.edit] || !l.span.isClosed
 		}
 		for _, d := range l.deleters {
 			actors[d.edit] = d
@@ -177,8 +179,9 @@ func compareActors(a, b *actor) int {
 	return cmp.Or(cmp.Compare(a.base.Sum(), b.base.Sum()), cmp.Compare(a.edit, b.edit))
 }
 
-// read gives one side's wording. That of an empty side is what was there before any wrote.
-func (lines script) read(s side) string {
+// read gives one side's wording. That of an empty side is what was there before any wrote. It leaves out words that the side may have deleted.
+func (lines script) read(s side) (_ string, isSure bool) {
+	isSure = true
 	var text strings.Builder
 	var replacing spans // those that the side includes
 	for _, l := range lines {
@@ -190,9 +193,52 @@ func (lines script) read(s side) string {
 			replacing.close(l.span.id)
 		case l.inserter != nil && !s.includes(l.inserter):
 		case l.isRestored && s.mayHaveSeenBystanderOf(l.deleters[0]):
-		case !slices.ContainsFunc(l.deleters, s.includes) && !slices.ContainsFunc(replacing, wasReplaced):
+		case slices.ContainsFunc(l.deleters, s.includes) || slices.ContainsFunc(replacing, wasReplaced):
+		case slices.ContainsFunc(l.suspects, s.includes):
+			isSure = false
+		default:
 			text.WriteString(l.text)
 		}
 	}
-	return text.String()
+	return text.String(), isSure
+}
+
+// noteSuspects is for the edits that have no span here, such as one that a settlement has closed. Words do not name a deleter whose site
+// had seen them deleted. So nothing says how far such an edit reached into the words beside it, if another deleted those at the same time.
+func (lines script) noteSuspects() {
+	var open spans
+	for i, l := range lines {
+		open.follow(l)
+		suspect := func(a *actor) {
+			if a != nil && !slices.ContainsFunc(open, func(x span) bool { return x.by.edit == a.edit }) {
+				lines.suspectFrom(i, -1, a)
+				lines.suspectFrom(i, 1, a)
+			}
+		}
+		suspect(l.inserter)
+		for _, d := range l.deleters {
+			suspect(d)
+		}
+	}
+}
+
+func (lines script) suspectFrom(line, step int, a *actor) {
+	isUnaware := func(d *actor) bool { return d.edit != a.edit && !a.isIn(d.base) }
+	for i := line + step; 0 <= i && i < len(lines); i += step {
+		if l := &lines[i]; l.isIn(a) {
+			if !slices.ContainsFunc(l.deleters, isUnaware) || slices.Contains(l.suspects, a) {
+				return
+			}
+			l.suspects = append(l.suspects, a)
+		}
+	}
+}
+
+// follow opens or closes a line's span, if it has one.
+func (s *spans) follow(l line) {
+	if l.depth > 0 {
+		*s = append(*s, l.span)
+	} else if l.depth < 0 {
+		s.close(l.span.id)
+	}
 }

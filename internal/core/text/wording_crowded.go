@@ -48,13 +48,19 @@ func (s *rivalSet) hasOneBase() bool {
 
 // wordingOf applies one edit's patches to what was deleted from its base. It is whole if that is in one piece, and all that was deleted from any.
 func wordingOf(patches []excerpt, quotes []quote) (text string, isWhole bool) {
+	var pieces []string
+	if hasNoOffset := func(p excerpt) bool { return p.deleted == "" }; slices.ContainsFunc(patches, hasNoOffset) {
+		for _, p := range patches {
+			pieces = append(pieces, p.inserted)
+		}
+		return strings.Join(pieces, ""), len(quotes) == 0
+	}
 	first, last := patches[0], patches[len(patches)-1]
 	own := quote{first.base, first.at, first.deleted}
 	if i := slices.IndexFunc(quotes, func(q quote) bool { return q.base == first.base && q.at <= first.at && first.at <= q.end() }); i >= 0 {
 		own = quotes[i]
 	}
 	isWhole = !slices.ContainsFunc(quotes, func(q quote) bool { return q != own }) && last.at <= own.end()
-	var pieces []string
 	rest, at := own.text, own.at
 	skipTo := func(end int) (skipped string) {
 		size := byteOffset(readOnly(rest), -1, max(end-at, 0))
@@ -62,7 +68,6 @@ func wordingOf(patches []excerpt, quotes []quote) (text string, isWhole bool) {
 		return skipped
 	}
 	for _, p := range patches {
-		isWhole = isWhole && (p.deleted != "" || len(quotes) == 0) // Only a deletion has its offset.
 		pieces = append(pieces, skipTo(p.at), p.inserted)
 		skipTo(p.at + utf8.RuneCountInString(p.deleted))
 	}

@@ -96,11 +96,7 @@ func (lines script) withoutStrays() (rest script, disturbed []*actor) {
 		hadAsStray := func(x span) bool {
 			return l.isStray() || slices.ContainsFunc(l.deleters, func(d *actor) bool { return x.by.isIn(d.base) })
 		}
-		if l.depth > 0 {
-			open = append(open, l.span)
-		} else if l.depth < 0 {
-			open.close(l.span.id)
-		} else if l.inserter == nil && slices.ContainsFunc(open, hadAsStray) {
+		if open.follow(l); l.depth == 0 && l.inserter == nil && slices.ContainsFunc(open, hadAsStray) {
 			unaware := slices.DeleteFunc(slices.Clone(open), func(x span) bool { return !hadAsStray(x) })
 			disturbed = append(disturbed, slices.MaxFunc(unaware, func(a, b span) int { return compareActors(a.by, b.by) }).by)
 			continue
@@ -167,14 +163,14 @@ func (lines script) restored(id ConflictID, quote string) (whole script, ok bool
 	passed := 0
 	for i, l := range lines {
 		isEnd := opensUnaware(l) || l.depth < 0 && unaware.index(l.span.id) >= 0 || i == last
-		isByAnother := l.text != "" && l.inserter != nil && l.inserter.edit != by.edit
+		isByAnother := l.text != "" && l.inserter != nil && !l.inserter.goesOnFrom(by)
 		if i <= first || i > last {
 			stretch.line = len(whole) + 1
 		} else if l.isIn(by) {
 			passed += len(l.text)
 		} else if isEnd || isByAnother {
-			at, isSure := placeIn(quote, left[:passed], left[passed:])
-			if !isSure || at < stretch.quote {
+			least, at, fits := placeIn(quote, left[:passed], left[passed:])
+			if isSure := least == at || i == last; !fits || !isSure || at < stretch.quote {
 				return lines, false
 			}
 			if piece := quote[stretch.quote:at]; piece != left[stretch.left:passed] {
@@ -197,23 +193,25 @@ func (lines script) restored(id ConflictID, quote string) (whole script, ok bool
 	return whole, true
 }
 
-// placeIn finds a place in a quote, given what is left of it on each side. Both its neighbours are left, since whoever deleted one is a rival.
-func placeIn(quote, before, after string) (at int, isSure bool) {
-	if before == "" || after == "" {
-		return len(quote) * bit(after == ""), before != after
+// goesOnFrom is true of an edit itself, and of those that its author made on top of it.
+func (a *actor) goesOnFrom(first *actor) bool {
+	return a.edit == first.edit || a.author == first.author && first.isIn(a.base)
+}
+
+// placeIn bounds a place in a quote, given what is left of it on each side. Even its neighbours may be gone, since an edit that had seen a rival is none of that one's.
+func placeIn(quote, before, after string) (least, most int, fits bool) {
+	most = len(quote)
+	for _, char := range before {
+		i := strings.Index(quote[least:], string(char))
+		if i < 0 {
+			return 0, 0, false
+		}
+		least += i + len(string(char))
 	}
-	least, most := 0, len(quote)
-	for rest := before; rest != "" && least <= most; least++ {
-		rest = rest[bit(least < most && quote[least] == rest[0]):]
-	}
-	for rest := after; rest != "" && most >= 0; most-- {
-		rest = rest[:len(rest)-bit(most > 0 && quote[most-1] == rest[len(rest)-1])]
-	}
-	places := 0
-	for i := least; i <= most; i++ {
-		if quote[i-1] == before[len(before)-1] && quote[i] == after[0] {
-			at, places = i, places+1
+	for _, char := range slices.Backward([]rune(after)) {
+		if most = strings.LastIndex(quote[:most], string(char)); most < 0 {
+			return 0, 0, false
 		}
 	}
-	return at, places == 1
+	return least, most, least <= most
 }

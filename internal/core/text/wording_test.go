@@ -431,3 +431,24 @@ func TestASideKeepsWordsThatItsLaterKeySawARivalDelete(t *testing.T) {
 		}
 	}
 }
+
+// Dan's second edit had seen Eve's, so it is no rival of hers, though it deletes her neighbour.
+func TestAnInsertIsNotPlacedByANeighbourThatIsGone(t *testing.T) {
+	r := newRivalry("xABy")
+	r.at(1, "dan", firstVersion, Patch{At: 1, Delete: 2})
+	r.at(0, "dan", r.at(0, "eve", firstVersion, Patch{At: 2, Insert: "e"}), Patch{At: 1, Delete: 1})
+	r.wantWordings(t, " [{dan } {eve e}] cut")
+}
+
+// Ann and Cat both replace a word of Ann's, and that is settled. Then Bob's edit meets her first.
+func TestASideDoesNotKeepWordsThatItsSettledEditReplaced(t *testing.T) {
+	r := newRivalry("Pay now.")
+	r.edit("ann", firstVersion, Patch{4, 3, "in forty days"}, nil)
+	forty := r.Version()
+	r.edit("cat", forty, Patch{7, 5, "sixty"}, nil)
+	r.edit("ann", forty, Patch{7, 5, "fifty"}, nil)
+	c := r.conflicts()[0]
+	r.edit("eve", r.Version(), Patch{c.From, c.To - c.From, "55"}, &Settlement{c.ID, c.From, c.To})
+	r.edit("bob", firstVersion, Patch{At: 7, Insert: " or never"}, nil)
+	r.wantWordings(t, "now [{ann in fifty days} {bob now or never}] cut")
+}
