@@ -68,3 +68,13 @@ It played 330 negotiations of three rounds on real processes, with a reader and 
   Always writing it into the text would have been simpler, but every change to a last word would then have quoted a line break.
 - A file's default colour reached words only through its styles, so white went unflagged in a file without a default style. Drafts now read the defaults themselves.
 - A pending paragraph names the cell that it was suggested for, so it cut in two a cell that we had merged since. It now goes out in the merged one, and a reply records it there. One that has come to end a cell is tracked by the end before it.
+
+## What a second independent check found
+
+It used the page and the API with security on, and had LibreOffice edit the real files at random through three rounds.
+
+- **A change within a text box or an equation gave no suggestion.** Objects are compared by their pictures and words, but the words were read from a holder that the reader passes over, so all had none.
+- **The firm's own copy was taken as a reply,** and its reasons went out with the next turn. A file with internal comments is now refused. With only one turn, the page also took any unmarked file without asking, and another deal's comments would have gone out.
+  Refusing unmarked files in the API would refuse a true reply that was pasted into a new file, so only the page asks.
+- **A file whose names had been removed** gave two suggestions for each change of ours: an untracked rejection, and the same change by "Author". Two hunks that touch and undo each other are now none.
+- A file that binds Word's namespace to another prefix seemed to have lost its headers. Accepting a note that Word had tracked left the space behind its mark as a deletion of ours.

@@ -78,6 +78,13 @@ test("a contract is negotiated through three rounds", async (t) => {
     .replace("post", tracked("post", "courier"))
     .replace("professional", "reasonable");
   first[notes] = first[notes].replace("euros", "pounds");
+  await ada.drop("Other deal.docx", contract(["The Seller sells the shares."], {}));
+  await ada.reads("dialog[open] p:first-of-type", "Nothing in it says that it answers this document.");
+  await press("Cancel");
+  await ada.drop("Ours.docx", new Uint8Array(await (await site.client.exportWord(doc, { internal: true })).arrayBuffer()));
+  await page.getByRole("button", { name: "It answers turn 1" }).click();
+  await ada.reads("dialog[open] p:first-of-type", "It seems to be another document, or our own copy of this one.");
+  await press("Cancel");
   await ada.drop("Reply.docx", zip(first));
   await ada.reads(".notice", "Reply.docx answers turn 1. It has 4 new changes (2 not tracked) and 0 new comments.Close");
   await ada.reads(".review-bar .untracked", "2 not tracked");

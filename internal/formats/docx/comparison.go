@@ -18,8 +18,37 @@ type comparison struct {
 func (r *receiver) compareFiles(sent, returned *draft) comparison {
 	isSent := accepting(r.isOurs)
 	c := comparison{isOurs: r.isOurs, sent: sent.view(isSent), wording: returned.view(isProposed), tracked: returned.changes(isSent, isProposed)}
-	c.theirs = collate.Compose(c.untracked(returned.view(isSent)), hunksOf(c.tracked))
+	c.theirs = c.withoutRetracked(collate.Compose(c.untracked(returned.view(isSent)), hunksOf(c.tracked)))
 	return c
+}
+
+// withoutRetracked drops each two hunks that touch and undo each other. A change of ours seems so
+// if it comes back under another name, as it does once the personal details have been removed from a file.
+func (c comparison) withoutRetracked(hunks []collate.Hunk) (left []collate.Hunk) {
+	for _, h := range hunks {
+		if last := len(left) - 1; last >= 0 && left[last].Old.To == h.Old.From &&
+			c.readsAlike(collate.Span{From: left[last].Old.From, To: h.Old.To}, collate.Span{From: left[last].New.From, To: h.New.To}) {
+			left = left[:last]
+		} else {
+			left = append(left, h)
+		}
+	}
+	return left
+}
+
+// readsAlike reports whether some of what was sent and some of their wording have the same words, and lie alike in tables.
+func (c comparison) readsAlike(sent, wording collate.Span) bool {
+	words := sent.Of(c.sent.Words)
+	if words != wording.Of(c.wording.Words) {
+		return false
+	}
+	for i, char := range words {
+		was, is := sent.From+i, wording.From+i
+		if char == '\n' && (len(c.sent.cellAt(was)) != len(c.wording.cellAt(is)) || c.sent.endsCell(was) != c.wording.endsCell(is)) {
+			return false
+		}
+	}
+	return true
 }
 
 // sentChanges are those that the sent file had, each as what it would do to the agreed text if it went their way.

@@ -156,12 +156,16 @@ func (d *draft) likeness(p piece) string {
 			first = max(first, checksum)
 		}
 	}
-	return first + " " + d.wordsOf(p)
+	return first + " " + strings.ReplaceAll(d.wordsOf(p), " ", "") // Editors space an equation as they like.
 }
 
 // wordsOf gives those of an object, with its tracked changes accepted.
 func (d *draft) wordsOf(object piece) string {
-	return strings.Join(strings.Fields(story.Read(ooxml.Parse(object.item[keyXML]), d.doc.Catalog.Hides).Proposed()), " ")
+	return strings.Join(strings.Fields(d.storyOf(object.item[keyXML]).Proposed()), " ")
+}
+
+func (d *draft) storyOf(object string) *story.Story {
+	return story.Read(cmp.Or(ooxml.Scan(object, "w:").Next(), &ooxml.Node{}), d.doc.Catalog.Hides)
 }
 
 // relatedTo gives the main part's relationships that an object names.

@@ -30,7 +30,7 @@ func (f file) shownHeaders(lines []line, lastSection string) (shown []shownHeade
 	_ = f.Each(f.part("settings"), func(n *ooxml.Node) { hasEven = hasEven || isOn(ooxml.Parse(n.Raw), "evenAndOddHeaders") }) // Reading the file has checked it.
 	targets := map[[2]string]string{}                                                                                          // A section has those of the one before, unless it names others.
 	add := func(xml string) {
-		sectPr := ooxml.Scan(xml, "w:").Next()
+		sectPr := ooxml.Parse(xml).Child("sectPr")
 		for n := range sectPr.Children() {
 			if i := slices.IndexFunc(f.related, func(r ooxml.Relationship) bool { return n.Name == r.Type+"Reference" && r.ID == n.Attr("id") }); i >= 0 && f.Has(f.related[i].Target) {
 				targets[[2]string{f.related[i].Type, cmp.Or(n.Attr("type"), "default")}] = f.related[i].Target

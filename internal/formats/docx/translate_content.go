@@ -104,7 +104,7 @@ func (t *translator) object(r *Reading, p *piece) property.Props {
 		xml = strings.ReplaceAll(xml, `="`+ooxml.Escape(related.ID)+`"`, `="`+id+`"`)
 	}
 	xml = withNamespaces(unrepeatable.ReplaceAllString(xml, ""), r.root)
-	words := story.Read(ooxml.Parse(xml), r.doc.Catalog.Hides).Agreed()
+	words := t.from.storyOf(xml).Agreed()
 	return property.Props{vocab.KindKey: p.kind, keyXML: xml}.With(property.Props{keyRun: p.item[keyRun], vocab.TextKey: words})
 }
 

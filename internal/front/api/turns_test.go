@@ -59,6 +59,8 @@ func checkTurns(t *testing.T, d reviewed) {
 	r.want(reply+"r1", "not a file", 400)
 	r.want(reply+"r1", theirs[:len(theirs)/2], 400)
 	r.want(reply+"r1", edited(t, theirs, `name="Quillmesh-`, `name="Quillmesh-OTHER`), 422, "not_a_reply")
+	ownCopy := r.want("GET "+d.path+"/docx?internal=true", "", 200).body
+	r.want(reply+"r1", ownCopy, 422, "not_a_reply", "our own copy")
 	r.want("POST "+turns+"/nothing/reply?id=r1", theirs, 404)
 	r.want("POST "+d.path+"/which-turn", theirs, 200, `"turn":"ann:t1","how":"mark"`)
 	counts := `"suggestions":2,"untracked":1,"comments":0`

@@ -38,6 +38,9 @@ func (r *Received) MarkFirst(time.Time) bool {
 var errNoReply = problem.New(problem.NotAReply, "this file was made from another document: "+
 	"choose the file that answers this one, or add force=true to take all of it as their changes")
 
+var errOwnCopy = problem.New(problem.NotAReply, "this file has internal comments, so it seems to be our own copy: "+
+	"choose the file that they sent, or add force=true if they did send this one. Its tracked changes then go out as theirs")
+
 func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 	wanted := step{ID: q.ID, Turn: q.Turn, Request: hashOf([]byte(q.Turn + hashOf(q.File)))}
 	reply, isNew, err := o.take(ctx, q.Terms, wanted, func(ctx context.Context, s *stepping) error {
@@ -60,6 +63,8 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 				return nil, nil, err
 			} else if !q.Force && !theirs.Answers(ours, turn.Mark) {
 				return nil, nil, errNoReply
+			} else if !q.Force && theirs.HasInternalComments() {
+				return nil, nil, errOwnCopy
 			}
 			return ours, theirs, nil
 		}

@@ -85,9 +85,11 @@ export class Negotiation {
     return this.client.file(`${docPath(this.doc)}/turns/${idInPath(turn)}/docx`, {}, signal);
   }
 
-  /** The ID of the turn that a file answers, unless the cluster cannot tell. It throws `not_a_reply` for another document's. */
+  /** The ID of the turn that a file says it answers. One that does not say may be any file at all. */
   async whichTurn(file: Blob, signal?: AbortSignal): Promise<string | undefined> {
-    return (await this.client.call<{ turn?: string }>(`${docPath(this.doc)}/which-turn`, { method: "POST", body: file }, signal)).turn;
+    const path = `${docPath(this.doc)}/which-turn`;
+    const { turn, how } = await this.client.call<{ turn?: string; how: string }>(path, { method: "POST", body: file }, signal);
+    return how === "mark" ? turn : undefined;
   }
 
   /** Makes suggestions of the changes in their file. `force` takes even one that does not seem to be a reply. */

@@ -16,6 +16,8 @@ const patience = () => AbortSignal.timeout(30_000);
 
 const nameOf = (turns: Turn[], id: string) => `turn ${turns.findIndex((turn) => turn.id === id) + 1}`;
 
+const ifTaken = "If it is taken as their answer, our next turn is tracked against it, and shows them its words and its comments.";
+
 function complain(error: Error): void {
   tell(isFinal(error) ? sentence(`nothing was changed: ${error.message}`) : "That needs a connection. Nothing was changed.");
 }
@@ -104,19 +106,9 @@ export class NegotiationTools {
     if (turns.length === 0 || !/\.docx$/i.test(file.name)) return openWordFiles(this.visit, files);
     if (files.length > 1) return tell("Drop one answer at a time. To open new documents, drop them on the list of documents.");
     tell(`Reading ${file.name}…`);
-    try {
-      const turn = await this.negotiation.whichTurn(file, patience());
-      if (turn) await this.receive(file, turns, turn);
-      else this.askWhichTurn(file, turns, "Nothing in it says which turn it answers.", false);
-    } catch (error) {
-      if (!isFinal(error) || error.code !== "not_a_reply") throw error;
-      this.askWhichTurn(
-        file,
-        turns,
-        "It does not seem to be an answer to this document. Taken as one, it may suggest replacing all the text.",
-        true,
-      );
-    }
+    const turn = await this.negotiation.whichTurn(file, patience());
+    if (turn) await this.receive(file, turns, turn);
+    else this.askWhichTurn(file, turns, "Nothing in it says that it answers this document.", false);
   }
 
   private askWhichTurn(file: File, turns: Turn[], why: string, force: boolean): void {
@@ -128,13 +120,16 @@ export class NegotiationTools {
     const others = [button("Open it as a new document", () => openWordFiles(this.visit, [file])), button("Cancel", async () => {})];
     document.querySelector(".notice")?.remove();
     const lists = [h("div", { class: "options" }, ...options.reverse()), h("div", { class: "row" }, ...others)];
-    const dialog: HTMLDialogElement = smallDialog(`What is ${file.name}?`, h("p", {}, why), ...lists);
+    const dialog: HTMLDialogElement = smallDialog(`What is ${file.name}?`, h("p", {}, why), h("p", {}, ifTaken), ...lists);
     others[1].focus();
   }
 
   private async receive(file: File, turns: Turn[], turn: string, force = false): Promise<void> {
     tell(`Comparing ${file.name} with ${nameOf(turns, turn)}…`);
-    const received = await this.negotiation.receive(turn, file, force);
+    const received = await this.negotiation.receive(turn, file, force).catch((error) => {
+      if (!isFinal(error) || error.code !== "not_a_reply") throw error;
+    });
+    if (!received) return this.askWhichTurn(file, turns, "It seems to be another document, or our own copy of this one.", true);
     const age = turn === turns.at(-1)!.id ? "" : ", which is not the latest";
     tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}.`);
     void this.refresh();

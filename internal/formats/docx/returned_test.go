@@ -1,0 +1,75 @@
+package docx
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+)
+
+func (n *talks) wantTrackersInNextTurn(wanted string) {
+	n.Helper()
+	sent, _ := n.read(n.sendLawfully())
+	n.want("who has changes in the next turn", strings.Join(sent.Authors(), ","), wanted)
+}
+
+func TestTheirChangeWithinATextBoxOrAnEquationIsListed(t *testing.T) {
+	box := `<w:r><w:pict><v:shape xmlns:v="urn:schemas-microsoft-com:vml"><v:textbox><w:txbxContent>` +
+		para(plainRun("Cap: "), plainRun("100")) + "</w:txbxContent></v:textbox></v:shape></w:pict></w:r>"
+	equation := `<m:oMath xmlns:m="http://schemas.openxmlformats.org/officeDocument/2006/math"><m:r><m:t>x=5</m:t></m:r></m:oMath>`
+	file, boxes := bodyFile(para(plainRun("Fees "), box)+para(plainRun("Interest "), equation)), "Adds this text box: Cap: 1000\nRemoves this text box: Cap: 100"
+	for _, c := range []struct{ old, new, by, listed string }{
+		{">100<", ">1000<", Counterparty, boxes},
+		{plainRun("100"), plainRun("10") + "<w:ins" + byOlga + ">" + plainRun("00") + "</w:ins>", Counterparty, boxes},
+		{"x=5", "x=9", Counterparty, "Adds this equation: x=9\nRemoves this equation: x=5"},
+	} {
+		for verdict, tracker := range map[review.Act]string{review.Accepted: "", review.Rejected: ourFirm} {
+			n := &talks{opened: open(t, file), theirs: file}
+			other := n.other()
+			other.swap(t, mainPart, c.old, c.new)
+			n.receive(other.file())
+			n.want("the list", n.changes(), []string{c.by + ": " + c.listed})
+			n.wantTrackersInNextTurn(c.by)
+			n.want("what is new if that comes back", n.receive(n.sent), ReplyCounts{})
+			n.decideAll(verdict)
+			n.wantTrackersInNextTurn(tracker)
+		}
+	}
+}
+
+func TestAFileThatWasOnlyScrubbedOrWrittenAgainHasNothingNew(t *testing.T) {
+	author, date := regexp.MustCompile(`w:author="[^"]*"`), regexp.MustCompile(` w:date="[^"]*"`)
+	eachFile(t, func(t *testing.T, file []byte) {
+		n := &talks{opened: open(t, file), theirs: file}
+		n.Patch(0, 0, 0, "Ours\nand ours ")
+		n.send()
+		for what, save := range map[string]func(string) string{
+			"without names": func(xml string) string { return author.ReplaceAllString(xml, `w:author="Author"`) },
+			"without names or dates": func(xml string) string {
+				return date.ReplaceAllString(author.ReplaceAllString(xml, `w:author="Autor"`), "")
+			},
+			"with another prefix": strings.NewReplacer("xmlns:w=", "xmlns:ns0=", "<w:", "<ns0:", "</w:", "</ns0:", " w:", " ns0:").Replace,
+		} {
+			parts := partsOf(t, n.sent)
+			for name, part := range parts {
+				if strings.HasSuffix(name, ".xml") {
+					parts[name] = save(part)
+				}
+			}
+			_, counts := n.compare(zipOf(parts))
+			n.want("the new changes "+what, counts.Suggestions, 0)
+		}
+	})
+}
+
+func TestAcceptingANoteThatWordTrackedLeavesNoChangeOfOurs(t *testing.T) {
+	n := theirDraft(t)
+	other := n.other()
+	other.swap(t, mainPart, plainRun("Signed."), plainRun("Signed.")+"<w:ins"+byOlga+`><w:r><w:footnoteReference w:id="9"/></w:r></w:ins>`)
+	other.swap(t, notesPart, "</w:footnotes>", `<w:footnote w:id="9"><w:p><w:ins`+byOlga+"><w:r><w:footnoteRef/></w:r>"+plainRun(" In ink.")+"</w:ins></w:p></w:footnote></w:footnotes>")
+	n.want("the counts", n.receive(other.file()), ReplyCounts{Suggestions: 1})
+	n.wantTrackersInNextTurn("Olga")
+	n.decideAll(review.Accepted)
+	n.wantTrackersInNextTurn("")
+}
