@@ -116,7 +116,15 @@ func (r *receiver) theirNames() []string {
 	return slices.DeleteFunc(r.theirFile.Authors(), func(name string) bool { return isOurs[name] || r.isOurs(name) })
 }
 
-func (r *receiver) isOurs(author string) bool { return slices.Contains(r.OurNames, author) }
+func (r *receiver) isOurs(author string) bool {
+	return slices.ContainsFunc(r.OurNames, func(name string) bool { return SameName(name, author) })
+}
+
+// SameName reports whether a reader would take two authors for one, in a file or in our lists.
+func SameName(a, b string) bool {
+	bare := func(name string) string { return strings.TrimSpace(strings.TrimSuffix(name, fromFile)) }
+	return strings.EqualFold(bare(a), bare(b))
+}
 
 func (r *receiver) compare() error {
 	_, f, err := openPackage(r.ctx, r.doc.Sheet)

@@ -49,6 +49,7 @@ func (r *receiver) knownThreads() (bySaying map[saying][]*knownThread, all []*kn
 		add(k, c)
 		all, byStamp[when] = append(all, k), append(byStamp[when], k)
 	}
+	isAnonymous := r.theirFile.isAnonymous()
 	for _, c := range r.sentFile.comments {
 		when, k := stamp{sayingOf(c.Remark).author, c.UnixMS / 1000}, &knownThread{replies: map[saying]int{}}
 		if same := byStamp[when]; len(same) > 0 {
@@ -57,9 +58,28 @@ func (r *receiver) knownThreads() (bySaying map[saying][]*knownThread, all []*kn
 		} else {
 			all = append(all, k)
 		}
-		add(k, c)
+		if add(k, c); isAnonymous {
+			add(k, underName(c, r.theirFile.comments[0].Author.Name))
+		}
 	}
 	return bySaying, all
+}
+
+// isAnonymous is true of a file from whose comments the personal details were removed.
+// Word then gives all authors one name, which is Author in English, and can drop the dates.
+func (r *Reading) isAnonymous() bool {
+	return len(r.comments) > 0 && !slices.ContainsFunc(r.comments, func(c *review.Comment) bool {
+		return c.Author.Name != r.comments[0].Author.Name || c.Author.Name != "Author" && c.UnixMS != 0
+	})
+}
+
+func underName(thread *review.Comment, name string) *review.Comment {
+	c := *thread
+	c.Author.Name, c.Replies = name, slices.Clone(c.Replies)
+	for i := range c.Replies {
+		c.Replies[i].Author.Name = name
+	}
+	return &c
 }
 
 // addComments records the remarks of the returned file that are not known, and resolves the threads that they have resolved.
@@ -122,7 +142,7 @@ func (r *receiver) newRemark(theirs review.Remark, follows int) review.Remark {
 	r.Comments++
 	return review.Remark{
 		ID: review.ReplyID(review.ImportedCommentPrefix, r.Step, r.Comments), Author: authorOf(theirs.Author.Name, r.MarkNames),
-		UnixMS: theirs.UnixMS, Text: theirs.Text, Extra: inReply, External: true, Follows: follows,
+		UnixMS: theirs.UnixMS, Text: theirs.Text, Extra: inReply, External: theirs.External, Follows: follows,
 	}
 }
 

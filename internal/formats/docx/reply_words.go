@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // A cluster is some changes that touch: those of theirs that are pending, and those that their wording now has. The old spans of both are in the agreed view.
@@ -236,7 +237,7 @@ func (r *receiver) record(c *cluster) {
 		for i := range made.tracked.Inserted.Objects {
 			made.tracked.Inserted.Objects[i].Order = made.tracked.Order + i
 		}
-		made.suggestion, changes = r.newSuggestion(r.trackerOf(h), ""), append(changes, made)
+		made.suggestion, changes = r.newSuggestion(cmp.Or(r.trackerOf(h), r.trackerWithin(h)), ""), append(changes, made)
 	}
 	earlier := map[review.Change]*review.Suggestion{}
 	for _, s := range c.earlier {
@@ -259,6 +260,21 @@ func (r *receiver) record(c *cluster) {
 	}
 }
 
+// trackerWithin is for a hunk that replaces one object, such as a text box. It is nil unless the changes that are tracked in that account for its new words.
+func (r *receiver) trackerWithin(h collate.Hunk) *revision {
+	objectOf := func(v *view, s collate.Span) *story.Story {
+		if a := v.atomAt(s.From); a != nil && a.key == s.Of(v.Words) && v.pieceOf(a) != nil && v.pieceOf(a).item != nil {
+			return v.storyOf(v.pieceOf(a).item[keyXML])
+		}
+		return nil
+	}
+	old, new := objectOf(r.agreed, h.Old), objectOf(r.wording, h.New)
+	if old == nil || new == nil || len(new.Changes) == 0 || old.Proposed() != new.Agreed() {
+		return nil
+	}
+	return &revision{author: new.Changes[0].Author, unixMS: new.Changes[0].UnixMS}
+}
+
 // ranksPerStep keeps the ranks of one reply apart from those of any other file.
 const ranksPerStep = 1 << 24
 
@@ -273,7 +289,7 @@ func (r *receiver) objectsAdded(s collate.Span) string {
 		case p.isUnseen:
 			added = append(added, token{itemType: vocab.Hidden})
 		case vocab.IsNote(p.kind):
-			added = append(added, token{itemType: p.kind, words: excerpt(r.theirFile.noteOf(p).draft().proposedWords())})
+			added = append(added, token{itemType: p.kind, words: cmp.Or(excerpt(r.theirFile.noteOf(p).draft().proposedWords()), "(no words)")})
 		case p.text == "":
 			added = append(added, token{itemType: p.kind, words: cmp.Or(excerpt(r.wording.wordsOf(*p)), "(no words)")})
 		}

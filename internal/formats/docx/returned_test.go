@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 func (n *talks) wantTrackersInNextTurn(wanted string) {
@@ -21,6 +22,7 @@ func TestTheirChangeWithinATextBoxOrAnEquationIsListed(t *testing.T) {
 	file, boxes := bodyFile(para(plainRun("Fees "), box)+para(plainRun("Interest "), equation)), "Adds this text box: Cap: 1000\nRemoves this text box: Cap: 100"
 	for _, c := range []struct{ old, new, by, listed string }{
 		{">100<", ">1000<", Counterparty, boxes},
+		{plainRun("100"), plainRun("100") + "<w:ins" + byOlga + ">" + plainRun("0") + "</w:ins>", "Olga", boxes},
 		{plainRun("100"), plainRun("10") + "<w:ins" + byOlga + ">" + plainRun("00") + "</w:ins>", Counterparty, boxes},
 		{"x=5", "x=9", Counterparty, "Adds this equation: x=9\nRemoves this equation: x=5"},
 	} {
@@ -43,6 +45,8 @@ func TestAFileThatWasOnlyScrubbedOrWrittenAgainHasNothingNew(t *testing.T) {
 	eachFile(t, func(t *testing.T, file []byte) {
 		n := &talks{opened: open(t, file), theirs: file}
 		n.Patch(0, 0, 0, "Ours\nand ours ")
+		ours := review.Comment{Remark: review.Remark{ID: "ann:1", Author: text.Author{Name: "ann"}, Text: "Agreed?", External: true}, Range: review.Range{To: 4}}
+		n.Apply(0, text.Edit{Pins: ours.Pins()})
 		n.send()
 		for what, save := range map[string]func(string) string{
 			"without names": func(xml string) string { return author.ReplaceAllString(xml, `w:author="Author"`) },
@@ -58,7 +62,7 @@ func TestAFileThatWasOnlyScrubbedOrWrittenAgainHasNothingNew(t *testing.T) {
 				}
 			}
 			_, counts := n.compare(zipOf(parts))
-			n.want("the new changes "+what, counts.Suggestions, 0)
+			n.want("what is new "+what, counts, ReplyCounts{})
 		}
 	})
 }
@@ -72,4 +76,14 @@ func TestAcceptingANoteThatWordTrackedLeavesNoChangeOfOurs(t *testing.T) {
 	n.wantTrackersInNextTurn("Olga")
 	n.decideAll(review.Accepted)
 	n.wantTrackersInNextTurn("")
+}
+
+func TestAnInternalCommentInAReplyStaysInternal(t *testing.T) {
+	n := theirDraft(t)
+	ours := review.Comment{Remark: review.Remark{ID: "ann:1", Author: text.Author{Name: "ann"}, Text: "Agreed?", External: true}, Range: review.Range{To: 4}}
+	n.Apply(0, text.Edit{Pins: ours.Pins()})
+	other := n.other()
+	other.swap(t, "word/comments.xml", "Agreed?", internalMark+" PRIVILEGED")
+	n.want("the counts", n.receive(other.file()), ReplyCounts{Comments: 1})
+	n.want("whether the next turn has it", strings.Contains(partsOf(t, n.send())["word/comments.xml"], "PRIVILEGED"), false)
 }

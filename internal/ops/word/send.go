@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
-	"strings"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -65,7 +64,7 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 	lastTurn, _ := s.earlier.last(func(s step) bool { return !s.isReply() })
 	lastReply, hasReply := s.earlier.last(step.isReply)
 	s.As, s.Against, s.Mark = cmp.Or(q.As, lastTurn.As), q.Against, docx.Mark{Document: cmp.Or(lastTurn.Mark.Document, rand.Text()), Turn: rand.Text()}
-	isAs := func(name string) bool { return strings.EqualFold(strings.TrimSpace(name), s.As) }
+	isAs := func(name string) bool { return docx.SameName(name, s.As) }
 	_, isTheirs := s.earlier.last(func(earlier step) bool {
 		return (earlier.isReply() || s.earlier.origin() == AgainstImport) && slices.ContainsFunc(earlier.Names, isAs)
 	})
