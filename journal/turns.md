@@ -78,3 +78,4 @@ It used the page and the API with security on, and had LibreOffice edit the real
   Refusing unmarked files in the API would refuse a true reply that was pasted into a new file, so only the page asks.
 - **A file whose names had been removed** gave two suggestions for each change of ours: an untracked rejection, and the same change by "Author". Two hunks that touch and undo each other are now none.
 - A file that binds Word's namespace to another prefix seemed to have lost its headers. Accepting a note that Word had tracked left the space behind its mark as a deletion of ours.
+- LibreOffice gave each cross-reference that we had made the look of its field's first run, which had none, and that came back as their untracked change. Those runs now have the look of the field's words.

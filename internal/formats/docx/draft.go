@@ -3,6 +3,8 @@ package docx
 import (
 	"cmp"
 	"iter"
+	"net/url"
+	"regexp"
 	"slices"
 	"sort"
 	"strings"
@@ -72,8 +74,16 @@ func (a alphabet) letter(likeness string) string {
 
 const firstLetter = 0xf0000
 
+// inOurObjects says which words of a text box, or the like, go out. Its tracked changes came with the import, and stay behind if that was ours.
+func inOurObjects(importIsOurs bool) story.Reading {
+	if importIsOurs {
+		return story.AsAgreed
+	}
+	return story.AsProposed
+}
+
 // newDraft gives a stretch of hidden words an atom only if it counts.
-func newDraft(doc *read.Document, f file, lines []line, letters alphabet, counts func(hidden string, t tracking) bool) *draft {
+func newDraft(doc *read.Document, f file, lines []line, letters alphabet, inObjects story.Reading, counts func(hidden string, t tracking) bool) *draft {
 	d := &draft{doc: doc, file: f, lines: lines, looks: map[[2]text.Look]text.Look{}, shapes: map[sheet.Props]shape{}}
 	pieces := len(lines)
 	for _, l := range lines {
@@ -100,7 +110,7 @@ func newDraft(doc *read.Document, f file, lines []line, letters alphabet, counts
 			case p.kind == vocab.PageBreak:
 				a.key = "\f"
 			case p.isShown():
-				a.key = letters.letter(d.likeness(p))
+				a.key = letters.letter(d.likeness(p, inObjects))
 			}
 			if a.key != "" {
 				d.atoms = append(d.atoms, a)
@@ -141,7 +151,7 @@ func hiddenStretch(pieces []piece) (words string, n int) {
 }
 
 // likeness is what tells an object from another. A note's words are compared apart.
-func (d *draft) likeness(p piece) string {
+func (d *draft) likeness(p piece, counts story.Reading) string {
 	if vocab.IsNote(p.kind) {
 		return p.kind
 	}
@@ -156,7 +166,8 @@ func (d *draft) likeness(p piece) string {
 			first = max(first, checksum)
 		}
 	}
-	return first + " " + strings.ReplaceAll(d.wordsOf(p), " ", "") // Editors space an equation as they like.
+	words := strings.Join(strings.Fields(d.storyOf(p.item[keyXML]).Words(counts)), "") // Editors space an equation as they like, and choose its minus.
+	return first + " " + strings.ReplaceAll(words, "−", "-")
 }
 
 // wordsOf gives those of an object, with its tracked changes accepted.
@@ -245,8 +256,14 @@ func fieldOf(code, around string) string {
 // leadsTo is the address or the bookmark in what fieldOf gives, without what editors add to it or take from it.
 func leadsTo(field string) string {
 	words := append(strings.Fields(strings.Replace(field, `\l `, "", 1)), "", "")
-	return strings.Trim(words[1], `"/`)
+	return escapedLetters.ReplaceAllStringFunc(strings.Trim(words[1], `"/`), func(escaped string) string {
+		letters, _ := url.PathUnescape(escaped) // The pattern matches only what is sound.
+		return letters
+	})
 }
+
+// escapedLetters are those of an address that are not ASCII. LibreOffice spells them out.
+var escapedLetters = regexp.MustCompile(`(?i)(%[89a-f][0-9a-f])+`)
 
 // A view is a draft with each of its tracked changes accepted or rejected.
 type view struct {

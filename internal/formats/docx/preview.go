@@ -73,7 +73,7 @@ func (s *sending) preview(c SentChange, old, new string, h collate.Hunk) {
 
 // previewBody is given the lines as they are written.
 func (s *sending) previewBody(lines []line) {
-	d := newDraft(s.doc, s.file, lines, alphabet{}, func(string, tracking) bool { return false })
+	d := newDraft(s.doc, s.file, lines, alphabet{}, inOurObjects(s.ImportIsOurs), func(string, tracking) bool { return false })
 	old, new := d.view(isAgreed), d.view(isProposed)
 	s.Changes = nil
 	for _, c := range d.changes(isAgreed, isProposed) {

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // Reading is a file that one side of a negotiation has sent the other. It is for one goroutine.
@@ -76,7 +77,7 @@ func (im *importer) linesOf(body *bodyReader) (lines []line) {
 }
 
 func (r *Reading) draft(letters alphabet, counts func(hidden string, t tracking) bool) *draft {
-	return newDraft(r.doc, r.file, r.lines, letters, counts)
+	return newDraft(r.doc, r.file, r.lines, letters, story.AsProposed, counts)
 }
 
 // noteOf gives the note of a mark.

@@ -56,7 +56,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 			b = append(e.appendWords(b, p), "</w:r>"...)
 		case p.item[keyRun] != "":
 			retrack(p.tracking)
-			b = append(append(append(b, "<w:r>"...), p.item[keyRunXML]...), p.item[keyXML]...)
+			b = append(append(append(b, "<w:r>"...), e.itemProperties(p, l.pieces[i:])...), p.item[keyXML]...)
 			if kind == vocab.FieldCode {
 				b = appendElement(b, elementFor(p.tracking, "w:instrText", "w:delInstrText"), p.item[vocab.TextKey])
 			}
@@ -76,6 +76,18 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 		}
 	}
 	return append(b, revisionEnds(open)+tieXML(l.mark, open)+end...)
+}
+
+// itemProperties gives those of an item's run. A field that was made here begins with those of its words, since editors give them to its new result.
+func (e *exporter) itemProperties(item piece, rest []piece) string {
+	if item.item[vocab.MadeKey] != "" && (item.kind == vocab.FieldStart || item.kind == vocab.FieldCode || item.kind == vocab.FieldResult) {
+		for _, p := range rest {
+			if p.text != "" && !p.isUnseen {
+				return e.runProperties(format{look: p.format.look})
+			}
+		}
+	}
+	return item.item[keyRunXML]
 }
 
 func elementFor(t tracking, kept, deleted string) string {

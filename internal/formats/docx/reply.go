@@ -146,7 +146,7 @@ func (r *receiver) compare() error {
 	isNew := func(words string, _ tracking) bool { return !wasHidden[words] && strings.TrimSpace(words) != "" }
 	sent := r.sentFile.draft(letters, func(words string, t tracking) bool { wasHidden[words] = wasHidden[words] || isSent(t); return false })
 	returned := r.theirFile.draft(letters, isNew)
-	now := newDraft(agreed, f, lines, letters, func(words string, t tracking) bool { return t.inserted != nil && isNew(words, t) })
+	now := newDraft(agreed, f, lines, letters, inOurObjects(r.ImportIsOurs), func(words string, t tracking) bool { return t.inserted != nil && isNew(words, t) })
 
 	r.comparison, r.agreed = r.compareFiles(sent, returned), now.view(isAgreed)
 	r.findOurs()

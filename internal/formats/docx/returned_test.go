@@ -1,11 +1,13 @@
 package docx
 
 import (
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -15,10 +17,26 @@ func (n *talks) wantTrackersInNextTurn(wanted string) {
 	n.want("who has changes in the next turn", strings.Join(sent.Authors(), ","), wanted)
 }
 
+func textBoxOf(runs ...string) string {
+	return `<w:r><w:pict><v:shape xmlns:v="urn:schemas-microsoft-com:vml"><v:textbox><w:txbxContent>` + para(runs...) + "</w:txbxContent></v:textbox></v:shape></w:pict></w:r>"
+}
+
+func equationOf(words string) string {
+	return `<m:oMath xmlns:m="http://schemas.openxmlformats.org/officeDocument/2006/math"><m:r><m:t>` + words + "</m:t></m:r></m:oMath>"
+}
+
+func TestAnObjectThatNobodyRewordedIsNoChange(t *testing.T) {
+	box := textBoxOf(plainRun("Cap"), "<w:ins"+byOlga+">"+plainRun(" of our past")+"</w:ins>")
+	n := &talks{opened: open(t, bodyFile(para(plainRun("Fees "), box, equationOf("x-5")))), importIsOurs: true}
+	other := counterpartyWith(t, n.send(), rand.New(rand.NewPCG(1, 1)))
+	other.swap(t, mainPart, "x-5", "x − 5")
+	n.want("what is new", n.receive(other.file()), ReplyCounts{})
+	sent, _ := n.read(n.send())
+	n.want("who has changes in the next turn", len(sent.Authors()), 0)
+}
+
 func TestTheirChangeWithinATextBoxOrAnEquationIsListed(t *testing.T) {
-	box := `<w:r><w:pict><v:shape xmlns:v="urn:schemas-microsoft-com:vml"><v:textbox><w:txbxContent>` +
-		para(plainRun("Cap: "), plainRun("100")) + "</w:txbxContent></v:textbox></v:shape></w:pict></w:r>"
-	equation := `<m:oMath xmlns:m="http://schemas.openxmlformats.org/officeDocument/2006/math"><m:r><m:t>x=5</m:t></m:r></m:oMath>`
+	box, equation := textBoxOf(plainRun("Cap: "), plainRun("100")), equationOf("x=5")
 	file, boxes := bodyFile(para(plainRun("Fees "), box)+para(plainRun("Interest "), equation)), "Adds this text box: Cap: 1000\nRemoves this text box: Cap: 100"
 	for _, c := range []struct{ old, new, by, listed string }{
 		{">100<", ">1000<", Counterparty, boxes},
@@ -86,4 +104,15 @@ func TestAnInternalCommentInAReplyStaysInternal(t *testing.T) {
 	other.swap(t, "word/comments.xml", "Agreed?", internalMark+" PRIVILEGED")
 	n.want("the counts", n.receive(other.file()), ReplyCounts{Comments: 1})
 	n.want("whether the next turn has it", strings.Contains(partsOf(t, n.send())["word/comments.xml"], "PRIVILEGED"), false)
+}
+
+func TestALinkOfOursOutlastsTheirEditor(t *testing.T) {
+	const small = `<w:rPr><w:sz w:val="16"/></w:rPr>`
+	n := &talks{opened: open(t, bodyFile(para("<w:r>"+small+"<w:t>Terms apply.</w:t></w:r>"))), importIsOurs: true}
+	n.operate(operation.Operation{Op: "add_link", To: 5, Target: "https://example.com/Z%C3%BCrich"})
+	other := n.other()
+	starts := regexp.MustCompile(`<w:sz w:val="16"/>(<w:u [^>]*>)?</w:rPr><w:(fldChar|instrText) `).FindAllString(other.parts[mainPart], -1)
+	n.want("the runs that begin its field, and have its words' size", len(starts), 3)
+	other.swap(t, mainPart, "Z%C3%BCrich", "Zürich")
+	n.want("what is new once its address is spelled out", n.receive(other.file()), ReplyCounts{})
 }

@@ -30,7 +30,7 @@ func (s *sending) track(lines []line) []line {
 	dropHidden(lines, sent)
 	keepRowsWhole(lines)
 	keepEndsOfCells(lines)
-	ours := newDraft(s.doc, s.file, lines, letters, func(string, tracking) bool { return false }).view(isProposed)
+	ours := newDraft(s.doc, s.file, lines, letters, inOurObjects(s.ImportIsOurs), func(string, tracking) bool { return false }).view(isProposed)
 
 	pending := ours.insertions()
 	hunks := withRedirections(theirs, ours, collate.Compare(theirs.Text, ours.Text, pending...), pending...)

@@ -90,6 +90,10 @@ func checkTurns(t *testing.T, d reviewed) {
 	r.want("GET "+turns+"?after=ann:t1", "", 200, `"turns":[{"id":"ann:t2"`)
 	r.want("GET "+turns+"/ann:t1/docx", "", 200, sent)
 	r.want("POST "+d.path+"/which-turn", r.want("GET "+d.path+"/docx", "", 200).body, 200, `{"how":"unknown"`)
+
+	linked := `</w:t></w:r><w:fldSimple w:instr="HYPERLINK https://b.example"><w:r><w:t>print</w:t></w:r></w:fldSimple><w:r><w:t>`
+	r.want(reply+"r2", edited(t, sent, "writing", linked), 201)
+	r.want("GET "+d.path+"/suggestions?untracked=true&fresh=true", "", 200, `"change":"added","text":"HYPERLINK \"https://b.example\""`)
 }
 
 // checkRacingReplies has every site receive one file at once, twice under one ID and once under another.

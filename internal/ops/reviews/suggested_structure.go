@@ -216,8 +216,8 @@ func (item *Suggestion) describeObjects(p *sheet.Plan) {
 			object.Change = "added"
 			if content := p.Content(id); vocab.IsNote(object.Kind) {
 				object.Text = strings.TrimSpace(vocab.Agreed(p.Sheet, content).Text)
-			} else if object.Kind == vocab.Link {
-				object.Text = content.Get(vocab.TargetKey)
+			} else if object.Kind == vocab.Link || object.Kind == vocab.Field {
+				object.Text = strings.TrimSpace(content.Get(vocab.TargetKey))
 			}
 		}
 		item.Objects = append(item.Objects, object)
