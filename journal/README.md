@@ -98,6 +98,7 @@ The *testers*, *reviewers* and *independent checks* in these entries were models
 - [Unequal flags](unequal-flags.md): why the retention of history is one setting, and why the least `--memory` sets every site's limits.
 - [Closed after a restore](closed-after-a-restore.md): why only administrators get in until one confirms, and why that is a record in the list of revocations.
 - [Backups](backups.md): converting the disks of 0.1 one node at a time, and the tokens that a restore of node groups counted twice.
+- [IDs and ledgers expire](expiry.md): each site thins its own archive, and forgets an ID only when no site could apply its retry.
 - [The log stays in Pebble](disk-log.md): a segment log was built, was a little faster, and was removed.
 - [The WAL goes past the page cache](direct-wal.md): whole blocks into filled files, and a simulated disk that tears them.
 - [Links](links.md): suspect early, close late, relay around a cut, and stripe large messages.

@@ -34,6 +34,7 @@ const (
 const (
 	NotFound         Code = "not_found"
 	NoSuchVersion    Code = "no_such_version"
+	LedgerExpired    Code = "ledger_expired"
 	MethodNotAllowed Code = "method_not_allowed"
 	Exists           Code = "exists"
 	NameTaken        Code = "name_taken"

@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // converge waits for all sites to show one text of each document, with nothing left to commit.
@@ -63,7 +64,7 @@ func (w *World) audit(bothMayBeKept bool) {
 	maps.DeleteFunc(owed, func(_ charge, tokens int64) bool { return tokens == 0 })
 
 	for _, s := range w.sites {
-		charged := map[charge]int64{}
+		charged, expiredBefore := map[charge]int64{}, w.expired.Ledgers
 		for _, day := range w.dates() {
 			for _, row := range w.auditDay(s.process, day) {
 				// auditSpend has checked the model calls. One also pays for a cheaper rival that was kept under the same ID.
@@ -82,6 +83,10 @@ func (w *World) audit(bothMayBeKept bool) {
 		}
 		if s.id == 0 {
 			w.owedByMatters(owed, charged)
+		}
+		owed := maps.Clone(owed)
+		if w.expired.Ledgers > expiredBefore { // auditDay has found the other days whole.
+			maps.DeleteFunc(owed, func(key charge, _ int64) bool { return charged[key] == 0 })
 		}
 		if !maps.Equal(charged, owed) {
 			w.failf("%s's ledger has %d charges, which are not the %d of the applied edits", siteName(s.id), len(charged), len(owed))
@@ -169,7 +174,10 @@ func (w *World) auditDay(p *process, day pool.Day) (rows []replica.Charge) {
 	var sum int64
 	for _, shard := range w.shards {
 		ledger := w.call(p, docIn[shard], &pendingRequest{request: &replica.Ledger{Day: day}})
-		if ledger.Err != nil {
+		if ledger.Err != nil && ledger.Err.Code == problem.LedgerExpired && w.ledgerMayExpire(day) {
+			w.expired.Ledgers++
+			return nil
+		} else if ledger.Err != nil {
 			w.failf("%s has no ledger: %v", p.name(), ledger.Err)
 			return nil
 		}

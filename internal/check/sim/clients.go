@@ -184,7 +184,9 @@ func (w *World) act() {
 func (w *World) sendConflict(doc string) {
 	id := w.newID()
 	if edits := w.docs[doc].edits; len(edits) > 0 && w.chance(0.3) {
-		id = pick(w, edits...).request.ID
+		if old := pick(w, edits...).request.ID; isCounted(old) || !w.setup.Expires { // Any other may be free again.
+			id = old
+		}
 	}
 	for range 2 + w.rand.IntN(2) {
 		w.sendEdit(w.compose(doc, id, w.rand.Int64N(3)))

@@ -35,6 +35,7 @@ type oracle struct {
 	timeline      [mesh.Shards]view.Timeline // of those
 	timelines     int                        // that have begun, in all shards
 	conflictsSeen ConflictCoverage
+	expired       ExpiryCoverage
 	Coverage
 	spending
 	reviewing
@@ -214,6 +215,10 @@ func (w *World) answered(p *process, h *hosted, answer replica.Answer, freshAt t
 func (w *World) edited(sent *pendingRequest, answer replica.Answer) {
 	e := sent.edit
 	d := w.docs[e.request.Doc]
+	if answer.Duplicate && !e.shown && w.rivalMayBeForgotten(e) {
+		w.expired.Contents++
+		return
+	}
 	if answer.Err == nil {
 		if e.acked == 0 {
 			e.acked = w.now
@@ -249,6 +254,10 @@ func (w *World) edited(sent *pendingRequest, answer replica.Answer) {
 		w.failf("edit %s: %v", e.request.ID, answer.Err)
 	}
 	if e.refusals++; e.acked != 0 && e.acked < sent.sent {
+		if w.mayBeForgotten(e, answer.Err) {
+			w.expired.IDs++
+			return
+		}
 		w.failf("retry of acknowledged edit %s refused: %v", e.request.ID, answer.Err)
 	}
 }

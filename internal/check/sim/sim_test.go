@@ -103,6 +103,11 @@ func TestHistoryUnderFaults(t *testing.T) {
 	eachSeedWithCoverage(t, *seeds/20, 20, RunWithHistory)
 }
 
+func TestIDsAndLedgersExpireUnderFaults(t *testing.T) {
+	t.Parallel()
+	eachSeedWithCoverage(t, *seeds/20, 20, RunWithExpiry)
+}
+
 // eachSeedWithCoverage also fails if there were enough seeds to reach all that the runs count, and they did not.
 func eachSeedWithCoverage[Counts any](t *testing.T, count, enough uint64, run func(uint64, io.Writer) (Counts, error)) {
 	var (

@@ -62,6 +62,7 @@ type Setup struct {
 	Authors   bool     // edits have several authors, and every reading's conflicts are checked
 	Reviews   bool     // clients also propose, decide and comment
 	History   bool     // clients also read the history
+	Expires   bool     // IDs expire within the run
 	Limit     int64
 	Period    time.Duration
 	Tuning    replica.Tuning

@@ -3,9 +3,7 @@ package dedup
 import (
 	"slices"
 	"time"
-	"unsafe"
 
-	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/health"
@@ -19,11 +17,14 @@ import (
 // Tables is where one shard's archive is on a disk.
 type Tables struct {
 	Disk     kv.Disk
-	Archived kv.Table // how far the archive goes, and a row of spares
+	Archived kv.Table // how far the archive goes, and its sums and its expiry; a row of spares; the queue of blocks to be thinned
 	Blocks   kv.Table // by site and last entry: a compressed block of records
 	Days     kv.Table // by day, site and last entry: that block has charges of that day
 	IDs      kv.Table // by document, writer and block of numbers: the IDs' contents
 	Sums     kv.Table // by day and spender: what its charges add up to
+
+	// Unusable says that no site will again admit a base of the document that has fewer edits than this. Jobs call it.
+	Unusable func(doc string) (edits uint64, err error)
 }
 
 // Peers is the other sites' replicas of the shard.
@@ -42,6 +43,7 @@ type Peers interface {
 
 // Config is what an Archive is opened with.
 type Config struct {
+	Shard  mesh.Shard
 	Tables Tables
 	Peers  Peers
 	Start  job.Starter
@@ -69,6 +71,10 @@ type Archive struct {
 	summedLast bool        // the last job was for those
 	spares     mesh.Vector // how far those go, if the disk has any
 
+	expiry   expiry
+	nextLook mesh.Instant // for blocks that are due
+	looking  bool         // the last job may have left some
+
 	backfill pending
 	lookups  lookups
 }
@@ -87,6 +93,9 @@ func OpenArchive(config Config, recent *Recent) (*Archive, error) {
 	}
 	a := &Archive{config: config, recent: recent, spares: spares}
 	if a.summed, err = config.Tables.readSummed(config.Tables.Disk); err != nil {
+		return nil, err
+	}
+	if a.expiry, err = config.Tables.readExpiry(config.Tables.Disk); err != nil {
 		return nil, err
 	}
 	row, err := config.Tables.Disk.Get(config.Tables.Archived)
@@ -131,12 +140,9 @@ func (a *Archive) Advance(stable, mirrored mesh.Vector) {
 	if !blockIsDue || a.busy {
 		return
 	}
-	var blocks [mesh.Sites][]*Record
-	for site, records := range a.recent.applied {
-		blocks[site] = slices.Clone(between(records, a.archived[site], stable[site]))
-	}
+	blocks := blocksOf(a.recent.applied, a.archived, stable)
 	a.wanted, a.summedLast, a.extendedAt = false, false, a.config.Now()
-	a.extend(job.Disk, a.archived.Join(stable), func() ([mesh.Sites][]*Record, error) { return blocks, nil })
+	a.extend(job.Disk, a.archived.Join(stable), func() ([]block, error) { return blocks, nil })
 }
 
 // blockSize is how many entries make a block. A shard that would be slow to fill one writes
@@ -149,10 +155,10 @@ func (a *Archive) blockSize() uint64 {
 	return uint64(a.config.BlockRecords)
 }
 
-// extend takes the archive to through, with the records that gather returns in a job.
-func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([mesh.Sites][]*Record, error)) {
+// extend takes the archive to through, with the blocks that gather returns in a job.
+func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([]block, error)) {
 	a.busy = true
-	tables, hole := a.config.Tables, a.hole
+	tables, hole, expired := a.config.Tables, a.hole, a.expiry
 	passesSpares := through.Includes(a.spares) && !a.archived.Includes(a.spares)
 	a.config.Start(class, func() job.Result {
 		blocks, err := gather()
@@ -160,8 +166,11 @@ func (a *Archive) extend(class job.Class, through mesh.Vector, gather func() ([m
 			return job.Result{Then: func() { a.busy = false }} // A peer's bad reply is as good as lost.
 		}
 		var batch kv.Batch
-		for _, records := range blocks {
-			tables.addBlock(&batch, records)
+		if err := tables.addBlocks(&batch, blocks); err != nil {
+			return job.Result{Err: err}
+		}
+		if expired != (expiry{}) { // A backfill may have brought news of it.
+			tables.setExpiry(&batch, expired)
 		}
 		tables.setArchived(&batch, through, hole)
 		if passesSpares {
@@ -183,24 +192,52 @@ func (t Tables) setArchived(batch *kv.Batch, through mesh.Vector, hole uint32) {
 	batch.Set(t.Archived, row)
 }
 
-// addBlock adds some of one site's records, and indexes them by day and by ID.
-func (t Tables) addBlock(batch *kv.Batch, records []*Record) {
-	if len(records) == 0 {
-		return
+// addBlocks also puts the IDs whose records have gone into their rows.
+func (t Tables) addBlocks(batch *kv.Batch, blocks []block) error {
+	rows := rowChanges{}
+	for _, b := range blocks {
+		for row, ids := range b.used {
+			change := rows.of(t, row)
+			change.used = change.used.join(ids)
+		}
 	}
+	if err := rows.addTo(batch, t); err != nil {
+		return err
+	}
+	for _, b := range blocks {
+		t.addBlock(batch, b)
+	}
+	return nil
+}
+
+// blocksOf makes a block of each site's records in (after, through], if it has any.
+func blocksOf(lists [mesh.Sites][]*Record, after, through mesh.Vector) (blocks []block) {
+	for site := range mesh.Everyone.All() {
+		if records := between(lists[site], after[site], through[site]); len(records) > 0 {
+			blocks = append(blocks, blockOf(slices.Clone(records)))
+		}
+	}
+	return blocks
+}
+
+// blockOf takes some records of one site, in order.
+func blockOf(records []*Record) block {
 	last := records[len(records)-1]
-	var block wire.Writer
-	writeRecords(&block, records)
-	batch.Set(t.Blocks.Key(uint64(last.Site), last.Seq), s2.Encode(nil, block))
+	return block{site: last.Site, last: last.Seq, records: records}
+}
+
+// addBlock adds a block, and indexes its records by day and by ID.
+func (t Tables) addBlock(batch *kv.Batch, b block) {
+	batch.Set(t.blockKey(b), b.encode())
 
 	var dates []pool.Date
 	places := map[rowKey]int{} // where in the batch each row of IDs is
-	for _, r := range records {
+	for _, r := range b.records {
 		if r.IsCharged() && !slices.Contains(dates, r.Op.Day.Date()) {
 			dates = append(dates, r.Op.Day.Date())
-			batch.Set(t.Days.Key(uint64(r.Op.Day.Date()), uint64(last.Site), last.Seq), []byte{1})
+			batch.Set(t.Days.Key(uint64(r.Op.Day.Date()), uint64(b.site), b.last), []byte{1})
 		}
-		if !r.isEdit() {
+		if !r.holdsID() {
 			continue
 		}
 		key, low := rowOf(r.Key)
@@ -212,44 +249,6 @@ func (t Tables) addBlock(batch *kv.Batch, records []*Record) {
 		}
 		(*batch)[place].Value = appendID((*batch)[place].Value, low, r)
 	}
-}
-
-func uncompress(block []byte) ([]byte, error) {
-	const largest = 1 << 28
-	if size, err := s2.DecodedLen(block); err != nil || size > largest {
-		return nil, wire.ErrMalformed
-	}
-	return s2.Decode(nil, block)
-}
-
-// skimBlock is decodeBlock with no allocation for each record, since every edit's passes through here. Visit must not keep the record.
-func skimBlock(block []byte, visit func(*Record)) error {
-	data, err := uncompress(block)
-	if err != nil {
-		return err
-	}
-	rd := wire.NewReader(data)
-	inPlace := func() string {
-		b := rd.Bytes() // Nothing writes to data again.
-		return unsafe.String(unsafe.SliceData(b), len(b))
-	}
-	var r Record
-	for range rd.Count() {
-		if r.readNext(rd, inPlace); rd.Err() == nil {
-			visit(&r)
-		}
-	}
-	return rd.End()
-}
-
-func decodeBlock(site mesh.Site, block []byte) ([]*Record, error) {
-	data, err := uncompress(block)
-	if err != nil {
-		return nil, err
-	}
-	r := wire.NewReader(data)
-	records := readRecords(r, site)
-	return records, r.End()
 }
 
 // donors is the sites within reach whose archives go far enough, or else all of them, since one may be about to.

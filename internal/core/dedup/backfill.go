@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -38,7 +39,7 @@ func (a *Archive) GiveUp(overridden mesh.Vector, timeline uint32) {
 		return
 	}
 	a.hole = timeline
-	a.extend(job.Disk, a.archived.Join(a.recent.evicted), func() (none [mesh.Sites][]*Record, _ error) { return none, nil })
+	a.extend(job.Disk, a.archived.Join(a.recent.evicted), func() ([]block, error) { return nil, nil })
 }
 
 // stranded reports whether all the missing records are among the entries that an override began with, and no site within reach has one of them.
@@ -71,7 +72,7 @@ func (a *Archive) ServeBackfill(m *pb.ArchiveRequest, reply func(proto.Message))
 			lacking = lacking.With(site)
 		}
 	}
-	tables, hole, room := a.config.Tables, a.hole, a.config.ReplyBytes/lacking.Len()
+	tables, archived, hole, room := a.config.Tables, a.archived, a.hole, a.config.ReplyBytes/lacking.Len()
 	a.config.Start(job.Quick, func() job.Result {
 		answer := &pb.ArchiveReply{After: m.After, Hole: hole}
 		var failure error
@@ -84,7 +85,11 @@ func (a *Archive) ServeBackfill(m *pb.ArchiveRequest, reply func(proto.Message))
 			through[site], err = tables.readBlocks(answer, site, after[site], through[site], room)
 			failure = errors.Join(failure, err)
 		}
-		answer.Through = pb.Numbers(through)
+		expired, err := tables.readExpiry(tables.Disk) // after the blocks, so that it speaks for all of them
+		if failure = errors.Join(failure, err); !archived.Includes(expired.queued) {
+			return job.Result{Err: failure} // Some records may have been joined to a block beyond those that were read.
+		}
+		answer.Through, answer.Thinned, answer.LedgerFrom = pb.Numbers(through), pb.Numbers(expired.thinned), int64(expired.ledgerFrom)
 		return job.Result{Err: failure, Then: func() { reply(answer) }}
 	})
 }
@@ -92,7 +97,7 @@ func (a *Archive) ServeBackfill(m *pb.ArchiveRequest, reply func(proto.Message))
 // readBlocks adds about room bytes of one site's blocks to a reply, and returns how far those reach.
 func (t Tables) readBlocks(answer *pb.ArchiveReply, site mesh.Site, after, through uint64, room int) (uint64, error) {
 	err := t.Disk.Scan(t.Blocks.Key(uint64(site), after+1), t.Blocks.Key(uint64(site), through+1), func(key, block []byte) bool {
-		answer.Blocks = append(answer.Blocks, &pb.ArchiveReply_Block{Site: uint32(site), Data: slices.Clone(block)})
+		answer.Blocks = append(answer.Blocks, &pb.ArchiveReply_Block{Site: uint32(site), Data: slices.Clone(block), Last: kv.LastNumber(key)})
 		room -= len(block)
 		if room <= 0 {
 			through = kv.LastNumber(key)
@@ -102,24 +107,40 @@ func (t Tables) readBlocks(answer *pb.ArchiveReply, site mesh.Site, after, throu
 	return through, err
 }
 
-// ReceiveBackfill takes in a reply.
-func (a *Archive) ReceiveBackfill(m *pb.ArchiveReply) {
-	after := pb.Vector(m.After)
+// ReceiveBackfill takes in a reply, unless it may have the ID of an edit that is not applied here.
+func (a *Archive) ReceiveBackfill(m *pb.ArchiveReply, applied mesh.Vector) {
+	after, thinned := pb.Vector(m.After), pb.Vector(m.Thinned)
 	through := pb.Vector(m.Through).Meet(a.recent.evicted).Join(after)
-	if a.busy || after != a.archived || through == after {
+	if a.busy || after != a.archived || through == after || !applied.Includes(thinned) {
 		return
 	}
 	a.backfill, a.hole = pending{}, cmp.Or(m.Hole, a.hole)
+	a.expiry.thinned, a.expiry.ledgerFrom = a.expiry.thinned.Join(thinned), max(a.expiry.ledgerFrom, pool.Date(m.LedgerFrom))
 	// A reply takes ten times its size once it is decoded, and all of a blank node's shards get theirs at once.
-	a.extend(job.Heavy, through, func() (lists [mesh.Sites][]*Record, err error) {
-		for _, block := range m.Blocks {
-			site := mesh.Site(block.GetSite() % mesh.Sites)
-			records, err := decodeBlock(site, block.GetData())
-			if err != nil {
-				return lists, err
-			}
-			lists[site] = append(lists[site], between(records, after[site], through[site])...)
+	a.extend(job.Heavy, through, func() ([]block, error) { return blocksIn(m, after, through) })
+}
+
+// joinedRecords is about the most in a block that is made of a reply's. Small ones cost more to index, and large ones take long to thin.
+const joinedRecords = 8192
+
+// blocksIn gives what a reply has of the entries in (after, through].
+func blocksIn(m *pb.ArchiveReply, after, through mesh.Vector) (blocks []block, _ error) {
+	for _, sent := range m.Blocks {
+		site := mesh.Site(sent.GetSite() % mesh.Sites)
+		last := min(sent.GetLast(), through[site])
+		if last <= after[site] {
+			continue
 		}
-		return lists, nil
-	})
+		b, err := decodeBlock(site, last, sent.GetData())
+		if err != nil {
+			return nil, err
+		}
+		b.records, after[site] = between(b.records, after[site], last), last
+		if n := len(blocks); n > 0 && blocks[n-1].site == site && blocks[n-1].size() < joinedRecords {
+			blocks[n-1].join(b)
+		} else {
+			blocks = append(blocks, b)
+		}
+	}
+	return blocks, nil
 }

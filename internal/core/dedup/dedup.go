@@ -2,8 +2,8 @@
 // So it is both the guard against applying a retry twice and the ledger.
 //
 // A record starts in memory (Recent), when its entry is logged. Once no further copy of the edit can
-// turn up it is final, and moves to the disk (Archive). The archive is the only thing here that grows with age,
-// and nothing waits for the whole of it: a replica that lacks it asks another for the few IDs that it needs.
+// turn up it is final, and moves to the disk (Archive). Nothing waits for the whole archive: a replica that lacks it
+// asks another for the few IDs that it needs. Records expire there, under the laws in expire.go.
 package dedup
 
 import (
@@ -29,11 +29,14 @@ type Record struct {
 	Op      pool.Op
 	// Made is the version that the edit made, if every retry must be told just that. Its ID must not be a counted one.
 	Made *mesh.Vector
+	// Number is more than the count of edits in any base that a retry can have. It is zero if the ID and its content must be kept for ever.
+	Number uint64
 
-	applied bool
-	pays    bool    // it is applied, and no other copy pays instead
-	copied  bool    // another copy has been added beside it
-	next    *Record // another copy under the same key
+	applied   bool
+	pays      bool    // it is applied, and no other copy pays instead
+	copied    bool    // another copy has been added beside it
+	forgotten bool    // its ID has expired, and it is only a row of the ledger
+	next      *Record // another copy under the same key
 }
 
 func (r *Record) Applied() bool { return r.applied }
@@ -43,8 +46,8 @@ func (r *Record) IsCharged() bool {
 	return (r.pays || r.Op.PaysDebt()) && r.Op.IsCharge() && r.Op.Tokens > 0
 }
 
-// isEdit is false for the record of a debt that was paid in an entry of its own. That is only a row of the ledger.
-func (r *Record) isEdit() bool { return r.ID != "" }
+// holdsID is false for a record that is only a row of the ledger, such as that of a debt that was paid in an entry of its own.
+func (r *Record) holdsID() bool { return r.ID != "" && !r.forgotten }
 
 // Recent holds the records of the edits that are logged or applied, and not yet in two sites' archives.
 // The zero value is empty.
@@ -182,7 +185,7 @@ func (rs *Recent) Read(r *wire.Reader) {
 	for site := range mesh.Everyone.All() {
 		rs.applied[site] = readRecords(r, site)
 		for _, record := range rs.applied[site] {
-			if record.isEdit() {
+			if record.holdsID() {
 				rs.Add(record)
 			}
 		}
@@ -191,7 +194,9 @@ func (rs *Recent) Read(r *wire.Reader) {
 
 const (
 	flagPays = 1 << iota
-	flagMade // since format 12
+	flagMade // since format 12, as are the next
+	flagNumber
+	flagForgotten
 )
 
 func (r *Record) flags() (flags byte) {
@@ -200,6 +205,12 @@ func (r *Record) flags() (flags byte) {
 	}
 	if r.Made != nil {
 		flags |= flagMade
+	}
+	if r.Number != 0 {
+		flags |= flagNumber
+	}
+	if r.forgotten {
+		flags |= flagForgotten
 	}
 	return flags
 }
@@ -220,6 +231,9 @@ func writeRecords(w *wire.Writer, records []*Record) {
 		r.Op.Encode(w)
 		if r.Made != nil {
 			w.Vector(*r.Made)
+		}
+		if r.Number != 0 {
+			w.Int(int64(r.Number - previous.Number))
 		}
 		previous = r
 	}
@@ -245,8 +259,13 @@ func (r *Record) readNext(rd *wire.Reader, readText func() string) {
 	}
 	r.ID, r.Content = readText(), rd.Fixed32()
 	flags := rd.Byte()
-	r.pays, r.Op, r.Made = flags&flagPays != 0, pool.DecodeOp(rd), nil
+	r.pays, r.forgotten, r.Op, r.Made = flags&flagPays != 0, flags&flagForgotten != 0, pool.DecodeOp(rd), nil
 	if flags&flagMade != 0 {
 		r.Made = new(rd.Vector())
+	}
+	if flags&flagNumber != 0 {
+		r.Number += uint64(rd.Int())
+	} else {
+		r.Number = 0
 	}
 }

@@ -54,14 +54,14 @@ func (s *site) Send(_ mesh.Site, message proto.Message) {
 		s.asked += len(m.Rows)
 		s.peer.ServeIDs(m, s.peer.stable, func(answer proto.Message) { s.ReceiveIDs(answer.(*pb.IDReply)) })
 	case *pb.ArchiveRequest:
-		s.peer.ServeBackfill(m, func(answer proto.Message) { s.ReceiveBackfill(answer.(*pb.ArchiveReply)) })
+		s.peer.ServeBackfill(m, func(answer proto.Message) { s.ReceiveBackfill(answer.(*pb.ArchiveReply), s.applied) })
 	}
 }
 
 func newSite(t *testing.T, jobs *jobtest.Queue) *site {
 	s := &site{t: t, jobs: jobs}
 	s.Archive, _ = OpenArchive(Config{
-		Tables: Tables{kvtest.NewDisk(), kv.Table("a"), kv.Table("r"), kv.Table("g"), kv.Table("i"), kv.Table("u")},
+		Tables: Tables{kvtest.NewDisk(), kv.Table("a"), kv.Table("r"), kv.Table("g"), kv.Table("i"), kv.Table("u"), nil},
 		Peers:  peersOf{s}, Start: jobs.Start, Now: func() mesh.Instant { return 0 }, Changed: func() {},
 		BlockRecords: 1, ReplyBytes: 3, Retry: time.Second, BulkRetry: time.Second,
 	}, &s.recent)

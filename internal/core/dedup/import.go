@@ -20,8 +20,11 @@ func ImportRecent(evicted mesh.Vector, applied [mesh.Sites][]*Record) *Recent {
 
 // Import archives some of one site's records, in order, as one block.
 func (t Tables) Import(records []*Record) error {
+	if len(records) == 0 {
+		return nil
+	}
 	var batch kv.Batch
-	t.addBlock(&batch, records)
+	t.addBlock(&batch, blockOf(records))
 	return t.Disk.Commit(batch)
 }
 

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"cmp"
 	"errors"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -30,6 +31,12 @@ type recentCharge struct {
 	site mesh.Site
 	seq  uint64
 }
+
+// ErrExpired means that a day's ledger expired before it had all been read. What was visited may be only a part.
+var ErrExpired = errors.New("the ledger has expired")
+
+// Expired reports whether a day's ledger may have lost rows to age.
+func (a *Archive) Expired(day pool.Day) bool { return day.Date() < a.expiry.ledgerFrom }
 
 // Ledger returns a day's charges, or nil if the archive is still being backfilled.
 func (a *Archive) Ledger(day pool.Day) *Ledger {
@@ -68,8 +75,11 @@ func (l *Ledger) Each(visit func(Charge) error) error {
 func (l *Ledger) eachAfter(disk kv.Reader, after mesh.Vector, visit func(Charge) error) error {
 	for site := range mesh.Everyone.All() {
 		if err := l.eachArchived(disk, site, after[site], visit); err != nil {
-			return err
+			return cmp.Or(l.checkKept(disk), err)
 		}
+	}
+	if err := l.checkKept(disk); err != nil {
+		return err
 	}
 	for _, c := range l.recent {
 		if c.seq <= after[c.site] {
@@ -80,6 +90,15 @@ func (l *Ledger) eachAfter(disk kv.Reader, after mesh.Vector, visit func(Charge)
 		}
 	}
 	return nil
+}
+
+// checkKept speaks for all that has been read from the disk before it.
+func (l *Ledger) checkKept(disk kv.Reader) error {
+	expired, err := l.tables.readExpiry(disk)
+	if err == nil && l.date < expired.ledgerFrom {
+		return ErrExpired
+	}
+	return err
 }
 
 // eachArchived must be given the end of a block, or 0.
@@ -107,9 +126,9 @@ func (t Tables) readBlock(disk kv.Reader, site mesh.Site, last uint64) ([]*Recor
 	if block == nil {
 		return nil, errors.Join(err, kv.Damaged("ledger", errors.New("a block of records is missing")))
 	}
-	records, err := decodeBlock(site, block)
+	b, err := decodeBlock(site, last, block)
 	if err != nil {
 		return nil, kv.Damaged("ledger", err)
 	}
-	return records, nil
+	return b.records, nil
 }

@@ -106,23 +106,30 @@ func (l *lookups) note(r *Record) {
 	}
 }
 
-// Lookup reports whether an ID is among those that have left Recent, and whether with this content.
+// Lookup reports whether an ID is among those that have left Recent, and whether with this content. Any content matches one that is forgotten.
 // If it cannot tell yet, it starts to find out, and Changed will be called. It never reads the disk itself.
 func (a *Archive) Lookup(key Key, content uint32, applied mesh.Vector) (known, same, sure bool) {
-	contents, sure := a.Contents(key, applied)
-	return len(contents) > 0, slices.Contains(contents, content), sure
+	contents, used, sure := a.find(key, applied)
+	return used || len(contents) > 0, used || slices.Contains(contents, content), sure
 }
 
 // Contents is like Lookup, and gives the content of each of the ID's records.
 func (a *Archive) Contents(key Key, applied mesh.Vector) (contents []uint32, sure bool) {
+	contents, _, sure = a.find(key, applied)
+	return contents, sure
+}
+
+// find also reports whether the ID was used with a content that is forgotten.
+func (a *Archive) find(key Key, applied mesh.Vector) (contents []uint32, used, sure bool) {
 	rowKey, low := rowOf(key)
 	row, sure := a.rowAtHand(rowKey, applied)
-	for id := range slices.Chunk(row, idBytes) {
+	forgotten, ids := splitRow(row)
+	for id := range slices.Chunk(ids, idBytes) {
 		if len(id) == idBytes && id[0] == low {
 			contents = append(contents, binary.BigEndian.Uint32(id[1:]))
 		}
 	}
-	return contents, sure
+	return contents, forgotten.has(low), sure
 }
 
 // Made is like Lookup, and gives Record.Made of an edit that has been applied, whether or not that has left Recent.
@@ -244,7 +251,7 @@ func (a *Archive) ReceiveIDs(m *pb.IDReply) {
 	for _, got := range m.Rows {
 		r := a.lookups.find(rowKeyFrom(got))
 		if r != nil && !r.read && pb.Vector(m.Through).Includes(r.since) {
-			r.contents, r.read, r.atMost = append(r.contents, got.Contents...), true, pb.Vector(m.AtMost)
+			r.contents, r.read, r.atMost = slices.Concat(got.Contents, r.contents), true, pb.Vector(m.AtMost)
 		}
 	}
 	a.config.Changed()

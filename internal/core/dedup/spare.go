@@ -53,11 +53,8 @@ func (a *Archive) UseSpares(overridden mesh.Vector) {
 		return
 	}
 	tables, after, through := a.config.Tables, a.archived, a.archived.Join(a.spares.Meet(a.recent.evicted))
-	a.extend(job.Disk, through, func() ([mesh.Sites][]*Record, error) {
+	a.extend(job.Disk, through, func() ([]block, error) {
 		lists, _, err := tables.readSpares()
-		for site, records := range lists {
-			lists[site] = between(records, after[site], through[site])
-		}
-		return lists, err
+		return blocksOf(lists, after, through), err
 	})
 }

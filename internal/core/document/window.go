@@ -3,6 +3,7 @@ package document
 import (
 	"fmt"
 	"hash/fnv"
+	"math"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/job"
@@ -39,6 +40,19 @@ func (d *Document) OldestBase() mesh.Vector { return d.window.logged.Join(d.wind
 
 // Watermark is the version behind which the text may have been purged.
 func (d *Document) Watermark() mesh.Vector { return d.window.watermark }
+
+// Unusable says that no site will again admit a base of the document that has fewer edits than this. It goes by the disk, so a crash cannot undo that.
+func (t Tables) Unusable(name string) (edits uint64, err error) {
+	m, err := t.Record(name)
+	if m != nil || err != nil {
+		return pb.Vector(m.GetWatermark()).Sum(), err
+	}
+	erased, err := t.HasTombstone(name)
+	if erased {
+		edits = math.MaxUint64
+	}
+	return edits, err
+}
 
 // WindowWillShrink reports whether most of a document's usable versions are kept only because they are recent.
 // They will expire within about WindowTime, and their deleted text will then be purged.

@@ -91,6 +91,20 @@ func (e *Entry) Decides(suggestion *Entry) bool {
 // HasID reports whether the entry leaves a dedup record.
 func (e *Entry) HasID() bool { return e.Kind == Edit || e.Kind == Set || e.Kind == Refuse }
 
+// OnlyEdits reports whether the entry is a client's change to words or looks, whose ID serves only to tell a retry.
+// Any other ID names a suggestion, a comment or a revert, or says what was decided, and so is kept for ever.
+func (e *Entry) OnlyEdits() bool {
+	edit := &e.Edit
+	if act, _ := review.ParseID(edit.ID); e.Kind != Edit || act != "" || edit.ID == review.ImportID {
+		return false
+	}
+	if edit.Payload != nil {
+		return edit.Payload.Size.Pins == 0
+	}
+	reviews := len(edit.Pins)+len(edit.Unpins) > 0 || edit.Settles != nil
+	return !reviews && (len(edit.Patches) > 0 || !edit.Values.IsEmpty())
+}
+
 // DecidesSetting reports whether the entry answers a change of a setting, or an erasure. A title's change is an edit.
 func (e *Entry) DecidesSetting() bool {
 	return e.Kind == Set || e.Kind == Refuse || e.Kind == Erase || e.Kind == Edit && e.Edit.GivesTitle()

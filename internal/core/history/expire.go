@@ -34,11 +34,16 @@ func KeepFor(period time.Duration) func() time.Duration {
 	return func() time.Duration { return period }
 }
 
-func (k *Keeper) expire(docs *document.Set) {
-	e, keep := &k.expiry, time.Duration(0)
-	if k.config.Tuning.Keep != nil {
-		keep = k.config.Tuning.Keep()
+// Period is for how long history is kept now. Zero is for ever.
+func (t *Tuning) Period() time.Duration {
+	if t.Keep == nil {
+		return 0
 	}
+	return t.Keep()
+}
+
+func (k *Keeper) expire(docs *document.Set) {
+	e, keep := &k.expiry, k.config.Tuning.Period()
 	if keep != e.keep && !e.busy { // What was found by another period may not be old by this one.
 		if e.prepared != nil {
 			k.end(e.prepared.doc, replay{})

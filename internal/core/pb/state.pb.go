@@ -1700,14 +1700,18 @@ func (x *ArchiveRequest) GetUntil() []uint64 {
 	return nil
 }
 
-// ArchiveReply holds all the dedup records in (after, through], and perhaps some earlier ones.
+// ArchiveReply holds all that remains of the dedup records in (after, through], and perhaps of some others.
 type ArchiveReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	After   []uint64               `protobuf:"varint,1,rep,packed,name=after,proto3" json:"after,omitempty"`
 	Through []uint64               `protobuf:"varint,2,rep,packed,name=through,proto3" json:"through,omitempty"`
 	Blocks  []*ArchiveReply_Block  `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The timeline on which some records were given up, or 0.
-	Hole          uint32 `protobuf:"varint,4,opt,name=hole,proto3" json:"hole,omitempty"`
+	Hole uint32 `protobuf:"varint,4,opt,name=hole,proto3" json:"hole,omitempty"`
+	// No record beyond this has expired.
+	Thinned []uint64 `protobuf:"varint,5,rep,packed,name=thinned,proto3" json:"thinned,omitempty"`
+	// The ledgers of earlier dates may have lost rows.
+	LedgerFrom    int64 `protobuf:"varint,6,opt,name=ledger_from,json=ledgerFrom,proto3" json:"ledger_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1766,6 +1770,20 @@ func (x *ArchiveReply) GetBlocks() []*ArchiveReply_Block {
 func (x *ArchiveReply) GetHole() uint32 {
 	if x != nil {
 		return x.Hole
+	}
+	return 0
+}
+
+func (x *ArchiveReply) GetThinned() []uint64 {
+	if x != nil {
+		return x.Thinned
+	}
+	return nil
+}
+
+func (x *ArchiveReply) GetLedgerFrom() int64 {
+	if x != nil {
+		return x.LedgerFrom
 	}
 	return 0
 }
@@ -2358,9 +2376,11 @@ func (x *Decider_Asked) GetVersion() []uint64 {
 }
 
 type ArchiveReply_Block struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// The entry with which it ends.
+	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2407,6 +2427,13 @@ func (x *ArchiveReply_Block) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *ArchiveReply_Block) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
 }
 
 var File_internal_core_pb_state_proto protoreflect.FileDescriptor
@@ -2568,15 +2595,19 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x03ref\x18\x02 \x01(\v2\x13.quillmesh.ChunkRefR\x03ref\"<\n" +
 	"\x0eArchiveRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x14\n" +
-	"\x05until\x18\x02 \x03(\x04R\x05until\"\xba\x01\n" +
+	"\x05until\x18\x02 \x03(\x04R\x05until\"\x89\x02\n" +
 	"\fArchiveReply\x12\x14\n" +
 	"\x05after\x18\x01 \x03(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x03(\x04R\athrough\x125\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x1d.quillmesh.ArchiveReply.BlockR\x06blocks\x12\x12\n" +
-	"\x04hole\x18\x04 \x01(\rR\x04hole\x1a/\n" +
+	"\x04hole\x18\x04 \x01(\rR\x04hole\x12\x18\n" +
+	"\athinned\x18\x05 \x03(\x04R\athinned\x12\x1f\n" +
+	"\vledger_from\x18\x06 \x01(\x03R\n" +
+	"ledgerFrom\x1aC\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x87\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"\x87\x01\n" +
 	"\x05IDRow\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\x18\n" +

@@ -63,6 +63,9 @@ func (p *peak) before(now mesh.Instant, t time.Time) bool {
 // NewGate returns a gate at the given site, for days of the given length.
 func NewGate(site mesh.Site, period time.Duration) *Gate { return &Gate{site: site, period: period} }
 
+// Period is the length of a pool day.
+func (g *Gate) Period() time.Duration { return g.period }
+
 // Heard records a wall clock's reading that has just come from another node,
 // and when it was asked for. Each site should be heard at least once a second.
 func (g *Gate) Heard(asked, now mesh.Instant, site mesh.Site, wall time.Time) {

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -93,7 +96,20 @@ func (r *Replica) housekeep() {
 		r.state.Archive.Backfill()
 	}
 	r.giveUpRecords()
+	r.state.Archive.Expire(r.retention())
 	r.state.Docs.Evict()
+}
+
+// retention keeps the ledger for at least as long as the history, so a firm that must keep its records for longer has one setting for both.
+func (r *Replica) retention() dedup.Retention {
+	const longestDay = 200 * 24 * time.Hour // 400 of them still fit in a Duration.
+	tuning := &r.config.Tuning
+	keep := dedup.Retention{Earliest: r.clock.EarliestWall, Latest: r.clock.LatestWall, IDs: tuning.Day, Period: r.clock.Period}
+	if history := tuning.History.Period(); history != 0 {
+		day := min(max(tuning.Day, keep.Period), longestDay)
+		keep.Ledger = max(history, time.Duration(tuning.LedgerDays)*day)
+	}
+	return keep
 }
 
 func (r *Replica) archivedElsewhere() (entries mesh.Vector) {

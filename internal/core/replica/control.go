@@ -116,7 +116,7 @@ func (m *control) deliver(r *Replica, from Address) {
 	case *pb.ArchiveRequest:
 		r.state.Archive.ServeBackfill(body, reply)
 	case *pb.ArchiveReply:
-		r.state.Archive.ReceiveBackfill(body)
+		r.state.Archive.ReceiveBackfill(body, r.state.Applied())
 	case *pb.IDRequest:
 		r.state.Archive.ServeIDs(body, r.state.Stable, reply)
 	case *pb.IDReply:

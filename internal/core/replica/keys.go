@@ -24,7 +24,7 @@ type tables struct {
 
 func tablesOf(disk kv.Disk, shard mesh.Shard) tables {
 	of := func(letter byte) kv.Table { return slices.Clip(append(Prefix(shard), letter)) }
-	return tables{
+	t := tables{
 		Tables: checkpoint.Tables{
 			View: of('e'), Log: of('l'), State: of('s'),
 			Docs: document.Tables{
@@ -35,6 +35,8 @@ func tablesOf(disk kv.Disk, shard mesh.Shard) tables {
 		hardState: of('c'), payloads: of('p'),
 		archive: dedup.Tables{Disk: disk, Archived: of('a'), Blocks: of('r'), Days: of('g'), IDs: of('i'), Sums: of('u')},
 	}
+	t.archive.Unusable = t.Docs.Unusable
+	return t
 }
 
 // Prefix begins every key of a shard's replica. Deleting them all leaves a blank disk.

@@ -48,7 +48,7 @@ func (r *Replica) loadState() error {
 			Start: r.addJob, Fail: r.fail, Listener: r.service.Listener(),
 		},
 		Archive: dedup.Config{
-			Tables: r.tables.archive, Peers: otherSites{r}, Start: r.startJob, Now: r.instant, Changed: r.service.Wake,
+			Shard: r.config.Shard, Tables: r.tables.archive, Peers: otherSites{r}, Start: r.startJob, Now: r.instant, Changed: r.service.Wake,
 			BlockRecords: tuning.ArchiveRecords, ReplyBytes: tuning.FetchBytes, Retry: tuning.Retry, BulkRetry: tuning.BulkRetry / 2,
 		},
 	})

@@ -15,6 +15,7 @@ type Clock struct {
 	Now     mesh.Instant
 	Wall    time.Time     // safety never rests on it
 	WallLag time.Duration // the most by which it is behind
+	Period  time.Duration // of a pool day
 	Today   pool.Day      // the day that two sites' clocks have opened
 	Dawning bool          // the next is about to open
 	Overdue bool          // it may have opened long ago
@@ -29,7 +30,7 @@ type Clock struct {
 
 // ReadClock makes a Clock of a node's own clocks, and what its gate has heard of the other sites'.
 func ReadClock(gate *pool.Gate, now mesh.Instant, wall time.Time) Clock {
-	c := Clock{Now: now, Today: gate.Today(now, wall)}
+	c := Clock{Now: now, Period: gate.Period(), Today: gate.Today(now, wall)}
 	c.Wall, c.WallLag, c.WallUnconfirmed = gate.Wall(now, wall)
 	c.LatestWall, c.EarliestWall = gate.Latest(now, wall), gate.Earliest(now, wall)
 	c.Stamp = gate.Stamp(now, wall)

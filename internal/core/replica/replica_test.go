@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/entry"
+	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -95,5 +96,22 @@ func TestAnEarlyDecisionBecomesANoOpWithItsRequest(t *testing.T) {
 	r.view.Receive(1, &view.Promises{Proposal: proposal, From: mesh.SiteSetOf(1), Of: [mesh.Sites]view.Promise{1: {Held: r.logs.Held()}}})
 	if got := r.resolveIDConflicts(r.logs.Held()); !slices.Equal(got, []shardlog.Dot{{Site: 2, Seq: 1}, {Site: 2, Seq: 2}}) {
 		t.Errorf("the no-ops are %v", got)
+	}
+}
+
+func TestNoSettingKeepsIDsOrLedgersForLessThanIsPromised(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, c := range []struct{ period, history, ledger time.Duration }{
+		{day, 400 * day, 400 * day},
+		{2 * time.Second, time.Minute, 400 * day},
+		{7 * day, 400 * day, 2800 * day},
+		{day, 2555 * day, 2555 * day},
+		{day, 0, 0},
+	} {
+		r := Replica{config: Config{Tuning: Standard}, clock: Clock{Period: c.period}}
+		r.config.Tuning.History.Keep = history.KeepFor(c.history)
+		if keep := r.retention(); keep.IDs != day || keep.Ledger != c.ledger {
+			t.Errorf("with pool days of %v and history of %v, IDs are kept for %v and ledgers for %v", c.period, c.history, keep.IDs, keep.Ledger)
+		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Tuning holds a replica's timeouts and sizes. None bears on safety, though the
-// window's are promised by the contract. The simulator shrinks them to reach rare states.
+// window's, Day and LedgerDays are promised by the contract. The simulator shrinks them to reach rare states.
 type Tuning struct {
 	Tick      time.Duration // between timer checks, while anything is under way
 	IdleTick  time.Duration
@@ -26,6 +26,9 @@ type Tuning struct {
 	ViewChangeTimeout time.Duration // after which a first view change is given up
 	DropAfter         time.Duration // of absence, unless a site's tokens are wanted sooner
 	RetireAfter       time.Duration
+
+	Day        time.Duration // for which every ID is remembered, however short a pool day is
+	LedgerDays int           // for which ledgers are kept: of those days or of the pool's, whichever are longer
 
 	document.Tuning
 	History history.Tuning
@@ -48,6 +51,8 @@ var Standard = Tuning{
 	Silence: 1200 * time.Millisecond, FetchAfter: 150 * time.Millisecond,
 	Retry: 700 * time.Millisecond, BulkRetry: 5 * time.Second, ViewChangeTimeout: 900 * time.Millisecond,
 	DropAfter: 10 * time.Second, RetireAfter: 15 * time.Second, ErasureWait: 2 * time.Second,
+
+	Day: 24 * time.Hour, LedgerDays: 400,
 
 	Tuning: document.Tuning{
 		WindowTime: 2 * time.Minute, WindowLimit: 7 * 24 * time.Hour, WindowEdits: 250_000, CandidateEdits: 1000,

@@ -111,7 +111,12 @@ func (q *Summaries) try(s *Service, c *call) *problem.Error {
 	return s.answer(c, Answer{Summaries: summaries})
 }
 
+var errLedgerExpired = problem.New(problem.LedgerExpired, "that day's ledger is no longer kept: ask for later days, or read the day's total from the pool")
+
 func (l *Ledger) try(s *Service, c *call) *problem.Error {
+	if s.state.Archive.Expired(l.Day) {
+		return s.refuse(c, errLedgerExpired)
+	}
 	charges := s.state.Archive.Ledger(l.Day)
 	if charges == nil {
 		return errBackfilling

@@ -116,6 +116,9 @@ func (m *Machine) ReserveID(e *entry.Entry, site mesh.Site, seq uint64) {
 	e.Record = &dedup.Record{
 		Key: dedup.Key{Doc: e.Doc, ID: e.Edit.ID}, Site: site, Seq: seq, Content: entry.Content(e.Edit.Key, charge.Declared()), Op: charge,
 	}
+	if e.OnlyEdits() {
+		e.Record.Number = e.Edit.Seen.Sum() + 1
+	}
 	m.Records.Add(e.Record)
 }
 

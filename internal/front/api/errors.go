@@ -19,6 +19,7 @@ var statusOf = map[problem.Code]int{
 	problem.Forbidden:        http.StatusForbidden,
 	problem.HoldLimit:        http.StatusForbidden,
 	problem.NoSuchDocument:   http.StatusNotFound,
+	problem.LedgerExpired:    http.StatusGone,
 	problem.NoSuchVersion:    http.StatusNotFound,
 	problem.NotFound:         http.StatusNotFound,
 	problem.MethodNotAllowed: http.StatusMethodNotAllowed,

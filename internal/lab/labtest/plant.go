@@ -1,6 +1,7 @@
 package labtest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -33,7 +34,7 @@ func PlantAll(t testing.TB, changes ...Change) (build func(testing.TB) (binary s
 		if err != nil || strings.Count(string(source), c.From) != 1 {
 			t.Fatalf("%s does not have %q just once: %v", c.File, c.From, err)
 		}
-		sources[path] = strings.Replace(string(source), c.From, c.To, 1)
+		sources[path] = strings.Replace(cmp.Or(sources[path], string(source)), c.From, c.To, 1)
 	}
 	return func(t testing.TB) string {
 		dir, changed := t.TempDir(), map[string]string{}
