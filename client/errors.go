@@ -13,6 +13,7 @@ import (
 // The codes that a program is most likely to act on. docs/api.md lists them all.
 const (
 	NoSuchDocument = "no_such_document"
+	Exists         = "exists"
 	IDReused       = "id_reused"
 	VersionTooOld  = "version_too_old"
 	OutOfRange     = "out_of_range"

@@ -69,6 +69,7 @@ The *testers*, *reviewers* and *independent checks* in these entries were models
 - [History from the log](history-from-the-log.md): what an entry carries, the agreed order read backwards, and runs of typing.
 - [History from the text](history-from-the-text.md): the index without a second merge, and a refilled site that asks another.
 - [Late words in a range's history](history-wedges.md): an insert that lands between a rival's new words and its old ones.
+- [Importing a folder](folder-import.md): a name that says which file it came from, so that resuming needs no record.
 - [Word files](word-files.md): an export that copies what was not touched, structure as pins, and a benchmark that hid half the memory.
   **Partly replaced:** the pins, by [Word files on sheets](word-on-sheets.md): an export that weaves one sheet, hidden words as objects, and what Word shows.
 - [What goes out](what-goes-out.md): internal comments, amendments that need no order, and pruning the kept file by what the export refers to.

@@ -23,11 +23,25 @@ import (
 
 func init() {
 	var (
-		replace bool
-		base    string
+		replace  bool
+		base     string
+		parallel int
 	)
-	command := &cobra.Command{Use: "import DOC FILE", Short: "Create a document from a .docx or a text file, or from standard input for -", Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{
+		Use: "import DOC FILE", Short: "Create a document from a .docx or a text file, or many from a folder", Args: cobra.ExactArgs(2),
+		Long: `Create a document from a .docx or a text file, or from standard input for -.
+
+If FILE is a folder, each .docx in it, or below it, becomes a document whose name begins with DOC.
+The files that are refused are listed. Run the same command again to go on after a break. --timeout is then for each file.`,
+	}
 	flags := addClientCommand(command, time.Minute, func(ctx context.Context, c *client.Client, args []string) error {
+		if info, err := os.Stat(args[1]); err == nil && info.IsDir() {
+			if replace || base != "" {
+				return errors.New("a folder can only make new documents: leave out --replace and --base")
+			}
+			timeout, _ := command.Flags().GetDuration("timeout") // Every client command has it.
+			return (&folderImport{client: c, prefix: args[0], folder: args[1], parallel: parallel, timeout: timeout}).run(command.Context())
+		}
 		if err := checkFormat(args[1]); err != nil {
 			return err
 		}
@@ -53,6 +67,7 @@ func init() {
 	// of the export, to bring such a file back. Not measured; see journal/editor-identity.md.
 	flags.BoolVar(&replace, "replace", false, "edit the words in which the file differs from the text at --base")
 	flags.StringVar(&base, "base", "", "the version that the file was exported from")
+	flags.IntVar(&parallel, "parallel", 8, "how many of a folder's files to import at once")
 }
 
 func readTextFile(ctx context.Context, path string) (string, error) {

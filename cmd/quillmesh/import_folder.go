@@ -1,0 +1,218 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"quillmesh.dev/quillmesh/client"
+)
+
+// A folderImport keeps no record of its own. A document's name ends with a hash of its file's path and bytes,
+// so one that exists was made from that very file, by whichever run.
+type folderImport struct {
+	client         *client.Client
+	prefix, folder string
+	parallel       int
+	timeout        time.Duration // for each file; 0 is none
+
+	pace                       pace
+	imported, earlier, refused atomic.Int64
+}
+
+var prefixForm = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
+
+func (f *folderImport) run(ctx context.Context) error {
+	if !prefixForm.MatchString(f.prefix) {
+		return fmt.Errorf("%q cannot begin the documents' names: use up to 64 of a-z, 0-9, '.', '_' and '-', with a letter or a digit first", f.prefix)
+	}
+	if f.parallel < 1 {
+		return errors.New("--parallel must be at least 1")
+	}
+	paths, err := f.list(ctx)
+	if err != nil {
+		return err
+	}
+	total := len(paths) + int(f.refused.Load())
+	if total == 0 {
+		return fmt.Errorf("%s has no files", f.folder)
+	}
+	progress := rate.Sometimes{Interval: 2 * time.Second}
+	workers, working := errgroup.WithContext(ctx)
+	workers.SetLimit(f.parallel)
+	for i := 0; i < len(paths) && working.Err() == nil; i++ {
+		progress.Do(func() { fmt.Fprintln(os.Stderr, f.counts(total)) })
+		workers.Go(func() error { return f.importFile(working, paths[i]) })
+	}
+	err = cmp.Or(workers.Wait(), ctx.Err())
+	fmt.Fprintln(os.Stderr, f.counts(total))
+	if err != nil {
+		return fmt.Errorf("%w\nRun the same command again to go on", err)
+	}
+	if f.refused.Load() > 0 {
+		return errors.New("the files that are listed were not imported. Mend them, and run the same command again")
+	}
+	return nil
+}
+
+func (f *folderImport) counts(total int) string {
+	return fmt.Sprintf("Of %d files: %d imported, %d there already, %d refused.", total, f.imported.Load(), f.earlier.Load(), f.refused.Load())
+}
+
+// refuse lists a file on the standard output, which has nothing else.
+func (f *folderImport) refuse(path string, why error) {
+	f.refused.Add(1)
+	fmt.Printf("%q: %s\n", path, strings.ReplaceAll(why.Error(), "\n", " "))
+}
+
+// list gives the paths within the folder, without hidden files and those by which Word marks another as open.
+func (f *folderImport) list(ctx context.Context) (paths []string, err error) {
+	root, err := filepath.EvalSymlinks(f.folder)
+	if err != nil {
+		return nil, err
+	}
+	err = filepath.WalkDir(root, func(whole string, entry fs.DirEntry, unreadable error) error {
+		path, _ := filepath.Rel(root, whole) // It lies within.
+		name := filepath.Base(path)
+		hidden := path != "." && strings.HasPrefix(name, ".") || strings.HasPrefix(name, "~$")
+		switch {
+		case unreadable != nil:
+			f.refuse(path, unreadable)
+		case hidden && entry.IsDir():
+			return fs.SkipDir
+		case !hidden && !entry.IsDir():
+			paths = append(paths, path)
+		}
+		return ctx.Err()
+	})
+	return paths, err
+}
+
+// importFile gives an error only if the other files would fare no better.
+func (f *folderImport) importFile(ctx context.Context, path string) error {
+	file, err := readWordFile(filepath.Join(f.folder, path))
+	if err != nil {
+		f.refuse(path, err)
+		return nil
+	}
+	if err := f.pace.wait(ctx); err != nil {
+		return err
+	}
+	interrupted := ctx.Err
+	if f.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+	}
+	doc, asked := nameOfImport(f.prefix, path, file), time.Now()
+	found, err := f.client.Describe(ctx, doc)
+	f.pace.note(time.Since(asked))
+	count := &f.earlier
+	if client.Code(err) == client.NoSuchDocument {
+		count, err = &f.imported, f.create(ctx, doc, file)
+	} else if err != nil {
+		return err
+	}
+	if err == nil && found.Title == "" {
+		err = f.client.IfMatch(found.ETag).SetTitle(ctx, doc, titleOfImport(path))
+	}
+	switch refusal, refused := errors.AsType[*client.Error](err); {
+	case err == nil || client.Code(err) == client.Changed: // Somebody has just given it a title.
+		count.Add(1)
+	case interrupted() != nil, refused && (refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden):
+		return err
+	default:
+		f.refuse(path, err)
+	}
+	return nil
+}
+
+func (f *folderImport) create(ctx context.Context, doc string, file []byte) error {
+	_, err := f.client.ImportWord(ctx, doc, file)
+	if client.Code(err) == client.Exists {
+		return nil // An attempt whose answer was lost has made it, or another run.
+	}
+	return err
+}
+
+// largestWordFile is the most that a node takes.
+const largestWordFile = 32 << 20
+
+func readWordFile(path string) ([]byte, error) {
+	switch info, err := os.Stat(path); {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular():
+		return nil, errors.New("it is not a file: import a linked folder by itself")
+	case !isWordFile(path):
+		return nil, errors.New("it is not a .docx: convert it in Word")
+	case info.Size() > largestWordFile:
+		return nil, fmt.Errorf("it has over %d MiB: split it", largestWordFile>>20)
+	}
+	return os.ReadFile(path)
+}
+
+var notInNames = regexp.MustCompile(`[^a-z0-9._]+`)
+
+// nameOfImport must never change, or a run that is resumed would import everything again.
+func nameOfImport(prefix, path string, file []byte) string {
+	const longestName, hashLength = 128, 12
+	path = filepath.ToSlash(path)
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x %s", sha256.Sum256(file), path))
+	words := strings.ReplaceAll(strings.ToLower(strings.TrimSuffix(path, filepath.Ext(path))), "/", ".")
+	name := prefix + "." + notInNames.ReplaceAllString(words, "-")
+	name = strings.TrimRight(name[:min(len(name), longestName-hashLength-1)], "-")
+	return name + "-" + strings.ToLower(base32.StdEncoding.EncodeToString(sum[:])[:hashLength])
+}
+
+func titleOfImport(path string) string {
+	const longestTitle = 240
+	title := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	title = strings.Join(strings.FieldsFunc(title, unicode.IsControl), " ")
+	return strings.ToValidUTF8(title[:min(len(title), longestTitle)], "")
+}
+
+// A pace makes an import give way. The question that is asked before each file goes where an edit does: through its shard's
+// queue, and to another site. So whatever it takes beyond its quickest, people's edits are waiting too.
+type pace struct {
+	mu               sync.Mutex
+	quickest, latest time.Duration
+}
+
+func (p *pace) note(took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.quickest, p.latest = min(cmp.Or(p.quickest, took), took), took
+}
+
+// rest is ten times the latest delay.
+func (p *pace) rest() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return min(10*(p.latest-p.quickest), 10*time.Second)
+}
+
+func (p *pace) wait(ctx context.Context) error {
+	select {
+	case <-time.After(p.rest()):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
