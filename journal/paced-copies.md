@@ -32,7 +32,7 @@ These were tried on a simulated line with one queue. The figures are the queue's
 | undo a cut if the delay ended before it could help | the same | **187 ms** | 88-91%; 78-87% |
 | **undo it only if the delay had not built up as a queue does** | 9 and 8 ms | 8 ms | over 80%; 26-82% |
 
-The fourth failed because the other sender's cut looks like a delay that passed.
+The fourth failed because the other sender's cut looks like a delay that passed. [A busy receiver](bugs/reset-return-1.md) needed three more rules.
 
 ## What it gains
 

@@ -220,6 +220,8 @@ var mutants = []mutant{
 	one("copy-is-queued-twice", "node/peer/bulk.go", " || about.Answers != 0 && m.isAnswering(k)", ""),
 	one("copy-is-relayed-at-once", "node/peer/bulk.go", "k.isCopy() && now-l.policy.DirectAt() < l.patience()", "false"),
 	one("copy-fills-the-queue", "node/congestion/congestion.go", "\t\tw.cut(roundTrip, now)\n", ""),
+	one("copy-yields-to-jitter", "node/congestion/congestion.go", "min(noiseSpread*w.jitter, w.mostNoise())", "0"),
+	one("copy-yields-to-a-level-delay", "node/congestion/congestion.go", "case w.isTooLittleForAFirstQueue(roundTrip - w.base):", "case false:"),
 	one("copy-from-both-donors", "core/replication/fetcher.go", "f.donor&supply.withTail != 0 && f.mayBeAnswering(s)", "false"),
 
 	// Records that are listed after a partial snapshot.

@@ -26,6 +26,8 @@ const (
 	leastEvidence = 50 * time.Millisecond
 	// noiseProbes is about how many probes a passing delay is remembered for.
 	noiseProbes = 8 * probesInFlight
+	// noiseSpread is the factor by which the delays of a busy processor commonly differ from each other.
+	noiseSpread = 3
 	// timerSlack is how much lost time the pacing makes up for.
 	timerSlack = 2 * time.Millisecond
 )
@@ -36,6 +38,9 @@ type Window struct {
 	estimate
 	base  time.Duration // the round trip with no queue of our making
 	noise time.Duration // how late probes have lately been with no such queue
+
+	lastRoundTrip time.Duration
+	jitter        time.Duration // the most that it has lately fallen from one probe to the next
 
 	sendAt, probeAt time.Duration
 
@@ -95,14 +100,15 @@ func (w *Window) growth() float64 {
 		return 1
 	}
 	below, beyond := afterCut*w.full/w.size-1, afterCut*w.size/w.full-1
-	return min(max(float64(tolerance)/float64(w.base+tolerance), below/2, beyond*2), 1)
+	return min(max(float64(w.tolerated())/float64(w.base+tolerance), below/2, beyond*2), 1)
 }
 
 // Probed takes in the answer to a probe.
 func (w *Window) Probed(sentAt, now time.Duration) {
 	roundTrip := now - sentAt
 	w.base, w.noise = min(w.base, roundTrip), w.noise-w.noise/noiseProbes
-	if roundTrip <= w.base+max(tolerance, w.noise) {
+	w.jitter, w.lastRoundTrip = max(w.jitter-w.jitter/noiseProbes, w.lastRoundTrip-roundTrip), roundTrip
+	if roundTrip <= w.base+w.tolerated() {
 		w.inTime(sentAt)
 		return
 	}
@@ -110,11 +116,31 @@ func (w *Window) Probed(sentAt, now time.Duration) {
 		w.late, w.lateSince, w.leastLate = true, max(w.lateSince, sentAt), roundTrip
 	}
 	w.leastLate = min(w.leastLate, roundTrip)
-	if sentAt-w.lateSince >= w.evidence() { // A queue lasts, and other delays pass.
+	switch {
+	case sentAt-w.lateSince < w.evidence(): // A queue lasts, and other delays pass.
+	case w.isTooLittleForAFirstQueue(roundTrip - w.base):
+		w.noise, w.late = roundTrip-w.base, false
+	default:
 		w.cut(roundTrip, now)
 		w.lateSince = now + roundTrip - w.base // The queue needs so long to empty.
 	}
 }
+
+// tolerated is how late a probe may be. Until its first cut the window only grows, and so would a queue of its making.
+// A delay that falls has another cause, such as the busy processor of a node that has just started.
+func (w *Window) tolerated() time.Duration {
+	if w.full == 0 {
+		return max(tolerance, w.noise, min(noiseSpread*w.jitter, w.mostNoise()))
+	}
+	return max(tolerance, w.noise)
+}
+
+// isTooLittleForAFirstQueue judges a delay that has lasted. A window that doubles beyond what the line carries makes a queue that is long, or has grown fast.
+func (w *Window) isTooLittleForAFirstQueue(delay time.Duration) bool {
+	return w.full == 0 && delay < min(noiseSpread*(w.leastLate-w.base), w.mostNoise())
+}
+
+func (w *Window) mostNoise() time.Duration { return w.evidence() / 2 }
 
 // inTime ends a run of late probes. If that passed before a cut could have helped, it was noise, or else a queue that another sender has emptied.
 func (w *Window) inTime(sentAt time.Duration) {
