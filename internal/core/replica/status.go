@@ -70,6 +70,11 @@ type Condition struct {
 	Counters
 }
 
+// LacksGoodDisks reports whether it waits because at least two sites are on blank or old disks.
+func (c *Condition) LacksGoodDisks() bool {
+	return c.Waiting == view.ErrLostDisks.Error() || c.Waiting == view.ErrFounded.Error()
+}
+
 // AppliedTo counts the edits that have been applied to a document, merged or not. It is zero for one that has been idle for a while.
 func (r *Replica) AppliedTo(doc string) mesh.Vector { return r.state.Docs.Peek(doc) }
 

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -45,6 +46,10 @@ type Inputs struct {
 	Learned Set
 	// Stranded holds the shards that this node has a copy of, and whose failover to a neighbour can no longer finish.
 	Stranded Set
+	// Joined holds the shards whose replicas here have been part of a view.
+	Joined Set
+	// Refused holds those whose replicas here cannot join one, because another site is blank too, and whose previous hosts could take them back.
+	Refused Set
 	// Ended holds the shards whose host's process is known to have ended, and Faltering those whose host keeps failing.
 	Ended, Faltering Set
 }
@@ -61,6 +66,10 @@ func (s *Inputs) HeldElsewhere(shard mesh.Shard) bool {
 	return a.Sound && b.Sound || s.covered(shard)
 }
 
+func (s *Inputs) hasNewsFromBefore(shard mesh.Shard, moment mesh.Instant) bool {
+	return slices.ContainsFunc(s.RemoteHosts[shard][:], func(w RemoteHost) bool { return w.Asked != 0 && w.Asked <= moment })
+}
+
 func (s *Inputs) covered(shard mesh.Shard) bool {
 	return s.RemoteHosts[shard][0].Covers || s.RemoteHosts[shard][1].Covers
 }
@@ -71,6 +80,8 @@ func (s *Inputs) covered(shard mesh.Shard) bool {
 // So a replica moves only while the other two are sound, and stay put.
 // After a restart of everything they are not, so shards wait for the nodes that hold their data.
 // A retired site has no vote, so a dead node's shards need not wait for it.
+//
+// News takes time, so two sites can still move a shard at once. They then give it back to the nodes that hold the data.
 type Mover struct {
 	Site mesh.Site
 	Self string
@@ -82,7 +93,12 @@ type Mover struct {
 
 	missedSince  [mesh.Shards]mesh.Instant
 	leavingSince [mesh.Shards]mesh.Instant
+	hostedUntil  [mesh.Shards]mesh.Instant
+	previous     [mesh.Shards]string
 }
+
+// Previous names the node from which this process has taken a shard, for as long as the shard has done no work here.
+func (m *Mover) Previous(shard mesh.Shard) string { return m.previous[shard] }
 
 // Step writes in the table the claims that are due.
 func (m *Mover) Step(t *Table, s *Inputs) {
@@ -90,12 +106,18 @@ func (m *Mover) Step(t *Table, s *Inputs) {
 	for shard := range All.Each() {
 		host, planned := t.Host(m.Site, shard), s.Plan[shard]
 		missed := m.missedFor(shard, s)
+		m.noteHost(host, shard, s)
 		switch {
 		case s.Stranded.Has(shard):
 			t.Give(m.Site, shard, m.Self)
+		case host == m.Self && m.previous[shard] != "" && s.Refused.Has(shard):
+			t.Give(m.Site, shard, m.previous[shard])
 		case host == planned:
+		case host != m.Self && s.hasNewsFromBefore(shard, m.hostedUntil[shard]):
+			// To use the shard again would erase the copy here, and the replicas that seem sound may have been displaced too.
 		case planned == m.Self && m.mayTake(host, shard, missed, s):
 			t.Give(m.Site, shard, m.Self)
+			m.previous[shard] = host
 		case planned == m.Self && host != "" && missed == 0:
 			if m.Learning.Has(shard) || s.calm(shard) && (learning|m.Learning).Len() < learnAtOnce {
 				learning = learning.With(shard)
@@ -111,7 +133,21 @@ func (m *Mover) Step(t *Table, s *Inputs) {
 	m.Learning, m.Leaving = learning, leaving
 }
 
-const unannounced = mesh.Instant(math.MaxInt64)
+func (m *Mover) noteHost(host string, shard mesh.Shard, s *Inputs) {
+	if host == m.Self {
+		m.hostedUntil[shard] = notYet
+		if s.Joined.Has(shard) {
+			m.previous[shard] = ""
+		}
+		return
+	}
+	m.hostedUntil[shard], m.previous[shard] = min(m.hostedUntil[shard], s.Now), ""
+	if m.Learning.Has(shard) {
+		m.previous[shard] = host
+	}
+}
+
+const notYet = mesh.Instant(math.MaxInt64)
 
 // Announced says that from now on, whoever asks is told of Leaving.
 func (m *Mover) Announced(now mesh.Instant) {
@@ -136,14 +172,15 @@ func (m *Mover) missedFor(shard mesh.Shard, s *Inputs) time.Duration {
 
 // mayTake wants the word of the other voters from after the wait. One that has failed meanwhile would leave
 // the new replica nobody to form a view with, while the old one, if it is only paused or cut off, could have carried on.
-// If both other sites agree, there is no wait for a host that has ended or falters.
+// If both other sites agree, there is no wait for a host that has ended or falters. For the latter they must be working together,
+// since after an outage of the whole network every node seems to falter, and every site misses the others.
 func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *Inputs) bool {
 	if host == "" {
 		return s.Informed
 	}
 	waited := func(w RemoteHost) time.Duration { return w.Asked.Sub(m.missedSince[shard]) }
 	agrees := func(w RemoteHost) bool {
-		hopeless := s.Ended.Has(shard) && w.Retired || s.Faltering.Has(shard) && waited(w) > 0
+		hopeless := s.Ended.Has(shard) && w.Retired || s.Faltering.Has(shard) && !w.Needs && waited(w) > 0
 		return w.Sound && !w.Leaving && (hopeless || waited(w) >= takeAfter)
 	}
 	suffices := func(w RemoteHost) bool { return agrees(w) && waited(w) >= takeAfter && w.Covers && w.Learned }
@@ -158,7 +195,7 @@ func (m *Mover) mayTake(host string, shard mesh.Shard, missed time.Duration, s *
 // The successor can do nothing until it has installed a view with both others, so it also waits until they can do without it.
 func (m *Mover) leave(t *Table, shard mesh.Shard, s *Inputs) bool {
 	if !m.Leaving.Has(shard) {
-		m.leavingSince[shard] = unannounced
+		m.leavingSince[shard] = notYet
 	}
 	agreed := true
 	for i, w := range s.RemoteHosts[shard] {

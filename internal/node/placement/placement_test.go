@@ -196,6 +196,73 @@ func TestShardIsTakenOnOneSitesWordOnlyIfTheThirdIsRetired(t *testing.T) {
 	}
 }
 
+// neighbour is a node that is planned to have shard 0, which "old" hosts.
+type neighbour struct {
+	Mover
+	Inputs
+	table Table
+}
+
+func newNeighbour() *neighbour {
+	n := &neighbour{Mover: Mover{Self: "new"}, Inputs: Inputs{Now: mesh.Instant(time.Hour), Plan: [mesh.Shards]string{"new"}}}
+	n.table.Give(0, 0, "old")
+	return n
+}
+
+// hear takes a few steps on fresh news from both other sites, and returns the host.
+func (n *neighbour) hear(news RemoteHost) string {
+	for range 3 {
+		n.Now++
+		news.Asked = n.Now
+		n.RemoteHosts[0] = [2]RemoteHost{news, news}
+		n.Step(&n.table, &n.Inputs)
+	}
+	return n.table.Host(0, 0)
+}
+
+func TestSitesThatMissEachOtherTooDoNotHastenATakeover(t *testing.T) {
+	n := newNeighbour()
+	n.Faltering = 1
+	if n.hear(RemoteHost{Sound: true, Misses: true, Needs: true}) != "old" {
+		t.Error("it was taken at once")
+	}
+	if n.hear(RemoteHost{Sound: true, Misses: true}) != "new" {
+		t.Error("it was not taken once they worked together")
+	}
+}
+
+func TestAShardIsGivenBackOnlyIfItHasDoneNoWorkSinceItMoved(t *testing.T) {
+	for joined, want := range map[Set]string{0: "old", 1: "new"} {
+		for _, failover := range []bool{true, false} {
+			n := newNeighbour()
+			n.Faltering = 1
+			if n.hear(RemoteHost{Sound: true, Misses: failover}); !failover {
+				n.table.Give(0, 0, "new")
+			}
+			n.Joined = joined
+			n.hear(RemoteHost{})
+			n.Joined, n.Refused = 0, 1
+			if got := n.hear(RemoteHost{}); got != want {
+				t.Errorf("joined: %d, failover: %v: the host is %s", joined, failover, got)
+			}
+		}
+	}
+}
+
+func TestADisplacedNodeKeepsItsCopyUntilItHasLaterNews(t *testing.T) {
+	n := newNeighbour()
+	n.table.Give(0, 0, "new")
+	n.hear(RemoteHost{Sound: true})
+	n.table.Give(0, 0, "old")
+	n.Now++
+	if n.Step(&n.table, &n.Inputs); n.Learning != 0 {
+		t.Error("it began a new copy")
+	}
+	if n.hear(RemoteHost{Sound: true}); n.Learning == 0 {
+		t.Error("it never began one")
+	}
+}
+
 // A site with a slow disk had been left out of the view. Its partner's replica then moved,
 // and the third site, alone, was stale until the disk was quick again.
 func TestNoHandoffWhileAnotherSiteNeedsTheReplica(t *testing.T) {

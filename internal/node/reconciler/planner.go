@@ -86,6 +86,17 @@ func (p *planner) survey(now mesh.Instant, alive, willing []string, kept placeme
 	}
 }
 
+// surveyOwn adds what this node's replicas say: which have been part of a view, and which cannot be for want of good disks.
+func (p *planner) surveyOwn(joined, refused placement.Set) {
+	for shard := range refused.Each() {
+		previous := p.directory.Neighbour(p.mover.Previous(shard))
+		if previous == nil || !previous.Up(p.inputs.Now) || previous.News().Failing {
+			refused = refused.Without(shard)
+		}
+	}
+	p.inputs.Joined, p.inputs.Refused = joined, refused
+}
+
 // mayHandTo keeps shards from a neighbour that is likely to fail again, unless this node must be rid of them.
 func (p *planner) mayHandTo(successor *directory.Peer, now mesh.Instant) bool {
 	mustLeave := !slices.Contains(p.willing, p.directory.Name())

@@ -101,6 +101,7 @@ func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
 func (r *Reconciler[R]) Step() (load float64) {
 	now, alive := r.env.Now(), r.env.Alive()
 	r.planner.survey(now, alive, r.willing(alive, now), r.kept(), now < mesh.Instant(r.forcedUntil.Load()))
+	r.planner.surveyOwn(r.joinedAndRefused())
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
 		r.recordFoundings(t)
@@ -213,6 +214,17 @@ func (r *Reconciler[R]) kept() (shards placement.Set) {
 		}
 	}
 	return shards
+}
+
+func (r *Reconciler[R]) joinedAndRefused() (joined, refused placement.Set) {
+	for shard := range r.directory.Layout().Mine.Each() {
+		if status, _ := r.slots[shard].status(); status.State.Whole {
+			joined = joined.With(shard)
+		} else if condition := r.currentCondition(shard); condition != nil && condition.LacksGoodDisks() {
+			refused = refused.With(shard)
+		}
+	}
+	return joined, refused
 }
 
 // recordFoundings notes in the table the shards that this node has seen open.
