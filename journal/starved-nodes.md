@@ -66,3 +66,8 @@ Each run had about 170,000 requests, and none had a wrong answer. Runs of one bu
 The second decides it: **in a run with 35,000 late answers, two requests were late inside a node**, and no node had more than 500 open.
 The rest of the time passes before a handler has the request or after it has answered: in the checker's clients, which share the four cores, in the kernel's queues, or in a node's reading of its connections. We did not tell those apart.
 A handler has nothing there to shed, and the first run that shed also refused 550 reads that a cut-off site must serve. The next step would be to run the checker on cores of its own.
+
+## Dialling on waking
+
+A node that woke from a pause of 0.7 s found every link silent, and began a handshake on each. It now gives a connection that has worked another 0.7 s to be heard.
+It still dials at once if the connection has ended, or if the link has been down for 8 s. The gain on real nodes was not measured.

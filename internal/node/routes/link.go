@@ -278,7 +278,7 @@ func (l *Link) chooseRelay() *Link {
 }
 
 func (l *Link) dialIfDue(now time.Duration) {
-	if l.sound || now < max(l.nextDialAt, l.expectedUntil) || !l.transport.CanDial() {
+	if l.sound || now < max(l.nextDialAt, l.expectedUntil) || !l.transport.CanDial() || l.mayOnlyHaveSlept(now) {
 		return
 	}
 	budget := time.Duration(dialsPerSecond)
@@ -293,6 +293,13 @@ func (l *Link) dialIfDue(now time.Duration) {
 	l.dials++
 	l.nextDialAt = now + pause - Tick/2
 	l.transport.Dial(l.dials, limit)
+}
+
+// mayOnlyHaveSlept reports whether the link's silence may be due to this process's own pause. Its connection then gets time to be heard again.
+// A starved node would otherwise begin a handshake on every link whenever it woke, and starve the more.
+func (l *Link) mayOnlyHaveSlept(now time.Duration) bool {
+	justWoke := now-l.router.thawedAt < liveness.SlowAfter
+	return justWoke && l.best != nil && l.best.worked && now-l.directAt < PatientDial
 }
 
 // Expect puts off the next dial, for an attempt whose bytes have gone both ways. That one will do, unless they were slow or it breaks.

@@ -70,3 +70,28 @@ func TestAHandshakeWhoseConnectionBreaksDoesNotPutOffTheNextDial(t *testing.T) {
 		t.Errorf("after a reset it dials %d times", transport.dials)
 	}
 }
+
+func TestAStarvedNodeDialsOnlyOnceItsConnectionHasEndedOrLongBeenSilent(t *testing.T) {
+	const start = time.Hour
+	for name, ended := range map[string]bool{"ended": true, "silent": false} {
+		var transport dialCounter
+		r, c := New("a/1", rand.NewPCG(1, 1)), NewConn(quietSocket{}, true, 1, start)
+		l := r.Add("b/1", &transport, start)
+		c.Greet(1, start)
+		l.Attach(c, start)
+		for now := start; now < start+PatientDial; now += time.Second {
+			r.Review(now)
+		}
+		if transport.dials != 0 {
+			t.Fatalf("it dials %d times, for a silence that it slept through", transport.dials)
+		}
+		now := start + PatientDial
+		if ended {
+			l.Detach(c)
+			now -= Tick
+		}
+		if r.Review(now); transport.dials != 1 {
+			t.Errorf("%s: it dials %d times", name, transport.dials)
+		}
+	}
+}
