@@ -24,9 +24,12 @@ Watchers hasten only the drop of a site that is Down. Arrears count only against
 While a member answers but does no work, the others may show each other's edits a round trip late, for 10 to 15 s.
 A site that restarts after a long outage, and stops again within 1.2 s, is dropped no sooner than after any other failure.
 
-## Still open
-`return-amid-drop-1`: a site can still come back while a drop is under way. Either the partner refuses the drop, as above, or it promises the return before the view of two is open, and so may not speculate.
-In the simulator, with watchers, a silence of 1.26 to 1.36 s delays one site's edits by 500 ms, and one of up to 1.58 s delays both by 60 to 150.
-By the same rules it should happen at any other drop: after 10 s, or of a missed site whose tokens or decisions are wanted. Those were not played.
+## A return amid the drop
+`return-amid-drop-1`: a site could still come back while a drop was under way. Either the partner refused the drop, as above, or it promised the return before the view of two was open, and so could not speculate.
+In the simulator, with watchers, a silence of 1.26 to 1.36 s delayed one site's edits by 500 ms, and one of up to 1.58 s delayed both by 60 to 150.
 
-    QUILLMESH_SHOW_BUGS=1 go test ./internal/check/sim -run AReturnAmidItsDrop
+Now the drop finishes first. A partner does not refuse for a site that it has itself missed within the last timeout, and the dropped site waits, for up to a timeout, until the view of two is open.
+The model already lets any site propose at any moment, and promise to any proposal that the rules allow, so it covers both as it is.
+
+`TestAReturnAmidItsDropDelaysNoEditAtTheOthers` allows an edit 20 ms. Each rule also has a test in `view`, and a mutant.
+The cost is that a dropped site proposes up to 0.9 s later if the other two cannot open their view. So in the scenario `bug-forgotten-votes` it has not yet promised. That scenario still catches its mutant.

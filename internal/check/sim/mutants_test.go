@@ -60,6 +60,8 @@ var mutants = []mutant{
 	one("failover-is-given-back-after-it-has-worked", "node/placement/mover.go", "if s.Joined.Has(shard) {", "if false {"),
 	one("displaced-copy-is-erased-on-old-news", "node/placement/mover.go", "w.Asked != 0 && w.Asked <= moment", "false"),
 	one("starved-node-dials-on-waking", "node/routes/link.go", " || l.mayOnlyHaveSlept(now)", ""),
+	one("drop-is-refused-for-a-site-just-missed", "core/view/propose.go", "!restarted && !justMissed", "!restarted && (!justMissed || true)"),
+	one("return-interrupts-a-drop", "core/view/propose.go", " || !m.current.Members.Has(m.config.Site)", ""),
 	one("ended-process-is-waited-for", "node/placement/mover.go", "s.Ended.Has(shard) && w.Retired || ", ""),
 	one("onestepretire", "core/view/retire.go", "m.state.Voters.Sites != pair && partnerPledged", "m.state.Voters.Sites != pair"),
 	all("lateunretire",

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -134,9 +133,8 @@ func TestASiteThatIsLateAfterItsReturnDelaysNoEditAtTheOthers(t *testing.T) {
 	}
 }
 
-func TestBugAReturnAmidItsDropDelaysTheOthersEdits(t *testing.T) {
+func TestAReturnAmidItsDropDelaysNoEditAtTheOthers(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "return-amid-drop-1", "delayed an edit by")
 	for late := 1200 * time.Millisecond; late <= 1700*time.Millisecond; late += 50 * time.Millisecond {
 		s, play := script(t)
 		play("begin pool=1000000\nwait 1s")

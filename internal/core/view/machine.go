@@ -80,6 +80,7 @@ type otherSite struct {
 	askedAt  mesh.Moment // when the probe left that brought state
 	saving   bool        // state was about to change
 	present  mesh.Moment // when it last did its share as a member of the view
+	missed   mesh.Moment // when it was last Down or missed here
 	returned mesh.Moment // when it was last taken back into the view, with no restart
 
 	incarnation uint64 // the last that answered, other than a learner
@@ -169,7 +170,7 @@ func (m *Machine) Enter(next View) {
 		m.later = nil
 	}
 	for s := range m.others {
-		m.others[s].present, m.others[s].crashLoop = m.now(), false
+		m.others[s].present, m.others[s].missed, m.others[s].crashLoop = m.now(), mesh.Moment{}, false
 	}
 	m.proposer.enteredAt = m.now()
 }
@@ -212,6 +213,9 @@ func (m *Machine) IsQuorumWith(site mesh.Site, state *State) bool {
 // Observe notes which members are doing their share. Call it in every turn, once the grades are up to date.
 func (m *Machine) Observe() {
 	m.forgetDivergedView()
+	for s := range (m.otherSites() &^ m.config.Health.Working()).All() {
+		m.others[s].missed = m.now()
+	}
 	for s := range m.config.Health.Heard().All() {
 		peer, answered := m.config.Peers.Of(s), m.config.Health.LastAnswer(s)
 		sharing := peer.Active && peer.CaughtUp && peer.View == m.current.Ballot

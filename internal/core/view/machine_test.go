@@ -164,7 +164,7 @@ func (k *cluster) turn(site mesh.Site) {
 		}
 	}
 	s.serial++
-	s.progress = peers.Progress{Serial: s.serial, Hears: s.health.Heard(), Up: s.health.Up(), CaughtUp: true}
+	s.progress = peers.Progress{Serial: s.serial, Hears: s.health.Heard(), Up: s.health.Up(), Open: s.open, CaughtUp: true}
 	s.Describe(&s.progress)
 	s.shown, s.view = s.Shown(), *s.Current()
 }

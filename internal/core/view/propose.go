@@ -247,16 +247,18 @@ func (m *Machine) statesAreCurrent(sites mesh.SiteSet) bool {
 	return true
 }
 
-// wouldInterruptPair reports whether this replica has restarted, and the other two are amid a view change of their own.
+// wouldInterruptPair reports whether this replica has restarted or been dropped, and the other two are amid a view change of their own.
 // It lets them finish, for up to a timeout. Otherwise they would commit nothing through two view changes in a row, and become stale.
 func (m *Machine) wouldInterruptPair(sites mesh.SiteSet) bool {
-	if !m.state.Installed.IsZero() || sites != mesh.Everyone || m.since(m.proposer.wantedSince) >= m.config.Timeout {
+	isOutside := m.state.Installed.IsZero() || !m.current.Members.Has(m.config.Site)
+	if !isOutside || sites != mesh.Everyone || m.since(m.proposer.wantedSince) >= m.config.Timeout {
 		return false
 	}
 	for s := range m.otherSites().All() {
-		theirs := &m.others[s].state
+		theirs, peer := &m.others[s].state, m.config.Peers.Of(s)
 		isOfTwo := theirs.Voters.Since.Less(theirs.Promised) // A promise to all three renews the voters.
-		if isOfTwo && theirs.Installed.Less(theirs.Promised) && theirs.KeptRunning() {
+		unfinished := theirs.Installed.Less(theirs.Promised) || peer.Active && !peer.Open
+		if isOfTwo && unfinished && theirs.KeptRunning() {
 			return true
 		}
 	}
@@ -305,7 +307,9 @@ func (m *Machine) leavesOutWelcomeMember(p *Proposal) bool {
 	working := m.welcome() & m.config.Health.Up() & m.config.Health.Working() & m.caughtUpPeers() & m.current.Members
 	for s := range (working &^ p.Members).All() {
 		restarted := m.others[s].state.Installed.IsZero()
-		if !restarted {
+		// The proposer may have acted on this site's own word, and its edits would wait out a refusal.
+		justMissed := m.since(m.others[s].missed) < m.config.Timeout
+		if !restarted && !justMissed {
 			return true
 		}
 	}

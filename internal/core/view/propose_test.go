@@ -81,6 +81,44 @@ func TestAProposalThatLeavesOutAWorkingMemberIsRefused(t *testing.T) {
 	}
 }
 
+func TestADropIsNotRefusedForASiteThatHasOnlyJustReturned(t *testing.T) {
+	k := founded(t)
+	k.sites[c].paused = true
+	k.run(silence + step)
+	p, err := k.sites[a].plan(mesh.SiteSetOf(a, b))
+	k.sites[c].paused = false
+	k.run(5 * step)
+	if err != nil || !k.sites[b].ShouldPromise(a, p) {
+		t.Fatalf("it is refused, or cannot be made: %v", err)
+	}
+	if k.run(timeout); k.sites[b].ShouldPromise(a, p) {
+		t.Error("it is still accepted a timeout later")
+	}
+}
+
+func TestADroppedSiteWaitsAWhileForTheViewOfTwoToOpen(t *testing.T) {
+	k := founded(t)
+	k.sites[c].paused = true
+	k.expectView(11*time.Second, mesh.SiteSetOf(a, b))
+	k.run(oneChange)
+	k.sites[c].paused = false
+	before := k.sites[c].Promised()
+	proposesWithin := func(d time.Duration) bool {
+		for range d / step {
+			k.now = k.now.Add(step)
+			k.answers[a].progress.Open = false
+			k.turn(c)
+		}
+		return k.sites[c].Promised() != before
+	}
+	if proposesWithin(timeout - 2*step) {
+		t.Error("it does not wait")
+	}
+	if !proposesWithin(4 * step) {
+		t.Error("it waits for longer than a timeout")
+	}
+}
+
 // Each incarnation answers probes, so the site is never Down, and dies before it has proposed anything.
 func TestASiteInACrashLoopIsDropped(t *testing.T) {
 	k := founded(t)
