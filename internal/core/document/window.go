@@ -151,7 +151,12 @@ type sweeping struct {
 	busy bool
 }
 
-const sweepPage = 1000
+// A page of the sweep reads up to sweepReads records in a job, and brings up to sweepPage of them into memory, on the loop.
+// All of a node's shards may do that at once, and requests wait meanwhile.
+const sweepReads, sweepPage = 256, 16
+
+// sweepPause is the time between two pages.
+func (s *Set) sweepPause() time.Duration { return s.tuning.IdleAfter / 64 }
 
 func (s *Set) sweepEvery() time.Duration { return s.tuning.WindowLimit / 64 }
 
@@ -181,26 +186,36 @@ func (s *Set) sweep(at Position) {
 	site, session, tables, from := s.site, s.session, s.tables, s.sweeping.from
 	s.startJob(job.Compute, func() job.Result {
 		var names []string
+		next, read := "", 0
 		err := tables.eachRecord(from, func(name string, m *pb.Document) bool {
+			if read == sweepReads || len(names) == sweepPage {
+				next = name
+				return false
+			}
+			read++
 			r := recordFrom(m, session)
 			if r.lacksCandidate(site) || r.window.isAgeing() {
 				names = append(names, name)
 			}
-			return len(names) < sweepPage
+			return true
 		})
-		return job.Result{Err: err, Then: func() { s.finishSweep(names, at) }}
+		return job.Result{Err: err, Then: func() { s.finishSweep(names, next, at) }}
 	})
 }
 
-func (s *Set) finishSweep(names []string, at Position) {
-	s.sweeping = sweeping{next: s.now.Instant.Add(s.sweepEvery())}
-	if len(names) == sweepPage {
-		s.sweeping = sweeping{next: s.now.Instant.Add(s.tuning.IdleAfter), from: names[sweepPage-1] + "\x00"}
-	}
+// finishSweep takes the name with which the next page begins, or "" after the last.
+func (s *Set) finishSweep(names []string, next string, at Position) {
+	var docs []*Document
 	for _, name := range names {
-		s.Get(name)
+		if d := s.getUnused(name); d != nil {
+			docs = append(docs, d)
+		}
 	}
-	for _, d := range s.open {
+	s.sweeping = sweeping{next: s.now.Instant.Add(s.sweepPause()), from: next}
+	if next == "" {
+		s.sweeping.next, docs = s.now.Instant.Add(s.sweepEvery()), s.open // Some of those are newer than their saved records.
+	}
+	for _, d := range docs {
 		if d.lacksCandidate(s.site) {
 			s.noteCandidate(d, at)
 			s.markDirty(d)
@@ -208,6 +223,16 @@ func (s *Set) finishSweep(names []string, at Position) {
 			s.markDirty(d)
 		}
 	}
+}
+
+// getUnused is Get, except that a record which it brings into memory may leave as soon as it is saved.
+func (s *Set) getUnused(name string) *Document {
+	wasCold := s.byName[name] == nil
+	d := s.Get(name)
+	if d != nil && wasCold {
+		d.usedAt = d.usedAt.Add(-s.tuning.IdleAfter)
+	}
+	return d
 }
 
 // session is the life of one Set, throughout which one monotonic clock runs. A candidate's age is the time that has passed

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,5 +49,29 @@ func TestEverySitesPromiseBindsAndOnlyAllTogetherPurge(t *testing.T) {
 	}
 	if d.PromiseLogged(second); d.Admits(first) {
 		t.Error("its own promise does not bind until it is applied")
+	}
+}
+
+// A node's 64 shards sweep at the same moment, and share one loop.
+func TestTheSweepReachesEveryColdDocumentAFewAtATime(t *testing.T) {
+	const docs = 1500
+	r := newRig(t, 1<<30)
+	for i := range docs {
+		r.apply(fmt.Sprint("matter-", i), "w:1", text.Patch{Insert: "a"})
+	}
+	r.save()
+	r.restart()
+	r.clock.Instant = r.clock.Instant.Add(r.sweepEvery())
+	for second := range 120 {
+		before := len(r.byName)
+		r.pass(time.Second)
+		if len(r.byName) > min(before+20, 500) {
+			t.Fatalf("in second %d the records in memory went from %d to %d", second, before, len(r.byName))
+		}
+	}
+	for i := range docs {
+		if d := r.Get(fmt.Sprint("matter-", i)); d.lacksCandidate(r.site) {
+			t.Fatalf("%s was not swept", d.name)
+		}
 	}
 }
