@@ -79,3 +79,14 @@ It used the page and the API with security on, and had LibreOffice edit the real
 - **A file whose names had been removed** gave two suggestions for each change of ours: an untracked rejection, and the same change by "Author". Two hunks that touch and undo each other are now none.
 - A file that binds Word's namespace to another prefix seemed to have lost its headers. Accepting a note that Word had tracked left the space behind its mark as a deletion of ours.
 - LibreOffice gave each cross-reference that we had made the look of its field's first run, which had none, and that came back as their untracked change. Those runs now have the look of the field's words.
+
+
+## A text that is mostly a table
+
+Five rounds of random edits on a table of four cells broke a law in 14 of 240 negotiations. Edits there often join cells, and leave the text ending in one.
+
+- A change took its rank among objects from its own range alone, and the one that it touched then pushed it behind a note. And ranks rise along the text only within one file, so words between two new notes landed behind both.
+- The deletion of a row of empty cells was moved on by one end, as is right for a paragraph, and left a cell behind.
+- The last paragraph has no line break, so no change could take it away, or out of its cell. A change now says that it does (`DropsLastEnd`). Inferring that from the new words covered only paragraphs that were added behind the table.
+- A change in a note stayed pending though they had deleted the note.
+- A row's new cells went out behind the rows that they replaced.

@@ -21,6 +21,9 @@ func (w *weave) trackLastEnd(lines []line) []line {
 		return lines
 	}
 	above := &ended[len(ended)-1]
+	if w.dropsLastEnd != nil && len(ended) < len(lines) && !slices.ContainsFunc(last.pieces, func(p piece) bool { return p.isShown() && isProposed(p.tracking) }) {
+		return withoutLastEnd(ended, last, w.dropsLastEnd)
+	}
 	by := cmp.Or(above.mark.deleted, above.mark.inserted)
 	for _, p := range last.pieces {
 		by = cmp.Or(p.deleted, p.inserted, by)
@@ -43,6 +46,26 @@ func (w *weave) trackLastEnd(lines []line) []line {
 	return append(ended, last)
 }
 
+// withoutLastEnd tracks the implied end as deleted, unless an end that they insert in the same cell can stand for it.
+func withoutLastEnd(ended []line, last line, by *revision) []line {
+	kept := -1
+	for i := len(ended) - 1; i >= 0 && len(last.pieces) == 0 && ended[i].mark.inserted != nil; i-- {
+		isSameCell := func(i int) bool { return slices.Equal(withoutWrappers(ended[i].path), withoutWrappers(last.path)) }
+		if isSameCell(i) && (i+1 == len(ended) || !isSameCell(i+1)) {
+			kept = i
+		}
+		if slices.ContainsFunc(ended[i].pieces, func(p piece) bool { return p.isShown() && isAgreed(p.tracking) }) {
+			break
+		}
+	}
+	if kept < 0 {
+		last.mark.deleted = by
+		return append(ended, last)
+	}
+	ended[kept].mark = tracking{}
+	return ended
+}
+
 // impliesEnd is needsLastLine for one view of the lines.
 func (w *weave) impliesEnd(ended []line, last line, shows func(tracking) bool) bool {
 	last.pieces = slices.Clone(last.pieces)
@@ -58,13 +81,25 @@ func (w *weave) impliesEnd(ended []line, last line, shows func(tracking) bool) b
 	return w.needsLastLine(last, above)
 }
 
+func (r *receiver) impliesLastEnd() bool {
+	end := r.agreed.atomAt(len(r.agreed.Words) - 1)
+	return end != nil && r.weave.agreedOffset(r.agreed.lineOf(end).end) >= r.doc.Sheet.Len()
+}
+
+// eitherEndsInCell reports whether the agreed text or their wording does. The last end of one can then not serve the other.
+func (r *receiver) eitherEndsInCell() bool {
+	endsInCell := func(v *view) bool { return v.Words != "" && len(v.cellAt(len(v.Words)-1)) > 0 }
+	return endsInCell(r.agreed) || endsInCell(r.wording)
+}
+
 // beforeLastEnd keeps the hunks away from an implied end. But no empty paragraph is implied, so if their wording ends with one, the last hunk writes its end.
+// So it does in a table.
 func (r *receiver) beforeLastEnd(hunks []collate.Hunk) []collate.Hunk {
-	last, length, end := len(hunks)-1, len(r.sent.Words), r.agreed.atomAt(len(r.agreed.Words)-1)
-	if last < 0 || end == nil || r.weave.agreedOffset(r.agreed.lineOf(end).end) < r.doc.Sheet.Len() {
+	last, length := len(hunks)-1, len(r.sent.Words)
+	if last < 0 || !r.impliesLastEnd() || isFiller(r.sent, r.wording, hunks[last]) && (last == 0 || hunks[last-1].Old.To < length) {
 		return hunks
 	}
-	writesEnd := strings.HasSuffix(r.wording.wordsIn(collate.Span{To: len(r.wording.Words)}), "\n\n") &&
+	writesEnd := hunks[last].Old.To == length && r.eitherEndsInCell() || strings.HasSuffix(r.wording.wordsIn(collate.Span{To: len(r.wording.Words)}), "\n\n") &&
 		!r.weave.needsLastLine(line{props: r.weave.agreed.ParagraphAt(r.doc.Sheet.Len()).Props()}, []line{{path: r.wording.cellAt(len(r.wording.Words) - 2)}})
 	if hunks[last].Old.To < length {
 		if writesEnd && hunks[last].Old.To == length-1 {
@@ -77,6 +112,7 @@ func (r *receiver) beforeLastEnd(hunks []collate.Hunk) []collate.Hunk {
 	}
 	switch h := hunks[last]; {
 	case writesEnd && h.Old.Len() > 0:
+	case !strings.HasSuffix(r.wording.Words, "\n"): // They have deleted even the last end.
 	case min(h.Old.Len(), h.New.Len()) > 0:
 		hunks[last] = shifted(h, 0, -1)
 	case h.Old.From == 0:

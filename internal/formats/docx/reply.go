@@ -152,10 +152,12 @@ func (r *receiver) compare() error {
 	r.findOurs()
 	r.dropEndsOfTheFile()
 	r.theirs = r.tidy(r.theirs)
+	common := matches(r.wording, r.agreed, collate.Compose(collate.Invert(r.theirs), r.ours))
+	r.theirs = r.beforeLastEnd(r.theirs)
 	r.between = collate.Compose(collate.Invert(r.theirs), r.ours)
 	into := *now
 	into.doc = read.Open(r.plan.Sheet) // That has the lists which the translator defines.
-	r.translator = newTranslator(returned, &into, r.plan, matches(r.wording, r.agreed, r.between))
+	r.translator = newTranslator(returned, &into, r.plan, common)
 	return nil
 }
 
@@ -215,13 +217,42 @@ func (r *receiver) tidy(hunks []collate.Hunk) []collate.Hunk {
 		if s.Len() == 0 {
 			v, s = r.wording, h.New
 		}
-		if (i+1 == len(hunks) || hunks[i+1].Old.From > h.Old.To) && v.Words[s.From] == '\n' && v.hasParagraphAfter(s.To) {
+		isWhole := (s.From == 0 || v.Words[s.From-1] == '\n') && v.Words[s.To-1] == '\n'
+		if (i+1 == len(hunks) || hunks[i+1].Old.From > h.Old.To) && !isWhole && v.Words[s.From] == '\n' && v.hasParagraphAfter(s.To) {
 			hunks[i] = shifted(h, 1, 1)
 		} else if (i == 0 || hunks[i-1].Old.To < h.Old.From) && v.isLastOfCell(s) { // But Word keeps a cell's last end.
 			hunks[i] = shifted(h, -1, -1)
 		}
 	}
-	return r.beforeLastEnd(r.beforeTables(hunks))
+	return r.beforeTables(r.withTheirRows(hunks))
+}
+
+// withTheirRows parts each hunk that gives a row its last cells, and replaces what follows that row. They would be written behind that, as a row of their own.
+func (r *receiver) withTheirRows(hunks []collate.Hunk) (parted []collate.Hunk) {
+	for _, h := range hunks {
+		if end := r.wording.restOfRow(h.New); end > h.New.From && h.Old.Len() > 0 && r.sent.restOfRow(collate.Span{From: h.Old.From, To: len(r.sent.Words)}) == h.Old.From {
+			added := h
+			added.Old.To, added.New.To, h.New.From = h.Old.From, end, end
+			parted = append(parted, added)
+		}
+		parted = append(parted, h)
+	}
+	return parted
+}
+
+// restOfRow gives the end of a span's first paragraphs, as far as they lie in the row of the byte before it.
+func (v *view) restOfRow(s collate.Span) int {
+	if s.From == 0 {
+		return 0
+	}
+	for above := v.cellAt(s.From - 1); len(above) > 0; {
+		end := strings.IndexByte(s.Of(v.Words), '\n')
+		if end < 0 || !slices.Contains(v.cellAt(s.From), above[len(above)-2]) {
+			break
+		}
+		s.From += end + 1
+	}
+	return s.From
 }
 
 // beforeTables parts each hunk that has paragraphs for a table's first rows. They would be written behind those, and cut the table in two.

@@ -17,7 +17,7 @@ func (c *change) withWords(inserted string) *change {
 }
 
 // changeFor says what accepting a hunk does to the sheet, as if an imported file had tracked it. It also gives the kinds of the objects that it cannot bring.
-func (r *receiver) changeFor(h collate.Hunk) (_ *change, lost []string) {
+func (r *receiver) changeFor(h collate.Hunk, clusterEnd int) (_ *change, lost []string) {
 	agreed := r.doc.Sheet
 	c := &change{Range: r.rangeOf(h.Old), reason: r.objectsAdded(h.New)}
 	c.words = agreed.Text(c.From, c.To)
@@ -49,7 +49,11 @@ func (r *receiver) changeFor(h collate.Hunk) (_ *change, lost []string) {
 			c.tracked.Removed = append(c.tracked.Removed, within.ID)
 		}
 	}
-	c.tracked.Order = r.orderFor(h, c, objects)
+	c.tracked.DropsLastEnd = h.Old.To == len(r.agreed.Words) && r.impliesLastEnd() && r.eitherEndsInCell()
+	if c.tracked.DropsLastEnd && c.words+c.tracked.Inserted.Text+c.reason == "" {
+		c.reason = "Removes the empty cell or paragraph at the end."
+	}
+	c.tracked.Order = r.orderFor(h, c, agreed.Objects(c.From, max(c.To, clusterEnd)))
 	return c, p.lost
 }
 
@@ -128,7 +132,7 @@ func (r *receiver) sliceOf(p passage, ranges text.Look) sheet.Slice {
 	return s.Finish()
 }
 
-// orderFor ranks a hunk's new words among the objects of its range, which are in the text's order.
+// orderFor ranks a hunk's new words among the objects from there to the end of the changes that touch it, which are in the text's order.
 func (r *receiver) orderFor(h collate.Hunk, c *change, objects []sheet.Object) int {
 	var shownBefore sheet.ID
 	if a := r.agreed.atomAt(h.Old.From - 1); a != nil && r.agreed.pieceOf(a) != nil {
@@ -144,11 +148,11 @@ func (r *receiver) orderFor(h collate.Hunk, c *change, objects []sheet.Object) i
 		}
 	}
 	switch {
-	case before > 0:
+	case before > 0 && (c.From == c.To || !vocab.HasFallingOrders(r.doc.Sheet.Objects(c.From, c.To))):
 		return objects[before-1].Order + 1
 	case len(objects) > 0:
 		const room = 1000 // for the objects of this change, and of those that touch it
-		return objects[0].Order - room
+		return slices.MinFunc(objects, func(a, b sheet.Object) int { return a.Order - b.Order }).Order - room
 	}
 	return 0
 }

@@ -46,6 +46,13 @@ func (r *receiver) suggestInParts() error {
 			within[part.Holder], r.stays[s] = append(within[part.Holder], s), true
 		}
 	}
+	for _, c := range r.changes {
+		for _, note := range c.tracked.Removed {
+			for _, s := range within[note] {
+				r.stays[s] = false
+			}
+		}
+	}
 	compare := func(p partPair, holder sheet.ID) {
 		for _, s := range within[holder] {
 			r.stays[s] = false

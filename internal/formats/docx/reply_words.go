@@ -221,14 +221,17 @@ func unseenIn(v *view, hunks []collate.Hunk, note func(*piece) string) (unseen [
 
 // record makes a suggestion of each hunk that is wanted. One that was pending by itself keeps its ID, its author and its date.
 func (r *receiver) record(c *cluster) {
+	if vocab.HasFallingOrders(r.doc.Sheet.Objects(c.From, c.To)) { // No ranks would keep several changes in their places among those.
+		c.wanted = collate.Join(c.wanted, func(a, b collate.Hunk) bool { return a.Old.To == b.Old.From && a.New.To == b.New.From })
+	}
 	var changes []*change
 	for _, h := range c.wanted {
-		made, lost := r.changeFor(h)
+		made, lost := r.changeFor(h, c.To)
 		for _, kind := range lost {
 			r.suggestOutdated(r.trackerOf(h), made.From, "", "", cannotTake(spoken(kind)))
 		}
 		isRenumbering := made.words == made.tracked.Inserted.Text && h.Old.Of(r.agreed.Words) != h.New.Of(r.wording.Words) // They have only taken one back.
-		if (isRenumbering || made.words+made.tracked.Inserted.Text == "") && len(made.tracked.Inserted.Objects)+len(made.tracked.Removed) == 0 {
+		if (isRenumbering || made.words+made.tracked.Inserted.Text == "") && len(made.tracked.Inserted.Objects)+len(made.tracked.Removed) == 0 && !made.tracked.DropsLastEnd {
 			continue
 		}
 		if last := len(changes) - 1; last >= 0 && changes[last].To == made.From {

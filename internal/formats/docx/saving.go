@@ -54,9 +54,9 @@ func isFiller(sent, saved *view, h collate.Hunk) bool {
 	return stoppedShort && !stopsShort && added.Line > before.Line || saved.closesCell(h.New.From)
 }
 
-// closesCell reports whether a byte is the empty paragraph that Word needs behind a table which ends a cell.
+// closesCell reports whether a byte is the empty paragraph that Word needs behind a table which ends a cell, or the file.
 func (v *view) closesCell(at int) bool {
-	if at == 0 || v.Words[at-1] != '\n' || !v.endsCell(at) {
+	if at == 0 || v.Words[at-1] != '\n' || !v.endsCell(at) && at < len(v.Words)-1 {
 		return false
 	}
 	cell, above := v.cellAt(at), v.cellAt(at-1)

@@ -1,10 +1,13 @@
 package docx
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
@@ -31,5 +34,49 @@ func TestTheLawsHoldIfWeMergeCellsBesideAPendingChange(t *testing.T) {
 		n.want("the error", n.Request(0, nil, operation.Operation{Op: "merge_cells", At: cell}), nil)
 		n.receive(n.sendLawfully())
 		n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+	}
+}
+
+func playOnATable(t *testing.T, seed uint64) {
+	playFiveRounds(t, fileOfCells("Rent|ten‖Tax|two"), rand.New(rand.NewPCG(seed, 44)))
+}
+
+// Nearly every edit falls in the table, and the text often comes to end in it.
+func TestTheLawsOfANegotiationHoldInATable(t *testing.T) {
+	for kind, seeds := range map[string][]uint64{
+		"any":                              {0, 1, 2, 3, 4, 5, 6, 7},
+		"a note behind changes that touch": {70, 223},
+		"a row of empty cells goes":        {72, 117},
+		"the text ends in a cell":          {123, 126, 147, 150, 245, 333, 354, 376, 444, 740, 780, 927},
+		"their wording ends in a cell":     {420, 693},
+		"cells come where rows go":         {422},
+		"a note with a change goes":        {209},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) { playOnATable(t, seed) })
+		}
+	}
+}
+
+func TestBugAFileThatComesAgainCanChangeTheList(t *testing.T) {
+	known.Bug(t, "reply-again-1", "the list after the reply came twice")
+	playOnATable(t, 407)
+}
+
+func TestWordsBetweenTwoNewNotesStayBetweenThem(t *testing.T) {
+	for _, theirs := range []string{"", "<w:t>owed</w:t>"} {
+		for seed := range uint64(4) {
+			first := bodyFile(paragraphsOfLines("Rent due now\n"))
+			n := &talks{opened: open(t, first), theirs: first}
+			for i := range 2 {
+				at := []int{5, 8}[(i+int(seed))%2]
+				n.want("the error", n.Request(0, nil, operation.Operation{Op: "add_note", At: at, Text: fmt.Sprint("At ", at)}), nil)
+			}
+			other := counterpartyWith(t, n.send(), rand.New(rand.NewPCG(seed, 1)))
+			other.parts[mainPart] = regexp.MustCompile(`<w:t[^<>]*>due</w:t>`).ReplaceAllString(other.parts[mainPart], theirs)
+			n.want("the suggestions", n.receive(other.file()).Suggestions, 1)
+			n.sendLawfully()
+			n.acceptLawfully(other.Rand)
+		}
 	}
 }

@@ -19,12 +19,13 @@ type weave struct {
 	agreed *read.Document
 	fields []read.Field // of the agreed text
 
-	revisions   []*revision           // that the keys name, by their index
-	objects     map[sheet.ID]tracking // of those that are tracked
-	restyles    map[int]*restyle      // by the ends of their paragraphs in the agreed text
-	held        map[sheet.ID]bool     // the objects that lie among hidden words
-	findsUnseen bool                  // its pieces say whether Word would hide them
-	added       []addition            // in order
+	revisions    []*revision           // that the keys name, by their index
+	objects      map[sheet.ID]tracking // of those that are tracked
+	restyles     map[int]*restyle      // by the ends of their paragraphs in the agreed text
+	held         map[sheet.ID]bool     // the objects that lie among hidden words
+	findsUnseen  bool                  // its pieces say whether Word would hide them
+	added        []addition            // in order
+	dropsLastEnd *revision             // see vocab.Tracked
 }
 
 const (
@@ -48,7 +49,9 @@ func newWeave(agreed *read.Document, fields []read.Field, alterations []*alterat
 	w := &weave{Plan: sheet.NewPlan(agreed.Sheet, "", unloggedKey), agreed: agreed, fields: fields, objects: map[sheet.ID]tracking{}, restyles: map[int]*restyle{}, held: map[sheet.ID]bool{}}
 	w.locateBookmarks()
 	for _, a := range alterations {
-		w.markAgreed(a)
+		if w.markAgreed(a); a.DropsLastEnd && a.to == agreed.Sheet.Len() {
+			w.dropsLastEnd = a.by
+		}
 	}
 	for growth := 0; len(alterations) > 0; {
 		n := sort.Search(len(alterations), func(i int) bool { return alterations[i].at() > alterations[0].at() })

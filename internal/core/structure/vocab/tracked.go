@@ -20,14 +20,28 @@ type Tracked struct {
 	Order int
 	// Part is set if it lies in a note or a header. It then does nothing else.
 	Part *PartChange
+	// DropsLastEnd is for a change at the text's end, which writes all its own ends. The last paragraph, which has no \n, then goes.
+	DropsLastEnd bool
 }
+
+const (
+	hasPart = 1 << iota
+	dropsLastEnd
+)
 
 // Encode returns the form in which it is stored.
 func (t Tracked) Encode() string {
 	var w wire.Writer
 	w.Text(t.Inserted.Encode())
 	w.Int(int64(t.Order))
-	if w.Bool(t.Part != nil); t.Part != nil {
+	var flags byte
+	if t.Part != nil {
+		flags |= hasPart
+	}
+	if t.DropsLastEnd {
+		flags |= dropsLastEnd
+	}
+	if w.Byte(flags); t.Part != nil {
 		for _, name := range []string{string(t.Part.Holder), t.Part.Suggestion, t.Part.On, t.Part.WithMark} {
 			w.Text(name)
 		}
@@ -42,7 +56,9 @@ func (t Tracked) Encode() string {
 func DecodeTracked(encoded string) (t Tracked, err error) {
 	r := wire.NewReader([]byte(encoded))
 	t.Inserted, err = sheet.DecodeSlice(r.Text())
-	if t.Order = int(r.Int()); r.Bool() {
+	t.Order = int(r.Int())
+	flags := r.Byte()
+	if t.DropsLastEnd = flags&dropsLastEnd != 0; flags&hasPart != 0 {
 		t.Part = &PartChange{sheet.ID(r.Text()), r.Text(), r.Text(), r.Text()}
 	}
 	for len(r.Rest()) > 0 && r.Err() == nil {
@@ -63,16 +79,24 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	for _, id := range t.Removed {
 		gone[id] = true
 	}
-	objects := slices.DeleteFunc(p.Objects(from, to), func(o sheet.Object) bool {
+	objects := p.Objects(from, to)
+	isDisordered := HasFallingOrders(objects)
+	objects = slices.DeleteFunc(objects, func(o sheet.Object) bool {
 		if content := p.Content(o.ID); content.Get(KindKey) == Bookmark && from <= o.Char() && o.Char() < lastEnd {
 			// One at the very start may be that of a paragraph whose insertion is still pending.
 			gone[o.ID] = gone[o.ID] || o.At > from || p.ParagraphAt(from).Has(sheet.ID(content.Get(ParagraphKey)))
 		}
 		return gone[o.ID]
 	})
+	if isDisordered {
+		keepAhead(objects, from, t.Order)
+	}
 	reworded := rewordedReferences(p.Sheet, from, to)
 	p.Replace(from, to, sheet.Slice{})
 	insertAmong(p, from, objects, t)
+	if t.DropsLastEnd && p.ParagraphAt(p.Len()).From == p.Len() && from+t.Inserted.Len() == p.Len() {
+		p.SetMark(p.Len(), "")
+	}
 	Hold(p, t.Inserted)
 	for id, isGone := range gone {
 		if isGone {
@@ -87,6 +111,27 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 		if !slices.ContainsFunc(reworded, func(was Range) bool { return was.ID == r.ID }) {
 			p.Paint(r.From, r.To, RangeKey(r.ID), r.Tag.Encode())
 		}
+	}
+}
+
+// HasFallingOrders reports whether some objects, which are in the text's order, could change places if they came to one offset.
+// Those of one file never do.
+func HasFallingOrders(objects []sheet.Object) bool {
+	for i := 1; i < len(objects); i++ {
+		if objects[i-1].At < objects[i].At && objects[i-1].Order >= objects[i].Order {
+			return true
+		}
+	}
+	return false
+}
+
+// keepAhead ranks the objects that lie at an offset below an Order, and below all the others.
+func keepAhead(objects []sheet.Object, at, order int) {
+	for i, o := range slices.Backward(objects) {
+		if o.At == at {
+			objects[i].Order = min(o.Order, order-1)
+		}
+		order = min(order, objects[i].Order)
 	}
 }
 
