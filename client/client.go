@@ -30,6 +30,7 @@ import (
 // Config says how to reach a cluster.
 type Config struct {
 	// URLs lists nodes, nearest first. To survive the loss of a site, name nodes at two or more.
+	// Name all the nodes of a site, and each document's edits and reads go straight to the one that hosts it.
 	URLs []string
 	// Credential is the bearer credential. A cluster run with --insecure needs none.
 	Credential string
@@ -55,11 +56,12 @@ type Client struct {
 	batchers   map[string]*batcher    // by node
 	name       atomic.Pointer[string] // the credential's, once known
 
-	mu     sync.Mutex
-	nodes  []node
-	writer string
-	count  uint64
-	marks  map[string]mark // by document
+	mu        sync.Mutex
+	nodes     []node
+	writer    string
+	count     uint64
+	marks     map[string]mark     // by document
+	shortcuts map[string]shortcut // likewise
 }
 
 const usualPatience = 6 * time.Second
@@ -67,7 +69,7 @@ const usualPatience = 6 * time.Second
 // New checks the configuration. It does not connect yet.
 func New(config Config) (*Client, error) {
 	c := &Client{credential: config.Credential, patience: config.Patience,
-		writer: config.Writer, marks: map[string]mark{}, batchers: map[string]*batcher{}}
+		writer: config.Writer, marks: map[string]mark{}, shortcuts: map[string]shortcut{}, batchers: map[string]*batcher{}}
 	if c.patience == 0 {
 		c.patience = usualPatience
 	}

@@ -48,6 +48,8 @@ type Ack struct {
 	// ToCheck counts the notes, pictures, links and fields that it put on that list.
 	ToCheck int   `json:"to_check,omitempty"`
 	State   State `json:"state,omitempty"`
+	// Owner is the URL of the node that the edit was passed on to, if any. The client goes there from now on, if it is among Config.URLs.
+	Owner string `json:"owner,omitempty"`
 	// Current is what now stands in the place of the words of an edit that is outdated, at Version.
 	Current *Wording `json:"current,omitempty"`
 }
@@ -76,10 +78,11 @@ func (c *Client) Edit(ctx context.Context, doc string, edit Edit) (ack Ack, err 
 
 // write gets a change to a document acknowledged, and remembers it for later reads.
 func (c *Client) write(ctx context.Context, doc, base string, attempt func(node string) (Ack, error)) (ack Ack, err error) {
-	err = c.retry(ctx, func(node string) (err error) {
+	err = c.retryFor(ctx, doc, func(node string) (err error) {
 		ack, err = attempt(node)
 		if err == nil {
 			c.wrote(doc, node, base, ack.Version)
+			c.learnOwner(doc, node, ack.Owner)
 		}
 		return err
 	})

@@ -41,7 +41,7 @@ func (c *Client) Read(ctx context.Context, doc string, options ReadOptions) (d D
 
 // look makes any kind of read include our writes. version points into answer.
 func (c *Client) look(ctx context.Context, doc, kind string, options ReadOptions, more url.Values, answer any, version *string) error {
-	return c.retry(ctx, func(node string) error {
+	return c.retryFor(ctx, doc, func(node string) error {
 		query := options.query()
 		maps.Copy(query, more)
 		read := c.includeWrites(doc, node, query)

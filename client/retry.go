@@ -56,14 +56,14 @@ func (c *Client) report(url string, err error) {
 
 // retry makes attempts, each at the best node just then, until one succeeds or is refused for good.
 func (c *Client) retry(ctx context.Context, attempt func(node string) error) error {
-	return c.retryCounting(ctx, new(int), attempt)
+	return c.retryFor(ctx, "", attempt)
 }
 
 // retryCounting keeps the number of the attempt in count, which one that has worked for a while may set back.
-func (c *Client) retryCounting(ctx context.Context, count *int, attempt func(node string) error) error {
+func (c *Client) retryCounting(ctx context.Context, doc string, count *int, attempt func(node string) error) error {
 	var last error
 	for *count = 1; ; *count++ {
-		node := c.pick()
+		node := c.pickFor(doc)
 		err := attempt(node)
 		tries := *count
 		if refusal := final(err); refusal != nil {

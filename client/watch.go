@@ -89,7 +89,7 @@ type watch struct {
 }
 
 func (w *watch) run(ctx context.Context) {
-	if err := w.client.retryCounting(ctx, &w.tries, func(node string) error { return w.follow(ctx, node) }); err != nil {
+	if err := w.client.retryCounting(ctx, w.doc, &w.tries, func(node string) error { return w.follow(ctx, node) }); err != nil {
 		w.yield(Event{}, err)
 	}
 }

@@ -36,6 +36,15 @@ test("an edit with no definite answer goes unchanged to the next site", async (t
   assert.match(nodes[2].asked[1], /:2"/);
 });
 
+test("edits go to an owner that was given, while it works", async (t) => {
+  const [stranger, far, owner] = [await node(t), await node(t, [200, {}], [200, {}]), await node(t, [200, {}], "hang up")];
+  const near = await node(t, [200, { owner: stranger.url }], [200, { owner: owner.url }], [200, {}]);
+  const client = new Client({ urls: [near.url, far.url, owner.url] });
+  for (const doc of ["d", "d", "d", "other", "d", "d"]) await client.edit(doc, edit);
+  const numbers = [stranger, near, owner, far].map(({ asked }) => asked.map((request) => /:(\d)"/.exec(request)![1]).join(""));
+  assert.deepEqual(numbers, ["", "124", "35", "56"]);
+});
+
 test("a refusal is final", async (t) => {
   const nodes = [await node(t, [429, { code: "no_headroom", detail: "wait" }]), await node(t)];
   await assert.rejects(new Client({ urls: nodes.map((n) => n.url) }).edit("d", edit), {

@@ -97,3 +97,14 @@ def test_a_watch_from_too_old_a_version_starts_over_unless_it_has_a_range(script
     assert next(client.watch("lease", since="old")).apply("earlier") == "x"
     with pytest.raises(Refused, match="version_too_old"):
         next(client.watch_range("lease", 0, 5, at="old"))
+
+
+def test_edits_go_to_an_owner_that_was_given_while_it_works(script: Script) -> None:
+    def owned_by(node: str) -> httpx.Response:
+        return httpx.Response(200, json={"duplicate": False, "owner": f"http://{node}"})
+
+    here, cut_off = httpx.Response(200, json={"duplicate": False}), problem(503, "cut_off")
+    client = script.client(owned_by("not-given"), owned_by("far"), here, here, cut_off, owned_by("far"), here)
+    for doc in ["d", "d", "d", "other", "d", "d"]:
+        client.replace(doc, base="v", old="a", new="b")
+    assert [request.url.host for request in script.requests] == ["near", "near", "far", "near", "far", "near", "near"]

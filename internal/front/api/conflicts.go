@@ -78,5 +78,5 @@ func (s *server) settle(c *call) error {
 	case result.State != reviews.Applied:
 		return errSettled
 	}
-	return c.acknowledge(edit.ID, result.Ack)
+	return s.acknowledge(c, edit.ID, result.Ack)
 }

@@ -55,6 +55,7 @@ type ackAnswer struct {
 	Overlap   bool             `json:"overlap,omitzero" jsonschema:"it conflicts with an edit that the site had already"`
 	ToCheck   int              `json:"to_check,omitzero" jsonschema:"the notes, pictures, links and fields that it put on that list; may be absent for a duplicate"`
 	State     reviews.State    `json:"state" jsonschema:"applied with 200. With 202 it is pending or outdated, or rejected for a retry of a suggestion that has been"`
+	Owner     string           `json:"owner,omitzero" jsonschema:"the URL of the node of this site that hosts the document, if that is another: requests sent there skip a hop"`
 	Current   *reviews.Wording `json:"current,omitzero" jsonschema:"what stands at version in the place of the words of an outdated edit"`
 }
 
@@ -87,7 +88,7 @@ func (s *server) edit(c *call) error {
 		}
 		return err
 	}
-	return c.acknowledge(edit.ID, ack)
+	return s.acknowledge(c, edit.ID, ack)
 }
 
 // checkedEdit checks an edit's form, and the caller's right to its terms.
@@ -127,17 +128,25 @@ func (who caller) newEdit(doc string, t editTerms) (docs.Edit, error) {
 var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}
 
 // acknowledge writes an ackAnswer by hand, which allocates nothing.
-func (c *call) acknowledge(id string, ack docs.Ack) error {
+func (s *server) acknowledge(c *call, id string, ack docs.Ack) error {
 	buffer := ackBuffers.Get().(*[512]byte)
 	defer ackBuffers.Put(buffer)
-	b := appendAck(append(buffer[:0], '{'), id, ack, reviews.Applied)
+	b := appendAck(append(buffer[:0], '{'), id, s.otherOwner(c.doc), ack, reviews.Applied)
 	c.w.Header()["Content-Type"] = jsonType
 	c.w.Write(append(b, "}\n"...))
 	return nil
 }
 
+// otherOwner is the URL of the node of this site that hosts a document, or empty if that is this one.
+func (s *server) otherOwner(doc string) string {
+	if owner := s.node.Owner(doc); owner.Node != s.node.Name() {
+		return owner.URL
+	}
+	return ""
+}
+
 // appendAck writes the fields of an ackAnswer, without the braces.
-func appendAck(b []byte, id string, ack docs.Ack, state reviews.State) []byte {
+func appendAck(b []byte, id, owner string, ack docs.Ack, state reviews.State) []byte {
 	b = appendQuoted(append(b, `"id":`...), id)
 	b = appendQuoted(append(b, `,"version":`...), ack.Version)
 	if !ack.Duplicate || !ack.Day.IsZero() {
@@ -148,6 +157,9 @@ func appendAck(b []byte, id string, ack docs.Ack, state reviews.State) []byte {
 	b = strconv.AppendBool(append(b, `,"duplicate":`...), ack.Duplicate)
 	if ack.Overlap {
 		b = append(b, `,"overlap":true`...)
+	}
+	if owner != "" {
+		b = appendQuoted(append(b, `,"owner":`...), owner)
 	}
 	if ack.ToCheck > 0 {
 		b = strconv.AppendInt(append(b, `,"to_check":`...), int64(ack.ToCheck), 10)

@@ -54,6 +54,7 @@ type batchAnswer struct {
 		Overlap    bool             `json:"overlap,omitzero"`
 		ToCheck    int              `json:"to_check,omitzero"`
 		State      reviews.State    `json:"state,omitzero"`
+		Owner      string           `json:"owner,omitzero"`
 		Current    *reviews.Wording `json:"current,omitzero"`
 		Type       string           `json:"type,omitzero"`
 		Title      string           `json:"title,omitzero"`
@@ -102,7 +103,7 @@ func (s *server) editBatch(c *call) error {
 		if o.err != nil {
 			results.refuse(o.err)
 		} else {
-			results.acknowledge(o.id, o.Proposed)
+			results.acknowledge(o.id, s.otherOwner(o.doc), o.Proposed)
 		}
 	}
 	if results.overloaded == len(items) { // An acknowledgement is never held back.
@@ -248,10 +249,10 @@ func (r *results) separate() {
 	}
 }
 
-func (r *results) acknowledge(id string, result reviews.Proposed) {
+func (r *results) acknowledge(id, owner string, result reviews.Proposed) {
 	r.separate()
 	r.bytes = strconv.AppendInt(append(r.bytes, `{"status":`...), int64(statusOfState(result.State)), 10)
-	r.bytes = append(appendProposed(append(r.bytes, ','), id, result), '}')
+	r.bytes = append(appendProposed(append(r.bytes, ','), id, owner, result), '}')
 }
 
 func (r *results) refuse(err error) {

@@ -127,7 +127,7 @@ func (s *server) restoreEarlier(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.acknowledge(edit.ID, ack)
+	return s.acknowledge(c, edit.ID, ack)
 }
 
 type revertRequest struct {

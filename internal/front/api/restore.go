@@ -49,7 +49,7 @@ func (s *server) restoreEdit(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.acknowledge(edit.ID, ack)
+	return s.acknowledge(c, edit.ID, ack)
 }
 
 const textMedia media = "text/plain"

@@ -216,7 +216,7 @@ func (s *server) sendStructureEdit(c *call, edit sheets.Edit, mode review.Mode) 
 	if result.Current != nil {
 		s.recordQuoting(c, c.doc)
 	}
-	b := appendProposed([]byte{'{'}, edit.Terms.ID, result)
+	b := appendProposed([]byte{'{'}, edit.Terms.ID, s.otherOwner(c.doc), result)
 	if len(dropped) > 0 {
 		list, _ := json.Marshal(dropped) // Our own plain type.
 		b = append(append(b, `,"dropped":`...), list...)

@@ -100,7 +100,7 @@ func (s *server) propose(c *call, proposal reviews.Proposal) error {
 	}
 	c.begin()
 	c.w.WriteHeader(statusOfState(result.State))
-	c.w.Write(append(appendProposed([]byte{'{'}, proposal.Edit.ID, result), "}\n"...))
+	c.w.Write(append(appendProposed([]byte{'{'}, proposal.Edit.ID, s.otherOwner(c.doc), result), "}\n"...))
 	return nil
 }
 
@@ -112,8 +112,8 @@ func statusOfState(state reviews.State) int {
 }
 
 // appendProposed writes the fields of an ackAnswer, without the braces.
-func appendProposed(b []byte, id string, result reviews.Proposed) []byte {
-	b = appendAck(b, id, result.Ack, result.State)
+func appendProposed(b []byte, id, owner string, result reviews.Proposed) []byte {
+	b = appendAck(b, id, owner, result.Ack, result.State)
 	if current := result.Current; current != nil {
 		b = strconv.AppendInt(append(b, `,"current":{"from":`...), int64(current.From), 10)
 		b = strconv.AppendInt(append(b, `,"to":`...), int64(current.To), 10)

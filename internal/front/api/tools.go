@@ -121,7 +121,7 @@ func (s *server) replace(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.acknowledge(edit.ID, ack)
+	return s.acknowledge(c, edit.ID, ack)
 }
 
 // locate also gives the request as it would be had it quoted the text's own forms of quotes, spaces and line ends.

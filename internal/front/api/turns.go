@@ -196,5 +196,5 @@ func (s *server) counter(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.acknowledge(edit.ID, ack)
+	return s.acknowledge(c, edit.ID, ack)
 }

@@ -2,6 +2,7 @@ import { Batcher } from "./batcher";
 import { EventParser } from "./events";
 import { type Call, Link, type Query } from "./link";
 import { Negotiation } from "./negotiation";
+import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
 import { isFinal, routeOf, Uncertain } from "./protocol";
@@ -85,6 +86,8 @@ export class Client {
   private lookedHome = 0;
   private leave = new AbortController();
   private batcher = new Batcher(() => this.link);
+  private owners: Owners;
+  private ownersBatchers = new Map<string, Batcher>();
   private writer: string;
   private count = 0;
   private written = new Map<string, string[]>();
@@ -92,6 +95,7 @@ export class Client {
   constructor(options: Options) {
     this.nodes = options.urls.map((url) => ({ url, site: "" }));
     this.home = options.urls[0];
+    this.owners = new Owners(options.urls);
     this.credential = options.credential;
     this.writer = newWriter(options.name ?? "client");
   }
@@ -272,9 +276,28 @@ export class Client {
   async edit(doc: string, edit: Unnumbered<Edit>, signal?: AbortSignal): Promise<Ack> {
     const numbered = { ...edit, id: edit.id ?? this.nextID() };
     if (routeOf(numbered) === "structure") return this.write(doc, "structure", { body: numbered }, signal);
-    const ack = await this.persistWrite(() => this.batcher.send(doc, numbered), numbered.id, signal);
+    const ack = await this.persistWrite((link) => this.sendEdit(link.node, doc, numbered), numbered.id, signal);
     this.noteWritten(doc, ack.version, edit.base);
     return ack;
+  }
+
+  /** Makes one attempt, at the document's owner if the node in use has named one that we were given. */
+  private async sendEdit(inUse: Node, doc: string, edit: Edit): Promise<Ack> {
+    const owner = this.owners.behind(inUse.url, doc);
+    try {
+      const ack = await (owner ? this.batcherAt(owner) : this.batcher).send(doc, edit);
+      this.owners.learn(inUse.url, doc, ack.owner ?? owner);
+      return ack;
+    } catch (error) {
+      if (owner && !isFinal(error)) this.owners.avoid(owner);
+      throw error;
+    }
+  }
+
+  private batcherAt(url: string): Batcher {
+    const batcher = this.ownersBatchers.get(url) ?? new Batcher(() => new Link({ url, site: "" }, this.credential, this.leave.signal));
+    this.ownersBatchers.set(url, batcher);
+    return batcher;
   }
 
   /** A range with its looks, paragraphs and objects, for a patch to insert. Without `at`, it has this client's own writes. */

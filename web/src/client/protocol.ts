@@ -51,6 +51,8 @@ export interface Ack {
   /** What stands in the place of an outdated edit's words, at `version`. */
   current?: { from: number; to: number; text: string };
   overlap?: boolean;
+  /** The URL of the node that the edit was passed on to, if any. */
+  owner?: string;
   /** How many items it added to the list To check. */
   to_check?: number;
   /** What its slices had, and could not bring. */

@@ -266,6 +266,7 @@ AckAnswer = TypedDict("AckAnswer", {
     "duplicate": bool,
     "id": str,
     "overlap": NotRequired[bool],
+    "owner": NotRequired[str],
     "state": str,
     "to_check": NotRequired[int],
     "tokens": NotRequired[int],

@@ -148,8 +148,16 @@ class Client(Calls):
         if "fresh" in query and all(query.get(choice) is None for choice in ("fresh", "at", "after")):
             query["fresh"] = True  # So a program reads its own writes, wherever it ends up.
         target = route.format_map({name: _escape(step) for name, step in path.items()})
+        doc = path.get("doc", "")
+
+        def attempt(node: str) -> object:
+            answer = self._nodes.send(method, node + target, query, body)
+            if isinstance(answer, dict) and "duplicate" in answer:  # It is an acknowledgement.
+                self._nodes.learn_owner(doc, node, answer.get("owner"))
+            return answer
+
         try:
-            return self._nodes.retry(lambda node: self._nodes.send(method, node + target, query, body), self._timeout)
+            return self._nodes.retry(attempt, self._timeout, doc)
         except Error as error:
             error.id = body.get("id")
             raise

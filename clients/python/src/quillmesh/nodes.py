@@ -27,6 +27,7 @@ class Nodes:
             if not url.startswith(("http://", "https://")) or not httpx.URL(url).host:
                 raise ValueError(f"{url!r} is not a node's URL: it should look like https://host:7401")
         self._failed_at = {url.rstrip("/"): -math.inf for url in urls}
+        self._shortcuts: dict[str, tuple[str, str]] = {}  # by document: a node, and the owner that it passes on to
         self._http = http
 
     def __len__(self) -> int:
@@ -35,18 +36,30 @@ class Nodes:
     def avoid(self, node: str) -> None:
         self._failed_at[node] = monotonic()
 
-    def _best_first(self) -> list[str]:
-        """Nearest first, but for those that have failed lately."""
-        long_ago = monotonic() - AVOID_SECONDS
-        return sorted(self._failed_at, key=lambda node: max(self._failed_at[node], long_ago))
+    def learn_owner(self, doc: str, node: str, owner: str | None) -> None:
+        """Takes in the owner that a node's acknowledgement named. One that names none has the document itself."""
+        nearest, known = self._shortcuts.get(doc, (node, node))
+        if owner:
+            self._shortcuts[doc] = (nearest if node == known else node, owner)
+        elif node == nearest:
+            self._shortcuts.pop(doc, None)
 
-    def retry(self, attempt: Callable[[str], T], timeout: float) -> T:
+    def _best_first(self, doc: str) -> list[str]:
+        """Nearest first, but for those that have failed lately. The document's owner goes before its neighbour."""
+        long_ago = monotonic() - AVOID_SECONDS
+        nodes = sorted(self._failed_at, key=lambda node: max(self._failed_at[node], long_ago))
+        nearest, owner = self._shortcuts.get(doc, ("", ""))
+        if nearest == nodes[0] and owner in nodes and self._failed_at[owner] <= long_ago:
+            nodes.sort(key=lambda node: node != owner)
+        return nodes
+
+    def retry(self, attempt: Callable[[str], T], timeout: float, doc: str = "") -> T:
         """Makes an attempt at one node after another, until it succeeds or is refused for good."""
         deadline, rounds, uncertain = monotonic() + timeout, 0, False
         try:
             while True:
                 failures: dict[str, Exception] = {}
-                for node in self._best_first():
+                for node in self._best_first(doc):
                     try:
                         return attempt(node)
                     except (Refused, httpx.RequestError) as failure:
