@@ -29,7 +29,7 @@ const laterField = `[]byte("\xc2\x3e\x05later")`
 // laterChanges turn this build into a later one, which makes every kind of change that docs/operations.md#upgrade allows.
 // Each replaces the one occurrence of a text in a file.
 var laterChanges = []struct{ file, from, to string }{
-	{"cmd/quillmesh/version.go", "return info.Main.Version", `return "later " + info.Main.Version`},
+	{"cmd/quillmesh/version.go", `var release = "`, `var release = "later `},
 
 	// A new field in every protobuf message at every depth, in every extension, and in every call's JSON.
 	{"internal/core/pb/pb.go", `"google.golang.org/protobuf/proto"`, `"google.golang.org/protobuf/proto"
