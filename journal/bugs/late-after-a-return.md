@@ -33,3 +33,6 @@ The model already lets any site propose at any moment, and promise to any propos
 
 `TestAReturnAmidItsDropDelaysNoEditAtTheOthers` allows an edit 20 ms. Each rule also has a test in `view`, and a mutant.
 The cost is that a dropped site proposes up to 0.9 s later if the other two cannot open their view. So in the scenario `bug-forgotten-votes` it has not yet promised. That scenario still catches its mutant.
+
+## On real nodes
+With both fixes, three runs of the command above on eight cores had longest gaps of 44, 45 and 40 ms. The healthy sites' p99 above the floor still rose, from 7-14 ms to 26-41.

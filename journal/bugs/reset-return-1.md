@@ -41,3 +41,5 @@ On a narrow line to a busy node, the queue with which a copy begins is about twi
 ## Left
 On a machine so crowded that the test's load took twice its usual time, the site once had too few chunks on order after 5 s for the test to reset it.
 Its log shows that it was still getting snapshots, and it orders few chunks until it has them all. Snapshots share the window, so the cause may be the same, but that run has no trace.
+
+With the whole cluster on one core, that did not recur, but the 3 s are still missed. Four returns took 6.8, 2.9, 2.7 and 2.6 s before the fix, and 4.0, 3.9, 3.3 and 2.2 after it.

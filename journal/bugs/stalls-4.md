@@ -61,3 +61,5 @@ The four quick tests of the latest change fail without it, and a reading found n
 A returning site now passes its requests on, so at Peak it answered after 1.3 to 2.3 s. The two tests ask for its own copy.
 With [paced copies](../paced-copies.md) that took 2.2 to 3.05 s in five returns at Peak, on the lab's links with TLS. The test that wants all 201 documents failed in both of its runs, once at 3.0 s. So the marks stay.
 The logs that a vote needs now go ahead of the contract, and a copy begins slowly. Either may have made this later; the test was not timed on the build before. Real TCP was not tried again.
+
+Since [a busy receiver is no longer taken for a full line](reset-return-1.md), eight repeated returns from one outage took 1.9 to 2.0 s, four of them with all documents wanted. But in one run of each test, the one that wants all was late again, and was not traced. So the marks stay.
