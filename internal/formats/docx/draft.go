@@ -236,7 +236,7 @@ func fieldOf(code, around string) string {
 	words := strings.Fields(code)
 	switch {
 	case len(words) > 0 && recomputedFields[strings.ToUpper(words[0])]:
-		return recomputedField
+		return recomputedAs(strings.ToUpper(words[0]))
 	case len(words) < 2:
 	case strings.EqualFold(words[0], "HYPERLINK"):
 		address := strings.Trim(words[1], `"`)

@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -42,6 +43,13 @@ func (doc Document) narrowedTo(edition Edition, f file) (Document, error) {
 		}
 	}
 	return doc, err
+}
+
+// WithoutImportedReview leaves out the comments and the changes that came in the imported file. They are internal once a turn has called that file ours.
+func (doc Document) WithoutImportedReview() Document {
+	doc.Suggestions = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return s.Extra != "" && !s.IsFromReply() })
+	doc.Comments = slices.DeleteFunc(slices.Clone(doc.Comments), func(c *review.Comment) bool { return isImported(&c.Remark) })
+	return doc
 }
 
 // dropEmptyLinks keeps the address of a link from outliving its words. A link is a wrapper, or a field.

@@ -132,10 +132,18 @@ func newExporter(ctx context.Context, doc Document, f file, origin *origin, edit
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" && s.Part() == nil && !s.IsFromReply() })
 	fields := e.doc.Fields(0, doc.Sheet.Len())
 	alterations, rivals := alterationsOf(ctx, e.doc, fields, doc.Suggestions)
-	e.weave, e.remarks = newWeave(e.doc, fields, alterations, !e.clean), listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
+	e.weave, e.remarks = newWeave(e.doc, fields, alterations, e.keepsHidden), listRemarks(slices.Concat(doc.Comments, rivals), doc.withheld)
 	e.trackedRows, e.trackedCells = trackedRows(alterations), map[*grid.Block]tracking{}
 	e.layOut()
 	return e
+}
+
+// keepsHidden reports whether the file has the words of a hidden object. A turn chooses later, by what the other side sent: see dropHidden.
+func (e *exporter) keepsHidden(content sheet.Props) bool {
+	if e.edition == Outgoing && e.turn == nil {
+		return content.Get(vocab.HiddenHereKey) == ""
+	}
+	return !e.clean
 }
 
 // layOut works out the paragraphs to write.

@@ -147,3 +147,22 @@ func TestAPendingChangeOfWhatIsHiddenIsASuggestion(t *testing.T) {
 		}
 	}
 }
+
+func TestWordsThatWereHiddenHereAreOnlyInTheFirmsCopy(t *testing.T) {
+	o := open(t, bodyFile(para(plain("Pay "), vanished("[ask]"), plain("now. "), noted("FLOOR", 1), plain(" PRICE"), plain(" End."))+para(plain("WHOLE"))+para(plain("Last."))))
+	o.replace("Last", "Last TYPED")
+	for _, words := range []string{"FLOOR PRICE", "WHOLE", "TYPED"} {
+		from, to := o.find(words)
+		o.want("the error", o.Request(0, nil, operation.Operation{Op: "hide", From: from, To: to}), nil)
+	}
+	for _, edition := range []Edition{Outgoing, Internal} {
+		file := o.editionAt(0, edition)
+		parts := partsOf(t, file)
+		o.want("what is wrong with the file", checkFile(parts, o.unordered), nil)
+		o.want("its text", open(t, file).Text(0), o.Text(0))
+		o.want("whether it has the imported hidden words", strings.Contains(parts[mainPart], "[ask]"), true)
+		for _, words := range []string{"FLOOR", "PRICE", "Net of tax", "WHOLE", "TYPED"} {
+			o.want(fmt.Sprintf("whether edition %d has %s", edition, words), strings.Contains(fmt.Sprint(parts), words), edition == Internal)
+		}
+	}
+}

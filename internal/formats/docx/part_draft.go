@@ -52,7 +52,7 @@ func draftOfStory(pieces []story.Piece, fields []story.Field) *draft {
 	}
 	for _, f := range fields {
 		for i := f.From; i < f.To && isRecomputed(f); i++ {
-			atoms[i].field = recomputedField
+			atoms[i].field = recomputedAs(numbering.VerbOf(f.Code))
 		}
 	}
 	return partDraft(atoms)

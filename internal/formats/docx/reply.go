@@ -79,7 +79,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}}
 	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
 	r.inParts = pendingInParts(r.earlier)
-	for _, step := range []func() error{r.compare, r.suggestWords, r.suggestFormats, r.suggestInParts, r.addComments} {
+	for _, step := range []func() error{r.compare, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.addComments} {
 		if err := cmp.Or(step(), ctx.Err()); err != nil {
 			return Received{}, err
 		}
@@ -134,7 +134,7 @@ func (r *receiver) compare() error {
 	agreed := read.Open(r.doc.Sheet)
 	fields := agreed.Fields(0, r.doc.Sheet.Len())
 	alterations, _ := alterationsOf(r.ctx, agreed, fields, review.OutgoingSuggestions(r.earlier))
-	r.weave = newWeave(agreed, fields, alterations, true)
+	r.weave = newWeave(agreed, fields, alterations, func(sheet.Props) bool { return true })
 	r.weave.findsUnseen = true
 	lines := r.weave.trackLastEnd(r.weave.lines(r.weave.events()))
 	keepRowsWhole(lines)

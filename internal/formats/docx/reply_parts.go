@@ -118,7 +118,7 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 	c := r.compareFiles(p.sent.draft(), p.returned.draft())
 	r.noticeDisguises(c, p.kind, p.at)
 	c.theirs = slices.DeleteFunc(c.theirs, func(h collate.Hunk) bool {
-		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || h.By == 0 && isFromSaving(c.sent, c.wording, h)
+		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || c.isNobodys(h)
 	})
 	if len(c.theirs) == 0 {
 		return

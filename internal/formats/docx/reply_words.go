@@ -87,7 +87,7 @@ func (r *receiver) keepUntouched(clusters []*cluster) {
 // follow moves their hunks to the agreed text. It records as outdated each whose words we have changed since, unless it is pending there all the same.
 func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []collate.Hunk) {
 	for _, h := range r.wholeReferences(r.theirs) {
-		if h.By == 0 && isFromSaving(r.sent, r.wording, h) {
+		if r.isNobodys(h) {
 			continue
 		}
 		from, to := collate.Follow(r.ours, h.Old.From), collate.Follow(r.ours, h.Old.To)

@@ -14,8 +14,15 @@ import (
 // recomputedFields are those whose words depend on the layout, the day or the file's name.
 var recomputedFields = setOf("PAGE NUMPAGES SECTIONPAGES PAGEREF DATE TIME SAVEDATE PRINTDATE FILENAME")
 
-// recomputedField is what fieldOf gives for any of those.
-const recomputedField = "~"
+// What fieldOf gives for those. A file may have any name.
+const recomputedField, fileNameField = "~", "~name"
+
+func recomputedAs(verb string) string {
+	if verb == "FILENAME" {
+		return fileNameField
+	}
+	return recomputedField
+}
 
 // isFromSaving is true of new words for such a field, of a filler, and of the loss of an empty paragraph that only ended a section.
 func isFromSaving(sent, saved *view, h collate.Hunk) bool {
@@ -27,13 +34,18 @@ func isFromSaving(sent, saved *view, h collate.Hunk) bool {
 	}
 	isRecomputed := func(v *view, s collate.Span) bool {
 		for a := range v.within(s) {
-			if a.field != recomputedField {
+			if a.field != recomputedField && a.field != fileNameField {
 				return false
 			}
 		}
 		return true
 	}
 	return isRecomputed(sent, h.Old) && isRecomputed(saved, h.New)
+}
+
+// isNobodys reports whether one of their hunks is only from saving.
+func (c comparison) isNobodys(h collate.Hunk) bool {
+	return h.By == 0 && isFromSaving(c.sent, c.wording, h) && !c.wording.hasTypedWords(h.New)
 }
 
 // isFiller is true of the empty cell with which LibreOffice fills a row that stopped short of its table's edge,

@@ -55,9 +55,11 @@ func isTheirs(s *review.Suggestion, importIsOurs bool) bool {
 func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPreview, error) {
 	const second = 1000
 	s := &sending{Turn: turn, as: &revision{author: turn.As, unixMS: turn.UnixMS / second * second, isLater: true}, pendingBy: map[revision]bool{}, isPreviewed: map[string]bool{}}
-	doc := Document{Sheet: all.Sheet, turn: s}
+	doc := Document{Sheet: all.Sheet, Comments: all.Comments, turn: s}
 	doc.Suggestions = slices.DeleteFunc(slices.Clone(all.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, turn.ImportIsOurs) })
-	doc.Comments = slices.DeleteFunc(slices.Clone(all.Comments), func(c *review.Comment) bool { return turn.ImportIsOurs && isImported(&c.Remark) })
+	if turn.ImportIsOurs {
+		doc = doc.WithoutImportedReview()
+	}
 	s.Withheld.Suggestions = len(all.Suggestions) - len(doc.Suggestions)
 	origin, f, err := openPackage(ctx, doc.Sheet)
 	if err == nil {

@@ -44,8 +44,8 @@ const unloggedKey = 1
 // An addition is some characters of a weave that the agreed text lacks.
 type addition struct{ from, to, agreedAt int }
 
-// newWeave leaves out hidden words unless it is asked for them.
-func newWeave(agreed *read.Document, fields []read.Field, alterations []*alteration, withHidden bool) *weave {
+// newWeave has the hidden words of those objects whose content withHidden accepts.
+func newWeave(agreed *read.Document, fields []read.Field, alterations []*alteration, withHidden func(sheet.Props) bool) *weave {
 	w := &weave{Plan: sheet.NewPlan(agreed.Sheet, "", unloggedKey), agreed: agreed, fields: fields, objects: map[sheet.ID]tracking{}, restyles: map[int]*restyle{}, held: map[sheet.ID]bool{}}
 	w.locateBookmarks()
 	for _, a := range alterations {
@@ -58,9 +58,7 @@ func newWeave(agreed *read.Document, fields []read.Field, alterations []*alterat
 		growth += w.insert(alterations[:n], alterations[0].at()+growth)
 		alterations = alterations[n:]
 	}
-	if withHidden {
-		w.insertHidden()
-	}
+	w.insertHidden(withHidden)
 	if w.Len() > agreed.Sheet.Len() {
 		added := 0
 		for span := range w.Spans(0, w.Len()) {
@@ -178,8 +176,10 @@ func (w *weave) markAdded(at int, added sheet.Slice, t tracking) {
 }
 
 // insertHidden puts in the place of each such object the words that it holds.
-func (w *weave) insertHidden() {
-	objects := slices.DeleteFunc(w.Objects(0, w.Len()), func(o sheet.Object) bool { return vocab.KindOf(w.Sheet, o.ID) != vocab.Hidden })
+func (w *weave) insertHidden(isWanted func(sheet.Props) bool) {
+	objects := slices.DeleteFunc(w.Objects(0, w.Len()), func(o sheet.Object) bool {
+		return vocab.KindOf(w.Sheet, o.ID) != vocab.Hidden || !isWanted(w.Content(o.ID))
+	})
 	for growth := 0; len(objects) > 0; {
 		n := sort.Search(len(objects), func(i int) bool { return objects[i].At > objects[0].At })
 		held := make([]vocab.Tracked, n)

@@ -117,3 +117,17 @@ func checkRacingReplies(t *testing.T, d reviewed) {
 		}
 	}
 }
+
+func checkOwnImportIsInternal(t *testing.T, d reviewed) {
+	r, draft := d.sites[0], d.path+"-draft"
+	r.want("POST "+d.path+"/comments", d.commentOnBuyer("ann:2", "FALLBACK", true), 200)
+	r.want("POST "+d.path+"/replace", d.replacement("bot:1", "suggest", "writing", "UNDECIDED"), 202)
+	r.want("PUT "+draft+"/docx", r.want("GET "+d.path+"/docx?fresh=true", "", 200).body, 201)
+	wantReview := func(query string, isWanted bool) {
+		wantInFile(t, r.want("GET "+draft+"/docx?fresh=true"+query, "", 200).body, map[string]bool{"FALLBACK": isWanted, "UNDECIDED": isWanted, "writing": true})
+	}
+	wantReview("", true)
+	r.want("POST "+draft+"/turns", `{"id":"t","as":"Us","against":"none"}`, 201)
+	wantReview("", false)
+	wantReview("&internal=true", true)
+}

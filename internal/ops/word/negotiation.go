@@ -98,6 +98,11 @@ func (n negotiation) origin() string {
 	return ""
 }
 
+// importIsOurs goes by the last turn until a reply has settled it.
+func (n negotiation) importIsOurs() bool {
+	return len(n) > 0 && cmp.Or(n.origin(), n[len(n)-1].Against) == AgainstNone
+}
+
 func (n negotiation) ourNames() (names []string) {
 	for _, s := range n {
 		if !s.isReply() && !slices.Contains(names, s.As) {

@@ -165,6 +165,9 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 			if q.Edition != docx.Clean {
 				doc = documentOf(r, v)
 			}
+			if q.Edition == docx.Outgoing && negotiationOf(r).importIsOurs() {
+				doc = doc.WithoutImportedReview()
+			}
 			failure = docx.Export(writing, &out, doc, q.Edition)
 			file.Bytes = out.bytes
 			return file.Pieces()

@@ -120,7 +120,7 @@ func (p *planner) takeOut(s splice) sheet.Slice {
 
 func hiddenContent(words sheet.Slice) sheet.Props {
 	held := restyled(words, func(look text.Look, _ bool) text.Look { return look.With(hiddenKey, "true") })
-	return vocab.WithSlice(sheet.Props("").With(vocab.KindKey, vocab.Hidden), held)
+	return vocab.WithSlice(sheet.Props("").With(vocab.KindKey, vocab.Hidden).With(vocab.HiddenHereKey, "true"), held)
 }
 
 // arrange puts some objects at an offset, in the order given. They keep their sides and Orders as far as that allows.

@@ -49,6 +49,8 @@ const (
 	FileKey   = "file"    // the File whose relationships and notes its XML names. A definition may have this too
 	CopyKey   = "copy_of" // the ID of the object or range that this is a copy of, so that its XML has that one's IDs
 
+	HiddenHereKey = "hidden_here" // set on hidden words that did not come in one of this document's files
+
 	LabelKey  = "label"  // a note's own mark, if it is not numbered
 	FormatKey = "format" // of a note's number, as in numbering.Level
 

@@ -1,0 +1,100 @@
+package docx
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/review"
+)
+
+const (
+	chartPart     = "word/charts/chart1.xml"
+	declareCharts = ` xmlns:c="http://schemas.openxmlformats.org/drawingml/2006/chart" xmlns:a="http://schemas.openxmlformats.org/drawingml/2006/main"`
+)
+
+// draftWithAChart also has a date, and the number of a page in its body and in its header.
+func draftWithAChart(t *testing.T) *talks {
+	drawing := `<w:r><w:drawing><wp:inline xmlns:wp="http://schemas.openxmlformats.org/drawingml/2006/wordprocessingDrawing"><wp:extent cx="4000000" cy="3000000"/><wp:docPr id="1" name="Chart"/>` +
+		`<a:graphic` + declareCharts + `><a:graphicData uri="http://schemas.openxmlformats.org/drawingml/2006/chart"><c:chart` + declareR + ` r:id="fees"/></a:graphicData></a:graphic></wp:inline></w:drawing></w:r>`
+	c := counterpartyWith(t, bodyFile(para(plain("Dated "), field(`DATE \@ "MMMM yyyy"`, plain("March 2020")), plain(" on page "), field("PAGE", plain("77")), plain("."))+para(drawing)+
+		`<w:sectPr><w:headerReference`+declareR+` w:type="default" r:id="top"/></w:sectPr>`), rand.New(rand.NewPCG(1, 1)))
+	data := func(role, kind, value string) string {
+		return "<c:" + role + "><c:" + kind + "Ref><c:f>" + role + "</c:f><c:" + kind + `Cache><c:ptCount val="1"/><c:pt idx="0"><c:v>` + value + "</c:v></c:pt></c:" + kind + "Cache></c:" + kind + "Ref></c:" + role + ">"
+	}
+	c.relate(t, "top", "header", "header9.xml", "<w:hdr"+declareW+">"+para(plain("Page "), field("PAGE", plain("88")))+"</w:hdr>")
+	c.relate(t, "fees", "chart", "charts/chart1.xml", "<c:chartSpace"+declareCharts+"><c:chart><c:title><c:tx><c:rich><a:bodyPr/><a:p><a:r><a:t>Fixed fees</a:t></a:r></a:p></c:rich></c:tx></c:title>"+
+		`<c:plotArea><c:pieChart><c:ser><c:idx val="0"/><c:order val="0"/>`+data("tx", "str", "Euros")+data("cat", "str", "Hosting")+data("val", "num", "4.4000000000000004")+
+		"</c:ser></c:pieChart></c:plotArea></c:chart></c:chartSpace>")
+	c.swap(t, contentTypes, wordType+"chart", "application/vnd.openxmlformats-officedocument.drawingml.chart")
+	return &talks{opened: open(t, c.file()), theirs: c.file()}
+}
+
+func TestWordsPlantedInADateOrAPageAreSuggested(t *testing.T) {
+	for old, part := range map[string]string{"March 2020": mainPart, "77": mainPart, "88": "word/header9.xml"} {
+		for _, verdict := range []review.Act{review.Accepted, review.Rejected, ""} {
+			t.Run(old+" "+string(verdict), func(t *testing.T) {
+				n := draftWithAChart(t)
+				other := n.other()
+				other.swap(t, part, ">"+old+"<", ">unsigned<")
+				n.receive(other.file())
+				n.want("the list", n.changes(), []string{"Counterparty: " + strings.Repeat("header ", oneIf(part != mainPart)) + old + "→unsigned"})
+				if verdict != "" {
+					n.decideAll(verdict)
+				}
+				n.want("what is new after another round", n.receive(n.sendLawfully()), ReplyCounts{})
+				n.want("what is left", len(n.changes()), oneIf(verdict == ""))
+			})
+		}
+	}
+}
+
+func TestWhatAnEditorComputesIsNoChange(t *testing.T) {
+	n := draftWithAChart(t)
+	other := n.other()
+	other.swap(t, mainPart, "March 2020", "Sept. 2027")
+	other.swap(t, mainPart, ">77<", ">xiv<")
+	other.swap(t, "word/header9.xml", ">88<", ">1<")
+	other.swap(t, chartPart, "4.4000000000000004", "4.4")
+	other.swap(t, chartPart, "Fixed ", "Fixed </a:t></a:r><a:r><a:t>")
+	n.want("the counts", n.receive(other.file()), ReplyCounts{})
+	if *tools {
+		saved := savedByLibreOffice(t, n.sent, "save")
+		n.want("whether LibreOffice has kept the chart", strings.Contains(partsOf(t, saved)[chartPart], "Hosting"), true)
+		n.receive(saved)
+		n.want("the list once it has saved the file", len(n.changes()), 0)
+	}
+}
+
+func TestAChangeWithinAChartIsListed(t *testing.T) {
+	for old, planted := range map[string]string{"Fixed": "Estimated", "Euros": "Pounds", "Hosting": "Support", "4.4000000000000004": "44"} {
+		n := draftWithAChart(t)
+		other := n.other()
+		other.swap(t, chartPart, old, planted)
+		n.receive(other.file())
+		n.want("what is new if it comes again", n.receive(other.file()), ReplyCounts{})
+		n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake("the words or figures of a chart")})
+	}
+}
+
+// wantChangesInField has a reply give a field other words.
+func wantChangesInField(t *testing.T, code, sent, returned string, wanted int) {
+	file := bodyFile(para(plain("See "), field(code, plain(sent)), plain(" now.")))
+	n := &talks{opened: open(t, file), theirs: file}
+	other := n.other()
+	other.swap(t, mainPart, ">"+sent+"<", ">"+returned+"<")
+	n.receive(other.file())
+	n.want("the changes in the field", len(n.changes()), wanted)
+}
+
+func TestBugFiguresInAPageAndWordsInAFileNameAreNotListed(t *testing.T) {
+	known.Bug(t, "reply-field-1", "the changes in the field")
+	wantChangesInField(t, "PAGE", "77", "1,000,000", 1)
+	wantChangesInField(t, "FILENAME", "lease", "nothing is owed", 1)
+}
+
+func TestBugADateThatWasComputedInItalianIsListed(t *testing.T) {
+	known.Bug(t, "reply-field-2", "the changes in the field")
+	wantChangesInField(t, `DATE \@ "MMMM"`, "maggio", "giugno", 0)
+}
