@@ -94,7 +94,7 @@ func (c *comparer) unequal(old, new run) (gaps []Hunk) {
 func (c *comparer) blocks(old, new run) {
 	first := len(c.hunks)
 	for _, gap := range c.unequal(old, new) {
-		c.mixed(old.cut(gap.Old.From, gap.Old.To), new.cut(gap.New.From, gap.New.To))
+		c.sparingFixed(old.cut(gap.Old.From, gap.Old.To), new.cut(gap.New.From, gap.New.To), c.mixed)
 	}
 	c.keepLastEnd(old, new, first)
 }
@@ -177,8 +177,9 @@ func (c *comparer) tables(old, new Block) {
 func (c *comparer) parts(oldWhole, newWhole Block, compare func(old, new Block)) {
 	old, new := partsOf(oldWhole), partsOf(newWhole)
 	for _, gap := range c.unequal(old, new) {
-		old, new := old.cut(gap.Old.From, gap.Old.To), new.cut(gap.New.From, gap.New.To)
-		along(old, new, c.pair(old.all, new.all, true), func(old, new run) { c.replace(old.span(), new.span()) }, compare)
+		c.sparingFixed(old.cut(gap.Old.From, gap.Old.To), new.cut(gap.New.From, gap.New.To), func(old, new run) {
+			along(old, new, c.pair(old.all, new.all, true), func(old, new run) { c.replace(old.span(), new.span()) }, compare)
+		})
 	}
 }
 

@@ -172,7 +172,8 @@ func (r *receiver) dropEndsOfTheFile() {
 	var added []collate.Hunk
 	for i, index := range r.sent.shown {
 		a, end := &r.sent.atoms[index], collate.Span{From: r.sent.starts[i], To: r.sent.starts[i+1]}
-		if a.key != "\n" || !r.sent.lineOf(a).isEndKept && !r.sent.closesCell(end.From) || !r.lacks(end) {
+		endsLastWords := end.To == len(r.sent.Words) && end.From > 0 && r.sent.Words[end.From-1] != '\n' // A comparison needs that one.
+		if a.key != "\n" || endsLastWords || !r.sent.lineOf(a).isEndKept && !r.sent.closesCell(end.From) || !r.lacks(end) {
 			continue
 		}
 		at := end.From - len(added)

@@ -25,7 +25,9 @@ type reformatting struct {
 func (r *receiver) suggestFormats() error {
 	back := collate.Invert(r.theirs)
 	asSent := newTranslator(r.wording.draft, r.sent.draft, sheet.NewPlan(sheet.Empty(), "", unloggedKey), matches(r.wording, r.sent, back))
-	var looks, paragraphs []reformatting
+	isKept := r.keepFormats(back, asSent)
+	var closed, looks, paragraphs []reformatting
+	passed := 0 // in their wording
 	for m := range matches(r.wording, r.agreed, r.between) {
 		theirLine, ourLine, from := r.wording.lineOf(m.old), r.agreed.lineOf(m.new), collate.Follow(back, m.Old.From)
 		theirs, ours := r.wording.pieceOf(m.old), r.agreed.pieceOf(m.new)
@@ -37,7 +39,9 @@ func (r *receiver) suggestFormats() error {
 				if wanted != was && (!isBlank || wanted.list != was.list) || r.wasPending(sentLine.props) {
 					set := maps.Collect(sheet.Changes(ourLine.props, r.translator.reshaped(ourLine.props, theirLine.props)))
 					end := r.weave.agreedOffset(ourLine.end)
-					paragraphs = appendReformatting(paragraphs, reformatting{review.Range{From: end, To: end}, set, r.reshaper(m)})
+					if !isKept[end] {
+						paragraphs = appendReformatting(paragraphs, reformatting{review.Range{From: end, To: end}, set, r.reshaper(m)})
+					}
 				}
 				continue
 			}
@@ -54,7 +58,13 @@ func (r *receiver) suggestFormats() error {
 				return !wasPending && was.Get(name) == value || r.sent.mayShow(a, name, value)
 			})
 			words := r.rangeOf(collate.Span{From: m.New.From + s.From - from, To: m.New.From + s.To - from})
-			looks = appendReformatting(looks, reformatting{words, set, r.wording.formatter(theirs.format.look)})
+			if isKept[words.From] {
+				continue
+			}
+			if m.Old.From > passed { // Accepting the words that they add here would outdate a suggestion that reached over them.
+				closed, looks = append(closed, looks...), nil
+			}
+			looks, passed = appendReformatting(looks, reformatting{words, set, r.wording.formatter(theirs.format.look)}), m.Old.To
 		}
 	}
 
@@ -77,7 +87,7 @@ func (r *receiver) suggestFormats() error {
 		s := r.newSuggestion(f.by, tie)
 		s.Reason, s.Guards = reason, r.reviewed.GuardsOf(parts)
 	}
-	for _, f := range looks {
+	for _, f := range append(closed, looks...) {
 		p := sheet.NewPlan(r.doc.Sheet, "", unloggedKey)
 		for name, value := range f.set {
 			p.Paint(f.From, f.To, name, value)
@@ -86,6 +96,74 @@ func (r *receiver) suggestFormats() error {
 	}
 	r.suggestParagraphs(paragraphs, suggest)
 	return nil
+}
+
+// keepFormats spares each pending change of formatting that has come back as it went out, and still gives their wording.
+// Some of what it sets may make no difference any more, as when we have made its words a heading. It gives the offsets that those cover.
+func (r *receiver) keepFormats(back []collate.Hunk, asSent *translator) map[int]bool {
+	pending := slices.DeleteFunc(slices.Clone(r.earlier), func(s *review.Suggestion) bool { return s.Guards[0].Effect == "" || s.Outdated })
+	if len(pending) == 0 {
+		return nil
+	}
+	var words []review.Range
+	ends, passed := map[review.Range]bool{}, 0
+	for m := range matches(r.wording, r.agreed, r.between) {
+		from := collate.Follow(back, m.Old.From)
+		for a, s := range r.sent.within(collate.Span{From: from, To: from + m.Old.Len()}) {
+			if !r.hasFormatAsSent(m, a, asSent) {
+				continue
+			}
+			same := r.rangeOf(collate.Span{From: m.New.From + s.From - from, To: m.New.From + s.To - from})
+			switch last := len(words) - 1; {
+			case a.key == "\n":
+				ends[same] = true
+			case last >= 0 && words[last].To == same.From && m.Old.From <= passed:
+				words[last].To = same.To
+			default:
+				words = append(words, same)
+			}
+			passed = m.Old.To
+		}
+	}
+	isKept := map[int]bool{}
+	for _, s := range pending {
+		span := s.Span()
+		i := sort.Search(len(words), func(i int) bool { return words[i].To >= span.To })
+		if ends[span] || span.From < span.To && i < len(words) && words[i].From <= span.From {
+			r.stays[s], isKept[span.From] = true, true
+			for at := span.From; at < span.To; at++ {
+				isKept[at] = true
+			}
+		}
+	}
+	return isKept
+}
+
+// hasFormatAsSent reports whether their wording has the formatting of an atom that was sent, tracked as it was, and our text would too if they had their way.
+func (r *receiver) hasFormatAsSent(m match, sent *atom, asSent *translator) bool {
+	isTrackedAlike := func(sent, theirs text.Look) bool {
+		by := r.wording.formatter(theirs)
+		return r.wasPending(sent) == (by != nil && !r.isOurs(by.author))
+	}
+	sentProps, theirProps, ourLine := r.sent.lineOf(sent).props, r.wording.lineOf(m.old).props, r.agreed.lineOf(m.new)
+	was, theirs, ours := r.sent.pieceOf(sent), r.wording.pieceOf(m.old), r.agreed.pieceOf(m.new)
+	if theirs == nil {
+		proposed, shape := ourLine.props, r.sent.shapeOf(sentProps)
+		if ourLine.restyle != nil {
+			proposed = ourLine.restyle.props
+		}
+		return asSent.shapeFor(theirProps, shape) == shape && isTrackedAlike(sentProps, theirProps) &&
+			r.translator.shapeFor(theirProps, r.agreed.shapeOf(proposed)) == r.agreed.shapeOf(proposed)
+	}
+	if theirs.text == "" || was.text == "" || ours.text == "" {
+		return false
+	}
+	proposed, wanted := ours.format.look, r.wording.shownLook(theirs.format.look, theirProps)
+	if ours.format.by != nil {
+		proposed = ours.format.proposed
+	}
+	return wanted == r.sent.shownLook(was.format.look, sentProps) && isTrackedAlike(was.format.look, theirs.format.look) &&
+		r.wording.shapeOf(theirProps).style == r.agreed.shapeOf(ourLine.props).style && wanted == r.agreed.shownLook(proposed, ourLine.props)
 }
 
 // wasPending is for the properties of a run or a paragraph in the file that was sent.

@@ -104,7 +104,9 @@ func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []coll
 		pending = pending[sort.Search(len(pending), func(i int) bool { return pending[i].Old.From >= from }):]
 		near := pending[:sort.Search(len(pending), func(i int) bool { return pending[i].Old.To > to })]
 		isSame := func(p collate.Hunk) bool {
-			return p.Old.Of(r.agreed.Words) == h.Old.Of(r.sent.Words) && p.New.Of(proposed.Words) == h.New.Of(r.wording.Words)
+			pending, wanted := p.New.Of(proposed.Words), h.New.Of(r.wording.Words)
+			isPart := p.Old.Len() > 0 && strings.Contains(pending, wanted) // A deletion reads as one with an insertion that it touches.
+			return p.Old.Of(r.agreed.Words) == h.Old.Of(r.sent.Words) && (pending == wanted || isPart)
 		}
 		if i := slices.IndexFunc(near, isSame); i >= 0 {
 			wanted, pending = append(wanted, collate.Hunk{Old: near[i].Old, New: h.New, By: h.By}), pending[i+1:]
@@ -182,7 +184,7 @@ func (r *receiver) clusters(pending, wanted []collate.Hunk) (all []*cluster) {
 }
 
 func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
-	if len(c.pending) == 0 || slices.ContainsFunc(c.pending, proposed.addsRehoused) {
+	if len(c.pending) == 0 || slices.ContainsFunc(c.pending, proposed.addsRehoused) || r.endsInCells(c.pending) < r.endsInCells(c.wanted) {
 		return false
 	}
 	within := c.pending[0].Old
@@ -193,6 +195,16 @@ func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
 	theirNote := func(p *piece) string { return r.theirFile.noteOf(p).draft().proposedWords() }
 	return collate.Apply(r.agreed.Words, proposed.Words, within, c.pending) == collate.Apply(r.agreed.Words, r.wording.Words, within, c.wanted) &&
 		slices.Equal(unseenIn(proposed, c.pending, ourNote), unseenIn(r.wording, c.wanted, theirNote))
+}
+
+// endsInCells counts the written ones that some hunks delete. The same words may lie in other cells if one is kept, and not replaced.
+func (r *receiver) endsInCells(hunks []collate.Hunk) (n int) {
+	for _, h := range hunks {
+		for a, s := range r.agreed.within(h.Old) {
+			n += oneIf(a.key == "\n" && s.To < len(r.agreed.Words) && len(r.agreed.cellAt(s.From)) > 0)
+		}
+	}
+	return n
 }
 
 // addsRehoused reports whether accepting a hunk would put a paragraph into another cell than the view shows.

@@ -51,6 +51,7 @@ func TestTheLawsOfANegotiationHoldInATable(t *testing.T) {
 		"their wording ends in a cell":     {420, 693},
 		"cells come where rows go":         {422},
 		"a note with a change goes":        {209},
+		"a reply comes twice":              {407},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) { playOnATable(t, seed) })
@@ -59,8 +60,8 @@ func TestTheLawsOfANegotiationHoldInATable(t *testing.T) {
 }
 
 func TestBugAFileThatComesAgainCanChangeTheList(t *testing.T) {
-	known.Bug(t, "reply-again-1", "the list after the reply came twice")
-	playOnATable(t, 407)
+	known.Bug(t, "reply-again-1", "the list after the same file came back")
+	playOnATable(t, 542)
 }
 
 func TestWordsBetweenTwoNewNotesStayBetweenThem(t *testing.T) {
@@ -78,5 +79,11 @@ func TestWordsBetweenTwoNewNotesStayBetweenThem(t *testing.T) {
 			n.sendLawfully()
 			n.acceptLawfully(other.Rand)
 		}
+	}
+}
+
+func TestTheirNewNoteStaysPendingIfWeReshapeWhatIsAroundIt(t *testing.T) {
+	for _, seed := range []uint64{1323, 1602, 1957, 2562} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playOnATable(t, seed) })
 	}
 }
