@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -58,8 +59,19 @@ type replacement struct {
 
 func (c *client) maybeQuote(e *record.Edit, b *base) {
 	if c.Tools && c.agent && c.bulk == nil && len(e.Patches) == 1 && len(e.Deleted) > 0 && c.chance(0.1) {
-		e.Quote = &record.Quote{Old: record.Spell(e.Deleted), New: e.Patches[0].Insert, From: b.read.From, To: b.read.From + len(b.words)*record.Width}
+		e.Quote = quote(e, b.read.From, b.words)
 	}
+}
+
+// quote gives the range of all the words that were read, unless the quotation would match twice there. All line ends match each other.
+func quote(e *record.Edit, from int, read []record.Word) *record.Quote {
+	patch := e.Patches[0]
+	q := &record.Quote{Old: record.Spell(e.Deleted), New: patch.Insert, From: from, To: from + len(read)*record.Width}
+	plain := func(text string) string { return strings.ReplaceAll(text, "\u2028", "\n") }
+	if text, old := plain(record.Spell(read)), plain(q.Old); strings.Index(text, old) != strings.LastIndex(text, old) {
+		q.From, q.To = patch.At, patch.At+patch.Delete
+	}
+	return q
 }
 
 // nameVersions names versions of the small documents, some with two versions at once, and at once looks for each at another site.
