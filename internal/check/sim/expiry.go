@@ -35,8 +35,19 @@ func RunWithExpiry(seed uint64, trace io.Writer) (ExpiryCoverage, error) {
 			}
 		})
 	}
+	for at := 6 * time.Second; at < 12*time.Second; at += time.Second / 2 {
+		w.after(at, func() { w.reuseOldestID(pick(w, setup.Docs...)) })
+	}
 	_, err := w.runSeed(seed)
 	return w.expired, err
+}
+
+// reuseOldestID sends another content under the first counted ID that was applied.
+func (w *World) reuseOldestID(doc string) {
+	edits := w.docs[doc].edits
+	if i := slices.IndexFunc(edits, func(e *edit) bool { return e.shown && isCounted(e.request.ID) }); i >= 0 {
+		w.sendEdit(w.compose(doc, edits[i].request.ID, 0))
+	}
 }
 
 // mayBeForgotten reports whether the retry of an acknowledged edit may be refused so.
