@@ -33,7 +33,6 @@ func (n *Node) SaveDisk(label string) error {
 	if n.State() == Running {
 		n.Pause()
 		defer n.Resume()
-		waitFrozen(n.PID())
 	}
 	return replaceDir(n.savedDisk(label), n.Data)
 }

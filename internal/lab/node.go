@@ -169,7 +169,11 @@ func (n *Node) Stop() error {
 }
 
 // Pause freezes the process. Its connections stay open.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+func (n *Node) Pause() {
+	if p := n.signal(syscall.SIGSTOP); p != nil {
+		waitFrozen(p.Pid)
+	}
+}
 
 // Resume wakes a paused process.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
