@@ -224,3 +224,4 @@ The *testers*, *reviewers* and *independent checks* in these entries were models
   **Partly replaced:** its stages, by [one queue](test-queue.md).
 - [One queue for the tests](test-queue.md): longest first, with quiet cores only for the tests that judge time, and a verdict wanted from every test.
 - [A guard for speed](speed-guard.md): counts of allocations and of statements for each edit, in place of a clock.
+- [Speed work that is held back](held-back.md): admission, the index of titles and a shorter tail wait for the last wrong answers.
