@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
@@ -115,15 +116,15 @@ func RestoreDiskFrom(dir, folder string, converters ...store.Converter) error {
 func markRestored(restored kv.Disk) error {
 	var batch kv.Batch
 	policy.MarkRestored(&batch)
-	return markShardsRestored(restored, batch, true)
+	return markShards(restored, batch, (*view.HardState).MarkRestored)
 }
 
-// markShardsRestored commits its marks together with a batch.
-func markShardsRestored(restored kv.Disk, batch kv.Batch, old bool) (err error) {
+// markShards commits its marks together with a batch.
+func markShards(disk kv.Disk, batch kv.Batch, mark func(*view.HardState)) (err error) {
 	for shard := range placement.All.Each() {
-		err = errors.Join(err, replica.MarkRestored(&batch, restored, shard, old))
+		err = errors.Join(err, replica.Mark(&batch, disk, shard, mark))
 	}
-	return errors.Join(err, restored.Commit(batch))
+	return errors.Join(err, disk.Commit(batch))
 }
 
 // copyOf asks a node for some of its rows.

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/seal"
 )
@@ -19,10 +20,9 @@ func (d *disk) takeSeal(dir string) (err error) {
 		slog.Info("the seal shows that the disk is current")
 	case seal.Old:
 		slog.Warn("the seal shows that the disk is an old copy")
-		err = markShardsRestored(d.Store, nil, true)
+		err = markShards(d.Store, nil, (*view.HardState).MarkOld)
 	case seal.PutBack:
 		slog.Warn("the seal shows that the disk has been put back after a run on another")
-		err = markShardsRestored(d.Store, nil, false)
 	}
 	if err != nil {
 		return err

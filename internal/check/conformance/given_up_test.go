@@ -128,7 +128,7 @@ func TestVersionsThatOldDisksGaveUp(t *testing.T) {
 	}
 	for range 2 {
 		s.writeWhatIsGivenUp(s.Nodes)
-		must(t, s.Nodes.RestoreDisk("old"))
+		rebootOn(t, s.Nodes, "old")
 		must(t, s.Nodes.Start())
 		s.outgrow(s.Nodes)
 	}

@@ -148,8 +148,8 @@ func TestTwoCopiesThatTheirSealsShowToBeOldWait(t *testing.T) {
 	waitsUntilTheLastDiskIsBack(t, c)
 }
 
-// The one site's seal no longer follows the disk that its copy came from, and so cannot call that copy old.
-func TestAllThreeSitesGoOnFromCopiesThoughOneHasRunOnAnotherDiskSince(t *testing.T) {
+// One site has run on another disk since its copy, and the operator puts the copies back twice.
+func TestThreeCopiesThatTheirSealsShowToBeOldWaitForAnOverride(t *testing.T) {
 	t.Parallel()
 	c, v, _, _ := startFallible(t, lab.Config{})
 	appendWords(t, v, "d", "old ")
@@ -159,10 +159,20 @@ func TestAllThreeSitesGoOnFromCopiesThoughOneHasRunOnAnotherDiskSince(t *testing
 	must(t, v.Wipe())
 	must(t, v.Start())
 	awaitWholeCluster(t, c)
-	c.Nodes.Kill()
-	must(t, c.Nodes.RestoreDisk("old"))
-	must(t, c.Nodes.Start())
+	appendWords(t, v, "d", "ACKNOWLEDGED ")
+	for range 2 {
+		c.Nodes.Kill()
+		must(t, c.Nodes.RestoreDisk("old"))
+		must(t, c.Nodes.Start())
+		eventually(t, "status names the three sites", func() bool {
+			return strings.Contains(strings.Join(statusOf(v).Waiting, " "), "kestrel-bay and northmoor and varnholm are on empty or old disks")
+		})
+		if a := tryAsk(v, "GET /v1/docs/d?fresh=true", ""); a.status != 503 {
+			t.Fatalf("a fresh read gets %d %s", a.status, a.body)
+		}
+	}
+	run(t, v, "override", "northmoor", "--url", v.URL, "--yes")
 	if a := retryFor(v, "GET /v1/docs/d?fresh=true", "", time.Minute); a.Text != "old " {
-		t.Errorf("a fresh read gets %d %s", a.status, a.body)
+		t.Errorf("after the override, a fresh read gets %d %s", a.status, a.body)
 	}
 }

@@ -221,7 +221,7 @@ func (w *World) markRestored(s *site) {
 	var batch kv.Batch
 	var err error
 	for _, shard := range w.shards {
-		err = errors.Join(err, replica.MarkRestored(&batch, s.disk, shard, true))
+		err = errors.Join(err, replica.Mark(&batch, s.disk, shard, (*view.HardState).MarkRestored))
 	}
 	if err = errors.Join(err, s.disk.Commit(batch)); err != nil {
 		w.failf("%s cannot be restored: %v", siteName(s.id), err)

@@ -53,16 +53,12 @@ func HoldsData(disk kv.Disk, shard mesh.Shard) (bool, error) {
 // Documents is where a shard's documents and their history are on a disk.
 func Documents(disk kv.Disk, shard mesh.Shard) document.Tables { return tablesOf(disk, shard).Docs }
 
-// MarkRestored adds to a batch the note that the disk's copy of a shard, if it has one, comes from a backup. No replica may be running on it.
-// Old is false for a disk that was put back, and may yet be its site's last.
-func MarkRestored(batch *kv.Batch, disk kv.Disk, shard mesh.Shard, old bool) error {
+// Mark adds to a batch a change to the hard state of the disk's copy of a shard, if it has one. No replica may be running on it.
+func Mark(batch *kv.Batch, disk kv.Disk, shard mesh.Shard, mark func(*view.HardState)) error {
 	row := tablesOf(disk, shard).hardState
 	hard, err := loadRow(disk, row, "hard state", new(pb.HardState), view.HardStateFromProto)
 	if err == nil && hard.Whole {
-		hard.Restored = true
-		if old {
-			hard.MarkOld()
-		}
+		mark(&hard)
 		batch.Set(row, pb.Encode(hard.Proto()))
 	}
 	return err

@@ -22,6 +22,13 @@ func (s *State) wentBack(site mesh.Site, other *State) bool {
 // MarkOld notes that the disk is an old copy, which may lack entries that its site has voted for.
 func (h *HardState) MarkOld() { h.Old, h.Rejoined = true, Ballot{} }
 
+// MarkRestored is MarkOld on an operator's word, which gives up all that came later if every site is restored.
+// Finding out that a disk is old is no such word.
+func (h *HardState) MarkRestored() {
+	h.MarkOld()
+	h.Restored = true
+}
+
 // mayLackVotes reports whether a disk is marked as old, and the given view is too early to make up for that.
 // A view that was proposed after the disk came back starts with all that its site had helped to commit.
 func (h *HardState) mayLackVotes(view Ballot) bool {

@@ -37,7 +37,7 @@ type Voters struct {
 type HardState struct {
 	Disk          uint64 // random, to tell this copy of the shard from others at its site
 	Whole         bool   // this disk founded the shard or has installed a view, and is owed nothing
-	Restored      bool   // it was put back from a backup, and has installed no view since
+	Restored      bool   // an operator has restored it from a backup, and it has installed no view since
 	Old           bool   // it is known to be an old copy, and has installed no view since
 	Rejoined      Ballot // the first that it has promised since it was found to be Old
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation

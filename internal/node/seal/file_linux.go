@@ -98,6 +98,9 @@ func mapPage(locked *os.File, dir string) (*page, error) {
 			return nil, err
 		}
 	}
+	if err := f.Truncate(int64(size)); err != nil { // An earlier build's is shorter.
+		return nil, err
+	}
 	memory, err := unix.Mmap(int(f.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, err

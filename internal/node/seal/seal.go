@@ -14,7 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// version changes whenever page does, or the form of a view.Seal. The header keeps its form up to Dir, so that any build can sweep a seal.
+// version changes whenever page does, other than by growing, or the form of a view.Seal. The header keeps its form up to Dir, so that any build can sweep a seal.
 const version = 2
 
 // page is the file's content.
@@ -22,6 +22,23 @@ type page struct {
 	header
 	synced atomic.Uint64 // the number of the store's last durable commit
 	shards [mesh.Shards]slot
+
+	// An earlier build leaves these alone.
+	worked atomic.Bool // a replica on this disk has installed a view
+	left   position    // where the last disk that had worked was left for another
+}
+
+// position is a store's last commit.
+type position struct {
+	run    kv.Run
+	commit uint64
+}
+
+func (p position) before(q position) bool {
+	if p.run.Lineage != q.run.Lineage {
+		return p.run.Lineage < q.run.Lineage
+	}
+	return p.run.Number < q.run.Number || p.commit < q.commit
 }
 
 // header is written only as a process starts.
@@ -61,8 +78,8 @@ type Verdict int
 const (
 	Unknown Verdict = iota
 	Current         // it has all that the seal's process synced
-	Old             // it is an earlier copy of that process's disk
-	PutBack         // the node has run on it, and on another disk since. It may still be the best that its site has
+	Old             // it is an earlier copy of that process's disk, or of the last that worked, or another has worked since
+	PutBack         // the node has run on it, and since then only on disks that did no work
 )
 
 // Seal is one data directory's. Shard and Close may be called on nil, which keeps nothing.
@@ -75,16 +92,27 @@ type Seal struct {
 
 // Judge takes the run that made a store's last commit, and that commit's number.
 func (s *Seal) Judge(run kv.Run, commit uint64) Verdict {
-	if s.page.FirstLineage <= run.Lineage && run.Lineage < s.page.Run.Lineage {
+	found := position{run, commit}
+	if s.hasLeft(run) {
+		if s.page.worked.Load() || s.hasLeft(s.page.left.run) && found.before(s.page.left) {
+			return Old
+		}
 		return PutBack
 	}
 	if run.Lineage == 0 || run.Lineage != s.page.Run.Lineage || run.Number > s.page.Begun {
 		return Unknown
 	}
-	if run.Number < s.page.Run.Number || commit < s.page.synced.Load() {
+	if found.before(s.position()) {
 		return Old
 	}
 	return Current
+}
+
+func (s *Seal) position() position { return position{s.page.Run, s.page.synced.Load()} }
+
+// hasLeft reports whether a run was on a disk that this seal followed before its present one.
+func (s *Seal) hasLeft(run kv.Run) bool {
+	return s.page.FirstLineage <= run.Lineage && run.Lineage < s.page.Run.Lineage
 }
 
 // Follow makes this the seal of a store on which nothing else is being committed.
@@ -105,8 +133,13 @@ func (s *Seal) Follow(disk Store) error {
 	return nil
 }
 
-// beginLineage forgets the last disk, and returns the first run on another.
+// beginLineage leaves the last disk, and returns the first run on another.
+// A copy that only waited does not move the place that later copies are held against, so it is old again if it is put back again.
 func (s *Seal) beginLineage() kv.Run {
+	if s.page.worked.Load() || !s.hasLeft(s.page.left.run) {
+		s.page.left = s.position()
+	}
+	s.page.worked.Store(false)
 	next := kv.Run{Lineage: s.page.Run.Lineage + 1}
 	if s.page.Run.Lineage == 0 {
 		next.Lineage += rand.Uint64() / 2
@@ -138,7 +171,12 @@ func (s *Seal) Shard(shard mesh.Shard) (found view.Seal, keep func(*view.Seal)) 
 		found = view.ReadSeal(wire.NewReader(slot.places[valid-1][:]))
 	}
 	s.taken[shard] = true
-	return found, slot.keep
+	return found, func(seal *view.Seal) {
+		if seal != nil && !seal.Installed.IsZero() && !s.page.worked.Load() {
+			s.page.worked.Store(true)
+		}
+		slot.keep(seal)
+	}
 }
 
 func (s *slot) keep(seal *view.Seal) {

@@ -43,7 +43,15 @@ func newDir(t *testing.T) string {
 	return dir
 }
 
-func start(t *testing.T, dir string) (p process) {
+func start(t *testing.T, dir string) process {
+	t.Helper()
+	p := startWaiting(t, dir)
+	p.keep(&kept)
+	return p
+}
+
+// startWaiting starts a process whose replicas install no view.
+func startWaiting(t *testing.T, dir string) (p process) {
 	t.Helper()
 	var err error
 	p.disk, err = store.Open(dir)
@@ -54,7 +62,6 @@ func start(t *testing.T, dir string) (p process) {
 	must(t, p.Follow(p.disk))
 	p.found, p.keep = p.Shard(shard)
 	time.Sleep(20 * time.Millisecond) // A file's times move in ticks of up to 10 ms.
-	p.keep(&kept)
 	return p
 }
 
@@ -131,16 +138,30 @@ func TestOnlyAGenuineSealBesideItsOwnDiskIsFound(t *testing.T) {
 		"a copy from before a run on an empty disk": {func(t *testing.T, p process, dir string) {
 			p.end(t)
 			must(t, os.Rename(dir, dir+".copy"))
-			start(t, dir).end(t)
+			startWaiting(t, dir).end(t)
 			copyDir(t, dir, dir+".copy")
 		}, PutBack},
+		"a copy from before work on another disk": {func(t *testing.T, p process, dir string) {
+			p.end(t)
+			must(t, os.Rename(dir, dir+".copy"))
+			start(t, dir).end(t)
+			copyDir(t, dir, dir+".copy")
+		}, Old},
+		"an old copy that is put back twice": {func(t *testing.T, p process, dir string) {
+			copyDir(t, dir+".old", dir)
+			must(t, p.disk.Commit(nil))
+			p.end(t)
+			copyDir(t, dir, dir+".old")
+			startWaiting(t, dir).end(t)
+			copyDir(t, dir, dir+".old")
+		}, Old},
 		"the last disk, after a run on an old copy": {func(t *testing.T, p process, dir string) {
 			copyDir(t, dir+".old", dir)
 			must(t, p.disk.Commit(nil))
 			p.end(t)
 			copyDir(t, dir+".last", dir)
 			copyDir(t, dir, dir+".old")
-			start(t, dir).end(t)
+			startWaiting(t, dir).end(t)
 			copyDir(t, dir, dir+".last")
 		}, PutBack},
 		"a copy has run in another directory": {func(t *testing.T, p process, dir string) {
