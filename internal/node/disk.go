@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
@@ -56,9 +57,10 @@ type disk struct {
 // contents is what a node finds on its disk as it starts.
 type contents struct {
 	table    *placement.Table
-	copies   placement.Set // the shards that have data
-	hadDisk  bool          // one that was set aside as damaged, so this is no founding
-	salvaged bool          // at this very start
+	copies   placement.Set           // the shards that have data
+	states   [mesh.Shards]view.State // of those
+	hadDisk  bool                    // one that was set aside as damaged, so this is no founding
+	salvaged bool                    // at this very start
 }
 
 func loadDisk(config Config, readMore func(kv.Disk) error) (*disk, contents, error) {
@@ -98,6 +100,10 @@ func (d *disk) read(config Config) (found contents, err error) {
 		}
 		if holds {
 			found.copies = found.copies.With(shard)
+			// A replica that finds the same damage mends only its own shard.
+			if found.states[shard], err = replica.StateOnDisk(d.Store, shard); err != nil && !errors.Is(err, kv.ErrDamaged) {
+				return found, err
+			}
 		}
 	}
 	joined := found.table.Founded|found.copies != 0

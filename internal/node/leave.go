@@ -34,8 +34,8 @@ func (n *Node) isHandingOver(shards placement.Set) bool {
 			}
 		} else if n.replicas.IsKept(shard) {
 			return true
-		} else if report, _ := layout.Neighbour(shard).Report(shard, now); !report.Sound || report.Asked < layout.HandedOverAt[shard] {
-			if n.handingOff(placement.Set(0).With(shard)) {
+		} else if report, heard := layout.Neighbour(shard).Report(shard, now); !report.Sound || report.Asked < layout.HandedOverAt[shard] {
+			if inheriting := heard && report.State.Disk == 0; inheriting || n.handingOff(placement.Set(0).With(shard)) {
 				return true
 			}
 		}

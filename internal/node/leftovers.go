@@ -64,8 +64,7 @@ func (n *Node) emptyLeftovers(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		shards, layout, now := n.Status(ctx).Shards, n.directory.Layout(), n.clock.Now()
-		if !leftoversMustGo(shards, func(shard mesh.Shard) bool { return layout.SoundAtOtherSites(shard, now) }) {
+		if !leftoversMustGo(n.Status(ctx).Shards, n.othersSupersedeLeftovers) {
 			continue
 		}
 		slog.Warn("deleting the stores that were set aside, because they may hold an erased document")
@@ -76,9 +75,18 @@ func (n *Node) emptyLeftovers(ctx context.Context) {
 }
 
 // leftoversMustGo does not wait for this site's own refill, which can take longer than erased text may stay.
-func leftoversMustGo(shards []ShardStatus, soundAtOtherSites func(mesh.Shard) bool) bool {
+func leftoversMustGo(shards []ShardStatus, heldByOtherSites func(mesh.Shard) bool) bool {
 	mayBeLastCopy := func(s ShardStatus) bool {
-		return (!s.Backfilled || s.MovingTo != "") && !soundAtOtherSites(mesh.Shard(s.Shard))
+		return (!s.Backfilled || s.MovingTo != "") && !heldByOtherSites(mesh.Shard(s.Shard))
 	}
 	return slices.ContainsFunc(shards, func(s ShardStatus) bool { return s.Erasures }) && !slices.ContainsFunc(shards, mayBeLastCopy)
+}
+
+// othersSupersedeLeftovers reports whether both other sites are full copies, in views in which no earlier store of this node can have voted.
+func (n *Node) othersSupersedeLeftovers(shard mesh.Shard) bool {
+	own := n.directory.OwnStatus(shard).Incarnation
+	holders := n.directory.Layout().FullCopies(shard, n.clock.Now(), func(theirs *replica.Status) bool {
+		return theirs.Active && (!theirs.Members.Has(n.site) || theirs.State.Registrations[n.site].Incarnation == own)
+	})
+	return holders.With(n.site) == mesh.Everyone
 }

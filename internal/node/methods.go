@@ -12,4 +12,5 @@ var (
 	methodCloseCopy = Declare(142, (*Node).closeCopyHere)
 	methodFormat    = Declare(143, (*Node).formatHere)
 	methodMark      = Declare(144, (*Runtime).markHere)
+	methodPayload   = Declare(145, (*Node).payloadHere)
 )

@@ -46,7 +46,7 @@ func (r reconcilerIO) Warm(to *directory.Peer, shards placement.Set) { warm(r.no
 func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 	n := r.node
 	config := replica.Config{
-		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: role.Learner(), Secure: n.Secure(), Sealing: n.sealing(shard),
+		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: role.Learner(), Arrival: role.Arrival(), Secure: n.Secure(), Sealing: n.sealing(shard),
 		Limit: n.config.Cluster.PoolLimit, Disk: n.disk.Store, Board: n.board, Shared: n.shared, Tuning: n.tuning(),
 	}
 	send := func(e replica.Envelope) {
@@ -72,16 +72,8 @@ func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 	})
 }
 
-// Promote gives a learner nothing if its predecessor is silent.
 func (r reconcilerIO) Promote(shard mesh.Shard, learner *loop.Host, committed mesh.Vector, predecessor *directory.Peer) {
-	n := r.node
-	n.workers.Go(func() {
-		var state handoffState
-		if predecessor != nil {
-			state, _ = methodHandOff.At(n.life, n.Runtime, predecessor, successor{shard, committed})
-		}
-		learner.Do(func(r *replica.Replica) { r.Promote(state) })
-	})
+	r.node.workers.Go(func() { r.node.inherit(successor{shard, committed}, learner, predecessor) })
 }
 
 // unguessable is a source of incarnations' IDs and shards' secrets.

@@ -32,6 +32,7 @@ type diskCopy struct {
 func RunGroupRestore(seed uint64, trace io.Writer) error {
 	r := &restoring{groups: newGroups(seed, trace), bases: map[string]string{}, copies: map[*machine]diskCopy{}}
 	r.setup.Limit, r.setup.Period, r.carriesAsks = 1000*mesh.Shards, pick(r.World, shortDay, 24*time.Hour), true
+	r.losesEdits = true
 	return r.play(seed, func() { r.awaitRest(30 * time.Second) }, r.create, r.copyAsThePoolRunsDry, func() { r.restore(seed%2 == 1) }, r.auditPool)
 }
 

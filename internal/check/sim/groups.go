@@ -22,7 +22,10 @@ type groups struct {
 	byID     map[string]*machine
 	blocked  map[[2]*machine]int // how many faults block what one machine sends another
 	faults   int                 // that have not ended
+	// narrow is how long a large message takes from one site to another, while small ones pass as ever.
+	narrow [mesh.Sites][mesh.Sites]time.Duration
 
+	losesEdits  bool // by design, so copies may be erased that have the last of something
 	carriesAsks bool // otherwise requests for quota are dropped, since the pool is ample
 	GroupCoverage
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"quillmesh.dev/quillmesh/internal/node/placement"
 )
 
 var groupSeeds = flag.Uint64("groups", defaultSeeds/25, "how many seeds of node groups to run")
@@ -58,10 +56,7 @@ func (g *groups) failOverAndRestart(moment time.Duration) {
 			g.stop(m)
 		}
 	}
-	end(g.at(0)...)
-	for _, m := range g.at(0) {
-		m.disk, m.table = newDisk(), placement.Table{}
-	}
+	g.loseDisks(g.at(0)...)
 	g.run(g.setup.Tuning.RetireAfter + 2*time.Second)
 	displaced, neighbour := g.at(2)[0], g.at(2)[1].node
 	hosted := neighbour.directory.Layout().Mine
@@ -74,11 +69,7 @@ func (g *groups) failOverAndRestart(moment time.Duration) {
 	}
 	g.run(moment)
 	end(g.at(1)...)
-	for _, m := range g.machines {
-		if m.node == nil {
-			g.start(m)
-		}
-	}
+	g.startTheStopped()
 }
 
 func TestRestoresAndOverridesOfNodeGroupsOverspendNoDay(t *testing.T) {

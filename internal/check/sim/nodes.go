@@ -11,6 +11,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
@@ -56,13 +57,15 @@ func (g *groups) start(m *machine) {
 	m.node, p.forward = n, n.forward
 
 	var copies placement.Set
+	var states [mesh.Shards]view.State
 	for shard := range placement.All.Each() {
 		if holds, _ := replica.HoldsData(m.disk, shard); holds {
 			copies = copies.With(shard)
+			states[shard], _ = replica.StateOnDisk(m.disk, shard)
 		}
 	}
 	n.directory = directory.New(directory.Config{Cluster: g.cluster, Self: m.Node, Run: w.rand.Uint64() | 1, Table: &m.table}, n)
-	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: copies, Log: slog.New(slog.DiscardHandler)}, n)
+	n.replicas = reconciler.New(reconciler.Config{Directory: n.directory, Copies: copies, States: states, Log: slog.New(slog.DiscardHandler)}, n)
 	n.links = newLinks(n)
 	n.every(reconciler.StepEvery, func() { n.replicas.Step() })
 	n.keepMarking(n.hostOfShard, n.sendMarks)
@@ -200,7 +203,7 @@ func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
 	w := n.w
 	r, err := replica.Open(replica.Config{
 		Site: n.machine.site, Shard: shard, Disk: n.disk, Board: n.board, Shared: n.shared, Limit: w.setup.Limit,
-		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(), Sealing: n.sealing(shard),
+		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(), Arrival: role.Arrival(), Sealing: n.sealing(shard),
 	})
 	if err != nil {
 		panic(fmt.Sprintf("%v cannot open shard %d: %v", n.machine, shard, err))
@@ -213,6 +216,7 @@ func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
 }
 
 func (n *node) Erase(shard mesh.Shard) <-chan error {
+	n.groups.checkErasure(n, shard)
 	erased := make(chan error, 1)
 	var batch kv.Batch
 	batch.DeleteRange(replica.Prefix(shard), kv.After(replica.Prefix(shard)))
@@ -249,11 +253,21 @@ func (n *node) Promote(shard mesh.Shard, learner *member, committed mesh.Vector,
 		old.handOff(shard, committed, func(state []byte) {
 			old.send(successor.ID, func(at *node, _ *directory.Peer) {
 				if at == n {
+					n.copyPayloads(learner, old.disk, state)
 					promote(state)
 				}
 			})
 		})
 	})
+}
+
+// copyPayloads stands in for the calls that fetch them from the predecessor's node.
+func (n *node) copyPayloads(learner *member, from *disk, handoff []byte) {
+	for _, id := range replica.MissingPayloads(n.disk, learner.shard, handoff) {
+		if data, err := replica.Documents(from, learner.shard).Chunks().Get(id); err == nil {
+			learner.Do(func(r *replica.Replica) { r.TakePayload(id, data) })
+		}
+	}
 }
 
 // handOff waits for the replica that was last current here to stop.
@@ -316,6 +330,15 @@ func (m *member) Post(status *replica.Status) {
 }
 
 func (m *member) Send(e replica.Envelope) {
+	takes := m.node.groups.narrow[m.node.machine.site][e.To.Site]
+	if takes > 0 && slices.Contains([]string{"ahead", "chunks", "snapshot"}, kinds[e.Data[0]]) {
+		m.node.after(takes, func() { m.sendNow(e) })
+	} else {
+		m.sendNow(e)
+	}
+}
+
+func (m *member) sendNow(e replica.Envelope) {
 	shard, learner := m.shard, m.role.Learner()
 	m.node.send(m.node.directory.Layout().Receiver(shard, e.To), func(at *node, sender *directory.Peer) {
 		from, heard := at.directory.Layout().Sender(shard, sender, learner)

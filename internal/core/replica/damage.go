@@ -34,18 +34,22 @@ func eachLoggedPayload(disk kv.Disk, log kv.Table, visit func(chunk.ID)) error {
 	err := disk.Scan(log, log.End(), func(_, row []byte) bool {
 		var record shardlog.Record
 		record, malformed = shardlog.DecodeRecord(row)
-		for _, run := range record.Runs {
-			for _, data := range run.Entries {
-				if e, err := entry.Decode(run.Site, data); err == nil && e.Kind == entry.Edit {
-					if id, isLarge := e.Payload(); isLarge {
-						visit(id)
-					}
-				}
-			}
-		}
+		eachPayload(record.Runs, visit)
 		return malformed == nil
 	})
 	return errors.Join(err, malformed)
+}
+
+func eachPayload(runs []shardlog.Run, visit func(chunk.ID)) {
+	for _, run := range runs {
+		for _, data := range run.Entries {
+			if e, err := entry.Decode(run.Site, data); err == nil && e.Kind == entry.Edit {
+				if id, isLarge := e.Payload(); isLarge {
+					visit(id)
+				}
+			}
+		}
+	}
 }
 
 // FoundDamaged reports that one of the shard's rows, of the given size, cannot be read. Whoever read it may report it again.
@@ -60,17 +64,21 @@ func (r *Replica) FoundDamaged(key []byte, size int) {
 		} else if rest, isIndex := bytes.CutPrefix(key, docs.Index); isIndex {
 			doc, _, _ := bytes.Cut(rest, []byte{0})
 			r.service.RemakeIndex(string(doc))
-		} else if r.othersAreSound() {
-			r.fail(kv.Damaged("a large row", errors.New("it cannot be read")))
+		} else if r.damagedAt == nil {
+			r.damagedAt = new(r.logs.Committed())
 		}
 	})
 }
 
-func (r *Replica) othersAreSound() bool {
+// giveUpDamaged stops a replica with a damaged row, once both other sites have synced all that it had committed when that was found.
+func (r *Replica) giveUpDamaged() {
+	if r.damagedAt == nil {
+		return
+	}
 	for s := range r.others().All() {
-		if !r.health.Heard().Has(s) || !r.peers.Of(s).Sound {
-			return false
+		if p := r.peers.Of(s); !r.health.Heard().Has(s) || !p.Sound || !p.CaughtUp || !p.Voted.Meet(p.Committed).Includes(*r.damagedAt) {
+			return
 		}
 	}
-	return true
+	r.fail(kv.Damaged("a large row", errors.New("it cannot be read")))
 }

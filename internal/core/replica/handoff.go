@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
@@ -55,6 +57,23 @@ func (r *Replica) preloading() bool {
 	r.state.Docs.Lagging(func(*document.Document) { lagging = true })
 	waited := r.since(r.preloadAt)
 	return waited < r.config.Tuning.FetchAfter || lagging && waited < r.config.Tuning.BulkRetry
+}
+
+// MissingPayloads lists the payloads that the entries of a handoff name, and that a learner's disk lacks.
+// The only other site that has one may be lost at any moment. So the caller fetches them from the predecessor's disk, for TakePayload.
+func MissingPayloads(disk kv.Disk, shard mesh.Shard, handoff []byte) (missing []chunk.ID) {
+	docs := Documents(disk, shard)
+	eachPayload(view.ReadHandoff(wire.NewReader(handoff)).Runs, func(id chunk.ID) {
+		if lacks, err := docs.Lacks(id); lacks || err != nil {
+			missing = append(missing, id)
+		}
+	})
+	return missing
+}
+
+// TakePayload gives a learner one of its MissingPayloads. The replica keeps data.
+func (r *Replica) TakePayload(id chunk.ID, data []byte) {
+	r.inputs = append(r.inputs, func() { r.transfer.Payloads.Take(id, data, func() {}) })
 }
 
 // Promote lets a learner speak for its site. Without a usable handoff it is a new incarnation like any other.

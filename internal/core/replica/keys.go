@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/checkpoint"
@@ -48,6 +49,14 @@ func Prefix(shard mesh.Shard) []byte {
 func HoldsData(disk kv.Disk, shard mesh.Shard) (bool, error) {
 	row, err := disk.Get(tablesOf(disk, shard).View)
 	return row != nil, err
+}
+
+// StateOnDisk is the hard state, the view and the timeline of the disk's copy of a shard.
+func StateOnDisk(disk kv.Disk, shard mesh.Shard) (view.State, error) {
+	t := tablesOf(disk, shard)
+	hard, hardErr := loadRow(disk, t.hardState, "hard state", new(pb.HardState), view.HardStateFromProto)
+	last, viewErr := loadRow(disk, t.View, "view", new(pb.View), view.FromProto)
+	return view.State{HardState: hard, View: last.Ballot, Timeline: last.Timeline}, errors.Join(hardErr, viewErr)
 }
 
 // Documents is where a shard's documents and their history are on a disk.

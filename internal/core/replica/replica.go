@@ -53,6 +53,7 @@ type Config struct {
 	// A Learner copies the shard and disturbs nobody until it is promoted.
 	// Probe the other sites for it, but do not tell them its Status.
 	Learner bool
+	Arrival view.Arrival
 	Secure  bool // as for service.Config
 	Sealing Sealing
 	Tuning  Tuning
@@ -96,9 +97,10 @@ type Replica struct {
 	persistence
 	early     []earlyPromise
 	latest    Progress
-	unseen    int         // others' entries applied since this site last logged anything; large ones count for more
-	partnered mesh.Moment // when another site was last active in this view, or changing views with this one
-	preloadAt mesh.Moment // when this learner began to load the texts that are being edited
+	unseen    int          // others' entries applied since this site last logged anything; large ones count for more
+	partnered mesh.Moment  // when another site was last active in this view, or changing views with this one
+	preloadAt mesh.Moment  // when this learner began to load the texts that are being edited
+	damagedAt *mesh.Vector // what was committed when a row was found that cannot be mended
 	serving   bool
 	counters  Counters
 	usage     usage
@@ -168,7 +170,7 @@ func (r *Replica) assemble(hard view.HardState) {
 	r.health = health.New(tuning.Silence)
 	r.fresh = freshness.New(site)
 	r.view = view.NewMachine(view.Config{
-		Site: site, Learner: r.config.Learner, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant, Random: r.random,
+		Site: site, Learner: r.config.Learner, Arrival: r.config.Arrival, Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant, Random: r.random,
 		WaitsFor: func(absent mesh.Site) bool { return r.service.WaitsFor(absent) }, WatchersWaitFor: r.watchersWaitFor,
 		SendPromises: func(to mesh.SiteSet, promises *view.Promises) { r.tell(to, &promise{*promises}) },
 		SendRefusal:  func(to mesh.SiteSet, ballot view.Ballot) { r.tell(to, &refusal{ballot}) },
@@ -294,6 +296,7 @@ func (r *Replica) advance(tick bool) {
 	r.service.Serve(tick)
 	if tick {
 		r.housekeep()
+		r.giveUpDamaged()
 	}
 
 	// Write and send what the turn has logged.

@@ -92,12 +92,17 @@ func (ps *Payloads) Receive(m *pb.PayloadPush, reply Reply) {
 	if ps.config.Pushes.Full() || !ps.config.Disk.HasRoomToFollow(len(m.Chunk.GetData())) {
 		return
 	}
-	if ps.config.Erasures.Erased(m.Chunk.GetDocument()) {
+	id := chunk.IDFrom(m.Chunk)
+	ps.Take(id, m.Chunk.GetData(), func() { reply(&pb.PayloadSaved{Document: id.Doc, Ref: id.Ref.Proto()}) })
+}
+
+// Take writes another replica's payload, and then calls saved, unless it is here already or its document is erased.
+func (ps *Payloads) Take(id chunk.ID, data []byte, saved func()) {
+	if ps.config.Erasures.Erased(id.Doc) {
 		return
 	}
-	p := ps.findOrAdd(chunk.IDFrom(m.Chunk))
-	if !p.saved && !p.busy {
-		ps.save(p, m.Chunk.GetData(), func() { reply(&pb.PayloadSaved{Document: p.id.Doc, Ref: p.id.Ref.Proto()}) })
+	if p := ps.findOrAdd(id); !p.saved && !p.busy {
+		ps.save(p, data, saved)
 	}
 }
 

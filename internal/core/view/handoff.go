@@ -2,6 +2,7 @@ package view
 
 import (
 	"slices"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -58,7 +59,7 @@ func (m *Machine) Succeed() *Handoff {
 	}
 	possible := m.learner && !h.State.Installed.IsZero()
 	succeeds := possible && m.holdsAllOf(h)
-	if possible && !succeeds && m.since(m.succession.promotedAt) < m.config.Silence {
+	if possible && !succeeds && m.since(m.succession.promotedAt) < m.successionPatience() {
 		return nil
 	}
 	m.succession.pending, m.learner = nil, false
@@ -70,6 +71,14 @@ func (m *Machine) Succeed() *Handoff {
 	m.change.skipped = h.Votes.Skipped
 	m.save(nil)
 	return h
+}
+
+// successionPatience is short only if a new incarnation could go on, which needs both other sites.
+func (m *Machine) successionPatience() time.Duration {
+	if m.config.Health.Heard() == m.otherSites() {
+		return m.config.Silence
+	}
+	return m.config.DropAfter
 }
 
 func (m *Machine) holdsAllOf(h *Handoff) bool {

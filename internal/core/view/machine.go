@@ -26,6 +26,7 @@ type Logs interface {
 type Config struct {
 	Site    mesh.Site
 	Learner bool // it copies the shard, and takes no part until it is promoted
+	Arrival Arrival
 	Logs    Logs
 	Health  *health.Detector
 	Peers   *peers.Table
@@ -109,7 +110,10 @@ func NewMachine(config Config, hard HardState) *Machine {
 	m := &Machine{config: config, learner: config.Learner, state: State{HardState: hard, Incarnation: config.Random()}}
 	m.synced = m.state
 	if hard.Disk == 0 {
-		m.state.Disk = config.Random()
+		m.state.Disk, m.state.StandsIn = config.Random(), config.Arrival == TakesOver
+		m.save(nil)
+	} else if hard.Whole && config.Arrival == MayBeOld {
+		m.state.MarkOld()
 		m.save(nil)
 	}
 	return m

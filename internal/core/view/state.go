@@ -39,6 +39,7 @@ type HardState struct {
 	Whole         bool   // this disk founded the shard or has installed a view, and is owed nothing
 	Restored      bool   // an operator has restored it from a backup, and it has installed no view since
 	Old           bool   // it is known to be an old copy, and has installed no view since
+	StandsIn      bool   // it was begun blank, to take over from another node's, and has installed no view
 	Rejoined      Ballot // the first that it has promised since it was found to be Old
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
@@ -152,7 +153,7 @@ func (s *State) promise(p *Proposal) {
 // install makes the incarnation active in the view of p, to which it is still promised (rules 8 and 9).
 func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
-	s.Whole, s.Restored, s.Successor = true, false, false
+	s.Whole, s.Restored, s.StandsIn, s.Successor = true, false, false, false
 	s.Old, s.Rejoined, s.Owed = false, Ballot{}, Owed{}
 	s.Resumed = 0
 	if p.Members == mesh.Everyone {

@@ -102,13 +102,18 @@ func (l *Layout) Sender(shard mesh.Shard, from *Peer, learner bool) (replica.Add
 	return replica.Address{Site: from.Site}, l.Hosts[from.Site][shard] == from
 }
 
-// SoundAtOtherSites reports whether both other sites run a full copy of a shard, so that nothing at this site can be the last copy of any of it.
+// FullCopies is the sites at which another node runs a full copy of a shard, whose status passes a test.
 // That is only known of the shards that this node watches.
-func (l *Layout) SoundAtOtherSites(shard mesh.Shard, now mesh.Instant) bool {
-	for site := range mesh.Everyone.Without(l.site).All() {
-		if report, ok := l.Hosts[site][shard].Report(shard, now); !ok || !report.Sound {
-			return false
+func (l *Layout) FullCopies(shard mesh.Shard, now mesh.Instant, passes func(*replica.Status) bool) (sites mesh.SiteSet) {
+	for site := range mesh.Everyone.All() {
+		if report, ok := l.Hosts[site][shard].Report(shard, now); ok && report.Sound && passes(&report.Status) {
+			sites = sites.With(site)
 		}
 	}
-	return true
+	return sites
+}
+
+// SoundAtOtherSites reports whether both other sites run a full copy of a shard. Either may still lack its latest entries.
+func (l *Layout) SoundAtOtherSites(shard mesh.Shard, now mesh.Instant) bool {
+	return l.FullCopies(shard, now, func(*replica.Status) bool { return true }).With(l.site) == mesh.Everyone
 }

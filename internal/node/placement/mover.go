@@ -46,6 +46,8 @@ type Inputs struct {
 	Learned Set
 	// Stranded holds the shards that this node has a copy of, and whose failover to a neighbour can no longer finish.
 	Stranded Set
+	// Needed holds those of which it has an old copy that may not be erased yet.
+	Needed Set
 	// Joined holds the shards whose replicas here have been part of a view.
 	Joined Set
 	// Refused holds those whose replicas here cannot join one, because another site is blank too, and whose previous hosts could take them back.
@@ -55,15 +57,9 @@ type Inputs struct {
 }
 
 // calm reports whether a copy is worth starting. It could not take over before the other
-// sites are sound, and would meanwhile compete with whatever is recovering.
+// sites are sound, and would meanwhile compete with whatever is recovering. An old copy that is still needed is left as it is.
 func (s *Inputs) calm(shard mesh.Shard) bool {
-	return s.Now.Sub(s.PlanChangedAt) >= stableFor && s.RemoteHosts[shard][0].Sound && s.RemoteHosts[shard][1].Sound
-}
-
-// HeldElsewhere reports whether replicas that have kept running at the other sites hold all that was acknowledged.
-func (s *Inputs) HeldElsewhere(shard mesh.Shard) bool {
-	a, b := s.RemoteHosts[shard][0], s.RemoteHosts[shard][1]
-	return a.Sound && b.Sound || s.covered(shard)
+	return !s.Needed.Has(shard) && s.Now.Sub(s.PlanChangedAt) >= stableFor && s.RemoteHosts[shard][0].Sound && s.RemoteHosts[shard][1].Sound
 }
 
 func (s *Inputs) hasNewsFromBefore(shard mesh.Shard, moment mesh.Instant) bool {

@@ -58,12 +58,7 @@ func (p *planner) survey(now mesh.Instant, alive, willing []string, kept placeme
 	inputs.Now, inputs.Plan = now, layout.Table.Plan(p.site, willing)
 	inputs.Informed = p.informed(alive, now)
 	inputs.Forced = forced || p.replacesSite()
-	inputs.Learned, inputs.Stranded, inputs.Gone, inputs.Ended, inputs.Faltering = 0, 0, 0, 0, 0
-	for shard := range (kept &^ layout.Mine).Each() {
-		if p.failoverIsStranded(shard, layout, now) {
-			inputs.Stranded = inputs.Stranded.With(shard)
-		}
-	}
+	inputs.Learned, inputs.Gone, inputs.Ended, inputs.Faltering = 0, 0, 0, 0
 	for shard := range placement.All.Each() {
 		host := layout.Neighbour(shard)
 		if host != nil && host.Ended() {
@@ -101,24 +96,6 @@ func (p *planner) surveyOwn(joined, refused placement.Set) {
 func (p *planner) mayHandTo(successor *directory.Peer, now mesh.Instant) bool {
 	mustLeave := !slices.Contains(p.willing, p.directory.Name())
 	return successor.Up(now) && (mustLeave || !p.records.of(successor.Name).Unsteady(now))
-}
-
-// failoverIsStranded reports whether a neighbour took a shard blank beside a retired site, and the one site that vouched for that
-// has restarted before their first view. The two must now wait for the retired site, and for an override if that comes back empty.
-func (p *planner) failoverIsStranded(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
-	host, ok := layout.Neighbour(shard).Report(shard, now)
-	if !ok || host.State.Whole {
-		return false
-	}
-	for site := range mesh.Everyone.Without(p.site).All() {
-		report, ok := layout.Hosts[site][shard].Report(shard, now)
-		partner := &report.State
-		vouched := ok && partner.Whole && partner.Voters.Sites == mesh.SiteSetOf(p.site, site)
-		if vouched && !partner.KeptRunning() && partner.Disks[p.site] != host.State.Disk {
-			return true
-		}
-	}
-	return false
 }
 
 // claim writes in the table the claims that are due, unless news of others has come since the survey.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
@@ -57,7 +58,8 @@ type Environment[R Replica] interface {
 // Config is what a reconciler starts from.
 type Config struct {
 	Directory *directory.Directory
-	Copies    placement.Set // the shards that have data on the disk
+	Copies    placement.Set           // the shards that have data on the disk
+	States    [mesh.Shards]view.State // of those, as replica.StateOnDisk gives them
 	Log       *slog.Logger
 }
 
@@ -93,6 +95,9 @@ func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
 	r.planner = newPlanner(d, now, d.Layout().Table.Founded|config.Copies == 0, r.learnersState)
 	r.events = eventLog{log: config.Log, directory: d}
 	r.plan.Store(new([mesh.Shards]string))
+	for shard, state := range config.States {
+		r.slots[shard].stored = state
+	}
 	return r
 }
 
@@ -100,7 +105,9 @@ func New[R Replica](config Config, env Environment[R]) *Reconciler[R] {
 // It returns the entries a second that the shards hosted here have kept up lately.
 func (r *Reconciler[R]) Step() (load float64) {
 	now, alive := r.env.Now(), r.env.Alive()
-	r.planner.survey(now, alive, r.willing(alive, now), r.kept(), now < mesh.Instant(r.forcedUntil.Load()))
+	kept := r.kept()
+	r.planner.survey(now, alive, r.willing(alive, now), kept, now < mesh.Instant(r.forcedUntil.Load()))
+	r.surveyOldCopies(kept, now)
 	r.planner.surveyOwn(r.joinedAndRefused())
 	used := r.planner.learning() | r.directory.Layout().Mine
 	amended := r.directory.Amend(func(t *placement.Table) {
@@ -112,7 +119,7 @@ func (r *Reconciler[R]) Step() (load float64) {
 	r.plan.Store(new(r.planner.inputs.Plan))
 
 	layout := r.directory.Layout()
-	r.markOutdated((layout.Mine | r.planner.learning()) &^ used)
+	r.markOutdated((layout.Mine|r.planner.learning())&^used, layout, now)
 	var opened placement.Set
 	for shard := range placement.All.Each() {
 		if r.reconcile(shard, layout, now) {
@@ -275,16 +282,6 @@ func (r *Reconciler[R]) currentCondition(shard mesh.Shard) *replica.Condition {
 	return nil
 }
 
-// markOutdated marks the old copies among shards that this node has just found a use for. It starts
-// those blank, because a view change guards against a blank disk, and cannot tell an old one from a good one.
-func (r *Reconciler[R]) markOutdated(newlyUsed placement.Set) {
-	for shard := range (r.copies & newlyUsed).Each() {
-		if r.planner.inputs.HeldElsewhere(shard) {
-			r.outdated = r.outdated.With(shard)
-		}
-	}
-}
-
 // announce tells the others what this node is doing about moves. A replica that has left has been stopped by now.
 func (r *Reconciler[R]) announce() {
 	a := directory.Announcement{Leaving: r.planner.mover.Leaving, Watching: r.copies, Draining: r.draining.Load(), Failing: r.failing()}
@@ -347,6 +344,7 @@ func (r *Reconciler[R]) warmForHandoffs(layout *directory.Layout) {
 type Role struct {
 	directory *directory.Directory
 	shard     mesh.Shard
+	arrival   view.Arrival
 	learner   atomic.Bool
 
 	mu      sync.Mutex
@@ -357,6 +355,9 @@ type Role struct {
 
 // Learner reports whether the replica began as a learner, and has not been promoted.
 func (r *Role) Learner() bool { return r.learner.Load() }
+
+// Arrival is for the replica's Config.
+func (r *Role) Arrival() view.Arrival { return r.arrival }
 
 // Post takes the replica's newest status.
 func (r *Role) Post(status *replica.Status) {

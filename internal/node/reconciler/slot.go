@@ -1,6 +1,7 @@
 package reconciler
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -36,6 +37,10 @@ type slot[R Replica] struct {
 	mayFound    bool
 	predecessor *directory.Peer // the node whose shard this learner is copying
 
+	stored        view.State   // of the copy on the disk, while no replica runs on it
+	strandedSince mesh.Instant // since when its shard's host has been unable to go on without it, or zero
+	mayBeOld      bool         // it is being taken back from a node that may have worked on the shard
+
 	blank    bool // when it last ran, its disk had never been part of a view
 	fenced   bool
 	damaged  bool
@@ -67,6 +72,17 @@ func (s *slot[R]) status() (replica.Status, bool) {
 	}
 	return s.run.role.lastStatus()
 }
+
+// noteStored takes in what the slot's replica has on its disk.
+func (s *slot[R]) noteStored() {
+	if status, ok := s.status(); ok {
+		status.State.Disk = cmp.Or(status.State.Disk, s.stored.Disk) // A learner shows none.
+		s.stored, s.mayBeOld = status.State, s.isUnmarked()
+	}
+}
+
+// isUnmarked reports whether a running replica must be opened again, to be told that its disk may be old.
+func (s *slot[R]) isUnmarked() bool { return s.mayBeOld && s.run.role.arrival != view.MayBeOld }
 
 // forgetGivenUp lets the blank replica that follows start without a pause.
 func (s *slot[R]) forgetGivenUp() {
@@ -119,7 +135,7 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 	}
 	if slot.run != nil {
 		displaced := slot.current && !mine
-		if !wanted || displaced || slot.run.replica.Err() != nil {
+		if !wanted || displaced || slot.isUnmarked() || slot.run.replica.Err() != nil {
 			r.stop(shard)
 			r.reap(shard, now)
 		} else {
@@ -151,7 +167,7 @@ func (r *Reconciler[R]) retireOldCopy(shard mesh.Shard, layout *directory.Layout
 	slot := &r.slots[shard]
 	switch unusedFor := now.Sub(slot.wantedAt); {
 	case !r.copies.Has(shard), r.IsKept(shard) && unusedFor <= keepOldCopyFor:
-	case replaced(shard, layout, now, unusedFor):
+	case r.replaced(shard, layout, now, unusedFor):
 		r.erase(shard)
 	case unusedFor > keepOldCopyFor && now.Sub(slot.purgedAt) >= purgeEvery:
 		if _, heard := layout.Neighbour(shard).Report(shard, now); heard {
@@ -201,15 +217,8 @@ func (r *Reconciler[R]) othersWorkWithoutIt(shard mesh.Shard, layout *directory.
 	return heardA && heardB && a.Active && b.Active && a.View == b.View && r.othersHoldIt(shard, layout, now)
 }
 
-// replaced reports whether another node of this site holds a full copy of the shard, and is registered for it.
-// If its copying is slow, it is enough in the end that both other sites hold one.
-func replaced(shard mesh.Shard, layout *directory.Layout, now mesh.Instant, unusedFor time.Duration) bool {
-	report, ok := layout.Neighbour(shard).Report(shard, now)
-	return ok && (report.Sound || unusedFor > keepOldCopyFor && layout.SoundAtOtherSites(shard, now))
-}
-
 func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {
-	role := &Role{directory: r.directory, shard: shard}
+	role := &Role{directory: r.directory, shard: shard, arrival: r.arrival(shard, mine)}
 	role.learner.Store(!mine)
 	slot := &r.slots[shard]
 	slot.run = &run[R]{r.env.Open(shard, role), role}
@@ -271,6 +280,7 @@ func (r *Reconciler[R]) reap(shard mesh.Shard, now mesh.Instant) {
 		return
 	}
 	err := slot.run.replica.Err()
+	slot.noteStored()
 	slot.run = nil
 	if errors.Is(err, loop.ErrStopped) {
 		return
@@ -312,6 +322,7 @@ func (r *Reconciler[R]) checkErasure(shard mesh.Shard) {
 		r.slots[shard].erased = nil
 		if err == nil {
 			r.copies, r.outdated = r.copies.Without(shard), r.outdated.Without(shard)
+			r.slots[shard].stored = view.State{}
 			r.slots[shard].forgetGivenUp()
 		}
 	default:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/node/directory"
@@ -59,10 +60,15 @@ func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
 		table.Give(site, 0, "1")
 	}
 	for _, c := range []struct {
-		sound  []string
+		ahead  []string // these have installed a later view than the old copy. The others are sound too
 		after  time.Duration
 		erased bool
-	}{{[]string{"a"}, 0, true}, {[]string{"b", "c"}, time.Minute, false}, {[]string{"b", "c"}, 4 * time.Minute, true}, {[]string{"b"}, time.Hour, false}} {
+	}{
+		{[]string{"a", "b"}, 0, true}, {[]string{"a"}, 0, false},
+		{[]string{"b", "c"}, time.Minute, false}, {[]string{"b", "c"}, 4 * time.Minute, true}, {[]string{"b"}, time.Hour, false},
+	} {
+		var states [mesh.Shards]view.State
+		states[0].DiskInstalled.Round = 1
 		board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
 		open := func(self cluster.Node) *directory.Directory {
 			return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
@@ -71,20 +77,24 @@ func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
 		board.asker.Announce(directory.Announcement{Watching: placement.All})
 		for _, n := range nodes[1:] {
 			board.others[n.Site+"/1"] = open(n)
-			board.others[n.Site+"/1"].Post(0, &replica.Status{Progress: replica.Progress{Sound: slices.Contains(c.sound, n.Site)}})
+			status := replica.Status{Progress: replica.Progress{Sound: n.Site != "a"}, State: states[0]}
+			if slices.Contains(c.ahead, n.Site) {
+				status.Sound, status.State.DiskInstalled.Round = true, 2
+			}
+			board.others[n.Site+"/1"].Post(0, &status)
 		}
 		env := new(eraser)
-		r := New[Replica](Config{Directory: board.asker, Copies: placement.All}, env)
+		r := New[Replica](Config{Directory: board.asker, Copies: placement.All, States: states}, env)
 		for _, pause := range []time.Duration{0, c.after} {
 			board.now = board.now.Add(pause)
 			board.asker.ProbeAll()
 			r.reconcile(0, board.asker.Layout(), board.now)
 		}
 		if env.erased.Has(0) != c.erased {
-			t.Errorf("after %v, with sound copies at %v, erased: %v", c.after, c.sound, !c.erased)
+			t.Errorf("after %v, with later views at %v, erased: %v", c.after, c.ahead, !c.erased)
 		}
 		if kept := !c.erased && c.after > keepOldCopyFor; env.purged.Has(0) != kept {
-			t.Errorf("after %v, with sound copies at %v, purged: %v", c.after, c.sound, !kept)
+			t.Errorf("after %v, with later views at %v, purged: %v", c.after, c.ahead, !kept)
 		}
 	}
 }

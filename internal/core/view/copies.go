@@ -1,0 +1,21 @@
+package view
+
+// A site of several nodes may have several copies of a shard. This file compares them.
+
+// Arrival is what a node knows of how a shard came to it. The zero Arrival is of one that was its own already.
+type Arrival int
+
+const (
+	// TakesOver is of a shard that comes from another node. A blank disk then stands for no loss.
+	TakesOver Arrival = iota + 1
+	// MayBeOld is of one that is taken back from a node which may have worked on it, and then lost that disk.
+	MayBeOld
+)
+
+// Supersedes reports whether this replica's disk has installed a view that starts with all that a stopped copy helped to commit.
+// That copy voted in no view after its DiskInstalled, and a later view starts with all that an earlier one has committed, or ever can.
+// The ballots of a history that was given up may be higher than any in the one that goes on.
+func (s *State) Supersedes(stopped *State) bool {
+	goesOnWithoutIt := s.active() && s.Timeline != stopped.Timeline && s.DiskInstalled != stopped.DiskInstalled
+	return stopped.DiskInstalled.Less(s.DiskInstalled) || goesOnWithoutIt
+}
