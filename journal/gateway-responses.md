@@ -16,7 +16,7 @@ Encrypted reasoning is longer than it looks, as Anthropic's thinking is, and sha
 
 The mode `pro` is refused, since we cannot tell that the cap covers all of its work. We do not know that of the models named `-pro` either, so they need the operator's list.
 
-A stream that fails after `response.created`, with no usage, is charged in full, even if its error is a rate limit. Nothing shows that the model had not begun to reason.
+A stream that fails after `response.created`, with no usage, is charged in full, even if its error is a rate limit. Nothing shows that the model had not begun to reason. [That was later turned round](bugs/in-0.3/clients-1.md).
 
 ## Counting
 

@@ -44,6 +44,7 @@ var commands = map[string]func(*scenario, command){
 	"reserve":   (*scenario).reserve,
 	"unreserve": (*scenario).unreserve,
 	"owe":       (*scenario).owe,
+	"usage":     (*scenario).reportUsage,
 	"limit":     (*scenario).setLimit,
 
 	"drop":    (*scenario).addRule,
@@ -207,6 +208,10 @@ func (s *scenario) unreserve(c command) {
 
 func (s *scenario) owe(c command) {
 	s.callPool(c, pool.Request{Kind: pool.Owe, Hold: c.words[1], Tokens: c.number("cost", 1), TTL: time.Hour, Model: "m"})
+}
+
+func (s *scenario) reportUsage(c command) {
+	s.callPool(c, pool.Request{Kind: pool.ReportUsage, Hold: c.words[1], Tokens: c.number("cost", 1), TTL: time.Hour})
 }
 
 // setLimit counts in the scenario's shard's tokens, as begin does.

@@ -39,7 +39,7 @@ const (
 	// Owe makes a debt for a model call, as Reserve makes a hold. Its ID must be new, and be sent to one site only.
 	// A Release of a debt charges it.
 	Owe
-	// Renew puts off the expiry of a debt whose call is still running, unless its day is over.
+	// Renew puts off the expiry of a debt whose call is still running, even past midnight.
 	Renew
 	// ReportUsage gives the Tokens that a debt's call cost, and the TTL within which an edit may settle it. A repeat does nothing.
 	ReportUsage

@@ -170,6 +170,23 @@ func TestAnEditWaitsForTheUsageOfACallWhoseSiteWasDropped(t *testing.T) {
 	}
 }
 
+func TestACallThatRunsPastMidnightIsChargedItsUsage(t *testing.T) {
+	w := newTrio()
+	w.inputs.Wall = time.Unix(1000, 0)
+	w.insist(0, Request{Kind: Owe, Hold: "call", Tokens: 100, TTL: 30 * time.Second})
+	w.moveTo(6)
+	for range 10 {
+		w.inputs.Wall = w.inputs.Wall.Add(10 * time.Second)
+		w.insist(0, Request{Kind: Renew, Hold: "call", TTL: 30 * time.Second})
+	}
+	w.insist(0, Request{Kind: ReportUsage, Hold: "call", Tokens: 30, TTL: time.Minute})
+	w.insist(0, Request{Kind: Settle, Hold: "call"})
+	w.deliverAll()
+	if totals := w.accounts[2].Totals(5); totals.Spent != 30 || totals.Held != 0 {
+		t.Errorf("the call's day has %+v", totals)
+	}
+}
+
 func (t *trio) budgetLeaves(test *testing.T, spender Spender, tokens int64) {
 	test.Helper()
 	if t.insist(1, Request{Tokens: tokens + 1, Spender: spender}) != OverBudget || t.insist(1, Request{Tokens: tokens, Spender: spender}) != Paid {

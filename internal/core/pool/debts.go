@@ -135,7 +135,7 @@ func (a *Account) priceDebt(v Inputs, day Day, req Request, d *debt) (p price) {
 	case req.Kind == Settle || req.Kind == Release:
 		p.op = d.about(opPay)
 		p.running = req.Kind == Settle && !d.reported // Even a site that has been dropped may return and report, until the debt expires.
-	case d.reported, req.Kind == Renew && d.day < day:
+	case d.reported:
 		return p
 	case req.Kind == Renew:
 		p.op = d.about(opRenew)

@@ -19,7 +19,7 @@ var (
 	errNoSuchCall = problem.New(problem.BadRequest, "that is not the reservation of a model call for this document: "+
 		"give the Quillmesh-Reservation header of the call's answer")
 	errCallRunning = problem.New(problem.Behind, "the model call that this edit names has not reported its usage yet: "+
-		"send the same request again once the call has ended")
+		"send the same request again once the call has ended and its node is in touch, or release the reservation to pay its whole hold")
 	errDebtUnknown = problem.New(problem.Behind, "this site lost touch with the others while it was holding this call's tokens, and has not called the model: "+
 		"make the call again, at any site")
 )

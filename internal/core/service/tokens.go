@@ -168,6 +168,9 @@ func (request *PoolRequest) try(s *Service, c *call) *problem.Error {
 	if request.Kind == pool.Release && !s.knowsWhatEnds(request) && !s.sureFor(c) {
 		return s.awaitNews(c, errUnsure) // Another site may just have granted it, and the release would free nothing.
 	}
+	if (request.Kind == pool.ReportUsage || request.Kind == pool.Renew) && !s.state.Account.Owes(request.Hold) && !s.sureFor(c) {
+		return s.awaitNews(c, errUnsure) // The debt may be another site's, which would then be charged in full.
+	}
 	return s.pay(c, &entry.Entry{Kind: entry.Note}, request.Request)
 }
 

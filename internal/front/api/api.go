@@ -80,6 +80,9 @@ func (s *server) FinishModelCalls(ctx context.Context) { s.gateway.Finish(ctx) }
 // New serves a node's API. When ctx ends, so do its streams.
 func New(ctx context.Context, service *ops.Service, options Options) Handler {
 	s := assemble(ctx, realNode{service.Node}, service.Table, service.Tokens, options)
+	if len(options.Providers) > 0 {
+		go s.gateway.KeepSweeping()
+	}
 	if options.Verifier != nil {
 		go admin.RevokedHolds{Verifier: options.Verifier, Policy: service.Node.Policy(), Holds: service.Tokens}.KeepReleasing(ctx)
 	}
@@ -103,7 +106,7 @@ func assemble(ctx context.Context, n Node, table *dispatch.Table, debts gateway.
 	s.policy = n.Policy()
 	s.wallsUnderWay, s.lifts = memory.NewPool(wallBytesUnderWay), turns.NewPerCaller(1)
 	s.docLists, s.keeper = turns.NewPerCaller(1), versions.NewKeeper(s.bodies)
-	s.gateway = gateway.New(ctx, debts, n.Answers(), options.Providers)
+	s.gateway = gateway.New(ctx, n.Site()+"/"+n.Name(), debts, n.Answers(), options.Providers)
 	s.audit = n.Audit()
 	s.metricsPages = newMetricsPages(prometheus.DefaultGatherer)
 	s.members = &recent[[]member]{find: s.findMembers}

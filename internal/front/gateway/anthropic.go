@@ -164,6 +164,7 @@ type anthropicMeter struct {
 	input, cacheWrite, cacheRead, output int64
 	counted, ended                       bool // the output has been counted since the start; and for the last time
 	thoughts                             []thought
+	worked                               bool
 	answered                             bool // with a block that is not thinking
 }
 
@@ -176,6 +177,7 @@ func (m *anthropicMeter) add(u anthropicUsage) {
 
 func (m *anthropicMeter) note(part block) {
 	m.thoughts = part.appendThought(m.thoughts)
+	m.worked = true
 	m.answered = m.answered || part.Type != "thinking" && part.Type != "redacted_thinking"
 }
 
@@ -208,7 +210,7 @@ func (m *anthropicMeter) event(data []byte) step {
 		Block block          `json:"content_block"`
 		Usage anthropicUsage `json:"usage"`
 	}
-	mayMatter := bytes.Contains(data, []byte(`"message_`)) || bytes.Contains(data, []byte(`"signature`)) || bytes.Contains(data, []byte(`"content_block_start"`))
+	mayMatter := !m.worked || bytes.Contains(data, []byte(`"message_`)) || bytes.Contains(data, []byte(`"signature`)) || bytes.Contains(data, []byte(`"content_block_start"`))
 	if !mayMatter || json.Unmarshal(data, &event, lenient) != nil {
 		return pass
 	}
@@ -218,7 +220,7 @@ func (m *anthropicMeter) event(data []byte) step {
 	case "content_block_start":
 		m.note(event.Block)
 	case "content_block_delta":
-		m.thoughts = event.Delta.appendThought(m.thoughts)
+		m.worked, m.thoughts = true, event.Delta.appendThought(m.thoughts)
 	case "message_delta":
 		m.add(event.Usage)
 		m.counted, m.ended = event.Usage.Output != nil, event.Delta.StopReason != ""
@@ -230,11 +232,11 @@ func (m *anthropicMeter) event(data []byte) step {
 }
 
 func (m *anthropicMeter) reading() reading {
-	tokens, sane := addUp(m.input, m.cacheWrite, m.cacheRead, m.output)
-	if !sane || !m.counted || !m.ended {
-		return reading{outcome: unknown}
+	read := reading{worked: m.worked, answered: m.answered, thoughts: m.thoughts, onlyReasoning: len(m.thoughts) > 0 && !m.answered}
+	if m.counted && m.ended && max(m.input, m.cacheWrite, m.cacheRead) <= maxTokens {
+		read.count(m.input+m.cacheWrite+m.cacheRead, m.output, 0)
 	}
-	return reading{outcome: reported(tokens), output: m.output, thoughts: m.thoughts, onlyReasoning: len(m.thoughts) > 0 && !m.answered}
+	return read
 }
 
 var anthropicErrors = map[int]string{

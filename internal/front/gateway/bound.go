@@ -38,6 +38,8 @@ type bounded struct {
 	streamed      bool
 	usageUnasked  bool      // the gateway has asked for the stream's usage, and the agent has not
 	capSupplied   bool      // by the gateway
+	olderCap      string    // the cap as a field under its older name, if the request has only the newer
+	choices       int64     // how many answers are asked for
 	replayed      []thought // whose hidden tokens input does not count
 	input, output int64
 	probabilities int64 // that the answer lists for each of its tokens

@@ -93,7 +93,7 @@ func TestUsageCountsOnlyOnceItIsFinal(t *testing.T) {
 		for _, event := range c.events {
 			m.event(dataOf([]byte("event: e\r\ndata: " + event + "\r\n\r\n")))
 		}
-		if o := m.reading().outcome; o.tokens != c.tokens || (o == unknown) != (c.tokens == 0) {
+		if o := m.reading().price(0); o.tokens != c.tokens || (o.name == unknown) != (c.tokens == 0) {
 			t.Errorf("%v: %v, want %d", c.events, o, c.tokens)
 		}
 	}

@@ -325,6 +325,22 @@ func testReports(f firm) {
 	}
 }
 
+func TestACallIsChargedSoonAfterItsNodeRestarts(t *testing.T) {
+	f := startFirm(t)
+	f.create("restart")
+	go f.open(1, f.Admin, callTo("restart"), asking("restart hang", false))
+	f.Eventually("the hold", func() bool { return len(f.holds(2, "restart")) == 1 })
+	held := f.holds(2, "restart")[0].Tokens
+	f.node(1).Kill()
+	if err := f.node(1).Start(); err != nil {
+		f.Fatal(err)
+	}
+	f.Eventually("a charge in full", func() bool {
+		rows := f.do(2, f.Admin, "GET /v1/docs/restart/spend", "").Rows
+		return len(rows) == 1 && rows[0].Tokens == held
+	})
+}
+
 // testOverrun has the provider bill more than the whole pool.
 func testOverrun(f firm) {
 	base := f.create("overrun")

@@ -21,6 +21,7 @@ import (
 // desk is a gateway, with a provider that gives a set answer and a pool that notes the last call's hold and charge.
 type desk struct {
 	*Gateway
+	Pool
 	status        int
 	answer        string
 	silence       time.Duration // after the provider's headers
@@ -55,7 +56,7 @@ func atDesk(t *testing.T, test func(*testing.T, *desk)) {
 		}))
 		provider, _ := NewProvider(silent.URL, "key")
 		provider.thirdParty = false
-		d.Gateway = New(t.Context(), d, memory.NewPool(8<<20), Providers{"openai": provider, "anthropic": provider})
+		d.Gateway = New(t.Context(), "east/e1", d, memory.NewPool(8<<20), Providers{"openai": provider, "anthropic": provider})
 		model.Attach(d.transport)
 		test(t, d)
 	})
@@ -92,7 +93,8 @@ func TestOnlyACallThatTheModelNeverBeganIsFree(t *testing.T) {
 		}{
 			{Anthropic, 200, events(overloaded), 0, "Busy"},
 			{Anthropic, 200, ": hello\n\n" + events(`{"type":"ping"}`, overloaded), 0, "Busy"},
-			{Anthropic, 200, events(started, overloaded), inFull, "charged in full"},
+			{Anthropic, 200, events(started, overloaded), 0, "Busy"},
+			{Anthropic, 200, events(started, `{"type":"content_block_start","content_block":{"type":"thinking"}}`, overloaded), inFull, "charged in full"},
 			{OpenAI, 200, events(`{"error":{"type":"tokens","code":"rate_limit_exceeded","message":"Slow down"}}`), 0, "Slow down"},
 			{OpenAI, 200, events(`{"error":{"type":"server_error","code":null}}`), inFull, "charged in full"},
 			{Anthropic, 529, overloaded, 0, "Busy"},
@@ -150,10 +152,10 @@ func TestASilentStreamIsKeptAlive(t *testing.T) {
 func TestReplayedThinkingIsHeldAtItsHiddenLength(t *testing.T) {
 	const thinking, redacted = `{"type":"thinking","thinking":"In short.","signature":"s"}`, `{"type":"redacted_thinking","data":"d"}`
 	for _, answer := range []string{
-		`{"content":[` + thinking + `,` + redacted + `],"usage":{"output_tokens":9000}}`,
+		`{"content":[` + thinking + `,` + redacted + `],"usage":{"input_tokens":4,"output_tokens":9000}}`,
 		events(`{"type":"content_block_start","content_block":{"type":"thinking","signature":""}}`,
 			`{"type":"content_block_delta","delta":{"type":"signature_delta","signature":"s"}}`, `{"type":"content_block_start","content_block":`+redacted+`}`,
-			`{"type":"message_delta","usage":{"output_tokens":9000}}`, `{"type":"message_stop"}`),
+			`{"type":"message_delta","usage":{"input_tokens":4,"output_tokens":9000}}`, `{"type":"message_stop"}`),
 	} {
 		atDesk(t, func(t *testing.T, d *desk) {
 			expect := func(model string, hidden int64, blocks ...string) {
@@ -235,11 +237,11 @@ func TestThinkingThatFillsTheDefaultCapIsAnErrorAtAnthropicToo(t *testing.T) {
 	atDesk(t, func(t *testing.T, d *desk) {
 		for _, second := range []string{thinking, words} {
 			for _, d.answer = range []string{
-				`{"content":[` + thinking + `,` + second + `],"usage":{"output_tokens":4096}}`,
+				`{"content":[` + thinking + `,` + second + `],"usage":{"input_tokens":4,"output_tokens":4096}}`,
 				events(`{"type":"content_block_start","content_block":`+thinking+`}`, `{"type":"content_block_start","content_block":`+second+`}`,
-					`{"type":"message_delta","usage":{"output_tokens":4096}}`, `{"type":"message_stop"}`),
+					`{"type":"message_delta","usage":{"input_tokens":4,"output_tokens":4096}}`, `{"type":"message_stop"}`),
 			} {
-				if told := d.call(Anthropic, `{"model":"m"}`).Body.String(); strings.Contains(told, "max_tokens") != (second == thinking) || d.charged != 4096 {
+				if told := d.call(Anthropic, `{"model":"m"}`).Body.String(); strings.Contains(told, "max_tokens") != (second == thinking) || d.charged != 4100 {
 					t.Errorf("%s: charged %d, and told %s", d.answer, d.charged, told)
 				}
 			}

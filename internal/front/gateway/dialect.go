@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -55,15 +54,6 @@ type meter interface {
 	reading() reading
 }
 
-// A reading is what an answer has shown so far.
-type reading struct {
-	// outcome has all the tokens in and out, cached and reasoning tokens included. It is unknown until the provider has said its last word on them.
-	outcome
-	output        int64
-	thoughts      []thought // that the answer has
-	onlyReasoning bool      // all of the output was that
-}
-
 type step int
 
 const (
@@ -71,45 +61,3 @@ const (
 	hide      // the gateway asked for this event, and the agent did not
 	last
 )
-
-// providersError is an error's body or event. Both providers' have this shape.
-type providersError struct {
-	Error *struct {
-		Type    string `json:"type"`
-		Code    any    `json:"code"`
-		Message string `json:"message"`
-	} `json:"error"`
-}
-
-// turnedAway has the types and codes of the errors by which providers refuse to begin a call.
-var turnedAway = []string{"overloaded_error", "rate_limit_error", "server_is_overloaded", "service_unavailable_error", "rate_limit_exceeded", "insufficient_quota"}
-
-// isTurnedAway reports whether the event with which a stream begins is a 429 or a 529 in another form.
-// Any other error may have come after reasoning, of which a stream shows nothing.
-func isTurnedAway(data []byte) bool {
-	var event struct {
-		providersError
-		Type string `json:"type"`
-		Code any    `json:"code"` // where Responses has it
-	}
-	if json.Unmarshal(data, &event, lenient) != nil {
-		return false
-	}
-	if event.Error == nil {
-		code, _ := event.Code.(string)
-		return event.Type == "error" && slices.Contains(turnedAway, code)
-	}
-	code, _ := event.Error.Code.(string)
-	return slices.Contains(turnedAway, event.Error.Type) || slices.Contains(turnedAway, code)
-}
-
-// addUp is false if a count is absurd.
-func addUp(counts ...int64) (sum int64, ok bool) {
-	for _, n := range counts {
-		if n < 0 || n > maxTokens {
-			return 0, false
-		}
-		sum += n
-	}
-	return sum, true
-}

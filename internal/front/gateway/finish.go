@@ -26,6 +26,9 @@ func (g *Gateway) Finish(ctx context.Context) {
 	ctx, finished := context.WithCancel(ctx)
 	go func() {
 		g.unfinished.Wait()
+		if g.register.hasWithdrawn() { // The next run could not tell such a call from one that was made.
+			g.sweep(ctx)
+		}
 		finished()
 	}()
 	<-ctx.Done()

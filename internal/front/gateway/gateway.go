@@ -1,14 +1,13 @@
 // Package gateway makes model calls for agents, so that the pool counts what the models really use.
 //
 // For each call it bounds the cost (bound.go), has that much held and marked as owed, and only then calls the provider.
-// It relays the answer, reading it to its end whatever the agent does (relay.go), and reports the usage that the provider gave.
+// It relays the answer, reading it to its end whatever the agent does (relay.go), and reports what it cost (price.go).
 // From the moment of the hold, the pool sees to it that the call is charged once: if this node never reports, in full.
 package gateway
 
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -16,7 +15,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,9 +31,9 @@ import (
 const ReservationHeader = "Quillmesh-Reservation"
 
 const (
-	// lease is how soon a call is charged in full after its node has fallen silent.
-	lease      = 30 * time.Second
-	renewEvery = lease / 3
+	// lease is how long a debt waits for a silent node, which may know what the call cost. It is then charged in full.
+	lease      = 10*time.Minute + renewEvery
+	renewEvery = 10 * time.Second
 	// editWithin is how long a reported call waits for the edit that names it, before it is charged alone.
 	editWithin = time.Minute
 	// longestCall is the timeout of both providers' own SDKs, and longestStream is for one that keeps sending.
@@ -43,8 +41,6 @@ const (
 	longestStream = time.Hour
 	// reportWait is the longest that the end of an answer is kept back, so that an agent who has it finds its usage counted.
 	reportWait = 2 * time.Second
-	// holdLingers is how long after a failure a request for a hold may still be waiting at another node.
-	holdLingers = 4 * time.Second
 
 	// callBytes is the memory of an open call: the stacks and buffers of its two connections.
 	callBytes = 80 << 10
@@ -63,6 +59,7 @@ type Pool interface {
 	OweCall(ctx context.Context, call tokens.ModelCall, tokens int64, lasting time.Duration) (reservation string, err error)
 	RenewCall(ctx context.Context, call tokens.ModelCall, lasting time.Duration) error
 	ReportCall(ctx context.Context, call tokens.ModelCall, tokens int64, lasting time.Duration) error
+	Holds(ctx context.Context, query tokens.HoldQuery) (tokens.HoldPage, error)
 }
 
 // Gateway is safe for concurrent use.
@@ -72,6 +69,7 @@ type Gateway struct {
 	pool      Pool
 	memory    *memory.Pool
 	providers Providers
+	register  *register
 	transport *http.Transport
 	thoughts  thoughts
 	open      atomic.Int64 // calls
@@ -83,11 +81,11 @@ type Gateway struct {
 	countRates countRates
 }
 
-// New returns a gateway whose calls end when ctx does. Open calls are counted in the given memory.
-func New(ctx context.Context, pool Pool, memory *memory.Pool, providers Providers) *Gateway {
+// New returns the gateway of a node, which has the same name at each start. Its calls end when ctx does. Open calls are counted in the given memory.
+func New(ctx context.Context, node string, pool Pool, memory *memory.Pool, providers Providers) *Gateway {
 	// Each call has a new connection. One that has been used may have gone silent, or be closing, and every call sent into it would be charged in full.
 	// Only HTTP/2 can say which calls a provider that is stopping did not take.
-	return &Gateway{life: ctx, pool: pool, memory: memory, providers: providers, thoughts: newThoughts(), countRates: newCountRates(), transport: &http.Transport{
+	return &Gateway{life: ctx, pool: pool, memory: memory, providers: providers, register: newRegister(node), thoughts: newThoughts(), countRates: newCountRates(), transport: &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
 		TLSClientConfig:       &tls.Config{MinVersion: tls.VersionTLS12},
@@ -131,8 +129,9 @@ type call struct {
 	provider Provider
 	attempt  attempt
 	debt     tokens.ModelCall
-	counted  int  // bytes of memory
-	paid     bool // it has ended, and not for free
+	number   uint64 // in the register
+	counted  int    // bytes of memory
+	paid     bool   // it has ended, and not for free
 }
 
 // countAtLeast reports whether there was room for so many bytes in all.
@@ -179,7 +178,8 @@ func (g *Gateway) Serve(w http.ResponseWriter, request Request) (err error) {
 		return c.count(w)
 	}
 
-	c.debt = tokens.ModelCall{Doc: c.Doc, ID: c.Holder.Name + "/call-" + strings.ToLower(rand.Text()), Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
+	id, number := g.register.newCall(c.Holder.Name)
+	c.number, c.debt = number, tokens.ModelCall{Doc: c.Doc, ID: id, Owner: c.Owner, Holder: c.Holder, Bound: c.Bound, Model: c.model}
 	reservation, err := g.pool.OweCall(g.life, c.debt, c.tokens(), lease)
 	if err != nil {
 		refusal := c.withSize(err)
@@ -231,6 +231,7 @@ func (c *call) check() (err error) {
 	if c.Dialect == Responses && isPro(c.model) && len(c.provider.models) == 0 {
 		return errMayRepeat
 	}
+	c.addOlderCap()
 	return c.provider.checkModel(c.Dialect.Name, c.model)
 }
 
@@ -252,12 +253,11 @@ func (c *call) withdraw(cause error) {
 	}
 	c.Request, c.bounded = Request{Owner: c.Owner}, bounded{}
 	c.keepOnly(withdrawalBytes)
-	// The first report cancels a hold that is already in the log, before this node can be lost. The second is for a request that was still on its way.
+	c.register.withdraw(c.number)
 	go func() {
 		defer c.done()
-		c.report(0)
-		time.Sleep(holdLingers)
-		c.report(0)
+		// This cancels a hold that is already in the log, before this node can be lost. Any other is a stray.
+		_ = c.pool.ReportCall(c.life, c.debt, 0, editWithin)
 	}()
 }
 
@@ -274,13 +274,13 @@ func (c *call) run(w http.ResponseWriter) error {
 	defer cancel()
 	go c.keepRenewing(ctx)
 
-	response, connected, err := c.send(ctx)
+	response, connected, err := c.sendCapped(ctx)
 	switch {
 	case err != nil && !connected:
-		c.end(refused)
+		c.end(reading{turnedAway: true})
 		return problem.New(problem.ProviderFailed, "the provider cannot be reached, so nothing is charged: try again, and tell the operator if this lasts")
 	case err != nil:
-		c.end(unknown)
+		c.end(reading{})
 		return errBrokeOff
 	}
 	defer response.Body.Close()
@@ -321,32 +321,13 @@ func (c *call) keepRenewing(ctx context.Context) {
 	}
 }
 
-// An outcome is what is known of a call's cost.
-type outcome struct {
-	name   string
-	tokens int64
-}
-
-var (
-	refused = outcome{name: "refused"}
-	unknown = outcome{name: "unknown"}
-)
-
-func reported(tokens int64) outcome { return outcome{"reported", tokens} }
-
-// believedExcess is more than any model reads and writes in one call. A usage that is further
-// beyond its hold is a mistake, which would otherwise be withheld from the pool for years.
-const believedExcess = 10_000_000
-
 // end has the call's cost recorded, and waits briefly for that.
-func (c *call) end(o outcome) {
+func (c *call) end(read reading) {
+	o := read.price(c.tokens())
 	calls.WithLabelValues(c.Dialect.Name, o.name).Inc()
-	c.paid = o != refused
-	if o.tokens > c.tokens() {
-		slog.Warn("a provider reported more tokens than were held", "call", c.debt.ID, "doc", c.Doc, "model", c.model, "held", c.tokens(), "reported", o.tokens)
-	}
-	if o == unknown || o.tokens > c.tokens()+believedExcess {
-		o.tokens = c.tokens()
+	c.paid = o.name != refused
+	if usage := read.input + read.output; usage > c.tokens() {
+		slog.Warn("a provider reported more tokens than were held", "call", c.debt.ID, "doc", c.Doc, "model", c.model, "held", c.tokens(), "reported", usage)
 	}
 	saved := make(chan struct{})
 	go func() {

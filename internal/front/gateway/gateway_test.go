@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,40 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/silent"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
-	"quillmesh.dev/quillmesh/internal/problem"
 )
-
-// unsurePool cannot tell whether it has saved a hold.
-type unsurePool struct {
-	Pool
-	cancellations atomic.Int64
-}
-
-func (*unsurePool) OweCall(context.Context, tokens.ModelCall, int64, time.Duration) (string, error) {
-	return "", problem.New(problem.CutOff, "no second site has confirmed this yet")
-}
-
-func (p *unsurePool) ReportCall(_ context.Context, _ tokens.ModelCall, tokens int64, _ time.Duration) error {
-	if tokens == 0 {
-		p.cancellations.Add(1)
-	}
-	return nil
-}
-
-func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnceAndAgainLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, share := &unsurePool{}, memory.NewPool(1<<20)
-		provider, _ := NewProvider("http://127.0.0.1:1", "key")
-		g := New(t.Context(), pool, share, Providers{"openai": provider})
-		err := g.Serve(httptest.NewRecorder(), Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m"}`), BodyRead: func() {}})
-		synctest.Wait()
-		atOnce := pool.cancellations.Load()
-		time.Sleep(2 * holdLingers)
-		if err == nil || atOnce != 1 || pool.cancellations.Load() != 2 || share.Used() != 0 {
-			t.Errorf("%v: %d cancellations at once and %d in all, and %d bytes are kept", err, atOnce, pool.cancellations.Load(), share.Used())
-		}
-	})
-}
 
 // willingPool grants every hold.
 type willingPool struct{ Pool }
@@ -71,7 +37,7 @@ func TestAStreamEndsAtAnEventForWhichThereIsNoMemory(t *testing.T) {
 	defer model.Close()
 	provider, _ := NewProvider(model.URL, "key")
 	for room, wantWhole := range map[int]bool{2 << 20: false, 8 << 20: true} {
-		g, w := New(t.Context(), willingPool{}, memory.NewPool(room), Providers{"openai": provider}), httptest.NewRecorder()
+		g, w := New(t.Context(), "east/e1", willingPool{}, memory.NewPool(room), Providers{"openai": provider}), httptest.NewRecorder()
 		err := g.Serve(w, Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m","stream":true}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
 		got := w.Body.String()
 		if err != nil || strings.HasPrefix(got, event) != wantWhole || strings.Contains(got, "event: error") == wantWhole {
@@ -103,7 +69,7 @@ func TestASilentConnectionToTheProviderCostsOnlyOneCall(t *testing.T) {
 		provider, _ := NewProvider(silent.URL, "key")
 		provider.models = []string{"m"}
 		pool := chargingPool{charges: make(chan int64, 1+later)}
-		g := New(t.Context(), pool, memory.NewPool(8<<20), Providers{"openai": provider})
+		g := New(t.Context(), "east/e1", pool, memory.NewPool(8<<20), Providers{"openai": provider})
 		model.Attach(g.transport)
 		call := func() {
 			body := fmt.Appendf(nil, `{"model":"m","max_tokens":%d}`, maxTokens)
@@ -134,7 +100,7 @@ func TestNoCallIsSentIntoAConnectionThatHasBeenIdle(t *testing.T) {
 		provider, _ := NewProvider(silent.URL, "key")
 		provider.models = []string{"m"}
 		pool := chargingPool{charges: make(chan int64, 1)}
-		g := New(t.Context(), pool, memory.NewPool(8<<20), Providers{"openai": provider})
+		g := New(t.Context(), "east/e1", pool, memory.NewPool(8<<20), Providers{"openai": provider})
 		model.Attach(g.transport)
 		for range 2 {
 			g.Serve(httptest.NewRecorder(), Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m","max_tokens":1000}`), BodyRead: func() {}, Lapsed: func() bool { return false }})

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 
 	"github.com/go-json-experiment/json"
@@ -27,7 +28,7 @@ var OpenAI = &Dialect{
 	limit:      limitOpenAI,
 	capField:   "max_completion_tokens",
 	lateErrors: []string{"Could not finish the ", "The model produced invalid content"},
-	newMeter:   func(b bounded) meter { return &openAIMeter{hideUsage: b.usageUnasked} },
+	newMeter:   func(b bounded) meter { return &openAIMeter{hideUsage: b.usageUnasked, unfinished: max(b.choices, 1)} },
 	errorShape: openAIError,
 }
 
@@ -83,8 +84,12 @@ func limitOpenAI(f fields, b *bounded) error {
 		b.output, b.capSupplied = DefaultCap, true
 		f.set("max_completion_tokens", b.output)
 	}
-	choices, err := f.count("n", 1, maxChoices)
-	b.output *= max(choices, 1)
+	if f["max_tokens"] == nil {
+		b.olderCap = fmt.Sprintf(`"max_tokens":%d,`, b.output)
+	}
+	var err error
+	b.choices, err = f.count("n", 1, maxChoices)
+	b.output *= max(b.choices, 1)
 	if err != nil || !b.streamed {
 		return err
 	}
@@ -103,35 +108,73 @@ func limitOpenAI(f fields, b *bounded) error {
 const maxChoices = 128
 
 type openAIMeter struct {
-	hideUsage                 bool
-	tokens, output, reasoning int64
-	seen, ended               bool
+	read       reading
+	hideUsage  bool
+	unfinished int64 // choices
+	ended      bool  // no more output is to come
 }
 
-// read reports whether an answer or a chunk has the usage and nothing else.
-func (m *openAIMeter) read(data []byte) (onlyUsage bool) {
+// said is a message, or a chunk's part of one.
+type said map[string]jsontext.Value
+
+// has reports whether one of the chosen fields has anything in it.
+func (s said) has(chosen func(name string) bool) bool {
+	for name, value := range s {
+		if chosen(name) && value.Kind() != 'n' && len(value) > len(`""`) {
+			return true
+		}
+	}
+	return false
+}
+
+// take reports whether an answer or a chunk has the usage and nothing else.
+func (m *openAIMeter) take(data []byte) (onlyUsage bool) {
 	var answer struct {
-		Choices []struct{} `json:"choices"`
-		Usage   *struct {
-			Prompt     *int64 `json:"prompt_tokens"`     // includes the cached tokens
-			Completion *int64 `json:"completion_tokens"` // includes the reasoning tokens
-			Total      int64  `json:"total_tokens"`      // some providers of this API count reasoning only here
+		Choices []struct {
+			Message jsontext.Value `json:"message"`
+			Delta   jsontext.Value `json:"delta"`
+			Finish  any            `json:"finish_reason"`
+		} `json:"choices"`
+		Usage *struct {
+			Prompt     *int64 `json:"prompt_tokens"`
+			Completion *int64 `json:"completion_tokens"`
+			Total      int64  `json:"total_tokens"`
 			Details    struct {
 				Reasoning int64 `json:"reasoning_tokens"`
 			} `json:"completion_tokens_details"`
 		} `json:"usage"`
 	}
-	if json.Unmarshal(data, &answer, lenient) != nil || answer.Usage == nil || answer.Usage.Prompt == nil || answer.Usage.Completion == nil {
+	if json.Unmarshal(data, &answer, lenient) != nil {
 		return false
 	}
-	m.tokens, m.seen = addUp(*answer.Usage.Prompt, *answer.Usage.Completion)
-	m.tokens = max(m.tokens, min(answer.Usage.Total, maxTokens))
-	m.output, m.reasoning = *answer.Usage.Completion, answer.Usage.Details.Reasoning
+	for _, choice := range answer.Choices {
+		m.note(choice.Message)
+		m.note(choice.Delta)
+		if choice.Finish != nil && choice.Finish != "" {
+			m.unfinished--
+		}
+	}
+	usage := answer.Usage
+	if usage == nil || usage.Prompt == nil || usage.Completion == nil {
+		return false
+	}
+	m.read.count(*usage.Prompt, *usage.Completion, usage.Total)
+	m.read.onlyReasoning = usage.Details.Reasoning == *usage.Completion
+	m.ended = len(answer.Choices) == 0 || m.unfinished <= 0
 	return len(answer.Choices) == 0
 }
 
+// note takes output, which outdates any usage that came before it. Providers have several names for reasoning, so all but the role is output.
+func (m *openAIMeter) note(message jsontext.Value) {
+	var s said
+	if json.Unmarshal(message, &s, lenient) == nil && s.has(func(name string) bool { return name != "role" }) {
+		m.read.worked, m.read.counted = true, false
+		m.read.answered = m.read.answered || s.has(func(name string) bool { return name == "content" || name == "tool_calls" })
+	}
+}
+
 func (m *openAIMeter) whole(body []byte) {
-	m.read(body)
+	m.take(body)
 	m.ended = true
 }
 
@@ -140,21 +183,17 @@ func (m *openAIMeter) event(data []byte) step {
 		m.ended = true
 		return last
 	}
-	if !bytes.Contains(data, []byte(`"prompt_tokens"`)) || !m.read(data) {
-		return pass
-	}
-	m.ended = true
-	if m.hideUsage {
+	mayMatter := !m.read.answered || m.read.counted || bytes.Contains(data, []byte(`"prompt_tokens"`))
+	if mayMatter && m.take(data) && m.hideUsage {
 		return hide
 	}
 	return pass
 }
 
 func (m *openAIMeter) reading() reading {
-	if !m.seen || !m.ended {
-		return reading{outcome: unknown}
-	}
-	return reading{outcome: reported(m.tokens), output: m.output, onlyReasoning: m.reasoning == m.output}
+	read := m.read
+	read.counted = read.counted && m.ended
+	return read
 }
 
 func openAIError(status int, code problem.Code, detail string) map[string]any {

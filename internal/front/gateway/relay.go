@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -130,12 +130,12 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 	}
 	body, err := c.readAnswer(response.Body)
 	if err != nil {
-		c.end(unknown)
+		c.end(reading{})
 		return err
 	}
 	read := c.readWhole(body)
 	if c.boughtNothing(read) {
-		c.end(read.outcome)
+		c.end(read)
 		return c.errOnlyReasoning()
 	}
 	c.thoughts.remember(c.model, read)
@@ -143,7 +143,7 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 	lastByte := max(len(body)-1, 0)
 	c.begin(a, response)
 	a.send(body[:lastByte])
-	c.end(read.outcome)
+	c.end(read)
 	a.send(body[lastByte:])
 	return a.finish()
 }
@@ -172,12 +172,14 @@ func (c *call) readAnswer(from io.Reader) ([]byte, error) {
 func (c *call) readWhole(body []byte) reading {
 	m := c.Dialect.newMeter(c.bounded)
 	m.whole(body)
-	return m.reading()
+	read := m.reading()
+	read.turnedAway = c.Dialect.turnsAway(body)
+	return read
 }
 
 // boughtNothing reports whether an answer is empty because of a cap that the agent knows nothing of.
 func (c *call) boughtNothing(r reading) bool {
-	return c.capSupplied && r.onlyReasoning && r.output >= c.output
+	return c.capSupplied && r.hasUsage() && r.onlyReasoning && r.output >= c.output
 }
 
 // readShort reads an error or a count. One that is cut short is not the provider's own.
@@ -195,25 +197,22 @@ func (c *call) turnsNodeAway(status int) error {
 	return problem.New(problem.ProviderFailed, "the provider answered %d to this node's key or URL, so nothing is charged: tell the operator", status)
 }
 
+func (c *call) readError(status int, body []byte) reading {
+	read := c.readWhole(body)
+	read.turnedAway = isRefusal(status, body) && !c.Dialect.isLate(failureIn(body))
+	return read
+}
+
 func (c *call) relayError(a *agent, response *http.Response) error {
 	body, cut := readShort(response.Body)
 	status := response.StatusCode
-	var answer providersError
-	message := ""
-	if json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil {
-		message = answer.Error.Message
-	}
-	o := c.readWhole(body).outcome
-	late := slices.ContainsFunc(c.Dialect.lateErrors, func(start string) bool { return strings.HasPrefix(message, start) })
-	if o.tokens == 0 && isRefusal(status, body) && !late {
-		o = refused
-	}
-	c.end(o)
+	c.end(c.readError(status, body))
 	switch {
 	case status == http.StatusRequestTimeout:
 		return errBrokeOff
-	case status < http.StatusInternalServerError && o != refused: // A 4xx would say that nothing is charged.
-		return problem.New(problem.ProviderFailed, "the provider answered %d after its model had worked, so the call is charged: %.500s", status, c.withoutKey([]byte(message)))
+	case status < http.StatusInternalServerError && c.paid: // A 4xx would say that nothing is charged.
+		told := cmp.Or(failureIn(body), &failure{})
+		return problem.New(problem.ProviderFailed, "the provider answered %d after its model had worked, so the call is charged: %.500s", status, c.withoutKey([]byte(told.Message)))
 	}
 	if err := c.turnsNodeAway(status); err != nil {
 		return err
@@ -225,19 +224,4 @@ func (c *call) relayError(a *agent, response *http.Response) error {
 	}
 	a.send(body)
 	return a.finish()
-}
-
-// isRefusal reports whether an error shows that the model did no billed work. A proxy's 502 or 504 does not: the model may have gone on behind it.
-func isRefusal(status int, body []byte) bool {
-	const overloaded = 529
-	switch status {
-	case http.StatusRequestTimeout:
-		return false
-	case http.StatusServiceUnavailable, http.StatusInternalServerError, overloaded:
-		var answer struct {
-			Error jsontext.Value `json:"error"`
-		}
-		return json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil
-	}
-	return status < http.StatusInternalServerError
 }

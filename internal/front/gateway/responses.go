@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -26,7 +27,7 @@ var Responses = &Dialect{
 	limit:      limitResponses,
 	capField:   "max_output_tokens",
 	lateErrors: OpenAI.lateErrors,
-	newMeter:   func(bounded) meter { return &responsesMeter{read: reading{outcome: unknown}} },
+	newMeter:   func(bounded) meter { return &responsesMeter{} },
 	errorShape: responsesError,
 }
 
@@ -193,49 +194,53 @@ func (m *responsesMeter) whole(body []byte) {
 			} `json:"output_tokens_details"`
 		} `json:"usage"`
 	}
-	err := json.Unmarshal(body, &response, lenient)
-	usage, isRunning := response.Usage, response.Status == "queued" || response.Status == "in_progress"
-	if err != nil || isRunning || usage.Input == nil || usage.Output == nil {
+	if json.Unmarshal(body, &response, lenient) != nil {
 		return
 	}
-	tokens, sane := addUp(*usage.Input, *usage.Output)
-	if !sane {
-		return
-	}
-	m.read.outcome = reported(max(tokens, min(usage.Total, maxTokens)))
-	m.read.output, m.read.onlyReasoning = m.read.tokens-*usage.Input, usage.Details.Reasoning == *usage.Output
-	_ = each(response.Output, func(e encrypted) error { // A thought that cannot be read is only held for more when it is replayed.
-		m.read.thoughts = e.appendThought(m.read.thoughts)
+	_ = each(response.Output, func(item outputItem) error { // A thought that cannot be read is only held for more when it is replayed.
+		m.note(item)
 		return nil
 	})
+	usage, isRunning := response.Usage, response.Status == "queued" || response.Status == "in_progress"
+	if !isRunning && usage.Input != nil && usage.Output != nil {
+		m.read.count(*usage.Input, *usage.Output, usage.Total)
+		m.read.onlyReasoning = usage.Details.Reasoning == *usage.Output
+	}
+}
+
+type outputItem struct {
+	Type string `json:"type"`
+	encrypted
+}
+
+func (m *responsesMeter) note(item outputItem) {
+	m.read.worked, m.read.answered = true, m.read.answered || item.Type != "reasoning"
+	m.read.thoughts = item.appendThought(m.read.thoughts)
 }
 
 func (m *responsesMeter) event(data []byte) step {
 	var event struct {
 		Type     string         `json:"type"`
 		Response jsontext.Value `json:"response"`
-		Item     encrypted      `json:"item"`
+		Item     *outputItem    `json:"item"`
 	}
-	mayMatter := bytes.Contains(data, []byte(`"response"`)) || bytes.Contains(data, []byte(`"encrypted_content"`))
+	mayMatter := !m.read.answered || bytes.Contains(data, []byte(`"response"`)) || bytes.Contains(data, []byte(`"encrypted_content"`))
 	if !mayMatter || json.Unmarshal(data, &event, lenient) != nil {
 		return pass
 	}
-	switch event.Type {
-	case "response.output_item.done": // Its seal need not be the one that the last event has.
-		m.read.thoughts = event.Item.appendThought(m.read.thoughts)
-	case "response.completed", "response.incomplete", "response.failed":
+	switch {
+	case event.Item != nil: // Its seal need not be the one that the last event has.
+		m.note(*event.Item)
+	case strings.HasSuffix(event.Type, ".delta"):
+		m.read.worked, m.read.answered = true, true
+	case event.Type == "response.completed", event.Type == "response.incomplete", event.Type == "response.failed":
 		m.whole(event.Response)
 		return last
 	}
 	return pass
 }
 
-func (m *responsesMeter) reading() reading {
-	if m.read.outcome == unknown { // So is the length of its thoughts.
-		return reading{outcome: unknown}
-	}
-	return m.read
-}
+func (m *responsesMeter) reading() reading { return m.read }
 
 // responsesError serves as a body and as a stream's event, which has its type and its message at the top.
 func responsesError(status int, code problem.Code, detail string) map[string]any {

@@ -46,7 +46,8 @@ func TestAResponseIsChargedItsLastUsageOrElseInFull(t *testing.T) {
 			`{"status":"completed",` + usage + `}`: 37, `{"status":"queued",` + usage + `}`: inFull, `{"status":"completed"}`: inFull,
 			`{"usage":{"input_tokens":30,"output_tokens":-7}}`: inFull, `{"usage":{"input_tokens":30,"output_tokens":7,"total_tokens":50}}`: 50,
 			ended("completed", usage): 37, ended("incomplete", usage): 37, ended("failed", usage): 37, ended("failed", `"usage":null`): inFull,
-			events(created): inFull, events(created, limited): inFull, events(limited): 0,
+			events(created): inFull, events(created, limited): 0, events(limited): 0,
+			events(created, `{"type":"response.output_item.added","item":{"type":"reasoning"}}`, limited): inFull,
 		} {
 			d.answer = answer
 			told := d.call(Responses, `{"model":"m","max_output_tokens":1000}`).Body.String()

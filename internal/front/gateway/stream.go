@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -23,6 +21,9 @@ const (
 	longestPause  = 250 * time.Millisecond
 )
 
+// lastWords is how long a provider may be silent once it has ended an answer, or refused one.
+const lastWords = time.Second
+
 // stream reads a provider's events. Before it waits for more, it sends the agent those that have been queued.
 type stream struct {
 	*call
@@ -30,9 +31,10 @@ type stream struct {
 	body    io.Reader
 	silence *time.Timer
 
-	queued   []byte
-	events   int
-	caughtUp bool // The last read found little.
+	turnedAway bool // The last event was a refusal.
+	queued     []byte
+	events     int
+	caughtUp   bool // The last read found little.
 }
 
 func (s *stream) Read(p []byte) (int, error) {
@@ -41,7 +43,11 @@ func (s *stream) Read(p []byte) (int, error) {
 	if s.caughtUp && s.events >= promptEvents && pause >= shortestPause {
 		time.Sleep(pause)
 	}
-	s.silence.Reset(longestCall)
+	if s.turnedAway {
+		s.silence.Reset(lastWords)
+	} else {
+		s.silence.Reset(longestCall)
+	}
 	n, err := s.body.Read(p)
 	s.caughtUp = n < len(p)/2
 	return n, err
@@ -66,15 +72,12 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	stopKeepAlive := sync.OnceFunc(a.keepAlive())
 	defer stopKeepAlive() // Even after a panic, nothing may write once the handler has returned.
 	var lastEvent []byte
-	begun, wasTurnedAway := false, false
+	wasTurnedAway := false
 	for lastEvent == nil && events.Scan() {
 		s.events++
 		data := dataOf(events.Bytes())
-		if !begun && isTurnedAway(data) {
-			lastEvent, wasTurnedAway = events.Bytes(), true
-			break
-		}
-		begun = begun || !isPing(data)
+		s.turnedAway = c.Dialect.turnsAway(data)
+		wasTurnedAway = wasTurnedAway || s.turnedAway
 		switch m.event(data) {
 		case pass:
 			s.queued = append(s.queued, events.Bytes()...)
@@ -84,27 +87,20 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 	}
 	stopKeepAlive()
 	read := m.reading()
+	read.turnedAway = wasTurnedAway
 	c.thoughts.remember(c.model, read)
 	s.flush()
 	switch {
-	case wasTurnedAway:
-		read.outcome = refused
-	case lastEvent == nil && read.outcome == unknown:
+	case lastEvent == nil && read.price(c.tokens()).name == unknown:
 		lastEvent = c.errorEvent(errBrokeOff)
 	case c.boughtNothing(read):
 		lastEvent = c.errorEvent(c.errOnlyReasoning())
 	}
-	c.end(read.outcome)
+	c.end(read)
 	a.send(c.withoutKey(lastEvent))
-	s.silence.Reset(time.Second)
+	s.silence.Reset(lastWords)
 	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
 	return a.finish()
-}
-
-// isPing reports whether an event is only there to keep a connection open.
-func isPing(data []byte) bool {
-	var event typed
-	return len(data) == 0 || json.Unmarshal(data, &event, lenient) == nil && event.Type == "ping"
 }
 
 func (c *call) errorEvent(p *problem.Error) []byte {

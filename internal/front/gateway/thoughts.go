@@ -36,6 +36,9 @@ func newThoughts() thoughts {
 }
 
 func (t thoughts) remember(model string, r reading) {
+	if !r.hasUsage() { // Then their length is unknown.
+		return
+	}
 	for _, made := range r.thoughts {
 		t.outputs.Add(thoughtOf{model, made}, r.output)
 	}

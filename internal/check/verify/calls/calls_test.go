@@ -101,11 +101,11 @@ func exactlyCharged(r *Record) (*Call, *Row) {
 
 var plantedBugs = []struct{ name, rule, file, from, to string }{
 	{"an expired debt is forgiven", "forgiven", "core/pool/debts.go", "append(t.ops, d.about(opPay))", "append(t.ops, Op{kind: opReport, Day: d.day, hold: d.id, frees: d.tokens})"},
-	{"a broken stream costs nothing", "forgiven", "front/gateway/gateway.go", "o.tokens = c.tokens()", "o.tokens = 0"},
-	{"cached tokens are not counted", "forgiven", "front/gateway/anthropic.go", "addUp(m.input, m.cacheWrite, m.cacheRead, m.output)", "addUp(m.input, m.output)"},
-	{"a response's input is not counted", "forgiven", "front/gateway/responses.go", "reported(max(tokens, min(usage.Total, maxTokens)))", "reported(tokens - *usage.Input)"},
+	{"a broken stream costs nothing", "forgiven", "front/gateway/price.go", "outcome{unknown, held}", "outcome{unknown, 0}"},
+	{"cached tokens are not counted", "forgiven", "front/gateway/anthropic.go", "m.input+m.cacheWrite+m.cacheRead,", "m.input,"},
+	{"a response's input is not counted", "forgiven", "front/gateway/responses.go", "count(*usage.Input, *usage.Output, usage.Total)", "count(1, *usage.Output, 0)"},
 	{"a stream is dropped with its agent", "overcharged", "front/gateway/stream.go", "&& events.Scan() {", "&& !a.gone && events.Scan() {"},
-	{"the provider is called without a hold", "refusal-called", "front/gateway/gateway.go", "\t\tc.withdraw(err)\n", "\t\tc.withdraw(err)\nc.send(g.life)\n"},
+	{"the provider is called without a hold", "refusal-called", "front/gateway/gateway.go", "\t\tc.withdraw(err)\n", "\t\tc.withdraw(err)\nc.sendCapped(g.life)\n"},
 	{"any site pays a debt", "charged-twice", "core/pool/debts.go", "p.elsewhere = !a.keeps(d.keeper)", ""},
 	{"a debt is not taken from the quota", "over-limit", "core/pool/book.go", "-spent-held)", "-spent-min(held, 0))"},
 	{"a budget is not checked for an agent", "over-budget", "core/pool/budgets.go", "budget.Agent != NoLimit && s.agent != 0", "false"},

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A reading is what an answer has shown so far. Meters only gather these facts, and price alone judges them.
+type reading struct {
+	// counted is set once the provider has said its last word on the usage. Input includes cached tokens, and output those of reasoning.
+	counted       bool
+	input, output int64
+	worked        bool // the model has begun some output, if only reasoning
+	answered      bool // it has given words, or called a tool
+	turnedAway    bool // the provider gave an error by which it refuses a call
+
+	thoughts      []thought // that the answer has
+	onlyReasoning bool      // all of the output was that
+}
+
+// An outcome is what a call costs, and why.
+type outcome struct {
+	name   string
+	tokens int64
+}
+
+const (
+	reported = "reported"
+	refused  = "refused"
+	unknown  = "unknown"
+)
+
+// believedExcess is more than any model reads and writes in one call. A usage that is further
+// beyond its hold is a mistake, which would otherwise be withheld from the pool for years.
+const believedExcess = 10_000_000
+
+// price is the usage, if that can be true; nothing for a refusal before any output; and otherwise all that was held.
+func (r reading) price(held int64) outcome {
+	switch usage := r.input + r.output; {
+	case r.hasUsage() && usage <= held+believedExcess:
+		return outcome{reported, usage}
+	case r.turnedAway && !r.worked && r.output == 0:
+		return outcome{refused, 0}
+	}
+	return outcome{unknown, held}
+}
+
+// hasUsage is false for the zeros that a proxy gives when it has no count: no call has no input, and no words come of no output.
+func (r reading) hasUsage() bool {
+	return r.counted && r.input > 0 && (r.output > 0 || !r.answered)
+}
+
+// count takes a usage as the provider's last word. Some providers count reasoning only in the total.
+func (r *reading) count(input, output, total int64) {
+	if r.counted = min(input, output) >= 0 && max(input, output) <= maxTokens; r.counted {
+		r.input, r.output = input, max(output, min(total, maxTokens)-input)
+	}
+}
+
+// A failure is an error of a provider's.
+type failure struct {
+	Type    string `json:"type"`
+	Code    any    `json:"code"`
+	Message string `json:"message"`
+}
+
+// failureIn finds the error that a body or an event tells of, or nil.
+func failureIn(data []byte) *failure {
+	var event struct {
+		failure           // an event of Responses may be the error itself
+		Error    *failure `json:"error"`
+		Response struct {
+			Error *failure `json:"error"`
+		} `json:"response"`
+	}
+	if !bytes.Contains(data, []byte(`"error"`)) || json.Unmarshal(data, &event, lenient) != nil {
+		return nil
+	}
+	if found := cmp.Or(event.Error, event.Response.Error); found != nil || event.Type != "error" {
+		return found
+	}
+	return &event.failure
+}
+
+// refusals has the types and codes that providers give to a 400, a 429 or a 529. In an answer that has begun with 200, only these tell.
+// Any other error may have come after reasoning, of which an answer need show nothing.
+var refusals = []string{
+	"invalid_request_error", "context_length_exceeded",
+	"rate_limit_error", "rate_limit_exceeded", "insufficient_quota",
+	"overloaded_error", "server_is_overloaded", "service_unavailable_error",
+}
+
+// turnsAway reports whether an event, or a body that came with 200, is a refusal in another form.
+func (d *Dialect) turnsAway(data []byte) bool {
+	f := failureIn(data)
+	if f == nil || d.isLate(f) {
+		return false
+	}
+	code, _ := f.Code.(string)
+	return slices.Contains(refusals, f.Type) || slices.Contains(refusals, code)
+}
+
+// isLate reports whether the provider gives such an error after its model has worked.
+func (d *Dialect) isLate(f *failure) bool {
+	return f != nil && slices.ContainsFunc(d.lateErrors, func(start string) bool { return strings.HasPrefix(f.Message, start) })
+}
+
+// isRefusal reports whether a status shows that the model did no billed work. A proxy's 502 or 504 does not: the model may have gone on behind it.
+func isRefusal(status int, body []byte) bool {
+	const overloaded = 529
+	switch status {
+	case http.StatusRequestTimeout:
+		return false
+	case http.StatusServiceUnavailable, http.StatusInternalServerError, overloaded:
+		var answer struct {
+			Error jsontext.Value `json:"error"`
+		}
+		return json.Unmarshal(body, &answer, lenient) == nil && answer.Error != nil
+	}
+	return status < http.StatusInternalServerError
+}
