@@ -264,13 +264,13 @@ type NewComment struct {
 
 // Comment adds a comment or a reply exactly once, and returns its ID.
 func (c *Client) Comment(ctx context.Context, doc string, comment NewComment) (id string, err error) {
-	if comment.ID == "" {
-		if comment.ID, err = c.NextID(ctx); err != nil {
-			return "", err
-		}
-	}
-	_, err = c.act(ctx, doc, "/comments", comment)
-	return comment.ID, err
+	ack, err := c.AddComment(ctx, doc, comment)
+	return ack.ID, err
+}
+
+// AddComment is Comment, and also tells whether the ID was known.
+func (c *Client) AddComment(ctx context.Context, doc string, comment NewComment) (Ack, error) {
+	return c.post(ctx, doc, "/comments", &comment.ID, "", &comment)
 }
 
 // Amendment changes one's own comment or reply.

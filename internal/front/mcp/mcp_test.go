@@ -141,21 +141,24 @@ func TestAnAgentCanShareWithholdAndDeleteItsComment(t *testing.T) {
 		{"amend_comment", map[string]any{"external": false}, "Why? false"},
 		{"amend_comment", map[string]any{"external": true, "text": "When?", "revision": 1}, "When? true"},
 		{"amend_comment", map[string]any{"external": false}, "When? false"},
-		{"amend_comment", map[string]any{"external": true, "text": "When?", "revision": 1}, "When? false"}, // a late retry
+		{"amend_comment", map[string]any{"external": true, "text": "When?", "revision": 1}, "refused: When? false"}, // a late retry
+		{"amend_comment", map[string]any{"external": false, "text": "Who?", "revision": 3}, "Who? false"},
+		{"amend_comment", map[string]any{"external": true, "revision": 4}, "Who? true"},
+		{"amend_comment", map[string]any{"external": false, "text": "Who?", "revision": 3}, "refused: Who? true"},
 		{"amend_comment", map[string]any{"delete": true}, ""},
+		{"comment", map[string]any{"base": base, "from": 0, "to": 0, "text": "Why?", "external": true}, "refused: "},
 	} {
-		if step.arguments["doc"] = "lease"; id != nil {
+		if step.arguments["doc"] = "lease"; step.tool != "comment" {
 			step.arguments["id"] = id
 		}
 		result, err := session.CallTool(t.Context(), &sdk.CallToolParams{Name: step.tool, Arguments: step.arguments})
 		check(t, err)
-		if result.IsError {
-			t.Fatalf("%v gives %v", step.arguments, result.Content[0])
+		got := "refused: "
+		if !result.IsError {
+			got, id = "", result.StructuredContent.(map[string]any)["id"]
 		}
-		id = result.StructuredContent.(map[string]any)["id"]
 		listed, err := client.All(c.Comments(t.Context(), "lease", client.ReadOptions{Fresh: true}))
 		check(t, err)
-		got := ""
 		for _, comment := range listed.Items {
 			got += fmt.Sprint(comment.Text, " ", comment.External)
 		}

@@ -2,7 +2,6 @@ package mcp
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -125,57 +124,4 @@ func cut(words []*string, most int, truncated *bool) (bytes int) {
 		}
 	}
 	return bytes
-}
-
-type commentInput struct {
-	place
-	Text     string `json:"text"`
-	Base     string `json:"base,omitempty" jsonschema:"the version that from and to came from, or that a reply answers. Without it, a reply that repeats your earlier words in its thread is not added"`
-	ReplyTo  string `json:"reply_to,omitempty" jsonschema:"the ID of a comment"`
-	External bool   `json:"external,omitempty" jsonschema:"lets the other side of the negotiation read it. Set it only if you were asked to"`
-}
-
-type commentOutput struct {
-	ID string `json:"id"`
-}
-
-func comment(ctx context.Context, c *client.Client, in commentInput) (out commentOutput, err error) {
-	kind := "comment"
-	if in.External {
-		kind = "external comment"
-	}
-	id, author, err := identify(ctx, c, fmt.Sprintf("%s %q %d %d %q %q", kind, in.Base, in.From, in.To, in.ReplyTo, in.Text))
-	if err != nil {
-		return out, err
-	}
-	out.ID, err = c.Comment(ctx, in.Doc, client.NewComment{ID: id, Author: author, Text: in.Text, Base: in.Base, From: in.From, To: in.To, ReplyTo: in.ReplyTo, External: in.External})
-	return out, err
-}
-
-type amendInput struct {
-	Doc      string `json:"doc"`
-	ID       string `json:"id" jsonschema:"of your comment or reply"`
-	Revision int    `json:"revision,omitempty" jsonschema:"as review lists it"`
-	Text     string `json:"text,omitempty"`
-	External *bool  `json:"external,omitempty" jsonschema:"whether the other side may read it"`
-	Delete   bool   `json:"delete,omitempty"`
-}
-
-func amendComment(ctx context.Context, c *client.Client, in amendInput) (commentOutput, error) {
-	if in.Delete {
-		return commentOutput{in.ID}, c.DeleteComment(ctx, in.Doc, in.ID)
-	}
-	audience := "kept"
-	if in.External != nil {
-		audience = fmt.Sprint(*in.External)
-	}
-	change := client.Amendment{Text: in.Text, External: in.External, Revision: in.Revision}
-	var err error
-	if audience != "false" || in.Text != "" { // One that only withholds is applied whatever its revision, so it must never pass for an earlier one.
-		change.ID, change.Author, err = identify(ctx, c, fmt.Sprintf("amend %q %d %q %s", in.ID, in.Revision, in.Text, audience))
-	}
-	if err != nil {
-		return commentOutput{}, err
-	}
-	return commentOutput{in.ID}, c.Amend(ctx, in.Doc, in.ID, change)
 }
