@@ -41,45 +41,60 @@ func (s *server) usage(c *call) error {
 	if err != nil {
 		return err
 	}
-	answer := usageAnswer{poolAnswer: poolOf(pool), Agents: s.spentByAgent(ctx, pool.Day)}
+	agents, known := s.agents.of(ctx, pool.Day, s.readAgents)
+	answer := usageAnswer{poolAnswer: poolOf(pool), Agents: agents}
+	answer.Stale = answer.Stale || !known
 	for _, site := range slices.Sorted(maps.Keys(pool.SpentBySite)) {
 		answer.Sites = append(answer.Sites, spender{site, pool.SpentBySite[site]})
 	}
 	return c.reply(answer)
 }
 
-// agentTotals is the last sum of a ledger by agent. One sum runs at a time.
+// agentTotals adds ledgers up by agent, one at a time.
 type agentTotals struct {
-	mu        sync.Mutex
-	day       time.Time
-	agents    []spender
-	summing   chan struct{}
-	restUntil time.Time
+	mu            sync.Mutex
+	last, running *agentSum
+	restUntil     time.Time
 }
 
-// spentByAgent waits briefly for a new sum, and otherwise gives the last one.
-func (s *server) spentByAgent(ctx context.Context, day time.Time) []spender {
-	t := s.agents
-	t.mu.Lock()
-	if t.summing == nil && (time.Now().After(t.restUntil) || !t.day.Equal(day)) {
-		t.summing = make(chan struct{})
-		go s.sumAgents(day)
-	}
-	summing := t.summing
-	t.mu.Unlock()
-	if summing != nil {
+// agentSum may be read once it is done.
+type agentSum struct {
+	day    time.Time
+	done   chan struct{}
+	agents []spender
+	err    error
+}
+
+// of waits for a new sum of a day. If the last sum is that day's too, it waits only briefly, and otherwise gives that one.
+func (t *agentTotals) of(ctx context.Context, day time.Time, read func(time.Time) (map[string]int64, error)) (agents []spender, known bool) {
+	for ctx.Err() == nil {
+		var impatient <-chan time.Time
+		t.mu.Lock()
+		if t.last != nil && t.last.day.Equal(day) {
+			agents, known, impatient = t.last.agents, true, time.After(time.Second/2)
+		}
+		if t.running == nil && (!known || time.Now().After(t.restUntil)) {
+			t.running = &agentSum{day: day, done: make(chan struct{})}
+			go t.addUp(t.running, read)
+		}
+		sum := t.running
+		t.mu.Unlock()
+		if sum == nil {
+			break
+		}
 		select {
-		case <-summing:
-		case <-time.After(time.Second / 2):
+		case <-sum.done:
+			if sum.day.Equal(day) && sum.err == nil {
+				return sum.agents, true
+			} else if sum.day.Equal(day) {
+				return agents, known
+			}
+		case <-impatient:
+			return agents, known
 		case <-ctx.Done():
 		}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.day.Equal(day) {
-		return nil
-	}
-	return t.agents
+	return agents, known
 }
 
 func (s *server) readAgents(day time.Time) (spent map[string]int64, _ error) {
@@ -99,21 +114,21 @@ func (s *server) readAgents(day time.Time) (spent map[string]int64, _ error) {
 	}
 }
 
-func (s *server) sumAgents(day time.Time) {
+func (t *agentTotals) addUp(sum *agentSum, read func(time.Time) (map[string]int64, error)) {
 	began := time.Now()
-	spent, err := s.readAgents(day)
+	spent, err := read(sum.day)
 	var agents []spender
 	for name, tokens := range spent {
 		agents = append(agents, spender{name, tokens})
 	}
 	slices.SortFunc(agents, func(a, b spender) int { return cmp.Or(cmp.Compare(b.Spent, a.Spent), cmp.Compare(a.Name, b.Name)) })
+	sum.agents, sum.err = slices.Clone(agents[:min(len(agents), shownAgents)]), err
 
-	t := s.agents
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err == nil {
-		t.day, t.agents = day, slices.Clone(agents[:min(len(agents), shownAgents)])
+		t.last = sum
 	}
-	close(t.summing)
-	t.summing, t.restUntil = nil, time.Now().Add(restFactor*time.Since(began))
+	close(sum.done)
+	t.running, t.restUntil = nil, time.Now().Add(restFactor*time.Since(began))
 }
