@@ -12,6 +12,7 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
+	"quillmesh.dev/quillmesh/internal/durable"
 	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
@@ -87,10 +88,7 @@ func saveWhole(ctx context.Context, file string, fetch download) error {
 	if err := os.Rename(partial.Name(), file); err != nil {
 		return err
 	}
-	if folder, err := os.Open(filepath.Dir(file)); err == nil {
-		folder.Sync() // Not every file system can.
-		folder.Close()
-	}
+	durable.SyncFolder(filepath.Dir(file))
 	return nil
 }
 

@@ -83,11 +83,10 @@ func (a *Authority) Save(dir string) error {
 		return errors.New(dir + " already holds a cluster's keys")
 	}
 	a.dir = dir
-	return errors.Join(
-		writeCertificate(dir, CAFile, a.ca.Raw),
-		writePrivateKey(dir, signingKeyFile, a.signingKey),
-		writePrivateKey(dir, caKeyFile, a.caKey),
-	)
+	if err := errors.Join(writePrivateKey(dir, signingKeyFile, a.signingKey), writePrivateKey(dir, caKeyFile, a.caKey)); err != nil {
+		return err
+	}
+	return writeCertificate(dir, CAFile, a.ca.Raw) // Last, since a directory that has this is never given another authority.
 }
 
 // LoadAuthority reads what Save wrote.

@@ -76,7 +76,7 @@ var (
 // CheckName refuses what cannot be the Name of a grant.
 func CheckName(name string) error {
 	if len(name) > 64 || !namePattern.MatchString(name) {
-		return fmt.Errorf("the name %q must be 1 to 64 letters, digits or ._@+- and begin with a letter or digit", name)
+		return fmt.Errorf("the name %q must be one to sign in with, of 1 to 64 letters, digits or ._@+- and begin with a letter or digit", name)
 	}
 	return nil
 }

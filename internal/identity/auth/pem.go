@@ -8,14 +8,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"quillmesh.dev/quillmesh/internal/durable"
 	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
 func writePEM(dir, name, kind string, der []byte, mode os.FileMode) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
+	return durable.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode)
 }
 
 func writeCertificate(dir, name string, der []byte) error {

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"quillmesh.dev/quillmesh/internal/durable"
 )
 
 // RegisterFile, in an authority's directory, has a line of JSON for each credential that it has issued. It holds no secret.
@@ -35,11 +37,11 @@ func (a *Authority) register(c *claims) error {
 }
 
 func appendLine(path string, line any) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	encoded, err := json.Marshal(line)
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(line), file.Sync(), file.Close())
+	return durable.AppendLines(path, append(encoded, '\n'), 0o600)
 }
 
 // readLines passes over a line that a crash cut short. A file that is absent has none.

@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
+	"quillmesh.dev/quillmesh/internal/durable"
 	"quillmesh.dev/quillmesh/internal/textfile"
 )
 
@@ -24,12 +24,7 @@ func RevokeNode(dir, nodeDir string) error {
 	if err != nil {
 		return err
 	}
-	list, err := os.OpenFile(filepath.Join(dir, RevokedFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = list.Write(certificate)
-	return errors.Join(err, list.Close())
+	return durable.AppendLines(filepath.Join(dir, RevokedFile), certificate, 0o644)
 }
 
 type revokedNodes []*x509.Certificate

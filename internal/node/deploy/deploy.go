@@ -22,6 +22,7 @@ import (
 	"strings"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/durable"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
 	"quillmesh.dev/quillmesh/internal/textfile"
@@ -62,10 +63,7 @@ func Describe(dir string, c cluster.Cluster) error {
 	if _, err := cluster.Parse(content); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return os.WriteFile(path, content, 0o644)
+	return durable.WriteFile(path, content, 0o644)
 }
 
 // Complete makes whatever the cluster file in dir calls for and dir lacks, and returns the nodes
@@ -102,12 +100,12 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 			}
 			enrolled = append(enrolled, n)
 		}
-		err := os.WriteFile(filepath.Join(home, ClusterFile), content, 0o644)
+		err := durable.WriteFile(filepath.Join(home, ClusterFile), content, 0o644)
 		if err == nil && revoked != nil {
-			err = os.WriteFile(filepath.Join(home, auth.RevokedFile), revoked, 0o644)
+			err = durable.WriteFile(filepath.Join(home, auth.RevokedFile), revoked, 0o644)
 		}
 		if err == nil && signOnKey != nil {
-			err = os.WriteFile(filepath.Join(home, auth.SignOnKeyFile), signOnKey, 0o600)
+			err = durable.WriteFile(filepath.Join(home, auth.SignOnKeyFile), signOnKey, 0o600)
 		}
 		if err != nil {
 			return nil, err
@@ -157,7 +155,7 @@ func authorityIn(dir string) (*auth.Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a, os.WriteFile(filepath.Join(dir, AdminFile), []byte(token+"\n"), 0o600)
+	return a, durable.WriteFile(filepath.Join(dir, AdminFile), []byte(token+"\n"), 0o600)
 }
 
 // hosts are the names under which a client may reach a node, from its own machine too.
