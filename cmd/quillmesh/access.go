@@ -42,13 +42,27 @@ func addShareCommand() {
 		}
 		share.ID = strings.ToLower(rand.Text()[:12])
 		fmt.Println(share.ID) // First, since a share whose answer is lost may still have been made.
-		return c.Share(ctx, args[0], share)
+		return replaceShare(ctx, c, args[0], share)
 	}).Flags()
 	flags.StringVar(&share.Name, "name", "", "share it with this person or agent")
 	flags.StringVar(&share.Group, "group", "", "share it with this group")
 	flags.StringVar(&share.Role, "role", "reader", "reader or editor")
 	flags.StringVar(&end, "end", "", "the ID of a share to end")
 	command.MarkFlagsMutuallyExclusive("name", "group", "end")
+}
+
+// replaceShare makes a share, and then ends those that give the same person or group another role, since the highest counts.
+func replaceShare(ctx context.Context, c *client.Client, doc string, share client.Share) error {
+	if err := c.Share(ctx, doc, share); err != nil {
+		return err
+	}
+	all, err := c.Shares(ctx, doc)
+	for _, old := range all.Items {
+		if old.Role != share.Role && strings.EqualFold(old.Name, share.Name) && strings.EqualFold(old.Group, share.Group) {
+			err = errors.Join(err, c.Unshare(ctx, doc, old.ID))
+		}
+	}
+	return err
 }
 
 func addWallCommand() {

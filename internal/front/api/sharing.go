@@ -76,7 +76,10 @@ func (s *server) share(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	rule := access.Rule{Doc: c.doc, Role: request.Role, Names: strings.Fields(request.Name)}
+	rule := access.Rule{Doc: c.doc, Role: request.Role}
+	if name := strings.TrimSpace(request.Name); name != "" {
+		rule.Names = []string{name}
+	}
 	if request.Group != "" {
 		rule.Groups = []string{request.Group}
 	}

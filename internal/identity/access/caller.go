@@ -45,5 +45,5 @@ func (t *Table) Bars(c *Caller, doc string) bool {
 	if doc == "" {
 		return len(walled) > 0
 	}
-	return walled.Cover(doc) || !g.Covers(doc) && t.sharedAs(&g, doc) != auth.Editor
+	return walled.Cover(doc) || !g.Covers(doc) && t.sharedAs(subjectsOf(&g), doc) != auth.Editor
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
@@ -93,14 +95,16 @@ func (r Rule) compare(other Rule) int {
 	return slices.Compare(fields(r), fields(other))
 }
 
-// subject is a name or a group, in lower case: a slip of case must not leave a gap in a wall.
+// subject is a name or a group, in one spelling. Case, spacing and how an accent is encoded must not leave a gap in a wall, or make a share miss.
 type subject struct {
 	name    string
 	isGroup bool
 }
 
 func person(name string) subject { return subject{strings.ToLower(name), false} }
-func group(name string) subject  { return subject{strings.ToLower(name), true} }
+func group(name string) subject {
+	return subject{norm.NFC.String(strings.Join(strings.Fields(strings.ToLower(name)), " ")), true}
+}
 
 func (r Rule) subjects() (all []subject) {
 	for _, name := range r.Names {
@@ -112,8 +116,11 @@ func (r Rule) subjects() (all []subject) {
 	return all
 }
 
-// isFor is for a share, in which case counts.
-func (r Rule) isFor(g *auth.Grant) bool {
-	inGroup := func(name string) bool { return slices.Contains(g.Groups, name) }
-	return slices.Contains(r.Names, g.Name) || slices.ContainsFunc(r.Groups, inGroup)
+// subjectsOf gives all that a rule may call a credential's holder.
+func subjectsOf(g *auth.Grant) []subject {
+	return Rule{Names: []string{g.Name}, Groups: g.Groups}.subjects()
+}
+
+func (r Rule) isFor(holder []subject) bool {
+	return slices.ContainsFunc(r.subjects(), func(s subject) bool { return slices.Contains(holder, s) })
 }

@@ -94,11 +94,8 @@ func (t *Table) walledOff(g *auth.Grant) (scopes auth.Scopes) {
 	if len(t.walls) == 0 {
 		return nil
 	}
-	for _, wall := range t.walls[person(g.Name)] {
-		scopes = append(scopes, wall.Docs...)
-	}
-	for _, name := range g.Groups {
-		for _, wall := range t.walls[group(name)] {
+	for _, s := range subjectsOf(g) {
+		for _, wall := range t.walls[s] {
 			scopes = append(scopes, wall.Docs...)
 		}
 	}
@@ -109,12 +106,15 @@ func (t *Table) walledOff(g *auth.Grant) (scopes auth.Scopes) {
 func (t *Table) SharedAs(g *auth.Grant, doc string) auth.Role {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.sharedAs(g, doc)
+	if len(t.rules[doc]) == 0 {
+		return ""
+	}
+	return t.sharedAs(subjectsOf(g), doc)
 }
 
-func (t *Table) sharedAs(g *auth.Grant, doc string) (role auth.Role) {
+func (t *Table) sharedAs(holder []subject, doc string) (role auth.Role) {
 	for _, share := range t.rules[doc] {
-		if role != auth.Editor && !share.Lifts && share.isFor(g) && !t.proposesToEnd(share.Rule) {
+		if role != auth.Editor && !share.Lifts && share.isFor(holder) && !t.proposesToEnd(share.Rule) {
 			role = share.Role
 		}
 	}
@@ -129,8 +129,9 @@ func (t *Table) proposesToEnd(share Rule) bool {
 func (t *Table) Shared(g *auth.Grant) (docs []string) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	holder := subjectsOf(g)
 	for doc := range t.rules {
-		if doc != "" && t.sharedAs(g, doc) != "" {
+		if doc != "" && t.sharedAs(holder, doc) != "" {
 			docs = append(docs, doc)
 		}
 	}

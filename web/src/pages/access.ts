@@ -4,6 +4,7 @@ import type { Client, Spread, Wall } from "../client";
 import type { Visit } from "./connect";
 import { type Child, h } from "./dom";
 import { showPage } from "./frame";
+import { spelling } from "./sharing";
 import { staleNote } from "./stale";
 
 interface Credential {
@@ -12,6 +13,7 @@ interface Credential {
   real_name?: string;
   role: string;
   docs?: string[];
+  groups?: string[];
   expires: string;
   revoked: boolean;
 }
@@ -32,9 +34,40 @@ const when = (time: string) => new Date(time).toLocaleString();
 const field = (label: string, more = {}) => h("input", { "aria-label": label, placeholder: label, ...more });
 const row = (...cells: Child[]) => h("tr", {}, ...cells.map((cell) => h("td", {}, cell)));
 
+/** For documents and sign-in names, which cannot have a comma. */
 function items(input: HTMLInputElement): string[] {
   const all = input.value.split(",").map((item) => item.trim());
   return all.filter((item) => item !== "");
+}
+
+/** A field for each group, since a group's name may have any character. Typing in the last adds another. */
+function groupFields() {
+  const dom = h("div", { class: "groups" });
+  const add = () => {
+    const input = field("Groups", { placeholder: "One group in each field" });
+    input.addEventListener("input", add, { once: true });
+    dom.append(input);
+  };
+  const reset = () => {
+    dom.replaceChildren();
+    add();
+  };
+  const values = () => [...dom.querySelectorAll("input")].map((input) => input.value.trim()).filter((value) => value !== "");
+  reset();
+  return { dom, reset, values };
+}
+
+/** Says which of a wall's names and groups no credential has had. A slip there keeps nobody out. */
+function strangersIn(wall: Wall, known: Credential[]): HTMLElement | string {
+  const lacking = (named: string[] = [], all: string[]) => {
+    const spellings = new Set(all.map(spelling));
+    return named.filter((name) => !spellings.has(spelling(name))).map((name) => `“${name}”`);
+  };
+  const [names, groups] = [known.map((c) => c.name), known.flatMap((c) => c.groups ?? [])];
+  const strangers = [...lacking(wall.names, names), ...lacking(wall.groups, groups)];
+  return strangers.length === 0
+    ? ""
+    : h("p", { class: "complaint" }, `Nobody who has signed in matches ${strangers.join(" or ")}: check the spelling.`);
 }
 
 /** A titled table, and a way to run what changes it that shows any refusal. */
@@ -78,12 +111,13 @@ function walls(client: Client): HTMLElement {
   const [docs, names, groups, reason] = [
     field("Documents, such as acme-*", { required: true }),
     field("Names"),
-    field("Groups"),
+    groupFields(),
     field("Reason"),
   ];
 
   async function load(): Promise<void> {
-    const rows = (await client.listAll<Wall>("/v1/admin/walls", "walls", stale.renew())).map((wall) => {
+    const all = await client.listAll<Wall>("/v1/admin/walls", "walls", stale.renew());
+    const rows = all.map((wall) => {
       const out = [...(wall.names ?? []), ...(wall.groups ?? []).map((group) => `the group ${group}`)].join(", ");
       const lift = attempt(async () => {
         if (confirm(`Let ${out} see these documents again?`)) await client.liftWall(wall.id);
@@ -92,12 +126,15 @@ function walls(client: Client): HTMLElement {
       return row(wall.docs.join(", "), out, wall.reason, wall.by, h("button", { class: "link", onclick: lift }, "Lift"));
     });
     body.replaceChildren(...rows);
+    const known = await client.listAll<Credential>("/v1/admin/credentials", "credentials");
+    all.forEach((wall, i) => rows[i].cells[1].append(strangersIn(wall, known)));
   }
 
   const onsubmit = attempt(async () => {
-    const wall = { id: crypto.randomUUID(), docs: items(docs), names: items(names), groups: items(groups), reason: reason.value };
+    const wall = { id: crypto.randomUUID(), docs: items(docs), names: items(names), groups: groups.values(), reason: reason.value };
     showSpread(await client.raiseWall(wall), wallCommand(wall));
     form.reset();
+    groups.reset();
     await load();
   });
   const form: HTMLFormElement = h(
@@ -105,7 +142,7 @@ function walls(client: Client): HTMLElement {
     { class: "row", onsubmit },
     docs,
     names,
-    groups,
+    groups.dom,
     reason,
     h("button", { class: "primary" }, "Raise"),
   );

@@ -3,12 +3,15 @@ import type { Visit } from "./connect";
 import { h } from "./dom";
 import { staleNote } from "./stale";
 
+/** A name or a group as nodes compare it. */
+export const spelling = (name = ""): string => name.toLowerCase().trim().replace(/\s+/g, " ").normalize();
+
 /** Opens the list of a document's shares. */
 export function shareButton(visit: Visit, doc: string): HTMLElement {
   return h("button", { class: "tab", onclick: () => showShares(visit, doc) }, "Share");
 }
 
-function showShares({ client }: Visit, doc: string): void {
+function showShares({ client, me }: Visit, doc: string): void {
   const list = h("ul", { class: "shares" });
   const stale = staleNote();
   const complaint = h("p", { class: "complaint", role: "alert" });
@@ -27,25 +30,32 @@ function showShares({ client }: Visit, doc: string): void {
   );
 
   function row(share: Share): HTMLElement {
-    const text = `${share.name ?? `The group ${share.group}`} may ${share.role === "editor" ? "edit" : "read"}`;
+    const text = `${share.name ? `Whoever signs in as ${share.name}` : `The group ${share.group}`} may ${share.role === "editor" ? "edit" : "read"}`;
     const end = h("button", { class: "link", type: "button", onclick: () => change(client.unshare(doc, share.id)) }, "Remove");
     return h("li", {}, h("span", {}, text), end);
   }
 
   async function change(request?: Promise<void>): Promise<void> {
-    try {
-      await request;
-      list.replaceChildren(...(await client.shares(doc, stale.renew())).map(row));
-      complaint.textContent = "";
-    } catch (error) {
-      complaint.textContent = (error as Error).message;
+    const complain = (error: Error) => void (complaint.textContent = error.message);
+    complaint.textContent = "";
+    await request?.catch(complain);
+    await client.shares(doc, stale.renew()).then((all) => list.replaceChildren(...all.map(row)), complain);
+  }
+
+  /** The highest of someone's roles counts, so a new share ends those that give them another. */
+  async function replace(share: Share): Promise<void> {
+    await client.share(doc, share);
+    whom.value = "";
+    for (const old of await client.shares(doc)) {
+      const isTheirs = spelling(old.name) === spelling(share.name) && spelling(old.group) === spelling(share.group);
+      if (isTheirs && old.role !== share.role) await client.unshare(doc, old.id);
     }
   }
 
   function onsubmit(event: Event): void {
     event.preventDefault();
     const share = { id: crypto.randomUUID(), [kind.value]: whom.value.trim(), role: role.value as Share["role"] };
-    void change(client.share(doc, share).then(() => void (whom.value = "")));
+    void change(replace(share));
   }
 
   const form = h(
@@ -55,8 +65,7 @@ function showShares({ client }: Visit, doc: string): void {
     h("p", {}, "These people have it besides those whose own role covers it. An ethical wall keeps people out all the same."),
     stale.dom,
     list,
-    whom,
-    h("div", { class: "row" }, kind, role, h("button", { class: "primary" }, "Add")),
+    ...(me.may_edit ? [whom, h("div", { class: "row" }, kind, role, h("button", { class: "primary" }, "Add"))] : []),
     complaint,
     h("button", { type: "button", onclick: () => dialog.close() }, "Done"),
   );
