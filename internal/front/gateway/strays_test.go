@@ -119,7 +119,7 @@ func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnce(t *testing.T) {
 		pool := unsurePool{&farPool{}}
 		d.pool = pool
 		d.call(OpenAI, `{"model":"m"}`)
-		time.Sleep(1)
+		time.Sleep(time.Millisecond)
 		if owed, _ := pool.owed(); owed != 0 || d.memory.Used() != 0 {
 			t.Errorf("%d tokens and %d bytes are kept", owed, d.memory.Used())
 		}
