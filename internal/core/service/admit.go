@@ -39,6 +39,7 @@ var (
 		"read again, and redo it only if it is not there")
 	errReused    = problem.New(problem.IDReused, "this ID was used for a different edit: retry with exactly the same request, or use a new ID")
 	errNameTaken = problem.New(problem.IDReused, "a revert or an import has made suggestions or comments under IDs like this one, or would: use a new ID")
+	errUnmade    = problem.New(problem.OutOfRange, "a patch reaches past the end of the base text: count offsets in code points of that version")
 	errTooLarge  = problem.New(problem.TooLarge, "the document would grow beyond %d characters: split it", maxDocument)
 	errTooHeavy  = problem.New(problem.TooLarge, "the document, with the deleted text that it must keep for recent versions, would take too much of a node's memory: "+
 		"copy its text to a new document, or have the operator raise --memory")
@@ -224,6 +225,8 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuseOnceFresh(c, ErrIDsGivenUp)
 	case !d.Admits(base.Vector):
 		return false, s.refuseOnceFresh(c, errTooOld) // Another site may just have applied it.
+	case edit.isUnmade():
+		return false, s.refuseOnceFresh(c, errUnmade) // Another site may have been able to make it.
 	case !c.large.pushed() && !c.planning.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
 	case s.state.Docs.Backlogged(d):

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"math"
 	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
@@ -58,6 +59,12 @@ type Edit struct {
 	// Names is the IDs of the suggestions that a revert is about to make. It is refused if any is in use.
 	Names []string
 }
+
+// Unmade is the one patch of an edit whose body could not be made, and that is sent only to be recognised as a retry.
+// It lies beyond any text, so no build can apply it.
+var Unmade = text.Patch{At: math.MaxInt32, Delete: 1}
+
+func (edit *Edit) isUnmade() bool { return len(edit.Patches) == 1 && edit.Patches[0] == Unmade }
 
 // asks reports whether the edit adds a request for the deciding site.
 func (edit *Edit) asks() bool {

@@ -125,7 +125,7 @@ func (c *call) record(what action) audit.Record {
 // recordRefusal ignores an error that is not about who the caller is. It copies nothing that a stranger chose but a document's name.
 func (s *server) recordRefusal(c *call, err error) {
 	p, ok := errors.AsType[*problem.Error](err)
-	if !ok || statusOf[p.Code] != http.StatusUnauthorized && statusOf[p.Code] != http.StatusForbidden {
+	if !ok || p.Code.Status() != http.StatusUnauthorized && p.Code.Status() != http.StatusForbidden {
 		return
 	}
 	r := c.record(audit.Refused)

@@ -179,7 +179,7 @@ func TestNoActIsDoneBeforeItsRecordIsOnDisk(t *testing.T) {
 		}
 		e := endpoints[slices.IndexFunc(endpoints, func(e endpoint) bool { return e.pattern == route.pattern })]
 		request, body := fill(e.pattern, e.body, "root", "0")
-		if got := serveDirectly(r.server, r.admin, request+e.query, strings.NewReader(body)); !strings.Contains(got.Body.String(), "the disk hangs") {
+		if got := serveDirectly(r.server, r.admin, request+e.queryOf("root"), strings.NewReader(body)); !strings.Contains(got.Body.String(), "the disk hangs") {
 			t.Errorf("%s went on without its record: %d %s", route.pattern, got.Code, got.Body)
 		}
 	}

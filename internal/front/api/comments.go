@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 
-	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -43,10 +42,9 @@ func (s *server) comment(c *call) error {
 }
 
 func (c *call) checkedComment(r commentRequest) (reviews.Comment, error) {
-	author, err := c.who.actor(r.Author)
-	author.Name = cmp.Or(author.Name, document.WriterOf(r.ID))
+	author, err := c.who.writer(r.ID, r.Author)
 	comment := reviews.Comment{Doc: c.doc, ID: r.ID, Author: author, Text: r.Text, ReplyTo: r.ReplyTo, External: r.External}
-	if err := cmp.Or(checkID(r.ID), err, c.who.checkOwns(r.ID)); err != nil {
+	if err != nil {
 		return comment, err
 	}
 	switch {

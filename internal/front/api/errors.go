@@ -13,41 +13,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-var statusOf = map[problem.Code]int{
-	problem.BadRequest:       http.StatusBadRequest,
-	problem.Unauthenticated:  http.StatusUnauthorized,
-	problem.Forbidden:        http.StatusForbidden,
-	problem.HoldLimit:        http.StatusForbidden,
-	problem.NoSuchDocument:   http.StatusNotFound,
-	problem.LedgerExpired:    http.StatusGone,
-	problem.NoSuchVersion:    http.StatusNotFound,
-	problem.NotFound:         http.StatusNotFound,
-	problem.MethodNotAllowed: http.StatusMethodNotAllowed,
-	problem.IDReused:         http.StatusConflict,
-	problem.Unsettled:        http.StatusConflict,
-	problem.NotAReply:        http.StatusUnprocessableEntity,
-	problem.Changed:          http.StatusPreconditionFailed,
-	problem.AlreadyDecided:   http.StatusConflict,
-	problem.Outdated:         http.StatusConflict,
-	problem.Exists:           http.StatusConflict,
-	problem.NameTaken:        http.StatusConflict,
-	problem.LegalHold:        http.StatusConflict,
-	problem.LimitTooLow:      http.StatusConflict,
-	problem.VersionTooOld:    http.StatusGone,
-	problem.TooLarge:         http.StatusRequestEntityTooLarge,
-	problem.OutOfRange:       http.StatusUnprocessableEntity,
-	problem.NoMatch:          http.StatusUnprocessableEntity,
-	problem.Ambiguous:        http.StatusUnprocessableEntity,
-	problem.NoHeadroom:       http.StatusTooManyRequests,
-	problem.Internal:         http.StatusInternalServerError,
-	problem.ProviderFailed:   http.StatusBadGateway,
-	problem.CutOff:           http.StatusServiceUnavailable,
-	problem.Behind:           http.StatusServiceUnavailable,
-	problem.Recovering:       http.StatusServiceUnavailable,
-	problem.SignOnDown:       http.StatusServiceUnavailable,
-	problem.Overloaded:       http.StatusServiceUnavailable,
-}
-
 var refusals = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "quillmesh_http_refusals_total",
 	Help: "Requests answered with an error, by its code.",
@@ -65,10 +30,7 @@ type problemAnswer struct {
 
 func answerFor(err error) problemAnswer {
 	p := asProblem(err)
-	status, known := statusOf[p.Code]
-	if !known {
-		status = http.StatusInternalServerError
-	}
+	status := p.Code.Status()
 	answer := problemAnswer{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: p.Code, Detail: p.Detail}
 	if ambiguous, ok := errors.AsType[*clause.AmbiguousError](err); ok {
 		answer.Matches = ambiguous.Matches

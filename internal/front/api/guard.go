@@ -228,15 +228,21 @@ func (who caller) checkOwns(id string) error {
 	return nil
 }
 
+// writer says who makes a write under an ID. Every route that takes one asks, so that nobody can use another's.
+func (who caller) writer(id, named string) (docs.Author, error) {
+	actor, err := who.actor(named)
+	actor.Name = cmp.Or(actor.Name, document.WriterOf(id))
+	return actor, cmp.Or(checkID(id), err, who.checkOwns(id))
+}
+
 // author says who an edit is by, if the caller may make it on these terms.
 func (who caller) author(t editTerms) (docs.Author, error) {
 	c, namesCall := who.credential, t.Reservation != "" && tokens.NamesCall(t.Reservation)
-	actor, err := who.actor(t.Author)
+	actor, err := who.writer(t.ID, t.Author)
 	switch {
 	case err != nil:
 		return docs.Author{}, err
 	case c == nil:
-		actor.Name = cmp.Or(actor.Name, document.WriterOf(t.ID))
 	case c.GatewayOnly && !namesCall:
 		return docs.Author{}, errGatewayOnly
 	case c.Role == auth.Agent && t.Tokens == 0 && !namesCall:
@@ -244,7 +250,7 @@ func (who caller) author(t editTerms) (docs.Author, error) {
 	case c.Role == auth.Editor && t.Tokens > 0:
 		return docs.Author{}, problem.New(problem.Forbidden, "only agents draw on the pool: leave tokens out")
 	}
-	return docs.Author{Name: actor.Name, Agent: t.Tokens > 0 || namesCall}, who.checkOwns(t.ID)
+	return docs.Author{Name: actor.Name, Agent: t.Tokens > 0 || namesCall}, nil
 }
 
 var meParameters = []parameter{{"doc", "string", "a document, for may_edit"}}

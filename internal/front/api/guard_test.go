@@ -59,6 +59,8 @@ func (r *secureRig) wantAs(header, request, body string, status int) answer {
 
 type endpoint struct{ pattern, query, body, may string }
 
+func (e endpoint) queryOf(name string) string { return strings.ReplaceAll(e.query, "$ID", name) }
+
 // needsProvider is true of the routes that succeed only with an identity provider. They are tested in a browser.
 func needsProvider(pattern string) bool { return strings.HasPrefix(pattern, "POST /v1/sign-in") }
 
@@ -103,7 +105,7 @@ var endpoints = []endpoint{
 	{"GET /v1/docs/{doc}/turns", "", "", "ream"},
 	{"POST /v1/docs/{doc}/turns", "", `{"id":"$ID:9"}`, "em"},
 	{"GET /v1/docs/{doc}/turns/{id}/docx", "", "", "ream"},
-	{"POST /v1/docs/{doc}/turns/{id}/reply", "?id=r", "", "em"},
+	{"POST /v1/docs/{doc}/turns/{id}/reply", "?id=$ID:r", "", "em"},
 	{"GET /v1/docs/{doc}/next-turn", "", "", "ream"},
 	{"GET /v1/docs/{doc}/next-turn/docx", "", "", "ream"},
 	{"POST /v1/docs/{doc}/which-turn", "", "", "em"},
@@ -212,7 +214,7 @@ func TestEveryEndpointAgainstEveryCredential(t *testing.T) {
 		}
 		try := func(who, header, name, cost string, refusal int) {
 			request, body := fill(e.pattern, e.body, name, cost)
-			a := r.do(request+e.query, body, append(mcpHeaders, header)...)
+			a := r.do(request+e.queryOf(name), body, append(mcpHeaders, header)...)
 			if e.may == "*" {
 				refusal = 0
 			}

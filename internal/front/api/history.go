@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
@@ -150,9 +149,8 @@ func (s *server) revert(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	by, err := c.who.actor(request.By)
-	by.Name = cmp.Or(by.Name, document.WriterOf(request.ID))
-	if err := cmp.Or(checkID(request.ID), err, c.who.checkOwns(request.ID)); err != nil {
+	by, err := c.who.writer(request.ID, request.By)
+	if err != nil {
 		return err
 	}
 	if request.Author == "" || request.Since.IsZero() {

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/google/jsonschema-go/jsonschema"
+
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 type described struct {
@@ -124,7 +126,7 @@ func TestDocsNameEveryRouteAndCode(t *testing.T) {
 	for _, route := range newServer(t.Context(), newFakeNode(), Options{}).routes() {
 		wanted = append(wanted, route.pattern[strings.Index(route.pattern, "/"):])
 	}
-	for code := range statusOf {
+	for code := range problem.Codes() {
 		wanted = append(wanted, "`"+string(code)+"`")
 	}
 	for _, word := range wanted {

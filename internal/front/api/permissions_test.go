@@ -137,7 +137,7 @@ func (r *secureRig) isLetIn(e endpoint, role auth.Role, s standing, name, header
 		response := r.open(request, nil, header)
 		return response.StatusCode != 401 && response.StatusCode != 403
 	}
-	a := r.do(request+e.query, body, append(mcpHeaders, header)...)
+	a := r.do(request+e.queryOf(name), body, append(mcpHeaders, header)...)
 	kind := kindOf(e.pattern, e.may)
 	want := e.may == "*" || strings.Contains(e.may, roleLetters[role]) && strings.Contains(s.allows, kind)
 	got := a.StatusCode != 401 && a.StatusCode != 403

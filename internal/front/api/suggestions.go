@@ -46,17 +46,20 @@ func proposalOf(edit docs.Edit, mode review.Mode) reviews.Proposal {
 
 // proposeReplacement guards all the quoted words, and changes only those that differ.
 func (s *server) proposeReplacement(c *call, edit docs.Edit, request replaceRequest) error {
-	at, found, err := s.locate(c, request)
-	if isBaseGone(err) {
-		at, err = maxOffset, nil // Only a retry can succeed now, and that is known by its digest.
-	}
-	if err != nil {
-		return err
+	at, found, failure := s.locate(c, request)
+	if problem.IsRefusal(failure) {
+		at = maxOffset // Only a retry can succeed now, and that is known by its digest.
+	} else if failure != nil {
+		return failure
 	}
 	edit.Digest = docs.Digest(request.mode(), request.Base, request.Old, request.New, request.From, request.To)
 	edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
 	changes := redline.CompareInSteps(found.Old, *found.New, trimSteps)
-	return s.propose(c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(found.Old, *found.New, changes)})
+	err := s.propose(c, reviews.Proposal{Edit: edit, Mode: request.mode(), Trimmed: trimmed(found.Old, *found.New, changes)})
+	if failure != nil && problem.Has(err, problem.OutOfRange) {
+		return failure
+	}
+	return err
 }
 
 // trimSteps bounds the search for small differences, to some tens of milliseconds. Larger ones are as exact.

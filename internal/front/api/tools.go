@@ -109,15 +109,7 @@ func (s *server) replace(c *call) error {
 	if request.mode() != review.Merge {
 		return s.proposeReplacement(c, edit, request)
 	}
-	var ack docs.Ack
-	at, found, err := s.locate(c, request)
-	switch {
-	case err == nil:
-		edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
-		ack, err = docs.EditInTimeOp.Do(&c.req, edit)
-	case isBaseGone(err):
-		ack, err = s.recall(c, edit, request, err)
-	}
+	ack, err := s.mergeReplacement(c, edit, request)
 	if err != nil {
 		return err
 	}
@@ -141,31 +133,39 @@ func (s *server) locate(c *call, r replaceRequest) (at int, found replaceRequest
 	return place.From, r, err
 }
 
-// isBaseGone is true if a base is too old to read, or may have been erased with its document.
-func isBaseGone(err error) bool {
-	return problem.Has(err, problem.VersionTooOld) || problem.Has(err, problem.NoSuchDocument)
+// mergeReplacement makes the edit, or else finds out whether an earlier copy of the request did.
+func (s *server) mergeReplacement(c *call, edit docs.Edit, request replaceRequest) (ack docs.Ack, err error) {
+	send := func(_ context.Context, edit docs.Edit) (docs.Ack, error) { return docs.EditInTimeOp.Do(&c.req, edit) }
+	at, found, failure := s.locate(c, request)
+	if failure == nil {
+		edit.Patches = []docs.Patch{{At: at, Delete: utf8.RuneCountInString(found.Old), Insert: *found.New}}
+		ack, err = send(c.req.Context, edit)
+	} else {
+		ack, err = docs.AckIfApplied(c.req.Context, edit, failure, send)
+	}
+	isAsQuoted := failure == nil && found.Old == request.Old // Every build has made the same patch of that.
+	if isAsQuoted || !problem.Has(err, problem.IDReused) {
+		return ack, err
+	}
+	return c.recallReplacement(past.OldReplace{
+		Doc: edit.Doc, ID: edit.ID, Base: edit.Base, Author: edit.Author, Caller: c.who.name(),
+		Old: past.QuotationOf(request.Old), New: past.QuotationOf(*request.New), Within: docs.Range{From: request.From, To: request.To},
+		IsBaseGone: problem.Has(failure, problem.VersionTooOld),
+	}, err)
 }
 
-// recall answers a replace whose base is gone: with its acknowledgement if it was applied, and otherwise with that refusal.
-func (s *server) recall(c *call, edit docs.Edit, request replaceRequest, refusal error) (docs.Ack, error) {
-	edit.Tokens, edit.Hold = 0, ""
-	ack, answer := docs.AckIfApplied(c.req.Context, edit, refusal, func(_ context.Context, edit docs.Edit) (docs.Ack, error) {
-		return docs.EditInTimeOp.Do(&c.req, edit)
-	})
-	if !problem.Has(answer, problem.IDReused) {
-		return ack, answer
-	}
-	// Its offsets can no longer be compared, so its own retry gets that answer too.
-	reused, err := past.IsReusedOp.Do(&c.req, past.OldReplaceOf(edit, c.who.name(), request.Old, *request.New))
+// recallReplacement acknowledges a replace that was refused for its ID, unless that is another request's.
+func (c *call) recallReplacement(old past.OldReplace, refusal error) (docs.Ack, error) {
+	reused, err := past.IsReusedOp.Do(&c.req, old)
 	if reused {
-		return ack, answer
+		return docs.Ack{}, refusal
 	}
 	var text docs.Text
 	if err == nil {
-		text, err = docs.ReadOp.Do(&c.req, docs.Read{Doc: edit.Doc, Range: &docs.Range{}, Fresh: true})
+		text, err = docs.ReadOp.Do(&c.req, docs.Read{Doc: old.Doc, Range: &docs.Range{}, Fresh: true})
 	}
 	if problem.Has(err, problem.NoSuchDocument) { // It has been erased, and has no later version.
-		return docs.Ack{Version: edit.Base, Duplicate: true}, nil
+		return docs.Ack{Version: old.Base, Duplicate: true}, nil
 	}
 	return docs.Ack{Version: text.Version, Duplicate: true}, err
 }

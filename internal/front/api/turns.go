@@ -52,10 +52,9 @@ var (
 const longestAs = 100
 
 func (c *call) terms(id, author string) (word.Terms, error) {
-	actor, err := c.who.actor(author)
-	writer := id[:max(0, strings.LastIndexByte(id, ':'))]
-	actor.Name = cmp.Or(c.who.signature(), actor.Name, writer, id)
-	return word.Terms{Doc: c.doc, ID: id, Author: actor, Caller: c.who.name()}, cmp.Or(checkID(id), err)
+	actor, err := c.who.writer(id, author)
+	actor.Name = cmp.Or(actor.Name, id)
+	return word.Terms{Doc: c.doc, ID: id, Author: actor, Caller: c.who.name()}, err
 }
 
 func checkSending(q word.Sending) error {

@@ -3,7 +3,6 @@ package docs
 import (
 	"context"
 	"crypto/sha256"
-	"math"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -15,7 +14,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
-	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -98,17 +96,6 @@ func (o *Ops) Edit(ctx context.Context, edit Edit) (ack Ack, err error) {
 	ack, twice, err := methodEdit.ByAnyWay(context.WithoutCancel(ctx), o.node, edit.Doc, edit)
 	if twice {
 		return OfSecondCopy(ack, err)
-	}
-	return ack, err
-}
-
-// AckIfApplied finds out whether an edit whose body can no longer be built has been applied before. If it has not, the error is refusal.
-// It sends an edit under the same ID that lies beyond any text. That can never be applied, but a replica looks at the ID first.
-func AckIfApplied(ctx context.Context, edit Edit, refusal error, send func(context.Context, Edit) (Ack, error)) (Ack, error) {
-	edit.Patches = []Patch{{At: math.MaxInt32, Delete: 1}}
-	ack, err := send(ctx, edit)
-	if problem.Has(err, problem.OutOfRange) {
-		return Ack{}, refusal
 	}
 	return ack, err
 }

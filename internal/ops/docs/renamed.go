@@ -1,6 +1,7 @@
 package docs
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,6 +10,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -31,15 +34,23 @@ func (o *Ops) mayBeRenamed(edit *Edit, refusal error) bool {
 // retryUnderFormerName is for an edit whose ID is in use, so it can only be recognised, and never applied.
 func (o *Ops) retryUnderFormerName(ctx context.Context, edit Edit, refusal error) (Ack, error) {
 	var named []*document.Edit
+	var hasExpired bool
 	request := replica.History{Doc: edit.Doc, After: edit.Base, Unindexed: true}
 	_, err := o.work.WithHistory(ctx, text.LoginOf(edit.Author.Name), request, func(_ context.Context, past *service.Past, _ *history.Reader) (err error) {
-		if named, err = past.RecentEdits(edit.ID); err == nil && len(named) == 0 && edit.Base != "" {
-			named, err = past.EditsSince(past.After, edit.ID)
+		if named, err = past.RecentEdits(edit.ID); err != nil || len(named) > 0 || edit.Base == "" {
+			return err
 		}
+		if named, err = past.EditsSince(past.After, edit.ID); err != nil || len(named) > 0 {
+			return err
+		}
+		heldSince, err := past.HeldSince()
+		hasExpired = !past.After.Includes(heldSince)
 		return err
 	})
-	if err != nil && !problem.Has(err, problem.NoSuchDocument) && !problem.Has(err, problem.VersionTooOld) && !problem.Has(err, problem.BadRequest) {
+	if err != nil && !problem.IsRefusal(err) {
 		return Ack{}, err
+	} else if hasExpired {
+		return o.retryOfExpired(ctx, edit, refusal)
 	}
 	i := slices.IndexFunc(named, func(e *document.Edit) bool { return e.Author != edit.Author && IsSamePerson(e.Author, edit.Author) })
 	if i < 0 {
@@ -48,4 +59,15 @@ func (o *Ops) retryUnderFormerName(ctx context.Context, edit Edit, refusal error
 	edit.Author = named[i].Author
 	a, err := o.node.AskToChange(ctx, edit.Doc, (*replica.Edit)(&edit))
 	return o.ackOf(&a), err
+}
+
+// retryOfExpired is for an edit whose first copy may have left the history, and taken the former name with it.
+// Its content cannot be compared then. If its base is too old as well, it is a duplicate, like any whose content is forgotten.
+func (o *Ops) retryOfExpired(ctx context.Context, edit Edit, refusal error) (Ack, error) {
+	_, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, Brief: true, Bare: true})
+	if !problem.Has(err, problem.VersionTooOld) {
+		return Ack{}, cmp.Or(node.InTime(err), refusal)
+	}
+	version, err := o.ShownAfter(ctx, edit.Doc, edit.Base)
+	return Ack{Version: version, Duplicate: true}, err
 }

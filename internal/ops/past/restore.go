@@ -16,7 +16,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
-	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -43,8 +42,8 @@ func (o *Ops) restoreHere(ctx context.Context, r Restoration) (docs.Ack, error) 
 // recallRestoreOfFormat8 is for a restore that was refused for its ID. That format knew one by its patches: those of a whole comparison, or of none.
 func (o *Ops) recallRestoreOfFormat8(ctx context.Context, r Restoration, refusal error) (docs.Ack, error) {
 	edit := docs.Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason}
-	switch _, err := docs.AckIfApplied(ctx, edit, reviews.ErrNotApplied, o.docs.EditHere); {
-	case err == nil, err == reviews.ErrNotApplied: // The ID is only reserved, so those patches would be applied.
+	switch _, _, err := o.docs.Recognise(ctx, edit); {
+	case err == nil: // The ID is only reserved, so those patches would be applied.
 		return docs.Ack{}, refusal
 	case !problem.Has(err, problem.IDReused):
 		return docs.Ack{}, err
@@ -94,19 +93,16 @@ func (o *Ops) hasEditOfFormat8(ctx context.Context, r Restoration) (found bool, 
 	return found, err
 }
 
-// makeRestore makes the same edit for every copy of a request. A retry is acknowledged even if that can no longer be made.
+// makeRestore makes the same edit for every copy of a request.
 func (o *Ops) makeRestore(ctx context.Context, r Restoration) (docs.Ack, error) {
 	edit := docs.Edit{Doc: r.Doc, ID: r.ID, Base: r.Base, Author: r.Author, Reason: r.Reason, Digest: docs.Digest(r.Base, r.Version)}
-	err := o.planRestore(ctx, r, &edit)
-	if problem.Has(err, problem.VersionTooOld) || problem.Has(err, problem.TooLarge) {
-		return docs.AckIfApplied(ctx, edit, err, o.docs.EditHere)
-	} else if err != nil {
-		return docs.Ack{}, err
-	}
-	if len(edit.Patches) == 0 {
-		edit.Patches = []docs.Patch{{}}
-	}
-	return o.docs.EditHere(ctx, edit)
+	return o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
+		err := o.planRestore(ctx, r, edit)
+		if len(edit.Patches) == 0 {
+			edit.Patches = []docs.Patch{{}}
+		}
+		return err
+	})
 }
 
 // planRestore gives an edit its body.

@@ -76,12 +76,11 @@ func (o *Ops) revert(ctx context.Context, r Reversion, ifReady bool) (Reverted, 
 	if err == nil && !made {
 		proposed, made, err = o.propose(ctx, r, base, undoing, &borrowed)
 	}
-	isInDoubt := err == nil && !made && doubt != nil && (r.Base == "" || len(proposed.pins) > 0)
-	if isInDoubt {
+	if err == nil && !made && doubt != nil && (r.Base == "" || len(proposed.pins) > 0) {
 		proposed, err = proposals{}, doubt
 	}
 	send := o.docs.EditHere
-	if refusal := err; base != "" && problem.Has(refusal, problem.TooLarge) || isInDoubt { // An earlier attempt may have had less to undo, or more room.
+	if refusal := err; base != "" && problem.IsRefusal(refusal) { // An earlier attempt may have had less to undo, or more room.
 		send = func(ctx context.Context, edit docs.Edit) (docs.Ack, error) {
 			return docs.AckIfApplied(ctx, edit, refusal, o.docs.EditHere)
 		}

@@ -15,5 +15,5 @@ var (
 	// RevertOp is as durable as an edit, and like one is made once under its ID.
 	RevertOp = dispatch.AtHost(103, dispatch.Changes, func(q Reversion) string { return q.Doc }, (*Ops).revertHere)
 	// IsReusedOp reports whether a request's ID, which is in use, is another's. It can tell for as long as that one's base is usable.
-	IsReusedOp = dispatch.AtHost(104, dispatch.Reads, func(q OldReplace) string { return q.Doc }, (*Ops).isReusedHere)
+	IsReusedOp = dispatch.AtHost(107, dispatch.Reads, func(q OldReplace) string { return q.Doc }, (*Ops).isReusedHere)
 )

@@ -130,20 +130,16 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 }
 
 // record makes an edit with no patches, which build completes from the text at its base. The edit must have its Digest.
-// A retry is acknowledged even if that can no longer be done.
 func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Reading, *docs.Edit) error) (docs.Ack, error) {
-	a, refusal := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
-	if refusal == nil {
+	return o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
+		a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
+		if err != nil {
+			return err
+		}
+		defer a.Reading.Text.Release()
 		edit.Patches = nil
-		refusal = build(a.Reading, &edit)
-		a.Reading.Text.Release()
-	} else if !problem.Has(refusal, problem.VersionTooOld) && !problem.Has(refusal, problem.NoSuchDocument) {
-		return docs.Ack{}, refusal
-	}
-	if refusal == nil {
-		return o.docs.EditHere(ctx, edit)
-	}
-	return docs.AckIfApplied(ctx, edit, refusal, o.docs.EditHere)
+		return build(a.Reading, edit)
+	})
 }
 
 func (o *Ops) suggestionOf(p Proposal, view *replica.Reading, borrowed *heavy.Loan) (s *review.Suggestion, err error) {

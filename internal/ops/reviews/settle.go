@@ -13,11 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-var (
-	errNotListed = problem.New(problem.AlreadyDecided, "that base lists no such conflict, so it has been settled or had not yet arisen: list the conflicts again")
-	// ErrNotApplied stays within this file.
-	ErrNotApplied = problem.New(problem.NotFound, "this settlement has not been applied")
-)
+var errNotListed = problem.New(problem.AlreadyDecided, "that base lists no such conflict, so it has been settled or had not yet arisen: list the conflicts again")
 
 // settleHere records a settlement under an ID of its own, and waits a while for the decision. That takes the client's ID only if it applies it.
 func (o *Ops) settleHere(ctx context.Context, p Proposal) (Proposed, error) {
@@ -67,9 +63,9 @@ func (o *Ops) hasLapsed(ctx context.Context, edit docs.Edit, id, recorded string
 
 // recallSettlement answers a settlement whose ID is in use, by itself or by another edit.
 func (o *Ops) recallSettlement(ctx context.Context, edit docs.Edit) (result Proposed, known bool, err error) {
-	ack, err := docs.AckIfApplied(ctx, edit, ErrNotApplied, o.docs.EditHere)
-	if err != nil {
-		return Proposed{}, err != ErrNotApplied && !problem.Has(err, problem.VersionTooOld), err
+	ack, isUnused, err := o.docs.Recognise(ctx, edit)
+	if isUnused || err != nil {
+		return Proposed{}, !isUnused, err
 	}
 	// In format 8 the request took its ID, so it may yet have to be decided, or have lost. Its request goes when its verdict comes.
 	a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, After: ack.Version, Brief: true})

@@ -68,21 +68,17 @@ func (o *Ops) editHere(ctx context.Context, q Edit) (edited Edited, err error) {
 		return o.proposeHere(ctx, edit, q.Change)
 	}
 	edited.State = reviews.Applied
-	err = o.withPlan(ctx, &edit, q.Change, func(v *stored.Version, p *sheet.Plan, result operation.Result) []memory.Piece {
-		var body text.Edit
-		v.Emit(p, result.Strength, &body)
-		body.Retypes = q.Retypes
-		edit.SetPlanned(&body)
-		edited.Dropped, toCheck = result.Dropped, read.CountListed(p)
-		return heavy.BodyPieces(&body)
+	edited.Ack, err = o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
+		return o.withPlan(ctx, edit, q.Change, func(v *stored.Version, p *sheet.Plan, result operation.Result) []memory.Piece {
+			var body text.Edit
+			v.Emit(p, result.Strength, &body)
+			body.Retypes = q.Retypes
+			edit.SetPlanned(&body)
+			edited.Dropped, toCheck = result.Dropped, read.CountListed(p)
+			return heavy.BodyPieces(&body)
+		})
 	})
-	switch {
-	case problem.Has(err, problem.VersionTooOld):
-		edited.Ack, err = docs.AckIfApplied(ctx, edit, err, o.docs.EditHere)
-	case err == nil:
-		edited.Ack, err = o.docs.EditHere(ctx, edit)
-		edited.Ack.ToCheck = toCheck
-	}
+	edited.Ack.ToCheck = toCheck
 	return edited, err
 }
 

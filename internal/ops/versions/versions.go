@@ -195,7 +195,10 @@ func write(r *dispatch.Request, doc string, l Label, text string) error {
 	if problem.Has(err, problem.IDReused) {
 		return nil
 	}
-	if problem.Has(err, problem.NoSuchDocument) {
+	if problem.Has(err, problem.NoSuchDocument) { // The copy has been erased, by itself or with its document.
+		if err := checkExists(r, doc); err != nil {
+			return err
+		}
 		return problem.New(problem.NameTaken, "%s named a version that has been deleted, and cannot be used again: choose a new name", l.Name)
 	}
 	if err == nil {
@@ -265,9 +268,15 @@ func eachCopy(r *dispatch.Request, doc string) iter.Seq2[string, error] {
 	return docs.Each(r, docs.ListQuery{Prefix: doc + versionMark, Limit: docs.UsualPage})
 }
 
+// checkExists finds a document without loading its text.
+func checkExists(r *dispatch.Request, doc string) error {
+	_, err := admin.SettingOp.Do(r, admin.SettingQuery{Doc: doc, Kind: setting.LegalHold, Fresh: true})
+	return err
+}
+
 // Delete erases the copy. The index of labels holds no text, and speaks only for copies that exist.
 func Delete(r *dispatch.Request, doc, name string, fence admin.Fence) error {
-	if _, err := admin.SettingOp.Do(r, admin.SettingQuery{Doc: doc, Kind: setting.LegalHold, Fresh: true}); err != nil { // only to find the document, without loading its text
+	if err := checkExists(r, doc); err != nil {
 		return err
 	}
 	_, err := admin.EraseOp.Do(r, admin.Erasure{Doc: doc + versionMark + name, Fence: fence})

@@ -1,14 +1,15 @@
 package word
 
 import (
+	"bytes"
 	"context"
-	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -29,8 +30,12 @@ type Counter struct {
 func (o *Ops) counterHere(ctx context.Context, c Counter) (docs.Ack, error) {
 	edit := c.Edit
 	edit.Digest = docs.Digest(edit.Base, c.Suggestion, c.Old, c.New)
+	return o.docs.Write(ctx, edit, func(edit *docs.Edit) error { return o.planCounter(ctx, c, edit) })
+}
+
+func (o *Ops) planCounter(ctx context.Context, c Counter, edit *docs.Edit) error {
 	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Fresh: true, Brief: true, Bare: true}); err != nil { // It may have been decided elsewhere.
-		return docs.Ack{}, node.InTime(err)
+		return node.InTime(err)
 	}
 	_, err := o.docs.WithReading(ctx, docs.Choice{Doc: edit.Doc, At: edit.Base, Caller: c.Caller}, func(ctx context.Context, r *replica.Reading) error {
 		reviewed, v := review.FrozenTextOf(r.Text, r.At), r.Open()
@@ -42,7 +47,7 @@ func (o *Ops) counterHere(ctx context.Context, c Counter) (docs.Ack, error) {
 			return problem.New(problem.AlreadyDecided, "this suggestion has been decided or closed since that version: list them again")
 		}
 		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
-			p := s.Plan(v.Sheet(), r.KeyOf((*replica.Edit)(&edit)))
+			p := s.Plan(v.Sheet(), r.KeyOf((*replica.Edit)(edit)))
 			rewrite.Apply(p, []text.Patch{patch})
 			body := text.Edit{Unpins: reviewed.Close([]*review.Suggestion{s})}
 			v.Emit(p, text.Editing, &body)
@@ -50,12 +55,7 @@ func (o *Ops) counterHere(ctx context.Context, c Counter) (docs.Ack, error) {
 			return heavy.BodyPieces(&body)
 		})
 	})
-	if problem.Has(err, problem.VersionTooOld) || problem.Has(err, problem.AlreadyDecided) {
-		return docs.AckIfApplied(ctx, edit, err, o.docs.EditHere)
-	} else if err != nil {
-		return docs.Ack{}, err
-	}
-	return o.docs.EditHere(ctx, edit)
+	return err
 }
 
 // patchOn gives the patch to the text that accepting a suggestion would leave.
@@ -72,9 +72,16 @@ func (c Counter) patchOn(s *review.Suggestion) (text.Patch, error) {
 	if c.Old == "" {
 		return text.Patch{At: change.At, Delete: utf8.RuneCountInString(change.New), Insert: c.New}, nil
 	}
-	if strings.Count(change.New, c.Old) != 1 {
+	// Any form of a quote or a space matches any other, as in a replace. Each is one character in either form.
+	inserted, old := text.Unify([]byte(change.New)), text.Unify([]byte(c.Old))
+	place := bytes.Index(inserted, old)
+	if place < 0 || place != bytes.LastIndex(inserted, old) {
 		return text.Patch{}, problem.New(problem.OutOfRange, "old must quote words that this suggestion inserts exactly once")
 	}
-	before, _, _ := strings.Cut(change.New, c.Old)
-	return text.Patch{At: change.At + utf8.RuneCountInString(before), Delete: utf8.RuneCountInString(c.Old), Insert: c.New}, nil
+	at, length := utf8.RuneCount(inserted[:place]), utf8.RuneCount(old)
+	found := string([]rune(change.New)[at : at+length])
+	return text.Patch{At: change.At + at, Delete: length, Insert: redline.KeepForms(found, c.Old, c.New, keepFormsSteps)}, nil
 }
+
+// keepFormsSteps bounds the comparison of a counter-proposal's old and new words, to some tens of milliseconds.
+const keepFormsSteps = 10_000_000
