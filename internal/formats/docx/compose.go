@@ -78,7 +78,6 @@ const rankCommentEnd, rankCommentStart = -1, 1
 
 // compose returns the paragraphs to write. With no remarks, it leaves out the file's own comments too.
 func (w *weave) compose(remarks []*remark, isClean bool, turn *sending) []line {
-	w.findsUnseen = turn != nil
 	lines := w.lines(w.placeComments(w.events(), remarks))
 	dropComments(lines, remarks)
 	if turn != nil {

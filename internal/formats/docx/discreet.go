@@ -2,60 +2,202 @@ package docx
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
-// A file of our own has the names of those who drafted it, what they tracked and what they hid. None of that goes out in a turn.
-
-// personalParts are the kinds that tell who worked on a file, or hold words that it does not show.
-var personalParts = setOf(`core-properties extended-properties thumbnail people documenttasks customXml glossaryDocument attachedTemplate
-	mailMergeSource recipientData commentsIds commentsExtensible webextensiontaskpanes`)
-
-// forgetOurPast is for the parts other than the main one, once the changes in them have been decided.
-func (s *sending) forgetOurPast() (err error) {
-	for _, r := range s.file.related {
-		if !s.ImportIsOurs || !slices.Contains(rewrittenParts, r.Type) {
-			continue
-		}
-		err = cmp.Or(err, s.file.Amend(r.Target, func(n *ooxml.Node) string {
-			if r.Type == "settings" && !settings[n.Local()] {
-				return ""
-			}
-			return s.withoutOurPast(s.withoutHidden(n))
-		}))
-	}
-	return err
+// A file of our own has the names of those who drafted it, what they tracked and what they hid.
+// A discretion takes that out of all the XML that goes to the other side, wherever it lies and however it was written.
+type discretion struct {
+	secrets secrets
+	hides   story.Hides
+	mayGo   map[revision]bool // the authors and the dates of the changes that are meant to go out
+	text    func() string     // the agreed one
 }
 
-func (s *sending) withoutHidden(holder *ooxml.Node) string {
-	var style string
-	return replacing(holder, func(n *ooxml.Node) (string, bool) {
-		if n.Name == "p" {
-			style = n.Child("pPr").Val("pStyle")
+func newDiscretion(e *exporter, outgoing []*review.Suggestion) *discretion {
+	const second = 1000
+	d := &discretion{secrets: e.secrets, hides: e.doc.Catalog.Hides, mayGo: map[revision]bool{}}
+	d.text = sync.OnceValue(func() string { return e.doc.Sheet.Text(0, e.doc.Sheet.Len()) })
+	for _, s := range outgoing {
+		d.mayGo[revision{author: cmp.Or(shorten(nameOf(s)), "Unknown"), unixMS: s.UnixMS / second * second}] = true
+	}
+	if e.turn != nil {
+		d.mayGo[revision{author: e.turn.as.author, unixMS: e.turn.as.unixMS}] = true
+	}
+	return d
+}
+
+func (d *discretion) isOurDraft() bool { return d != nil && d.secrets.has(ourDraft) }
+
+// discreet gives what may go out of some XML, which may end with the end tags of the elements around it.
+func (d *discretion) discreet(xml string, isInBody bool) string {
+	rewrite := func(with func(whole *ooxml.Node) string) {
+		whole := ooxml.Parse(xml)
+		whole.Raw = xml
+		xml = with(whole)
+	}
+	has := func(signs ...string) bool {
+		return slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(xml, sign) })
+	}
+	hasObjects := hasOtherPrefix(xml) || has(":ruby", "txbxContent")
+	if d.isOurDraft() && has("<!--", "<?") {
+		xml = aside.ReplaceAllString(xml, "$1")
+	}
+	if has("fld", "nstrText") {
+		rewrite(d.withoutCodes)
+	}
+	if !isInBody || hasObjects || !strings.HasSuffix(xml, "</w:p>") {
+		rewrite(func(whole *ooxml.Node) string { return d.withoutHidden(whole, isInBody) })
+	}
+	if d.isOurDraft() && has("author=", ":perm", ":ins ", ":ins>", ":del ", ":del>") {
+		rewrite(d.withoutOurChanges)
+	}
+	if d.isOurDraft() && (hasObjects || has("tooltip", ":tblCaption", ":tblDescription", ":ffData", ":printerSettings")) {
+		rewrite(undescribed)
+	}
+	return xml
+}
+
+// aside matches a comment or an instruction. Its group has what only looks like one.
+var aside = regexp.MustCompile(`(?s)(<!\[CDATA\[.*?]]>|<\?xml\s.*?\?>)|<!--.*?-->|<\?.*?\?>`)
+
+// eachRun says of each whether Word would hide it, and whether it lies in something that the text has as an object, or not at all.
+func (d *discretion) eachRun(holder *ooxml.Node, style string, isInObject bool, visit func(run *ooxml.Node, isHidden, isInObject bool)) {
+	for n := range holder.Children() {
+		switch rPr := n.Child("rPr"); {
+		case n.Name == "p":
+			d.eachRun(n, n.Child("pPr").Val("pStyle"), isInObject, visit)
+		case n.Local() == "r":
+			visit(n, d.hides(story.OwnHiding(rPr), rPr.Val("rStyle"), style), isInObject)
+			d.eachRun(n, style, true, visit)
+		default:
+			isRead := wrapperTypes[n.Name] != "" || n.Name == "sdtContent" || story.IsInsertion(n.Name) || story.IsDeletion(n.Name)
+			d.eachRun(n, style, isInObject || !isRead, visit)
 		}
-		rPr := n.Child("rPr")
-		return "", n.Name == "r" && story.HasWords(n) && s.doc.Catalog.Hides(story.OwnHiding(rPr), rPr.Val("rStyle"), style)
+	}
+}
+
+// withoutHidden leaves the runs of the body's own text to dropHidden, since they may have come from the other side.
+func (d *discretion) withoutHidden(whole *ooxml.Node, isInBody bool) string {
+	goes := map[*ooxml.Node]bool{}
+	d.eachRun(whole, "", !isInBody, func(run *ooxml.Node, isHidden, isInObject bool) {
+		for n := range run.Children() {
+			goes[n] = isHidden && isInObject && !runSkeleton[n.Local()]
+		}
+	})
+	return replacing(whole, func(n *ooxml.Node) (string, bool) { return "", goes[n] })
+}
+
+// runSkeleton is what a run may hold that others depend on. The codes of fields are judged whole.
+var runSkeleton = setOf("rPr fldChar instrText delInstrText footnoteRef endnoteRef commentReference")
+
+// plainFields hold no words but those that they show, or that a table of contents or an index does.
+var plainFields = setOf("REF SEQ FORMTEXT MACROBUTTON GOTOBUTTON INDEX TOA XE TC TA CREATEDATE =")
+
+// codeThatMayGo is "" for a field of which only the result may. Any that we do not know could hold words, or bring them in.
+func (d *discretion) codeThatMayGo(code string, isHidden bool) string {
+	verb, words := numbering.VerbOf(code), strings.Fields(code)
+	switch counts := verb == "SEQ" || verb == "LISTNUM" || strings.HasPrefix(verb, "AUTONUM"); {
+	case isHidden && !counts:
+		return ""
+	case !d.isOurDraft():
+		return code
+	case verb == "HYPERLINK":
+		return new(tipFilter).pass(code)
+	case liveFields[verb] || recomputedFields[verb] || plainFields[verb] || numbering.RefersToNumber(code):
+		return code
+	case verb == "SET" && len(words) > 2 && strings.Contains(d.text(), strings.Trim(strings.Join(words[2:], " "), `"`)): // A reference may show it.
+		return code
+	}
+	return ""
+}
+
+// A writtenField is the elements of one, as far as some XML has them.
+type writtenField struct {
+	code           string
+	codes, markers []*ooxml.Node
+	inner          []*ooxml.Node // those of the fields within its code
+	hasResult      bool
+	isVisible      bool
+}
+
+// withoutCodes leaves the markers of a field that reaches beyond the XML, since those must stay paired.
+func (d *discretion) withoutCodes(whole *ooxml.Node) string {
+	open, replaced := []*writtenField{{}}, map[*ooxml.Node]string{} // The first stands for any that began earlier.
+	end := func(isWhole bool) {
+		f := open[len(open)-1]
+		open = open[:len(open)-1]
+		if top := len(open) - 1; isWhole && top > 0 && !open[top].hasResult {
+			open[top].inner = slices.Concat(open[top].inner, f.codes, f.markers, f.inner)
+		}
+		code, goes := d.codeThatMayGo(f.code, !f.isVisible), f.codes
+		if code == f.code {
+			return
+		} else if code == "" && isWhole {
+			goes = slices.Concat(goes, f.markers)
+		}
+		for _, n := range slices.Concat(goes, f.inner) {
+			replaced[n] = ""
+		}
+		replaced[f.codes[0]] = string(appendElement(nil, f.codes[0].Prefix()+f.codes[0].Name, code))
+	}
+	d.eachRun(whole, "", false, func(run *ooxml.Node, isHidden, _ bool) {
+		for n := range run.Children() {
+			kind := n.Attr("fldCharType")
+			if kind == "begin" {
+				open = append(open, &writtenField{})
+			}
+			f := open[len(open)-1]
+			f.isVisible, f.hasResult = f.isVisible || !isHidden, f.hasResult || kind == "separate"
+			if n.Name == "instrText" || n.Name == "delInstrText" {
+				f.code, f.codes = vocab.JoinCode(f.code, n.Text()), append(f.codes, n)
+			} else if kind != "" {
+				f.markers = append(f.markers, n)
+			} else if len(open) > 1 && !f.hasResult && story.Characters(n) != "" {
+				replaced[n] = ""
+			}
+			if kind == "end" && len(open) > 1 {
+				end(true)
+			}
+		}
+	})
+	for len(open) > 0 {
+		end(false)
+	}
+	return rewriting(whole, func(n *ooxml.Node) (open, end string, keepsContent bool) {
+		if xml, isReplaced := replaced[n]; isReplaced {
+			return xml, "", false
+		} else if n.Name != "fldSimple" {
+			return n.Tag, endTagOf(n), true
+		}
+		isVisible := n.Child("r") == nil
+		d.eachRun(n, "", false, func(_ *ooxml.Node, isHidden, _ bool) { isVisible = isVisible || !isHidden })
+		code := d.codeThatMayGo(n.Attr("instr"), !isVisible)
+		if code == "" {
+			return "", "", true
+		}
+		return n.TagWith(func(local, value string) (string, bool) {
+			return cmp.Or(map[string]string{"instr": ooxml.Escape(code)}[local], value), true
+		}), endTagOf(n), true
 	})
 }
 
-// withoutOurPast rejects the tracked changes that are neither this turn's nor theirs. One of formatting stays as formatting.
-func (s *sending) withoutOurPast(xml string) string {
-	if !strings.Contains(xml, "author=") && !strings.Contains(xml, "txbxContent") && !strings.Contains(xml, ":perm") {
-		return xml
-	}
-	whole := ooxml.Parse(xml)
-	whole.Raw = xml // It may end with the end tags of the elements around it.
+// withoutOurChanges rejects the tracked changes that are not meant to go out. One of formatting stays as formatting.
+func (d *discretion) withoutOurChanges(whole *ooxml.Node) string {
 	return replacing(whole, func(n *ooxml.Node) (string, bool) {
 		switch isTracked := story.IsInsertion(n.Name) || story.IsDeletion(n.Name) || isFormatChange(n.Name); {
-		case n.Name == "txbxContent" && s.withoutHidden(n) != n.Raw:
-			return s.withoutOurPast(s.withoutHidden(n)), true
 		case n.Name == "permStart" || n.Name == "permEnd", !isTracked && isReviewMarkup(n.Name) && !commentAnchors[n.Name]:
 			return "", true
-		case isTracked && !s.isOfTheNegotiation(readRevision(n)):
+		case isTracked && !d.mayGo[*readRevision(n)]:
 			var kept strings.Builder
 			writeUntracked(&kept, n)
 			return kept.String(), true
@@ -64,22 +206,14 @@ func (s *sending) withoutOurPast(xml string) string {
 	})
 }
 
-func (s *sending) isOfTheNegotiation(by *revision) bool {
-	return sameRevision(by, s.as) || s.pendingBy[*by]
-}
-
-// replacing writes an element with other XML in the place of some within it.
-func replacing(holder *ooxml.Node, replacement func(*ooxml.Node) (xml string, isReplaced bool)) string {
-	var out strings.Builder
-	rest := holder.Raw
-	holder.Walk(func(n *ooxml.Node) bool {
-		xml, isReplaced := replacement(n)
-		if isReplaced {
-			before, after, _ := strings.Cut(rest, n.Raw)
-			out.WriteString(before + xml)
-			rest = after
+func undescribed(whole *ooxml.Node) string {
+	return rewriting(whole, func(n *ooxml.Node) (open, end string, keepsContent bool) {
+		switch {
+		case descriptions[n.Name]:
+			return "", "", false
+		case n.Name == "hyperlink":
+			return n.TagWith(func(local, value string) (string, bool) { return value, !descriptions[local] }), endTagOf(n), true
 		}
-		return !isReplaced
+		return undescribedTag(n), endTagOf(n), true
 	})
-	return out.String() + rest
 }

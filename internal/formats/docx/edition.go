@@ -24,15 +24,20 @@ const (
 
 // narrowedTo keeps only what an edition may have, so that no writer has to ask. The imported file holds more: see pruner.
 func (doc Document) narrowedTo(edition Edition, f file) (Document, error) {
-	switch edition {
-	case Internal:
-		return doc, nil
-	case Clean:
+	if edition == Clean {
 		return Document{Sheet: doc.Sheet}, nil
+	}
+	marked, err := f.secrets()
+	doc.imported = marked | (ourDraft | ourHidden).when(doc.ImportIsOurs && vocab.OpenCatalog(doc.Sheet).IsImported())
+	if edition == Outgoing && doc.imported.has(ourDraft) {
+		doc = doc.withoutImportedReview()
+	}
+	if doc.disownRivals(); edition == Internal || err != nil {
+		return doc, err
 	}
 	doc.Suggestions, doc.Comments = review.OutgoingSuggestions(doc.Suggestions), review.OutgoingComments(doc.Comments)
 	doc.withheld = map[string]bool{}
-	err := f.Each(f.part("comments"), func(n *ooxml.Node) {
+	err = f.Each(f.part("comments"), func(n *ooxml.Node) {
 		if n.Name == "comment" {
 			doc.withheld[strings.Clone(n.Attr("id"))] = true
 		}
@@ -45,8 +50,8 @@ func (doc Document) narrowedTo(edition Edition, f file) (Document, error) {
 	return doc, err
 }
 
-// WithoutImportedReview leaves out the comments and the changes that came in the imported file. They are internal once a turn has called that file ours.
-func (doc Document) WithoutImportedReview() Document {
+// withoutImportedReview leaves out the comments and the changes that came in the imported file. They are internal once a turn has called that file ours.
+func (doc Document) withoutImportedReview() Document {
 	doc.Suggestions = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return s.Extra != "" && !s.IsFromReply() })
 	doc.Comments = slices.DeleteFunc(slices.Clone(doc.Comments), func(c *review.Comment) bool { return isImported(&c.Remark) })
 	return doc

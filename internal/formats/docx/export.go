@@ -33,7 +33,10 @@ type Document struct {
 	Sheet       *sheet.Sheet
 	Suggestions []*review.Suggestion
 	Comments    []*review.Comment
+	// ImportIsOurs makes all that came in the imported file internal, but for what it shows.
+	ImportIsOurs bool
 
+	imported secrets         // those of its file
 	turn     *sending        // if the file is one of a negotiation
 	withheld map[string]bool // the IDs of the file's own comments that are not among Comments
 }
@@ -42,12 +45,15 @@ type Document struct {
 func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) error {
 	origin, f, err := openPackage(ctx, doc.Sheet)
 	if err == nil {
-		doc.disownRivals()
 		doc, err = doc.narrowedTo(edition, f)
 	}
 	if err == nil {
 		doc.Sheet = doc.Sheet.Loaded()
-		err = newExporter(ctx, doc, f, origin, edition).write(w)
+		e := newExporter(ctx, doc, f, origin, edition)
+		if edition == Internal {
+			e.secrets = e.secretsOfCopy(doc)
+		}
+		err = e.write(w)
 	}
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -76,6 +82,7 @@ type exporter struct {
 	origin   *origin
 	clean    bool // its edition is Clean
 	edition  Edition
+	secrets  secrets // of the imported file, or all those of the firm's copy
 	turn     *sending
 	scrubber *scrubber // only if it is clean
 	pruner   *pruner   // only if it is not
@@ -117,7 +124,7 @@ const firstRevision = 900_000_000
 
 func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
-		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
+		ctx: ctx, doc: read.Open(doc.Sheet), file: f, origin: origin, edition: edition, secrets: doc.imported, clean: edition == Clean, revisions: max(firstRevision, origin.lastRevision),
 		runXML: map[text.Look]string{}, paragraphXML: map[text.Look]string{},
 		written: map[uint64]bool{}, usedStyles: map[string]bool{}, listIndex: map[string]int{}, pending: pendingInParts(doc.Suggestions),
 	}
@@ -127,7 +134,10 @@ func newExporter(ctx context.Context, doc Document, f file, origin *origin, edit
 		e.pruner = newPruner(f, doc.withheld, edition == Internal)
 	}
 	if e.turn = doc.turn; e.turn != nil {
-		e.turn.begin(e)
+		e.turn.exporter = e
+	}
+	if edition == Outgoing && e.secrets.has(ourHidden) {
+		e.pruner.discretion = newDiscretion(e, doc.Suggestions)
 	}
 	e.decided = origin.hadSuggestions && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return s.Extra != "" && s.Part() == nil && !s.IsFromReply() })
 	fields := e.doc.Fields(0, doc.Sheet.Len())
@@ -138,17 +148,14 @@ func newExporter(ctx context.Context, doc Document, f file, origin *origin, edit
 	return e
 }
 
-// keepsHidden reports whether the file has the words of a hidden object. A turn chooses later, by what the other side sent: see dropHidden.
-func (e *exporter) keepsHidden(content sheet.Props) bool {
-	if e.edition == Outgoing && e.turn == nil {
-		return content.Get(vocab.HiddenHereKey) == ""
-	}
-	return !e.clean
-}
-
 // layOut works out the paragraphs to write.
 func (e *exporter) layOut() {
+	hidesInText := e.edition == Outgoing && e.turn == nil && len(e.doc.HiddenWords()) > 0
+	e.weave.findsUnseen = hidesInText || e.turn != nil
 	e.lines, e.orphans = e.weave.compose(e.remarks, e.clean, e.turn), nil
+	if hidesInText {
+		dropHidden(e.lines, e.importedHidden())
+	}
 	for i := range e.lines {
 		l := &e.lines[i]
 		l.section = e.sourceOf(l).section
@@ -190,7 +197,7 @@ func (e *exporter) hashSources() {
 }
 
 func (e *exporter) write(w io.Writer) error {
-	if err := cmp.Or(e.ctx.Err(), e.completeRanges(), e.updateParts()); err != nil || e.err != nil {
+	if err := cmp.Or(e.ctx.Err(), e.markEdition(), e.completeRanges(), e.updateParts()); err != nil || e.err != nil {
 		return cmp.Or(err, e.err)
 	}
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {

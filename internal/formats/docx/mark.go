@@ -3,7 +3,6 @@ package docx
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/ooxml"
@@ -53,7 +52,7 @@ func MarksOf(ctx context.Context, bytes []byte, reserve Reserve) ([]Mark, error)
 	return f.marks(), im.refusal
 }
 
-// setMark replaces the document's earlier one, or else all the properties.
+// setMark replaces the document's earlier one and that of the firm's copy, or else all the properties. An empty one is not written.
 func (f file) setMark(m Mark, keepsOthers bool) error {
 	empty := xmlHeader + "<Properties" + declareProperties + "/>"
 	if f.propertiesPart() == "" {
@@ -70,7 +69,7 @@ func (f file) setMark(m Mark, keepsOthers bool) error {
 	}
 	return f.Change(name, empty, ooxml.Change{
 		Child: func(n *ooxml.Node) string {
-			if n.Attr("name") == markPrefix+m.Document {
+			if name := n.Attr("name"); name == markPrefix+m.Document || name == markPrefix+ownCopy {
 				return ""
 			}
 			number, _ := n.Int("pid")
@@ -78,16 +77,11 @@ func (f file) setMark(m Mark, keepsOthers bool) error {
 			return n.Raw
 		},
 		End: func() string {
+			if m == (Mark{}) {
+				return ""
+			}
 			return fmt.Sprintf(`<property%s fmtid="{D5CDD505-2E9C-101B-9397-08002B2CF9AE}" pid="%d" name="%s"><vt:lpwstr%s>%s</vt:lpwstr></property>`,
 				declareProperties, last+1, markPrefix+m.Document, declareVariants, m.Turn)
 		},
 	})
-}
-
-// Answers reports whether a file can be a reply to one that was sent with a mark. It is not if it lacks that document's mark, and has gained another's.
-// Its words prove nothing, since the other side may write a draft anew.
-func (r *Reading) Answers(sent *Reading, mark Mark) bool {
-	marks, earlier := r.marks(), sent.marks()
-	isGained := func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }
-	return slices.ContainsFunc(marks, mark.hasDocumentOf) || !slices.ContainsFunc(marks, isGained)
 }

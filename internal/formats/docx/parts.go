@@ -37,7 +37,7 @@ func (e *exporter) updateParts() error {
 		}
 	}
 	if e.turn != nil && err == nil {
-		err = cmp.Or(e.turn.trackHeaders(), e.turn.forgetOurPast())
+		err = e.turn.trackHeaders()
 	}
 	return err
 }

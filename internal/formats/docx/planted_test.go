@@ -202,14 +202,6 @@ func TestWordsThatTheyMakeUnreadableAreListed(t *testing.T) {
 	}
 }
 
-func TestOnlyAnotherDocumentsMarkShowsThatAFileIsNoReply(t *testing.T) {
-	n := theirDraft(t)
-	unmarked, _ := n.read(bodyFile("<w:p>" + plainRun("Utterly other words") + "</w:p>"))
-	marked, _ := n.read(n.send())
-	n.want("whether a draft that was written anew is one", unmarked.Answers(marked, Mark{Document: "D"}), true)
-	n.want("whether another document's file is one", marked.Answers(unmarked, Mark{Document: "E"}), false)
-}
-
 func TestAPlantedEmbeddedDocumentIsListed(t *testing.T) {
 	n := theirDraft(t)
 	other := n.other()

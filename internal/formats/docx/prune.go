@@ -27,10 +27,9 @@ var (
 
 type pruner struct {
 	file
-	keepsAll bool            // it is for the firm's own copy
-	withheld map[string]bool // the IDs of comments
-	// discreet is set for a turn, if the imported file was our own. It takes our past out of some XML.
-	discreet func(xml string) string
+	keepsAll    bool            // it is for the firm's own copy
+	withheld    map[string]bool // the IDs of comments
+	*discretion                 // nil unless the imported file has secrets of ours that do not say so themselves
 
 	named    map[string]map[string]bool // for each part that it has read: whether each relationship has been named
 	notes    map[[2]string]bool         // those that have been referred to, by kind and ID
@@ -64,8 +63,8 @@ func (p *pruner) pass(part, xml string) string {
 	if p.keepsAll && !strings.Contains(xml, "dataBinding") {
 		return xml
 	}
-	if xml = p.withoutAnchors(xml); p.discreet != nil {
-		xml = p.discreet(xml)
+	if xml = p.withoutAnchors(xml); p.discretion != nil {
+		xml = p.discreet(xml, part == p.main)
 	}
 	named, mayName := p.begin(part), hasOtherPrefix(xml)
 	if !mayName && !strings.Contains(xml, "Reference") && !strings.Contains(xml, "Binding") {
@@ -121,7 +120,7 @@ func (p *pruner) withoutAnchors(xml string) string {
 func (p *pruner) keeps(part string, r ooxml.Relationship) bool {
 	isInk := r.Type == "customXml" && path.Base(path.Dir(r.Target)) == "ink"
 	switch named, wasRead := p.named[part]; {
-	case macros[r.Type], p.stale[r.Target], p.discreet != nil && personalParts[r.Type]:
+	case macros[r.Type], p.stale[r.Target], p.isOurDraft() && !isInk && !p.isNeeded(part, r):
 		return false
 	case p.keepsAll || !wasRead:
 		return true
@@ -142,7 +141,12 @@ func (p *pruner) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	for _, r := range p.related {
 		switch {
 		case r.Type == "footnotes" || r.Type == "endnotes":
-			p.writeNotes(out, r.Target)
+			p.writePart(out, r.Target, func(n *ooxml.Node) bool {
+				p.lostNote = p.lostNote || p.isLeftOver(n)
+				return p.isLeftOver(n)
+			})
+		case p.discretion != nil && slices.Contains(rewrittenParts, r.Type) && p.keeps(p.main, r):
+			p.writePart(out, r.Target, func(n *ooxml.Node) bool { return r.Type == "settings" && p.isOurDraft() && !settings[n.Local()] })
 		case (r.Type == "header" || r.Type == "footer") && p.keeps(p.main, r):
 			p.err = cmp.Or(p.err, out.Amend(r.Target, ooxml.Change{Child: func(n *ooxml.Node) string { return p.withoutAnchors(n.Raw) }}))
 		}
@@ -152,16 +156,30 @@ func (p *pruner) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	return p.dropUnreached(out)
 }
 
-func (p *pruner) writeNotes(out *ooxml.Copy, part string) {
+func (p *pruner) writePart(out *ooxml.Copy, part string, drops func(*ooxml.Node) bool) {
 	p.begin(part)
-	err := out.Amend(part, ooxml.Change{Child: func(n *ooxml.Node) string {
-		if p.isLeftOver(n) {
-			p.lostNote = true
+	change := ooxml.Change{Bare: p.isOurDraft(), Child: func(n *ooxml.Node) string {
+		if drops(n) {
 			return ""
 		}
 		return p.pass(part, n.Raw)
-	}})
-	p.err = cmp.Or(p.err, err)
+	}}
+	if change.Bare && p.Has(part) {
+		out.Change(part, "", change)
+	} else {
+		p.err = cmp.Or(p.err, out.Amend(part, change))
+	}
+}
+
+// isNeeded is false of the parts that tell who worked on a file, of those with words that it does not show, and of any that we do not know.
+func (p *pruner) isNeeded(part string, r ooxml.Relationship) bool {
+	switch _, wasRead := p.named[part]; {
+	case part == "":
+		return r.Type == "officeDocument" || r.Type == customProperties
+	case !wasRead: // An object goes out with all that it is related to.
+		return true
+	}
+	return namedParts[r.Type] || unnamedParts[r.Type] || r.Type == "comments" || r.Type == "commentsExtended"
 }
 
 // findSeparators is for the notes that the settings name, which need not have a type.
@@ -196,6 +214,11 @@ func (p *pruner) dropUnreached(out *ooxml.Copy) (dropped map[string]bool) {
 	before, _, err := p.reachable(func(string, ooxml.Relationship) bool { return true })
 	after, _, _ := p.reachable(p.keeps) // It reads no part that the first did not.
 	p.err, dropped = cmp.Or(p.err, err), map[string]bool{}
+	for name := range p.Names() {
+		if p.isOurDraft() && !strings.HasSuffix(name, ".rels") && !strings.EqualFold(name, contentTypes) {
+			before[name] = true
+		}
+	}
 	for name := range before {
 		if !after[name] {
 			out.Drop(name)

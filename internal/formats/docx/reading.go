@@ -47,14 +47,6 @@ func Read(ctx context.Context, bytes []byte, reserve Reserve) (*Reading, error) 
 // Authors are the names under which it has tracked changes or comments.
 func (r *Reading) Authors() []string { return slices.Sorted(maps.Keys(r.authors)) }
 
-// HasInternalComments is true of a file that was made from the firm's own copy.
-func (r *Reading) HasInternalComments() bool {
-	isInternal := func(m review.Remark) bool { return !m.External }
-	return slices.ContainsFunc(r.comments, func(c *review.Comment) bool {
-		return isInternal(c.Remark) || slices.ContainsFunc(c.Replies, isInternal)
-	})
-}
-
 func (im *importer) linesOf(body *bodyReader) (lines []line) {
 	tokens := body.tokens
 	pieces, items, first := make([]piece, 0, len(tokens)), map[sheet.Props]property.Props{}, 0

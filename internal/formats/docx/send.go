@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Turn says how a version goes to the other side.
@@ -27,9 +28,8 @@ type sending struct {
 	Turn
 	*exporter
 	TurnPreview
-	plan      *sheet.Plan // whose sheet the exporter reads. It gets what their deleted words need
-	as        *revision
-	pendingBy map[revision]bool // the authors and the dates of their suggestions
+	plan *sheet.Plan // whose sheet the exporter reads. It gets what their deleted words need
+	as   *revision
 
 	isPreviewed map[string]bool
 	theirs      *Reading
@@ -50,27 +50,24 @@ func isTheirs(s *review.Suggestion, importIsOurs bool) bool {
 	return s.IsFromReply() || s.Extra != "" && !importIsOurs
 }
 
+var errImportIsOwnCopy = problem.New(problem.BadRequest, `the imported file was the firm's own copy, so our suggestions and hidden words would go out as theirs: give "none"`)
+
 // Send writes the file of a turn. That is an outgoing export with only their suggestions, in which
 // all that differs from their wording is tracked as ours.
 func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPreview, error) {
 	const second = 1000
-	s := &sending{Turn: turn, as: &revision{author: turn.As, unixMS: turn.UnixMS / second * second, isLater: true}, pendingBy: map[revision]bool{}, isPreviewed: map[string]bool{}}
-	doc := Document{Sheet: all.Sheet, Comments: all.Comments, turn: s}
+	s := &sending{Turn: turn, as: &revision{author: turn.As, unixMS: turn.UnixMS / second * second, isLater: true}, isPreviewed: map[string]bool{}}
+	doc := Document{Sheet: all.Sheet, Comments: all.Comments, ImportIsOurs: turn.ImportIsOurs, turn: s}
 	doc.Suggestions = slices.DeleteFunc(slices.Clone(all.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, turn.ImportIsOurs) })
-	if turn.ImportIsOurs {
-		doc = doc.WithoutImportedReview()
-	}
 	s.Withheld.Suggestions = len(all.Suggestions) - len(doc.Suggestions)
 	origin, f, err := openPackage(ctx, doc.Sheet)
-	if err == nil {
-		doc.disownRivals()
-		doc, err = doc.narrowedTo(Outgoing, f)
-		err = cmp.Or(err, f.setMark(turn.Mark, !turn.ImportIsOurs))
+	if err == nil && !turn.ImportIsOurs && f.markedSecrets().has(^ourComments) {
+		err = errImportIsOwnCopy
 	}
 	if err == nil {
-		for _, pending := range doc.Suggestions {
-			s.pendingBy[revision{author: nameOf(pending), unixMS: pending.UnixMS / second * second}] = true
-		}
+		doc, err = doc.narrowedTo(Outgoing, f)
+	}
+	if err == nil {
 		s.Withheld.Comments = len(all.Comments) - len(doc.Comments)
 		s.addComments(doc.Comments)
 		s.plan = sheet.NewPlan(doc.Sheet.Loaded(), "", unloggedKey+1)
@@ -81,10 +78,4 @@ func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPrevie
 		return TurnPreview{}, cmp.Or(ctx.Err(), err)
 	}
 	return s.TurnPreview, nil
-}
-
-func (s *sending) begin(e *exporter) {
-	if s.exporter = e; s.ImportIsOurs {
-		e.pruner.discreet = s.withoutOurPast
-	}
 }

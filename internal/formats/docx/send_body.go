@@ -25,9 +25,9 @@ func (s *sending) track(lines []line) []line {
 		dropHidden(lines, nil)
 		return lines
 	}
-	letters, sent := alphabet{}, map[string]bool{}
-	theirs := s.theirs.draft(letters, func(words string, t tracking) bool { sent[words] = true; return false }).view(isProposed)
-	dropHidden(lines, sent)
+	letters := alphabet{}
+	theirs := s.theirs.draft(letters, func(string, tracking) bool { return false }).view(isProposed)
+	dropHidden(lines, s.theirs.hiddenStretches())
 	keepRowsWhole(lines)
 	keepEndsOfCells(lines)
 	ours := newDraft(s.doc, s.file, lines, letters, inOurObjects(s.ImportIsOurs), func(string, tracking) bool { return false }).view(isProposed)
@@ -44,24 +44,6 @@ func (s *sending) track(lines []line) []line {
 	s.previewBody(lines)
 	s.err = cmp.Or(s.err, s.file.addCarried(s.plan.Sheet))
 	return lines
-}
-
-// dropHidden leaves only the stretches of hidden words that they sent.
-func dropHidden(lines []line, sent map[string]bool) {
-	for _, l := range lines {
-		for i := 0; i < len(l.pieces); i++ {
-			if !l.pieces[i].isUnseen || !l.pieces[i].isShown() {
-				continue
-			}
-			words, n := hiddenStretch(l.pieces[i:])
-			for k := i; k < i+n && !sent[words]; k++ {
-				if l.pieces[k].isShown() {
-					l.pieces[k] = piece{}
-				}
-			}
-			i += n - 1
-		}
-	}
 }
 
 // withRedirections adds a hunk for the words of each link or cross-reference that reads the same, but leads elsewhere.

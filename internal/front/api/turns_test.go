@@ -130,4 +130,7 @@ func checkOwnImportIsInternal(t *testing.T, d reviewed) {
 	r.want("POST "+draft+"/turns", `{"id":"t","as":"Us","against":"none"}`, 201)
 	wantReview("", false)
 	wantReview("&internal=true", true)
+	r.want("GET "+draft+"/comments?fresh=true", "", 200, `"external":false`)
+	r.want("POST "+draft+"/turns", `{"id":"u","against":"import"}`, 400, "imported file was ours")
+	r.want("GET "+draft+"/next-turn/docx?against=import", "", 400)
 }

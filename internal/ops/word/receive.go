@@ -11,7 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Receiving asks for the other side's file to be recorded as a reply to a turn.
@@ -35,12 +34,6 @@ func (r *Received) MarkFirst(time.Time) bool {
 	return true
 }
 
-var errNoReply = problem.New(problem.NotAReply, "this file was made from another document: "+
-	"choose the file that answers this one, or add force=true to take all of it as their changes")
-
-var errOwnCopy = problem.New(problem.NotAReply, "this file has internal comments, so it seems to be our own copy: "+
-	"choose the file that they sent, or add force=true if they did send this one. Its tracked changes then go out as theirs")
-
 func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 	wanted := step{ID: q.ID, Turn: q.Turn, Request: hashOf([]byte(q.Turn + hashOf(q.File)))}
 	reply, isNew, err := o.take(ctx, q.Terms, wanted, func(ctx context.Context, s *stepping) error {
@@ -56,19 +49,17 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			UnixMS: s.UnixMS, Step: len(s.earlier) + 1, OurNames: s.earlier.ourNames(), MarkNames: q.MarkNames,
 			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone,
 		}
+		doc := documentOf(s.Reading, s.version)
+		doc.ImportIsOurs = reply.ImportIsOurs
 		reply.Files = func() (*docx.Reading, *docx.Reading, error) {
 			theirs, err := returned()
 			ours, failure := sent()
-			if err = cmp.Or(err, failure); err != nil {
-				return nil, nil, err
-			} else if !q.Force && !theirs.Answers(ours, turn.Mark) {
-				return nil, nil, errNoReply
-			} else if !q.Force && theirs.HasInternalComments() {
-				return nil, nil, errOwnCopy
+			if err = cmp.Or(err, failure); err == nil && !q.Force {
+				err = theirs.CheckAnswers(ours, turn.Mark, doc)
 			}
-			return ours, theirs, nil
+			return ours, theirs, err
 		}
-		received, err := docx.Receive(ctx, documentOf(s.Reading, s.version), review.FrozenTextOf(s.Text, s.At), s.plan, reply)
+		received, err := docx.Receive(ctx, doc, review.FrozenTextOf(s.Text, s.At), s.plan, reply)
 		s.file, s.Counts, s.Names, s.body.Pins, s.body.Unpins = q.File, received.ReplyCounts, received.Names, received.Pins, received.Unpins
 		s.version.EmitAside(s.plan, &s.body)
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -38,6 +39,9 @@ func (o *Ops) sendHere(ctx context.Context, q Sending) (Sent, error) {
 	wanted := step{ID: q.ID, Request: hashOf([]byte(docs.Digest(q.As, q.Against, q.Version))), Version: q.Version}
 	turn, isNew, err := o.take(ctx, q.Terms, wanted, func(ctx context.Context, s *stepping) error {
 		s.version.EmitAside(s.plan, &s.body)
+		if q.Against == AgainstNone && s.earlier.origin() == "" {
+			s.body.Pins = append(s.body.Pins, review.FrozenTextOf(s.Text, s.At).WithholdImported()...)
+		}
 		if q.Version != "" {
 			a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), &replica.Read{Doc: q.Doc, At: q.Version, Brief: true})
 			if err != nil {
@@ -54,6 +58,7 @@ func (o *Ops) sendHere(ctx context.Context, q Sending) (Sent, error) {
 var (
 	errNoAgainst = problem.New(problem.BadRequest, `no reply has come yet, so say what to track against: "import" if the imported file was theirs, or "none" for a first draft of our own`)
 	errNoImport  = problem.New(problem.BadRequest, `this document did not come from a Word file, so there is no import to track against: give "none"`)
+	errOurImport = problem.New(problem.BadRequest, `an earlier turn said that the imported file was ours, so its comments and changes stay behind: give "none". If it was theirs, import it again`)
 	errNoName    = problem.New(problem.BadRequest, "give as: the name under which our changes are to be tracked, such as the firm's")
 	errTheirName = problem.New(problem.BadRequest, "as is a name of the other side's, so our changes could not be told from theirs: choose another")
 	errReplied   = problem.New(problem.Outdated, "a reply has come since that version, which would seem to reject all its changes: send the present version")
@@ -75,6 +80,8 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 		return errNoAgainst
 	case q.Against == AgainstImport && s.version.PackageBytes() == 0:
 		return errNoImport
+	case q.Against == AgainstImport && s.earlier.importIsOurs():
+		return errOurImport
 	}
 	switch seen, _ := negotiationAt(s.Reading, s.At).last(step.isReply); {
 	case s.As == "":

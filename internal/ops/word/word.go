@@ -165,9 +165,7 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 			if q.Edition != docx.Clean {
 				doc = documentOf(r, v)
 			}
-			if q.Edition == docx.Outgoing && negotiationOf(r).importIsOurs() {
-				doc = doc.WithoutImportedReview()
-			}
+			doc.ImportIsOurs = negotiationOf(r).importIsOurs()
 			failure = docx.Export(writing, &out, doc, q.Edition)
 			file.Bytes = out.bytes
 			return file.Pieces()

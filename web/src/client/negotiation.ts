@@ -17,6 +17,8 @@ export interface Turn {
   time: string;
   by: string;
   as: string;
+  /** What it was tracked against. */
+  against: "import" | "none" | "reply";
   replies: (Received & { id: string; time: string; by: string })[];
 }
 

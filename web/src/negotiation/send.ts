@@ -22,7 +22,8 @@ export function showSending(
   send: (terms: TurnTerms & { version: string }) => Promise<void>,
 ): void {
   const name = h("input", { value: turns.at(-1)?.as ?? localStorage.getItem("firm") ?? "", placeholder: "Your firm", maxlength: 100 });
-  const radios = Object.keys(needs_against && imported ? origins : {}).map((value) =>
+  const isOurDraft = turns.at(-1)?.against === "none"; // That cannot be taken back.
+  const radios = Object.keys(needs_against && imported && !isOurDraft ? origins : {}).map((value) =>
     h("input", { type: "radio", name: "against", value }),
   );
   const choices = radios.map((radio) => h("label", { class: "choice" }, radio, origins[radio.value as keyof typeof origins]));

@@ -1,0 +1,56 @@
+package docx
+
+import (
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/ooxml"
+)
+
+// rewriting writes a node with other tags for it and the elements within it, or other XML in their place.
+func rewriting(holder *ooxml.Node, tagsOf func(*ooxml.Node) (open, end string, keepsContent bool)) string {
+	var out strings.Builder
+	var write func(n *ooxml.Node)
+	write = func(n *ooxml.Node) {
+		if n.Name == "" {
+			out.WriteString(n.Raw)
+			return
+		}
+		open, end, keepsContent := tagsOf(n)
+		out.WriteString(open)
+		for child := range n.Children() {
+			if keepsContent {
+				write(child)
+			}
+		}
+		out.WriteString(end)
+	}
+	if holder.Name != "" {
+		write(holder)
+		return out.String()
+	}
+	rest := holder.Raw // What ooxml.Parse gives stops at the first element that is not whole.
+	for n := range holder.Children() {
+		if after, isWhole := strings.CutPrefix(rest, n.Raw); isWhole {
+			write(n)
+			rest = after
+		}
+	}
+	return out.String() + rest
+}
+
+func endTagOf(n *ooxml.Node) string {
+	if n.IsEmpty() {
+		return ""
+	}
+	return n.Raw[strings.LastIndexByte(n.Raw, '<'):]
+}
+
+// replacing writes a node with other XML in the place of some elements.
+func replacing(holder *ooxml.Node, replacement func(*ooxml.Node) (xml string, isReplaced bool)) string {
+	return rewriting(holder, func(n *ooxml.Node) (open, end string, keepsContent bool) {
+		if xml, isReplaced := replacement(n); isReplaced {
+			return xml, "", false
+		}
+		return n.Tag, endTagOf(n), true
+	})
+}

@@ -1,0 +1,9 @@
+# K5: another deal's file was taken as a reply
+
+- **Found by:** an independent check of turns.
+- **How it showed:** An unmarked file of another deal got 201, and its comments went out with the next turn.
+- **Cause:** Only another document's mark told against a file.
+- **Fix:** An unmarked file is refused if it has a date of creation or an ID from Word that the sent file lacks, or has comments and no paragraph that was sent. **Left:** a file with neither date nor ID, that shares a paragraph or has no comments, is still taken.
+- **Not taken:** Refusing every unmarked file, which would break each program that writes its reply anew.
+- **Cost:** A reply that was pasted into a new file needs `force`.
+- **Test:** `TestAFileOfAnotherDealIsNoReply`.

@@ -1,0 +1,8 @@
+# disks-2: the firm's own copy was taken as a reply
+
+- **Found by:** an independent reading of the code, and then a tester.
+- **How it showed:** The next turn had our hidden words, our undecided suggestion and its author's name.
+- **Cause:** The copy was known only by its internal comments.
+- **Fix:** A file without the turn's mark is refused if it has the mark of the firm's copy, or any suggestion, comment or hidden words of ours that were not sent (`answers.go`). The second also knows a default export, our imported draft, and copies that 0.3 made.
+- **Cost:** Such a file needs `force`.
+- **Test:** `TestWhatWasHiddenOrSuggestedHereStaysOursThroughEveryWayIn`, `TestWhatOurDraftDoesNotShowLeavesByNoWay`.
