@@ -186,7 +186,7 @@ func ownAlterations(doc *read.Document, s *review.Suggestion) (reach, parts []*a
 			a.from, a.to = a.from+p.At, a.from+p.At+p.Delete
 		}
 		if g.Tracked != nil {
-			a.Tracked, a.twins = *g.Tracked, decodeExtra(s.Extra).twins
+			a.Tracked, a.twins = *g.Tracked, append(decodeExtra(s.Extra).twins, replacedBookmarks(doc.Sheet, *g.Tracked)...)
 		} else {
 			a.completeOld(doc.Sheet, s)
 		}

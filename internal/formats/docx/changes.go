@@ -23,8 +23,9 @@ type changes struct {
 	depth    int // about how many ranges are open
 
 	holders        []holder
-	inserting      *change // whose insertion is being written
-	noteReferences int     // recorded so far, for all marks
+	boxes          []sheet.ID // the objects that may have fields within them
+	inserting      *change    // whose insertion is being written
+	noteReferences int        // recorded so far, for all marks
 
 	text        string
 	hidden      int // objects in the agreed text
@@ -73,6 +74,7 @@ func (im *importer) build(tokens []token, comments *importedComments) *changes {
 		for i := 0; i < len(c.holders) && im.afford(0); i++ {
 			c.fill(c.holders[i])
 		}
+		c.readBoxes()
 	}
 	return c
 }
@@ -109,6 +111,9 @@ func (c *changes) write(s *vocab.Strand, t token) (id sheet.ID) {
 		id = s.Item(t.content)
 		t.note.object = id
 		c.holders = append(c.holders, holder{t.note, id, c.body.Len(), c.inserting, t.isHidden})
+	case vocab.IsShown(t.itemType) && mayHaveFields(t.content.Get(keyXML)):
+		id = s.Item(t.content)
+		c.boxes = append(c.boxes, id)
 	case t.isApart:
 		return s.Apart(t.content)
 	default:

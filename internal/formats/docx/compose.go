@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
@@ -104,7 +105,7 @@ func (w *weave) events() (events []event) {
 		if f.IsRedirected {
 			addresses[f.ID] = f.Target
 		}
-		if f.IsRetyped || f.Kind == vocab.Control && f.Tag.Words == "" {
+		if f.IsRetyped || f.Tag.Words == "" && (f.Kind == vocab.Control || hasLostItsSource(f)) {
 			edited[first] = true
 		}
 	}
@@ -137,6 +138,9 @@ func (w *weave) events() (events []event) {
 		if vocab.IsNote(kind) {
 			p.note = it.ID
 		}
+		if p.item[sheet.NameKey] == vocab.BoxName {
+			p.item = p.item.With(property.Props{keyXML: withValues(parseHolder(p.item[keyXML]), w.agreed.Catalog.Hides, valuesIn(w.agreed, it.ID))})
+		}
 		if kind == vocab.Control {
 			if begun[it.Props] { // It is a copy, or a later piece.
 				p.item = p.item.With(property.Props{keyXML: controlWithout(setOf("id"), p.item[keyXML])})
@@ -146,6 +150,14 @@ func (w *weave) events() (events []event) {
 		events = append(events, event{at: it.At, piece: p})
 	}
 	return events
+}
+
+// hasLostItsSource is for a field that an accepted change of theirs has given other words. Unless Word computes those from the text,
+// they came from something that stayed in their file, such as a form's state or a property. Ours would bring the old words back.
+func hasLostItsSource(f read.Field) bool {
+	verb := numbering.VerbOf(f.Target)
+	isFromText := liveFields[verb] && !selfContainedFields[verb] || verb == "SEQ"
+	return f.Kind == vocab.Field && f.HasOtherWords() && !isFromText
 }
 
 // redirected takes the place of a marker of a link that has another address than the file gave it.

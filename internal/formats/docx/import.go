@@ -201,7 +201,8 @@ func (im *importer) run(bytes []byte) (*Imported, error) {
 	if err != nil || im.refusal != nil {
 		return nil, err
 	}
-	changes := im.build(withHiddenFolded(body.tokens), comments)
+	body.tokens = withHiddenFolded(body.tokens)
+	changes := im.build(body.tokens, comments)
 	defined := im.catalog.catalog
 	defined.Sections, defined.PackageBytes = im.sectionsOf(body), im.again
 	for _, what := range slices.Sorted(maps.Keys(im.kept)) {
@@ -214,6 +215,7 @@ func (im *importer) run(bytes []byte) (*Imported, error) {
 	}
 	vocab.AddCatalog(im.plan, "", defined)
 	read.RecordTargets(im.plan)
+	changes.judgeNumbers(body)
 
 	doc := Document{Sheet: im.plan.Sheet, Suggestions: changes.suggestions, Comments: comments.threads()}
 	body.origin.hadSuggestions = len(doc.Suggestions) > 0
@@ -253,7 +255,9 @@ func (im *importer) readOtherParts() error {
 		seen[strings.ToLower(r.Target)] = true
 		isHeader, trackedBefore := r.Type == vocab.Header || r.Type == vocab.Footer, im.kept[trackedInParts]
 		im.kept[r.Type] += oneIf(isHeader)
+		hasFields := false
 		err := im.Each(r.Target, func(n *ooxml.Node) {
+			hasFields = hasFields || isHeader && mayHaveFields(n.Raw)
 			im.countRevisions(n, trackedInParts)
 			if n.Name == "footnote" || n.Name == "endnote" {
 				im.readNote(n)
@@ -265,8 +269,8 @@ func (im *importer) readOtherParts() error {
 				im.formats[strings.Clone(kind)] = strings.Clone(shorten(n.Val("numFmt")))
 			}
 		})
-		if err == nil && isHeader && im.kept[trackedInParts] > trackedBefore {
-			err = im.readHeader(r)
+		if isTracked := im.kept[trackedInParts] > trackedBefore; err == nil && isHeader && (isTracked || hasFields) {
+			err = im.readHeader(r, isTracked)
 		}
 		if err != nil {
 			return err

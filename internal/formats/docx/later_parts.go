@@ -65,7 +65,7 @@ func (e *exporter) withTheirChanges(xml string, content sheet.Props) string {
 			patches = append(patches, story.Patch{At: from, Delete: to - from, Insert: c.New.Of(proposed.Words), By: c.by.withAnyID()})
 		}
 	}
-	return e.renumbered(s.Revise(story.AsAgreed, patches))
+	return e.renumbered(e.withFields(s.Revise(story.AsAgreed, patches), content, isProposed, story.AsProposed))
 }
 
 // trackedAgainst marks all in which some XML differs from a part of theirs. It tracks the way to their words, and then turns those changes round.

@@ -30,7 +30,7 @@ func withXML(item property.Props) property.Props {
 	if kind == vocab.Bookmark {
 		name := item[vocab.TargetKey]
 		id := ` w:id="` + strconv.FormatUint(firstBookmark+xxhash.Sum64String(name)%bookmarkIDs, 10) + `"`
-		return item.With(property.Props{keyXML: "<w:bookmarkStart" + id + ` w:name="` + name + `"/><w:bookmarkEnd` + id + "/>"})
+		return item.With(property.Props{keyXML: "<w:bookmarkStart" + id + ` w:name="` + ooxml.Escape(name) + `"/><w:bookmarkEnd` + id + "/>"})
 	}
 	more := property.Props{keyRun: "true"}
 	if vocab.IsNote(kind) {

@@ -29,7 +29,7 @@ type part struct {
 	suggestions map[*story.Change]string // the IDs, once they have been made. A file may give one note several marks
 }
 
-// A header, or a footer, is read only if it has tracked changes.
+// A header, or a footer, is kept only if it has tracked changes or references.
 type header struct {
 	*part
 	ooxml.Relationship
@@ -67,13 +67,15 @@ func (im *importer) readNote(holder *ooxml.Node) {
 	}
 }
 
-func (im *importer) readHeader(r ooxml.Relationship) error {
+func (im *importer) readHeader(r ooxml.Relationship, isTracked bool) error {
 	root, err := im.Whole(r.Target)
-	if err == nil {
-		p, _ := im.readPart(root)
+	if err != nil {
+		return err
+	}
+	if p, _ := im.readPart(root); isTracked || len(p.references) > 0 {
 		im.headers = append(im.headers, header{p, r})
 	}
-	return err
+	return nil
 }
 
 // note describes a note's mark. The changes within it by whoever inserts or deletes that are decided with it.

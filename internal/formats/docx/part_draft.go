@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
@@ -54,6 +55,9 @@ func draftOfStory(pieces []story.Piece, fields []story.Field) *draft {
 		for i := f.From; i < f.To && isRecomputed(f); i++ {
 			atoms[i].field = recomputedAs(numbering.VerbOf(f.Code))
 		}
+		for i := f.From; i < f.To && !f.IsFixed && vocab.GivesNumber(f.Code); i++ {
+			atoms[i].field = fieldOf(f.Code, "")
+		}
 	}
 	return partDraft(atoms)
 }
@@ -62,7 +66,9 @@ func isRecomputed(f story.Field) bool {
 	return !f.IsFixed && recomputedFields[numbering.VerbOf(f.Code)]
 }
 
-func (p *part) draft() *draft { return draftOfStory(p.pieces, p.recomputed) }
+func (p *part) draft() *draft {
+	return draftOfStory(p.pieces, slices.Concat(p.recomputed, p.references))
+}
 
 // draftOfHolder is that of one of the document's. Its tracked changes are those of the suggestions that are pending, by their IDs.
 func draftOfHolder(s *sheet.Sheet, content sheet.Props, pending map[string]*revision) *draft {
@@ -73,7 +79,7 @@ func draftOfHolder(s *sheet.Sheet, content sheet.Props, pending map[string]*revi
 			look = look.With(vocab.InsertedKey, "")
 		}
 		if vocab.IsThere(s, look) {
-			atoms = append(atoms, atom{tracking: t, key: words})
+			atoms = append(atoms, atom{tracking: t, key: words, field: referenceOf(s, words, look)})
 		}
 	})
 	return partDraft(atoms)
@@ -93,3 +99,9 @@ func (d *draft) proposedWords() string { return strings.TrimSpace(d.view(isPropo
 
 // runesBefore counts those of a part's words before a byte of a view.
 func (v *view) runesBefore(at int) int { return v.lead + utf8.RuneCountInString(v.Words[:at]) }
+
+// trimmed is all of a view but for the space around its words.
+func (v *view) trimmed() collate.Span {
+	from := len(v.Words) - len(strings.TrimLeftFunc(v.Words, unicode.IsSpace))
+	return collate.Span{From: from, To: from + len(strings.TrimSpace(v.Words))}
+}

@@ -3,15 +3,12 @@ package docx
 import (
 	"cmp"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
-	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -32,7 +29,7 @@ func (e *exporter) updateParts() error {
 		if err = cmp.Or(err, failure); err != nil {
 			break
 		}
-		if xml := e.withTheirChanges(e.updated(root, noteMark{content: content}), content); xml != root.Raw {
+		if xml := e.withTheirChanges(e.updated(root, noteMark{content: content, values: valuesIn(e.doc, id)}), content); xml != root.Raw {
 			err = e.file.Put(content.Get(vocab.TargetKey), xmlHeader+xml)
 		}
 	}
@@ -51,12 +48,6 @@ type noteMark struct {
 	values  map[placedWords]string // of the references that are out of date
 }
 
-// placedWords are some of a note's, and where they begin, as a story.Result counts.
-type placedWords struct {
-	at    int
-	words string
-}
-
 // noteMarks returns them by the kind and the ID that their notes have in the file. It gives the copies their own IDs.
 func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 	marks, last := map[[2]string][]noteMark{}, map[string]int{}
@@ -68,7 +59,7 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 				continue
 			}
 			kind, reference := p.kind, ooxml.Scan(p.item[keyXML], "w:").Next()
-			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: e.valuesIn(p.note)}
+			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: valuesIn(e.doc, p.note)}
 			if e.turn != nil {
 				mark.theirs = e.turn.theirNotes[p.note]
 			}
@@ -84,7 +75,8 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 				l.pieces[i].item = p.item.With(property.Props{keyXML: withID(reference, mark.copyID)})
 			}
 			if p.item[vocab.MadeKey] != "" {
-				e.madeNotes[kind] = append(e.madeNotes[kind], e.negotiatedNote(e.madeNoteXML(mark.content, mark.copyID, styles()), mark))
+				note := ooxml.Scan(e.withFields(e.madeNoteXML(mark.content, mark.copyID, styles()), mark.content, isAgreed, story.AsAgreed), "w:").Next()
+				e.madeNotes[kind] = append(e.madeNotes[kind], e.negotiatedNote(withValues(note, e.doc.Catalog.Hides, mark.values), mark))
 			} else if len(mark.values) > 0 || e.turn != nil || mark.isLater() || cmp.Or(mark.copyID, p.item[keySuggestions], p.item[keyAuthor], p.item[keyDeleter], p.item[vocab.RewordedKey]) != "" {
 				original := [2]string{kind, reference.Attr("id")}
 				marks[original] = append(marks[original], mark)
@@ -92,21 +84,6 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 		}
 	}
 	return marks, err
-}
-
-func (e *exporter) valuesIn(id sheet.ID) map[placedWords]string {
-	note := sheet.Object{ID: id, Place: e.doc.Sheet.Place(id)}
-	stale := slices.DeleteFunc(e.doc.FieldsIn(note), func(f read.Field) bool { return f.Value == "" })
-	if len(stale) == 0 || !note.State.IsPlaced() {
-		return nil
-	}
-	rest, passed := vocab.Agreed(e.doc.Sheet, e.doc.Sheet.Content(id)).Text, 0
-	values, length := map[placedWords]string{}, len(strings.TrimLeftFunc(rest, unicode.IsSpace))
-	for _, f := range stale {
-		_, rest = sheet.CutRunes(rest, f.From-passed)
-		values[placedWords{length - len(rest), f.Words()}], passed = f.Value, f.From
-	}
-	return values
 }
 
 // withCopies gives the XML to write for a child of a notes part.
@@ -131,14 +108,9 @@ func (e *exporter) withCopies(n *ooxml.Node, marks []noteMark) string {
 func (e *exporter) updated(note *ooxml.Node, mark noteMark) string {
 	xml := e.asDecided(note, mark.content, mark.tracking)
 	if mark.content.Get(vocab.RewordedKey) != "" {
-		xml = e.reworded(ooxml.Scan(xml, note.Prefix()).Next(), mark.content)
+		xml = e.withFields(e.reworded(ooxml.Scan(xml, note.Prefix()).Next(), mark.content), mark.content, isAgreed, story.AsAgreed)
 	}
-	if len(mark.values) == 0 {
-		return xml
-	}
-	return story.Read(ooxml.Scan(xml, note.Prefix()).Next(), e.doc.Catalog.Hides).Reworded(func(r story.Result) string {
-		return mark.values[placedWords{r.At, r.Words}]
-	})
+	return withValues(ooxml.Scan(xml, note.Prefix()).Next(), e.doc.Catalog.Hides, mark.values)
 }
 
 // asDecided is given how a note's mark is tracked. A change that is neither accepted nor pending counts as rejected.

@@ -79,7 +79,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}}
 	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
 	r.inParts = pendingInParts(r.earlier)
-	for _, step := range []func() error{r.compare, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.addComments} {
+	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.addComments} {
 		if err := cmp.Or(step(), ctx.Err()); err != nil {
 			return Received{}, err
 		}
@@ -158,6 +158,7 @@ func (r *receiver) compare() error {
 	into := *now
 	into.doc = read.Open(r.plan.Sheet) // That has the lists which the translator defines.
 	r.translator = newTranslator(returned, &into, r.plan, common)
+	r.translator.isComputed = r.theirNumbers()
 	return nil
 }
 

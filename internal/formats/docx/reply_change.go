@@ -27,7 +27,8 @@ func (r *receiver) changeFor(h collate.Hunk, clusterEnd int) (_ *change, lost []
 	}
 	field, ranges := r.rangesFor(h, c)
 	p := r.translator.passage(r.theirFile, r.wording, h.New, into, field)
-	c.tracked.Inserted = r.sliceOf(p, ranges)
+	c.tracked.Inserted = r.translator.judged(r.sliceOf(p, ranges))
+	r.replaceBookmarks(c, h.New)
 
 	goes := map[sheet.ID]bool{}
 	for a := range r.agreed.within(h.Old) {
@@ -78,7 +79,7 @@ func (r *receiver) rangesFor(h collate.Hunk, c *change) (field string, keys text
 		for id, tag := range vocab.RangesIn(agreed.LookAt(at)) {
 			if agreed.LookAt(alsoAt).Get(vocab.RangeKey(id)) != "" && isWanted(vocab.KindOf(agreed, id)) {
 				theirs := vocab.DecodeTag(tag)
-				theirs.Words = "" // Their file has the field with these words, so nobody has typed over it.
+				theirs.Words = "" // They are not ours to check: see translator.judged and hasLostItsSource.
 				keys = keys.With(vocab.RangeKey(id), theirs.Encode())
 			}
 		}

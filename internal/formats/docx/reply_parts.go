@@ -105,7 +105,7 @@ func withoutDigits(words string) string {
 // A partEdit is a suggestion's change to the characters [from, to) of a part's agreed words.
 type partEdit struct {
 	from, to int
-	words    string
+	words    sheet.Slice
 	id       string
 }
 
@@ -117,7 +117,7 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 	}
 	c := r.compareFiles(p.sent.draft(), p.returned.draft())
 	r.noticeDisguises(c, p.kind, p.at)
-	c.theirs = slices.DeleteFunc(c.theirs, func(h collate.Hunk) bool {
+	c.theirs = slices.DeleteFunc(r.wholeNumbers(c), func(h collate.Hunk) bool {
 		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || c.isNobodys(h)
 	})
 	if len(c.theirs) == 0 {
@@ -143,22 +143,24 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 		return
 	}
 	var edits []partEdit
+	var undecided []string
 	for i, h := range wanted {
-		edit := partEdit{agreed.runesBefore(h.Old.From), agreed.runesBefore(h.Old.To), h.New.Of(c.wording.Words), ""}
+		edit := partEdit{agreed.runesBefore(h.Old.From), agreed.runesBefore(h.Old.To), r.translator.wordsOfPart(c.wording, h.New), ""}
 		isAlone := (i == 0 || wanted[i-1].Old.To < h.Old.From) && (i+1 == len(wanted) || h.Old.To < wanted[i+1].Old.From)
 		same := slices.IndexFunc(earlier, func(s *review.Suggestion) bool {
 			q := s.Part().Quote(r.doc.Sheet, vocab.SliceOf(content))
-			return isAlone && s.Part().On == "" && len([]rune(q.Before)) == edit.from && q.Old == h.Old.Of(agreed.Words) && q.New == edit.words
+			return isAlone && s.Part().On == "" && len([]rune(q.Before)) == edit.from && q.Old == h.Old.Of(agreed.Words) && q.New == edit.words.Text
 		})
 		if same >= 0 {
-			r.stays[earlier[same]] = true
+			r.stays[earlier[same]], edit.id = true, earlier[same].ID
 		} else {
 			edit.id = r.suggestInPart(c.trackerOf(h), holder, p.at).ID
 			edits = append(edits, edit)
 		}
+		undecided = append(undecided, edit.id)
 	}
 	content = content.With(vocab.RewordedKey, "true").With(keyReplied, "true")
-	vocab.SetNote(r.plan, holder, vocab.WithSlice(content, r.withEdits(vocab.SliceOf(content), edits)))
+	vocab.SetNote(r.plan, holder, vocab.WithSlice(content, vocab.WithSettings(r.plan.Sheet, r.withEdits(vocab.SliceOf(content), edits), undecided)))
 }
 
 func (r *receiver) suggestInPart(by *revision, holder sheet.ID, at int) *review.Suggestion {
@@ -182,7 +184,7 @@ func (r *receiver) outdateInPart(p partPair, c comparison, h collate.Hunk) {
 	}
 	holder, before := r.plan.NewID(), clause.Tail(c.sent.Words[:h.Old.From], previewContext)
 	s := r.suggestInPart(c.trackerOf(h), holder, p.at)
-	edit := partEdit{len([]rune(before)), len([]rune(before + old)), new, s.ID}
+	edit := partEdit{len([]rune(before)), len([]rune(before + old)), sheet.Slice{Text: new}, s.ID}
 	words := r.withEdits(sheet.Slice{Text: before + old + clause.Head(c.sent.Words[h.Old.To:], previewContext)}, []partEdit{edit})
 	r.plan.SetContent(holder, vocab.WithOverwritten(vocab.WithSlice(sheet.Props("").With(vocab.KindKey, p.kind), words), s.ID))
 }
@@ -199,9 +201,11 @@ func (r *receiver) withEdits(all sheet.Slice, edits []partEdit) sheet.Slice {
 	}
 	insertUpTo := func(at int) {
 		for ; len(edits) > 0 && edits[0].to <= at; edits = edits[1:] {
-			for _, char := range edits[0].words {
-				write(char, text.Look("").With(vocab.InsertedKey, edits[0].id))
-			}
+			eachRun(edits[0].words, func(run string, look text.Look) {
+				for _, char := range run {
+					write(char, look.With(vocab.InsertedKey, edits[0].id))
+				}
+			})
 		}
 	}
 	at := 0

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -26,8 +27,9 @@ func (r *receiver) suggestWords() error {
 	proposed := r.agreed.view(isProposed)
 	pending := hunksOf(r.agreed.changes(isAgreed, isProposed))
 	clusters := r.clusters(pending, r.follow(proposed, pending))
+	landmarks := sync.OnceValue(proposed.landmarks)
 	for _, c := range clusters {
-		c.isAsItWas = r.hasSameResult(c, proposed)
+		c.isAsItWas = r.hasSameResult(c, proposed) && !r.gainsBookmark(c, landmarks)
 	}
 	r.keepUntouched(clusters)
 	for _, c := range clusters {
@@ -86,7 +88,7 @@ func (r *receiver) keepUntouched(clusters []*cluster) {
 
 // follow moves their hunks to the agreed text. It records as outdated each whose words we have changed since, unless it is pending there all the same.
 func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []collate.Hunk) {
-	for _, h := range r.wholeReferences(r.theirs) {
+	for _, h := range r.wholeReferences(r.wholeNumbers(r.comparison)) {
 		if r.isNobodys(h) {
 			continue
 		}

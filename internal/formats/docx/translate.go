@@ -35,6 +35,10 @@ type translator struct {
 	lists             map[string]string
 	containers        map[uint64][]grid.Container // each with the path to it
 	columns           map[[2]uint64]uint64        // the lines, by their table and their line there
+
+	// For a reply:
+	isComputed vocab.IsComputedNumber
+	bookmarks  map[int][]string // those that their new words bring, by where they lie in their wording
 }
 
 // newTranslator is given all that their draft, as the old one, has in common with ours.
@@ -42,7 +46,7 @@ func newTranslator(from, into *draft, plan *sheet.Plan, common iter.Seq[match]) 
 	t := &translator{
 		from: from, into: into, plan: plan, builder: vocab.NewBuilder(plan, vocab.File(plan.NewID())),
 		looks: map[text.Look]text.Look{}, paragraphs: map[text.Look]text.Look{}, styles: map[string]string{},
-		containers: map[uint64][]grid.Container{}, columns: map[[2]uint64]uint64{},
+		containers: map[uint64][]grid.Container{}, columns: map[[2]uint64]uint64{}, bookmarks: map[int][]string{},
 	}
 	for _, style := range into.doc.Catalog.Styles().Styles {
 		t.styles[strings.ToLower(style.Name)] = style.ID

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
@@ -38,6 +39,9 @@ func (t *translator) passage(r *Reading, theirs *view, span collate.Span, into *
 			if rest := strings.IndexByte(theirs.Words[s.From:span.To], '\n'); rest >= 0 {
 				current.props = t.paragraph(theirs.lineOf(theirs.atomAt(s.From+rest)), into)
 			}
+		}
+		for _, name := range t.bookmarks[s.From] {
+			current.pieces = append(current.pieces, pieceOf(vocab.Load(vocab.NamedBookmark(name).With(vocab.OpensKey, "true"))))
 		}
 		switch setField(a.field); {
 		case piece == nil:
@@ -91,8 +95,15 @@ func fieldMarkers(ends bool, code string) (markers []piece) {
 // object is nil for one that needs more of their file than its pictures, as a chart does.
 func (t *translator) object(r *Reading, p *piece) property.Props {
 	if vocab.IsNote(p.kind) {
-		words := slices.DeleteFunc(slices.Clone(r.noteOf(p).pieces), func(piece story.Piece) bool { return piece.Note[0] != "" }) // The marks of other notes only stand in.
-		return vocab.Load(vocab.NewNote(t.plan.Base(), p.kind, draftOfStory(words, nil).proposedWords()))
+		note := *r.noteOf(p)
+		note.pieces = slices.Clone(note.pieces)
+		for i, piece := range note.pieces {
+			if piece.Note[0] != "" { // The marks of other notes only stand in.
+				note.pieces[i].Words = ""
+			}
+		}
+		words := note.draft().view(isProposed)
+		return vocab.Load(vocab.WithSlice(vocab.NewNote(t.plan.Base(), p.kind, ""), t.wordsOfPart(words, words.trimmed())))
 	}
 	object := ooxml.Scan(p.item[keyXML], "w:").Next()
 	xml := story.Decide(object, func(int, *ooxml.Node) story.Verdict { return story.Accepted })
@@ -104,8 +115,12 @@ func (t *translator) object(r *Reading, p *piece) property.Props {
 		xml = strings.ReplaceAll(xml, `="`+ooxml.Escape(related.ID)+`"`, `="`+id+`"`)
 	}
 	xml = withNamespaces(unrepeatable.ReplaceAllString(xml, ""), r.root)
-	words := t.from.storyOf(xml).Agreed()
-	return property.Props{vocab.KindKey: p.kind, keyXML: xml}.With(property.Props{keyRun: p.item[keyRun], vocab.TextKey: words})
+	s := t.from.storyOf(xml)
+	item := property.Props{vocab.KindKey: p.kind, keyXML: xml}.With(property.Props{keyRun: p.item[keyRun], vocab.TextKey: s.Agreed()})
+	if words := draftOfStory(s.Pieces, s.Fields).view(isProposed); len(words.references(words.trimmed())) > 0 {
+		item[sheet.NameKey], item[vocab.SliceKey] = vocab.BoxName, t.wordsOfPart(words, words.trimmed()).Encode()
+	}
+	return item
 }
 
 // withNamespaces has an element declare those that it uses, and that the root of its part declared.

@@ -39,18 +39,7 @@ func (s *Story) Words(counts Reading) string {
 // A new \n is a line break. The last \n of a story, or of a cell, cannot be deleted. A field whose result changes becomes plain words.
 // A tracked element that is split has its ID twice, so the caller must number them afresh.
 func (s *Story) Revise(counts Reading, patches []Patch) string {
-	r := reviser{letters: map[*ooxml.Node][]letter{}, before: map[*ooxml.Node]string{}, deletedBy: map[*ooxml.Node]string{}}
-	var counted []*letter
-	for i, p := range s.Pieces {
-		var letters []letter
-		for _, char := range p.Words {
-			letters = append(letters, letter{char: char, piece: &s.Pieces[i]})
-		}
-		r.letters[p.node] = letters
-		for j := 0; j < len(letters) && counts(p); j++ {
-			counted = append(counted, &letters[j])
-		}
-	}
+	r, counted := s.newReviser(counts)
 	if len(counted) == 0 {
 		return s.holder.Raw
 	}
@@ -75,12 +64,29 @@ func (s *Story) Revise(counts Reading, patches []Patch) string {
 	return r.out.String()
 }
 
+// newReviser also gives the letters that a reading counts.
+func (s *Story) newReviser(counts Reading) (r *reviser, counted []*letter) {
+	r = &reviser{letters: map[*ooxml.Node][]letter{}, before: map[*ooxml.Node]string{}, deletedBy: map[*ooxml.Node]string{}}
+	for i, p := range s.Pieces {
+		var letters []letter
+		for _, char := range p.Words {
+			letters = append(letters, letter{char: char, piece: &s.Pieces[i]})
+		}
+		r.letters[p.node] = letters
+		for j := 0; j < len(letters) && counts(p); j++ {
+			counted = append(counted, &letters[j])
+		}
+	}
+	return r, counted
+}
+
 // A letter is one character, with what becomes of it.
 type letter struct {
 	char                  rune
 	piece                 *Piece
 	before                string // the XML of what is inserted there
 	insertedBy, deletedBy string
+	opens, closes         string // the XML of the markers of a NewField
 }
 
 type reviser struct {
@@ -228,7 +234,7 @@ func propertiesOf(run *ooxml.Node) string {
 
 func (r *reviser) isRevised(holder *ooxml.Node) (found bool) {
 	holder.Walk(func(n *ooxml.Node) bool {
-		found = found || r.before[n] != "" || r.deletedBy[n] != "" || slices.ContainsFunc(r.letters[n], func(l letter) bool { return l.before != "" || l.deletedBy != "" })
+		found = found || r.before[n] != "" || r.deletedBy[n] != "" || slices.ContainsFunc(r.letters[n], func(l letter) bool { return l.before+l.deletedBy+l.opens+l.closes != "" })
 		return !found
 	})
 	return found
@@ -263,12 +269,14 @@ func (r *reviser) run(run *ooxml.Node) {
 			writePart(n.Raw, letters[0].deletedBy)
 		default:
 			for len(letters) > 0 {
-				first, words := &letters[0], []rune{letters[0].char}
-				for letters = letters[1:]; len(letters) > 0 && letters[0].before == "" && letters[0].deletedBy == first.deletedBy; letters = letters[1:] {
-					words = append(words, letters[0].char)
+				first, last, words := &letters[0], &letters[0], []rune{letters[0].char}
+				for letters = letters[1:]; len(letters) > 0 && last.closes+letters[0].before+letters[0].opens == "" && letters[0].deletedBy == first.deletedBy; letters = letters[1:] {
+					last, words = &letters[0], append(words, letters[0].char)
 				}
 				r.insert(&first.before)
+				r.write(first.opens)
 				writePart("<"+n.Prefix()+n.Local()+` xml:space="preserve">`+ooxml.Escape(string(words))+n.Close(), first.deletedBy)
+				r.write(last.closes)
 			}
 		}
 	}

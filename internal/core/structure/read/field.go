@@ -26,7 +26,7 @@ type Field struct {
 	IsRetyped bool `json:"-"`
 	// IsRedirected means that it is a link whose words have become another address, which is now its Target.
 	IsRedirected bool `json:"-"`
-	// Note is the one that it lies in, if any. From and To then count from that note's start.
+	// Note is the note, the text box or the header that it lies in, if any. From and To then count from the start of that.
 	Note sheet.ID `json:"-"`
 	// Reason says why it is on the list To check, if it is.
 	Reason Reason    `json:"-"`
@@ -65,11 +65,19 @@ func (d *Document) fieldsIn(note sheet.Object, slice sheet.Slice) []Field {
 	return d.fieldsOf(slice.Open(), 0, slice.Len(), &note)
 }
 
-// AllFields returns those of the text, and then those of its notes.
+// AllFields returns those of the text, and then those of its notes, its text boxes and its headers.
 func (d *Document) AllFields() []Field {
 	fields := d.Fields(0, d.Sheet.Len())
 	for _, note := range d.allLandmarks().notes {
 		fields = append(fields, d.FieldsIn(note.Object)...)
+	}
+	for _, id := range d.Sheet.Named(vocab.BoxName) {
+		if place := d.Sheet.Place(id); place.State.IsPlaced() {
+			fields = append(fields, d.FieldsIn(sheet.Object{ID: id, Place: place})...)
+		}
+	}
+	for _, id := range vocab.Headers(d.Sheet) {
+		fields = append(fields, d.FieldsIn(sheet.Object{ID: id})...)
 	}
 	return fields
 }
@@ -126,6 +134,13 @@ func markRivalLinks(fields []Field) {
 
 // IsInItsSetting reports whether its paragraph's other words are as they were recorded.
 func (f *Field) IsInItsSetting() bool { return f.Tag.Setting == f.setting }
+
+// HasOtherWords reports whether they are not those that it first had.
+func (f *Field) HasOtherWords() bool {
+	first := f.content.Get(vocab.TextKey)
+	quoted, _ := sheet.CutRunes(f.words, vocab.LongestQuote)
+	return first != "" && quoted != "" && quoted != first
+}
 
 // IsNew is true of a reference that was made here, until it is confirmed.
 func (f *Field) IsNew() bool { return f.Tag.Order == vocab.ReferenceOrder && f.Tag.Checked == "" }
@@ -191,7 +206,12 @@ func (d *Document) resolve(f *Field, at int) {
 		d.findTarget(f, at)
 	}
 	if len(f.number.Forms) > 0 {
-		f.follow(f.Tag.Checked == "" && f.label == f.number.Imported)
+		// Earlier builds did not record whether a person had typed the number that a tracked change gave it.
+		isUnjudged := f.Tag.Checked == "" && f.number.Imported != "" && f.HasOtherWords()
+		f.follow(f.Tag.Checked == "" && f.label == f.number.Imported && !isUnjudged)
+		if isUnjudged && f.proposal != "" {
+			f.IsRetyped, f.Value = true, ""
+		}
 	}
 	switch {
 	case f.IsRetyped && f.code() != "" && vocab.IsComputed(f.code()):

@@ -171,7 +171,7 @@ func (d *Document) addFields(pg page, from, to int) {
 // wordsOf gives an object's, with its references as they should now read.
 func (d *Document) wordsOf(o sheet.Object) string {
 	content := d.Sheet.Content(o.ID)
-	if vocab.IsNote(content.Get(vocab.KindKey)) {
+	if vocab.IsNote(content.Get(vocab.KindKey)) || content.Get(sheet.NameKey) == vocab.BoxName {
 		return d.NoteWords(o, content)
 	}
 	return cmp.Or(vocab.Agreed(d.Sheet, content).Text, content.Get(vocab.TextKey))

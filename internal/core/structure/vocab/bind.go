@@ -159,8 +159,8 @@ func (s *Story) measure(bindings []*binding) {
 	})
 }
 
-// longestQuote is the most characters that a range's content keeps of its words.
-const longestQuote = 200
+// LongestQuote is the most characters that a range's content keeps of its words.
+const LongestQuote = 200
 
 // fingerprint completes the tags, a paragraph at a time.
 func (d *draft) fingerprint() {
@@ -185,7 +185,7 @@ func (d *draft) fingerprintIn(paragraph string, from, first, end int) {
 		r, b := &d.ranges[i], d.owners[i]
 		words, kind := runes[r.From-from:min(r.To-from, len(runes))], b.content.Get(KindKey)
 		if IsListedRange(kind) && b.content.Get(TextKey) == "" {
-			b.content = b.content.With(TextKey, string(words[:min(len(words), longestQuote)]))
+			b.content = b.content.With(TextKey, string(words[:min(len(words), LongestQuote)]))
 		}
 		if IsListedRange(kind) && kind != Link && len(words) == r.To-r.From && len(words) <= LongestFingerprinted {
 			r.Words = Fingerprint(string(words))

@@ -31,7 +31,11 @@ func NewNote(s *sheet.Sheet, kind, words string) sheet.Props {
 
 // NewBookmark is the content of one for a reference to name. Word does not list those whose names begin as this does.
 func NewBookmark(id sheet.ID) sheet.Props {
-	name := "_Ref" + strconv.FormatUint(xxhash.Sum64String(string(id)), 10)
+	return NamedBookmark("_Ref" + strconv.FormatUint(xxhash.Sum64String(string(id)), 10))
+}
+
+// NamedBookmark is the content of one that the other side has made.
+func NamedBookmark(name string) sheet.Props {
 	return made(Bookmark).With(TargetKey, name).With(sheet.NameKey, BookmarkName(name))
 }
 
@@ -53,7 +57,7 @@ func NewLink(p *sheet.Plan, address, words string) sheet.Props {
 func withMarkers(p *sheet.Plan, content sheet.Props, code, words string) sheet.Props {
 	part := func(marker sheet.Props) Part { return Part{Order: -1, Def: Define(p, marker)} }
 	opening := []Part{part(made(FieldStart)), part(made(FieldCode).With(TextKey, " "+code+" ")), part(made(FieldResult))}
-	quoted, _ := sheet.CutRunes(words, longestQuote)
+	quoted, _ := sheet.CutRunes(words, LongestQuote)
 	return content.With(TextKey, quoted).With(opensKey, encodeParts(opening)).With(closesKey, encodeParts([]Part{part(made(FieldEnd))}))
 }
 

@@ -60,13 +60,14 @@ func IsThere(s *sheet.Sheet, look text.Look, alsoAccepted ...string) bool {
 }
 
 // Agreed is SliceOf with only the words that a reader is to see.
-func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice {
-	all := SliceOf(content)
+func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice { return thereIn(s, SliceOf(content)) }
+
+func thereIn(s *sheet.Sheet, all sheet.Slice, alsoAccepted ...string) sheet.Slice {
 	agreed, rest := sheet.Slice{Objects: all.Objects}, all.Text
 	var kept strings.Builder
 	for _, run := range all.Runs {
 		var words string
-		if words, rest = sheet.CutRunes(rest, run.Length); IsThere(s, run.Look) {
+		if words, rest = sheet.CutRunes(rest, run.Length); IsThere(s, run.Look, alsoAccepted...) {
 			kept.WriteString(words)
 			agreed.Runs = append(agreed.Runs, run)
 		}

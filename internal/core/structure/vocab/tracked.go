@@ -91,7 +91,7 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	if isDisordered {
 		keepAhead(objects, from, t.Order)
 	}
-	reworded := rewordedReferences(p.Sheet, from, to)
+	reworded := rewordedReferences(p.Sheet, p.Sheet, from, to)
 	p.Replace(from, to, sheet.Slice{})
 	insertAmong(p, from, objects, t)
 	if t.DropsLastEnd && p.ParagraphAt(p.Len()).From == p.Len() && from+t.Inserted.Len() == p.Len() {
@@ -107,7 +107,7 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	RereadCode(p, from+t.Inserted.Len())
 
 	// The file had its references in both wordings, so those that followed their clauses go on doing so.
-	for _, r := range rewordedReferences(p.Sheet, from, from+t.Inserted.Len()) {
+	for _, r := range rewordedReferences(p.Sheet, p.Sheet, from, from+t.Inserted.Len()) {
 		if !slices.ContainsFunc(reworded, func(was Range) bool { return was.ID == r.ID }) {
 			p.Paint(r.From, r.To, RangeKey(r.ID), r.Tag.Encode())
 		}
@@ -136,9 +136,10 @@ func keepAhead(objects []sheet.Object, at, order int) {
 }
 
 // rewordedReferences returns those, in the paragraphs of a range, whose other words are not as recorded. Their tags have the present Setting.
-func rewordedReferences(s *sheet.Sheet, from, to int) (reworded []Range) {
+// The document has the contents, as for Items.
+func rewordedReferences(s, document *sheet.Sheet, from, to int) (reworded []Range) {
 	for line := range s.Paragraphs(from, to) {
-		references := slices.DeleteFunc(Ranges(s, line.From, line.To), func(r Range) bool { return !GivesNumber(CodeOf(s.Content(r.ID))) })
+		references := slices.DeleteFunc(Ranges(s, line.From, line.To), func(r Range) bool { return !GivesNumber(CodeOf(document.Content(r.ID))) })
 		if len(references) == 0 {
 			continue
 		}

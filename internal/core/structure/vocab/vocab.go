@@ -80,6 +80,9 @@ func NoteName(kind string, hasOwnLabel bool) string { return kind + strconv.Form
 // BookmarkName is that of the bookmarks which have a TargetKey.
 func BookmarkName(target string) string { return "#" + target }
 
+// BoxName is that of the text boxes, and the like, that have references. Only those have a SliceKey.
+const BoxName = "box"
+
 // NoTarget is the TargetLabelKey of a reference that its file had already broken.
 const NoTarget = "-"
 
