@@ -36,6 +36,7 @@ func (u Undoing) Plan(p *sheet.Plan) (*sheet.Plan, error) {
 		rewrite.Apply(p, plain)
 		p.PaintPlain(u.trail)
 	}
+	rewrite.TakeBackInNotes(p, u.trail)
 	all := p.Patches()
 	needed := slices.DeleteFunc(slices.Clone(all), func(patch text.Patch) bool {
 		return patch.Insert != "" && patch.Delete <= len(patch.Insert) && patch.Insert == p.Base().Text(patch.At, patch.At+patch.Delete)

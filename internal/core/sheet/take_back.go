@@ -1,8 +1,10 @@
 package sheet
 
 import (
+	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
@@ -63,6 +65,32 @@ func (p *Plan) TakeBack(t *Trail) (plain []text.Patch) {
 		}
 	}
 	return plain
+}
+
+// A ContentWrite is some own edits of one content, with nobody else's between them.
+type ContentWrite struct {
+	Was  Props
+	Left []Props // several, if the last were concurrent
+}
+
+// ContentWrites yields those of each content, the latest first.
+func (t *Trail) ContentWrites() iter.Seq2[ID, []ContentWrite] {
+	return func(yield func(ID, []ContentWrite) bool) {
+		for _, key := range slices.Sorted(maps.Keys(t.writes)) {
+			id, isContent := strings.CutPrefix(key, contentPrefix)
+			var writes []ContentWrite
+			for r := t.writes[key]; isContent && r != nil; r = r.earlier {
+				w := ContentWrite{Was: Props(r.was)}
+				for _, head := range r.heads {
+					w.Left = append(w.Left, Props(head))
+				}
+				writes = append(writes, w)
+			}
+			if isContent && !yield(ID(id), writes) {
+				return
+			}
+		}
+	}
 }
 
 // PaintPlain follows TakeBack and its plain patches. It gives the words that those put back what is known of their looks.

@@ -26,6 +26,8 @@ type trailedRegister struct {
 	was   string
 	seen  map[string]bool // that value, and all that they wrote
 	heads []string        // those that none of them has replaced
+
+	earlier *trailedRegister // what own edits had written before somebody else did
 }
 
 type trailedObject struct {
@@ -227,7 +229,7 @@ func (t *Trail) noteWrite(w rewrite) {
 	case r != nil && w.key == endKey && len(r.heads) > 1: // It reads as all its heads together.
 		r.heads = nil
 	default: // Any earlier own write has been replaced by somebody else's.
-		r = &trailedRegister{was: w.was, seen: map[string]bool{w.was: true}}
+		r = &trailedRegister{was: w.was, seen: map[string]bool{w.was: true}, earlier: r}
 		t.writes[w.key] = r
 	}
 	r.seen[w.is], r.heads = true, append(slices.DeleteFunc(r.heads, func(head string) bool { return head == w.was || head == w.is }), w.is)

@@ -53,7 +53,7 @@ func (e *exporter) storyOf(xml string) *story.Story {
 
 // withTheirChanges adds those of a holder that came in replies, and are pending.
 func (e *exporter) withTheirChanges(xml string, content sheet.Props) string {
-	if content.Get(keyReplied) == "" {
+	if content.Get(vocab.RepliedKey) == "" {
 		return xml
 	}
 	held, s := draftOfHolder(e.doc.Sheet, content, e.pending), e.storyOf(xml)

@@ -27,7 +27,6 @@ const (
 	keyTracked = "tracked" // "true" for a row or a cell whose insertion or deletion is tracked
 
 	keySuggestions = "suggestions" // for each tracked element of a note or a header, the ID of its suggestion, if any. Spaces part them
-	keyReplied     = "replied"     // "true" for a note or a header that a reply has changed
 	keyParagraphs  = "paragraphs"  // how many a wrapper of blocks held
 	keyImplied     = "implied"     // "true" for the end of a field whose words Word works out from its start, and which the file does not hold
 

@@ -159,7 +159,7 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 		}
 		undecided = append(undecided, edit.id)
 	}
-	content = content.With(vocab.RewordedKey, "true").With(keyReplied, "true")
+	content = content.With(vocab.RewordedKey, "true").With(vocab.RepliedKey, "true")
 	vocab.SetNote(r.plan, holder, vocab.WithSlice(content, vocab.WithSettings(r.plan.Sheet, r.withEdits(vocab.SliceOf(content), edits), undecided)))
 }
 

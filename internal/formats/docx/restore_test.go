@@ -34,7 +34,7 @@ func (o opened) restoreAt(site mesh.Site, earlier *sheet.Sheet) {
 	o.Helper()
 	words := earlier.Text(0, earlier.Len())
 	_ = o.Plan(site, text.Edit{}, func(p *sheet.Plan) error {
-		p.Restore(earlier, rewrite.PatchesBetween(p.Base(), earlier, func(old, new string, _ float64) []text.Patch { return patchesBetween(old, new) }))
+		rewrite.Restore(p, earlier, rewrite.PatchesBetween(p.Base(), earlier, func(old, new string, _ float64) []text.Patch { return patchesBetween(old, new) }))
 		return nil
 	})
 	o.want("the restored text", o.Text(site), words)

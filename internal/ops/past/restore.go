@@ -126,7 +126,7 @@ func (o *Ops) planRestore(ctx context.Context, r Restoration, edit *docs.Edit) e
 		mostBytes := heavy.SheetBytes(now, base) + then.sheetBytes(wanted)
 		return o.work.WithStructure(memory.WithHeld(ctx, then.Pieces()), mostBytes, func() []memory.Piece {
 			p := base.Plan(r.ID, now.KeyOf((*replica.Edit)(edit)))
-			p.Restore(wanted.ForSlices(), rewrite.PatchesBetween(p.Base(), wanted.Sheet(), patchesBetween))
+			rewrite.Restore(p, wanted.ForSlices(), rewrite.PatchesBetween(p.Base(), wanted.Sheet(), patchesBetween))
 			var body text.Edit
 			base.Emit(p, text.Editing, &body)
 			edit.SetPlanned(&body)

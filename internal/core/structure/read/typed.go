@@ -19,7 +19,7 @@ const TypedReference = "typed_reference"
 
 // The register of an import is for all that read alike. That of a confirmation is for one paragraph.
 func importedKey(c numbering.Citation) string {
-	return "cited:" + vocab.Fingerprint(c.Number+" "+c.Caption)
+	return vocab.CitedPrefix + vocab.Fingerprint(c.Number+" "+c.Caption)
 }
 func confirmedKey(c numbering.Citation, in sheet.ID) string { return importedKey(c) + "/" + string(in) }
 

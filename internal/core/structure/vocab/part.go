@@ -38,6 +38,21 @@ func (c PartChange) SetAccepted(p *sheet.Plan, isAccepted bool) {
 	p.SetValue(acceptedPrefix+c.Suggestion, strconv.FormatBool(isAccepted))
 }
 
+// CitedPrefix begins the registers that say which clauses typed references mean.
+const CitedPrefix = "cited:"
+
+// ForgetVerdicts takes back the acceptances and the confirmations of which an earlier version knew nothing.
+// Any other register that it lacks is a definition or a record, and shows nothing by itself.
+func ForgetVerdicts(p *sheet.Plan, then *sheet.Sheet) {
+	for prefix, unset := range map[string]string{acceptedPrefix: "false", CitedPrefix: ""} {
+		for key, value := range p.Base().Values(prefix) {
+			if value != unset && then.Value(key) == "" {
+				p.SetValue(key, unset)
+			}
+		}
+	}
+}
+
 // IsAccepted is for the suggestion of a PartChange.
 func IsAccepted(s *sheet.Sheet, suggestion string) bool {
 	return s.Value(acceptedPrefix+suggestion) == "true"
@@ -76,7 +91,7 @@ func thereIn(s *sheet.Sheet, all sheet.Slice, alsoAccepted ...string) sheet.Slic
 	return agreed
 }
 
-// IsHeld is false of one that a reply brought, once its holder has been restored to a version from before that.
+// IsHeld is false of one that a reply brought, if an earlier build has restored its holder to a version from before that.
 func (c PartChange) IsHeld(s *sheet.Sheet) bool {
 	return slices.ContainsFunc(SliceOf(s.Content(c.Holder)).Runs, c.isOwn)
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// RewordedKey is "true". Its words are then those of its slice, whatever its file says.
 	RewordedKey = "reworded"
+	// RepliedKey is "true" once a reply has written changes into its slice. A header may have it too.
+	RepliedKey = "replied"
 	// RivalsKey has the wordings that lost to a concurrent one, until a person has seen them: see RivalWordings.
 	RivalsKey = "rivals"
 
