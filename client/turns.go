@@ -93,6 +93,8 @@ type Receiving struct {
 	Turn  string
 	File  []byte
 	Force bool // takes what is NotAReply
+	// Replace takes what is Unsettled: a file that seems to be old, or that lacks undecided changes which came since its turn.
+	Replace bool
 }
 
 // Receive records a reply, whole or not at all. Their changes become suggestions, and the agreed text stays as it is.
@@ -105,6 +107,9 @@ func (c *Client) Receive(ctx context.Context, doc string, r Receiving) (received
 	query := url.Values{"id": {r.ID}}
 	if r.Force {
 		query.Set("force", "true")
+	}
+	if r.Replace {
+		query.Set("replace", "true")
 	}
 	err = c.call(ctx, request{method: http.MethodPost, path: turnPath(doc, r.Turn) + "/reply", query: query, body: rawBody{wordType, r.File}}, &received)
 	return received, err

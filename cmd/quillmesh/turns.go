@@ -37,6 +37,8 @@ func init() {
 	flags.StringVar(&receiving.ID, "id", "", "the reply's `ID`")
 	// --force is for a draft that they have written anew. It is off because a wrong file would close all their pending changes. See journal/turns.md.
 	flags.BoolVar(&receiving.Force, "force", false, "take even a file that does not seem to be a reply")
+	// --replace is for a file that takes the place of their last. It is off because a second reviewer's file would close the first one's changes. See journal/bugs/in-0.3/screens-2.md.
+	flags.BoolVar(&receiving.Replace, "replace", false, "take even a file that seems to be old, or that lacks undecided changes which came in another")
 
 	addClientCommand(&cobra.Command{
 		Use: "turns DOC", Short: "List the turns of a negotiation, with their replies", Args: cobra.ExactArgs(1),
@@ -92,6 +94,8 @@ func receive(ctx context.Context, c *client.Client, doc, path string, r client.R
 	received, err := c.Receive(ctx, doc, r)
 	if err == nil {
 		fmt.Printf("It answers turn %s. %s\n", r.Turn, describeReply(received))
+	} else if client.Code(err) == client.Unsettled {
+		return fmt.Errorf("%w\nNothing was changed. Decide any such changes first, or add --replace", err)
 	}
 	return err
 }

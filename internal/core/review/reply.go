@@ -26,6 +26,15 @@ func (s *Suggestion) IsFromReply() bool {
 	return s.Extra != "" && strings.HasPrefix(s.ID, ImportedChangePrefix+replyInfix)
 }
 
+// Step is that of the reply which brought it, or 0.
+func (s *Suggestion) Step() int {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(s.ID, ImportedChangePrefix+replyInfix), ":")
+	if step, err := strconv.Atoi(digits); err == nil && s.IsFromReply() {
+		return step
+	}
+	return 0
+}
+
 // UntrackedMark begins the Extra of one that the other side did not track.
 const UntrackedMark = "!"
 

@@ -27,6 +27,10 @@ type Reply struct {
 	OurNames     []string // under which our changes have been tracked
 	ImportIsOurs bool
 	MarkNames    bool // as for Import
+
+	TurnStep int // the Step of the turn that it answers
+	// Previous gives the last file that they sent, if that answered the same turn. It is nil otherwise.
+	Previous func() (*Reading, error)
 }
 
 // Received is what a reply adds to a document, and takes from it, besides the values of the plan that Receive was given.
@@ -35,6 +39,8 @@ type Received struct {
 	Unpins []text.Unpin
 	ReplyCounts
 	Names []string // theirs
+	// Unanswered describes the undecided changes that it closes, though they may not have withdrawn them.
+	Unanswered []string
 }
 
 // ReplyCounts are of what is new in a reply.
@@ -70,23 +76,43 @@ type receiver struct {
 	groups  []review.Range // of those
 	numbers int            // given to suggestions
 	Received
+
+	repeated []*review.Suggestion // see dropRepeats
 }
 
 // Receive makes a suggestion of each difference between what was sent and their wording, and a comment of each of theirs that is new.
 // The document is the text's, and the plan is on that. It gets no words.
 func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *sheet.Plan, reply Reply) (Received, error) {
+	r, err := compareReply(ctx, doc, reviewed, plan, reply)
+	if err == nil {
+		err = r.dropRepeats()
+	}
+	if err != nil {
+		return Received{}, err
+	}
+	r.Unanswered = r.unanswered()
+	return r.finish(), nil
+}
+
+// compareReply works out which suggestions are to be made, and which stay.
+func compareReply(ctx context.Context, doc Document, reviewed review.Text, plan *sheet.Plan, reply Reply) (*receiver, error) {
 	doc.Sheet = doc.Sheet.Loaded()
 	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}}
 	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
 	r.inParts = pendingInParts(r.earlier)
 	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.addComments} {
 		if err := cmp.Or(step(), ctx.Err()); err != nil {
-			return Received{}, err
+			return nil, err
 		}
 	}
 	r.noticeUnread()
 	r.noticeDisguises(r.comparison, "body", 0)
 	r.keepOutdated()
+	return r, nil
+}
+
+func (r *receiver) finish() Received {
+	doc, reviewed := r.doc, r.reviewed
 	for _, s := range r.made {
 		r.Pins = append(r.Pins, s.Pins()...)
 	}
@@ -102,7 +128,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 	staying := slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return isClosed[s] })
 	r.Unpins = append(reviewed.Close(closed), reviewed.ClearEdges(r.groups, staying)...)
 	r.Names = r.theirNames()
-	return r.Received, nil
+	return r.Received
 }
 
 // theirNames are those in their file, but for the ones that we have written under.

@@ -44,6 +44,7 @@ var (
 	}
 	replyParameters = append([]parameter{
 		{"id", "string", "chosen as an edit's is; required"}, {"force", "boolean", "takes even a file that does not seem to be a reply"},
+		{"replace", "boolean", "takes even one that seems to be old, or that lacks undecided changes which came since its turn"},
 	}, actorParameters...)
 	turnsParameters = append([]parameter{freshParameter, {"at", "string", "lists those that this version had"}}, listParameters...)
 )
@@ -148,7 +149,7 @@ func (s *server) receiveReply(c *call) error {
 	}
 	query := c.query()
 	terms, err := c.terms(query.Get("id"), query.Get("author"))
-	q := word.Receiving{Terms: terms, Turn: c.r.PathValue("id"), Force: query.flag("force"), MarkNames: c.who.credential != nil}
+	q := word.Receiving{Terms: terms, Turn: c.r.PathValue("id"), Force: query.flag("force"), Replace: query.flag("replace"), MarkNames: c.who.credential != nil}
 	if err := cmp.Or(err, query.err); err != nil {
 		return err
 	}

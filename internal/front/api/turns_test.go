@@ -22,7 +22,7 @@ func edited(t *testing.T, file string, oldAndNew ...string) string {
 	for _, f := range z.File {
 		part, _ := f.Open()
 		content, _ := io.ReadAll(part)
-		if f.Name == "word/document.xml" || f.Name == "docProps/custom.xml" {
+		if f.Name == "word/document.xml" || f.Name == "word/footnotes.xml" || f.Name == "docProps/custom.xml" {
 			content = []byte(strings.NewReplacer(oldAndNew...).Replace(string(content)))
 		}
 		to, _ := w.Create(f.Name)
@@ -92,7 +92,8 @@ func checkTurns(t *testing.T, d reviewed) {
 	r.want("POST "+d.path+"/which-turn", r.want("GET "+d.path+"/docx", "", 200).body, 200, `{"how":"unknown"`)
 
 	linked := `</w:t></w:r><w:fldSimple w:instr="HYPERLINK https://b.example"><w:r><w:t>print</w:t></w:r></w:fldSimple><w:r><w:t>`
-	r.want(reply+"r2", edited(t, sent, "writing", linked), 201)
+	r.want(reply+"r2", edited(t, sent, "writing", linked), 409, "unsettled", "person")
+	r.want(reply+"r2&replace=true", edited(t, sent, "writing", linked), 201)
 	r.want("GET "+d.path+"/suggestions?untracked=true&fresh=true", "", 200, `"change":"added","text":"HYPERLINK \"https://b.example\""`)
 }
 

@@ -20,6 +20,7 @@ type Receiving struct {
 	Turn      string
 	File      []byte
 	Force     bool // takes even a file that does not seem to be a reply
+	Replace   bool // takes even one that seems to be old, or that lacks changes which came since its turn
 	MarkNames bool // as for docx.Import
 }
 
@@ -48,6 +49,13 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 		if err != nil {
 			return err
 		}
+		last, _ := s.earlier.last(step.isReply)
+		isRepeat := last.Request == wanted.Request
+		if isRepeat && !q.Replace {
+			s.file = q.File
+			s.version.EmitAside(s.plan, &s.body)
+			return nil
+		}
 		sent := beginReading(ctx, s.memory, func() ([]byte, error) { return o.readFile(ctx, q.Doc, turn.File) })
 		defer sent()
 		returned := beginReading(ctx, s.memory, func() ([]byte, error) { return q.File, nil })
@@ -55,6 +63,11 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 		reply := docx.Reply{
 			UnixMS: s.UnixMS, Step: len(s.earlier) + 1, OurNames: s.earlier.ourNames(), MarkNames: q.MarkNames,
 			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone,
+		}
+		if reply.TurnStep = s.earlier.numberOf(q.Turn); last.Turn == q.Turn && !isRepeat {
+			reply.Previous = func() (*docx.Reading, error) {
+				return beginReading(ctx, s.memory, func() ([]byte, error) { return o.readFile(ctx, q.Doc, last.File) })()
+			}
 		}
 		reply.Files = func() (*docx.Reading, *docx.Reading, error) {
 			theirs, err := returned()
@@ -69,6 +82,9 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			return ours, theirs, nil
 		}
 		received, err := docx.Receive(ctx, documentOf(s.Reading, s.version), review.FrozenTextOf(s.Text, s.At), s.plan, reply)
+		if err == nil && !q.Replace {
+			err = s.earlier.checkReplaces(wanted, received.Unanswered)
+		}
 		s.file, s.Counts, s.Names, s.body.Pins, s.body.Unpins = q.File, received.ReplyCounts, received.Names, received.Pins, received.Unpins
 		s.version.EmitAside(s.plan, &s.body)
 		return err

@@ -94,7 +94,16 @@ export class Negotiation {
 
   /** Makes suggestions of the changes in their file. `force` takes even one that does not seem to be a reply. */
   receive(turn: string, file: Blob, force = false, signal?: AbortSignal): Promise<Received> {
-    const query = { id: this.client.nextID(), author: this.author, force };
+    return this.reply(turn, file, { force }, signal);
+  }
+
+  /** Is `receive` for a file that was refused as `unsettled`: it seems to be old, or lacks undecided changes that came in another. */
+  receiveInstead(turn: string, file: Blob, force = false, signal?: AbortSignal): Promise<Received> {
+    return this.reply(turn, file, { force, replace: true }, signal);
+  }
+
+  private reply(turn: string, file: Blob, terms: { force: boolean; replace?: boolean }, signal?: AbortSignal): Promise<Received> {
+    const query = { id: this.client.nextID(), author: this.author, ...terms };
     return this.client.call(`${docPath(this.doc)}/turns/${idInPath(turn)}/reply`, { method: "POST", query, body: file }, signal);
   }
 }

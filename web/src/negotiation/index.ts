@@ -124,12 +124,27 @@ export class NegotiationTools {
     others[1].focus();
   }
 
-  private async receive(file: File, turns: Turn[], turn: string, force = false): Promise<void> {
+  private askToReplace(file: File, why: string, replace: () => Promise<void>): void {
+    const cancel = h("button", { onclick: () => dialog.close() }, "Cancel");
+    const take = h("button", { onclick: () => (dialog.close(), replace().catch(complain)) }, "Take it instead");
+    const advice = "Nothing has been changed. To have the changes of two files, decide those of the first, and then drop the second again.";
+    document.querySelector(".notice")?.remove();
+    const content = [h("p", {}, sentence(why)), h("p", {}, advice), h("div", { class: "row" }, take, cancel)];
+    const dialog: HTMLDialogElement = smallDialog(`Does ${file.name} replace their last answer?`, ...content);
+    cancel.focus();
+  }
+
+  private async receive(file: File, turns: Turn[], turn: string, force = false, replace = false): Promise<void> {
     tell(`Comparing ${file.name} with ${nameOf(turns, turn)}…`);
-    const received = await this.negotiation.receive(turn, file, force).catch((error) => {
-      if (!isFinal(error) || error.code !== "not_a_reply") throw error;
+    const received = await this.negotiation[replace ? "receiveInstead" : "receive"](turn, file, force).catch((error) => {
+      if (isFinal(error) && error.code === "not_a_reply") {
+        return this.askWhichTurn(file, turns, "It seems to be another document, or our own copy of this one.", true);
+      }
+      if (!isFinal(error) || error.code !== "unsettled") throw error;
+      const why = error.message.slice(0, error.message.lastIndexOf(":")); // The rest is advice for a program.
+      this.askToReplace(file, why, () => this.receive(file, turns, turn, force, true));
     });
-    if (!received) return this.askWhichTurn(file, turns, "It seems to be another document, or our own copy of this one.", true);
+    if (!received) return;
     const age = turn === turns.at(-1)!.id ? "" : ", which is not the latest";
     tell(`${file.name} answers ${nameOf(turns, turn)}${age}. It has ${describe(received)}.`);
     void this.refresh();

@@ -1,0 +1,142 @@
+package docx
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+)
+
+// Several files may answer one turn: one that is saved and sent again, a later draft, or a second reviewer's.
+
+// dropRepeats leaves only what this file does and the Previous one, if it came again, would not. So a change that both have stays as it is here, decided or not.
+func (r *receiver) dropRepeats() error {
+	known := map[string]bool{}
+	for _, s := range r.earlier {
+		known[s.ID] = true
+	}
+	if r.Previous == nil || len(r.going()) == 0 && !slices.ContainsFunc(r.made, func(s *review.Suggestion) bool { return !known[s.ID] }) {
+		return nil
+	}
+	reply := r.Reply
+	reply.Files = func() (sent, returned *Reading, err error) {
+		returned, err = r.Previous()
+		return r.sentFile, returned, err
+	}
+	again, err := compareReply(r.ctx, r.doc, r.reviewed, sheet.NewPlan(r.doc.Sheet, "", unloggedKey+1), reply)
+	if err != nil {
+		return err
+	}
+	repeats, goesAnyway := map[string]int{}, map[*review.Suggestion]bool{}
+	for _, s := range again.made {
+		repeats[effectOf(s, again.plan.Sheet)] += oneIf(!known[s.ID])
+	}
+	for _, s := range again.going() {
+		goesAnyway[s] = true
+	}
+	for _, s := range r.going() {
+		if s.Part() != nil { // Its words now belong to the suggestion that takes its place.
+			repeats[effectOf(s, r.doc.Sheet)]--
+		} else {
+			r.stays[s] = goesAnyway[s]
+		}
+	}
+	r.made = slices.DeleteFunc(r.made, func(s *review.Suggestion) bool {
+		effect := effectOf(s, r.plan.Sheet)
+		if known[s.ID] || repeats[effect] <= 0 {
+			return false
+		}
+		repeats[effect], r.repeated = repeats[effect]-1, append(r.repeated, s)
+		return true
+	})
+	return nil
+}
+
+// going gives their undecided changes that this reply would take off the list.
+func (r *receiver) going() []*review.Suggestion {
+	isMadeAgain := map[string]bool{}
+	for _, s := range r.made {
+		isMadeAgain[s.ID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(r.earlier), func(s *review.Suggestion) bool { return r.stays[s] || isMadeAgain[s.ID] })
+}
+
+// effectOf is the same for two suggestions that would do the same, whatever IDs they and their objects have.
+func effectOf(s *review.Suggestion, in *sheet.Sheet) string {
+	if part := s.Part(); part != nil {
+		return fmt.Sprintf("%d %q", in.Place(part.Holder).At, part.Quote(in, vocab.SliceOf(in.Content(part.Holder))))
+	}
+	effect := []any{s.Changes(), s.Reason}
+	describe := func(id sheet.ID) {
+		if content := in.Content(id); content.Get(vocab.KindKey) != vocab.Comment {
+			effect = append(effect, content.Get(vocab.TargetKey), content.Get(vocab.TextKey), vocab.SliceOf(content).Text)
+		}
+	}
+	for _, g := range s.Guards {
+		if len(g.Patches) == 0 {
+			effect = append(effect, g.Range)
+		}
+		inserted := cmp.Or(g.Tracked, &vocab.Tracked{}).Inserted
+		for _, r := range vocab.Ranges(inserted.Open(), 0, inserted.Len()) {
+			describe(r.ID)
+		}
+		for _, o := range inserted.Objects {
+			describe(o.ID)
+		}
+	}
+	return fmt.Sprintf("%#v", effect)
+}
+
+// unanswered describes the changes that are going, though nothing shows that the writer of this file ever had them.
+// Those came after the turn was sent. But a file that still has a change of the same reply, which the same author made no earlier, did have them.
+func (r *receiver) unanswered() (changes []string) {
+	going, madeAgain := r.going(), map[string]bool{}
+	going = slices.DeleteFunc(going, func(s *review.Suggestion) bool { return s.Step() <= r.TurnStep })
+	if len(going) == 0 {
+		return nil
+	}
+	latest := map[string]int64{}
+	for _, s := range r.earlier {
+		if s.Step() > r.TurnStep && r.stays[s] {
+			latest[s.Author.Name] = max(latest[s.Author.Name], s.UnixMS)
+		}
+	}
+	for _, s := range r.repeated {
+		latest[s.Author.Name] = max(latest[s.Author.Name], s.UnixMS)
+	}
+	for _, s := range r.made {
+		madeAgain[effectOf(s, r.plan.Sheet)] = true
+	}
+	for _, s := range going {
+		isWithdrawn := r.Previous != nil && !s.IsUntracked() && 0 < s.UnixMS && s.UnixMS <= latest[s.Author.Name]
+		if !isWithdrawn && !madeAgain[effectOf(s, r.doc.Sheet)] {
+			changes = append(changes, nameOf(s)+": "+quote(s, r.doc.Sheet))
+		}
+	}
+	return changes
+}
+
+// quote tells a person which change is meant.
+func quote(s *review.Suggestion, in *sheet.Sheet) string {
+	var old, new string
+	for _, c := range s.Changes() {
+		old, new = old+c.Old, new+c.New
+	}
+	if part := s.Part(); part != nil {
+		q := part.Quote(in, vocab.SliceOf(in.Content(part.Holder)))
+		old, new = q.Old, q.New
+	}
+	switch old, new = excerpt(strings.TrimSpace(old)), excerpt(strings.TrimSpace(new)); {
+	case old+new == "":
+		return cmp.Or(excerpt(s.Reason), "a change of spaces or paragraphs")
+	case old == "":
+		return "add “" + new + "”"
+	case new == "":
+		return "delete “" + old + "”"
+	}
+	return "replace “" + old + "” with “" + new + "”"
+}
