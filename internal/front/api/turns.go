@@ -44,6 +44,7 @@ var (
 	}
 	replyParameters = append([]parameter{
 		{"id", "string", "chosen as an edit's is; required"}, {"force", "boolean", "takes even a file that does not seem to be a reply"},
+		{"replace", "boolean", "takes even one that seems to be old, or that lacks undecided changes which came since its turn"},
 	}, actorParameters...)
 	turnsParameters = append([]parameter{freshParameter, {"at", "string", "lists those that this version had"}}, listParameters...)
 )
@@ -52,10 +53,9 @@ var (
 const longestAs = 100
 
 func (c *call) terms(id, author string) (word.Terms, error) {
-	actor, err := c.who.actor(author)
-	writer := id[:max(0, strings.LastIndexByte(id, ':'))]
-	actor.Name = cmp.Or(c.who.signature(), actor.Name, writer, id)
-	return word.Terms{Doc: c.doc, ID: id, Author: actor, Caller: c.who.name()}, cmp.Or(checkID(id), err)
+	actor, err := c.who.writer(id, author)
+	actor.Name = cmp.Or(actor.Name, id)
+	return word.Terms{Doc: c.doc, ID: id, Author: actor, Caller: c.who.name()}, err
 }
 
 func checkSending(q word.Sending) error {
@@ -148,7 +148,7 @@ func (s *server) receiveReply(c *call) error {
 	}
 	query := c.query()
 	terms, err := c.terms(query.Get("id"), query.Get("author"))
-	q := word.Receiving{Terms: terms, Turn: c.r.PathValue("id"), Force: query.flag("force"), MarkNames: c.who.credential != nil}
+	q := word.Receiving{Terms: terms, Turn: c.r.PathValue("id"), Force: query.flag("force"), Replace: query.flag("replace"), MarkNames: c.who.credential != nil}
 	if err := cmp.Or(err, query.err); err != nil {
 		return err
 	}
