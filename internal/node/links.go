@@ -32,6 +32,7 @@ const (
 	topicProcessEnded
 	topicAudit
 	topicNotice
+	topicDisplaced
 
 	// The replicas' messages: add the shard's number.
 	topicFromHost    peer.Topic = 1 << 8
@@ -55,6 +56,7 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		Changed:     n.linkChanged,
 		Rerouted:    func(name string) { n.stamp(&n.clock.replacedAt, name) },
 		Arriving:    func(name string) { n.stamp(&n.clock.arrivingAt, name) },
+		Displaced:   func() (peer.Topic, []byte) { return topicDisplaced, n.directory.ForDisplaced() },
 		Undelivered: n.noteUndelivered,
 		// This bounds what a slow link pins. A site that keeps up never has so much on its way.
 		MaxWaiting: 2 * n.budget.replicas.Pushes.Limit(),
@@ -123,7 +125,8 @@ func (n *Node) receive(from string, stamped peer.Topic, payload []byte) {
 		return
 	}
 	// Lists are compared only with a node that has answered a probe, so its first answer cannot wait for that.
-	if n.policy.Covers(from, stamp) || topic == topicPong && !c.HasAnswered() {
+	// Nor can they be compared by a process that is not listened to.
+	if n.policy.Covers(from, stamp) || topic == topicPong && !c.HasAnswered() || topic == topicDisplaced {
 		n.dispatch(c, topic, payload)
 	} else {
 		n.policy.Hold(from, stamp, len(payload), func() { n.dispatch(c, topic, payload) })
@@ -153,6 +156,8 @@ func (n *Node) dispatch(c *directory.Peer, topic peer.Topic, payload []byte) {
 		n.audit.Hear(c.ID, payload)
 	case topic == topicProcessEnded:
 		n.hearProcessEnded(c, payload)
+	case topic == topicDisplaced:
+		n.hearDisplaced(c, payload)
 	case topic == topicCall:
 		n.calls.Receive(c.ID, payload)
 	case topic == topicGroup && c.Site == n.site:

@@ -19,9 +19,9 @@ func TestNoTwoMethodsShareANumber(t *testing.T) {
 
 func TestHandoffStateArrivesWhole(t *testing.T) {
 	var w wire.Writer
-	Pack(&w, &handoffState{1}, time.Time{})
-	var got handoffState
-	if err := Unpack(wire.NewReader(w), &got, time.Time{}); err != nil || !slices.Equal(got, handoffState{1}) {
+	Pack(&w, &inherited{1}, time.Time{})
+	var got inherited
+	if err := Unpack(wire.NewReader(w), &got, time.Time{}); err != nil || !slices.Equal(got, inherited{1}) {
 		t.Errorf("it came back as %v, %v", got, err)
 	}
 }

@@ -127,6 +127,7 @@ func (n *Node) Status(ctx context.Context) Status {
 	}
 	s.FullCopyInSeconds = timeToFullCopy(s.Shards)
 	s.Waiting = append(s.Waiting, n.failingNodes(s.Shards)...)
+	s.Waiting = append(s.Waiting, n.describeDisplaced()...)
 	s.Waiting = append(s.Waiting, describeBadDisks(s.Shards)...)
 	s.Waiting = append(s.Waiting, describeGivenUp(s.Shards)...)
 	for _, node := range s.Awaited {

@@ -203,6 +203,7 @@ type HardState struct {
 	Rejoined      *Ballot                `protobuf:"bytes,10,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	Owed          *HardState_Owed        `protobuf:"bytes,11,opt,name=owed,proto3" json:"owed,omitempty"`
 	StandsIn      bool                   `protobuf:"varint,12,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
+	Relocated     bool                   `protobuf:"varint,13,opt,name=relocated,proto3" json:"relocated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +318,13 @@ func (x *HardState) GetOwed() *HardState_Owed {
 func (x *HardState) GetStandsIn() bool {
 	if x != nil {
 		return x.StandsIn
+	}
+	return false
+}
+
+func (x *HardState) GetRelocated() bool {
+	if x != nil {
+		return x.Relocated
 	}
 	return false
 }
@@ -1659,7 +1667,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x11.quillmesh.BallotR\x05since\"G\n" +
 	"\x06Voters\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\rR\x05sites\x12'\n" +
-	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xa8\x04\n" +
+	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xc6\x04\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x128\n" +
@@ -1673,7 +1681,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\brejoined\x18\n" +
 	" \x01(\v2\x11.quillmesh.BallotR\brejoined\x12-\n" +
 	"\x04owed\x18\v \x01(\v2\x19.quillmesh.HardState.OwedR\x04owed\x12\x1b\n" +
-	"\tstands_in\x18\f \x01(\bR\bstandsIn\x1a]\n" +
+	"\tstands_in\x18\f \x01(\bR\bstandsIn\x12\x1c\n" +
+	"\trelocated\x18\r \x01(\bR\trelocated\x1a]\n" +
 	"\x04Owed\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\aR\btimeline\x12\x12\n" +

@@ -205,6 +205,15 @@ func (r *Replica) Probed(site mesh.Site, status *Status, sentAt mesh.Instant) {
 	}
 }
 
+// Displaced hands over the Status of a site that listens to another process in this one's place. It proves no freshness, and can only fence.
+func (r *Replica) Displaced(site mesh.Site, status *Status) {
+	r.inputs = append(r.inputs, func() {
+		if !r.peers.IsForeign(status.ClusterID) && r.view.IsFencedBy(site, &status.State) {
+			r.fail(ErrFenced)
+		}
+	})
+}
+
 // Synced says that the Writes up to n are on disk.
 func (r *Replica) Synced(n uint64) { r.inputs = append(r.inputs, func() { r.synced(n) }) }
 

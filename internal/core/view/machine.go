@@ -202,6 +202,11 @@ func (m *Machine) Probed(site mesh.Site, progress *peers.Progress, state *State,
 	return nil
 }
 
+// IsFencedBy reports whether another site's state shows that this incarnation has been replaced. It takes nothing else from it.
+func (m *Machine) IsFencedBy(site mesh.Site, state *State) bool {
+	return !m.mayBeFromAnotherHistory(site, state) && m.state.replaced(m.config.Site, state)
+}
+
 // HealthOf is what another site's answer to a probe tells the failure detector.
 func (m *Machine) HealthOf(site mesh.Site, progress *peers.Progress, state *State, sentAt mesh.Instant) health.Answer {
 	works := progress.Installed && progress.CaughtUp && m.current.Members.Has(site)

@@ -72,9 +72,28 @@ func (p *Proposal) mayMissEdits(r *request) bool {
 	if bad.Len() != 2 || p.Members != mesh.Everyone {
 		return bad.Len() >= 2
 	}
-	third := (mesh.Everyone &^ bad).First()
-	votedForAll := p.Voters.Sites.Len() == 2 && p.Voters.Sites.Has(third)
-	return !votedForAll
+	return !p.thirdVotedForAll(bad)
+}
+
+// thirdVotedForAll reports whether the site beside a pair is one of two voters.
+func (p *Proposal) thirdVotedForAll(pair mesh.SiteSet) bool {
+	return p.Voters.Sites.Len() == 2 && p.Voters.Sites != pair
+}
+
+// MarkRelocated notes that the process which last had the disk, or the original of which this is a copy, may still run elsewhere.
+func (h *HardState) MarkRelocated() { h.Relocated = true }
+
+// mayBeSecondCluster reports whether two sites have been replaced, whose old processes are a quorum if they still run.
+// Nobody can tell those from dead ones. If all three are new, this is a cluster of its own, which takes no site from the first.
+func (p *Proposal) mayBeSecondCluster(r *request) bool {
+	var replaced mesh.SiteSet
+	for s := range p.Members.All() {
+		state := &r.states[s]
+		if blank := !state.Whole && state.Owed.View.IsZero(); state.Installed.IsZero() && (state.Relocated || blank) {
+			replaced = replaced.With(s)
+		}
+	}
+	return replaced.Len() == 2 && !p.thirdVotedForAll(replaced) && !r.restoresEverySite()
 }
 
 // BadDisks is the sites that are known to be on blank or old disks, as far as their last answers show.

@@ -51,6 +51,8 @@ var (
 		"start the missing node, on its own disk if that still exists and else on an empty one, or run `quillmesh override` if it is gone for good")
 	ErrLostDisks = errors.New("two or more sites are on empty or old disks, so acknowledged edits may be missing: " +
 		"bring back a node that held the data, or run `quillmesh override` to carry on with what is left")
+	ErrTwoReplaced = errors.New("two sites have been replaced or moved at once, and their old processes would be a second cluster if they still ran: " +
+		"start one of them where it was, or end both old processes and run `quillmesh override` for either site, which gives up any edits that only they had")
 	ErrFounded = errors.New("all three replicas are blank, and not every node agrees that this shard is new: " +
 		"start the missing nodes, or bring back one that held the data")
 	ErrDiverged = errors.New("this site's disk and another's hold histories that parted at a restore or an override, " +
@@ -254,6 +256,8 @@ func (p *Proposal) check(r *request) error {
 		return ErrFounded
 	case !p.Founding && (lost >= 2 || p.mayMissEdits(r)), r.lacking:
 		return ErrLostDisks
+	case !p.Founding && p.mayBeSecondCluster(r):
+		return ErrTwoReplaced
 	}
 	return nil
 }

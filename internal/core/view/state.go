@@ -40,6 +40,7 @@ type HardState struct {
 	Restored      bool   // an operator has restored it from a backup, and it has installed no view since
 	Old           bool   // it is known to be an old copy, and has installed no view since
 	StandsIn      bool   // it was begun blank, to take over from another node's, and has installed no view
+	Relocated     bool   // it has been started at another address or in another directory, and has installed no view since
 	Rejoined      Ballot // the first that it has promised since it was found to be Old
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
@@ -154,7 +155,7 @@ func (s *State) promise(p *Proposal) {
 func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
 	s.Whole, s.Restored, s.StandsIn, s.Successor = true, false, false, false
-	s.Old, s.Rejoined, s.Owed = false, Ballot{}, Owed{}
+	s.Old, s.Relocated, s.Rejoined, s.Owed = false, false, Ballot{}, Owed{}
 	s.Resumed = 0
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0

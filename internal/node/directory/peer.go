@@ -22,6 +22,7 @@ type Peer struct {
 	foreign    atomic.Bool
 	introduced atomic.Bool // the links know its name
 	direct     atomic.Bool
+	displaces  atomic.Bool // it listens to another process of this node's name
 
 	endedRun atomic.Uint64 // the last of its processes that is known to have ended
 

@@ -181,6 +181,7 @@ func (d *Directory) HearPong(p *Peer, message []byte) {
 	}
 	p.news, p.digest, p.run = news, gossip.digest, pong.At.Run
 	p.foreign.Store(false)
+	p.displaces.Store(false)
 	p.detector.Heard(now)
 	p.rounds.Store(0)
 	d.env.HeardClock(pong.Ping.Sent, now, p.Site, news.Wall)

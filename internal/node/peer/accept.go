@@ -116,6 +116,10 @@ func (m *Mesh) acceptConn(s socket, h hello, in *unframer) error {
 		m.mu.Unlock()
 		return fmt.Errorf("%s is not a peer of this node, or has too many connections", h.from)
 	}
+	if err := l.checkNamesake(h); err != nil {
+		m.mu.Unlock()
+		return err
+	}
 	c := l.newConn(s, h.purpose, false, h.number)
 	c.greet(h)
 	l.attach(c)

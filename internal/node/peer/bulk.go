@@ -123,6 +123,9 @@ func (c *conn) handleChunk(r *wire.Reader) {
 		return
 	}
 	c.enqueue([]byte{kindChunkTaken}, nil)
+	if c.isDisplaced() {
+		return
+	}
 	if k.to != m.config.Self {
 		m.relayChunk(c.link, k)
 	} else if m.knows(k.from) {

@@ -31,6 +31,8 @@ type conn struct {
 	redundantConn
 	packets packets // at the last reading
 
+	toldDisplacedAt time.Duration
+
 	wake    chan struct{}
 	mu      sync.Mutex // guards the rest
 	queue   []byte

@@ -95,6 +95,10 @@ func (l *link) answered(c *conn, h hello) bool {
 		l.refuse(err)
 		return false
 	}
+	if err := l.checkNamesake(h); err != nil {
+		l.mesh.complain(c.socket.RemoteAddr(), err) // The next dial need not wait, since the earlier process may just have ended.
+		return false
+	}
 	c.greet(h)
 	switch c.purpose {
 	case forControl:

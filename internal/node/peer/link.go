@@ -28,8 +28,9 @@ type link struct {
 	removed bool
 	refusal error
 
-	policy    *routes.Link
-	reachable atomic.Bool // as policy last said
+	policy     *routes.Link
+	reachable  atomic.Bool  // as policy last said
+	listenedTo atomic.Int64 // when the process began that is reached directly, or zero
 	bulk
 	losses         losses
 	redundantConns redundantConns

@@ -54,6 +54,8 @@ type Config struct {
 	Rerouted, Arriving func(name string)
 	// Undelivered, if set, hears on each tick how long the oldest large message to each node, of those for edits and votes, has been on its way. It must be quick.
 	Undelivered func(ages map[string]time.Duration)
+	// Displaced, if set, makes a message for a process that is not listened to, because a later one has its name. It must be quick.
+	Displaced func() (Topic, []byte)
 	// MaxWaiting bounds the bytes of large messages that wait for one link, unless there is only one. Zero means MaxBulk.
 	MaxWaiting int
 	// Log defaults to slog's.

@@ -286,3 +286,29 @@ func TestSuspectRouteIsKeptUntilAnotherWorks(t *testing.T) {
 		})
 	}
 }
+
+func TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced(t *testing.T) {
+	t.Parallel()
+	c := startNode(t, Config{Self: "c/1", Peers: map[string]string{"a/1": "", "b/1": ""}, Displaced: func() (Topic, []byte) { return 9, nil }})
+	start := func(name string) *node {
+		return startNode(t, Config{Self: name, Peers: map[string]string{c.name: c.addr()}})
+	}
+	awaitListenedTo := func(n *node) {
+		eventually(t, "c listens to "+n.name, func() bool { return c.find(n.name).listenedTo.Load() == n.started.UnixNano() })
+	}
+	oldA, oldB := start("a/1"), start("b/1")
+	awaitListenedTo(oldA)
+	awaitListenedTo(oldB)
+	awaitListenedTo(start("a/1"))
+	eventually(t, "the old a is told", func() bool {
+		oldA.Send(c.name, 1, nil)
+		return len(oldA.inbox) > 0
+	})
+	eventually(t, "a second b would be refused", func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.links[oldB.name].checkNamesake(hello{started: time.Now().UnixNano()}) != nil
+	})
+	oldA.Close()
+	awaitListenedTo(start("b/1"))
+}

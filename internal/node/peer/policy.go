@@ -72,6 +72,7 @@ func (l *link) Changed()                         { nudge(l.mesh.changed) }
 func (l *link) Route(route *routes.Conn, now time.Duration) {
 	l.setRoute(connOf(route), now)
 	l.reachable.Store(l.policy.Reachable())
+	l.noteListenedTo()
 }
 
 func (c *conn) SendHeartbeat(h routes.Heartbeat) bool {

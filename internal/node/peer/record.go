@@ -28,15 +28,18 @@ const (
 
 var errGoodbye = errors.New("closed by the other end")
 
-// sendMessage leaves name out of a kindMessage.
-func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) {
-	var room [64]byte
-	head := append(room[:0], kind)
+// appendHead leaves name out of a kindMessage.
+func appendHead(head []byte, kind byte, name string, topic Topic) []byte {
+	head = append(head, kind)
 	if kind != kindMessage {
 		head = append(binary.AppendUvarint(head, uint64(len(name))), name...)
 	}
-	head = binary.AppendUvarint(head, uint64(topic))
-	if !c.link.repeatMessage(head, payload) {
+	return binary.AppendUvarint(head, uint64(topic))
+}
+
+func (c *conn) sendMessage(kind byte, name string, topic Topic, payload []byte) {
+	var room [64]byte
+	if head := appendHead(room[:0], kind, name, topic); !c.link.repeatMessage(head, payload) {
 		c.enqueue(head, payload)
 	}
 }
@@ -69,6 +72,8 @@ func (c *conn) handleMessage(kind byte, r *wire.Reader) {
 	topic := readTopic(r)
 	switch {
 	case r.Err() != nil:
+	case c.isDisplaced():
+		c.tellDisplaced()
 	case kind == kindForward:
 		if l := m.find(name); l != nil {
 			l.forward(c.link.name, topic, r.Rest())

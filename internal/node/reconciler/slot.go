@@ -193,7 +193,7 @@ func (r *Reconciler[R]) mayOpen(shard mesh.Shard, now mesh.Instant) bool {
 	if slot.failures > 0 && now.Sub(slot.failedAt) < pauseAfter(slot.failures) {
 		return false
 	}
-	return !slot.fenced || !r.planner.heardElsewhere(shard)
+	return !slot.fenced || !r.planner.heardElsewhere(shard) && r.directory.DisplacedAt() == ""
 }
 
 // othersHoldIt reports whether every other member of a shard runs on a disk that has it, and one of them lacks no text or history.
