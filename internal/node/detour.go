@@ -54,11 +54,10 @@ type outcome[A any] struct {
 
 // onDoc spares the usual request the making of its terms.
 func (m Method[Q, A]) onDoc(ctx context.Context, n *Runtime, doc string, question Q) (o outcome[A]) {
-	shard := mesh.ShardOf(doc)
-	if !n.servesPlainly(shard) || n.marks[shard].of(doc).read() != 0 {
+	shard, began := mesh.ShardOf(doc), n.clock.Now()
+	if !n.servesPlainly(shard) || !m.versioned && n.mayHaveMissedMarks(began) || n.marks[shard].of(doc).read() != 0 {
 		return m.route(ctx, n, shard, []string{doc}, question)
 	}
-	began := n.clock.Now()
 	if o.answer, o.err = m.At(ctx, n, nil, question); !m.mayGoOn(o.err) {
 		return o
 	}

@@ -42,6 +42,7 @@ func (m *mark) clear(met mesh.Instant) {
 
 // shardMarks has a fixed size. Documents that share a mark only wait for each other's barriers.
 type shardMarks struct {
+	latest mark // is never cleared
 	ofAny  mark
 	ofDocs [256]mark
 }
@@ -52,6 +53,21 @@ var markSeed = maphash.MakeSeed()
 func (s *shardMarks) of(doc string) *mark {
 	doc, _, _ = strings.Cut(doc, "~")
 	return &s.ofDocs[maphash.String(markSeed, doc)%uint64(len(s.ofDocs))]
+}
+
+func (s *shardMarks) raiseAll(to mesh.Instant) {
+	s.ofAny.raise(to)
+	for i := range s.ofDocs {
+		s.ofDocs[i].raise(to)
+	}
+}
+
+// clearedWith chooses the documents whose marks may be cleared once some terms are met, here or at the asker.
+// Another node shares its marks out differently, so for it that may be any.
+func (s *shardMarks) clearedWith(t terms) func(doc string) bool {
+	return func(other string) bool {
+		return t.remote && t.after != 0 || slices.ContainsFunc(t.Docs, func(doc string) bool { return s.of(doc) == s.of(other) })
+	}
 }
 
 // subject is what a question is about: some documents of one shard, or else some shards as a whole.
@@ -87,7 +103,10 @@ func (n *Runtime) clearMarks(s subject, met mesh.Instant) {
 func (n *Runtime) markHere(_ context.Context, s subject) (struct{}, error) {
 	now := n.clock.Now()
 	n.eachMark(s, func(m *mark) { m.raise(now) })
-	n.eachMark(subject{Shards: s.Shards}, func(m *mark) { m.raise(now) })
+	for shard := range s.Shards.Each() {
+		n.marks[shard].ofAny.raise(now)
+		n.marks[shard].latest.raise(now)
+	}
 	return struct{}{}, nil
 }
 
@@ -96,6 +115,7 @@ type terms struct {
 	subject
 	after     mesh.Instant // the asker's barrier
 	versioned bool         // the question names its version, and so needs no barrier
+	remote    bool         // the asker is another node. It is not sent
 	promptly  bool         // the asker can go elsewhere, so a replica that is not ready must refuse
 }
 
@@ -114,7 +134,7 @@ func (t *terms) write(w *wire.Writer, now mesh.Instant) {
 }
 
 func readTerms(r *wire.Reader, now mesh.Instant) (t terms) {
-	t.Shards = placement.Set(r.Uint())
+	t.Shards, t.remote = placement.Set(r.Uint()), true
 	for range r.Count() {
 		t.Docs = append(t.Docs, r.Text())
 	}
@@ -133,6 +153,9 @@ func (n *Runtime) servesPlainly(shard mesh.Shard) bool {
 
 // meet returns once this node's replicas meet some terms.
 func (n *Runtime) meet(ctx context.Context, t terms) error {
+	if !t.versioned {
+		n.awaitMissedMarks()
+	}
 	var doubtful placement.Set
 	for shard := range t.Shards.Each() {
 		if t.after != 0 || n.markOf(about(shard, t.Docs...)) != 0 || t.promptly && !n.servesPlainly(shard) {
@@ -158,13 +181,11 @@ func (n *Runtime) barrier(ctx context.Context, shard mesh.Shard, t terms) error 
 	if err != nil {
 		return err
 	}
-	here, marks := about(shard, t.Docs...), &n.marks[shard]
+	here := about(shard, t.Docs...)
 	marked := n.markOf(here)
 	barrier := &service.Barrier{Docs: t.Docs, After: max(t.after, marked), Promptly: t.promptly, Bypassed: marked != 0, IfMet: t.versioned}
 	if clears := marked != 0 || t.after != 0 && !staysAtSite(ctx); clears && len(t.Docs) > 0 {
-		barrier.Covers = func(other string) bool {
-			return slices.ContainsFunc(t.Docs, func(doc string) bool { return marks.of(doc) == marks.of(other) })
-		}
+		barrier.Covers = n.marks[shard].clearedWith(t)
 	}
 	switch _, err = h.Call(ctx, barrier); {
 	case err == nil:

@@ -74,7 +74,7 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 	return answer, err
 }
 
-// markAtSite does not wait for a host that is late. Its own clients may then miss this answer, as they would at another site.
+// markAtSite does not wait for a host that is late. One that has stalled asks for the mark as it wakes: see missed_marks.go.
 func (n *Runtime) markAtSite(ctx context.Context, s subject) {
 	_, _ = n.markHere(ctx, s)
 	ctx, cancel := context.WithTimeout(ctx, directory.LateAfter)

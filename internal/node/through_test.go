@@ -84,6 +84,21 @@ func TestAHostThatIsBackGivesNothingOlderThanAnotherSiteHas(t *testing.T) {
 	wantWords(t, "ann:1", p.Do(p.neighbour, "", passed+"?local=true", ""))
 }
 
+// The host is cut off from the other sites, so it cannot have the edit.
+func TestAHostThatWakesGivesItsOwnClientsNothingOlderThanItsSiteHasShown(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	read := "GET /v1/docs/" + p.docs[0]
+	base := p.Do(p.host, "", read, "").Version
+	p.host.Pause()
+	p.Cut(lab.Group{p.host}, p.Except(p.Site(p.host.Site)), lab.Reset)
+	p.edit(p.neighbour, p.docs[0], "ann:1", base)
+	p.host.Resume()
+	if got := p.Once(p.host, "", read, ""); got.Status != http.StatusServiceUnavailable {
+		wantWords(t, "ann:1", got)
+	}
+}
+
 func TestAnotherSiteGivesNothingOlderThanTheHostHas(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/liveness"
+	"quillmesh.dev/quillmesh/internal/node/placement"
+)
+
+// A node does not tell a host that is late of its marks. So a host that finds that it has stalled for so long
+// answers no read until it has asked its neighbours for them.
+
+const (
+	// awakeEvery is how often a node with neighbours notes that it runs.
+	awakeEvery = directory.LateAfter / 4
+	// mayBeLateAfter is a little less than it takes to be late.
+	mayBeLateAfter = directory.LateAfter - awakeEvery
+)
+
+// markedSince asks for the shards that a node has marked lately.
+type markedSince struct {
+	Asker string
+	Ago   time.Duration
+}
+
+func (n *Runtime) mayHaveMissedMarks(now mesh.Instant) bool {
+	at := mesh.Instant(n.awakeAt.Load())
+	return at != 0 && now.Sub(at) > mayBeLateAfter
+}
+
+// awaitMissedMarks waits for those that were set before now.
+func (n *Runtime) awaitMissedMarks() {
+	for now := n.clock.Now(); n.mayHaveMissedMarks(now) && n.life.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (n *Runtime) keepFetchingMissedMarks(ctx context.Context) {
+	isNeighbour := func(c *directory.Peer) bool { return c.Site == n.site }
+	every(ctx, awakeEvery, func() {
+		if !slices.ContainsFunc(n.directory.Peers(), isNeighbour) {
+			return
+		}
+		since, now := mesh.Instant(n.awakeAt.Load()), n.clock.Now()
+		if n.mayHaveMissedMarks(now) {
+			var asking sync.WaitGroup
+			for _, c := range n.directory.Peers() {
+				if isNeighbour(c) && !c.Ended() && !c.Down(since) {
+					asking.Go(func() { n.fetchMarks(ctx, c, since) })
+				}
+			}
+			asking.Wait()
+		}
+		n.awakeAt.Store(int64(now))
+	})
+}
+
+// fetchMarks gives up on a neighbour that stays silent, since a host that is cut off must still serve reads.
+func (n *Runtime) fetchMarks(ctx context.Context, from *directory.Peer, since mesh.Instant) {
+	ctx, cancel := context.WithTimeout(ctx, liveness.SlowAfter)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(wayCheck) {
+		shards, err := methodMarkedSince.At(ctx, n, from, markedSince{n.config.Self.Name, n.clock.Now().Sub(since) + directory.LateAfter})
+		for shard := range shards.Each() {
+			n.marks[shard].raiseAll(n.clock.Now())
+		}
+		if err == nil || isCopyOf(err, ErrGarbled) { // That is from an earlier build.
+			return
+		}
+	}
+}
+
+// markedSinceHere first waits until the asker is no longer late, since it is told of every mark from then on.
+func (n *Runtime) markedSinceHere(ctx context.Context, q markedSince) (shards placement.Set, _ error) {
+	since, asker := n.clock.Now().Add(-q.Ago), n.directory.Neighbour(q.Asker)
+	ctx, cancel := context.WithTimeout(ctx, directory.LateAfter)
+	defer cancel()
+	for asker != nil && asker.Late() && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	for shard := range placement.All.Each() {
+		if at := n.marks[shard].latest.read(); at != 0 && at >= since {
+			shards = shards.With(shard)
+		}
+	}
+	return shards, nil
+}

@@ -1,0 +1,24 @@
+# disks-8 (K23): reads at a site went backwards after its host paused
+
+## How it showed
+The protocol stated it, and a tester showed it. A host was paused for 0.6 s. Its neighbour showed an edit by way of another site. The host woke, and answered a read without it, as not stale.
+
+## Cause
+A node does not wait to tell a late host of its mark, and the host never asked.
+
+## Fix
+A node with neighbours notes every 50 ms that it runs. A read that finds that note older than 150 ms waits until the node has asked them which shards they have passed on meanwhile, and has marked those.
+The check is the read's own, so it cannot run ahead of the goroutine that asks.
+
+Marking every shard after a stall needs no question. But a site that was cut off, and stalled once, would then refuse every read until the heal.
+
+## What is left
+A host that cannot reach its neighbour goes on after 0.7 s, or never stalled at all. It cannot tell a neighbour that is serving through another site from a dead one, and a site that is cut off must still serve reads.
+Its reads say how stale they are. A client that moves between nodes and names a version is not affected.
+
+## Cost
+One round trip within the site after a stall. If a neighbour has just fallen silent too, reads wait up to 1.4 s. A site that is cut off just after such a stall refuses reads of the shards that were passed on, and not only of those documents.
+One new call, which an earlier build refuses.
+
+## Test
+`TestAHostThatWakesGivesItsOwnClientsNothingOlderThanItsSiteHasShown`.
