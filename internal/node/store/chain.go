@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,6 +24,8 @@ type chain struct {
 	mu   sync.Mutex // keeps the links in the order of the WAL, so that no crash leaves a gap
 	last uint64
 
+	durable atomic.Uint64 // a commit that is synced, with all before it. It goes in every link: see checkWAL
+
 	run      kv.Run // goes in every link
 	synced   func(commit uint64)
 	foundRun kv.Run
@@ -38,6 +41,33 @@ func (s *Store) BeginRun(run kv.Run, synced func(commit uint64)) error {
 	s.chain.run, s.chain.synced = run, synced
 	s.chain.mu.Unlock()
 	return s.Commit(nil)
+}
+
+// link is what a commit says of itself. An earlier build's lacks the later fields.
+type link struct {
+	number  uint64
+	run     kv.Run
+	durable uint64
+}
+
+func (l link) encode() []byte {
+	w := make(wire.Writer, 0, 40)
+	w.Uint(l.number)
+	w.Fixed64(l.run.Lineage)
+	w.Uint(l.run.Number)
+	w.Uint(l.durable)
+	return w
+}
+
+func readLink(value []byte) (l link) {
+	r := wire.NewReader(value)
+	if l.number = r.Uint(); len(r.Rest()) > 0 {
+		l.run = kv.Run{Lineage: r.Fixed64(), Number: r.Uint()}
+	}
+	if len(r.Rest()) > 0 {
+		l.durable = r.Uint()
+	}
+	return l
 }
 
 func linkKey(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{linkSpace}, n) }
@@ -59,10 +89,7 @@ func (c *chain) load(db *pebble.DB) error {
 	if err != nil {
 		return err
 	}
-	r := wire.NewReader(value)
-	if r.Uint(); len(r.Rest()) > 0 {
-		c.foundRun = kv.Run{Lineage: r.Fixed64(), Number: r.Uint()}
-	}
+	c.foundRun = readLink(value).run
 	return closer.Close()
 }
 
@@ -76,6 +103,7 @@ func (c *chain) commit(db *pebble.DB, b *pebble.Batch) error {
 		c.die(err)
 		return err
 	}
+	c.durable.Store(number) // If a later one is overwritten, the next link only claims less.
 	if synced != nil {
 		synced(number)
 	}
@@ -90,11 +118,7 @@ func (c *chain) extend(db *pebble.DB, b *pebble.Batch) (number uint64, synced fu
 	} else {
 		b.SingleDelete(linkKey(c.last), nil) // This and the link cancel out, where a Delete would leave a tombstone for every commit.
 	}
-	link := make(wire.Writer, 0, 32)
-	link.Uint(c.last + 1)
-	link.Fixed64(c.run.Lineage)
-	link.Uint(c.run.Number)
-	b.Set(linkKey(c.last+1), link, nil)
+	b.Set(linkKey(c.last+1), link{c.last + 1, c.run, c.durable.Load()}.encode(), nil)
 	err = db.ApplyNoSyncWait(b, pebble.Sync)
 	if err == nil {
 		c.last++

@@ -119,7 +119,10 @@ func openDamaged(disk vfs.FS, dir string) (*Store, error) {
 	s := newStore(disk, dir, "", exit)
 	options := s.options()
 	options.ReadOnly = true
-	var err error
+	err := s.checkWAL()
+	if err != nil {
+		return nil, err
+	}
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
 		return nil, s.health.judgeOpen(err)
 	}

@@ -93,9 +93,12 @@ func readBlock(content []byte, compression block.CompressionIndicator, visit row
 // A write-ahead log is pages of 32 KiB, and those hold the chunks of commits:
 //
 //	checksum of all behind the size (4) | size (2) | kind (1) | log's number (4) | offset synced (8) | payload
+//
+// A new store's first log has short chunks, which lack the offset, and whose kinds are 4 less.
 const (
 	logPage     = 32 << 10
 	chunkHeader = 19
+	shortHeader = 11
 )
 
 const (
@@ -103,43 +106,76 @@ const (
 	firstChunk
 	middleChunk
 	lastChunk
+	chunkKinds = 4
 )
 
-// scavengeLog visits the rows of each commit, up to that commit's first damaged chunk.
-// A file that Pebble has used again ends with an earlier log's chunks, whose rows are visited too.
-func scavengeLog(log []byte, visit rowVisitor) {
-	var commit, number []byte // so far, and its log's
+type logChunk struct {
+	kind    byte
+	log     uint32
+	payload []byte
+	size    int // with its header
+}
+
+// readChunk reads the sound chunk that the rest of a page begins with, if any.
+func readChunk(page []byte) (c logChunk, sound bool) {
+	if len(page) < shortHeader {
+		return c, false
+	}
+	kind, header := page[6], chunkHeader
+	if kind < wholeChunk {
+		kind, header = kind+chunkKinds, shortHeader
+	}
+	end := header + int(binary.LittleEndian.Uint16(page[4:]))
+	if kind < wholeChunk || kind > lastChunk || end > len(page) || !isChecksum(page, crc32.Checksum(page[6:end], castagnoli)) {
+		return c, false
+	}
+	return logChunk{kind, binary.LittleEndian.Uint32(page[7:]), page[header:end], end}, true
+}
+
+// loggedCommit is a commit up to its first damaged chunk.
+type loggedCommit struct {
+	log   uint32 // its number
+	at    int    // where it begins
+	batch []byte
+	whole bool
+}
+
+func (c *loggedCommit) eachRow(visit rowVisitor) {
+	for rows := batchrepr.Read(c.batch); ; {
+		kind, key, stored, ok, _ := rows.Next()
+		if !ok {
+			return
+		}
+		visit(kind, key, stored)
+	}
+}
+
+// scavengeLog visits each commit whose beginning is sound.
+// A file that Pebble has used again ends with an earlier log's, which are visited too.
+func scavengeLog(log []byte, visit func(*loggedCommit)) {
+	var commit *loggedCommit
 	finish := func() {
-		for rows := batchrepr.Read(commit); ; {
-			kind, key, stored, ok, _ := rows.Next()
-			if !ok {
-				break
-			}
-			visit(kind, key, stored)
+		if commit != nil {
+			visit(commit)
 		}
 		commit = nil
 	}
 	for at := 0; at < len(log); {
-		page := log[at:min(at-at%logPage+logPage, len(log))]
-		if len(page) < chunkHeader {
-			at += len(page)
-			continue
-		}
-		kind, end := page[6], chunkHeader+int(binary.LittleEndian.Uint16(page[4:]))
-		if kind < wholeChunk || kind > lastChunk || end > len(page) || !isChecksum(page, crc32.Checksum(page[6:end], castagnoli)) {
+		chunk, sound := readChunk(log[at:min(at-at%logPage+logPage, len(log))])
+		if chunk.kind == wholeChunk || chunk.kind == firstChunk {
 			finish()
-			at++
-			continue
+			commit = &loggedCommit{log: chunk.log, at: at}
 		}
-		if kind == wholeChunk || kind == firstChunk {
-			finish()
-			commit, number = append([]byte{}, page[chunkHeader:end]...), page[7:11]
-		} else if commit != nil && bytes.Equal(number, page[7:11]) {
-			commit = append(commit, page[chunkHeader:end]...)
+		if sound && commit != nil && !commit.whole && commit.log == chunk.log {
+			commit.batch, commit.whole = append(commit.batch, chunk.payload...), chunk.kind == wholeChunk || chunk.kind == lastChunk
 		} else {
 			finish()
 		}
-		at += end
+		at += max(chunk.size, 1)
 	}
 	finish()
+}
+
+func scavengeLogRows(log []byte, visit rowVisitor) {
+	scavengeLog(log, func(c *loggedCommit) { c.eachRow(visit) })
 }

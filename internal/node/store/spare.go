@@ -29,7 +29,7 @@ func (s *Store) eachSpareRow(span Span, visit func(key, stored []byte)) {
 	for _, name := range names {
 		switch path := s.fs.PathJoin(dir, name); {
 		case strings.HasSuffix(name, ".log"):
-			scavengeLog(s.readAroundErrors(path), ifSpare)
+			scavengeLogRows(s.readAroundErrors(path), ifSpare)
 		case strings.HasSuffix(name, ".sst") && !s.readTable(path, from, to, ifSpare):
 			scavengeTable(s.readAroundErrors(path), ifSpare)
 		}

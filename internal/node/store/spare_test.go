@@ -163,7 +163,7 @@ func TestDamageToAWriteAheadLogCostsOnlyTheCommitThatItTouches(t *testing.T) {
 	must(0, s.Close())
 	path := slices.Max(must(filepath.Glob(rootIn(dir) + "/db/*.log")))
 	sound := must(os.ReadFile(path))
-	inLog := rowsFound(t, scavengeLog, sound, commits)
+	inLog := rowsFound(t, scavengeLogRows, sound, commits)
 	first := slices.IndexFunc(commits, func(c model) bool { return inLog[slices.Min(slices.Collect(maps.Keys(c)))] != "" })
 	if first < 0 || first > 120 {
 		t.Fatalf("the last log begins with commit %d", first)
@@ -188,7 +188,7 @@ func TestDamageToAWriteAheadLogCostsOnlyTheCommitThatItTouches(t *testing.T) {
 		for range flips {
 			damaged[random.IntN(len(damaged))] ^= 1 << random.IntN(8)
 		}
-		wantAllBut(flips, rowsFound(t, scavengeLog, damaged, commits))
+		wantAllBut(flips, rowsFound(t, scavengeLogRows, damaged, commits))
 	}
 	must(0, os.WriteFile(path, damaged, 0o600))
 	_, _, err := Salvage(dir, []Part{{Span: Everything, Spare: Everything}})

@@ -104,6 +104,9 @@ func (s *Store) load() (err error) {
 	if err := makeDir(s.fs, s.files.dir); err != nil {
 		return err
 	}
+	if err := s.checkWAL(); err != nil {
+		return s.health.judge(err)
+	}
 	options, tables := s.options(), &heldTables{FS: walFS{s.logs}}
 	options.FS, options.ErrorIfNotExists = tables, s.holdsData()
 	if s.db, err = pebble.Open(filepath.Join(s.root, "db"), options); err != nil {
@@ -130,7 +133,7 @@ func (s *Store) holdsData() bool {
 func (s *Store) options() *pebble.Options {
 	o := &pebble.Options{
 		FS: s.logs,
-		// From this format on, the WAL tells damage in its middle from a torn tail.
+		// From this format on, Pebble tells some damage in the middle of the WAL from a torn end. checkWAL finds the rest.
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		CacheSize:                   8 << 20,
 		MemTableSize:                2 << 20,
