@@ -71,7 +71,7 @@ func (b *batcher) enter(ctx context.Context, doc string, edit Edit) (*pooledEdit
 		Edit
 	}{doc, edit})
 	if err != nil {
-		return nil, err
+		return nil, badRequest(err.Error())
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

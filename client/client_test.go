@@ -66,6 +66,32 @@ const cutOff = `503 {"code":"cut_off"}`
 
 func at(version string) string { return `200 {"version":"` + version + `"}` }
 
+func TestEveryKindOfWriteIsInTheNextReadAtAnotherSite(t *testing.T) {
+	ctx := t.Context()
+	for name, write := range map[string]func(*Client){
+		"create":  func(c *Client) { c.Create(ctx, "d") },
+		"send":    func(c *Client) { c.Send(ctx, "d", Sending{}) },
+		"receive": func(c *Client) { c.Receive(ctx, "d", Receiving{Turn: "t"}) },
+		"title":   func(c *Client) { c.IfMatch(`"1"`).SetTitle(ctx, "d", "Lease") },
+	} {
+		c, s := play(t, at("v1"), cutOff, at("v0"))
+		write(c)
+		c.Read(ctx, "d", ReadOptions{})
+		c.Find(ctx, "", "", 1)
+		if got := s.heard[2:]; !slices.Equal(got, []string{"b fresh=true", "b fresh=true&limit=1"}) {
+			t.Errorf("after %s, the next site heard %q", name, got)
+		}
+	}
+}
+
+func TestAStringThatIsCutWithinACharacterIsRefused(t *testing.T) {
+	c, s := play(t, at("v1"))
+	if _, err := c.Edit(t.Context(), "d", Edit{Patches: []Patch{{Insert: "€"[:2]}}}); Code(err) != "bad_request" {
+		t.Error(err)
+	}
+	s.expect(t)
+}
+
 func TestAnEditKeepsItsIDFromSiteToSite(t *testing.T) {
 	c, s := play(t, "hang", cutOff, cutOff, at("v1"), at("v2"))
 	for _, want := range []string{"v1", "v2"} {

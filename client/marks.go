@@ -9,7 +9,7 @@ import (
 // A mark is what the next read of a document must include. Versions are opaque, so the client knows
 // that one includes another only when it built the one on the other, or a node told it so.
 type mark struct {
-	version string
+	version string // "" if the last write gave none
 	covers  bool   // version includes all our writes
 	node    string // this node holds all our writes; "" if we know of none that does
 	writes  int
@@ -20,8 +20,9 @@ func (c *Client) wrote(doc, node, base, version string) {
 	defer c.mu.Unlock()
 	old := c.marks[doc]
 	m := mark{version: version, writes: old.writes + 1}
-	m.covers = old.writes == 0 || old.covers && old.version == base
-	if m.covers || old.node == node {
+	m.covers = version != "" && (old.writes == 0 || old.covers && old.version == base)
+	c.changedList = c.changedList || version == ""
+	if m.covers || old.writes == 0 || old.node == node {
 		m.node = node
 	}
 	c.marks[doc] = m
@@ -38,7 +39,7 @@ func (c *Client) includeWrites(doc, node string, query url.Values) (read func(ve
 		return func(string) {}
 	case query.Has("fresh"):
 	case (m.covers || m.node == node) && !query.Has("after"):
-		query.Set("after", m.version)
+		setIfAny(query, "after", m.version)
 	case m.node != node:
 		query.Set("fresh", "true")
 	}

@@ -14,6 +14,10 @@ import (
 	"path"
 	"strings"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // avoidFor is how long a node that failed is passed over, if another works.
@@ -107,6 +111,8 @@ type request struct {
 	query        url.Values
 	header       http.Header
 	body         any // sent as JSON unless nil
+	// leavesDocument is set if the request is no GET, and yet changes nothing that a read of its document gives.
+	leavesDocument bool
 }
 
 // rawBody is a request's body that is sent as it is.
@@ -115,9 +121,25 @@ type rawBody struct {
 	content     []byte
 }
 
-// call gets a request answered by some node, and decodes the answer unless that is nil.
+// call gets a request answered by some node, and decodes the answer unless that is nil. Later reads include whatever it changes in a document.
 func (c *Client) call(ctx context.Context, r request, answer any) error {
-	return c.retry(ctx, func(node string) error { return c.callAt(ctx, node, r, answer) })
+	return c.retry(ctx, func(node string) error {
+		err := c.callAt(ctx, node, r, answer)
+		if doc := r.changedDocument(); err == nil && doc != "" {
+			c.wrote(doc, node, "", "")
+		}
+		return err
+	})
+}
+
+func (r request) changedDocument() string {
+	rest, isAboutDocument := strings.CutPrefix(r.path, "/v1/docs/")
+	if !isAboutDocument || r.method == http.MethodGet || r.leavesDocument {
+		return ""
+	}
+	escaped, _, _ := strings.Cut(rest, "/")
+	doc, _ := url.PathUnescape(escaped) // docPath made it.
+	return doc
 }
 
 // callAt makes one attempt.
@@ -199,10 +221,9 @@ func (c *Client) build(node string, r request) (*http.Request, error) {
 	return request, nil
 }
 
+// encode refuses a string that is not UTF-8, as one is that was cut within a character. The usual encoder would write U+FFFD there.
 func encode(into *bytes.Buffer, v any) error {
-	encoder := json.NewEncoder(into)
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(v)
+	return jsonv2.MarshalWrite(into, v, jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTML(false), jsontext.AllowInvalidUTF8(false))
 }
 
 func docPath(doc string) string {

@@ -23,9 +23,15 @@ type DocPage struct {
 	Stale bool      `json:"stale"`
 }
 
-// Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words.
+// Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words. It includes this client's own changes.
 func (c *Client) Find(ctx context.Context, words, after string, limit int) (DocPage, error) {
-	return c.find(ctx, setIfAny(url.Values{}, "q", words), after, limit)
+	query := url.Values{}
+	c.mu.Lock()
+	if c.changedList {
+		query = fresh()
+	}
+	c.mu.Unlock()
+	return c.find(ctx, setIfAny(query, "q", words), after, limit)
 }
 
 // List gives the names of the documents, with all that have been created anywhere so far. It also returns the after of the next page, if any.

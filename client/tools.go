@@ -134,11 +134,11 @@ func (c *Client) ReserveWithID(ctx context.Context, doc, id string, tokens int64
 		Tokens int64  `json:"tokens"`
 		TTL    int64  `json:"ttl_ms,omitempty"`
 	}{id, tokens, ttl.Milliseconds()}
-	err = c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/reservations", body: body}, &h)
+	err = c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/reservations", body: body, leavesDocument: true}, &h)
 	return h, err
 }
 
 // Release returns a hold that will not be used. An administrator may release anyone's.
 func (c *Client) Release(ctx context.Context, doc, reservation string) error {
-	return c.call(ctx, request{method: http.MethodDelete, path: docPath(doc) + "/reservations/" + url.PathEscape(reservation)}, nil)
+	return c.call(ctx, request{method: http.MethodDelete, path: docPath(doc) + "/reservations/" + url.PathEscape(reservation), leavesDocument: true}, nil)
 }

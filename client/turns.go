@@ -47,7 +47,7 @@ type Received struct {
 
 func turnPath(doc, turn string) string { return docPath(doc) + "/turns/" + url.PathEscape(turn) }
 
-// Send records a turn, and gives its ID and its version. TurnFile then gives the file.
+// Send records a turn, and gives its ID and its version. TurnFile then gives the file. After an error, send it again under that ID.
 func (c *Client) Send(ctx context.Context, doc string, s Sending) (turn Turn, err error) {
 	if s.ID == "" {
 		s.ID, err = c.NextID(ctx)
@@ -55,6 +55,7 @@ func (c *Client) Send(ctx context.Context, doc string, s Sending) (turn Turn, er
 	if err == nil {
 		err = c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/turns", body: s}, &turn)
 	}
+	turn.ID = s.ID
 	return turn, err
 }
 
@@ -83,7 +84,7 @@ func (c *Client) WhichTurn(ctx context.Context, doc string, file []byte) (string
 	var answer struct {
 		Turn string `json:"turn"`
 	}
-	err := c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/which-turn", body: rawBody{wordType, file}}, &answer)
+	err := c.call(ctx, request{method: http.MethodPost, path: docPath(doc) + "/which-turn", body: rawBody{wordType, file}, leavesDocument: true}, &answer)
 	return answer.Turn, err
 }
 
@@ -98,6 +99,7 @@ type Receiving struct {
 }
 
 // Receive records a reply, whole or not at all. Their changes become suggestions, and the agreed text stays as it is.
+// To receive the last file again adds nothing.
 func (c *Client) Receive(ctx context.Context, doc string, r Receiving) (received Received, err error) {
 	if r.ID == "" {
 		if r.ID, err = c.NextID(ctx); err != nil {

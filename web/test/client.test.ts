@@ -5,7 +5,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { Client, isRefusal, Uncertain } from "../src/client";
+import { Client, GivenUp, isRefusal, Uncertain } from "../src/client";
 import { Link } from "../src/client/link";
 
 type Reply = [status: number, body: object | string] | "hang up";
@@ -43,6 +43,41 @@ test("edits go to an owner that was given, while it works", async (t) => {
   for (const doc of ["d", "d", "d", "other", "d", "d"]) await client.edit(doc, edit);
   const numbers = [stranger, near, owner, far].map(({ asked }) => asked.map((request) => /:(\d)"/.exec(request)![1]).join(""));
   assert.deepEqual(numbers, ["", "124", "35", "56"]);
+});
+
+test("a write that is given up has its ID, and can be sent again as it was", async (t) => {
+  const { url, asked } = await node(t, "hang up", [200, { version: "v1" }]);
+  const stop = new AbortController();
+  const sending = new Client({ urls: [url] }).negotiation("d").send({ as: "Us" }, stop.signal);
+  stop.abort(new DOMException("Too slow", "TimeoutError"));
+  const error: unknown = await sending.catch((error: unknown) => error);
+  assert.ok(error instanceof GivenUp && error.name === "TimeoutError" && asked[0].includes(error.id!));
+  assert.deepEqual([await error.retry(), asked[1]], [{ version: "v1" }, asked[0]]);
+});
+
+test("a reply that was received is in the next list", async (t) => {
+  const { url, asked } = await node(t, [201, { suggestions: 1 }], [200, {}]);
+  const client = new Client({ urls: [url] });
+  await client.negotiation("d").receive("t", new Blob(["file"]));
+  await client.review("d").suggestions().next();
+  assert.match(asked[1], /fresh=true/);
+});
+
+test("a mistake in the program's own code ends its call, and moves to no other site", async (t) => {
+  const status: Reply = [200, 'event: status\ndata: {"version":"v0","from":0}\n\n'];
+  const [near, far] = [await node(t, status, status), await node(t, [404, {}])];
+  const [client, mistake] = [new Client({ urls: [near.url, far.url] }), new TypeError("a mistake")];
+  const fail = () => {
+    throw mistake;
+  };
+  await assert.rejects(
+    client.watch("d", () => "v0", fail),
+    mistake,
+  );
+  await assert.rejects(client.watchRange("d", { from: 0, to: 1 }, fail), mistake);
+  await assert.rejects(client.watch("d", fail, fail), mistake);
+  await assert.rejects(client.edit("d", Object.assign({ toJSON: fail }, edit)), mistake);
+  assert.deepEqual(far.asked, []);
 });
 
 test("a refusal is final", async (t) => {

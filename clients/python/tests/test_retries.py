@@ -108,3 +108,18 @@ def test_edits_go_to_an_owner_that_was_given_while_it_works(script: Script) -> N
     for doc in ["d", "d", "d", "other", "d", "d"]:
         client.replace(doc, base="v", old="a", new="b")
     assert [request.url.host for request in script.requests] == ["near", "near", "far", "near", "far", "near", "near"]
+
+
+def test_every_attempt_to_resolve_has_the_same_key(script: Script) -> None:
+    script.client(httpx.Response(502), httpx.Response(200, json={})).resolve("lease", "ann:1")
+    first, second = (request.url.params["key"] for request in script.requests)
+    assert first == second
+
+
+def test_a_watch_passes_over_a_site_that_lacks_its_clients_edit(script: Script) -> None:
+    reset = 'event: reset\ndata: {"version": "v1", "text": "250"}\n\n'
+    stream = httpx.Response(200, text=reset, headers={"Content-Type": "text/event-stream"})
+    client = script.client(ack("applied"), problem(503, "behind"), httpx.Response(200, json={}), stream)
+    client.replace("lease", base="v0", old="100", new="250")
+    assert next(client.watch_range("lease", 0, 3, at="v0")).text == "250"
+    assert [request.url.params.get("fresh") for request in script.requests[1:]] == ["true", "true", None]

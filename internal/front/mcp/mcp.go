@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	sdk "github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"quillmesh.dev/quillmesh/client"
@@ -68,6 +69,9 @@ func add[In, Out any](s server, tool *sdk.Tool, run func(context.Context, *clien
 		ctx, cancel := context.WithTimeout(ctx, s.patience)
 		defer cancel()
 		defer survive(tool.Name, &err)
+		if raw := jsontext.Value(r.Params.Arguments); len(raw) > 0 && !raw.IsValid() { // The library has put U+FFFD in the place of what it could not read.
+			return nil, out, explain(badInput("the arguments must be UTF-8, with no half of a surrogate pair, and give no field twice"))
+		}
 		if credential := credentialOf(r); credential != "" && fetchesPages[tool.Name] {
 			endTurn, err := s.lists.Take(ctx, credential)
 			if err != nil {

@@ -1,4 +1,4 @@
-import type { Link } from "./link";
+import { type Link, own } from "./link";
 import { docPath } from "./path";
 import { type Ack, type Edit, isFinal, Problem } from "./protocol";
 
@@ -29,7 +29,7 @@ export class Batcher {
 
   /** Makes one attempt at an edit. */
   async send(doc: string, edit: Edit): Promise<Ack> {
-    if (JSON.stringify(edit).length >= largeEdit) return this.alone(doc, edit);
+    if (own(() => JSON.stringify(edit)).length >= largeEdit) return this.alone(doc, edit);
     const untilNext = this.sentAt + gapMs - performance.now();
     if (this.waiting.length === 0) {
       if (this.inFlight >= manyInFlight && untilNext > 0) setTimeout(() => this.flush(), untilNext);

@@ -1,11 +1,11 @@
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
-import { type Call, Link, type Query } from "./link";
+import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { isFinal, routeOf, Uncertain } from "./protocol";
+import { GivenUp, isFinal, routeOf, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 import type { Slice } from "./structure";
 
@@ -52,6 +52,8 @@ type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 
 /** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
 const mostVersions = 4;
+/** Stands for a write whose answer had no version. It is a list that is too long. */
+const unknownVersions = () => Array<string>(mostVersions + 1).fill("");
 const homeEveryMs = 30_000;
 
 const wallsPath = "/v1/admin/walls";
@@ -65,6 +67,8 @@ const randomText = (length: number) =>
 export function newWriter(name: string): string {
   return `${name}/${randomText(12)}`;
 }
+
+const idOf = (call?: Call) => ((call?.body as { id?: string } | undefined)?.id ?? call?.query?.id)?.toString();
 
 /** Gives a call a key, which all its attempts share, and the version that it may replace. */
 function fenced(call: Call, ifMatch?: string): Call {
@@ -123,7 +127,7 @@ export class Client {
   call<T>(path: string, call?: Call, signal?: AbortSignal): Promise<T> {
     const attempt = (link: Link) => link.json<T>(path, call);
     const writes = call?.method ? call.method !== "GET" : call?.body !== undefined;
-    return writes ? this.persistWrite(attempt, (call?.body as { id?: string } | undefined)?.id, signal) : this.persist(attempt, signal);
+    return writes ? this.persistWrite(attempt, idOf(call), signal) : this.persist(attempt, signal);
   }
 
   create(doc: string): Promise<{ version: string }> {
@@ -276,9 +280,7 @@ export class Client {
   async edit(doc: string, edit: Unnumbered<Edit>, signal?: AbortSignal): Promise<Ack> {
     const numbered = { ...edit, id: edit.id ?? this.nextID() };
     if (routeOf(numbered) === "structure") return this.write(doc, "structure", { body: numbered }, signal);
-    const ack = await this.persistWrite((link) => this.sendEdit(link.node, doc, numbered), numbered.id, signal);
-    this.noteWritten(doc, ack.version, edit.base);
-    return ack;
+    return this.persistWrite((link) => this.sendEdit(link.node, doc, numbered), numbered.id, signal);
   }
 
   /** Makes one attempt, at the document's owner if the node in use has named one that we were given. */
@@ -287,6 +289,7 @@ export class Client {
     try {
       const ack = await (owner ? this.batcherAt(owner) : this.batcher).send(doc, edit);
       this.owners.learn(inUse.url, doc, ack.owner ?? owner);
+      this.noteWritten(doc, ack.version, edit.base);
       return ack;
     } catch (error) {
       if (owner && !isFinal(error)) this.owners.avoid(owner);
@@ -311,10 +314,14 @@ export class Client {
   }
 
   /** Posts to a route of a document that makes a new version, which this client's reads will then include. */
-  async write<T extends { version: string }>(doc: string, route: string, call: Call, signal?: AbortSignal): Promise<T> {
-    const answer = await this.call<T>(`${docPath(doc)}${route && "/"}${route}`, { method: "POST", ...call }, signal);
-    this.noteWritten(doc, answer.version);
-    return answer;
+  async write<T extends object = { version: string }>(doc: string, route: string, call: Call, signal?: AbortSignal): Promise<T> {
+    const path = `${docPath(doc)}${route && "/"}${route}`;
+    const attempt = async (link: Link) => {
+      const answer = await link.json<T & { version?: string }>(path, { method: "POST", ...call });
+      this.noteWritten(doc, answer.version);
+      return answer;
+    };
+    return this.persistWrite(attempt, idOf(call), signal);
   }
 
   /** The query for a list that includes all that this client has written to a document. */
@@ -324,9 +331,12 @@ export class Client {
   }
 
   /** A list that is too long means "read afresh", which covers any versions left out of it. */
-  private noteWritten(doc: string, version: string, base?: string): void {
+  private noteWritten(doc: string, version?: string, base?: string): void {
     const known = this.written.get(doc) ?? [];
-    this.written.set(doc, known.length > mostVersions ? [...known] : [...known.filter((other) => other !== base), version]);
+    this.written.set(
+      doc,
+      !version || known.length > mostVersions ? unknownVersions() : [...known.filter((other) => other !== base), version],
+    );
   }
 
   async read(doc: string, { after, signal, ...query }: ReadOptions = {}): Promise<Reading> {
@@ -359,11 +369,12 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser();
       // A node sends its status every second, so a longer silence is a dead connection.
-      const call = { query: { since: since(), cursors: true }, patienceMs: 4000 };
+      const call = { query: { since: own(since), cursors: true }, patienceMs: 4000 };
       if (!call.query.since) await this.reachOwnWrites(link, doc);
       for await (const text of link.stream(`${docPath(doc)}/watch`, call, signal)) {
         this.failures = 0;
-        receive(parser.feed(text));
+        const events = parser.feed(text);
+        own(() => receive(events));
       }
       throw new Error("the node ended the stream");
     }, signal);
@@ -385,7 +396,7 @@ export class Client {
           const { from, version } = event.data;
           place = { ...place, from, to: from + lengthAfter(event, place.to - place.from), at: version };
         }
-        receive(events);
+        own(() => receive(events));
       }
       throw new Error("the node ended the stream");
     }, signal);
@@ -423,8 +434,7 @@ export class Client {
   }
 
   /** A refusal speaks only of its own attempt. */
-  private async persistWrite<T>(attempt: (link: Link) => Promise<T>, id?: string, signal?: AbortSignal): Promise<T> {
-    let unanswered = false;
+  private async persistWrite<T>(attempt: (link: Link) => Promise<T>, id?: string, signal?: AbortSignal, unanswered = false): Promise<T> {
     const note = (error: unknown) => {
       unanswered ||= !isFinal(error);
       throw error;
@@ -432,7 +442,9 @@ export class Client {
     try {
       return await this.persist((link) => attempt(link).catch(note), signal);
     } catch (error) {
-      throw unanswered && isFinal(error) ? new Uncertain(error, id) : error;
+      const retry = (signal?: AbortSignal) => this.persistWrite(attempt, id, signal, true);
+      if (unanswered && isFinal(error)) throw new Uncertain(error, id, retry);
+      throw unanswered && signal?.aborted ? new GivenUp(error, id, retry) : error;
     }
   }
 
@@ -445,6 +457,7 @@ export class Client {
         this.failures = 0;
         return result;
       } catch (error) {
+        if (error instanceof OwnError) throw error.cause;
         // Someone has signed in again meanwhile. Passing this on would ask them to do it once more.
         if (isFinal(error) && error.status === 401 && credential !== this.credential) continue;
         if (isFinal(error)) throw error;

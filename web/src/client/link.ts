@@ -26,7 +26,19 @@ const bytesPerMs = (256 * 1024) / 4000;
 
 type Body = string | Blob | undefined;
 
-const encode = (body: unknown): Body => (body === undefined || body instanceof Blob ? body : JSON.stringify(body));
+/** Carries an error of the program's own through an attempt. Another node would not mend it. */
+export class OwnError extends Error {}
+
+/** Runs the program's own code, such as a callback, within an attempt. */
+export function own<T>(work: () => T): T {
+  try {
+    return work();
+  } catch (cause) {
+    throw new OwnError("", { cause });
+  }
+}
+
+const encode = (body: unknown): Body => (body === undefined || body instanceof Blob ? body : own(() => JSON.stringify(body)));
 
 function sendingMs(body: Body = ""): number {
   return (typeof body === "string" ? new TextEncoder().encode(body).length : body.size) / bytesPerMs;
@@ -110,9 +122,9 @@ export class Link {
       signal,
     });
     if (!response.ok) throw await toProblem(response);
-    if (response.headers.get("Quillmesh-Stale") === "true") call.onStale?.();
+    if (response.headers.get("Quillmesh-Stale") === "true") own(() => call.onStale?.());
     const etag = response.headers.get("ETag");
-    if (etag) call.onETag?.(etag);
+    if (etag) own(() => call.onETag?.(etag));
     return response;
   }
 

@@ -106,6 +106,6 @@ export class Negotiation {
 
   private reply(turn: string, file: Blob, terms: { force: boolean; replace?: boolean }, signal?: AbortSignal): Promise<Received> {
     const query = { id: this.client.nextID(), author: this.author, ...terms };
-    return this.client.call(`${docPath(this.doc)}/turns/${idInPath(turn)}/reply`, { method: "POST", query, body: file }, signal);
+    return this.client.write(this.doc, `turns/${idInPath(turn)}/reply`, { query, body: file }, signal);
   }
 }

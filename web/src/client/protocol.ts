@@ -234,6 +234,9 @@ export class Problem extends Error {
   }
 }
 
+/** Sends the very same write again, and gives its answer. */
+export type Retry = (signal?: AbortSignal) => Promise<unknown>;
+
 /**
  * A refusal of a write, after an attempt that got no definite answer and may yet be applied. To find out, send the
  * same write again under the same `id`. Under a new one it could be applied and charged twice.
@@ -244,8 +247,23 @@ export class Uncertain extends Problem {
   constructor(
     refusal: Problem,
     readonly id?: string,
+    readonly retry?: Retry,
   ) {
     super(refusal.status, refusal.code, `${refusal.message} (an earlier attempt got no answer, and may still be applied)`);
+  }
+}
+
+/** A write that was aborted after an attempt which may yet be applied. It has the name and the message of the signal's reason. */
+export class GivenUp extends Error {
+  readonly uncertain = true;
+
+  constructor(
+    reason: unknown,
+    readonly id: string | undefined,
+    readonly retry: Retry,
+  ) {
+    super(reason instanceof Error ? reason.message : String(reason), { cause: reason });
+    if (reason instanceof Error) this.name = reason.name;
   }
 }
 

@@ -61,6 +61,7 @@ class Client(Calls):
         self._run = secrets.token_hex(8)
         self._count = 0
         self._count_lock = threading.Lock()
+        self._written: set[str] = set()  # documents
 
     def close(self) -> None:
         self._http.close()
@@ -115,11 +116,11 @@ class Client(Calls):
 
     def watch(self, doc: str, *, since: str | None = None) -> Generator[Event, None, None]:
         """Follows a document from a version, or else from a reset. It outlasts any outage, and repeats nothing."""
-        return Watch(self._nodes, f"/v1/docs/{_escape(doc)}", since, None).events()
+        return self._watch(doc, since, None)
 
     def watch_range(self, doc: str, from_: int, to: int, *, at: str) -> Generator[Event, None, None]:
         """Follows the text between two offsets of the version `at`. Its events' offsets count from its start."""
-        return Watch(self._nodes, f"/v1/docs/{_escape(doc)}", at, (from_, to)).events()
+        return self._watch(doc, at, (from_, to))
 
     def gateway(self, doc: str, provider: Literal["openai", "anthropic"]) -> str:
         """Returns the base URL for a provider's SDK, at a node that has just shown that it hears another site."""
@@ -137,6 +138,9 @@ class Client(Calls):
         """With security on, every ID must begin with the credential's name."""
         return self.me().get("name") or "python"
 
+    def _watch(self, doc: str, version: str | None, span: tuple[int, int] | None) -> Generator[Event, None, None]:
+        return Watch(self._nodes, f"/v1/docs/{_escape(doc)}", lambda: doc in self._written, version, span).events()
+
     def _call(
         self, method: str, route: str, path: dict[str, str], query: dict[str, Any], body: dict[str, Any]
     ) -> object:
@@ -145,6 +149,8 @@ class Client(Calls):
             # Numbering a hold would leave a gap in the count of edits, and nodes remember gaps for ever.
             is_hold = route.endswith("/reservations")
             body["id"] = f"{self._name}/{secrets.token_hex(8)}" if is_hold else self.next_id()
+        if "key" in query and query["key"] is None:
+            query["key"] = secrets.token_hex(16)  # So a late attempt cannot undo what was done since.
         if "fresh" in query and all(query.get(choice) is None for choice in ("fresh", "at", "after")):
             query["fresh"] = True  # So a program reads its own writes, wherever it ends up.
         target = route.format_map({name: _escape(step) for name, step in path.items()})
@@ -152,6 +158,8 @@ class Client(Calls):
 
         def attempt(node: str) -> object:
             answer = self._nodes.send(method, node + target, query, body)
+            if method != "GET":
+                self._written.add(doc)
             if isinstance(answer, dict) and "duplicate" in answer:  # It is an acknowledgement.
                 self._nodes.learn_owner(doc, node, answer.get("owner"))
             return answer

@@ -1,5 +1,5 @@
 import math
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from itertools import chain
@@ -55,6 +55,7 @@ class Watch:
 
     nodes: Nodes
     path: str
+    has_written: Callable[[], bool]
     version: str | None
     span: tuple[int, int] | None  # at that version
 
@@ -74,7 +75,7 @@ class Watch:
 
     def _connect(self, node: str) -> tuple[str, ExitStack, Iterator[Event]]:
         """Waits for the first event, so that a stream which ends at once is a failure like any other."""
-        if self.version is None:  # Once the node has every acknowledged edit, so has its reset.
+        if self.version is None or self.has_written():  # Once the node has every acknowledged edit, so has a reset.
             self.nodes.send("GET", node + self.path, {"to": 0, "fresh": True}, {})
         query: dict[str, object] = {"since": self.version}
         if self.span:
