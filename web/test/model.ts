@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import type { CatchUp, CatchUpRequest, ChangeEvent, Edit, Patch, Snapshot } from "../src/client/protocol";
+import { touches } from "../src/view/positions";
 
 export class Random {
   constructor(private state: number) {}
@@ -25,6 +26,15 @@ interface Item {
   died: number;
 }
 
+/** A patch covers all that lies between its neighbours in its base. */
+interface Span {
+  id: string;
+  base: number;
+  born: number;
+  left?: Item;
+  right?: Item;
+}
+
 type Filter = (item: Item) => boolean;
 
 const inText =
@@ -42,6 +52,9 @@ export class Cluster {
   promised = 0;
   private items: Item[];
   private log: Edit[] = [];
+  private spans: Span[] = [];
+  /** Gives the character that the text has in the place of one that an edit inserts. */
+  spell = (_edit: Edit, character: string) => character;
   /** Hears of each character that an edit deletes. */
   onDelete?: (edit: Edit, character: string) => void;
 
@@ -85,10 +98,31 @@ export class Cluster {
       }
       const low = this.items.indexOf(seen[at - 1]) + 1;
       const high = done < seen.length ? this.items.indexOf(seen[done]) : this.items.length;
-      const added = [...insert].map((character) => ({ character, born: now, died: Infinity }));
+      const added = [...insert].map((character) => ({ character: this.spell(edit, character), born: now, died: Infinity }));
+      this.spans.push({ id: edit.id, base, born: now, left: seen[at - 1], right: seen[done] });
       this.items.splice(low + this.random.below(high - low + 1), 0, ...added);
     }
     return this.ack(now);
+  }
+
+  /** The characters, deleted ones too, that lie in a conflict by the rule of docs/review.md. */
+  contested(authorOf: (id: string) => unknown): Set<string> {
+    const index = new Map<Item | undefined, number>(this.items.map((item, i) => [item, i]));
+    const spans = this.spans.map((span) => ({
+      ...span,
+      author: authorOf(span.id),
+      from: (index.get(span.left) ?? -1) + 1,
+      to: index.get(span.right) ?? Infinity,
+    }));
+    const rivals = spans.filter((a) => spans.some((b) => a.author !== b.author && a.base < b.born && b.base < a.born && touches(a, b)));
+    return new Set(rivals.flatMap(({ from, to }) => this.items.slice(from, to).map((item) => item.character)));
+  }
+
+  /** The characters, deleted ones too, that lie between two. */
+  between(...ends: [string, string]): string[] {
+    const all = this.items.map((item) => item.character);
+    const [from, to] = ends.map((end) => all.indexOf(end)).sort((a, b) => a - b);
+    return all.slice(from + 1, to);
   }
 
   /** The edits between two versions, each by ID. */

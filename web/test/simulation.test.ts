@@ -1,6 +1,7 @@
 // People type into a few characters of text while requests, answers and streams are lost, late and repeated.
 // The oracle follows each character's identity: an edit may delete only what its own author saw and deleted, and each keystroke
 // takes effect exactly once or is set aside in front of its author. The editors also run on an alphabet of four letters: see twin.ts.
+// Wherever one person deletes a character that another deletes or types beside, each unseen by the other, the cluster has a conflict.
 // SEEDS=100000 runs longer; SEED=n repeats one run.
 
 import assert from "node:assert/strict";
@@ -22,6 +23,10 @@ class World {
   /** Characters in changes that were set aside, for their authors to insert or delete again. */
   readonly setAside = new Set<string>();
   readonly writers = new Map<string, Person>();
+  /** Each change, with what its author saw: the characters that it deletes, and those beside them. */
+  readonly keys: { by: Person; view: string; deleted: string[]; beside: string[]; inserted: string }[] = [];
+  /** The stand-ins of rivals, with their authors. */
+  readonly standIns = new Map<string, Person>();
   /** Requests that were given up on, and may yet be applied. */
   readonly strays: Edit[] = [];
 
@@ -36,10 +41,18 @@ class World {
     this.long = seed % 4 === 0;
     this.cluster = new Cluster(this.characters(this.long ? 700 : 12), this.random);
     this.cluster.onDelete = (edit, character) => {
-      const author = this.writers.get(edit.id.split(":")[0])!;
-      assert.ok(author.deleted.has(character), "an edit deleted a character that its author did not");
+      assert.ok(this.authorOf(edit.id).deleted.has(character), "an edit deleted a character that its author did not");
+    };
+    this.cluster.spell = ({ id }, character) => {
+      if (character !== " ") return character;
+      const standIn = String.fromCodePoint(0xf8ff - this.standIns.size);
+      this.standIns.set(standIn, this.authorOf(id));
+      this.authorOf(id).deleted.add(standIn);
+      return standIn;
     };
   }
+
+  authorOf = (id: string): Person => this.writers.get(id.split(/[+:]/)[0])!;
 
   /** New characters, about half of which take two UTF-16 units. */
   characters(count: number): string {
@@ -67,7 +80,10 @@ class Person {
   private sync: Sync;
   private answer?: [Edit, Answer];
   readonly deleted = new Set<string>();
+  /** Some of its changes could not be sent, since their version was forgotten. */
+  hasStartedOver = false;
   private own = "";
+  private wasRefused = false;
   /** The characters that were selected, and where that began. */
   private selected?: { characters: string[]; at: number };
 
@@ -122,6 +138,7 @@ class Person {
     if (this.answer) {
       const [edit, answer] = this.answer;
       this.answer = undefined;
+      this.wasRefused = "code" in answer;
       if ("version" in answer) return this.sync.acknowledged(edit, answer.version);
       this.world.count(answer.code);
       return this.sync.refused(edit, answer.code);
@@ -141,15 +158,13 @@ class Person {
     if (missing) {
       const since = Number(missing.since);
       const to = between(Math.max(cluster.watermark, since, Number(missing.after ?? 0)));
-      if (since < cluster.watermark) {
-        this.world.count("started over");
-        this.sync.startOver(cluster.read(to), true);
-        return this.redraw();
-      }
+      if (since < cluster.watermark) return this.startOver(to);
       const catchUp = cluster.catchUpAround(missing, to);
       this.world.count(catchUp.own_deleted.length > 0 ? "own text deleted" : "caught up");
       if (catchUp.own.length > 0 && !missing.after) this.world.count("refused but applied");
-      return this.show(this.sync.caughtUp(catchUp));
+      const merge = this.sync.caughtUp(catchUp);
+      const hasMetUntold = this.wasRefused && catchUp.own.length === 0 && this.sync.lost;
+      return hasMetUntold ? this.startOver(to) : this.show(merge);
     }
     if (faults && random.oneIn(30)) return this.sync.interrupted();
     const version = Number(this.sync.version);
@@ -170,6 +185,7 @@ class Person {
       const snapshot = cluster.read(exact ? Number(draft.exactlyAt) : undefined);
       this.sync = this.world.editor((spell) => Sync.resume(spell(draft), spell(snapshot), true));
       this.world.count(exact ? "resumed" : "resumed too late");
+      this.hasStartedOver ||= !exact;
     } else {
       this.sync = this.open();
     }
@@ -179,7 +195,19 @@ class Person {
     this.redraw();
   }
 
+  private startOver(version: number): void {
+    this.world.count("started over");
+    this.hasStartedOver = true;
+    this.sync.startOver(this.world.cluster.read(version), true);
+    this.redraw();
+  }
+
   private make(changes: Change[], chosen: string[]): void {
+    const { view } = this;
+    for (const { from, to, insert } of changes) {
+      const beside = [...[...view.slice(Math.max(0, from - 2), from)].slice(-1), ...[...view.slice(to, to + 2)].slice(0, 1)];
+      this.world.keys.push({ by: this, view, deleted: [...view.slice(from, to)], beside, inserted: insert });
+    }
     for (const character of chosen) {
       this.deleted.add(character);
       this.world.deleted.add(character);
@@ -247,6 +275,24 @@ function run(world: World, abrupt: boolean, selecting: boolean): void {
     if (world.setAside.has(character)) continue;
     if (world.deleted.has(character)) assert.ok(!kept.has(character), "a deletion was dropped without a word");
     else assert.ok(kept.has(character), "a character was lost");
+  }
+  for (const [standIn, by] of world.standIns) assert.ok(by.hasStartedOver || !kept.has(standIn), "a stand-in was left in the text");
+  checkConflicts(world, kept);
+}
+
+function checkConflicts(world: World, kept: Set<string>): void {
+  const contested = world.cluster.contested(world.authorOf);
+  const keys = world.keys.filter(({ by }) => !by.hasStartedOver);
+  for (const one of keys) {
+    for (const character of one.deleted.filter((deleted) => !contested.has(deleted) && !world.standIns.has(deleted))) {
+      for (const other of keys.filter(({ by }) => by !== one.by)) {
+        const isAtItsPlace = (typed: string) =>
+          world.cluster.between(typed, character).every((between) => !one.view.includes(between) || one.deleted.includes(between));
+        const isUnlisted = (typed: string) => kept.has(typed) && !contested.has(typed) && !one.view.includes(typed) && isAtItsPlace(typed);
+        const typesBeside = other.beside.includes(character) && [...other.inserted].some(isUnlisted);
+        assert.ok(!typesBeside && !other.deleted.includes(character), "two people's changes met, and there is no conflict");
+      }
+    }
   }
 }
 

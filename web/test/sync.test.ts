@@ -18,6 +18,13 @@ function open(text: string) {
 const stored = (sync: Sync) => JSON.parse(JSON.stringify(sync.draft()));
 const wordings = ({ overlaps }: Merge) => overlaps.map(({ was, mine, theirs }) => [was, mine, theirs]);
 
+/** Carries back the next edit, which must change nothing. It gives its base, and where and how much each patch deletes. */
+function saveRival(sync: Sync, version: string) {
+  const { id, base, patches } = sync.outgoing(true)!;
+  sync.receive({ version, edits: [{ id, patches: [] }] });
+  return [base, ...patches.map((patch) => [patch.at, patch.delete])];
+}
+
 test("a suggestion or a title in the stream does not make a client with an edit on its way catch up", () => {
   const sync = new Sync("w", { version: "v0", text: "One." });
   sync.type([{ from: 3, to: 3, insert: "!" }]);
@@ -86,6 +93,7 @@ test("a rival's letters are not taken for the equal ones that the person deleted
   const merge = sync.caughtUp({ version: "2", others: [{ at: 0, delete: 2, insert: "90" }], own: [], own_deleted: [] });
   assert.deepEqual(wordings(merge), [["30", "14", "90"]]);
   assert.equal(sync.view().slice(merge.overlaps[0].from, merge.overlaps[0].to), "1490");
+  assert.deepEqual(saveRival(sync, "3"), ["0", [1, 1]]);
   assert.deepEqual(sync.outgoing(true)?.patches, [{ at: 0, insert: "14" }]);
 });
 
@@ -112,20 +120,43 @@ test("no edit starts before the stream has caught up, so the catch-up merges exa
   const merge = sync.receive({ version: "9", edits: [{ patches: [{ at: 3, delete: 3, insert: "must" }] }] });
   assert.deepEqual(wordings(merge), [["may", "shall", "must"]]);
   assert.equal(sync.view().slice(merge.overlaps[0].from, merge.overlaps[0].to), "shallmust");
-  assert.equal(sync.outgoing(true)?.base, "9");
+  assert.deepEqual(saveRival(sync, "10"), ["0", [3, 3]]);
+  assert.equal(sync.outgoing(true)?.base, "10");
 });
 
-test("after a 410 the edit is redone under the same ID, and takes no letters from a rival's word", () => {
+test("after a 410 an edit that has met a rival is set aside, since no conflict could be listed", () => {
+  const { sync, type } = open("The Buyer shall pay.");
+  type("Buyer ", "shall", "may");
+  sync.refused(sync.outgoing(true)!, "version_too_old");
+  sync.caughtUp({ version: "9", others: [{ at: 10, delete: 5, insert: "will" }], own: [], own_deleted: [] });
+  assert.deepEqual([sync.outgoing(true), sync.adrift], [undefined, true]);
+  sync.startOver({ version: "9", text: "The Buyer will pay." }, true);
+  assert.deepEqual(sync.setAside, [{ before: "The Buyer ", was: "shall", mine: "may", after: " pay." }]);
+});
+
+test("an old draft that meets its own saved words makes no conflict with them", () => {
+  const { sync, type } = open("in 30 days");
+  type("in ", "30", "60");
+  const resumed = Sync.resume(stored(sync), { version: "0", text: "in 30 days" }, false, "next");
+  resumed.caughtUp({ version: "1", others: [{ at: 3, delete: 2, insert: "60" }], own: [], own_deleted: [] });
+  for (const base of ["0", "1"]) {
+    assert.deepEqual([resumed.outgoing(true)?.id, resumed.outgoing(true)?.base], ["me:1", base]);
+    resumed.refused(resumed.outgoing(true)!, "id_reused");
+  }
+  assert.ok(resumed.lost);
+});
+
+test("after a 410 the edit is redone under the same ID", () => {
   const { sync, type } = open("The Buyer shall pay.");
   type("Buyer ", "shall", "may");
   const first = sync.outgoing(true)!;
   sync.refused(first, "version_too_old");
   const others = [
     { at: 0, insert: "Then: " },
-    { at: 10, delete: 5, insert: "will" },
+    { at: 16, delete: 3, insert: "call" },
   ];
-  assert.deepEqual(wordings(sync.caughtUp({ version: "9", others, own: [], own_deleted: [] })), [["shall", "may", "will"]]);
-  assert.equal(sync.view(), "Then: The Buyer maywill pay.");
+  assert.deepEqual(wordings(sync.caughtUp({ version: "9", others, own: [], own_deleted: [] })), []);
+  assert.equal(sync.view(), "Then: The Buyer may call.");
 
   const redo = sync.outgoing(true)!;
   assert.deepEqual([redo.id, redo.base], [first.id, "9"]);

@@ -164,7 +164,7 @@ export class Session {
     try {
       const ack = await this.client.call<Ack>(`${docPath(this.doc)}/${routeOf(edit)}`, { body: edit }, this.closed.signal);
       this.refusal = undefined;
-      sync.acknowledged(edit, ack.version);
+      sync.acknowledged(edit, ack.version, ack.overlap);
       void this.expectEcho(edit.id);
     } catch (error) {
       if (!isFinal(error)) throw error;

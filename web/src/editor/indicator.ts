@@ -6,6 +6,9 @@ import type { OtherTabs } from "./other-tabs";
 
 type State = "saved" | "saving" | "stale" | "offline" | "refused";
 
+/** The page is offline once no site has sent anything for so long. */
+export const offlineMs = 2500;
+
 /** Says in plain words whether what the person typed is safe, and whether what they see is current. */
 export class Indicator {
   private headline = h("span", { class: "headline" });
@@ -42,7 +45,7 @@ export class Indicator {
     if (this.outbox.refused > 0)
       return ["refused", "Not saved", "Some of your suggestions, comments, decisions or formatting were refused"];
     if (this.otherTabs.refusal) return ["refused", "Not saved", `What you typed in another tab: ${this.otherTabs.refusal.message}`];
-    if (silentMs > 2500) return ["offline", "Offline", unsaved ? kept : "You can keep typing"];
+    if (silentMs > offlineMs) return ["offline", "Offline", unsaved ? kept : "You can keep typing"];
     if (stalenessMs > 0) return ["stale", `Stale by ${duration(stalenessMs)}`, unsaved ? kept : `${site} cannot hear the other sites`];
     if (unsavedHere && !stored) return ["saving", "Saving…", kept];
     if (unsaved) return ["saving", "Saving…", unsavedHere ? site : "Another tab has changes that are not saved yet"];

@@ -7,6 +7,19 @@ const explanation =
   "Nobody can tell any more where these belong, or whether they were saved before the browser or the network failed. " +
   "Select the words that each should replace, and put yours there. If yours are there already, discard the change.";
 
+const labels: Record<string, string> = {
+  footnote: "Your footnote",
+  endnote: "Your endnote",
+  link: "You linked it to",
+  reference: "Your cross-reference",
+  hidden: "You hid",
+  wording: "You reworded a note",
+  formatting: "You formatted it",
+};
+
+/** Gives the way to put a note or a link at the selection, if a change is one. That reports whether it could. */
+export type Placer = (change: SetAside) => (() => boolean) | undefined;
+
 /** Keeps the changes that were set aside in front of the person, until they have placed or discarded each. */
 export class SetAsidePanel {
   readonly dom = h("aside", { class: "panel set-aside", hidden: true, role: "alert", "aria-label": "Changes to place" });
@@ -16,6 +29,7 @@ export class SetAsidePanel {
   constructor(
     private view: TextView,
     private session: Session,
+    private placer: Placer,
   ) {}
 
   refresh(): void {
@@ -32,18 +46,24 @@ export class SetAsidePanel {
     const find = () => {
       hint.textContent = this.selectLikelyPlace(change) ? "Check the selection, or make your own." : "The words around it are gone.";
     };
+    const { kind, before, was, after, mine } = change;
+    const put = kind ? this.placer(change) : () => view.replace(view.selectedRanges, mine) || !!view.intercept;
     const place = () => {
       view.readSelection();
-      const placed = view.replace(view.selectedRanges, change.mine) || !!view.intercept;
+      const placed = put!();
       view.focus();
       if (placed) session.dismiss(change);
     };
     const texts = h(
       "dl",
       {},
-      ...quote("Where", `…${change.before}${change.was === "" ? "‸" : "[…]"}${change.after}…`),
-      ...quote("It said", change.was),
-      ...quote("You wrote", change.mine, Infinity),
+      ...(kind
+        ? describeThing(change)
+        : [
+            ...quote("Where", `…${before}${was === "" ? "‸" : "[…]"}${after}…`),
+            ...quote("It said", was),
+            ...quote("You wrote", mine, Infinity),
+          ]),
     );
     // The selection is drawn only while the text has the focus.
     const keepFocus = (event: Event) => event.preventDefault();
@@ -51,7 +71,7 @@ export class SetAsidePanel {
       "div",
       { class: "row" },
       h("button", { onclick: find }, "Find"),
-      h("button", { onmousedown: keepFocus, onclick: place }, "Replace selection"),
+      !!put && h("button", { onmousedown: keepFocus, onclick: place }, kind ? "Place here" : "Replace selection"),
       h("button", { onclick: () => session.dismiss(change) }, "Discard"),
     );
     return h("div", { class: "card" }, texts, buttons, hint);
@@ -82,4 +102,10 @@ export class SetAsidePanel {
     }
     return false;
   }
+}
+
+function describeThing({ kind = "", before, was, after, mine }: SetAside): HTMLElement[] {
+  const where = was === "" ? [] : quote("Where", `…${before}[${was}]${after}…`);
+  if (kind === "removal") return [...where, ...quote("You removed", "a note or hidden words")];
+  return [...where, ...(kind in labels ? quote(labels[kind], mine, Infinity) : quote("You moved", kind.replaceAll("_", " ")))];
 }

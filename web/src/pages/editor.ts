@@ -79,7 +79,7 @@ class EditorPage implements Host {
     this.presence = new Presence(this.view, this.session);
     this.authors = new Authors(this.editor);
     this.overlaps = new Overlaps(this.view);
-    this.setAside = new SetAsidePanel(this.view, this.session);
+    this.setAside = new SetAsidePanel(this.view, this.session, (change) => this.structure.placer(change));
     this.versions = new Versions(this.editor, mayEdit(visit.me), mayEdit(visit.me) && !visit.me.suggest_only);
   }
 

@@ -1,8 +1,10 @@
 import { type ChangeEvent, isCatchUp, type Session, type Slice } from "../client";
+import { pause } from "../client/client";
+import { offlineMs } from "../editor/indicator";
 import { inNextLull } from "../editor/lull";
 import { type Change, countUnits, growth, snap } from "../sync/change";
-import { general, type Stated } from "../sync/statement";
-import { movePosition, type Range } from "../view/positions";
+import { blindManner, general, type Stated } from "../sync/statement";
+import { movePosition, type Range, touches } from "../view/positions";
 import type { TextView } from "../view/text-view";
 import { StructureExcerpt } from "./excerpt";
 import type { Structure } from "./protocol";
@@ -25,6 +27,8 @@ export interface Job {
   awaits?: Promise<unknown>;
   /** Makes the changes in the excerpt, and applies and gives the statements about the result. If it cannot, it does nothing. */
   plan(excerpt: StructureExcerpt): Stated[] | undefined;
+  /** What the draft gets while it waits, in case the page is closed first. Its statements must be able to follow these. */
+  meanwhile?(): Stated[];
 }
 
 /** A question that is on its way. Its answer will be of the view as it was when that was asked. */
@@ -33,9 +37,11 @@ interface Question {
   since: ((excerpt: StructureExcerpt) => void)[];
   /** The jobs that wait for it, each with the changes that came after it and, in the end, its statements. */
   jobs?: { job: Job; later: Change[]; statements?: Stated[] }[];
+  /** One of those has changed the excerpt's text, so the excerpt has only guessed what is there. */
+  isNear?: boolean;
 }
 
-const blind = [general({ is: "manner", manner: "blind" })];
+const blind = [general(blindManner)];
 
 /** Keeps the structure of the text around the screen, by asking the cluster when it may have changed. */
 export class StructureFeed {
@@ -73,7 +79,7 @@ export class StructureFeed {
 
   /**
    * Does a job, and gives what to call once the session has its changes. If the job has to wait for an answer, so do all
-   * that come after it, and nothing is sent meanwhile. So the slice of a distant range is fetched before its deletion is sent.
+   * later ones that may depend on it, and nothing is sent meanwhile. So the slice of a distant range is fetched before its deletion is sent.
    */
   run(job: Job): () => void {
     const { session } = this;
@@ -81,12 +87,14 @@ export class StructureFeed {
     const lacks = !!job.awaits || (!!job.needs && !this.excerpt.covers(job.needs));
     if (lacks && !this.question?.jobs) this.jobsDone = this.askForJobs(job.needs);
     this.moveAlong(changes);
-    if (this.question?.jobs) {
+    if (this.question?.jobs && (lacks || this.question.isNear || !changes.every((change) => this.excerpt.covers(change)))) {
+      this.question.isNear ||= changes.some((change) => touches(change, this.excerpt.range));
       const waiting: NonNullable<Question["jobs"]>[number] = { job, later: [] };
       this.question.jobs.push(waiting);
       this.question.since.push((excerpt) => (waiting.statements = job.plan(excerpt)) ?? excerpt.follow(changes));
       this.excerpt.follow(changes);
-      return () => {};
+      const meanwhile = job.meanwhile?.() ?? [];
+      return () => session.state(meanwhile);
     }
     const statements = job.plan(this.excerpt);
     if (statements) this.question?.since.push((excerpt) => replay(excerpt, changes, statements));
@@ -96,9 +104,12 @@ export class StructureFeed {
 
   /** Makes statements that need nothing of the excerpt. */
   state(statements: Stated[]): void {
-    const plan = (excerpt: StructureExcerpt) => (replay(excerpt, [], statements), statements);
-    if (this.question?.jobs) plan(this.excerpt);
-    this.run({ changes: [], plan })();
+    const waits = this.question?.isNear;
+    // They are said again behind the keys that wait, whose own statements would undo them. An operation is on no such character.
+    const planned = statements.filter(({ statement }) => !waits || statement.is !== "operation");
+    const plan = (excerpt: StructureExcerpt) => (replay(excerpt, [], statements), planned);
+    if (waits) plan(this.excerpt);
+    this.run({ changes: [], plan, meanwhile: () => statements })();
   }
 
   /** The stream does not say what a deletion took, so any deletion may have taken a clause. */
@@ -142,10 +153,10 @@ export class StructureFeed {
   /** Calls `use` once the excerpt has a range, wherever that is and however long. Reports whether it could. */
   async withRange(range: Range, use: (excerpt: StructureExcerpt, range: Range) => void): Promise<boolean> {
     const wanted = { from: range.from, to: range.to };
-    if (this.question?.jobs || !this.excerpt.covers(wanted)) {
+    if (this.question?.isNear || !this.excerpt.covers(wanted)) {
       this.wanted.add(wanted);
-      while (this.question?.jobs) await this.jobsDone;
-      const loaded = this.excerpt.covers(wanted) || (await this.load(this.besides(wanted), { since: [] }));
+      while (this.question?.jobs && this.session.silentMs < offlineMs) await Promise.race([this.jobsDone, pause(urgentMs)]);
+      const loaded = !this.question?.jobs && (this.excerpt.covers(wanted) || (await this.load(this.besides(wanted), { since: [] })));
       this.wanted.delete(wanted);
       if (!loaded || !this.excerpt.covers(wanted)) return false;
     }
@@ -179,7 +190,7 @@ export class StructureFeed {
 
   private async askForJobs(range?: Range): Promise<void> {
     const { session } = this;
-    const question: Required<Question> = { since: [], jobs: [] };
+    const question: Required<Question> = { since: [], jobs: [], isNear: false };
     session.sync.stating = true;
     await this.load(this.besides(range), question, () => {
       session.sync.stating = false;

@@ -1,4 +1,5 @@
 import type { EditorContext } from "../editor/context";
+import type { Placer } from "../editor/set-aside";
 import { tell } from "../pages/frame";
 import type { Heading } from "../editor/headings";
 import { h } from "../pages/dom";
@@ -76,6 +77,17 @@ export class StructureTools {
   rewordNotes(all: Rewording[]): void {
     this.structured.steps.rewordNotes(all);
   }
+
+  placer: Placer = ({ kind = "", mine }) => {
+    if (!["footnote", "endnote", "link"].includes(kind)) return undefined;
+    return () => {
+      const { view } = this.editor;
+      if (!this.formatter.enabled || !this.structured.excerpt.covers(view.selection)) return false;
+      if (kind === "link") this.dialogs.inserting.link(view.selection, mine);
+      else this.dialogs.inserting.note(kind, mine);
+      return true;
+    };
+  };
 
   /** Forgets what was tied to positions in a text that has been replaced. */
   startOver(): void {

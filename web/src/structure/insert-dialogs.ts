@@ -14,7 +14,7 @@ const mostClauses = 100;
 
 /** Asks what a note is to say, where a link is to lead, and which clause a cross-reference is to name. */
 export class InsertDialogs {
-  private inserting: Inserting;
+  readonly inserting: Inserting;
   /** Where the clauses that are on offer begin. */
   private starts = new Int32Array();
 

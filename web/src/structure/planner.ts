@@ -2,7 +2,7 @@
 
 import { growth, splitsPair } from "../sync/change";
 import { type Anchored, type Character, differingKeys, general, type Manner, type Mark, pick } from "../sync/statement";
-import { rangesOf, type Stated, type Statement } from "../sync/statement";
+import { rangePrefix, rangesOf, type Stated, type Statement, toProperties } from "../sync/statement";
 import type { Memory, Move, Replacement } from "../view/history";
 import { movePosition, type Range } from "../view/positions";
 import type { Intent } from "../view/text-view";
@@ -58,6 +58,34 @@ export class Planner {
   /** Whether pasting a clip would move its paragraphs. */
   isCut({ characters = [] }: Clip): boolean {
     return characters.every(({ mark }) => !mark || this.absent.has(mark.ids[0]));
+  }
+
+  /** What can be said of a paste or an undo without the excerpt: the looks of its words, and the objects and links that return with them. */
+  essentials({ changes }: Move, intent: Intent): Stated[] {
+    const clips = [...(intent.clips ?? [])];
+    let shift = 0;
+    const stated = changes.flatMap((change): Stated[] => {
+      const remembered = change.shown.flatMap(({ memory, from, to }) => this.slices.get(memory)?.slice(from, to) ?? []);
+      const clip = change.insert === "" ? undefined : clips.shift();
+      const characters = clip?.characters ?? remembered;
+      const start = change.from + shift;
+      shift += growth(change);
+      return runsOf(characters.length === change.insert.length ? characters : [], start).flatMap(({ from, to }) => {
+        const { look, objects = [] } = characters[from - start];
+        const returns = (id: string) => this.absent.has(id) && !clip?.isForeign;
+        const formatting = Object.keys(toProperties(look)).filter((key) => key !== "style" || !clip?.isForeign);
+        const keys = [
+          ...formatting,
+          ...rangesOf(look)
+            .filter(returns)
+            .map((id) => rangePrefix + id),
+        ];
+        const statements = objects.filter(({ id }) => returns(id)).map((object): Statement => ({ is: "put", object }));
+        if (keys.length > 0) statements.push({ is: "look", setting: { set: pick(look, keys), was: pick({}, keys) } });
+        return statements.map((statement) => ({ from, to, statement }));
+      });
+    });
+    return stated.length > 0 ? [...stated, general({ is: "manner", manner: intent.clips ? "stated" : "undone" })] : [];
   }
 
   /** `before` has the text just before each change, for its pairs of surrogates. It gives nothing unless the excerpt covers the move. */

@@ -129,6 +129,7 @@ export class Structured implements Layout {
       needs,
       awaits: clips.find(({ characters }) => !characters)?.arrival,
       plan: (excerpt) => (isStated ? this.planner.plan(excerpt, move, intent, before) : undefined),
+      meanwhile: () => this.planner.essentials(move, intent),
     });
     return () => (finish(), this.afterKey(changes));
   }

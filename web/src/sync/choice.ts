@@ -5,6 +5,7 @@ import type { ChangeEvent, Edit, Patch } from "../client/protocol";
 import { moveRange, overlaps, type Range, takingIn, touches } from "../view/positions";
 import { type Change, countPoints } from "./change";
 import type { Layer } from "./layer";
+import { rivalOf } from "./meeting";
 import { isPlain, visible } from "./pieces";
 
 /** Some selected characters, with their offset in the base and in the newest text. It counts code points. */
@@ -62,10 +63,9 @@ export class Choice {
     for (const { was, length } of this.deleted.toSorted((a, b) => a.was - b.was)) {
       const last = patches.at(-1);
       if (last && last.at + last.delete === was) last.delete += length;
-      else patches.push({ at: was, delete: length, slice: { text: "" } });
+      else patches.push({ at: was, delete: length });
     }
-    // It is exact, so that what becomes of the paragraphs is left for the next edit to say.
-    return patches.length > 0 ? { base: this.base, patches, operations: [], exact: true, retypes: true } : undefined;
+    return rivalOf(this.base, patches, true);
   }
 
   private rebase(version: string): void {

@@ -1,9 +1,9 @@
 import { lastIndex } from "../view/positions";
 import { type Change, snap } from "./change";
 import { isPlain, isUntouched, type Piece, type Said, sent, shared, split, splitAll, type Stage, sum, tidy, visible } from "./pieces";
-import { isPlainEdit } from "./request";
+import { fold, isPlainEdit } from "./request";
 import { Rope } from "./rope";
-import { type General, isGeneral, isSame, type Stated } from "./statement";
+import { type Anchored, type General, isGeneral, isSame, type Stated } from "./statement";
 
 /** About how many bytes a request with structure may have, and how many a unit of its text and a statement take at most. */
 const [requestBytes, unitBytes, statementBytes] = [1_500_000, 3, 400];
@@ -38,19 +38,20 @@ export class Layer {
     return view;
   }
 
-  /** Records sorted changes that the person made to the view. */
-  type(changes: readonly Change[]): void {
+  /** Records sorted changes that the person made to the view. `rival` is the number of any that goes ahead of them. */
+  type(changes: readonly Change[], rival?: number): void {
     for (const { from, to, insert } of changes.toReversed()) {
       const start = split(this.pieces, visible, from);
       const end = split(this.pieces, visible, to);
       for (let i = start; i < end; i++) this.pieces[i].removed ??= "typed";
       this.pieces.splice(start, 0, { length: insert.length, text: insert, added: "typed" });
+      if (rival) for (let i = start; i <= end; i++) this.pieces[i].rival = rival;
     }
     this.pieces = tidy(this.pieces);
   }
 
   /** Records statements about the view as it is now. */
-  state(all: readonly Stated[]): void {
+  state(all: readonly Stated[], stage: Stage = "typed"): void {
     const length = sum(this.pieces, visible);
     const edges = all.flatMap(({ from, to }) => [from, to]).sort((a, b) => a - b);
     this.pieces = splitAll(this.pieces, visible, edges);
@@ -64,7 +65,7 @@ export class Layer {
         continue;
       }
       const within: Said[] = shown.slice(lastIndex(ends, (end) => end <= from) + 1, lastIndex(ends, (end) => end <= to) + 1);
-      for (const said of to > length ? [...within, this.end] : within) said.typed = [...(said.typed ?? []), statement];
+      for (const said of to > length ? [...within, this.end] : within) said[stage] = [...(said[stage] ?? []), statement];
     }
     this.pieces = tidy(this.pieces);
     this.general.typed = this.isEmpty ? [] : generals;
@@ -86,10 +87,14 @@ export class Layer {
     this.pieces = tidy(this.pieces);
   }
 
-  /** Takes in someone else's change to the shared text. At a tie, the person's text goes first: they may be mid-word. */
-  receive(change: Change): Change[] {
+  /**
+   * Takes in someone else's change to the shared text. At a tie, the person's text goes first: they may be mid-word.
+   * What a rival of their own inserts `isStandIn`: it is never shown, and their next edit deletes it.
+   * `by` names the edit, for the list To check.
+   */
+  receive(change: Change, by: string, isStandIn = false): Change[] {
     this.text.replace(change);
-    if (this.isEmpty) {
+    if (this.isEmpty && !isStandIn) {
       this.pieces = tidy([{ length: this.text.length }]);
       return [change];
     }
@@ -99,18 +104,25 @@ export class Layer {
     while (pieces[start]?.added) start++;
 
     const from = sum(pieces, visible, start);
-    const changes = [{ from, to: from, insert: change.insert }];
-    let at = from + change.insert.length;
-    for (const piece of pieces.slice(start, end)) {
+    const insert = isStandIn ? "" : change.insert;
+    const changes = [{ from, to: from, insert }];
+    let at = from + insert.length;
+    const replaced = pieces.slice(start, end);
+    const displaced = replaced.filter(isPlain);
+    for (const piece of replaced) {
       // A replacement is one change, so that a cursor within its old words ends before the new ones.
-      if (isPlain(piece) && at === from + change.insert.length) changes[0].to += piece.length;
+      if (isPlain(piece) && at === from + insert.length) changes[0].to += piece.length;
       else if (isPlain(piece)) changes.push({ from: at, to: at + piece.length, insert: "" });
       if (piece.added) at += visible(piece);
       else piece.length = 0;
     }
-    pieces.splice(start, 0, { length: change.insert.length });
+    pieces.splice(start, 0, { length: change.insert.length, ...(isStandIn && { removed: "typed", isStandIn }) });
     this.pieces = tidy(pieces);
-    return changes;
+    for (const { sent = [], typed = [] } of displaced) {
+      const [all, late] = [fold([...sent, ...typed]).puts, fold(typed).puts];
+      for (const object of all) this.keepObject(object, late.includes(object) ? "typed" : "sent", at, by);
+    }
+    return changes.filter((made) => made.from < made.to || made.insert !== "");
   }
 
   /** The person's changes to the shared text, sorted: those of one stage, or all. */
@@ -137,6 +149,7 @@ export class Layer {
     const going: Partial<Piece>[] = [...this.pieces.filter((piece, i) => i < count || givesUp(piece)), this.end];
     for (const piece of going) {
       if (piece.added) piece.added = "sent";
+      delete piece.rival;
       if (piece.removed) piece.removed = "sent";
       if (piece.typed) piece.sent = piece.typed;
       delete piece.typed;
@@ -161,7 +174,9 @@ export class Layer {
     for (const change of this.changes("sent").toReversed()) this.text.replace(change);
     const kept = this.pieces.filter((piece) => piece.removed !== "sent");
     this.pieces = kept.map((piece) =>
-      piece.added === "sent" ? { length: piece.length, removed: piece.removed, typed: piece.typed } : piece,
+      piece.added === "sent"
+        ? { length: piece.length, removed: piece.removed, typed: piece.typed, rival: piece.removed && piece.rival }
+        : piece,
     );
     this.forgetSentStatements();
   }
@@ -225,6 +240,11 @@ export class Layer {
       yield [piece, at];
       at += shared(piece);
     }
+  }
+
+  /** Puts an object whose character has gone at a position of the view. Like any that the cluster moves, it is then listed to check. */
+  private keepObject(object: Anchored, stage: Stage, at: number, by: string): void {
+    this.state([{ from: at, to: at + 1, statement: { is: "put", object: { ...object, side: "right", unsure_by: by } } }], stage);
   }
 
   /** How many of the pieces fit in a request with structure. It cuts a long one. */

@@ -16,6 +16,9 @@ export interface Piece extends Said {
   removed?: Stage;
   /** Present with `added`. */
   text?: string;
+  /** The number of the latest rival that tells the cluster of this change: see meeting.ts. */
+  rival?: number;
+  isStandIn?: boolean;
 }
 
 export type Measure = (piece: Piece) => number;
@@ -79,7 +82,12 @@ export function tidy(pieces: readonly Piece[]): Piece[] {
   for (const piece of pieces) {
     if (piece.length === 0 || (piece.added === "typed" && piece.removed)) continue;
     const last = result.at(-1);
-    const isAlike = last && last.added === piece.added && last.removed === piece.removed;
+    const isAlike =
+      last &&
+      last.added === piece.added &&
+      last.removed === piece.removed &&
+      last.rival === piece.rival &&
+      last.isStandIn === piece.isStandIn;
     if (isAlike && areSame(last.sent, piece.sent) && areSame(last.typed, piece.typed)) {
       last.length += piece.length;
       if (last.added) last.text += piece.text!;

@@ -76,7 +76,7 @@ export function contentOf(layer: Layer): Content {
 
 const isOnce = ({ op }: StructureOperation) => op === "copy_object" || op === "confirm";
 
-function fold(statements: readonly Statement[] = []): Outcome {
+export function fold(statements: readonly Statement[] = []): Outcome {
   let outcome: Outcome = { looks: [], props: [], puts: [], takes: [] };
   for (const statement of statements) {
     const { character } = outcome;

@@ -81,6 +81,8 @@ export const isGeneral = (statement: Statement): statement is General => stateme
 
 export const general = (statement: General): Stated => ({ from: 0, to: 0, statement });
 
+export const blindManner: General = { is: "manner", manner: "blind" };
+
 export function isSame(a: Statement, b: Statement): boolean {
   return a === b || Object.entries(a).every(([key, value]) => value === (b as Record<string, unknown>)[key]);
 }

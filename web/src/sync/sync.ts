@@ -8,17 +8,18 @@
 // letters may equal the old ones. Where the cluster cannot say, unsaved changes are set aside for the person.
 
 import { type CatchUp, type CatchUpRequest, type ChangeEvent, type Edit, isCatchUp, type Patch, type Snapshot } from "../client/protocol";
-import { lastIndex, overlaps, type Range, takingIn, touches } from "../view/positions";
+import { joinRanges, lastIndex, overlaps, type Range, takingIn, touches } from "../view/positions";
 import type { Change } from "./change";
 import { Choice } from "./choice";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
+import { Meeting } from "./meeting";
 import { type Collision, findOverlaps, type Overlap } from "./overlap";
-import { isPlain, isUntouched, sum, visible } from "./pieces";
+import { isPlain, isUntouched, shared, type Stage, sum, visible } from "./pieces";
 import { contentOf } from "./request";
-import { type SetAside, setAside } from "./set-aside";
-import type { Stated } from "./statement";
+import { type SetAside, setAside, structureAside } from "./set-aside";
+import { blindManner, type Stated } from "./statement";
 import { Trail } from "./trail";
 
 /** The edit that is on its way. */
@@ -30,6 +31,10 @@ interface Sent {
   copies: Edit[];
   /** The version in its acknowledgement. */
   saved?: string;
+  /** Its acknowledgement said that it is in a conflict. */
+  overlap?: boolean;
+  /** The stream has brought a change that touches it. */
+  hasMet?: boolean;
   /** Refused, and not to be sent again as it is: it is redone on a newer text, or set aside. */
   outdated?: boolean;
   /** How many of the copies have been refused because the ID has another content. */
@@ -38,7 +43,7 @@ interface Sent {
   isRival?: boolean;
 }
 
-/** The edits that tell the cluster of typing over words which someone else had changed: see `Choice`. They go before that typing. */
+/** The edits that tell the cluster of typing that has met someone else's change: see `Choice` and `Meeting`. They go before that typing. */
 interface Rivals {
   waiting: readonly Edit[];
   /** They are numbered apart, so that typing gets the same ID from a draft that is older than they are. */
@@ -91,8 +96,12 @@ export class Sync {
   private count = 0;
   /** An ID under which some of the typed changes may have been sent before. They never get another. */
   private reserved?: string;
+  /** A rival has been saved under the ID that was reserved, so no earlier page had used it. */
+  private wasReservedFree = false;
   private choice?: Choice;
   private rivals: Rivals = { waiting: [], count: 0 };
+  /** Later rivals go behind the typing. In a busy clause it would otherwise wait for ever. */
+  private lastRivalAhead?: number;
 
   /** `writer` must never have been used before. */
   constructor(
@@ -124,7 +133,7 @@ export class Sync {
       sync.reserved = draft.reserved ?? (sync.hasTyped ? `${draft.writer}:${++sync.count}` : undefined);
       sync.interrupted();
     } else {
-      sync.setAside = [...sync.setAside, ...setAside(draft.excerpts, hasSaved && !!draft.sent?.saved)];
+      sync.setAside = [...sync.setAside, ...setAside(draft.excerpts, draft.rest?.end ?? {}, hasSaved && !!draft.sent?.saved)];
       for (const held of sync.held) held.lost = true;
     }
     return sync;
@@ -136,17 +145,18 @@ export class Sync {
 
   /** Whether anything typed is not yet known to be on two sites' disks. */
   get unsaved(): boolean {
-    return this.sent?.saved ? this.hasTyped : !this.settled;
+    return this.sent?.saved && !this.sent.isRival ? this.hasTyped : !this.settled;
   }
 
   private get hasTyped(): boolean {
     const { pieces, end } = this.layer;
+    if (this.rivals.waiting.length > 0) return true;
     return !!end.typed || pieces.some(({ added, removed, typed }) => added === "typed" || removed === "typed" || typed);
   }
 
   /** Whether everything typed is in the text at `version`. */
   get settled(): boolean {
-    return !this.sent && this.layer.isEmpty;
+    return !this.sent && this.layer.isEmpty && this.rivals.waiting.length === 0;
   }
 
   /** The ID of an acknowledged edit that the stream has yet to carry back. */
@@ -169,7 +179,9 @@ export class Sync {
     if (!this.unsaved && this.setAside.length === 0 && this.held.length === 0) return undefined;
     const { writer, count, reserved, sent, rivals, setAside, held } = this;
     const exactlyAt = this.lost ? undefined : this.version;
-    const { end, general } = this.layer;
+    const { end, general: made } = this.layer;
+    // A later page cannot state the keys that wait for their structure.
+    const general = this.stating ? { ...made, typed: [...made.typed, blindManner] } : made;
     return { writer, count, reserved, exactlyAt, sent, rivals, excerpts: takeExcerpts(this.layer), rest: { end, general }, setAside, held };
   }
 
@@ -181,9 +193,9 @@ export class Sync {
   /** Records sorted changes that the person made to the view. */
   type(changes: readonly Change[]): void {
     const rival = this.choice?.rivalFor(changes);
-    if (rival) this.rivals.waiting = [...this.rivals.waiting, { ...rival, id: `${this.writer}:over${++this.rivals.count}` }];
+    this.queue(rival);
     this.choice = undefined;
-    this.layer.type(changes);
+    this.layer.type(changes, rival && this.rivals.count);
     for (const held of this.held) moveHeld(held, changes.toReversed());
   }
 
@@ -203,13 +215,13 @@ export class Sync {
    * set it adrift, and the next stream would open with another, for as long as the person typed.
    */
   outgoing(live: boolean, author?: string): Edit | undefined {
-    if (this.settled) [this.reserved, this.rivals.waiting] = [undefined, []];
-    if (live && !this.sent && !this.adrift && !this.stating && !this.layer.isEmpty) this.startEdit(author);
+    if (this.settled) this.reserved = this.lastRivalAhead = undefined;
+    if (live && !this.sent && !this.adrift && !this.stating && !this.settled) this.startEdit(author);
     return this.sent?.saved || this.sent?.outdated ? undefined : this.sent?.copies[0];
   }
 
-  acknowledged(edit: Edit, version: string): void {
-    if (this.sent?.copies[0] === edit) this.sent.saved = version;
+  acknowledged(edit: Edit, version: string, overlap?: boolean): void {
+    if (this.sent?.copies[0] === edit) Object.assign(this.sent, { saved: version, overlap });
   }
 
   /** Reports that the cluster has this edit's words under its ID, in `version`, from a request that we no longer have. */
@@ -228,7 +240,11 @@ export class Sync {
   refused(edit: Edit, code: string): void {
     const { sent } = this;
     if (sent?.copies[0] !== edit) return;
-    if (code === "id_reused" && !this.onLastWording) {
+    if (code === "id_reused" && sent.isRival) {
+      // An earlier page has sent the typing, so what that has met may be itself. It will be refused in the same way.
+      this.sent = undefined;
+      this.rivals.waiting = [];
+    } else if (code === "id_reused" && !this.onLastWording) {
       sent.clashes = (sent.clashes ?? 0) + 1;
       sent.copies.push(sent.copies.shift()!);
     } else if (code === "id_reused") {
@@ -241,7 +257,10 @@ export class Sync {
       this.sent = undefined;
     } else if (code !== "unauthenticated" && code !== "forbidden") {
       // Structure that the cluster cannot take must not keep the words from it.
-      if (code === "bad_request" || code === "out_of_range") this.layer.forgetSentStatements();
+      if (code === "bad_request" || code === "out_of_range") {
+        this.setAside = [...this.setAside, ...this.structureOf("sent")];
+        this.layer.forgetSentStatements();
+      }
       sent.outdated = this.adrift = true;
     }
   }
@@ -253,19 +272,22 @@ export class Sync {
     if (this.sent && event.edits.some(isCatchUp)) this.adrift = true;
     if (this.adrift) return merge;
 
+    const meeting = this.beginMeeting();
     for (const { id, patches } of event.edits) {
       const isOwn = !!this.sent && id === this.sent.copies[0].id;
       if (isOwn && this.sent!.isRival) {
-        this.takeOthers(merge, patches ?? [], () => false);
-        this.sent = undefined;
+        this.takeRival(merge, patches ?? []);
       } else if (isOwn) {
         this.takeOwn(merge, patches ?? []);
         if (this.lost) return merge;
       } else {
+        if (!this.layer.isEmpty) this.meet(meeting, this.toChanges(patches ?? []), true);
         // The person can watch someone type next to them, but was away for a catch-up.
         this.takeOthers(merge, patches ?? [], id ? overlaps : touches);
       }
+      meeting.pass(patches ?? []);
     }
+    this.endMeeting(meeting);
     this.reach(event);
     return merge;
   }
@@ -295,13 +317,22 @@ export class Sync {
     const merge: Merge = { changes: [], overlaps: [] };
     // A copy of an edit that was refused here may have been applied elsewhere.
     const applied = !!this.sent?.saved || own.length > 0;
-    const sent = applied ? this.layer.changes("sent") : [];
-    const sentAt = (position: number): Change | undefined => sent[lastIndex(sent, ({ from }) => from <= position)];
-    const isOwnDeletion = ({ from, to, insert }: Change) => insert === "" && (this.sent?.isRival || to <= (sentAt(from)?.to ?? -1));
-    this.takeOthers(merge, others, touches, (change) => !isOwnDeletion(change));
-    if (applied) this.takeOwn(merge, own);
+    const deleted = applied ? this.sentDeletions() : [];
+    const deletedAt = (position: number): Range | undefined => deleted[lastIndex(deleted, ({ from }) => from <= position)];
+    const byOthers = ({ from, to, insert }: Change) => insert !== "" || to > (deletedAt(from)?.to ?? -1);
+    const meeting = this.beginMeeting();
+    this.meet(meeting, this.toChanges(others).filter(byOthers), !applied || !!this.sent?.overlap);
+    // On a newer base a refused edit would make no conflict, so only the person can put it among the others' words.
+    this.lost ||= !applied && !!(this.sent?.isRival || this.sent?.hasMet || meeting.hasMetSent);
     if (this.lost) return merge;
+    this.takeOthers(merge, others, touches, byOthers);
+    if (applied && this.sent!.isRival) this.takeRival(merge, own);
+    else if (applied) this.takeOwn(merge, own);
+    if (this.lost) return merge;
+    for (const patches of [others, own]) meeting.pass(patches);
+    this.meet(meeting, this.toChanges(own_deleted), false);
     this.takeOthers(merge, own_deleted, () => false);
+    this.endMeeting(meeting);
 
     this.reach({ version, edits: [{ patches: others }, { patches: own }, { patches: own_deleted }] });
     this.adrift = false;
@@ -314,7 +345,7 @@ export class Sync {
    * are set aside. `hasSaved` says whether the text includes the acknowledged edit, if there is one.
    */
   startOver(snapshot: Snapshot, hasSaved: boolean): void {
-    this.setAside = [...this.setAside, ...setAside(takeExcerpts(this.layer), hasSaved && !!this.sent?.saved)];
+    this.setAside = [...this.setAside, ...setAside(takeExcerpts(this.layer), this.layer.end, hasSaved && !!this.sent?.saved)];
     this.version = snapshot.version;
     this.layer = new Layer(snapshot.text);
     this.trail = new Trail(snapshot.version);
@@ -358,22 +389,88 @@ export class Sync {
 
   private startEdit(author?: string): void {
     const [rival, ...later] = this.rivals.waiting;
-    if (rival) {
-      this.sent = { copies: [{ ...rival, ...(author && { author }) }], isRival: true };
+    this.lastRivalAhead ??= this.rivals.count;
+    if (rival && (this.rivalsBegun < this.lastRivalAhead || this.layer.isEmpty)) {
+      // If an earlier page has saved the typing, that has met only itself. Under its ID the rival is then refused.
+      const id = (!this.wasReservedFree && this.reserved) || rival.id;
+      this.sent = { copies: [{ ...rival, id, ...(author && { author }) }], isRival: true };
       this.rivals.waiting = later;
       return;
     }
+    this.lastRivalAhead = undefined;
     this.layer.send();
     this.sent = { copies: [this.word(this.reserved ?? `${this.writer}:${++this.count}`, author)] };
     this.reserved = undefined;
     if (isEmpty(this.sent.copies[0])) this.giveUpEmpty();
   }
 
+  private get rivalsBegun(): number {
+    return this.rivals.count - this.rivals.waiting.length;
+  }
+
+  private beginMeeting(): Meeting {
+    return new Meeting(this.layer, this.version, this.rivals.count + 1);
+  }
+
+  private meet(meeting: Meeting, changes: Change[], rivalsOfSent: boolean): void {
+    meeting.meet(changes, rivalsOfSent, this.rivalsBegun - Number(rivalsOfSent && !!this.sent?.isRival));
+  }
+
+  private endMeeting({ rival, hasMetSent }: Meeting): void {
+    if (this.sent && hasMetSent) this.sent.hasMet = true;
+    this.queue(rival);
+  }
+
+  private queue(rival?: Omit<Edit, "id">): void {
+    if (rival) this.rivals.waiting = [...this.rivals.waiting, { ...rival, id: `${this.writer}:over${++this.rivals.count}` }];
+  }
+
+  private get nextID(): string {
+    return this.reserved ?? `${this.writer}:${this.count + 1}`;
+  }
+
+  private structureOf(stage: Stage): SetAside[] {
+    return structureAside(takeExcerpts(this.layer), this.layer.end, [stage]);
+  }
+
+  private newLinks(): SetAside[] {
+    const makesOne = this.layer.end.typed?.some((one) => one.is === "operation" && one.operation.kind === "link");
+    return makesOne ? this.structureOf("typed").filter(({ kind }) => kind === "link") : [];
+  }
+
+  private toChanges(patches: Patch[]): Change[] {
+    return patches.map((patch) => this.layer.text.toChange(patch));
+  }
+
+  /** What the edit on its way deletes of the shared text. */
+  private sentDeletions(): Range[] {
+    const gone = [...this.layer.placed()].filter(([{ removed, rival }]) =>
+      this.sent?.isRival ? removed && rival === this.rivalsBegun : removed === "sent",
+    );
+    return joinRanges(gone.map(([piece, from]) => ({ from, to: from + shared(piece) })));
+  }
+
+  /** Settles the rival that is on its way. */
+  private takeRival(merge: Merge, patches: Patch[]): void {
+    for (const change of this.toChanges(patches).toReversed())
+      this.extend(merge, this.layer.receive(change, this.sent!.copies[0].id, true));
+    if (this.reserved === this.sent!.copies[0].id) {
+      // Every page that takes up the same draft must come to the same ID.
+      this.reserved = this.reserved.replace(/:\d+$/, "+$&");
+      this.wasReservedFree = true;
+    }
+    this.sent = undefined;
+  }
+
   private takeOthers(merge: Merge, patches: Patch[], collide: Collision, byOthers?: (change: Change) => boolean): void {
     const { layer } = this;
-    const changes = patches.map((patch) => layer.text.toChange(patch));
+    const changes = this.toChanges(patches);
     const found = layer.isEmpty ? [] : findOverlaps(layer.text, layer.changes(), changes, collide, byOthers);
-    for (const change of changes.toReversed()) this.extend(merge, layer.receive(change));
+    const links = this.newLinks();
+    for (const change of changes.toReversed()) this.extend(merge, layer.receive(change, this.nextID));
+    const left = links.length > 0 ? this.newLinks() : [];
+    // A link is only a key of its words' looks, so without them the cluster would have nothing to list.
+    for (const link of links) if (!left.some(({ mine }) => mine === link.mine)) this.setAside = [...this.setAside, link];
     for (const overlap of found) {
       merge.overlaps.push({ ...overlap, from: layer.toView(overlap.from), to: layer.toViewAfterOwn(overlap.to) });
     }
@@ -382,7 +479,7 @@ export class Sync {
   /** Settles the edit on its way, by the cluster's account of what it did. */
   private takeOwn(merge: Merge, patches: Patch[]): void {
     const { layer } = this;
-    const changes = patches.map((patch) => layer.text.toChange(patch));
+    const changes = this.toChanges(patches);
     if (!layer.explains(changes)) {
       this.sent!.outdated = this.lost = this.adrift = true;
       return;
