@@ -11,7 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
-	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Receiving asks for the other side's file to be recorded as a reply to a turn.
@@ -20,6 +19,7 @@ type Receiving struct {
 	Turn      string
 	File      []byte
 	Force     bool // takes even a file that does not seem to be a reply
+	Replace   bool // takes even one that seems to be old, or that lacks changes which came since its turn
 	MarkNames bool // as for docx.Import
 }
 
@@ -35,18 +35,19 @@ func (r *Received) MarkFirst(time.Time) bool {
 	return true
 }
 
-var errNoReply = problem.New(problem.NotAReply, "this file was made from another document: "+
-	"choose the file that answers this one, or add force=true to take all of it as their changes")
-
-var errOwnCopy = problem.New(problem.NotAReply, "this file has internal comments, so it seems to be our own copy: "+
-	"choose the file that they sent, or add force=true if they did send this one. Its tracked changes then go out as theirs")
-
 func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 	wanted := step{ID: q.ID, Turn: q.Turn, Request: hashOf([]byte(q.Turn + hashOf(q.File)))}
 	reply, isNew, err := o.take(ctx, q.Terms, wanted, func(ctx context.Context, s *stepping) error {
 		turn, err := s.earlier.turn(q.Turn)
 		if err != nil {
 			return err
+		}
+		last, _ := s.earlier.last(step.isReply)
+		isRepeat := last.Request == wanted.Request
+		if isRepeat && !q.Replace {
+			s.file = q.File
+			s.version.EmitAside(s.plan, &s.body)
+			return nil
 		}
 		sent := beginReading(ctx, s.memory, func() ([]byte, error) { return o.readFile(ctx, q.Doc, turn.File) })
 		defer sent()
@@ -56,19 +57,25 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			UnixMS: s.UnixMS, Step: len(s.earlier) + 1, OurNames: s.earlier.ourNames(), MarkNames: q.MarkNames,
 			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone,
 		}
+		doc := documentOf(s.Reading, s.version)
+		doc.ImportIsOurs = reply.ImportIsOurs
+		if reply.TurnStep = s.earlier.numberOf(q.Turn); last.Turn == q.Turn && !isRepeat {
+			reply.Previous = func() (*docx.Reading, error) {
+				return beginReading(ctx, s.memory, func() ([]byte, error) { return o.readFile(ctx, q.Doc, last.File) })()
+			}
+		}
 		reply.Files = func() (*docx.Reading, *docx.Reading, error) {
 			theirs, err := returned()
 			ours, failure := sent()
-			if err = cmp.Or(err, failure); err != nil {
-				return nil, nil, err
-			} else if !q.Force && !theirs.Answers(ours, turn.Mark) {
-				return nil, nil, errNoReply
-			} else if !q.Force && theirs.HasInternalComments() {
-				return nil, nil, errOwnCopy
+			if err = cmp.Or(err, failure); err == nil && !q.Force {
+				err = theirs.CheckAnswers(ours, turn.Mark, doc)
 			}
-			return ours, theirs, nil
+			return ours, theirs, err
 		}
-		received, err := docx.Receive(ctx, documentOf(s.Reading, s.version), review.FrozenTextOf(s.Text, s.At), s.plan, reply)
+		received, err := docx.Receive(ctx, doc, review.FrozenTextOf(s.Text, s.At), s.plan, reply)
+		if err == nil && !q.Replace {
+			err = s.earlier.checkReplaces(wanted, received.Unanswered)
+		}
 		s.file, s.Counts, s.Names, s.body.Pins, s.body.Unpins = q.File, received.ReplyCounts, received.Names, received.Pins, received.Unpins
 		s.version.EmitAside(s.plan, &s.body)
 		return err

@@ -38,6 +38,21 @@ func (c PartChange) SetAccepted(p *sheet.Plan, isAccepted bool) {
 	p.SetValue(acceptedPrefix+c.Suggestion, strconv.FormatBool(isAccepted))
 }
 
+// CitedPrefix begins the registers that say which clauses typed references mean.
+const CitedPrefix = "cited:"
+
+// ForgetVerdicts takes back the acceptances and the confirmations of which an earlier version knew nothing.
+// Any other register that it lacks is a definition or a record, and shows nothing by itself.
+func ForgetVerdicts(p *sheet.Plan, then *sheet.Sheet) {
+	for prefix, unset := range map[string]string{acceptedPrefix: "false", CitedPrefix: ""} {
+		for key, value := range p.Base().Values(prefix) {
+			if value != unset && then.Value(key) == "" {
+				p.SetValue(key, unset)
+			}
+		}
+	}
+}
+
 // IsAccepted is for the suggestion of a PartChange.
 func IsAccepted(s *sheet.Sheet, suggestion string) bool {
 	return s.Value(acceptedPrefix+suggestion) == "true"
@@ -60,13 +75,14 @@ func IsThere(s *sheet.Sheet, look text.Look, alsoAccepted ...string) bool {
 }
 
 // Agreed is SliceOf with only the words that a reader is to see.
-func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice {
-	all := SliceOf(content)
+func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice { return thereIn(s, SliceOf(content)) }
+
+func thereIn(s *sheet.Sheet, all sheet.Slice, alsoAccepted ...string) sheet.Slice {
 	agreed, rest := sheet.Slice{Objects: all.Objects}, all.Text
 	var kept strings.Builder
 	for _, run := range all.Runs {
 		var words string
-		if words, rest = sheet.CutRunes(rest, run.Length); IsThere(s, run.Look) {
+		if words, rest = sheet.CutRunes(rest, run.Length); IsThere(s, run.Look, alsoAccepted...) {
 			kept.WriteString(words)
 			agreed.Runs = append(agreed.Runs, run)
 		}
@@ -75,7 +91,7 @@ func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice {
 	return agreed
 }
 
-// IsHeld is false of one that a reply brought, once its holder has been restored to a version from before that.
+// IsHeld is false of one that a reply brought, if an earlier build has restored its holder to a version from before that.
 func (c PartChange) IsHeld(s *sheet.Sheet) bool {
 	return slices.ContainsFunc(SliceOf(s.Content(c.Holder)).Runs, c.isOwn)
 }
