@@ -1,0 +1,15 @@
+# deal-20: a reference in a footer or a text box was neither renumbered nor listed
+
+**Found by** a tester who played a deal through the API, on three real nodes.
+
+**How it showed.** A footer named clause 2. After a clause was added above that, the file for signing still said 2.
+
+**Cause.** Only the body and the notes had their references recorded.
+
+**Fix.** An import gives a header, a footer or a text box that has references a slice, as a note has. The same code then follows, lists and writes them, also in a text box's copy for older programs.
+
+**Options that lost.** Updating them in the export alone would need no record, but could list nothing, and would overwrite a number that the file had typed.
+
+**Cost.** An import reads each header that has a field twice.
+
+**Test.** `TestAReferenceFollowsItsClauseWhereverItStands`.
