@@ -22,4 +22,4 @@ An entry of the history's index ends with what its edit replaced. A revert gives
 - The trail first dropped old words whenever a colleague deleted the first part of what replaced them. The earlier model of a revert's words found that a clause deleted beside a replacement was then lost. The trail now keeps which stretches form one replacement.
 - Six of 520 random histories on real Word files did not come back whole. In each, two edits of the one author were concurrent, and the trail took the second for a sign that somebody else had set the register. It now remembers all the values that own edits wrote. The same seeds then passed.
 
-Two concurrent paints of one key by one author are still taken back only if the later in the history's order is the one that won.
+Two concurrent paints of one key by one author were taken back only if the later in the history's order was the one that won: see [K15](bugs/in-0.3/K15.md).

@@ -129,3 +129,26 @@ func TestUndoOfAnEnterKeepsTheIDAfterAnotherEnter(t *testing.T) {
 	undo()
 	expect(t, s, "Pay it <A>now.<+>")
 }
+
+func TestConcurrentPaintsByOneAuthorAreTakenBackWhicheverWon(t *testing.T) {
+	for reader := range mesh.Site(2) { // Each of the two applies them in another order.
+		s := sheettest.Start(sheettest.Build("Pay now.\n"))
+		f := &follower{sheet.NewTrail(), map[string]bool{}}
+		s.Applied = func(site mesh.Site, before mesh.Vector, e *text.Edit, change text.Change) {
+			if site == reader {
+				f.follow(s.Docs[site], before, e, change)
+			}
+		}
+		for site, colour := range []string{"FF0000", "0000FF"} {
+			d := s.Begin(mesh.Site(site), s.Docs[site].Version())
+			f.own[d.Edit()] = true
+			d.Paint(0, 3, "color", colour)
+			s.Log(d, text.Editing)
+		}
+		s.Sync()
+		d := s.Begin(reader, s.Docs[reader].Version())
+		if d.TakeBack(f.Trail); d.LookAt(0) != "" {
+			t.Errorf("site %d leaves the look %q", reader, d.LookAt(0))
+		}
+	}
+}

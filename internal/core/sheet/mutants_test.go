@@ -18,7 +18,7 @@ var mutants = []struct{ rule, law, file, from, to string }{
 	{"an edit logs the looks that it deletes", "undo", "trail.go", "s.look = span.Look", "_ = span"},
 	{"an edit logs the marks that it changes", "undo", "trail.go", "look = s.wasMark.On(look)", "_ = mark"},
 	{"a restore removes the properties that were set since", "restore", "restore.go", `p.draft.write(key, "")`, "_ = key"},
-	{"a look is taken back only if it is as it was left", "undo spares others", "trail.go", "isSet+look.Get(key) == value", `value != ""`},
+	{"a look is taken back only if it is as it was left", "undo spares others", "trail.go", `text.Look(heads).Get(isSet+look.Get(key)) != ""`, `heads != ""`},
 	{"a place is taken back only if it is as it was left", "undo spares others", "trail.go", "o.seen[placementName{state, token}]", "true"},
 	{"an undo loses to a concurrent write", "undo spares others", "emit.go", "text.Values{Strength: strength, ", "text.Values{"},
 	{"an object on deleted words is listed", "conservation", "object.go", "place.State = Loose", "place.State = Gone"},

@@ -24,8 +24,9 @@ type stretch struct {
 	writer  string       // of words that were written in the place of absent ones
 	change  uint64       // It is the same for the words that a change wrote and all the absent ones in their place.
 
-	// was and is have the keys that were painted, before the first time and after the last. Each value begins with isSet.
-	was, is         text.Look
+	// was has the keys that were painted, before the first time. Each value begins with isSet.
+	// Own paints may be concurrent, so seen has a set of all their values for each key, and is of those that none of them replaced.
+	was, seen, is   text.Look
 	wasMark, isMark Mark
 	anchors         []anchor
 }

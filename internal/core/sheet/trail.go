@@ -257,17 +257,19 @@ func (s *stretch) notePaint(was, is text.Look) {
 		s.isMark = isMark
 	}
 	for key, value := range Changes(was, is) {
-		if earlier := isSet + was.Get(key); s.is.Get(key) != earlier {
-			s.was = s.was.With(key, earlier)
+		earlier, seen, heads := isSet+was.Get(key), text.Look(s.seen.Get(key)), text.Look(s.is.Get(key))
+		if seen.Get(earlier) == "" {
+			s.was, seen, heads = s.was.With(key, earlier), text.Look("").With(earlier, isSet), ""
 		}
-		s.is = s.is.With(key, isSet+value)
+		s.seen = s.seen.With(key, string(seen.With(isSet+value, isSet)))
+		s.is = s.is.With(key, string(heads.With(earlier, "").With(isSet+value, isSet)))
 	}
 }
 
 // unpainted takes back those keys of a stored look that are still as own edits left them.
 func (s *stretch) unpainted(look text.Look) text.Look {
-	for key, value := range s.is.All() {
-		if isSet+look.Get(key) == value {
+	for key, heads := range s.is.All() {
+		if text.Look(heads).Get(isSet+look.Get(key)) != "" {
 			look = look.With(key, s.was.Get(key)[len(isSet):])
 		}
 	}
