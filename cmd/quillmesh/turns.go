@@ -62,7 +62,7 @@ func send(ctx context.Context, c *client.Client, doc, path string, sending clien
 		turn, err := c.Send(ctx, doc, sending)
 		switch id = turn.ID; {
 		case client.Code(err) == client.Unsettled:
-			return errUnsettled(doc)
+			return fmt.Errorf("%w\nNo file was written. Add --force, or see: quillmesh to-check %[2]s, quillmesh conflicts %[2]s, and quillmesh suggestions %[2]s", err, doc)
 		case isInDoubt(err):
 			return fmt.Errorf("%w\nThe turn may have been recorded. Look at: quillmesh turns %s", err, doc)
 		case err != nil:

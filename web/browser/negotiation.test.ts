@@ -98,6 +98,9 @@ test("a contract is negotiated through three rounds", async (t) => {
   await page.getByPlaceholder("Find").fill("courier");
   await ada.reads(".find .count", "1 of 1; 1 in suggestions");
   await ada.press("Escape");
+  await ada.drop("Another reviewer.docx", zip({ ...first, [notes]: first[notes].replace("pounds", "euros") }));
+  await page.waitForSelector("dialog[open] >> text=replace “euros” with “pounds”");
+  await press("Cancel");
   await press("2 not tracked");
   await decide("pounds", "Accept");
   await decide("reasonable", "Reject");

@@ -49,7 +49,7 @@ func TestHunksAreWhatAPersonWouldMark(t *testing.T) {
 		old, new, marked string
 		fixed            []Span
 	}{
-		{"Pay in thirty (30) days.\n", "Pay in sixty (60) days.\n", "thirty (30→sixty (60;", nil},
+		{"Pay in thirty (30) days.\n", "Pay in sixty (60) days.\n", "thirty (30)→sixty (60);", nil},
 		{"The Buyer pays now. The Seller delivers the goods.\n", "The Buyer pays now.\nThe Seller delivers the goods.\n", " →\n;", nil},
 		{"Lot 7 is due in 30 days from today.\n", "Lot 6 is due in 45 days from today.\nLot 7 is due in 45 days from today.\n", "→Lot 6 is due in 45 days from today.\n;30→45;", nil},
 		{"two months\n", "two years\n", "month→year;", []Span{{8, 9}}},

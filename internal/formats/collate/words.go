@@ -21,9 +21,37 @@ func (c *comparer) words(old, new Span) (hunks []Hunk) {
 		hunks = append(hunks, Hunk{Old: Span{from, from + len(change.Deleted)}, New: Span{from + growth, from + growth + len(change.Inserted)}})
 		passed, growth = change.At, growth+len(change.Inserted)-len(change.Deleted)
 	}
-	return Join(hunks, func(a, b Hunk) bool {
+	hunks = Join(hunks, func(a, b Hunk) bool {
 		return !strings.ContainsFunc(c.old[a.Old.To:b.Old.From], func(r rune) bool { return r == '\n' || !isSign(r) })
 	})
+	for i, h := range hunks { // A word or a \n lies between any two, so they cannot come to touch.
+		hunks[i] = c.withWholeBrackets(h, old)
+	}
+	return hunks
+}
+
+// withWholeBrackets gives a hunk that has one bracket of a pair, in both its wordings, the other too, if only signs lie between.
+// Otherwise words that are proposed in the place of "thirty (30" would leave a bracket over.
+func (c *comparer) withWholeBrackets(h Hunk, within Span) Hunk {
+	endsSigns := func(r rune) bool { return r == '\n' || !isSign(r) }
+	for _, pair := range []string{"()", "[]"} {
+		unclosed := func(words string) int { return strings.Count(words, pair[:1]) - strings.Count(words, pair[1:]) }
+		switch old, new := unclosed(h.Old.Of(c.old)), unclosed(h.New.Of(c.new)); {
+		case old > 0 && new > 0:
+			signs := c.old[h.Old.To:within.To]
+			if end := strings.IndexFunc(signs, endsSigns); end >= 0 {
+				signs = signs[:end]
+			}
+			n := strings.IndexByte(signs, pair[1]) + 1
+			h.Old.To, h.New.To = h.Old.To+n, h.New.To+n
+		case old < 0 && new < 0:
+			signs := c.old[within.From:h.Old.From]
+			if at := strings.LastIndexByte(signs, pair[0]); at > strings.LastIndexFunc(signs, endsSigns) {
+				h.Old.From, h.New.From = h.Old.From-len(signs)+at, h.New.From-len(signs)+at
+			}
+		}
+	}
+	return h
 }
 
 func (c *comparer) cutsFixed(hunks []Hunk) bool {

@@ -24,7 +24,11 @@ func (w *weave) placeComments(events []event, remarks []*remark) []event {
 		r.reanchored = r.anchorsToPlace(anchors, from, to)
 		for _, kind := range r.reanchored {
 			e := event{at: w.behind(to - 1), rank: rankCommentEnd, piece: pieceOf(r.anchorItem(kind))}
-			switch {
+			switch end := w.endOfNewWords(e.at, from == to); {
+			case r.thread.Extra == inReply && end > e.at && kind != commentStart:
+				e.at = end
+			case r.thread.Extra == inReply && end > e.at && from == to:
+				e.rank = rankCommentStart
 			case kind == commentStart && from == to && len(r.reanchored) == 1: // It must come before the file's own end.
 			case kind == commentStart || from == to:
 				e.at, e.rank = w.behind(from)-1, rankCommentStart
@@ -34,6 +38,20 @@ func (w *weave) placeComments(events []event, remarks []*remark) []event {
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Or(a.at-b.at, a.rank-b.rank) })
 	return events
+}
+
+// endOfNewWords passes the pending insertion at an offset, but for its last \n, if that replaces the words before it or is all that a comment is on.
+// A comment that came in a reply was written on those words, though its range here can have only agreed ones.
+func (w *weave) endOfNewWords(at int, hasNoOthers bool) int {
+	end := at
+	if hasNoOthers || at > 0 && w.trackingOf(w.LookAt(at-1)).deleted != nil {
+		for span := range w.Spans(at, w.behind(w.agreedOffset(at))-1) {
+			if w.trackingOf(span.Look).inserted != nil {
+				end = span.To
+			}
+		}
+	}
+	return end - oneIf(end > at && w.Text(end-1, end) == "\n")
 }
 
 // anchorsToPlace gives the types of those that the file's own cannot serve for. Of a range that has only grown, an end that is

@@ -130,9 +130,16 @@ func quote(s *review.Suggestion, in *sheet.Sheet) string {
 		q := part.Quote(in, vocab.SliceOf(in.Content(part.Holder)))
 		old, new = q.Old, q.New
 	}
+	if old+new == "" && s.Reason != "" {
+		return excerpt(s.Reason)
+	}
+	return describeChange(old, new)
+}
+
+func describeChange(old, new string) string {
 	switch old, new = excerpt(strings.TrimSpace(old)), excerpt(strings.TrimSpace(new)); {
 	case old+new == "":
-		return cmp.Or(excerpt(s.Reason), "a change of spaces or paragraphs")
+		return "a change of spaces, paragraphs or objects"
 	case old == "":
 		return "add “" + new + "”"
 	case new == "":

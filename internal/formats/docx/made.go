@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
@@ -56,10 +57,34 @@ func (e *exporter) madeNoteXML(content sheet.Props, id string, known catalog.Sty
 	}
 	xml := []string{"<w:" + kind + declareW + ` w:id="` + id + `">`}
 	number := "<w:r>" + wrapped("rPr", superscript) + "<w:" + kind + "Ref/></w:r>"
-	for line := range strings.SplitSeq(" "+vocab.Agreed(e.doc.Sheet, content).Text, "\n") {
-		xml, number = append(xml, "<w:p>", pPr, number, story.Run(rPr, line), "</w:p>"), ""
+	xml = append(xml, "<w:p>", pPr, number, story.Run(rPr, " "))
+	open := "" // the code of the link that is being written
+	setLink := func(code string) {
+		if open != "" && code != open {
+			xml = append(xml, story.FieldEnd(rPr))
+		}
+		if code != "" && code != open {
+			xml = append(xml, story.FieldStart(rPr, code))
+		}
+		open = code
 	}
-	return strings.Join(xml, "") + "</w:" + kind + ">"
+	eachRun(vocab.Agreed(e.doc.Sheet, content), func(words string, look text.Look) {
+		plain, link := property.Props{keyXML: rPr}, ""
+		for id := range vocab.RangesIn(look) {
+			if field := e.doc.Sheet.Content(id); vocab.IsLink(field) {
+				link = vocab.CodeOf(field)
+			}
+		}
+		setLink(link)
+		for line := range strings.Lines(words) {
+			line, ends := strings.CutSuffix(line, "\n")
+			xml = append(xml, story.Run(runElements(plain, plain.With(vocab.Load(vocab.Formatting(look)))).String(), line))
+			if ends {
+				xml = append(xml, "</w:p><w:p>", pPr)
+			}
+		}
+	})
+	return strings.Join(xml, "") + "</w:p></w:" + kind + ">"
 }
 
 // addMadeNotes is for the kinds of note that the file has a part for.

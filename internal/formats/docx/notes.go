@@ -21,6 +21,7 @@ const trackedInParts = "tracked change in a header, footer or note"
 type part struct {
 	pieces     []story.Piece
 	references []story.Field // those that give the number of a clause or of a note
+	links      []story.Field
 	recomputed []story.Field // see recomputedFields
 	changes    []*story.Change
 	tracked    []*story.Change
@@ -53,6 +54,8 @@ func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
 		} else if !f.IsFixed && vocab.GivesNumber(f.Code) && im.afford(pieceBytes+len(f.Code)) {
 			f.Code = strings.Clone(f.Code)
 			p.references = append(p.references, f)
+		} else if numbering.VerbOf(f.Code) == "HYPERLINK" && im.afford(pieceBytes+len(f.Code)) {
+			p.links = append(p.links, story.Field{Code: strings.Clone(f.Code), From: f.From, To: f.To, IsFixed: f.IsFixed})
 		}
 	}
 	return p, unread

@@ -55,7 +55,7 @@ func draftOfStory(pieces []story.Piece, fields []story.Field) *draft {
 		for i := f.From; i < f.To && isRecomputed(f); i++ {
 			atoms[i].field = recomputedAs(numbering.VerbOf(f.Code))
 		}
-		for i := f.From; i < f.To && !f.IsFixed && vocab.GivesNumber(f.Code); i++ {
+		for i := f.From; i < f.To && !f.IsFixed && (vocab.GivesNumber(f.Code) || numbering.VerbOf(f.Code) == "HYPERLINK"); i++ {
 			atoms[i].field = fieldOf(f.Code, "")
 		}
 	}
@@ -67,7 +67,7 @@ func isRecomputed(f story.Field) bool {
 }
 
 func (p *part) draft() *draft {
-	return draftOfStory(p.pieces, slices.Concat(p.recomputed, p.references))
+	return draftOfStory(p.pieces, slices.Concat(p.links, p.recomputed, p.references))
 }
 
 // draftOfHolder is that of one of the document's. Its tracked changes are those of the suggestions that are pending, by their IDs.

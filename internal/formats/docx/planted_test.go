@@ -140,7 +140,7 @@ func TestWhatWeChangedSinceStaysAndOutdatesTheirChange(t *testing.T) {
 	other.swap(t, mainPart, "workmanlike", "cheap")
 	other.swap(t, notesPart, "Net of tax", "Free of VAT")
 	n.want("the counts", n.receive(other.file()), ReplyCounts{Suggestions: 4, Untracked: 4})
-	n.want("the list", strings.Join(slices.Sorted(slices.Values(n.changes())), "\n"), "Counterparty (outdated): footnote tax→VAT\nCounterparty (outdated): thirty (30→sixty (60\n"+
+	n.want("the list", strings.Join(slices.Sorted(slices.Values(n.changes())), "\n"), "Counterparty (outdated): footnote tax→VAT\nCounterparty (outdated): thirty (30)→sixty (60)\n"+
 		"Counterparty: footnote Net→Free\nCounterparty: workmanlike→cheap")
 	n.sendLawfully()
 }

@@ -10,10 +10,11 @@ import (
 
 // TurnPreview says what the file of a turn has, for a person to look through before it goes.
 type TurnPreview struct {
-	Changes  []SentChange  `json:"changes"`
-	Comments []SentComment `json:"comments"`
-	Cut      bool          `json:"cut" jsonschema:"the file has more changes or comments than these"`
-	Withheld struct {
+	Changes   []SentChange  `json:"changes"`
+	Comments  []SentComment `json:"comments"`
+	Cut       bool          `json:"cut" jsonschema:"the file has more changes or comments than these"`
+	Overruled []Overruled   `json:"overruled" jsonschema:"their undecided changes that go out as rejected by us"`
+	Withheld  struct {
 		Suggestions int `json:"suggestions" jsonschema:"ours that are undecided"`
 		Comments    int `json:"comments"`
 	} `json:"withheld"`

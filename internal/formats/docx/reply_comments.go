@@ -5,13 +5,16 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
-// Editors renumber comments, round their dates, and may take replies out of their threads. So a remark is known by its author and its words.
+// Editors renumber comments, round their dates, and may take replies out of their threads. So a remark is known by its author and its words,
+// unless both its date and its place say that it is another.
 type saying struct{ author, words string }
 
 func sayingOf(m review.Remark) saying {
@@ -24,6 +27,56 @@ type knownThread struct {
 	now     *review.Comment // nil if it has been deleted
 	replies map[saying]int  // that the returned file has yet to show
 	isFound bool
+	unixMS  int64
+	places  []review.Range // where it is, and where what it was sent on now is
+}
+
+// isAnother is true of a comment of theirs that says the same as a known thread, but was written at another time and on other paragraphs.
+func (r *receiver) isAnother(c *review.Comment, k *knownThread) bool {
+	const minute = 60_000 // Word keeps no seconds.
+	if c.UnixMS == 0 || k.unixMS == 0 || max(c.UnixMS-k.unixMS, k.unixMS-c.UnixMS) < minute {
+		return false
+	}
+	from, to := r.agreed.doc.ParagraphAt(c.From).From, r.agreed.doc.ParagraphAt(max(c.From, c.To-1)).To
+	return !slices.ContainsFunc(k.places, func(place review.Range) bool { return place.From <= to && max(place.From, place.To-1) >= from })
+}
+
+// placesOf gives a function that says which of the agreed words a comment of a file is on. One within a note is on the word before its mark.
+func (r *receiver) placesOf(file *Reading, body *view, toAgreed []collate.Hunk) func(*review.Comment) (_ review.Range, quote string) {
+	anchors := body.anchors()
+	inNotes := sync.OnceValue(func() map[string]collate.Span { return file.anchorsInNotes(body) })
+	return func(c *review.Comment) (review.Range, string) {
+		anchor, isInBody := anchors[c.Extra[1:]]
+		if !isInBody {
+			anchor = inNotes()[c.Extra[1:]]
+		}
+		return r.rangeOf(following(toAgreed, anchor)), excerpt(body.wordsIn(anchor))
+	}
+}
+
+// anchorsInNotes is view.anchors for the comments within notes and text boxes.
+func (r *Reading) anchorsInNotes(body *view) map[string]collate.Span {
+	anchors, marks := map[string]collate.Span{}, map[[2]string]collate.Span{}
+	add := func(holder *ooxml.Node, word collate.Span) {
+		holder.Walk(func(n *ooxml.Node) bool {
+			if n.Local() == "commentReference" {
+				anchors[strings.Clone(n.Attr("id"))] = word
+			}
+			return true
+		})
+	}
+	for a, s := range body.within(collate.Span{To: len(body.Words)}) {
+		if p := body.pieceOf(a); p != nil && p.item != nil {
+			word := collate.Span{From: strings.LastIndexAny(strings.TrimRight(body.Words[:s.From], " "), " \n") + 1, To: s.From}
+			if add(ooxml.Parse(p.item[keyXML]), word); vocab.IsNote(p.kind) {
+				marks[p.noteName()] = word
+			}
+		}
+	}
+	for _, kind := range noteKinds {
+		_ = r.Each(r.part(kind+"s"), func(n *ooxml.Node) { add(n, marks[[2]string{n.Name, n.Attr("id")}]) }) // Reading the file has checked it.
+	}
+	return anchors
 }
 
 // knownThreads gives them by what their first remark says now, and by what it said in the sent file.
@@ -45,19 +98,21 @@ func (r *receiver) knownThreads() (bySaying map[saying][]*knownThread, all []*kn
 		}
 	}
 	for _, c := range r.doc.Comments {
-		k, when := &knownThread{now: c, replies: map[saying]int{}}, stamp{sayingOf(c.Remark).author, c.UnixMS / 1000}
+		k, when := &knownThread{now: c, replies: map[saying]int{}, unixMS: c.UnixMS, places: []review.Range{c.Range}}, stamp{sayingOf(c.Remark).author, c.UnixMS / 1000}
 		add(k, c)
 		all, byStamp[when] = append(all, k), append(byStamp[when], k)
 	}
-	isAnonymous := r.theirFile.isAnonymous()
+	isAnonymous, placeOf := r.theirFile.isAnonymous(), r.placesOf(r.sentFile, r.sent, r.ours)
 	for _, c := range r.sentFile.comments {
-		when, k := stamp{sayingOf(c.Remark).author, c.UnixMS / 1000}, &knownThread{replies: map[saying]int{}}
+		when, k := stamp{sayingOf(c.Remark).author, c.UnixMS / 1000}, &knownThread{replies: map[saying]int{}, unixMS: c.UnixMS}
 		if same := byStamp[when]; len(same) > 0 {
 			i := max(0, slices.IndexFunc(same, func(k *knownThread) bool { return sayingOf(k.now.Remark) == sayingOf(c.Remark) }))
 			k, byStamp[when] = same[i], slices.Concat(same[:i], same[i+1:])
 		} else {
 			all = append(all, k)
 		}
+		place, _ := placeOf(c)
+		k.places = append(k.places, place)
 		if add(k, c); isAnonymous {
 			add(k, underName(c, r.theirFile.comments[0].Author.Name))
 		}
@@ -85,10 +140,10 @@ func underName(thread *review.Comment, name string) *review.Comment {
 // addComments records the remarks of the returned file that are not known, and resolves the threads that they have resolved.
 func (r *receiver) addComments() error {
 	bySaying, known := r.knownThreads()
-	anchors := r.wording.anchors()
+	placeOf := r.placesOf(r.theirFile, r.wording, r.between)
 	var strangers []*review.Comment
 	for _, c := range r.theirFile.comments {
-		c.Range = r.rangeOf(r.inAgreed(anchors[c.Extra[1:]]))
+		c.Range, c.Quote = placeOf(c)
 		var nearest *knownThread
 		distance := func(k *knownThread) int {
 			if k.now == nil {
@@ -97,7 +152,7 @@ func (r *receiver) addComments() error {
 			return max(k.now.From-c.From, c.From-k.now.From)
 		}
 		for _, k := range bySaying[sayingOf(c.Remark)] {
-			if !k.isFound && (nearest == nil || distance(k) < distance(nearest)) {
+			if !k.isFound && (nearest == nil || distance(k) < distance(nearest)) && !r.isAnother(c, k) {
 				nearest = k
 			}
 		}
@@ -157,7 +212,7 @@ func (r *receiver) goOn(thread *review.Comment, replies []review.Remark, isResol
 
 // begin records some remarks as a thread, where one of theirs lies.
 func (r *receiver) begin(theirs *review.Comment, remarks []review.Remark) {
-	c := review.Comment{Remark: r.newRemark(remarks[0], 0), Range: theirs.Range, Quote: r.reviewed.Quote(theirs.Range), Resolved: theirs.Resolved}
+	c := review.Comment{Remark: r.newRemark(remarks[0], 0), Range: theirs.Range, Quote: cmp.Or(r.reviewed.Quote(theirs.Range), theirs.Quote), Resolved: theirs.Resolved}
 	for i, reply := range remarks[1:] {
 		c.Replies = append(c.Replies, r.newRemark(reply, i))
 	}
@@ -199,15 +254,15 @@ func (r *receiver) insertionsIn(words review.Range) (within []*review.Suggestion
 	return within
 }
 
-// inAgreed is a span of their wording, with all the old words of the changes that it reaches into.
-func (r *receiver) inAgreed(s collate.Span) collate.Span {
-	from := collate.Follow(r.between, s.From)
+// following gives a span in the new text of some hunks, with all the new words of those that it reaches into.
+func following(hunks []collate.Hunk, s collate.Span) collate.Span {
+	from := collate.Follow(hunks, s.From)
 	if s.Len() == 0 {
 		return collate.Span{From: from, To: from}
 	}
-	to := collate.Follow(r.between, s.To-1) + 1
-	if i := sort.Search(len(r.between), func(i int) bool { return r.between[i].Old.To >= s.To }); i < len(r.between) && r.between[i].Old.From < s.To {
-		to = r.between[i].New.To
+	to := collate.Follow(hunks, s.To-1) + 1
+	if i := sort.Search(len(hunks), func(i int) bool { return hunks[i].Old.To >= s.To }); i < len(hunks) && hunks[i].Old.From < s.To {
+		to = hunks[i].New.To
 	}
 	return collate.Span{From: from, To: to}
 }

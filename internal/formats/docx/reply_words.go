@@ -88,12 +88,13 @@ func (r *receiver) keepUntouched(clusters []*cluster) {
 
 // follow moves their hunks to the agreed text. It records as outdated each whose words we have changed since, unless it is pending there all the same.
 func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []collate.Hunk) {
+	undoesRewording := r.undoesRewording()
 	for _, h := range r.wholeReferences(r.wholeNumbers(r.comparison)) {
 		if r.isNobodys(h) {
 			continue
 		}
 		from, to := collate.Follow(r.ours, h.Old.From), collate.Follow(r.ours, h.Old.To)
-		if !collate.Meets(r.ourReaches, h.Old) {
+		if !collate.Meets(r.ourReaches, h.Old) && !undoesRewording(h) {
 			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
 			continue
 		}

@@ -60,6 +60,7 @@ func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPrevie
 	doc := Document{Sheet: all.Sheet, Comments: all.Comments, ImportIsOurs: turn.ImportIsOurs, turn: s}
 	doc.Suggestions = slices.DeleteFunc(slices.Clone(all.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, turn.ImportIsOurs) })
 	s.Withheld.Suggestions = len(all.Suggestions) - len(doc.Suggestions)
+	theirs := slices.Clone(doc.Suggestions)
 	origin, f, err := openPackage(ctx, doc.Sheet)
 	if err == nil && !turn.ImportIsOurs && f.markedSecrets().has(^ourComments) {
 		err = errImportIsOwnCopy
@@ -77,5 +78,6 @@ func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPrevie
 	if err != nil {
 		return TurnPreview{}, cmp.Or(ctx.Err(), err)
 	}
+	s.overruleOutdated(theirs)
 	return s.TurnPreview, nil
 }

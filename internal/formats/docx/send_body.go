@@ -37,6 +37,7 @@ func (s *sending) track(lines []line) []line {
 	t := tracker{sending: s, theirWording: theirs, ours: ours, hunks: hunks}
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
+	t.overruleMoved()
 	lines = t.rewrite()
 	s.keepOutOfCells(lines, s.isOurs, tracking{inserted: s.as})
 	s.keepOutOfCells(lines, func(author string) bool { return !s.isOurs(author) }, tracking{deleted: s.as})

@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -121,6 +122,36 @@ func (t *translator) object(r *Reading, p *piece) property.Props {
 		item[sheet.NameKey], item[vocab.SliceKey] = vocab.BoxName, t.wordsOfPart(words, words.trimmed()).Encode()
 	}
 	return item
+}
+
+// keptInNotes is the formatting that says something. A colour or a size could make unreadable what a reviewer was shown as plain words.
+var keptInNotes = strings.Fields("bold italic underline caps small_caps script")
+
+// wordsOfPart gives a span of one of their notes or headers, with its own formatting, and a range for each reference and link.
+func (t *translator) wordsOfPart(v *view, span collate.Span) sheet.Slice {
+	words, open := t.builder.NewStory(), ""
+	setField := func(code string) {
+		if !vocab.GivesNumber(code) && !strings.HasPrefix(code, `HYPERLINK "`) {
+			code = ""
+		}
+		if open != "" && code != open {
+			words.Item(sheet.Props("").With(vocab.KindKey, vocab.WrapperEnd))
+		}
+		if code != "" && code != open {
+			words.Item(sheet.Props("").With(vocab.KindKey, vocab.SimpleField).With(vocab.TargetKey, code))
+		}
+		open = code
+	}
+	for a, s := range v.within(span) {
+		own, look := readRunProperties(ooxml.Parse(a.run)), text.Look("")
+		for _, name := range keptInNotes {
+			look = look.With(name, own[name])
+		}
+		setField(a.field)
+		words.Lines(s.Of(v.Words), look)
+	}
+	setField("")
+	return t.judged(words.Finish())
 }
 
 // withNamespaces has an element declare those that it uses, and that the root of its part declared.

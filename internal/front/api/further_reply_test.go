@@ -106,11 +106,28 @@ func checkARevertOfANoteThatAReplyTouched(t *testing.T, d reviewed) {
 	}
 }
 
+func checkAMovedClause(t *testing.T, d reviewed) {
+	r := d.sites[0]
+	edit := func(id, patches string) {
+		var now struct{ Version string }
+		json.Unmarshal([]byte(r.want("GET "+d.path+"?fresh=true", "", 200).body), &now)
+		r.want("POST "+d.path+"/edits", strings.ReplaceAll(`{"id":"`+id+`","base":"NOW","patches":`+patches+`}`, "NOW", now.Version), 200)
+	}
+	edit("ann:2", `[{"at":0,"insert":"Fees are due.\nThe term is one year.\nThe law is that of England.\n"}]`)
+	sent, reply := d.sendTurn("t1")
+	r.want(reply+"r1", edited(t, sent, "are due", "are never due"), 201)
+	edit("ann:3", `[{"at":0,"delete":14},{"at":64,"copy":{"version":"NOW","from":0,"to":14}}]`)
+	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 409, "unsettled", "add “never”")
+	r.want("POST "+d.path+"/suggestions/"+d.wantPending(t, "never ")[0]+"/accept", "", 200)
+	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 201)
+}
+
 func TestDecisionsOutlastFurtherFilesAndReverts(t *testing.T) {
 	t.Parallel()
 	s := startSites(t)
 	for name, check := range map[string]func(*testing.T, reviewed){
-		"second-reviewer": checkASecondReviewer, "withdrawal": checkAWithdrawal, "comes-again": checkAFileThatComesAgain, "revert": checkARevertOfANoteThatAReplyTouched,
+		"second-reviewer": checkASecondReviewer, "withdrawal": checkAWithdrawal, "comes-again": checkAFileThatComesAgain,
+		"moved": checkAMovedClause, "revert": checkARevertOfANoteThatAReplyTouched,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

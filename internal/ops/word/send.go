@@ -108,6 +108,9 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 	if err == nil {
 		s.preview, err = docx.Send(ctx, &out, documentOf(s.Reading, s.version), turn)
 	}
+	if err == nil && !q.Force {
+		err = displacedChange(s.preview)
+	}
 	if s.file = out.bytes; turn.Theirs != nil {
 		if theirs, _ := turn.Theirs(); theirs != nil && s.Against == AgainstImport {
 			s.Names = theirs.Authors()

@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
+	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -46,6 +47,15 @@ func itemsToCheck(v *stored.Version) error {
 	if items := read.Open(v.Sheet()).ToCheck(); len(items) > 0 {
 		return problem.New(problem.Unsettled, "this document's list To check is not empty, so a note or a reference may be missing or misplaced in the file: "+
 			"confirm, place or remove its items (%d), or add force=true", len(items))
+	}
+	return nil
+}
+
+// displacedChange refuses a turn that would reject a change of theirs only because we have moved its clause.
+func displacedChange(preview docx.TurnPreview) error {
+	if all := preview.Displaced(); len(all) > 0 {
+		return problem.New(problem.Unsettled, "we have moved words that have undecided changes of theirs (%d), which would go out as rejected. The first is by %s (%s): "+
+			"decide them, or add force=true", len(all), all[0].Author, all[0].Text)
 	}
 	return nil
 }

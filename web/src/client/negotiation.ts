@@ -57,6 +57,8 @@ export interface TurnPreview {
   /** Some changes are left out. */
   cut: boolean;
   comments: { author: string; text: string; quote: string; replies: { author: string; text: string }[] }[];
+  /** Their undecided changes that go out as rejected by us, since we have changed or moved their words. */
+  overruled?: { author: string; text: string; outdated: boolean }[];
   /** Counts our undecided suggestions and our internal comments. */
   withheld: { suggestions: number; comments: number };
 }

@@ -15,6 +15,11 @@ const unsettled =
   "A conflict is unsettled, or something is left to check. Rival wordings would run together, and a note with no place would be missing. " +
   "Close this, and press Conflicts and To check.";
 
+function explainUnsettled(detail: string): string {
+  if (!detail.startsWith("we have moved")) return unsettled;
+  return `${sentence(detail.slice(0, detail.lastIndexOf(":")))} Close this, and decide them.`;
+}
+
 /** Shows what the other side would see. `send` is given the terms of just that, whatever colleagues have done meanwhile. */
 export function showSending(
   negotiation: Negotiation,
@@ -70,7 +75,8 @@ export function showSending(
     } catch (error) {
       if (signal.aborted) return;
       const isUnsettled = isFinal(error) && error.code === "unsettled";
-      const complaint = h("p", { class: "complaint", role: "alert" }, isUnsettled ? unsettled : sentence((error as Error).message));
+      const { message } = error as Error;
+      const complaint = h("p", { class: "complaint", role: "alert" }, isUnsettled ? explainUnsettled(message) : sentence(message));
       show("It cannot be sent yet.", complaint, isUnsettled && h("button", { onclick: () => load(true) }, "Show it anyway"));
     }
   }
@@ -81,7 +87,7 @@ export function showSending(
   void load();
 }
 
-function drawPreview({ changes, cut, comments, withheld }: TurnPreview): Child[] {
+function drawPreview({ changes, cut, comments, overruled = [], withheld }: TurnPreview): Child[] {
   const section = (title: string, items: HTMLElement[]) =>
     items.length > 0 && h("section", { "aria-label": title }, h("h3", {}, title), ...items);
   const behind = [
@@ -90,6 +96,10 @@ function drawPreview({ changes, cut, comments, withheld }: TurnPreview): Child[]
     "Every reason, the history, and who of us changed what",
   ];
   return [
+    section(
+      "Nobody has decided these, but they go out as rejected",
+      overruled.map((change) => h("div", { class: "item" }, byline(change), h("p", { class: "complaint" }, sentence(change.text)))),
+    ),
     section("Our changes", changes.filter(({ ours }) => ours).map(drawChange)),
     section("Their changes that we have not decided", changes.filter(({ ours }) => !ours).map(drawChange)),
     cut && h("p", { class: "complaint" }, "There are more changes than can be shown here. Read the file in Word before you send it."),

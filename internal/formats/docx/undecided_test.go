@@ -1,0 +1,123 @@
+package docx
+
+import (
+	"context"
+	"io"
+	"regexp"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+)
+
+// moveClause takes it to the end, with the suggestions in it.
+func (n *talks) moveClause(clause string) {
+	n.Helper()
+	from, to := n.find(clause)
+	source := n.version(0, n.Docs[0].Version()).ForSlices()
+	n.paste(source, operation.Patch{At: from, Delete: to - from}, operation.Patch{At: source.Len(), Copy: &operation.Copy{Version: "base", From: from, To: to}})
+}
+
+func (n *talks) preview() TurnPreview {
+	n.Helper()
+	preview, err := Send(context.Background(), io.Discard, n.at(0), Turn{As: ourFirm, Theirs: func() (*Reading, error) { return n.read(n.theirs) }})
+	n.want("the error", err, nil)
+	return preview
+}
+
+var laterClauses = paragraphsOfLines("The term is one year.\nNotices go by post.\nThe law is that of England.\n")
+
+func notedFile(t *testing.T, first, note string) []byte {
+	return withNotes(listParts(t, "decimal %1.", para(first)+atLevel(0, bookmarked(1, plain("Caps.")))+laterClauses), note)
+}
+
+func TestATurnSaysWhichUndecidedChangesItWouldReject(t *testing.T) {
+	first := notedFile(t, noted("Fees are due.", 1), plain("In euros."))
+	for _, c := range []struct {
+		reply []byte
+		quote string
+	}{
+		{notedFile(t, noted("Fees are not due.", 1), plain("In euros.")), "add “not”"},
+		{notedFile(t, noted("Fees are due.", 1), plain("In pounds.")), "replace “euros” with “pounds”"},
+	} {
+		n := exchange(t, first, c.reply)
+		n.want("what is rejected as it stands", len(n.preview().Overruled), 0)
+		n.moveClause("Fees are due.\n")
+		n.want("what is rejected once it has moved", n.preview().Displaced(), []Overruled{{SentRemark{Counterparty, c.quote}, false}})
+	}
+	n := exchange(t, first, notedFile(t, noted("Costs are due.", 1), plain("In euros.")))
+	n.replace("Fees", "Dues")
+	n.want("what is rejected once it is outdated", n.preview().Overruled, []Overruled{{SentRemark{Counterparty, "replace “Fees” with “Costs”"}, true}})
+}
+
+func TestAMovedNoteKeepsItsScriptsReferencesAndLinks(t *testing.T) {
+	note := plain("Up to 10") + styledRun(superscript, "6") + citation(plain("1")) + field(`HYPERLINK "https://example.com/policy"`, plain("Policy"))
+	first := notedFile(t, noted("Fees", 1)+plain(" are due."), note)
+	wantNotes := func(n *talks, file []byte, copies int) {
+		for _, kept := range []string{`superscript"/></w:rPr><w:\w+[^>]*>6<`, "REF _Ref1", "example.com/policy"} {
+			n.want("the notes that have "+kept, len(regexp.MustCompile(kept).FindAllString(partsOf(t, file)[footnotesPart], -1)), copies)
+		}
+	}
+	n := &talks{opened: open(t, first), theirs: first}
+	n.moveClause("Fees are due.\n")
+	wantNotes(n, n.sendLawfully(), 2)
+
+	n = exchange(t, first, notedFile(t, noted("Fees are due.", 1), note))
+	n.decideAll(review.Accepted)
+	wantNotes(n, n.export(true), 1)
+}
+
+func TestTheirMoveOfANoteThatWeRewordedIsOutdated(t *testing.T) {
+	first := notedFile(t, noted("Fees", 1)+plain(" are due."), plain("Within 60 days."))
+	n := &talks{opened: open(t, first), theirs: first}
+	n.send()
+	n.rewordNote("Within 10 days.")
+	n.receive(notedFile(t, noted("Fees are due.", 1), plain("Within 60 days.")))
+	n.want("the changes that are outdated", strings.Count(strings.Join(n.changes(), "\n"), "(outdated)"), 2)
+}
+
+func commentedFile(t *testing.T, body, note string, date int) []byte {
+	parts := partsOf(t, bodyFile(body))
+	parts["word/comments.xml"] = "<w:comments" + declareW + "><w:comment" + regexp.MustCompile(`w:id="\d+"`).ReplaceAllString(by(date), `w:id="1"`) + ">" + para(plain("Not agreed.")) + "</w:comment></w:comments>"
+	return withNotes(parts, note)
+}
+
+func objectedTo(runs string) string {
+	return `<w:commentRangeStart w:id="1"/>` + runs + `<w:commentRangeEnd w:id="1"/>` + inRun(`<w:commentReference w:id="1"/>`)
+}
+
+func TestTheSameWordsOnAnotherClauseAndDayAreAnotherComment(t *testing.T) {
+	onFees, onTerm := para(objectedTo(plain("Fees.")))+para(plain("Term.")), para(plain("Fees."))+para(objectedTo(plain("Term.")))
+	for _, c := range []struct {
+		body        string
+		date, added int
+	}{{onTerm, 2, 1}, {onTerm, 1, 0}, {onFees, 2, 0}} {
+		n := exchange(t, bodyFile(paragraphsOfLines("Fees.\nTerm.\n")), commentedFile(t, onFees, "", 1))
+		n.send()
+		n.want("the new comments", n.receive(commentedFile(t, c.body, "", c.date)).Comments, c.added)
+	}
+}
+
+func TestTheirCommentGoesBackOnTheWordsThatItWasAbout(t *testing.T) {
+	fees, term := para(noted("Fees are due.", 1)), para(plain("Term."))
+	for words, file := range map[string][]byte{
+		"Audit.":     commentedFile(t, fees+para(objectedTo(plain("Audit.")))+term, plain("Net."), 1),
+		"TermLength": commentedFile(t, fees+para(del(2, plain("Term")), objectedTo(ins(2, plain("Length"))), plain(".")), plain("Net."), 1),
+		"due.":       commentedFile(t, fees+term, objectedTo(plain("Net.")), 1),
+	} {
+		n := exchange(t, withNotes(partsOf(t, bodyFile(fees+term)), plain("Net.")), file)
+		anchored := regexp.MustCompile(`<w:commentRangeStart.*<w:commentRangeEnd[^>]*>`).FindString(partsOf(t, n.sendLawfully())[mainPart])
+		n.want("the words that it is on", bareWords(anchored), words)
+	}
+}
+
+func TestATurnKeepsBracketsTogether(t *testing.T) {
+	for _, c := range [][2]string{{"thirty (30)", "fifteen (15)"}, {"ten (10%)", "two (2%)"}, {"(a) first", "(b) second"}} {
+		first := bodyFile(para(plain("Within " + c[0] + " days.")))
+		n := &talks{opened: open(t, first), theirs: first}
+		n.replace(c[0], c[1])
+		change := n.preview().Changes[0]
+		n.want("the change", [2]string{change.Old, change.New}, c)
+	}
+}
