@@ -118,7 +118,7 @@ func checkAMovedClause(t *testing.T, d reviewed) {
 	r.want(reply+"r1", edited(t, sent, "are due", "are never due"), 201)
 	edit("ann:3", `[{"at":0,"delete":14},{"at":64,"copy":{"version":"NOW","from":0,"to":14}}]`)
 	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 409, "unsettled", "add “never”")
-	r.want("POST "+d.path+"/suggestions/"+d.wantPending(t, "never ")[0]+"/accept", "", 200)
+	r.want("POST "+d.path+"/suggestions/"+d.wantPending(t, "never ")[0]+"/reject", "", 200)
 	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 201)
 }
 
