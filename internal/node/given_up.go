@@ -77,7 +77,7 @@ func (g *givenUp) copy(d *disk, parent string, shards placement.Set) {
 		return
 	}
 	g.holds, g.fresh = g.holds|shards, g.fresh|shards
-	slog.Error("these shards hold edits that the other two sites have given up: keeping what may be the only copy, and fetching the shards again",
+	slog.Error("these shards may hold edits that the other two sites have given up: keeping what may be the only copy",
 		"shards", reconciler.Describe(shards), "kept_in", g.dir)
 }
 

@@ -184,9 +184,12 @@ func (n *node) Purge(mesh.Shard) <-chan error {
 	return done
 }
 
+// SetAside is right only for an old copy from another timeline. A replica that finds its history given up has already failed the run.
 func (n *node) SetAside(shard mesh.Shard) <-chan error {
-	n.w.failf("%v finds that its history of shard %d was given up", n.machine, shard)
-	return nil
+	if stored, _ := replica.StateOnDisk(n.disk, shard); stored.Timeline == n.w.timeline[shard] && !n.groups.losesEdits {
+		n.w.failf("%v finds that its history of shard %d was given up", n.machine, shard)
+	}
+	return n.Erase(shard)
 }
 
 func (n *node) Alive() []string {

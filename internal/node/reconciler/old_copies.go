@@ -40,6 +40,14 @@ func (r *Reconciler[R]) markOutdated(newlyUsed placement.Set, layout *directory.
 	}
 }
 
+// discard erases an old copy that is superseded. A new timeline may have given up some of its edits, so one from another is set aside.
+func (r *Reconciler[R]) discard(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) {
+	slot := &r.slots[shard]
+	onAnother := layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return theirs.State.Timeline != slot.stored.Timeline })
+	slot.givenUp = slot.givenUp || onAnother != 0 && !slot.stored.DiskInstalled.IsZero()
+	r.erase(shard)
+}
+
 // surveyOldCopies tells the mover which are still needed, and which of those that are fit to run should take their shards back.
 func (r *Reconciler[R]) surveyOldCopies(fit placement.Set, now mesh.Instant) {
 	layout, inputs := r.directory.Layout(), &r.planner.inputs

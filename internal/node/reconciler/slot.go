@@ -145,7 +145,7 @@ func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, no
 	}
 	switch {
 	case r.outdated.Has(shard):
-		r.erase(shard)
+		r.discard(shard, layout, now)
 	case !wanted:
 		r.retireOldCopy(shard, layout, now)
 	case slot.givenUp && r.othersWorkWithoutIt(shard, layout, now):
@@ -168,7 +168,7 @@ func (r *Reconciler[R]) retireOldCopy(shard mesh.Shard, layout *directory.Layout
 	switch unusedFor := now.Sub(slot.wantedAt); {
 	case !r.copies.Has(shard), r.IsKept(shard) && unusedFor <= keepOldCopyFor:
 	case r.replaced(shard, layout, now, unusedFor):
-		r.erase(shard)
+		r.discard(shard, layout, now)
 	case unusedFor > keepOldCopyFor && now.Sub(slot.purgedAt) >= purgeEvery:
 		if _, heard := layout.Neighbour(shard).Report(shard, now); heard {
 			slot.purged, slot.purgedAt = r.env.Purge(shard), now

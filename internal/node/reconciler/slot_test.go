@@ -39,7 +39,12 @@ func (s *switchboard) SendPing(p *directory.Peer, message []byte) {
 // eraser is a reconciler's environment that records which shards are erased.
 type eraser struct {
 	warmer
-	erased, purged placement.Set
+	erased, purged, setAside placement.Set
+}
+
+func (e *eraser) SetAside(shard mesh.Shard) <-chan error {
+	e.setAside = e.setAside.With(shard)
+	return make(chan error)
 }
 
 func (e *eraser) Purge(shard mesh.Shard) <-chan error {
@@ -52,50 +57,62 @@ func (e *eraser) Erase(shard mesh.Shard) <-chan error {
 	return make(chan error)
 }
 
-// The shard has moved, and its new host takes a long time to fill. The old copy may have text that has been erased since.
-func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
+// retire has a node keep an old copy of a shard for a while. The sites in ahead have installed a later view, on the given timeline. The other two sites are sound anyway.
+func retire(ahead []string, timeline view.Timeline, after time.Duration) *eraser {
 	nodes := []cluster.Node{{Site: "a", Name: "old"}, {Site: "a", Name: "1"}, {Site: "b", Name: "1"}, {Site: "c", Name: "1"}}
 	var table placement.Table
 	for site := range mesh.Everyone.All() {
 		table.Give(site, 0, "1")
 	}
+	var states [mesh.Shards]view.State
+	states[0].DiskInstalled.Round = 1
+	board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
+	open := func(self cluster.Node) *directory.Directory {
+		return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
+	}
+	board.asker = open(nodes[0])
+	board.asker.Announce(directory.Announcement{Watching: placement.All})
+	for _, n := range nodes[1:] {
+		board.others[n.Site+"/1"] = open(n)
+		status := replica.Status{Progress: replica.Progress{Sound: n.Site != "a"}, State: states[0]}
+		if slices.Contains(ahead, n.Site) {
+			status.Sound, status.State.DiskInstalled.Round, status.State.Timeline = true, 2, timeline
+		}
+		board.others[n.Site+"/1"].Post(0, &status)
+	}
+	env := new(eraser)
+	r := New[Replica](Config{Directory: board.asker, Copies: placement.All, States: states}, env)
+	for _, pause := range []time.Duration{0, after} {
+		board.now = board.now.Add(pause)
+		board.asker.ProbeAll()
+		r.reconcile(0, board.asker.Layout(), board.now)
+	}
+	return env
+}
+
+// The shard has moved, and its new host takes a long time to fill. The old copy may have text that has been erased since.
+func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
 	for _, c := range []struct {
-		ahead  []string // these have installed a later view than the old copy. The others are sound too
+		ahead  []string
 		after  time.Duration
 		erased bool
 	}{
 		{[]string{"a", "b"}, 0, true}, {[]string{"a"}, 0, false},
 		{[]string{"b", "c"}, time.Minute, false}, {[]string{"b", "c"}, 4 * time.Minute, true}, {[]string{"b"}, time.Hour, false},
 	} {
-		var states [mesh.Shards]view.State
-		states[0].DiskInstalled.Round = 1
-		board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
-		open := func(self cluster.Node) *directory.Directory {
-			return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
-		}
-		board.asker = open(nodes[0])
-		board.asker.Announce(directory.Announcement{Watching: placement.All})
-		for _, n := range nodes[1:] {
-			board.others[n.Site+"/1"] = open(n)
-			status := replica.Status{Progress: replica.Progress{Sound: n.Site != "a"}, State: states[0]}
-			if slices.Contains(c.ahead, n.Site) {
-				status.Sound, status.State.DiskInstalled.Round = true, 2
-			}
-			board.others[n.Site+"/1"].Post(0, &status)
-		}
-		env := new(eraser)
-		r := New[Replica](Config{Directory: board.asker, Copies: placement.All, States: states}, env)
-		for _, pause := range []time.Duration{0, c.after} {
-			board.now = board.now.Add(pause)
-			board.asker.ProbeAll()
-			r.reconcile(0, board.asker.Layout(), board.now)
-		}
+		env := retire(c.ahead, 0, c.after)
 		if env.erased.Has(0) != c.erased {
 			t.Errorf("after %v, with later views at %v, erased: %v", c.after, c.ahead, !c.erased)
 		}
 		if kept := !c.erased && c.after > keepOldCopyFor; env.purged.Has(0) != kept {
 			t.Errorf("after %v, with later views at %v, purged: %v", c.after, c.ahead, !kept)
 		}
+	}
+}
+
+func TestAnOldCopyFromAnotherTimelineIsSetAside(t *testing.T) {
+	if env := retire([]string{"a", "b", "c"}, 7, 0); env.erased.Has(0) || !env.setAside.Has(0) {
+		t.Errorf("erased: %v, set aside: %v", env.erased.Has(0), env.setAside.Has(0))
 	}
 }
 
