@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/view"
@@ -165,7 +166,9 @@ func (n *Node) keepSaving(ctx context.Context) {
 	for {
 		select {
 		case <-n.disk.unsaved:
-			if err := n.disk.saveTable(n.directory.Layout()); err != nil {
+			if !n.hasRoomToFollow() {
+				time.AfterFunc(time.Second, n.disk.tableChanged)
+			} else if err := n.disk.saveTable(n.directory.Layout()); err != nil {
 				slog.Error("cannot save the table of shards", "error", err)
 			}
 		case <-n.disk.Damaged():

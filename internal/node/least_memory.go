@@ -44,7 +44,9 @@ func (n *Node) followLeastMemory() {
 	if least == before {
 		return
 	}
-	n.budget.setLeast(least)
+	if n.budget.setLeast(least); !n.hasRoomToFollow() {
+		return
+	}
 	if err := n.disk.save(keyLeastMemory, strconv.AppendInt(nil, int64(least), 10)); err != nil {
 		slog.Error("cannot save the least budget of memory in the cluster", "error", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pool"
@@ -24,6 +25,7 @@ type site struct {
 	learner      *process                          // copies the shards, to take over from process
 	predecessors [mesh.Shards]*replica.Predecessor // of the last process to hand over
 	disk         *disk
+	room         *capacity.Disk // nil sets no limit
 	backups      []*disk
 	bad          bool // its disk is old or empty, and has not been made whole
 	givenUp      bool // its disk is from a timeline that was given up, so what it has committed does not count
@@ -109,7 +111,7 @@ func (w *World) launch(role **process, s *site, disk *disk) {
 // newShared has a stopwatch that stands still, since a core takes no virtual time.
 func (p *process) newShared() *replica.Shared {
 	marks := precedence.NewNode(p.site.id, p.w.serial+1, p.Now())
-	return replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), marks, replica.Capacity{})
+	return replica.NewShared(document.NewResources(1<<30, func() time.Duration { return 0 }), marks, replica.Capacity{Disk: p.site.room})
 }
 
 func (p *process) open(shard mesh.Shard) {

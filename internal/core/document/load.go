@@ -237,6 +237,9 @@ func (s *Set) imageIfDue(d *Document) {
 	if !s.imageIsDue(d) || d.busy || d.untidy && atRest {
 		return // A checkpoint may be deleting old images. A document at rest will get no other image, so it is purged first.
 	}
+	if !s.node.Disk.HasRoomToFollow(0) {
+		return
+	}
 	frozen, replayed := d.text.Freeze(), d.manifest.Replay
 	w, class := s.tables.Chunks().NewWriter(d.name, s.tuning.ChunkBytes), job.Disk
 	if d.imageTime() > jobTime {

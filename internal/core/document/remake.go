@@ -57,7 +57,7 @@ func (s *Set) hasDamagedTail(d *Document) bool {
 
 // remakeIfDue waits for a checkpoint, which may be deleting the image chunks that the manifest does not name.
 func (s *Set) remakeIfDue(d *Document) {
-	if d.remaking.due == 0 || d.busy || d.imaging {
+	if d.remaking.due == 0 || d.busy || d.imaging || !s.node.Disk.HasRoomToFollow(0) {
 		return
 	}
 	from, past, bytes := d.remaking.due, s.pastOf(d), s.loadBytes(d)

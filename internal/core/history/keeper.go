@@ -203,7 +203,8 @@ func (k *Keeper) advance(docs *document.Set, d *kept) bool {
 	idle := now.Sub(d.usedAt) >= idleAfter
 	d.wanted = d.wanted && !idle
 	due := d.behind && !k.isTooEarly()
-	if d.wanted || due && k.config.Node.Spare.Available(k.mostLoad(d), now) {
+	onlyReads := d.indexed == nil && !d.damaged
+	if (d.wanted || due && k.config.Node.Spare.Available(k.mostLoad(d), now)) && (onlyReads || k.config.Node.Disk.HasRoomToFollow(0)) {
 		k.index(docs, d)
 	}
 	awaited := now.Sub(d.askedAt) < idleAfter/6 // A client that gave up waiting will be back.

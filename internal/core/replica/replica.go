@@ -101,6 +101,7 @@ type Replica struct {
 	partnered mesh.Moment  // when another site was last active in this view, or changing views with this one
 	preloadAt mesh.Moment  // when this learner began to load the texts that are being edited
 	damagedAt *mesh.Vector // what was committed when a row was found that cannot be mended
+	awaitRoom []job.Job    // they would write to a disk that is all but full
 	serving   bool
 	counters  Counters
 	usage     usage
@@ -233,6 +234,10 @@ func (r *Replica) startJob(class job.Class, run func() job.Result) {
 
 func (r *Replica) addJob(j job.Job) {
 	j.Run = r.cleaner.Track(j.Run)
+	if j.Class == job.Disk && !r.config.Shared.follows() {
+		r.awaitRoom = append(r.awaitRoom, j)
+		return
+	}
 	r.out.Jobs = append(r.out.Jobs, j)
 }
 
@@ -314,13 +319,19 @@ func (r *Replica) advance(tick bool) {
 		r.askForRecords(tick)
 	}
 	r.pace(tick)
-	r.persist()
+	hasRoom := r.config.Shared.follows() // A write that finds none at all ends the process.
+	if hasRoom {
+		r.persist()
+	}
 	r.sendSpeculation()
 	r.replicate()
 
 	// These wait for the turn's write, so they come after it.
-	r.installSnapshot()
-	r.checkpoint(tick)
+	if hasRoom {
+		r.installSnapshot()
+		r.checkpoint(tick)
+		r.out.Jobs, r.awaitRoom = append(r.out.Jobs, r.awaitRoom...), nil
+	}
 	r.trim()
 	r.startJobs()
 	r.report()
