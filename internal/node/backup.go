@@ -113,18 +113,13 @@ func RestoreDiskFrom(dir, folder string, converters ...store.Converter) error {
 	return store.RestoreFrom(dir, folder, markRestored, converters...)
 }
 
-func markRestored(restored kv.Disk) error {
+func markRestored(restored kv.Disk) (err error) {
 	var batch kv.Batch
 	policy.MarkRestored(&batch)
-	return markShards(restored, batch, (*view.HardState).MarkRestored)
-}
-
-// markShards commits its marks together with a batch.
-func markShards(disk kv.Disk, batch kv.Batch, mark func(*view.HardState)) (err error) {
 	for shard := range placement.All.Each() {
-		err = errors.Join(err, replica.Mark(&batch, disk, shard, mark))
+		err = errors.Join(err, replica.Mark(&batch, restored, shard, (*view.HardState).MarkRestored))
 	}
-	return errors.Join(err, disk.Commit(batch))
+	return errors.Join(err, restored.Commit(batch))
 }
 
 // copyOf asks a node for some of its rows.

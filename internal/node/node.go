@@ -100,10 +100,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 		listener.Close()
 		return nil, err
 	}
-	if err = n.disk.takeSeal(config.Dir); err == nil {
-		err = n.disk.noteLocation(config)
-	}
-	if err != nil {
+	if err := n.disk.takeSeal(config.Dir); err != nil {
 		return nil, errors.Join(err, listener.Close(), n.disk.Close())
 	}
 	n.directory = directory.New(directory.Config{

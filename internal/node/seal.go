@@ -1,11 +1,14 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/view"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/seal"
 )
 
@@ -15,13 +18,21 @@ func (d *disk) takeSeal(dir string) (err error) {
 		slog.Warn("this node cannot keep a seal, so after a restart it will need both other sites", "error", err)
 		return nil
 	}
-	switch d.seal.Judge(d.Found()) {
-	case seal.Current:
-		slog.Info("the seal shows that the disk is current")
-	case seal.Old:
+	run, commit := d.Found()
+	var marks kv.Batch
+	var verdicts [mesh.Shards]seal.Verdict
+	for shard := range placement.All.Each() {
+		if verdicts[shard] = d.seal.Judge(shard, run, commit); verdicts[shard] == seal.Old {
+			err = errors.Join(err, replica.Mark(&marks, d.Store, shard, d.seal.Last(shard).MarkOldCopy))
+		}
+	}
+	switch {
+	case slices.Contains(verdicts[:], seal.Old):
 		slog.Warn("the seal shows that the disk is an old copy")
-		err = markShards(d.Store, nil, (*view.HardState).MarkOld)
-	case seal.PutBack:
+		err = errors.Join(err, d.Commit(marks))
+	case verdicts[0] == seal.Current:
+		slog.Info("the seal shows that the disk is current")
+	case verdicts[0] == seal.PutBack:
 		slog.Warn("the seal shows that the disk has been put back after a run on another")
 	}
 	if err != nil {

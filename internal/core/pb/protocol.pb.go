@@ -204,6 +204,8 @@ type HardState struct {
 	Owed          *HardState_Owed        `protobuf:"bytes,11,opt,name=owed,proto3" json:"owed,omitempty"`
 	StandsIn      bool                   `protobuf:"varint,12,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	Relocated     bool                   `protobuf:"varint,13,opt,name=relocated,proto3" json:"relocated,omitempty"`
+	Location      uint32                 `protobuf:"fixed32,14,opt,name=location,proto3" json:"location,omitempty"`
+	Forgotten     *HardState_Owed        `protobuf:"bytes,15,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,20 @@ func (x *HardState) GetRelocated() bool {
 		return x.Relocated
 	}
 	return false
+}
+
+func (x *HardState) GetLocation() uint32 {
+	if x != nil {
+		return x.Location
+	}
+	return 0
+}
+
+func (x *HardState) GetForgotten() *HardState_Owed {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
 }
 
 // ViewState is view.State.
@@ -1667,7 +1683,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x11.quillmesh.BallotR\x05since\"G\n" +
 	"\x06Voters\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\rR\x05sites\x12'\n" +
-	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xc6\x04\n" +
+	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\x9b\x05\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x128\n" +
@@ -1682,7 +1698,9 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	" \x01(\v2\x11.quillmesh.BallotR\brejoined\x12-\n" +
 	"\x04owed\x18\v \x01(\v2\x19.quillmesh.HardState.OwedR\x04owed\x12\x1b\n" +
 	"\tstands_in\x18\f \x01(\bR\bstandsIn\x12\x1c\n" +
-	"\trelocated\x18\r \x01(\bR\trelocated\x1a]\n" +
+	"\trelocated\x18\r \x01(\bR\trelocated\x12\x1a\n" +
+	"\blocation\x18\x0e \x01(\aR\blocation\x127\n" +
+	"\tforgotten\x18\x0f \x01(\v2\x19.quillmesh.HardState.OwedR\tforgotten\x1a]\n" +
 	"\x04Owed\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\aR\btimeline\x12\x12\n" +
@@ -1833,46 +1851,47 @@ var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	2,  // 5: quillmesh.HardState.voters:type_name -> quillmesh.Voters
 	0,  // 6: quillmesh.HardState.rejoined:type_name -> quillmesh.Ballot
 	15, // 7: quillmesh.HardState.owed:type_name -> quillmesh.HardState.Owed
-	3,  // 8: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
-	0,  // 9: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
-	0,  // 10: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
-	16, // 11: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
-	17, // 12: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
-	0,  // 13: quillmesh.View.ballot:type_name -> quillmesh.Ballot
-	0,  // 14: quillmesh.View.base:type_name -> quillmesh.Ballot
-	0,  // 15: quillmesh.View.override:type_name -> quillmesh.Ballot
-	19, // 16: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
-	20, // 17: quillmesh.View.forks:type_name -> quillmesh.View.Fork
-	0,  // 18: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	21, // 19: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	1,  // 20: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	2,  // 21: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
-	0,  // 22: quillmesh.Votes.view:type_name -> quillmesh.Ballot
-	0,  // 23: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	6,  // 24: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	22, // 25: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
-	0,  // 26: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	7,  // 27: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	4,  // 28: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	5,  // 29: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 30: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	5,  // 31: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 32: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 33: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	4,  // 34: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	0,  // 35: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
-	18, // 36: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
-	0,  // 37: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
-	0,  // 38: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 39: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 40: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 41: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	7,  // 42: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	15, // 8: quillmesh.HardState.forgotten:type_name -> quillmesh.HardState.Owed
+	3,  // 9: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
+	0,  // 10: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
+	0,  // 11: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
+	16, // 12: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
+	17, // 13: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
+	0,  // 14: quillmesh.View.ballot:type_name -> quillmesh.Ballot
+	0,  // 15: quillmesh.View.base:type_name -> quillmesh.Ballot
+	0,  // 16: quillmesh.View.override:type_name -> quillmesh.Ballot
+	19, // 17: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
+	20, // 18: quillmesh.View.forks:type_name -> quillmesh.View.Fork
+	0,  // 19: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
+	21, // 20: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	1,  // 21: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	2,  // 22: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	0,  // 23: quillmesh.Votes.view:type_name -> quillmesh.Ballot
+	0,  // 24: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
+	6,  // 25: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	22, // 26: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	0,  // 27: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
+	7,  // 28: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	4,  // 29: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	5,  // 30: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 31: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	5,  // 32: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 33: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 34: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	4,  // 35: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	0,  // 36: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
+	18, // 37: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
+	0,  // 38: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 39: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 40: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 41: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 42: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	7,  // 43: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }

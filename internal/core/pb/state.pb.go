@@ -1260,7 +1260,9 @@ type ChunkRequest struct {
 	// The same in a reminder, so that a donor sends a large reply only once.
 	Attempt uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// A mesh.Need.
-	Need          uint32 `protobuf:"varint,4,opt,name=need,proto3" json:"need,omitempty"`
+	Need uint32 `protobuf:"varint,4,opt,name=need,proto3" json:"need,omitempty"`
+	// The first chunk is a payload, which the asker takes from the reply to any request.
+	Payload       bool `protobuf:"varint,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,13 @@ func (x *ChunkRequest) GetNeed() uint32 {
 		return x.Need
 	}
 	return 0
+}
+
+func (x *ChunkRequest) GetPayload() bool {
+	if x != nil {
+		return x.Payload
+	}
+	return false
 }
 
 type ChunkReply struct {
@@ -2564,12 +2573,13 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12%\n" +
 	"\x03ref\x18\x02 \x01(\v2\x13.quillmesh.ChunkRefR\x03ref\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06erased\x18\x04 \x01(\bR\x06erased\"~\n" +
+	"\x06erased\x18\x04 \x01(\bR\x06erased\"\x98\x01\n" +
 	"\fChunkRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x10.quillmesh.ChunkR\x06chunks\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x12\n" +
-	"\x04need\x18\x04 \x01(\rR\x04need\"N\n" +
+	"\x04need\x18\x04 \x01(\rR\x04need\x12\x18\n" +
+	"\apayload\x18\x05 \x01(\bR\apayload\"N\n" +
 	"\n" +
 	"ChunkReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12(\n" +

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/core/transfer"
 	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/wire"
@@ -105,6 +106,11 @@ func (m *control) deliver(r *Replica, from Address) {
 	if m.namesByNumbers() && (m.origin != r.origin() || r.installing()) {
 		return
 	}
+	if m.origin != r.origin() {
+		for _, c := range m.chunks() {
+			c.Erased = false // A restore may have undone another timeline's erasure.
+		}
+	}
 	reply := func(answer proto.Message) { r.sendControl(answer, replyTo(m.body, from)) }
 	switch body := m.body.(type) {
 	case *pb.SnapshotRequest:
@@ -143,7 +149,7 @@ func replyTo(request proto.Message, from Address) Envelope {
 	case *pb.SnapshotRequest:
 		return Envelope{To: from, Need: mesh.ForVote}
 	case *pb.ChunkRequest:
-		return Envelope{To: from, Need: mesh.Need(m.Need), Answers: m.Number}
+		return Envelope{To: from, Need: mesh.Need(m.Need), Answers: transfer.Subject(m)}
 	case *pb.RecordRequest:
 		if len(m.Names) > 0 {
 			return Envelope{To: from, Need: mesh.ForVote}

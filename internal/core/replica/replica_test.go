@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/history"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
@@ -112,6 +113,29 @@ func TestNoSettingKeepsIDsOrLedgersForLessThanIsPromised(t *testing.T) {
 		r.config.Tuning.History.Keep = history.KeepFor(c.history)
 		if keep := r.retention(); keep.IDs != day || keep.Ledger != c.ledger {
 			t.Errorf("with pool days of %v and history of %v, IDs are kept for %v and ledgers for %v", c.period, c.history, keep.IDs, keep.Ledger)
+		}
+	}
+}
+
+func TestOnlyADonorOnTheSameTimelineIsBelievedThatADocumentIsErased(t *testing.T) {
+	for timeline, believed := range []bool{true, false} {
+		r := must(Open(configOn(kvtest.NewDisk())))
+		clock := Clock{Now: mesh.Instant(time.Hour)}
+		r.Probed(1, &Status{Progress: Progress{Incarnation: 1}}, clock.Now)
+		r.Ready(clock)
+		id := chunk.ID{Doc: "d", Ref: chunk.RefOf(chunk.History, []byte("a paste"))}
+		r.transfer.Payloads.Require(id, 1)
+		(&jobtest.Queue{Jobs: r.Ready(clock).Jobs}).Run(t)
+		for _, e := range r.Ready(clock).Messages {
+			if e.Data[0] == isChunkRequest {
+				request := must(decodeMessage(e.Data)).(*control).body.(*pb.ChunkRequest)
+				request.Chunks[0].Erased = true
+				reply := &control{origin{timeline: view.Timeline(timeline)}, &pb.ChunkReply{Number: request.Number, Chunks: request.Chunks}}
+				reply.deliver(r, Address{Site: 1})
+			}
+		}
+		if r.state.Docs.Erased("d") != believed {
+			t.Errorf("on the word of timeline %d, erased: %v", timeline, !believed)
 		}
 	}
 }

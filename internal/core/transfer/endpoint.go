@@ -78,7 +78,9 @@ func (e *Endpoint) Receive(message proto.Message, reply Reply) {
 	case *pb.ChunkRequest:
 		e.Donor.ServeChunks(m, reply)
 	case *pb.ChunkReply:
-		e.Puller.Receive(m)
+		if !e.Puller.Receive(m) {
+			e.Payloads.TakeLate(m)
+		}
 	case *pb.ManifestRequest:
 		e.Donor.ServeManifest(m, reply)
 	case *pb.ManifestReply:

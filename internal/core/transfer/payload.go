@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -104,6 +106,24 @@ func (ps *Payloads) Take(id chunk.ID, data []byte, saved func()) {
 	if p := ps.findOrAdd(id); !p.saved && !p.busy {
 		ps.save(p, data, saved)
 	}
+}
+
+// TakeLate keeps the payloads that are still required from a reply whose request was given up. On a narrow line every request is.
+func (ps *Payloads) TakeLate(m *pb.ChunkReply) {
+	for _, c := range m.Chunks {
+		if id := chunk.IDFrom(c); ps.find(id) != nil && len(c.GetData()) == id.Size && ps.config.Disk.HasRoomToFollow(id.Size) {
+			ps.Take(id, c.GetData(), func() {})
+		}
+	}
+}
+
+// Subject is the same for two requests if the reply to one will do for the other, so that only one need be on its way.
+func Subject(m *pb.ChunkRequest) uint64 {
+	if len(m.Chunks) != 1 || !m.Payload {
+		return m.Number
+	}
+	id := chunk.IDFrom(m.Chunks[0])
+	return binary.BigEndian.Uint64(id.Hash[:]) ^ uint64(crc32.ChecksumIEEE([]byte(id.Doc)))
 }
 
 func (ps *Payloads) save(p *payload, data []byte, then func()) {

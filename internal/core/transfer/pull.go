@@ -312,7 +312,7 @@ func (r *request) hasRoom(id chunk.ID, limit int) bool {
 }
 
 func (p *Puller) send(r *request) {
-	m := &pb.ChunkRequest{Number: r.number, Attempt: r.attempt, Need: uint32(r.need)}
+	m := &pb.ChunkRequest{Number: r.number, Attempt: r.attempt, Need: uint32(r.need), Payload: r.fetches[0].holdsUpLog}
 	for _, id := range r.chunks {
 		m.Chunks = append(m.Chunks, id.Proto(nil))
 	}
@@ -366,11 +366,11 @@ func (p *Puller) forget(r *request) {
 	}
 }
 
-// Receive takes in a donor's reply.
-func (p *Puller) Receive(m *pb.ChunkReply) {
+// Receive takes in a donor's reply, and reports whether a request was waiting for it.
+func (p *Puller) Receive(m *pb.ChunkReply) bool {
 	i := slices.IndexFunc(p.requests, func(r *request) bool { return r.number == m.Number })
 	if i < 0 || p.requests[i].writing || len(m.Chunks) != len(p.requests[i].chunks) {
-		return
+		return false
 	}
 	r, chunks := p.requests[i], p.config.Tables.Chunks()
 	r.writing = true
@@ -391,6 +391,7 @@ func (p *Puller) Receive(m *pb.ChunkReply) {
 		}
 		return job.Result{Err: chunks.Disk.Commit(batch), Then: func() { p.written(r, good) }}
 	})
+	return true
 }
 
 // dropErased takes the data of erased documents out of a reply, so that their fetches fail.

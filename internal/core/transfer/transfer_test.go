@@ -260,6 +260,15 @@ func TestAPayloadThatWasNotPushedIsFetchedFromWhoeverHasIt(t *testing.T) {
 	}
 }
 
+func TestAPayloadIsTakenFromAReplyThatWasGivenUp(t *testing.T) {
+	r := newRig(t)
+	ref, data := chunk.Compress([]byte("a long paste"))
+	id := chunk.ID{Doc: "contract", Ref: ref}
+	r.sites[0].Payloads.Require(id, 1)
+	r.sites[0].Receive(&pb.ChunkReply{Number: 7, Chunks: []*pb.Chunk{id.Proto(data)}}, nil)
+	r.runUntil(func() bool { return r.sites[0].Payloads.Require(id, 1) })
+}
+
 func TestOnlyAPayloadThatNothingRefersToIsDeleted(t *testing.T) {
 	r := newRig(t)
 	r.reachable = 0

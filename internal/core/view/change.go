@@ -201,6 +201,7 @@ func (m *Machine) Install() bool {
 		panic(fmt.Sprintf("view: a view that starts with %v is installed on logs that end at %v", m.current.Start, held))
 	}
 	m.state.install(m.change.promises.Proposal)
+	m.state.Location = m.config.Location
 	m.change.skipped, m.retirement.overriding = nil, mesh.Moment{}
 	m.save(nil)
 	return true

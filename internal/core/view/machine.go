@@ -24,12 +24,13 @@ type Logs interface {
 
 // Config connects a Machine to the rest of its replica. It only reads Logs, Health and Peers.
 type Config struct {
-	Site    mesh.Site
-	Learner bool // it copies the shard, and takes no part until it is promoted
-	Arrival Arrival
-	Logs    Logs
-	Health  *health.Detector
-	Peers   *peers.Table
+	Site     mesh.Site
+	Learner  bool // it copies the shard, and takes no part until it is promoted
+	Arrival  Arrival
+	Location uint32 // names the node's address
+	Logs     Logs
+	Health   *health.Detector
+	Peers    *peers.Table
 
 	Now      func() mesh.Instant
 	Random   func() uint64               // unguessable, and never zero
@@ -108,6 +109,7 @@ type save struct {
 // NewMachine begins an incarnation, on a disk with the given hard state. The caller then has it Enter the disk's view.
 func NewMachine(config Config, hard HardState) *Machine {
 	m := &Machine{config: config, learner: config.Learner, state: State{HardState: hard, Incarnation: config.Random()}}
+	m.state.Relocated = hard.Location != 0 && hard.Location != config.Location
 	m.synced = m.state
 	if hard.Disk == 0 {
 		m.state.Disk, m.state.StandsIn = config.Random(), config.Arrival == TakesOver

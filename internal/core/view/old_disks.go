@@ -1,6 +1,10 @@
 package view
 
-import "quillmesh.dev/quillmesh/internal/mesh"
+import (
+	"slices"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 // This file finds out when two disks have gone back beside a site that may have missed what they held (rule 10).
 
@@ -80,8 +84,21 @@ func (p *Proposal) thirdVotedForAll(pair mesh.SiteSet) bool {
 	return p.Voters.Sites.Len() == 2 && p.Voters.Sites != pair
 }
 
-// MarkRelocated notes that the process which last had the disk, or the original of which this is a copy, may still run elsewhere.
-func (h *HardState) MarkRelocated() { h.Relocated = true }
+// hasForgottenCommits reports whether all the participants have restarted, and none has entries that a seal showed to be committed.
+func (r *request) hasForgottenCommits() bool {
+	isFound := func(owed *Owed) bool {
+		var found mesh.Vector
+		for s := range r.members.All() {
+			if state := &r.states[s]; !state.Installed.IsZero() || owed.View.Less(state.View) {
+				return true
+			} else if state.DiskInstalled == owed.View {
+				found = found.Join(state.Found)
+			}
+		}
+		return found.Includes(owed.Held)
+	}
+	return !r.restoresEverySite() && slices.ContainsFunc(r.states[:], func(s State) bool { return !isFound(&s.Forgotten) })
+}
 
 // mayBeSecondCluster reports whether two sites have been replaced, whose old processes are a quorum if they still run.
 // Nobody can tell those from dead ones. If all three are new, this is a cluster of its own, which takes no site from the first.

@@ -254,7 +254,7 @@ func (p *Proposal) check(r *request) error {
 		return ErrNoQuorum
 	case p.Founding && !mayFound:
 		return ErrFounded
-	case !p.Founding && (lost >= 2 || p.mayMissEdits(r)), r.lacking:
+	case !p.Founding && (lost >= 2 || p.mayMissEdits(r)), r.hasForgottenCommits(), r.lacking:
 		return ErrLostDisks
 	case !p.Founding && p.mayBeSecondCluster(r):
 		return ErrTwoReplaced

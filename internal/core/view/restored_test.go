@@ -63,3 +63,28 @@ func TestTwoOldDisksWaitUnlessAViewHasMadeUpForOne(t *testing.T) {
 		}
 	}
 }
+
+func TestThreeRestartedDisksWaitForWhatOneSealShowedToBeCommitted(t *testing.T) {
+	last := Ballot{Round: 1}
+	for held, want := range map[uint64]error{4: ErrLostDisks, 5: nil} {
+		r := &request{members: mesh.Everyone}
+		for site := range r.states {
+			r.states[site] = State{HardState: HardState{Whole: true, DiskInstalled: last, Promised: last}, View: last, Found: mesh.Vector{3}}
+		}
+		Seal{CommittedIn: last, Committed: mesh.Vector{5}}.MarkOldCopy(&r.states[0].HardState)
+		r.states[1].Found[0] = held
+		if _, err := plan(r); err != want {
+			t.Errorf("with %d of 5 entries at another site: %v", held, err)
+		}
+	}
+}
+
+func TestADiskIsRelocatedOnlyWhileItRunsAtAnotherAddress(t *testing.T) {
+	hard := HardState{Disk: 1, Location: 7}
+	for _, location := range []uint32{7, 8, 7} {
+		hard = NewMachine(Config{Location: location, Random: func() uint64 { return 1 }}, hard).state.HardState
+		if hard.Relocated != (location != 7) {
+			t.Errorf("at %d, relocated: %v", location, hard.Relocated)
+		}
+	}
+}

@@ -20,6 +20,12 @@ type Seal struct {
 	Serial, Decided uint64 // as in a Handoff
 }
 
+// MarkOldCopy marks a disk that has been found in the place of the seal's own.
+func (s Seal) MarkOldCopy(h *HardState) {
+	h.MarkOld()
+	h.Forgotten = Owed{s.CommittedIn, s.Timeline, s.Committed}
+}
+
 // resumption is a seal that has been neither taken up nor refused. Meanwhile the replica is a learner.
 type resumption struct {
 	seal    *Seal

@@ -124,7 +124,20 @@ func (m *Machine) bothOthers() (first, second *otherSite) {
 // Abandons reports whether a later view has given up entries that are committed here.
 // Only an override, or two bad disks at once, can do that. The replica must never enter that view.
 func (m *Machine) Abandons(next *View) bool {
-	return !m.current.sharedWith(next).Includes(m.config.Logs.Committed())
+	return !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
+}
+
+// mayBeCommitted is the entries here that a later view must keep. A disk does not record its last commits. So after a restart
+// any that it holds may have been acknowledged, unless a view change on their own timeline has judged them, or one that this disk took part in.
+func (m *Machine) mayBeCommitted(next *View) mesh.Vector {
+	own := &m.current
+	fork, left := next.leaves(own.Timeline)
+	judged := own.Timeline == next.Timeline || left && own.Ballot.Less(fork.Base)
+	tookPart := own.Ballot.Less(m.state.Voters.Since) // Every view change that begins a timeline renews the voters.
+	if restarted := m.state.Installed.IsZero() && m.state.DiskInstalled == own.Ballot; restarted && !judged && !tookPart {
+		return m.config.Logs.Held()
+	}
+	return m.config.Logs.Committed()
 }
 
 // Abandoned reports whether both other sites have gone on without entries that are committed here. The replica must then stop,

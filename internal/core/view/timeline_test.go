@@ -51,3 +51,16 @@ func TestAViewRemembersOnlyItsLatestForks(t *testing.T) {
 		t.Errorf("it has %d, and the last is %+v", len(v.Forks), v.Forks[len(v.Forks)-1])
 	}
 }
+
+func TestARestartedDiskKeepsTheEndOfItsLogsFromARestoreThatItTookNoPartIn(t *testing.T) {
+	s := founded(t).restart(c)
+	s.held = mesh.Vector{5, 5, 6}
+	own := *s.Current()
+	round := own.Ballot.Round
+	if next := restored(own, round+1, 5); !s.Abandons(&next) {
+		t.Error("it would cut an entry that may have been acknowledged")
+	}
+	if next := restored(after(own, round+1, 5), round+2, 5); s.Abandons(&next) {
+		t.Error("it clings to an entry that its own timeline had cut")
+	}
+}

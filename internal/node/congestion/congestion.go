@@ -93,6 +93,9 @@ func (w *Window) Delivered(bytes int, took time.Duration) {
 	}
 }
 
+// Restart is for a line that was so full that the probes could not tell of it.
+func (w *Window) Restart() { *w = Window{estimate: estimate{size: minSize}, base: w.base} }
+
 // growth is the share by which the window grows in a round trip. News of a queue takes that long, so near the size
 // that last filled the line it adds only what would be tolerated. The further it is from that size, the faster it goes.
 func (w *Window) growth() float64 {

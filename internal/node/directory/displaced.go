@@ -6,6 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/liveness"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/probe"
 )
@@ -21,14 +22,14 @@ func (d *Directory) ForDisplaced() []byte {
 }
 
 // HearDisplaced takes that message, and visits the statuses of its sender's replicas.
-func (p *Peer) HearDisplaced(message []byte, visit func(mesh.Shard, *replica.Status)) {
+func (p *Peer) HearDisplaced(message []byte, now mesh.Instant, visit func(mesh.Shard, *replica.Status)) {
 	var m pb.Pong
 	malformed := proto.Unmarshal(message, &m)
 	pong, err := probe.PongFromProto(&m)
 	if malformed != nil || err != nil {
 		return
 	}
-	p.displaces.Store(true)
+	p.displacedAt.Store(int64(now))
 	for shard := range pong.Changed.Each() {
 		visit(shard, &pong.Statuses[0])
 		pong.Statuses = pong.Statuses[1:]
@@ -36,9 +37,17 @@ func (p *Peer) HearDisplaced(message []byte, visit func(mesh.Shard, *replica.Sta
 }
 
 // DisplacedAt names a node whose last word was that this process is displaced there, or none.
+// The word of one that has fallen silent stands until both other sites answer this process.
 func (d *Directory) DisplacedAt() string {
+	now, answering := d.env.Now(), mesh.SiteSetOf(d.site)
 	for _, p := range d.Peers() {
-		if p.displaces.Load() {
+		if p.Up(now) && p.displacedAt.Load() == 0 {
+			answering = answering.With(p.Site)
+		}
+	}
+	for _, p := range d.Peers() {
+		at := mesh.Instant(p.displacedAt.Load())
+		if at != 0 && (answering != mesh.Everyone || liveness.GradeOf(at, now) != liveness.Down) {
 			return p.ID
 		}
 	}

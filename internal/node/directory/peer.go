@@ -17,12 +17,12 @@ type Peer struct {
 	Site mesh.Site
 	Name string
 
-	configured bool
-	detector   liveness.Detector // of its pongs
-	foreign    atomic.Bool
-	introduced atomic.Bool // the links know its name
-	direct     atomic.Bool
-	displaces  atomic.Bool // it listens to another process of this node's name
+	configured  bool
+	detector    liveness.Detector // of its pongs
+	foreign     atomic.Bool
+	introduced  atomic.Bool // the links know its name
+	direct      atomic.Bool
+	displacedAt atomic.Int64 // when it said that it listens to another process of this node's name, if that was its last word
 
 	endedRun atomic.Uint64 // the last of its processes that is known to have ended
 

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
@@ -133,11 +134,32 @@ type pongs struct {
 	pingedAt, upAt mesh.Instant
 	long           probe.Ping // the last that was answered with many statuses
 	longAt         mesh.Instant
+	unread         []sentPong // the long ones that no ping has shown to have arrived, oldest first
+}
+
+type sentPong struct {
+	changes uint64
+	at      mesh.Instant
+}
+
+// backedUpEvery is the longest pause between long pongs that are not getting through. Their sender is not graded Down for it.
+const backedUpEvery = time.Second
+
+// mustWait reports whether a long pong would only add to a backlog, and otherwise notes that it is sent.
+// A ping asks for all that has changed since the last pong that arrived. So the later they are, the longer, and they alone would keep a narrow line full.
+func (s *pongs) mustWait(pong probe.Pong, now mesh.Instant) bool {
+	const most = 64
+	s.unread = slices.DeleteFunc(s.unread, func(sent sentPong) bool { return sent.changes <= pong.Ping.Since.Changes })
+	if len(s.unread) > 0 && now.Sub(s.unread[0].at) > liveness.SlowAfter && now.Sub(s.longAt) < min(now.Sub(s.unread[0].at)/2, backedUpEvery) {
+		return true
+	}
+	s.unread = append(s.unread[:min(len(s.unread), most)], sentPong{pong.At.Changes, now})
+	return false
 }
 
 // repeats reports whether a pong is long, and has just been sent already on a new link. That
 // delivers a second's pings at once, and answering each in full would choke it while TCP is slow to start.
-// On a working link every ping is answered: staleness and fresh reads wait for it.
+// On a link that keeps up every ping is answered: staleness and fresh reads wait for it.
 func (p *Peer) repeats(pong probe.Pong, now mesh.Instant) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -146,11 +168,11 @@ func (p *Peer) repeats(pong probe.Pong, now mesh.Instant) bool {
 		*sent = pongs{run: ping.Run, upAt: now}
 	}
 	sent.pingedAt = now
-	if now.Sub(sent.upAt) > warmsIn || len(pong.Statuses) < mesh.Shards/4 {
+	if len(pong.Statuses) < mesh.Shards/4 {
 		return false
 	}
 	sameQuestion := sent.long.Run == ping.Run && sent.long.Since == ping.Since && ping.For&^sent.long.For == 0
-	if sameQuestion && now.Sub(sent.longAt) < 3*ProbeEvery/2 {
+	if isNew := now.Sub(sent.upAt) <= warmsIn; isNew && sameQuestion && now.Sub(sent.longAt) < 3*ProbeEvery/2 || sent.mustWait(pong, now) {
 		return true
 	}
 	sent.long, sent.longAt = ping, now
@@ -181,7 +203,7 @@ func (d *Directory) HearPong(p *Peer, message []byte) {
 	}
 	p.news, p.digest, p.run = news, gossip.digest, pong.At.Run
 	p.foreign.Store(false)
-	p.displaces.Store(false)
+	p.displacedAt.Store(0)
 	p.detector.Heard(now)
 	p.rounds.Store(0)
 	d.env.HeardClock(pong.Ping.Sent, now, p.Site, news.Wall)

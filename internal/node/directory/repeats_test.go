@@ -38,3 +38,21 @@ func TestOneShardsProbeDoesNotStandForAll(t *testing.T) {
 		t.Error("replicas that wait for an answer got none")
 	}
 }
+
+func TestLongPongsAreSpacedOutOnlyWhileTheyAreNotGettingThrough(t *testing.T) {
+	const pings = 100
+	for lag, want := range map[uint64][2]int{3: {pings, pings}, 30: {pings / 10, pings / 4}} {
+		var c Peer
+		answered := 0
+		for i := range uint64(pings) {
+			pong := busyPong(everyShard)
+			pong.At.Changes, pong.Ping.Since.Changes = i+lag, i
+			if !c.repeats(pong, mesh.Instant(time.Duration(i)*ProbeEvery)) {
+				answered++
+			}
+		}
+		if answered < want[0] || answered > want[1] {
+			t.Errorf("with pongs %d rounds late, %d pings of %d were answered", lag, answered, pings)
+		}
+	}
+}

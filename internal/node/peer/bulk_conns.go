@@ -31,13 +31,14 @@ type flight struct {
 	// A stalled connection's chunks went back to the queue. It gets no more until it has
 	// delivered those too, and the receiver ignores the second copies.
 	stalled bool
+	crowded bool // it stalled while the link was delivering, so it may only have too small a share
 }
 
 func (c *conn) carry(k chunk, now time.Duration) {
 	if c.inFlight == 0 {
 		c.movedAt = now
 	}
-	k.sentAt = now
+	k.sentAt, c.crowded = now, false
 	c.chunks, c.inFlight = append(c.chunks, k), c.inFlight+len(k.data)
 	c.enqueue(k.head(), k.data)
 }
@@ -50,10 +51,15 @@ func (c *conn) chunkTaken(now time.Duration) {
 	if l := c.link; c.chunks[0].isCopy() && l.queue.bytes > 0 && l.pacing.window != nil {
 		l.pacing.window.Delivered(size, now-c.chunks[0].sentAt)
 	}
+	*c.chunks[0].taken = true
+	late := c.stalled
 	c.chunks[0], c.chunks = chunk{}, c.chunks[1:]
 	c.inFlight, c.window = c.inFlight-size, min(c.window+size, maxWindow)
 	c.stalled = c.stalled && c.inFlight > 0
 	c.movedAt, c.link.progressAt, c.link.takenAt = now, now, now
+	if late {
+		c.link.tookLate(c, now)
+	}
 	c.link.dispatch(now)
 }
 
@@ -131,7 +137,7 @@ func (l *link) dispatch(now time.Duration) {
 
 // carryNext reports false if the next chunk must wait.
 func (l *link) carryNext(share int, now time.Duration) bool {
-	if l.queue.chunks[0].isCopy() && !l.isLocal() {
+	if l.queue.chunks[0].isCopy() && !l.isLocal() || l.pacing.narrow {
 		return l.carryCopy(now)
 	}
 	c := l.emptiestBulkConn(nil)
@@ -265,6 +271,7 @@ func (l *link) maintainBulkConns(now time.Duration) {
 		lostWithControlConn := !full && !l.policy.Direct() && c.Opened() <= l.policy.DirectAt() && !c.Hearing(now)
 		switch {
 		case quiet > bulkIdleTime || c.stalled && quiet > patientDial:
+			c.abandonUnsent()
 			l.drop(c)
 		case l.leadsToReplaced(c):
 			c.recall()
@@ -274,6 +281,7 @@ func (l *link) maintainBulkConns(now time.Duration) {
 			l.bulkConnFailed(now)
 			c.recall()
 		case lostWithControlConn || c.inFlight > 0 && now-c.movedAt > lateAfter:
+			c.crowded = l.takenAt-c.movedAt > suspectAfter/2
 			c.recall()
 		}
 	}

@@ -34,6 +34,7 @@ type chunk struct {
 	data  []byte
 
 	Copy                           // A relay is told only the need.
+	taken            *bool         // by the next node, on any of the connections that were given it
 	queuedAt, sentAt time.Duration // at this node
 }
 
@@ -67,6 +68,11 @@ type chunkQueue struct {
 }
 
 func (q *chunkQueue) push(k chunk) {
+	if k.taken == nil {
+		k.taken = new(bool)
+	} else if *k.taken {
+		return
+	}
 	heap.Push(&q.chunks, k)
 	q.bytes += len(k.data)
 }

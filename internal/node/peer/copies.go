@@ -27,6 +27,7 @@ type pacing struct {
 	window *congestion.Window // nil until the link has worked
 	since  time.Duration      // when that was made, or last used
 	timer  *time.Timer
+	narrow bool // the line has jammed, so all chunks are paced
 }
 
 func (k *chunk) isCopy() bool { return k.Need != mesh.ForEdit }
@@ -37,7 +38,7 @@ func (l *link) maintainPacing(now time.Duration) {
 	switch {
 	case roundTrip == 0:
 	case p.window == nil || now-p.since > bulkIdleTime:
-		p.window, p.since = congestion.New(roundTrip), now
+		p.window, p.since, p.narrow = congestion.New(roundTrip), now, false
 	default:
 		p.window.Measured(roundTrip)
 	}

@@ -88,7 +88,7 @@ func TestWrongNodeAtAnAddressGetsNothing(t *testing.T) {
 // opening is a well-formed hello and message.
 func opening(from, to string) []byte {
 	var f framer
-	h := hello{from: from, to: to, settings: map[string]string{"link protocol": protocol}}
+	h := hello{from: from, to: to, started: time.Now().UnixNano(), settings: map[string]string{"link protocol": protocol}}
 	return f.encode(h.encode(&f), []byte{4, kindMessage, 1, 'h', 'i'})
 }
 

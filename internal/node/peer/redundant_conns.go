@@ -89,7 +89,9 @@ func (l *link) maintainRedundantConns(now time.Duration) {
 			l.drop(c)
 		}
 	}
-	l.noteLosses(now)
+	if l.noteLosses(now); l.pacing.narrow {
+		l.losses = losses{} // They are of our own making, and repeating would add to them.
+	}
 	busy, working, quickest := 0, false, closeAfter
 	for _, c := range s.ours {
 		busy += len(c.unanswered)

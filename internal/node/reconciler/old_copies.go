@@ -111,7 +111,7 @@ func standsInFor(host, own *view.State, site mesh.Site) bool {
 	registered := host.Registrations[site]
 	anotherRegistered := registered.Disk != host.Disk && own.Promised.Less(registered.Since)
 	anotherJoined := host.Disks[site] != own.Disk && own.DiskInstalled.Less(host.View)
-	return host.StandsIn && !anotherRegistered && !anotherJoined
+	return (host.StandsIn || host.Whole) && !anotherRegistered && !anotherJoined
 }
 
 func (r *Reconciler[R]) arrival(shard mesh.Shard, mine bool) view.Arrival {

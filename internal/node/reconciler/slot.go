@@ -208,13 +208,15 @@ func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout,
 	return full && members != 0 && members&^holders == 0
 }
 
-// othersWorkWithoutIt reports whether both other sites are active in one view. Two that have only restarted
+// othersWorkWithoutIt reports whether both other sites are active in one view, or share a timeline on which one has kept running. Two that have only restarted
 // may be the ones whose disks were given up, and they must not find this site blank.
 func (r *Reconciler[R]) othersWorkWithoutIt(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
 	one := mesh.Everyone.Without(r.site).First()
 	a, heardA := layout.Hosts[one][shard].Report(shard, now)
 	b, heardB := layout.Hosts[mesh.Third(r.site, one)][shard].Report(shard, now)
-	return heardA && heardB && a.Active && b.Active && a.View == b.View && r.othersHoldIt(shard, layout, now)
+	together := a.Active && b.Active && a.View == b.View
+	awaitThisSite := a.State.Timeline == b.State.Timeline && (a.State.KeptRunning() || b.State.KeptRunning())
+	return heardA && heardB && (together || awaitThisSite && a.State.Whole && b.State.Whole) && r.othersHoldIt(shard, layout, now)
 }
 
 func (r *Reconciler[R]) open(shard mesh.Shard, mine bool) {

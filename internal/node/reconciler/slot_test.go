@@ -189,3 +189,56 @@ func TestADamagedShardIsRefilledAsSoonAsTheOthersHoldIt(t *testing.T) {
 		}
 	}
 }
+
+// A site that has rebooted needs this one's promise, which only a blank replica can give.
+func TestAShardThatWasGivenUpIsSetAsideIfEitherOtherSiteHasKeptRunning(t *testing.T) {
+	nodes := []cluster.Node{{Site: "a", Name: "old"}, {Site: "b", Name: "1"}, {Site: "c", Name: "1"}}
+	var table placement.Table
+	for i, n := range nodes {
+		table.Give(mesh.Site(i), 0, n.Name)
+	}
+	for installed, want := range []bool{false, true} {
+		board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
+		open := func(self cluster.Node) *directory.Directory {
+			return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
+		}
+		board.asker, board.others["b/1"], board.others["c/1"] = open(nodes[0]), open(nodes[1]), open(nodes[2])
+		var status replica.Status
+		status.State.Whole, status.Members = true, mesh.Everyone
+		board.others["b/1"].Post(0, &status)
+		status.State.Installed.Round = uint64(installed)
+		board.others["c/1"].Post(0, &status)
+		env := new(eraser)
+		r := New[Replica](Config{Directory: board.asker, Copies: placement.All}, env)
+		r.slots[0].givenUp, r.slots[0].failures, r.slots[0].failedAt = true, 1, board.now
+		board.asker.ProbeAll()
+		if r.reconcile(0, board.asker.Layout(), board.now); env.setAside.Has(0) != want {
+			t.Errorf("a site has kept running: %v, and it is set aside: %v", want, !want)
+		}
+	}
+}
+
+func TestAGoodDiskIsNotTakenForOldBesideAStaleCopy(t *testing.T) {
+	var stale, good view.State
+	stale.Whole, good.Whole, good.DiskInstalled.Round = true, true, 2
+	if !standsInFor(&stale, &good, 0) {
+		t.Error("the host is thought to have lost a disk, though it has its own")
+	}
+}
+
+func TestADeadNodeDoesNotKeepAProcessDisplaced(t *testing.T) {
+	nodes := []cluster.Node{{Site: "a", Name: "old"}, {Site: "b", Name: "1"}, {Site: "c", Name: "1"}}
+	board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
+	open := func(self cluster.Node) *directory.Directory {
+		return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: new(placement.Table)}, board)
+	}
+	board.asker, board.others["b/1"], board.others["c/1"] = open(nodes[0]), open(nodes[1]), open(nodes[2])
+	board.asker.ProbeAll()
+	board.asker.Admit("b/2").HearDisplaced(nil, board.now.Add(-time.Minute), nil)
+	if at := board.asker.DisplacedAt(); at != "" {
+		t.Errorf("while both other sites answer, it is displaced at %s", at)
+	}
+	if board.now = board.now.Add(time.Minute); board.asker.DisplacedAt() != "b/2" {
+		t.Error("a cut makes it forget that it is displaced")
+	}
+}

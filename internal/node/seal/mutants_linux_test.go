@@ -16,13 +16,13 @@ func TestMutants(t *testing.T) {
 	for _, m := range []struct{ name, file, from, to string }{
 		{"seal-fits-an-earlier-commit", "seal.go", " || p.commit < q.commit", ""},
 		{"seal-fits-another-lineage", "seal.go", " || run.Lineage != s.page.Run.Lineage", ""},
-		{"seal-is-found-twice", "seal.go", " && !s.taken[shard]", ""},
+		{"seal-is-found-twice", "seal.go", "!s.taken[shard]", "true"},
 		{"seal-without-a-lock", "file_linux.go", "unix.LOCK_EX", "unix.LOCK_SH"},
 		{"seal-may-be-a-copy", "file_linux.go", "o.Changed == now.Changed && ", ""},
 		{"seal-outlasts-a-reboot", "file_linux.go", "o.BootID == now.BootID && ", ""},
 		{"seal-outlasts-a-set-clock", "file_linux.go", "clockMoved < clockSlack", "clockMoved >= 0"},
 		{"seal-fits-an-earlier-run", "seal.go", "p.run.Number < q.run.Number || p.commit <", "p.run.Number == q.run.Number && p.commit <"},
-		{"seal-forgets-the-disk-that-it-left", "seal.go", "found.before(s.page.left)", "false"},
+		{"seal-forgets-the-disk-that-it-left", "seal.go", "found.before(left)", "false"},
 		{"seal-stays-beside-a-copy-that-has-run", "seal.go", "s.sweep(last.Lineage)", "s.sweep(0)"},
 	} {
 		sources := mutation.Sources{}

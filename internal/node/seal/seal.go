@@ -24,8 +24,8 @@ type page struct {
 	shards [mesh.Shards]slot
 
 	// An earlier build leaves these alone.
-	worked atomic.Bool // a replica on this disk has installed a view
-	left   position    // where the last disk that had worked was left for another
+	worked [mesh.Shards]atomic.Bool // the shard has installed a view on this disk
+	left   [mesh.Shards]position    // where the last disk on which it had done so was left for another
 }
 
 // position is a store's last commit.
@@ -90,11 +90,11 @@ type Seal struct {
 	taken   [mesh.Shards]bool
 }
 
-// Judge takes the run that made a store's last commit, and that commit's number.
-func (s *Seal) Judge(run kv.Run, commit uint64) Verdict {
+// Judge takes the run that made a store's last commit, and that commit's number. Shards differ only in whether they are Old or PutBack.
+func (s *Seal) Judge(shard mesh.Shard, run kv.Run, commit uint64) Verdict {
 	found := position{run, commit}
 	if s.hasLeft(run) {
-		if s.page.worked.Load() || s.hasLeft(s.page.left.run) && found.before(s.page.left) {
+		if left := s.page.left[shard]; s.page.worked[shard].Load() || s.hasLeft(left.run) && found.before(left) {
 			return Old
 		}
 		return PutBack
@@ -121,7 +121,7 @@ func (s *Seal) hasLeft(run kv.Run) bool {
 func (s *Seal) Follow(disk Store) error {
 	last, commit := disk.Found()
 	next := kv.Run{Lineage: last.Lineage, Number: s.page.Begun + 1}
-	if s.Judge(last, commit) != Current {
+	if s.Judge(0, last, commit) != Current {
 		next = s.beginLineage()
 	}
 	s.sweep(last.Lineage)
@@ -136,10 +136,11 @@ func (s *Seal) Follow(disk Store) error {
 // beginLineage leaves the last disk, and returns the first run on another.
 // A copy that only waited does not move the place that later copies are held against, so it is old again if it is put back again.
 func (s *Seal) beginLineage() kv.Run {
-	if s.page.worked.Load() || !s.hasLeft(s.page.left.run) {
-		s.page.left = s.position()
+	for shard, left := range s.page.left {
+		if s.page.worked[shard].Swap(false) || !s.hasLeft(left.run) {
+			s.page.left[shard] = s.position()
+		}
 	}
-	s.page.worked.Store(false)
 	next := kv.Run{Lineage: s.page.Run.Lineage + 1}
 	if s.page.Run.Lineage == 0 {
 		next.Lineage += rand.Uint64() / 2
@@ -167,16 +168,25 @@ func (s *Seal) Shard(shard mesh.Shard) (found view.Seal, keep func(*view.Seal)) 
 		return found, nil
 	}
 	slot := &s.page.shards[shard]
-	if valid := slot.valid.Load(); valid != 0 && !s.taken[shard] {
-		found = view.ReadSeal(wire.NewReader(slot.places[valid-1][:]))
+	if !s.taken[shard] {
+		found = s.Last(shard)
 	}
 	s.taken[shard] = true
 	return found, func(seal *view.Seal) {
-		if seal != nil && !seal.Installed.IsZero() && !s.page.worked.Load() {
-			s.page.worked.Store(true)
+		if seal != nil && !seal.Installed.IsZero() && !s.page.worked[shard].Load() {
+			s.page.worked[shard].Store(true)
 		}
 		slot.keep(seal)
 	}
+}
+
+// Last is what a shard's replica last kept. Before Follow, that may be from another disk than the one that is here now.
+func (s *Seal) Last(shard mesh.Shard) view.Seal {
+	slot := &s.page.shards[shard]
+	if valid := slot.valid.Load(); valid != 0 {
+		return view.ReadSeal(wire.NewReader(slot.places[valid-1][:]))
+	}
+	return view.Seal{}
 }
 
 func (s *slot) keep(seal *view.Seal) {

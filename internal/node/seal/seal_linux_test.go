@@ -58,7 +58,8 @@ func startWaiting(t *testing.T, dir string) (p process) {
 	must(t, err)
 	p.Seal, err = Open(dir)
 	must(t, err)
-	p.verdict = p.Judge(p.disk.Found())
+	run, commit := p.disk.Found()
+	p.verdict = p.Judge(shard, run, commit)
 	must(t, p.Follow(p.disk))
 	p.found, p.keep = p.Shard(shard)
 	time.Sleep(20 * time.Millisecond) // A file's times move in ticks of up to 10 ms.
@@ -281,5 +282,19 @@ func BenchmarkKeep(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		s.keep(&kept)
+	}
+}
+
+func TestADiskThatIsPutBackIsOldOnlyInTheShardsThatWorkedOnAnother(t *testing.T) {
+	dir := newDir(t)
+	start(t, dir).end(t)
+	must(t, os.Rename(dir, dir+".last"))
+	p := start(t, dir)
+	defer p.end(t)
+	last, err := store.Open(dir + ".last")
+	must(t, err)
+	defer last.Close()
+	if run, commit := last.Found(); p.Judge(shard, run, commit) != Old || p.Judge(0, run, commit) != PutBack {
+		t.Error("the shards are not judged apart")
 	}
 }

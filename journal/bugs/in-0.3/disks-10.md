@@ -8,21 +8,24 @@ Our limits warned of it, and a tester showed it. Site c lost touch with a and b.
 - Site c took messages from both processes of a name, and sent every answer to the later. So the old pair never saw the registrations that would have fenced it.
 
 ## Fix
-- A disk records where it runs. Two sites that are relocated or blank wait for an override, since both may have left a process behind.
+- A disk records its peer address. Two sites that are relocated or blank wait for an override, since both may have left a process behind.
 - A node listens to one process of a name. It does not turn to a later one while it hears two at another site, so if it can hear the old pair, it stays with them.
 - The earlier process is sent the node's statuses on its own connection. They can only fence it: they prove no freshness, and it is sent no walls or revocations. It stays fenced if the link fails again, and `status` says why.
+
+At first a new directory counted too. But two processes on one machine cannot share an address, so that refused a harmless move.
 
 Having a fenced process exit was the other choice. Its supervisor would start it again, as the later process, and the two would take turns.
 
 ## What no build can prevent
-Let both old processes run on, cut off from c. Start a and b again on copies of their disks, on machines that look the same from within: the same address and directory.
+Let both old processes run on, cut off from c. Start a and b again on copies of their disks, on machines that look the same from within: the same address.
 All that c and the new processes can read or hear is then just what it would be if a and b had lost power and rebooted. In that case they must go on with no operator.
 All that the old pair can hear is just what it would be if c had been lost, and then they must go on too. So both go on. To prevent it, either every power cut at two sites needs an operator, or two sites cannot work without the third.
 
-What is left is that case, with one such copy beside an empty disk too, and an override that is given while the old pair runs. The old pair is fenced as soon as either reaches c. Edits that only it acknowledged are then on its disks alone.
+What is left is that case, with one such copy beside an empty disk too, and an override that is given while the old pair runs.
+So is a copy that an earlier release wrote, which has no address, and a third site that has moved too: three new addresses are taken for a move of the whole cluster. The old pair is fenced as soon as either reaches c. Edits that only it acknowledged are then on its disks alone.
 
 ## Cost
-Moving two sites' directories at once now takes an override, which loses nothing if the disks are current. One new field in the hard state, one record on the disk, and one topic. An earlier build ignores all three, and behaves as before.
+Moving two sites to new addresses at once now takes an override, which loses nothing if the disks are current. Two new fields in the hard state, and one topic. An earlier build ignores all three, and behaves as before.
 
 ## Tests
 `TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced` and `TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced`.

@@ -1,0 +1,40 @@
+package peer
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/node/congestion"
+)
+
+func TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce(t *testing.T) {
+	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
+	a.SendBulk("b/1", 1, noise(maxBulkConns*chunkSize))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l, began := a.links["b/1"], a.now()
+	l.pacing.window = congestion.New(time.Second)
+	open := func(now time.Duration) {
+		for range maxBulkConns {
+			end, _ := net.Pipe()
+			c := l.newConn(socket{end, end}, forBulk, true, 0)
+			c.Greet(1, now)
+			l.bulkConns = append(l.bulkConns, c)
+		}
+		l.dispatch(now)
+	}
+	open(began)
+	late := began + 2*time.Second
+	l.bulkConns[0].chunkTaken(late)
+	l.maintainBulkConns(late)
+	l.bulkConns[1].chunkTaken(late)
+	open(late)
+	onTheLine := 0
+	for _, c := range l.bulkConns {
+		onTheLine += c.inFlight
+	}
+	if onTheLine > 2*chunkSize || onTheLine+l.queue.bytes != (maxBulkConns-2)*chunkSize {
+		t.Errorf("%d chunks are on the line, and %d wait", onTheLine/chunkSize, l.queue.bytes/chunkSize)
+	}
+}
