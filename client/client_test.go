@@ -84,6 +84,19 @@ func TestEveryKindOfWriteIsInTheNextReadAtAnotherSite(t *testing.T) {
 	}
 }
 
+func TestAClientReadsOnAfterItsOwnVersionWasGivenUp(t *testing.T) {
+	const gone = `410 {"code":"version_too_old"}`
+	c, s := play(t, at("v9"), gone, at("v1"), gone)
+	c.Edit(t.Context(), "d", Edit{})
+	if _, err := c.Read(t.Context(), "d", ReadOptions{}); err != nil {
+		t.Error(err)
+	}
+	if _, err := c.Read(t.Context(), "d", ReadOptions{After: "v9"}); Code(err) != VersionTooOld {
+		t.Error("a version that the caller named gives", err)
+	}
+	s.expect(t, "a w:1", "a after=v9", "a fresh=true", "a after=v9")
+}
+
 func TestAStringThatIsCutWithinACharacterIsRefused(t *testing.T) {
 	c, s := play(t, at("v1"))
 	if _, err := c.Edit(t.Context(), "d", Edit{Patches: []Patch{{Insert: "€"[:2]}}}); Code(err) != "bad_request" {

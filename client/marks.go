@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 )
@@ -54,15 +55,29 @@ func (c *Client) includeWrites(doc, node string, query url.Values) (read func(ve
 
 // awaitWrites makes sure that a node has our writes, before a request that cannot ask for them. Its text never goes backwards.
 func (c *Client) awaitWrites(ctx context.Context, doc, node string) error {
-	query := ReadOptions{Range: &Range{}}.query()
-	read := c.includeWrites(doc, node, query)
-	if !query.Has("after") && !query.Has("fresh") {
+	c.mu.Lock()
+	hasWritten := c.marks[doc].writes > 0
+	c.mu.Unlock()
+	if !hasWritten {
 		return nil
 	}
 	var d Document
-	err := c.callAt(ctx, node, request{method: http.MethodGet, path: docPath(doc), query: query}, &d)
+	return c.readAt(ctx, node, doc, "", ReadOptions{Range: &Range{}}.query(), &d, &d.Version)
+}
+
+// readAt makes one attempt at a read that includes our writes. version points into answer.
+func (c *Client) readAt(ctx context.Context, node, doc, kind string, asked url.Values, answer any, version *string) error {
+	r := request{method: http.MethodGet, path: docPath(doc) + kind, query: maps.Clone(asked)}
+	read := c.includeWrites(doc, node, r.query)
+	err := c.callAt(ctx, node, r, answer)
+	if isOurs := r.query.Has("after") && !asked.Has("after"); isOurs && (Code(err) == VersionTooOld || Code(err) == "bad_request") {
+		// A restore may have given our version up. A fresh read has whatever is left of our writes.
+		r.query.Del("after")
+		r.query.Set("fresh", "true")
+		err = c.callAt(ctx, node, r, answer)
+	}
 	if err == nil {
-		read(d.Version)
+		read(*version)
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"maps"
-	"net/http"
 	"net/url"
 	"strconv"
 )
@@ -44,12 +43,7 @@ func (c *Client) look(ctx context.Context, doc, kind string, options ReadOptions
 	return c.retryFor(ctx, doc, func(node string) error {
 		query := options.query()
 		maps.Copy(query, more)
-		read := c.includeWrites(doc, node, query)
-		err := c.callAt(ctx, node, request{method: http.MethodGet, path: docPath(doc) + kind, query: query}, answer)
-		if err == nil {
-			read(*version)
-		}
-		return err
+		return c.readAt(ctx, node, doc, kind, query, answer, version)
 	})
 }
 

@@ -61,6 +61,8 @@ type Suggestion struct {
 	// Formats and Objects are what it changes besides the words.
 	Formats []SuggestedFormat `json:"formats,omitempty"`
 	Objects []SuggestedObject `json:"objects,omitempty"`
+	// Cut means that some of those are left out.
+	Cut bool `json:"cut,omitempty"`
 }
 
 // InPart has a suggestion's old words with some of those around them, and the offset at which they begin there. ID is that of the note.
@@ -90,7 +92,7 @@ type SuggestedObject struct {
 	ID     string `json:"id"`
 	Kind   string `json:"kind"`
 	Change string `json:"change"`         // "added", "moved" or "removed"
-	Text   string `json:"text,omitempty"` // the words of a note that it adds, or the address of a link
+	Text   string `json:"text,omitempty"` // the words of a note, or the address of a link
 }
 
 type SuggestedPatch struct {

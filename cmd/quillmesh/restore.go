@@ -177,6 +177,9 @@ func (r *restorer) restoreText(ctx context.Context, passages []client.Passage) e
 	if err != nil || now.Text == text {
 		return err
 	}
+	if err := r.checkNothingDeleted(ctx); err != nil {
+		return err
+	}
 	switch done := stepsDone(steps, now.Text); {
 	case done > 0 || len(steps) > 0 && now.Text == "":
 		return r.restoreByAuthor(ctx, now, steps[done:])
@@ -184,6 +187,21 @@ func (r *restorer) restoreText(ctx context.Context, passages []client.Passage) e
 		return r.restoreRest(ctx, text)
 	}
 	return errOtherText
+}
+
+// checkNothingDeleted tells a restore that stopped half way, which only inserts, from one of which somebody has deleted the rest.
+func (r *restorer) checkNothingDeleted(ctx context.Context) error {
+	for page, err := range r.client.History(ctx, r.doc, client.HistoryFilter{}, client.ReadOptions{}) {
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Items {
+			if slices.ContainsFunc(entry.Patches, func(p client.HistoryPatch) bool { return p.Deleted != "" }) {
+				return errOtherText
+			}
+		}
+	}
+	return nil
 }
 
 // restoreRest adds what the text lacks at its end, in the caller's own name.

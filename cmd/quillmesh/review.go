@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,21 +24,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return printList(c.Suggestions(ctx, args[0], author, now), asJSON, func(s client.Suggestion) {
-			fmt.Printf("%s, %s\n", byline(s.Byline), s.State)
-			if s.Untracked {
-				fmt.Println("  UNTRACKED: the other side made this change without marking it")
-			}
-			if s.In != nil {
-				fmt.Printf("  in this %s: %q\n", s.Part, s.In.Text)
-			}
-			for _, p := range s.Patches {
-				fmt.Printf("  at %d: %q becomes %q\n", p.At, p.Old, p.New)
-			}
-			if s.Reason != "" {
-				fmt.Printf("  because: %q\n", s.Reason)
-			}
-		})
+		return printList(c.Suggestions(ctx, args[0], author, now), asJSON, printSuggestion)
 	}).Flags()
 	flags.StringVar(&author, "author", "", "only this author's")
 	// --json gives output that a program can read. Off because people read this; turn it on in scripts. Not measured; no journal entry.
@@ -48,6 +35,35 @@ func init() {
 	addDecision("reject", "Reject suggestions", func(c *client.Client, ctx context.Context, doc, id string) (string, error) {
 		return c.RejectBecause(ctx, doc, id, reason)
 	}).Flags().StringVar(&reason, "reason", "", "why, for whoever made them")
+}
+
+// printSuggestion shows all that accepting would do.
+func printSuggestion(s client.Suggestion) {
+	fmt.Printf("%s, %s\n", byline(s.Byline), s.State)
+	if s.Untracked {
+		fmt.Println("  UNTRACKED: the other side made this change without marking it")
+	}
+	if s.In != nil {
+		fmt.Printf("  in this %s: %q\n", s.Part, s.In.Text)
+	}
+	for _, p := range s.Patches {
+		fmt.Printf("  at %d: %q becomes %q\n", p.At, p.Old, p.New)
+	}
+	if s.On != nil {
+		fmt.Printf("  deletes %q from the new words of %s\n", s.On.Old, s.On.ID)
+	}
+	for _, o := range s.Objects {
+		fmt.Printf("  %s %s: %q\n", o.Kind, o.Change, o.Text)
+	}
+	for _, f := range s.Formats {
+		fmt.Printf("  from %d to %d: formats the words as %q, and the paragraph as %q\n", f.From, f.To, f.Look, f.Paragraph)
+	}
+	if s.Cut {
+		fmt.Println("  It changes more than can be listed here: look at it in the page.")
+	}
+	if s.Reason != "" {
+		fmt.Printf("  because: %q\n", s.Reason)
+	}
 }
 
 // announceBase chooses the version of a list, and prints it for the command that will act on what was listed.
@@ -145,11 +161,12 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return printList(c.Conflicts(ctx, args[0], now), asJSON, func(conflict client.Conflict) {
+		return printList(conflictsWithText(ctx, c, args[0], now), asJSON, func(conflict conflictWithText) {
 			fmt.Printf("%s, from %d to %d, was %q\n", conflict.ID, conflict.From, conflict.To, conflict.Original)
 			for _, wording := range conflict.Wordings {
 				fmt.Printf("  %q wrote %q\n", wording.Author, wording.Text)
 			}
+			fmt.Printf("  settling replaces %q\n", conflict.Now)
 			if conflict.Cut {
 				fmt.Println("  Some of these words are cut short: the history has them all.")
 			}
@@ -165,6 +182,29 @@ func init() {
 	})
 	command.Flags().StringVar(&base, "base", "", `the version that "quillmesh conflicts" named`)
 	command.MarkFlagRequired("base")
+}
+
+// conflictWithText has the words that stand in its range. Those take in whatever was typed there later, which no wording has.
+type conflictWithText struct {
+	client.Conflict
+	Now string `json:"now"`
+}
+
+func conflictsWithText(ctx context.Context, c *client.Client, doc string, at client.ReadOptions) iter.Seq2[client.Page[conflictWithText], error] {
+	return func(yield func(client.Page[conflictWithText], error) bool) {
+		for page, err := range c.Conflicts(ctx, doc, at) {
+			full := client.Page[conflictWithText]{}
+			full.Stale = page.Stale
+			for _, conflict := range page.Items {
+				at.Range = &client.Range{From: conflict.From, To: conflict.To}
+				now, failure := c.Read(ctx, doc, at)
+				full.Items, err = append(full.Items, conflictWithText{conflict, now.Text}), cmp.Or(err, failure)
+			}
+			if !yield(full, err) {
+				return
+			}
+		}
+	}
 }
 
 func addComment(ctx context.Context, c *client.Client, doc, on string, comment client.NewComment) error {

@@ -37,6 +37,9 @@ func printItem(item client.ItemToCheck) {
 		fmt.Printf(", after the edit %q", item.Edit)
 	}
 	fmt.Printf("\n  %q\n", item.Text)
+	for _, rival := range item.Rivals {
+		fmt.Printf("  someone else wrote %q, which confirming discards\n", rival)
+	}
 	if item.Value != "" {
 		fmt.Printf("  would read %q\n", item.Value)
 	}

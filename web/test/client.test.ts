@@ -80,6 +80,25 @@ test("a mistake in the program's own code ends its call, and moves to no other s
   assert.deepEqual(far.asked, []);
 });
 
+test("a client reads on after its own version was given up", async (t) => {
+  const gone: Reply = [410, { code: "version_too_old" }];
+  const { url, asked } = await node(t, [200, { version: "v9" }], gone, [200, { version: "v1" }], gone);
+  const client = new Client({ urls: [url] });
+  await client.edit("d", edit);
+  assert.equal((await client.read("d")).version, "v1");
+  await assert.rejects(client.read("d", { after: ["v9"] }), { code: "version_too_old" });
+  assert.deepEqual(asked.slice(1), ["/v1/docs/d?after=v9", "/v1/docs/d?fresh=true", "/v1/docs/d?after=v9"]);
+});
+
+test("a node that sheds one request and answers others is not left", async (t) => {
+  const shed: Reply = [503, { code: "overloaded" }];
+  const [near, far] = [await node(t, shed, [200, {}], [200, {}], shed, shed), await node(t, [200, {}], [200, {}])];
+  const client = new Client({ urls: [near.url, far.url] });
+  await Promise.all([client.call("/a"), client.call("/b")]);
+  await client.call("/c");
+  assert.deepEqual(far.asked, ["/c"]);
+});
+
 test("a refusal is final", async (t) => {
   const nodes = [await node(t, [429, { code: "no_headroom", detail: "wait" }]), await node(t)];
   await assert.rejects(new Client({ urls: nodes.map((n) => n.url) }).edit("d", edit), {

@@ -22,10 +22,10 @@ func (c *call) addOlderCap() {
 }
 
 // sendCapped is send. A provider that refuses both names, and speaks of the newer, knows that one, and is then sent it alone.
-func (c *call) sendCapped(ctx context.Context) (response *http.Response, connected bool, err error) {
-	response, connected, err = c.send(ctx)
+func (c *call) sendCapped(ctx context.Context) (response *http.Response, heard bool, err error) {
+	response, heard, err = c.send(ctx)
 	if err != nil || c.olderCap == "" || response.StatusCode != http.StatusBadRequest {
-		return response, connected, err
+		return response, heard, err
 	}
 	body, _ := readShort(response.Body)
 	response.Body.Close()

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -274,11 +273,11 @@ func (c *call) run(w http.ResponseWriter) error {
 	defer cancel()
 	go c.keepRenewing(ctx)
 
-	response, connected, err := c.sendCapped(ctx)
+	response, heard, err := c.sendCapped(ctx)
 	switch {
-	case err != nil && !connected:
+	case err != nil && !heard:
 		c.end(reading{turnedAway: true})
-		return problem.New(problem.ProviderFailed, "the provider cannot be reached, so nothing is charged: try again, and tell the operator if this lasts")
+		return problem.New(problem.ProviderFailed, "the provider cannot be reached, or did not take the whole request, so nothing is charged: try again, and tell the operator if this lasts")
 	case err != nil:
 		c.end(reading{})
 		return errBrokeOff
@@ -287,10 +286,9 @@ func (c *call) run(w http.ResponseWriter) error {
 	return c.relay(&agent{w: w, lapsed: c.Lapsed}, response, cancel)
 }
 
-// send calls the provider, and reports whether it can have heard anything. No redirect is followed, so the key goes nowhere else.
-func (c *call) send(ctx context.Context) (response *http.Response, connected bool, err error) {
-	var gotConnection atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { gotConnection.Store(true) }})
+// send calls the provider, and reports whether it can have heard the whole request. No redirect is followed, so the key goes nowhere else.
+func (c *call) send(ctx context.Context) (response *http.Response, heard bool, err error) {
+	ctx, wasSent := traceSending(ctx)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.provider.URL+c.Dialect.path, bytes.NewReader(c.body))
 	if err != nil {
 		return nil, false, err
@@ -304,7 +302,7 @@ func (c *call) send(ctx context.Context) (response *http.Response, connected boo
 	request.Header.Set("User-Agent", "quillmesh")
 	request.Header.Set(c.Dialect.keyHeader, c.Dialect.keyPrefix+c.provider.key())
 	response, err = c.transport.RoundTrip(request)
-	return response, gotConnection.Load(), err
+	return response, err == nil || wasSent(), err
 }
 
 // keepRenewing extends the hold's lease until ctx ends. A renewal that fails, or comes after the report, does no harm.

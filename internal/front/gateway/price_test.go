@@ -153,3 +153,15 @@ func TestEachKindOfServerIsSentACapThatItObeys(t *testing.T) {
 		}
 	}
 }
+
+func TestACallThatWasNeverWhollySentIsFree(t *testing.T) {
+	model := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer model.Close()
+	provider, _ := NewProvider(model.URL, "key")
+	d := &desk{charged: -1}
+	d.Gateway = New(t.Context(), "east/e1", d, memory.NewPool(1<<30), Providers{"openai": provider})
+	const beyondAnyBuffers = 15 << 20
+	if told := d.call(OpenAI, `{"model":"m","user":"`+strings.Repeat("a", beyondAnyBuffers)+`"}`).Body; d.charged != 0 {
+		t.Errorf("charged %d, and told %s", d.charged, told)
+	}
+}

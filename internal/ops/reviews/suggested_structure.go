@@ -1,6 +1,7 @@
 package reviews
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -214,7 +215,9 @@ func (item *Suggestion) describeObjects(p *sheet.Plan) {
 			object.Change = "moved"
 		default:
 			object.Change = "added"
-			if content := p.Content(id); vocab.IsNote(object.Kind) {
+		}
+		if object.Change != "moved" {
+			if content := cmp.Or(p.Content(id), p.Base().Content(id)); vocab.IsNote(object.Kind) {
 				object.Text = strings.TrimSpace(vocab.Agreed(p.Sheet, content).Text)
 			} else if object.Kind == vocab.Link || object.Kind == vocab.Field {
 				object.Text = strings.TrimSpace(content.Get(vocab.TargetKey))

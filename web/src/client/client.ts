@@ -5,7 +5,7 @@ import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { GivenUp, isFinal, routeOf, Uncertain } from "./protocol";
+import { GivenUp, isFinal, Problem, routeOf, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 import type { Slice } from "./structure";
 
@@ -54,6 +54,8 @@ type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 const mostVersions = 4;
 /** Stands for a write whose answer had no version. It is a list that is too long. */
 const unknownVersions = () => Array<string>(mostVersions + 1).fill("");
+/** The least wait after a node has shed a request. */
+const shedMs = 250;
 const homeEveryMs = 30_000;
 
 const wallsPath = "/v1/admin/walls";
@@ -85,6 +87,7 @@ export class Client {
   /** Requests that have gone unanswered since one was last answered. */
   failures = 0;
 
+  private answers = 0;
   private current = 0;
   private home: string;
   private lookedHome = 0;
@@ -173,7 +176,7 @@ export class Client {
 
   async describe(doc: string, after?: string): Promise<Listed & { etag?: string }> {
     let etag: string | undefined;
-    const listed = await this.including<Listed>(doc, after ? [after] : (this.written.get(doc) ?? []), (link, query) =>
+    const listed = await this.including<Listed>(doc, after ? [after] : undefined, (link, query) =>
       link.json(`${docPath(doc)}/title`, { query, onETag: (read) => (etag = read) }),
     );
     return { ...listed, etag };
@@ -327,7 +330,7 @@ export class Client {
   /** The query for a list that includes all that this client has written to a document. */
   afterOwnWrites(doc: string): Query {
     const written = this.written.get(doc) ?? [];
-    return written.length > 1 ? { fresh: true } : { after: written[0] };
+    return written.length > 1 ? { fresh: true } : { afterOwn: written[0] };
   }
 
   /** A list that is too long means "read afresh", which covers any versions left out of it. */
@@ -345,20 +348,26 @@ export class Client {
 
     const written = this.written.get(doc);
     const ask = (link: Link, rest: Query) => link.json<Reading>(path, { query: { ...query, ...rest } });
-    const reading = await this.including(doc, query.fresh ? [] : (after ?? written ?? []), ask, signal);
+    const reading = await this.including(doc, query.fresh ? [] : after, ask, signal);
     if (!after && this.written.get(doc) === written) this.written.set(doc, [reading.version]);
     return reading;
   }
 
-  /** Asks for something that must include some versions. `ask` gets what to add to its query. */
-  private including<T>(doc: string, versions: string[], ask: (link: Link, query: Query) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    return this.persist(async (link) => ask(link, await reachAllButLast(link, doc, versions)), signal);
+  /** Asks for something that must include some versions, by default those of its own writes. `ask` gets what to add to its query. */
+  private including<T>(
+    doc: string,
+    named: string[] | undefined,
+    ask: (link: Link, query: Query) => Promise<T>,
+    signal?: AbortSignal,
+  ): Promise<T> {
+    const versions = named ?? this.written.get(doc) ?? [];
+    return this.persist(async (link) => ask(link, await reachAllButLast(link, doc, versions, named ? "after" : "afterOwn")), signal);
   }
 
   /** A watch cannot ask for a version to be included, so its node is asked first. */
   private async reachOwnWrites(link: Link, doc: string): Promise<void> {
     const written = this.written.get(doc);
-    if (written) await link.json(docPath(doc), { query: { ...(await reachAllButLast(link, doc, written)), to: 0 } });
+    if (written) await link.json(docPath(doc), { query: { ...(await reachAllButLast(link, doc, written, "afterOwn")), to: 0 } });
   }
 
   /**
@@ -449,12 +458,14 @@ export class Client {
   }
 
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    let answersWhenShed = -1;
     for (;;) {
       signal?.throwIfAborted();
       const { link, leave, credential } = this;
       try {
         const result = await attempt(link);
         this.failures = 0;
+        this.answers++;
         return result;
       } catch (error) {
         if (error instanceof OwnError) throw error.cause;
@@ -463,6 +474,12 @@ export class Client {
         if (isFinal(error)) throw error;
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
+        // A node that sheds some requests may be answering others, which a move would abort. It is left once it answers none.
+        if (error instanceof Problem && error.code === "overloaded" && answersWhenShed < this.answers) {
+          answersWhenShed = this.answers;
+          await pause(Math.max(error.retryAfterMs, shedMs) * (1 + Math.random() / 2));
+          continue;
+        }
         this.failures++;
         this.moveTo(this.next());
         if (this.failures >= Math.min(3, this.nodes.length)) await pause(Math.min(50 * this.failures, 1000) * (0.5 + Math.random()));
@@ -489,10 +506,10 @@ export class Client {
 }
 
 /** Has a node wait for versions, and gives the query that makes it wait for the rest. Its text never goes backwards, so each in turn is enough. */
-async function reachAllButLast(link: Link, doc: string, versions: string[]): Promise<Query> {
+async function reachAllButLast(link: Link, doc: string, versions: string[], as: "after" | "afterOwn"): Promise<Query> {
   if (versions.length > mostVersions) return { fresh: true };
-  for (const version of versions.slice(0, -1)) await link.json(docPath(doc), { query: { after: version, to: 0 } });
-  return { after: versions.at(-1) };
+  for (const version of versions.slice(0, -1)) await link.json(docPath(doc), { query: { [as]: version, to: 0 } });
+  return { [as]: versions.at(-1) };
 }
 
 /** The length of a range after an event, in code points. */

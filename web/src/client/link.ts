@@ -1,5 +1,6 @@
-import { isFinal, type Node, Problem } from "./protocol";
+import { isFinal, isUnknownVersion, type Node, Problem } from "./protocol";
 
+/** `afterOwn` is an `after` that the client has added by itself, to read its own writes. */
 export type Query = Record<string, string | number | boolean | undefined>;
 
 export interface Call {
@@ -64,6 +65,14 @@ export class Link {
 
   /** Makes one request. It throws a Problem for any answer but success. */
   async json<T>(path: string, call: Call = {}): Promise<T> {
+    const { afterOwn, ...query } = call.query ?? {};
+    if (afterOwn) {
+      return this.json<T>(path, { ...call, query: { after: afterOwn, ...query } }).catch((error: unknown) => {
+        if (!isUnknownVersion(error) || query.after) throw error;
+        // A restore may have given that version up. A fresh read has whatever is left of those writes.
+        return this.json(path, { ...call, query: { ...query, fresh: true } });
+      });
+    }
     let text = "";
     for await (const part of this.stream(path, call)) text += part;
     return text === "" ? (undefined as T) : JSON.parse(text);
@@ -137,5 +146,6 @@ export class Link {
 
 async function toProblem(response: Response): Promise<Problem> {
   const body = await response.json().catch(() => ({}));
-  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`);
+  const retryAfterMs = Number(response.headers.get("Retry-After")) * 1000 || 0;
+  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`, retryAfterMs);
 }

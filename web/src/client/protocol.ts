@@ -229,6 +229,8 @@ export class Problem extends Error {
     readonly status: number,
     readonly code: string,
     detail: string,
+    /** How long the node asks to be left alone. */
+    readonly retryAfterMs = 0,
   ) {
     super(detail);
   }

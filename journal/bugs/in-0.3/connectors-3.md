@@ -1,0 +1,18 @@
+# connectors-3: a TypeScript client that passed its rate livelocked
+
+Found by a second tester of the clients.
+
+## How it showed
+Of 200 reads at a rate of 50, about 75 were answered in 40 s, after 14,000 requests.
+
+## Cause
+One request's 503 moved the client, which aborted all the others. They were sent again at once.
+
+## Fix
+A request that is shed waits for `Retry-After` at the same node. The client moves only if that node has answered nothing meanwhile.
+
+## Cost
+A node that is overloaded throughout is left about a second later.
+
+## Tests
+"a node that sheds one request and answers others is not left".
