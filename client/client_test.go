@@ -97,6 +97,13 @@ func TestAClientReadsOnAfterItsOwnVersionWasGivenUp(t *testing.T) {
 	s.expect(t, "a w:1", "a after=v9", "a fresh=true", "a after=v9")
 }
 
+func TestParagraphsThatWereAddedAreKnownOnceTheirBaseIsTooOld(t *testing.T) {
+	c, _ := play(t, `410 {"code":"version_too_old"}`, at("v9"), `200 {"entries":[{"id":"w:1","state":"applied","version":"v1"}]}`)
+	if ack, err := c.AddParagraphs(t.Context(), "d", Addition{ID: "w:1", Base: "v0", Paragraphs: []NewParagraph{{}}}); err != nil || !ack.Duplicate {
+		t.Error(ack, err)
+	}
+}
+
 func TestAStringThatIsCutWithinACharacterIsRefused(t *testing.T) {
 	c, s := play(t, at("v1"))
 	if _, err := c.Edit(t.Context(), "d", Edit{Patches: []Patch{{Insert: "€"[:2]}}}); Code(err) != "bad_request" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -50,8 +51,38 @@ type Addition struct {
 // ErrAddition refuses an Addition before it is sent.
 var ErrAddition = errors.New("new paragraphs go at the start of a line; each is one line, and is like a character of the text")
 
-// AddParagraphs is Edit for an Addition. It first reads what the paragraphs are to be like, so even a retry needs a usable base.
+// AddParagraphs is Edit for an Addition.
 func (c *Client) AddParagraphs(ctx context.Context, doc string, a Addition) (Ack, error) {
+	ack, err := c.addParagraphs(ctx, doc, a)
+	if wasSent := ack.ID != ""; a.ID != "" && !wasSent && Code(err) == VersionTooOld {
+		return c.recall(ctx, doc, a.ID, a.Author, err)
+	}
+	return ack, err
+}
+
+// recall acknowledges a request that can no longer be made, if an earlier copy of it is pending or in the history.
+func (c *Client) recall(ctx context.Context, doc, id, author string, refusal error) (Ack, error) {
+	for page, err := range c.Suggestions(ctx, doc, author, ReadOptions{Fresh: true}) {
+		if err != nil {
+			return Ack{ID: id}, err
+		}
+		if i := slices.IndexFunc(page.Items, func(s Suggestion) bool { return s.ID == id }); i >= 0 {
+			return Ack{ID: id, Version: page.Version, State: page.Items[i].State, Duplicate: true}, nil
+		}
+	}
+	for page, err := range c.History(ctx, doc, HistoryFilter{Author: author, Suggestions: true}, ReadOptions{Fresh: true}) {
+		if err != nil {
+			return Ack{ID: id}, err
+		}
+		if i := slices.IndexFunc(page.Items, func(e HistoryEntry) bool { return e.ID == id }); i >= 0 {
+			return Ack{ID: id, Version: page.Items[i].Version, State: State(page.Items[i].State), Duplicate: true}, nil
+		}
+	}
+	return Ack{ID: id}, refusal
+}
+
+// addParagraphs first reads what the paragraphs are to be like, which needs a usable base.
+func (c *Client) addParagraphs(ctx context.Context, doc string, a Addition) (Ack, error) {
 	if len(a.Paragraphs) == 0 || a.At < 0 {
 		return Ack{}, ErrAddition
 	}

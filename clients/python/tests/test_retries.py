@@ -123,3 +123,18 @@ def test_a_watch_passes_over_a_site_that_lacks_its_clients_edit(script: Script) 
     client.replace("lease", base="v0", old="100", new="250")
     assert next(client.watch_range("lease", 0, 3, at="v0")).text == "250"
     assert [request.url.params.get("fresh") for request in script.requests[1:]] == ["true", "true", None]
+
+
+def test_a_draft_that_keeps_the_words_is_charged(script: Script) -> None:
+    client = script.client(ack("applied"))
+    assert client.rewrite("lease", lambda words: Draft(words, tokens=500), base="v0", old="100") is None
+    assert json.loads(script.requests[0].content)["tokens"] == 500
+
+
+def test_a_second_draft_is_of_all_the_words_that_stand_there(script: Script) -> None:
+    lost = {"id": "bot:1", "state": "outdated", "version": "v1", "current": {"from": 0, "to": 7, "text": "one"}}
+    client = script.client(
+        httpx.Response(202, json=lost), httpx.Response(200, json={"text": "one two"}), ack("applied")
+    )
+    client.rewrite("lease", lambda words: Draft(words.upper()), base="v0", old="one too")
+    assert json.loads(script.requests[-1].content)["new"] == "ONE TWO"

@@ -21,6 +21,7 @@ var Anthropic = &Dialect{
 		"tools": onlyTools([]string{"", "custom"},
 			"type", "name", "description", "input_schema", "input_examples", "strict", "cache_control", "defer_loading", "eager_input_streaming", "allowed_callers"),
 		"output_config": addsPreamble, "output_format": addsPreamble, "context_management": checkContextEdits,
+		"thread": refuseThread,
 
 		"model": nil, "stream": nil, "max_tokens": nil, "tool_choice": nil, "stop_sequences": nil, "temperature": nil, "top_k": nil, "top_p": nil,
 		"metadata": nil, "service_tier": nil, "cache_control": nil, "inference_geo": nil, "thinking": nil, "diagnostics": nil,
@@ -139,6 +140,11 @@ func checkUncited(document block) error {
 		return cannotBound("a document's citations")
 	}
 	return onlyText(document.Content, "a document's content", "text")
+}
+
+// refuseThread names the remedy, since the SDK's tool runner adds that field by itself.
+func refuseThread(jsontext.Value, *bounded) error {
+	return cannotBound("a thread that the provider keeps, which the tool runner asks for unless it is given thread: false")
 }
 
 // limitAnthropic needs only max_tokens, which includes the thinking. It may be 0, to fill the provider's cache.

@@ -96,11 +96,13 @@ class Client(Calls):
         Returns the last draft's answer, whose `state` may not be "applied"; or None if `think` left the words alone.
         """
         draft = think(old)
-        if draft is None or draft.new == old:
+        if draft is None or (draft.new == old and not draft.tokens and not draft.reservation):
             return None
         send = partial(self.replace, doc, base=base, old=old, from_=from_, to=to, mode="if_unchanged", **asdict(draft))
         deadline = time.monotonic() + self._timeout
         ack = send()
+        if draft.new == old:  # It was sent only to be charged.
+            return None
         try:
             while ack["state"] == "pending" and time.monotonic() < deadline:
                 ack = send(id=ack["id"])  # The node waits for the decision before it answers.
@@ -110,9 +112,10 @@ class Client(Calls):
         now = ack.get("current")
         if ack["state"] != "outdated" or tries <= 1 or not now or not now["text"]:
             return ack
-        return self.rewrite(
-            doc, think, base=ack["version"], old=now["text"], from_=now["from"], to=now["to"], tries=tries - 1
-        )
+        words, place = now["text"], (now["from"], now["to"])
+        if len(words) < now["to"] - now["from"]:  # An answer quotes only so much.
+            words = self.read(doc, at=ack["version"], from_=place[0], to=place[1])["text"]
+        return self.rewrite(doc, think, base=ack["version"], old=words, from_=place[0], to=place[1], tries=tries - 1)
 
     def watch(self, doc: str, *, since: str | None = None) -> Generator[Event, None, None]:
         """Follows a document from a version, or else from a reset. It outlasts any outage, and repeats nothing."""
