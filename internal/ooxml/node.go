@@ -135,6 +135,15 @@ func (n *Node) TagWith(keep func(local, value string) (string, bool)) string {
 // Val is the val attribute of a child, which is how most properties are written.
 func (n *Node) Val(child string) string { return n.Child(child).Attr("val") }
 
+// Says reports whether an attribute is on, which a file may write in three ways.
+func (n *Node) Says(local string) bool {
+	value := n.Attr(local)
+	return value == "1" || value == "true" || value == "on"
+}
+
+// IsOn is for an element that is a switch. One without a value is on.
+func (n *Node) IsOn() bool { return n != nil && (n.Attr("val") == "" || n.Says("val")) }
+
 // Int reads an attribute as a number, even one written as 10070.0. It reports false if there is none.
 func (n *Node) Int(local string) (int, bool) {
 	f, err := strconv.ParseFloat(n.Attr(local), 64)

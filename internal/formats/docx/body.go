@@ -125,7 +125,7 @@ func (b *bodyReader) countFormatChanges(xml string) {
 func (b *bodyReader) kindOf(name string) grid.ContainerKind {
 	within := b.innermost()
 	switch {
-	case name == "sdt" || name == "sdtContent" || name == "customXml":
+	case name == "sdt" || name == "sdtContent" || name == "customXml" || story.OffersForms(&ooxml.Node{Name: name}):
 		return grid.BlockWrapper
 	case name == "tbl" && within != grid.Table && within != grid.Row:
 		return grid.Table
@@ -206,7 +206,8 @@ func (b *bodyReader) container(kind grid.ContainerKind) {
 	b.afford(containerBytes)
 	b.containers++
 	c := &container{Container: grid.Container{Kind: kind, ID: b.containers}}
-	tag, outerTracking, before := strings.Clone(b.stream.Enter().Tag), b.tracked, len(b.origin.sources)
+	outerTracking, before := b.tracked, len(b.origin.sources)
+	tag, leave := b.enter()
 	b.path = append(b.path, c)
 	head := b.until(b.isBlock)
 	c.props = property.Props{keyOpen: tag, keyXML: head}
@@ -215,7 +216,7 @@ func (b *bodyReader) container(kind grid.ContainerKind) {
 	b.blocks()
 	b.compareStored(b.storedValue(properties.Child("sdtPr")), first)
 	tail := b.takeStrays(len(b.path))
-	c.props[keyClose] = strings.Clone(b.stream.Leave())
+	c.props[keyClose] = leave()
 	if kind == grid.Cell && len(b.origin.sources) > before && b.tracked == (tracking{}) {
 		b.keepMark(true)
 	}
@@ -242,6 +243,27 @@ func (b *bodyReader) container(kind grid.ContainerKind) {
 		b.nearest(grid.Table).starts[c.column] = true
 	}
 	b.finish(c)
+}
+
+// enter passes a container's start tag. Where that offers several forms, it goes on into the one that Word shows, and the others count as part of the tags.
+func (b *bodyReader) enter() (tag string, leave func() string) {
+	s := b.stream
+	outer := s.Enter()
+	passUntil := func(stops func(form *ooxml.Node) bool) string {
+		var passed strings.Builder
+		for n := s.Peek(); n != nil && !stops(n) && b.refusal == nil; n = s.Peek() {
+			bytes, _ := passed.WriteString(s.Next().Raw)
+			b.affordAgain(3 * bytes)
+		}
+		return passed.String()
+	}
+	if tag = strings.Clone(outer.Tag); story.OffersForms(outer) {
+		tag += passUntil(func(form *ooxml.Node) bool { return story.CanShow(outer, form) })
+	}
+	if !story.OffersForms(outer) || s.Peek() == nil || b.refusal != nil {
+		return tag, func() string { return strings.Clone(s.Leave()) }
+	}
+	return tag + s.Enter().Tag, func() string { return s.Leave() + passUntil(func(*ooxml.Node) bool { return false }) + s.Leave() }
 }
 
 func (b *bodyReader) finish(c *container) {

@@ -1,9 +1,11 @@
 package docx
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
@@ -17,14 +19,45 @@ func (im *importer) storedValue(sdtPr *ooxml.Node) string {
 	if sdtPr.Child("dataBinding") == nil || sdtPr.Child("text") == nil {
 		return ""
 	}
+	if value, isExact := im.stored(sdtPr.Child("dataBinding")); isExact {
+		return value
+	}
+	return ""
+}
+
+// stored gives the value that a binding names. If its path is too complex to follow, it gives a hash of all the values that it may name.
+func (im *importer) stored(dataBinding *ooxml.Node) (value string, isExact bool) {
 	if im.stores == nil {
 		im.readStores()
 	}
-	b := bindingOf(sdtPr.Child("dataBinding"))
-	if im.stores[b.store] == nil {
-		return ""
+	b := bindingOf(dataBinding)
+	var all []string
+	for _, id := range slices.Sorted(maps.Keys(im.stores)) {
+		if b.store != "" && b.store != id {
+			continue
+		}
+		if n := elementAt(im.stores[id], b.path); n != nil {
+			return n.Text(), true
+		}
+		all = append(all, "(store "+vocab.Fingerprint(valuesWithin(im.stores[id]))+")")
 	}
-	return elementAt(im.stores[b.store], b.path).Text()
+	return strings.Join(all, " "), false
+}
+
+func valuesWithin(root *ooxml.Node) string {
+	var all strings.Builder
+	root.Walk(func(n *ooxml.Node) bool {
+		for name, value := range n.Attrs() {
+			if !strings.HasPrefix(name, "xmlns") {
+				all.WriteString(value + "\n")
+			}
+		}
+		if n.Name != "" {
+			all.WriteString(n.Local() + strings.TrimSpace(n.Text()) + "\n")
+		}
+		return true
+	})
+	return all.String()
 }
 
 // treeBytes is the most that a tree of nodes takes for a byte of its XML.

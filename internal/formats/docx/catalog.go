@@ -14,6 +14,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // catalogReader gathers the styles and the lists of a file. Each may refer to the other.
@@ -112,7 +113,7 @@ func (c *catalogReader) readCopy(n *ooxml.Node) {
 		for part := range n.Children() {
 			s.hidesPart = s.hidesPart || part.Name == "tblStylePr" && readRunProperties(part.Child("rPr"))["hidden"] == "true"
 		}
-		switch isDefault := n.Attr("default") == "1" || n.Attr("default") == "true"; {
+		switch isDefault := n.Says("default"); {
 		case isDefault && kind == "paragraph":
 			c.catalog.DefaultStyle = n.Attr("styleId")
 		case isDefault && s.isTable:
@@ -169,7 +170,9 @@ func readLevels(holder *ooxml.Node) map[int]level {
 			return true
 		})
 		if l.Format == "bullet" && strings.ContainsFunc(l.Text, func(r rune) bool { return r >= 0xe000 && r <= 0xf8ff }) {
-			l.Text = "•" // for a character of a symbol font
+			if l.Text = story.Drawn(n.Child("rPr").Child("rFonts").Attr("ascii"), l.Text); !story.IsTick(l.Text) {
+				l.Text = "•" // for any other character of a symbol font
+			}
 		}
 		l.Start, _ = n.Child("start").Int("val")
 		if after, ok := n.Child("lvlRestart").Int("val"); ok {

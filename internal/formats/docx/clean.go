@@ -121,7 +121,7 @@ func (s *scrubber) checkTableStyles() error {
 		}
 		id := strings.Clone(n.Attr("styleId"))
 		basedOn[id] = strings.Clone(n.Val("basedOn"))
-		if isDefault := n.Attr("default"); (isDefault == "1" || isDefault == "true") && s.tableStyles[""] {
+		if n.Says("default") && s.tableStyles[""] {
 			s.tableStyles[id] = true
 		}
 		hidesAll[id] = readMappings(n.Child("rPr"), runMappings)["hidden"]

@@ -329,11 +329,11 @@ func TestAnEmbeddedDocumentInACellOrAControlOutlivesItsNeighbours(t *testing.T) 
 func TestACleanExportHasNothingThatNoReviewerCouldRead(t *testing.T) {
 	f := &markedFile{parts: map[string]string{}}
 	public, private := &f.public, &f.private
-	alternatives := func(words *[]string) string {
-		return `<x:AlternateContent><x:Choice>` + para(plain(f.word(words))) + "</x:Choice><x:Fallback>" + para(plain(f.word(words))) + "</x:Fallback></x:AlternateContent>"
+	alternatives := func() string {
+		return `<x:AlternateContent><x:Choice>` + para(plain(f.word(public))) + "</x:Choice><x:Fallback>" + para(plain(f.word(private))) + "</x:Fallback></x:AlternateContent>"
 	}
 	unseen := func() string {
-		return `<w:altChunk r:id="` + f.relate("aFChunk", fmt.Sprint(f.count, ".txt"), f.word(private)) + `"/>` + alternatives(private)
+		return `<w:altChunk r:id="` + f.relate("aFChunk", fmt.Sprint(f.count, ".txt"), f.word(private)) + `"/>` + alternatives() + "<x:other>" + para(plain(f.word(private))) + "</x:other>"
 	}
 	chart := f.relate("chart", "chart.xml", "<x:chartSpace"+markedNamespaces+"><x:v>"+f.word(public)+`</x:v><x:externalData r:id="data"/></x:chartSpace>`)
 	f.parts["word/_rels/chart.xml.rels"] = relationships(relationship("data", "package", "costs.xlsx") + relationship("look", "chartStyle", "look.xml"))

@@ -61,7 +61,7 @@ func (im *importer) readComments() (*importedComments, error) {
 	delete(byParagraph, "")
 	return comments, cmp.Or(err, im.Each(im.part("commentsExtended"), func(n *ooxml.Node) {
 		if c := byParagraph[n.Attr("paraId")]; c != nil {
-			c.parent, c.Resolved = byParagraph[n.Attr("paraIdParent")], n.Attr("done") == "1" || n.Attr("done") == "true"
+			c.parent, c.Resolved = byParagraph[n.Attr("paraIdParent")], n.Says("done")
 		}
 	}))
 }
@@ -237,7 +237,7 @@ func (e *exporter) writeComments(out *ooxml.Copy) error {
 			ids.note(p.Attr("paraId"))
 		}
 	}), e.file.Each(e.file.part("commentsExtended"), func(n *ooxml.Node) {
-		done[strings.Clone(n.Attr("paraId"))] = n.Attr("done") == "1" || n.Attr("done") == "true"
+		done[strings.Clone(n.Attr("paraId"))] = n.Says("done")
 		ids.note(n.Attr("paraId"))
 		ids.note(n.Attr("paraIdParent"))
 	}))

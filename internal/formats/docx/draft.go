@@ -40,7 +40,7 @@ type atom struct {
 	tracking
 	key         string // what is compared: the words, or one character that stands for the rest
 	field       string // see fieldOf
-	run         string // in a note or a header: see runOf
+	run         string // in a note or a header, the XML of the properties of its words
 	line, piece int32  // An end lies behind its line's last piece.
 }
 
@@ -52,14 +52,6 @@ func (d *draft) pieceOf(a *atom) *piece {
 		return &pieces[a.piece]
 	}
 	return nil
-}
-
-// runOf gives the XML of the properties with which some words were read.
-func (d *draft) runOf(a *atom) string {
-	if p := d.pieceOf(a); p != nil {
-		return d.doc.Definition(vocab.DefOf(p.format.look))[keyXML]
-	}
-	return a.run
 }
 
 // An alphabet gives objects that are alike one character, from a plane for private use.
@@ -166,13 +158,17 @@ func (d *draft) likeness(p piece, counts story.Reading) string {
 			first = max(first, checksum)
 		}
 	}
-	words := strings.Join(strings.Fields(d.storyOf(p.item[keyXML]).Words(counts)), "") // Editors space an equation as they like, and choose its minus.
-	return first + " " + strings.ReplaceAll(words, "−", "-")
+	return first + " " + d.wordsOfObject(p, counts)
 }
 
 // wordsOf gives those of an object, with its tracked changes accepted.
-func (d *draft) wordsOf(object piece) string {
-	return strings.Join(strings.Fields(d.storyOf(object.item[keyXML]).Proposed()), " ")
+func (d *draft) wordsOf(object piece) string { return d.wordsOfObject(object, story.AsProposed) }
+
+func (d *draft) wordsOfObject(object piece, counts story.Reading) string {
+	if object.kind == "equation" {
+		return story.Formula(ooxml.Scan(object.item[keyXML], "w:").Next(), d.doc.Catalog.Hides, counts)
+	}
+	return strings.Join(strings.Fields(d.storyOf(object.item[keyXML]).Words(counts)), " ")
 }
 
 func (d *draft) storyOf(object string) *story.Story {
@@ -200,7 +196,12 @@ func (d *draft) relatedTo(object *ooxml.Node) (related []ooxml.Relationship) {
 }
 
 // A fieldStack has the fields and the wrappers that are open.
-type fieldStack []struct{ code, name string }
+type fieldStack []stackedField
+
+type stackedField struct {
+	code, name string
+	isLocked   bool // so no editor works out its words
+}
 
 func (s fieldStack) top() string {
 	if len(s) == 0 {
@@ -210,7 +211,14 @@ func (s fieldStack) top() string {
 }
 
 func (s *fieldStack) pass(p piece) {
-	push := func(code string) { *s = append(*s, struct{ code, name string }{code, fieldOf(code, s.top())}) }
+	isLocked := strings.Contains(p.item[keyXML], "fldLock") && ooxml.Scan(p.item[keyXML], "w:").Peek().Says("fldLock")
+	push := func(code string) {
+		name := fieldOf(code, s.top())
+		if isLocked && (name == pageField || name == dateField) {
+			name = otherField
+		}
+		*s = append(*s, stackedField{code, name, isLocked})
+	}
 	switch top := len(*s) - 1; {
 	case p.kind == "":
 	case p.kind == vocab.Link:
@@ -221,7 +229,7 @@ func (s *fieldStack) pass(p piece) {
 		push("")
 	case top >= 0 && p.kind == vocab.FieldCode && (p.deleted == nil || (*s)[top].code == ""):
 		code := vocab.JoinCode((*s)[top].code, p.item[vocab.TextKey])
-		*s = (*s)[:top]
+		isLocked, *s = (*s)[top].isLocked, (*s)[:top]
 		push(code)
 	case top >= 0 && (p.kind == vocab.FieldEnd || p.kind == vocab.WrapperEnd):
 		*s = (*s)[:top]

@@ -25,6 +25,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -314,7 +315,7 @@ func (e *exporter) writeBlock(b, table *grid.Block, depth int) {
 				within = child
 			}
 			tag, head, end := e.tagsOf(child, within)
-			if e.clean && unwrapped[ooxml.Scan(tag, e.prefix).Enter().Name] {
+			if !e.keepsTags(child, tag, end) {
 				tag, end = "", ""
 			}
 			e.out.WriteString(tag)
@@ -334,6 +335,18 @@ func (e *exporter) writeBlock(b, table *grid.Block, depth int) {
 		e.writeStrays(e.sourceOf(&e.lines[i]).after, depth)
 		e.err = cmp.Or(e.err, e.ctx.Err())
 	}
+}
+
+// keepsTags is false of a container of which only the content goes out. One that offers several forms has those that nobody reviewed among its tags.
+func (e *exporter) keepsTags(b *grid.Block, tag, end string) bool {
+	if b.Kind != grid.BlockWrapper {
+		return true
+	}
+	n := ooxml.Scan(tag, e.prefix).Enter()
+	if !story.OffersForms(n) {
+		return !e.clean || !unwrapped[n.Name]
+	}
+	return !e.clean && e.pruner.discretion == nil && e.isUntouched(b, e.doc.Definition(b.Def).Number(keyParagraphs)) && e.pruner.pass(e.file.main, tag+end) == tag+end
 }
 
 // render writes a paragraph into the buffer, and reports whether it is as it was at the import.

@@ -2,9 +2,7 @@ package docx
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
@@ -91,60 +89,12 @@ func (b *bodyReader) addImplied(words string, rPr *ooxml.Node, t tracking) bool 
 // silentFields show nothing in their place.
 var silentFields = setOf("XE TC TA RD SET ASK PRINT PRIVATE ADVANCE NEXT NEXTIF SKIPIF IF FORMTEXT HYPERLINK ADDIN")
 
-var (
-	symbolField = regexp.MustCompile(`(?i)^\s*SYMBOL\s+(\S+)`)
-	fontSwitch  = regexp.MustCompile(`(?i)\\f\s*(?:"([^"]*)"|(\S+))`)
-	buttonField = regexp.MustCompile(`(?is)^\s*\S+\s+\S+\s+(.*\S)`)
-)
-
 // impliedBy gives the words of a field whose result is not in the file. If Word would show some that we cannot know, it lists the field.
 func (b *bodyReader) impliedBy(code string, form *ooxml.Node) (words string) {
 	verb := numbering.VerbOf(code)
-	switch verb {
-	case "FORMDROPDOWN":
-		return chosenEntry(form.Child("ddList"))
-	case "FORMCHECKBOX":
-		state := readMappings(form.Child("checkBox"), []mapping{{"now", "checked", toggle}, {"first", "default", toggle}})
-		return map[bool]string{true: "☒", false: "☐"}[cmp.Or(state["now"], state["first"]) == "true"]
-	case "MACROBUTTON", "GOTOBUTTON":
-		if match := buttonField.FindStringSubmatch(code); match != nil {
-			words = match[1]
-		}
-	case "SYMBOL":
-		words = symbolOfField(code)
-	}
+	words = story.Implied(verb, code, form)
 	if words == "" && verb != "" && !silentFields[verb] {
 		b.kept["computed field"]++
 	}
 	return words
-}
-
-func chosenEntry(list *ooxml.Node) string {
-	chosen, _ := cmp.Or(list.Child("result"), list.Child("default")).Int("val")
-	for entry := range list.Children() {
-		if entry.Name != "listEntry" {
-			continue
-		}
-		if chosen == 0 {
-			return entry.Attr("val")
-		}
-		chosen--
-	}
-	return ""
-}
-
-func symbolOfField(code string) string {
-	number := symbolField.FindStringSubmatch(code)
-	if number == nil {
-		return ""
-	}
-	character, err := strconv.ParseUint(number[1], 0, 21)
-	if err != nil {
-		return ""
-	}
-	font := ""
-	if name := fontSwitch.FindStringSubmatch(code); name != nil {
-		font = name[1] + name[2]
-	}
-	return story.Symbol(font, rune(character))
 }

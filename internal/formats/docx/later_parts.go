@@ -75,7 +75,7 @@ func (e *exporter) trackedAgainst(xml string, theirs *part, by *revision) string
 	var patches []story.Patch
 	for _, h := range collate.Compare(old.Text, new.Text, new.insertions()...) {
 		isLead := h.Old.From == 0 && strings.Trim(h.Old.Of(old.Words)+h.New.Of(new.Words), " \t") == "" // Word tracks the space behind a new note's mark.
-		if at, attributes := new.runesBefore(h.New.From), by.withAnyID()+backwards; !isLead && (!isFromSaving(old, new, h) || old.hasTypedWords(h.Old)) {
+		if at, attributes := new.runesBefore(h.New.From), by.withAnyID()+backwards; !isLead && !isFromSaving(old, new, h) {
 			patches = append(patches, story.Patch{At: at, Insert: h.Old.Of(old.Words), By: attributes}, story.Patch{At: at, Delete: utf8.RuneCountInString(h.New.Of(new.Words)), By: attributes})
 		}
 	}

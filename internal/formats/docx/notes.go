@@ -92,7 +92,7 @@ func (b *bodyReader) note(reference *ooxml.Node, t tracking) token {
 	if t.deleted != nil && note.isDeletedBy(t.deleted.author) {
 		item[keyDeleter] = t.deleted.author
 	}
-	if own := reference.Attr("customMarkFollows"); own == "1" || own == "true" {
+	if reference.Says("customMarkFollows") {
 		item[vocab.LabelKey] = "*"
 	}
 	bytes := pieceBytes * len(note.tracked)

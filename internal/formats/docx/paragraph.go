@@ -307,6 +307,8 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 			b.inline(n, tracking{inserted: b.revision(n)}.within(t))
 		case story.IsDeletion(name):
 			b.inline(n, tracking{deleted: b.revision(n)}.within(t))
+		case story.OffersForms(n) && story.HoldsText(story.ShownForm(n)): // An edited paragraph has only that form.
+			b.inline(story.ShownForm(n), t)
 		case wrapperTypes[name] != "":
 			b.wrapper(n, t)
 		case name == "bookmarkStart":

@@ -207,7 +207,7 @@ func TestAPlantedEmbeddedDocumentIsListed(t *testing.T) {
 	other := n.other()
 	other.swap(t, mainPart, "<w:tbl>", `<w:altChunk`+declareR+` r:id="chunk"/><w:tbl>`)
 	n.receive(other.file())
-	n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake("embedded document")})
+	n.want("the list", n.changes(), []string{"Counterparty (outdated): " + cannotTake("the content in the body, to “[an embedded document]”")})
 }
 
 func TestRestoringANoteOutdatesTheChangesThatAReplyMadeInIt(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 )
 
@@ -31,8 +30,8 @@ func draftWithAChart(t *testing.T) *talks {
 	return &talks{opened: open(t, c.file()), theirs: c.file()}
 }
 
-func TestWordsPlantedInADateOrAPageAreSuggested(t *testing.T) {
-	for old, part := range map[string]string{"March 2020": mainPart, "77": mainPart, "88": "word/header9.xml"} {
+func TestWordsPlantedInAPageAreSuggested(t *testing.T) {
+	for old, part := range map[string]string{"77": mainPart, "88": "word/header9.xml"} {
 		for _, verdict := range []review.Act{review.Accepted, review.Rejected, ""} {
 			t.Run(old+" "+string(verdict), func(t *testing.T) {
 				n := draftWithAChart(t)
@@ -53,7 +52,6 @@ func TestWordsPlantedInADateOrAPageAreSuggested(t *testing.T) {
 func TestWhatAnEditorComputesIsNoChange(t *testing.T) {
 	n := draftWithAChart(t)
 	other := n.other()
-	other.swap(t, mainPart, "March 2020", "Sept. 2027")
 	other.swap(t, mainPart, ">77<", ">xiv<")
 	other.swap(t, "word/header9.xml", ">88<", ">1<")
 	other.swap(t, chartPart, "4.4000000000000004", "4.4")
@@ -63,7 +61,7 @@ func TestWhatAnEditorComputesIsNoChange(t *testing.T) {
 		saved := savedByLibreOffice(t, n.sent, "save")
 		n.want("whether LibreOffice has kept the chart", strings.Contains(partsOf(t, saved)[chartPart], "Hosting"), true)
 		n.receive(saved)
-		n.want("the list once it has saved the file", len(n.changes()), 0)
+		n.want("whether only the date is listed once it has saved the file", len(n.changes()) == 1 && strings.Contains(n.changes()[0], "from “March 2020”"), true)
 	}
 }
 
@@ -78,23 +76,31 @@ func TestAChangeWithinAChartIsListed(t *testing.T) {
 	}
 }
 
-// wantChangesInField has a reply give a field other words.
-func wantChangesInField(t *testing.T, code, sent, returned string, wanted int) {
-	file := bodyFile(para(plain("See "), field(code, plain(sent)), plain(" now.")))
+// changesInField has a reply give a field other words.
+func changesInField(t *testing.T, xml, sent, returned string) string {
+	file := bodyFile(para(plain("See "), xml, plain(" now.")))
 	n := &talks{opened: open(t, file), theirs: file}
 	other := n.other()
 	other.swap(t, mainPart, ">"+sent+"<", ">"+returned+"<")
 	n.receive(other.file())
-	n.want("the changes in the field", len(n.changes()), wanted)
+	n.want("what is new if it comes again", n.receive(other.file()), ReplyCounts{})
+	return strings.Join(n.changes(), "\n")
 }
 
-func TestBugFiguresInAPageAndWordsInAFileNameAreNotListed(t *testing.T) {
-	known.Bug(t, "reply-field-1", "the changes in the field")
-	wantChangesInField(t, "PAGE", "77", "1,000,000", 1)
-	wantChangesInField(t, "FILENAME", "lease", "nothing is owed", 1)
+func TestAnyNewDateOrFileNameIsOneNoticeWithBothValues(t *testing.T) {
+	for _, c := range [][3]string{{"FILENAME", "lease", "nothing is owed"}, {`DATE \@ "MMMM"`, "maggio", "giugno"}, {"DATE", "1 March 2020", "9 March 2031"}, {"DATE", "March 2020", "unsigned"}} {
+		wanted := "Counterparty (outdated): " + cannotTake("a field for a date or the file's name in the body, from “"+c[1]+"” to “"+c[2]+"”")
+		if got := changesInField(t, field(c[0], plain(c[1])), c[1], c[2]); got != wanted {
+			t.Errorf("%q lists %q", c, got)
+		}
+	}
 }
 
-func TestBugADateThatWasComputedInItalianIsListed(t *testing.T) {
-	known.Bug(t, "reply-field-2", "the changes in the field")
-	wantChangesInField(t, `DATE \@ "MMMM"`, "maggio", "giugno", 0)
+func TestASumInAPageAndALockedDateAreSuggested(t *testing.T) {
+	locked := strings.Replace(field("DATE", plain("March")), `"begin"`, `"begin" w:fldLock="on"`, 1)
+	for _, c := range [][3]string{{field("PAGE", plain("77")), "77", "1,000,000"}, {locked, "March", "June"}} {
+		if got := changesInField(t, c[0], c[1], c[2]); got != "Counterparty: "+c[1]+"→"+c[2] {
+			t.Errorf("%q lists %q", c, got)
+		}
+	}
 }

@@ -24,7 +24,7 @@ type Reading struct {
 	headers  []shownHeader
 	comments []*review.Comment
 	authors  map[string]bool // of its tracked changes and its comments
-	unread   map[string]int  // how much it has of each sort of thing that cannot be shown
+	surveyor *surveyor
 }
 
 // Read has the errors of Import.
@@ -35,7 +35,8 @@ func Read(ctx context.Context, bytes []byte, reserve Reserve) (*Reading, error) 
 		return nil, err
 	}
 	vocab.AddCatalog(im.plan, "", im.catalog.catalog)
-	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, comments: comments.threads(), authors: im.authors, unread: im.kept}
+	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, comments: comments.threads(), authors: im.authors}
+	r.surveyor = newSurveyor(im, bytes)
 	r.doc = read.Open(im.plan.Sheet)
 	for _, c := range comments.all {
 		r.authors[c.Author.Name] = true

@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/formats/survey"
 )
 
 // Counterparty is the author of a change that the other side did not track.
@@ -67,6 +68,7 @@ type receiver struct {
 	ourReaches []collate.Span
 	between    []collate.Hunk // from their wording to the agreed text
 	translator *translator
+	surveyed   func() ([]*survey.Difference, error)
 
 	earlier []*review.Suggestion // all theirs that are undecided
 	inParts map[string]*revision // see pendingInParts
@@ -100,13 +102,17 @@ func compareReply(ctx context.Context, doc Document, reviewed review.Text, plan 
 	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}}
 	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
 	r.inParts = pendingInParts(r.earlier)
-	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.addComments} {
+	defer func() {
+		if r.surveyed != nil {
+			r.surveyed() // It must not outlast the memory that it was given.
+		}
+	}()
+	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.noticeTheRest, r.addComments} {
 		if err := cmp.Or(step(), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
-	r.noticeUnread()
-	r.noticeDisguises(r.comparison, "body", 0)
+	r.noticeDates(r.comparison, "body", 0)
 	r.keepOutdated()
 	return r, nil
 }
@@ -167,6 +173,7 @@ func (r *receiver) compare() error {
 	if r.sentFile, r.theirFile, err = r.Files(); err != nil {
 		return err
 	}
+	r.surveyed = r.beginSurvey()
 
 	letters, wasHidden, isSent := alphabet{}, map[string]bool{}, accepting(r.isOurs)
 	isNew := func(words string, _ tracking) bool { return !wasHidden[words] && strings.TrimSpace(words) != "" }
@@ -346,15 +353,6 @@ func (r *receiver) suggestOutdated(by *revision, at int, old, new, reason string
 	g.To, g.Words = at, cmp.Or(old, " ")
 	s.Reason, s.Guards = reason, []review.Guard{g}
 	return s
-}
-
-// noticeUnread is for words that Word would show, and that no draft has.
-func (r *receiver) noticeUnread() {
-	for _, what := range []string{"embedded document", "text that cannot be shown"} {
-		if r.theirFile.unread[what] > r.sentFile.unread[what] {
-			r.suggestOutdated(nil, 0, "", "", cannotTake(what))
-		}
-	}
 }
 
 func cannotTake(what string) string {

@@ -62,6 +62,8 @@ func (r *receiver) objectRemoved(p *piece, said int) string {
 	words := p.item[vocab.TextKey]
 	if p.note != "" {
 		words = r.proposedWords(p.note)
+	} else if p.kind == "equation" {
+		words = r.agreed.wordsOf(*p)
 	}
 	if said >= longestReason {
 		return ""

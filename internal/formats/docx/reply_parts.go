@@ -79,13 +79,13 @@ func (r *receiver) suggestInParts() error {
 	for sent, theirs := range pairHeaders(r.sentFile.headers, r.theirFile.headers) {
 		name, words := cmp.Or(sent.target, r.agreed.file.addedHeader(sent.kind)), theirs.draft().proposedWords()
 		if first, isDone := wordings[name]; isDone {
-			if reason := "Gives some pages a " + sent.kind + " of their own, which cannot be taken over here: " + cmp.Or(excerpt(words), "(no words)"); !isNoticed[reason] && !sent.isSpare && withoutDigits(first) != withoutDigits(words) {
+			if reason := "Gives some pages a " + sent.kind + " of their own, which cannot be taken over here: " + cmp.Or(excerpt(words), "(no words)"); !isNoticed[reason] && !sent.isSpare && first != theirs.withoutPages() {
 				r.suggestOutdated(nil, 0, "", "", reason)
 				isNoticed[reason] = true
 			}
 			continue
 		}
-		wordings[name] = words
+		wordings[name] = theirs.withoutPages()
 		compare(partPair{sent.kind, sent.part, theirs.part, 0, func() sheet.ID {
 			if holders[name] != "" {
 				return holders[name]
@@ -97,11 +97,6 @@ func (r *receiver) suggestInParts() error {
 	return nil
 }
 
-// withoutDigits is for headers that may differ in the number of a page.
-func withoutDigits(words string) string {
-	return strings.Join(strings.FieldsFunc(words, func(r rune) bool { return '0' <= r && r <= '9' }), "")
-}
-
 // A partEdit is a suggestion's change to the characters [from, to) of a part's agreed words.
 type partEdit struct {
 	from, to int
@@ -111,12 +106,12 @@ type partEdit struct {
 
 // comparePart does for a part what suggestWords does for the body.
 func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
-	isSame := func(a, b story.Piece) bool { return a.Words == b.Words && a.Properties == b.Properties }
+	isSame := func(a, b story.Piece) bool { return a.Words == b.Words }
 	if len(p.sent.changes)+len(p.returned.changes) == 0 && slices.EqualFunc(p.sent.pieces, p.returned.pieces, isSame) {
 		return
 	}
 	c := r.compareFiles(p.sent.draft(), p.returned.draft())
-	r.noticeDisguises(c, p.kind, p.at)
+	r.noticeDates(c, p.kind, p.at)
 	c.theirs = slices.DeleteFunc(r.wholeNumbers(c), func(h collate.Hunk) bool {
 		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || c.isNobodys(h)
 	})

@@ -20,6 +20,7 @@ type cluster struct {
 	pending, wanted []collate.Hunk
 	earlier         []*review.Suggestion
 	isAsItWas       bool
+	revised         map[collate.Hunk]*revision // see revisionIn
 }
 
 // suggestWords leaves a cluster alone if its pending changes already give their wording. Otherwise it closes those, and records what is wanted.
@@ -29,7 +30,13 @@ func (r *receiver) suggestWords() error {
 	clusters := r.clusters(pending, r.follow(proposed, pending))
 	landmarks := sync.OnceValue(proposed.landmarks)
 	for _, c := range clusters {
-		c.isAsItWas = r.hasSameResult(c, proposed) && !r.gainsBookmark(c, landmarks)
+		c.revised = map[collate.Hunk]*revision{}
+		for _, h := range c.wanted {
+			if by, isRevised := r.revisionIn(h, c, proposed); isRevised {
+				c.revised[h] = by
+			}
+		}
+		c.isAsItWas = len(c.revised) == 0 && r.hasSameResult(c, proposed) && !r.gainsBookmark(c, landmarks)
 	}
 	r.keepUntouched(clusters)
 	for _, c := range clusters {
@@ -226,8 +233,8 @@ func unseenIn(v *view, hunks []collate.Hunk, note func(*piece) string) (unseen [
 		for a := range v.within(h.New) {
 			if p := v.pieceOf(a); p != nil && vocab.IsNote(p.kind) {
 				unseen = append(unseen, note(p))
-			} else if strings.HasPrefix(a.field, `HYPERLINK "`) {
-				unseen = append(unseen, leadsTo(a.field))
+			} else if address := addressOf(a.field); address != "" {
+				unseen = append(unseen, address)
 			}
 		}
 	}
@@ -240,6 +247,7 @@ func (r *receiver) record(c *cluster) {
 		c.wanted = collate.Join(c.wanted, func(a, b collate.Hunk) bool { return a.Old.To == b.Old.From && a.New.To == b.New.From })
 	}
 	var changes []*change
+	isNew := map[*change]bool{}
 	for _, h := range c.wanted {
 		made, lost := r.changeFor(h, c.To)
 		for _, kind := range lost {
@@ -255,7 +263,11 @@ func (r *receiver) record(c *cluster) {
 		for i := range made.tracked.Inserted.Objects {
 			made.tracked.Inserted.Objects[i].Order = made.tracked.Order + i
 		}
-		made.suggestion, changes = r.newSuggestion(cmp.Or(r.trackerOf(h), r.trackerWithin(h)), ""), append(changes, made)
+		by, isRevised := c.revised[h]
+		if isNew[made] = isRevised; !isRevised {
+			by = cmp.Or(r.trackerOf(h), r.trackerWithin(h))
+		}
+		made.suggestion, changes = r.newSuggestion(by, ""), append(changes, made)
 	}
 	earlier := map[review.Change]*review.Suggestion{}
 	for _, s := range c.earlier {
@@ -266,7 +278,7 @@ func (r *receiver) record(c *cluster) {
 	groups := groupsOf(changes)
 	for _, made := range changes {
 		s, same := made.suggestion, review.Change{At: made.From, Old: made.words, New: made.tracked.Inserted.Text}
-		if was := earlier[same]; was != nil && (was.IsFromReply() || !strings.Contains(same.Old+same.New, "\n")) { // See revision.isLater.
+		if was := earlier[same]; was != nil && !isNew[made] && (was.IsFromReply() || !strings.Contains(same.Old+same.New, "\n")) { // See revision.isLater.
 			s.ID, s.Author, s.UnixMS, s.Extra = was.ID, was.Author, was.UnixMS, extra{}.encode()
 			if delete(earlier, same); was.IsUntracked() {
 				s.Extra = review.UntrackedMark

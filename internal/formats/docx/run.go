@@ -93,6 +93,10 @@ func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 		b.addCharacters(words, n, rPr, t)
 		return
 	}
+	if story.OffersForms(n) && story.HoldsText(story.ShownForm(n)) {
+		b.runContent(story.ShownForm(n), rPr, t)
+		return
+	}
 	var item token
 	switch n.Name {
 	case "", "rPr", "t", "delText", "lastRenderedPageBreak":

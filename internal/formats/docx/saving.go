@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,14 +15,29 @@ import (
 // recomputedFields are those whose words depend on the layout, the day or the file's name.
 var recomputedFields = setOf("PAGE NUMPAGES SECTIONPAGES PAGEREF DATE TIME SAVEDATE PRINTDATE FILENAME")
 
-// What fieldOf gives for those. A file may have any name.
-const recomputedField, fileNameField = "~", "~name"
+// What fieldOf gives for those. A file's name counts as a date, since either may have any words: see noticeDates.
+const pageField, dateField = "~page", "~date"
 
 func recomputedAs(verb string) string {
-	if verb == "FILENAME" {
-		return fileNameField
+	if strings.Contains(verb, "PAGE") {
+		return pageField
 	}
-	return recomputedField
+	return dateField
+}
+
+// pageNumber matches one in figures, as a letter, or in Roman numerals.
+var pageNumber = regexp.MustCompile(`(?i)^\s*(\p{Nd}{1,5}|\pL|m*(c[md]|d?c{0,3})(x[cl]|l?x{0,3})(i[xv]|v?i{0,3}))\s*$`)
+
+// withoutPages gives the words of a header, but for the numbers that fields give its pages.
+func (p *part) withoutPages() string {
+	var words strings.Builder
+	v := p.draft().view(isProposed)
+	for a := range v.within(collate.Span{To: len(v.Words)}) {
+		if a.field != pageField || !pageNumber.MatchString(a.key) {
+			words.WriteString(a.key)
+		}
+	}
+	return strings.TrimSpace(words.String())
 }
 
 // isFromSaving is true of new words for such a field, of a filler, and of the loss of an empty paragraph that only ended a section.
@@ -34,7 +50,7 @@ func isFromSaving(sent, saved *view, h collate.Hunk) bool {
 	}
 	isRecomputed := func(v *view, s collate.Span) bool {
 		for a := range v.within(s) {
-			if a.field != recomputedField && a.field != fileNameField {
+			if a.field != dateField && (a.field != pageField || !pageNumber.MatchString(s.Of(v.Words))) {
 				return false
 			}
 		}
@@ -45,7 +61,7 @@ func isFromSaving(sent, saved *view, h collate.Hunk) bool {
 
 // isNobodys reports whether one of their hunks is only from saving.
 func (c comparison) isNobodys(h collate.Hunk) bool {
-	return h.By == 0 && isFromSaving(c.sent, c.wording, h) && !c.wording.hasTypedWords(h.New)
+	return h.By == 0 && isFromSaving(c.sent, c.wording, h)
 }
 
 // isFiller is true of the empty cell with which LibreOffice fills a row that stopped short of its table's edge,

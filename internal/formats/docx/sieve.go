@@ -65,7 +65,7 @@ type sieve struct {
 	cuts   []span // of out, which turned out not to be wanted
 	fields []*openField
 	shown  int // counts the words and objects that have gone out
-	forms  int // how many calls of firstForm are open
+	forms  int // how many calls of shownForm are open
 }
 
 type span struct{ from, to int }
@@ -136,7 +136,7 @@ func (s *sieve) node(n *ooxml.Node, hidden hiding) hiding {
 	case name == "hyperlink" || name == "fldSimple":
 		s.wrapper(hidden)
 	case name == "AlternateContent":
-		s.firstForm(func() { s.content(hidden) })
+		s.shownForm(func() { s.content(hidden) })
 	case holders[name]:
 		s.write(listedTag(s.in.Enter()))
 		s.content(s.within(name, hidden))
@@ -198,32 +198,37 @@ func (s *sieve) equationPart(n *ooxml.Node, prefix string, hidden hiding) hiding
 	return hidden
 }
 
-// firstForm writes the next node, in which a file offers one object in several forms. A reviewer is shown only the first,
+// shownForm writes the next node, in which a file offers one thing in several forms. A reviewer is shown only the one that Word shows,
 // whose content visit goes through, or else the character that the agreed text has for it: see story.Characters.
-func (s *sieve) firstForm(visit func()) {
+func (s *sieve) shownForm(visit func()) {
 	if s.forms < mostFormsReread {
 		whole, outer := s.in.Next(), s.in
 		if characters := story.Characters(whole); characters != "" {
 			s.shown++
-			s.element(whole.Child("mc:Fallback").Child("t"), "t", characters)
+			s.element(story.Fallback(whole).Child("t"), "t", characters)
 			return
 		}
 		s.in = ooxml.Scan(whole.Raw, s.prefix)
 		defer func() { s.in = outer }()
 	}
 	s.forms++
-	s.write(listedTag(s.in.Enter()))
-	for isFirst, form := true, s.in.Peek(); form != nil; form = s.in.Peek() {
-		if !isFirst || form.Local() != "Choice" {
+	forms := s.in.Enter()
+	for isFound, form := false, s.in.Peek(); form != nil; form = s.in.Peek() {
+		if isFound || !story.CanShow(forms, form) {
 			s.in.Next()
 			continue
 		}
-		s.write(listedTag(s.in.Enter()))
+		needsTags := form.Local() == "Choice" && !form.IsEmpty()
+		if isFound = true; needsTags {
+			s.write(listedTag(forms) + listedTag(form))
+		}
+		s.in.Enter()
 		visit()
-		s.write(s.in.Leave())
-		isFirst = false
+		if end := s.in.Leave(); needsTags {
+			s.write(end + forms.Close())
+		}
 	}
-	s.write(s.in.Leave())
+	s.in.Leave()
 	s.forms--
 }
 
@@ -423,7 +428,7 @@ func (s *sieve) copy(n *ooxml.Node) {
 		s.blocks()
 		s.write(s.in.Leave())
 	case n.Local() == "AlternateContent":
-		s.firstForm(s.copyRest)
+		s.shownForm(s.copyRest)
 	case n.Name == "delText":
 		s.words()
 	case story.IsDeletion(n.Name):

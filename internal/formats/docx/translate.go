@@ -116,8 +116,8 @@ func (t *translator) pairLists(uses map[[2]sheet.Props]int) map[string]string {
 		if lists[s.list] == "" {
 			continue
 		}
-		isNumber := func(r rune) bool { return unicode.IsDigit(r) || unicode.IsLetter(r) }
-		if ours := ourCounts.Next(t.into.doc.Catalog.List(lists[s.list]), level).String(); ours != theirs && strings.ContainsFunc(ours+theirs, isNumber) {
+		isTelling := func(r rune) bool { return unicode.IsDigit(r) || unicode.IsLetter(r) || story.IsTick(string(r)) }
+		if ours := ourCounts.Next(t.into.doc.Catalog.List(lists[s.list]), level).String(); ours != theirs && strings.ContainsFunc(ours+theirs, isTelling) {
 			delete(lists, s.list)
 		}
 	}

@@ -124,7 +124,7 @@ func (n *talks) acceptLawfully(r *rand.Rand) {
 	all, wasRenumbered := n.at(0).Suggestions, n.hasRenumberedReferences()
 	r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	for _, s := range all {
-		n.wantSame("the state of "+fmt.Sprint(s.Changes()), strings.Repeat("outdated", oneIf(s.Outdated)), "")
+		n.wantSame("the state of "+fmt.Sprint(s.Changes(), s.Reason), strings.Repeat("outdated", oneIf(s.Outdated)), "")
 		n.decide(s.ID, review.Accepted)
 	}
 	got, wanted := n.agreed(), resolved(n, n.theirs, everyone)

@@ -45,10 +45,9 @@ func Characters(n *ooxml.Node) string {
 		return "\u2011"
 	case "softHyphen":
 		return "\u00ad"
-	case "mc:AlternateContent": // Word writes an emoji as a symbol, with its text to fall back on.
-		if !HasWords(n.Child("mc:Choice")) {
-			return Characters(cmp.Or(n.Child("mc:Fallback").Child("t"), &ooxml.Node{}))
-		}
+	}
+	if OffersForms(n) && !HasWords(ShownForm(n)) { // Word writes an emoji as a symbol, with its text to fall back on.
+		return Characters(cmp.Or(Fallback(n).Child("t"), &ooxml.Node{}))
 	}
 	return ""
 }

@@ -114,7 +114,7 @@ var wordless = strings.Fields("t delText lastRenderedPageBreak footnoteRef endno
 
 func (r *reader) read(n *ooxml.Node, c context) {
 	switch characters := Characters(n); {
-	case n.Name == "" || strings.HasSuffix(n.Name, "Pr") || n.Name == "rt" || n.Local() == "Fallback":
+	case n.Name == "" || strings.HasSuffix(n.Name, "Pr") || n.Name == "rt":
 	case n.Name == "br":
 		r.add("\n", n, c)
 	case n.Local() == "t" || n.Name == "delText":
@@ -125,9 +125,12 @@ func (r *reader) read(n *ooxml.Node, c context) {
 		c.note = [2]string{strings.Clone(strings.TrimSuffix(n.Name, "Reference")), strings.Clone(n.Attr("id"))}
 		c.run = nil
 		r.add("*", n, c)
+	case OffersForms(n):
+		r.children(ShownForm(n), c)
+		r.matchOtherForms(n)
 	case n.Name == "p":
 		r.paragraph(n, c)
-	case n.Name == "r":
+	case n.Name == "r" || n.Local() == "r" && n.Child("rPr") != nil: // An equation's may be hidden too.
 		r.run(n, c)
 	case n.Name == "fldSimple":
 		r.beginField(n, c)
@@ -150,7 +153,6 @@ func (r *reader) read(n *ooxml.Node, c context) {
 		}
 		c.inRun, c.inLink = false, c.inLink || n.Name == "hyperlink"
 		r.children(n, c)
-		r.matchFallback(n)
 	}
 }
 
@@ -160,14 +162,14 @@ func (r *reader) children(n *ooxml.Node, c context) {
 	}
 }
 
-// matchFallback has the copy of an object for older programs decided with the form that was read.
-func (r *reader) matchFallback(n *ooxml.Node) {
-	if n.Local() != "AlternateContent" {
-		return
-	}
-	shown, copies := trackedIn(n.Child(n.Prefix()+"Choice")), trackedIn(n.Child(n.Prefix()+"Fallback"))
-	for i := range min(len(shown), len(copies)) {
-		r.changes[copies[i]] = r.changes[shown[i]]
+// matchOtherForms has those that are not shown decided with the one that was read.
+func (r *reader) matchOtherForms(forms *ooxml.Node) {
+	shown := trackedIn(ShownForm(forms))
+	for form := range forms.Children() {
+		copies := trackedIn(form)
+		for i := range min(len(shown), len(copies)) {
+			r.changes[copies[i]] = r.changes[shown[i]]
+		}
 	}
 }
 
@@ -206,15 +208,12 @@ func (r *reader) drawn(words, font string) string {
 	if !IsSymbolFont(font) {
 		return words
 	}
-	var b strings.Builder
 	for _, code := range words {
-		symbol := Symbol(font, code)
-		if symbol == "" && code != ' ' {
+		if Symbol(font, code) == "" && code != ' ' {
 			r.Objects++
 		}
-		b.WriteString(cmp.Or(symbol, string(code)))
 	}
-	return b.String()
+	return Drawn(font, words)
 }
 
 func (r *reader) paragraph(p *ooxml.Node, c context) {
@@ -308,7 +307,7 @@ func (r *reader) beginField(n *ooxml.Node, c context) {
 		r.open[len(r.open)-1].IsFixed = true
 	}
 	r.open = append(r.open, Field{
-		Code: n.Attr("instr"), From: len(r.Pieces), IsFixed: slices.Contains([]string{"1", "true", "on"}, n.Attr("fldLock")),
+		Code: n.Attr("instr"), From: len(r.Pieces), IsFixed: n.Says("fldLock"),
 		hasResult: n.Name == "fldSimple", markers: []*ooxml.Node{n}, change: cmp.Or(c.Deleted, c.Inserted),
 	})
 }

@@ -51,3 +51,14 @@ func Symbol(font string, r rune) string {
 	}
 	return ""
 }
+
+// Drawn gives the characters that a font draws for some words. It leaves those that we do not know as they are.
+func Drawn(font, words string) string {
+	if !IsSymbolFont(font) {
+		return words
+	}
+	return strings.Map(func(code rune) rune { return []rune(Symbol(font, code) + string(code))[0] }, words)
+}
+
+// IsTick is true of a bullet that says something of its paragraph.
+func IsTick(bullet string) bool { return strings.ContainsAny(bullet, "☑☒✓✔✗✘") }
