@@ -50,7 +50,7 @@ export class SetAsidePanel {
     const put = kind ? this.placer(change) : () => view.replace(view.selectedRanges, mine) || !!view.intercept;
     const place = () => {
       view.readSelection();
-      const placed = put!();
+      const placed = !view.refuses() && put!();
       view.focus();
       if (placed) session.dismiss(change);
     };

@@ -4,12 +4,15 @@ import { type Child, h } from "../pages/dom";
 import { clipOfSlice, gridOf } from "../structure/clip";
 import { type Change, countUnits } from "../sync/change";
 import type { Decoration } from "../view/decorations";
+import { overlay } from "../view/overlay";
 import { type Range, touches } from "../view/positions";
 import type { TextView } from "../view/text-view";
 import { hueOf, type Mark, type SuggestionMark, withPilcrows } from "./marks";
 
 /** More of a suggestion's new words than this are shown only on its card. */
 const mostInlineUnits = 5000;
+
+const onlySuggested = "Those words are only suggested, so nothing was done. Accept, reject or counter them on their card first.";
 
 /** How one suggestion is drawn. */
 export interface Pen {
@@ -108,6 +111,12 @@ function drawNewWords(pen: Pen, words: string, range: Range, name = "suggested")
     parts.push(shown(done, from), h("del", { class: "struck", style: `--hue: ${hueOf(item)}`, "data-mark": key }, shown(from, to)));
     done = to;
   }
-  const attributes = { class: classOf(name, pen), style: `--hue: ${pen.hue}`, spellcheck: "false", "data-mark": pen.key };
+  const attributes = {
+    class: classOf(name, pen),
+    style: `--hue: ${pen.hue}`,
+    spellcheck: "false",
+    "data-mark": pen.key,
+    ...overlay(onlySuggested),
+  };
   return h("ins", attributes, ...parts, shown(done, range.to));
 }

@@ -195,6 +195,7 @@ export class ReviewTools {
   }
 
   private comment(): void {
+    if (this.editor.view.refuses()) return;
     this.commenting.begin();
     this.board.activate(undefined);
     this.marginClosed = false;

@@ -202,7 +202,7 @@ export class Suggesting {
   /** Backspace, just after new words of a suggestion of the person's. Reports whether the cursor was there. */
   private takeBack(unit: "character" | "word"): boolean {
     const { selection } = this.editor.view;
-    const own = this.on && selection.from === selection.to && this.ownAt(selection);
+    const own = this.on && !this.editor.view.refuses() && selection.from === selection.to && this.ownAt(selection);
     const front = own && this.frontOf(own.changes[0]);
     if (front) {
       this.replaceFront(this.resume(own)!, selection.from, shorten({ ...selection, insert: front }, unit).insert);

@@ -66,6 +66,7 @@ export class Formatter {
   toggle(emphasis: Emphasis): void {
     const { view } = this.editor;
     view.readSelection();
+    if (view.refuses()) return;
     const set = { [emphasis]: !this.has(emphasis) };
     const { from, to, cells } = view.selection;
     if (from === to && !cells) this.ahead = this.enabled ? { at: from, set: { ...this.ahead?.set, ...set } } : undefined;
@@ -107,6 +108,7 @@ export class Formatter {
   insertTable(rows: number, columns: number): void {
     const { view } = this.editor;
     const { excerpt, clipboard, looks } = this.structured;
+    if (view.refuses()) return;
     const text = "\n".repeat(rows * columns);
     const clip = clipOfMarked({ text, operations: [{ op: "make_table", from: 0, to: text.length, columns }] });
     const { from, to } = view.text.lineAt(view.selection.to);
@@ -145,6 +147,7 @@ export class Formatter {
   async changeTable(command: TableCommand, after = false): Promise<void> {
     const { view } = this.editor;
     const { excerpt: near, feed, steps } = this.structured;
+    if (view.refuses()) return;
     const cursor = view.selection.from;
     const { from, to } = near.tables.get(near.paragraphAt(cursor)?.cells[0]?.table ?? "") ?? { from: cursor, to: cursor };
     const whole = { from: Math.min(from, cursor), to: Math.min(Math.max(to, cursor), view.text.length) };
@@ -172,7 +175,7 @@ export class Formatter {
   /** Formats the selection as one step of undo. */
   private async change(make: (range: Range, excerpt: StructureExcerpt) => Setting | Setting[]): Promise<void> {
     const { view } = this.editor;
-    if (!this.enabled) return;
+    if (!this.enabled || view.refuses()) return;
     view.readSelection();
     const ranges = view.selectedRanges;
     const done = await this.structured.feed.withRange({ from: ranges[0].from, to: ranges.at(-1)!.to }, (excerpt, whole) => {

@@ -9,7 +9,7 @@ import type { Structured } from "./structured";
 export function addWordHabits({ view }: EditorContext, structured: Structured, formatter: Formatter): void {
   const cursor = () => {
     const { from, to, cells } = view.selection;
-    return formatter.enabled && from === to && !cells ? from : undefined;
+    return formatter.enabled && from === to && !cells && !view.refuses() ? from : undefined;
   };
   const line = () => view.text.lineAt(view.selection.from);
   const startsClause = () => cursor() === line().from && formatter.paragraph.label !== "";

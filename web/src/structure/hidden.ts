@@ -14,6 +14,7 @@ const withHidden = (character: Character, hidden: string) => ({ ...character, lo
 
 /** Makes an object of each paragraph's selected words. The paragraphs stay. */
 export async function hideSelection({ view }: EditorContext, { feed, steps }: Structured): Promise<void> {
+  if (view.refuses()) return;
   const done = await feed.withRange(view.selection, (excerpt) => {
     const ranges = view
       .chosenRanges()

@@ -46,7 +46,7 @@ export class InsertDialogs {
   }
 
   private addNote(kind: string): void {
-    this.askForNote(`New ${kind}`, kind, "", (text) => this.inserting.note(kind, text));
+    if (!this.editor.view.refuses()) this.askForNote(`New ${kind}`, kind, "", (text) => this.inserting.note(kind, text));
   }
 
   private get mayChange(): boolean {
@@ -137,6 +137,7 @@ export class InsertDialogs {
   }
 
   private async hasStructure(): Promise<boolean> {
+    if (this.editor.view.refuses()) return false;
     const done = await this.structured.feed.withRange(this.editor.view.selection, () => {});
     if (!done) tell("That needs a connection.");
     return done;

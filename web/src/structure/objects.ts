@@ -3,6 +3,7 @@
 import { h } from "../pages/dom";
 import type { Decoration } from "../view/decorations";
 import type { FlatText } from "../view/flat-text";
+import { overlay } from "../view/overlay";
 import type { Range } from "../view/positions";
 import { isShown, type StructureExcerpt } from "./excerpt";
 import type { Embedded, Field } from "./protocol";
@@ -47,7 +48,7 @@ function decorateField(field: Field, text: FlatText): Decoration[] {
   const { from, to, kind, target = "", value = "" } = field;
   if (isOutdated(field, text)) {
     const title = "The clause has a new number. “Update references” writes it into the text.";
-    const draw = () => h("span", { class: "reference-value", title }, value);
+    const draw = () => h("span", { class: "reference-value", title, ...overlay(title) }, value);
     return [
       { from, to, attributes: { class: "reference outdated", title } },
       { at: to, key: `value ${value}`, side: -1, draw },

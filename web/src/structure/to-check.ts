@@ -125,7 +125,8 @@ export class ToCheck {
       const place = this.items.find(({ id }) => id === item.id)?.place;
       if (place) (view.select(place.from, place.to, "center"), view.focus());
     };
-    const place = () => this.review.place(item, session.sync.version, this.editor.offsets(view.selection), signal());
+    const place = async () =>
+      view.refuses() || this.review.place(item, session.sync.version, this.editor.offsets(view.selection), signal());
     const buttons = [
       item.place && h("button", { onclick: show }, "Show"),
       item.target_at !== undefined && this.action("Make it live", [item], (now) => this.review.makeLive(now, signal())),
@@ -147,7 +148,7 @@ export class ToCheck {
   }
 
   /** A button that acts on some items as they were last listed. The selection is drawn only while the text has the focus. */
-  private action(label: string, items: Item[], act: (items: Item[]) => Promise<{ version: string }>): HTMLElement | false {
+  private action(label: string, items: Item[], act: (items: Item[]) => Promise<unknown>): HTMLElement | false {
     const onclick = async () => {
       if (!this.formatter.enabled) return tell("That cannot be suggested. Leave Suggest first.");
       if (!(await this.editor.whenSaved(() => false))) return;

@@ -106,7 +106,7 @@ function before({ from, to }: Range, patches: Patch[]): Range[] {
   for (const { at, delete: count = 0, insert = "" } of patches) {
     const [start, end] = [at + growth, at + growth + countPoints(insert)];
     if (to <= start) break;
-    if (from < end || to === end) ranges.push({ from: Math.min(from, start) - growth, to: from < to ? at + count : at });
+    if (from < end || to === end) ranges.push({ from: Math.min(from, start) - growth, to: from < to && start < end ? at + count : at });
     if (to <= end) return ranges;
     from = Math.max(from, end);
     growth += end - start - count;

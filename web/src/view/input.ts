@@ -5,6 +5,8 @@
 import { keydownHandler } from "prosemirror-keymap";
 import { goToNextCell } from "prosemirror-tables";
 import type { EditorProps, EditorView } from "prosemirror-view";
+import { tell } from "../pages/frame";
+import { refusalAt } from "./overlay";
 import { Places } from "./places";
 import type { Range, Side } from "./positions";
 import type { Intent, TextView } from "./text-view";
@@ -57,8 +59,9 @@ function target(view: TextView, drawn: EditorView, event: InputEvent): Range[] {
 function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void {
   const type = event.inputType;
   if (!event.cancelable || type.includes("Composition")) return;
+  const hasRedrawn = view.finishComposition();
   view.readSelection();
-  const ranges = target(view, drawn, event);
+  const ranges = hasRedrawn ? view.selectedRanges : target(view, drawn, event);
   const data = event.data ?? event.dataTransfer?.getData("text/plain") ?? "";
   if (type === "insertText" && view.leaveToBrowser({ ...ranges[0], insert: data })) return;
   event.preventDefault();
@@ -73,6 +76,7 @@ function beforeInput(view: TextView, drawn: EditorView, event: InputEvent): void
 /** Puts the selection on a clipboard, and reports whether there was any. */
 function put(view: TextView, data: DataTransfer | null, cuts: boolean): boolean {
   view.readSelection();
+  if (cuts && view.refuses()) return false;
   // What a cut leaves in the text must not be pasted as well.
   const ranges = cuts ? view.chosenRanges() : view.selectedWithEnd.map((range) => [range]);
   const text = ranges.map((parts) => parts.map(({ from, to }) => view.text.slice(from, to)).join("")).join("\n");
@@ -90,7 +94,7 @@ function copy(view: TextView, event: ClipboardEvent): void {
 }
 
 function paste(view: TextView, data: DataTransfer | null, intent: Intent = {}, isPlain = false): void {
-  if (!data || (!isPlain && view.layout.paste?.(data, intent))) return;
+  if (!data || view.refuses() || (!isPlain && view.layout.paste?.(data, intent))) return;
   const text = data.getData("text/plain").replace(/\r?\n/g, lineEndAt(view.text, view.selection.from));
   if (text !== "") view.replaceSelection(text, intent);
 }
@@ -100,6 +104,8 @@ function drop(view: TextView, drawn: EditorView, event: DragEvent, isSelection: 
   const at = drawn.posAtCoords({ left: event.clientX, top: event.clientY });
   if (!at || event.dataTransfer?.files.length) return;
   event.preventDefault();
+  const refusal = refusalAt(event);
+  if (refusal) return tell(refusal);
   let [position, data] = [Places.of(drawn.state.doc).toFlat(at.pos), event.dataTransfer];
   const [{ from }, { to }] = [view.selection, view.selectedWithEnd.at(-1)!];
   const moves = isSelection && !event.ctrlKey && !event.altKey;
@@ -123,7 +129,8 @@ export function inputHandlers(view: TextView): EditorProps["handleDOMEvents"] {
     };
   let dragging = false;
   return {
-    keypress: () => true,
+    // Within words that cannot be edited, the browser reports no input.
+    keypress: instead(() => view.refuses()),
     keyup: () => (view.pastesPlainly = false),
     beforeinput: instead((event, drawn) => beforeInput(view, drawn, event)),
     copy: instead((event) => copy(view, event)),

@@ -13,6 +13,7 @@ import { Drag } from "./drag";
 import { FlatText, type Line } from "./flat-text";
 import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
+import { refusalAcross, refusalAt } from "./overlay";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
 import { type Attributes, contentEnd } from "./schema";
@@ -92,6 +93,8 @@ export class TextView {
   private drag = new Drag();
   /** How many times in a row the mouse was last pressed. */
   private clicks = 0;
+  /** The person has pressed words that are no part of the text. This is why nothing can be done until they go elsewhere. */
+  private refusal?: string;
   private arrivals = new Arrivals();
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
@@ -122,6 +125,7 @@ export class TextView {
         mousedown: (_, event) => {
           this.drag.press(event.shiftKey ? this.selected.anchor : undefined);
           this.clicks = event.detail;
+          this.aim(event.shiftKey ? this.refusal : refusalAt(event));
           this.isTripleClicked ||= this.clicks >= 3; // Two clicks may have selected all of it already.
         },
         compositionstart: () => this.startComposition(),
@@ -174,6 +178,12 @@ export class TextView {
     return this.canvas.view.composing || !!this.beforeComposition;
   }
 
+  /** Reports whether the person is aiming at words that are no part of the text, and if so tells them why nothing is done. */
+  refuses(): boolean {
+    if (this.refusal) tell(this.refusal);
+    return !!this.refusal;
+  }
+
   follow(follower: Follower): void {
     this.followers.push(follower);
   }
@@ -200,6 +210,7 @@ export class TextView {
   select(anchor: number, head = anchor, scroll?: Alignment): void {
     this.selected = { anchor, head };
     this.isTripleClicked = false;
+    this.aim(undefined);
     if (anchor === head) this.arrivals.reselect();
     else this.arrivals.clear();
     if (scroll) this.scrollTo(this.selected.head, scroll);
@@ -231,6 +242,7 @@ export class TextView {
 
   /** Deletes what the person chose of sorted ranges, and puts `insert` in the place of the first, or one of several in each. */
   replace(ranges: Range[], insert: string | string[], kind?: Kind, intent?: Intent): boolean {
+    if (this.refuses() || this.reachesAcross(ranges[0])) return false;
     const chosen = ranges.map(this.chooser(ranges));
     const inserts = Array.isArray(insert) ? insert : [insert];
     const at = this.arrivals.insertionPoint ?? Infinity;
@@ -315,8 +327,27 @@ export class TextView {
   leaveToBrowser(change: Change): boolean {
     const { from, to } = this.selection;
     const atCursor = from === to && change.from === from && change.to === to && !this.selected.cells;
-    this.expected = atCursor && !this.intercept && /^\P{Cc}+$/u.test(change.insert) ? change : undefined;
+    this.expected = atCursor && !this.intercept && !this.refusal && /^\P{Cc}+$/u.test(change.insert) ? change : undefined;
     return !!this.expected;
+  }
+
+  /** Takes in what an input method has just finished, which the next key's position must count. Reports whether there was any. */
+  finishComposition(): boolean {
+    const isHeld = !!this.beforeComposition && !this.canvas.view.composing;
+    if (isHeld) this.endComposition();
+    return isHeld;
+  }
+
+  private aim(refusal: string | undefined): void {
+    this.refusal = refusal;
+    this.dom.classList.toggle("without-cursor", !!refusal);
+  }
+
+  private reachesAcross(range: Range): boolean {
+    const { from, to, cells } = this.selection;
+    const refusal = from === to && !cells && range.from < range.to && refusalAcross(this.canvas.view, range, from);
+    if (refusal) tell(refusal);
+    return !!refusal;
   }
 
   /** Notes that some ranges are about to be deleted, and gives the way to cut each down to what the person chose. */
@@ -337,7 +368,12 @@ export class TextView {
   }
 
   private keyDown(view: EditorView, event: KeyboardEvent): void {
+    this.finishComposition();
     this.readSelection();
+    if (this.refusal && /^(Arrow|Home|End|Page|Tab|Escape)/.test(event.key)) {
+      this.aim(undefined);
+      view.focus(); // The browser's own selection may be within those words, where no key moves it.
+    }
     this.pastesPlainly = event.key.toLowerCase() === "v" && event.shiftKey && (event.ctrlKey || event.metaKey);
     // ProseMirror passes no keys on in a text that cannot be edited.
     if (!this.editable && this.press(view, event)) event.preventDefault();
@@ -355,7 +391,7 @@ export class TextView {
     const change = this.expected ?? changeInParagraph(tr, this.composed ?? this.selection);
     this.expected = undefined;
     if (!change) return;
-    if (this.intercept) {
+    if (this.intercept || this.refusal) {
       this.beforeComposition ??= view.state;
       view.updateState(state);
       if (!view.composing) this.endComposition();
@@ -391,7 +427,9 @@ export class TextView {
     this.readSelection();
     const isCursor = () => this.selection.from === this.selection.to && !this.selected.cells;
     if (!isCursor()) this.replace(this.selectedRanges, "", "type");
+    const { refusal } = this;
     if (!isCursor()) this.select(this.selection.from);
+    this.aim(refusal);
     this.composed = this.selection;
   }
 
@@ -432,6 +470,7 @@ export class TextView {
     this.apply(changes.toReversed(), true);
     const cursor = changes[0].to + growth(changes[0]);
     this.selected = { anchor: cursor, head: cursor };
+    this.aim(undefined);
     this.typed(changes);
     finish?.();
     this.announceSelection();
