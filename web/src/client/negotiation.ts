@@ -57,6 +57,8 @@ export interface TurnPreview {
   /** Some changes are left out. */
   cut: boolean;
   comments: { author: string; text: string; quote: string; replies: { author: string; text: string }[] }[];
+  /** Their undecided changes that go out as rejected by us, since we have changed or moved their words. */
+  overruled?: { author: string; text: string; outdated: boolean }[];
   /** Counts our undecided suggestions and our internal comments. */
   withheld: { suggestions: number; comments: number };
 }
@@ -106,6 +108,6 @@ export class Negotiation {
 
   private reply(turn: string, file: Blob, terms: { force: boolean; replace?: boolean }, signal?: AbortSignal): Promise<Received> {
     const query = { id: this.client.nextID(), author: this.author, ...terms };
-    return this.client.call(`${docPath(this.doc)}/turns/${idInPath(turn)}/reply`, { method: "POST", query, body: file }, signal);
+    return this.client.write(this.doc, `turns/${idInPath(turn)}/reply`, { query, body: file }, signal);
   }
 }
