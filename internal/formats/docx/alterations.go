@@ -33,6 +33,7 @@ type alteration struct {
 	twins      []sheet.ID
 
 	// For any other:
+	source  *sheet.Sheet // has the contents of what it inserts
 	row     uint64       // the one that it deletes or inserts, if any
 	restyle *restyle     // of a paragraph whose end stays
 	paints  []text.Paint // of characters that stay

@@ -135,10 +135,10 @@ func (w *weave) events() (events []event) {
 			p.kind = p.item[vocab.KindKey]
 		}
 		if vocab.IsNote(kind) {
-			p.note = it.ID
+			p.note = w.original(it.ID)
 		}
-		if p.item[sheet.NameKey] == vocab.BoxName {
-			p.item = p.item.With(property.Props{keyXML: withValues(parseHolder(p.item[keyXML]), w.agreed.Catalog.Hides, valuesIn(w.agreed, it.ID))})
+		if vocab.IsShown(kind) && mayHaveFields(p.item[keyXML]) {
+			p.item = p.item.With(property.Props{keyXML: w.renumberedBox(it)})
 		}
 		if kind == vocab.Control {
 			if begun[it.Props] { // It is a copy, or a later piece.

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -228,5 +229,36 @@ func TestAnAcceptedChangeInAFieldGoesOut(t *testing.T) {
 			n.want("the text that goes out", open(t, file).Text(0), "Law: "+c[2]+"\n")
 			n.want("whether a field could bring the old words back", strings.Contains(partsOf(t, file)[mainPart], "instrText"), false)
 		}
+	}
+}
+
+func TestAReferenceThatTheyTypedIsListedIfItsClauseGetsAnotherNumber(t *testing.T) {
+	for verdict, listed := range map[review.Act][]string{review.Accepted: nil, review.Rejected: {"typed_reference unsure"}} {
+		n := exchange(t, citingFile(t, "body", "", termClause, capsClause, lawClause),
+			citingFile(t, "body", plain("See clause 1.3."), termClause, trackedSubclause(1, plain("Audit.")), capsClause, lawClause))
+		all := n.at(0).Suggestions
+		n.decide(all[0].ID, review.Accepted)
+		n.decide(all[1].ID, verdict)
+		n.want("the list", n.listed(), listed)
+	}
+}
+
+// openUnrecorded does as release 0.3, which recorded no reference in a header or a text box.
+func openUnrecorded(t *testing.T, place string) opened {
+	o := open(t, citingFile(t, place, citation(plain("1.2")), termClause, capsClause))
+	_ = o.Plan(0, text.Edit{}, func(p *sheet.Plan) error {
+		holder := o.Open(0).AllFields()[0].Note
+		p.SetContent(holder, p.Content(holder).With(vocab.SliceKey, "").With(sheet.NameKey, ""))
+		p.SetValue("header:"+string(holder), "")
+		return nil
+	})
+	return o
+}
+
+func TestAnUnrecordedReferenceGoesOutWithItsClausesNumber(t *testing.T) {
+	for _, place := range []string{"header", "text box"} {
+		o := openUnrecorded(t, place)
+		o.replace("Term.\n", "Audit.\nTerm.\n")
+		o.wantCited("in a "+place, "Caps.")
 	}
 }

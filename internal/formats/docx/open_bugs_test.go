@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
 func TestBugAMovedNoteLosesItsPictures(t *testing.T) {
@@ -13,4 +15,39 @@ func TestBugAMovedNoteLosesItsPictures(t *testing.T) {
 	n := &talks{opened: open(t, first), theirs: first}
 	n.moveClause("Fees are due.\n")
 	n.want("the notes that have the picture", strings.Count(partsOf(t, n.send())[footnotesPart], "<w:pict"), 2)
+}
+
+func TestBugAReferenceThatWasTypedSinceTheLastTurnGoesOutOfDateUnlisted(t *testing.T) {
+	known.Bug(t, "K8", "whether it is listed: got false")
+	o := open(t, citingFile(t, "body", plain("Due."), termClause, capsClause))
+	o.replace("Due", "Due under clause 1.2")
+	o.replace("Term.\n", "Audit.\nTerm.\n")
+	o.want("whether it is listed", o.isListed("typed_reference"), true)
+}
+
+func TestBugATableAtTheEndOfACellLeavesAnEmptyParagraph(t *testing.T) {
+	known.Bug(t, "K4", "the text: got")
+	table := func(cell string) string { return "<w:tbl><w:tr><w:tc>" + cell + "</w:tc></w:tr></w:tbl>" }
+	first := bodyFile(table(para(plain("Rent"))+para(plain("Tax"))) + para(plain("Signed")))
+	n := &talks{opened: open(t, first), theirs: first}
+	from, to := n.find("Tax")
+	n.operate(operation.Operation{Op: "make_table", From: from, To: to, Columns: 1})
+	sent := open(t, n.send())
+	sent.decideAll(review.Rejected)
+	n.want("the text", sent.Text(0), "Rent\nTax\nSigned\n")
+}
+
+func TestBugAnUnrecordedReferenceIsNotListedOnceItsClauseHasGone(t *testing.T) {
+	known.Bug(t, "deal-20", "whether it is listed: got false")
+	o := openUnrecorded(t, "header")
+	o.replace("Caps.\n", "")
+	o.want("whether it is listed", o.isListed("reference"), true)
+}
+
+// The page says of a comment with an empty range that its words are gone.
+func TestBugACommentOnTheirPendingClauseIsListedAsOneWhoseWordsAreGone(t *testing.T) {
+	known.Bug(t, "screens-7", "whether its words seem to be gone: got true")
+	n := exchange(t, bodyFile(para(plain("Term."))), commentedFile(t, para(objectedTo(plain("Audit.")))+para(plain("Term.")), "", 1))
+	c := n.at(0).Comments[0]
+	n.want("whether its words seem to be gone", c.From == c.To && c.Quote != "", false)
 }

@@ -22,7 +22,7 @@ func (e *exporter) updateParts() error {
 			err = cmp.Or(err, e.file.Amend(e.file.part(kind+"s"), func(n *ooxml.Node) string { return e.withCopies(n, marks[[2]string{n.Name, n.Attr("id")}]) }))
 		}
 	}
-	err = cmp.Or(err, e.addMadeNotes())
+	err = cmp.Or(err, e.addMadeNotes(), e.renumberUnrecordedHeaders())
 	for _, id := range vocab.Headers(e.doc.Sheet) {
 		content := e.doc.Sheet.Content(id)
 		root, failure := e.file.Whole(content.Get(vocab.TargetKey))
@@ -59,7 +59,7 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 				continue
 			}
 			kind, reference := p.kind, ooxml.Scan(p.item[keyXML], "w:").Next()
-			mark := noteMark{tracking: p.tracking, content: e.doc.Sheet.Content(p.note), values: valuesIn(e.doc, p.note)}
+			mark := noteMark{tracking: p.tracking, content: cmp.Or(e.doc.Sheet.Content(p.note), e.weave.Content(p.note)), values: valuesIn(e.doc, p.note)}
 			if e.turn != nil {
 				mark.theirs = e.turn.theirNotes[p.note]
 			}

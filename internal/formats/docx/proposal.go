@@ -22,6 +22,7 @@ type proposal struct {
 	hunks    []hunk // in order, and none touches another
 	restyles []*restyle
 	paints   []text.Paint
+	leaving  map[sheet.ID]bool // see objectsThatMove
 }
 
 // A hunk puts the characters [newFrom, newTo) of the later sheet in the place of [from, to) of the agreed one.
@@ -115,6 +116,7 @@ func (d *proposal) alterations() (reach, parts []*alteration, fits bool) {
 			landings[o.ID] = o
 		}
 	}
+	d.leaving = d.objectsThatMove(pieces, landings)
 	for _, h := range pieces {
 		if h.restyle != nil {
 			d.restyles = append(d.restyles, h.restyle)
@@ -130,15 +132,28 @@ func (d *proposal) alterations() (reach, parts []*alteration, fits bool) {
 	return reach, parts, true
 }
 
+// objectsThatMove are those that go from the old words of one hunk to the new words of another. A file deletes them, and inserts copies.
+func (d *proposal) objectsThatMove(hunks []hunk, landings map[sheet.ID]sheet.Object) map[sheet.ID]bool {
+	moving := map[sheet.ID]bool{}
+	for i, h := range hunks {
+		for _, o := range d.agreed.Sheet.ObjectsOn(h.from, h.to) {
+			landing, stays := landings[o.ID]
+			other, kind := sort.Search(len(hunks), func(k int) bool { return hunks[k].newTo > landing.Char() }), vocab.KindOf(d.agreed.Sheet, o.ID)
+			moving[o.ID] = stays && vocab.IsShown(kind) && kind != vocab.Hidden && other != i && other < len(hunks) && hunks[other].newFrom <= landing.Char()
+		}
+	}
+	return moving
+}
+
 // amongObjects cuts a hunk at the objects that stay within it, so that each has the same words before it whether Word accepts the change or we do.
-// One that would go is marked as deleted. One that would move further stays where it is, since a file cannot have it twice.
+// One that would go, or move with other words, is marked as deleted.
 func (d *proposal) amongObjects(h hunk, landings map[sheet.ID]sheet.Object) (parts []*alteration) {
 	from, written, order := h.from, h.newFrom, 0
 	var removed []sheet.ID
 	add := func(to, upTo int) {
 		if to > from || upTo > written || len(removed) > 0 {
 			inserted := vocab.Tracked{Inserted: d.inserted(written, upTo), Removed: removed, Order: order}
-			parts = append(parts, &alteration{from: from, to: to, Tracked: inserted, by: d.by, row: h.row})
+			parts = append(parts, &alteration{from: from, to: to, Tracked: inserted, by: d.by, row: h.row, source: d.after.Sheet})
 		}
 		from, written, removed = to, upTo, nil
 	}
@@ -149,7 +164,7 @@ func (d *proposal) amongObjects(h hunk, landings map[sheet.ID]sheet.Object) (par
 		}
 		landing, stays := landings[o.ID]
 		switch isShown := vocab.IsShown(vocab.KindOf(d.agreed.Sheet, o.ID)); {
-		case !stays && isShown && !d.after.State(o.ID).IsPlaced():
+		case !stays && isShown && !d.after.State(o.ID).IsPlaced(), d.leaving[o.ID]:
 			removed = append(removed, o.ID)
 		case !stays || landing.At > h.newTo || landing.At <= written:
 		case o.At == h.to && landing.At == h.newTo:
@@ -169,12 +184,18 @@ func (d *proposal) amongObjects(h hunk, landings map[sheet.ID]sheet.Object) (par
 	return parts
 }
 
-// inserted gives some new characters. Their paragraphs are none of the file's, and they have only the objects that come back with them.
+// inserted gives some new characters. Their paragraphs are none of the file's, and they have only the objects that come with them.
 func (d *proposal) inserted(from, to int) sheet.Slice {
 	slice := d.after.Slice(from, to)
 	for i, run := range slice.Runs {
 		if mark, _ := run.Look.Split(sheet.FirstKey); mark != "" {
 			slice.Runs[i].Look = sheet.Mark("").WithProps(sheet.Mark(mark).Props()).On(run.Look)
+		}
+	}
+	for i, o := range slice.Objects {
+		if d.leaving[o.ID] {
+			slice.Objects[i].ID = o.ID + "M"
+			d.after.SetContent(slice.Objects[i].ID, d.after.Content(o.ID).With(vocab.CopyKey, string(o.ID)))
 		}
 	}
 	slice.Objects = slices.DeleteFunc(slice.Objects, func(o sheet.Object) bool { return d.agreed.Sheet.Place(o.ID).State.IsPlaced() })

@@ -91,6 +91,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 		return Received{}, err
 	}
 	r.Unanswered = r.unanswered()
+	r.recordCitations()
 	return r.finish(), nil
 }
 

@@ -71,6 +71,14 @@ func newWeave(agreed *read.Document, fields []read.Field, alterations []*alterat
 	return w
 }
 
+// original is the object of the document that one of the weave is, or else that a suggestion would copy.
+func (w *weave) original(id sheet.ID) sheet.ID {
+	if w.agreed.Sheet.Content(id) != "" {
+		return id
+	}
+	return cmp.Or(sheet.ID(w.Content(id).Get(vocab.CopyKey)), id)
+}
+
 // locateBookmarks takes those that name a paragraph to where that now is.
 func (w *weave) locateBookmarks() {
 	for _, o := range w.agreed.Sheet.AllObjects() {
@@ -105,6 +113,9 @@ func (w *weave) markAgreed(a *alteration) {
 		return
 	}
 	w.delete(withdrawal{a.from, a.to, a.Removed, a.by}, 0)
+	if a.source != nil {
+		vocab.Carry(w.Plan, a.source, a.Inserted)
+	}
 	for _, id := range a.twins {
 		w.SetPlace(id, sheet.Place{State: sheet.Gone})
 	}

@@ -106,20 +106,29 @@ func checkARevertOfANoteThatAReplyTouched(t *testing.T, d reviewed) {
 	}
 }
 
+// editNewest puts that version for NOW.
+func (d reviewed) editNewest(route, id, fields string) {
+	var now struct{ Version string }
+	json.Unmarshal([]byte(d.sites[0].want("GET "+d.path+"?fresh=true", "", 200).body), &now)
+	d.sites[0].want("POST "+d.path+"/"+route, strings.ReplaceAll(`{"id":"`+id+`","base":"NOW",`+fields+`}`, "NOW", now.Version), 200)
+}
+
 func checkAMovedClause(t *testing.T, d reviewed) {
 	r := d.sites[0]
-	edit := func(id, patches string) {
-		var now struct{ Version string }
-		json.Unmarshal([]byte(r.want("GET "+d.path+"?fresh=true", "", 200).body), &now)
-		r.want("POST "+d.path+"/edits", strings.ReplaceAll(`{"id":"`+id+`","base":"NOW","patches":`+patches+`}`, "NOW", now.Version), 200)
-	}
-	edit("ann:2", `[{"at":0,"insert":"Fees are due.\nThe term is one year.\nThe law is that of England.\n"}]`)
+	d.editNewest("edits", "ann:2", `"patches":[{"at":0,"insert":"Fees are due.\nThe term is one year.\nThe law is that of England.\n"}]`)
 	sent, reply := d.sendTurn("t1")
 	r.want(reply+"r1", edited(t, sent, "are due", "are never due"), 201)
-	edit("ann:3", `[{"at":0,"delete":14},{"at":64,"copy":{"version":"NOW","from":0,"to":14}}]`)
+	d.editNewest("edits", "ann:3", `"patches":[{"at":0,"delete":14},{"at":64,"copy":{"version":"NOW","from":0,"to":14}}]`)
 	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 409, "unsettled", "add “never”")
 	r.want("POST "+d.path+"/suggestions/"+d.wantPending(t, "never ")[0]+"/reject", "", 200)
 	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 201)
+}
+
+func checkATypedReferenceThatWasSent(t *testing.T, d reviewed) {
+	d.editNewest("structure", "ann:2", `"patches":[{"at":0,"insert":"Fees.\nCaps.\nSee clause 2.\n"}],"operations":[{"op":"paragraph","from":0,"to":8,"set":{"list":"legal"}}]`)
+	d.sendTurn("t1")
+	d.editNewest("edits", "ann:3", `"patches":[{"at":0,"delete":6}]`)
+	d.sites[0].want("GET "+d.path+"/to-check?fresh=true", "", 200, `"reason":"renumbered"`, `"value":"1"`)
 }
 
 func TestDecisionsOutlastFurtherFilesAndReverts(t *testing.T) {
@@ -127,7 +136,7 @@ func TestDecisionsOutlastFurtherFilesAndReverts(t *testing.T) {
 	s := startSites(t)
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"second-reviewer": checkASecondReviewer, "withdrawal": checkAWithdrawal, "comes-again": checkAFileThatComesAgain,
-		"moved": checkAMovedClause, "revert": checkARevertOfANoteThatAReplyTouched,
+		"moved": checkAMovedClause, "typed": checkATypedReferenceThatWasSent, "revert": checkARevertOfANoteThatAReplyTouched,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

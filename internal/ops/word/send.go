@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
@@ -38,6 +39,9 @@ func (s *Sent) MarkFirst(time.Time) bool {
 func (o *Ops) sendHere(ctx context.Context, q Sending) (Sent, error) {
 	wanted := step{ID: q.ID, Request: hashOf([]byte(docs.Digest(q.As, q.Against, q.Version))), Version: q.Version}
 	turn, isNew, err := o.take(ctx, q.Terms, wanted, func(ctx context.Context, s *stepping) error {
+		if !s.version.IsPlain() {
+			read.RecordNewCitations(s.plan, s.version.Sheet())
+		}
 		s.version.EmitAside(s.plan, &s.body)
 		if q.Against == AgainstNone && s.earlier.origin() == "" {
 			s.body.Pins = append(s.body.Pins, review.FrozenTextOf(s.Text, s.At).WithholdImported()...)

@@ -6,10 +6,10 @@
 
 **Cause.** Only the body and the notes had their references recorded.
 
-**Fix.** An import gives a header, a footer or a text box that has references a slice, as a note has. The same code then follows, lists and writes them, also in a text box's copy for older programs.
+**Fix.** An import gives a header, a footer or a text box that has references a slice, as a note has. The same code then follows, lists and writes them, also in a text box's copy for older programs. A document that 0.3 imported has no such slices. Its exports give each such reference its target's present number, as Word would. **Still open there:** one whose target has gone is not listed.
 
 **Options that lost.** Updating them in the export alone would need no record, but could list nothing, and would overwrite a number that the file had typed.
 
-**Cost.** An import reads each header that has a field twice.
+**Cost.** An import reads each header that has a field twice, and an export reads each header once more.
 
-**Test.** `TestAReferenceFollowsItsClauseWhereverItStands`.
+**Test.** `TestAReferenceFollowsItsClauseWhereverItStands`, `TestAnUnrecordedReferenceGoesOutWithItsClausesNumber`. `TestBugAnUnrecordedReferenceIsNotListedOnceItsClauseHasGone` shows what is left.

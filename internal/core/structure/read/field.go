@@ -247,6 +247,14 @@ func (d *Document) findTarget(f *Field, at int) {
 	}
 }
 
+// Renumbered gives what a reference of which nothing is recorded should read at an offset, or "" if it is right or that cannot be told.
+func (d *Document) Renumbered(code, words string, at int) string {
+	f := describe(vocab.Range{To: len([]rune(words))}, sheet.Props("").With(vocab.KindKey, vocab.Field).With(vocab.TargetKey, code))
+	f.words = words
+	d.resolve(&f, at)
+	return f.Value
+}
+
 // isAsChecked reports whether what its words depend on is as it was when they were imported, confirmed or brought up to date.
 func (f *Field) isAsChecked() bool {
 	if f.Tag.Checked != "" {

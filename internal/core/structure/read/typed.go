@@ -12,7 +12,7 @@ import (
 )
 
 // A typed reference is plain words, so nothing in the text says which clause it means. Its caption does, if it has one. So does a register,
-// written at the import or when a person confirms it, with the number that it gave and the IDs of the clauses which had that.
+// written at the import, a turn or a reply, or when a person confirms it, with the number that it gave and the IDs of the clauses which had that.
 
 // TypedReference is the Kind of its item.
 const TypedReference = "typed_reference"
@@ -90,7 +90,11 @@ func (c citing) named(cited numbering.Citation) (number string, clauses []int, h
 func (c citing) record(p *sheet.Plan, key string, cited numbering.Citation) {
 	value, clauses, _ := c.named(cited)
 	for _, i := range clauses {
-		value += " " + string(vocab.NameParagraph(p, c.paragraphs[i].From))
+		id := c.paragraphs[i].ID()
+		if id == "" {
+			id = vocab.NameParagraph(p, c.paragraphs[i].From)
+		}
+		value += " " + string(id)
 	}
 	p.SetValue(key, value)
 }
@@ -103,6 +107,24 @@ func (d *Document) recordCitations(p *sheet.Plan) {
 			c.record(p, importedKey(cited), cited)
 		}
 	}
+}
+
+// RecordNewCitations takes those that nothing has recorded, and that have no caption, to be right in one state of a plan's document.
+// An edit cannot do so, since it would have to count every paragraph.
+func RecordNewCitations(p *sheet.Plan, state *sheet.Sheet) {
+	c := Open(state).citing()
+	for _, cited := range c.citations {
+		_, clauses, _ := c.named(cited)
+		lacksID := slices.ContainsFunc(clauses, func(i int) bool { return c.paragraphs[i].ID() == "" })
+		if cited.Caption == "" && len(clauses) > 0 && !lacksID && p.Value(importedKey(cited)) == "" {
+			c.record(p, importedKey(cited), cited)
+		}
+	}
+}
+
+// HasNewCitations reports whether a text has any that RecordNewCitations might record.
+func HasNewCitations(s *sheet.Sheet, words string) bool {
+	return slices.ContainsFunc(numbering.Citations(words), func(c numbering.Citation) bool { return c.Caption == "" && s.Value(importedKey(c)) == "" })
 }
 
 // ConfirmCitation does so for the one at an offset.
