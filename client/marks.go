@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 )
@@ -9,7 +10,7 @@ import (
 // A mark is what the next read of a document must include. Versions are opaque, so the client knows
 // that one includes another only when it built the one on the other, or a node told it so.
 type mark struct {
-	version string
+	version string // "" if the last write gave none
 	covers  bool   // version includes all our writes
 	node    string // this node holds all our writes; "" if we know of none that does
 	writes  int
@@ -20,8 +21,9 @@ func (c *Client) wrote(doc, node, base, version string) {
 	defer c.mu.Unlock()
 	old := c.marks[doc]
 	m := mark{version: version, writes: old.writes + 1}
-	m.covers = old.writes == 0 || old.covers && old.version == base
-	if m.covers || old.node == node {
+	m.covers = version != "" && (old.writes == 0 || old.covers && old.version == base)
+	c.changedList = c.changedList || version == ""
+	if m.covers || old.writes == 0 || old.node == node {
 		m.node = node
 	}
 	c.marks[doc] = m
@@ -38,7 +40,7 @@ func (c *Client) includeWrites(doc, node string, query url.Values) (read func(ve
 		return func(string) {}
 	case query.Has("fresh"):
 	case (m.covers || m.node == node) && !query.Has("after"):
-		query.Set("after", m.version)
+		setIfAny(query, "after", m.version)
 	case m.node != node:
 		query.Set("fresh", "true")
 	}
@@ -53,15 +55,29 @@ func (c *Client) includeWrites(doc, node string, query url.Values) (read func(ve
 
 // awaitWrites makes sure that a node has our writes, before a request that cannot ask for them. Its text never goes backwards.
 func (c *Client) awaitWrites(ctx context.Context, doc, node string) error {
-	query := ReadOptions{Range: &Range{}}.query()
-	read := c.includeWrites(doc, node, query)
-	if !query.Has("after") && !query.Has("fresh") {
+	c.mu.Lock()
+	hasWritten := c.marks[doc].writes > 0
+	c.mu.Unlock()
+	if !hasWritten {
 		return nil
 	}
 	var d Document
-	err := c.callAt(ctx, node, request{method: http.MethodGet, path: docPath(doc), query: query}, &d)
+	return c.readAt(ctx, node, doc, "", ReadOptions{Range: &Range{}}.query(), &d, &d.Version)
+}
+
+// readAt makes one attempt at a read that includes our writes. version points into answer.
+func (c *Client) readAt(ctx context.Context, node, doc, kind string, asked url.Values, answer any, version *string) error {
+	r := request{method: http.MethodGet, path: docPath(doc) + kind, query: maps.Clone(asked)}
+	read := c.includeWrites(doc, node, r.query)
+	err := c.callAt(ctx, node, r, answer)
+	if isOurs := r.query.Has("after") && !asked.Has("after"); isOurs && (Code(err) == VersionTooOld || Code(err) == "bad_request") {
+		// A restore may have given our version up. A fresh read has whatever is left of our writes.
+		r.query.Del("after")
+		r.query.Set("fresh", "true")
+		err = c.callAt(ctx, node, r, answer)
+	}
 	if err == nil {
-		read(d.Version)
+		read(*version)
 	}
 	return err
 }

@@ -1,11 +1,11 @@
 import { Batcher } from "./batcher";
 import { EventParser } from "./events";
-import { type Call, Link, type Query } from "./link";
+import { type Call, Link, own, OwnError, type Query } from "./link";
 import { Negotiation } from "./negotiation";
 import { Owners } from "./owners";
 import { docPath, idInPath } from "./path";
 import type { Ack, Edit, Listed, Node, RangeEvent, Reading, Replacement, Share, Spread, Wall, WatchEvent } from "./protocol";
-import { isFinal, routeOf, Uncertain } from "./protocol";
+import { GivenUp, isFinal, Problem, routeOf, Uncertain } from "./protocol";
 import { type Page, Review } from "./review";
 import type { Slice } from "./structure";
 
@@ -52,6 +52,10 @@ type Unnumbered<Write> = Omit<Write, "id"> & { id?: string };
 
 /** Beyond so many unrelated versions, one fresh read is quicker than asking after each. */
 const mostVersions = 4;
+/** Stands for a write whose answer had no version. It is a list that is too long. */
+const unknownVersions = () => Array<string>(mostVersions + 1).fill("");
+/** The least wait after a node has shed a request. */
+const shedMs = 250;
 const homeEveryMs = 30_000;
 
 const wallsPath = "/v1/admin/walls";
@@ -65,6 +69,8 @@ const randomText = (length: number) =>
 export function newWriter(name: string): string {
   return `${name}/${randomText(12)}`;
 }
+
+const idOf = (call?: Call) => ((call?.body as { id?: string } | undefined)?.id ?? call?.query?.id)?.toString();
 
 /** Gives a call a key, which all its attempts share, and the version that it may replace. */
 function fenced(call: Call, ifMatch?: string): Call {
@@ -81,6 +87,7 @@ export class Client {
   /** Requests that have gone unanswered since one was last answered. */
   failures = 0;
 
+  private answers = 0;
   private current = 0;
   private home: string;
   private lookedHome = 0;
@@ -123,7 +130,7 @@ export class Client {
   call<T>(path: string, call?: Call, signal?: AbortSignal): Promise<T> {
     const attempt = (link: Link) => link.json<T>(path, call);
     const writes = call?.method ? call.method !== "GET" : call?.body !== undefined;
-    return writes ? this.persistWrite(attempt, (call?.body as { id?: string } | undefined)?.id, signal) : this.persist(attempt, signal);
+    return writes ? this.persistWrite(attempt, idOf(call), signal) : this.persist(attempt, signal);
   }
 
   create(doc: string): Promise<{ version: string }> {
@@ -169,7 +176,7 @@ export class Client {
 
   async describe(doc: string, after?: string): Promise<Listed & { etag?: string }> {
     let etag: string | undefined;
-    const listed = await this.including<Listed>(doc, after ? [after] : (this.written.get(doc) ?? []), (link, query) =>
+    const listed = await this.including<Listed>(doc, after ? [after] : undefined, (link, query) =>
       link.json(`${docPath(doc)}/title`, { query, onETag: (read) => (etag = read) }),
     );
     return { ...listed, etag };
@@ -276,9 +283,7 @@ export class Client {
   async edit(doc: string, edit: Unnumbered<Edit>, signal?: AbortSignal): Promise<Ack> {
     const numbered = { ...edit, id: edit.id ?? this.nextID() };
     if (routeOf(numbered) === "structure") return this.write(doc, "structure", { body: numbered }, signal);
-    const ack = await this.persistWrite((link) => this.sendEdit(link.node, doc, numbered), numbered.id, signal);
-    this.noteWritten(doc, ack.version, edit.base);
-    return ack;
+    return this.persistWrite((link) => this.sendEdit(link.node, doc, numbered), numbered.id, signal);
   }
 
   /** Makes one attempt, at the document's owner if the node in use has named one that we were given. */
@@ -287,6 +292,7 @@ export class Client {
     try {
       const ack = await (owner ? this.batcherAt(owner) : this.batcher).send(doc, edit);
       this.owners.learn(inUse.url, doc, ack.owner ?? owner);
+      this.noteWritten(doc, ack.version, edit.base);
       return ack;
     } catch (error) {
       if (owner && !isFinal(error)) this.owners.avoid(owner);
@@ -311,22 +317,29 @@ export class Client {
   }
 
   /** Posts to a route of a document that makes a new version, which this client's reads will then include. */
-  async write<T extends { version: string }>(doc: string, route: string, call: Call, signal?: AbortSignal): Promise<T> {
-    const answer = await this.call<T>(`${docPath(doc)}${route && "/"}${route}`, { method: "POST", ...call }, signal);
-    this.noteWritten(doc, answer.version);
-    return answer;
+  async write<T extends object = { version: string }>(doc: string, route: string, call: Call, signal?: AbortSignal): Promise<T> {
+    const path = `${docPath(doc)}${route && "/"}${route}`;
+    const attempt = async (link: Link) => {
+      const answer = await link.json<T & { version?: string }>(path, { method: "POST", ...call });
+      this.noteWritten(doc, answer.version);
+      return answer;
+    };
+    return this.persistWrite(attempt, idOf(call), signal);
   }
 
   /** The query for a list that includes all that this client has written to a document. */
   afterOwnWrites(doc: string): Query {
     const written = this.written.get(doc) ?? [];
-    return written.length > 1 ? { fresh: true } : { after: written[0] };
+    return written.length > 1 ? { fresh: true } : { afterOwn: written[0] };
   }
 
   /** A list that is too long means "read afresh", which covers any versions left out of it. */
-  private noteWritten(doc: string, version: string, base?: string): void {
+  private noteWritten(doc: string, version?: string, base?: string): void {
     const known = this.written.get(doc) ?? [];
-    this.written.set(doc, known.length > mostVersions ? [...known] : [...known.filter((other) => other !== base), version]);
+    this.written.set(
+      doc,
+      !version || known.length > mostVersions ? unknownVersions() : [...known.filter((other) => other !== base), version],
+    );
   }
 
   async read(doc: string, { after, signal, ...query }: ReadOptions = {}): Promise<Reading> {
@@ -335,20 +348,26 @@ export class Client {
 
     const written = this.written.get(doc);
     const ask = (link: Link, rest: Query) => link.json<Reading>(path, { query: { ...query, ...rest } });
-    const reading = await this.including(doc, query.fresh ? [] : (after ?? written ?? []), ask, signal);
+    const reading = await this.including(doc, query.fresh ? [] : after, ask, signal);
     if (!after && this.written.get(doc) === written) this.written.set(doc, [reading.version]);
     return reading;
   }
 
-  /** Asks for something that must include some versions. `ask` gets what to add to its query. */
-  private including<T>(doc: string, versions: string[], ask: (link: Link, query: Query) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    return this.persist(async (link) => ask(link, await reachAllButLast(link, doc, versions)), signal);
+  /** Asks for something that must include some versions, by default those of its own writes. `ask` gets what to add to its query. */
+  private including<T>(
+    doc: string,
+    named: string[] | undefined,
+    ask: (link: Link, query: Query) => Promise<T>,
+    signal?: AbortSignal,
+  ): Promise<T> {
+    const versions = named ?? this.written.get(doc) ?? [];
+    return this.persist(async (link) => ask(link, await reachAllButLast(link, doc, versions, named ? "after" : "afterOwn")), signal);
   }
 
   /** A watch cannot ask for a version to be included, so its node is asked first. */
   private async reachOwnWrites(link: Link, doc: string): Promise<void> {
     const written = this.written.get(doc);
-    if (written) await link.json(docPath(doc), { query: { ...(await reachAllButLast(link, doc, written)), to: 0 } });
+    if (written) await link.json(docPath(doc), { query: { ...(await reachAllButLast(link, doc, written, "afterOwn")), to: 0 } });
   }
 
   /**
@@ -359,11 +378,12 @@ export class Client {
     return this.persist(async (link) => {
       const parser = new EventParser();
       // A node sends its status every second, so a longer silence is a dead connection.
-      const call = { query: { since: since(), cursors: true }, patienceMs: 4000 };
+      const call = { query: { since: own(since), cursors: true }, patienceMs: 4000 };
       if (!call.query.since) await this.reachOwnWrites(link, doc);
       for await (const text of link.stream(`${docPath(doc)}/watch`, call, signal)) {
         this.failures = 0;
-        receive(parser.feed(text));
+        const events = parser.feed(text);
+        own(() => receive(events));
       }
       throw new Error("the node ended the stream");
     }, signal);
@@ -385,7 +405,7 @@ export class Client {
           const { from, version } = event.data;
           place = { ...place, from, to: from + lengthAfter(event, place.to - place.from), at: version };
         }
-        receive(events);
+        own(() => receive(events));
       }
       throw new Error("the node ended the stream");
     }, signal);
@@ -423,8 +443,7 @@ export class Client {
   }
 
   /** A refusal speaks only of its own attempt. */
-  private async persistWrite<T>(attempt: (link: Link) => Promise<T>, id?: string, signal?: AbortSignal): Promise<T> {
-    let unanswered = false;
+  private async persistWrite<T>(attempt: (link: Link) => Promise<T>, id?: string, signal?: AbortSignal, unanswered = false): Promise<T> {
     const note = (error: unknown) => {
       unanswered ||= !isFinal(error);
       throw error;
@@ -432,24 +451,35 @@ export class Client {
     try {
       return await this.persist((link) => attempt(link).catch(note), signal);
     } catch (error) {
-      throw unanswered && isFinal(error) ? new Uncertain(error, id) : error;
+      const retry = (signal?: AbortSignal) => this.persistWrite(attempt, id, signal, true);
+      if (unanswered && isFinal(error)) throw new Uncertain(error, id, retry);
+      throw unanswered && signal?.aborted ? new GivenUp(error, id, retry) : error;
     }
   }
 
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
+    let answersWhenShed = -1;
     for (;;) {
       signal?.throwIfAborted();
       const { link, leave, credential } = this;
       try {
         const result = await attempt(link);
         this.failures = 0;
+        this.answers++;
         return result;
       } catch (error) {
+        if (error instanceof OwnError) throw error.cause;
         // Someone has signed in again meanwhile. Passing this on would ask them to do it once more.
         if (isFinal(error) && error.status === 401 && credential !== this.credential) continue;
         if (isFinal(error)) throw error;
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
+        // A node that sheds some requests may be answering others, which a move would abort. It is left once it answers none.
+        if (error instanceof Problem && error.code === "overloaded" && answersWhenShed < this.answers) {
+          answersWhenShed = this.answers;
+          await pause(Math.max(error.retryAfterMs, shedMs) * (1 + Math.random() / 2));
+          continue;
+        }
         this.failures++;
         this.moveTo(this.next());
         if (this.failures >= Math.min(3, this.nodes.length)) await pause(Math.min(50 * this.failures, 1000) * (0.5 + Math.random()));
@@ -476,10 +506,10 @@ export class Client {
 }
 
 /** Has a node wait for versions, and gives the query that makes it wait for the rest. Its text never goes backwards, so each in turn is enough. */
-async function reachAllButLast(link: Link, doc: string, versions: string[]): Promise<Query> {
+async function reachAllButLast(link: Link, doc: string, versions: string[], as: "after" | "afterOwn"): Promise<Query> {
   if (versions.length > mostVersions) return { fresh: true };
-  for (const version of versions.slice(0, -1)) await link.json(docPath(doc), { query: { after: version, to: 0 } });
-  return { after: versions.at(-1) };
+  for (const version of versions.slice(0, -1)) await link.json(docPath(doc), { query: { [as]: version, to: 0 } });
+  return { [as]: versions.at(-1) };
 }
 
 /** The length of a range after an event, in code points. */

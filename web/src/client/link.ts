@@ -1,5 +1,6 @@
-import { isFinal, type Node, Problem } from "./protocol";
+import { isFinal, isUnknownVersion, type Node, Problem } from "./protocol";
 
+/** `afterOwn` is an `after` that the client has added by itself, to read its own writes. */
 export type Query = Record<string, string | number | boolean | undefined>;
 
 export interface Call {
@@ -26,7 +27,19 @@ const bytesPerMs = (256 * 1024) / 4000;
 
 type Body = string | Blob | undefined;
 
-const encode = (body: unknown): Body => (body === undefined || body instanceof Blob ? body : JSON.stringify(body));
+/** Carries an error of the program's own through an attempt. Another node would not mend it. */
+export class OwnError extends Error {}
+
+/** Runs the program's own code, such as a callback, within an attempt. */
+export function own<T>(work: () => T): T {
+  try {
+    return work();
+  } catch (cause) {
+    throw new OwnError("", { cause });
+  }
+}
+
+const encode = (body: unknown): Body => (body === undefined || body instanceof Blob ? body : own(() => JSON.stringify(body)));
 
 function sendingMs(body: Body = ""): number {
   return (typeof body === "string" ? new TextEncoder().encode(body).length : body.size) / bytesPerMs;
@@ -52,6 +65,14 @@ export class Link {
 
   /** Makes one request. It throws a Problem for any answer but success. */
   async json<T>(path: string, call: Call = {}): Promise<T> {
+    const { afterOwn, ...query } = call.query ?? {};
+    if (afterOwn) {
+      return this.json<T>(path, { ...call, query: { after: afterOwn, ...query } }).catch((error: unknown) => {
+        if (!isUnknownVersion(error) || query.after) throw error;
+        // A restore may have given that version up. A fresh read has whatever is left of those writes.
+        return this.json(path, { ...call, query: { ...query, fresh: true } });
+      });
+    }
     let text = "";
     for await (const part of this.stream(path, call)) text += part;
     return text === "" ? (undefined as T) : JSON.parse(text);
@@ -110,9 +131,9 @@ export class Link {
       signal,
     });
     if (!response.ok) throw await toProblem(response);
-    if (response.headers.get("Quillmesh-Stale") === "true") call.onStale?.();
+    if (response.headers.get("Quillmesh-Stale") === "true") own(() => call.onStale?.());
     const etag = response.headers.get("ETag");
-    if (etag) call.onETag?.(etag);
+    if (etag) own(() => call.onETag?.(etag));
     return response;
   }
 
@@ -125,5 +146,6 @@ export class Link {
 
 async function toProblem(response: Response): Promise<Problem> {
   const body = await response.json().catch(() => ({}));
-  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`);
+  const retryAfterMs = Number(response.headers.get("Retry-After")) * 1000 || 0;
+  return new Problem(response.status, body.code ?? "unknown", body.detail ?? `The server answered ${response.status}.`, retryAfterMs);
 }
