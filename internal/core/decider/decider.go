@@ -73,6 +73,9 @@ func (s *State) Asked(doc string) bool {
 
 func (s *State) Waiting() bool { return len(s.asked) > 0 }
 
+// AskedBy gives a version that has all of a document's requests.
+func (s *State) AskedBy(doc string) mesh.Vector { return s.asked[doc] }
+
 // Docs lists the documents that may hold requests, in order.
 func (s *State) Docs() []string { return slices.Sorted(maps.Keys(s.asked)) }
 

@@ -1623,7 +1623,9 @@ type PolicyMessage_Saved struct {
 	// The nodes that may still take their lists for current, on the word of its sender.
 	VouchedFor []string `protobuf:"bytes,4,rep,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	// For each site, the shards in which the sender knows that site to answer, or to have been dropped.
-	Clear         []uint64 `protobuf:"fixed64,5,rep,packed,name=clear,proto3" json:"clear,omitempty"`
+	Clear []uint64 `protobuf:"fixed64,5,rep,packed,name=clear,proto3" json:"clear,omitempty"`
+	// Of the sender's list, which has the record. Zero from a build that does not say.
+	Stamp         uint64 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1693,13 @@ func (x *PolicyMessage_Saved) GetClear() []uint64 {
 		return x.Clear
 	}
 	return nil
+}
+
+func (x *PolicyMessage_Saved) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // Ask has a change that its receiver is to add, if its maker has the right. It is in the form of a proposal, which is not kept.
@@ -1851,7 +1860,7 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\tlimit_day\x18\x1d \x01(\x04R\blimitDay\x1a>\n" +
 	"\bCounters\x12\x1a\n" +
 	"\baccounts\x18\x01 \x03(\rR\baccounts\x12\x16\n" +
-	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xb8\a\n" +
+	"\x06totals\x18\x02 \x03(\x04R\x06totals\"\xce\a\n" +
 	"\rPolicyMessage\x12<\n" +
 	"\acompare\x18\x01 \x01(\v2 .quillmesh.PolicyMessage.CompareH\x00R\acompare\x12E\n" +
 	"\n" +
@@ -1880,14 +1889,15 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x1a\x1f\n" +
 	"\x05Offer\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\x1a\x86\x01\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x1a\x9c\x01\n" +
 	"\x05Saved\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\bR\x04seen\x12\x1a\n" +
 	"\bstanding\x18\x03 \x03(\x06R\bstanding\x12\x1f\n" +
 	"\vvouched_for\x18\x04 \x03(\tR\n" +
 	"vouchedFor\x12\x14\n" +
-	"\x05clear\x18\x05 \x03(\x06R\x05clear\x1a!\n" +
+	"\x05clear\x18\x05 \x03(\x06R\x05clear\x12\x14\n" +
+	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x1a!\n" +
 	"\x03Ask\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposalB\x06\n" +
 	"\x04kindB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"

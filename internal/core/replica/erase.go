@@ -38,3 +38,12 @@ func (e erasures) HeardErased(doc string) {
 func (l serviceLog) AwaitsOwn(such func(*entry.Entry) bool) bool {
 	return slices.ContainsFunc(l.r.unapplied(l.r.config.Site), func(s slot) bool { return such(s.Entry) })
 }
+
+func (l serviceLog) Awaits(such func(*entry.Entry) bool) bool {
+	for site := range mesh.Everyone.All() {
+		if slices.ContainsFunc(l.r.unapplied(site), func(s slot) bool { return such(s.Entry) }) {
+			return true
+		}
+	}
+	return false
+}

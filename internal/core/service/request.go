@@ -15,7 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
-// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set and *Erase.
+// Request is one of *Edit, *Import, *Verdict, *Create, *Read, *History, *Staleness, *Barrier, *List, *Summaries, *Ledger, *Totals, *Holds, *PoolRequest, *Get, *Set, *Erase, *Lapsed and *Decisions.
 // Each gets exactly one Answer, within Config.Patience, unless the replica is thrown away.
 type Request interface {
 	// try answers the request or logs an entry for it, and returns nil;
@@ -150,6 +150,7 @@ type Answer struct {
 	Value    setting.Value
 	CheckUse bool // nothing was done: see Set.UseChecked
 
+	Undecided  bool // see Lapsed
 	Verdicts   []review.Act
 	IDsGivenUp bool // an override may have given up some of the document's, and so some of its Verdicts
 

@@ -39,6 +39,8 @@ type Log interface {
 	Append(*entry.Entry)
 	// AwaitsOwn reports whether this site has logged such an entry, and not yet applied it.
 	AwaitsOwn(such func(*entry.Entry) bool) bool
+	// Awaits is AwaitsOwn for the entries of any site that are held here.
+	Awaits(such func(*entry.Entry) bool) bool
 	// AppendDecision is Append for the decider's answer to a request. Other sites may acknowledge it as soon as they have applied it.
 	AppendDecision(*entry.Entry)
 	// Overloaded reports whether committed entries arrive faster than they can be applied.
@@ -299,7 +301,7 @@ func (s *Service) try(c *call) {
 	if c.done {
 		return
 	}
-	if !s.config.Log.Serving() {
+	if _, needsNoState := c.request.(*Lapsed); !needsNoState && !s.config.Log.Serving() {
 		s.refuseForNow(c)
 		return
 	}

@@ -77,6 +77,8 @@ func (r *rig) AwaitsOwn(such func(*entry.Entry) bool) bool {
 	return slices.ContainsFunc(r.appended, such)
 }
 
+func (r *rig) Awaits(such func(*entry.Entry) bool) bool { return r.AwaitsOwn(such) }
+
 func newRig(t *testing.T, memory int) *rig {
 	r := &rig{t: t, serving: true, answers: map[any]Answer{}}
 	disk, resources := kvtest.NewDisk(), document.NewResources(memory, func() time.Duration { return 0 })

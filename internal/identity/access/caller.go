@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/identity/auth"
@@ -47,3 +48,24 @@ func (t *Table) Bars(c *Caller, doc string) bool {
 	}
 	return walled.Cover(doc) || !g.Covers(doc) && t.sharedAs(subjectsOf(&g), doc) != auth.Editor
 }
+
+// LiftedWalls gives the IDs of the walls that would bar a caller from a document, as for Bars, had they not been lifted.
+func (t *Table) LiftedWalls(c *Caller, doc string) (ids []string) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, s := range Subjects([]string{c.Name}, c.Groups) {
+		for _, wall := range t.lifted[s] {
+			if doc == "" || auth.Scopes(wall.Docs).Cover(doc) {
+				ids = append(ids, wall.ID)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Subject is a name or a group. Two are equal if a rule takes them for the same.
+type Subject = subject
+
+// Subjects gives one for each name and each group.
+func Subjects(names, groups []string) []Subject { return Rule{Names: names, Groups: groups}.subjects() }

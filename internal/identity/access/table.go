@@ -14,6 +14,7 @@ type Table struct {
 	// rules has the last word on each, by document and in order. The walls are under "".
 	rules    map[string][]Change
 	walls    map[subject][]*Rule // that stand
+	lifted   map[subject][]*Rule // walls
 	sharesBy map[string]int      // lifted ones too, since they are kept for ever
 	shares   int
 	wallsBy  map[string]int // their weight, likewise
@@ -39,7 +40,7 @@ func (t *Table) Apply(c Change) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.rules == nil {
-		t.rules, t.walls = map[string][]Change{}, map[subject][]*Rule{}
+		t.rules, t.walls, t.lifted = map[string][]Change{}, map[subject][]*Rule{}, map[subject][]*Rule{}
 		t.sharesBy, t.wallsBy = map[string]int{}, map[string]int{}
 	}
 	rules := t.rules[c.Doc]
@@ -63,6 +64,18 @@ func (t *Table) Apply(c Change) {
 	}
 }
 
+// Replace puts some changes in the place of all that were applied, in one step.
+func (t *Table) Replace(changes []Change) {
+	var next Table
+	for _, c := range changes {
+		next.Apply(c)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.rules, t.walls, t.lifted = next.rules, next.walls, next.lifted
+	t.sharesBy, t.shares, t.wallsBy = next.sharesBy, next.shares, next.wallsBy
+}
+
 // outranks puts a lift above the making. Between two copies of one change, it only chooses which every site shows.
 func (c Change) outranks(other Change) bool {
 	if c.Lifts != other.Lifts {
@@ -76,6 +89,8 @@ func (t *Table) indexWall(wall Change) {
 		t.walls[s] = slices.DeleteFunc(t.walls[s], func(r *Rule) bool { return r.ID == wall.ID && r.Equal(wall.Rule) })
 		if !wall.Lifts {
 			t.walls[s] = append(t.walls[s], &wall.Rule)
+		} else {
+			t.lifted[s] = append(t.lifted[s], &wall.Rule)
 		}
 	}
 }

@@ -14,6 +14,7 @@
 //     Until then, what shuts someone out is only proposed (proposal.go).
 //
 // Two more keep its changes in order: only another site adds a caller's change (witness.go), and only if nothing has overtaken it (versions.go).
+// What has not been confirmed by the time that its maker is shut out is void (cutoff.go).
 // The list also says whether the whole cluster was restored from a backup, and has yet to be reopened (restores.go).
 package policy
 
@@ -102,6 +103,7 @@ type List struct {
 	records   set
 	revokedBy map[string]int // how many revocations each name has made or proposed
 	growth    growth
+	cutoffs   cutoffs
 	undecided map[digest]*pending
 	unsaved   map[digest]record
 	enforcer  Enforcer
@@ -125,7 +127,7 @@ func (r record) key() []byte { return slices.Concat(keyPrefix, r.digest[:]) }
 // Open reads what is on disk. Call Run next.
 func Open(config Config) (*List, error) {
 	l := &List{
-		config: config, run: rand.Uint64(), opened: time.Now(),
+		config: config, run: rand.Uint64(), opened: time.Now(), cutoffs: newCutoffs(),
 		toSave: make(chan struct{}, 1), toCompare: make(chan struct{}, 1), changed: make(chan struct{}), histories: map[Subject]*history{},
 		unsaved: map[digest]record{}, undecided: map[digest]*pending{}, answers: map[string]answer{}, answered: map[string]time.Time{},
 		revokedBy: map[string]int{}, offers: map[*offer]digest{}, owed: map[digest]map[string]bool{}, answeredAtLength: map[string]time.Time{},
@@ -182,8 +184,18 @@ func (l *List) Access() *access.Table { return &l.access }
 func (l *List) Revocations() []auth.Revocation {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	all := l.records.revocations()
+	all := l.revocations()
 	slices.SortFunc(all, func(a, b auth.Revocation) int { return b.At.Compare(a.At) })
+	return all
+}
+
+// revocations is those in force. The caller holds the lock.
+func (l *List) revocations() (all []auth.Revocation) {
+	for r := range l.inForce {
+		if r.revocation != nil {
+			all = append(all, *r.revocation)
+		}
+	}
 	return all
 }
 
@@ -215,7 +227,7 @@ func (l *List) enforce() {
 // add enforces records at once, and has them saved. The caller holds the lock.
 func (l *List) add(records ...record) {
 	var added []record
-	revoked := false
+	revoked, voided := false, len(l.cutoffs.void)
 	for _, r := range records {
 		if !r.spent() && l.take(r) {
 			l.unsaved[r.digest], added = r, append(added, r)
@@ -226,7 +238,7 @@ func (l *List) add(records ...record) {
 	if len(added) == 0 {
 		return
 	}
-	if revoked || len(l.undecided) > 0 {
+	if revoked || len(l.undecided) > 0 || len(l.cutoffs.void) > voided {
 		l.enforce()
 	}
 	l.announce(added)
@@ -244,6 +256,12 @@ func (l *List) wake() {
 func (l *List) take(r record) bool {
 	if !l.records.add(r) {
 		return false
+	}
+	if l.noteCutoffs(r) {
+		defer l.applyAfresh()
+	}
+	if l.cutoffs.void[r.checksum()] {
+		return true
 	}
 	l.noteVersion(r)
 	l.restores.note(r)
@@ -267,6 +285,20 @@ func (l *List) take(r record) bool {
 	return true
 }
 
+// applyAfresh takes back the records that have become void. That is rare, and nothing else is ever taken back.
+func (l *List) applyAfresh() {
+	var changes []access.Change
+	clear(l.histories)
+	for r := range l.inForce {
+		l.noteVersion(r)
+		if change := r.change(); change != nil {
+			changes = append(changes, *change)
+		}
+	}
+	l.access.Replace(changes)
+	l.revoked.Store(auth.NewRevocationSet(l.revocations()...))
+}
+
 // forgetSpent keeps the list from growing with every sign-out. A node whose clock
 // was wrong gets the records back from the others, as it would any that it lacks.
 func (l *List) forgetSpent() error {
@@ -276,7 +308,7 @@ func (l *List) forgetSpent() error {
 		batch.Delete(r.key())
 	}
 	if len(batch) > 0 {
-		l.revoked.Store(auth.NewRevocationSet(l.records.revocations()...))
+		l.revoked.Store(auth.NewRevocationSet(l.revocations()...))
 		l.enforce()
 		l.announce(nil)
 	}

@@ -47,7 +47,7 @@ func (l *List) Hear(from string, message []byte) {
 	case *pb.PolicyMessage_Saved_:
 		saved, err := l.read(kind.Saved.Record)
 		if err == nil {
-			l.hearSaved(from, saved, receipt{kind.Saved.Seen, decodeStanding(kind.Saved.Standing), decodeStanding(kind.Saved.Clear), kind.Saved.VouchedFor})
+			l.hearSaved(from, saved, receipt{kind.Saved.Seen, decodeStanding(kind.Saved.Standing), decodeStanding(kind.Saved.Clear), kind.Saved.VouchedFor, Stamp(kind.Saved.Stamp)})
 		}
 	}
 }
@@ -83,6 +83,7 @@ func askMessage(proposed record) []byte {
 func savedMessage(r record, given receipt) []byte {
 	saved := &pb.PolicyMessage_Saved{
 		Record: r.encoded, Seen: given.seen, Standing: given.standing.encode(), Clear: given.clear.encode(), VouchedFor: given.vouchedFor,
+		Stamp: uint64(given.stamp),
 	}
 	return pb.Encode(&pb.PolicyMessage{Kind: &pb.PolicyMessage_Saved_{Saved: saved}})
 }

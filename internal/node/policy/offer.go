@@ -34,6 +34,7 @@ type receipt struct {
 	standing   Standing
 	clear      Standing // see Cluster
 	vouchedFor []string
+	stamp      Stamp // zero from an earlier build
 }
 
 // Request is a revocation, the making or lifting of a wall or a share, or the confirmation of restores.
@@ -54,6 +55,9 @@ type Outcome struct {
 	// Repeated says that an earlier copy of the request made the record. Revocation has that copy's date.
 	Repeated   bool
 	Revocation auth.Revocation
+	ShutsOut   bool // it takes a right from someone who did not ask for that
+
+	record digest
 }
 
 // Offer has a change enforced at every node. It returns once that is confirmed, and every node
@@ -70,6 +74,11 @@ func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 			return Outcome{}, problem.New(problem.Forbidden, "%s has made %d revocations, which every node keeps for ever: use an administrator's credential in another name", by.Name, maxRevocations)
 		}
 	}
+	if by := access.CallerIn(ctx); by != nil && c.Change != nil {
+		c.Maker = l.makerOf(by, c.Change.Doc)
+	} else if by != nil && c.shutsOut() {
+		c.Maker = l.makerOf(by, "")
+	}
 	r, err := encodeRecord(c)
 	if err != nil {
 		return Outcome{}, err
@@ -85,12 +94,13 @@ func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 	if outcome.Repeated = repeated; repeated {
 		r, err = earlier, nil
 	}
+	outcome.ShutsOut, outcome.record = r.shutsOut, r.digest
 	if r.revocation != nil {
 		outcome.Revocation = *r.revocation
 	}
 	if err == nil {
 		var p progress
-		p, err = l.confirm(ctx, r, start)
+		p, err = l.confirm(ctx, r, start, repeated)
 		outcome.Confirmed, outcome.Waiting, outcome.Seen = err == nil, p.waiting, p.seen
 	}
 	if request.Here && (err == errOnlyProposed || err == errNotDurable || err == errNotDropped) {
@@ -99,7 +109,7 @@ func (l *List) Offer(ctx context.Context, request Request) (Outcome, error) {
 	return outcome, err
 }
 
-// maxRevocations take about 30 MB. The bound is on each name, since one on all would let an administrator prevent its own.
+// maxRevocations take about 100 MB. The bound is on each name, since one on all would let an administrator prevent its own.
 const maxRevocations = 50_000
 
 func (l *List) revocationsBy(name string) int {
@@ -109,7 +119,7 @@ func (l *List) revocationsBy(name string) int {
 }
 
 // confirm adds a record that has been admitted, and offers it to every other node.
-func (l *List) confirm(ctx context.Context, r record, start time.Time) (progress, error) {
+func (l *List) confirm(ctx context.Context, r record, start time.Time, isRepeat bool) (progress, error) {
 	o := l.beginOffer(r)
 	defer l.endOffer(o)
 	retry := time.NewTicker(retryEvery)
@@ -119,6 +129,12 @@ func (l *List) confirm(ctx context.Context, r record, start time.Time) (progress
 		p := l.progressOf(r, o)
 		if p.durable && durableSince.IsZero() {
 			durableSince = time.Now()
+			if r.cutoff != nil { // The other nodes have been waited for, with its bar.
+				return p, nil
+			} else if err := l.checkFinal(ctx, r, o, isRepeat); err != nil {
+				return p, err
+			}
+			continue
 		}
 		switch late := time.Since(start) >= awaitDurableFor; {
 		case p.durable && !p.stranded && (!p.awaiting || time.Since(durableSince) >= currentFor):
@@ -277,7 +293,7 @@ func (l *List) hearOffer(from string, r record) {
 func (l *List) confirmSaved(r record) {
 	for name := range l.owed[r.digest] {
 		cluster := l.cluster()
-		l.config.Send(name, savedMessage(r, receipt{l.hasSeen(r), cluster.Standing, cluster.Clear, l.vouchedFor()}))
+		l.config.Send(name, savedMessage(r, receipt{l.hasSeen(r), cluster.Standing, cluster.Clear, l.vouchedFor(), l.Stamp()}))
 	}
 	delete(l.owed, r.digest)
 	for o, offered := range l.offers {

@@ -18,7 +18,9 @@ type content struct {
 	auth.Revocation
 	Fence
 	By        string         `json:"by,omitempty"` // whose bound a revocation counts against
+	Maker     *maker         `json:"maker,omitempty"`
 	Change    *access.Change `json:"change,omitempty"`
+	Cutoff    *cutoff        `json:"cutoff,omitempty"`
 	Proposal  *proposal      `json:"proposal,omitempty"`
 	Withdraws []byte         `json:"withdraws,omitempty"` // the digest of a proposal
 	Restore   string         `json:"restore,omitempty"`   // the ID of a restore of the whole cluster
@@ -41,6 +43,8 @@ func (c content) revokes() bool { return c.ID != "" || c.Name != "" }
 type record struct {
 	revocation *auth.Revocation // or nil
 	proposal   *proposal        // or nil
+	maker      *maker           // or nil
+	cutoff     *cutoff          // or nil
 	by         string
 	doc        string // that a share is about. All other records are about "", which stands for every one.
 	shutsOut   bool
@@ -72,7 +76,7 @@ func decodeRecord(encoded []byte) (record, error) {
 		r.doc, r.lifts, r.subject = c.Change.Doc, c.Change.Lifts, RuleSubject(c.Change.Doc, c.Change.ID)
 	}
 	r.proposal, r.by, r.shutsOut, r.fence = c.Proposal, c.By, c.shutsOut(), c.Fence
-	r.restore, r.confirms = c.Restore, c.Confirms
+	r.restore, r.confirms, r.maker, r.cutoff = c.Restore, c.Confirms, c.Maker, c.Cutoff
 	return r, err
 }
 
@@ -145,7 +149,8 @@ func (s *set) removeSpent() (removed []record) {
 	return removed
 }
 
-func (r record) checksum() uint64 { return binary.BigEndian.Uint64(r.digest[8:]) }
+func (d digest) checksum() uint64 { return binary.BigEndian.Uint64(d[8:]) }
+func (r record) checksum() uint64 { return r.digest.checksum() }
 
 // differingFrom returns every record that a set with the other summary may lack.
 func (s *set) differingFrom(other summary) (records []record) {
@@ -169,13 +174,12 @@ func (s *set) countDifferingFrom(other summary) (count int) {
 	return count
 }
 
-func (s *set) revocations() (all []auth.Revocation) {
+func (s *set) all(yield func(record) bool) {
 	for _, bucket := range &s.buckets {
 		for _, r := range bucket {
-			if r.revocation != nil {
-				all = append(all, *r.revocation)
+			if !yield(r) {
+				return
 			}
 		}
 	}
-	return all
 }

@@ -27,6 +27,12 @@ type PolicyOutcome struct {
 
 func (o *Ops) offer(ctx context.Context, r PolicyRequest) (PolicyOutcome, error) {
 	outcome, err := o.node.Policy().Offer(r.On(ctx), r.Request)
+	if outcome.Confirmed && outcome.ShutsOut {
+		err = o.finishShuttingOut(ctx, r.Request, outcome)
+		if outcome.Confirmed = err == nil; r.Here {
+			err = nil
+		}
+	}
 	named := PolicyOutcome{Outcome: outcome}
 	for site := range outcome.Waiting.All() {
 		named.WaitingSites = append(named.WaitingSites, o.node.SiteName(site))

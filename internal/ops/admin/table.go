@@ -24,6 +24,8 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
+	methodLapsed        = node.Declare(201, (*Ops).lapsedHere)
+	methodDecisions     = node.Declare(202, (*Ops).decisionsHere)
 	methodErase         = node.Declare(50, (*Ops).eraseHere)
 	methodReleaseAll    = node.Declare(52, (*Ops).releaseAllHere)
 	methodSetting       = node.Declare(58, (*Ops).settingHere)

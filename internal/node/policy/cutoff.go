@@ -1,0 +1,253 @@
+package policy
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+)
+
+// A witness may add a record and be cut off before anybody hears of it. Its maker could then be shut out, the list be searched
+// for what to undo, and the record appear at the heal. So a wall or a revocation is confirmed only with a cutoff:
+// a record that lists what those whom it shuts out had made by then. All else that they made is void, at any node and for ever.
+//
+// No confirmed record is void. A node confirms a record, or makes its cutoff, only once it has all that was confirmed before
+// that record was durable. So either the cutoff lists the change, or the node that took the change sees that its maker is shut out.
+
+// maker is on whose right a record was made. Those of earlier builds do not say, and are never void.
+type maker struct {
+	ID     string    `json:"id"`
+	Name   string    `json:"name"`
+	Issued time.Time `json:"issued"`
+	Groups []string  `json:"groups,omitempty"`
+	Lifted []string  `json:"lifted,omitempty"` // the IDs of the walls that had once stood in the way
+}
+
+// cutoff follows a wall or a revocation.
+type cutoff struct {
+	Of    []byte   `json:"of"`              // that record's digest
+	Keeps []uint64 `json:"keeps,omitempty"` // checksums, in order
+}
+
+func (c *cutoff) bar() (d digest) {
+	copy(d[:], c.Of)
+	return d
+}
+
+func (l *List) makerOf(by *access.Caller, doc string) *maker {
+	return &maker{by.ID, by.Name, by.Issued, by.Groups, l.access.LiftedWalls(by, doc)}
+}
+
+// A holder is one credential, or else a name or a group.
+type holder struct {
+	id string
+	access.Subject
+}
+
+func holders(id string, names, groups []string) []holder {
+	all := []holder{{id: strings.ToLower(id)}}
+	for _, s := range access.Subjects(names, groups) {
+		all = append(all, holder{Subject: s})
+	}
+	return slices.DeleteFunc(all, func(h holder) bool { return h == holder{} })
+}
+
+// An act is a record that has a maker.
+type act struct {
+	*maker
+	checksum uint64
+	doc      string // as in a record
+}
+
+func (r record) act() *act { return &act{r.maker, r.checksum(), r.doc} }
+
+func (a *act) holders() []holder { return holders(a.ID, []string{a.Name}, a.Groups) }
+
+// A bar is a wall or a revocation.
+type bar struct {
+	digest     digest
+	revocation *auth.Revocation // or nil
+	wall       string
+	docs       auth.Scopes
+}
+
+// bar also gives those whom the record shuts out. The end of a share is no bar, since a share gives no right to make a record.
+func (r record) bar() (*bar, []holder) {
+	switch {
+	case !r.shutsOut || r.lifts:
+		return nil, nil
+	case r.revocation != nil:
+		return &bar{digest: r.digest, revocation: r.revocation}, holders(r.revocation.ID, []string{r.revocation.Name}, nil)
+	}
+	wall := r.change()
+	return &bar{digest: r.digest, wall: wall.ID, docs: wall.Docs}, holders("", wall.Names, wall.Groups)
+}
+
+// ends reports whether the bar ends the right to an act by one of its holders. A caller may shut out itself.
+func (b *bar) ends(a *act) bool {
+	switch {
+	case a.checksum == b.digest.checksum():
+		return false
+	case b.revocation != nil:
+		return b.revocation.ID != "" || !a.Issued.After(b.revocation.At)
+	}
+	return (a.doc == "" || b.docs.Cover(a.doc)) && !slices.Contains(a.Lifted, b.wall)
+}
+
+// cutoffs finds the void records. They depend only on the set of records, and not on their order.
+type cutoffs struct {
+	acts map[holder][]*act
+	bars map[holder][]*bar
+	of   map[digest][]*cutoff // by their bar. Copies of a request at two sites may make one each.
+	void map[uint64]bool
+}
+
+func newCutoffs() cutoffs {
+	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}}
+}
+
+func (c *cutoffs) keeps(b *bar, a *act) bool {
+	for _, made := range c.of[b.digest] {
+		if _, found := slices.BinarySearch(made.Keeps, a.checksum); !found {
+			return false
+		}
+	}
+	return true
+}
+
+// against gives the bars that end the right to a record.
+func (c *cutoffs) against(r record) (bars []*bar) {
+	if r.maker == nil {
+		return nil
+	}
+	a := r.act()
+	for _, h := range a.holders() {
+		for _, b := range c.bars[h] {
+			if b.ends(a) {
+				bars = append(bars, b)
+			}
+		}
+	}
+	return bars
+}
+
+// endedBy gives the acts to which a record ends the right.
+func (c *cutoffs) endedBy(r record) (b *bar, acts []*act) {
+	b, shutOut := r.bar()
+	for _, h := range shutOut {
+		for _, a := range c.acts[h] {
+			if b.ends(a) {
+				acts = append(acts, a)
+			}
+		}
+	}
+	return b, acts
+}
+
+// judge reports whether it has made an act void.
+func (c *cutoffs) judge(b *bar, a *act) bool {
+	if c.keeps(b, a) || c.void[a.checksum] {
+		return false
+	}
+	slog.Warn("a share, wall or revocation is void: it had not been confirmed when its maker was shut out", "by", a.Name, "doc", a.doc)
+	c.void[a.checksum] = true
+	return true
+}
+
+// noteCutoffs takes each record once, and reports whether it has made earlier ones void. The caller holds the lock.
+func (l *List) noteCutoffs(r record) (voidsEarlier bool) {
+	c := &l.cutoffs
+	if r.maker != nil {
+		a := r.act()
+		for _, h := range a.holders() {
+			c.acts[h] = append(c.acts[h], a)
+		}
+		for _, b := range c.against(r) {
+			c.judge(b, a)
+		}
+	}
+	b, shutOut := r.bar()
+	for _, h := range shutOut {
+		c.bars[h] = append(c.bars[h], b)
+	}
+	if r.cutoff != nil {
+		c.of[r.cutoff.bar()] = append(c.of[r.cutoff.bar()], r.cutoff)
+		r, _ = l.records.find(r.cutoff.bar())
+	}
+	b, acts := c.endedBy(r)
+	for _, a := range acts {
+		voidsEarlier = c.judge(b, a) || voidsEarlier
+	}
+	return voidsEarlier
+}
+
+// inForce yields the records that are not void. The caller holds the lock.
+func (l *List) inForce(yield func(record) bool) {
+	l.records.all(func(r record) bool { return l.cutoffs.void[r.checksum()] || yield(r) })
+}
+
+// checkFinal is for a record that has just become durable. It returns nil if that can never be void.
+// IsRepeat says that an earlier copy of the request made it, so that its maker may have been shut out since.
+func (l *List) checkFinal(ctx context.Context, r record, o *offer, isRepeat bool) error {
+	if !l.hasAllOfSavers(o) && l.awaitAsOf(ctx, time.Now(), currentFor) != nil {
+		return errNotDurable
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := &l.cutoffs
+	for _, b := range c.against(r) {
+		if wasKept := isRepeat && c.of[b.digest] != nil && c.keeps(b, r.act()); !wasKept {
+			return errBarred
+		}
+	}
+	return nil
+}
+
+// hasAllOfSavers reports whether the list is known to have all that each node had when it saved an offered record.
+func (l *List) hasAllOfSavers(o *offer) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for peer, receipt := range o.savedBy {
+		if receipt.stamp == 0 || !l.gate.covers(peer, receipt.stamp) {
+			return false
+		}
+	}
+	return true
+}
+
+// CutOff follows the Offer of a wall or a revocation, before its client is told that it is confirmed.
+// It returns once the cutoff is durable, and at once for any other record.
+func (l *List) CutOff(ctx context.Context, confirmed Outcome) error {
+	c := l.cutoffFor(confirmed.record)
+	if c == nil {
+		return nil
+	}
+	r, err := encodeRecord(content{Cutoff: c})
+	if err == nil {
+		_, err = l.confirm(ctx, r, time.Now(), false)
+	}
+	return err
+}
+
+func (l *List) cutoffFor(d digest) *cutoff {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if earlier := l.cutoffs.of[d]; earlier != nil {
+		return earlier[0]
+	}
+	r, _ := l.records.find(d)
+	b, acts := l.cutoffs.endedBy(r)
+	if b == nil {
+		return nil
+	}
+	var keeps []uint64
+	for _, a := range acts {
+		keeps = append(keeps, a.checksum)
+	}
+	slices.Sort(keeps)
+	return &cutoff{r.digest[:], slices.Compact(keeps)}
+}

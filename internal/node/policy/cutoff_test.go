@@ -1,0 +1,90 @@
+package policy
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/identity/access"
+	"quillmesh.dev/quillmesh/internal/identity/auth"
+)
+
+// An attempt is a request of each kind, with a way to see whether it is in force. Ann is behind a wall at first.
+type attempt struct {
+	Request
+	isInForce func(*List) bool
+}
+
+func attempts() []attempt {
+	lift := wallAround("ann")
+	lift.Lifts = true
+	keptOut := func(l *List, name string) bool {
+		return l.Bars(&access.Caller{Name: name, Docs: []string{"*"}}, "acme")
+	}
+	return []attempt{
+		{Request{Change: &access.Change{Rule: guestShare}}, func(l *List) bool { return l.Access().SharedAs(&auth.Grant{Name: "guest"}, "acme") != "" }},
+		{Request{Change: &lift}, func(l *List) bool { return !keptOut(l, "ann") }},
+		{Request{Change: new(wallAround("bob"))}, func(l *List) bool { return keptOut(l, "bob") }},
+		{Request{Revocation: auth.Revocation{Name: "cy", At: time.Now()}}, func(l *List) bool { return keptOut(l, "cy") }},
+	}
+}
+
+func (n *network) shutOut(at string, request Request) {
+	if err := n.lists[at].CutOff(n.Context(), n.offer(at, request, nil)); err != nil {
+		n.Fatal(err)
+	}
+}
+
+// The sites part while Mallory's request is under way, or do not. Two of them shut her out, and then all heal and restart.
+func TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut(t *testing.T) {
+	for seed := range uint64(300) {
+		run(t, three, func(n *network) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			a, sites := attempts()[random.IntN(4)], random.Perm(3)
+			at, away := three[sites[0]], three[sites[1]]
+			ends := []Request{{Revocation: auth.Revocation{Name: "Mallory", At: time.Now()}}, {Revocation: auth.Revocation{ID: "mallory"}}, {Change: new(wallAround("mallory"))}}
+			n.offer("a1", Request{Change: new(wallAround("ann"))}, nil)
+
+			var trying sync.WaitGroup
+			var failure error
+			trying.Go(func() { _, failure = n.lists["c1"].Offer(n.as("mallory"), a.Request) })
+			time.Sleep(time.Duration(random.IntN(250)) * time.Millisecond)
+			if seed%4 != 0 {
+				n.with(func() { n.cut = map[string]bool{"a1": true, "b1": true, "c1": true} })
+				time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
+				n.with(func() { n.cut = map[string]bool{away: true} })
+			}
+			n.shutOut(at, ends[random.IntN(3)])
+			shown := a.isInForce(n.lists[at])
+			if trying.Wait(); failure == nil && !shown {
+				n.Fatalf("seed %d: a confirmed change is void", seed)
+			}
+			wantShown := func(when string) {
+				for _, name := range three {
+					if a.isInForce(n.lists[name]) != shown {
+						n.Fatalf("seed %d: %s, %s differs from what was shown at the confirmation", seed, when, name)
+					}
+				}
+			}
+			n.healAndDeliver()
+			wantShown("after the heal")
+			n.stop(three...)
+			n.start(three...)
+			wantShown("after a restart")
+		})
+	}
+}
+
+func TestALiftedWallVoidsNothingThatComesAfter(t *testing.T) {
+	run(t, three, func(n *network) {
+		wall := wallAround("mallory")
+		n.shutOut("a1", Request{Change: &wall})
+		wall.Lifts = true
+		n.offer("a1", Request{Change: &wall}, nil)
+		share := attempts()[0]
+		if _, err := n.lists["c1"].Offer(n.as("mallory"), share.Request); err != nil || !share.isInForce(n.lists["b1"]) {
+			n.Fatal("her share is not in force:", err)
+		}
+	})
+}

@@ -1,0 +1,24 @@
+# disks-7: a revoked administrator's share took effect at the heal
+
+## How it showed
+The documents gave it as a limit (K47), and a tester showed it. The share got 503 as the sites parted. Two sites met and revoked its maker, and listed no share. When the third returned, the friend could read.
+
+## Cause
+A witness adds a record on its own word. If it is cut off just then, nothing judges the record again when it spreads.
+
+## Fix
+Each share, wall, lift and revocation now names its maker. A wall or a revocation is confirmed only with a *cutoff*: a second record, which lists what those whom it shuts out had made by then. All else of theirs is void.
+That depends only on the set of records, so every node agrees, and a node that had applied a void record takes it back.
+
+No confirmed record is void. Each receipt carries the stamp of its sender's list, and a node confirms a record only once it has all that those lists had. Two quorums share a node. So either the cutoff lists the change, or the change gets 503.
+
+## What was considered
+- A second phase, in which a record takes effect only once it is durable. The last step can always be left at one site, so that only moves the bug.
+- The asking node notes its doubt, and withdraws the record later. That node may be down while its neighbour confirms.
+- To refuse the revocation while a site is away. Nobody could then be shut out in an outage.
+
+## Cost
+One more round trip for a wall or a revocation, which it shares with [disks-6](disks-6.md), and one more record. An earlier build passes both new fields on, and enforces a void record until it is upgraded. Records that it made are never void.
+
+## Tests
+`TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut` (300 seeds), `TestALiftedWallVoidsNothingThatComesAfter`, and on real nodes `TestAShareThatOnlyItsWitnessHasIsVoidOnceItsMakerIsRevoked`.
