@@ -37,6 +37,8 @@ func init() {
 	flags.StringVar(&receiving.ID, "id", "", "the reply's `ID`")
 	// --force is for a draft that they have written anew. It is off because a wrong file would close all their pending changes. See journal/turns.md.
 	flags.BoolVar(&receiving.Force, "force", false, "take even a file that does not seem to be a reply")
+	// --replace is for a file that takes the place of their last. It is off because a second reviewer's file would close the first one's changes. See journal/bugs/in-0.3/screens-2.md.
+	flags.BoolVar(&receiving.Replace, "replace", false, "take even a file that seems to be old, or that lacks undecided changes which came in another")
 
 	addClientCommand(&cobra.Command{
 		Use: "turns DOC", Short: "List the turns of a negotiation, with their replies", Args: cobra.ExactArgs(1),
@@ -60,7 +62,7 @@ func send(ctx context.Context, c *client.Client, doc, path string, sending clien
 		turn, err := c.Send(ctx, doc, sending)
 		switch id = turn.ID; {
 		case client.Code(err) == client.Unsettled:
-			return errUnsettled(doc)
+			return fmt.Errorf("%w\nNo file was written. Add --force, or see: quillmesh to-check %[2]s, quillmesh conflicts %[2]s, and quillmesh suggestions %[2]s", err, doc)
 		case isInDoubt(err):
 			return fmt.Errorf("%w\nThe turn may have been recorded. Look at: quillmesh turns %s", err, doc)
 		case err != nil:
@@ -92,6 +94,8 @@ func receive(ctx context.Context, c *client.Client, doc, path string, r client.R
 	received, err := c.Receive(ctx, doc, r)
 	if err == nil {
 		fmt.Printf("It answers turn %s. %s\n", r.Turn, describeReply(received))
+	} else if client.Code(err) == client.Unsettled {
+		return fmt.Errorf("%w\nNothing was changed. Decide any such changes first, or add --replace", err)
 	}
 	return err
 }

@@ -26,6 +26,8 @@ type trailedRegister struct {
 	was   string
 	seen  map[string]bool // that value, and all that they wrote
 	heads []string        // those that none of them has replaced
+
+	earlier *trailedRegister // what own edits had written before somebody else did
 }
 
 type trailedObject struct {
@@ -227,7 +229,7 @@ func (t *Trail) noteWrite(w rewrite) {
 	case r != nil && w.key == endKey && len(r.heads) > 1: // It reads as all its heads together.
 		r.heads = nil
 	default: // Any earlier own write has been replaced by somebody else's.
-		r = &trailedRegister{was: w.was, seen: map[string]bool{w.was: true}}
+		r = &trailedRegister{was: w.was, seen: map[string]bool{w.was: true}, earlier: r}
 		t.writes[w.key] = r
 	}
 	r.seen[w.is], r.heads = true, append(slices.DeleteFunc(r.heads, func(head string) bool { return head == w.was || head == w.is }), w.is)
@@ -255,17 +257,19 @@ func (s *stretch) notePaint(was, is text.Look) {
 		s.isMark = isMark
 	}
 	for key, value := range Changes(was, is) {
-		if earlier := isSet + was.Get(key); s.is.Get(key) != earlier {
-			s.was = s.was.With(key, earlier)
+		earlier, seen, heads := isSet+was.Get(key), text.Look(s.seen.Get(key)), text.Look(s.is.Get(key))
+		if seen.Get(earlier) == "" {
+			s.was, seen, heads = s.was.With(key, earlier), text.Look("").With(earlier, isSet), ""
 		}
-		s.is = s.is.With(key, isSet+value)
+		s.seen = s.seen.With(key, string(seen.With(isSet+value, isSet)))
+		s.is = s.is.With(key, string(heads.With(earlier, "").With(isSet+value, isSet)))
 	}
 }
 
 // unpainted takes back those keys of a stored look that are still as own edits left them.
 func (s *stretch) unpainted(look text.Look) text.Look {
-	for key, value := range s.is.All() {
-		if isSet+look.Get(key) == value {
+	for key, heads := range s.is.All() {
+		if text.Look(heads).Get(isSet+look.Get(key)) != "" {
 			look = look.With(key, s.was.Get(key)[len(isSet):])
 		}
 	}

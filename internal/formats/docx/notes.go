@@ -21,6 +21,7 @@ const trackedInParts = "tracked change in a header, footer or note"
 type part struct {
 	pieces     []story.Piece
 	references []story.Field // those that give the number of a clause or of a note
+	links      []story.Field
 	recomputed []story.Field // see recomputedFields
 	changes    []*story.Change
 	tracked    []*story.Change
@@ -29,7 +30,7 @@ type part struct {
 	suggestions map[*story.Change]string // the IDs, once they have been made. A file may give one note several marks
 }
 
-// A header, or a footer, is read only if it has tracked changes.
+// A header, or a footer, is kept only if it has tracked changes or references.
 type header struct {
 	*part
 	ooxml.Relationship
@@ -53,6 +54,8 @@ func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
 		} else if !f.IsFixed && vocab.GivesNumber(f.Code) && im.afford(pieceBytes+len(f.Code)) {
 			f.Code = strings.Clone(f.Code)
 			p.references = append(p.references, f)
+		} else if numbering.VerbOf(f.Code) == "HYPERLINK" && im.afford(pieceBytes+len(f.Code)) {
+			p.links = append(p.links, story.Field{Code: strings.Clone(f.Code), From: f.From, To: f.To, IsFixed: f.IsFixed})
 		}
 	}
 	return p, unread
@@ -67,13 +70,15 @@ func (im *importer) readNote(holder *ooxml.Node) {
 	}
 }
 
-func (im *importer) readHeader(r ooxml.Relationship) error {
+func (im *importer) readHeader(r ooxml.Relationship, isTracked bool) error {
 	root, err := im.Whole(r.Target)
-	if err == nil {
-		p, _ := im.readPart(root)
+	if err != nil {
+		return err
+	}
+	if p, _ := im.readPart(root); isTracked || len(p.references) > 0 {
 		im.headers = append(im.headers, header{p, r})
 	}
-	return err
+	return nil
 }
 
 // note describes a note's mark. The changes within it by whoever inserts or deletes that are decided with it.

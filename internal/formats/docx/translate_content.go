@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -38,6 +40,9 @@ func (t *translator) passage(r *Reading, theirs *view, span collate.Span, into *
 			if rest := strings.IndexByte(theirs.Words[s.From:span.To], '\n'); rest >= 0 {
 				current.props = t.paragraph(theirs.lineOf(theirs.atomAt(s.From+rest)), into)
 			}
+		}
+		for _, name := range t.bookmarks[s.From] {
+			current.pieces = append(current.pieces, pieceOf(vocab.Load(vocab.NamedBookmark(name).With(vocab.OpensKey, "true"))))
 		}
 		switch setField(a.field); {
 		case piece == nil:
@@ -91,8 +96,15 @@ func fieldMarkers(ends bool, code string) (markers []piece) {
 // object is nil for one that needs more of their file than its pictures, as a chart does.
 func (t *translator) object(r *Reading, p *piece) property.Props {
 	if vocab.IsNote(p.kind) {
-		words := slices.DeleteFunc(slices.Clone(r.noteOf(p).pieces), func(piece story.Piece) bool { return piece.Note[0] != "" }) // The marks of other notes only stand in.
-		return vocab.Load(vocab.NewNote(t.plan.Base(), p.kind, draftOfStory(words, nil).proposedWords()))
+		note := *r.noteOf(p)
+		note.pieces = slices.Clone(note.pieces)
+		for i, piece := range note.pieces {
+			if piece.Note[0] != "" { // The marks of other notes only stand in.
+				note.pieces[i].Words = ""
+			}
+		}
+		words := note.draft().view(isProposed)
+		return vocab.Load(vocab.WithSlice(vocab.NewNote(t.plan.Base(), p.kind, ""), t.wordsOfPart(words, words.trimmed())))
 	}
 	object := ooxml.Scan(p.item[keyXML], "w:").Next()
 	xml := story.Decide(object, func(int, *ooxml.Node) story.Verdict { return story.Accepted })
@@ -104,8 +116,42 @@ func (t *translator) object(r *Reading, p *piece) property.Props {
 		xml = strings.ReplaceAll(xml, `="`+ooxml.Escape(related.ID)+`"`, `="`+id+`"`)
 	}
 	xml = withNamespaces(unrepeatable.ReplaceAllString(xml, ""), r.root)
-	words := t.from.storyOf(xml).Agreed()
-	return property.Props{vocab.KindKey: p.kind, keyXML: xml}.With(property.Props{keyRun: p.item[keyRun], vocab.TextKey: words})
+	s := t.from.storyOf(xml)
+	item := property.Props{vocab.KindKey: p.kind, keyXML: xml}.With(property.Props{keyRun: p.item[keyRun], vocab.TextKey: s.Agreed()})
+	if words := draftOfStory(s.Pieces, s.Fields).view(isProposed); len(words.references(words.trimmed())) > 0 {
+		item[sheet.NameKey], item[vocab.SliceKey] = vocab.BoxName, t.wordsOfPart(words, words.trimmed()).Encode()
+	}
+	return item
+}
+
+// keptInNotes is the formatting that says something. A colour or a size could make unreadable what a reviewer was shown as plain words.
+var keptInNotes = strings.Fields("bold italic underline caps small_caps script")
+
+// wordsOfPart gives a span of one of their notes or headers, with its own formatting, and a range for each reference and link.
+func (t *translator) wordsOfPart(v *view, span collate.Span) sheet.Slice {
+	words, open := t.builder.NewStory(), ""
+	setField := func(code string) {
+		if !vocab.GivesNumber(code) && !strings.HasPrefix(code, `HYPERLINK "`) {
+			code = ""
+		}
+		if open != "" && code != open {
+			words.Item(sheet.Props("").With(vocab.KindKey, vocab.WrapperEnd))
+		}
+		if code != "" && code != open {
+			words.Item(sheet.Props("").With(vocab.KindKey, vocab.SimpleField).With(vocab.TargetKey, code))
+		}
+		open = code
+	}
+	for a, s := range v.within(span) {
+		own, look := readRunProperties(ooxml.Parse(a.run)), text.Look("")
+		for _, name := range keptInNotes {
+			look = look.With(name, own[name])
+		}
+		setField(a.field)
+		words.Lines(s.Of(v.Words), look)
+	}
+	setField("")
+	return t.judged(words.Finish())
 }
 
 // withNamespaces has an element declare those that it uses, and that the root of its part declared.

@@ -57,6 +57,8 @@ export interface TurnPreview {
   /** Some changes are left out. */
   cut: boolean;
   comments: { author: string; text: string; quote: string; replies: { author: string; text: string }[] }[];
+  /** Their undecided changes that go out as rejected by us, since we have changed or moved their words. */
+  overruled?: { author: string; text: string; outdated: boolean }[];
   /** Counts our undecided suggestions and our internal comments. */
   withheld: { suggestions: number; comments: number };
 }
@@ -96,7 +98,16 @@ export class Negotiation {
 
   /** Makes suggestions of the changes in their file. `force` takes even one that does not seem to be a reply. */
   receive(turn: string, file: Blob, force = false, signal?: AbortSignal): Promise<Received> {
-    const query = { id: this.client.nextID(), author: this.author, force };
-    return this.client.call(`${docPath(this.doc)}/turns/${idInPath(turn)}/reply`, { method: "POST", query, body: file }, signal);
+    return this.reply(turn, file, { force }, signal);
+  }
+
+  /** Is `receive` for a file that was refused as `unsettled`: it seems to be old, or lacks undecided changes that came in another. */
+  receiveInstead(turn: string, file: Blob, force = false, signal?: AbortSignal): Promise<Received> {
+    return this.reply(turn, file, { force, replace: true }, signal);
+  }
+
+  private reply(turn: string, file: Blob, terms: { force: boolean; replace?: boolean }, signal?: AbortSignal): Promise<Received> {
+    const query = { id: this.client.nextID(), author: this.author, ...terms };
+    return this.client.write(this.doc, `turns/${idInPath(turn)}/reply`, { query, body: file }, signal);
   }
 }
