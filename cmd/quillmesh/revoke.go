@@ -22,7 +22,8 @@ func init() {
 		}
 		noted := false
 		if ca := command.Flag("ca").Value.String(); ca != "" && r.Name != "" {
-			noted = auth.NoteRevocation(filepath.Dir(ca), r.Name, revoked.At) == nil
+			// One that only this site has may yet be withdrawn, and no credential can then follow it.
+			noted = revoked.Confirmed && auth.NoteRevocation(filepath.Dir(ca), r.Name, revoked.At) == nil
 			if err := revokeIssuedAhead(ctx, c, filepath.Dir(ca), r, revoked.At); err != nil {
 				return err
 			}
@@ -33,7 +34,7 @@ func init() {
 			fmt.Printf("Revoked, but no running node has seen a credential of %q. If you expected that it had been used, check the spelling.\n", r.ID+r.Name)
 		}
 		printSpread(revoked.Spread)
-		if r.Name != "" && !noted {
+		if r.Name != "" && revoked.Confirmed && !noted {
 			fmt.Printf("A new credential for that name must be made with --after %s\n", auth.FormatAfter(revoked.At))
 		}
 		return nil

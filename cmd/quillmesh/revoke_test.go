@@ -75,10 +75,15 @@ func TestAWallAndARevocationNameASiteThatIsCutOffAndCanBeAppliedThere(test *test
 		readers[name].eventually("rent", "read", "lease")
 	}
 
+	t.write(auth.RegisterFile, "")
 	cluster.Isolate(lab.Group{far}, lab.Reset)
 	for name, change := range changes {
 		admin.at(near).says("It has not reached "+far.Site, change...)
+		confirmed, _ := auth.NotedRevocation(t.dir, name)
 		admin.at(far).says("This site enforces it", append(change, "--here")...)
+		if noted, _ := auth.NotedRevocation(t.dir, name); !noted.Equal(confirmed) {
+			t.Errorf("the next credential of %s would follow a revocation that is to be withdrawn", name)
+		}
 		if out, err := readers[name].try("read", "lease"); err == nil {
 			t.Errorf("%s still reads %q at the site that is cut off", name, out)
 		}

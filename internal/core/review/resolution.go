@@ -38,21 +38,31 @@ func ResolvedPin(comment string) text.Pin {
 	return text.Pin{Kind: commentMark, Data: string(w)}
 }
 
-// Needs is false of a resolution that has been made, or would change nothing.
+// Changes reports whether a resolution finds the comment otherwise than it asks.
+func (t Thread) Changes(r Resolution) bool { return t.resolutions.last().Reopens != r.Reopens }
+
+// Needs reports whether a resolution must be recorded. One with a new key must be, even if it changes nothing, or its retry could.
 func (t Thread) Needs(r Resolution) bool {
-	isRetry := r.Key != "" && slices.ContainsFunc(t.resolutions, func(made Resolution) bool { return made.Key == r.Key })
-	return !isRetry && t.resolutions.last().Reopens != r.Reopens
+	if r.Key == "" {
+		return t.Changes(r)
+	}
+	return !slices.ContainsFunc(t.resolutions, func(made Resolution) bool { return made.Key == r.Key })
 }
 
 // Pin records one. It differs from an amendment in naming no remark.
+// One that changes nothing is a copy of the last under its own key, so it beats no rival that the last would not.
 func (t Thread) Pin(r Resolution) text.Pin {
+	r.follows = len(t.resolutions)
+	if last := t.resolutions.last(); !t.Changes(r) {
+		r.By, r.follows = last.By, last.follows
+	}
 	var w wire.Writer
 	writeShort(&w, t.Comment)
 	w.Text("")
 	w.Text(r.Key)
 	w.Text(r.By)
 	w.Bool(r.Reopens)
-	w.Count(len(t.resolutions))
+	w.Count(r.follows)
 	return text.Pin{Kind: commentMark, Data: string(w)}
 }
 

@@ -15,6 +15,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/signon"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/ops/dispatch"
+	"quillmesh.dev/quillmesh/internal/ops/reviews"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -22,6 +23,7 @@ import (
 type AuditLog interface {
 	Add(audit.Record)
 	Save(r audit.Record, patience time.Duration) error
+	SaveAnywhere(r audit.Record, patience time.Duration) error
 	AwaitCaughtUp(context.Context) error
 	MayLack() bool
 	Lines(after string, limit int) ([]audit.Line, error)
@@ -56,13 +58,16 @@ func (s *server) serveAudited(as action, c *call, serve func(*call) error) error
 	if as == unaudited {
 		return serve(c)
 	}
-	c.announce = func(patience time.Duration) error { return s.audit.Save(c.record(as), patience) }
+	save := s.audit.Save
+	if c.reads = c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || as == opens; c.reads {
+		save = s.audit.SaveAnywhere
+	}
+	c.announce = func(patience time.Duration) error { return save(c.record(as), patience) }
 	err := serve(c)
-	reads := c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || as == opens
 	switch recorded := c.announce == nil; {
-	case err == nil && !(reads && c.out.lapse != nil):
+	case err == nil && !(c.reads && c.out.lapse != nil):
 		c.announceOnce()
-	case reads || c.needs.open():
+	case c.reads || c.needs.open():
 	case recorded:
 		c.detail = strings.TrimSpace(string(as)+" "+c.detail) + ": " + outcomeOf(err)
 		_ = s.audit.Save(c.record(outcomeAction), essentialWait)
@@ -105,10 +110,17 @@ func (c *call) announceWithin(patience time.Duration) error {
 }
 
 // recordQuoting is for an answer to an edit that shows some of a document's words.
-func (s *server) recordQuoting(c *call, doc string) {
+func (s *server) recordQuoting(c *call, doc string) error {
 	r := c.record(opens)
 	r.Doc = doc
-	_ = s.audit.Save(r, essentialWait)
+	return s.audit.SaveAnywhere(r, essentialWait)
+}
+
+// recordWording leaves the present words out of an outdated edit's answer, if showing them cannot be recorded.
+func (s *server) recordWording(c *call, doc string, result *reviews.Proposed) {
+	if result.Current != nil && s.recordQuoting(c, doc) != nil {
+		result.Current = nil
+	}
 }
 
 func (c *call) record(what action) audit.Record {
@@ -122,11 +134,28 @@ func (c *call) record(what action) audit.Record {
 	return r
 }
 
-// recordRefusal ignores an error that is not about who the caller is. It copies nothing that a stranger chose but a document's name.
-func (s *server) recordRefusal(c *call, err error) {
+// recordRefusal ignores the errors that are not about who the caller is. It waits for the disk once, so that a kill loses no refusal that was answered.
+func (s *server) recordRefusal(c *call, errs ...error) {
+	var records []audit.Record
+	for _, err := range errs {
+		if r, isOfAccess := s.refusalOf(c, err); isOfAccess {
+			records = append(records, r)
+		}
+	}
+	for i, r := range records {
+		if i < len(records)-1 {
+			s.audit.Add(r)
+		} else {
+			_ = s.audit.Save(r, essentialWait)
+		}
+	}
+}
+
+// refusalOf copies nothing that a stranger chose but a document's name.
+func (s *server) refusalOf(c *call, err error) (_ audit.Record, isOfAccess bool) {
 	p, ok := errors.AsType[*problem.Error](err)
 	if !ok || p.Code.Status() != http.StatusUnauthorized && p.Code.Status() != http.StatusForbidden {
-		return
+		return audit.Record{}, false
 	}
 	r := c.record(audit.Refused)
 	r.Detail = string(p.Code) + ": " + cmp.Or(c.r.Pattern, "a page of another origin")
@@ -139,7 +168,7 @@ func (s *server) recordRefusal(c *call, err error) {
 	if refusal, ok := errors.AsType[*signon.Refusal](err); ok {
 		r.Who = refusal.Name
 	}
-	s.audit.Add(r)
+	return r, true
 }
 
 // auditMedia is ledgerMedia with other lines.

@@ -22,7 +22,8 @@ import (
 type fakeAudit struct {
 	mu    sync.Mutex
 	lines []audit.Line
-	fault error // of its disk
+	fault error         // of its disk
+	delay time.Duration // of a read's record
 }
 
 func (n *fakeNode) Audit() AuditLog { return &n.audit }
@@ -43,6 +44,11 @@ func (l *fakeAudit) Lines(after string, _ int) ([]audit.Line, error) {
 func (l *fakeAudit) Save(r audit.Record, _ time.Duration) error {
 	l.Add(r)
 	return l.fault
+}
+
+func (l *fakeAudit) SaveAnywhere(r audit.Record, patience time.Duration) error {
+	time.Sleep(l.delay)
+	return l.Save(r, patience)
 }
 
 func (*fakeAudit) MayLack() bool                                               { return false }

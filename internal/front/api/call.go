@@ -36,6 +36,8 @@ type call struct {
 	detail string
 	// announce saves that record. It is nil once it has, and for a route that has none.
 	announce func(patience time.Duration) error
+	// reads says that the record is of a read, so that the answer must not go without it.
+	reads bool
 	// issued is the credential that the call has made, for the same record.
 	issued *auth.Credential
 }

@@ -156,5 +156,5 @@ func (s *server) comments(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.replyWithPage(commentsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+	return c.replyWithPage(commentsAnswer{c.pageOf(listing, found.ReviewPage, len(found.List)), found.List})
 }

@@ -29,7 +29,7 @@ func (s *server) conflicts(c *call) error {
 	if err != nil {
 		return err
 	}
-	page := pageOf(listing, found.ReviewPage, 0)
+	page := c.pageOf(listing, found.ReviewPage, 0)
 	if found.More {
 		page.Next = found.Version + "." + strconv.Itoa(found.List[len(found.List)-1].To+1)
 	}

@@ -84,28 +84,29 @@ func (s *server) editBatch(c *call) error {
 		}
 		edit, request, err := c.who.batchedEdit(item)
 		batch.outcomes[i] = outcome{doc: edit.Doc, id: edit.ID, err: err}
-		if err != nil {
-			s.recordRefusal(c, err)
-		} else {
+		if err == nil {
 			batch.add(c, i, edit, request)
 		}
 	}
 	b.recycle()
 
 	results := newResults(len(items))
+	var failures []error
 	for _, o := range batch.finish(&c.req) {
+		if o.err != nil {
+			failures = append(failures, o.err)
+		}
 		if o.doc != "" && c.who.permit(toEdit, o.doc) != nil {
 			o = outcome{err: service.ErrLapsed}
 		}
-		if o.Current != nil {
-			s.recordQuoting(c, o.doc)
-		}
+		s.recordWording(c, o.doc, &o.Proposed)
 		if o.err != nil {
 			results.refuse(o.err)
 		} else {
 			results.acknowledge(o.id, s.otherOwner(o.doc), o.Proposed)
 		}
 	}
+	s.recordRefusal(c, failures...)
 	if results.overloaded == len(items) { // An acknowledgement is never held back.
 		s.shed.waitFor((results.overloaded + shedPerRequest - 1) / shedPerRequest)
 	}

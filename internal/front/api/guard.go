@@ -57,13 +57,15 @@ var (
 
 func (r right) open() bool { return r.roles == nil }
 
+func (r right) onlyReads() bool { return slices.Contains(r.roles, auth.Reader) }
+
 // shutsOthersOut leaves out signing out, which needs no right that could have ended.
-func (r right) shutsOthersOut() bool { return r.shutsOut && !slices.Contains(r.roles, auth.Reader) }
+func (r right) shutsOthersOut() bool { return r.shutsOut && !r.onlyReads() }
 
 // changes reports whether a request with this right and method may change something, and so needs a current list of revocations.
 // What a reader may do changes nothing, and a repair must work without such a list.
 func (r right) changes(method string) bool {
-	reads := method == http.MethodGet || method == http.MethodHead || slices.Contains(r.roles, auth.Reader)
+	reads := method == http.MethodGet || method == http.MethodHead || r.onlyReads()
 	return !reads && !r.open() && !r.early && !r.shutsOut
 }
 
@@ -151,7 +153,7 @@ func (who caller) permit(needs right, doc string) error {
 		return problem.New(problem.Forbidden, "%s has the role %s, and this needs one of %v: ask an administrator", c.Name, c.Role, needs.roles)
 	case needs.changesText && c.SuggestOnly:
 		return problem.New(problem.Forbidden, "this credential may only suggest: ask an editor to do this")
-	case needs.everyDoc && !c.CoversAll():
+	case needs.everyDoc && !c.CoversAll() && !(needs.onlyReads() && slices.Contains(c.Reads, "*")):
 		return problem.New(problem.Forbidden, `this needs a credential for every document ("*"): ask an administrator`)
 	case needs.everyDoc && len(who.walledOff()) > 0:
 		return problem.New(problem.Forbidden, "this is about every document, and a wall keeps %s out of some: ask someone else", c.Name)
@@ -163,7 +165,7 @@ func (who caller) permit(needs right, doc string) error {
 
 // reaches is the one place that weighs walls, scopes and shares. A wall beats all else, and a share gives no administrator's right.
 func (who caller) reaches(needs right, doc string) bool {
-	c, reads := who.credential, slices.Contains(needs.roles, auth.Reader)
+	c, reads := who.credential, needs.onlyReads()
 	switch {
 	case who.walledOff().Cover(doc):
 		return false

@@ -59,7 +59,7 @@ func (s *server) history(c *call) error {
 	if c.who.credential != nil {
 		markFilesNames(found.Entries)
 	}
-	page := pageOf(reviews.ReviewListing{}, found.ReviewPage, 0)
+	page := c.pageOf(reviews.ReviewListing{}, found.ReviewPage, 0)
 	page.Next = found.Next
 	return c.replyWithPage(historyAnswer{page, found.Entries})
 }

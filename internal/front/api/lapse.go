@@ -68,14 +68,22 @@ type guardedWriter struct {
 }
 
 func (w *guardedWriter) admit() error {
+	w.awaitRecord()
+	w.begun = w.begun || w.lapse == nil
+	return w.lapse
+}
+
+// awaitRecord checks the caller's right, and saves the call's audit record if it has not been. A read that has no record is refused.
+func (w *guardedWriter) awaitRecord() {
 	if w.lapse == nil && !w.harmless {
 		w.lapse = w.call.lapse()
 	}
-	if w.lapse == nil && !w.begun {
-		w.begun = true
-		w.call.announceOnce()
+	if w.lapse != nil {
+		return
 	}
-	return w.lapse
+	if err := w.call.announceWithin(essentialWait); w.call.reads {
+		w.lapse = err
+	}
 }
 
 func (w *guardedWriter) WriteHeader(status int) {

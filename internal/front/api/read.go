@@ -19,8 +19,11 @@ type state struct {
 	staleness
 }
 
-func stateOf(t docs.Text, since time.Duration) state {
-	return state{t.Version, t.Length, stalenessOf(min(t.Staleness, longestAge) + since)}
+// stateOf is for a call that is about to answer. Its figure counts the wait for the audit record.
+func (c *call) stateOf(t docs.Text) state {
+	began := time.Now()
+	c.out.awaitRecord()
+	return state{t.Version, t.Length, stalenessOf(min(t.Staleness, longestAge) + time.Since(began).Truncate(time.Millisecond))}
 }
 
 type readAnswer struct {
@@ -82,7 +85,8 @@ func (s *server) read(c *call) error {
 			b = b[:0]
 		}
 	}
-	state := stateOf(text, time.Since(began))
+	text.Staleness = min(text.Staleness, longestAge) + time.Since(began)
+	state := c.stateOf(text)
 	b = strconv.AppendInt(append(b, `","length":`...), int64(state.Length), 10)
 	b = appendQuoted(append(b, `,"version":`...), state.Version)
 	b = appendQuoted(append(b, `,"site":`...), s.node.Site())
@@ -141,7 +145,7 @@ func (s *server) passages(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(passagesAnswer{stateOf(text, 0), passagesOf(text)})
+	return c.reply(passagesAnswer{c.stateOf(text), passagesOf(text)})
 }
 
 func passagesOf(text docs.Text) []passage {

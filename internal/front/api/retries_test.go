@@ -200,3 +200,23 @@ func TestACutOffSiteGivesALegalHoldMarkedStale(t *testing.T) {
 		t.Errorf("a fresh read gets %d", a.StatusCode)
 	}
 }
+
+func TestTheRetryOfAResolutionThatChangedNothingUndoesNothing(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	n, comment := f.Nodes[0], "POST /v1/docs/deal/comments/root:first/"
+	d := &staged{f, "deal", "/v1/docs/deal", f.write(n, "deal", "Terms.")}
+	f.succeed(n, d.post("/comments", `"from":0,"to":3,"text":"Why?"`))
+	for _, step := range []struct {
+		request  string
+		resolved bool
+	}{
+		{"reopen?key=a", false}, {"resolve?key=b", true}, {"reopen?key=a", true},
+		{"resolve?key=c", true}, {"reopen?key=d", false}, {"resolve?key=c", false},
+	} {
+		f.definitely(n, f.admin, comment+step.request, "", 200)
+		if listed := f.definitely(n, f.admin, "GET /v1/docs/deal/comments", "", 200).body; strings.Contains(listed, `"resolved":true`) != step.resolved {
+			t.Fatalf("after %s, the comments are %s", step.request, listed)
+		}
+	}
+}

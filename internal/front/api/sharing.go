@@ -110,8 +110,9 @@ func (s *server) raiseWall(c *call) error {
 	return c.replySpread(outcome, spreadOf(outcome))
 }
 
+// describeRule has all the terms, since a wall must be raised again from the audit log after a restore.
 func describeRule(r access.Rule) string {
-	return fmt.Sprintf("%.1000s", fmt.Sprintf("%s: %s %s for names %s and groups %s", r.ID, cmp.Or(string(r.Role), "none of"), r.Docs, r.Names, r.Groups))
+	return fmt.Sprintf("%s: %s %s for names %s and groups %q", r.ID, cmp.Or(string(r.Role), "none of"), r.Docs, r.Names, r.Groups)
 }
 
 // makeRule offers a rule that this node already has once more, since that may not yet be on disk at two sites.

@@ -111,12 +111,17 @@ func (c *call) restsOn(age time.Duration) {
 }
 
 // stale is for the body of an answer. It goes by the oldest part.
-func (c *call) stale() bool { return stalenessOf(time.Since(c.asOf)).Stale }
+func (c *call) stale() bool { return c.staleness().Stale }
+
+func (c *call) staleness() staleness {
+	c.out.awaitRecord()
+	return stalenessOf(time.Since(c.asOf))
+}
 
 // markHeaders gives the bound itself, if the handler has noted one.
 func (c *call) markHeaders() {
 	if !c.asOf.IsZero() {
-		h, s := c.w.Header(), stalenessOf(time.Since(c.asOf))
+		h, s := c.w.Header(), c.staleness()
 		h.Set(staleHeader, strconv.FormatBool(s.Stale))
 		h.Set("Quillmesh-Staleness-Ms", strconv.FormatInt(s.StalenessMS, 10))
 	}

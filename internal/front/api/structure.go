@@ -41,7 +41,10 @@ func askSheet[T any](c *call, op dispatch.Op[sheets.Query, sheets.Answer[T]], qu
 	if err == nil {
 		err = c.chargeAnswer(answer.Bytes)
 	}
-	return stateOf(answer.Of, 0), answer.Found, err
+	if err != nil {
+		return state{}, answer.Found, err
+	}
+	return c.stateOf(answer.Of), answer.Found, nil
 }
 
 type structureAnswer struct {
@@ -123,7 +126,7 @@ func (s *server) toCheck(c *call) error {
 		return err
 	}
 	page := reviews.ReviewPage{Version: found.Of.Version, Staleness: found.Of.Staleness, More: found.Found.More}
-	return c.reply(toCheckAnswer{pageOf(listing, page, len(found.Found.Items)), found.Found.Items})
+	return c.reply(toCheckAnswer{c.pageOf(listing, page, len(found.Found.Items)), found.Found.Items})
 }
 
 type structureRequest struct {
@@ -213,9 +216,7 @@ func (s *server) sendStructureEdit(c *call, edit sheets.Edit, mode review.Mode) 
 	if err != nil {
 		return err
 	}
-	if result.Current != nil {
-		s.recordQuoting(c, c.doc)
-	}
+	s.recordWording(c, c.doc, &result)
 	b := appendProposed([]byte{'{'}, edit.Terms.ID, s.otherOwner(c.doc), result)
 	if len(dropped) > 0 {
 		list, _ := json.Marshal(dropped) // Our own plain type.

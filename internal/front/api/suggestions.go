@@ -98,9 +98,7 @@ func (s *server) propose(c *call, proposal reviews.Proposal) error {
 	if err != nil {
 		return err
 	}
-	if result.Current != nil {
-		s.recordQuoting(c, c.doc)
-	}
+	s.recordWording(c, c.doc, &result)
 	c.begin()
 	c.w.WriteHeader(statusOfState(result.State))
 	c.w.Write(append(appendProposed([]byte{'{'}, proposal.Edit.ID, s.otherOwner(c.doc), result), "}\n"...))
@@ -157,8 +155,8 @@ func (c *call) reviewListing() (reviews.ReviewListing, error) {
 	return listing, q.err
 }
 
-func pageOf(listing reviews.ReviewListing, page reviews.ReviewPage, items int) reviewPage {
-	seen := stateOf(docs.Text{Staleness: page.Staleness}, 0)
+func (c *call) pageOf(listing reviews.ReviewListing, page reviews.ReviewPage, items int) reviewPage {
+	seen := c.stateOf(docs.Text{Staleness: page.Staleness})
 	answer := reviewPage{Version: page.Version, Stale: seen.Stale, StalenessMS: seen.StalenessMS}
 	if page.More {
 		answer.Next = page.Version + "." + strconv.Itoa(listing.Skip+items)
@@ -183,7 +181,7 @@ func (s *server) suggestions(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.replyWithPage(suggestionsAnswer{pageOf(listing, found.ReviewPage, len(found.List)), found.List})
+	return c.replyWithPage(suggestionsAnswer{c.pageOf(listing, found.ReviewPage, len(found.List)), found.List})
 }
 
 type decisionAnswer struct {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"unicode/utf8"
@@ -29,7 +30,10 @@ func (s *server) inspect(c *call, read docs.Read, question clause.Question) (sta
 	if err == nil {
 		err = c.chargeAnswer(result.Answer.Bytes())
 	}
-	return stateOf(result.Of, 0), result.Answer, err
+	if err != nil {
+		return state{}, clause.Answer{}, err
+	}
+	return c.stateOf(result.Of), result.Answer, nil
 }
 
 type outlineAnswer struct {
@@ -125,7 +129,7 @@ func (s *server) locate(c *call, r replaceRequest) (at int, found replaceRequest
 	}
 	place, err := result.Answer.Places.Only()
 	if err != nil { // Even "no match" tells something of the text.
-		s.recordQuoting(c, c.doc)
+		err = cmp.Or(s.recordQuoting(c, c.doc), err)
 	}
 	if place.Text != "" {
 		r.Old, r.New = place.Text, new(redline.KeepForms(place.Text, r.Old, *r.New, trimSteps))

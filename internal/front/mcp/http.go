@@ -23,13 +23,16 @@ const (
 	maxBatch     = 16
 )
 
+// addressHeader brings a client's address through the library, which gives a tool only the headers. Serve overwrites any that a client sends.
+const addressHeader = "Quillmesh-Remote-Address"
+
 // Handler serves MCP over HTTP, without sessions.
 type Handler struct{ library http.Handler }
 
 // NewHandler returns one whose tools call api within the process.
 func NewHandler(api http.Handler, patience time.Duration) Handler {
-	inProcess := &http.Client{Transport: transport{api}}
 	server := newServer(func(r *sdk.CallToolRequest) (*client.Client, error) {
+		inProcess := &http.Client{Transport: transport{api, r.Extra.Header.Get(addressHeader)}}
 		return client.New(client.Config{URLs: []string{"http://node"}, Credential: credentialOf(r), HTTP: inProcess})
 	}, patience)
 	return Handler{sdk.NewStreamableHTTPHandler(func(*http.Request) *sdk.Server { return server.Server }, &sdk.StreamableHTTPOptions{
@@ -51,6 +54,8 @@ func (h Handler) Serve(ctx context.Context, w http.ResponseWriter, r *http.Reque
 		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": nil, "error": refusal})
 		return nil
 	}
+	r = r.Clone(r.Context())
+	r.Header.Set(addressHeader, r.RemoteAddr)
 	var answers []json.RawMessage
 	for _, message := range messages {
 		if isBatch && ctx.Err() != nil {
@@ -105,7 +110,10 @@ func messagesOf(r *http.Request, body []byte) (messages []json.RawMessage, isBat
 }
 
 // transport answers a client's requests by calling a handler.
-type transport struct{ handler http.Handler }
+type transport struct {
+	handler http.Handler
+	from    string // the address of the tool's caller, for the audit log
+}
 
 // RoundTrip leaves the handler behind when the tool's time is up, as a network would. Some give a request its full wait, whatever its context says.
 func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -113,7 +121,9 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	served := make(chan error, 1)
 	go func() {
 		served <- problem.Surviving(func() error {
-			t.handler.ServeHTTP(w, r.Clone(r.Context()))
+			request := r.Clone(r.Context())
+			request.RemoteAddr = t.from
+			t.handler.ServeHTTP(w, request)
 			return nil
 		})
 	}()

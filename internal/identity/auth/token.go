@@ -83,7 +83,7 @@ func (v *Verifier) parse(token string) (*claims, error) {
 		return v.key, nil
 	}
 	if _, err := parser.ParseWithClaims(token, c, key); err != nil {
-		return nil, err
+		return c, err
 	}
 	if c.ID == "" {
 		return nil, errors.New("it has no ID")

@@ -99,10 +99,13 @@ func (v *Verifier) forgetExpired() {
 	}
 }
 
-// NameOf says whose a token is that Verify has refused, if it is genuine and has not long expired.
+// NameOf says whose a token is that Verify has refused, if it is genuine.
 func (v *Verifier) NameOf(token string) string {
 	if c, ok := v.known.Load(token); ok {
 		return c.(*Credential).Name
+	}
+	if c, err := v.parse(token); errors.Is(err, jwt.ErrTokenExpired) { // The parser checks the date only after the signature.
+		return c.Name
 	}
 	return ""
 }

@@ -28,6 +28,8 @@ type Message struct {
 	//
 	//	*Message_Ask_
 	//	*Message_Records_
+	//	*Message_Deposit_
+	//	*Message_Deposited
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -88,6 +90,24 @@ func (x *Message) GetRecords() *Message_Records {
 	return nil
 }
 
+func (x *Message) GetDeposit() *Message_Deposit {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Deposit_); ok {
+			return x.Deposit
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetDeposited() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Deposited); ok {
+			return x.Deposited
+		}
+	}
+	return 0
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -100,9 +120,21 @@ type Message_Records_ struct {
 	Records *Message_Records `protobuf:"bytes,2,opt,name=records,proto3,oneof"`
 }
 
+type Message_Deposit_ struct {
+	Deposit *Message_Deposit `protobuf:"bytes,3,opt,name=deposit,proto3,oneof"`
+}
+
+type Message_Deposited struct {
+	Deposited uint64 `protobuf:"fixed64,4,opt,name=deposited,proto3,oneof"` // the ID of a Deposit that is on disk
+}
+
 func (*Message_Ask_) isMessage_Kind() {}
 
 func (*Message_Records_) isMessage_Kind() {}
+
+func (*Message_Deposit_) isMessage_Kind() {}
+
+func (*Message_Deposited) isMessage_Kind() {}
 
 // Ask says which records of each stream its sender has.
 type Message_Ask struct {
@@ -348,14 +380,69 @@ func (x *Message_Records) GetMore() bool {
 	return false
 }
 
+// Deposit asks a node to save, in its own stream, a record that its sender's disk has not taken.
+type Message_Deposit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Message_Deposit) Reset() {
+	*x = Message_Deposit{}
+	mi := &file_internal_node_audit_audit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Message_Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Message_Deposit) ProtoMessage() {}
+
+func (x *Message_Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_audit_audit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Message_Deposit.ProtoReflect.Descriptor instead.
+func (*Message_Deposit) Descriptor() ([]byte, []int) {
+	return file_internal_node_audit_audit_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *Message_Deposit) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Message_Deposit) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 var File_internal_node_audit_audit_proto protoreflect.FileDescriptor
 
 const file_internal_node_audit_audit_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/audit/audit.proto\x12\x0fquillmesh.audit\"\xd8\x04\n" +
+	"\x1finternal/node/audit/audit.proto\x12\x0fquillmesh.audit\"\xe9\x05\n" +
 	"\aMessage\x120\n" +
 	"\x03ask\x18\x01 \x01(\v2\x1c.quillmesh.audit.Message.AskH\x00R\x03ask\x12<\n" +
-	"\arecords\x18\x02 \x01(\v2 .quillmesh.audit.Message.RecordsH\x00R\arecords\x1a\xd6\x01\n" +
+	"\arecords\x18\x02 \x01(\v2 .quillmesh.audit.Message.RecordsH\x00R\arecords\x12<\n" +
+	"\adeposit\x18\x03 \x01(\v2 .quillmesh.audit.Message.DepositH\x00R\adeposit\x12\x1e\n" +
+	"\tdeposited\x18\x04 \x01(\x06H\x00R\tdeposited\x1a\xd6\x01\n" +
 	"\x03Ask\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12=\n" +
 	"\x05heads\x18\x02 \x03(\v2'.quillmesh.audit.Message.Ask.HeadsEntryR\x05heads\x12>\n" +
@@ -376,7 +463,10 @@ const file_internal_node_audit_audit_proto_rawDesc = "" +
 	"\aRecords\x120\n" +
 	"\x04runs\x18\x01 \x03(\v2\x1c.quillmesh.audit.Message.RunR\x04runs\x12\x14\n" +
 	"\x05asker\x18\x02 \x01(\x06R\x05asker\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04moreB\x06\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x1a1\n" +
+	"\aDeposit\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06recordB\x06\n" +
 	"\x04kindB-Z+quillmesh.dev/quillmesh/internal/node/auditb\x06proto3"
 
 var (
@@ -391,26 +481,28 @@ func file_internal_node_audit_audit_proto_rawDescGZIP() []byte {
 	return file_internal_node_audit_audit_proto_rawDescData
 }
 
-var file_internal_node_audit_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_node_audit_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_node_audit_audit_proto_goTypes = []any{
 	(*Message)(nil),         // 0: quillmesh.audit.Message
 	(*Message_Ask)(nil),     // 1: quillmesh.audit.Message.Ask
 	(*Message_Span)(nil),    // 2: quillmesh.audit.Message.Span
 	(*Message_Run)(nil),     // 3: quillmesh.audit.Message.Run
 	(*Message_Records)(nil), // 4: quillmesh.audit.Message.Records
-	nil,                     // 5: quillmesh.audit.Message.Ask.HeadsEntry
+	(*Message_Deposit)(nil), // 5: quillmesh.audit.Message.Deposit
+	nil,                     // 6: quillmesh.audit.Message.Ask.HeadsEntry
 }
 var file_internal_node_audit_audit_proto_depIdxs = []int32{
 	1, // 0: quillmesh.audit.Message.ask:type_name -> quillmesh.audit.Message.Ask
 	4, // 1: quillmesh.audit.Message.records:type_name -> quillmesh.audit.Message.Records
-	5, // 2: quillmesh.audit.Message.Ask.heads:type_name -> quillmesh.audit.Message.Ask.HeadsEntry
-	2, // 3: quillmesh.audit.Message.Ask.behind_gaps:type_name -> quillmesh.audit.Message.Span
-	3, // 4: quillmesh.audit.Message.Records.runs:type_name -> quillmesh.audit.Message.Run
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 2: quillmesh.audit.Message.deposit:type_name -> quillmesh.audit.Message.Deposit
+	6, // 3: quillmesh.audit.Message.Ask.heads:type_name -> quillmesh.audit.Message.Ask.HeadsEntry
+	2, // 4: quillmesh.audit.Message.Ask.behind_gaps:type_name -> quillmesh.audit.Message.Span
+	3, // 5: quillmesh.audit.Message.Records.runs:type_name -> quillmesh.audit.Message.Run
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_audit_audit_proto_init() }
@@ -421,6 +513,8 @@ func file_internal_node_audit_audit_proto_init() {
 	file_internal_node_audit_audit_proto_msgTypes[0].OneofWrappers = []any{
 		(*Message_Ask_)(nil),
 		(*Message_Records_)(nil),
+		(*Message_Deposit_)(nil),
+		(*Message_Deposited)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -428,7 +522,7 @@ func file_internal_node_audit_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_audit_audit_proto_rawDesc), len(file_internal_node_audit_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

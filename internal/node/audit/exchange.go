@@ -22,9 +22,16 @@ func (l *Log) Hear(from string, message []byte) {
 	if proto.Unmarshal(message, m) != nil {
 		return
 	}
-	select {
-	case l.inbox <- received{from, m}:
+	switch kind := m.Kind.(type) {
+	case *Message_Deposit_:
+		l.hearDeposit(from, kind.Deposit)
+	case *Message_Deposited:
+		l.hearDeposited(kind.Deposited)
 	default:
+		select {
+		case l.inbox <- received{from, m}:
+		default:
+		}
 	}
 }
 

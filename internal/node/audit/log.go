@@ -6,14 +6,18 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -75,7 +79,7 @@ type Config struct {
 	Site string
 	Disk kv.Disk
 	Send func(to string, message []byte)
-	// Peers lists the other nodes that answer.
+	// Peers lists the other nodes that answer, but for those whose disks are failing.
 	Peers func() []Peer
 	// HasRoom reports whether the disk has so many bytes free, above its reserve. It must not block.
 	HasRoom func(bytes int64) bool
@@ -93,6 +97,9 @@ type Log struct {
 	inbox    chan received
 	caughtUp chan struct{} // closed once another site, and every node that answers, has sent all that it has
 	mayLack  atomic.Bool
+
+	deposits   sync.Map       // that this node waits for: each ID's channel
+	depositing errgroup.Group // other nodes' records
 
 	mu       sync.Mutex
 	limiter  *limiter
@@ -113,10 +120,12 @@ func Open(config Config) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{
+	l := &Log{
 		config: config, stream: rand.Uint64() | 1, store: s, limiter: newLimiter(config.HasRoom),
 		added: make(chan struct{}, 1), flushes: make(chan chan struct{}), inbox: make(chan received, 32), caughtUp: make(chan struct{}),
-	}, nil
+	}
+	l.depositing.SetLimit(maxDeposits)
+	return l, nil
 }
 
 // Add gives a record its time and site, and has it saved soon. It never waits for a disk or another node.
@@ -124,7 +133,7 @@ func (l *Log) Add(r Record) { _ = l.add(r) }
 
 // add fails if the record was left out for want of room, in memory or in its name's part of the disk.
 func (l *Log) add(r Record) error {
-	r.Time, r.Site = time.Now().UTC(), l.config.Site
+	r.Time, r.Site = time.Now().UTC(), cmp.Or(r.Site, l.config.Site)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	room := l.hasRoomFor(r)
@@ -164,25 +173,34 @@ var errHeavy = problem.New(problem.Overloaded, "this name's records in the audit
 // Save is Add, and waits until the record, or the earlier opening that stands for it, is on this node's disk and has been sent
 // to the others. Patience counts from when that was added, so a disk that hangs does not delay every read of a document.
 func (l *Log) Save(r Record, patience time.Duration) error {
+	_, err := l.saveWithin(r, patience)
+	return err
+}
+
+// saveWithin also gives the number of a record that still waits for the disk, and one that is never reached if it was left out.
+func (l *Log) saveWithin(r Record, patience time.Duration) (number int, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	if since, full := l.fullSince(r); full {
 		l.flushUntil(ctx, since.Add(patience))
 	}
 	if err := l.add(r); err != nil {
-		return err
+		return math.MaxInt, err
 	}
 	number, added, waits := l.findUnsaved(r)
 	if !waits {
-		return nil
+		return 0, nil
 	}
-	l.flushUntil(ctx, added.Add(patience))
+	if l.flushUntil(ctx, added.Add(patience)); !l.hasSaved(number) {
+		return number, errUnsaved
+	}
+	return number, nil
+}
+
+func (l *Log) hasSaved(number int) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.saved <= number {
-		return errUnsaved
-	}
-	return nil
+	return number < l.saved
 }
 
 // fullSince reports whether there is no room for r, and when the last record was let in.

@@ -515,3 +515,37 @@ func TestAnActIsRefusedIfItsRecordFindsNoRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadsRecordIsOnSomeDiskOrTheReadFails(t *testing.T) {
+	run(t, func(n *network) {
+		n.disks["a"].setBroken(true)
+		if err := n.logs["a"].SaveAnywhere(Record{Who: "ann", Action: Opened, Doc: "acme"}, time.Second); err != nil {
+			n.Fatal(err)
+		}
+		if lines := append(n.lines("b"), n.lines("c")...); len(lines) == 0 || lines[0].Site != "a" || lines[0].Doc != "acme" {
+			n.Errorf("the other sites have %+v", lines)
+		}
+		n.cutOff("a")
+		if n.logs["a"].SaveAnywhere(Record{Who: "ann", Action: Opened, Doc: "zeta"}, time.Second) == nil {
+			n.Error("a read goes on with its record on no disk")
+		}
+	})
+}
+
+func TestEachCredentialOfOneLoginIsListedOnce(t *testing.T) {
+	run(t, func(n *network) {
+		editor, reader := Credential{ID: "LOGIN", Name: "ann", Role: "editor"}, Credential{ID: "LOGIN", Name: "ann", Role: "reader"}
+		var ofRelease kv.Batch
+		ofRelease.Set(credentials.Within("ann").Named("LOGIN"), []byte(`{"id":"LOGIN","name":"ann","role":"editor"}`))
+		n.disks["c"].Commit(ofRelease)
+		for site, c := range map[string]*Credential{"a": &editor, "b": &reader, "c": &editor} {
+			n.logs[site].Add(Record{Who: "ann", Action: "first_use", Credential: c})
+		}
+		time.Sleep(3 * time.Second)
+		for site, l := range n.logs {
+			if listed, _, _ := l.Credentials("", 10); len(listed) != 2 || listed[0].Role == listed[1].Role {
+				n.Errorf("%s lists %+v", site, listed)
+			}
+		}
+	})
+}

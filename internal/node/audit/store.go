@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -21,7 +23,7 @@ var (
 	byTime      = kv.Table(RecordsPrefix) // time, stream, number: the record
 	byStream    = kv.Table(Prefix + "s")  // stream, number: its time
 	headTable   = kv.Table(Prefix + "h")  // stream: its first record that is not here
-	credentials = kv.Table(Prefix + "c")  // name, ID: the credential
+	credentials = kv.Table(Prefix + "c")  // name, ID, rights: the credential
 
 	salvagedKey = []byte(Prefix + "d") // is there for as long as store.salvaged holds
 )
@@ -72,7 +74,7 @@ func (s *store) reindex() error {
 			if json.Unmarshal(value, &r) == nil {
 				stream := kv.LastNumber(key[:len(key)-8])
 				s.held[stream] = nil
-				index(&batch, r, stream, kv.LastNumber(key))
+				s.index(&batch, r, stream, kv.LastNumber(key))
 			}
 			return true
 		})
@@ -110,11 +112,12 @@ func (s *store) forgetSalvage() error {
 	return err
 }
 
-func index(batch *kv.Batch, r Record, stream, n uint64) {
+func (s *store) index(batch *kv.Batch, r Record, stream, n uint64) {
 	batch.Set(byStream.Key(stream, n), number(uint64(r.Time.UnixNano())))
 	if c := r.Credential; c != nil {
 		described, _ := json.Marshal(c)
-		batch.Set(credentialKey(c.Name, c.ID), described)
+		batch.Set(c.key(), described)
+		s.forgetShortKey(batch, c)
 	}
 }
 
@@ -150,7 +153,21 @@ func (s *store) isDoubtful() bool {
 
 func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
-func credentialKey(name, id string) []byte { return credentials.Within(name).Named(id) }
+// key tells apart the credentials of one login. Those share an ID, and have other rights if the holder's groups changed between them.
+func (c *Credential) key() []byte {
+	rights, _ := json.Marshal([][]string{{c.Role}, c.Docs, c.Reads, c.Groups})
+	hash := sha256.Sum256(rights)
+	return credentials.Within(c.Name).Named(c.ID + string(hash[:8]))
+}
+
+// forgetShortKey deletes the row in which release 0.3 listed the same credential, by its ID alone.
+func (s *store) forgetShortKey(batch *kv.Batch, c *Credential) {
+	var old Credential
+	key := credentials.Within(c.Name).Named(c.ID)
+	if row, err := s.disk.Get(key); err == nil && json.Unmarshal(row, &old) == nil && bytes.Equal(old.key(), c.key()) {
+		batch.Delete(key)
+	}
+}
 
 // append saves those of the records that are not here yet.
 func (s *store) append(runs ...*Message_Run) error {
@@ -169,7 +186,7 @@ func (s *store) append(runs ...*Message_Run) error {
 					return err
 				}
 				batch.Set(byTime.Key(uint64(r.Time.UnixNano()), run.Stream, n), encoded)
-				index(&batch, r, run.Stream, n)
+				s.index(&batch, r, run.Stream, n)
 			}
 			held = held.with(part)
 			grown[run.Stream] = held

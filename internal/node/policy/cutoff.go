@@ -20,17 +20,19 @@ import (
 
 // maker is on whose right a record was made. Those of earlier builds do not say, and are never void.
 type maker struct {
-	ID     string    `json:"id"`
-	Name   string    `json:"name"`
-	Issued time.Time `json:"issued"`
-	Groups []string  `json:"groups,omitempty"`
-	Lifted []string  `json:"lifted,omitempty"` // the IDs of the walls that had once stood in the way
+	ID      string    `json:"id"`
+	Name    string    `json:"name"`
+	Issued  time.Time `json:"issued"`
+	Groups  []string  `json:"groups,omitempty"`
+	Lifted  []string  `json:"lifted,omitempty"`  // the IDs of the walls that had once stood in the way
+	Restore string    `json:"restore,omitempty"` // the last of the whole cluster
 }
 
 // cutoff follows a wall or a revocation.
 type cutoff struct {
-	Of    []byte   `json:"of"`              // that record's digest
-	Keeps []uint64 `json:"keeps,omitempty"` // checksums, in order
+	Of      []byte   `json:"of"`                // that record's digest
+	Keeps   []uint64 `json:"keeps,omitempty"`   // checksums, in order
+	Restore string   `json:"restore,omitempty"` // as in a maker. It voids nothing that follows a later one.
 }
 
 func (c *cutoff) bar() (d digest) {
@@ -39,7 +41,9 @@ func (c *cutoff) bar() (d digest) {
 }
 
 func (l *List) makerOf(by *access.Caller, doc string) *maker {
-	return &maker{by.ID, by.Name, by.Issued, by.Groups, l.access.LiftedWalls(by, doc)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &maker{by.ID, by.Name, by.Issued, by.Groups, l.access.LiftedWalls(by, doc), l.cutoffs.lastRestore}
 }
 
 // A holder is one credential, or else a name or a group.
@@ -47,6 +51,8 @@ type holder struct {
 	id string
 	access.Subject
 }
+
+var everyone = holder{id: "*"}
 
 func holders(id string, names, groups []string) []holder {
 	all := []holder{{id: strings.ToLower(id)}}
@@ -61,23 +67,27 @@ type act struct {
 	*maker
 	checksum uint64
 	doc      string // as in a record
+	letsIn   bool
 }
 
-func (r record) act() *act { return &act{r.maker, r.checksum(), r.doc} }
+func (r record) act() *act { return &act{r.maker, r.checksum(), r.doc, !r.shutsOut} }
 
-func (a *act) holders() []holder { return holders(a.ID, []string{a.Name}, a.Groups) }
+func (a *act) holders() []holder { return append(holders(a.ID, []string{a.Name}, a.Groups), everyone) }
 
-// A bar is a wall or a revocation.
+// A bar is a wall, a revocation, or a restore of the whole cluster.
 type bar struct {
 	digest     digest
 	revocation *auth.Revocation // or nil
 	wall       string
 	docs       auth.Scopes
+	restore    string
 }
 
 // bar also gives those whom the record shuts out. The end of a share is no bar, since a share gives no right to make a record.
 func (r record) bar() (*bar, []holder) {
 	switch {
+	case r.restore != "":
+		return &bar{digest: r.digest, restore: r.restore}, []holder{everyone}
 	case !r.shutsOut || r.lifts:
 		return nil, nil
 	case r.revocation != nil:
@@ -92,6 +102,8 @@ func (b *bar) ends(a *act) bool {
 	switch {
 	case a.checksum == b.digest.checksum():
 		return false
+	case b.restore != "":
+		return a.letsIn && a.Restore < b.restore
 	case b.revocation != nil:
 		return b.revocation.ID != "" || !a.Issued.After(b.revocation.At)
 	}
@@ -104,15 +116,17 @@ type cutoffs struct {
 	bars map[holder][]*bar
 	of   map[digest][]*cutoff // by their bar. Copies of a request at two sites may make one each.
 	void map[uint64]bool
+
+	lastRestore string
 }
 
 func newCutoffs() cutoffs {
-	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}}
+	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}, ""}
 }
 
 func (c *cutoffs) keeps(b *bar, a *act) bool {
 	for _, made := range c.of[b.digest] {
-		if _, found := slices.BinarySearch(made.Keeps, a.checksum); !found {
+		if _, found := slices.BinarySearch(made.Keeps, a.checksum); !found && a.Restore <= made.Restore {
 			return false
 		}
 	}
@@ -161,6 +175,7 @@ func (c *cutoffs) judge(b *bar, a *act) bool {
 // noteCutoffs takes each record once, and reports whether it has made earlier ones void. The caller holds the lock.
 func (l *List) noteCutoffs(r record) (voidsEarlier bool) {
 	c := &l.cutoffs
+	c.lastRestore = max(c.lastRestore, r.restore)
 	if r.maker != nil {
 		a := r.act()
 		for _, h := range a.holders() {
@@ -240,7 +255,12 @@ func (l *List) cutoffFor(d digest) *cutoff {
 		return earlier[0]
 	}
 	r, _ := l.records.find(d)
-	b, acts := l.cutoffs.endedBy(r)
+	return l.cutoffs.following(r)
+}
+
+// following gives a cutoff that keeps all that the list has, or nil for a record that is no bar.
+func (c *cutoffs) following(r record) *cutoff {
+	b, acts := c.endedBy(r)
 	if b == nil {
 		return nil
 	}
@@ -249,5 +269,5 @@ func (l *List) cutoffFor(d digest) *cutoff {
 		keeps = append(keeps, a.checksum)
 	}
 	slices.Sort(keeps)
-	return &cutoff{r.digest[:], slices.Compact(keeps)}
+	return &cutoff{r.digest[:], slices.Compact(keeps), max(c.lastRestore, r.restore)}
 }

@@ -88,3 +88,35 @@ func TestALiftedWallVoidsNothingThatComesAfter(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskFromBeforeARestoreLetsNobodyIn(t *testing.T) {
+	for restores := 1; restores <= 2; restores++ {
+		run(t, three, func(n *network) {
+			share, lift, wall := attempts()[0], attempts()[1], attempts()[2]
+			n.offer("a1", Request{Change: new(wallAround("ann"))}, nil)
+			backup, givenUp := n.disks["a1"].backup(), (*disk)(nil)
+			for range restores {
+				n.offer("a1", share.Request, nil)
+				n.offer("a1", lift.Request, nil)
+				n.shutOut("a1", Request{Revocation: auth.Revocation{ID: "root"}})
+				n.stop(three...)
+				givenUp = n.disks["c1"]
+				for _, name := range three {
+					n.putBack(name, backup)
+				}
+				n.start(three...)
+				n.wantComplete(true, three...)
+			}
+			n.offer("a1", wall.Request, nil)
+			n.stop("c1")
+			n.with(func() { n.disks["c1"] = givenUp })
+			n.start("c1")
+			time.Sleep(2 * time.Second)
+			for name, l := range n.lists {
+				if share.isInForce(l) || lift.isInForce(l) || !wall.isInForce(l) {
+					n.Errorf("at %s, the old share: %v; the old lift: %v; the new wall: %v", name, share.isInForce(l), lift.isInForce(l), wall.isInForce(l))
+				}
+			}
+		})
+	}
+}

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -16,6 +18,7 @@ import (
 // A restore of the whole cluster loses the revocations and walls that came after the backup, and nothing that is left can tell which.
 // So a list becomes complete only from a list that has stayed in use, or else together with a record of the restore.
 // That record spreads like any other, and stands until an administrator's confirmation names it.
+// Its cutoff voids the shares, and the lifting of walls, that the restore gave up, should a disk from that time bring them back.
 
 // origin says where a list came from, until it is first complete. It is the ID of a restore, or one of the constants.
 type origin string
@@ -28,7 +31,10 @@ const (
 var keyOrigin = []byte("n/policy-origin")
 
 // MarkRestored adds to a batch the note that a disk, on which no List is open, comes from a backup.
-func MarkRestored(batch *kv.Batch) { batch.Set(keyOrigin, []byte(rand.Text())) }
+// The IDs of restores sort by their dates, and after those of release 0.3, which are in upper case.
+func MarkRestored(batch *kv.Batch) {
+	batch.Set(keyOrigin, fmt.Appendf(nil, "t%012x%.13s", time.Now().UnixMilli(), rand.Text()))
+}
 
 // MarkBlank notes that a disk, on which no List is open, has never been part of a cluster.
 func MarkBlank(disk kv.Disk) error {
@@ -111,6 +117,7 @@ func (l *List) settleOrigin() {
 		return
 	}
 	r, _ := encodeRecord(content{Restore: string(slices.Min(restored))}) // Nodes that hear the same disks make the same record.
-	l.add(r)
+	c, _ := encodeRecord(content{Cutoff: l.cutoffs.following(r)})
+	l.add(r, c)
 	slog.Warn("the whole cluster was restored from a backup: with security on, only administrators get in until one runs `quillmesh reopen`")
 }

@@ -105,7 +105,7 @@ func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
 	var thread review.Thread
 	r.By = r.Author.Name
 	version, err := o.lookFor(ctx, replica.Read{Doc: r.Doc, Fresh: true}, errNoComment, hasThread(r.Comment, &thread))
-	if err != nil || !thread.Needs(r.Resolution) {
+	if err != nil || !thread.Needs(r.Resolution) || thread.Deleted && !thread.Changes(r.Resolution) {
 		return docs.Ack{Version: version, Duplicate: true}, err
 	}
 	if thread.Deleted {
