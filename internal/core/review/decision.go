@@ -183,7 +183,7 @@ func (t Text) acceptIfUnchanged(d *text.Doc, r Request, s *Suggestion, usable fu
 	case s.Mode == Suggest:
 		return s.accept().answering(r, t.at)
 	case s.hasBase() && usable(s.Base):
-		if old := s.atBase(); !old.changedIn(d) { // Unless a person accepts them, words that were changed and changed back count as changed.
+		if old := s.atBase(); !old.changedIn(d) && !s.wouldDropLooks(t) { // Unless a person accepts them, words that were changed and changed back count as changed.
 			return old.accept().answering(Request{ID: r.ID, Span: old.Span()}, s.Base)
 		}
 	case s.lookoutCount > 0 && !slices.ContainsFunc(s.meetingsIn(d), hasRivals), len(s.places(nil)) == 0:

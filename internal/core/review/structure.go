@@ -63,6 +63,11 @@ func (s *Suggestion) parts() []sheet.Part {
 	return parts
 }
 
+// wouldDropLooks is for one that is to be applied on its own base, where it cannot know what the words that it moves have been given since.
+func (s *Suggestion) wouldDropLooks(t Text) bool {
+	return s.Guards[0].Effect != "" && sheet.NewPlan(t.sheet(), "", 0).HasRepaintedMoved(s.parts())
+}
+
 // replaced is the words that a file's tracked change deletes. Its guard has one patch at most.
 func (g Guard) replaced() Range {
 	at := g.From + g.Offset

@@ -152,3 +152,26 @@ func TestConcurrentPaintsByOneAuthorAreTakenBackWhicheverWon(t *testing.T) {
 		}
 	}
 }
+
+// Doing a move later gives what making it then would.
+func TestASuggestedMoveTakesAlongWhatItsWordsHaveBeenGivenSince(t *testing.T) {
+	for name, since := range map[string]func(*sheet.Plan){
+		"bold":          func(p *sheet.Plan) { p.Paint(4, 7, "bold", "1") },
+		"a note":        func(p *sheet.Plan) { p.SetContent("2", p.Content("1")); place("2", sheet.Firm, 3)(p) },
+		"a moved note":  place("1", sheet.Firm, 3),
+		"an alignment":  align(0, "right"),
+		"bold all over": func(p *sheet.Plan) { p.Paint(0, p.Len(), "bold", "1") },
+	} {
+		s := sheettest.Start(sheettest.Build("Pay now.^\nRent is due.\n"))
+		suggested := sheet.NewPlan(s.Sheet(0), "suggested", 101)
+		move(0, 9, 13)(suggested)
+		parts := suggested.Parts()
+		s.Edit(0, since)
+		accepted, direct := sheet.NewPlan(s.Sheet(0), "accepted", 102), sheet.NewPlan(s.Sheet(0), "direct", 103)
+		accepted.Redo(parts)
+		move(0, 9, 13)(direct)
+		if got, want := sheettest.Marked(accepted.Sheet), sheettest.Marked(direct.Sheet); got != want {
+			t.Errorf("after %s it gives %s, not %s", name, got, want)
+		}
+	}
+}

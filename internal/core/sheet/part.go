@@ -31,6 +31,7 @@ type effect struct {
 	repainted []repainting
 	writes    []rewrite
 	placings  []placing
+	moved     []movedLine // Release 0.3 neither writes nor reads these.
 }
 
 type placing struct {
@@ -111,6 +112,7 @@ func (p *Plan) patchChanges(patches []text.Patch) (changes []*partBuilder) {
 		}
 		changes, shift = append(changes, c), shift+growthOf(c.patches)
 	}
+	p.noteMoved(changes)
 	return changes
 }
 
@@ -240,6 +242,7 @@ func (b *partBuilder) add(c *partBuilder) {
 	b.to, b.patches, b.names = max(b.to, c.to), append(b.patches, c.patches...), append(b.names, c.names...)
 	b.looks, b.repainted = append(b.looks, c.looks...), append(b.repainted, c.repainted...)
 	b.writes, b.placings = append(b.writes, c.writes...), append(b.placings, c.placings...)
+	b.moved = append(b.moved, c.moved...)
 }
 
 // finish is told how much longer the parts before it have made the text.
@@ -248,11 +251,14 @@ func (b *partBuilder) finish(shift int) Part {
 		b.patches[i].At -= b.from
 	}
 	var w wire.Writer
-	w.Count(len(b.looks))
-	for _, run := range b.looks {
-		w.Count(run.Length)
-		w.Text(string(run.Look))
+	writeRuns := func(runs []text.Run) {
+		w.Count(len(runs))
+		for _, run := range runs {
+			w.Count(run.Length)
+			w.Text(string(run.Look))
+		}
 	}
+	writeRuns(b.looks)
 	w.Count(len(b.repainted))
 	for _, x := range b.repainted {
 		w.Count(x.from - b.from)
@@ -275,6 +281,10 @@ func (b *partBuilder) finish(shift int) Part {
 		w.Uint(x.wasToken)
 		x.write(&w)
 	}
+	for _, line := range b.moved {
+		w.Count(line.from - b.from)
+		writeRuns(line.runs)
+	}
 	return Part{b.from, b.to, b.patches, string(w), b.names}
 }
 
@@ -282,9 +292,13 @@ func (b *partBuilder) finish(shift int) Part {
 func decodeEffect(encoded string) (e effect) {
 	r := wire.NewReader([]byte(encoded))
 	number := func() int { return int(r.Below(math.MaxInt32)) }
-	for range r.Count() {
-		e.looks = append(e.looks, text.Run{Length: number(), Look: text.Look(r.Text())})
+	readRuns := func() (runs []text.Run) {
+		for range r.Count() {
+			runs = append(runs, text.Run{Length: number(), Look: text.Look(r.Text())})
+		}
+		return runs
 	}
+	e.looks = readRuns()
 	for range r.Count() {
 		e.repainted = append(e.repainted, repainting{number(), number(), text.Look(r.Text()), text.Look(r.Text())})
 	}
@@ -293,6 +307,9 @@ func decodeEffect(encoded string) (e effect) {
 	}
 	for range r.Count() {
 		e.placings = append(e.placings, placing{State(r.Byte()), r.Uint(), readObject(r)})
+	}
+	for len(r.Rest()) > 0 && r.Err() == nil {
+		e.moved = append(e.moved, movedLine{number(), readRuns()})
 	}
 	return e
 }

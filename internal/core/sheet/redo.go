@@ -7,7 +7,7 @@ import (
 )
 
 // Redo does some parts of another plan. They are in order, and their ranges say where their characters now lie in this one.
-// A look, a property or a place that somebody has set since that plan's base stays as it is.
+// A look, a property or a place that somebody has set since that plan's base stays as it is, or moves with its words.
 func (p *Plan) Redo(parts []Part) {
 	effects, free := make([]effect, len(parts)), map[ID]bool{}
 	for i, part := range parts {
@@ -17,6 +17,7 @@ func (p *Plan) Redo(parts []Part) {
 			free[x.ID] = place.State.isUnchosen() || place.State == x.was && token == x.wasToken
 		}
 	}
+	gained := p.gainsOf(parts, effects)
 	starts, shift := make([]int, len(parts)), 0
 	for i, part := range parts {
 		starts[i] = part.From + shift
@@ -36,14 +37,25 @@ func (p *Plan) Redo(parts []Part) {
 			}
 		}
 	}
+	for i, part := range parts {
+		for _, patch := range part.Patches {
+			p.giveGains(gained, starts[i]+patch.At, patch.Insert, free)
+			starts[i] += utf8.RuneCountInString(patch.Insert) - patch.Delete
+		}
+	}
 	p.uses = nil
+}
+
+// redoPaint sets only the keys that are still as they were.
+func (p *Plan) redoPaint(start int, x repainting) {
+	reversed := stretch{length: x.to - x.from}
+	reversed.notePaint(x.is, x.was)
+	p.unpaint(start+x.from, &reversed)
 }
 
 func (p *Plan) redoText(start int, patches []text.Patch, e effect) {
 	for _, x := range e.repainted {
-		reversed := stretch{length: x.to - x.from}
-		reversed.notePaint(x.is, x.was)
-		p.unpaint(start+x.from, &reversed)
+		p.redoPaint(start, x)
 	}
 	for _, patch := range patches {
 		slice, length := Slice{Text: patch.Insert}, utf8.RuneCountInString(patch.Insert)

@@ -131,12 +131,19 @@ func checkATypedReferenceThatWasSent(t *testing.T, d reviewed) {
 	d.sites[0].want("GET "+d.path+"/to-check?fresh=true", "", 200, `"reason":"renumbered"`, `"value":"1"`)
 }
 
+func checkAGuardedMoveOfWordsThatWereFormattedSince(_ *testing.T, d reviewed) {
+	d.editNewest("structure", "ann:2", `"operations":[{"op":"format","from":4,"to":9,"set":{"bold":true}}]`)
+	move := `{"id":"bot:1","base":"V","mode":"if_unchanged","patches":[{"at":0,"delete":36},{"at":62,"copy":{"version":"V","from":0,"to":36}}]}`
+	d.sites[0].want("POST "+d.path+"/edits", strings.ReplaceAll(move, "V", d.base), 202, `"state":"outdated"`)
+}
+
 func TestDecisionsOutlastFurtherFilesAndReverts(t *testing.T) {
 	t.Parallel()
 	s := startSites(t)
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"second-reviewer": checkASecondReviewer, "withdrawal": checkAWithdrawal, "comes-again": checkAFileThatComesAgain,
-		"moved": checkAMovedClause, "typed": checkATypedReferenceThatWasSent, "revert": checkARevertOfANoteThatAReplyTouched,
+		"guarded-move": checkAGuardedMoveOfWordsThatWereFormattedSince,
+		"moved":        checkAMovedClause, "typed": checkATypedReferenceThatWasSent, "revert": checkARevertOfANoteThatAReplyTouched,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
