@@ -59,3 +59,7 @@ It also left out settlements, which can take away the older conflict. The marks 
 ## Independent check
 
 The first reproduction passes unchanged, and a reading of the change found no way round it within the window.
+
+## Still open
+
+`TestBugAnOldJoinedConflictForgetsTheIDsOfItsMiddleParts` shows the bound, and is expected to fail.

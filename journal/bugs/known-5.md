@@ -64,3 +64,7 @@ That depends only on the version, so all sites agree. An edit of format 8 has no
 Tests: `TestARivalsTextHasAllOfALongInsert` (conformance), which is the reproduction's second part, and `TestALongInsertIsListedWholeUntilItsWordsChange`.
 A first version looked for the quote itself, and failed in a text that repeats itself, so one of the hashes is a rolling one.
 It costs about 1 ns for each byte of a paste of over 64 KiB, by estimate. A listing of a document that has long quotes sets aside room for its text too, up to 8 MiB.
+
+## Still open
+
+`TestBugAConflictCutsALongInsertThatHasBeenChanged` shows the bound, and is expected to fail.

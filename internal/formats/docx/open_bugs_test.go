@@ -51,3 +51,21 @@ func TestBugACommentOnTheirPendingClauseIsListedAsOneWhoseWordsAreGone(t *testin
 	c := n.at(0).Comments[0]
 	n.want("whether its words seem to be gone", c.From == c.To && c.Quote != "", false)
 }
+
+func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
+	known.Bug(t, "K10", "whether it is in the second column, or listed: got false")
+	o := open(t, fileOfCells("Rent|ten‖Tax|two"))
+	o.Patch(0, len("Fees\n"), 0, "Fee\nsix\n")
+	cells := o.paragraph("six").Cells
+	o.want("whether it is in the second column, or listed", len(cells) == 1 && cells[0].Column == 1 || o.isListed("table"), true)
+}
+
+func TestBugAParagraphThatIsSplitAsItBecomesACellTearsItsTable(t *testing.T) {
+	known.Bug(t, "K11", "the cells around its second half: got 0")
+	o := open(t, bodyFile(paragraphsOfLines("one two\nb\nend\n")))
+	o.Sync()
+	o.operate(operation.Operation{Op: "make_table", To: len("one two\nb"), Columns: 2})
+	o.Patch(1, len("one"), 1, "\n")
+	o.Sync()
+	o.want("the cells around its second half", len(o.paragraph("two").Cells), 1)
+}
