@@ -55,6 +55,7 @@ class BareView {
 
   chosenRanges = () => [this.selectedRanges];
   hasUnseen = () => false;
+  refuses = () => false;
 
   replace(ranges: Range[], insert: string | string[], kind?: string, intent?: Intent): boolean {
     const changes = ranges.map((range, i) => ({ ...range, insert: [insert].flat()[i] ?? "" }));
@@ -67,12 +68,11 @@ class BareView {
     const changes = (intent.reshapes ? wanted : this.layout.restrict!(wanted)).filter(({ from, to, insert }) => from < to || insert !== "");
     if (changes.length === 0) return false;
     if (!intent.continues) this.steps++;
-    this.applyOwn(this.history.record(changes, !!intent.continues), intent);
+    this.applyOwn(this.history.record(changes, !!intent.continues, intent.cut), intent);
     return true;
   }
 
   show(changes: Change[]): void {
-    this.history.follow(changes);
     this.apply(changes, false);
   }
 
@@ -89,7 +89,8 @@ class BareView {
   readSelection() {}
   redraw() {}
 
-  private travel(travel: Travel | undefined): void {
+  private travel(travel: Travel | string | undefined): void {
+    if (typeof travel === "string") return void notices.push(travel);
     if (travel?.changes.length) this.applyOwn(travel);
     travel?.finish();
   }
@@ -103,7 +104,10 @@ class BareView {
   }
 
   private apply(changes: Change[], own: boolean): void {
-    for (const change of changes) this.text.replace(change);
+    for (const change of changes) {
+      if (!own) this.history.follow(change);
+      this.text.replace(change);
+    }
     for (const follower of this.followers) follower(changes, own);
   }
 }

@@ -97,12 +97,16 @@ class Lawyer {
     await (this.random.oneIn(3) ? this.saved() : pause(this.random.below(60)));
   }
 
-  async travel(key: "Control+z" | "Control+y"): Promise<void> {
+  /** Reports whether the page declined a step, and said that someone else had built on it. */
+  async travel(key: "Control+z" | "Control+y"): Promise<boolean> {
+    let hasDeclined = false;
     for (let n = actsPerSeed * stepsPerAct; n > 0; n--) {
       await this.person.press(key);
+      hasDeclined ||= (await this.person.page.locator(".notice", { hasText: "That step was not" }).count()) > 0;
       if (this.random.oneIn(8)) await this.saved();
     }
     await this.saved();
+    return hasDeclined;
   }
 
   async saved(): Promise<void> {
@@ -255,15 +259,16 @@ describe("random work", () => {
       const places = [0, 1, 2].map(() => random.below(length)).sort((a, b) => a - b);
       await client.edit(doc, { base, patches: places.map((at) => ({ at, insert: theirLetter })) });
       if (random.oneIn(2)) await eventually(async () => assert.ok((await person.text()).includes(theirLetter)));
-      await ada.travel("Control+z");
+      const hasDeclined = await ada.travel("Control+z");
       const { text, notes, listed } = await sheetOf(doc);
+      same(text.split(theirLetter).length - 1, places.length, "each of their letters is there once");
       const spared = [
         text.replaceAll(theirLetter, ""),
         text.length - start.text.length,
         notes,
         listed.filter((item) => item.endsWith("loose")),
       ];
-      same(spared, [start.text, places.length, start.notes, []], "undo beside a colleague");
+      if (!hasDeclined) same(spared, [start.text, places.length, start.notes, []], "undo beside a colleague");
       same(person.troubles, [], "the page had trouble");
     };
     test(`is undone and redone exactly, spares a colleague, and loses no object (seed ${seed})`, alone(false));
@@ -278,9 +283,10 @@ describe("random work", () => {
       await far.client.read(doc, { fresh: true });
       await Promise.all([here, far].map(({ url }, i) => people[i].open(`${url}/d/${doc}`)));
       const ada = new Lawyer(people[0], new Random(-seed));
+      let hasDeclined = false;
       const work = async () => {
         for (let n = 0; n < actsPerSeed; n++) await ada.act();
-        await ada.travel("Control+z");
+        hasDeclined = await ada.travel("Control+z");
       };
       const letters = await typeMeanwhile(people[1], new Random(seed), work());
       await people[1].indicates("saved");
@@ -288,10 +294,12 @@ describe("random work", () => {
       const end = await sheetOf(doc);
       const hisLetters = /[\u4e00-\u9fff]/g;
       ada.assertSame(end.text.match(hisLetters)!.toSorted(), letters, "each of his letters is there once");
-      ada.assertSame(end.text.replace(hisLetters, ""), start.text, "undo");
+      if (!hasDeclined) ada.assertSame(end.text.replace(hisLetters, ""), start.text, "undo");
       const ids = [...Object.keys(end.kinds ?? {}), ...end.listed.map((item) => item.split(" ")[0])];
+      // A step that stays may have deleted the objects that she chose.
+      const wanted = hasDeclined ? start.notes.filter(({ text }) => !ada.chosen.has(text!)).map(({ id }) => id) : Object.keys(start.kinds!);
       ada.assertSame(
-        Object.entries(start.kinds!).filter(([id]) => !ids.includes(id)),
+        wanted.filter((id) => !ids.includes(id)),
         [],
         "an object has vanished",
       );

@@ -406,6 +406,7 @@ test("undo leaves a footnote in the clause that a colleague has moved", async (t
   );
   await settle();
   view.undo();
+  assert.match(notices.pop()!, /moved or deleted the text around it/);
   await settle();
   assert.equal(notes()[0], note - 2 - from);
 });
@@ -484,9 +485,12 @@ for (const [into, waits] of [
     const [{ length }, { from, to, text }] = [notes(), view.text.lineAt(note)];
     view.replace([{ from, to }], `${text}0\n12`);
     await ada[waits]();
-    await colleague(`parted-paste-${waits}`, [], [{ at: to + 2 + into, insert: "x" }]);
-    await ada[waits]();
+    // Had she seen his letter, the undo would be declined.
+    const resume = ada.holdTyping();
     view.undo();
+    await colleague(`parted-paste-${waits}`, [], [{ at: to + 2 + into, insert: "x" }]);
+    await ada.heard();
+    resume();
     await settle();
     assert.equal(notes().length, length, "a note has gone");
   });

@@ -115,8 +115,14 @@ class Owned {
   }
 
   receive(change: Change): void {
-    this.history.follow([change]);
+    this.history.follow(change);
     this.apply([change], "others");
+  }
+
+  /** A step that is declined changes nothing. */
+  travel(way: "undo" | "redo") {
+    const travel = this.history[way]();
+    return typeof travel === "object" ? travel.changes : [];
   }
 
   /** Returns the owners of what was deleted. */
@@ -138,7 +144,7 @@ test("undo takes back only the person's own text, even from around someone else'
   owned.type({ from: 0, to: 0, insert: "mine" });
   owned.receive({ from: 2, to: 2, insert: "THEIRS" });
   owned.receive({ from: 11, to: 11, insert: "!" });
-  owned.apply(owned.history.undo()!.changes);
+  owned.apply(owned.travel("undo"));
   assert.equal(owned.text.toString(), "THEIRS.!");
 });
 
@@ -152,7 +158,7 @@ test("undo says which parts of what was hidden it shows again, though several ke
     owned.apply([change]);
     return change.hidden;
   });
-  const [{ insert, shown }] = owned.history.undo()!.changes;
+  const [{ insert, shown }] = owned.travel("undo");
   const parts = shown.map(({ memory, from, to }) => [memories.indexOf(memory), from, to]);
   assert.deepEqual([insert, parts.join(" ")], ["bcd", "1,0,1 0,0,1 1,1,2"]);
 });
@@ -166,11 +172,7 @@ test("undo and redo delete only what the person typed, deleted or brought back, 
       const action = random.below(4);
       if (action === 0) owned.type(change, step % 2 === 0);
       else if (action === 1) owned.receive(change);
-      else
-        assert.ok(
-          !owned.apply((action === 2 ? owned.history.undo() : owned.history.redo())?.changes ?? []).includes("others"),
-          `seed ${seed}`,
-        );
+      else assert.ok(!owned.apply(owned.travel(action === 2 ? "undo" : "redo")).includes("others"), `seed ${seed}`);
     }
   }
 });
@@ -187,7 +189,7 @@ test("alone, undo and redo go through exactly the texts that there were", () => 
         owned.type(owned.randomChange(random, String(step).repeat(random.below(2))));
         texts.splice(++now, Infinity, owned.text.toString());
       } else {
-        owned.apply((action === 1 ? owned.history.undo() : owned.history.redo())?.changes ?? []);
+        owned.apply(owned.travel(action === 1 ? "undo" : "redo"));
         now = action === 1 ? Math.max(0, now - 1) : Math.min(texts.length - 1, now + 1);
       }
       assert.equal(owned.text.toString(), texts[now], `seed ${seed}`);

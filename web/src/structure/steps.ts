@@ -13,10 +13,11 @@ import {
   type Stated,
   type Statement,
 } from "../sync/statement";
-import type { Noted } from "../view/history";
+import type { Action, Noted } from "../view/history";
 import type { Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
 import type { StructureFeed } from "./feed";
+import { isNote } from "./objects";
 
 /** A setting for the looks of a range, or for the paragraphs that have a character in it. */
 export interface Formatting extends Range {
@@ -103,14 +104,20 @@ export class Steps {
       const [put, take]: Statement[][] = [[{ is: "put", object }], [{ is: "take", id: object.id }]];
       return { from: on, to: on + 1, note: present ? { undo: take, redo: put } : { undo: put, redo: take } };
     });
-    this.perform(statedOf(notes, "redo"), notes);
+    const isReworded = ({ id, text }: Anchored) =>
+      this.feed.excerpt.objects.some((now) => now.id === id && isNote(now) && now.text !== text);
+    const obstacle = (undone: boolean) =>
+      undone === present && all.some(({ object }) => isReworded(object))
+        ? "someone else has since reworded the note that it would remove"
+        : undefined;
+    this.perform(statedOf(notes, "redo"), notes, obstacle);
   }
 
-  private perform(stated: Stated[], notes: Noted<Ways>[]): void {
+  private perform(stated: Stated[], notes: Noted<Ways>[], obstacle?: Action["obstacle"]): void {
     const flip = (undone: boolean, places: Noted<Ways>[]) =>
       this.feed.state([...statedOf(places, undone ? "undo" : "redo"), general({ is: "manner", manner: "undone" })]);
     const changed = notes.filter(({ note }) => note.undo.length > 0);
-    if (changed.length > 0) this.view.addToStep({ notes: changed, flip });
+    if (changed.length > 0) this.view.addToStep({ notes: changed, flip, obstacle });
     this.feed.state([...stated, general({ is: "manner", manner: "stated" })]);
   }
 }

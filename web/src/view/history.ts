@@ -3,6 +3,8 @@
 
 import type { Change } from "../sync/change";
 import type { FlatText } from "./flat-text";
+import { isOwn, type Piece, shown, type Step, stepsOf, walk } from "./history-pieces";
+import { obstacleTo } from "./obstacles";
 import type { Range } from "./positions";
 
 export interface Noted<Note> extends Range {
@@ -15,6 +17,8 @@ export interface Action<Note = unknown> {
   notes: Noted<Note>[];
   /** Is called once undo or redo has made its changes to the text, with where the notes are then. */
   flip(undone: boolean, places: Noted<Note>[]): void;
+  /** Why it cannot be undone, or redone, just now. */
+  obstacle?(undone: boolean): string | undefined;
 }
 
 /** Stands for some characters that were hidden together. The layout keeps their slice under it. */
@@ -43,39 +47,27 @@ export interface Travel extends Move {
   finish(): void;
 }
 
-interface Step {
-  undone: boolean;
-  actions: Action[];
-}
-
-interface Tag {
-  step: Step;
-  action: Action;
-  note: unknown;
-}
-
-interface Piece {
-  length: number;
-  added?: Step;
-  removed?: Step;
-  /** Present while the piece is hidden. */
-  text?: string;
-  /** What it was hidden with, and how far it lay from the start of that. */
-  within?: { memory: Memory; offset: number };
-  tags?: readonly Tag[];
-}
-
 const mostSteps = 200;
 
-const shown = (piece: Piece) => (piece.text === undefined ? piece.length : 0);
+/** A paste may fit the line ends to its place. */
+const withoutLF = (words: string) => words.replace(/\r?\n/g, "");
 
-const sameTags = ({ tags: a = [] }: Piece, { tags: b = [] }: Piece) => a.length === b.length && a.every((tag, i) => tag === b[i]);
+const areSame = <T>(a: readonly T[] = [], b: readonly T[] = []) => a.length === b.length && a.every((item, i) => item === b[i]);
+
+const areAlike = (a: Piece, b: Piece) =>
+  a.added === b.added &&
+  a.removed === b.removed &&
+  a.heard === b.heard &&
+  a.born === b.born &&
+  areSame(a.tags, b.tags) &&
+  areSame(a.replaces, b.replaces);
 
 export class History {
   private pieces: Piece[];
   /** Oldest first. Those that are undone are at the end. */
   private steps: Step[] = [];
   private memories = 0;
+  private time = 0;
 
   /** The caller changes `text`, after it has told the history. */
   constructor(private text: FlatText) {
@@ -83,9 +75,13 @@ export class History {
   }
 
   /** Records sorted changes that the person is about to make, as a new step or as more of the last. */
-  record(changes: readonly Change[], continues: boolean): Move {
+  record(changes: readonly Change[], continues: boolean, cuts = false): Move {
     const last = this.steps.at(-1);
     const step = continues && last && !last.undone ? last : this.begin();
+    const latestCut = this.steps.findLast(({ cut, movesFrom }) => cut || movesFrom);
+    const inserted = changes.map(({ insert }) => insert).join("");
+    if (latestCut && withoutLF(inserted) === latestCut.cut) step.movesFrom = latestCut;
+    if (cuts) step.cut = withoutLF(changes.map(({ from, to }) => this.text.slice(from, to)).join(""));
     const made = changes.toReversed().map(({ from, to, insert }): Replacement => {
       const start = this.split(from);
       const end = this.split(to);
@@ -118,31 +114,112 @@ export class History {
     this.pieces = tagged;
   }
 
-  /** Takes in others' changes, each to the result of the one before. What they deleted never comes back. */
-  follow(changes: readonly Change[]): void {
-    for (const { from, to, insert } of changes) {
-      const start = this.split(from);
-      const end = this.split(to);
-      const replaced = this.pieces.slice(start, end);
-      const hidden = replaced.filter((piece) => !shown(piece));
-      // Words that are written in the midst of noted ones, or in their place, have taken their look.
-      const [first, last] = from < to ? [replaced.find(shown), replaced.findLast(shown)] : [this.pieces[start - 1], this.nextShown(start)];
-      const tags = first?.tags?.filter((tag) => last?.tags?.includes(tag));
-      this.pieces.splice(start, end - start, { length: insert.length, tags }, ...hidden);
-      this.tidy(Math.max(0, start - 1), start + 2);
-    }
+  /** Gives why not, if others have built on the step. It is then given up, so that those before it can be reached. */
+  undo(): Travel | string | undefined {
+    const step = this.steps.findLast(({ undone }) => !undone);
+    return step && (this.declines([step, ...this.steps.filter((other) => other === step.movesFrom)]) ?? this.flip(step));
   }
 
-  undo(): Travel | undefined {
-    return this.flip(this.steps.findLast((step) => !step.undone));
+  redo(): Travel | string | undefined {
+    const undone = this.steps.filter((step) => step.undone);
+    const move = undone.filter((step) => step === undone[0] || step.movesFrom === undone[0]);
+    return undone[0] && (this.declines(move, undone) ?? this.flip(undone[0]));
   }
 
-  redo(): Travel | undefined {
-    return this.flip(this.steps.find((step) => step.undone));
+  /** Looks at a step, with the other half of its move. Half a move would leave the words nowhere, or twice. */
+  private declines(together: Step[], dependent = together): string | undefined {
+    const [step] = together;
+    const obstacles = together.map((one) => obstacleTo(one, this.pieces, this.text));
+    const obstacle = [...obstacles, ...step.actions.map((action) => action.obstacle?.(!step.undone))].find(Boolean);
+    if (!obstacle) return undefined;
+    // To the other steps, what these have done is now like anyone else's work.
+    const stays = (one?: Step) => !!one && !one.undone && dependent.includes(one);
+    this.pieces = this.pieces.map((piece) =>
+      stays(piece.removed) ? this.gapFor(piece, piece.text!) : stays(piece.added) ? { ...piece, ...this.inPlaceOf([]) } : piece,
+    );
+    this.keepOnly(this.steps.filter((other) => !dependent.includes(other)));
+    return `That step was not ${step.undone ? "redone" : "undone"}, because ${obstacle}.`;
   }
 
-  private flip(step: Step | undefined): Travel | undefined {
-    if (!step) return undefined;
+  /** Takes in someone else's change. What they deleted never comes back. */
+  follow({ from, to, insert }: Change): void {
+    const { pieces } = this;
+    const deleted = pieces.length > 1 ? this.text.slice(from, to) : "";
+    const first = this.split(from);
+    const end = this.split(to);
+    let start = first;
+    if (from < to) while (!shown(pieces[start])) start++;
+    else start = this.placeAmongHidden(first, from);
+    const replaced = pieces.slice(start, end);
+    const gone = replaced.filter(shown);
+    // Words that are written in the midst of noted ones, or in their place, have taken their look.
+    const [left, right] = from < to ? [gone[0], gone.at(-1)] : [pieces[first - 1], this.nextShown(start)];
+    const written: Piece = { length: insert.length, tags: left?.tags?.filter((tag) => right?.tags?.includes(tag)) };
+    const former = from === to && this.refillsGap(first, from, insert) ? [pieces[start]] : gone;
+    const goesOn = [pieces[first - 1], this.nextShown(start)].some((piece) => piece?.born);
+    if (gone.some((piece) => isOwn(piece) || piece.born) || (from === to && goesOn) || this.isNearStep(first, end, insert.length))
+      Object.assign(written, this.inPlaceOf(former));
+    let done = 0;
+    const remains = replaced.flatMap((piece) => {
+      if (!shown(piece)) return piece;
+      const words = deleted.slice(done, (done += piece.length));
+      // No step has known these words. In a busy clause their gaps would be without number.
+      return piece.heard === this.time ? [] : this.gapFor(piece, words);
+    });
+    pieces.splice(start, replaced.length, ...remains.toSpliced(this.linesBefore(remains, from), 0, written));
+    const next = start + remains.length + 1;
+    this.tidy(Math.max(0, first - 1), next + this.hiddenFrom(next).length + 1);
+  }
+
+  private gapFor(piece: Piece, words: string): Piece {
+    return { length: 0, gap: { hasLF: words.includes("\n"), endsWithLF: words.endsWith("\n") }, ...this.inPlaceOf([piece]) };
+  }
+
+  private inPlaceOf(former: Piece[]): Pick<Piece, "heard" | "born" | "replaces"> {
+    const born = former.reduce((oldest, piece) => Math.min(oldest, piece.added?.begun ?? piece.born ?? 0), this.time);
+    return { heard: this.time, born, replaces: [...new Set(former.flatMap(stepsOf))] };
+  }
+
+  /**
+   * Where others' new words go among the pieces of no length at a position. At a line's start they stay with that line, behind any
+   * hidden ones. Elsewhere they go where others have deleted, or else first.
+   */
+  private placeAmongHidden(first: number, position: number): number {
+    const here = this.hiddenFrom(first);
+    const skipped = this.linesBefore(here, position);
+    return (
+      first +
+      Math.max(
+        skipped,
+        here.findIndex(({ gap }, i) => gap && i >= skipped),
+      )
+    );
+  }
+
+  /** How many of some pieces at a position make up hidden lines before the one that starts there. */
+  private linesBefore(pieces: Piece[], position: number): number {
+    const count = pieces.findLastIndex(({ text }) => text?.endsWith("\n")) + 1;
+    return count > 0 && this.text.lineAt(position).from === position ? count : 0;
+  }
+
+  /** Whether new words are typed where others have just deleted some, within a line that has words left. */
+  private refillsGap(first: number, position: number, insert: string): boolean {
+    const gaps = this.hiddenFrom(first).filter(({ gap }) => gap);
+    const areFresh = gaps.length > 0 && gaps.every(({ gap, heard }) => !gap!.hasLF && heard === this.time);
+    return areFresh && !insert.includes("\n") && this.text.lineAt(position).text !== "";
+  }
+
+  /** Whether a step has a piece within so many characters of those from `start` up to `end`, or among them. */
+  private isNearStep(start: number, end: number, distance: number): boolean {
+    const reaches = (index: number, direction: 1 | -1) => {
+      let left = distance;
+      for (const piece of walk(this.pieces, index, direction)) if (isOwn(piece) || (left -= shown(piece)) < 0) return isOwn(piece);
+    };
+    return !!(reaches(start - 1, -1) || reaches(end, 1)) || this.pieces.slice(start, end).some(isOwn);
+  }
+
+  private flip(step: Step): Travel {
+    step.time = ++this.time;
     step.undone = !step.undone;
     const found: (Omit<Replacement, "hidden"> & { hides: Piece[] })[] = [];
     let at = 0;
@@ -150,7 +227,7 @@ export class History {
       const from = at;
       at += shown(piece);
       const belongsHidden = !!piece.added?.undone || (!!piece.removed && !piece.removed.undone);
-      if (belongsHidden === !shown(piece)) continue;
+      if (piece.gap || belongsHidden === !shown(piece)) continue;
       if (found.at(-1)?.to !== from) found.push({ from, to: from, insert: "", shown: [], hides: [] });
       const change = found.at(-1)!;
       change.to = at;
@@ -183,8 +260,14 @@ export class History {
   }
 
   private nextShown(index: number): Piece {
-    while (!shown(this.pieces[index])) index++;
-    return this.pieces[index];
+    return this.pieces[index + this.hiddenFrom(index).length];
+  }
+
+  /** The pieces of no length that begin at an index. */
+  private hiddenFrom(index: number): Piece[] {
+    let end = index;
+    while (!shown(this.pieces[end])) end++;
+    return this.pieces.slice(index, end);
   }
 
   /** Hides the pieces that make up a range. */
@@ -201,16 +284,25 @@ export class History {
 
   /** Starts a step. Those that were undone can no longer be redone, and the oldest can no longer be undone. */
   begin(): Step {
-    const step: Step = { undone: false, actions: [] };
-    this.steps = [...this.steps.filter((other) => !other.undone), step].slice(-mostSteps);
-    const kept = new Set<Step | undefined>(this.steps);
-    this.pieces = this.pieces.filter((piece) => shown(piece) || (kept.has(piece.removed) && !piece.added?.undone));
+    const step: Step = { undone: false, actions: [], begun: ++this.time, time: this.time };
+    this.keepOnly([...this.steps.filter((other) => !other.undone), step].slice(-mostSteps));
+    return step;
+  }
+
+  private keepOnly(steps: Step[]): void {
+    this.steps = steps;
+    const kept = new Set<Step | undefined>(steps);
+    const oldest = Math.min(...steps.map(({ time }) => time));
+    this.pieces = this.pieces.filter(
+      (piece) => shown(piece) || (piece.gap && piece.heard! >= oldest) || (kept.has(piece.removed) && !piece.added?.undone),
+    );
     for (const piece of this.pieces) {
       if (!kept.has(piece.added)) piece.added = undefined;
       if (!kept.has(piece.removed)) piece.removed = undefined;
       piece.tags &&= piece.tags.filter((tag) => kept.has(tag.step));
+      piece.replaces &&= piece.replaces.filter((step) => kept.has(step));
+      if (piece.heard! < oldest) piece.heard = piece.born = undefined;
     }
-    return step;
   }
 
   /** Cuts the pieces at a position, and returns the first index that has so much before it. */
@@ -231,12 +323,20 @@ export class History {
   private tidy(start = 0, end = this.pieces.length): void {
     const tidied: Piece[] = [];
     for (const piece of this.pieces.slice(start, end)) {
+      if (shown(piece) && !isOwn(piece) && !piece.heard) dropIdleGaps(tidied);
       const last = tidied.at(-1);
-      const alike = last && last.added === piece.added && last.removed === piece.removed && sameTags(last, piece);
+      const alike = last && areAlike(last, piece);
       if (alike && shown(last) && shown(piece)) last.length += piece.length;
-      else if (piece.length > 0) tidied.push(piece);
+      else if (alike && last.gap && piece.gap) last.gap = { ...piece.gap, hasLF: last.gap.hasLF || piece.gap.hasLF };
+      else if (piece.length > 0 || piece.gap) tidied.push(piece);
     }
     if (start === 0 && end >= this.pieces.length) this.pieces = tidied;
     else this.pieces.splice(start, end - start, ...tidied);
   }
+}
+
+/** Drops the gaps at the end of some pieces, unless they are near a step's characters or stand for any. */
+function dropIdleGaps(pieces: Piece[]): void {
+  const last = pieces.findLastIndex(({ gap, replaces }) => !gap || replaces?.length);
+  if (!isOwn(pieces[last]) && !pieces[last]?.heard) pieces.length = last + 1;
 }

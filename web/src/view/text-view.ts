@@ -235,7 +235,7 @@ export class TextView {
     const allowed = intent.reshapes ? whole : (this.layout.restrict?.(whole) ?? whole);
     const changes = allowed.filter(({ from, to, insert }) => from < to || insert !== "");
     if (!this.editable || changes.length === 0 || this.intercept?.(changes)) return false;
-    this.applyOwn(this.record(changes, kind, intent.continues), intent);
+    this.applyOwn(this.record(changes, kind, intent), intent);
     this.scrollTo(this.selected.head, "nearest");
     return true;
   }
@@ -292,7 +292,6 @@ export class TextView {
   show(changes: readonly Change[]): void {
     this.readSelection();
     this.keepingPlace(() => {
-      this.history.follow(changes);
       const counted = this.arrivals.hear(changes, this.selectedSpan(), this.window);
       if (!counted) this.selected = { anchor: this.selected.head, head: this.selected.head };
       this.apply(changes, false);
@@ -445,7 +444,7 @@ export class TextView {
     if (composed !== "") this.replace([{ from: this.selected.head, to: this.selected.head }], composed, "type");
   }
 
-  private record(changes: Change[], kind?: Kind, continues = false): Move {
+  private record(changes: Change[], kind?: Kind, { continues, cut }: Intent = {}): Move {
     const [{ from, to, insert }] = changes;
     const last = this.lastKey;
     const time = Date.now();
@@ -453,11 +452,12 @@ export class TextView {
     // A run of keys joins paragraphs at most once, so that undo can tell which LF to give a mark back to.
     const joins = changes.some((change) => this.text.slice(change.from, change.to).includes("\n"));
     this.lastKey = { kind, cursor: from + insert.length, time };
-    return this.history.record(changes, continues || (follows && !joins));
+    return this.history.record(changes, continues || (follows && !joins), cut);
   }
 
-  private travel(travel: Travel | undefined): void {
+  private travel(travel: Travel | string | undefined): void {
     this.lastKey = undefined;
+    if (typeof travel === "string") return tell(travel);
     if (travel?.changes.length) this.applyOwn(travel);
     travel?.finish();
     this.scrollTo(this.selected.head, "nearest");
@@ -477,7 +477,10 @@ export class TextView {
   }
 
   private apply(changes: readonly Change[], own: boolean): void {
-    for (const change of changes) this.text.replace(change);
+    for (const change of changes) {
+      if (!own) this.history.follow(change);
+      this.text.replace(change);
+    }
     this.selected = moveSelection(this.selected, changes);
     this.window.follow(changes);
     this.drag.follow(changes);
