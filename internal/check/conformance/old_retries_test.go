@@ -1,49 +1,42 @@
-//go:build long
-
 package conformance
 
 import (
-	"strings"
+	"fmt"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
-// editUntilGone goes on editing until a read gets 410.
-func (d *remoteDoc) editUntilGone(read string) {
-	eventually(d.t, "410 for "+read, func() bool {
-		for range 20 {
-			d.post("rogue", "/edits", object{"patches": []object{{"at": 0, "insert": strings.Repeat("x", 5000)}}}, "200")
+// Format 8 logged a restore as a plain edit, with the patches of a comparison. The planted build writes its edits in that format.
+func TestOnlyAnEditOfFormat8PassesForARestore(t *testing.T) {
+	t.Parallel()
+	build := labtest.Plant(t, "core/document/edit.go", "if !e.OfFormat8 {", "if false {")
+	c, v, k, _ := startFallible(t, lab.Config{Binary: build(t)})
+	first := appendWords(t, v, "d", "Pay in 30 days.")
+	second := appendWords(t, v, "d", " Or else.")
+	third := appendWords(t, v, "d", " Soon.")
+	want(t, v, edits, edit("old:1", third, 0, `{"at":15,"delete":15}`), "200")
+	must(t, c.Nodes.Stop())
+	for _, n := range c.Nodes {
+		n.Binary = labtest.Binary(t)
+	}
+	must(t, c.Nodes.Start())
+	labtest.WaitReady(t, c.Nodes)
+
+	post := func(route, body, outcome string) {
+		t.Helper()
+		if a := retryFor(k, route, body, time.Minute); a.outcome() != outcome {
+			t.Errorf("%s: want %s, got %d %s", body, outcome, a.status, a.body)
 		}
-		return ask(d.t, d.node, "GET "+d.path+read, "").status == 410
-	})
-}
-
-func TestAReplaceAcrossALineEndIsKnownThoughItsBaseIsTooOld(t *testing.T) {
-	_, n, _ := start(t, lab.Config{Binary: withShortWindow(t), Delays: &lab.Delays{}})
-	d := plainDoc(t, n, "may\r\nterminate")
-	base := d.version()
-	send := func(old, outcome string) {
-		want(t, n, "POST "+d.path+"/replace", toJSON(object{"id": "bot:1", "base": base, "tokens": 100, "old": old, "new": "shall\nterminate"}), outcome)
 	}
-	send("may\nterminate", "200")
-	eventually(t, "a version too old", func() bool {
-		d.post("rogue", "/edits", object{"patches": []object{{"at": 0, "insert": "x"}}}, "200")
-		return ask(t, n, "GET "+d.path+"?to=0&at="+base, "").status == 410
-	})
-	send("may\nterminate", "200")
-	send("can\nterminate", "409 id_reused")
-}
-
-func TestARetryUnderAnotherRealNameIsKnownThoughItsHistoryHasExpired(t *testing.T) {
-	_, n, _ := start(t, lab.Config{Binary: withShortWindow(t), Delays: &lab.Delays{}, Flags: []string{"--history", "1s"}})
-	d := plainDoc(t, n, "pay.")
-	base := d.version()
-	send := func(author, base, outcome string) {
-		want(t, n, "POST "+d.path+"/edits", toJSON(object{"id": "ann:1", "author": author, "base": base, "patches": []object{{"at": 0, "insert": "Do "}}}), outcome)
+	restore := func(id, version, outcome string) {
+		t.Helper()
+		post("POST /v1/docs/d/restore", fmt.Sprintf(`{"id":%q,"base":%q,"version":%q}`, id, third, version), outcome)
 	}
-	send("Ann Lee (ann)", base, "200")
-	d.editUntilGone("/history/text?to=0&version=" + d.version())
-	send("Ann Berg (ann)", base, "200")
-	send("Ann Berg (ann)", d.version(), "409 id_reused")
+	restore("old:1", first, "200")
+	restore("old:1", second, "409 id_reused")
+	post(edits, edit("new:1", third, 0, `{"at":15,"delete":15}`), "200")
+	restore("new:1", first, "409 id_reused")
 }
