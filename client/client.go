@@ -62,8 +62,6 @@ type Client struct {
 	count     uint64
 	marks     map[string]mark     // by document
 	shortcuts map[string]shortcut // likewise
-	// changedList is set once it may have made, named or erased a document.
-	changedList bool
 }
 
 const usualPatience = 6 * time.Second

@@ -104,6 +104,15 @@ func TestParagraphsThatWereAddedAreKnownOnceTheirBaseIsTooOld(t *testing.T) {
 	}
 }
 
+func TestAWriteWithNoVersionAsksNoMoreOfItsOwnNode(t *testing.T) {
+	c, s := play(t, at("v1"))
+	c.Edit(t.Context(), "d", Edit{})
+	c.IfMatch(`"1"`).SetTitle(t.Context(), "d", "Lease")
+	c.Read(t.Context(), "d", ReadOptions{})
+	c.Find(t.Context(), "", "", 1)
+	s.expect(t, "a w:1", "a ", "a after=v1", "a limit=1")
+}
+
 func TestAStringThatIsCutWithinACharacterIsRefused(t *testing.T) {
 	c, s := play(t, at("v1"))
 	if _, err := c.Edit(t.Context(), "d", Edit{Patches: []Patch{{Insert: "€"[:2]}}}); Code(err) != "bad_request" {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -10,7 +11,7 @@ import (
 // A mark is what the next read of a document must include. Versions are opaque, so the client knows
 // that one includes another only when it built the one on the other, or a node told it so.
 type mark struct {
-	version string // "" if the last write gave none
+	version string // of the last write that gave one
 	covers  bool   // version includes all our writes
 	node    string // this node holds all our writes; "" if we know of none that does
 	writes  int
@@ -19,14 +20,23 @@ type mark struct {
 func (c *Client) wrote(doc, node, base, version string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	old := c.marks[doc]
-	m := mark{version: version, writes: old.writes + 1}
-	m.covers = version != "" && (old.writes == 0 || old.covers && old.version == base)
-	c.changedList = c.changedList || version == ""
-	if m.covers || old.writes == 0 || old.node == node {
+	c.marks[doc] = c.marks[doc].after(node, base, version)
+	if version == "" { // It may have made, named or erased the document.
+		c.marks[listOfDocuments] = c.marks[listOfDocuments].after(node, "", "")
+	}
+}
+
+// listOfDocuments has a mark too, under a name that no document has.
+const listOfDocuments = ""
+
+func (old mark) after(node, base, version string) mark {
+	m := mark{version: cmp.Or(version, old.version), writes: old.writes + 1}
+	hasEarlier := old.writes == 0 || old.covers && (old.version == base || version == "")
+	if hasEarlier || old.node == node {
 		m.node = node
 	}
-	c.marks[doc] = m
+	m.covers = hasEarlier && version != ""
+	return m
 }
 
 // includeWrites adds to a read at node what it takes to include our writes. Call the
@@ -48,7 +58,7 @@ func (c *Client) includeWrites(doc, node string, query url.Values) (read func(ve
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.marks[doc].writes == m.writes {
-			c.marks[doc] = mark{version, true, node, m.writes}
+			c.marks[doc] = mark{version, version != "", node, m.writes}
 		}
 	}
 }

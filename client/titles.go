@@ -25,13 +25,7 @@ type DocPage struct {
 
 // Find returns up to limit documents whose names sort beyond after, and whose name or title has all the words. It includes this client's own changes.
 func (c *Client) Find(ctx context.Context, words, after string, limit int) (DocPage, error) {
-	query := url.Values{}
-	c.mu.Lock()
-	if c.changedList {
-		query = fresh()
-	}
-	c.mu.Unlock()
-	return c.find(ctx, setIfAny(query, "q", words), after, limit)
+	return c.find(ctx, setIfAny(url.Values{}, "q", words), after, limit)
 }
 
 // List gives the names of the documents, with all that have been created anywhere so far. It also returns the after of the next page, if any.
@@ -45,7 +39,15 @@ func (c *Client) List(ctx context.Context, after string, limit int) (names []str
 
 func (c *Client) find(ctx context.Context, query url.Values, after string, limit int) (page DocPage, err error) {
 	maps.Copy(query, numbers(map[string]int{"limit": limit}))
-	err = c.call(ctx, request{method: http.MethodGet, path: "/v1/docs", query: setIfAny(query, "after", after)}, &page)
+	err = c.retry(ctx, func(node string) error {
+		asked := setIfAny(maps.Clone(query), "after", after)
+		read := c.includeWrites(listOfDocuments, node, asked)
+		err := c.callAt(ctx, node, request{method: http.MethodGet, path: "/v1/docs", query: asked}, &page)
+		if err == nil {
+			read("")
+		}
+		return err
+	})
 	return page, err
 }
 

@@ -57,8 +57,11 @@ func replaceShare(ctx context.Context, c *client.Client, doc string, share clien
 		return err
 	}
 	all, err := c.Shares(ctx, doc)
+	if i := slices.IndexFunc(all.Items, func(s client.Share) bool { return s.ID == share.ID }); i >= 0 {
+		share = all.Items[i] // The node may have mended its spelling.
+	}
 	for _, old := range all.Items {
-		if old.Role != share.Role && strings.EqualFold(old.Name, share.Name) && strings.EqualFold(old.Group, share.Group) {
+		if old.Role != share.Role && old.Name == share.Name && old.Group == share.Group {
 			err = errors.Join(err, c.Unshare(ctx, doc, old.ID))
 		}
 	}

@@ -90,7 +90,7 @@ test("a client reads on after its own version was given up", async (t) => {
   assert.deepEqual(asked.slice(1), ["/v1/docs/d?after=v9", "/v1/docs/d?fresh=true", "/v1/docs/d?after=v9"]);
 });
 
-test("a node that sheds one request and answers others is not left", async (t) => {
+test("a node is left only once it has shed a request twice", async (t) => {
   const shed: Reply = [503, { code: "overloaded" }];
   const [near, far] = [await node(t, shed, [200, {}], [200, {}], shed, shed), await node(t, [200, {}], [200, {}])];
   const client = new Client({ urls: [near.url, far.url] });

@@ -76,7 +76,7 @@ func (s *server) share(c *call) error {
 	if err := s.decode(c, &request); err != nil {
 		return err
 	}
-	rule := access.Rule{Doc: c.doc, Role: request.Role}
+	rule := access.Rule{ID: c.r.PathValue("id"), Doc: c.doc, Role: request.Role}
 	if name := strings.TrimSpace(request.Name); name != "" {
 		rule.Names = []string{name}
 	}
@@ -87,7 +87,11 @@ func (s *server) share(c *call) error {
 	if _, err := docs.ReadOp.Do(&c.req, docs.Read{Doc: c.doc, Range: &docs.Range{}}); err != nil {
 		return err
 	}
-	if _, err := s.makeRule(c, rule); err != nil {
+	rule, err := s.spelledAsKnown(rule)
+	if err == nil {
+		_, err = s.makeRule(c, rule)
+	}
+	if err != nil {
 		return err
 	}
 	return c.replyNothing()

@@ -216,7 +216,7 @@ func (m *anthropicMeter) event(data []byte) step {
 		Block block          `json:"content_block"`
 		Usage anthropicUsage `json:"usage"`
 	}
-	mayMatter := !m.worked || bytes.Contains(data, []byte(`"message_`)) || bytes.Contains(data, []byte(`"signature`)) || bytes.Contains(data, []byte(`"content_block_start"`))
+	mayMatter := !m.worked || m.counted || bytes.Contains(data, []byte(`"message_`)) || bytes.Contains(data, []byte(`"signature`)) || bytes.Contains(data, []byte(`"content_block_start"`))
 	if !mayMatter || json.Unmarshal(data, &event, lenient) != nil {
 		return pass
 	}
@@ -225,11 +225,12 @@ func (m *anthropicMeter) event(data []byte) step {
 		m.add(event.Message.Usage)
 	case "content_block_start":
 		m.note(event.Block)
+		m.counted = false
 	case "content_block_delta":
-		m.worked, m.thoughts = true, event.Delta.appendThought(m.thoughts)
+		m.worked, m.counted, m.thoughts = true, false, event.Delta.appendThought(m.thoughts)
 	case "message_delta":
 		m.add(event.Usage)
-		m.counted, m.ended = event.Usage.Output != nil, event.Delta.StopReason != ""
+		m.counted, m.ended = event.Usage.Output != nil && *event.Usage.Output == m.output, event.Delta.StopReason != ""
 	case "message_stop":
 		m.ended = true
 		return last

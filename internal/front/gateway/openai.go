@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -117,10 +119,11 @@ type openAIMeter struct {
 // said is a message, or a chunk's part of one.
 type said map[string]jsontext.Value
 
-// has reports whether one of the chosen fields has anything in it.
-func (s said) has(chosen func(name string) bool) bool {
+// hasOutput goes by the start of a field's name, since providers have several for reasoning.
+func (s said) hasOutput() bool {
 	for name, value := range s {
-		if chosen(name) && value.Kind() != 'n' && len(value) > len(`""`) {
+		isOutput := slices.Contains([]string{"content", "refusal", "tool_calls", "function_call"}, name) || strings.HasPrefix(name, "reasoning")
+		if isOutput && value.Kind() != 'n' && len(value) > len(`""`) {
 			return true
 		}
 	}
@@ -164,12 +167,11 @@ func (m *openAIMeter) take(data []byte) (onlyUsage bool) {
 	return len(answer.Choices) == 0
 }
 
-// note takes output, which outdates any usage that came before it. Providers have several names for reasoning, so all but the role is output.
+// note takes output, which outdates any usage that came before it.
 func (m *openAIMeter) note(message jsontext.Value) {
 	var s said
-	if json.Unmarshal(message, &s, lenient) == nil && s.has(func(name string) bool { return name != "role" }) {
-		m.read.worked, m.read.counted = true, false
-		m.read.answered = m.read.answered || s.has(func(name string) bool { return name == "content" || name == "tool_calls" })
+	if json.Unmarshal(message, &s, lenient) == nil && s.hasOutput() {
+		m.read.worked, m.read.answered, m.read.counted = true, true, false
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ type reading struct {
 	counted       bool
 	input, output int64
 	worked        bool // the model has begun some output, if only reasoning
-	answered      bool // it has given words, or called a tool
+	answered      bool // it has shown words, or called a tool
 	turnedAway    bool // the provider gave an error by which it refuses a call
 
 	thoughts      []thought // that the answer has
@@ -88,11 +89,11 @@ func failureIn(data []byte) *failure {
 	return &event.failure
 }
 
-// refusals has the types and codes that providers give to a 400, a 429 or a 529. In an answer that has begun with 200, only these tell.
+// refusals has the types and codes that providers give to too long a request, a 429 or a 529. In an answer that has begun with 200, only these tell.
 // Any other error may have come after reasoning, of which an answer need show nothing.
 var refusals = []string{
-	"invalid_request_error", "context_length_exceeded",
-	"rate_limit_error", "rate_limit_exceeded", "insufficient_quota",
+	"context_length_exceeded",
+	"rate_limit_error", "rate_limit_exceeded", "insufficient_quota", "too_many_requests", "429",
 	"overloaded_error", "server_is_overloaded", "service_unavailable_error",
 }
 
@@ -102,8 +103,7 @@ func (d *Dialect) turnsAway(data []byte) bool {
 	if f == nil || d.isLate(f) {
 		return false
 	}
-	code, _ := f.Code.(string)
-	return slices.Contains(refusals, f.Type) || slices.Contains(refusals, code)
+	return slices.Contains(refusals, f.Type) || slices.Contains(refusals, fmt.Sprint(f.Code))
 }
 
 // isLate reports whether the provider gives such an error after its model has worked.

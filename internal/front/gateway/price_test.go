@@ -23,7 +23,7 @@ var phrasesOf = map[*Dialect]phrases{
 		reasoning: `{"choices":[{"delta":{"reasoning_content":"Hm"}}]}`,
 		words:     `{"choices":[{"delta":{"content":"error"}}]}`,
 		refusal:   `{"error":{"type":"invalid_request_error","code":"context_length_exceeded"}}`,
-		fault:     `{"error":{"type":"server_error"}}`,
+		fault:     `{"error":{"type":"invalid_request_error","code":"tool_use_failed"}}`,
 		usage:     `{"choices":[{"delta":{},"finish_reason":"stop"}],"usage":{"prompt_tokens":%d,"completion_tokens":%d}}`,
 		whole:     `{"choices":[{"message":{"content":"Yes"}}],"usage":{"prompt_tokens":%d,"completion_tokens":%d}}`,
 	},
@@ -60,6 +60,7 @@ func TestEveryDialectPricesTheSameCallAlike(t *testing.T) {
 				return said[len(said)-1] == phrase
 			}
 			_, reasoned, answered := perhaps(p.opening), perhaps(p.reasoning), perhaps(p.words)
+			isShown := answered || reasoned && dialect == OpenAI
 			input, output := 30*random.Int64N(2), 7*random.Int64N(2)
 			free, counted := false, false
 			switch random.IntN(5) {
@@ -70,7 +71,7 @@ func TestEveryDialectPricesTheSameCallAlike(t *testing.T) {
 			case 2:
 				d.answer, free = events(append(said, p.refusal)...), !reasoned && !answered
 			case 3:
-				d.answer, counted = events(append(said, fmt.Sprintf(p.usage, input, output))...), input > 0 && (output > 0 || !answered)
+				d.answer, counted = events(append(said, fmt.Sprintf(p.usage, input, output))...), input > 0 && (output > 0 || !isShown)
 			case 4:
 				d.answer, counted = fmt.Sprintf(p.whole, input, output), input > 0 && output > 0
 			}
@@ -94,6 +95,29 @@ func TestAUsageDoesNotCoverWordsThatFollowIt(t *testing.T) {
 		for _, d.answer = range []string{events(early, phrasesOf[OpenAI].words), events(early, phrasesOf[OpenAI].words, "[DONE]")} {
 			if d.call(OpenAI, `{"model":"m"}`); d.charged != d.held {
 				t.Errorf("charged %d of %d for %s", d.charged, d.held, d.answer)
+			}
+		}
+	})
+}
+
+func TestTheOrderOfAStreamsLastEventsChangesNoPrice(t *testing.T) {
+	const inFull = -1
+	atDesk(t, func(t *testing.T, d *desk) {
+		for _, c := range []struct {
+			dialect *Dialect
+			events  []string
+			charge  int64
+		}{
+			{OpenAI, []string{phrasesOf[OpenAI].words, fmt.Sprintf(phrasesOf[OpenAI].usage, 20, 500), `{"choices":[{"delta":{"metadata":{"a":1}}}]}`, "[DONE]"}, 520},
+			{OpenAI, []string{`{"error":{"code":429}}`}, 0},
+			{Responses, []string{`{"type":"response.output_text.done","text":"Yes"}`, phrasesOf[Responses].refusal}, inFull},
+			{Anthropic, []string{fmt.Sprintf(phrasesOf[Anthropic].usage, 20, 1), phrasesOf[Anthropic].words, `{"type":"message_stop"}`}, inFull},
+			{Responses, []string{`{"type":"response.failed","response":{"error":null}}`, `{"type":"error","error":{"code":"too_many_requests"}}`}, 0},
+			{Anthropic, []string{`{"type":"message_start","message":{"usage":{"output_tokens":1}}}`, phrasesOf[Anthropic].words, fmt.Sprintf(phrasesOf[Anthropic].usage, 19, 0)}, inFull},
+		} {
+			d.answer = events(c.events...)
+			if d.call(c.dialect, `{"model":"m"}`); d.charged != c.charge && (c.charge != inFull || d.charged != d.held) {
+				t.Errorf("charged %d for %s", d.charged, d.answer)
 			}
 		}
 	})

@@ -231,11 +231,12 @@ func (m *responsesMeter) event(data []byte) step {
 	switch {
 	case event.Item != nil: // Its seal need not be the one that the last event has.
 		m.note(*event.Item)
-	case strings.HasSuffix(event.Type, ".delta"):
+	case strings.HasSuffix(event.Type, ".delta"), strings.HasSuffix(event.Type, ".done"):
 		m.read.worked, m.read.answered = true, true
 	case event.Type == "response.completed", event.Type == "response.incomplete", event.Type == "response.failed":
-		m.whole(event.Response)
-		return last
+		if m.whole(event.Response); m.read.hasUsage() || event.Type != "response.failed" { // Why it failed may follow.
+			return last
+		}
 	}
 	return pass
 }

@@ -46,7 +46,7 @@ func (t *Table) Bars(c *Caller, doc string) bool {
 	if doc == "" {
 		return len(walled) > 0
 	}
-	return walled.Cover(doc) || !g.Covers(doc) && t.sharedAs(subjectsOf(&g), doc) != auth.Editor
+	return walled.Cover(doc) || !g.Covers(doc) && t.sharedAs(&g, doc) != auth.Editor
 }
 
 // LiftedWalls gives the IDs of the walls that would bar a caller from a document, as for Bars, had they not been lifted.

@@ -6,7 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 )
 
-func TestARuleFindsItsPersonHoweverTheNameWasTyped(t *testing.T) {
+func TestAWallFindsItsPersonHoweverTheNameWasTyped(t *testing.T) {
 	rex := &auth.Grant{Name: "rex", Groups: []string{"Z\u00fcrich, Tax"}}
 	for _, c := range []struct {
 		whom  Rule
@@ -20,12 +20,10 @@ func TestARuleFindsItsPersonHoweverTheNameWasTyped(t *testing.T) {
 		{Rule{Groups: []string{"rex"}}, false},
 	} {
 		var table Table
-		wall, share := c.whom, c.whom
-		wall.Docs, share.Doc, share.Role = []string{"acme"}, "lease", auth.Reader
-		table.Apply(Change{Rule: wall})
-		table.Apply(Change{Rule: share})
-		if walled, shared := table.WalledOff(rex).Cover("acme"), table.SharedAs(rex, "lease") != ""; walled != c.isHis || shared != c.isHis {
-			t.Errorf("%+q %+q: walled is %t, and shared %t", c.whom.Names, c.whom.Groups, walled, shared)
+		c.whom.Docs = []string{"acme"}
+		table.Apply(Change{Rule: c.whom})
+		if walled := table.WalledOff(rex).Cover("acme"); walled != c.isHis {
+			t.Errorf("%+q %+q: walled is %t", c.whom.Names, c.whom.Groups, walled)
 		}
 	}
 }

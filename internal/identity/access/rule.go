@@ -95,7 +95,7 @@ func (r Rule) compare(other Rule) int {
 	return slices.Compare(fields(r), fields(other))
 }
 
-// subject is a name or a group, in one spelling. Case, spacing and how an accent is encoded must not leave a gap in a wall, or make a share miss.
+// subject is a name or a group, in one spelling. Case, spacing and how an accent is encoded must not leave a gap in a wall.
 type subject struct {
 	name    string
 	isGroup bool
@@ -116,11 +116,13 @@ func (r Rule) subjects() (all []subject) {
 	return all
 }
 
-// subjectsOf gives all that a rule may call a credential's holder.
+// subjectsOf gives all that a wall may call a credential's holder.
 func subjectsOf(g *auth.Grant) []subject {
 	return Rule{Names: []string{g.Name}, Groups: g.Groups}.subjects()
 }
 
-func (r Rule) isFor(holder []subject) bool {
-	return slices.ContainsFunc(r.subjects(), func(s subject) bool { return slices.Contains(holder, s) })
+// isFor is for a share, in which the spelling counts.
+func (r Rule) isFor(g *auth.Grant) bool {
+	inGroup := func(name string) bool { return slices.Contains(g.Groups, name) }
+	return slices.Contains(r.Names, g.Name) || slices.ContainsFunc(r.Groups, inGroup)
 }

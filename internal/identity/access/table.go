@@ -121,15 +121,12 @@ func (t *Table) walledOff(g *auth.Grant) (scopes auth.Scopes) {
 func (t *Table) SharedAs(g *auth.Grant, doc string) auth.Role {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if len(t.rules[doc]) == 0 {
-		return ""
-	}
-	return t.sharedAs(subjectsOf(g), doc)
+	return t.sharedAs(g, doc)
 }
 
-func (t *Table) sharedAs(holder []subject, doc string) (role auth.Role) {
+func (t *Table) sharedAs(g *auth.Grant, doc string) (role auth.Role) {
 	for _, share := range t.rules[doc] {
-		if role != auth.Editor && !share.Lifts && share.isFor(holder) && !t.proposesToEnd(share.Rule) {
+		if role != auth.Editor && !share.Lifts && share.isFor(g) && !t.proposesToEnd(share.Rule) {
 			role = share.Role
 		}
 	}
@@ -144,9 +141,8 @@ func (t *Table) proposesToEnd(share Rule) bool {
 func (t *Table) Shared(g *auth.Grant) (docs []string) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	holder := subjectsOf(g)
 	for doc := range t.rules {
-		if doc != "" && t.sharedAs(holder, doc) != "" {
+		if doc != "" && t.sharedAs(g, doc) != "" {
 			docs = append(docs, doc)
 		}
 	}

@@ -16,4 +16,4 @@ Nothing can know that a name is misspelt, since its holder may not have signed i
 The page lists the credentials once more.
 
 ## Tests
-"a share lets someone in, and a wall puts them out while they watch" in `sign-on.test.ts`, and `TestARuleFindsItsPersonHoweverTheNameWasTyped`.
+"a share lets someone in, and a wall puts them out while they watch" in `sign-on.test.ts`, and `TestAWallFindsItsPersonHoweverTheNameWasTyped`.

@@ -11,6 +11,8 @@ A write was remembered only by its version, and a reply's answer has none. Go's 
 ## Fix
 In Go, `call` remembers every request about a document that is no `GET`, unless the request says that it changes nothing. The next read at another node is then fresh, and so is `Find`. In TypeScript, `write` takes an answer with no version in the same way.
 
+A tester found two faults in the first fix. `Find` stayed fresh for ever, and so failed at a cut-off site (again-5). A write with no version made the client forget the one before (again-6). `TestAWriteWithNoVersionAsksNoMoreOfItsOwnNode` shows both.
+
 ## Cost
 One fresh read after such a write.
 

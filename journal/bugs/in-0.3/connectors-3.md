@@ -9,10 +9,12 @@ Of 200 reads at a rate of 50, about 75 were answered in 40 s, after 14,000 reque
 One request's 503 moved the client, which aborted all the others. They were sent again at once.
 
 ## Fix
-A request that is shed waits for `Retry-After` at the same node. The client moves only if that node has answered nothing meanwhile.
+A request that is shed waits for `Retry-After` at the same node. The client moves only if it is shed again.
+
+The first fix stayed for as long as the node answered anything. A tester showed that edits then never left a node with a full disk (again-4).
 
 ## Cost
 A node that is overloaded throughout is left about a second later.
 
 ## Tests
-"a node that sheds one request and answers others is not left".
+"a node is left only once it has shed a request twice".

@@ -9,11 +9,17 @@ Found by a tester of the page.
 The highest share counts, and nothing ended the old one. Shares compared names exactly, while walls and revocations did not. A share's name was split at spaces.
 
 ## Fix
-The page and the command end the shares that give another role, after they have made the new one. Shares and walls compare names by one rule. The name is taken whole, and the error asks for a sign-in name.
+The page and the command end the shares that give another role, after they have made the new one. A share is made with the spelling of the one person or group that it can mean, among those who have signed in. The name is taken whole, and the error asks for a sign-in name.
 The row says "Whoever signs in as", since an editor may not list people, and so an address in the place of a name cannot be noticed.
 
 ## Cost
-A share that missed by its case begins to apply at the upgrade. Two sign-in names that differ only in case now share their shares, as they did their walls.
+Making a share reads the list of credentials.
+
+## What the first fix brought in
+It matched shares without regard to case. A tester showed that this let in a second person, whose `sub` differed only so (again-2). Shares are matched exactly again.
+
+## Left
+A share in the wrong case, for someone who has never signed in, still misses.
 
 ## Tests
-Those of [access-7](access-7.md).
+`TestAShareFindsItsPersonInAnotherCaseAndNobodyElse`, and the browser test of [access-7](access-7.md).

@@ -87,7 +87,6 @@ export class Client {
   /** Requests that have gone unanswered since one was last answered. */
   failures = 0;
 
-  private answers = 0;
   private current = 0;
   private home: string;
   private lookedHome = 0;
@@ -458,14 +457,13 @@ export class Client {
   }
 
   private async persist<T>(attempt: (link: Link) => Promise<T>, signal?: AbortSignal): Promise<T> {
-    let answersWhenShed = -1;
+    let sheds = 0;
     for (;;) {
       signal?.throwIfAborted();
       const { link, leave, credential } = this;
       try {
         const result = await attempt(link);
         this.failures = 0;
-        this.answers++;
         return result;
       } catch (error) {
         if (error instanceof OwnError) throw error.cause;
@@ -474,9 +472,8 @@ export class Client {
         if (isFinal(error)) throw error;
         signal?.throwIfAborted();
         if (leave.signal.aborted) continue; // Another request has already moved on.
-        // A node that sheds some requests may be answering others, which a move would abort. It is left once it answers none.
-        if (error instanceof Problem && error.code === "overloaded" && answersWhenShed < this.answers) {
-          answersWhenShed = this.answers;
+        // A node that sheds some requests may be answering others, which a move would abort. So each node is asked twice.
+        if (error instanceof Problem && error.code === "overloaded" && ++sheds % 2 === 1) {
           await pause(Math.max(error.retryAfterMs, shedMs) * (1 + Math.random() / 2));
           continue;
         }

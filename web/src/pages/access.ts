@@ -4,7 +4,6 @@ import type { Client, Spread, Wall } from "../client";
 import type { Visit } from "./connect";
 import { type Child, h } from "./dom";
 import { showPage } from "./frame";
-import { spelling } from "./sharing";
 import { staleNote } from "./stale";
 
 interface Credential {
@@ -56,6 +55,9 @@ function groupFields() {
   reset();
   return { dom, reset, values };
 }
+
+/** A name or a group as a wall compares it. */
+const spelling = (name: string): string => name.toLowerCase().trim().replace(/\s+/g, " ").normalize();
 
 /** Says which of a wall's names and groups no credential has had. A slip there keeps nobody out. */
 function strangersIn(wall: Wall, known: Credential[]): HTMLElement | string {

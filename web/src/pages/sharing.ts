@@ -3,9 +3,6 @@ import type { Visit } from "./connect";
 import { h } from "./dom";
 import { staleNote } from "./stale";
 
-/** A name or a group as nodes compare it. */
-export const spelling = (name = ""): string => name.toLowerCase().trim().replace(/\s+/g, " ").normalize();
-
 /** Opens the list of a document's shares. */
 export function shareButton(visit: Visit, doc: string): HTMLElement {
   return h("button", { class: "tab", onclick: () => showShares(visit, doc) }, "Share");
@@ -46,8 +43,10 @@ function showShares({ client, me }: Visit, doc: string): void {
   async function replace(share: Share): Promise<void> {
     await client.share(doc, share);
     whom.value = "";
-    for (const old of await client.shares(doc)) {
-      const isTheirs = spelling(old.name) === spelling(share.name) && spelling(old.group) === spelling(share.group);
+    const all = await client.shares(doc);
+    const made = all.find(({ id }) => id === share.id) ?? share; // The node may have mended its spelling.
+    for (const old of all) {
+      const isTheirs = old.name === made.name && old.group === made.group;
       if (isTheirs && old.role !== share.role) await client.unshare(doc, old.id);
     }
   }
