@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -128,4 +129,23 @@ func TestHalfAliveSiteIsNoWorseThanDead(t *testing.T) {
 func TestHalfAliveSealedSiteIsNoWorseThanDead(t *testing.T) {
 	t.Parallel()
 	eachSeed(t, *seeds/4, func(n uint64, trace io.Writer) error { return besideAnAilingSite(sealSeeds+n%sealSeeds, trace) })
+}
+
+func TestBugASiteThatHasOnlyLimpedCannotStandInForALostOne(t *testing.T) {
+	known.Bug(t, "K26", "stuck: two running sites")
+	w := NewWorld(1, Setup{Docs: docIn[:1], Seals: true, Limit: mesh.Shards * 1e9, Period: time.Hour, Tuning: replica.Standard}, nil)
+	w.found()
+	limper := w.sites[2].process
+	for range 20 {
+		limper.resume()
+		w.run(100 * time.Millisecond)
+		limper.paused = true
+		w.run(1500 * time.Millisecond)
+	}
+	w.stop(1)
+	limper.resume()
+	w.run(10 * time.Second)
+	if a := w.call(limper, docIn[0], &pendingRequest{request: &replica.Read{Doc: docIn[0], Fresh: true}}); a.Err != nil {
+		t.Errorf("stuck: two running sites answer %v", a.Err)
+	}
 }

@@ -2,7 +2,9 @@ package view
 
 import (
 	"testing"
+	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -86,5 +88,17 @@ func TestADiskIsRelocatedOnlyWhileItRunsAtAnotherAddress(t *testing.T) {
 		if hard.Relocated != (location != 7) {
 			t.Errorf("at %d, relocated: %v", location, hard.Relocated)
 		}
+	}
+}
+
+// The old A and B still work together, out of C's hearing.
+func TestBugCopiesAtTheirOldAddressesFormASecondCluster(t *testing.T) {
+	known.Bug(t, "disks-10", "a second cluster")
+	k := founded(t)
+	oldA, oldB := k.sites[a], k.sites[b]
+	k.restart(a)
+	k.restart(b)
+	if k.run(5 * time.Second); k.sites[a].MayWrite() && oldA.MayWrite() && oldB.MayWrite() {
+		t.Error("a second cluster has formed")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/node/congestion"
 )
 
@@ -15,21 +16,12 @@ func TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce(t *testing.T) {
 	defer a.mu.Unlock()
 	l, began := a.links["b/1"], a.now()
 	l.pacing.window = congestion.New(time.Second)
-	open := func(now time.Duration) {
-		for range maxBulkConns {
-			end, _ := net.Pipe()
-			c := l.newConn(socket{end, end}, forBulk, true, 0)
-			c.Greet(1, now)
-			l.bulkConns = append(l.bulkConns, c)
-		}
-		l.dispatch(now)
-	}
-	open(began)
+	l.openIdleConns(began)
 	late := began + 2*time.Second
 	l.bulkConns[0].chunkTaken(late)
 	l.maintainBulkConns(late)
 	l.bulkConns[1].chunkTaken(late)
-	open(late)
+	l.openIdleConns(late)
 	onTheLine := 0
 	for _, c := range l.bulkConns {
 		onTheLine += c.inFlight
@@ -37,4 +29,27 @@ func TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce(t *testing.T) {
 	if onTheLine > 2*chunkSize || onTheLine+l.queue.bytes != (maxBulkConns-2)*chunkSize {
 		t.Errorf("%d chunks are on the line, and %d wait", onTheLine/chunkSize, l.queue.bytes/chunkSize)
 	}
+}
+
+func TestBugAPasteFloodsALineBeforeItIsKnownToBeNarrow(t *testing.T) {
+	known.Bug(t, "record-3", "at once")
+	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
+	a.SendBulk("b/1", 1, noise(4<<20))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l := a.links["b/1"]
+	if l.openIdleConns(a.now()); l.queue.bytes == 0 {
+		t.Error("all of it is on the line at once")
+	}
+}
+
+// openIdleConns gives a link bulk connections that lead nowhere.
+func (l *link) openIdleConns(now time.Duration) {
+	for range maxBulkConns {
+		end, _ := net.Pipe()
+		c := l.newConn(socket{end, end}, forBulk, true, 0)
+		c.Greet(1, now)
+		l.bulkConns = append(l.bulkConns, c)
+	}
+	l.dispatch(now)
 }

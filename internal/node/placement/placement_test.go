@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -331,4 +332,17 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Claims are renewed by the wall clock after each restore, and it was an hour slow at the second.
+func TestBugAnOldTableBringsBackMovesAfterARestoreUnderSlowClocks(t *testing.T) {
+	known.Bug(t, "upkeep-6", "has moved back")
+	var givenUp, current Table
+	givenUp.Give(0, 0, "then")
+	givenUp.Renew(0, 0, 2*3_600_000)
+	current.Give(0, 0, "now")
+	current.Renew(0, 0, 3_600_000)
+	if current.Merge(&givenUp); current.Host(0, 0) != "now" {
+		t.Error("the shard has moved back")
+	}
 }

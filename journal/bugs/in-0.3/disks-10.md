@@ -29,3 +29,4 @@ Moving two sites to new addresses at once now takes an override, which loses not
 
 ## Tests
 `TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced` and `TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced`.
+`TestBugCopiesAtTheirOldAddressesFormASecondCluster` shows what is left.

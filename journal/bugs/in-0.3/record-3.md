@@ -24,3 +24,4 @@ After a jam, large edits on that link are paced until it has been idle for 15 s.
 
 ## Tests
 `TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce`, `TestAPayloadIsTakenFromAReplyThatWasGivenUp` and `TestLongPongsAreSpacedOutOnlyWhileTheyAreNotGettingThrough`.
+`TestBugAPasteFloodsALineBeforeItIsKnownToBeNarrow` shows how the jam still begins. To pace every paste would cost wide lines several round trips.
