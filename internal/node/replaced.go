@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
+	"net"
+	"os"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -14,7 +16,16 @@ import (
 
 // location names the node's peer address.
 func (c Config) location() uint32 {
-	return crc32.ChecksumIEEE([]byte(cmp.Or(c.Self.Peer, c.Self.PeerListen)))
+	machine, _ := os.Hostname()
+	return crc32.ChecksumIEEE([]byte(onMachine(cmp.Or(c.Self.Peer, c.Self.PeerListen), machine)))
+}
+
+// onMachine completes an address that would be the same on any machine.
+func onMachine(address, machine string) string {
+	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return net.JoinHostPort(machine, port)
+	}
+	return address
 }
 
 func (n *Node) hearDisplaced(from *directory.Peer, message []byte) {

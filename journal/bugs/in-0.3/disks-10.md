@@ -16,12 +16,13 @@ At first a new directory counted too. But two processes on one machine cannot sh
 
 Having a fenced process exit was the other choice. Its supervisor would start it again, as the later process, and the two would take turns.
 
-## What no build can prevent
-Let both old processes run on, cut off from c. Start a and b again on copies of their disks, on machines that look the same from within: the same address.
+## What is left
+Let both old processes run on, cut off from c. Start a and b again on copies of their disks, on machines that are the same in all that a process can read.
 All that c and the new processes can read or hear is then just what it would be if a and b had lost power and rebooted. In that case they must go on with no operator.
 All that the old pair can hear is just what it would be if c had been lost, and then they must go on too. So both go on. To prevent it, either every power cut at two sites needs an operator, or two sites cannot work without the third.
 
-What is left is that case, with one such copy beside an empty disk too, and an override that is given while the old pair runs.
+An independent check agreed that no build can prevent that, and that this one leaves more. It knows a machine only by its peer address, or by its host name if that address has no host.
+A machine's ID or the directory's inode would catch more copies, and call for more overrides. So what is left is any copy at its old address, beside an empty disk too, and an override that is given while the old pair runs.
 So is a copy that an earlier release wrote, which has no address, and a third site that has moved too: three new addresses are taken for a move of the whole cluster. The old pair is fenced as soon as either reaches c. Edits that only it acknowledged are then on its disks alone.
 
 ## Cost
