@@ -58,6 +58,8 @@ export async function startSecure(t: TestContext, settings = "", env = {}) {
     urls,
     nodes,
     issue: (name: string, role: string, ...flags: string[]) => run("credential", name, `--role=${role}`, "--docs=*", ...flags),
+    /** An editor's credential for no document but those that are shared with them. */
+    issueGuest: (name: string) => run("credential", name, "--role=editor", "--docs=own"),
     administer: (...args: string[]) => run(...args, ...admin),
     /** Starts the first node again with wrong addresses for all its links, so that it hears nobody. */
     async restartCutOff(): Promise<void> {

@@ -40,6 +40,13 @@ func (p *Plan) Emit(strength text.Strength) Difference {
 		}
 		return true
 	})
+	for _, id := range p.held {
+		key := placePrefix + string(id)
+		place, token := p.Base().choosePlace(id, p.Base().source.Heads(key))
+		if _, hasMoved := moved[id]; !hasMoved && place.State != Gone {
+			values.Writes = append(values.Writes, text.Write{Key: key, Value: placement{place.State, place.Order, token, place.By}.encode()})
+		}
+	}
 	if len(values.Looks)+len(values.Paints)+len(values.Writes) > 0 {
 		d.Values = &values
 	}

@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -20,12 +21,21 @@ type Plan struct {
 	named int
 	// uses counts the paragraphs that answer to each ID. It is nil until it is needed.
 	uses map[ID]int
+	held []ID // see HoldPlace
 }
 
 // NewPlan begins the edit with an ID. New names are drawn from the key, which no other edit of the document may have.
 func NewPlan(base *Sheet, edit string, key uint64) *Plan {
 	d := newDraft(base)
 	return &Plan{Sheet: Open(d), draft: d, edit: edit, key: key}
+}
+
+// HoldPlace has the edit state an object's place again, though it stays there.
+// A removal that races with the edit then leaves the object Loose, and not Gone.
+func (p *Plan) HoldPlace(id ID) {
+	if !slices.Contains(p.held, id) {
+		p.held = append(p.held, id)
+	}
 }
 
 // Base is the sheet that the plan began with.

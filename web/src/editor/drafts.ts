@@ -8,6 +8,9 @@ const askEveryMs = 100;
 
 type Release = () => void;
 
+let signingOut: BroadcastChannel | undefined;
+let isSignedOut = false;
+
 const owner = (me: Me) => `draft ${JSON.stringify(me.secure ? me.name : "")} `;
 const prefix = (doc: string, me: Me) => `${owner(me)}${doc} `;
 const keysFrom = (start: string) => Object.keys(localStorage).filter((key) => key.startsWith(start));
@@ -24,7 +27,19 @@ export const outboxKeys = (doc: string, me: Me) => draftKeys(`${doc}~outbox`, me
 /** The documents in which a person has unsaved changes on this computer. */
 export const draftedDocuments = (me: Me) => [...new Set(keysFrom(owner(me)).map((key) => key.slice(owner(me).length).split(/[ ~]/)[0]))];
 
+/** The person's other tabs are told, since they would store their drafts again. */
 export function discardDrafts(me: Me): void {
+  if (keysFrom(owner(me)).length > 0) signingOut?.postMessage(owner(me));
+  stopKeeping(me);
+}
+
+export function onDraftsDiscarded(me: Me, listener: () => void): void {
+  signingOut = new BroadcastChannel("signing out");
+  signingOut.onmessage = ({ data }) => data === owner(me) && (stopKeeping(me), listener());
+}
+
+function stopKeeping(me: Me): void {
+  isSignedOut = true;
   for (const key of keysFrom(owner(me))) localStorage.removeItem(key);
 }
 
@@ -35,7 +50,7 @@ export function loadDraft<T = Draft>(key: string): T | undefined {
 /** Reports whether the browser had room. If not, no older draft is left to be mistaken for this one. */
 export function storeDraft(key: string, draft: object | undefined): boolean {
   try {
-    if (draft) localStorage.setItem(key, JSON.stringify(draft));
+    if (draft && !isSignedOut) localStorage.setItem(key, JSON.stringify(draft));
     else localStorage.removeItem(key);
     return true;
   } catch {

@@ -1,5 +1,5 @@
 import { type Draft, newWriter, Session, Sync } from "../client";
-import type { Visit } from "../pages/connect";
+import { mayChangeText, type Visit } from "../pages/connect";
 import { claim, claimBack, draftKey, draftKeys, loadDraft } from "./drafts";
 
 const patienceMs = 10_000;
@@ -19,7 +19,7 @@ export async function open({ client, me }: Visit, doc: string): Promise<Opened> 
   for (const key of draftKeys(doc, me).sort((a, b) => Number(b === left?.key) - Number(a === left?.key))) {
     const release = await (key === left?.key ? claimBack(key, AbortSignal.timeout(patienceMs)) : claim(key, { ifAvailable: true }));
     const draft = release && loadDraft(key);
-    if (draft) return { sync: await Session.resume(client, doc, draft), key, draft };
+    if (draft) return { sync: await resume({ client, me }, doc, draft), key, draft };
     release?.();
   }
 
@@ -29,6 +29,11 @@ export async function open({ client, me }: Visit, doc: string): Promise<Opened> 
   const key = draftKey(doc, me, writer);
   const [snapshot] = await Promise.all([caughtUp ?? client.read(doc), claim(key)]);
   return { sync: new Sync(writer, snapshot), key };
+}
+
+/** What the person may no longer save is set aside. It must not pass for the contract, or enter it unasked once they may edit again. */
+export function resume({ client, me }: Visit, doc: string, draft: Draft, signal?: AbortSignal): Promise<Sync> {
+  return Session.resume(client, doc, mayChangeText(me) ? draft : { ...draft, exactlyAt: undefined }, signal);
 }
 
 /** Tells this tab's next page where this one left off. */

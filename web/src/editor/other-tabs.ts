@@ -2,6 +2,7 @@ import { type Draft, isFinal, Session } from "../client";
 import type { Visit } from "../pages/connect";
 import type { Overlap } from "../sync/overlap";
 import { claim, draftKeys, loadDraft, onAskedBack, outboxKeys, storeDraft, Unstored } from "./drafts";
+import { resume } from "./open";
 
 /** What the open page is told of another tab's draft. */
 export interface Heir {
@@ -85,7 +86,7 @@ export class OtherTabs {
       keep: (next?: Draft) => void storeDraft(key, next),
       schedule: (flush: () => void) => void setTimeout(flush),
     };
-    const sync = await Session.resume(client, doc, draft, signal);
+    const sync = await resume(this.visit, doc, draft, signal);
     signal.throwIfAborted();
     const session = (job.session = new Session(client, doc, sync, host, author));
     signal.addEventListener("abort", () => session.close());

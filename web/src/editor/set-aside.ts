@@ -5,6 +5,7 @@ import { quote } from "./overlaps";
 
 const explanation =
   "Nobody can tell any more where these belong, or whether they were saved before the browser or the network failed. " +
+  "Or you were no longer allowed to make them. " +
   "Select the words that each should replace, and put yours there. If yours are there already, discard the change.";
 
 const labels: Record<string, string> = {

@@ -17,7 +17,7 @@ export class Versions {
     mayName: boolean,
     private mayRestore: boolean,
   ) {
-    const input = h("input", { placeholder: "Sent to the buyer", "aria-label": "Name for this version", required: true });
+    const input = h("input", { placeholder: "Sent to the buyer", "aria-label": "Name for this version", required: true, maxlength: 128 });
     const onsubmit = (event: Event) => {
       event.preventDefault();
       void this.attempt(() => this.name(input));
@@ -39,6 +39,8 @@ export class Versions {
   private async name(input: HTMLInputElement): Promise<void> {
     const { client, doc, sync, author } = this.editor.session;
     const name = slug(input.value);
+    const lost = [...input.value].find((character) => /[\p{L}\p{N}]/u.test(character) && slug(character) === "");
+    if (lost) throw new Error(`A name can have only the letters a to z and digits, and not “${lost}”.`);
     if (name === "") throw new Error("A name needs at least one Latin letter or digit.");
     await this.editor.session.saved();
     await client.call(`/v1/docs/${doc}/versions/${name}`, { method: "PUT", body: { version: sync.version, author } });

@@ -1,5 +1,5 @@
 import { Client, isFinal, type Me, type Node } from "../client";
-import { discardDrafts, draftedDocuments } from "../editor/drafts";
+import { discardDrafts, draftedDocuments, onDraftsDiscarded } from "../editor/drafts";
 import { h } from "./dom";
 import { ask, showPage } from "./frame";
 import { endSignOn, goToProvider, hasTriedSignOn, offersSignOn, onSharedCredential, returnFromProvider, sharedCredential } from "./sign-on";
@@ -10,7 +10,7 @@ export interface Visit {
   me: Me;
 }
 
-const whoAmI = (client: Client) => client.call<Me>("/v1/me", { query: { doc: location.pathname.match(/^\/d\/(.+)/)?.[1] } });
+export const whoAmI = (client: Client) => client.call<Me>("/v1/me", { query: { doc: location.pathname.match(/^\/d\/(.+)/)?.[1] } });
 
 /** Finds a node that answers, and signs in if it asks for that. */
 export async function connect(): Promise<Visit> {
@@ -37,6 +37,7 @@ export async function connect(): Promise<Visit> {
     });
   client.writeAs(me.secure ? me.name : "editor");
   onSharedCredential((credential) => !credential && !sessionStorage.getItem("credential") && location.assign("/"));
+  onDraftsDiscarded(me, () => (sessionStorage.clear(), location.assign("/")));
   const discover = async () => {
     await client.discover();
     if (client.nodes[0].url === location.origin) localStorage.setItem("nodes", JSON.stringify(client.nodes));
@@ -131,3 +132,6 @@ export function chooseName(me: Me): Promise<string> {
 }
 
 export const mayEdit = (me: Me) => me.may_edit !== false && (me.role === "editor" || me.role === "administrator");
+
+/** Whether their typing may change the agreed text. */
+export const mayChangeText = (me: Me) => mayEdit(me) && !me.suggest_only;

@@ -1,4 +1,4 @@
-import { type Host, Session } from "../client";
+import { type Host, isFinal, Session } from "../client";
 import { Authors } from "../editor/authors";
 import { EditorContext } from "../editor/context";
 import { storeDraft } from "../editor/drafts";
@@ -22,9 +22,9 @@ import type { Styles } from "../structure/protocol";
 import type { Change } from "../sync/change";
 import type { Overlap } from "../sync/overlap";
 import { type Layout, TextView } from "../view/text-view";
-import { chooseName, displayName, mayEdit, signIn, type Visit } from "./connect";
+import { chooseName, displayName, mayChangeText, mayEdit, signIn, type Visit, whoAmI } from "./connect";
 import { h } from "./dom";
-import { brand } from "./frame";
+import { brand, showPage } from "./frame";
 import { shareButton } from "./sharing";
 
 /** A little longer than a held key takes to start repeating. */
@@ -53,6 +53,8 @@ class EditorPage implements Host {
   private setAside: SetAsidePanel;
   private versions: Versions;
   private signingIn = false;
+  /** The latest refusal after which the person's rights were looked up. */
+  private lookedInto?: Error;
   /** When the last key was pressed, if all it did was delete. */
   private deletedAt = -Infinity;
 
@@ -69,18 +71,19 @@ class EditorPage implements Host {
     this.structure = new StructureTools(this.editor, visit, () => this.review.flush());
     this.find = new Find(this.editor, this.structure);
     this.review = new ReviewTools(this.editor, visit, (changes) => this.noteKey(changes));
-    this.title = new Title(this.editor, mayEdit(visit.me) && !visit.me.suggest_only);
+    this.title = new Title(this.editor, mayChangeText(visit.me));
     this.otherTabs = new OtherTabs(visit, this.session, [opened.key, this.review.outbox.key], {
       overlaps: (overlaps) => this.overlaps.add(overlaps),
       adopt: (finished) => this.adopt(finished),
     });
     this.indicator = new Indicator(this.session, this.review.outbox, this.otherTabs, this.title);
+    this.review.outbox.kept = () => this.indicator.refresh();
     this.outline = new Outline(this.view, () => this.structure.headings());
     this.presence = new Presence(this.view, this.session);
     this.authors = new Authors(this.editor);
     this.overlaps = new Overlaps(this.view);
     this.setAside = new SetAsidePanel(this.view, this.session, (change) => this.structure.placer(change));
-    this.versions = new Versions(this.editor, mayEdit(visit.me), mayEdit(visit.me) && !visit.me.suggest_only);
+    this.versions = new Versions(this.editor, mayEdit(visit.me), mayChangeText(visit.me));
   }
 
   async start(styles: Promise<Styles>): Promise<void> {
@@ -188,6 +191,7 @@ class EditorPage implements Host {
   private watchSession(): void {
     this.otherTabs.exchange(this.hasUnstored);
     this.indicator.refresh();
+    void this.followRights();
     if (!this.session.signedOut || this.signingIn) return;
     this.signingIn = true;
     void signIn(this.visit.client, this.visit.me).then(() => {
@@ -195,6 +199,29 @@ class EditorPage implements Host {
       this.signingIn = false;
       this.view.focus();
     });
+  }
+
+  /** A page shows no more than its person may now read, and no typing that they may no longer save. */
+  private async followRights(): Promise<void> {
+    const { session, visit, doc } = this;
+    const isBarred = (error: unknown): error is Error => isFinal(error) && [403, 404].includes(error.status);
+    if (session.refusal === this.lookedInto || !isBarred(session.refusal)) return;
+    this.lookedInto = session.refusal;
+    const reading = await visit.client.read(doc, { to: 0 }).catch((error: unknown) => error);
+    if (isBarred(reading)) {
+      session.close();
+      session.sync.lost = true; // If they are let in again, their typing waits for them to place it.
+      this.keep(session.sync.draft());
+      const kept = session.sync.unsaved && h("p", {}, "What you had typed and not yet saved is kept in this browser.");
+      return void showPage(
+        "Quillmesh",
+        h("h1", {}, "You can no longer open this document"),
+        h("p", { class: "lede" }, reading.message),
+        kept,
+      );
+    }
+    const me = await whoAmI(visit.client).catch(() => visit.me);
+    if (mayChangeText(visit.me) && !mayChangeText(me) && !this.hasUnstored) location.reload();
   }
 
   private addTools(): void {

@@ -15,9 +15,11 @@ export function showPage(title: string, ...content: Child[]): HTMLElement {
   return main;
 }
 
+export const endNotice = () => document.querySelector(".notice")?.remove();
+
 /** Shows a message at the foot of the page, until it is closed or another takes its place. */
 export function tell(message: string): void {
-  document.querySelector(".notice")?.remove();
+  endNotice();
   const close = h("button", { class: "link", onclick: () => notice.remove() }, "Close");
   const notice: HTMLElement = h("div", { class: "notice", role: "alert" }, message, close);
   document.body.append(notice);

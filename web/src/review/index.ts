@@ -1,6 +1,6 @@
 import type { Byline, Review } from "../client";
 import type { EditorContext } from "../editor/context";
-import { mayEdit, type Visit } from "../pages/connect";
+import { mayChangeText, mayEdit, type Visit } from "../pages/connect";
 import { h } from "../pages/dom";
 import { sentence } from "../pages/words";
 import { tell } from "../pages/frame";
@@ -54,7 +54,7 @@ export class ReviewTools {
     const { view, session } = editor;
     const { me } = visit;
     const redraw = () => this.redraw();
-    this.mayDecide = mayEdit(me) && !me.suggest_only;
+    this.mayDecide = mayChangeText(me);
     this.outbox = new Outbox(session, me);
     this.margin = new Margin(view);
     this.untracked = new Untracked(editor);
@@ -129,7 +129,8 @@ export class ReviewTools {
   /** Those that were typed in this editor. Others may carry a reason or formatting, which a copy would lack. */
   private ownSuggestions(): { id: string; changes: Change[] }[] {
     const { me } = this.visit;
-    const isTyped = ({ item }: SuggestionMark) => item.id.startsWith(`${me.secure ? me.name : "editor"}/`) && item.reason === "";
+    const isTyped = ({ item }: SuggestionMark) =>
+      item.id.startsWith(`${me.secure ? me.name : "editor"}/`) && item.reason === "" && !item.patches.some(({ slice }) => slice);
     return this.board.marks
       .filter((mark) => mark.kind === "suggestions")
       .filter((mark) => this.isOwn(mark) && mark.item.state === "pending" && isTyped(mark))
@@ -241,7 +242,11 @@ export class ReviewTools {
     const step = (direction: 1 | -1) => board.step(direction, ["conflicts"]) as Promise<ConflictMark | undefined>;
     board.activate(mark.key);
     const decide = (decision: Decision) => this.outbox.decide(decision);
-    new ConflictDialog(this.editor, { mayDecide, decide, step, done: (settled) => board.hide(settled) }, mark);
+    new ConflictDialog(
+      this.editor,
+      { mayDecide, decide, send: (item) => this.outbox.send(item), step, done: (settled) => board.hide(settled) },
+      mark,
+    );
   }
 
   private redraw(): void {

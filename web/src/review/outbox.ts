@@ -1,4 +1,4 @@
-import { type Ack, type Held, isFinal, type Me, type Session, type StructureOperation } from "../client";
+import { type Ack, type Held, isFinal, type Me, type Patch, type Session, type StructureOperation } from "../client";
 import { pause } from "../client/client";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import type { Change } from "../sync/change";
@@ -27,6 +27,8 @@ export interface Outgoing {
   withdraws?: string;
   /** The shorter suggestions that it grew from. Their positions count from its start. */
   earlier?: Change[];
+  /** The words that it moves, which its new words have in this order. Their positions count from its start. */
+  moved?: Change[];
   /** It has been sent, so its ID stands for this body for good, and any page may repeat it. */
   isFixed?: boolean;
   /** For showing to the person: the words that it is about, and those that they typed. */
@@ -50,6 +52,8 @@ export class Outbox {
   stored = true;
   /** Called when one has been confirmed, refused, discarded or taken over from another page. */
   changed = () => {};
+  /** Called whenever one may have begun or ceased to wait. */
+  kept = () => {};
   /** Called once for each suggestion that an earlier page, or another, has yet to save. Only one that is held has a `place`. */
   inherited = async (_item: Outgoing, _place?: Change[]) => {};
 
@@ -176,6 +180,7 @@ export class Outbox {
   private store(): void {
     const free = this.items.filter((item) => !this.heldFor(item));
     this.stored = storeDraft(this.key, free.length > 0 ? free : undefined);
+    this.kept();
   }
 
   private heldFor(item: Outgoing): Held<Outgoing> | undefined {
@@ -268,9 +273,27 @@ function isObsolete({ body, operations }: Outgoing): boolean {
   return all.some(({ op, set }) => ["enter_cell", "leave_table", "move_object"].includes(op) || (set as { hidden?: boolean })?.hidden);
 }
 
-function bodyOf({ route, typed, external }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
+function bodyOf({ route, typed, external, moved = [] }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
   const inOffsets = changes.map(({ from, to, insert }) => ({ from: sync.toOffset(from), to: sync.toOffset(to), insert }));
   if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, external, author };
-  const patches = inOffsets.filter((change) => !isEmpty(change)).map(({ from, to, insert }) => ({ at: from, delete: to - from, insert }));
+  const sources = moved.map(({ from, to, insert }) => ({
+    from: sync.toOffset(changes[0].from + from),
+    to: sync.toOffset(changes[0].from + to),
+    insert,
+  }));
+  const patches = inOffsets.filter((change) => !isEmpty(change)).flatMap((change) => patchesOf(change, sources, sync.version));
   return patches.length > 0 ? { base: sync.version, mode: "suggest", author, patches } : undefined;
+}
+
+/** Moved words are copied from their place, so that they bring their formatting, notes and links. */
+function patchesOf({ from: at, to, insert }: Change, sources: Change[], version: string): Patch[] {
+  const patches: Patch[] = [];
+  for (const { insert: words, ...range } of sources) {
+    const start = insert.indexOf(words);
+    if (start < 0) continue;
+    if (start > 0) patches.push({ at, insert: insert.slice(0, start) });
+    patches.push({ at, copy: { version, ...range } });
+    insert = insert.slice(start + words.length);
+  }
+  return insert === "" && at === to ? patches : [...patches, { at, delete: to - at, insert }];
 }

@@ -61,3 +61,17 @@ export function remainder(longer: Change, shorter: Change, end: number, changes:
 }
 
 export const isEmpty = ({ from, to, insert }: Change) => from === to && insert === "";
+
+export const inOrder = (changes: readonly Change[]) => changes.toSorted((a, b) => a.from - b.from || a.to - b.to);
+
+/** Whether a selection has a suggestion's new words, or any that it strikes through. */
+export const covers = (range: Range, suggested: Range) =>
+  range.from < suggested.to && (suggested.from < range.to || suggested.to === range.to);
+
+/** The parts of a range that some sorted suggestions leave, each with the new words that follow it there. */
+export function partsBetween(range: Range, suggested: readonly Change[]): Change[] {
+  return [...suggested, undefined].map((next, i) => {
+    const from = Math.min(suggested[i - 1]?.to ?? range.from, range.to);
+    return { from, to: Math.max(from, next?.from ?? range.to), insert: next && next.to <= range.to ? next.insert : "" };
+  });
+}

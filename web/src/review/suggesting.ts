@@ -2,10 +2,13 @@ import type { Session } from "../client";
 import { pause } from "../client/client";
 import type { CatchUp, Edit } from "../client/protocol";
 import type { EditorContext } from "../editor/context";
+import { tell } from "../pages/frame";
 import { type Change, countPoints } from "../sync/change";
+import { mostSteps } from "../view/history";
 import { moveRange, type Range, touches } from "../view/positions";
+import type { Intent } from "../view/text-view";
 import type { Outbox, Outgoing } from "./outbox";
-import { acceptedAt, disturbs, extend, isEmpty, precedes, remainder, shorten } from "./proposal";
+import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
 const pauseMs = 2500;
@@ -15,6 +18,7 @@ const handoverMs = 5000;
 /** One of the person's own suggestions. */
 export interface Own {
   id: string;
+  /** Typing goes on from the first. */
   changes: Change[];
 }
 
@@ -26,6 +30,10 @@ interface Proposal extends Own {
   blank?: boolean;
   /** The shorter suggestions that it takes the place of, latest first. Any may be accepted before it is withdrawn. */
   earlier: Change[];
+  /** The ranges that it cuts, each with its words. */
+  moved: Change[];
+  /** The person's suggestions that were cut with those. Undo suggests them again. */
+  replaced: Change[];
 }
 
 export interface SuggestingHost {
@@ -45,7 +53,11 @@ export class Suggesting {
   /** Suggestions that are being replaced or taken back, and so are no longer drawn. */
   private withdrawn = new Set<string>();
   /** What undo takes back, oldest first. */
-  private made: string[] = [];
+  private made: Proposal[] = [];
+  /** What redo suggests again, latest last. */
+  private undone: Proposal[] = [];
+  /** What was last cut, with the words that went on the clipboard. */
+  private cut?: { proposal: Proposal; words: string };
   /** The person's suggestion whose new words the cursor is just after. */
   private beforeCursor?: Change;
   private timer?: ReturnType<typeof setTimeout>;
@@ -64,6 +76,8 @@ export class Suggesting {
       "Ctrl-Backspace": () => this.takeBack("word"),
       "Alt-Backspace": () => this.takeBack("word"),
       "Mod-z": () => this.on && this.undo(),
+      "Mod-y": () => this.on && this.redo(),
+      "Shift-Mod-z": () => this.on && this.redo(),
     });
     document.addEventListener("visibilitychange", () => this.close());
   }
@@ -74,7 +88,8 @@ export class Suggesting {
 
   set on(on: boolean) {
     this.close();
-    this.editor.view.intercept = on ? (changes) => this.take(changes) : undefined;
+    this.editor.view.intercept = on ? (changes, intent) => this.take(changes, intent) : undefined;
+    this.editor.view.asDrawn = on ? (range) => this.asDrawn(range) : undefined;
   }
 
   /** Those that the cluster does not list yet. */
@@ -92,10 +107,10 @@ export class Suggesting {
   close(): void {
     const proposal = this.open;
     if (!proposal) return;
-    const { id, outgoing } = proposal;
+    const { outgoing } = proposal;
     this.open = undefined;
     if (proposal.blank && !outgoing.withdraws) return this.outbox.discard(outgoing);
-    if (!proposal.blank) this.made.push(id);
+    if (!proposal.blank) this.made = [...this.made, proposal].slice(-mostSteps);
     this.sent.push(proposal);
     void this.outbox.send(outgoing).then(() => setTimeout(() => this.forget(outgoing), outgoing.refusal ? 0 : handoverMs));
   }
@@ -117,7 +132,7 @@ export class Suggesting {
     if (changes) {
       const [{ from: start }] = changes;
       const earlier = (outgoing.earlier ?? []).map((shorter) => shifted(shorter, start));
-      const inherited = { id, changes, outgoing, earlier };
+      const inherited = { id, changes, outgoing, earlier, moved: [], replaced: [] };
       const beside = changes.length === 1 && !this.hides(id) && this.ownAt(changes[0]);
       const typed = this.proposals.find((proposal) => proposal === beside && proposal.outgoing.reword && !begunBefore.has(proposal));
       this.sent.push(inherited);
@@ -165,27 +180,72 @@ export class Suggesting {
     this.beforeCursor = own?.to === selection.from && own.to === selection.to ? own : undefined;
   }
 
-  private take(changes: Change[]): true {
+  private take(changes: Change[], intent: Intent): true {
     const [change] = changes;
     const { from, to } = this.editor.view.selection;
     const backspace = from === to && change.to === from && change.insert === "";
     this.host.typed(changes);
     if (changes.length > 1) {
-      this.close();
-      this.update(this.begin(changes), changes, change.to);
-      this.close();
+      this.update(this.begin(changes), change, change.to);
+      if (!canGrow(this.open!)) this.close();
+    } else if (intent.cut) {
+      this.takeCut(change);
     } else if (!backspace || !this.takeBack("character")) {
-      const proposal = this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
+      const proposal = this.beginMove(change) ?? this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
       const [suggested] = proposal.changes;
       if (precedes(change, suggested)) {
         const earlier = this.frontOf(suggested);
         this.replaceFront(proposal, change.from, earlier + change.insert);
       } else {
         const longer = extend(suggested, change);
-        this.update(proposal, [longer], backspace ? change.from : longer.to);
+        this.update(proposal, longer, backspace ? change.from : longer.to);
       }
     }
     return true;
+  }
+
+  private get allOwn(): Own[] {
+    const all = [...(this.open ? [this.open] : []), ...this.sent.filter((proposal) => !proposal.disturbed), ...this.host.listed()];
+    return all.filter(({ id }, i) => !this.hides(id) && all.findIndex((other) => other.id === id) === i);
+  }
+
+  private changesIn(range: Range): Change[] {
+    return inOrder(this.allOwn.flatMap(({ changes }) => changes.filter((change) => covers(range, change))));
+  }
+
+  private asDrawn(range: Range): string | undefined {
+    const parts = partsBetween(range, this.changesIn(range));
+    return parts.length > 1 ? parts.map(({ from, to, insert }) => this.editor.view.text.slice(from, to) + insert).join("") : undefined;
+  }
+
+  /** The person's suggestions within the words have gone on the clipboard with those, so the cut takes their place. */
+  private takeCut(range: Range): void {
+    const { text } = this.editor.view;
+    const words = this.asDrawn(range) ?? text.slice(range.from, range.to);
+    const parts = partsBetween(range, this.changesIn(range)).filter(({ from, to }) => from < to);
+    const taken = this.allOwn.filter(({ changes }) => changes.length === 1 && covers(range, changes[0]));
+    const cut = { ...range, insert: "" };
+    for (const [{ from, to, insert }] of taken.map(({ changes }) => changes)) {
+      cut.from = Math.min(cut.from, from);
+      if (to > cut.to) Object.assign(cut, { to, insert });
+    }
+    const proposal = this.resume(taken[0]) ?? this.begin([cut]);
+    for (const { id } of taken.slice(1)) this.withdraw(id);
+    proposal.moved = parts.map(({ from, to }) => ({ from, to, insert: text.slice(from, to) }));
+    proposal.replaced = taken.flatMap(({ changes }) => changes);
+    proposal.earlier = [];
+    this.cut = { proposal, words };
+    this.update(proposal, cut, cut.to);
+  }
+
+  /** A cut and its paste are one suggestion, so that nobody can accept half of a move. */
+  private beginMove(paste: Change): Proposal | undefined {
+    const { proposal: cut, words } = this.cut ?? {};
+    if (!cut || paste.insert !== words || cut.disturbed || !this.allOwn.some(({ id }) => id === cut.id)) return undefined;
+    if (this.ownAt(paste) || cut.changes.some(({ insert }) => insert !== "")) return undefined;
+    this.cut = undefined;
+    const { changes, moved, replaced } = cut;
+    return Object.assign(this.resume(cut)!, { changes: [{ ...paste, insert: "" }, ...changes], moved, replaced, earlier: [] });
   }
 
   private frontOf(suggested: Change): string {
@@ -195,7 +255,7 @@ export class Suggesting {
   /** The cursor stays before the suggestion, so that the next key goes on from these words. */
   private replaceFront(proposal: Proposal, from: number, front: string): void {
     const [suggested] = proposal.changes;
-    this.update(proposal, [{ from, to: suggested.to, insert: front + suggested.insert.slice(this.frontOf(suggested).length) }], from);
+    this.update(proposal, { from, to: suggested.to, insert: front + suggested.insert.slice(this.frontOf(suggested).length) }, from);
     this.front = front;
   }
 
@@ -209,14 +269,15 @@ export class Suggesting {
       return true;
     }
     if (!own || own.changes[0].to !== selection.to || own.changes[0].insert === "") return false;
-    this.update(this.resume(own)!, [shorten(own.changes[0], unit)], selection.to);
+    this.update(this.resume(own)!, shorten(own.changes[0], unit), selection.to);
     return true;
   }
 
   private ownAt(range: Range): Own | undefined {
-    const sent = this.sent.filter((proposal) => !proposal.disturbed);
-    const all = [...(this.open ? [this.open] : []), ...sent, ...this.host.listed()];
-    return all.find(({ id, changes }) => !this.hides(id) && changes.length === 1 && touches(changes[0], range));
+    const known = this.allOwn.map(
+      (own) => this.made.find(({ id, disturbed }) => id === own.id && !disturbed && own.changes.length > 1) ?? own,
+    );
+    return known.find((own) => canGrow(own) && own.changes.findLastIndex((change) => touches(change, range)) === 0);
   }
 
   /** A suggestion that has been sent cannot change, so a copy is made to take its place. */
@@ -225,20 +286,22 @@ export class Suggesting {
     this.withdrawn.add(own.id);
     const proposal = this.begin(own.changes, own.id);
     proposal.earlier = [own.changes[0], ...(this.sent.find(({ id }) => id === own.id)?.earlier ?? [])];
-    return proposal;
+    const { moved, replaced } = this.made.find(({ id }) => id === own.id) ?? proposal;
+    return Object.assign(proposal, { moved, replaced });
   }
 
   private begin(changes: Change[], withdraws?: string): Proposal {
     this.close();
     const id = this.editor.session.client.nextID();
     const outgoing: Outgoing = { route: "edits", id, withdraws, about: "", typed: "", reword: () => this.word(proposal) };
-    const proposal: Proposal = { id, changes, outgoing, earlier: [] };
+    const proposal: Proposal = { id, changes, outgoing, earlier: [], moved: [], replaced: [] };
     return (this.open = proposal);
   }
 
-  private update(proposal: Proposal, changes: Change[], cursor: number): void {
-    proposal.changes = changes;
-    proposal.blank = changes.every(isEmpty);
+  private update(proposal: Proposal, first: Change, cursor: number): void {
+    proposal.changes = proposal.changes.with(0, first);
+    proposal.blank = proposal.changes.every(isEmpty);
+    this.undone = [];
     this.word(proposal);
     this.host.redraw();
     this.editor.view.select(cursor, cursor, "nearest");
@@ -246,8 +309,10 @@ export class Suggesting {
     this.timer = setTimeout(() => this.close(), pauseMs);
   }
 
-  private word({ changes, outgoing, disturbed, earlier }: Proposal): boolean {
+  private word({ changes: all, outgoing, disturbed, earlier, moved }: Proposal): boolean {
     if (disturbed) return false;
+    const changes = inOrder(all);
+    outgoing.moved = moved.map((source) => shifted(source, -changes[0].from));
     outgoing.about = this.editor.view.text.slice(changes[0].from, Math.min(changes[0].to, changes[0].from + 400));
     outgoing.typed = changes.map(({ insert }) => insert).join("");
     outgoing.earlier = earlier.map((shorter) => shifted(shorter, -changes[0].from));
@@ -258,13 +323,31 @@ export class Suggesting {
   /** Takes back the person's latest suggestion, whole. */
   private undo(): void {
     const { open } = this;
-    if (open) {
-      this.discardOpen();
-      if (open.outgoing.withdraws) this.withdrawn.delete(open.outgoing.withdraws);
-    } else {
-      const withdraws = this.made.findLast((id) => !this.hides(id));
-      if (withdraws) this.withdraw(withdraws);
-    }
+    const latest = open ?? this.made.findLast(({ id }) => !this.hides(id));
+    if (!latest) return;
+    const shorter = open?.outgoing.withdraws;
+    if (open) this.discardOpen();
+    else this.withdraw(latest.id);
+    if (shorter && latest.replaced.length > 0) this.withdraw(shorter);
+    else if (shorter) this.withdrawn.delete(shorter);
+    for (const change of latest.disturbed ? [] : latest.replaced) this.word(this.begin([change]));
+    this.close();
+    this.undone.push(latest);
+    this.host.redraw();
+  }
+
+  private redo(): void {
+    const latest = this.undone.pop();
+    if (!latest) return;
+    const { changes, moved, replaced, disturbed } = latest;
+    if (disturbed) return tell("That suggestion was not made again, because its words have been changed since.");
+    const isSame = (a: Change, b: Change) => a.from === b.from && a.to === b.to && a.insert === b.insert;
+    const [first, ...others] = this.allOwn.filter(
+      (own) => own.id === latest.outgoing.withdraws || [...replaced, ...latest.earlier].some((change) => isSame(change, own.changes[0])),
+    );
+    this.word(Object.assign(this.resume(first) ?? this.begin(changes), { changes, moved, replaced }));
+    this.close();
+    for (const { id } of others) this.withdraw(id);
     this.host.redraw();
   }
 
@@ -278,6 +361,8 @@ export class Suggesting {
       if (earlier) this.cutDown(proposal, remainder(proposal.changes[0], earlier, accepted(earlier)!, changes));
       else moveProposal(proposal, changes);
     }
+    for (const proposal of new Set([...this.made, ...this.undone]))
+      if (proposal !== this.open && !this.sent.includes(proposal)) moveProposal(proposal, changes);
     if (this.open?.disturbed) this.close();
     // The view is in the middle of a change. No key can come before this does.
     if (cursor !== undefined) queueMicrotask(() => this.beforeCursor && this.editor.view.select(this.beforeCursor.to));
@@ -301,6 +386,7 @@ export class Suggesting {
 
 /** Where a suggestion's patches are in the view, unless its words have changed since its base, or the cluster cannot say. */
 async function locate({ base, patches }: Edit, { client, doc, sync }: Session): Promise<Change[] | undefined> {
+  if (patches.some(({ copy }) => copy)) return undefined;
   const at = sync.version;
   const since = await client.call<CatchUp>(`/v1/docs/${doc}/catch-up`, { body: { since: base, at } }).catch(() => undefined);
   const later = sync.patchesSince(at);
@@ -315,6 +401,9 @@ async function locate({ base, patches }: Edit, { client, doc, sync }: Session): 
   return suggested.map(({ from, to, insert }) => ({ from: position(from), to: position(to), insert }));
 }
 
+/** Typing can go on from a suggestion whose other changes only delete. */
+const canGrow = ({ changes }: Own) => changes.slice(1).every(({ insert }) => insert === "");
+
 const shifted = ({ from, to, insert }: Change, by: number): Change => ({ from: from + by, to: to + by, insert });
 
 const move = (suggested: Change, changes: readonly Change[]): Change => ({ ...suggested, ...moveRange(suggested, changes) });
@@ -324,5 +413,5 @@ function moveProposal(proposal: Proposal, changes: readonly Change[]): void {
     proposal.disturbed ||= proposal.changes.some((suggested) => disturbs(change, suggested));
     proposal.changes = proposal.changes.map((suggested) => move(suggested, [change]));
   }
-  proposal.earlier = proposal.earlier.map((suggested) => move(suggested, changes));
+  for (const key of ["earlier", "moved", "replaced"] as const) proposal[key] = proposal[key].map((suggested) => move(suggested, changes));
 }

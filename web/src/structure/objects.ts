@@ -8,7 +8,10 @@ import type { Range } from "../view/positions";
 import { isShown, type StructureExcerpt } from "./excerpt";
 import type { Embedded, Field } from "./protocol";
 
-export const isNote = ({ kind }: Embedded) => kind === "footnote" || kind === "endnote";
+export const isNote = ({ kind }: Pick<Embedded, "kind">) => kind === "footnote" || kind === "endnote";
+
+/** Names an object that the person removes. The cluster lists a note instead, if it no longer has these words. */
+export const asRead = ({ id, kind, text }: Omit<Embedded, "at">) => ({ id, text: isNote({ kind }) ? text : undefined });
 
 /** The cluster's bound, in characters. */
 export const longestNote = 50_000;

@@ -10,7 +10,8 @@ export type ListChooser = (bulleted: boolean, source: string) => string;
 
 const blockTags = /^(P|DIV|H[1-6]|LI|UL|OL|BLOCKQUOTE|PRE|DT|DD|SECTION|ARTICLE|TR|TD|TH|TABLE)$/;
 const skippedTags = /^(HEAD|SCRIPT|TEMPLATE|NOSCRIPT|DEL|svg|XML)$/;
-const skippedStyles = /display:\s*none|mso-element:\s*(comment|footnote|endnote)|mso-special-character|mso-(foot|end)note-id/i;
+const skippedStyles =
+  /display:\s*none|visibility:\s*(hidden|collapse)|mso-element:\s*(comment|footnote|endnote)|mso-special-character|mso-(foot|end)note-id/i;
 /** What cannot be made here, so that the person has to be told. */
 const unreadable = {
   link: "a[href]:not([href^='#'])",
@@ -37,6 +38,18 @@ const inertHTML = trusted("clipboard", "createHTML", (html) =>
 );
 
 const styleOf = (element: Element) => element.getAttribute("data-style") ?? "";
+
+const isSkipped = (element: Element) =>
+  skippedTags.test(element.tagName) ||
+  element.hasAttribute("hidden") ||
+  skippedStyles.test(styleOf(element)) ||
+  /^mso(Del|CommentRef)/i.test(element.className);
+
+/** Whether it stands apart from the words beside it. Each child of a flexible box or a grid does. */
+const isBlock = (element: Element) =>
+  blockTags.test(element.tagName) ||
+  /display:\s*(block|flex|grid|flow-root|list-item|table)/i.test(styleOf(element)) ||
+  /display:\s*(flex|grid)/i.test(styleOf(element.parentElement!));
 
 /** Word writes a numbered paragraph's label into it, marked to be ignored, and so do we. */
 const isLabel = (element: Element) =>
@@ -92,13 +105,12 @@ class Reader {
   private element(element: Element, inherited: TextFormat): void {
     const { tagName } = element;
     const style = styleOf(element);
-    if (skippedTags.test(tagName) || skippedStyles.test(style) || /^mso(Del|CommentRef)/i.test(element.className)) return;
-    if (isLabel(element)) return;
+    if (isSkipped(element) || isLabel(element)) return;
     const format = { ...inherited, ...tagFormats[tagName], ...styleFormat(style) };
     if (tagName === "BR") this.add("\v", format);
     else if (/mso-tab-count/.test(style)) this.add("\t", format);
     else if (tagName === "TABLE" && !this.inCell) this.table(element as HTMLTableElement, format);
-    else if (blockTags.test(tagName)) this.block(element, format);
+    else if (isBlock(element)) this.block(element, format);
     else this.children(element, format);
   }
 
@@ -134,11 +146,11 @@ class Reader {
     if (caption) this.block(caption, format);
     this.endParagraph();
     const from = this.text.length;
-    const grid = toGrid([...rows]);
+    const grid = toGrid([...rows]).filter((_, y) => !isSkipped(rows[y]) && !isSkipped(rows[y].parentElement!));
     const columns = grid.reduce((most, row) => Math.max(most, row.length), 0);
     this.inCell = true;
     for (const cell of grid.flatMap((row) => Array.from({ length: columns }, (_, column) => row[column]))) {
-      if (cell) this.children(cell, cell.tagName === "TH" ? { ...format, bold: true } : format);
+      if (cell && !isSkipped(cell)) this.children(cell, cell.tagName === "TH" ? { ...format, bold: true } : format);
       this.closeParagraph();
     }
     this.inCell = false;
@@ -194,7 +206,11 @@ class Reader {
 function styleFormat(style: string): TextFormat {
   const value = (name: string) => new RegExp(`(?:^|[;\\s])${name}:\\s*([^;]+)`).exec(style)?.[1];
   const [weight, slant, lines] = [value("font-weight"), value("font-style"), value("text-decoration")];
+  // A length raises or lowers the words too.
+  const [, lowered, raised] =
+    /^(?:(sub|-[\d.]*[1-9])|(super|[\d.]*[1-9]))/.exec(value("vertical-align") ?? value("mso-text-raise") ?? "") ?? [];
   return {
+    ...((lowered || raised) && { script: raised ? "super" : "sub" }),
     ...(weight && { bold: /bold|[6-9]00/.test(weight) }),
     ...(slant && { italic: slant.includes("italic") }),
     ...(lines?.includes("underline") && { underline: true }),

@@ -10,6 +10,7 @@ import { copyOf, hasOneLook, isSameParagraph, markOf, positionsOfLF, withSetting
 import type { Clip } from "./clip";
 import { isShown, type PlacedObject, type StructureExcerpt } from "./excerpt";
 import type { Fitting } from "./fitting";
+import { asRead } from "./objects";
 
 /** An LF that stayed, and got another mark. */
 interface Handover {
@@ -109,7 +110,7 @@ export class Planner {
         isReplay ? step.objects.has(object.id) || returning.has(object.id) : goesWithWords(excerpt, object, change, intent);
       const objects = excerpt.objectsOn(change);
       const spared = objects.filter((object) => !goes(object));
-      for (const { id } of objects) stated.push(general({ is: "removed", id }));
+      for (const object of objects) stated.push(general({ is: "removed", ...asRead(object) }));
       for (const { id } of isReplay ? [] : objects.filter(goes)) step.objects.add(id);
       this.slices.set(change.hidden, deleted);
       this.noteAbsent(excerpt, change, objects.filter(goes));

@@ -17,7 +17,7 @@ import type { Action, Noted } from "../view/history";
 import type { Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
 import type { StructureFeed } from "./feed";
-import { isNote } from "./objects";
+import { asRead, isNote } from "./objects";
 
 /** A setting for the looks of a range, or for the paragraphs that have a character in it. */
 export interface Formatting extends Range {
@@ -89,6 +89,12 @@ export class Steps {
     flip(false, "stated");
   }
 
+  /** Makes a step of a removal from the list To check, which the cluster has made. Undo puts the item back on the list. */
+  noteRemoval(id: string): void {
+    this.view.beginStep();
+    this.view.addToStep({ notes: [], flip: (undone) => this.operate([{ op: undone ? "relist" : "remove_object", id }], "undone") });
+  }
+
   /** Undo does not take these back. */
   operate(operations: StructureOperation[], manner: Manner = "stated"): void {
     const end = { from: this.view.text.length, to: this.view.text.length + 1 };
@@ -101,7 +107,7 @@ export class Steps {
   /** Puts objects on characters, or takes them off. They must be sorted, and on different characters. */
   setObjects(all: readonly { on: number; object: Anchored }[], present: boolean): void {
     const notes = all.map(({ on, object }): Noted<Ways> => {
-      const [put, take]: Statement[][] = [[{ is: "put", object }], [{ is: "take", id: object.id }]];
+      const [put, take]: Statement[][] = [[{ is: "put", object }], [{ is: "take", ...asRead(object) }]];
       return { from: on, to: on + 1, note: present ? { undo: take, redo: put } : { undo: put, redo: take } };
     });
     const isReworded = ({ id, text }: Anchored) =>

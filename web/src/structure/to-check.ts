@@ -1,7 +1,7 @@
 import { type AtVersion, isFinal, type ItemToCheck } from "../client";
 import type { EditorContext } from "../editor/context";
 import { h, setText } from "../pages/dom";
-import { tell } from "../pages/frame";
+import { endNotice, tell } from "../pages/frame";
 import { authorName, number } from "../pages/words";
 import type { Decoration } from "../view/decorations";
 import { movePosition, type Range } from "../view/positions";
@@ -58,7 +58,7 @@ export class ToCheck {
 
   constructor(
     private editor: EditorContext,
-    structured: Structured,
+    private structured: Structured,
     private formatter: Formatter,
   ) {
     this.button = editor.addPanel("To check", this.dom, () => void this.ask());
@@ -125,15 +125,19 @@ export class ToCheck {
       const place = this.items.find(({ id }) => id === item.id)?.place;
       if (place) (view.select(place.from, place.to, "center"), view.focus());
     };
-    const place = async () =>
-      view.refuses() || this.review.place(item, session.sync.version, this.editor.offsets(view.selection), signal());
+    const place = async () => {
+      const { from, to } = view.selection;
+      const needsWords = item.reason === "lost" && ["link", "reference", "field", "control"].includes(item.kind);
+      if (needsWords && from === to) tell("Select the words that it should be on, and press Place here again.");
+      else if (!view.refuses()) await this.review.place(item, session.sync.version, this.editor.offsets({ from, to }), signal());
+    };
     const buttons = [
       item.place && h("button", { onclick: show }, "Show"),
       item.target_at !== undefined && this.action("Make it live", [item], (now) => this.review.makeLive(now, signal())),
       item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
       canBePlaced(item) && this.action("Place here", [item], place),
       !["table", "clause", "typed_reference"].includes(item.kind) &&
-        this.action("Remove", [item], ([now]) => this.review.remove(now, signal())),
+        this.action("Remove", [item], ([now]) => this.review.remove(now, signal()).then(() => this.structured.steps.noteRemoval(now.id))),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
@@ -154,6 +158,7 @@ export class ToCheck {
       if (!(await this.editor.whenSaved(() => false))) return;
       const listed = this.items.filter(({ id }) => items.some((item) => item.id === id));
       this.editor.view.readSelection();
+      endNotice();
       try {
         if (listed.length > 0) await act(listed);
       } catch (error) {

@@ -10,6 +10,8 @@ import { type Statement, toProperties } from "./statement";
 
 type Content = Pick<Edit, "patches" | "operations" | "exact" | "undo">;
 
+type Taken = Pick<Anchored, "id" | "text">;
+
 /** What the statements on some characters come to. */
 interface Outcome {
   character?: Character;
@@ -18,7 +20,7 @@ interface Outcome {
   seen?: Mark;
   props: Setting[];
   puts: Anchored[];
-  takes: string[];
+  takes: Taken[];
 }
 
 /** A piece of the text as the edit leaves it. `at` and `length` count code points. */
@@ -43,7 +45,7 @@ export function contentOf(layer: Layer): Content {
   if (isPlainEdit(layer.general.sent)) return { patches };
 
   const manners = mannersOf(layer.general.sent);
-  const removed = layer.general.sent.flatMap((one) => (one.is === "removed" ? [one.id] : []));
+  const removed: Taken[] = layer.general.sent.filter((one) => one.is === "removed");
   const inserted = changes.map((): Part[] => []);
   const others: Part[] = [];
   let [growth, next] = [0, 0];
@@ -59,7 +61,12 @@ export function contentOf(layer: Layer): Content {
   }
   others.push({ ...fold(layer.end.sent), at: layer.text.toPoints(layer.text.length) + growth, length: 0, text: "\n" });
 
-  const operations = [...new Set(removed)].map((id): StructureOperation => ({ op: "take", id, deleted: true }));
+  const operations = [...new Map(removed.map(({ id, text }) => [id, text]))].map(([id, old]): StructureOperation => ({
+    op: "take",
+    id,
+    deleted: true,
+    old,
+  }));
   for (const statement of layer.end.sent ?? []) if (statement.is === "operation") operations.push(statement.operation);
   const exact = patches.map((patch, i): Patch => {
     const parts = inserted[i];
@@ -95,7 +102,7 @@ export function fold(statements: readonly Statement[] = []): Outcome {
       outcome.puts = [...outcome.puts, statement.object];
     } else if (statement.is === "take") {
       outcome.puts = outcome.puts.filter(({ id }) => id !== statement.id);
-      outcome.takes.push(statement.id);
+      outcome.takes.push(statement);
     }
   }
   return outcome;
@@ -129,7 +136,7 @@ function operationsFor({ at, length, text, character, mark, seen, looks, props, 
   const lines = { from: at, to: at + Math.min(length, countPoints(text.slice(0, text.lastIndexOf("\n") + 1))) };
   for (const { set, was } of text.includes("\n") ? props : [])
     operations.push(was ? { op: "set_props", ...lines, props: set, was } : { op: "paragraph", ...lines, set: toProperties(set) });
-  for (const id of takes) operations.push({ op: "take", id, at });
+  for (const { id, text: old } of takes) operations.push({ op: "take", id, at, old });
   for (const { id, side, order, unsure_by, holds } of puts)
     operations.push({ op: "put", object: { id, at: side === "left" && length > 0 ? at + 1 : at, side, order, unsure_by, holds } });
   if (character?.confirms) operations.push({ op: "confirm", id: character.confirms });

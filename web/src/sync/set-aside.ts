@@ -83,7 +83,7 @@ function thingsIn(statements: Statement[], operations: StructureOperation[], wor
     wordings.delete(id);
   }
   const isNew = (id: string) => operations.some((operation) => operation.op === "make" && operation.id === id);
-  if (!takes.every(isNew)) things.push({ kind: "removal", mine: "" });
+  if (!takes.every(({ id }) => isNew(id))) things.push({ kind: "removal", mine: "" });
   const look = Object.assign({}, character?.look, ...looks.map(({ set }) => set));
   for (const { op, id, kind, target, text } of operations)
     if (op === "make" && look[rangePrefix + id]) things.push({ kind: kind as string, mine: (kind === "link" ? target : text) as string });

@@ -57,7 +57,8 @@ export type Statement =
   /** `seen` is what the page took the LF's paragraph to be until then. */
   | { is: "mark"; mark: Mark; seen: Mark }
   | { is: "put"; object: Anchored }
-  | { is: "take"; id: string }
+  /** `text` is a note's words, as the person could read them. */
+  | { is: "take"; id: string; text?: string }
   /** It has no offsets. It is stated on the text's end, which nobody can delete, and so goes with the next request. */
   | { is: "operation"; operation: StructureOperation }
   | General;
@@ -70,7 +71,7 @@ export type Statement =
 export type Manner = "typed" | "deleted" | "blind" | "stated" | "undone";
 
 /** These are about no character that is still there. */
-export type General = { is: "manner"; manner: Manner } | { is: "removed"; id: string };
+export type General = { is: "manner"; manner: Manner } | { is: "removed"; id: string; text?: string };
 
 /** A statement with its place in the view. The text's end counts as a character, just after the last. */
 export interface Stated extends Range {

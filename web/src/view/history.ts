@@ -47,7 +47,7 @@ export interface Travel extends Move {
   finish(): void;
 }
 
-const mostSteps = 200;
+export const mostSteps = 200;
 
 /** A paste may fit the line ends to its place. */
 const withoutLF = (words: string) => words.replace(/\r?\n/g, "");

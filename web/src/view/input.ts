@@ -79,10 +79,10 @@ function put(view: TextView, data: DataTransfer | null, cuts: boolean): boolean 
   if (cuts && view.refuses()) return false;
   // What a cut leaves in the text must not be pasted as well.
   const ranges = cuts ? view.chosenRanges() : view.selectedWithEnd.map((range) => [range]);
-  const text = ranges.map((parts) => parts.map(({ from, to }) => view.text.slice(from, to)).join("")).join("\n");
+  const text = ranges.map((parts) => parts.map((part) => view.asDrawn?.(part) ?? view.text.slice(part.from, part.to)).join("")).join("\n");
   if (text === "" || !data) return false;
   data.setData("text/plain", text);
-  view.layout.copy?.(data, ranges);
+  if (ranges.flat().every((part) => view.asDrawn?.(part) === undefined)) view.layout.copy?.(data, ranges);
   return true;
 }
 

@@ -74,7 +74,9 @@ export class TextView {
   readonly dom = h("div", { class: "sheet", onscroll: () => this.followScreen() });
   readonly text: FlatText;
   /** Gets the person's sorted changes before they are made. If it returns true they are not made. */
-  intercept?: (changes: Change[]) => boolean;
+  intercept?: (changes: Change[], intent: Intent) => boolean;
+  /** How a range reads to the person, if `intercept` has drawn changes of theirs into it. */
+  asDrawn?: (range: Range) => string | undefined;
 
   /** Ctrl-Shift-V is down. The event of its paste does not say so. */
   pastesPlainly = false;
@@ -234,7 +236,7 @@ export class TextView {
     const whole = wanted.map((change) => wholePoints(this.text, change));
     const allowed = intent.reshapes ? whole : (this.layout.restrict?.(whole) ?? whole);
     const changes = allowed.filter(({ from, to, insert }) => from < to || insert !== "");
-    if (!this.editable || changes.length === 0 || this.intercept?.(changes)) return false;
+    if (!this.editable || changes.length === 0 || this.intercept?.(changes, intent)) return false;
     this.applyOwn(this.record(changes, kind, intent), intent);
     this.scrollTo(this.selected.head, "nearest");
     return true;

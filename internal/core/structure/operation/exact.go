@@ -17,7 +17,7 @@ import (
 // So it removes only the objects that it names, and any other on the characters that it deletes is listed.
 
 // exactOperations are those that only an exact request can have. Its patches take care of them.
-var exactOperations = []string{"make", "copy_object", "take", "put"}
+var exactOperations = []string{"make", "copy_object", "take", "put", "relist"}
 
 func (p *planner) patchExactly(patches []Patch) error {
 	if p.request.IsUnseen {
@@ -58,7 +58,7 @@ func (p *planner) patchExactly(patches []Patch) error {
 		return err
 	}
 	p.settleStated(lines)
-	return cmp.Or(p.each("take", func(op Operation) error { return p.take(op, deleted) }), p.each("put", p.put))
+	return cmp.Or(p.each("take", func(op Operation) error { return p.take(op, deleted) }), p.each("put", p.put), p.each("relist", p.relist))
 }
 
 // each goes through the request's operations of one kind, until one fails.
@@ -89,12 +89,25 @@ func (p *planner) copyObject(op Operation) error {
 	return nil
 }
 
-// take removes an object if it is still where the client saw it.
+// take removes an object if it is still where the client saw it. A note that has other words by now is listed instead.
 func (p *planner) take(op Operation, deleted map[sheet.ID]bool) error {
 	id := sheet.ID(op.ID)
 	isAt := func(o sheet.Object) bool { return o.ID == id && o.Char() == op.At }
 	if deleted[id] || !op.Deleted && slices.ContainsFunc(p.Objects(op.At, min(op.At+1, p.Len())), isAt) {
-		p.SetPlace(id, sheet.Place{State: sheet.Gone})
+		state := sheet.Gone
+		if p.isRewordedSince(op) {
+			state = sheet.Loose
+		}
+		p.SetPlace(id, sheet.Place{State: state})
+	}
+	return nil
+}
+
+// relist puts an object that has been removed on the list to check.
+func (p *planner) relist(op Operation) error {
+	id := sheet.ID(op.ID)
+	if kind := vocab.KindOf(p.Sheet, id); p.State(id) == sheet.Gone && (vocab.IsShown(kind) || vocab.IsListedRange(kind) || kind == vocab.Bookmark) {
+		p.SetPlace(id, sheet.Place{State: sheet.Loose})
 	}
 	return nil
 }

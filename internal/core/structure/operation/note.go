@@ -55,7 +55,37 @@ func (p *planner) editNote(op Operation) error {
 		vocab.SetNote(p.Plan, note.ID, p.withReferencesRead(note, content, p.reworded(content, p.base.Computed(note, content), merged)))
 		vocab.SetFormer(p.Plan, note.ID, content)
 	}
+	if p.Content(note.ID) != content && !p.request.Undo {
+		p.outlastRemoval(note)
+	}
 	return p.spend(0, 0)
+}
+
+// outlastRemoval has a reworded note listed if someone removes it, or has removed it, who could not have read the new words.
+func (p *planner) outlastRemoval(note sheet.Object) {
+	isTaken := func(op Operation) bool { return op.Op == "take" && sheet.ID(op.ID) == note.ID }
+	if p.HoldPlace(note.ID); note.State != sheet.Gone || p.State(note.ID) != sheet.Gone {
+		return
+	}
+	if p.work += len(p.request.Operations); !slices.ContainsFunc(p.request.Operations, isTaken) {
+		p.SetPlace(note.ID, sheet.Place{State: sheet.Loose})
+	}
+}
+
+// isRewordedSince reports whether someone has given a note other words than those that a take has read.
+func (p *planner) isRewordedSince(take Operation) bool {
+	id := sheet.ID(take.ID)
+	content := p.Base().Content(id)
+	if take.Old == "" || content.Get(vocab.RewordedKey) == "" {
+		return false
+	}
+	p.work += workPerCopiedByte*len(content) + len(p.request.Operations)
+	read := take.Old
+	// The client's own rewordings in this request began from what it had read.
+	if i := slices.IndexFunc(p.request.Operations, func(op Operation) bool { return op.Op == "edit_note" && op.ID == take.ID }); i >= 0 {
+		read = p.request.Operations[i].Old
+	}
+	return strings.TrimSpace(read) != p.base.NoteWords(sheet.Object{ID: id, Place: p.Base().Place(id)}, content)
 }
 
 // withReferencesRead has those that were following their clauses go on doing so, since the person who reworded the note read them as they are shown.

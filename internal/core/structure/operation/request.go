@@ -72,7 +72,8 @@ type Copy struct {
 //
 //	make         ID, Kind, Text, Target: a new note, link, bookmark or reference, which has no place yet
 //	copy_object  ID, Of: a new object or range, like another
-//	take         ID, and At or Deleted: removes an object from that character, or from any that the patches delete
+//	take         ID, and At or Deleted: removes an object from that character, or from any that the patches delete. Old is a note's words
+//	relist       ID of an object that has been removed
 //	put          Object, after every take
 //	set_props    From, To, Props, Was
 //
@@ -102,7 +103,7 @@ type Operation struct {
 
 	Kind   string `json:"kind,omitzero" jsonschema:"for add_note: footnote, which is the default, or endnote"`
 	Text   string `json:"text,omitzero" jsonschema:"a note's words"`
-	Old    string `json:"old,omitzero" jsonschema:"for edit_note, the words that the client changed, if it read them before base"`
+	Old    string `json:"old,omitzero" jsonschema:"for edit_note and take, the words of the note, if the client read them before base"`
 	Target string `json:"target,omitzero" jsonschema:"a link's address"`
 
 	Of      string     `json:"of,omitzero"`

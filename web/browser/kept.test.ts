@@ -1,0 +1,107 @@
+// Nothing goes, or is changed into something else, without its author's knowing.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Doc, type Lawyer } from "./pair";
+import { eventually } from "./person";
+
+const text = "The Buyer pays the price.\nNotices are in writing.\n";
+const note = { op: "add_note", at: 9, text: "Net of tax." };
+
+async function reword(lawyer: Lawyer): Promise<void> {
+  await lawyer.click("Edit");
+  await lawyer.page.getByLabel("The note").fill("Not before March.");
+  await lawyer.click("Save");
+}
+
+const remove = (lawyer: Lawyer) => lawyer.click("Remove");
+
+for (const [first, late] of [
+  [reword, remove],
+  [remove, reword],
+]) {
+  for (const waits of [false, true]) {
+    test(`a note's new words are listed if she does "${late.name}" offline${waits ? ", behind a key," : ""} and he "${first.name}"`, async (t) => {
+      const doc = await Doc.of(text, note);
+      const [ada, bo] = await doc.openForBoth(t);
+      await Promise.all([ada.click("Notes"), bo.click("Notes")]);
+      ada.goOffline();
+      await ada.select("in writing");
+      if (waits) await ada.type("!");
+      await late(ada);
+      await first(bo);
+      await bo.saved();
+      ada.goOnline();
+      await ada.saved();
+      assert.deepEqual(await doc.toCheck(), ["footnote lost: Not before March."]);
+    });
+  }
+}
+
+test("a note that she rewords and removes herself is not listed", async (t) => {
+  const doc = await Doc.of(text, note, { ...note, at: 14 });
+  const ada = await doc.openFor(t, "Ada");
+  await ada.click("Notes");
+  await reword(ada);
+  await ada.saved();
+  ada.goOffline();
+  for (const act of [remove, reword, remove]) await act(ada);
+  ada.goOnline();
+  await ada.saved();
+  assert.deepEqual([await doc.objects(), await doc.toCheck()], [[], []]);
+});
+
+test("undo puts an item that she has removed back on the list To check, and Place here says what a link needs", async (t) => {
+  const doc = await Doc.of(text, note, { op: "add_link", from: 19, to: 24, target: "https://example.com/" });
+  await doc.post("edits", { patches: [{ at: 0, delete: 26 }] });
+  const listed = (await doc.toCheck()).sort();
+  const ada = await doc.openFor(t, "Ada");
+  await ada.select("in writing");
+  await ada.type(" only");
+  await ada.click("To check (2)");
+  const press = (card: string, name: string) =>
+    ada.page.locator(".to-check .card", { hasText: card }).getByRole("button", { name }).click();
+  await press("link", "Place here");
+  await ada.isTold(/Select the words/);
+  await press("footnote", "Remove");
+  await ada.reads(".to-check h4, .notice", "link");
+  await ada.page.focus(".ProseMirror");
+  await ada.press("Control+z");
+  await ada.saved();
+  assert.deepEqual([(await doc.toCheck()).sort(), await doc.text()], [listed, "Notices are in writing only.\n"]);
+});
+
+test("pasted figures stay apart if a style raises them or gives them lines, and what is hidden stays out", async (t) => {
+  const doc = await Doc.of("\nEnd.", { op: "format", from: 1, to: 4, set: { bold: true } });
+  const ada = await doc.openFor(t, "Ada");
+  const html = [
+    `<p>10<span style="vertical-align: super">6</span><span hidden>7</span> H<span style="vertical-align:-0.2em">2</span>O</p>`,
+    `<div><span style="display:block">100</span><span style="display: block">30</span></div>`,
+    `<div style="display: flex"><b>4</b><b>5</b></div>`,
+    `<table><tr style="display:none"><td>floor</td></tr><tr><td>fee</td></tr></table>`,
+  ];
+  await ada.paste({ "text/html": html.join(""), "text/plain": "" });
+  await ada.saved();
+  assert.deepEqual([await doc.text(), await doc.formatted("script")], ["106 H2O\n100\n30\n4\n5\nfee\n\nEnd.", ["6", "2"]]);
+});
+
+test("a version's name is refused if it would lose letters", async (t) => {
+  const ada = await (await Doc.of(text)).openFor(t, "Ada");
+  await ada.click("Versions");
+  await ada.page.getByLabel("Name for this version").fill("Größe 2");
+  await ada.click("Name");
+  await ada.reads("[aria-label=Versions] .complaint", "A name can have only the letters a to z and digits, and not “ß”.");
+});
+
+test("settling a conflict with the original gives back its formatting, its link and its notes", async (t) => {
+  const link = { op: "add_link", from: 15, to: 18, target: "https://example.com/" };
+  const doc = await Doc.of(text, note, { ...note, at: 24 }, link, { op: "format", from: 4, to: 9, set: { bold: true } });
+  const was = await doc.paragraphs();
+  const [ada, bo] = await doc.openForBoth(t);
+  await Promise.all([ada, bo].map((lawyer) => lawyer.select("The ", "Buyer1 pays the price")));
+  await Promise.all([ada.type("Seller waits"), bo.type("end")]);
+  await Promise.all([ada.saved(), bo.saved(), ada.sees("end")]);
+  for (const button of ["Conflicts", "Use this", "Settle"]) await ada.click(button);
+  await ada.page.getByText("No conflicts are left").waitFor();
+  await eventually(async () => assert.deepEqual([await doc.paragraphs(), await doc.toCheck(), await doc.conflicts()], [was, [], []]));
+});

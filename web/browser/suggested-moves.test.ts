@@ -1,0 +1,75 @@
+// In suggest mode, accepting all gives just what the page drew.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Doc, move } from "./pair";
+
+const text = "The Seller is liable for 30 days.\nNotices are in writing.\nThat is all.\n";
+
+async function suggestIn(t: TestContext, doc: Doc) {
+  const ada = await doc.openFor(t, "Ada");
+  await ada.click("Suggest");
+  return ada;
+}
+
+for (const [keys, wanted] of [
+  [[], "Notices are in writing.\nThe Seller is not liable for 60 days.\nThat is all.\n"],
+  [["Control+z"], "The Seller is not liable for 60 days.\nNotices are in writing.\nThat is all.\n"],
+  [["Control+z", "Control+y"], "Notices are in writing.\nThe Seller is not liable for 60 days.\nThat is all.\n"],
+] as const) {
+  test(`a moved clause keeps what she has suggested in it (${["paste", ...keys].join(", ")})`, async (t) => {
+    const doc = await Doc.of(text);
+    const ada = await suggestIn(t, doc);
+    await ada.select("for ", "30");
+    await ada.type("60");
+    await ada.select("Seller is");
+    await ada.type(" not");
+    await move(ada, "The Seller is not liable for 3060 days.", "That");
+    await ada.press(...keys, "Control+End");
+    await ada.saved();
+    await doc.acceptAll();
+    assert.deepEqual([await doc.text(), await doc.suggestions()], [wanted, []]);
+  });
+}
+
+test("a move is one suggestion, and brings the clause's note, link and formatting", async (t) => {
+  const link = { op: "add_link", from: 4, to: 10, target: "https://example.com/" };
+  const doc = await Doc.of(text, link, { op: "format", from: 14, to: 20, set: { bold: true } }, { op: "add_note", at: 20, text: "Net." });
+  const ada = await suggestIn(t, doc);
+  await move(ada, "The Seller is liable1 for 30 days.", "That");
+  await ada.type("So. ");
+  await ada.saved();
+  assert.equal((await doc.suggestions()).length, 1);
+  await doc.acceptAll();
+  const [, { text: clause, fields }, next] = await doc.paragraphs();
+  assert.deepEqual([clause, next.text, fields!.map(({ target }) => target)], [text.split("\n")[0], "So. That is all.", [link.target]]);
+  assert.deepEqual([await doc.objects(), await doc.formatted("bold"), await doc.toCheck()], [["footnote: Net."], ["liable"], []]);
+});
+
+test("a word that is typed over two cells is one suggestion, through a pause too", async (t) => {
+  const doc = await Doc.table();
+  const ada = await suggestIn(t, doc);
+  await ada.page.getByText("Setup").hover();
+  await ada.page.mouse.down();
+  await ada.page.getByText("500").hover();
+  await ada.page.mouse.up();
+  await ada.type("Train");
+  await ada.page.waitForSelector(".margin .card");
+  await ada.type("ing");
+  await ada.saved();
+  await doc.acceptAll();
+  assert.deepEqual([await doc.rows(), await doc.suggestions()], [["Item | Fee", "Training | ", "Support | 900"], []]);
+});
+
+test("redo brings back a saved suggestion that undo has withdrawn", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await suggestIn(t, doc);
+  await ada.select("30 days.");
+  await ada.page.keyboard.insertText(" No longer.");
+  for (const key of ["Control+End", "Control+z", "Control+y"]) {
+    await ada.press(key);
+    await ada.saved();
+  }
+  await doc.acceptAll();
+  assert.match(await doc.text(), /days\. No longer\.\n/);
+});
