@@ -353,6 +353,29 @@ func (c *Copy) Amend(name string, change Change) error {
 	return err
 }
 
+// AmendBytes is Amend for a part that is no XML. It leaves one as it is that would take far more memory than the file does.
+func (c *Copy) AmendBytes(name string, change func([]byte) []byte) error {
+	f := c.from.byName[strings.ToLower(name)]
+	if f == nil || f.UncompressedSize64 > max(maxElementBytes, 2*f.CompressedSize64) {
+		return nil
+	}
+	part, err := f.Open()
+	if err != nil {
+		return err
+	}
+	content := make([]byte, f.UncompressedSize64)
+	if _, err = io.ReadFull(part, content); err != nil {
+		return nil // A part that is damaged goes out as it came.
+	}
+	if changed := change(content); !bytes.Equal(changed, content) {
+		c.Write(f.Name, func(w *bufio.Writer) error {
+			_, err := w.Write(changed)
+			return err
+		})
+	}
+	return nil
+}
+
 // Drop leaves a part out.
 func (c *Copy) Drop(name string) { c.handled[strings.ToLower(name)] = true }
 

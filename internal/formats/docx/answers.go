@@ -29,7 +29,7 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 		return errOwnCopy
 	case slices.ContainsFunc(marks, mark.hasDocumentOf):
 		return nil
-	case r.markedSecrets() != 0 || r.hasOurSuggestions(doc) || r.hasOurHidden(sent, doc) || r.hasWithheldComments(sent, doc):
+	case r.markedSecrets() != 0 || r.hasOurSuggestions(sent, doc) || r.hasOurHidden(sent, doc) || r.hasWithheldComments(sent, doc):
 		return errOwnCopy
 	case slices.ContainsFunc(marks, isGained) || r.beganElsewhere(sent):
 		return errNoReply
@@ -38,11 +38,18 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 }
 
 // hasOurSuggestions is for the files of ours that have no mark: a default export, the draft that was imported, or a copy that an earlier release made.
-func (r *Reading) hasOurSuggestions(doc Document) bool {
+func (r *Reading) hasOurSuggestions(sent *Reading, doc Document) bool {
+	for name := range r.exported { // That holds even if they have been decided since.
+		if !sent.exported[name] && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return isTheirs(s, doc.ImportIsOurs) && nameOf(s) == name }) {
+			return true
+		}
+	}
 	const minute = 60_000 // Word keeps no seconds.
 	ours := map[revision]bool{}
 	for _, s := range doc.Suggestions {
-		if !isTheirs(s, doc.ImportIsOurs) {
+		if s.Extra == "" && r.authors[s.Author.Name] && !sent.authors[s.Author.Name] {
+			return true
+		} else if !isTheirs(s, doc.ImportIsOurs) {
 			ours[revision{author: shorten(nameOf(s)), unixMS: s.UnixMS / minute}] = true
 		}
 	}
@@ -97,20 +104,21 @@ func (r *Reading) hasWithheldComments(sent *Reading, doc Document) bool {
 // beganElsewhere is for a file without a mark. Other words alone prove nothing, since the other side may write a draft anew.
 // But its comments would outlast the right file, so it may have those only if it also has a paragraph of ours.
 func (r *Reading) beganElsewhere(sent *Reading) bool {
-	known := sent.identities()
+	known, ours, theirs := sent.identities(), sent.wordings(), r.wordings()
+	if slices.Contains(ours, theirs[0]) { // Only their tracked changes part it from what was sent.
+		return false
+	}
 	if slices.ContainsFunc(r.identities(), func(id string) bool { return !slices.Contains(known, id) }) {
 		return true
 	}
 	if len(r.comments) == 0 {
 		return false
 	}
-	ours := sent.paragraphs()
-	for words := range r.paragraphs() {
-		if ours[words] {
-			return false
-		}
+	isOurs := map[string]bool{}
+	for line := range strings.Lines(strings.Join(ours, "")) {
+		isOurs[line] = strings.TrimSpace(line) != ""
 	}
-	return true
+	return !slices.ContainsFunc(slices.Collect(strings.Lines(strings.Join(theirs, ""))), func(line string) bool { return isOurs[line] })
 }
 
 // identities are what an editor gives a new document, and keeps whenever it saves that.
@@ -126,12 +134,8 @@ func (f file) identities() (all []string) {
 	return all
 }
 
-// paragraphs gives the words of each that has any, with all changes accepted and with all rejected.
-func (r *Reading) paragraphs() map[string]bool {
-	d, all := r.draft(alphabet{}, func(string, tracking) bool { return false }), map[string]bool{}
-	for words := range strings.Lines(d.view(isAgreed).Words + d.view(isProposed).Words) {
-		all[strings.TrimSpace(words)] = true
-	}
-	delete(all, "")
-	return all
+// wordings gives the body's words with all changes rejected, and with all accepted.
+func (r *Reading) wordings() []string {
+	d := r.draft(alphabet{}, func(string, tracking) bool { return false })
+	return []string{d.view(isAgreed).Words, d.view(isProposed).Words}
 }

@@ -116,7 +116,7 @@ func (b *bodyReader) countFormatChanges(xml string) {
 	for n := range ooxml.StartTags(xml) {
 		if isFormatChange(strings.TrimPrefix(n.Name, b.stream.Prefix())) {
 			b.kept[formatChanges]++
-			b.authors[story.RevisionOf(n).Author] = true
+			b.noteAuthor(n, story.RevisionOf(n).Author)
 		}
 	}
 }
@@ -125,7 +125,7 @@ func (b *bodyReader) countFormatChanges(xml string) {
 func (b *bodyReader) kindOf(name string) grid.ContainerKind {
 	within := b.innermost()
 	switch {
-	case name == "sdt" || name == "sdtContent" || name == "customXml" || story.OffersForms(&ooxml.Node{Name: name}):
+	case name == "sdt" || name == "sdtContent" || name == "customXml" || !b.formsAreObjects && story.OffersForms(&ooxml.Node{Name: name}):
 		return grid.BlockWrapper
 	case name == "tbl" && within != grid.Table && within != grid.Row:
 		return grid.Table

@@ -259,6 +259,22 @@ func (c *catalogReader) hides(own, textStyle, paragraphStyle string) bool {
 	return catalog.IsHidden(own, c.textStyleHides(textStyle), c.paragraphStyle(paragraphStyle).Text["hidden"] == "true")
 }
 
+func (c *catalogReader) forStories() story.Styles {
+	return story.Styles{Hides: c.hides, Font: func(textStyle, paragraphStyle string) string {
+		return cmp.Or(cmp.Or(c.catalog.Styles[textStyle], &catalog.Style{}).Text["font"], c.paragraphStyle(paragraphStyle).Text["font"])
+	}}
+}
+
+// stylesOf is forStories for a document's.
+func stylesOf(c *catalog.Catalog) story.Styles {
+	return story.Styles{Hides: c.Hides, Font: func(textStyle, paragraphStyle string) string {
+		if font := c.Style(textStyle).Text["font"]; textStyle != "" && font != "" {
+			return font
+		}
+		return c.Style(paragraphStyle).Text["font"]
+	}}
+}
+
 func (c *catalogReader) textStyleHides(id string) bool {
 	s := c.catalog.Styles[id]
 	return s != nil && s.Text["hidden"] == "true"

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/formats/picture"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -223,6 +224,7 @@ func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
 		out.Change(chart, "", ooxml.Change{Bare: true, Child: withoutData})
 		s.writeRelationships(out, chart)
 	}
+	s.writePictures(out)
 	kept := map[string]bool{strings.ToLower(contentTypes): true}
 	for name := range parts {
 		kept[name], kept[ooxml.RelationshipsOf(name)] = true, true
@@ -235,6 +237,18 @@ func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
 		}
 	}
 	return dropped
+}
+
+// writePictures leaves behind what each says of itself.
+func (s *scrubber) writePictures(out *ooxml.Copy) {
+	_, _, err := s.reachable(func(part string, r ooxml.Relationship) bool {
+		isKept := s.keeps(part, r)
+		if isKept && r.Type == "image" {
+			s.err = cmp.Or(s.err, out.AmendBytes(r.Target, picture.Bare))
+		}
+		return isKept
+	})
+	s.err = cmp.Or(s.err, err)
 }
 
 func (s *scrubber) writeRelationships(out *ooxml.Copy, part string) {

@@ -439,3 +439,11 @@ func TestACleanExportHasOnlyThePictureThatWordShows(t *testing.T) {
 	o.wantInExport(false, map[string]bool{f.public[0]: true, f.private[0]: true})
 	o.wantInExport(true, map[string]bool{f.public[0]: true, f.private[0]: false, "old.png": false})
 }
+
+func TestAPictureGoesOutForSigningWithoutItsOwnNotes(t *testing.T) {
+	f := &markedFile{parts: map[string]string{}}
+	id := f.relate("image", "photo.jpg", "\xff\xd8\xff\xfe\x00\x08SECRET\xff\xda\x00\x02PIXELS\xff\xd9")
+	o := open(t, f.assembled(t, para(plain("See"), `<w:r><w:pict><v:imagedata r:id="`+id+`"/></w:pict></w:r>`)))
+	o.wantInExport(true, map[string]bool{"PIXELS": true, "SECRET": false})
+	o.wantInExport(false, map[string]bool{"SECRET": true})
+}

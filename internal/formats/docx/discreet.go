@@ -18,14 +18,14 @@ import (
 // A discretion takes that out of all the XML that goes to the other side, wherever it lies and however it was written.
 type discretion struct {
 	secrets secrets
-	hides   story.Hides
+	styles  story.Styles
 	mayGo   map[revision]bool // the authors and the dates of the changes that are meant to go out
 	text    func() string     // the agreed one
 }
 
 func newDiscretion(e *exporter, outgoing []*review.Suggestion) *discretion {
 	const second = 1000
-	d := &discretion{secrets: e.secrets, hides: e.doc.Catalog.Hides, mayGo: map[revision]bool{}}
+	d := &discretion{secrets: e.secrets, styles: stylesOf(e.doc.Catalog), mayGo: map[revision]bool{}}
 	d.text = sync.OnceValue(func() string { return e.doc.Sheet.Text(0, e.doc.Sheet.Len()) })
 	for _, s := range outgoing {
 		d.mayGo[revision{author: cmp.Or(shorten(nameOf(s)), "Unknown"), unixMS: s.UnixMS / second * second}] = true
@@ -40,11 +40,7 @@ func (d *discretion) isOurDraft() bool { return d != nil && d.secrets.has(ourDra
 
 // discreet gives what may go out of some XML, which may end with the end tags of the elements around it.
 func (d *discretion) discreet(xml string, isInBody bool) string {
-	rewrite := func(with func(whole *ooxml.Node) string) {
-		whole := ooxml.Parse(xml)
-		whole.Raw = xml
-		xml = with(whole)
-	}
+	rewrite := func(with func(whole *ooxml.Node) string) { xml = with(parsed(xml)) }
 	has := func(signs ...string) bool {
 		return slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(xml, sign) })
 	}
@@ -61,8 +57,11 @@ func (d *discretion) discreet(xml string, isInBody bool) string {
 	if d.isOurDraft() && has("author=", ":perm", ":ins ", ":ins>", ":del ", ":del>") {
 		rewrite(d.withoutOurChanges)
 	}
-	if d.isOurDraft() && (hasObjects || has("tooltip", ":tblCaption", ":tblDescription", ":ffData", ":printerSettings")) {
+	if d.isOurDraft() && (hasObjects || has("tooltip", ":tblCaption", ":tblDescription", ":ffData", ":printerSettings", ":sdt", ":smartTag", ":customXml")) {
 		rewrite(undescribed)
+	}
+	if d.isOurDraft() && has("AlternateContent") {
+		rewrite(d.withoutOtherWordings)
 	}
 	return xml
 }
@@ -77,7 +76,7 @@ func (d *discretion) eachRun(holder *ooxml.Node, style string, isInObject bool, 
 		case n.Name == "p":
 			d.eachRun(n, n.Child("pPr").Val("pStyle"), isInObject, visit)
 		case n.Local() == "r":
-			visit(n, d.hides(story.OwnHiding(rPr), rPr.Val("rStyle"), style), isInObject)
+			visit(n, d.styles.HidesRun(rPr, style), isInObject)
 			d.eachRun(n, style, true, visit)
 		default:
 			isRead := wrapperTypes[n.Name] != "" || n.Name == "sdtContent" || story.IsInsertion(n.Name) || story.IsDeletion(n.Name)
@@ -207,13 +206,31 @@ func (d *discretion) withoutOurChanges(whole *ooxml.Node) string {
 }
 
 func undescribed(whole *ooxml.Node) string {
+	goes := map[*ooxml.Node]bool{}
 	return rewriting(whole, func(n *ooxml.Node) (open, end string, keepsContent bool) {
 		switch {
-		case descriptions[n.Name]:
+		case descriptions[n.Name] || n.Name == "smartTagPr" || n.Name == "customXmlPr" || goes[n]:
 			return "", "", false
+		case n.Name == "sdt" && !story.HoldsText(n.Child("sdtContent")): // Its title and its choices would tell what was hidden in it.
+			goes[n.Child("sdtPr")] = true
+		case n.Name == "comboBox" || n.Name == "dropDownList":
+			return n.TagWith(func(local, value string) (string, bool) { return value, local != "lastValue" }), endTagOf(n), true
 		case n.Name == "hyperlink":
 			return n.TagWith(func(local, value string) (string, bool) { return value, !descriptions[local] }), endTagOf(n), true
 		}
 		return undescribedTag(n), endTagOf(n), true
+	})
+}
+
+// withoutOtherWordings empties each form that Word does not show, unless it reads as the one that it does.
+func (d *discretion) withoutOtherWordings(whole *ooxml.Node) string {
+	goes := map[*ooxml.Node]bool{}
+	return rewriting(whole, func(n *ooxml.Node) (open, end string, keepsContent bool) {
+		if story.OffersForms(n) && story.Characters(n) == "" {
+			for _, form := range story.OtherWordings(n, d.styles) {
+				goes[form] = true
+			}
+		}
+		return n.Tag, endTagOf(n), !goes[n]
 	})
 }

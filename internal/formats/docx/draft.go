@@ -166,13 +166,13 @@ func (d *draft) wordsOf(object piece) string { return d.wordsOfObject(object, st
 
 func (d *draft) wordsOfObject(object piece, counts story.Reading) string {
 	if object.kind == "equation" {
-		return story.Formula(ooxml.Scan(object.item[keyXML], "w:").Next(), d.doc.Catalog.Hides, counts)
+		return story.Formula(ooxml.Scan(object.item[keyXML], "w:").Next(), stylesOf(d.doc.Catalog), counts)
 	}
 	return strings.Join(strings.Fields(d.storyOf(object.item[keyXML]).Words(counts)), " ")
 }
 
 func (d *draft) storyOf(object string) *story.Story {
-	return story.Read(cmp.Or(ooxml.Scan(object, "w:").Next(), &ooxml.Node{}), d.doc.Catalog.Hides)
+	return story.Read(cmp.Or(ooxml.Scan(object, "w:").Next(), &ooxml.Node{}), stylesOf(d.doc.Catalog))
 }
 
 // relatedTo gives the main part's relationships that an object names.

@@ -121,7 +121,7 @@ type exporter struct {
 }
 
 // firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
-const firstRevision = 900_000_000
+const firstRevision, mostRevisions = 900_000_000, 1_000_000
 
 func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
@@ -318,6 +318,9 @@ func (e *exporter) writeBlock(b, table *grid.Block, depth int) {
 			if !e.keepsTags(child, tag, end) {
 				tag, end = "", ""
 			}
+			if child.Kind == grid.BlockWrapper && !e.clean && e.pruner.isOurDraft() && e.holdsNoWords(child) {
+				head = replacing(parsed(head), func(n *ooxml.Node) (string, bool) { return "", n.Name == "sdtPr" }) // as in undescribed
+			}
 			e.out.WriteString(tag)
 			e.writeKept(head)
 			e.writeBlock(child, within, depth+1)
@@ -335,6 +338,10 @@ func (e *exporter) writeBlock(b, table *grid.Block, depth int) {
 		e.writeStrays(e.sourceOf(&e.lines[i]).after, depth)
 		e.err = cmp.Or(e.err, e.ctx.Err())
 	}
+}
+
+func (e *exporter) holdsNoWords(b *grid.Block) bool {
+	return !slices.ContainsFunc(e.lines[b.First:b.Last+1], func(l line) bool { return slices.ContainsFunc(l.pieces, piece.isShown) })
 }
 
 // keepsTags is false of a container of which only the content goes out. One that offers several forms has those that nobody reviewed among its tags.

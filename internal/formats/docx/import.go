@@ -91,8 +91,10 @@ type importer struct {
 	restartsNotes bool                   // by its settings
 	kept          map[string]int
 	authors       map[string]bool // of the tracked changes
+	exported      map[string]bool // those of them with a change that an export has numbered
 
-	markNames bool
+	markNames       bool
+	formsAreObjects bool // see hasTextInForms
 
 	ctx     context.Context
 	reserve Reserve
@@ -115,7 +117,7 @@ func Import(ctx context.Context, bytes []byte, markNames bool, reserve Reserve) 
 func newImporter(ctx context.Context, markNames bool, reserve Reserve) *importer {
 	plan := sheet.NewPlan(sheet.Empty(), review.ImportID, 0)
 	return &importer{
-		plan: plan, builder: vocab.NewBuilder(plan, ""), markNames: markNames, ctx: ctx, reserve: reserve, authors: map[string]bool{},
+		plan: plan, builder: vocab.NewBuilder(plan, ""), markNames: markNames, ctx: ctx, reserve: reserve, authors: map[string]bool{}, exported: map[string]bool{},
 		links: map[string]string{}, notes: map[[2]string]*part{}, formats: map[string]string{"endnote": "lowerRoman"}, kept: map[string]int{},
 	}
 }
@@ -288,10 +290,17 @@ func (im *importer) countRevisions(n *ooxml.Node, what string) {
 	n.Walk(func(n *ooxml.Node) bool {
 		if story.IsInsertion(n.Name) || story.IsDeletion(n.Name) || isFormatChange(n.Name) {
 			im.kept[what]++
-			im.authors[story.RevisionOf(n).Author] = true
+			im.noteAuthor(n, story.RevisionOf(n).Author)
 		}
 		return true
 	})
+}
+
+func (im *importer) noteAuthor(change *ooxml.Node, name string) {
+	im.authors[name] = true
+	if id, _ := change.Int("id"); firstRevision < id && id < firstRevision+mostRevisions {
+		im.exported[name] = true
+	}
 }
 
 func isFormatChange(name string) bool {

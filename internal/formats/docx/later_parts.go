@@ -48,7 +48,7 @@ func (e *exporter) storyOf(xml string) *story.Story {
 	if root.Prefix() != "w:" && !strings.Contains(root.Tag, "xmlns:w=") {
 		xml = strings.Replace(xml, " ", declareW+" ", 1)
 	}
-	return story.Read(ooxml.Scan(xml, root.Prefix()).Next(), e.doc.Catalog.Hides)
+	return story.Read(ooxml.Scan(xml, root.Prefix()).Next(), stylesOf(e.doc.Catalog))
 }
 
 // withTheirChanges adds those of a holder that came in replies, and are pending.

@@ -118,7 +118,7 @@ var noteKinds = []string{vocab.Footnote, vocab.Endnote}
 func (e *exporter) reworded(note *ooxml.Node, content sheet.Props) string {
 	const ours = "reworded" // an attribute that no file's own change has
 	wanted := strings.TrimSpace(vocab.Agreed(e.doc.Sheet, content).Text)
-	s := story.Read(note, e.doc.Catalog.Hides)
+	s := story.Read(note, stylesOf(e.doc.Catalog))
 	words := s.Words(story.AsAgreed)
 	lead := utf8.RuneCountInString(words) - utf8.RuneCountInString(strings.TrimLeftFunc(words, unicode.IsSpace))
 	var patches []story.Patch

@@ -38,7 +38,7 @@ type header struct {
 
 // readPart copies what it keeps.
 func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
-	s := story.Read(holder, im.catalog.hides)
+	s := story.Read(holder, im.catalog.forStories())
 	p, unread := &part{changes: s.Changes, tracked: s.Tracked}, s.Objects
 	for _, piece := range s.Pieces {
 		if piece = piece.Copy(); !im.afford(pieceBytes + len(piece.Words) + len(piece.Properties)) {

@@ -1,9 +1,13 @@
 package docx
 
 import (
+	"slices"
+	"strings"
+
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/format11"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // disownRivals has the suggestions and comments of an import that lost a race written as new ones, since their file is not the one that was kept.
@@ -39,4 +43,27 @@ func (a *alteration) completeOld(agreed *sheet.Sheet, s *review.Suggestion) {
 		}
 	}
 	a.Tracked, a.twins = detail.Complete(change, agreed, a.to), detail.Twins
+}
+
+// hasTextInForms is true of a document whose import kept words as an object because the file had them in several forms, as release 0.3 did.
+// A turn must read their file likewise, or it would strike those words out beside the object.
+func (e *exporter) hasTextInForms(lines []line) (found bool) {
+	look := func(xml string) {
+		if strings.Contains(xml, "AlternateContent") {
+			found = found || slices.ContainsFunc(slices.Collect(ooxml.Parse("<w:r/>"+xml).Children()), offersText)
+		}
+	}
+	look(e.origin.epilogue)
+	for i, l := range lines {
+		for _, s := range slices.Concat(e.sourceOf(&lines[i]).before, e.sourceOf(&lines[i]).after) {
+			look(s.xml)
+		}
+		for _, c := range l.path {
+			look(e.doc.Definition(c.Def)[keyXML])
+		}
+		for _, p := range l.pieces {
+			look(p.item[keyXML])
+		}
+	}
+	return found
 }

@@ -49,7 +49,8 @@ func readRevision(n *ooxml.Node) *revision {
 func (b *bodyReader) revision(n *ooxml.Node) *revision {
 	id, _ := n.Int("id")
 	r := readRevision(n)
-	b.origin.lastRevision, b.authors[r.author] = max(b.origin.lastRevision, id), true
+	b.origin.lastRevision = max(b.origin.lastRevision, id)
+	b.noteAuthor(n, r.author)
 	return r
 }
 
@@ -307,7 +308,7 @@ func (b *bodyReader) inline(holder *ooxml.Node, t tracking) {
 			b.inline(n, tracking{inserted: b.revision(n)}.within(t))
 		case story.IsDeletion(name):
 			b.inline(n, tracking{deleted: b.revision(n)}.within(t))
-		case story.OffersForms(n) && story.HoldsText(story.ShownForm(n)): // An edited paragraph has only that form.
+		case !b.formsAreObjects && offersText(n): // An edited paragraph has only that form.
 			b.inline(story.ShownForm(n), t)
 		case wrapperTypes[name] != "":
 			b.wrapper(n, t)

@@ -76,7 +76,7 @@ func (e *exporter) noteMarks() (marks map[[2]string][]noteMark, err error) {
 			}
 			if p.item[vocab.MadeKey] != "" {
 				note := ooxml.Scan(e.withFields(e.madeNoteXML(mark.content, mark.copyID, styles()), mark.content, isAgreed, story.AsAgreed), "w:").Next()
-				e.madeNotes[kind] = append(e.madeNotes[kind], e.negotiatedNote(withValues(note, e.doc.Catalog.Hides, mark.values), mark))
+				e.madeNotes[kind] = append(e.madeNotes[kind], e.negotiatedNote(withValues(note, stylesOf(e.doc.Catalog), mark.values), mark))
 			} else if len(mark.values) > 0 || e.turn != nil || mark.isLater() || cmp.Or(mark.copyID, p.item[keySuggestions], p.item[keyAuthor], p.item[keyDeleter], p.item[vocab.RewordedKey]) != "" {
 				original := [2]string{kind, reference.Attr("id")}
 				marks[original] = append(marks[original], mark)
@@ -110,7 +110,7 @@ func (e *exporter) updated(note *ooxml.Node, mark noteMark) string {
 	if mark.content.Get(vocab.RewordedKey) != "" {
 		xml = e.withFields(e.reworded(ooxml.Scan(xml, note.Prefix()).Next(), mark.content), mark.content, isAgreed, story.AsAgreed)
 	}
-	return withValues(ooxml.Scan(xml, note.Prefix()).Next(), e.doc.Catalog.Hides, mark.values)
+	return withValues(ooxml.Scan(xml, note.Prefix()).Next(), stylesOf(e.doc.Catalog), mark.values)
 }
 
 // asDecided is given how a note's mark is tracked. A change that is neither accepted nor pending counts as rejected.

@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -61,7 +62,7 @@ func TestWhatAnEditorComputesIsNoChange(t *testing.T) {
 		saved := savedByLibreOffice(t, n.sent, "save")
 		n.want("whether LibreOffice has kept the chart", strings.Contains(partsOf(t, saved)[chartPart], "Hosting"), true)
 		n.receive(saved)
-		n.want("whether only the date is listed once it has saved the file", len(n.changes()) == 1 && strings.Contains(n.changes()[0], "from “March 2020”"), true)
+		n.want(fmt.Sprint("whether only the date is listed once it has saved the file: ", n.changes()), len(n.changes()) == 1 && strings.Contains(n.changes()[0], "from “March 2020”"), true)
 	}
 }
 

@@ -24,18 +24,29 @@ type Reading struct {
 	headers  []shownHeader
 	comments []*review.Comment
 	authors  map[string]bool // of its tracked changes and its comments
+	exported map[string]bool // as in an importer
 	surveyor *surveyor
+
+	withFormsAsObjects func() (*Reading, error) // see hasTextInForms
 }
 
 // Read has the errors of Import.
 func Read(ctx context.Context, bytes []byte, reserve Reserve) (*Reading, error) {
-	im := newImporter(ctx, false, reserve)
+	return newImporter(ctx, false, reserve).reading(bytes)
+}
+
+func (im *importer) reading(bytes []byte) (*Reading, error) {
 	body, comments, err := im.read(bytes)
 	if err = im.explain(err); err != nil {
 		return nil, err
 	}
 	vocab.AddCatalog(im.plan, "", im.catalog.catalog)
-	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, comments: comments.threads(), authors: im.authors}
+	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, comments: comments.threads(), authors: im.authors, exported: im.exported}
+	r.withFormsAsObjects = func() (*Reading, error) {
+		again := newImporter(im.ctx, false, im.reserve)
+		again.formsAreObjects = true
+		return again.reading(bytes)
+	}
 	r.surveyor = newSurveyor(im, bytes)
 	r.doc = read.Open(im.plan.Sheet)
 	for _, c := range comments.all {

@@ -21,7 +21,7 @@ type surveyor struct {
 
 func newSurveyor(first *importer, bytes []byte) *surveyor {
 	s := &surveyor{importer: newImporter(first.ctx, false, first.reserve)}
-	s.survey = survey.File{Hides: first.catalog.hides, Stored: s.stored, Afford: s.afford}
+	s.survey = survey.File{Styles: first.catalog.forStories(), Stored: s.stored, Afford: s.afford}
 	s.body = sync.OnceValues(func() (body *survey.Text, _ error) {
 		err := problem.Surviving(func() (err error) {
 			if s.file, err = openFile(bytes, s.afford); err == nil {

@@ -54,3 +54,10 @@ func replacing(holder *ooxml.Node, replacement func(*ooxml.Node) (xml string, is
 		return n.Tag, endTagOf(n), true
 	})
 }
+
+// parsed gives a holder for some XML, which need not be whole.
+func parsed(xml string) *ooxml.Node {
+	holder := ooxml.Parse(xml)
+	holder.Raw = xml
+	return holder
+}

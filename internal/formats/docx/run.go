@@ -65,8 +65,8 @@ type runFormat struct {
 
 // readFormat defines nothing.
 func (b *bodyReader) readFormat(rPr *ooxml.Node) runFormat {
-	fonts, id := rPr.Child("rFonts"), rPr.Val("rStyle")
-	f := runFormat{font: strings.Clone(cmp.Or(fonts.Attr("asciiTheme"), fonts.Attr("ascii"))), hiding: story.OwnHiding(rPr), styleHides: b.catalog.textStyleHides(id)}
+	id := rPr.Val("rStyle")
+	f := runFormat{font: strings.Clone(story.OwnFont(rPr)), hiding: story.OwnHiding(rPr), styleHides: b.catalog.textStyleHides(id)}
 	if style := b.catalog.catalog.Styles[id]; style != nil {
 		f.font = cmp.Or(f.font, style.Text["font"])
 	}
@@ -93,7 +93,7 @@ func (b *bodyReader) runChild(n, rPr *ooxml.Node, t tracking) {
 		b.addCharacters(words, n, rPr, t)
 		return
 	}
-	if story.OffersForms(n) && story.HoldsText(story.ShownForm(n)) {
+	if !b.formsAreObjects && offersText(n) {
 		b.runContent(story.ShownForm(n), rPr, t)
 		return
 	}
@@ -195,7 +195,7 @@ func (b *bodyReader) object(n *ooxml.Node) property.Props {
 	}
 	b.kept[cmp.Or(unshownCharacters[n.Name], strings.ReplaceAll(kind, "_", " "))]++
 	b.countRevisions(n, "tracked change in an object")
-	return property.Props{vocab.KindKey: kind, vocab.TextKey: story.Read(n, b.catalog.hides).Agreed()}
+	return property.Props{vocab.KindKey: kind, vocab.TextKey: story.Read(n, b.catalog.forStories()).Agreed()}
 }
 
 // withHiddenFolded makes one item of each stretch of hidden tokens that are tracked alike.
@@ -212,4 +212,8 @@ func withHiddenFolded(tokens []token) []token {
 		folded, i = append(folded, first), end
 	}
 	return folded
+}
+
+func offersText(n *ooxml.Node) bool {
+	return story.OffersForms(n) && story.HoldsText(story.ShownForm(n))
 }

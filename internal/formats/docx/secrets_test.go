@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -31,6 +32,7 @@ func (f *markedFile) outOfSight() string {
 	return `<w:r><w:rPr><w:rStyle w:val="Aside"/></w:rPr><w:t>` + secret() + "</w:t></w:r>" + shown() + vanished(secret()) + alternatives("w14", both, both) +
 		"<m:oMath" + declareMath + "><m:r><m:t>" + f.word(&f.public) + "</m:t></m:r><m:r><m:rPr/>" + hidden + "<m:t>" + secret() + "</m:t></m:r></m:oMath>" +
 		"<w:r><w:ruby><w:rt>" + vanished(secret()) + "</w:rt><w:rubyBase>" + shown() + "</w:rubyBase></w:ruby></w:r>" +
+		f.control(vanished(secret())) + `<w:smartTag w:element="a"><w:smartTagPr><w:attr w:name="a" w:val="` + secret() + `"/></w:smartTagPr>` + shown() + "</w:smartTag>" +
 		field(` SET floor "`+secret()+`"`, "") + `<w:fldSimple w:instr="SET cap ` + secret() + `"/>` + field(` IF 1 = 2 "`+secret()+`" "x"`, shown()) +
 		field(` HYPERLINK "https://example.com" \o "`+secret()+`"`, shown()) + `<w:hyperlink w:anchor="a" w:tooltip="` + secret() + `">` + shown() + "</w:hyperlink>" +
 		"<w:r>" + hidden + `<w:pict><v:imagedata r:title="x"/><v:textpath string="` + secret() + `"/></w:pict></w:r><!--` + secret() + "-->" +
@@ -38,7 +40,12 @@ func (f *markedFile) outOfSight() string {
 		fmt.Sprintf(`<w:r><w:rPr><w:b/><w:rPrChange w:id="%d" w:author="%s"><w:rPr/></w:rPrChange></w:rPr><w:t>.</w:t></w:r>`, f.count+5000, secret())
 }
 
-// ourDraft has those places in its body, a cell, a text box, a note, a header and between its paragraphs.
+// control is for content that is hidden.
+func (f *markedFile) control(content string) string {
+	return `<w:sdt><w:sdtPr><w:comboBox><w:listItem w:value="` + f.word(&f.private) + `"/></w:comboBox></w:sdtPr><w:sdtContent>` + content + "</w:sdtContent></w:sdt>"
+}
+
+// newOurDraft has those places in its body, a cell, a text box, a note, a header and between its paragraphs.
 func newOurDraft(t *testing.T) (*markedFile, []byte) {
 	f := &markedFile{parts: map[string]string{}}
 	secret := func() string { return f.word(&f.private) }
@@ -47,7 +54,7 @@ func newOurDraft(t *testing.T) (*markedFile, []byte) {
 	}
 	body := para(plain("The price is 100. "), f.outOfSight(), f.note(f.outOfSight()), `<w:r><w:commentReference w:id="0"/></w:r>`) +
 		`<w:tbl><w:tblPr><w:tblCaption w:val="` + secret() + `"/></w:tblPr><w:tblGrid/><w:tr><w:tc>` + para(f.outOfSight()) + "</w:tc></w:tr></w:tbl>" +
-		alternatives("w14", para(f.outOfSight()), para(vanished(secret()))) +
+		alternatives("w14", para(f.outOfSight()), para(vanished(secret()))) + f.control(para(vanished(secret()))) +
 		para(`<w:r><w:pict><v:shape alt="`+secret()+`"><v:textbox><w:txbxContent>`+para(f.outOfSight())+"</w:txbxContent></v:textbox></v:shape></w:pict></w:r>", plain("End.")) +
 		`<w:sectPr><w:headerReference w:type="default" r:id="` + f.relate("header", "header1.xml", root("hdr", para(f.outOfSight()))) + `"/></w:sectPr>`
 	f.relate("footnotes", "footnotes.xml", root("footnotes", f.parts["notes"]))
@@ -164,7 +171,20 @@ func TestAFileOfAnotherDealIsNoReply(t *testing.T) {
 	marked := partsOf(t, n.sent)
 	marked["docProps/custom.xml"] = strings.Replace(marked["docProps/custom.xml"], markPrefix+"D", markPrefix+"E", 1)
 	n.want("the refusal of a draft that was written anew", n.refusalOf(anew("settings", "")), nil)
+	scrubbed := counterpartyWith(t, withoutMark(t, n.sent), rand.New(rand.NewPCG(1, 1)))
+	scrubbed.parts["core.xml"] = "<core><created>2027</created></core>"
+	scrubbed.swap(t, "_rels/.rels", "<Relationship ", relationship("core", "core-properties", "core.xml")+"<Relationship ")
+	n.want("of what was sent, with other properties", n.refusalOf(zipOf(scrubbed.parts)), nil)
 	n.want("of another document's turn", n.refusalOf(zipOf(marked)), error(errNoReply))
 	n.want("of a file that Word knows as another", n.refusalOf(anew("settings", `<w15:docId w15:val="{1}"/>`)), error(errNoReply))
 	n.want("of comments on other words", n.refusalOf(anew("comments", `<w:comment w:id="1">`+para(plain("Too low."))+"</w:comment>")), error(errNoReply))
+}
+
+func TestOurExportIsNoReplyEvenOnceItsSuggestionsAreRejected(t *testing.T) {
+	n := theirDraft(t)
+	n.suggest("editor", text.Patch{Insert: "At our floor of 80, "})
+	export := n.edition(Outgoing)
+	n.decideAll(review.Rejected)
+	n.send()
+	n.want("its refusal", n.refusalOf(export), error(errOwnCopy))
 }

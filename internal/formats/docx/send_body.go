@@ -18,7 +18,9 @@ import (
 func (s *sending) track(lines []line) []line {
 	if s.Theirs != nil && s.theirs == nil {
 		var err error
-		s.theirs, err = s.Theirs()
+		if s.theirs, err = s.Theirs(); err == nil && s.hasTextInForms(lines) {
+			s.theirs, err = s.theirs.withFormsAsObjects()
+		}
 		s.err = cmp.Or(s.err, err)
 	}
 	if s.theirs == nil {

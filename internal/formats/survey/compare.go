@@ -72,6 +72,7 @@ var none = &facts{}
 // compareKept is for some bytes of the new text, within a stretch that the old one has too.
 func (c *comparer) compareKept(was, is *setting, same collate.Span, kept collate.Hunk) {
 	isOtherMark := is.where == inMark && !strings.Contains(c.new.Words[same.To:kept.New.To], innerEnd)
+	isOtherMark = isOtherMark || is.where == inMark && c.old.editor != c.new.editor // Another editor gives them its own styles.
 	if isOtherMark || is.insertedBy != "" && was.insertedBy == "" || was.where != is.where {
 		return // They read alike only by chance.
 	}

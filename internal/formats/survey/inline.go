@@ -64,7 +64,7 @@ func (r *reader) inline(holder *ooxml.Node, p place) {
 
 func (r *reader) run(run *ooxml.Node, p place) {
 	rPr := run.Child("rPr")
-	if !r.Hides(story.OwnHiding(rPr), rPr.Val("rStyle"), p.paragraphStyle) {
+	if !r.Styles.HidesRun(rPr, p.paragraphStyle) {
 		p.of[ofRun] = r.factsOfRun(rPr, p)
 		r.inline(run, p)
 		return
@@ -93,19 +93,11 @@ func (r *reader) mark(p place) {
 
 // forms reads the one that Word shows. Other programs may show another, so its words are a fact if they are not the same.
 func (r *reader) forms(n *ooxml.Node, p place, read func(*ooxml.Node, place)) {
-	wordsOf := func(form *ooxml.Node) (words string) {
-		for child := range form.Children() {
-			words += story.Read(child, r.Hides).Proposed()
-		}
-		return strings.Clone(strings.Join(strings.Fields(words), " "))
-	}
 	shown, others := story.ShownForm(n), ""
-	for form := range n.Children() {
-		if form != shown && story.HasWords(form) && wordsOf(form) != wordsOf(shown) {
-			others += wordsOf(form)
-		}
+	for _, form := range story.OtherWordings(n, r.Styles) {
+		others += story.WordsOfForm(form, r.Styles)
 	}
-	if words := wordsOf(shown); words != "" {
+	if words := story.WordsOfForm(shown, r.Styles); words != "" {
 		p.of[ofWrapper] = &facts{values: values{"fallback": others}, basis: words}
 	} else if unread := p; others != "" {
 		unread.isUnread = true

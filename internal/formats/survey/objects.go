@@ -43,7 +43,7 @@ func (r *reader) object(whole *ooxml.Node, p place) {
 		made.basis, sorted = sorted[len(sorted)-1], sorted[:len(sorted)-1]
 	}
 	if strings.HasPrefix(whole.Local(), "oMath") {
-		made.basis = story.Formula(whole, r.Hides, story.AsProposed)
+		made.basis = story.Formula(whole, r.Styles, story.AsProposed)
 		if p.where != "body" {
 			made.own["equation"] = made.basis
 		}
@@ -57,7 +57,7 @@ func (r *reader) object(whole *ooxml.Node, p place) {
 	own.of[ofObject], own.of[ofRun] = made, nil
 	own.isUnread = p.isUnread || p.where != "body" && whole.Name != "br"
 	if r.write(cmp.Or(map[string]string{"altChunk": "[an embedded document]"}[whole.Name], object), own); p.isUnread && len(boxes) == 0 {
-		r.write(story.OneLine.Replace(story.Read(whole, r.Hides).Proposed()), p)
+		r.write(story.OneLine.Replace(story.Read(whole, r.Styles).Proposed()), p)
 	}
 	for _, box := range boxes {
 		r.inner(box.Raw, "text box", p)

@@ -128,8 +128,9 @@ func (c *comparer) isFromSaving(subject int, key string, old, new *facts) bool {
 	if c.old.editor == c.new.editor {
 		return false
 	}
-	isFitted := key == "tblW w" && was == "" || first == "gridCol" && math.Abs(a-b) <= refitting // It has worked out a table's widths anew.
-	return isFitted || rewritten.MatchString(key) || old.may[[2]string{key, is}]
+	isFitted := key == "tblW w" && was == "" || first == "gridCol" && math.Abs(a-b) <= refitting                  // It has worked out a table's widths anew.
+	isSupplied := (first == "pgSz" || first == "pgMar") && old.values[first+" w"]+old.values[first+" left"] == "" // The sent file left it to the editor.
+	return isFitted || isSupplied || rewritten.MatchString(key) || old.may[[2]string{key, is}]
 }
 
 // appliesTo is false of a run's property for other scripts than its words have.

@@ -17,7 +17,7 @@ import (
 // File is one that has been read without an error. It is for one goroutine.
 type File struct {
 	*ooxml.Archive
-	Hides story.Hides
+	Styles story.Styles
 	// Stored gives the value to which a control is bound, or else something that changes whenever that does.
 	Stored func(binding *ooxml.Node) (value string, isExact bool)
 	Afford ooxml.Afford

@@ -61,3 +61,19 @@ func HoldsText(form *ooxml.Node) (found bool) {
 	})
 	return found
 }
+
+// WordsOfForm gives them with all changes accepted, and with one space between each two.
+func WordsOfForm(form *ooxml.Node, styles Styles) string {
+	return strings.Clone(strings.Join(strings.Fields(Read(cmp.Or(form, &ooxml.Node{}), styles).Proposed()), " "))
+}
+
+// OtherWordings gives the forms that have other words than the one which Word shows.
+func OtherWordings(forms *ooxml.Node, styles Styles) (others []*ooxml.Node) {
+	shown := WordsOfForm(ShownForm(forms), styles)
+	for form := range forms.Children() {
+		if HasWords(form) && WordsOfForm(form, styles) != shown {
+			others = append(others, form)
+		}
+	}
+	return others
+}

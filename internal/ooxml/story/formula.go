@@ -14,11 +14,11 @@ var aroundParts = map[string][2]string{
 }
 
 // Formula writes an equation on one line, such as [A+B]/[C]. Editors space one as they like, choose its minus, and turn typed brackets into built ones.
-func Formula(equation *ooxml.Node, hides Hides, counts Reading) string {
-	return strings.ReplaceAll(strings.Join(strings.Fields(formula(equation, hides, counts)), ""), "−", "-")
+func Formula(equation *ooxml.Node, styles Styles, counts Reading) string {
+	return strings.ReplaceAll(strings.Join(strings.Fields(formula(equation, styles, counts)), ""), "−", "-")
 }
 
-func formula(n *ooxml.Node, hides Hides, counts Reading) string {
+func formula(n *ooxml.Node, styles Styles, counts Reading) string {
 	name := n.Local()
 	switch {
 	case name == "" || strings.HasSuffix(name, "Pr"):
@@ -26,7 +26,7 @@ func formula(n *ooxml.Node, hides Hides, counts Reading) string {
 	case IsInsertion(n.Name) && !counts(Piece{Tracking: Tracking{Inserted: &Change{}}}), IsDeletion(n.Name) && !counts(Piece{Tracking: Tracking{Deleted: &Change{}}}):
 		return ""
 	case name == "r":
-		return Read(n, hides).Words(counts)
+		return Read(n, styles).Words(counts)
 	}
 	property := func(local, usual string) string {
 		if p := n.Child(n.Name + "Pr").Child(strings.TrimSuffix(n.Name, name) + local); p != nil {
@@ -36,7 +36,7 @@ func formula(n *ooxml.Node, hides Hides, counts Reading) string {
 	}
 	var parts []string
 	for child := range n.Children() {
-		if part := formula(child, hides, counts); part != "" {
+		if part := formula(child, styles, counts); part != "" {
 			parts = append(parts, part)
 		}
 	}

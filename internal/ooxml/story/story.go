@@ -64,15 +64,28 @@ type Field struct {
 	change    *Change // that inserts or deletes its start
 }
 
-// Hides says whether Word hides a run, given what its own properties say, its style and its paragraph's.
-type Hides func(own, textStyle, paragraphStyle string) bool
+// Styles is what a file's say of a run, given its own style and its paragraph's.
+type Styles struct {
+	Hides func(own, textStyle, paragraphStyle string) bool // own is what OwnHiding gives
+	Font  func(textStyle, paragraphStyle string) string
+}
 
-// WithoutStyles is the Hides of a reader that knows none.
-func WithoutStyles(own, _, _ string) bool { return own == "true" }
+// WithoutStyles is for a reader that knows none.
+var WithoutStyles = Styles{func(own, _, _ string) bool { return own == "true" }, func(_, _ string) string { return "" }}
+
+// HidesRun reports whether Word hides one with some properties.
+func (s Styles) HidesRun(rPr *ooxml.Node, paragraphStyle string) bool {
+	return s.Hides(OwnHiding(rPr), rPr.Val("rStyle"), paragraphStyle)
+}
+
+// OwnFont is the one that a run's properties name, if any.
+func OwnFont(rPr *ooxml.Node) string {
+	return cmp.Or(rPr.Child("rFonts").Attr("asciiTheme"), rPr.Child("rFonts").Attr("ascii"))
+}
 
 // Read goes through an element.
-func Read(holder *ooxml.Node, hides Hides) *Story {
-	r := reader{Story: Story{holder: holder}, hides: hides, changes: map[*ooxml.Node]*Change{}}
+func Read(holder *ooxml.Node, styles Styles) *Story {
+	r := reader{Story: Story{holder: holder}, styles: styles, changes: map[*ooxml.Node]*Change{}}
 	r.read(holder, context{})
 	for _, n := range trackedIn(holder) {
 		r.Tracked = append(r.Tracked, r.changes[n])
@@ -92,7 +105,7 @@ func (s *Story) trimmed(counts Reading) string {
 
 type reader struct {
 	Story
-	hides   Hides
+	styles  Styles
 	changes map[*ooxml.Node]*Change
 	open    []Field
 
@@ -235,7 +248,7 @@ func (r *reader) paragraph(p *ooxml.Node, c context) {
 // run takes a tracked change of formatting that would hide its words for their deletion, and one that would show them for their insertion.
 func (r *reader) run(n *ooxml.Node, c context) {
 	hides := func(rPr *ooxml.Node) bool {
-		return c.isHidden || r.hides(OwnHiding(rPr), rPr.Val("rStyle"), c.paragraphStyle)
+		return c.isHidden || r.styles.HidesRun(rPr, c.paragraphStyle)
 	}
 	rPr := n.Child("rPr")
 	switch change := rPr.Child("rPrChange"); {
@@ -246,7 +259,7 @@ func (r *reader) run(n *ooxml.Node, c context) {
 	case c.Inserted == nil:
 		c.Inserted = r.changeOf(change, c)
 	}
-	c.font, c.run, c.inRun = rPr.Child("rFonts").Attr("ascii"), n, true
+	c.font, c.run, c.inRun = cmp.Or(OwnFont(rPr), r.styles.Font(rPr.Val("rStyle"), c.paragraphStyle)), n, true
 	r.children(n, c)
 }
 

@@ -6,3 +6,4 @@
 - **Fix:** The survey of [disks-4](disks-4.md) lists them. **Left:** a file that names another editor may change the fill or the order of a shape that we sent.
 - **Cost:** None of its own.
 - **Test:** `TestAChangeThatLeavesTheWordsIsListedWhereverItLies`, `TestAChangeOutsideTheParagraphsIsListed`.
+- **What is left** is shown by `TestBugAnotherEditorsChangeToTheFillOfAShapeIsListed`.

@@ -6,3 +6,4 @@
 - **Fix:** The survey of [disks-4](disks-4.md) lists them. **Left:** they are not taken over, ours of those kinds go out untracked, and their new words come without controls.
 - **Cost:** None of its own.
 - **Test:** `TestARandomChangeToAnyPropertyIsListed`.
+- **What is left** is shown by `TestBugOurChangeOfFontGoesOutTracked`.

@@ -7,3 +7,5 @@
 - **Not taken:** Refusing every unmarked file, which would break each program that writes its reply anew.
 - **Cost:** A reply that was pasted into a new file needs `force`.
 - **Test:** `TestAFileOfAnotherDealIsNoReply`.
+- **After a tester:** the sent file itself was refused once its properties had been rewritten. Its date now counts only if it has untracked changes too.
+- **What is left** is shown by `TestBugAnotherDealsFileThatHasNoPropertiesIsRefused`. Such a file cannot be told from a draft that was written anew.

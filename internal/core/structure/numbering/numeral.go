@@ -1,6 +1,7 @@
 package numbering
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -13,7 +14,7 @@ func Numeral(n int, format string) string {
 		return ""
 	case format == "decimalZero":
 		return fmt.Sprintf("%02d", n)
-	case n < 1 || n > 3999:
+	case n < 1 || n > 3999 || format == "decimal":
 		return strconv.Itoa(n)
 	}
 	switch format {
@@ -31,7 +32,7 @@ func Numeral(n int, format string) string {
 		words := inWords(n, format == "ordinalText")
 		return strings.ToUpper(words[:1]) + words[1:]
 	}
-	return strconv.Itoa(n)
+	return cmp.Or(inScript(n, format), strconv.Itoa(n))
 }
 
 func roman(n int) string {

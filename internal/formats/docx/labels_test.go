@@ -1,0 +1,35 @@
+package docx
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+)
+
+func TestLabelsAreInTheScriptThatWordUses(t *testing.T) {
+	for format, wanted := range map[string]string{
+		"chineseCounting": "二 十 十五 二十一", "japaneseCounting": "二 十 十五 二十一", "koreanCounting": "이 십 십오 이십일", "hebrew1": "ב י טו כא", "hebrew2": "ב י ס ש", "russianLower": "б к п х",
+		"decimalFullWidth": "２ １０ １５ ２１", "aiueoFullWidth": "イ コ ソ ナ", "irohaFullWidth": "ロ ヌ ヨ ナ", "arabicAlpha": "ب ر ض ق", "ideographTraditional": "乙 癸 15 21", "decimalEnclosedCircle": "② ⑩ ⑮ 21",
+	} {
+		f, body := &markedFile{parts: map[string]string{}}, ""
+		f.relate("numbering", "numbering.xml", "<w:numbering"+declareW+`><w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="1"/><w:numFmt w:val="`+format+
+			`"/><w:lvlText w:val="%1"/></w:lvl></w:abstractNum><w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num></w:numbering>`)
+		for i := range 21 {
+			body += para(numbered, plain(fmt.Sprintf("[%d]", i+1)))
+		}
+		o := open(t, f.assembled(t, body))
+		o.want("the labels in "+format, []string{o.paragraph("[2]").Label, o.paragraph("[10]").Label, o.paragraph("[15]").Label, o.paragraph("[21]").Label}, strings.Fields(wanted))
+		if j := (judge{t, t.TempDir()}); *tools && !strings.HasPrefix(format, "decimal") { // LibreOffice has rules of its own for those.
+			j.wantLabels(format, o, j.libreOffice(j.save(format, o.export(false))))
+		}
+	}
+}
+
+func TestBugAClauseThatAFieldNumbersHasALabel(t *testing.T) {
+	known.Bug(t, "outside-3", "the second label")
+	number := `<w:fldSimple w:instr="AUTONUM"/>`
+	o := open(t, bodyFile(para(number, plain("Fees"))+para(number, plain("Law"))))
+	o.want("the second label", o.paragraph("Law").Label, "2.")
+}
