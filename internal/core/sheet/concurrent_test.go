@@ -175,3 +175,17 @@ func TestASuggestedMoveTakesAlongWhatItsWordsHaveBeenGivenSince(t *testing.T) {
 		}
 	}
 }
+
+func TestASuggestedMoveTellsLinesThatReadAlikeApart(t *testing.T) {
+	const first, second = "A\nNone.\n", "B\nNone.\n"
+	s := sheettest.Start(func(p *sheet.Plan) { p.Append(sheet.Words(first+second+"End\n", "")) })
+	suggested := sheet.NewPlan(s.Sheet(0), "suggested", 101)
+	suggested.Append(sheet.Words(second+first, ""))
+	suggested.Replace(0, len(first+second), sheet.Slice{})
+	parts := suggested.Parts()
+	s.Edit(0, func(p *sheet.Plan) { p.Paint(2, 6, "bold", "1") })
+	accepted := sheet.NewPlan(s.Sheet(0), "accepted", 102)
+	if accepted.Redo(parts); accepted.LookAt(len("End\n"+second+"A\n")).Get("bold") == "" {
+		t.Error(sheettest.Marked(accepted.Sheet))
+	}
+}

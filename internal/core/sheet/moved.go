@@ -51,54 +51,101 @@ func (p *Plan) noteMoved(changes []*partBuilder) {
 	}
 }
 
-// gains are what a movedLine has been given since. Their offsets count from its start.
-type gains struct {
+// A lineCopy is a movedLine where it is, or a line that a part writes.
+type lineCopy struct {
+	at, length           int
+	words, before, after string // its own, and those of the lines that move with it
+	mark                 Mark
+
+	// What a movedLine has been given since. The offsets count from its start.
 	repainted []repainting
 	objects   []Object
+
+	written *lineCopy // for a movedLine, once it is known
+	isTaken bool
 }
 
-// gainsOf gives those of some parts' lines, by their words. It is for before the parts are done.
-func (p *Plan) gainsOf(parts []Part, effects []effect) map[string][]gains {
-	all := map[string][]gains{}
+func appendCopy(all []*lineCopy, line *lineCopy) []*lineCopy {
+	if n := len(all) - 1; n >= 0 && all[n].at+all[n].length == line.at {
+		all[n].after, line.before = line.words, all[n].words
+	}
+	return append(all, line)
+}
+
+// movedBy is for before some parts are done.
+func (p *Plan) movedBy(parts []Part, effects []effect) (moved []*lineCopy) {
 	for i, part := range parts {
 		for _, line := range effects[i].moved {
-			var g gains
-			start, length := part.From+line.from, 0
+			c := &lineCopy{at: part.From + line.from}
 			for _, was := range line.runs {
-				for is := range p.draft.Runs(start+length, start+length+was.Length) {
+				for is := range p.draft.Runs(c.at+c.length, c.at+c.length+was.Length) {
 					if is.Look != was.Look {
-						g.repainted = append(g.repainted, repainting{length, length + is.Length, was.Look, is.Look})
+						c.repainted = append(c.repainted, repainting{c.length, c.length + is.Length, was.Look, is.Look})
 					}
-					length += is.Length
+					c.length += is.Length
 				}
+				c.mark, _ = splitMark(was.Look)
 			}
-			for _, o := range p.ObjectsOn(start, start+length) {
-				o.At -= start
-				g.objects = append(g.objects, o)
+			for _, o := range p.ObjectsOn(c.at, c.at+c.length) {
+				o.At -= c.at
+				c.objects = append(c.objects, o)
 			}
-			words := bare(p.Text(start, start+length))
-			all[words] = append(all[words], g)
+			c.words = bare(p.Text(c.at, c.at+c.length))
+			moved = appendCopy(moved, c)
 		}
+	}
+	return moved
+}
+
+// appendWritten adds the lines that a patch has written at an offset.
+func (p *Plan) appendWritten(all []*lineCopy, at int, words string) []*lineCopy {
+	for start, line := range linesAt(at, words) {
+		c := &lineCopy{at: start, length: utf8.RuneCountInString(line), words: bare(line)}
+		c.mark, _ = splitMark(p.storedLook(start + c.length - 1))
+		all = appendCopy(all, c)
 	}
 	return all
 }
 
-// giveGains is for the words that a patch has written at an offset. It uses up those that it gives, and leaves the objects that are as the parts found them.
-func (p *Plan) giveGains(all map[string][]gains, at int, written string, isPlanned map[ID]bool) {
-	for start, line := range linesAt(at, written) {
-		queue, length := all[bare(line)], utf8.RuneCountInString(line)
-		if len(queue) == 0 {
-			continue
-		}
-		all[bare(line)] = queue[1:]
-		for _, x := range queue[0].repainted {
-			if x.to = min(x.to, length); x.from < x.to {
-				p.redoPaint(start, x)
+// pairCopies tells lines that read alike apart by their paragraphs' IDs, or else by their neighbours.
+func pairCopies(moved, written []*lineCopy) {
+	for _, contextOf := range []func(*lineCopy) string{
+		func(c *lineCopy) string { return string(c.mark.ID()) },
+		func(c *lineCopy) string { return c.before + "\n" + c.after },
+		func(c *lineCopy) string { return c.before },
+		func(c *lineCopy) string { return c.after },
+		func(c *lineCopy) string { return c.words },
+	} {
+		waiting := map[[2]string][]*lineCopy{}
+		for _, c := range written {
+			if key := [2]string{c.words, contextOf(c)}; !c.isTaken && key[1] != "" {
+				waiting[key] = append(waiting[key], c)
 			}
 		}
-		for _, o := range queue[0].objects {
-			if o.Char() < length && !isPlanned[o.ID] {
-				o.At += start
+		for _, c := range moved {
+			if key := [2]string{c.words, contextOf(c)}; c.written == nil && len(waiting[key]) > 0 {
+				c.written, waiting[key] = waiting[key][0], waiting[key][1:]
+				c.written.isTaken = true
+			}
+		}
+	}
+}
+
+// giveGains leaves the objects that are as the parts found them, since those have been placed.
+func (p *Plan) giveGains(moved, written []*lineCopy, isPlanned map[ID]bool) {
+	pairCopies(moved, written)
+	for _, c := range moved {
+		if c.written == nil {
+			continue
+		}
+		for _, x := range c.repainted {
+			if x.to = min(x.to, c.written.length); x.from < x.to {
+				p.redoPaint(c.written.at, x)
+			}
+		}
+		for _, o := range c.objects {
+			if o.Char() < c.written.length && !isPlanned[o.ID] {
+				o.At += c.written.at
 				p.SetPlace(o.ID, o.Place)
 			}
 		}
@@ -111,10 +158,5 @@ func (p *Plan) HasRepaintedMoved(parts []Part) bool {
 	for i, part := range parts {
 		effects[i] = decodeEffect(part.Effect)
 	}
-	for _, lines := range p.gainsOf(parts, effects) {
-		if slices.ContainsFunc(lines, func(g gains) bool { return len(g.repainted) > 0 }) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(p.movedBy(parts, effects), func(c *lineCopy) bool { return len(c.repainted) > 0 })
 }

@@ -17,7 +17,7 @@ func (p *Plan) Redo(parts []Part) {
 			free[x.ID] = place.State.isUnchosen() || place.State == x.was && token == x.wasToken
 		}
 	}
-	gained := p.gainsOf(parts, effects)
+	moved := p.movedBy(parts, effects)
 	starts, shift := make([]int, len(parts)), 0
 	for i, part := range parts {
 		starts[i] = part.From + shift
@@ -37,12 +37,14 @@ func (p *Plan) Redo(parts []Part) {
 			}
 		}
 	}
-	for i, part := range parts {
-		for _, patch := range part.Patches {
-			p.giveGains(gained, starts[i]+patch.At, patch.Insert, free)
+	var written []*lineCopy
+	for i := 0; i < len(parts) && len(moved) > 0; i++ {
+		for _, patch := range parts[i].Patches {
+			written = p.appendWritten(written, starts[i]+patch.At, patch.Insert)
 			starts[i] += utf8.RuneCountInString(patch.Insert) - patch.Delete
 		}
 	}
+	p.giveGains(moved, written, free)
 	p.uses = nil
 }
 

@@ -9,6 +9,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // Several files may answer one turn: one that is saved and sent again, a later draft, or a second reviewer's.
@@ -33,21 +35,23 @@ func (r *receiver) dropRepeats() error {
 	}
 	repeats, goesAnyway := map[string]int{}, map[*review.Suggestion]bool{}
 	for _, s := range again.made {
-		repeats[effectOf(s, again.plan.Sheet)] += oneIf(!known[s.ID])
+		repeats[effectOf(s, again.plan.Sheet)+again.looks[s]] += oneIf(!known[s.ID] && (!isMadeOutdated(s) || again.looks[s] != "")) // A notice need not say all that changed.
 	}
 	for _, s := range again.going() {
 		goesAnyway[s] = true
 	}
+	isReplaced := map[string]bool{}
 	for _, s := range r.going() {
 		if s.Part() != nil { // Its words now belong to the suggestion that takes its place.
-			repeats[effectOf(s, r.doc.Sheet)]--
+			isReplaced[effectOf(s, r.doc.Sheet)] = true
 		} else {
 			r.stays[s] = goesAnyway[s]
 		}
 	}
 	r.made = slices.DeleteFunc(r.made, func(s *review.Suggestion) bool {
-		effect := effectOf(s, r.plan.Sheet)
-		if known[s.ID] || repeats[effect] <= 0 {
+		words := effectOf(s, r.plan.Sheet)
+		effect := words + r.looks[s]
+		if known[s.ID] || isReplaced[words] || repeats[effect] <= 0 {
 			return false
 		}
 		repeats[effect], r.repeated = repeats[effect]-1, append(r.repeated, s)
@@ -91,8 +95,49 @@ func effectOf(s *review.Suggestion, in *sheet.Sheet) string {
 	return fmt.Sprintf("%#v", effect)
 }
 
+// lookOf is the same for two spans whose words look alike and lead to the same places, however their runs are cut. It is never empty.
+func (v *view) lookOf(span collate.Span) string {
+	var all strings.Builder
+	last := ""
+	for a, s := range v.within(span) {
+		look := a.field
+		switch p := v.pieceOf(a); {
+		case v.doc == nil:
+			look += fmt.Sprint(readRunProperties(ooxml.Parse(a.run)))
+		case p == nil:
+			shape := v.shapeOf(v.lineOf(a).props)
+			look += fmt.Sprint(shape.style, shape.align, shape.list == "none", shape.level)
+		case p.text != "":
+			look += string(v.shownLook(p.format.look, v.lineOf(a).props))
+		}
+		if look != last {
+			fmt.Fprint(&all, s.From-span.From, look)
+		}
+		last = look
+	}
+	return vocab.Fingerprint(all.String())
+}
+
+// corrects reports whether a new change is the same author's later word on the place of an earlier one.
+func (r *receiver) corrects(made, earlier *review.Suggestion) bool {
+	if made.Author.Name != earlier.Author.Name || made.UnixMS <= earlier.UnixMS || (made.Part() == nil) != (earlier.Part() == nil) {
+		return false
+	}
+	place := func(s *review.Suggestion, in *sheet.Sheet) (sheet.ID, review.Range) {
+		if s.Part() == nil {
+			return "", s.Span()
+		}
+		q := s.Part().Quote(in, vocab.SliceOf(in.Content(s.Part().Holder)))
+		return s.Part().Holder, review.Range{From: len(q.Before), To: len(q.Before + q.Old)}
+	}
+	holder, is := place(made, r.plan.Sheet)
+	other, was := place(earlier, r.doc.Sheet)
+	return holder == other && is.From <= was.To && was.From <= is.To
+}
+
 // unanswered describes the changes that are going, though nothing shows that the writer of this file ever had them.
 // Those came after the turn was sent. But a file that still has a change of the same reply, which the same author made no earlier, did have them.
+// Nor is anything lost if that author has since changed the same place otherwise.
 func (r *receiver) unanswered() (changes []string) {
 	going, madeAgain := r.going(), map[string]bool{}
 	going = slices.DeleteFunc(going, func(s *review.Suggestion) bool { return s.Step() <= r.TurnStep })
@@ -112,7 +157,8 @@ func (r *receiver) unanswered() (changes []string) {
 		madeAgain[effectOf(s, r.plan.Sheet)] = true
 	}
 	for _, s := range going {
-		isWithdrawn := r.Previous != nil && !s.IsUntracked() && 0 < s.UnixMS && s.UnixMS <= latest[s.Author.Name]
+		isWithdrawn := r.Previous != nil && !s.IsUntracked() && 0 < s.UnixMS &&
+			(s.UnixMS <= latest[s.Author.Name] || slices.ContainsFunc(r.made, func(made *review.Suggestion) bool { return r.corrects(made, s) }))
 		if !isWithdrawn && !madeAgain[effectOf(s, r.doc.Sheet)] {
 			changes = append(changes, nameOf(s)+": "+quote(s, r.doc.Sheet))
 		}

@@ -2,11 +2,14 @@ package docx
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
@@ -60,9 +63,11 @@ func (e *exporter) withTheirChanges(xml string, content sheet.Props) string {
 	written, proposed := draftOfStory(s.Pieces, nil).view(isAgreed), held.view(isProposed)
 	renumbering := collate.Compare(held.view(isAgreed).Text, written.Text)
 	var patches []story.Patch
+	pending := slices.Collect(maps.Keys(e.pending))
+	looks := looksIn(vocab.SliceOf(content), func(look text.Look) bool { return vocab.IsThere(e.doc.Sheet, look, pending...) })
 	for _, c := range held.changes(isAgreed, isProposed) {
 		if from, to := written.runesBefore(collate.Follow(renumbering, c.Old.From)), written.runesBefore(collate.Follow(renumbering, c.Old.To)); c.by.isLater {
-			patches = append(patches, story.Patch{At: from, Delete: to - from, Insert: c.New.Of(proposed.Words), By: c.by.withAnyID()})
+			patches = append(patches, story.Patch{At: from, Delete: to - from, Insert: c.New.Of(proposed.Words), By: c.by.withAnyID(), Restyle: restyleBy(looks[proposed.runesBefore(c.New.From):])})
 		}
 	}
 	return e.renumbered(e.withFields(s.Revise(story.AsAgreed, patches), content, isProposed, story.AsProposed))

@@ -69,7 +69,7 @@ func (e *exporter) madeNoteXML(content sheet.Props, id string, known catalog.Sty
 		open = code
 	}
 	eachRun(vocab.Agreed(e.doc.Sheet, content), func(words string, look text.Look) {
-		plain, link := property.Props{keyXML: rPr}, ""
+		link := ""
 		for id := range vocab.RangesIn(look) {
 			if field := e.doc.Sheet.Content(id); vocab.IsLink(field) {
 				link = vocab.CodeOf(field)
@@ -78,7 +78,7 @@ func (e *exporter) madeNoteXML(content sheet.Props, id string, known catalog.Sty
 		setLink(link)
 		for line := range strings.Lines(words) {
 			line, ends := strings.CutSuffix(line, "\n")
-			xml = append(xml, story.Run(runElements(plain, plain.With(vocab.Load(vocab.Formatting(look)))).String(), line))
+			xml = append(xml, story.Run(withHeldLook(rPr, look), line))
 			if ends {
 				xml = append(xml, "</w:p><w:p>", pPr)
 			}
@@ -117,13 +117,16 @@ var noteKinds = []string{vocab.Footnote, vocab.Endnote}
 // reworded gives the XML of a file's note the words that it has been given here. All else in it stays as it was.
 func (e *exporter) reworded(note *ooxml.Node, content sheet.Props) string {
 	const ours = "reworded" // an attribute that no file's own change has
-	wanted := strings.TrimSpace(vocab.Agreed(e.doc.Sheet, content).Text)
+	agreed := vocab.Agreed(e.doc.Sheet, content)
+	wanted, looks := strings.TrimSpace(agreed.Text), looksIn(agreed, func(text.Look) bool { return true })
+	shift := len(looks) - utf8.RuneCountInString(strings.TrimLeftFunc(agreed.Text, unicode.IsSpace))
 	s := story.Read(note, e.doc.Catalog.Hides)
 	words := s.Words(story.AsAgreed)
 	lead := utf8.RuneCountInString(words) - utf8.RuneCountInString(strings.TrimLeftFunc(words, unicode.IsSpace))
 	var patches []story.Patch
 	for _, p := range rewrite.Differences(strings.TrimSpace(words), wanted) {
-		patches = append(patches, story.Patch{At: lead + p.At, Delete: p.Delete, Insert: p.Insert, By: " " + ours + `="1"`})
+		patches = append(patches, story.Patch{At: lead + p.At, Delete: p.Delete, Insert: p.Insert, By: " " + ours + `="1"`, Restyle: restyleBy(looks[p.At+shift:])})
+		shift += utf8.RuneCountInString(p.Insert) - p.Delete
 	}
 	xml := s.Revise(story.AsAgreed, patches)
 	if note.Prefix() != "w:" && !strings.Contains(note.Tag, "xmlns:w=") {

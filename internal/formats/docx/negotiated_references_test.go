@@ -262,3 +262,26 @@ func TestAnUnrecordedReferenceGoesOutWithItsClausesNumber(t *testing.T) {
 		o.wantCited("in a "+place, "Caps.")
 	}
 }
+
+func TestWhatTheirTypedReferenceMeansComesAndGoesWithItsWords(t *testing.T) {
+	draft := func(words string, clauses ...string) []byte {
+		return citingFile(t, "body", plain(words), append(clauses, capsClause, lawClause)...)
+	}
+	n := exchange(t, draft("Due."), draft("Due under clause 1.2.", termClause))
+	n.decideAll(review.Rejected)
+	n.replace("Due", "Due as in clause 1.2")
+	n.want("the list, once theirs is rejected", n.listed(), []string(nil))
+
+	n = exchange(t, draft("See clause 1.1 or clause 1.2."), draft("See clause 1.2 or clause 1.3.", termClause))
+	n.decideAll(review.Accepted)
+	n.want("the list, once they have renumbered both", n.listed(), []string(nil))
+	n.replace("Term.\n", "")
+	n.want("the items, without their clause", len(n.listed()), 2)
+}
+
+func TestAHeaderThatAnEarlierBuildHeldWithoutItsReferencesIsRenumbered(t *testing.T) {
+	o := open(t, citingFile(t, "header", citation(plain("1.2")), termClause, capsClause))
+	_ = o.Plan(0, text.Edit{}, func(p *sheet.Plan) error { o.Open(0).AllFields()[0].Retag(p, ""); return nil })
+	o.replace("Term.\n", "Audit.\nTerm.\n")
+	o.wantCited("once renumbered", "Caps.")
+}

@@ -29,7 +29,7 @@ func (e *exporter) updateParts() error {
 		if err = cmp.Or(err, failure); err != nil {
 			break
 		}
-		if xml := e.withTheirChanges(e.updated(root, noteMark{content: content, values: valuesIn(e.doc, id)}), content); xml != root.Raw {
+		if xml := e.withTheirChanges(e.updatedHeader(root, id), content); xml != root.Raw {
 			err = e.file.Put(content.Get(vocab.TargetKey), xmlHeader+xml)
 		}
 	}

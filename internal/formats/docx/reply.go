@@ -79,7 +79,8 @@ type receiver struct {
 	numbers int            // given to suggestions
 	Received
 
-	repeated []*review.Suggestion // see dropRepeats
+	repeated []*review.Suggestion          // see dropRepeats
+	looks    map[*review.Suggestion]string // see lookOf: for those that were made of their words
 }
 
 // Receive makes a suggestion of each difference between what was sent and their wording, and a comment of each of theirs that is new.
@@ -100,7 +101,7 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 // compareReply works out which suggestions are to be made, and which stay.
 func compareReply(ctx context.Context, doc Document, reviewed review.Text, plan *sheet.Plan, reply Reply) (*receiver, error) {
 	doc.Sheet = doc.Sheet.Loaded()
-	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}}
+	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}, looks: map[*review.Suggestion]string{}}
 	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
 	r.inParts = pendingInParts(r.earlier)
 	defer func() {
@@ -378,7 +379,7 @@ func (r *receiver) keepOutdated() {
 		}
 	}
 	r.made = slices.DeleteFunc(r.made, func(s *review.Suggestion) bool {
-		if g := s.Guards[0]; g.From < g.To || g.Words == "" || len(earlier[quote(s)]) == 0 {
+		if !isMadeOutdated(s) || len(earlier[quote(s)]) == 0 {
 			return false
 		}
 		r.stays[earlier[quote(s)][0]], earlier[quote(s)] = true, earlier[quote(s)][1:]

@@ -2,26 +2,62 @@ package docx
 
 import (
 	"slices"
+	"sort"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 // recordCitations takes each reference that they have typed to mean the clause that has its number once all their words are accepted.
 func (r *receiver) recordCitations() {
-	if !read.HasNewCitations(r.doc.Sheet, r.wording.Words) {
+	withNumbers := map[[3]int]*vocab.Tracked{}
+	for _, c := range r.changes {
+		if strings.ContainsAny(c.tracked.Inserted.Text, "0123456789IVXLC") {
+			withNumbers[[3]int{c.From, c.To, c.tracked.Order}] = &c.tracked
+		}
+	}
+	if len(withNumbers) == 0 {
 		return
 	}
+	changes, accepted := r.withAllAccepted()
+	witnesses, growth := read.Open(accepted).Witnesses(), 0
+	for _, c := range changes {
+		tracked, from := withNumbers[[3]int{c.from, c.to, c.Order}], c.from+growth
+		to := from + c.Inserted.Len()
+		growth = to - c.to
+		for _, w := range witnesses[sort.Search(len(witnesses), func(i int) bool { return witnesses[i].To > from }):] {
+			if tracked == nil || w.From >= to {
+				break
+			}
+			if isRenumbered := w.From <= from; isRenumbered || !w.Disagrees { // Otherwise they may only have moved one that is now out of date.
+				place := sheet.Place{State: sheet.Firm, At: min(w.To, to) - from, Side: text.Left, Order: c.Order + len(tracked.Inserted.Objects)}
+				witness := sheet.Object{ID: r.plan.NewID(), Place: place}
+				r.plan.SetContent(witness.ID, w.Content)
+				tracked.Inserted.Objects = append(tracked.Inserted.Objects, witness)
+				slices.SortStableFunc(tracked.Inserted.Objects, func(a, b sheet.Object) int { return a.At - b.At })
+			}
+		}
+	}
+}
+
+// withAllAccepted gives their pending changes of words, in order, and the sheet that accepting those leaves.
+func (r *receiver) withAllAccepted() ([]*alteration, *sheet.Sheet) {
 	staying := slices.DeleteFunc(slices.Clone(r.earlier), func(s *review.Suggestion) bool { return !r.stays[s] || s.Outdated })
-	ofWords := slices.DeleteFunc(append(staying, r.made...), func(s *review.Suggestion) bool {
-		g := s.Guards[0]
-		return g.Effect != "" || g.From == g.To && g.Words != "" // See suggestOutdated.
-	})
+	ofWords := slices.DeleteFunc(append(staying, r.made...), func(s *review.Suggestion) bool { return s.Guards[0].Effect != "" || isMadeOutdated(s) })
 	changes, _ := alterationsOf(r.ctx, r.agreed.doc, nil, ofWords)
 	accepted := sheet.NewPlan(r.plan.Sheet, "", unloggedKey)
 	for _, c := range slices.Backward(changes) {
 		c.Accept(accepted, c.from, c.to)
 	}
-	read.RecordNewCitations(r.plan, accepted.Sheet)
+	return changes, accepted.Sheet
+}
+
+// isMadeOutdated is true of what suggestOutdated makes.
+func isMadeOutdated(s *review.Suggestion) bool {
+	g := s.Guards[0]
+	return g.From == g.To && g.Words != ""
 }

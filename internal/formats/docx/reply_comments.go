@@ -29,12 +29,13 @@ type knownThread struct {
 	isFound bool
 	unixMS  int64
 	places  []review.Range // where it is, and where what it was sent on now is
+	sentOn  string         // the words of the paragraph in which it was sent
 }
 
 // isAnother is true of a comment of theirs that says the same as a known thread, but was written at another time and on other paragraphs.
-func (r *receiver) isAnother(c *review.Comment, k *knownThread) bool {
+func (r *receiver) isAnother(c *review.Comment, paragraph string, k *knownThread) bool {
 	const minute = 60_000 // Word keeps no seconds.
-	if c.UnixMS == 0 || k.unixMS == 0 || max(c.UnixMS-k.unixMS, k.unixMS-c.UnixMS) < minute {
+	if paragraph == k.sentOn || c.UnixMS == 0 || k.unixMS == 0 || max(c.UnixMS-k.unixMS, k.unixMS-c.UnixMS) < minute {
 		return false
 	}
 	from, to := r.agreed.doc.ParagraphAt(c.From).From, r.agreed.doc.ParagraphAt(max(c.From, c.To-1)).To
@@ -42,15 +43,15 @@ func (r *receiver) isAnother(c *review.Comment, k *knownThread) bool {
 }
 
 // placesOf gives a function that says which of the agreed words a comment of a file is on. One within a note is on the word before its mark.
-func (r *receiver) placesOf(file *Reading, body *view, toAgreed []collate.Hunk) func(*review.Comment) (_ review.Range, quote string) {
+func (r *receiver) placesOf(file *Reading, body *view, toAgreed []collate.Hunk) func(*review.Comment) (_ review.Range, quote, paragraph string) {
 	anchors := body.anchors()
 	inNotes := sync.OnceValue(func() map[string]collate.Span { return file.anchorsInNotes(body) })
-	return func(c *review.Comment) (review.Range, string) {
+	return func(c *review.Comment) (review.Range, string, string) {
 		anchor, isInBody := anchors[c.Extra[1:]]
 		if !isInBody {
 			anchor = inNotes()[c.Extra[1:]]
 		}
-		return r.rangeOf(following(toAgreed, anchor)), excerpt(body.wordsIn(anchor))
+		return r.rangeOf(following(toAgreed, anchor)), excerpt(body.wordsIn(anchor)), body.paragraphAround(anchor.From).Of(body.Words)
 	}
 }
 
@@ -111,8 +112,8 @@ func (r *receiver) knownThreads() (bySaying map[saying][]*knownThread, all []*kn
 		} else {
 			all = append(all, k)
 		}
-		place, _ := placeOf(c)
-		k.places = append(k.places, place)
+		place, _, paragraph := placeOf(c)
+		k.places, k.sentOn = append(k.places, place), paragraph
 		if add(k, c); isAnonymous {
 			add(k, underName(c, r.theirFile.comments[0].Author.Name))
 		}
@@ -143,7 +144,8 @@ func (r *receiver) addComments() error {
 	placeOf := r.placesOf(r.theirFile, r.wording, r.between)
 	var strangers []*review.Comment
 	for _, c := range r.theirFile.comments {
-		c.Range, c.Quote = placeOf(c)
+		var paragraph string
+		c.Range, c.Quote, paragraph = placeOf(c)
 		var nearest *knownThread
 		distance := func(k *knownThread) int {
 			if k.now == nil {
@@ -152,7 +154,7 @@ func (r *receiver) addComments() error {
 			return max(k.now.From-c.From, c.From-k.now.From)
 		}
 		for _, k := range bySaying[sayingOf(c.Remark)] {
-			if !k.isFound && (nearest == nil || distance(k) < distance(nearest)) && !r.isAnother(c, k) {
+			if !k.isFound && (nearest == nil || distance(k) < distance(nearest)) && !r.isAnother(c, paragraph, k) {
 				nearest = k
 			}
 		}

@@ -38,6 +38,9 @@ func (r *receiver) suggestFormats() error {
 				wanted, isBlank := asSent.shapeFor(theirLine.props, was), m.Old.From == 0 || r.wording.Words[m.Old.From-1] == '\n'
 				if wanted != was && (!isBlank || wanted.list != was.list) || r.wasPending(sentLine.props) {
 					set := maps.Collect(sheet.Changes(ourLine.props, r.translator.reshaped(ourLine.props, theirLine.props)))
+					if !r.wasPending(sentLine.props) {
+						spareOurs(set, was, wanted, r.agreed.shapeOf(ourLine.props))
+					}
 					end := r.weave.agreedOffset(ourLine.end)
 					if !isKept[end] {
 						paragraphs = appendReformatting(paragraphs, reformatting{review.Range{From: end, To: end}, set, r.reshaper(m)})
@@ -96,6 +99,20 @@ func (r *receiver) suggestFormats() error {
 	}
 	r.suggestParagraphs(paragraphs, suggest)
 	return nil
+}
+
+// spareOurs leaves out of what is to be set in a paragraph all that only we have changed since it was sent.
+func spareOurs(set map[string]string, sent, theirs, ours shape) {
+	if theirs.style == sent.style && ours.style != sent.style {
+		delete(set, "style")
+	}
+	if theirs.align == sent.align && ours.align != sent.align {
+		delete(set, "align")
+	}
+	if theirs.list == sent.list && theirs.level == sent.level && (ours.level != sent.level || (ours.list == "none") != (sent.list == "none")) {
+		delete(set, "list")
+		delete(set, "level")
+	}
 }
 
 // keepFormats spares each pending change of formatting that has come back as it went out, and still gives their wording.

@@ -149,7 +149,7 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 		if same >= 0 {
 			r.stays[earlier[same]], edit.id = true, earlier[same].ID
 		} else {
-			edit.id = r.suggestInPart(c.trackerOf(h), holder, p.at).ID
+			edit.id = r.suggestInPart(c, h, holder, p.at).ID
 			edits = append(edits, edit)
 		}
 		undecided = append(undecided, edit.id)
@@ -158,8 +158,9 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 	vocab.SetNote(r.plan, holder, vocab.WithSlice(content, vocab.WithSettings(r.plan.Sheet, r.withEdits(vocab.SliceOf(content), edits), undecided)))
 }
 
-func (r *receiver) suggestInPart(by *revision, holder sheet.ID, at int) *review.Suggestion {
-	s := r.newSuggestion(by, "")
+func (r *receiver) suggestInPart(c comparison, h collate.Hunk, holder sheet.ID, at int) *review.Suggestion {
+	s := r.newSuggestion(c.trackerOf(h), "")
+	r.looks[s] = c.wording.lookOf(h.New)
 	change := &vocab.PartChange{Holder: holder, Suggestion: s.ID}
 	change.SetAccepted(r.plan, false)
 	s.Guards = []review.Guard{{Range: review.Range{From: at, To: at}, Tracked: &vocab.Tracked{Part: change}}}
@@ -178,7 +179,7 @@ func (r *receiver) outdateInPart(p partPair, c comparison, h collate.Hunk) {
 		}
 	}
 	holder, before := r.plan.NewID(), clause.Tail(c.sent.Words[:h.Old.From], previewContext)
-	s := r.suggestInPart(c.trackerOf(h), holder, p.at)
+	s := r.suggestInPart(c, h, holder, p.at)
 	edit := partEdit{len([]rune(before)), len([]rune(before + old)), sheet.Slice{Text: new}, s.ID}
 	words := r.withEdits(sheet.Slice{Text: before + old + clause.Head(c.sent.Words[h.Old.To:], previewContext)}, []partEdit{edit})
 	r.plan.SetContent(holder, vocab.WithOverwritten(vocab.WithSlice(sheet.Props("").With(vocab.KindKey, p.kind), words), s.ID))

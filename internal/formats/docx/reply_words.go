@@ -120,11 +120,21 @@ func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []coll
 		}
 		if i := slices.IndexFunc(near, isSame); i >= 0 {
 			wanted, pending = append(wanted, collate.Hunk{Old: near[i].Old, New: h.New, By: h.By}), pending[i+1:]
-		} else {
-			r.suggestOutdated(r.trackerOf(h), r.offsetOf(from), r.sent.wordsIn(h.Old), r.wording.wordsIn(h.New), r.objectsAdded(h.New))
+		} else if !r.isAgreedAlready(h) {
+			s := r.suggestOutdated(r.trackerOf(h), r.offsetOf(from), r.sent.wordsIn(h.Old), r.wording.wordsIn(h.New), r.objectsAdded(h.New))
+			r.looks[s] = r.wording.lookOf(h.New)
 		}
 	}
 	return wanted
+}
+
+// isAgreedAlready is true of a hunk of words that we have made too since sending, as by accepting it.
+func (r *receiver) isAgreedAlready(h collate.Hunk) bool {
+	k := sort.Search(len(r.ours), func(k int) bool { return r.ours[k].Old.From >= h.Old.From })
+	if words := h.New.Of(r.wording.Words); k == len(r.ours) || r.ours[k].Old != h.Old || r.ours[k].New.Of(r.agreed.Words) != words || r.wording.wordsIn(h.New) != words {
+		return false
+	}
+	return r.agreed.lookOf(r.ours[k].New) == r.wording.lookOf(h.New)
 }
 
 // wholeReferences widens the hunks that begin or end within a reference which went out renumbered, since the text has other words for that.
@@ -268,6 +278,7 @@ func (r *receiver) record(c *cluster) {
 			by = cmp.Or(r.trackerOf(h), r.trackerWithin(h))
 		}
 		made.suggestion, changes = r.newSuggestion(by, ""), append(changes, made)
+		r.looks[made.suggestion] = r.wording.lookOf(h.New)
 	}
 	earlier := map[review.Change]*review.Suggestion{}
 	for _, s := range c.earlier {

@@ -148,7 +148,7 @@ func (t *translator) wordsOfPart(v *view, span collate.Span) sheet.Slice {
 			look = look.With(name, own[name])
 		}
 		setField(a.field)
-		words.Lines(s.Of(v.Words), look)
+		words.Lines(s.Of(v.Words), look.With("script", cmp.Or(own["script"], "none")))
 	}
 	setField("")
 	return t.judged(words.Finish())

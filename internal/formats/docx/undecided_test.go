@@ -121,3 +121,45 @@ func TestATurnKeepsBracketsTogether(t *testing.T) {
 		n.want("the change", [2]string{change.Old, change.New}, c)
 	}
 }
+
+func TestACommentOnAClauseThatTheyMovedIsTheSameWhateverItsDate(t *testing.T) {
+	fees := para(objectedTo(plain("Fees.")))
+	n := exchange(t, bodyFile(para(plain("Fees."))+laterClauses), commentedFile(t, fees+laterClauses, "", 1))
+	n.send()
+	n.want("the new comments", n.receive(commentedFile(t, laterClauses+fees, "", 2)).Comments, 0)
+}
+
+func TestTheirNewWordsInANoteKeepTheirScript(t *testing.T) {
+	mark, raised := noted("Fees.", 1), regexp.MustCompile(`superscript"/></w:rPr><w:t[^>]*>([^<]*)`)
+	for _, c := range [][2]string{
+		{plain("Up to 10 units."), plain("Up to 10") + styledRun(superscript, "6") + plain(" units.")},
+		{plain("Up to 10") + styledRun(superscript, "6"), plain("Up to 10") + styledRun(superscript, "6") + plain(" units.")},
+	} {
+		n := exchange(t, notedFile(t, mark, c[0]), notedFile(t, mark, c[1]))
+		pending := n.sendLawfully()
+		n.decideAll(review.Accepted)
+		for _, file := range [][]byte{pending, n.export(true)} {
+			words := ""
+			for _, match := range raised.FindAllStringSubmatch(partsOf(t, file)[footnotesPart], -1) {
+				words += match[1]
+			}
+			n.want("the raised words", words, "6")
+		}
+	}
+}
+
+func TestAChangeThatWeAcceptedAfterSendingDoesNotComeBack(t *testing.T) {
+	n := exchange(t, bodyFile(para(plain("Pay in thirty days."))), bodyFile(para(plain("Pay in sixty days."))))
+	n.send()
+	n.decideAll(review.Accepted)
+	n.want("what is new", n.receive(n.sent), ReplyCounts{})
+}
+
+func TestTheirNewAlignmentLeavesTheLevelThatWeSetSince(t *testing.T) {
+	first := citingFile(t, "body", "", termClause)
+	n := &talks{opened: open(t, first), theirs: first}
+	n.send()
+	n.setLevel("Term.", 0)
+	n.receive(citingFile(t, "body", "", strings.Replace(termClause, "</w:numPr>", `</w:numPr><w:jc w:val="center"/>`, 1)))
+	n.want("the list", n.changes(), []string{"Counterparty: Changes the formatting: align center."})
+}

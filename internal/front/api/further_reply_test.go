@@ -106,11 +106,11 @@ func checkARevertOfANoteThatAReplyTouched(t *testing.T, d reviewed) {
 	}
 }
 
-// editNewest puts that version for NOW.
+// editNewest puts that version for <now>.
 func (d reviewed) editNewest(route, id, fields string) {
 	var now struct{ Version string }
 	json.Unmarshal([]byte(d.sites[0].want("GET "+d.path+"?fresh=true", "", 200).body), &now)
-	d.sites[0].want("POST "+d.path+"/"+route, strings.ReplaceAll(`{"id":"`+id+`","base":"NOW",`+fields+`}`, "NOW", now.Version), 200)
+	d.sites[0].want("POST "+d.path+"/"+route, strings.ReplaceAll(`{"id":"`+id+`","base":"<now>",`+fields+`}`, "<now>", now.Version), 200)
 }
 
 func checkAMovedClause(t *testing.T, d reviewed) {
@@ -118,7 +118,7 @@ func checkAMovedClause(t *testing.T, d reviewed) {
 	d.editNewest("edits", "ann:2", `"patches":[{"at":0,"insert":"Fees are due.\nThe term is one year.\nThe law is that of England.\n"}]`)
 	sent, reply := d.sendTurn("t1")
 	r.want(reply+"r1", edited(t, sent, "are due", "are never due"), 201)
-	d.editNewest("edits", "ann:3", `"patches":[{"at":0,"delete":14},{"at":64,"copy":{"version":"NOW","from":0,"to":14}}]`)
+	d.editNewest("edits", "ann:3", `"patches":[{"at":0,"delete":14},{"at":64,"copy":{"version":"<now>","from":0,"to":14}}]`)
 	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 409, "unsettled", "add “never”")
 	r.want("POST "+d.path+"/suggestions/"+d.wantPending(t, "never ")[0]+"/reject", "", 200)
 	r.want("POST "+d.path+"/turns", `{"id":"t2"}`, 201)
@@ -126,15 +126,26 @@ func checkAMovedClause(t *testing.T, d reviewed) {
 
 func checkATypedReferenceThatWasSent(t *testing.T, d reviewed) {
 	d.editNewest("structure", "ann:2", `"patches":[{"at":0,"insert":"Fees.\nCaps.\nSee clause 2.\n"}],"operations":[{"op":"paragraph","from":0,"to":8,"set":{"list":"legal"}}]`)
-	d.sendTurn("t1")
+	var turn struct{ Version string }
+	json.Unmarshal([]byte(d.sites[0].want("POST "+d.path+"/turns", `{"id":"t1","as":"Us","against":"none"}`, 201).body), &turn)
+	d.editNewest("restore", "ann:4", `"version":"`+turn.Version+`"`)
 	d.editNewest("edits", "ann:3", `"patches":[{"at":0,"delete":6}]`)
 	d.sites[0].want("GET "+d.path+"/to-check?fresh=true", "", 200, `"reason":"renumbered"`, `"value":"1"`)
 }
 
 func checkAGuardedMoveOfWordsThatWereFormattedSince(_ *testing.T, d reviewed) {
 	d.editNewest("structure", "ann:2", `"operations":[{"op":"format","from":4,"to":9,"set":{"bold":true}}]`)
-	move := `{"id":"bot:1","base":"V","mode":"if_unchanged","patches":[{"at":0,"delete":36},{"at":62,"copy":{"version":"V","from":0,"to":36}}]}`
-	d.sites[0].want("POST "+d.path+"/edits", strings.ReplaceAll(move, "V", d.base), 202, `"state":"outdated"`)
+	move := `{"id":"bot:1","base":"<base>","mode":"if_unchanged","patches":[{"at":0,"delete":36},{"at":62,"copy":{"version":"<base>","from":0,"to":36}}]}`
+	d.sites[0].want("POST "+d.path+"/edits", strings.ReplaceAll(move, "<base>", d.base), 202, `"state":"outdated"`)
+}
+
+func checkALaterDraft(t *testing.T, d reviewed) {
+	sent, reply := d.sendTurn("t1")
+	r, corrected := d.sites[0], edited(t, sent, trackedBy("Olga", 2, "Seller", "Supplier")...)
+	r.want(reply+"r1", edited(t, sent, trackedBy("Olga", 1, "Seller", "Vendor")...), 201)
+	r.want(reply+"r2", corrected, 201)
+	r.want("POST "+d.path+"/suggestions/"+d.wantPending(t, "Supplier")[0]+"/accept", "", 200)
+	r.want(reply+"r3", edited(t, corrected, "<w:t>Supplier", "<w:rPr><w:strike/></w:rPr><w:t>Supplier"), 201, `"suggestions":1`)
 }
 
 func TestDecisionsOutlastFurtherFilesAndReverts(t *testing.T) {
@@ -142,8 +153,8 @@ func TestDecisionsOutlastFurtherFilesAndReverts(t *testing.T) {
 	s := startSites(t)
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"second-reviewer": checkASecondReviewer, "withdrawal": checkAWithdrawal, "comes-again": checkAFileThatComesAgain,
-		"guarded-move": checkAGuardedMoveOfWordsThatWereFormattedSince,
-		"moved":        checkAMovedClause, "typed": checkATypedReferenceThatWasSent, "revert": checkARevertOfANoteThatAReplyTouched,
+		"later-draft": checkALaterDraft, "guarded-move": checkAGuardedMoveOfWordsThatWereFormattedSince,
+		"moved": checkAMovedClause, "typed": checkATypedReferenceThatWasSent, "revert": checkARevertOfANoteThatAReplyTouched,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,24 @@ type Patch struct {
 	At, Delete int
 	Insert     string
 	By         string // the attributes of its tracked elements, each behind a space
+	// Restyle, if there is one, gives each new character its properties, from those of the words beside it.
+	Restyle func(index int, properties string) string
+}
+
+// runs writes its new words.
+func (p Patch) runs(beside string) string {
+	if p.Restyle == nil {
+		return Run(beside, p.Insert)
+	}
+	var xml strings.Builder
+	chars, from, properties := []rune(p.Insert), 0, p.Restyle(0, beside)
+	for i := range chars {
+		if next := p.Restyle(i, beside); next != properties {
+			xml.WriteString(Run(properties, string(chars[from:i])))
+			from, properties = i, next
+		}
+	}
+	return xml.String() + Run(properties, string(chars[from:]))
 }
 
 // A Reading says which pieces count: AsAgreed or AsProposed.
@@ -53,7 +71,7 @@ func (s *Story) Revise(counts Reading, patches []Patch) string {
 			if from == to && previous.run != nil && (!previous.isWrapped || model.isWrapped) {
 				model = previous
 			}
-			counted[to].before += "<w:ins" + patch.By + ">" + Run(propertiesOf(model.run), patch.Insert) + "</w:ins>"
+			counted[to].before += "<w:ins" + patch.By + ">" + patch.runs(propertiesOf(model.run)) + "</w:ins>"
 			counted[to].insertedBy = patch.By
 		}
 	}

@@ -40,7 +40,7 @@ func (o *Ops) sendHere(ctx context.Context, q Sending) (Sent, error) {
 	wanted := step{ID: q.ID, Request: hashOf([]byte(docs.Digest(q.As, q.Against, q.Version))), Version: q.Version}
 	turn, isNew, err := o.take(ctx, q.Terms, wanted, func(ctx context.Context, s *stepping) error {
 		if !s.version.IsPlain() {
-			read.RecordNewCitations(s.plan, s.version.Sheet())
+			read.RecordNewCitations(s.plan)
 		}
 		s.version.EmitAside(s.plan, &s.body)
 		if q.Against == AgainstNone && s.earlier.origin() == "" {

@@ -10,6 +10,6 @@
 
 **Options that lost.** Recording in each edit would count every paragraph, about 7 ms in 3 MB, and would make a plain edit a change of structure for every watcher. Listing each unrecorded reference would refuse every turn after somebody has typed a right one.
 
-**Cost.** A turn reads the text once more. A reply with a new typed reference accepts its changes once in memory.
+**Cost.** A turn reads the text once more. A reply whose new words have a number accepts its changes once in memory.
 
 **Test.** `TestAReferenceThatTheyTypedIsListedIfItsClauseGetsAnotherNumber`, `TestDecisionsOutlastFurtherFilesAndReverts`. `TestBugAReferenceThatWasTypedSinceTheLastTurnGoesOutOfDateUnlisted` shows what is left.

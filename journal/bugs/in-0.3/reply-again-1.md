@@ -4,9 +4,9 @@
 
 **How it showed.** The file that we sent comes back unchanged. A pending change of theirs is dropped, or its deletion grows over our words.
 
-**Cause.** That of [turn-cells-2](turn-cells-2.md): a pending change is known by its words, and the sent file shows it in another form.
+**Cause.** The sent file has the change in another form, and the reply takes that over. In seed 163 their deletion of one cell goes out as that of its row, with a cell that we added. In seed 542 their hidden words go out in the next row, since their own cell goes out as our insertion.
 
-**Fix.** None yet for that. A second file for the same turn no longer has this effect: see [deal-16](deal-16.md).
+**Fix.** None yet. A second file for the same turn no longer has this effect: see [deal-16](deal-16.md).
 
 **Options that lost.** Keeping the list whenever the sent file would have changed it would hide the symptom, but accepting those changes might then not give their wording.
 

@@ -4,9 +4,16 @@
 
 **How it showed.** The sent file, or the text once all is accepted, has a wrong cell, line break or word.
 
-**Cause.** Rows and cells are paired by their words, even between our own two versions, because a turn does not store which line and cell each part of its file was. The seeds were not traced one by one.
+**Cause.** There are several. Each seed was traced through its last round:
 
-**Fix.** None yet, and none was tried in this round. The plan is to store those IDs with each turn, and to replace a whole table where pairing is in doubt.
+| seed | what goes wrong |
+| --- | --- |
+| 100 | We delete an empty last cell of a row. The turn takes it for LibreOffice's filler, and leaves it out. |
+| 1417, 2372, 2949 | We delete across the end of a cell that has pending paragraphs of theirs. Those still name the cell, so the turn tracks a cell's last end, or cuts the table in two. |
+| 1216, 2236, 2791 | Their file tracks the last end of a cell, or the one before a table. We take that end to stay, and the test's own reader drops it. Which is right needs Word. |
+
+**Fix.** None yet. Storing each cell's ID with the turn would mend none of these: the first four go wrong while the turn is written against their file, and the others in reading that.
+The second kind needs a pending paragraph to be outdated, or to change cells, when an edit joins its cell to another.
 
 **Options that lost.** An independent check tried reading each sent file back to test both laws. It caught 3 of 5 broken files, and objected to 5 of 197 good negotiations.
 

@@ -12,7 +12,7 @@ import (
 )
 
 // A typed reference is plain words, so nothing in the text says which clause it means. Its caption does, if it has one. So does a register,
-// written at the import, a turn or a reply, or when a person confirms it, with the number that it gave and the IDs of the clauses which had that.
+// written at the import or a turn, or when a person confirms it, with the number that it gave and the IDs of the clauses which had that.
 
 // TypedReference is the Kind of its item.
 const TypedReference = "typed_reference"
@@ -90,11 +90,7 @@ func (c citing) named(cited numbering.Citation) (number string, clauses []int, h
 func (c citing) record(p *sheet.Plan, key string, cited numbering.Citation) {
 	value, clauses, _ := c.named(cited)
 	for _, i := range clauses {
-		id := c.paragraphs[i].ID()
-		if id == "" {
-			id = vocab.NameParagraph(p, c.paragraphs[i].From)
-		}
-		value += " " + string(id)
+		value += " " + string(vocab.NameParagraph(p, c.paragraphs[i].From))
 	}
 	p.SetValue(key, value)
 }
@@ -109,22 +105,62 @@ func (d *Document) recordCitations(p *sheet.Plan) {
 	}
 }
 
-// RecordNewCitations takes those that nothing has recorded, and that have no caption, to be right in one state of a plan's document.
+// RecordNewCitations takes those that nothing has recorded, and that have no caption, to be right as they are.
 // An edit cannot do so, since it would have to count every paragraph.
-func RecordNewCitations(p *sheet.Plan, state *sheet.Sheet) {
-	c := Open(state).citing()
+func RecordNewCitations(p *sheet.Plan) {
+	c := Open(p.Base()).citing()
 	for _, cited := range c.citations {
-		_, clauses, _ := c.named(cited)
-		lacksID := slices.ContainsFunc(clauses, func(i int) bool { return c.paragraphs[i].ID() == "" })
-		if cited.Caption == "" && len(clauses) > 0 && !lacksID && p.Value(importedKey(cited)) == "" {
-			c.record(p, importedKey(cited), cited)
+		if meaning := c.presentMeaning(cited); meaning != "" && c.recordOf(cited) == "" {
+			p.SetValue(importedKey(cited), meaning)
 		}
 	}
 }
 
-// HasNewCitations reports whether a text has any that RecordNewCitations might record.
-func HasNewCitations(s *sheet.Sheet, words string) bool {
-	return slices.ContainsFunc(numbering.Citations(words), func(c numbering.Citation) bool { return c.Caption == "" && s.Value(importedKey(c)) == "" })
+// presentMeaning is what a record of it would now say, or "" if it needs none or cannot have one.
+func (c citing) presentMeaning(cited numbering.Citation) string {
+	meaning, clauses, _ := c.named(cited)
+	if cited.Caption != "" || len(clauses) == 0 {
+		return ""
+	}
+	for _, i := range clauses {
+		if c.paragraphs[i].ID() == "" {
+			return ""
+		}
+		meaning += " " + string(c.paragraphs[i].ID())
+	}
+	return meaning
+}
+
+// A Witness is the content of an object that says what a typed reference at its place means. It comes and goes with a suggestion's words, as no register does.
+type Witness struct {
+	From, To int // of the number
+	Content  sheet.Props
+	// Disagrees means that an earlier record gives those words another meaning.
+	Disagrees bool
+}
+
+// Witnesses has one for each that can be taken to be right as it is.
+func (d *Document) Witnesses() (all []Witness) {
+	c := d.citing()
+	for _, cited := range c.citations {
+		if meaning := c.presentMeaning(cited); meaning != "" {
+			_, _, isWrong := c.meant(cited)
+			content := sheet.Props("").With(vocab.KindKey, vocab.Markup).With(sheet.NameKey, importedKey(cited)).With(vocab.TargetKey, meaning)
+			all = append(all, Witness{cited.From, cited.From + len(cited.Number), content, isWrong})
+		}
+	}
+	return all
+}
+
+// recordOf prefers a confirmation to a Witness, and that to the record of all that read alike.
+func (c citing) recordOf(cited numbering.Citation) string {
+	line, record := c.ParagraphAt(cited.From), c.Sheet.Value(importedKey(cited))
+	for _, o := range c.Sheet.Objects(cited.From, cited.From+len(cited.Number)) {
+		if content := c.Sheet.Content(o.ID); content.Get(sheet.NameKey) == importedKey(cited) {
+			record = content.Get(vocab.TargetKey)
+		}
+	}
+	return cmp.Or(c.Sheet.Value(confirmedKey(cited, line.ID())), record)
 }
 
 // ConfirmCitation does so for the one at an offset.
@@ -160,7 +196,7 @@ func (c citing) meant(cited numbering.Citation) (number string, clauses []int, i
 	if hasCaption {
 		return number, nil, false
 	}
-	recorded := strings.Fields(cmp.Or(c.Sheet.Value(confirmedKey(cited, c.ParagraphAt(cited.From).ID())), c.Sheet.Value(importedKey(cited))))
+	recorded := strings.Fields(c.recordOf(cited))
 	if len(recorded) == 0 {
 		clauses = c.byCaption[numbering.CaptionOf(cited.Caption)]
 		return number, clauses, len(clauses) > 0

@@ -38,7 +38,7 @@ func (c PartChange) SetAccepted(p *sheet.Plan, isAccepted bool) {
 	p.SetValue(acceptedPrefix+c.Suggestion, strconv.FormatBool(isAccepted))
 }
 
-// CitedPrefix begins the registers that say which clauses typed references mean.
+// CitedPrefix begins the registers that say which clauses typed references mean. Only that of a confirmation has a "/".
 const CitedPrefix = "cited:"
 
 // ForgetVerdicts takes back the acceptances and the confirmations of which an earlier version knew nothing.
@@ -46,7 +46,7 @@ const CitedPrefix = "cited:"
 func ForgetVerdicts(p *sheet.Plan, then *sheet.Sheet) {
 	for prefix, unset := range map[string]string{acceptedPrefix: "false", CitedPrefix: ""} {
 		for key, value := range p.Base().Values(prefix) {
-			if value != unset && then.Value(key) == "" {
+			if isVerdict := prefix != CitedPrefix || strings.Contains(key, "/"); isVerdict && value != unset && then.Value(key) == "" {
 				p.SetValue(key, unset)
 			}
 		}
