@@ -22,6 +22,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/precedence"
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/audit"
 	"quillmesh.dev/quillmesh/internal/node/cluster"
@@ -95,7 +96,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 		return nil, err
 	}
 	var found contents
-	n.disk, found, err = openDisk(config, n.openOwnRecords)
+	n.disk, found, err = openDisk(config, func(d kv.Disk) error { return n.openOwnRecords(lastRoom{d, n.budget.replicas.Disk}) })
 	if err != nil {
 		listener.Close()
 		return nil, err
