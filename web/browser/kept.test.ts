@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { knownBug } from "../test/known";
 import { Doc, type Lawyer } from "./pair";
 import { eventually } from "./person";
 
@@ -105,3 +106,28 @@ test("settling a conflict with the original gives back its formatting, its link 
   await ada.page.getByText("No conflicts are left").waitFor();
   await eventually(async () => assert.deepEqual([await doc.paragraphs(), await doc.toCheck(), await doc.conflicts()], [was, [], []]));
 });
+
+test("the card of suggested formatting quotes its words", async (t) => {
+  const doc = await Doc.of(text, note);
+  await doc.post("structure", { mode: "suggest", operations: [{ op: "format", from: 10, to: 24, set: { strike: true } }] });
+  await (await doc.openFor(t, "Ada")).reads(".margin .words", "A change of formatting: pays the price");
+});
+
+test(
+  "a clause that is cut, and pasted after a reload, keeps its comment",
+  knownBug("K12", /its comment stayed behind/, async (t) => {
+    const doc = await Doc.of(`${text}That is all.\n`, note);
+    await doc.post("comments", { from: 26, to: 33, text: "By post?" });
+    const ada = await doc.openFor(t, "Ada");
+    await ada.reads(".commented", "Notices");
+    await ada.selectParagraph("Notices are in writing.");
+    await ada.press("Control+x");
+    await ada.saved();
+    await ada.reload();
+    await ada.press("Control+End", "Control+v");
+    await ada.sees("all.\nNotices");
+    await ada.saved();
+    const [{ from, to }] = (await doc.get<{ comments: { from: number; to: number }[] }>("comments")).comments;
+    assert.equal((await doc.text()).slice(from, to), "Notices", "its comment stayed behind");
+  }),
+);

@@ -73,3 +73,13 @@ test("redo brings back a saved suggestion that undo has withdrawn", async (t) =>
   await doc.acceptAll();
   assert.match(await doc.text(), /days\. No longer\.\n/);
 });
+
+test("accepting a suggestion in a clause that has been moved lists no conflict", async (t) => {
+  const doc = await Doc.of(text, { op: "format", from: 0, to: 3, set: { bold: true } });
+  await doc.post("edits", { mode: "suggest", patches: [{ at: text.indexOf("30"), delete: 2, insert: "60" }] });
+  const ada = await doc.openFor(t, "Ada");
+  await move(ada, "The Seller is liable for 3060 days.", "That");
+  await ada.saved();
+  await doc.acceptAll();
+  assert.deepEqual([(await doc.text()).split("\n")[1], await doc.wordings()], ["The Seller is liable for 60 days.", []]);
+});

@@ -87,14 +87,17 @@ func proposalAt(base mesh.Vector, places []Place) *text.Proposal {
 	return proposal
 }
 
-// proposalByLookouts is nil if the patches lie as their author left them. Words that have been pasted elsewhere have their conflict there.
+// proposalByLookouts is nil if the patches lie as their author left them. Words that have been pasted elsewhere,
+// together with the neighbours that their author saw, meet nothing that happened at their old place.
 func (t Text) proposalByLookouts(d *text.Doc, s *Suggestion, patches []text.Patch) *text.Proposal {
 	var places []Place
 	var meetings []text.Meeting
+	wasCarried := t.hasReturnedWithNeighbours(s)
 	for i, met := range s.meetingsIn(d) {
 		words := Range{patches[i].At, patches[i].At + patches[i].Delete}
 		places = append(places, Place{Range: words, span: words.joinedWith(Range{s.lookouts[2*i].At, s.lookouts[2*i+1].At})})
-		if reach := words.joinedWith(Range{met.From, met.To}); hasRivals(met) {
+		hasMoved := wasCarried && !words.Touches(Range{met.From, met.To})
+		if reach := words.joinedWith(Range{met.From, met.To}); hasRivals(met) && !hasMoved {
 			meetings = append(meetings, text.Meeting{From: reach.From, To: reach.To, Rivals: met.Rivals})
 		}
 	}

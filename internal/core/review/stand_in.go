@@ -219,6 +219,17 @@ func (t Text) hasReturnedAmongOthers(s *Suggestion) bool {
 	return slices.ContainsFunc(t.gapsOf(&placed), func(g gap) bool { return g.From != g.To || g.lostNeighbour })
 }
 
+// hasReturnedWithNeighbours reports whether the characters on both sides of each of its guards came back with it.
+func (t Text) hasReturnedWithNeighbours(s *Suggestion) bool {
+	if t.standIns == nil || s.Mode != Suggest || !s.hasBase() {
+		return false
+	}
+	placed := *s
+	t.placeMargins(&placed)
+	hasStayed := func(margin text.PlacedPin) bool { _, found := t.standIns.of(margin.ID); return !found }
+	return len(placed.margins) > 0 && !slices.ContainsFunc(placed.margins, hasStayed)
+}
+
 // unpinStored has a decision on this text remove its pins where they really lie. With them go their stand-ins, and any that a race has left over.
 func (t Text) unpinStored(decision Decision) Decision {
 	if decision.Base != t.at || !t.standIns.hasAny(decision.Unpins) {

@@ -5,6 +5,7 @@ import { authorName, plural, sentence } from "../pages/words";
 import { countUnits } from "../sync/change";
 import { toProperties } from "../sync/statement";
 import type { FlatText } from "../view/flat-text";
+import { joinRanges } from "../view/positions";
 import { canBeCountered } from "./counter";
 import { type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import type { Decision } from "./outbox";
@@ -85,6 +86,9 @@ export class Cards {
     const { patches, on, in: part } = mark.item;
     const changed = patches.map((patch) => patch.old + patch.new).join("");
     if (on) return replacement(on.old, "");
+    const formatted = joinRanges(mark.item.state === "pending" ? mark.formatted : []).filter(({ from, to }) => from < to);
+    const quoted = formatted.slice(0, mostPatches).map(({ from, to }) => this.text.slice(from, to));
+    if (changed === "" && quoted.length > 0) return [h("i", {}, "A change of formatting"), `: ${clip(quoted.join(" … "), 400)}`];
     if (/^ *$/.test(changed)) return [h("i", {}, changed === "" ? "A change of formatting" : "A change of spacing")];
     if (part) {
       const at = countUnits(part.text, part.at);
