@@ -120,6 +120,16 @@ test("her word returns on its own side of the one that he has retyped", async (t
   await bo.sees("The Seller is not bound.");
 });
 
+test("her digit does not return to a number that he has retyped", async (t) => {
+  const doc = await Doc.of("It is due in 30 days.");
+  const [ada, bo] = await doc.openForBoth(t);
+  await retype(ada, "in 3", "0", "");
+  await bo.sees("3 days");
+  await retype(bo, "in ", "3", "14");
+  await ada.sees("14");
+  await isDeclined(doc, ada, /rest of its word/);
+});
+
 test("her footnote stays once someone has added to it", async (t) => {
   const doc = await Doc.of(text, bold);
   const ada = await doc.openFor(t, "Ada");

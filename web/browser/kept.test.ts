@@ -66,6 +66,7 @@ test("undo puts an item that she has removed back on the list To check, and Plac
   await ada.isTold(/Select the words/);
   await press("footnote", "Remove");
   await ada.reads(".to-check h4, .notice", "link");
+  assert.equal((await doc.review.history({ fresh: true }).next()).value.reason, "Removed the footnote: Net of tax.");
   await ada.page.focus(".ProseMirror");
   await ada.press("Control+z");
   await ada.saved();

@@ -57,7 +57,12 @@ for (const suggests of [false, true]) {
 
   test(`${mode}, no key, paste, composition or comment in pending words acts on the agreed ones`, async (t) => {
     const { doc, ada, isUnchanged } = await open(t, suggests);
-    const aims = [() => clickBehind(ada, "twice"), () => clickBehind(ada, "ninet", 2), () => dragOver(ada, "ninety")];
+    const aims = [
+      () => clickBehind(ada, "twice"),
+      () => clickBehind(ada, "ninet", 2),
+      () => dragOver(ada, "ninety"),
+      () => dragOver(ada, " within ninety days"),
+    ];
     const keys = ["Backspace", "Delete", "x", "Enter", "Control+Alt+m"].map((key) => () => ada.press(key));
     for (const aim of aims) {
       await ada.select("It is ", "permitted");
@@ -97,6 +102,14 @@ test("beside pending words, and after leaving them, typing goes on as usual", as
   await ada.press("Delete", "?");
   await ada.saved();
   assert.equal(await doc.text(), "AIt is permitted by law!\nIt is signed by both Parties?\n");
+});
+
+test("once the pending words that she has pressed are accepted, nothing is refused any more", async (t) => {
+  const { doc, ada } = await open(t, false);
+  await clickBehind(ada, "ninety");
+  await ada.page.waitForSelector(".without-cursor");
+  await doc.acceptAll();
+  await ada.page.waitForSelector(".sheet:not(.without-cursor)");
 });
 
 test("in suggest mode, a space that ends a composed word follows that word", async (t) => {

@@ -10,6 +10,7 @@
 
 - words would return where others have since written, or put the same words back;
 - words would return where others have deleted both neighbours, or all the rest of the line ([page-10](page-10.md));
+- part of a word would return, where others have changed the rest. A second tester found that, as "140 days";
 - others have changed words that it moved ([page-3](page-3.md));
 - a line end would go, and so join others' new line, or a line that was not its neighbour, to another ([page-2](page-2.md)).
 

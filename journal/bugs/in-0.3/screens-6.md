@@ -6,8 +6,8 @@
 
 **Cause.** The removal was no step of undo.
 
-**Fix.** It is one now. Its undo is the new operation `relist`, which puts the item back on the list with no place.
+**Fix.** It is one now. Its undo is the new operation `relist`, which puts the item back on the list with no place. The removal's reason gives the history its words.
 
-**Cost.** A node of 0.3 refuses that operation. The history still calls a removal formatting.
+**Cost.** A node of 0.3 refuses that operation.
 
 **Tests.** `web/browser/kept.test.ts`.

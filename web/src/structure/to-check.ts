@@ -3,6 +3,7 @@ import type { EditorContext } from "../editor/context";
 import { h, setText } from "../pages/dom";
 import { endNotice, tell } from "../pages/frame";
 import { authorName, number } from "../pages/words";
+import { clip } from "../review/parts";
 import type { Decoration } from "../view/decorations";
 import { movePosition, type Range } from "../view/positions";
 import type { Formatter } from "./formatter";
@@ -136,14 +137,22 @@ export class ToCheck {
       item.target_at !== undefined && this.action("Make it live", [item], (now) => this.review.makeLive(now, signal())),
       item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
       canBePlaced(item) && this.action("Place here", [item], place),
-      !["table", "clause", "typed_reference"].includes(item.kind) &&
-        this.action("Remove", [item], ([now]) => this.review.remove(now, signal()).then(() => this.structured.steps.noteRemoval(now.id))),
+      !["table", "clause", "typed_reference"].includes(item.kind) && this.action("Remove", [item], ([now]) => this.remove(now)),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);
     const about = h("p", { class: "why" }, reasons[item.reason]);
     const rivals = (item.rivals ?? []).map((rival) => h("p", { class: "footnote" }, h("em", {}, "Not kept: "), rival));
     return h("div", { class: "card" }, h("h4", {}, kind), words, about, ...rivals, h("div", { class: "row" }, ...buttons));
+  }
+
+  /** The history has no words for a change of structure, so its reason says what went. */
+  private async remove({ id, kind, text, version: base }: Item): Promise<void> {
+    const { client, doc, author } = this.editor.session;
+    const reason = `Removed the ${kinds[kind] ?? kind.replace("_", " ")}${text ? `: ${clip(text, 400).toWellFormed()}` : ""}`;
+    const body = { id: client.nextID(), base, author, reason, operations: [{ op: "remove_object", id }] };
+    await client.write(doc, "structure", { body }, AbortSignal.timeout(patienceMs));
+    this.structured.steps.noteRemoval(id);
   }
 
   private get review() {

@@ -36,7 +36,7 @@ export interface Piece {
   /** The steps whose characters were in its place. */
   replaces?: readonly Step[];
   /** It has no length, and stands for characters that someone else has deleted. */
-  gap?: { hasLF: boolean; endsWithLF: boolean };
+  gap?: { hasLF: boolean; first: string; last: string };
 }
 
 export const shown = (piece: Piece) => (piece.text === undefined ? piece.length : 0);

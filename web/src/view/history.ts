@@ -4,8 +4,9 @@
 import type { Change } from "../sync/change";
 import type { FlatText } from "./flat-text";
 import { isOwn, type Piece, shown, type Step, stepsOf, walk } from "./history-pieces";
-import { obstacleTo } from "./obstacles";
+import { obstacleTo, wordBreak } from "./obstacles";
 import type { Range } from "./positions";
+import { reach } from "./typing";
 
 export interface Noted<Note> extends Range {
   note: Note;
@@ -156,8 +157,9 @@ export class History {
     const [left, right] = from < to ? [gone[0], gone.at(-1)] : [pieces[first - 1], this.nextShown(start)];
     const written: Piece = { length: insert.length, tags: left?.tags?.filter((tag) => right?.tags?.includes(tag)) };
     const former = from === to && this.refillsGap(first, from, insert) ? [pieces[start]] : gone;
+    const distance = Math.max(insert.length, this.isNearStep(first, end, reach) ? this.restOfWord(from, to) : 0);
     const goesOn = [pieces[first - 1], this.nextShown(start)].some((piece) => piece?.born);
-    if (gone.some((piece) => isOwn(piece) || piece.born) || (from === to && goesOn) || this.isNearStep(first, end, insert.length))
+    if (gone.some((piece) => isOwn(piece) || piece.born) || (from === to && goesOn) || this.isNearStep(first, end, distance))
       Object.assign(written, this.inPlaceOf(former));
     let done = 0;
     const remains = replaced.flatMap((piece) => {
@@ -172,7 +174,7 @@ export class History {
   }
 
   private gapFor(piece: Piece, words: string): Piece {
-    return { length: 0, gap: { hasLF: words.includes("\n"), endsWithLF: words.endsWith("\n") }, ...this.inPlaceOf([piece]) };
+    return { length: 0, gap: { hasLF: words.includes("\n"), first: words.charAt(0), last: words.slice(-1) }, ...this.inPlaceOf([piece]) };
   }
 
   private inPlaceOf(former: Piece[]): Pick<Piece, "heard" | "born" | "replaces"> {
@@ -207,6 +209,12 @@ export class History {
     const gaps = this.hiddenFrom(first).filter(({ gap }) => gap);
     const areFresh = gaps.length > 0 && gaps.every(({ gap, heard }) => !gap!.hasLF && heard === this.time);
     return areFresh && !insert.includes("\n") && this.text.lineAt(position).text !== "";
+  }
+
+  /** How far the words at a range's ends go on beyond it. */
+  private restOfWord(from: number, to: number): number {
+    const [before, after] = [this.text.slice(from - reach, from), this.text.slice(to, to + reach)];
+    return Math.max(before.split(wordBreak).at(-1)!.length, after.split(wordBreak, 1)[0].length);
   }
 
   /** Whether a step has a piece within so many characters of those from `start` up to `end`, or among them. */
@@ -327,7 +335,7 @@ export class History {
       const last = tidied.at(-1);
       const alike = last && areAlike(last, piece);
       if (alike && shown(last) && shown(piece)) last.length += piece.length;
-      else if (alike && last.gap && piece.gap) last.gap = { ...piece.gap, hasLF: last.gap.hasLF || piece.gap.hasLF };
+      else if (alike && last.gap && piece.gap) last.gap = { ...piece.gap, first: last.gap.first, hasLF: last.gap.hasLF || piece.gap.hasLF };
       else if (piece.length > 0 || piece.gap) tidied.push(piece);
     }
     if (start === 0 && end >= this.pieces.length) this.pieces = tidied;

@@ -6,7 +6,7 @@ import { keydownHandler } from "prosemirror-keymap";
 import { goToNextCell } from "prosemirror-tables";
 import type { EditorProps, EditorView } from "prosemirror-view";
 import { tell } from "../pages/frame";
-import { refusalAt } from "./overlay";
+import { overlayAt } from "./overlay";
 import { Places } from "./places";
 import type { Range, Side } from "./positions";
 import type { Intent, TextView } from "./text-view";
@@ -104,7 +104,7 @@ function drop(view: TextView, drawn: EditorView, event: DragEvent, isSelection: 
   const at = drawn.posAtCoords({ left: event.clientX, top: event.clientY });
   if (!at || event.dataTransfer?.files.length) return;
   event.preventDefault();
-  const refusal = refusalAt(event);
+  const refusal = overlayAt(event)?.overlay;
   if (refusal) return tell(refusal);
   let [position, data] = [Places.of(drawn.state.doc).toFlat(at.pos), event.dataTransfer];
   const [{ from }, { to }] = [view.selection, view.selectedWithEnd.at(-1)!];

@@ -5,6 +5,9 @@ import type { FlatText } from "./flat-text";
 import { type Piece, shown, type Step, walk } from "./history-pieces";
 import { overlaps, type Range } from "./positions";
 
+/** A space, or a character of a script that is written without spaces. */
+export const wordBreak = /[\s\p{scx=Han}\p{scx=Hiragana}\p{scx=Katakana}\p{scx=Thai}\p{scx=Lao}\p{scx=Khmer}\p{scx=Myanmar}]/u;
+
 /** Where a step changed the text: the pieces from `first` up to `end`, with any among them that others have written or deleted since. */
 interface Place extends Range {
   first: number;
@@ -20,6 +23,7 @@ export function obstacleTo(step: Step, pieces: readonly Piece[], text: FlatText)
   for (const place of survey.places()) {
     if (place.returning !== "" && survey.isOrphaned(place)) return "someone else has since moved or deleted the text around it";
     if (place.returning !== "" && survey.isTaken(place)) return "other words have since been written in its place";
+    if (place.returning !== "" && survey.joinsOtherWord(place)) return "someone else has since changed the rest of its word";
     if ((step.undone ? step.cut : step.movesFrom) && survey.isReworded(place))
       return "someone else has since changed the words that you moved";
     if (survey.joinsStrangers(place)) return "someone else has since moved or deleted the paragraph beside it";
@@ -61,7 +65,7 @@ class Survey {
   /** Whether others have deleted the characters on both its sides, or all the rest of its line. */
   isOrphaned({ first, end, returning }: Place): boolean {
     const sides = [this.side(first - 1, -1), this.side(end, 1)];
-    const endsLine = [returning.startsWith("\n") || !!sides[0].gap?.endsWithLF, returning.endsWith("\n")];
+    const endsLine = [returning.startsWith("\n") || sides[0].gap?.last === "\n", returning.endsWith("\n")];
     const hasLostLine = (i: number) => !!sides[i].gap && sides[i].isBare && !endsLine[i] && (sides[1 - i].isBare || endsLine[1 - i]);
     const hasLostLF = this.pieces.slice(first, end).some((piece) => piece.gap?.hasLF && this.isHeard(piece));
     return hasLostLF || sides.every(({ gap }) => gap) || hasLostLine(0) || hasLostLine(1);
@@ -86,6 +90,19 @@ class Survey {
       isBack(from - returning.length) ||
       isBack(to)
     );
+  }
+
+  /** Whether part of a word would return, where others have deleted or retyped any of the rest. */
+  joinsOtherWord({ first, end, returning }: Place): boolean {
+    const isChanged = (index: number, direction: 1 | -1) => {
+      for (const piece of walk(this.pieces, index, direction)) {
+        const words = piece.gap ? piece.gap.first + piece.gap.last : this.wordsOf(piece);
+        if (this.isHeard(piece) && /\S/.test(words.at(direction > 0 ? 0 : -1) ?? "")) return true;
+        if (wordBreak.test(words)) return !!piece.gap && this.isHeard(piece) && !piece.gap.hasLF;
+      }
+      return false;
+    };
+    return (/^\S/.test(returning) && isChanged(first - 1, -1)) || (/\S$/.test(returning) && isChanged(end, 1));
   }
 
   /** Whether others have changed the words that would be hidden, or added to them within their lines. */

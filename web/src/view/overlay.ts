@@ -10,18 +10,25 @@ export const overlay = (why: string) => ({ "data-overlay": why });
 
 const selector = "[data-overlay]";
 
-/** Why nothing can be done where the mouse is. One click at either end of words within a line only puts the cursor beside them. */
-export function refusalAt({ target, clientX, clientY, detail }: MouseEvent): string | undefined {
+/** `mark` names the suggestion that the words are of. */
+export type Overlay = { overlay?: string; mark?: string };
+
+/** Its element is replaced whenever it is drawn again. */
+export const isDrawn = (view: EditorView, { mark }: Overlay) =>
+  [...view.dom.querySelectorAll<HTMLElement>(selector)].some(({ dataset }) => dataset.mark === mark);
+
+/** Any such words where the mouse is. One click at either end of words within a line only puts the cursor beside them. */
+export function overlayAt({ target, clientX, clientY, detail }: MouseEvent): Overlay | undefined {
   const widget = target instanceof Element ? target.closest<HTMLElement>(".ProseMirror-widget") : null;
   const words = widget?.matches(selector) ? widget : widget?.querySelector<HTMLElement>(selector);
   if (!words) return undefined;
   const caret = words === widget && detail <= 1 ? document.caretPositionFromPoint?.(clientX, clientY) : null;
-  if (!caret) return words.dataset.overlay;
+  if (!caret) return words.dataset;
   if (!words.contains(caret.offsetNode)) return undefined;
   const lead = document.createRange();
   lead.setStart(words, 0);
   lead.setEnd(caret.offsetNode, caret.offset);
-  return ["", words.textContent].includes(lead.toString()) ? undefined : words.dataset.overlay;
+  return ["", words.textContent].includes(lead.toString()) ? undefined : words.dataset;
 }
 
 /** Why a key at the cursor cannot delete a range: it would have to reach across such words. */

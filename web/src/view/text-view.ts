@@ -13,7 +13,7 @@ import { Drag } from "./drag";
 import { FlatText, type Line } from "./flat-text";
 import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
-import { refusalAcross, refusalAt } from "./overlay";
+import { isDrawn, type Overlay, overlayAt, refusalAcross } from "./overlay";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
 import { type Attributes, contentEnd } from "./schema";
@@ -95,8 +95,10 @@ export class TextView {
   private drag = new Drag();
   /** How many times in a row the mouse was last pressed. */
   private clicks = 0;
-  /** The person has pressed words that are no part of the text. This is why nothing can be done until they go elsewhere. */
-  private refusal?: string;
+  /** The person has pressed words that are no part of the text. Nothing can be done until they go elsewhere. */
+  private refusal?: Overlay;
+  /** The same for such words that the mouse has been dragged over. It counts if the drag selects nothing else. */
+  private draggedOver?: Overlay;
   private arrivals = new Arrivals();
   private lastKey?: { kind?: Kind; cursor: number; time: number };
   /** What the browser is about to insert by itself. */
@@ -127,8 +129,14 @@ export class TextView {
         mousedown: (_, event) => {
           this.drag.press(event.shiftKey ? this.selected.anchor : undefined);
           this.clicks = event.detail;
-          this.aim(event.shiftKey ? this.refusal : refusalAt(event));
+          this.aim(event.shiftKey ? this.refusal : overlayAt(event));
+          this.draggedOver = undefined;
           this.isTripleClicked ||= this.clicks >= 3; // Two clicks may have selected all of it already.
+        },
+        mousemove: (_, event) => void (event.buttons === 1 && (this.draggedOver ??= overlayAt(event))),
+        mouseup: () => {
+          this.readSelection();
+          if (this.draggedOver && this.selected.anchor === this.selected.head) this.aim(this.draggedOver);
         },
         compositionstart: () => this.startComposition(),
         compositionend: () => void setTimeout(() => this.endComposition(), afterCompositionMs),
@@ -182,7 +190,7 @@ export class TextView {
 
   /** Reports whether the person is aiming at words that are no part of the text, and if so tells them why nothing is done. */
   refuses(): boolean {
-    if (this.refusal) tell(this.refusal);
+    if (this.refusal) tell(this.refusal.overlay!);
     return !!this.refusal;
   }
 
@@ -339,7 +347,7 @@ export class TextView {
     return isHeld;
   }
 
-  private aim(refusal: string | undefined): void {
+  private aim(refusal: Overlay | undefined): void {
     this.refusal = refusal;
     this.dom.classList.toggle("without-cursor", !!refusal);
   }
@@ -417,8 +425,8 @@ export class TextView {
     if (hasMoved) this.arrivals.reselect(anchor === head ? undefined : this.selectedSpan());
     if (hasMoved) this.isTripleClicked = !!tr.getMeta("pointer") && this.clicks >= 3;
     const corrected = anchor !== reported.anchor || head !== reported.head;
-    const isDrawn = ({ from, to }: Range) => this.canvas.ranges.some((drawn) => drawn.from <= from && to <= drawn.to);
-    if (corrected || !this.ranges().every(isDrawn)) this.keepingPlace(() => this.draw());
+    const isThere = ({ from, to }: Range) => this.canvas.ranges.some((drawn) => drawn.from <= from && to <= drawn.to);
+    if (corrected || !this.ranges().every(isThere)) this.keepingPlace(() => this.draw());
     if (tr.scrolledIntoView && !this.composing) this.scroller.reveal(this.selected.head, "nearest");
     this.announceSelection();
   }
@@ -537,6 +545,10 @@ export class TextView {
     this.canvas.draw(this.ranges(), blocks, this.selected, base);
     // A key acts on the selection that the person sees, which cannot be everywhere: inside a CR LF, for one.
     this.selected = toFlatSelection(this.canvas.view.state);
+    if (!this.refusal || isDrawn(this.canvas.view, this.refusal)) return;
+    // Those words have been decided. The cursor is not where the person pressed, so their next key must not land there.
+    this.aim(undefined);
+    this.canvas.view.dom.blur();
   }
 }
 
