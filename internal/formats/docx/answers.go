@@ -24,10 +24,11 @@ var (
 func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 	marks, earlier := r.marks(), sent.marks()
 	isGained := func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }
+	isTheirNextTurn := func(m Mark) bool { return !isGained(m) && !slices.Contains(earlier, m) } // They use this product too, and the first draft was theirs.
 	switch {
 	case slices.ContainsFunc(r.comments, hasInternalRemark):
 		return errOwnCopy
-	case slices.ContainsFunc(marks, mark.hasDocumentOf):
+	case slices.ContainsFunc(marks, mark.hasDocumentOf) || slices.ContainsFunc(marks, isTheirNextTurn):
 		return nil
 	case r.markedSecrets() != 0 || r.hasOurSuggestions(sent, doc) || r.hasOurHidden(sent, doc) || r.hasWithheldComments(sent, doc):
 		return errOwnCopy

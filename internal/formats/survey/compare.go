@@ -40,7 +40,14 @@ func Compare(old, new *Text, earlier ...*Difference) []*Difference {
 	c := comparer{old: old, new: new, found: earlier, keys: map[[2]*facts][]string{}}
 	hunks := collate.Compare(old.Text, new.Text)
 	c.hunks = hunks
+	lastWords := -1 // the end of the last that were kept
 	for kept := range collate.Kept(hunks, len(old.Words)) {
+		if strings.TrimSpace(kept.New.Of(new.Words)) != "" || len(hunks) == 0 {
+			lastWords = kept.New.To
+		} else if lastWords < 0 || strings.Contains(new.Words[lastWords-1:kept.New.From], "\n") {
+			lastWords = -1
+			continue // Nothing but their ends says that these paragraphs are the same.
+		}
 		shift := kept.New.From - kept.Old.From
 		for was, part := range old.within(kept.Old) {
 			for is, same := range new.within(collate.Span{From: part.From + shift, To: part.To + shift}) {
