@@ -242,17 +242,18 @@ func (t *tracker) writeShown(l *line, a *atom) {
 func (s *sending) isOurs(author string) bool { return author == s.As }
 
 // keepOutOfCells is for the cells that go if some authors' changes are accepted, and all others rejected. Word then drops all that they hold.
+// Nor does it join the last words of a cell to the next, if their end goes.
 // So what is to stay moves to the next line that does, by a change of ours if it had none.
 func (s *sending) keepOutOfCells(lines []line, accepts func(string) bool, moved tracking) {
-	stays, staying := accepting(accepts), map[uint64]bool{}
-	for _, l := range lines {
+	stays, ends := accepting(accepts), map[uint64]int{} // behind the last line of each container that stays
+	for i, l := range lines {
 		for _, c := range l.path {
-			staying[c.ID] = staying[c.ID] || stays(l.mark)
+			ends[c.ID] = max(ends[c.ID], (i+1)*oneIf(stays(l.mark)))
 		}
 	}
 	var carried []piece
 	for i, l := range lines {
-		if path := withoutWrappers(l.path); len(path) == 0 || staying[path[len(path)-1].ID] {
+		if path := withoutWrappers(l.path); len(path) == 0 || i < ends[path[len(path)-1].ID] {
 			if len(carried) > 0 {
 				lines[i].pieces, carried = append(carried, l.pieces...), nil
 			}

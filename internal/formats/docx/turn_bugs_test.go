@@ -10,7 +10,7 @@ import (
 
 func TestBugTheLawsHoldInATextThatIsMostlyATable(t *testing.T) {
 	known.Bug(t, "turn-cells-2", "ours and (accept|reject)ing theirs has|accepting all their suggestions has")
-	for _, seed := range []uint64{100, 1216, 1417, 2236, 2372, 2791, 2949} {
+	for _, seed := range []uint64{100, 1216, 1417, 2236, 2372, 2791} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			playFiveRounds(t, fileOfCells("Rent|ten‖Tax|two"), rand.New(rand.NewPCG(seed, 44)))
 		})

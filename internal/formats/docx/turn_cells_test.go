@@ -51,6 +51,7 @@ func TestTheLawsOfANegotiationHoldInATable(t *testing.T) {
 		"their wording ends in a cell":     {420, 693},
 		"cells come where rows go":         {422},
 		"a note with a change goes":        {209},
+		"a cell loses its last ends":       {2949},
 		"a reply comes twice":              {407},
 	} {
 		for _, seed := range seeds {

@@ -4,7 +4,7 @@
 
 **How it showed.** The file that we sent comes back unchanged. A pending change of theirs is dropped, or its deletion grows over our words.
 
-**Cause.** The sent file has the change in another form, and the reply takes that over. In seed 163 their deletion of one cell goes out as that of its row, with a cell that we added. In seed 542 their hidden words go out in the next row, since their own cell goes out as our insertion.
+**Cause.** The sent file has the change in another form, and the reply takes that over. In seeds 163, 1233, 1659 and 2574 we have written in a cell or a row that they would delete. Their guard has only their own words, so it is not outdated, and the file shows it as deleting ours too. The mend is to guard the whole cell. In seed 542 their hidden words go out in the next row, since their own cell goes out as our insertion.
 
 **Fix.** None yet. A second file for the same turn no longer has this effect: see [deal-16](deal-16.md).
 
