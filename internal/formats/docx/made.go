@@ -120,7 +120,7 @@ func (e *exporter) reworded(note *ooxml.Node, content sheet.Props) string {
 	agreed := vocab.Agreed(e.doc.Sheet, content)
 	wanted, looks := strings.TrimSpace(agreed.Text), looksIn(agreed, func(text.Look) bool { return true })
 	shift := len(looks) - utf8.RuneCountInString(strings.TrimLeftFunc(agreed.Text, unicode.IsSpace))
-	s := story.Read(note, e.doc.Catalog.Hides)
+	s := story.Read(note, stylesOf(e.doc.Catalog))
 	words := s.Words(story.AsAgreed)
 	lead := utf8.RuneCountInString(words) - utf8.RuneCountInString(strings.TrimLeftFunc(words, unicode.IsSpace))
 	var patches []story.Patch
