@@ -41,6 +41,7 @@ type atom struct {
 	key         string // what is compared: the words, or one character that stands for the rest
 	field       string // see fieldOf
 	run         string // in a note or a header, the XML of the properties of its words
+	code        string // in a note or a header: that of its field, if an export is to write that as one
 	line, piece int32  // An end lies behind its line's last piece.
 }
 

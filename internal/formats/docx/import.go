@@ -216,7 +216,7 @@ func (im *importer) run(bytes []byte) (*Imported, error) {
 		return nil, nil
 	}
 	vocab.AddCatalog(im.plan, "", defined)
-	read.RecordTargets(im.plan)
+	recordRepeats(im.plan, read.RecordTargets(im.plan))
 	changes.judgeNumbers(body)
 
 	doc := Document{Sheet: im.plan.Sheet, Suggestions: changes.suggestions, Comments: comments.threads()}

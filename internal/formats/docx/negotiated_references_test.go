@@ -285,3 +285,26 @@ func TestAHeaderThatAnEarlierBuildHeldWithoutItsReferencesIsRenumbered(t *testin
 	o.replace("Term.\n", "Audit.\nTerm.\n")
 	o.wantCited("once renumbered", "Caps.")
 }
+
+func TestAReferenceIsListedOnceTheWordsThatItRepeatsHaveChanged(t *testing.T) {
+	o := open(t, bodyFile(para(plain("The price is "), bookmarked(1, plain("100 euros")), plain(" in all."))+para(plain("Pay "), field("REF _Ref1", plain("100 euros")))))
+	o.replace("in all", "net")
+	o.replace("The price", "Our price")
+	o.want("the list after changes beside them", o.listed(), []string(nil))
+	o.replace("100", "900")
+	items := o.Open(0).ToCheck()
+	if len(items) != 1 || items[0].Value != "900 euros" {
+		t.Fatalf("the list has %+v", items)
+	}
+	o.operate(operation.Operation{Op: "confirm", ID: items[0].ID})
+	o.want("the list once confirmed", o.listed(), []string(nil))
+}
+
+func TestAPageNumberThatTheyAddStaysAField(t *testing.T) {
+	n := exchange(t, citingFile(t, "header", plain("Draft")), citingFile(t, "header", plain("Draft, page ")+field("PAGE", plain("1"))+plain(" of ")+field("NUMPAGES", plain("1"))))
+	pending := n.sendLawfully()
+	n.decideAll(review.Accepted)
+	for _, file := range [][]byte{pending, n.export(true)} {
+		n.want("the fields", regexp.MustCompile(`\w*PAGE\w*`).FindAllString(partsOf(t, file)["word/header9.xml"], -1), []string{"PAGE", "NUMPAGES"})
+	}
+}

@@ -32,7 +32,7 @@ func partDraft(atoms []atom) *draft {
 	for _, a := range append(atoms, atom{key: "\n"}) {
 		for line := range strings.Lines(a.key) {
 			words, ends := strings.CutSuffix(line, "\n")
-			d.atoms = append(d.atoms, atom{tracking: a.tracking, key: words, field: a.field, run: a.run}, atom{tracking: a.tracking, key: strings.Repeat("\n", oneIf(ends))})
+			d.atoms = append(d.atoms, atom{tracking: a.tracking, key: words, field: a.field, code: a.code, run: a.run}, atom{tracking: a.tracking, key: strings.Repeat("\n", oneIf(ends))})
 		}
 	}
 	d.atoms = slices.DeleteFunc(d.atoms, func(a atom) bool { return a.key == "" })
@@ -59,7 +59,18 @@ func draftOfStory(pieces []story.Piece, fields []story.Field) *draft {
 			atoms[i].field = fieldOf(f.Code, "")
 		}
 	}
+	for _, f := range fields {
+		for i := f.From; i < f.To && !f.IsFixed && staysAField(f.Code); i++ {
+			atoms[i].code = strings.Join(strings.Fields(f.Code), " ")
+		}
+	}
 	return partDraft(atoms)
+}
+
+// staysAField is true of the code of a reference, and of a page's number. Their words would be wrong by themselves.
+func staysAField(code string) bool {
+	verb := numbering.VerbOf(code)
+	return vocab.GivesNumber(code) || verb == "PAGE" || verb == "NUMPAGES" || verb == "SECTIONPAGES"
 }
 
 func isRecomputed(f story.Field) bool {
@@ -79,7 +90,8 @@ func draftOfHolder(s *sheet.Sheet, content sheet.Props, pending map[string]*revi
 			look = look.With(vocab.InsertedKey, "")
 		}
 		if vocab.IsThere(s, look) {
-			atoms = append(atoms, atom{tracking: t, key: words, field: referenceOf(s, words, look)})
+			code := heldCode(s, words, look)
+			atoms = append(atoms, atom{tracking: t, key: words, field: code, code: code})
 		}
 	})
 	return partDraft(atoms)

@@ -131,7 +131,7 @@ var keptInNotes = strings.Fields("bold italic underline caps small_caps script")
 func (t *translator) wordsOfPart(v *view, span collate.Span) sheet.Slice {
 	words, open := t.builder.NewStory(), ""
 	setField := func(code string) {
-		if !vocab.GivesNumber(code) && !strings.HasPrefix(code, `HYPERLINK "`) {
+		if !staysAField(code) && !strings.HasPrefix(code, `HYPERLINK "`) {
 			code = ""
 		}
 		if open != "" && code != open {
@@ -147,7 +147,7 @@ func (t *translator) wordsOfPart(v *view, span collate.Span) sheet.Slice {
 		for _, name := range keptInNotes {
 			look = look.With(name, own[name])
 		}
-		setField(a.field)
+		setField(cmp.Or(a.code, a.field))
 		words.Lines(s.Of(v.Words), look.With("script", cmp.Or(own["script"], "none")))
 	}
 	setField("")

@@ -40,7 +40,7 @@ const (
 	Reworded   Reason = "reworded"    // a reference is out of date, in a paragraph whose other words have changed
 	Renumbered Reason = "renumbered"  // the clause that a typed reference means has another number, or has gone
 	Uncomputed Reason = "uncomputed"  // a reference's target has another number, which we cannot write as it does
-	OutOfDate  Reason = "out_of_date" // the headings of a table of contents have changed
+	OutOfDate  Reason = "out_of_date" // the headings of a table of contents have changed, or the words that a reference repeats
 	Rivals     Reason = "rivals"      // concurrent edits gave an object different contents, or some words two links
 	InText     Reason = "in_text"     // hidden words are in the text, where plain reads show them
 	Torn       Reason = "torn"        // paragraphs lie between two parts of one table

@@ -232,6 +232,7 @@ func (d *Document) findTarget(f *Field, at int) {
 	code := f.code()
 	if f.Kind != Reference || !vocab.GivesNumber(code) {
 		f.label = anyPlace
+		d.compareRepeated(f)
 		return
 	}
 	n := numbering.Reference{Code: strings.Fields(code), Words: f.words, Imported: f.content.Get(vocab.TargetLabelKey), Shortest: f.content.Get(vocab.ShortestKey)}
@@ -245,6 +246,27 @@ func (d *Document) findTarget(f *Field, at int) {
 	if len(n.Forms) > 0 {
 		f.number, f.label = n, n.Label()
 	}
+}
+
+// compareRepeated lists a reference that no longer has the words which it repeats. Word would write those over it.
+func (d *Document) compareRepeated(f *Field) {
+	id := sheet.ID(f.content.Get(vocab.RepeatsKey))
+	if id == "" {
+		return
+	}
+	end := d.ParagraphAt(f.target.At).To // An export ends it there if it has lost its end.
+	if place := d.Sheet.Place(id); place.State.IsPlaced() && place.At >= f.target.At {
+		end = min(end, place.At)
+	}
+	words := d.WordsBetween(f.target.At, end)
+	if f.label += words; words != f.words && !f.isAsChecked() {
+		f.Reason, f.proposal = OutOfDate, words
+	}
+}
+
+// WordsBetween gives no more than a field's words are compared in.
+func (d *Document) WordsBetween(from, to int) string {
+	return d.Sheet.Text(from, max(from, min(to, from+vocab.LongestFingerprinted+1)))
 }
 
 // Renumbered gives what a reference of which nothing is recorded should read at an offset, or "" if it is right or that cannot be told.
@@ -325,10 +347,11 @@ func (d *Document) CheckedTag(f Field, words string) vocab.Tag {
 	return tag
 }
 
-// RecordTargets ends an import. Its references and tables of contents are taken to be right as they are.
-func RecordTargets(p *sheet.Plan) {
+// RecordTargets ends an import. Its references and tables of contents are taken to be right as they are. It returns AllFields.
+func RecordTargets(p *sheet.Plan) []Field {
 	d := Open(p.Sheet)
-	for _, f := range d.AllFields() {
+	fields := d.AllFields()
+	for _, f := range fields {
 		content := f.content
 		switch {
 		case content.Get(vocab.TargetLabelKey) != "":
@@ -344,4 +367,5 @@ func RecordTargets(p *sheet.Plan) {
 		}
 	}
 	d.recordCitations(p)
+	return fields
 }

@@ -68,6 +68,9 @@ const (
 	TargetLabelKey = "target_label"
 	ShortestKey    = "shortest"
 
+	// RepeatsKey is on a reference that was imported with just the words of its bookmark. It has the ID of the object that ends those.
+	RepeatsKey = "repeats"
+
 	// EmptiedKey is on a field whose words were all deleted in an older format, which left its markers.
 	EmptiedKey = "emptied"
 

@@ -1,0 +1,31 @@
+package docx
+
+import (
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+)
+
+// recordRepeats is for the references of an import that repeat the words of a bookmark, such as a price. Only the XML says where that ends.
+func recordRepeats(p *sheet.Plan, fields []read.Field) {
+	doc := read.Open(p.Sheet)
+	var ends map[string]sheet.Object
+	for _, f := range fields {
+		if f.Kind != read.Reference || f.TargetAt == nil || f.Words() == "" || vocab.GivesNumber(vocab.CodeOf(p.Content(f.ID))) {
+			continue
+		}
+		if ends == nil {
+			ends = map[string]sheet.Object{}
+			for _, o := range p.Objects(0, p.Len()) {
+				if content := p.Content(o.ID); content.Get(vocab.KindKey) == vocab.Markup {
+					ends[rangeNameOf(vocab.Load(content))] = o
+				}
+			}
+			delete(ends, "")
+		}
+		target, _ := doc.Target(f.Bookmark())
+		if end, found := ends[rangeNameOf(vocab.Load(p.Content(target.Bookmark.ID)))]; found && doc.WordsBetween(target.At, end.At) == f.Words() {
+			p.SetContent(f.ID, p.Content(f.ID).With(vocab.RepeatsKey, string(end.ID)))
+		}
+	}
+}
