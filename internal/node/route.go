@@ -143,6 +143,10 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 	if err := Unpack(r, &question, received); err != nil {
 		return err
 	}
+	// Its client may since have been refused at another site, and been told that nothing was charged.
+	if _, isEdit := any((*A)(nil)).(Spoilable); isEdit && rpc.IsAbandoned(ctx) {
+		return ErrNotHosted
+	}
 	answer, err := m.under(ctx, n, nil, t, question, nil)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
@@ -59,14 +60,14 @@ func createHeld(t *testing.T, n *lab.Node, doc string) {
 }
 
 // deliverFirstAttemptsLate makes both changes of each setting at one site. Then an earlier attempt at the first reaches another,
-// as over a link that had stalled. Either its client's hang-up follows it, or it names the version that it was to replace.
-func deliverFirstAttemptsLate(t *testing.T, withHangUp bool) {
+// as over a link that had stalled. Its client's hang-up may follow it, and it may name the version that it was to replace.
+func deliverFirstAttemptsLate(t *testing.T, withHangUp, withVersion bool) {
 	_, v, k, _ := startFallible(t, lab.Config{Delays: &lab.Standard})
 	create(t, k, "d")
 	createHeld(t, k, "held")
 	for _, s := range settings {
 		fence := ""
-		if !withHangUp {
+		if withVersion {
 			fence = "If-Match: " + retryFor(k, strings.Replace(s.read, "/pool?", "/pool/limit?", 1), "", time.Minute).header.Get("ETag") + "\r\n"
 		}
 		s.change(t, k)
@@ -91,7 +92,7 @@ func deliverFirstAttemptsLate(t *testing.T, withHangUp bool) {
 
 func TestAnAttemptWhoseClientHasHungUpUndoesNoLaterChange(t *testing.T) {
 	t.Parallel()
-	deliverFirstAttemptsLate(t, true)
+	deliverFirstAttemptsLate(t, true, false)
 }
 
 // setBudgetBesideStuckOnes gives up requests at one site that are logged after a round trip, and are still on their way when another is made elsewhere.
@@ -155,7 +156,12 @@ func TestABudgetIsNotSetAgainOverOneThatHadSeenIt(t *testing.T) {
 
 func TestAnAttemptThatNamesItsVersionUndoesNoLaterChange(t *testing.T) {
 	t.Parallel()
-	deliverFirstAttemptsLate(t, false)
+	deliverFirstAttemptsLate(t, false, true)
+}
+
+func TestBugAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange(t *testing.T) {
+	known.Bug(t, "late-attempt-1", "undid a later change")
+	deliverFirstAttemptsLate(t, false, false)
 }
 
 func TestAnAttemptThatANeighbourHasGivenUpUndoesNoLaterChange(t *testing.T) {

@@ -206,7 +206,7 @@ func (a *Account) price(v Inputs, day Day, req Request) (p price) {
 		return p
 	}
 	if req.Hold != "" {
-		p.op.hold, p.op.at = req.Hold, v.Wall.UnixMilli()
+		p.op.hold, p.op.at = req.Hold, b.holds.closingTime(v)
 	}
 	if c := b.findHold(req.Hold, day); c != nil {
 		p.op = p.op.ending(c)

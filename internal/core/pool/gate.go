@@ -29,6 +29,7 @@ type Gate struct {
 	peaks    [mesh.Sites]peak
 	day      Day
 	toldAt   mesh.Instant // When it last learned of a newer day from elsewhere.
+	first    reading      // Of the middle clock, when all three had first been heard.
 }
 
 type reading struct {
@@ -149,6 +150,10 @@ func (g *Gate) readSince(site, other mesh.Site) bool {
 func (g *Gate) Wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.Duration, unconfirmed bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.wall(now, own)
+}
+
+func (g *Gate) wall(now mesh.Instant, own time.Time) (wall time.Time, lag time.Duration, unconfirmed bool) {
 	earliest, latest := append(make([]time.Time, 0, mesh.Sites), own), append(make([]time.Time, 0, mesh.Sites), own)
 	for site := range mesh.Everyone.Without(g.site).All() {
 		r := g.readings[site]
@@ -212,6 +217,7 @@ func (g *Gate) Behind(now mesh.Instant, own time.Time) bool {
 }
 
 // Earliest is the time by the slowest of the sites' clocks, however long ago each was heard. It is zero until all have been.
+// Data is deleted by it, so from then on it runs no faster than this process, even if all the clocks jump ahead together.
 func (g *Gate) Earliest(now mesh.Instant, own time.Time) time.Time {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -224,6 +230,13 @@ func (g *Gate) Earliest(now mesh.Instant, own time.Time) time.Time {
 		if theirs := r.wall.Add(now.Sub(r.at)); theirs.Before(earliest) {
 			earliest = theirs
 		}
+	}
+	if g.first.wall.IsZero() {
+		wall, lag, _ := g.wall(now, own)
+		g.first = reading{wall: wall.Add(lag).Round(0), at: now}
+	}
+	if run := g.first.wall.Add(now.Sub(g.first.at)); run.Before(earliest) {
+		return run
 	}
 	return earliest
 }

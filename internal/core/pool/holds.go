@@ -207,6 +207,14 @@ func (h *holds) reschedule(id string) {
 	}
 }
 
+// closingTime dates the end of a hold. Wall steps back to a slow clock when a site is lost, and an ID that was closed by that would be forgotten at once.
+func (h *holds) closingTime(v Inputs) (unixMS int64) {
+	if v.Wall.UnixMilli()/closedFor < h.clock-1 {
+		return v.Wall.Add(v.WallLag).UnixMilli()
+	}
+	return v.Wall.UnixMilli()
+}
+
 func (h *holds) remember(id string, when int64) {
 	switch {
 	case when == h.clock+1:
@@ -362,6 +370,23 @@ func (a *Account) discardHolds(t *turn) {
 			return discards < maxDiscards
 		})
 	}
+}
+
+// HasExpiredHoldAt reports whether a hold that has expired waits for a site to discard it. If that site is absent, only a view without it frees the tokens.
+func (a *Account) HasExpiredHoldAt(v Inputs, site mesh.Site) (found bool) {
+	if a.day(v) > a.ahead.day {
+		return false
+	}
+	for keeper := range mesh.Everyone.All() {
+		if a.ahead.agent(keeper) == site {
+			first, end := dueCopy{keeper: keeper, discardAt: atOnce}, dueCopy{keeper: keeper, discardAt: v.Wall.UnixMilli()}
+			a.ahead.holds.due.AscendRange(first, end, func(dueCopy) bool {
+				found = true
+				return false
+			})
+		}
+	}
+	return found
 }
 
 // manyClosed is how many closed IDs are worth an entry to forget.

@@ -52,7 +52,8 @@ func (s *Service) payForEdit(c *call, e *entry.Entry, edit *Edit) *problem.Error
 
 // WaitsFor reports whether requests wait for something that a view without an absent member would bring: its tokens, or another decider.
 func (s *Service) WaitsFor(absent mesh.Site) bool {
-	return s.state.Account.Short(s.PoolInputs()) || s.state.Decider.Site() == absent && s.needsDecider()
+	account, inputs := s.state.Account, s.PoolInputs()
+	return account.Short(inputs) || account.HasExpiredHoldAt(inputs, absent) || s.state.Decider.Site() == absent && s.needsDecider()
 }
 
 // pay logs an entry together with its debit, or has its call wait for tokens.

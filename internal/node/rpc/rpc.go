@@ -28,6 +28,7 @@ const (
 	kindRequest byte = iota
 	kindAnswer
 	kindRefusal
+	kindQuery // asks whether a request is still waited for. An earlier build ignores it.
 )
 
 // Handler reads a request and writes its answer.
@@ -69,12 +70,16 @@ func (x *Exchange) Call(ctx context.Context, to string, write func(*wire.Writer)
 
 // CallOrElse is Call, and also starts late, once, if NoteLate names the node meanwhile.
 func (x *Exchange) CallOrElse(ctx context.Context, to string, late func(), write func(*wire.Writer)) (*wire.Reader, error) {
+	return x.call(ctx, kindRequest, to, late, write)
+}
+
+func (x *Exchange) call(ctx context.Context, kind byte, to string, late func(), write func(*wire.Writer)) (*wire.Reader, error) {
 	w := waiter{to: to, result: make(chan result, 1), late: late}
 	id, ok := x.await(w)
 	if !ok {
 		return nil, errBusy
 	}
-	message := begin(kindRequest, id)
+	message := begin(kind, id)
 	write(&message)
 	x.send(to, message)
 	timer := time.NewTimer(Within)
@@ -117,7 +122,12 @@ func (x *Exchange) Abandon(node string) {
 }
 
 // Receive takes a message from another exchange, and keeps it.
-func (x *Exchange) Receive(from string, message []byte) {
+func (x *Exchange) Receive(from string, message []byte) { x.receive(from, message, false) }
+
+// ReceiveLate is Receive for a message that may have lain in a socket while this process was stalled: see IsAbandoned.
+func (x *Exchange) ReceiveLate(from string, message []byte) { x.receive(from, message, true) }
+
+func (x *Exchange) receive(from string, message []byte, late bool) {
 	r := wire.NewReader(message)
 	kind, id := r.Byte(), r.Fixed64()
 	switch {
@@ -126,20 +136,26 @@ func (x *Exchange) Receive(from string, message []byte) {
 		x.end(id, from, result{answer: r})
 	case kind == kindRefusal:
 		x.end(id, from, result{err: ReadError(r)})
+	case kind == kindQuery:
+		x.answerQuery(from, id, r.Fixed64())
 	case kind == kindRequest:
+		ctx := x.ctx
+		if late {
+			ctx = context.WithValue(ctx, lateKey{}, lateCall{x, from, id})
+		}
 		select {
 		case x.serving <- struct{}{}:
-			go x.serve(from, id, r)
+			go x.serve(ctx, from, id, r)
 		default:
 			x.refuse(from, id, errBusy)
 		}
 	}
 }
 
-func (x *Exchange) serve(from string, id uint64, request *wire.Reader) {
+func (x *Exchange) serve(ctx context.Context, from string, id uint64, request *wire.Reader) {
 	defer func() { <-x.serving }()
 	answer := begin(kindAnswer, id)
-	if err := problem.Surviving(func() error { return x.handle(x.ctx, request, &answer) }); err != nil {
+	if err := problem.Surviving(func() error { return x.handle(ctx, request, &answer) }); err != nil {
 		x.refuse(from, id, err)
 		return
 	}

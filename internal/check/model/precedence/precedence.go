@@ -77,6 +77,8 @@ type search struct {
 	participants set
 	replaced     set // by a new incarnation, which cannot tell what its site has voted for
 	bad          set // the one of those whose disk is empty, and whose old process runs on
+
+	visit func(*state) // if set, is shown every state
 }
 
 // Check searches every state in which the first so many sites may log a copy, and so many be replaced. It counts the states.
@@ -108,6 +110,9 @@ func (m *search) run() (states int, err error) {
 	seen := map[state]bool{start: true}
 	for queue := []state{start}; len(queue) > 0; queue = queue[1:] {
 		s := queue[0]
+		if m.visit != nil {
+			m.visit(&s)
+		}
 		if err := m.check(&s); err != nil {
 			return len(seen), err
 		}

@@ -1,0 +1,85 @@
+package pool
+
+import (
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+func TestAHoldsEndIsRememberedWhileASlowClockSetsTheTime(t *testing.T) {
+	a, v := NewAccount(0, 0, roundLimit), inputsAt(time.Hour)
+	for _, id := range []string{"before", "after"} {
+		op, _ := a.Admit(v, Request{Kind: Release, Hold: id})
+		if a.Apply(0, op); !a.applied.holds.isClosed(id) {
+			t.Errorf("the hold that ended %s the loss of a site is forgotten", id)
+		}
+		v.Wall, v.WallLag = v.Wall.Add(-90*time.Second), 90*time.Second
+	}
+}
+
+// hearBoth has a gate at site 0 hear the others, and gives its own clocks.
+func hearBoth(g *Gate, running, wall time.Duration) (mesh.Instant, time.Time) {
+	now, at := mesh.Instant(running), time.Unix(0, 0).Add(wall)
+	g.Heard(now, now, 1, at)
+	g.Heard(now, now, 2, at)
+	return now, at
+}
+
+func TestNothingExpiresEarlyWhenAllClocksJumpAhead(t *testing.T) {
+	g := NewGate(0, longDay)
+	before := g.Earliest(hearBoth(g, time.Hour, year))
+	if passed := g.Earliest(hearBoth(g, 2*time.Hour, 3*year)).Sub(before); passed != time.Hour {
+		t.Errorf("in an hour, the time by which data expires has moved by %v", passed)
+	}
+}
+
+func TestBugDataExpiresEarlyAtANodeThatStartsAmidFastClocks(t *testing.T) {
+	known.Bug(t, "clocks-1", "has moved by")
+	g, restarted := NewGate(0, longDay), NewGate(0, longDay)
+	before := g.Earliest(hearBoth(g, time.Hour, year))
+	restarted.Opened(g.Today(hearBoth(g, time.Hour, year)))
+	if passed := restarted.Earliest(hearBoth(restarted, time.Second, 3*year)).Sub(before); passed > year {
+		t.Errorf("across a restart, the time by which data expires has moved by %v", passed)
+	}
+}
+
+func TestBugTwoWrongClocksOpenASecondDaysPool(t *testing.T) {
+	known.Bug(t, "clocks-2", "a second later")
+	g := NewGate(0, 24*time.Hour)
+	now, right := hearBoth(g, time.Second, year+time.Hour)
+	today := g.Today(now, right)
+	now, _ = hearBoth(g, 2*time.Second, year+25*time.Hour)
+	if g.Today(now, right.Add(time.Second)) != today {
+		t.Error("a second later another day is open, with a whole limit")
+	}
+}
+
+func TestBugADateThatTheClocksReturnToLosesTokens(t *testing.T) {
+	known.Bug(t, "clocks-3", "charged")
+	h := spendEarlyAfterABackup(t, 30)
+	h.moveTokensForDays(2, 2)
+	h.saveOrRestore(1)
+	h.settle()
+	h.openDay(dayOf(1, 30))
+	h.settle()
+	h.spendQuotas()
+	h.wantCharged(30, modelPool)
+}
+
+// The provider refused the call, so it cost nothing. Only the restore has brought its debt back.
+func TestBugACallWhoseReportWasLostBecomesAnOverrun(t *testing.T) {
+	known.Bug(t, "overrun-1", "in no ledger")
+	h := newRestoring(t)
+	h.mustPay(1, Request{Kind: Owe, Hold: "call", Tokens: 10, TTL: 30 * time.Second})
+	h.saveOrRestore(1)
+	h.mustPay(1, Request{Kind: ReportUsage, Hold: "call", TTL: time.Second})
+	h.mustPay(2, charge(modelPool-4))
+	h.saveOrRestore(1)
+	h.settle()
+	h.settle()
+	if overrun := h.account(1, 0).Totals(1).Overrun; overrun != 0 {
+		t.Errorf("%d tokens are in no ledger", overrun)
+	}
+}

@@ -1,0 +1,25 @@
+package node_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAHostThatWakesDropsAnEditThatItsNeighbourGaveUp(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	other, path := p.Nodes[1], "/v1/docs/"+p.docs[0]
+	p.Want(http.StatusOK, p.Do(other, "", "PUT "+path+"/budget", `{"limit":150}`))
+	p.Want(http.StatusOK, p.Do(other, "", "POST "+path+"/reservations", `{"id":"other:1","tokens":100}`))
+	edit := insertion(p.docs[0], "bot:1", p.Do(p.neighbour, "", "GET "+path, "").Version, `"tokens":60,`)
+	p.host.Pause()
+	p.Want(http.StatusTooManyRequests, p.Do(p.neighbour, "", "POST "+path+"/edits", edit))
+	p.Want(http.StatusNoContent, p.Do(other, "", "DELETE "+path+"/reservations/other:1", ""))
+	p.host.Resume()
+	time.Sleep(3 * time.Second)
+	if read := p.Do(other, "", "GET "+path+"?fresh=true", ""); strings.Contains(read.Body, "bot:1") {
+		t.Errorf("the edit that got 429 has been applied: %v", read)
+	}
+}

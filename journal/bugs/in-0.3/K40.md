@@ -1,0 +1,13 @@
+# K40: two wrong clocks open a second day's pool (open)
+
+## How it showed
+The documents gave it as a limit. Its name in the known issues is `clocks-2`. It was shown at the gate only.
+
+## Cause
+The day follows any two sites' clocks.
+
+## Why it is open
+The contract says just that. A node cannot tell two clocks that jump wrongly from two that are put right, and in the second case a rule of running time would refuse all spending for up to a day.
+
+## Tests
+`TestBugTwoWrongClocksOpenASecondDaysPool`.
