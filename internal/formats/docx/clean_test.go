@@ -329,11 +329,11 @@ func TestAnEmbeddedDocumentInACellOrAControlOutlivesItsNeighbours(t *testing.T) 
 func TestACleanExportHasNothingThatNoReviewerCouldRead(t *testing.T) {
 	f := &markedFile{parts: map[string]string{}}
 	public, private := &f.public, &f.private
-	alternatives := func(words *[]string) string {
-		return `<x:AlternateContent><x:Choice>` + para(plain(f.word(words))) + "</x:Choice><x:Fallback>" + para(plain(f.word(words))) + "</x:Fallback></x:AlternateContent>"
+	alternatives := func() string {
+		return `<x:AlternateContent><x:Choice>` + para(plain(f.word(public))) + "</x:Choice><x:Fallback>" + para(plain(f.word(private))) + "</x:Fallback></x:AlternateContent>"
 	}
 	unseen := func() string {
-		return `<w:altChunk r:id="` + f.relate("aFChunk", fmt.Sprint(f.count, ".txt"), f.word(private)) + `"/>` + alternatives(private)
+		return `<w:altChunk r:id="` + f.relate("aFChunk", fmt.Sprint(f.count, ".txt"), f.word(private)) + `"/>` + alternatives() + "<x:other>" + para(plain(f.word(private))) + "</x:other>"
 	}
 	chart := f.relate("chart", "chart.xml", "<x:chartSpace"+markedNamespaces+"><x:v>"+f.word(public)+`</x:v><x:externalData r:id="data"/></x:chartSpace>`)
 	f.parts["word/_rels/chart.xml.rels"] = relationships(relationship("data", "package", "costs.xlsx") + relationship("look", "chartStyle", "look.xml"))
@@ -438,4 +438,12 @@ func TestACleanExportHasOnlyThePictureThatWordShows(t *testing.T) {
 	o := open(t, zipOf(parts))
 	o.wantInExport(false, map[string]bool{f.public[0]: true, f.private[0]: true})
 	o.wantInExport(true, map[string]bool{f.public[0]: true, f.private[0]: false, "old.png": false})
+}
+
+func TestAPictureGoesOutForSigningWithoutItsOwnNotes(t *testing.T) {
+	f := &markedFile{parts: map[string]string{}}
+	id := f.relate("image", "photo.jpg", "\xff\xd8\xff\xfe\x00\x08SECRET\xff\xda\x00\x02PIXELS\xff\xd9")
+	o := open(t, f.assembled(t, para(plain("See"), `<w:r><w:pict><v:imagedata r:id="`+id+`"/></w:pict></w:r>`)))
+	o.wantInExport(true, map[string]bool{"PIXELS": true, "SECRET": false})
+	o.wantInExport(false, map[string]bool{"SECRET": true})
 }

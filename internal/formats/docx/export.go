@@ -25,6 +25,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -120,7 +121,7 @@ type exporter struct {
 }
 
 // firstRevision is far above the IDs that Word gives out, which the copied paragraphs keep.
-const firstRevision = 900_000_000
+const firstRevision, mostRevisions = 900_000_000, 1_000_000
 
 func newExporter(ctx context.Context, doc Document, f file, origin *origin, edition Edition) *exporter {
 	e := &exporter{
@@ -314,8 +315,11 @@ func (e *exporter) writeBlock(b, table *grid.Block, depth int) {
 				within = child
 			}
 			tag, head, end := e.tagsOf(child, within)
-			if e.clean && unwrapped[ooxml.Scan(tag, e.prefix).Enter().Name] {
+			if !e.keepsTags(child, tag, end) {
 				tag, end = "", ""
+			}
+			if child.Kind == grid.BlockWrapper && !e.clean && e.pruner.isOurDraft() && e.holdsNoWords(child) {
+				head = replacing(parsed(head), func(n *ooxml.Node) (string, bool) { return "", n.Name == "sdtPr" }) // as in undescribed
 			}
 			e.out.WriteString(tag)
 			e.writeKept(head)
@@ -334,6 +338,22 @@ func (e *exporter) writeBlock(b, table *grid.Block, depth int) {
 		e.writeStrays(e.sourceOf(&e.lines[i]).after, depth)
 		e.err = cmp.Or(e.err, e.ctx.Err())
 	}
+}
+
+func (e *exporter) holdsNoWords(b *grid.Block) bool {
+	return !slices.ContainsFunc(e.lines[b.First:b.Last+1], func(l line) bool { return slices.ContainsFunc(l.pieces, piece.isShown) })
+}
+
+// keepsTags is false of a container of which only the content goes out. One that offers several forms has those that nobody reviewed among its tags.
+func (e *exporter) keepsTags(b *grid.Block, tag, end string) bool {
+	if b.Kind != grid.BlockWrapper {
+		return true
+	}
+	n := ooxml.Scan(tag, e.prefix).Enter()
+	if !story.OffersForms(n) {
+		return !e.clean || !unwrapped[n.Name]
+	}
+	return !e.clean && e.pruner.discretion == nil && e.isUntouched(b, e.doc.Definition(b.Def).Number(keyParagraphs)) && e.pruner.pass(e.file.main, tag+end) == tag+end
 }
 
 // render writes a paragraph into the buffer, and reports whether it is as it was at the import.

@@ -13,6 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/formats/survey"
 )
 
 // Counterparty is the author of a change that the other side did not track.
@@ -67,6 +68,7 @@ type receiver struct {
 	ourReaches []collate.Span
 	between    []collate.Hunk // from their wording to the agreed text
 	translator *translator
+	surveyed   func() ([]*survey.Difference, error)
 
 	earlier []*review.Suggestion // all theirs that are undecided
 	inParts map[string]*revision // see pendingInParts
@@ -77,7 +79,8 @@ type receiver struct {
 	numbers int            // given to suggestions
 	Received
 
-	repeated []*review.Suggestion // see dropRepeats
+	repeated []*review.Suggestion          // see dropRepeats
+	looks    map[*review.Suggestion]string // see lookOf: for those that were made of their words
 }
 
 // Receive makes a suggestion of each difference between what was sent and their wording, and a comment of each of theirs that is new.
@@ -98,16 +101,20 @@ func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *shee
 // compareReply works out which suggestions are to be made, and which stay.
 func compareReply(ctx context.Context, doc Document, reviewed review.Text, plan *sheet.Plan, reply Reply) (*receiver, error) {
 	doc.Sheet = doc.Sheet.Loaded()
-	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}}
+	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}, looks: map[*review.Suggestion]string{}}
 	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
 	r.inParts = pendingInParts(r.earlier)
-	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.addComments} {
+	defer func() {
+		if r.surveyed != nil {
+			r.surveyed() // It must not outlast the memory that it was given.
+		}
+	}()
+	for _, step := range []func() error{r.compare, r.followBookmarks, r.suggestWords, r.suggestFormats, r.suggestInParts, r.noticeCharts, r.noticeTheRest, r.addComments} {
 		if err := cmp.Or(step(), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
-	r.noticeUnread()
-	r.noticeDisguises(r.comparison, "body", 0)
+	r.noticeDates(r.comparison, "body", 0)
 	r.keepOutdated()
 	return r, nil
 }
@@ -168,6 +175,7 @@ func (r *receiver) compare() error {
 	if r.sentFile, r.theirFile, err = r.Files(); err != nil {
 		return err
 	}
+	r.surveyed = r.beginSurvey()
 
 	letters, wasHidden, isSent := alphabet{}, map[string]bool{}, accepting(r.isOurs)
 	isNew := func(words string, _ tracking) bool { return !wasHidden[words] && strings.TrimSpace(words) != "" }
@@ -349,15 +357,6 @@ func (r *receiver) suggestOutdated(by *revision, at int, old, new, reason string
 	return s
 }
 
-// noticeUnread is for words that Word would show, and that no draft has.
-func (r *receiver) noticeUnread() {
-	for _, what := range []string{"embedded document", "text that cannot be shown"} {
-		if r.theirFile.unread[what] > r.sentFile.unread[what] {
-			r.suggestOutdated(nil, 0, "", "", cannotTake(what))
-		}
-	}
-}
-
 func cannotTake(what string) string {
 	return "Adds or changes this, which cannot be taken over here: " + what + ". Look at it in their file."
 }
@@ -380,7 +379,7 @@ func (r *receiver) keepOutdated() {
 		}
 	}
 	r.made = slices.DeleteFunc(r.made, func(s *review.Suggestion) bool {
-		if g := s.Guards[0]; g.From < g.To || g.Words == "" || len(earlier[quote(s)]) == 0 {
+		if !isMadeOutdated(s) || len(earlier[quote(s)]) == 0 {
 			return false
 		}
 		r.stays[earlier[quote(s)][0]], earlier[quote(s)] = true, earlier[quote(s)][1:]

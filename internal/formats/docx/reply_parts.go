@@ -79,13 +79,13 @@ func (r *receiver) suggestInParts() error {
 	for sent, theirs := range pairHeaders(r.sentFile.headers, r.theirFile.headers) {
 		name, words := cmp.Or(sent.target, r.agreed.file.addedHeader(sent.kind)), theirs.draft().proposedWords()
 		if first, isDone := wordings[name]; isDone {
-			if reason := "Gives some pages a " + sent.kind + " of their own, which cannot be taken over here: " + cmp.Or(excerpt(words), "(no words)"); !isNoticed[reason] && !sent.isSpare && withoutDigits(first) != withoutDigits(words) {
+			if reason := "Gives some pages a " + sent.kind + " of their own, which cannot be taken over here: " + cmp.Or(excerpt(words), "(no words)"); !isNoticed[reason] && !sent.isSpare && first != theirs.withoutPages() {
 				r.suggestOutdated(nil, 0, "", "", reason)
 				isNoticed[reason] = true
 			}
 			continue
 		}
-		wordings[name] = words
+		wordings[name] = theirs.withoutPages()
 		compare(partPair{sent.kind, sent.part, theirs.part, 0, func() sheet.ID {
 			if holders[name] != "" {
 				return holders[name]
@@ -97,11 +97,6 @@ func (r *receiver) suggestInParts() error {
 	return nil
 }
 
-// withoutDigits is for headers that may differ in the number of a page.
-func withoutDigits(words string) string {
-	return strings.Join(strings.FieldsFunc(words, func(r rune) bool { return '0' <= r && r <= '9' }), "")
-}
-
 // A partEdit is a suggestion's change to the characters [from, to) of a part's agreed words.
 type partEdit struct {
 	from, to int
@@ -111,12 +106,12 @@ type partEdit struct {
 
 // comparePart does for a part what suggestWords does for the body.
 func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
-	isSame := func(a, b story.Piece) bool { return a.Words == b.Words && a.Properties == b.Properties }
+	isSame := func(a, b story.Piece) bool { return a.Words == b.Words }
 	if len(p.sent.changes)+len(p.returned.changes) == 0 && slices.EqualFunc(p.sent.pieces, p.returned.pieces, isSame) {
 		return
 	}
 	c := r.compareFiles(p.sent.draft(), p.returned.draft())
-	r.noticeDisguises(c, p.kind, p.at)
+	r.noticeDates(c, p.kind, p.at)
 	c.theirs = slices.DeleteFunc(r.wholeNumbers(c), func(h collate.Hunk) bool {
 		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || c.isNobodys(h)
 	})
@@ -154,7 +149,7 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 		if same >= 0 {
 			r.stays[earlier[same]], edit.id = true, earlier[same].ID
 		} else {
-			edit.id = r.suggestInPart(c.trackerOf(h), holder, p.at).ID
+			edit.id = r.suggestInPart(c, h, holder, p.at).ID
 			edits = append(edits, edit)
 		}
 		undecided = append(undecided, edit.id)
@@ -163,8 +158,9 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 	vocab.SetNote(r.plan, holder, vocab.WithSlice(content, vocab.WithSettings(r.plan.Sheet, r.withEdits(vocab.SliceOf(content), edits), undecided)))
 }
 
-func (r *receiver) suggestInPart(by *revision, holder sheet.ID, at int) *review.Suggestion {
-	s := r.newSuggestion(by, "")
+func (r *receiver) suggestInPart(c comparison, h collate.Hunk, holder sheet.ID, at int) *review.Suggestion {
+	s := r.newSuggestion(c.trackerOf(h), "")
+	r.looks[s] = c.wording.lookOf(h.New)
 	change := &vocab.PartChange{Holder: holder, Suggestion: s.ID}
 	change.SetAccepted(r.plan, false)
 	s.Guards = []review.Guard{{Range: review.Range{From: at, To: at}, Tracked: &vocab.Tracked{Part: change}}}
@@ -183,7 +179,7 @@ func (r *receiver) outdateInPart(p partPair, c comparison, h collate.Hunk) {
 		}
 	}
 	holder, before := r.plan.NewID(), clause.Tail(c.sent.Words[:h.Old.From], previewContext)
-	s := r.suggestInPart(c.trackerOf(h), holder, p.at)
+	s := r.suggestInPart(c, h, holder, p.at)
 	edit := partEdit{len([]rune(before)), len([]rune(before + old)), sheet.Slice{Text: new}, s.ID}
 	words := r.withEdits(sheet.Slice{Text: before + old + clause.Head(c.sent.Words[h.Old.To:], previewContext)}, []partEdit{edit})
 	r.plan.SetContent(holder, vocab.WithOverwritten(vocab.WithSlice(sheet.Props("").With(vocab.KindKey, p.kind), words), s.ID))

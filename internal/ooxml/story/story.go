@@ -64,15 +64,28 @@ type Field struct {
 	change    *Change // that inserts or deletes its start
 }
 
-// Hides says whether Word hides a run, given what its own properties say, its style and its paragraph's.
-type Hides func(own, textStyle, paragraphStyle string) bool
+// Styles is what a file's say of a run, given its own style and its paragraph's.
+type Styles struct {
+	Hides func(own, textStyle, paragraphStyle string) bool // own is what OwnHiding gives
+	Font  func(textStyle, paragraphStyle string) string
+}
 
-// WithoutStyles is the Hides of a reader that knows none.
-func WithoutStyles(own, _, _ string) bool { return own == "true" }
+// WithoutStyles is for a reader that knows none.
+var WithoutStyles = Styles{func(own, _, _ string) bool { return own == "true" }, func(_, _ string) string { return "" }}
+
+// HidesRun reports whether Word hides one with some properties.
+func (s Styles) HidesRun(rPr *ooxml.Node, paragraphStyle string) bool {
+	return s.Hides(OwnHiding(rPr), rPr.Val("rStyle"), paragraphStyle)
+}
+
+// OwnFont is the one that a run's properties name, if any.
+func OwnFont(rPr *ooxml.Node) string {
+	return cmp.Or(rPr.Child("rFonts").Attr("asciiTheme"), rPr.Child("rFonts").Attr("ascii"))
+}
 
 // Read goes through an element.
-func Read(holder *ooxml.Node, hides Hides) *Story {
-	r := reader{Story: Story{holder: holder}, hides: hides, changes: map[*ooxml.Node]*Change{}}
+func Read(holder *ooxml.Node, styles Styles) *Story {
+	r := reader{Story: Story{holder: holder}, styles: styles, changes: map[*ooxml.Node]*Change{}}
 	r.read(holder, context{})
 	for _, n := range trackedIn(holder) {
 		r.Tracked = append(r.Tracked, r.changes[n])
@@ -92,7 +105,7 @@ func (s *Story) trimmed(counts Reading) string {
 
 type reader struct {
 	Story
-	hides   Hides
+	styles  Styles
 	changes map[*ooxml.Node]*Change
 	open    []Field
 
@@ -114,7 +127,7 @@ var wordless = strings.Fields("t delText lastRenderedPageBreak footnoteRef endno
 
 func (r *reader) read(n *ooxml.Node, c context) {
 	switch characters := Characters(n); {
-	case n.Name == "" || strings.HasSuffix(n.Name, "Pr") || n.Name == "rt" || n.Local() == "Fallback":
+	case n.Name == "" || strings.HasSuffix(n.Name, "Pr") || n.Name == "rt":
 	case n.Name == "br":
 		r.add("\n", n, c)
 	case n.Local() == "t" || n.Name == "delText":
@@ -125,9 +138,12 @@ func (r *reader) read(n *ooxml.Node, c context) {
 		c.note = [2]string{strings.Clone(strings.TrimSuffix(n.Name, "Reference")), strings.Clone(n.Attr("id"))}
 		c.run = nil
 		r.add("*", n, c)
+	case OffersForms(n):
+		r.children(ShownForm(n), c)
+		r.matchOtherForms(n)
 	case n.Name == "p":
 		r.paragraph(n, c)
-	case n.Name == "r":
+	case n.Name == "r" || n.Local() == "r" && n.Child("rPr") != nil: // An equation's may be hidden too.
 		r.run(n, c)
 	case n.Name == "fldSimple":
 		r.beginField(n, c)
@@ -150,7 +166,6 @@ func (r *reader) read(n *ooxml.Node, c context) {
 		}
 		c.inRun, c.inLink = false, c.inLink || n.Name == "hyperlink"
 		r.children(n, c)
-		r.matchFallback(n)
 	}
 }
 
@@ -160,14 +175,14 @@ func (r *reader) children(n *ooxml.Node, c context) {
 	}
 }
 
-// matchFallback has the copy of an object for older programs decided with the form that was read.
-func (r *reader) matchFallback(n *ooxml.Node) {
-	if n.Local() != "AlternateContent" {
-		return
-	}
-	shown, copies := trackedIn(n.Child(n.Prefix()+"Choice")), trackedIn(n.Child(n.Prefix()+"Fallback"))
-	for i := range min(len(shown), len(copies)) {
-		r.changes[copies[i]] = r.changes[shown[i]]
+// matchOtherForms has those that are not shown decided with the one that was read.
+func (r *reader) matchOtherForms(forms *ooxml.Node) {
+	shown := trackedIn(ShownForm(forms))
+	for form := range forms.Children() {
+		copies := trackedIn(form)
+		for i := range min(len(shown), len(copies)) {
+			r.changes[copies[i]] = r.changes[shown[i]]
+		}
 	}
 }
 
@@ -206,15 +221,12 @@ func (r *reader) drawn(words, font string) string {
 	if !IsSymbolFont(font) {
 		return words
 	}
-	var b strings.Builder
 	for _, code := range words {
-		symbol := Symbol(font, code)
-		if symbol == "" && code != ' ' {
+		if Symbol(font, code) == "" && code != ' ' {
 			r.Objects++
 		}
-		b.WriteString(cmp.Or(symbol, string(code)))
 	}
-	return b.String()
+	return Drawn(font, words)
 }
 
 func (r *reader) paragraph(p *ooxml.Node, c context) {
@@ -236,7 +248,7 @@ func (r *reader) paragraph(p *ooxml.Node, c context) {
 // run takes a tracked change of formatting that would hide its words for their deletion, and one that would show them for their insertion.
 func (r *reader) run(n *ooxml.Node, c context) {
 	hides := func(rPr *ooxml.Node) bool {
-		return c.isHidden || r.hides(OwnHiding(rPr), rPr.Val("rStyle"), c.paragraphStyle)
+		return c.isHidden || r.styles.HidesRun(rPr, c.paragraphStyle)
 	}
 	rPr := n.Child("rPr")
 	switch change := rPr.Child("rPrChange"); {
@@ -247,7 +259,7 @@ func (r *reader) run(n *ooxml.Node, c context) {
 	case c.Inserted == nil:
 		c.Inserted = r.changeOf(change, c)
 	}
-	c.font, c.run, c.inRun = rPr.Child("rFonts").Attr("ascii"), n, true
+	c.font, c.run, c.inRun = cmp.Or(OwnFont(rPr), r.styles.Font(rPr.Val("rStyle"), c.paragraphStyle)), n, true
 	r.children(n, c)
 }
 
@@ -308,7 +320,7 @@ func (r *reader) beginField(n *ooxml.Node, c context) {
 		r.open[len(r.open)-1].IsFixed = true
 	}
 	r.open = append(r.open, Field{
-		Code: n.Attr("instr"), From: len(r.Pieces), IsFixed: slices.Contains([]string{"1", "true", "on"}, n.Attr("fldLock")),
+		Code: n.Attr("instr"), From: len(r.Pieces), IsFixed: n.Says("fldLock"),
 		hasResult: n.Name == "fldSimple", markers: []*ooxml.Node{n}, change: cmp.Or(c.Deleted, c.Inserted),
 	})
 }

@@ -13,10 +13,11 @@ import {
   type Stated,
   type Statement,
 } from "../sync/statement";
-import type { Noted } from "../view/history";
+import type { Action, Noted } from "../view/history";
 import type { Range } from "../view/positions";
 import type { TextView } from "../view/text-view";
 import type { StructureFeed } from "./feed";
+import { asRead, isNote } from "./objects";
 
 /** A setting for the looks of a range, or for the paragraphs that have a character in it. */
 export interface Formatting extends Range {
@@ -88,6 +89,12 @@ export class Steps {
     flip(false, "stated");
   }
 
+  /** Makes a step of a removal from the list To check, which the cluster has made. Undo puts the item back on the list. */
+  noteRemoval(id: string): void {
+    this.view.beginStep();
+    this.view.addToStep({ notes: [], flip: (undone) => this.operate([{ op: undone ? "relist" : "remove_object", id }], "undone") });
+  }
+
   /** Undo does not take these back. */
   operate(operations: StructureOperation[], manner: Manner = "stated"): void {
     const end = { from: this.view.text.length, to: this.view.text.length + 1 };
@@ -100,17 +107,23 @@ export class Steps {
   /** Puts objects on characters, or takes them off. They must be sorted, and on different characters. */
   setObjects(all: readonly { on: number; object: Anchored }[], present: boolean): void {
     const notes = all.map(({ on, object }): Noted<Ways> => {
-      const [put, take]: Statement[][] = [[{ is: "put", object }], [{ is: "take", id: object.id }]];
+      const [put, take]: Statement[][] = [[{ is: "put", object }], [{ is: "take", ...asRead(object) }]];
       return { from: on, to: on + 1, note: present ? { undo: take, redo: put } : { undo: put, redo: take } };
     });
-    this.perform(statedOf(notes, "redo"), notes);
+    const isReworded = ({ id, text }: Anchored) =>
+      this.feed.excerpt.objects.some((now) => now.id === id && isNote(now) && now.text !== text);
+    const obstacle = (undone: boolean) =>
+      undone === present && all.some(({ object }) => isReworded(object))
+        ? "someone else has since reworded the note that it would remove"
+        : undefined;
+    this.perform(statedOf(notes, "redo"), notes, obstacle);
   }
 
-  private perform(stated: Stated[], notes: Noted<Ways>[]): void {
+  private perform(stated: Stated[], notes: Noted<Ways>[], obstacle?: Action["obstacle"]): void {
     const flip = (undone: boolean, places: Noted<Ways>[]) =>
       this.feed.state([...statedOf(places, undone ? "undo" : "redo"), general({ is: "manner", manner: "undone" })]);
     const changed = notes.filter(({ note }) => note.undo.length > 0);
-    if (changed.length > 0) this.view.addToStep({ notes: changed, flip });
+    if (changed.length > 0) this.view.addToStep({ notes: changed, flip, obstacle });
     this.feed.state([...stated, general({ is: "manner", manner: "stated" })]);
   }
 }
