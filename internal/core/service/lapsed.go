@@ -14,7 +14,7 @@ import (
 // for the deciding site changes the text later still. A wall or a revocation is confirmed only after both, by these two requests.
 
 // Lapsed waits until every entry that this site has logged, for a caller whose right has lapsed since, is applied or cut.
-// Its Answer says whether the shard may hold Undecided requests. A replica that does not serve yet answers it too.
+// Its Answer says whether the shard may hold Undecided requests, and which sites it has Dropped. A replica that does not serve yet answers it too.
 type Lapsed struct{}
 
 // Decisions waits until every request for the deciding site that was committed before it has been decided, in the documents that it covers.
@@ -47,7 +47,11 @@ func (*Lapsed) try(s *Service, c *call) *problem.Error {
 		return errLapsedEntry
 	}
 	asks := func(e *entry.Entry) bool { return e.Edit.Asks }
-	return s.answer(c, Answer{Undecided: s.state.Decider.Waiting() || log.Awaits(asks)})
+	a := Answer{Undecided: s.state.Decider.Waiting() || log.Awaits(asks)}
+	if log.Writable() { // No site can have come back since, without this one's promise.
+		a.Dropped = mesh.Everyone &^ s.state.Members()
+	}
+	return s.answer(c, a)
 }
 
 func (q *Decisions) try(s *Service, c *call) *problem.Error {

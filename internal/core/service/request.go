@@ -150,7 +150,8 @@ type Answer struct {
 	Value    setting.Value
 	CheckUse bool // nothing was done: see Set.UseChecked
 
-	Undecided  bool // see Lapsed
+	Undecided  bool         // see Lapsed
+	Dropped    mesh.SiteSet // likewise
 	Verdicts   []review.Act
 	IDsGivenUp bool // an override may have given up some of the document's, and so some of its Verdicts
 

@@ -33,3 +33,13 @@ func TestNoDecisionChangesTheTextAfterItsAskerIsShutOut(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowSiteKeepsNoRevocationFromBeingConfirmed(t *testing.T) {
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	for _, delay := range []time.Duration{900 * time.Millisecond, 2 * time.Second} { // In two steps, so that it is never silent.
+		f.Slow(f.Nodes[:2], f.Nodes[2:], delay)
+		time.Sleep(4 * time.Second)
+	}
+	time.Sleep(6 * time.Second) // By then its answers come steadily again, and it counts as up.
+	f.revoke(f.Nodes[0], "thief")
+}

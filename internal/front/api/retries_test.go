@@ -186,6 +186,22 @@ func TestAReplaceThatAnEarlierBuildMatchedOtherwiseKnowsItsRetry(t *testing.T) {
 	f.definitely(k, f.admin, unused.request, unused.body, 422)
 }
 
+func TestAnotherReplaceUnderAUsedIDIsNoRetry(t *testing.T) {
+	t.Parallel()
+	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
+	n := f.Nodes[0]
+	d := &staged{f, "deal", "/v1/docs/deal", f.write(n, "deal", "The Tenant’s rent. SCHEDULE")}
+	for i, requests := range [][]string{
+		{`"old":"SCHEDULE","new":"` + strings.Repeat("x", 300_000) + `"`, `"old":"Tenant's","new":"Our"`, `"old":"not here","new":"Our"`},
+		{`"old":"Tenant's","new":"\"Our\"","tokens":10`, `"old":"Tenant's","new":"\"Our\"","tokens":90`, `"old":"Tenant's","new":"“Our”","tokens":10`},
+	} {
+		for k, fields := range requests {
+			w := d.post("/replace", fields)
+			f.definitely(n, f.admin, w.request, strings.Replace(w.body, "first", fmt.Sprint("first-", i), 1), []int{200, 409, 409}[k])
+		}
+	}
+}
+
 func TestACutOffSiteGivesALegalHoldMarkedStale(t *testing.T) {
 	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/past"
+	"quillmesh.dev/quillmesh/internal/ops/tokens"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -151,11 +152,15 @@ func (s *server) mergeReplacement(c *call, edit docs.Edit, request replaceReques
 	if isAsQuoted || !problem.Has(err, problem.IDReused) {
 		return ack, err
 	}
-	return c.recallReplacement(past.OldReplace{
+	old := past.OldReplace{
 		Doc: edit.Doc, ID: edit.ID, Base: edit.Base, Author: edit.Author, Caller: c.who.name(),
 		Old: past.QuotationOf(request.Old), New: past.QuotationOf(*request.New), Within: docs.Range{From: request.From, To: request.To},
 		IsBaseGone: problem.Has(failure, problem.VersionTooOld),
-	}, err)
+	}
+	if edit.Hold == "" || !tokens.NamesCall(edit.Hold) {
+		old.Tokens = &edit.Tokens
+	}
+	return c.recallReplacement(old, err)
 }
 
 // recallReplacement acknowledges a replace that was refused for its ID, unless that is another request's.

@@ -215,7 +215,7 @@ func (l *List) checkFinal(ctx context.Context, r record, o *offer, isRepeat bool
 	defer l.mu.Unlock()
 	c := &l.cutoffs
 	for _, b := range c.against(r) {
-		if wasKept := isRepeat && c.of[b.digest] != nil && c.keeps(b, r.act()); !wasKept {
+		if wasKept := isRepeat && c.of[b.digest] != nil && c.keeps(b, r.act()); !wasKept && !c.void[b.digest.checksum()] {
 			return errBarred
 		}
 	}

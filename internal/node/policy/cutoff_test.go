@@ -69,6 +69,11 @@ func TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut(t *testing.T) {
 			}
 			n.healAndDeliver()
 			wantShown("after the heal")
+			for _, target := range []string{"bob", "cy"} {
+				if _, err := n.lists["a1"].Offer(n.as(target), Request{Change: new(wallAround("dee"))}); err != nil && !shown {
+					n.Fatalf("seed %d: a void change still bars %s: %v", seed, target, err)
+				}
+			}
 			n.stop(three...)
 			n.start(three...)
 			wantShown("after a restart")

@@ -3,7 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,30 +54,49 @@ func docsOf(r policy.Request) auth.Scopes {
 	return r.Change.Docs
 }
 
-// awaitLapsed puts service.Lapsed to every replica, and gives the shards that may hold undecided requests.
-// It leaves out the nodes that are silent, since the Offer has had their replicas dropped, and those of a build that cannot answer.
-func (o *Ops) awaitLapsed(ctx context.Context) (placement.Set, error) {
-	var undecided atomic.Uint64
-	ask := func(host *directory.Peer, shards placement.Set) (placement.Set, error) {
-		if host != nil && !o.node.MayBeRunning(host) {
-			return 0, nil
+// lapsedAnswer is a host's answers to service.Lapsed.
+type lapsedAnswer struct {
+	Undecided placement.Set
+	Dropped   [mesh.Sites]placement.Set // by site: the shards in which what only it has logged is never committed
+}
+
+// awaitLapsed puts service.Lapsed to every replica, and gives the shards that may hold undecided requests. It does not wait for one that has been dropped,
+// as the Offer has had those of silent nodes be, nor for one of a build that cannot answer.
+func (o *Ops) awaitLapsed(ctx context.Context) (undecided placement.Set, _ error) {
+	ctx, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	var mu sync.Mutex
+	var done [mesh.Sites]placement.Set
+	allDone := func() bool { return done[0]&done[1]&done[2] == placement.All }
+	note := func(site mesh.Site, shards placement.Set, a lapsedAnswer) {
+		mu.Lock()
+		defer mu.Unlock()
+		done[site], undecided = done[site]|shards, undecided|a.Undecided
+		for other, dropped := range a.Dropped {
+			done[other] |= dropped
 		}
-		return methodLapsed.At(ctx, o.node, host, shards)
+		if allDone() {
+			stopWaiting()
+		}
 	}
-	var sites errgroup.Group
+	var sites sync.WaitGroup
 	for site := range mesh.Everyone.All() {
-		sites.Go(func() error {
-			for _, part := range node.AtEachHostOf(o.node, site, ask) {
-				if part.Err != nil && !isUnknownCall(part.Err) {
-					return part.Err
+		sites.Go(func() {
+			node.AtEachHostOf(o.node, site, func(host *directory.Peer, shards placement.Set) (a lapsedAnswer, err error) {
+				if host == nil || host.Up(o.node.Now()) {
+					a, err = methodLapsed.At(ctx, o.node, host, shards)
 				}
-				undecided.Or(uint64(part.Answer))
-			}
-			return nil
+				if err == nil || isUnknownCall(err) {
+					note(site, shards, a)
+				}
+				return a, err
+			})
 		})
 	}
-	err := sites.Wait()
-	return placement.Set(undecided.Load()), err
+	if sites.Wait(); !allDone() {
+		return 0, errUnderWay
+	}
+	return undecided, nil
 }
 
 func isUnknownCall(err error) bool {
@@ -85,24 +104,27 @@ func isUnknownCall(err error) bool {
 	return ok && *p == *node.ErrGarbled
 }
 
-func (o *Ops) lapsedHere(ctx context.Context, shards placement.Set) (undecided placement.Set, _ error) {
+func (o *Ops) lapsedHere(ctx context.Context, shards placement.Set) (all lapsedAnswer, _ error) {
 	var running placement.Set
 	for shard := range shards.Each() {
 		if _, err := o.node.Host(shard); err == nil {
 			running = running.With(shard)
 		}
 	}
-	answers, err := node.EachHere(o.node, running, func(shard mesh.Shard, h *loop.Host) (own placement.Set, _ error) {
+	var mu sync.Mutex
+	_, err := node.EachHere(o.node, running, func(shard mesh.Shard, h *loop.Host) (struct{}, error) {
 		a, err := h.Call(ctx, &service.Lapsed{})
+		mu.Lock()
+		defer mu.Unlock()
 		if a.Undecided {
-			own = own.With(shard)
+			all.Undecided = all.Undecided.With(shard)
 		}
-		return own, err
+		for site := range a.Dropped.All() {
+			all.Dropped[site] = all.Dropped[site].With(shard)
+		}
+		return struct{}{}, err
 	})
-	for _, own := range answers {
-		undecided |= own
-	}
-	return undecided, err
+	return all, err
 }
 
 type decisionsQuery struct {

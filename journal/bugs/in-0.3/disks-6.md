@@ -17,3 +17,6 @@ One more round trip for a wall, a revocation or the end of a share, and two or t
 
 ## Tests
 `TestNoDecisionChangesTheTextAfterItsAskerIsShutOut`, `TestOnlyTheEntriesOfALapsedCallerAreWaitedFor`.
+
+## A bug in the fix
+A tester found that one very slow site kept the others from confirming. The wait included every host that might be running. It now ends once every replica has answered or been dropped, so such a site costs a 503 only until it is dropped: `TestASlowSiteKeepsNoRevocationFromBeingConfirmed`.

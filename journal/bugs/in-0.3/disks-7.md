@@ -22,3 +22,6 @@ One more round trip for a wall or a revocation, which it shares with [disks-6](d
 
 ## Tests
 `TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut` (300 seeds), `TestALiftedWallVoidsNothingThatComesAfter`, and on real nodes `TestAShareThatOnlyItsWitnessHasIsVoidOnceItsMakerIsRevoked`.
+
+## A bug in the fix
+A tester found that a void wall or revocation still gave its target 503 for every share. A void record now bars nobody, which the seeded test checks.

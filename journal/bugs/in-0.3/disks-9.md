@@ -18,7 +18,7 @@ So a fix must change what counts as committed. These were weighed by argument, a
 | List the pair as a conflict | The merge would change, so mixed builds would differ. It needs a new format. A pair that touches the same words is already listed, by the usual rules. |
 | Charge both | The contract says that the ID is charged once, at the larger cost. |
 
-The contract allows both contents if a site is lost in that very race. The checker therefore keeps its excuse.
+That is no proof that it cannot be fixed: the second option would, and is the next thing to try. The contract allows both contents if a site is lost in that very race. The checker therefore keeps its excuse.
 
 ## Tests
 `TestBugTwoContentsUnderOneIDOutliveTwoReboots`, and in the model `TestNoRuleCanChooseOnceTwoSitesHaveRestarted`.

@@ -19,3 +19,6 @@ As for core-1. The comparison has a new number between nodes, so in a site of mi
 
 ## Tests
 `TestAReplaceThatAnEarlierBuildMatchedOtherwiseKnowsItsRetry`.
+
+## A bug in the fix
+A tester got `duplicate` for a different `replace` on a usable base. The comparison had been made for bases that are gone, and went by lengths for a large edit. It now reads that edit's body, compares the cost, and wants the exact words while the base is usable: `TestAnotherReplaceUnderAUsedIDIsNoRetry`.
