@@ -13,7 +13,7 @@ var module = map[string]string{
 	"go.mod":      "module example\ngo 1.26",
 	durationsFile: "race gone TestGone\t9.0\nrace a/x TestPasses\t500.0\n",
 	"a/x/x_test.go": `package x; import "testing"
-func TestPasses(t *testing.T) { t.Log("--- FAIL: TestPasses (0.00s)") }
+func TestPasses(t *testing.T) { t.Log("--- FAIL: TestPasses (0.00s)"); t.Run("part", func(t *testing.T) { t.Log("early"); t.Skip("no tool") }) }
 func TestSkips(t *testing.T) { t.Skip() }
 func TestFails(t *testing.T) { t.Run("part", func(t *testing.T) { t.Error("the reason") }) }
 func TestBugOpen(t *testing.T) {}
@@ -49,6 +49,7 @@ func TestEveryTestOfANewProjectRunsOrFailsTheRun(t *testing.T) {
 		{"-test -test-long -run=.", "6 passed, 9 failed, 1 skipped", []string{
 			"the reason", "FAIL race a/x TestFails\n    make test ONLY='^a/x$' RUN='^TestFails$'\n",
 			"the panic", "TestPanics did not finish", "TestAfterThePanic did not finish", "TestLeftOut did not finish",
+			"SKIP race a/x TestPasses/part: no tool\n", "SKIP race a/x TestSkips: it gave no reason\n",
 			"DATA RACE", "undefined: undefined", "tagged/x_test.go is in no build"}},
 		{"-test-long -only=a/x", "2 passed, 0 failed, 0 skipped", nil},
 		{"-test -only=a/x -run=Only", "2 passed, 0 failed, 0 skipped", nil},
@@ -65,5 +66,14 @@ func TestEveryTestOfANewProjectRunsOrFailsTheRun(t *testing.T) {
 				t.Errorf("%s does not say %q:\n%s", c.flags, words, output)
 			}
 		}
+	}
+}
+
+func TestTheWebsSkipsAreListedWithTheirReasons(t *testing.T) {
+	var out strings.Builder
+	s := summary{out: &out, took: durations{}}
+	s.add(result{job: &job{file: "web/test/x.test.ts"}, output: "✔ types (1.2ms)\n﹣ pastes (0.3ms) # no browser\nℹ tests 2\nℹ pass 1\nℹ skipped 1\n"})
+	if !s.finish() || !strings.Contains(out.String(), "SKIP web/test/x.test.ts pastes: no browser\n") {
+		t.Error(&out)
 	}
 }

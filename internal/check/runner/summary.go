@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +17,7 @@ type summary struct {
 	began           time.Time
 	passed, skipped int
 	failures        []failure
+	skips           []string // each with its reason, subtests included
 	took            durations
 }
 
@@ -32,6 +35,9 @@ func (s *summary) add(r result) {
 	case j.file != "":
 		count := nodeCounts(r.output)
 		s.passed, s.skipped, s.took[name] = s.passed+count["pass"], s.skipped+count["skipped"]+count["todo"], r.seconds
+		for _, match := range nodeSkip.FindAllStringSubmatch(r.output, -1) {
+			s.noteSkip(name+" "+match[1], match[2])
+		}
 		if r.err != nil || count["tests"] == 0 {
 			s.fail(failure{name, fmt.Sprintf("%s%d of its tests failed (%v)", r.output, count["fail"]+count["cancelled"], r.err), repeat})
 		}
@@ -67,6 +73,9 @@ func (s *summary) addGo(r result) {
 			unfinished = append(unfinished, name)
 		}
 		total += outcomes[name].seconds()
+		for _, skipped := range outcomes[name].skips {
+			s.noteSkip(test{j.build, j.pkg.dir, skipped.name}.String(), skipped.reason)
+		}
 	}
 	ending := fmt.Sprintf("%sThe process ended with: %v. Its whole log is %s", lastLines(r.output, 100), r.err, j.logFile())
 	for _, name := range unfinished {
@@ -89,10 +98,18 @@ func (s *summary) fail(f failure) {
 	fmt.Fprintf(s.out, "--- FAIL: %s\n%s\n", f.name, f.output)
 }
 
-// finish names each failure again, and says whether the run passed.
+func (s *summary) noteSkip(name, reason string) {
+	s.skips = append(s.skips, name+": "+cmp.Or(strings.TrimSpace(reason), "it gave no reason"))
+}
+
+// finish lists the skips, names each failure again, and says whether the run passed.
 func (s *summary) finish() bool {
 	if s.passed+s.skipped+len(s.failures) == 0 {
 		s.fail(failure{"no test was chosen", "Check ONLY and RUN. Long tests and those of open bugs belong to test-long.", "make test test-long"})
+	}
+	slices.Sort(s.skips)
+	for _, skipped := range s.skips {
+		fmt.Fprintln(s.out, "SKIP", skipped)
 	}
 	for _, f := range s.failures {
 		fmt.Fprintf(s.out, "FAIL %s\n    %s\n", f.name, f.repeat)
@@ -105,22 +122,34 @@ func (s *summary) finish() bool {
 type outcome struct {
 	verdict       string // empty if it did not finish
 	lines         []string
+	skips         []skip
 	own, subtests float64 // seconds; its own leave out those of parallel subtests
 }
+
+type skip struct{ name, reason string }
 
 func (o outcome) seconds() float64 { return max(0.001, o.own, o.subtests) }
 
 // With -test.v=test2json, a control character marks the testing package's own lines, so that a test cannot print one by chance.
 var goMarker = regexp.MustCompile(`\x16(?:=== \w+ *|--- (\w+): )([^/\s]*)(\S*)(?: \(([\d.]+)s\))?`)
 
+// goMessage finds the first line of what a test logs. A skip's reason is its last message.
+var goMessage = regexp.MustCompile(`^ {4}\S+\.go:\d+: (.*)`)
+
 func parseGo(output string) map[string]outcome {
-	outcomes, current := map[string]outcome{}, ""
+	outcomes, current, subtest := map[string]outcome{}, "", ""
+	lastMessage := map[string]string{}
 	for line := range strings.Lines(output) {
 		match := goMarker.FindStringSubmatch(line)
 		if match != nil {
-			current = match[2]
+			current, subtest = match[2], match[3]
+		} else if message := goMessage.FindStringSubmatch(line); message != nil {
+			lastMessage[current+subtest] = message[1]
 		}
 		o := outcomes[current]
+		if match != nil && match[1] == "SKIP" {
+			o.skips = append(o.skips, skip{current + subtest, lastMessage[current+subtest]})
+		}
 		if match == nil || match[1] == "FAIL" {
 			o.lines = append(o.lines, strings.ReplaceAll(line, "\x16", ""))
 		}
@@ -137,7 +166,10 @@ func parseGo(output string) map[string]outcome {
 	return outcomes
 }
 
-var nodeCount = regexp.MustCompile(`(?m)^ℹ (\w+) (\d+)$`)
+var (
+	nodeCount = regexp.MustCompile(`(?m)^ℹ (\w+) (\d+)$`)
+	nodeSkip  = regexp.MustCompile(`(?m)^ *﹣ (.*?)(?: \([\d.]+ms\))? # (.*)$`)
+)
 
 func nodeCounts(output string) map[string]int {
 	counts := map[string]int{}
