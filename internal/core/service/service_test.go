@@ -353,8 +353,8 @@ func TestAWatchWaitsLongerForATextThatIsLoading(t *testing.T) {
 }
 
 // Promise 6: a site that is cut off "still serves reads, marked stale". But it is ready before it has copied the texts of its snapshot.
-func TestUnfixableASiteThatIsCutOffDuringARefillServesNoRead(t *testing.T) {
-	known.Limit(t, "known-32", "a plain read got behind")
+func TestBugASiteThatIsCutOffDuringARefillServesNoRead(t *testing.T) {
+	known.Bug(t, "known-32", "a plain read got behind")
 	r := newRig(t, 1<<30)
 	r.adopt(&pb.NamedDocument{Name: "lease", Document: &pb.Document{Version: []uint64{1}}})
 	r.cutOff = true

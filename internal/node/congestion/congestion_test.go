@@ -142,30 +142,35 @@ func TestDelaysThatAreNotItsOwnDoNotStarveACopy(t *testing.T) {
 	}
 }
 
-// A node that has just started is busy, so it answers late for round trips on end, by more and by less.
-func TestABusyReceiverIsNotTakenForAFullLine(t *testing.T) {
+func timeToSendTheContract(extra func(time.Duration) time.Duration) (now time.Duration) {
 	const contract = 16e6
-	timeToSend := func(extra func(time.Duration) time.Duration) (now time.Duration) {
-		l, s := line{rate: always(1e9), extra: extra}, sender{Window: New(160 * ms), roundTrip: 160 * ms}
-		for sent := 0; sent < contract; sent += s.step(&l, now) {
-			now += step
-		}
-		return now
+	l, s := line{rate: always(1e9), extra: extra}, sender{Window: New(160 * ms), roundTrip: 160 * ms}
+	for sent := 0; sent < contract; sent += s.step(&l, now) {
+		now += step
 	}
-	idle := timeToSend(always(0 * ms))
+	return now
+}
+
+// busyReceiver answers late for round trips on end: by one to three times its load, which is under so many milliseconds.
+func busyReceiver(seed uint64, mostLoad int) func(time.Duration) time.Duration {
+	random := rand.New(rand.NewPCG(seed, 0))
+	var load, delay, loadUntil, delayUntil time.Duration
+	return func(now time.Duration) time.Duration {
+		if now >= loadUntil {
+			load, loadUntil = time.Duration(random.IntN(mostLoad))*ms, now+400*ms
+		}
+		if now >= delayUntil {
+			delay, delayUntil = time.Duration(float64(load)*(1+2*random.Float64())), now+10*ms
+		}
+		return delay
+	}
+}
+
+// A node that has just started is busy.
+func TestABusyReceiverIsNotTakenForAFullLine(t *testing.T) {
+	idle := timeToSendTheContract(always(0 * ms))
 	for seed := range uint64(200) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var load, delay, loadUntil, delayUntil time.Duration
-		took := timeToSend(func(now time.Duration) time.Duration {
-			if now >= loadUntil {
-				load, loadUntil = time.Duration(random.IntN(12))*ms, now+400*ms
-			}
-			if now >= delayUntil {
-				delay, delayUntil = time.Duration(float64(load)*(1+2*random.Float64())), now+10*ms
-			}
-			return delay
-		})
-		if took > 2*idle {
+		if took := timeToSendTheContract(busyReceiver(seed, 12)); took > 2*idle {
 			t.Errorf("seed %d: the copy took %v, and %v to an idle receiver", seed, took, idle)
 		}
 	}
