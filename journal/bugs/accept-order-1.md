@@ -26,7 +26,7 @@ Such an acceptance has 48 bits of hash, and its dedup record 16. Those tell it f
 - A suggestion of format 8 has no margins to show the typing.
 
 ## Options that lost
-The first fix only set or cleared the top 16 bits of the acceptance's key. About once in 65,000 times the typed words' own key had those bits already (`TestNoKeyOfTypedWordsGetsPastAnAcceptance`).
+The first fix only set or cleared the top 16 bits of the acceptance's key. About once in 65,000 times the typed words' own key had those bits already (`TestNoKeyOfTypedWordsGetsPastAnAcceptance` (removed in 3f84afa9)).
 Keeping other edits' keys out of that range would have changed the key of a retry across an upgrade. A list of offsets for each side added 65 bytes to what every edit allocates.
 A suggestion that had to go both ways was at first accepted on the newest text, if a search showed that it had no rival. That left the wrong order wherever it had one.
 A whole key for each patch would add eight bytes to every insert in the window. Always accepting on the newest text gives the right order, but hides whoever else has been there: see [known-2](known-2.md) and [documents-new-5](documents-new-5.md).

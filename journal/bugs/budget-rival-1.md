@@ -20,7 +20,7 @@ At first it did so whoever had won. A tester of that fix found that it then put 
 The loser of a race takes another round trip, and its limits are then the ones that stand.
 
 ## Still open
-If two requests are stuck at one site, the second is of a later round, and cannot be told from one that has seen ours: `TestBugABudgetThatIsAnsweredIsOutrankedByTwoThatWereStuck`.
+If two requests are stuck at one site, the second is of a later round, and cannot be told from one that has seen ours: `TestABudgetThatIsAnsweredOutranksTwoThatWereStuck`.
 A cure would hear from every site before it sets the budget, which takes a round trip more. That was not built.
 
 ## Since 0.3

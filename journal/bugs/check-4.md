@@ -16,7 +16,7 @@ So each such edit read the text back to its start: 87% of the time spent merging
 A page of the patch log that came in an image has its base read from its rows when it is first needed. No format changes.
 
 ## Tests
-`TestTheBasesOfPatchesOutlastAnImage`, which fails without the fix. The same seed then converged in 12 ms, with no stall.
+`TestTheBasesOfPatchesOutlastAnImage` (removed in a0f01cf2), which fails without the fix. The same seed then converged in 12 ms, with no stall.
 
 ## Cost
 Such a page is unpacked once more. The search also went to the text's start if one of the patches that the edit had not seen has a base that has since been purged: [check-5](check-5.md).

@@ -10,7 +10,7 @@ If the suggestion's own author had words between it and its margin, nobody asked
 A dead margin always needs the history's word, which now covers all that lies between the two.
 
 ## Tests
-Three more cases in `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt`. One case of `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt`, in which the author replaces her neighbour, now gets that word, as it does at a node.
+Three more cases in `TestAnOldSuggestionConflictsOnlyWithAnotherAuthorsEdits`. One case of `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt` (removed in 3f84afa9), in which the author replaces her neighbour, now gets that word, as it does at a node.
 
 ## Cost
 Such an accept asks the history, and is outdated if that no longer reaches back to the base.

@@ -12,8 +12,8 @@ The author's own words there are now a doubt, as a dead margin is, and the histo
 Every accept says at which version it was checked. If a doubt arises after that, the request lapses and is sent again. Before, such a race outdated the suggestion for its own author's deletion.
 
 ## Tests
-`TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut` is the reproduction. `TestAnAcceptLapsesIfADoubtArisesAfterItsCheck` is new, and so are four cases of `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt`.
-`TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt` now gets the history's word wherever a node would ask for it.
+`TestAnOldSuggestionIsNotAcceptedBesideItsAuthorsWordsThatAnotherHasCut` (removed in 3f84afa9) is the reproduction. `TestAnAcceptLapsesIfADoubtArisesAfterItsCheck` (removed in 3f84afa9) is new, and so are four cases of `TestAnOldSuggestionConflictsOnlyWithAnotherAuthorsEdits`.
+`TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt` (removed in 3f84afa9) now gets the history's word wherever a node would ask for it.
 
 400 random cases were run on real nodes, with a usable base and with an expired one. All 63 that listed a conflict in the first run were outdated in the second. So were 3 that listed none, in which the other author had been one character further off.
 
@@ -26,7 +26,7 @@ But the contract would list a conflict.
 
 So a margin now remembers whether any patch that the suggestion's base lacks has had an end on its side of its character (`text.Watchful`). If one has, that is a doubt too, and the history is asked.
 A suggestion that nobody has come near still needs no history. One that an earlier format stored does, since its margins do not know.
-`TestAnOldSuggestionIsInDoubtWhereAnEditHasLeftNothing`, and five more cases on real nodes.
+`TestAnOldSuggestionConflictsWithAnEditThatHasLeftNothing`, and five more cases on real nodes.
 
 ## Tried and failed
 **Asking the history for every accept on an expired base.** That was built, and finds the case. But a busy node indexes only in its spare time.

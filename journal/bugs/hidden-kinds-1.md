@@ -30,16 +30,16 @@ Both exports of the real test files, through random edits, were compared between
 A document has no clean export while it has a table whose style hides text, even if that is only in a kind of row that the table lacks. The clean export of a document with a table reads the styles once more.
 
 ## Still open
-The sixth case: `TestBugACleanExportHasNoNameOfWhatHoldsOnlyHiddenWords`. No fix was tried. A reference or a link elsewhere may need the bookmark, and the sieve sees one paragraph at a time.
+The sixth case: `TestACleanExportHasNoNameOfWhatHoldsOnlyHiddenWords`. No fix was tried. A reference or a link elsewhere may need the bookmark, and the sieve sees one paragraph at a time.
 
 A tester of the fix found these too, in the builds before and after it. No fix was tried, for want of time to have one checked.
 
-`TestBugACleanExportLeavesOutTheRarestKindsOfHiddenText` shows what still goes out:
+`TestACleanExportLeavesOutTheRarestKindsOfHiddenText` shows what still goes out:
 - a screen tip without quotation marks. Dropping it would make the next switch the tip.
 - the code of a hidden `EQ` field that is written as a `fldSimple`, which has no formatting of its own
 - a paragraph whose style is not defined, under a default style that hides
 
-`TestBugACleanExportHasAllTheWordsThatWordShows` shows what wrongly stays behind:
+`TestACleanExportHasAllTheWordsThatWordShows` shows what wrongly stays behind:
 - words that both their paragraph's style and their character style hide. In Word the two cancel out.
 - the words that a `MACROBUTTON` field shows. They are in its code, and so not in the agreed text.
 

@@ -18,7 +18,7 @@ The author's random edits also showed that words which a rewrite put before a cl
 
 ## Tests
 
-In `docx`: `TestHiddenWordsThatAreWrittenAgainStayHidden`, `TestVisibleWordsAreNotHiddenForReadingLikeHiddenOnes`, `TestWordsThatARewritePutsBeforeAHiddenStartOfAClauseAreVisible` and `TestACleanExportHasJustTheVisibleWordsThroughRandomMoves`.
+In `docx`: `TestHiddenWordsThatAreWrittenAgainStayHidden` (removed in 2b9baf69), `TestVisibleWordsAreNotHiddenForReadingLikeHiddenOnes` (removed in 2b9baf69), `TestWordsThatARewritePutsBeforeAHiddenStartOfAClauseAreVisible` (removed in 2b9baf69) and `TestHiddenWordsAreNeverReadAndNeverLostThroughRandomEdits`.
 
 Of 1,000 random histories of eight edits, 807 made a note visible without the fix, and none with it. One hid visible words either way.
 With two concurrent edits at each step, 930 made a note visible without it, and 45 with it. Eight hid visible words without it, and 11 with it.
@@ -31,10 +31,10 @@ Whoever deletes a line with hidden words and writes just the same there gets the
 
 ## Still open
 
-A note is visible after a patch that quotes it whole and changes a word in it, after a cut and a paste over 4,096 characters apart, or after some concurrent rewrites. `TestBugAHiddenNoteStaysHiddenWhenItsClauseIsPastedFarAway` shows the second.
+A note is visible after a patch that quotes it whole and changes a word in it, after a cut and a paste over 4,096 characters apart, or after some concurrent rewrites. `TestBugAHiddenNoteStaysHiddenWhenItsClauseIsPastedFarAway` (removed in 2b9baf69) shows the second.
 The first cannot be told from new words written over a note, which must go out. For the second, each insertion would have to look through the whole text, which was not tried.
 
-Since [hidden-moved-2](hidden-moved-2.md), a note that is no sentence in square brackets is also visible if it is written again beside other words, or deleted alone and put back: `TestBugAHiddenNoteWithoutBracketsStaysHiddenWhenTheWordBesideItChanges`. The first fix hid those, and agreed words with them.
+Since [hidden-moved-2](hidden-moved-2.md), a note that is no sentence in square brackets is also visible if it is written again beside other words, or deleted alone and put back: `TestBugAHiddenNoteWithoutBracketsStaysHiddenWhenTheWordBesideItChanges` (removed in 2b9baf69). The first fix hid those, and agreed words with them.
 
 ## Since 0.3
 Hidden words are [not in the text](../word-on-sheets.md), so no patch can write them again. `TestHiddenWordsAreNeverReadAndNeverLostThroughRandomEdits`.

@@ -14,14 +14,14 @@ At first the edit had to leave fewer lines. A second tester showed that one in a
 A sentence in square brackets is taken for a note. It may change its neighbours if its line gets no shorter, and is hidden when it is put back.
 
 ## Test
-`TestHiddenWordsThatAreWrittenToBeReadAreVisible`, in `docx`.
+`TestHiddenWordsThatAreWrittenToBeReadAreVisible` (removed in 2b9baf69), in `docx`.
 
 ## Cost
 More of hidden-moved-1 is open again. Of its 1,000 random histories, which shuffle words freely, 371 now make a note visible, or 214 if the notes are sentences in brackets. It was 807 before that fix, and none after it. One hides visible words, as before either fix.
 
 ## Still open
 The rule judges words: hidden ones that are written again between the same neighbours stay hidden, whatever their writer meant, as they do if the edit leaves them untouched. So does a sentence in square brackets.
-`TestBugAHiddenSentenceThatReplacesTheOneBeforeItIsVisible` is expected to fail. The first fix was kept all the same: without it, any move of a clause sends its hidden note to the other side.
+`TestBugAHiddenSentenceThatReplacesTheOneBeforeItIsVisible` (removed in 2b9baf69) is expected to fail. The first fix was kept all the same: without it, any move of a clause sends its hidden note to the other side.
 
 ## Since 0.3
 Hidden words are [not in the text](../word-on-sheets.md), so whatever a patch writes is visible. `TestWordsThatAreWrittenBesideHiddenOnesAreRead`.

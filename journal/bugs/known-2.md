@@ -20,7 +20,7 @@ A Word file's tracked change has no base, so it has those two pins too.
 
 ## Tests
 
-`TestEditsThatMeetAreListed` and `TestATrackedChangeIsNotAcceptedBesideWordsThatItsAuthorNeverSaw` on real processes; `TestAnAcceptedSuggestionNeverMeetsAnEditUnseen`; `TestAnInsertBetweenDeletedNeighboursMeetsOneAtThatPlace`, in both orders and across a purge; and the text's model, which has the new rule.
+`TestEditsThatMeetAreListed` and `TestATrackedChangeConflictsWithWordsThatItsAuthorNeverSaw` on real processes; `TestAnAcceptedSuggestionNeverMeetsAnEditUnseen`; `TestAnInsertBetweenDeletedNeighboursMeetsOneAtThatPlace`, in both orders and across a purge; and the text's model, which has the new rule.
 The simulator holds runs with reviews to promise 8, and requires a conflict where an insert lies in words that the other had seen deleted. Random edits hide that case among other conflicts, so `TestReviewsAndConflictsOfNearMisses` aims at it.
 `make mutants` takes each of the three rules out, and seeds 2, 4 and 5 catch them.
 
@@ -37,18 +37,18 @@ Three cases were left, and are now closed.
 
 - With three inserts of one author in flight at one place, somebody who had seen the outer two wrote beside the middle one unlisted. A patch now also covers one that opens between its ends and straddles its words (`text/claim_straddle.go`).
   `TestAnInsertBetweenTwoOfThreeInFlightMeetsTheThird` has both orders, and places that must not be listed. The text's model has the rule.
-- A tracked deletion or replacement that touched another was applied unchecked. Each now has a rank, and margins around its group: `TestATrackedChangeThatTouchesAnotherIsNotAcceptedBesideUnseenWords`.
+- A tracked deletion or replacement that touched another was applied unchecked. Each now has a rank, and margins around its group: `TestATrackedChangeThatTouchesAnotherConflictsOnlyWithUnseenWords`.
   An insertion also took another group's words for its neighbour once all between them was deleted: `TestATrackedInsertionDoesNotTakeAnotherGroupForItsNeighbour`.
-- A suggestion of format 8 has no margins. If it has no usable base, the history is asked what lies beside it before an accept is logged: `TestASuggestionOfFormat8IsNotAcceptedBesideUnseenWords`.
+- A suggestion of format 8 has no margins. If it has no usable base, the history is asked what lies beside it before an accept is logged: `TestASuggestionOfFormat8ConflictsWithUnseenWords`.
   That accept is 503 while the index is made, and takes up to eight searches for each range.
   An edit that arrived between that check and the decision was not seen. The request now says which version was checked, and lapses if anything has come beside the suggestion since, so its person gets 503 and sends it again:
-  `TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck`. So of such suggestions that touch, and are accepted at the same moment, all but one may need sending again.
+  `TestAnAcceptOfFormat8LapsesIfAnEditComesBesideItAfterItsCheck` (removed in 3f84afa9). So of such suggestions that touch, and are accepted at the same moment, all but one may need sending again.
 
-The margins also outdated a suggestion for its own author's words, which never conflict with it. They no longer do if those words lie between a margin and the patch: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt`.
+The margins also outdated a suggestion for its own author's words, which never conflict with it. They no longer do if those words lie between a margin and the patch: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsWordsBesideIt` (removed in 3f84afa9).
 The author's own deletion of a neighbour, or replacement of the one before, still did: a purged text does not say who deleted. The author of that fix found it.
 Now, if a margin is dead and the base too old, the history is asked before the accept is logged (`checkDoubts`). It vouches only if it reaches back to the base with no hole, and has no other author's edit within a character of the place.
 The request then names the version that was checked, as for format 8, and lapses if anything comes there later. The deciding site still goes by the log alone, so sites compute what they did.
-Tests: `TestAnOldSuggestionIsOutdatedOnlyByAnotherAuthorsDeletionBesideIt` (conformance), `TestExpiredHistoryVouchesForNobody`, and `TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord`, which takes the place of the marked test.
+Tests: `TestAnOldSuggestionConflictsOnlyWithAnotherAuthorsEdits` (conformance), `TestExpiredHistoryVouchesForNobody`, and `TestAnOldSuggestionThatHasLostANeighbourIsAcceptedOnlyOnTheHistorysWord` (removed in 3f84afa9), which takes the place of the marked test.
 Such an accept is 503 while the index is made. A suggestion that is older than the history is still outdated, since nothing then says who deleted.
 
 The simulator took every accepted suggestion for an edit on its author's base. So it wanted a conflict between an old suggestion for the text's last word and an append, although four characters of the suggestion's own author lay between the two, and the appender had seen them

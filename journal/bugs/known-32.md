@@ -28,4 +28,4 @@ So do the texts of a shard that saved more entries between a snapshot's arrival 
 The scenario `idle-text-in-a-refill` fails without the fix, and `restart-in-a-refill` holds the fourth case. `document/stored_test.go` has second snapshots, versions that were shown, and memory.
 The simulator's own runs keep their texts in memory. So we ran 400 random scripts of cuts, snapshots, withheld chunks, retries and idle minutes under its oracle. They loaded 285 stored texts, and broke no promise.
 
-`TestUnfixableASiteThatIsCutOffDuringARefillServesNoRead` shows the second case.
+`TestBugASiteThatIsCutOffDuringARefillServesNoRead` shows the second case.

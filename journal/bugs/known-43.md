@@ -45,7 +45,7 @@ In a document with structure, an `if_unchanged` request of over 8 KB is no longe
 
 On three real nodes, during an edit of 200,000 patches or a batch of 200 such small ones, other documents got 503 after 3.3 s. They are now answered within 0.1 s.
 
-Tests: `service/complete_test.go`, `TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite` (conformance), and `TestEverySiteGivesAnEditTheSamePins` (docx).
+Tests: `service/complete_test.go`, `TestARewriteOfThousandsOfParagraphsKeepsTheirPropertiesAtEverySite` (conformance), and `TestEverySiteGivesAnEditTheSameValues` (docx).
 
 Of two rival rewrites of several paragraphs, the second in the text had the right marks, but all its words could look like the last paragraph's. See below.
 
@@ -59,7 +59,7 @@ A rewrite now leaves one more pin after its words, an end, from which those anch
 Texts without such pins, and so all of format 8, read as before.
 
 `TestTheSecondOfTwoRivalRewritesKeepsItsLooks` is the reproduction, and `pause_test.go` has random rivals, their settlements, and smaller edits that meet a rewrite.
-`TestNothingIsPausedWithoutARival` reads random histories with and without the ends. It found two mistakes in the first version of the fix.
+`TestNothingIsPausedWithoutARival` (removed in 23c5599a) reads random histories with and without the ends. It found two mistakes in the first version of the fix.
 
 It costs about as many bytes again as the rewrite's stand-ins.
 
@@ -74,7 +74,7 @@ A tester of that fix showed what it left. A rewrite had no end if its edit had a
 Tests: `TestARivalRewriteWithAPatchRightBehindItKeepsItsLooks` is the reproduction. `TestAnUnseenRivalKeepsItsLooksThoughWordsAreTypedBehindARewrite` and the random `TestRivalRewritesWithPatchesBehindThemLookAsTheirAuthorsSawThem` are new.
 
 Each edit right behind a rewrite now writes the end again, which has about 9 bytes for each anchor. Pins are read as before, so no logged edit changes its look.
-An end of over 1,000 anchors is still dropped by whoever writes there, or each keystroke could carry hundreds of kilobytes: `TestBugWordsTypedBehindAVastRewriteGiveAnUnseenRivalTheirLook`.
+An end of over 1,000 anchors is still dropped by whoever writes there, or each keystroke could carry hundreds of kilobytes: `TestBugWordsTypedBehindAVastRewriteGiveAnUnseenRivalTheirLook` (removed in 23c5599a).
 Nor is an end taken along for the anchors that a next patch has resumed. That was tried, and paused them with no rival, in 1 of about 1,400 random histories.
 
 ## A cell's end is no bug
@@ -82,4 +82,4 @@ Nor is an end taken along for the anchors that a next patch has resumed. That wa
 The contract says: "The edit deletes exactly the characters that its author saw there", "Plain edits work on every document", and a plain read has "each paragraph (in a table's cell too) ended by `\n`".
 So the edit cannot be refused, and `Licence\n100\n` without its first `\n` is the one paragraph `Licence100`, which can lie in only one cell. An export that kept two cells would read as `Licence\n100\n`, which is not the agreed text.
 
-The old test wanted just that, and so could pass only by breaking the contract. `TestDeletingTheEndOfACellJoinsItToTheNextUntilThatIsTypedAgain` takes its place: the export reads as the text, the words keep their look, and typing the `\n` again brings the cell back.
+The old test wanted just that, and so could pass only by breaking the contract. `TestDeletingTheEndOfACellJoinsItToTheNextUntilThatIsPutBack` takes its place: the export reads as the text, the words keep their look, and typing the `\n` again brings the cell back.

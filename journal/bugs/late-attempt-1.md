@@ -18,7 +18,7 @@ The contract's request for a budget carries no ID and names nothing that it repl
 A `drain` has no ID either, and was not looked into.
 
 ## Tests
-`TestAnAttemptWhoseClientHasHungUpUndoesNoLaterChange`. `TestBugAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange` is expected to fail.
+`TestAnAttemptWhoseClientHasHungUpUndoesNoLaterChange`. `TestBugAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange` (removed in c94edf64) is expected to fail.
 
 ## Cost
 One more round trip for a lift, a limit or a budget.

@@ -17,7 +17,7 @@ If the client hangs up after the claim, or the neighbour dies, the host does not
 So an erasure that has once found a hold now ends in 409 or 503, whatever comes later. The rest is part of late-attempt-1.
 
 ## Tests
-`TestAnAttemptThatANeighbourHasGivenUpUndoesNoLaterChange`, `TestAHandlerActsOnlyWhileItsCallerWaits`, the scenario `erasure-outwaits-a-hold`, and two more cases in `TestAnAttemptWhoseClientHasHungUpUndoesNoLaterChange`.
+`TestAnAttemptThatANeighbourHasGivenUpUndoesNoLaterChange`, `TestAHandlerActsOnlyWhileItsCallerWaits` (removed in c94edf64), the scenario `erasure-outwaits-a-hold`, and two more cases in `TestAnAttemptWhoseClientHasHungUpUndoesNoLaterChange`.
 The tester's two scripts now show none: 0 of 96 late requests, and 0 of 41 in doubt.
 
 ## Cost

@@ -21,7 +21,7 @@ A tester of the fix found a further cost. Beside a site whose round trip takes o
 Before, a retry that came over a round trip later got 200, on the word of the earlier attempt. But nobody can tell a retry from a new request, nor know within 3 s that the slow site has logged no lift since.
 
 ## Still open
-The wait beside a slow site. `TestBugALegalHoldIsRefusedWhileASiteIsSlow` shows it, with a round trip of 4 s. No fix of this was tried.
+The wait beside a slow site. `TestALegalHoldIsPlacedWhileASiteIsSlow` shows it, with a round trip of 4 s. No fix of this was tried.
 
 ## Since 0.3
 Holds, lifts and erasures are now [in one order](../settings.md), so a hold is answered when it commits. `TestALegalHoldIsPlacedWhileASiteIsSlow`.

@@ -16,7 +16,7 @@ The cut can come after that check, and before the record has reached another sit
 To close that, every change would first be a proposal. Proposals are kept for ever, each with its maker's credential, outside the memory budget, so the bounds on shares and revocations would no longer hold. That was not built.
 
 ## Tests
-`TestASiteThatHasJustBeenCutOffMakesNoShare` and `TestASiteThatHasJustBeenCutOffOnlyProposesAWall`. `TestBugAShareThatACutOvertakesOutlivesItsMakersRevocation` is expected to fail.
+`TestASiteThatHasJustBeenCutOffMakesNoShare` and `TestASiteThatHasJustBeenCutOffOnlyProposesAWall`. `TestBugAShareThatACutOvertakesOutlivesItsMakersRevocation` (removed in c94edf64) is expected to fail.
 
 ## Cost
 One more round trip for each such change, before even its own node enforces it. At a site that has just been cut off, a revocation or a wall is enforced up to 1.5 s later.

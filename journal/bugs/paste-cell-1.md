@@ -10,7 +10,7 @@ The paste's `leave_table` is sent on a base that has the table. Paragraphs at a 
 The editor says when the paragraphs were `parted` from the next. They then stay in any table that it lies in. Whole paragraphs that are pasted at a paragraph's start still land before the table.
 
 ## Tests
-"paragraphs that were pasted offline into what has become a table's first cell stay in that cell" in `web/browser/undo.test.ts`. `TestParagraphsThatWerePartedFromAFirstCellStayInIt`.
+"paragraphs that were pasted offline into what has become a table's first cell stay in that cell" in `web/browser/undo.test.ts`. `TestParagraphsThatWerePartedFromAFirstCellStayInIt` (removed in 23c5599a).
 
 ## Cost
 One more field in the API.

@@ -16,7 +16,7 @@ Reading only the pins that matter needs an index by item, and it was too late to
 The modes `if_unchanged` and `suggest` change only what differs, and so should seldom leave such a pin.
 
 ## Test
-`TestBugAReplacementReadsMoreWithEachOtherThatHasKeptAReference` counts the pins that are read.
+`TestBugAReplacementReadsMoreWithEachOtherThatHasKeptAReference` (removed in 94a1aa19) counts the pins that are read.
 
 ## Since 0.3
 The rule for plain edits reads only the lines that it touches, and the code that this was about is gone.

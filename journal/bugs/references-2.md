@@ -40,10 +40,10 @@ An import now records at most 20,000 references within notes, counted for each m
 The same tester found that `fldLock="on"` was not read as locked. It now is, and `TestAReferenceInANoteFollowsItsClause` has that case.
 
 ## What was open in 0.2
-The second and third cases remain in documents that earlier builds imported: `TestBugAReferenceInANoteOfAnEarlierImportFollowsItsClause`.
+The second and third cases remain in documents that earlier builds imported: `TestAReferenceInANoteOfAnEarlierImportFollowsItsClause`.
 Those did not record what number the clause had. An export could find the field, but could not tell a renumbered clause from a file that nobody has edited. Exporting the document and importing that as a new one records it.
 
-If a reference in a note begins with a hidden digit, its new number is written into that hidden run, and a clean export shows no number: `TestBugANewNumberInANoteIsNotWrittenIntoAHiddenRun`.
+If a reference in a note begins with a hidden digit, its new number is written into that hidden run, and a clean export shows no number: `TestANewNumberInANoteIsNotWrittenIntoAHiddenRun`.
 A tester of the second fix found it. Before that fix the old number was shown. The code that divides the words among the runs does not know which are hidden, and no fix was tried.
 
 ## Since 0.3

@@ -33,8 +33,8 @@ The third fix also applied the rules of the file's settings, if no section had a
 Those rules are again not applied: `TestAReferenceThatCountsStraightThroughInSpiteOfTheSettingsFollowsItsNote`.
 
 ## Still open
-Notes that only the settings restart: `TestBugAReferenceToANoteThatOnlyTheSettingsRestartFollowsIt`. Such a reference keeps its number. Following both kinds would take choosing the rules by the file's references, which was not tried.
-Notes that restart on each page: `TestBugAReferenceToANoteOfALaterPageFollowsIt`. Their numbers depend on where Word breaks the pages, which the text does not tell. Such a reference keeps its number until Word updates it.
+Notes that only the settings restart: `TestAReferenceToANoteThatOnlyTheSettingsRestartIsLeftToWord`. Such a reference keeps its number. Following both kinds would take choosing the rules by the file's references, which was not tried.
+Notes that restart on each page: `TestAReferenceToANoteOfALaterPageIsLeftToWord`. Their numbers depend on where Word breaks the pages, which the text does not tell. Such a reference keeps its number until Word updates it.
 Documents that earlier builds imported have no record of their sections, and are as before. Exporting one and importing that as a new document records them.
 
 ## Since 0.3

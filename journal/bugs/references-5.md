@@ -12,7 +12,7 @@ That mode deletes all the quoted words. Fields follow their words only where a p
 See [references-lost-1](references-lost-1.md), and `TestAReferenceOutlivesAPatchThatWritesItsSentenceAgain` in `docx`.
 
 ## Still open
-The field is still lost if the words on both sides of it change: `TestBugAReferenceOutlivesAPatchThatChangesTheWordsOnBothSidesOfIt`. A first attempt followed the words alone, which can match by chance.
+The field is still lost if the words on both sides of it change: `TestAReferenceOutlivesAPatchThatChangesTheWordsOnBothSidesOfIt`. A first attempt followed the words alone, which can match by chance.
 Since [references-sum-2](references-sum-2.md), a reference to a number is also lost if the word before it changes.
 
 ## Since 0.3

@@ -12,7 +12,7 @@ The caption's last word was taken for the one that introduces the reference. Cap
 `TestAReferenceInAListFollowsItsClause`, in `docx`.
 
 ## Still open
-Other new words still have that effect, as in "clause 1 and, where relevant, 2", "s. 2" and "clauses 1 and 2 time is of the essence": `TestBugAReferenceFollowsItsClauseWhateverIsTypedBeforeIt`.
+Other new words still have that effect, as in "clause 1 and, where relevant, 2", "s. 2" and "clauses 1 and 2 time is of the essence": `TestAReferenceFollowsItsClauseOnceConfirmedWhateverIsTypedBeforeIt`.
 No list of words tells all of these from a sum. The earlier fix stays, since an export that changes an agreed sum is worse.
 
 ## Since 0.3

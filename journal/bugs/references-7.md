@@ -18,7 +18,7 @@ A tester of the fixes of [references-1](references-1.md) and [references-2](refe
 `TestAReferenceIsNotLengthenedByLevelsThatRunTogether`, `TestAReferenceIsRenumberedInTheFormThatItHad` and `TestAReferenceWithTwoLevelsKeepsBoth` in `docx`, and `TestALabelIsKnownAsEarlierImportsRecordedIt` in `structure`.
 
 ## Still open
-The first two keep their words, as they did before those fixes, and so can name the wrong clause until Word updates them. `TestBugAReferenceToAnotherPartNamesThatPart` shows the first.
+The first two keep their words, as they did before those fixes, and so can name the wrong clause until Word updates them. `TestAReferenceThatWouldNeedToNameAnotherPartIsLeftToWord` shows the first.
 A reference that `update_references` has made "Article I.Section 1", in a list that says "ARTICLE", also keeps those words when its clause becomes an Article again.
 
 ## Since 0.3

@@ -15,7 +15,7 @@ A quotation is not followed in a text that has 1,000 mementos (`mostMementos`). 
 `TestQuotationsDoNotAddToTheStructureWithoutEnd`, in `docx`.
 
 ## Still open
-Past that limit, references-lost-1 is back: `TestBugAReferenceOutlivesAQuotationHoweverManyCameBefore`. An edit would have to find an item's memento without reading the others. That was not tried.
+Past that limit, references-lost-1 is back: `TestAReferenceOutlivesAQuotationHoweverManyCameBefore`. An edit would have to find an item's memento without reading the others. That was not tried.
 
 ## Since 0.3
 There is no limit any more. `TestAReferenceOutlivesAQuotationHoweverManyCameBefore`.

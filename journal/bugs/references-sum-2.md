@@ -18,7 +18,7 @@ A reference to a number follows a quotation only if the word before it is the sa
 More of [references-5](references-5.md#still-open) is open again. Of the 400 random histories of references-lost-1, which also put new words just before the number, 71 now lose a reference or a link. It was 382 before that fix, and 24 after it.
 
 ## Still open
-A number that an edit leaves untouched is still overwritten in "section 2 of the Sale of Goods Act", "version 2.1", or with "1." typed before it. So is one that is quoted with the word before it. `TestBugAReferenceThatIsRewordedToNameAStatuteIsNotOverwritten` shows the first.
+A number that an edit leaves untouched is still overwritten in "section 2 of the Sale of Goods Act", "version 2.1", or with "1." typed before it. So is one that is quoted with the word before it. `TestAReferenceThatIsRewordedToNameAStatuteIsNotOverwritten` shows the first.
 Both fixes judge by lists of words. Each stricter rule also stops true references from following their clauses ([references-6](references-6.md)).
 
 ## Since 0.3

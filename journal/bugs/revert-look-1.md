@@ -18,4 +18,4 @@ But it could not tell those from a line that its mover had reworded, whose prope
 Pairing the lines of a patch that reaches into a table joined cells in 3 of 3,000 reverts that had been right.
 
 ## Test
-`TestBugARevertOfASwapGivesAClauseThatHasChangedSinceItsOwnProperties`.
+`TestARevertOfASwapGivesAClauseThatHasChangedSinceItsOwnProperties`.

@@ -38,4 +38,4 @@ Those 34 are the price: if somebody has replaced the moved clause's first or las
 If the mover also joined the clause to another, or reworded much of it, the revert can still lose the note or leave it on a neighbour.
 Of 500 histories that also had joins and rewordings, 38 do, against 184 before, and none of the 500 has become worse.
 Pairing a line by its words with one of several that its own patch writes was tried. It gave both notes of two joined clauses to the longer one, and was taken out.
-`TestBugARevertLosesTheNoteOfAClauseThatWasMovedIntoAnother` shows it.
+`TestARevertKeepsTheNoteOfAClauseThatWasMovedIntoAnother` shows it.

@@ -35,10 +35,10 @@ The tester's random histories were run against the build before the first fix. O
 ## Still open
 If the words themselves went in parts, or were changed before the clause was deleted, no record has the fingerprint of the words that the revert writes, and the note is still lost.
 Finding the items by the dead marks at that place was considered, and not built: those do not say whose deletion they are of, so a note that somebody else had deleted could come back on the wrong clause.
-`TestBugARevertBringsBackTheNoteOfAClauseWhoseWordsWereDeletedInParts` shows it.
+`TestARevertBringsBackTheNoteOfAClauseWhoseWordsWereDeletedInParts` shows it.
 
 A clause that is pasted elsewhere takes its note along. If it is then changed and deleted there, a revert loses the note in the same way. Where somebody had joined its first place to the clause before, the note was kept before the first fix.
-`TestBugARevertBringsBackTheNoteOfAClauseThatWasPastedElsewhereChangedAndDeleted` shows it.
+`TestARevertBringsBackTheNoteOfAClauseThatWasPastedElsewhereChangedAndDeleted` shows it.
 
 If plain edits take such a cut and paste back, step by step, the note stays on the clause before the place of the paste. Before the first fix it was lost.
-`TestBugAClauseThatIsCutAndPastedElsewhereAndThenEditedBackHasItsNote`, in `docx`, shows it. No fix was tried for it.
+`TestAClauseThatIsCutAndPastedAsPlainTextHasItsNoteListed`, in `docx`, shows it. No fix was tried for it.

@@ -25,4 +25,4 @@ That is one search for each such place, and a retry starts anew. On a crowded ma
 A restore compares texts, and does not know whose a character is. It can keep a space or a word that the author inserted, and delete its like beside it. A revert then proposes to take out the one that was kept.
 If that is a line's end in a table, accepting it joins two cells. Some such cases came with [revert-dropped-1](revert-dropped-1.md#cost).
 Where a word recurs, the restore can also put it back away from its place, and a revert proposes it again. The reviewer sees either in the suggestion.
-No fix was tried for these. `TestBugUndoingSparesAnInsertThatARestoreKeptInPlaceOfItsLike` shows the first.
+No fix was tried for these. `TestUndoingSparesAnInsertThatARestoreKeptInPlaceOfItsLike` shows the first.

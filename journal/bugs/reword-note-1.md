@@ -19,13 +19,13 @@ And a join or split that carried over only a line's last word had that word rety
 
 ## Still open
 Of that tester's 1,325 random edits, 68 now keep their notes that did not, 5 no longer do, and 113 fail either way. Those that we read move or split a clause, and reword it too.
-A later tester found one such in 400: a clause that is moved and split loses its note. In 8 others only the earlier build lost one, so the fix was kept. `TestBugAClauseThatIsMovedAndSplitLosesItsNote` shows it, and no fix was tried.
+A later tester found one such in 400: a clause that is moved and split loses its note. In 8 others only the earlier build lost one, so the fix was kept. `TestAClauseThatIsMovedAndSplitKeepsItsNote` shows it, and no fix was tried.
 If the quotation stops short of its last `\n`, and the kept clause's last character changes too, the two patches touch. We tried leaving them apart, but the structure takes patches that touch as one, which has the note strictly inside it.
 Lines are not paired if they share under a third of their words, among over a hundred changed lines in a row, among a table's cells, or beside a split or a join. They are then compared as before.
 
 ## Tests
-`TestARewordedClauseKeepsItsNoteWhenTheNextComesOrGoes`, `TestARewordedClauseKeepsItsOwnEnd`, `TestCellsAreNotTakenForClauses` and `TestChangesByClauseTurnOldIntoNew`. The tester's scripts now lose no note, in 96 rewordings and 120 swaps.
-`TestBugAClauseWithANewEndingLosesItsNoteWithTheNextClause` is expected to fail.
+`TestARewordedClauseKeepsItsNoteWhenTheNextComesOrGoes`, `TestARewordedClauseKeepsItsOwnEnd` (removed in d323fcba), `TestCellsAreNotTakenForClauses` (removed in d323fcba) and `TestChangesByClauseTurnOldIntoNew` (removed in d323fcba). The tester's scripts now lose no note, in 96 rewordings and 120 swaps.
+`TestAClauseWithANewEndingKeepsItsNoteWithoutTheNextClause` is expected to fail.
 
 ## Cost
 A replacement of several lines is compared twice, and if the results differ it asks whether a table is near.

@@ -15,7 +15,7 @@ But a site may adopt that version, and then log a higher limit that is stuck the
 Paid edits need not wait for a version whose limits are those that every site keeps to already. But a book does not know which limits each site has adopted, only which version. That was not built.
 
 ## Test
-`TestBugABudgetIsRefusedWhileASiteIsSlow`.
+`TestABudgetIsSetWhileASiteIsSlow`.
 
 ## Since 0.3
 A retry [no longer makes a new version](../settings.md#budgets-beside-a-slow-site) of the budget, so it gets 200 once the slow site has adopted the first. `TestABudgetIsSetWhileASiteIsSlow`.

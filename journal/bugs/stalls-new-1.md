@@ -63,7 +63,7 @@ on that machine such merges took over 200 µs, and so were counted already. It i
 [Later runs](../timed-returns.md), with one author, replayed up to 50,000 edits in up to 1.5 s. The search was not changed again.
 
 ## Tests
-`TestASearchForRivalsCountsTowardsTheNextImage`. `TestAnImageKeepsThatItsLastPatchesHaveOneAuthor`. `TestBugEditsAreSlowInAStretchThatIsNewerThanSomeBase` shows what is left: such a search makes an edit tens of times slower.
+`TestASearchForRivalsCountsTowardsTheNextImage` (removed in a0f01cf2). `TestAnImageKeepsThatItsLastPatchesHaveOneAuthor` (removed in a0f01cf2). `TestEditsAreNotSlowInAStretchThatIsNewerThanSomeBase` shows what is left: such a search makes an edit tens of times slower.
 
 ## Cost
 Reading an image looks at the records of its last author's patches once more.

@@ -21,12 +21,12 @@ A suggestion that would give a table other cells in any other way is a comment t
 A suggestion over several cells is several tracked changes.
 
 ## Still open
-The contract asks for tracked changes, and such a comment cannot be accepted in Word. `TestBugTheRevertOfADeletedRowIsExportedAsAComment` shows it.
+The contract asks for tracked changes, and such a comment cannot be accepted in Word. `TestTheRevertOfADeletedRowIsExportedAsATrackedRow` shows it.
 Tracked insertions of rows were not built: the items and the other suggestions at that offset could fall into the new row, as in [word-new-39](word-new-39.md), and be lost with its rejection.
 
 A tester of the fix found that a suggestion within one cell is such a comment too, if it deletes or moves the cell's last paragraph with its `\n`, and the new last one looks different.
 Before the fix that was a tracked change, whose acceptance in Word silently gave the wrong look, so the fix was kept. Tracking the change of look as well was not tried.
-`TestBugDeletingACellsLastParagraphOfAnotherLookIsExportedAsAComment` shows it.
+`TestDeletingACellsLastParagraphOfAnotherLookIsExportedAsATrackedChange` shows it.
 
 ## Since 0.3
 A suggestion goes out as [the difference of two sheets](../word-on-sheets.md), with tracked rows and properties of paragraphs. Word cannot track a column, so those stay comments.

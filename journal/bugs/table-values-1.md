@@ -32,13 +32,13 @@ So every row between was rewritten with its neighbour's words, and notes and a c
 
 Cells are now compared by place only if each row keeps its first cell. Two of these must also hold: those first cells are unique and do not look like numbers; the ordinary comparison shifts lines by less than a row; comparing by place changes no more bytes.
 `pair` does not take cells in turn if a row would begin with words that no cell had.
-The tests are `TestRowsAndColumnsThatHaveMovedAreNotComparedByPlace` and `TestSentencesAboveATableThatLosesARowStayAboveIt`.
+The tests are `TestRowsAndColumnsThatHaveMovedAreNotComparedByPlace` (removed in d323fcba) and `TestSentencesAboveATableThatLosesARowStayAboveIt`.
 
 A second check found the same harm where columns had moved, as when a table's years roll on. So cells are not compared by place either if a value that occurs once has gone to another cell of its row.
 
 ## The first fix slowed rewrites
 The same check found that every guarded rewrite which moved a line waited with the large reads, even in plain text. With 400 agents on 3 MB, some got 503.
-The node is now first asked whether a table may touch the range, and reads only the marks there (`TestATableIsFoundOnlyNearItsCells`). Rewrites that move lines in or beside a table still wait.
+The node is now first asked whether a table may touch the range, and reads only the marks there (`TestATableIsFoundOnlyNearItsCells` (removed in 23c5599a)). Rewrites that move lines in or beside a table still wait.
 That is a real cost. With 400 agents whose every guarded rewrite spanned a table of a 2.6 MB file and moved a line, a tenth as many were applied as before, and most got 503. With 100, a fifth as many.
 
 ## Fixed on sheets
@@ -46,6 +46,6 @@ The comparison no longer looks at cells. [The plain rule is given all the lines]
 
 ## What was open before that
 Where those conditions fail, the ordinary comparison is used, as in 1863579b, and can merge cells. Plain text does not say whether a row or its values moved, and the wrong guess misplaces a colleague's work.
-`TestBugValuesThatChangePlacesBesideANewLabelMergeCells` shows it.
+`TestBugValuesThatChangePlacesBesideANewLabelMergeCells` (removed in d323fcba) shows it.
 
 With the rule for columns, 483 of that check's random redrafts beside a concurrent edit came out better than on 1863579 in 27 cases, and worse in 2, which were not looked into.

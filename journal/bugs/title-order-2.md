@@ -12,7 +12,7 @@ The first attempt stayed in its site's log, so it was concurrent with "Final", a
 A title's rank is the number of edits in its base, which a fresh read gives. Of concurrent titles the highest is shown. "Final" has the retry in its base, and so outranks the attempt.
 
 ## Test
-`TestATitleThatWasLeftInDoubtDoesNotReplaceALaterOne`.
+`TestATitleOfFormat11ThatWasLeftInDoubtDoesNotReplaceALaterOne`.
 
 ## Cost
 Format 11: a byte in the title's pin, and a field in the document's record. Titles of older formats have no rank, so that they replay as they did.

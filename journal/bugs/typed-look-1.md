@@ -18,4 +18,4 @@ It was not kept. It reads up to 4,096 characters on either side of such a patch,
 It also changes the pins of plain edits in every document with structure, and the checks of Word files and of large edits were not run on it.
 
 ## Tests
-`TestBugWordsTypedAtTheEdgeOfAFormatKeepTheirLook`, which is expected to fail.
+`TestWordsTypedAtTheEdgeOfAFormatKeepTheirLook`, which is expected to fail.

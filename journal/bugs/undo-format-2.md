@@ -12,7 +12,7 @@ A `paragraph` operation that sets nothing notes on the paragraph's mark which de
 Ignoring dead marks altogether was rejected: typing a deleted LF again, and a revert, rely on them.
 
 ## Tests
-`TestAParagraphCanForgetThoseThatWereDeletedInIt`, and "of a deletion leaves nothing for the next Enter to bring back" in `web/browser/undo.test.ts`.
+`TestAParagraphCanForgetThoseThatWereDeletedInIt` (removed in 23c5599a), and "of a deletion leaves nothing for the next Enter to bring back" in `web/browser/undo.test.ts`.
 
 ## Cost
 A mark may have the key `forgotten`. An edit that inserts an LF into a Word document looks up the next mark.

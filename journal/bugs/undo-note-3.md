@@ -23,7 +23,7 @@ Found by a tester of the fix of [undo-note-1](undo-note-1.md), which brought in 
 If the operation is dropped, or the page is reloaded before it is sent, the note stays behind the restored words.
 
 ## Still open
-The second case remains if the other edit deletes the LF before the clause and not its own: `TestBugAMovedNoteOutlivesAClauseThatGoesWithTheEndBeforeIt`. It was also seen when that edit was planned as a structure request. By reading, it remains too for a note with no source, as after a move of its clause.
+The second case remains if the other edit deletes the LF before the clause and not its own: `TestAMovedNoteIsListedIfItsClauseGoesWithTheEndBeforeIt`. It was also seen when that edit was planned as a structure request. By reading, it remains too for a note with no source, as after a move of its clause.
 The copy would have to record the name that it came from, and go when that is cut. That was not built, for lack of time. `move_object` was kept, since without it every undo over a note misplaces it.
 
 ## Since 0.3

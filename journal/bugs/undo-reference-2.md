@@ -13,7 +13,7 @@ The test below then passed, with the other tests of references. But the referenc
 It also changed which part is named when words and an LF are typed before a clause that has been retyped.
 
 ## Tests
-`TestBugAReferenceKeepsItsClauseWhenAJoinToANewOneIsUndone`, which is expected to fail.
+`TestAReferenceKeepsItsClauseWhenAJoinToANewOneIsUndone`, which is expected to fail.
 
 ## Since 0.3
 An undo puts back the paragraph's ID and the bookmark. `TestAReferenceKeepsItsClauseWhenAJoinToANewOneIsUndone`.

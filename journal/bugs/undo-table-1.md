@@ -12,14 +12,14 @@ The range is right, and a deletion is remembered as a whole. The new operation `
 The editor asks before it deletes a table that it cannot make again.
 
 ## Tests
-`web/browser/undo.test.ts`: the random check, and "a table that is cut and pasted arrives as a table". `web/test/structure.test.ts`. `TestParagraphsWrittenInATablesPlaceCanLeaveIt`.
+`web/browser/undo.test.ts`: the random check, and "a table that is cut and pasted arrives as a table". `web/test/structure.test.ts`. `TestParagraphsWrittenInATablesPlaceCanLeaveIt` (removed in 23c5599a).
 
 ## Cost
 One more operation in the API; nothing new on disk. Undo sends up to two operations for each paragraph, so it passes the 1,000 that a draft stores sooner.
 
 ## What the fix brought in
 A tester of the fix pasted two paragraphs offline, while a colleague made a table around that place. The paste's `leave_table` was sent on a base that had the table, and cut it in two.
-Paragraphs now stay if the nearest ones on both sides that are not leaving lie in the same table: `TestNewParagraphsLeaveATableOnlyAtItsEdge`. That costs a pass over the paragraphs in a request that has the operation.
+Paragraphs now stay if the nearest ones on both sides that are not leaving lie in the same table: `TestNewParagraphsLeaveATableOnlyAtItsEdge` (removed in 23c5599a). That costs a pass over the paragraphs in a request that has the operation.
 Such a paste into the very first cell still ended up before the table: [paste-cell-1](paste-cell-1.md).
 
 ## What the fix missed

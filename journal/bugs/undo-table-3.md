@@ -14,7 +14,7 @@ The test below then passed. But when the old row was deleted afterwards, the par
 The operation was kept: the bug that it fixed needs no concurrent edit.
 
 ## Tests
-`TestBugACellThatIsEnteredBesideANewRowStaysInOnePiece`, which was expected to fail.
+`TestBugACellThatIsEnteredBesideANewRowStaysInOnePiece` (removed in 23c5599a), which was expected to fail.
 
 ## Now listed
 `enter_cell` has gone. The paragraph and the new row are inserts at one place, and so a listed conflict. The cell can be in two pieces until that is settled: see `web/browser/undo.test.ts`.

@@ -17,7 +17,7 @@ Words in the midst of hidden text stay hidden, so that an amended note does not 
 
 ## Tests
 
-`TestWordsWrittenOverHiddenTextAreInTheCleanExport` (the reproduction, unchanged) and `TestNewWordsAreHiddenOnlyInTheMidstOfHiddenText`, in `docx`.
+`TestWordsWrittenOverHiddenTextAreInTheCleanExport` (removed in 2b9baf69) (the reproduction, unchanged) and `TestNewWordsAreHiddenOnlyInTheMidstOfHiddenText` (removed in 2b9baf69), in `docx`.
 
 ## Cost
 
@@ -26,5 +26,5 @@ Words that an earlier build logged stay as they were.
 
 ## Found by an independent check
 
-A hidden stretch that began over 32,000 characters before the edit was not seen, nor a layer that began over 2,000 before. The edit now looks back as far as the boundary that decides (`TestNewWordsAreNotHiddenAtTheEndOfALongHiddenStretch`).
+A hidden stretch that began over 32,000 characters before the edit was not seen, nor a layer that began over 2,000 before. The edit now looks back as far as the boundary that decides (`TestNewWordsAreNotHiddenAtTheEndOfALongHiddenStretch` (removed in 2b9baf69)).
 A paragraph that is rewritten in the midst of a hidden layer, thousands of characters from both its ends, stays hidden.

@@ -19,7 +19,7 @@ In a first attempt a restore's own patches left removals, and it lost items. The
 
 ## Tests
 
-`TestARemovedNoteStaysAwayThoughOtherEditsPinItAnew` and `TestAClauseThatTheEditorMovesOrPutsBackKeepsItsNote`, in `docx`.
+`TestARemovedNoteStaysAwayUnlessAnEditThatItsRemoverHadNotSeenMovesIt` and `TestAClauseThatTheEditorMovesOrPutsBackKeepsItsNote`, in `docx`.
 
 ## Cost
 

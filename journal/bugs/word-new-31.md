@@ -17,7 +17,7 @@ The two edits now take 0.2 and 0.8 s, in a job.
 
 ## Tests
 
-`TestDeletingManyClausesDoesNotGoThroughTheItemsAfterThemForEach`, in `docx`.
+`TestDeletingManyClausesDoesNotGoThroughTheItemsAfterThemForEach` (removed in 94a1aa19), in `docx`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The earlier text can still be read, and the error says what to do.
 
 ## Tests
 
-`TestBugARestoreOfOneWordAmongVeryManyParagraphsIsTooLarge`, in `conformance`.
+`TestOneWordIsRestoredAmongVeryManyParagraphs`, in `conformance`.
 
 ## Since sheets
 

@@ -17,7 +17,7 @@ A deletion that has seen it still cuts it by name: see [word-new-42](word-new-42
 
 ## Tests
 
-`TestARestoreThatJoinsAClauseKeepsItsNoteThoughTheSecondHalfIsRetypedMeanwhile`, in `docx`.
+`TestARestoreThatJoinsAClauseKeepsOrListsItsNoteThoughTheSecondHalfIsRetypedMeanwhile`, in `docx`.
 In 6,000 random histories of a restore beside another edit, this and the fixes of [word-new-41](word-new-41.md) and -42 left one in which a note that both sides had was gone. There the restore put it into a clause that was deleted whole.
 
 ## Cost
@@ -27,7 +27,7 @@ One more byte at the end of such a pin. The pins of earlier builds lack it, and 
 ## Still open
 
 That one history is a loss: an edit had parted the note from its clause, so whoever deleted the clause saw the note outside it, and the restore put it back inside.
-`TestBugARestoreLosesANoteThatItReturnsToAClauseWhichIsDeletedMeanwhile` shows it.
+`TestANoteThatARestoreReturnsToAClauseWhichIsDeletedMeanwhileIsListed` shows it.
 
 A fix was tried, and undone. A restore gave that byte to every object that it pinned anew, and only a cut or a removal could take such an object away.
 No note was then lost in 24,000 random histories, against 14 in 10,000 before. But a tester of the fix found a commoner bug in it, with nothing concurrent.

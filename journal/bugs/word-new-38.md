@@ -26,7 +26,7 @@ An item can be copied 127 times, and such a restore counts as one.
 ## Still open
 The pins of a rewritten clause's note lie dead at the start of the next paragraph, and a stand-in holds it in its place. A patch that rewrites several lines from there gives it a second stand-in, which does not count.
 A concurrent restore removes the first, and the note goes to the second. Both of those 2 histories went wrong before the fix too. No fix of this was tried.
-`TestBugARestoreLetsASwapTakeTheNoteOfARewrittenClauseAboveIt` shows it.
+`TestASwapBesideARestoreLeavesARewrittenClauseAboveItItsNote` shows it.
 
 ## Since 0.3
 A note has one place, which neither edit names. `TestASwapBesideARestoreLeavesARewrittenClauseAboveItItsNote`.

@@ -26,7 +26,7 @@ None. A note that an earlier build left in this way stays as it is.
 
 In each of those 5, one site deletes a clause's words and then its `\n`, while another restores. The clause's note is back without its words.
 Since the fix of [word-new-38](word-new-38.md), 45 more of the 6,000 have the note back, but with its word, which the restore wrote again. That is no fault.
-`TestBugARestoreBringsBackTheNoteOfAClauseThatIsDeletedInTwoStepsMeanwhile` shows the first kind. No fix of this was tried.
+`TestARestoreDoesNotBringBackTheNoteOfAClauseThatIsDeletedInTwoStepsMeanwhile` shows the first kind. No fix of this was tried.
 
 ## Since 0.3
 A restore writes only the places that differ. `TestARestoreDoesNotBringBackTheNoteOfAClauseThatIsDeletedInTwoStepsMeanwhile`.

@@ -26,11 +26,11 @@ A patch within one paragraph is not looked at: the notes among the words that it
 
 ## Still open
 
-The patch within one paragraph: `TestBugWordsThatAreWrittenAgainWithinAClauseHaveTheirNoteBehindThem` shows it. No fix of this was tried.
+The patch within one paragraph: `TestWordsThatAreWrittenAgainWithinAClauseHaveTheirNoteBehindThem` shows it. No fix of this was tried.
 
 ## What the fix brought in
 A tester of the fix wrote a clause again, deleted the words before its note, reworded it, and deleted the next clause. The note was lost.
-Its stand-in lay dead at the paragraph's start, where every such one was taken for that of a deleted paragraph. It is now handed on: `TestANoteWhoseWordsHaveGoneSinceItsClauseWasWrittenAgainStaysWithThatClause`.
+Its stand-in lay dead at the paragraph's start, where every such one was taken for that of a deleted paragraph. It is now handed on: `TestANoteWhoseWordsHaveGoneSinceItsClauseWasWrittenAgainIsListed`.
 In 400 of the tester's random histories that also ended all seven older cases of a lost or moved note.
 
 An object at a paragraph's very start has used up its copies after 127 unchanged rewrites, and a cut and paste of the clause then loses it. We kept that, since before, the first such rewrite moved it.

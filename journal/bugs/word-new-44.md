@@ -11,10 +11,10 @@ That is how it returns when its own words are typed again. New words before the 
 
 A fix was tried, and undone. A patch that deleted a paragraph's `\n` removed the pins of the objects that were hidden at its start. In 8,000 random histories of six edits, a note then came back in 45, against 60.
 But a tester of the fix found that it lost the note for good, if the next clause was deleted before the words were typed again. That is worse than a note too many.
-`TestRetypedWordsHaveTheirNoteThoughTheNextClauseWasDeletedMeanwhile` guards against it.
+`TestRetypedWordsHaveTheirNoteOrListItThoughTheNextClauseWasDeletedMeanwhile` guards against it.
 
 ## Test
-`TestBugANoteThatHasGoneComesBackOnTheNextClause` is expected to fail.
+`TestANoteThatHasGoneDoesNotComeBackOnTheNextClause` is expected to fail.
 
 ## Since 0.3
 A note whose character has gone is loose, and listed. `TestANoteThatHasGoneDoesNotComeBackOnTheNextClause`.

@@ -14,7 +14,7 @@ The export and an edit now ask the same rule (`mustReveal` in `structure/hidden.
 
 ## Tests
 
-`TestASuggestionIsExportedAsHiddenOnlyIfItWouldBeOnceAccepted`, in `docx`.
+`TestASuggestionIsExportedAsHiddenOnlyIfItWouldBeOnceAccepted` (removed in 2b9baf69), in `docx`.
 
 ## Cost
 

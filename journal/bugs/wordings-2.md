@@ -12,4 +12,4 @@ A settled conflict's scene was dropped, so its words looked old. Words in doubt 
 [A settlement recalls the rivals that it closed](../exact-wordings.md), and words in doubt are left out of a conflict that says `cut`.
 
 ## Tests
-`TestWordingsAreExactOrCutAndNeverHaveAnothersWords`, `TestALateRivalsWordingHasTheWordsThatItsAuthorSaw`, `TestAnOriginalIsTheOldRangeAndThenEachOtherDeletedWordOnce` and `TestACrowdIsCutThoughItsQuotesOrItsLengthsLookAlike`.
+`TestWordingsAreExactOrCutAndNeverHaveAnothersWords`, `TestALateRivalsWordingHasTheWordsThatItsAuthorSaw`, `TestAnOriginalIsTheOldRangeAndThenEachOtherDeletionUnbroken` and `TestACrowdIsCutThoughItsQuotesOrItsLengthsLookAlike`.
