@@ -40,11 +40,12 @@ func (r *Reconciler[R]) markOutdated(newlyUsed placement.Set, layout *directory.
 	}
 }
 
-// discard erases an old copy that is superseded. A new timeline may have given up some of its edits, so one from another is set aside.
+// discard erases an old copy that is superseded. A new timeline may have given up some of its edits, so one from another is set aside,
+// unless it has only what a backup has.
 func (r *Reconciler[R]) discard(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) {
 	slot := &r.slots[shard]
 	onAnother := layout.FullCopies(shard, now, func(theirs *replica.Status) bool { return theirs.State.Timeline != slot.stored.Timeline })
-	slot.givenUp = slot.givenUp || onAnother != 0 && !slot.stored.DiskInstalled.IsZero()
+	slot.givenUp = slot.givenUp || onAnother != 0 && !slot.stored.DiskInstalled.IsZero() && !slot.stored.Restored
 	r.erase(shard)
 }
 

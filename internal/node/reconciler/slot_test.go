@@ -58,14 +58,14 @@ func (e *eraser) Erase(shard mesh.Shard) <-chan error {
 }
 
 // retire has a node keep an old copy of a shard for a while. The sites in ahead have installed a later view, on the given timeline. The other two sites are sound anyway.
-func retire(ahead []string, timeline view.Timeline, after time.Duration) *eraser {
+func retire(ahead []string, timeline view.Timeline, after time.Duration, restored bool) *eraser {
 	nodes := []cluster.Node{{Site: "a", Name: "old"}, {Site: "a", Name: "1"}, {Site: "b", Name: "1"}, {Site: "c", Name: "1"}}
 	var table placement.Table
 	for site := range mesh.Everyone.All() {
 		table.Give(site, 0, "1")
 	}
 	var states [mesh.Shards]view.State
-	states[0].DiskInstalled.Round = 1
+	states[0].DiskInstalled.Round, states[0].Restored = 1, restored
 	board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
 	open := func(self cluster.Node) *directory.Directory {
 		return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
@@ -100,7 +100,7 @@ func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
 		{[]string{"a", "b"}, 0, true}, {[]string{"a"}, 0, false},
 		{[]string{"b", "c"}, time.Minute, false}, {[]string{"b", "c"}, 4 * time.Minute, true}, {[]string{"b"}, time.Hour, false},
 	} {
-		env := retire(c.ahead, 0, c.after)
+		env := retire(c.ahead, 0, c.after, false)
 		if env.erased.Has(0) != c.erased {
 			t.Errorf("after %v, with later views at %v, erased: %v", c.after, c.ahead, !c.erased)
 		}
@@ -111,8 +111,14 @@ func TestAnOldCopyGoesInTimeUnlessItMayBeTheLast(t *testing.T) {
 }
 
 func TestAnOldCopyFromAnotherTimelineIsSetAside(t *testing.T) {
-	if env := retire([]string{"a", "b", "c"}, 7, 0); env.erased.Has(0) || !env.setAside.Has(0) {
+	if env := retire([]string{"a", "b", "c"}, 7, 0, false); env.erased.Has(0) || !env.setAside.Has(0) {
 		t.Errorf("erased: %v, set aside: %v", env.erased.Has(0), env.setAside.Has(0))
+	}
+}
+
+func TestAnUnusedCopyFromABackupIsSimplyErased(t *testing.T) {
+	if env := retire([]string{"a", "b", "c"}, 7, 0, true); !env.erased.Has(0) {
+		t.Error("it is kept, though the backup has all that it has")
 	}
 }
 
