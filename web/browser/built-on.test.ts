@@ -130,6 +130,21 @@ test("her digit does not return to a number that he has retyped", async (t) => {
   await isDeclined(doc, ada, /rest of its word/);
 });
 
+test("undo says so if he has moved all that she typed", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await doc.openFor(t, "Ada");
+  await retype(ada, "agrees", "", " not");
+  const [now, clause] = [await doc.text(), "The Buyer agrees not to pay.\n"];
+  await doc.post("edits", {
+    patches: [
+      { at: now.indexOf(clause), delete: clause.length },
+      { at: now.indexOf("That"), insert: clause },
+    ],
+  });
+  await ada.sees("pay.\nThat");
+  await isDeclined(doc, ada, /moved or deleted its words/);
+});
+
 test("her footnote stays once someone has added to it", async (t) => {
   const doc = await Doc.of(text, bold);
   const ada = await doc.openFor(t, "Ada");

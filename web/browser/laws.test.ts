@@ -8,6 +8,7 @@ import { readFileSync } from "node:fs";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { ItemToCheck } from "../src/client";
+import type { CatchUp } from "../src/client";
 import { pause } from "../src/client/client";
 import type { Structure } from "../src/structure/protocol";
 import { Random } from "../test/model";
@@ -222,6 +223,20 @@ async function typeMeanwhile(person: Person, random: Random, work: Promise<void>
   return letters;
 }
 
+/** The offsets, at a later version, that have so many unchanged characters on each side that no word there has been touched. */
+async function untouchedOffsets(doc: string, since: string, at: string, length: number): Promise<number[]> {
+  const longestWord = 25;
+  const { others } = await cluster.sites[0].client.call<CatchUp>(`/v1/docs/${doc}/catch-up`, { body: { since, at } });
+  const offsets: number[] = [];
+  let [done, growth] = [0, 0];
+  for (const patch of [...others, { at: length }]) {
+    for (let offset = done + longestWord; offset < patch.at - longestWord; offset++) offsets.push(offset + growth);
+    done = patch.at + (patch.delete ?? 0);
+    growth += [...(patch.insert ?? "")].length - (patch.delete ?? 0);
+  }
+  return offsets;
+}
+
 describe("random work", () => {
   const first = Number(process.env.SEED ?? 1);
   for (let seed = first; seed < first + Number(process.env.SEEDS ?? 4); seed++) {
@@ -234,7 +249,7 @@ describe("random work", () => {
       const ada = new Lawyer(person, random, inserts);
       const same = ada.assertSame.bind(ada);
 
-      const start = await sheetOf(doc);
+      const [start, { version: first }] = [await sheetOf(doc), await client.read(doc)];
       for (let n = 0; n < actsPerSeed; n++) await ada.act();
       await ada.saved();
       const end = await sheetOf(doc);
@@ -255,20 +270,30 @@ describe("random work", () => {
       await ada.travel("Control+y");
       same(await sheetOf(doc), end, "redo");
 
+      // A colleague's letters in the midst of words that she has left alone are no reason to decline anything.
+      const { version: last, text: whole } = await client.read(doc);
+      const kept = await untouchedOffsets(doc, first, last, start.text.length);
+      const apart = [0, 1, 2].map((i) => kept[Math.floor(((i + 0.5) * kept.length) / 3)]).filter((at) => at !== undefined);
+      await client.edit(doc, { base: last, patches: apart.map((at) => ({ at, insert: theirLetter })) });
+      await eventually(async () => assert.ok((await person.text()).includes(theirLetter)));
+      const strict = [await ada.travel("Control+z"), (await sheetOf(doc)).text.replaceAll(theirLetter, ""), await ada.travel("Control+y")];
+      const redone = await client.read(doc, { fresh: true });
+      same([...strict, redone.text.replaceAll(theirLetter, "")], [false, start.text, false, whole], "undo and redo apart from a colleague");
+
       const { version: base, length } = await client.read(doc);
       const places = [0, 1, 2].map(() => random.below(length)).sort((a, b) => a - b);
       await client.edit(doc, { base, patches: places.map((at) => ({ at, insert: theirLetter })) });
-      if (random.oneIn(2)) await eventually(async () => assert.ok((await person.text()).includes(theirLetter)));
+      if (random.oneIn(2)) await eventually(async () => assert.ok((await person.text()).split(theirLetter).length > apart.length + 1));
       const hasDeclined = await ada.travel("Control+z");
       const { text, notes, listed } = await sheetOf(doc);
-      same(text.split(theirLetter).length - 1, places.length, "each of their letters is there once");
+      same(text.split(theirLetter).length - 1, apart.length + places.length, "each of their letters is there once");
       const spared = [
         text.replaceAll(theirLetter, ""),
         text.length - start.text.length,
         notes,
         listed.filter((item) => item.endsWith("loose")),
       ];
-      if (!hasDeclined) same(spared, [start.text, places.length, start.notes, []], "undo beside a colleague");
+      if (!hasDeclined) same(spared, [start.text, apart.length + places.length, start.notes, []], "undo beside a colleague");
       same(person.troubles, [], "the page had trouble");
     };
     test(`is undone and redone exactly, spares a colleague, and loses no object (seed ${seed})`, alone(false));
@@ -283,9 +308,16 @@ describe("random work", () => {
       await far.client.read(doc, { fresh: true });
       await Promise.all([here, far].map(({ url }, i) => people[i].open(`${url}/d/${doc}`)));
       const ada = new Lawyer(people[0], new Random(-seed));
-      let hasDeclined = false;
+      let [hasDeclined, deleted] = [false, ""];
+      await people[0].page.evaluate(() => {
+        const [root, drawn] = [document.querySelector(".ProseMirror")!, new Set<string>()];
+        const note = () => [...root.textContent!].forEach((letter) => drawn.add(letter));
+        new MutationObserver(note).observe(root, { subtree: true, childList: true, characterData: true });
+        Object.assign(window, { gone: () => [...drawn].filter((letter) => !root.textContent!.includes(letter)).join("") });
+      });
       const work = async () => {
         for (let n = 0; n < actsPerSeed; n++) await ada.act();
+        deleted = await people[0].page.evaluate((): string => Reflect.get(window, "gone")());
         hasDeclined = await ada.travel("Control+z");
       };
       const letters = await typeMeanwhile(people[1], new Random(seed), work());
@@ -293,7 +325,12 @@ describe("random work", () => {
 
       const end = await sheetOf(doc);
       const hisLetters = /[\u4e00-\u9fff]/g;
-      ada.assertSame(end.text.match(hisLetters)!.toSorted(), letters, "each of his letters is there once");
+      const staysDeleted = (letter: string) => hasDeclined && deleted.includes(letter) && !end.text.includes(letter);
+      ada.assertSame(
+        end.text.match(hisLetters)!.toSorted(),
+        letters.filter((letter) => !staysDeleted(letter)),
+        "each of his letters is there once",
+      );
       if (!hasDeclined) ada.assertSame(end.text.replace(hisLetters, ""), start.text, "undo");
       const ids = [...Object.keys(end.kinds ?? {}), ...end.listed.map((item) => item.split(" ")[0])];
       // A step that stays may have deleted the objects that she chose.

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { knownBug } from "../test/known";
 import { Doc, type Lawyer } from "./pair";
 
 const text = "It is permitted by law.\nIt is signed by both Parties.\n";
@@ -103,6 +104,17 @@ test("beside pending words, and after leaving them, typing goes on as usual", as
   await ada.saved();
   assert.equal(await doc.text(), "AIt is permitted by law!\nIt is signed by both Parties?\n");
 });
+
+test(
+  "before pending words, Delete is refused, and Backspace takes the agreed letter",
+  knownBug("typing-6", /the cursor went behind them/, async (t) => {
+    const { doc, ada } = await open(t, false);
+    await clickBehind(ada, "both Parties");
+    await ada.press("Delete", "Backspace");
+    await ada.saved();
+    assert.equal(await doc.text(), text.replace("Parties", "Partie"), "the cursor went behind them");
+  }),
+);
 
 test("once the pending words that she has pressed are accepted, nothing is refused any more", async (t) => {
   const { doc, ada } = await open(t, false);

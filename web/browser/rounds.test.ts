@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { pause } from "../src/client/client";
 import { Random } from "../test/model";
 import { Doc } from "./pair";
 import { eventually } from "./person";
@@ -10,6 +11,8 @@ import { Letters, Turn } from "./random/clauses";
 import { lettersOf } from "./random/ledger";
 
 const rounds = 5;
+/** The page spares words that came more lately than this, so a cut would leave them behind. */
+const readingMs = 650;
 
 async function play(t: TestContext, random: Random, story: string[]): Promise<void> {
   const letters = new Letters();
@@ -29,7 +32,7 @@ async function play(t: TestContext, random: Random, story: string[]): Promise<vo
         assert.deepEqual(lettersOf((await page.textContent(".ProseMirror"))!), lettersOf(text));
         assert.equal(await page.locator(".note-mark").count(), notes);
       }
-    });
+    }).then(() => pause(readingMs));
 
   for (let round = 0; round < rounds; round++) {
     const [before, { version }, isOffline] = [await things(), await doc.client.read(doc.name, { fresh: true }), !random.oneIn(3)];

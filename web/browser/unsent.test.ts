@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Doc, type Lawyer, move } from "./pair";
+import { eventually } from "./person";
 
 const text = "The Buyer pays the price.\nPayment is due in 30 days.\nThe Seller is not liable.\nNotices are in writing.\nThat is all.\n";
 const bold = { op: "format", from: 0, to: 3, set: { bold: true } };
@@ -46,7 +47,7 @@ for (const offline of [true, false]) {
   test(`${when}, she adds a word where he adds one`, async (t) => {
     const { doc } = await meet(t, offline, typing("30 ", "", "business "), typing("30 ", "", "calendar "));
     assert.deepEqual(await doc.wordings(), [["Ada: business ", "Bo: calendar "]]);
-    assert.match(await doc.text(), /30 business calendar days/);
+    assert.match(await doc.text(), /30 (business calendar|calendar business) days/);
   });
 
   test(`${when}, she retypes the word beside the one that he retypes, which is no conflict`, async (t) => {
@@ -71,6 +72,34 @@ test("the words that she hides are kept, though he retypes the word before", asy
   const hide: Work = async (ada) => (await ada.select("Notices are", " in writing"), ada.click("Hide the selected words"));
   const { doc } = await meet(t, true, hide, typing("Notices ", "are", "come"));
   assert.deepEqual(await doc.objects(), ["hidden:  in writing"]);
+});
+
+test("her removal of a note, and her formatting, are shown to her once he has retyped their word", async (t) => {
+  const doc = await Doc.of(text, { op: "add_note", at: 9, text: "Old." });
+  const [ada, bo] = await doc.openForBoth(t);
+  await ada.click("Notes");
+  ada.goOffline();
+  await typing("pays the ", "", "full ")(ada);
+  await ada.click("Remove");
+  await ada.select("The ", "Buyer");
+  await ada.press("Control+b");
+  await typing("The ", "Buyer", "Lessee")(bo);
+  await bo.saved();
+  ada.goOnline();
+  await ada.reads(".set-aside dd:last-child", "bold", "a note or hidden words");
+});
+
+test("the conflict has her whole wording, though her line drops again as soon as it is listed", async (t) => {
+  const doc = await Doc.of(text, bold);
+  const [ada, bo] = await doc.openForBoth(t);
+  ada.goOffline();
+  await typing("pays the ", "", "full ")(ada);
+  await Promise.all([typing("30 ", "", "business ")(ada), typing("30 ", "", "calendar ")(bo)]);
+  await bo.saved();
+  await ada.page.route(/\/(edits|structure)$/, async (route) => ((await doc.conflicts()).length > 0 ? undefined : route.continue()));
+  ada.goOnline();
+  await eventually(async () => assert.deepEqual(await doc.wordings(), [["Ada: business ", "Bo: calendar "]]));
+  await ada.page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 async function link(lawyer: Lawyer, after: string, words: string): Promise<void> {
@@ -111,9 +140,11 @@ test("a footnote and formatting are in the draft while an earlier key waits for 
   await ada.footnote("New.");
   await ada.select("Clause 3 ", "says");
   await ada.press("Control+b");
+  await ada.select("Clause 2 ", "says* that");
+  await ada.press("Control+c", "Control+End", "Control+v");
   await ada.comeBack();
   await ada.saved();
-  assert.deepEqual(await doc.objects(), ["footnote: New.", "footnote: Moved."]);
+  assert.deepEqual(await doc.objects(), ["footnote: New.", "footnote: Moved.", "footnote: New."]);
   assert.deepEqual(await doc.formatted("bold"), ["Cla", "says"]);
 });
 

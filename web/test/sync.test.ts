@@ -120,8 +120,8 @@ test("no edit starts before the stream has caught up, so the catch-up merges exa
   const merge = sync.receive({ version: "9", edits: [{ patches: [{ at: 3, delete: 3, insert: "must" }] }] });
   assert.deepEqual(wordings(merge), [["may", "shall", "must"]]);
   assert.equal(sync.view().slice(merge.overlaps[0].from, merge.overlaps[0].to), "shallmust");
-  assert.deepEqual(saveRival(sync, "10"), ["0", [3, 3]]);
-  assert.equal(sync.outgoing(true)?.base, "10");
+  const { base, patches } = sync.outgoing(true)!;
+  assert.deepEqual([base, patches.map(({ at, insert, delete: count }) => [at, insert ?? count]).join(" ")], ["0", "3,shall 3,3"]);
 });
 
 test("after a 410 an edit that has met a rival is set aside, since no conflict could be listed", () => {

@@ -6,7 +6,7 @@
 
 **Cause.** Once a key waited for distant structure, all later work waited behind it, in memory only.
 
-**Fix.** Work that cannot depend on the waiting keys is done at once. Any other statement goes into the draft at once, and is said again behind those keys. A paste or an undo that waits puts its looks, and the notes and links that return with it, into the draft. A command that cannot be done offline now says so.
+**Fix.** Work that cannot depend on the waiting keys is done at once. Any other statement goes into the draft at once, and is said again behind those keys. A paste or an undo that waits puts its looks, its notes, and the links that return with it, into the draft. A command that cannot be done offline now says so.
 
 **Cost.** If the page is closed first, such a paste's paragraphs follow the rule for plain edits.
 

@@ -6,7 +6,7 @@
 
 **Cause.** An object is a statement on a character. `Layer.receive` dropped the statements of the characters that others deleted.
 
-**Fix.** The object moves behind the new words and is sent as unsure, so it is on To check, as when the cluster moves one. A new link that has lost all its words is set aside for its author to place.
+**Fix.** The object moves behind the new words and is sent as unsure, so it is on To check, as when the cluster moves one. A new link, formatting or a removal that has lost all its characters is set aside for its author. A second tester found the last two.
 
 **Cost.** None.
 

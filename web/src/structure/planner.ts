@@ -6,7 +6,7 @@ import { rangePrefix, rangesOf, type Stated, type Statement, toProperties } from
 import type { Memory, Move, Replacement } from "../view/history";
 import { movePosition, type Range } from "../view/positions";
 import type { Intent } from "../view/text-view";
-import { copyOf, hasOneLook, isSameParagraph, markOf, positionsOfLF, withSetting } from "./characters";
+import { copyOf, hasOneLook, isSameParagraph, markOf, newID, positionsOfLF, withSetting } from "./characters";
 import type { Clip } from "./clip";
 import { isShown, type PlacedObject, type StructureExcerpt } from "./excerpt";
 import type { Fitting } from "./fitting";
@@ -61,8 +61,9 @@ export class Planner {
     return characters.every(({ mark }) => !mark || this.absent.has(mark.ids[0]));
   }
 
-  /** What can be said of a paste or an undo without the excerpt: the looks of its words, and the objects and links that return with them. */
-  essentials({ changes }: Move, intent: Intent): Stated[] {
+  /** What can be said of a paste or an undo without the excerpt: its looks, its objects and the links that return. `length` is the text's. */
+  essentials({ changes }: Move, intent: Intent, length: number): Stated[] {
+    const copies: Statement[] = [];
     const clips = [...(intent.clips ?? [])];
     let shift = 0;
     const stated = changes.flatMap((change): Stated[] => {
@@ -82,10 +83,16 @@ export class Planner {
             .map((id) => rangePrefix + id),
         ];
         const statements = objects.filter(({ id }) => returns(id)).map((object): Statement => ({ is: "put", object }));
+        for (const object of objects.filter((one) => clip && !clip.isForeign && isShown(one) && !returns(one.id))) {
+          const id = newID();
+          copies.push({ is: "operation", operation: { op: "copy_object", id, of: object.id } });
+          statements.push({ is: "put", object: { ...object, id } });
+        }
         if (keys.length > 0) statements.push({ is: "look", setting: { set: pick(look, keys), was: pick({}, keys) } });
         return statements.map((statement) => ({ from, to, statement }));
       });
     });
+    for (const statement of copies) stated.push({ from: length + shift, to: length + shift + 1, statement });
     return stated.length > 0 ? [...stated, general({ is: "manner", manner: intent.clips ? "stated" : "undone" })] : [];
   }
 

@@ -129,7 +129,7 @@ export class Structured implements Layout {
       needs,
       awaits: clips.find(({ characters }) => !characters)?.arrival,
       plan: (excerpt) => (isStated ? this.planner.plan(excerpt, move, intent, before) : undefined),
-      meanwhile: () => this.planner.essentials(move, intent),
+      meanwhile: () => this.planner.essentials(move, intent, text.length),
     });
     return () => (finish(), this.afterKey(changes));
   }

@@ -150,6 +150,7 @@ export class Layer {
     for (const piece of going) {
       if (piece.added) piece.added = "sent";
       delete piece.rival;
+      delete piece.seenAt;
       if (piece.removed) piece.removed = "sent";
       if (piece.typed) piece.sent = piece.typed;
       delete piece.typed;

@@ -6,9 +6,10 @@ import type { Edit, Patch } from "../client/protocol";
 import { joinRanges, lastIndex, type Range, touches } from "../view/positions";
 import { type Change, countPoints } from "./change";
 import type { Layer } from "./layer";
-import { isPlain, type Piece, shared } from "./pieces";
+import { isPlain, type Piece, shared, sum, visible } from "./pieces";
+import { general } from "./statement";
 
-/** What a rival inserts where the person deletes nothing, since a patch that does nothing meets nothing. Their next edit deletes it. */
+/** A patch that does nothing meets nothing. So a rival inserts this where it can neither delete nor carry words. The next edit deletes it. */
 const standIn = " ";
 
 interface Placed extends Range {
@@ -22,6 +23,32 @@ const isSent = ({ piece }: Placed) => (piece.added ?? piece.removed) === "sent";
 export function rivalOf(base: string, patches: Patch[], retypes: boolean): Omit<Edit, "id"> | undefined {
   const exact = patches.map((patch) => (patch.insert ? patch : { ...patch, slice: { text: "" } }));
   return patches.length > 0 ? { base, patches: exact, operations: [], exact: true, retypes } : undefined;
+}
+
+/** More might not fit in one request. */
+const mostCarriedUnits = 100_000;
+
+/**
+ * Gives a rival the words that were typed at its places, which are then the layer's sent ones, so that the conflict is whole at once.
+ * It gives nothing if they have to follow in the next edit, as new paragraphs do: those are stated about the present sheet.
+ */
+export function withWords(rival: Edit, number: number, layer: Layer): Edit | undefined {
+  const told = layer.pieces.filter((piece) => piece.rival === number);
+  const added = told.filter((piece) => piece.added);
+  const canGo = ({ seenAt, text = "" }: Piece) => seenAt !== undefined && !text.includes("\n");
+  if (added.length === 0 || !told.every(canGo) || sum(added, visible) > mostCarriedUnits) return undefined;
+  const deletions = rival.patches.filter((patch) => patch.delete);
+  const insertions: Patch[] = [];
+  for (const { seenAt = 0, text = "" } of added) {
+    const replaced = deletions[lastIndex(deletions, (patch) => patch.at <= seenAt)];
+    const at = replaced && seenAt <= replaced.at + replaced.delete! ? replaced.at : seenAt;
+    if (insertions.at(-1)?.at === at) insertions.at(-1)!.insert += text;
+    else insertions.push({ at, insert: text });
+  }
+  for (const piece of added) piece.added = "sent";
+  // They go as plain words, so the next edit has to state their looks.
+  if (added.some((piece) => piece.typed)) layer.state([general({ is: "manner", manner: "stated" })]);
+  return { ...rival, patches: [...insertions, ...deletions].sort((a, b) => a.at - b.at) };
 }
 
 /** The places where one event, or one catch-up, meets the typed changes. */
@@ -55,17 +82,14 @@ export class Meeting {
    */
   meet(changes: readonly Change[], rivalsOfSent: boolean, lastSeen: number): void {
     const isTold = ({ piece }: Placed) => (piece.rival ?? 0) > lastSeen;
+    const isUntold = (placed: Placed) => isTyped(placed) && !isTold(placed);
     for (const run of changes.length > 0 ? runsOf(this.layer) : []) {
       const [{ from }, { to }] = [run[0], run.at(-1)!];
       const [first, last] = [lastIndex(changes, (change) => change.to < from) + 1, lastIndex(changes, (change) => change.from <= to)];
       for (const change of changes.slice(first, last + 1)) {
         const touched = run.filter((placed) => touches(placed, change));
         if (rivalsOfSent && touched.some(isSent)) this.hasMetSent = true;
-        else if (touched.some(isTyped) && !touched.some(isTold))
-          this.add(
-            change,
-            run.filter((placed) => isTyped(placed) && !isTold(placed)),
-          );
+        else if (touched.some(isTyped) && !touched.some(isTold)) this.add(change, run, run.filter(isUntold));
       }
     }
   }
@@ -75,7 +99,7 @@ export class Meeting {
     this.since.push(patches);
   }
 
-  private add(other: Change, typed: Placed[]): void {
+  private add(other: Change, run: Placed[], typed: Placed[]): void {
     const { text } = this.layer;
     this.retypes ||= typed.some(({ piece }) => piece.added);
     for (const { piece } of typed) piece.rival = this.number;
@@ -85,6 +109,20 @@ export class Meeting {
     places = places.map(({ from, to }) => ({ from: text.toPoints(from), to: text.toPoints(to) }));
     for (const patches of this.since.toReversed()) places = places.flatMap((place) => before(place, patches));
     this.places.push(...places);
+    // Beside words of the person's that the base lacks, the cluster might put these on the wrong side.
+    const isAlone = run.length === typed.length && all.every((range) => this.offsetInBase(range) !== undefined);
+    for (const placed of typed) placed.piece.seenAt = isAlone ? this.offsetInBase(placed) : undefined;
+  }
+
+  /** Where a range of the shared text began, unless an edit since then has touched it. */
+  private offsetInBase(range: Range): number | undefined {
+    let place = { from: this.layer.text.toPoints(range.from), to: this.layer.text.toPoints(range.to) };
+    for (const patches of this.since.toReversed()) {
+      const [earlier] = before(place, patches);
+      if (patches.some(({ at, delete: count = 0 }) => touches({ from: at, to: at + count }, earlier))) return undefined;
+      place = earlier;
+    }
+    return place.from;
   }
 }
 

@@ -18,6 +18,8 @@ export interface Piece extends Said {
   text?: string;
   /** The number of the latest rival that tells the cluster of this change: see meeting.ts. */
   rival?: number;
+  /** Its offset in that rival's base, if the rival can carry words there. */
+  seenAt?: number;
   isStandIn?: boolean;
 }
 
@@ -87,6 +89,7 @@ export function tidy(pieces: readonly Piece[]): Piece[] {
       last.added === piece.added &&
       last.removed === piece.removed &&
       last.rival === piece.rival &&
+      last.seenAt === piece.seenAt &&
       last.isStandIn === piece.isStandIn;
     if (isAlike && areSame(last.sent, piece.sent) && areSame(last.typed, piece.typed)) {
       last.length += piece.length;

@@ -2,10 +2,11 @@
 // of the newer text it was aimed at. Such a change is never applied. It is shown to the person, who decides.
 
 import type { StructureOperation } from "../client/structure";
-import type { Range } from "../view/positions";
-import type { Excerpt } from "./excerpt";
+import { joinRanges, lastIndex, type Range } from "../view/positions";
+import type { Change } from "./change";
+import { type Excerpt, takeExcerpts } from "./excerpt";
 import { Layer } from "./layer";
-import { type Said, type Stage, visible } from "./pieces";
+import { isPlain, type Said, type Stage, visible } from "./pieces";
 import { fold } from "./request";
 import { rangePrefix, type Setting, type Statement, toProperties } from "./statement";
 
@@ -47,12 +48,31 @@ function wordsIn(excerpt: Excerpt, sentIsSaved: boolean): SetAside[] {
   return [...changes, ...withdrawn.map(([piece, at]) => ({ ...around(text, { from: at, to: at }), was: piece.text!, mine: "" }))];
 }
 
-/** Lists the notes, links, hidden words and formatting of some stages. */
-export function structureAside(excerpts: readonly Excerpt[], end: Said, stages: Stage[]): SetAside[] {
+/**
+ * Lists the unsent links, formatting and removals of which others' sorted changes leave no character.
+ * They would not be sent, so the cluster could list nothing. The layer finds another place for an object.
+ */
+export function lostTo(changes: readonly Change[], layer: Layer): SetAside[] {
+  if (!layer.pieces.some((piece) => isPlain(piece) && piece.typed)) return [];
+  const deleted = joinRanges(changes.filter(({ from, to }) => from < to));
+  const isLost = ({ kind }: Thing, { from, to }: Range, length: number) =>
+    ["link", "formatting", "removal"].includes(kind) &&
+    to - from === length &&
+    to <= deleted[lastIndex(deleted, (range) => range.from <= from)]?.to;
+  return deleted.length > 0 ? structureAside(takeExcerpts(layer), layer.end, ["typed"], isLost) : [];
+}
+
+/** Lists the notes, links, hidden words and formatting of some stages. `only` is given the range of each in the shared text, and its length in the view. */
+export function structureAside(
+  excerpts: readonly Excerpt[],
+  end: Said,
+  stages: Stage[],
+  only?: (thing: Thing, range: Range, length: number) => boolean,
+): SetAside[] {
   const statementsOf = (said: Said) => stages.flatMap((stage) => said[stage] ?? []);
   const operations = statementsOf(end).flatMap((one) => (one.is === "operation" ? [one.operation] : []));
   const wordings = new Map(operations.filter(({ op }) => op === "edit_note").map(({ id, text }) => [id, text as string]));
-  const placed = excerpts.flatMap(({ text, pieces }) => {
+  const placed = excerpts.flatMap(({ at: start, text, pieces }) => {
     const found: (Thing & Range)[] = [];
     const latest = new Map<string, Range>();
     let at = 0;
@@ -64,9 +84,14 @@ export function structureAside(excerpts: readonly Excerpt[], end: Said, stages: 
         else latest.set(key, found[found.push({ ...thing, from, to }) - 1]);
       }
     }
-    const view = new Layer(text, pieces).view();
-    return found.map(({ kind, mine, ...range }) => ({ ...around(view, range), kind, mine }));
+    const layer = new Layer(text, pieces);
+    const view = layer.view();
+    const inShared = ({ from, to }: Range) => ({ from: start + layer.toShared(from + 1) - 1, to: start + layer.toShared(to) });
+    return found
+      .filter((one) => only?.(one, inShared(one), one.to - one.from) ?? true)
+      .map(({ kind, mine, ...range }) => ({ ...around(view, range), kind, mine }));
   });
+  if (only) return placed;
   const unplaced = [
     ...thingsIn(statementsOf(end), operations, wordings),
     ...[...wordings.values()].map((mine) => ({ kind: "wording", mine })),

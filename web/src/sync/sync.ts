@@ -14,11 +14,11 @@ import { Choice } from "./choice";
 import { type Excerpt, restoreLayer, takeExcerpts } from "./excerpt";
 import { type Held, moveHeld } from "./held";
 import { Layer } from "./layer";
-import { Meeting } from "./meeting";
+import { Meeting, withWords } from "./meeting";
 import { type Collision, findOverlaps, type Overlap } from "./overlap";
-import { isPlain, isUntouched, shared, type Stage, sum, visible } from "./pieces";
+import { isPlain, isUntouched, shared, sum, visible } from "./pieces";
 import { contentOf } from "./request";
-import { type SetAside, setAside, structureAside } from "./set-aside";
+import { lostTo, type SetAside, setAside, structureAside } from "./set-aside";
 import { blindManner, type Stated } from "./statement";
 import { Trail } from "./trail";
 
@@ -39,7 +39,7 @@ interface Sent {
   outdated?: boolean;
   /** How many of the copies have been refused because the ID has another content. */
   clashes?: number;
-  /** It is one of the `Rivals`, so the layer has nothing as sent. */
+  /** It is one of the `Rivals`, so the layer has nothing as sent but any words that it carries. */
   isRival?: boolean;
 }
 
@@ -74,6 +74,11 @@ export interface Merge {
 }
 
 const isEmpty = ({ patches, operations = [] }: Edit) => patches.length + operations.length === 0;
+
+function insertsAfterDeletions(patches: Patch[]): Patch[] {
+  let deleted = 0;
+  return patches.map(({ at, delete: count = 0, insert }) => ({ at: at + count - (deleted += count), insert }));
+}
 
 export class Sync {
   /** The version of the shared text. */
@@ -242,6 +247,8 @@ export class Sync {
     if (sent?.copies[0] !== edit) return;
     if (code === "id_reused" && sent.isRival) {
       // An earlier page has sent the typing, so what that has met may be itself. It will be refused in the same way.
+      this.layer.unsend();
+      this.reserved ??= edit.id.includes(":over") ? undefined : edit.id;
       this.sent = undefined;
       this.rivals.waiting = [];
     } else if (code === "id_reused" && !this.onLastWording) {
@@ -258,7 +265,7 @@ export class Sync {
     } else if (code !== "unauthenticated" && code !== "forbidden") {
       // Structure that the cluster cannot take must not keep the words from it.
       if (code === "bad_request" || code === "out_of_range") {
-        this.setAside = [...this.setAside, ...this.structureOf("sent")];
+        this.setAside = [...this.setAside, ...structureAside(takeExcerpts(this.layer), this.layer.end, ["sent"])];
         this.layer.forgetSentStatements();
       }
       sent.outdated = this.adrift = true;
@@ -277,6 +284,7 @@ export class Sync {
       const isOwn = !!this.sent && id === this.sent.copies[0].id;
       if (isOwn && this.sent!.isRival) {
         this.takeRival(merge, patches ?? []);
+        if (this.lost) return merge;
       } else if (isOwn) {
         this.takeOwn(merge, patches ?? []);
         if (this.lost) return merge;
@@ -392,8 +400,9 @@ export class Sync {
     this.lastRivalAhead ??= this.rivals.count;
     if (rival && (this.rivalsBegun < this.lastRivalAhead || this.layer.isEmpty)) {
       // If an earlier page has saved the typing, that has met only itself. Under its ID the rival is then refused.
-      const id = (!this.wasReservedFree && this.reserved) || rival.id;
-      this.sent = { copies: [{ ...rival, id, ...(author && { author }) }], isRival: true };
+      const whole = withWords(rival, this.rivalsBegun + 1, this.layer);
+      const id = whole ? (this.reserved ?? `${this.writer}:${++this.count}`) : (!this.wasReservedFree && this.reserved) || rival.id;
+      this.sent = { copies: [{ ...(whole ?? rival), id, ...(author && { author }) }], isRival: true };
       this.rivals.waiting = later;
       return;
     }
@@ -429,15 +438,6 @@ export class Sync {
     return this.reserved ?? `${this.writer}:${this.count + 1}`;
   }
 
-  private structureOf(stage: Stage): SetAside[] {
-    return structureAside(takeExcerpts(this.layer), this.layer.end, [stage]);
-  }
-
-  private newLinks(): SetAside[] {
-    const makesOne = this.layer.end.typed?.some((one) => one.is === "operation" && one.operation.kind === "link");
-    return makesOne ? this.structureOf("typed").filter(({ kind }) => kind === "link") : [];
-  }
-
   private toChanges(patches: Patch[]): Change[] {
     return patches.map((patch) => this.layer.text.toChange(patch));
   }
@@ -452,9 +452,13 @@ export class Sync {
 
   /** Settles the rival that is on its way. */
   private takeRival(merge: Merge, patches: Patch[]): void {
+    const [{ id }] = this.sent!.copies;
+    const hasWords = this.layer.pieces.some((piece) => piece.added === "sent");
     for (const change of this.toChanges(patches).toReversed())
-      this.extend(merge, this.layer.receive(change, this.sent!.copies[0].id, true));
-    if (this.reserved === this.sent!.copies[0].id) {
+      this.extend(merge, this.layer.receive(hasWords ? { ...change, insert: "" } : change, id, true));
+    if (hasWords) this.takeOwn(merge, insertsAfterDeletions(patches));
+    if (this.lost) return;
+    if (this.reserved === id) {
       // Every page that takes up the same draft must come to the same ID.
       this.reserved = this.reserved.replace(/:\d+$/, "+$&");
       this.wasReservedFree = true;
@@ -466,11 +470,9 @@ export class Sync {
     const { layer } = this;
     const changes = this.toChanges(patches);
     const found = layer.isEmpty ? [] : findOverlaps(layer.text, layer.changes(), changes, collide, byOthers);
-    const links = this.newLinks();
+    const unplaced = lostTo(changes, layer);
+    if (unplaced.length > 0) this.setAside = [...this.setAside, ...unplaced];
     for (const change of changes.toReversed()) this.extend(merge, layer.receive(change, this.nextID));
-    const left = links.length > 0 ? this.newLinks() : [];
-    // A link is only a key of its words' looks, so without them the cluster would have nothing to list.
-    for (const link of links) if (!left.some(({ mine }) => mine === link.mine)) this.setAside = [...this.setAside, link];
     for (const overlap of found) {
       merge.overlaps.push({ ...overlap, from: layer.toView(overlap.from), to: layer.toViewAfterOwn(overlap.to) });
     }

@@ -20,7 +20,10 @@ interface Place extends Range {
 export function obstacleTo(step: Step, pieces: readonly Piece[], text: FlatText): string | undefined {
   if (!pieces.some(({ heard = 0 }) => heard >= step.time)) return undefined;
   const survey = new Survey(step, pieces, text);
-  for (const place of survey.places()) {
+  const places = survey.places();
+  const isSpent = step.actions.length === 0 && places.every(({ from, to, returning }) => from === to && returning === "");
+  if (isSpent && places.some((place) => survey.isReworded(place))) return "someone else has since moved or deleted its words";
+  for (const place of places) {
     if (place.returning !== "" && survey.isOrphaned(place)) return "someone else has since moved or deleted the text around it";
     if (place.returning !== "" && survey.isTaken(place)) return "other words have since been written in its place";
     if (place.returning !== "" && survey.joinsOtherWord(place)) return "someone else has since changed the rest of its word";
