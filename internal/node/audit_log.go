@@ -32,8 +32,8 @@ func (n *Node) openOwnRecords(disk kv.Disk) (err error) {
 func (n *Node) peersForAudit() (peers []audit.Peer) {
 	now := n.clock.Now()
 	for _, c := range n.directory.Peers() {
-		if c.Up(now) && !c.Foreign() && !c.News().Failing { // One whose disk hangs answers probes, and nothing that is asked of its log.
-			peers = append(peers, audit.Peer{Name: c.ID, Site: n.sites[c.Site]})
+		if c.Up(now) && !c.Foreign() {
+			peers = append(peers, audit.Peer{Name: c.ID, Site: n.sites[c.Site], Failing: c.News().Failing})
 		}
 	}
 	return peers

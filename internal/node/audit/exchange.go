@@ -66,8 +66,12 @@ func (l *Log) askNext() {
 	if len(peers) == 0 {
 		return
 	}
-	unheard := slices.DeleteFunc(slices.Clone(peers), l.drained.has)
-	if len(unheard) > 0 {
+	for _, p := range peers {
+		if p.Failing && !l.drained.has(p) {
+			l.ask(p.Name)
+		}
+	}
+	if unheard := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !l.awaits(p) }); len(unheard) > 0 {
 		peers = unheard
 	} else {
 		l.noteDrained(peers)
@@ -76,11 +80,15 @@ func (l *Log) askNext() {
 	l.ask(peers[l.asks%len(peers)].Name)
 }
 
-// noteDrained is for when all the nodes that answer have sent all that they have.
+func (l *Log) awaits(p Peer) bool { return !p.Failing && !l.drained.has(p) }
+
+// noteDrained is for when no node that answers is awaited.
 func (l *Log) noteDrained(peers []Peer) {
 	sites := map[string]bool{l.config.Site: true}
 	for _, p := range peers {
-		sites[p.Site] = true
+		if l.drained.has(p) {
+			sites[p.Site] = true
+		}
 	}
 	l.heardEverySite = l.heardEverySite || len(sites) == mesh.Sites
 	if l.heardEverySite {
@@ -99,7 +107,7 @@ func (l *Log) MayLack() bool { return l.mayLack.Load() }
 
 // Current reports whether this process has caught up, and has fetched what each node that it now hears did while they were apart.
 func (l *Log) Current() bool {
-	return l.isCaughtUp() && !slices.ContainsFunc(l.config.Peers(), func(p Peer) bool { return !l.drained.has(p) })
+	return l.isCaughtUp() && !slices.ContainsFunc(l.config.Peers(), l.awaits)
 }
 
 func (l *Log) isCaughtUp() bool {

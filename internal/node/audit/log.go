@@ -79,14 +79,18 @@ type Config struct {
 	Site string
 	Disk kv.Disk
 	Send func(to string, message []byte)
-	// Peers lists the other nodes that answer, but for those whose disks are failing.
+	// Peers lists the other nodes that answer.
 	Peers func() []Peer
 	// HasRoom reports whether the disk has so many bytes free, above its reserve. It must not block.
 	HasRoom func(bytes int64) bool
 }
 
 // Peer is another node.
-type Peer struct{ Name, Site string }
+type Peer struct {
+	Name, Site string
+	// Failing says that its disk is full or hangs. It is still asked, but not waited for, since it may answer only probes.
+	Failing bool
+}
 
 // Log is one node's copy. It is safe for concurrent use.
 type Log struct {

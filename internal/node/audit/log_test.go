@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,6 +68,8 @@ type network struct {
 	mu   sync.Mutex
 	logs map[string]*Log
 	cut  string
+
+	failing atomic.Bool // every node says so of its disk
 }
 
 func run(t *testing.T, scenario func(*network)) {
@@ -97,7 +100,7 @@ func (n *network) start(site string, contents *kvtest.Disk) {
 	}
 	peers := func() (peers []Peer) {
 		for _, name := range slices.Sorted(maps.Keys(n.reach(site))) {
-			peers = append(peers, Peer{name, name})
+			peers = append(peers, Peer{name, name, n.failing.Load()})
 		}
 		return peers
 	}
@@ -546,6 +549,18 @@ func TestEachCredentialOfOneLoginIsListedOnce(t *testing.T) {
 			if listed, _, _ := l.Credentials("", 10); len(listed) != 2 || listed[0].Role == listed[1].Role {
 				n.Errorf("%s lists %+v", site, listed)
 			}
+		}
+	})
+}
+
+func TestNodesThatAreShortOfRoomAreStillAsked(t *testing.T) {
+	run(t, func(n *network) {
+		n.failing.Store(true)
+		n.act("b", 1)
+		n.start("a", kvtest.NewDisk())
+		time.Sleep(3 * time.Second)
+		if len(n.lines("a")) != 1 || !n.logs["a"].Current() {
+			n.Errorf("a node that has started has %v", n.lines("a"))
 		}
 	})
 }
