@@ -202,18 +202,16 @@ func TestAnotherReplaceUnderAUsedIDIsNoRetry(t *testing.T) {
 	}
 }
 
-func TestACutOffSiteGivesALegalHoldMarkedStale(t *testing.T) {
+// Clients of release 0.3 take no notice of a mark there, and would say that a document is not held.
+func TestACutOffSiteGivesNoStaleLegalHold(t *testing.T) {
 	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	n, hold := f.Nodes[0], "/v1/docs/deal/legal-hold"
 	f.write(n, "deal", "Terms.")
 	f.definitely(n, f.admin, "PUT "+hold, "", 200)
 	f.Isolate(f.Nodes[:1], lab.Reset)
-	f.eventually("a stale hold", func() bool {
-		return strings.Contains(f.once(n, f.admin, "GET "+hold, "").body, `"held":true,"stale":true`)
-	})
-	if a := f.once(n, f.admin, "GET "+hold+"?fresh=true", ""); a.StatusCode != 503 {
-		t.Errorf("a fresh read gets %d", a.StatusCode)
+	if a := f.once(n, f.admin, "GET "+hold, ""); a.StatusCode != 503 {
+		t.Errorf("a read gets %d", a.StatusCode)
 	}
 }
 

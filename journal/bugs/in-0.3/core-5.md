@@ -1,16 +1,17 @@
-# core-5: a cut-off site answered 503 to a plain read of a legal hold
+# core-5: a cut-off site answers 503 to a plain read of a legal hold
 
 ## How it showed
-Found by a tester of the core. The other settings were given, marked stale.
+Found by a tester of the core. The other settings are given, marked stale, and the API's page said the same of this one.
 
 ## Cause
-The read was always fresh.
+That read is always fresh, on purpose. The page left that out.
 
 ## Fix
-It is still fresh whenever the site can be. Otherwise it is marked stale, unless it has `fresh=true`.
+The page now says so.
 
-## Cost
-None. An erasure is checked against the hold where it is decided.
+## What failed
+A first fix gave the hold marked stale. Another tester showed that `quillmesh legal-hold` then called a held document not held, where it had failed over and been right. Clients of release 0.3 would always do so. That is worse than a 503, so it was undone.
+The script that first showed this still gets its 503.
 
 ## Tests
-`TestACutOffSiteGivesALegalHoldMarkedStale`.
+`TestACutOffSiteGivesNoStaleLegalHold`.
