@@ -18,10 +18,11 @@ func TestAShareThatOnlyItsWitnessHasIsVoidOnceItsMakerIsRevoked(t *testing.T) {
 	if a := f.once(asker[0], f.as("leaver", auth.Administrator, "*"), "PUT /v1/docs/merger/shares/s1", `{"name":"friend","role":"editor"}`); a.StatusCode != 503 {
 		t.Fatal("setting up: the share gets", a.StatusCode)
 	}
-	f.Isolate(witness, lab.Reset)
+	f.Isolate(witness, lab.Blackhole) // A reset is made one direction at a time, and would let a connection through meanwhile.
 	f.Cut(third, asker, lab.Reset)
 	f.HealBetween(third, asker)
 	f.revoke(third[0], "leaver")
+	f.Isolate(witness, lab.Reset)
 	f.Heal()
 	for _, n := range f.Nodes {
 		f.freshText(n, "merger")
