@@ -49,7 +49,7 @@ A new comment is now [a key of its characters' looks](../suggested-structure.md#
 Past 32 keys on one character, a comment went by pins and witnesses as before. It now borrows the keys of the comments that are there, and has one of its own only where there is none: its characters are those between its two pins with any of those keys.
 That is exact, and adds nothing to a crowded look (`TestAnyNumberOfCommentsOnTheSameWordsKnowTheirOwnCharacters`). Nothing writes witnesses any more.
 
-An older comment that lacks a witness for each character still goes by a search for its words, which can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestUnfixableAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
+An older comment that lacks a witness for each character still goes by a search for its words, which can err either way: someone may have inserted one of the same words, or left only a few letters amid their own. `TestBugAVeryLongCommentTakesAnothersWordForItsOwn` shows the first.
 A conversion gives one key to all that then lies in such comments, so nothing that is typed later can keep one alive. Plain text has no conversion.
 
 - A pin for each character of any range was tried on 3 million characters. One comment then weighed 49 MB, and took 0.4 s to merge and 0.16 s to list.

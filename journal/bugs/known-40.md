@@ -27,7 +27,7 @@ The shard may move back to such a copy. It is then like a replica that has heard
 If the shard moves back, that site goes on counting the erased documents among its places, as after [a crash](known-7.md).
 
 ## Still open
-While the refill is unfinished and another site is away or refilling too, a damaged store stays, with any erased text in it. `TestUnfixableStoreThatWasSetAsideKeepsErasedText` has both other sites down, and still fails.
+While the refill is unfinished and another site is away or refilling too, a damaged store stays, with any erased text in it. `TestBugStoreThatWasSetAsideKeepsErasedText` has both other sites down, and still fails.
 
 No fix can both erase and keep the rest. Every shard that can be read whole has been carried into the new store already, so the damaged one matters only for the others.
 There, a block that fails its checksum, or a log or manifest that cannot be followed, may hold erased words or the last copy of another document's edit, or both. Its keys cannot be trusted to say which.

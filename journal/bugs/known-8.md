@@ -45,6 +45,6 @@ With security on, both now go by the name that is listed (`Reader.MarkNames`). A
 An independent check found that the mark went after a restore, as it did after clearing the formatting: both cover the layer, and the next change of structure removed it as useless.
 Such a layer is now kept while it has any words (`TestWordsThatWereAcceptedInFormat8KeepTheMarkUnderOtherFormatting`, in docx).
 
-**Still open** if neither character is left to give the name (`TestUnfixableTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone`), or if a build of format 8 had removed the layer after its formatting was cleared.
+**Still open** if neither character is left to give the name (`TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone`), or if a build of format 8 had removed the layer after its formatting was cleared.
 The text cannot tell then. The file's "alice" wrote "not " and both ends were deleted; or the file's "carol" did, the colleague alice retyped "ot", and both ends were deleted. Both leave the same pins and the same names, and only the first must be marked.
 Marking every name between the pins would call a colleague's correction the file's. The history could tell the two apart until it expires, by a search for each such insertion at each read; that has not been built.

@@ -36,10 +36,10 @@ The document could go back to its earlier text, and take edits again. But its re
 That needs an entry which winds one document back at every site, with its window, history and index.
 
 ## Still open: the ledger rows and IDs
-`TestUnfixableAnOverrideGivesUpALedgerRowThatTheLastSiteHadNotCopied` shows a day with 10 tokens spent, and an empty ledger. `spent` is right, so nothing is overspent.
+`TestBugAnOverrideGivesUpALedgerRowThatTheLastSiteHadNotCopied` shows a day with 10 tokens spent, and an empty ledger. `spent` is right, so nothing is overspent.
 
 An ID is now [looked for in the document's history](override-new-2.md#the-history-has-the-ids), so a retry or a repeated decision gets its first answer wherever the survivor had copied that.
-`TestUnfixableARepeatedDecisionThatTheHistoryLacksTooIsRefused` shows what is left: the text was copied as an image, which has neither the ID nor the verdict.
+`TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused` shows what is left: the text was copied as an image, which has neither the ID nor the verdict.
 
 No fix can keep them all. The survivor was away when those edits were made, and a snapshot brings only their sum. Until it has copied the records, each ID and its cost are only on the two disks that are lost.
 

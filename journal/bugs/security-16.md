@@ -22,4 +22,4 @@ A copy that takes longer than that fails if something is erased meanwhile, or a 
 Still open from known-40: a `damaged-*` folder, and a moved shard's old copy, until the site has a full copy.
 
 ## Independent check
-`TestUnfixableStoreThatWasSetAsideKeepsErasedText` (long) is for the `damaged-*` folder.
+`TestBugStoreThatWasSetAsideKeepsErasedText` (long) is for the `damaged-*` folder.

@@ -14,11 +14,14 @@ func TestDiskSaveSucceedsOnlyWithACopyThatCanBeRestored(t *testing.T) {
 	r := stage(t, 1)
 	n := r.nodes[1]
 	r.create("lease", r.clauses(20000))
+	for try := 0; try < 30 && !r.at(get("read", "ann", "lease", "?fresh=true&local=true"), n).ok(); try++ {
+		time.Sleep(time.Second)
+	}
 	time.Sleep(2 * time.Second)
 	r.end(n, syscall.SIGTERM)
 	files := must(filepath.Glob(filepath.Join(r.data(n), "store/files/*")))
 	if len(files) == 0 {
-		t.Skip("the paste has no file of its own")
+		t.Fatal("the paste has no file of its own")
 	}
 	for _, file := range files[:1] {
 		content := must(os.ReadFile(file))

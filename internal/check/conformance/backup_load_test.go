@@ -40,7 +40,9 @@ func TestAFullBackupHasTheShardsThatLoadMoves(t *testing.T) {
 
 // The same with no operator: a document gets busy between the copies, and every site moves its quiet neighbours away.
 func TestAFullBackupBesideABusyDocumentRestoresOnEmptyDisks(t *testing.T) {
-	c := labtest.Start(t, lab.Config{Nodes: 2, Delays: &lab.Delays{}, DirectInSite: true})
+	// In this build a twentieth of the usual load is enough, so that the shards move on a slow machine too.
+	build := labtest.Plant(t, "node/placement/load.go", "loadUnit   = 500", "loadUnit = 25")
+	c := labtest.Start(t, lab.Config{Binary: build(t), Nodes: 2, Delays: &lab.Delays{}, DirectInSite: true})
 	awaitFullCopies(t, c.Nodes)
 	docs := signedDocuments(t, c.Nodes[0], 200)
 	first, second := c.Nodes[:3], c.Nodes[3:]
@@ -62,7 +64,7 @@ func TestAFullBackupBesideABusyDocumentRestoresOnEmptyDisks(t *testing.T) {
 	began, moved := time.Now(), []string(nil)
 	for number := 0; len(moved) == 0; {
 		if time.Since(began) > 40*time.Second {
-			t.Skip("no shard moved, so this machine is too slow for the test")
+			t.Fatal("no shard moved")
 		}
 		base := want(t, second[0], "GET /v1/docs/"+busy+"?to=0", "", "200").Version
 		for range 5 { // about 6,000 edits a second

@@ -11,6 +11,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -30,7 +31,6 @@ func TestAnEmptyRevertWhoseIDWasGivenUpIsNotCarriedOutAnew(t *testing.T) {
 		want(t, d.node, "POST "+d.path+"/revert", revert, "200")
 		d.replace("later", "due", "owed")
 	})
-	skipUnlessHistoryIsWhole(d)
 	a := retryFor(d.node, "POST "+d.path+"/revert", revert, 5*time.Second)
 	if a.status != 200 || !strings.Contains(a.body, `"duplicate":true`) || len(d.list("suggestions")) > 0 {
 		t.Errorf("the retry got %d %s", a.status, a.body)
@@ -45,12 +45,10 @@ func bury(d *remoteDoc) {
 	}
 }
 
-// The site that is left may have copied the records or the history in time. The retry is then a duplicate.
 func TestAnEmptyRevertThatTheHistoryLacksTooIsNotCarriedOutAnew(t *testing.T) {
 	revert := strings.Replace(revertRogue, "rogue", "later", 1)
-	d := giveUpIDs(t, func(*remoteDoc) {}, func(d *remoteDoc) {
+	d := giveUpIDsAndHistory(t, func(*remoteDoc) {}, func(d *remoteDoc) {
 		want(t, d.node, "POST "+d.path+"/revert", revert, "200")
-		bury(d)
 	})
 	d.replace("other", "The", "This")
 	time.Sleep(time.Second)
@@ -65,13 +63,12 @@ func TestAnEmptyRevertThatTheHistoryLacksTooIsNotCarriedOutAnew(t *testing.T) {
 	want(t, d.node, "POST "+d.path+"/suggestions/ann:2~1/accept", "", "200")
 }
 
-func TestUnfixableARepeatedDecisionThatTheHistoryLacksTooIsRefused(t *testing.T) {
-	known.RacyLimit(t, "override-new-1", "the repeat got 410")
-	d := giveUpIDs(t, func(d *remoteDoc) {
+func TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused(t *testing.T) {
+	known.Bug(t, "override-new-1", "the repeat got 410")
+	d := giveUpIDsAndHistory(t, func(d *remoteDoc) {
 		want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
 	}, func(d *remoteDoc) {
 		want(t, d.node, "POST "+d.path+"/suggestions/ann:1~1/reject", "", "200")
-		bury(d)
 	})
 	if a := retryFor(d.node, "POST "+d.path+"/suggestions/ann:1~1/reject", "", 5*time.Second); a.status != 200 {
 		t.Errorf("the repeat got %d %s", a.status, a.body)
@@ -84,7 +81,6 @@ func TestAnEmptyRevertSinceAFutureTimeIsNotCarriedOutAnew(t *testing.T) {
 		want(t, d.node, "POST "+d.path+"/revert", revert, "200")
 		d.replace("other", "due", "owed")
 	})
-	skipUnlessHistoryIsWhole(d)
 	if a := retryFor(d.node, "POST "+d.path+"/revert", revert, 5*time.Second); !strings.Contains(a.body, `"duplicate":true`) {
 		t.Errorf("the retry got %d %s", a.status, a.body)
 	}
@@ -100,7 +96,7 @@ func TestAnEmptyRevertWithABaseThatTheHistoryLacksIsNotCarriedOutAnew(t *testing
 
 func retryABuriedRevert(t *testing.T, withBase bool) {
 	var revert string
-	d := giveUpIDs(t, func(*remoteDoc) {}, func(d *remoteDoc) {
+	d := giveUpIDsAndHistory(t, func(*remoteDoc) {}, func(d *remoteDoc) {
 		fields := object{"id": "ann:1", "author": "rogue", "since": time.Now().Add(48 * time.Hour)}
 		if withBase {
 			fields["base"] = d.version()
@@ -108,7 +104,6 @@ func retryABuriedRevert(t *testing.T, withBase bool) {
 		revert = toJSON(fields)
 		want(t, d.node, "POST "+d.path+"/revert", revert, "200")
 		d.replace("other", "due", "owed")
-		bury(d)
 	})
 	d.replace("other", "The", "This")
 	if a := retryFor(d.node, "POST "+d.path+"/revert", revert, 5*time.Second); a.status != 410 && !strings.Contains(a.body, `"duplicate":true`) {
@@ -141,7 +136,6 @@ func TestRetriesWhoseIDsWereGivenUpGetTheirFirstAnswers(t *testing.T) {
 		want(t, d.node, "POST "+d.path+"/revert", revertRogue, "200")
 		want(t, d.node, "POST "+d.path+"/suggestions/ann:1~1/reject", "", "200")
 	})
-	skipUnlessHistoryIsWhole(d)
 	text := d.text()
 	for _, retry := range []struct {
 		path, body string
@@ -195,16 +189,39 @@ func TestASuggestionWhoseVerdictWasGivenUpStaysOutdated(t *testing.T) {
 	if a := retryFor(d.node, "POST "+d.path+"/suggestions/dan:1/accept", "", 10*time.Second); a.outcome() != "409 outdated" {
 		t.Errorf("an accept got %d %s", a.status, a.body)
 	}
-	skipUnlessHistoryIsWhole(d)
 	if a := retryFor(d.node, "POST "+d.path+"/edits", rewrite, 10*time.Second); !strings.Contains(a.body, `"state":"outdated"`) {
 		t.Errorf("the retry got %d %s", a.status, a.body)
 	}
 }
 
-// giveUpIDs has a document, which rogue has edited, prepared, and then acted on while a site is away. That site returns by a snapshot and copies the text.
-// The other two disks are lost before it has the dedup records, unless it is quick, and it is overridden.
+// giveUpIDs has a document, which rogue has edited, prepared, and then acted on while a site is away. That site returns by a snapshot,
+// and copies the text and its history. The other two disks are lost before it has the dedup records, and it is overridden.
 func giveUpIDs(t *testing.T, prepare, act func(*remoteDoc)) *remoteDoc {
-	c, v, k, n := startFallible(t, lab.Config{})
+	return overrideWithout(t, "IDs", prepare, act)
+}
+
+func giveUpIDsAndHistory(t *testing.T, prepare, act func(*remoteDoc)) *remoteDoc {
+	return overrideWithout(t, "IDs and history", prepare, func(d *remoteDoc) { act(d); bury(d) })
+}
+
+// withholding is planted in a build, so that a process ignores requests for what its variable WITHHOLD names.
+var withholding = []labtest.Change{
+	{File: "core/replica/replica.go", From: "import (", To: `import ("os"`},
+	{File: "core/replica/replica.go", From: "m, err := decodeMessage(data)", To: `m, err := decodeMessage(data)
+		if err == nil && data[0] == isArchiveRequest && os.Getenv("WITHHOLD") != "" { return nil }`},
+	{File: "core/transfer/donor.go", From: "import (", To: `import ("os"; planted "quillmesh.dev/quillmesh/internal/mesh"`},
+	{File: "core/transfer/donor.go", From: "begin(m *pb.ChunkRequest) *serving {", To: `begin(m *pb.ChunkRequest) *serving {
+		if m.Need == uint32(planted.ForHistory) && os.Getenv("WITHHOLD") == "IDs and history" { return nil }`},
+}
+
+func overrideWithout(t *testing.T, withheld string, prepare, act func(*remoteDoc)) *remoteDoc {
+	withhold, copiesHistory := "WITHHOLD="+withheld, withheld == "IDs"
+	c, v, k, n := startFallible(t, lab.Config{Binary: labtest.PlantAll(t, withholding...)(t), Prepare: func(n *lab.Node) error {
+		if n.Site != lab.Northmoor {
+			n.Env = append(slices.Clone(n.Env), withhold)
+		}
+		return nil
+	}})
 	lost, away := lab.Group{v, k}, lab.Group{n}
 	d := plainDoc(t, v, "The fee is due.")
 	d.replace("rogue", "fee", "fine")
@@ -217,28 +234,31 @@ func giveUpIDs(t *testing.T, prepare, act func(*remoteDoc)) *remoteDoc {
 	fillLog(t, v, mesh.ShardOf(d.path[len("/v1/docs/"):]))
 
 	c.HealBetween(lost, away)
-	c.Slow(lost, away, 150*time.Millisecond)
-	want(t, n, "GET "+d.path+"?after="+d.version(), "", "200")
-	time.Sleep(100 * time.Millisecond)
+	hasHistory := func(at *lab.Node) bool {
+		const passedOn = "quillmesh_requests_passed_on_total"
+		before := metricOf(at, passedOn)
+		return strings.Contains(tryAsk(at, "GET "+d.path+"/history", "").body, `"herald"`) && metricOf(at, passedOn) == before
+	}
+	want(t, n, "GET "+d.path+"?local=true&after="+d.version(), "", "200")
+	eventually(t, "the history be copied", func() bool { return !copiesHistory || hasHistory(n) })
+	if statusOf(n).Backfilled {
+		t.Fatal("the returning site lacks nothing")
+	}
 	must(t, lost.Wipe())
-	c.Heal()
+	for _, n := range lost {
+		n.Env = slices.DeleteFunc(n.Env, func(variable string) bool { return variable == withhold })
+	}
 	must(t, lost.Start())
 	eventually(t, "the override end the wait", func() bool {
 		ask(t, n, "POST /v1/admin/override", fmt.Sprintf(`{"site":%q}`, v.Site))
 		return v.Ready(t.Context()) && statusOf(v).Backfilled && statusOf(n).Backfilled
 	})
-	if a := retryFor(v, "GET "+d.path+"?fresh=true", "", 5*time.Second); a.status != 200 {
-		t.Skipf("the text was given up too: %s", a.body)
+	want(t, v, "GET "+d.path+"?fresh=true", "", "200")
+	want(t, v, "GET "+d.path+"/history", "", "200")
+	if hasHistory(v) != copiesHistory {
+		t.Fatalf("the donors withheld %s, and the history is whole: %v", withheld, !copiesHistory)
 	}
 	return d
-}
-
-// skipUnlessHistoryIsWhole seldom skips. A small document's history is copied with its text, unless a stall has made an image seem worth writing.
-func skipUnlessHistoryIsWhole(d *remoteDoc) {
-	a := retryFor(d.node, "GET "+d.path+"/history", "", 5*time.Second)
-	if a.status == 200 && !strings.Contains(a.body, `"herald"`) {
-		d.t.Skipf("some history was given up too: %s", a.body)
-	}
 }
 
 // fillLog writes so much in a shard that its earlier entries leave the log, and their records the memory.

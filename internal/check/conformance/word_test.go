@@ -90,9 +90,7 @@ func TestAnEditOfABoundContentControlSurvivesTheExport(t *testing.T) {
 
 func TestAnExportKeepsACrossReferenceThatSomeoneCorrected(t *testing.T) {
 	file, err := os.ReadFile("../../formats/docx/testdata/docxodus-contract-xrefs.docx")
-	if err != nil {
-		t.Skip(err)
-	}
+	must(t, err)
 	n := nearCluster(t).Nodes[0]
 	offsetAfter := func(d *remoteDoc, words string) int {
 		before, _, _ := strings.Cut(d.text(), words)

@@ -32,16 +32,10 @@ func RacyBug(t *testing.T, name, symptom string) {
 	expect(t, name, symptom, true)
 }
 
-// Limit is Bug for what no build can fix, because the facts no longer exist. docs/limits.md describes each.
+// Limit is Bug for what no build can fix. docs/limits.md describes each.
 func Limit(t *testing.T, name, symptom string) {
 	t.Helper()
 	expect(t, name, symptom, false)
-}
-
-// RacyLimit is Limit for a test that may pass by chance.
-func RacyLimit(t *testing.T, name, symptom string) {
-	t.Helper()
-	expect(t, name, symptom, true)
 }
 
 func expect(t *testing.T, name, symptom string, mayPass bool) {

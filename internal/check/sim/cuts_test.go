@@ -92,3 +92,10 @@ func TestADeciderThatBeginsViewAfterViewAndWorksInNoneLosesItsRole(t *testing.T)
 		}
 	}
 }
+
+// This seed found that case. Any change to the messages may move it.
+func TestTheStartOfACrashLoopHoldsUpNoGuardedEdit(t *testing.T) {
+	if err := besideAnAilingSite(sealSeeds+285, nil); err != nil {
+		t.Error(err)
+	}
+}

@@ -33,7 +33,7 @@ func (s *scenario) do(format string, args ...any) {
 
 // expectOneTrip makes a lone edit at each of some sites, and times it at the others.
 func (s *scenario) expectOneTrip(sites mesh.SiteSet) {
-	margin := 3*s.setup.Tuning.Beat + 6*time.Millisecond // and two syncs, and a mark
+	margin := 3*s.setup.Tuning.Beat + 3*time.Millisecond // for the push, the syncs and the vote
 	for from := range sites.All() {
 		s.run(time.Second + s.upTo(time.Second))
 		before, sentAt := s.sites[from].process.hosted[0].AppliedTo(scenarioDoc)[from], s.now

@@ -93,8 +93,8 @@ func TestCommentsThatOverlapLoseTheirWordsOneByOne(t *testing.T) {
 	}
 }
 
-func TestUnfixableAVeryLongCommentTakesAnothersWordForItsOwn(t *testing.T) {
-	known.Limit(t, "known-18", "all its words are gone")
+func TestBugAVeryLongCommentTakesAnothersWordForItsOwn(t *testing.T) {
+	known.Bug(t, "known-18", "all its words are gone")
 	if got := afterAll(strings.Repeat(invoiced, 40)); got != "" {
 		t.Errorf("all its words are gone, and the comment is on %q", got)
 	}

@@ -249,8 +249,8 @@ func TestWordsThatWereAcceptedInFormat8KeepTheMarkUnderOtherFormatting(t *testin
 	o.want("the passages", o.signed(0, len(o.Text(0))), "alice [Word](not )")
 }
 
-func TestUnfixableTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone(t *testing.T) {
-	known.Limit(t, "known-8", "the passages")
+func TestBugTheMiddleOfAnInsertionThatWasAcceptedInFormat8HasNoMarkOnceBothEndsAreGone(t *testing.T) {
+	known.Bug(t, "known-8", "the passages")
 	o := openOldImport(t)
 	o.acceptInFormat8()
 	o.replaceAs("bob", "not ", "", 3)

@@ -207,14 +207,16 @@ func TestReadOutlivesAKillInTheAuditLog(t *testing.T) {
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	n := f.Nodes[0]
 	f.write(n, "acme", secret)
-	time.Sleep(200 * time.Millisecond) // No write of earlier records is to come, which would take this one along.
-	began := time.Now()
-	f.definitely(n, f.as("mallory", auth.Reader, "*"), "GET /v1/docs/acme", "", 200)
-	if time.Since(began) >= essentialWait {
-		t.Skip("the disk is so slow that the read may have gone on without its record")
-	}
+	reader := "mallory"
+	labtest.Stage(t, "the disk is quick enough for a read to wait for its record", func() bool {
+		time.Sleep(200 * time.Millisecond) // No write of earlier records is to come, which would take this one along.
+		reader += "x"                      // Each name's first opening has a record of its own.
+		began := time.Now()
+		f.definitely(n, f.as(reader, auth.Reader, "*"), "GET /v1/docs/acme", "", 200)
+		return time.Since(began) < essentialWait
+	})
 	f.must(n.Restart())
-	if f.definitely(n, f.admin, "GET /v1/admin/audit?who=mallory&action=open", "", 200).body == "" {
+	if f.definitely(n, f.admin, "GET /v1/admin/audit?action=open&who="+reader, "", 200).body == "" {
 		t.Error("mallory read the document just before the kill, and the audit log has no opening")
 	}
 }

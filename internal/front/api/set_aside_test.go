@@ -16,9 +16,9 @@ import (
 )
 
 // A store that was set aside may hold the last copy of something, so it is kept until its site has been refilled, or both others are sound.
-func TestUnfixableStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
+func TestBugStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
 	t.Parallel()
-	known.RacyLimit(t, "known-40", "still has the erased text")
+	known.Bug(t, "known-40", "still has the erased text")
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	n := f.Nodes[0]
 	f.write(n, "acme", secret)
@@ -27,6 +27,8 @@ func TestUnfixableStoreThatWasSetAsideKeepsErasedText(t *testing.T) {
 	f.Nodes.Kill()
 	aside, err := store.SetAside(n.Data)
 	f.must(err)
+	// The node may have cleaned its disk just before the kill, but could not have cleaned a table that it cannot read.
+	f.must(os.WriteFile(filepath.Join(aside, "999999.sst"), []byte(secret), 0o600))
 	f.must(n.Start())
 	holding := func() (found string) {
 		filepath.WalkDir(aside, func(path string, _ fs.DirEntry, _ error) error {

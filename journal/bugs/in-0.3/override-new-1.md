@@ -5,4 +5,4 @@ Still open, as [before](../override-new-1.md). We read what it would take to mak
 An edit in a history has its ID, its tokens and a wall time. A row also needs the pool's day, what kind of charge it was, and the entry's place in its log, by which the archive is ordered and copied.
 Near midnight or under a wrong clock the day would be a guess. So such rows need a table and a transfer of their own, and a way to say that they are doubtful.
 
-`TestUnfixableAnOverrideGivesUpALedgerRowThatTheLastSiteHadNotCopied` shows the short ledger.
+`TestBugAnOverrideGivesUpALedgerRowThatTheLastSiteHadNotCopied` shows the short ledger.
