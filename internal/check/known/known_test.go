@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var markName = regexp.MustCompile("`([a-z-]+-[0-9]+)`")
+var markName = regexp.MustCompile("`([a-z-]+-[0-9]+|K[0-9]+)`")
 
 func TestTheKnownIssuesAreThoseThatTestsShow(t *testing.T) {
 	wantDescribed(t, `known\.(?:Racy)?Bug\(\s*\w+, |knownBug\(\s*`, "README.md", "## Known issues")
