@@ -8,6 +8,8 @@ so for how things stand read [the architecture](../docs/architecture.md) and [pe
 Entries from before the rebuild use words that 0.1 coined, such as *meeting*, *card* and *heir*. [This table](words.md) gives today's word for each.
 The *testers*, *reviewers* and *independent checks* in these entries were models that had not written the code in question, and not people.
 
+[The state of the bugs](bugs/README.md) lists what is fixed, what is open and what to do next.
+
 **A decision still stands unless its line says otherwise.** *Partly replaced* names the part that has gone, and what took its place; the rest of that entry stands.
 *Record* marks measurements or a check of one build. The fixes that it led to stand, but its figures are that build's alone.
 
