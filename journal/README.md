@@ -221,6 +221,7 @@ The *testers*, *reviewers* and *independent checks* in these entries were models
 - [The check of sheets](check-of-sheets.md): upgrades from 0.2, random work under faults, bad slices and the page, with five finds. *Record.*
 - [The check of marks and history](check-of-marks-and-history.md): 14,201 lists of conflicts against an oracle, under faults, purging and upgrades, with six finds. *Record.*
 - [Tests that changed with sheets](changed-tests-of-sheets.md): an independent reading, with two regressions mended and three marked as open. *Record.*
+- [Tests that were eased in 0.3](changed-tests-of-0.3.md): an independent reading, what was put back, and the tests that could skip. *Record.*
 - [The second security review](security-review-2.md): sign-on, the gateway, Word files and reviewing, and requests of a hundred bytes that took gigabytes. *Record.*
 - [How long the tests take](test-time.md): the race detector only where goroutines meet, and a flake that was a sign-in which never closed.
   **Partly replaced:** its stages, by [one queue](test-queue.md).
