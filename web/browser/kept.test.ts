@@ -101,8 +101,11 @@ test("settling a conflict with the original gives back its formatting, its link 
   const was = await doc.paragraphs();
   const [ada, bo] = await doc.openForBoth(t);
   await Promise.all([ada, bo].map((lawyer) => lawyer.select("The ", "Buyer1 pays the price")));
-  await Promise.all([ada.type("Seller waits"), bo.type("end")]);
-  await Promise.all([ada.saved(), bo.saved(), ada.sees("end")]);
+  ada.goOffline();
+  await Promise.all([ada.page.keyboard.insertText("Seller waits"), bo.page.keyboard.insertText("end")]);
+  await bo.saved();
+  ada.goOnline();
+  await Promise.all([ada.saved(), ada.page.getByRole("button", { name: "Compare" }).waitFor()]);
   for (const button of ["Conflicts", "Use this", "Settle"]) await ada.click(button);
   await ada.page.getByText("No conflicts are left").waitFor();
   await eventually(async () => assert.deepEqual([await doc.paragraphs(), await doc.toCheck(), await doc.conflicts()], [was, [], []]));
