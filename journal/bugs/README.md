@@ -22,6 +22,12 @@ One judged 330,000 requests under 333 faults against about 45 of the 136 promise
 Each group of fixes then had a new tester, who also read its changed tests: `copies`, `again`, `files`, `typing`, `stores` and `later`. Many of their finds came from our fixes.
 A secure cluster was upgraded from 8f8b22d4 one node at a time under load, on three nodes and on six, with the same answers at every node.
 
+A last independent check read the arguments for "no bug", and the changed tests that nobody else had read. It found those as strict, but for three:
+
+- Two cases of the gateway now expect a refusal after an opening event to be free. That is clients-1, and reasoning that shows nothing before such a refusal goes uncharged.
+- A replaced test of the gateway had lost its check that the caller gets an error. That is put back.
+- known-40's test now plants the erased text itself, so it shows only that the folder is kept.
+
 **Not run:** `make mutants`, `make model`, `make word` as a whole, and the other suites of F9. Neither Word nor a real provider was tried.
 The new rules for old copies, replaced processes and void changes were tested in the simulator and on real processes, but were not modelled first.
 
@@ -122,6 +128,9 @@ The new waits and refusals are the changelog's [upgrade steps](../../CHANGELOG.m
 - Backspace behind a picture's or hidden words' tag deletes the character before the tag.
 - Leads not taken: "£" in the Symbol font is pasted as "£"; offline Replace in unsaved bold.
 - Faults and the new tests ran in Chromium only. rounds.test.ts has no Suggest mode, pending words or reverts (random.test.ts suggests).
+- page-10 --control exited 2 once, on crowded cores, with its output not kept. Run again alone it exited 0.
+- Go: sheet, structure/{operation,read,stored} and review ran whole; only the note tests of conformance's reverts and a few of docx ran (a wider run hit our own time limit). The simulator was not run after page-7 and page-12 changed internal/core.
+- The tests for the second tester's finds were not run on the build before their fixes; the tester's scripts showed those.
 
 ## Leaks and unseen changes in Word files
 
@@ -210,7 +219,7 @@ Seen to fail on 8f8b22d4: the tests of the leaks, disks-4, deal-3 to -7, the fie
 | K14 | A | open | core/history: TestBugARevertDoublesWordsThatWereRetypedToOneSide | Not attempted. |
 | K13 | A | open | core/history: TestBugTheHistoryNamesInnocentRivalsOfAnOldSuggestion | Not attempted. |
 | K7 | A | fixed | TestTheNotesOfASuggestionFollowItInTheFile | Notes follow a suggested move or copy in the file. Columns stay a comment, and bookmarks stay behind in Word. The count of 274 was not run again. |
-| K6 | C | no bug | none for the large case | 503 means "unknown", and a retry gets 200. A second try under a new ID now changes nothing. Our judgement; not run again. |
+| K6 | C | no bug | none for the large case | 503 means "unknown", and a retry gets 200. A second try under a new ID now changes nothing. An independent check ran it, and agreed. |
 | K4 | C | open | TestBugATableAtTheEndOfACellLeavesAnEmptyParagraph | Not attempted. |
 | connectors-11 | A | fixed | core/sheet: TestASuggestedMoveTakesAlongWhatItsWordsHaveBeenGivenSince; Outlast | A suggested move takes later looks, comments and notes along. A guarded one is outdated. |
 | files-1 | A | fixed | TestWhatTheirTypedReferenceMeansComesAndGoesWithItsWords | Caused by our fix. The record comes and goes with their words. |
@@ -270,7 +279,7 @@ Seen to fail on 8f8b22d4: the tests of the leaks, disks-4, deal-3 to -7, the fie
 | access-9, -6, -8 | C | fixed | TestEachCredentialOfOneLoginIsListedOnce, TestAWallAndARevocationNameASiteThatIsCutOffAndCanBeAppliedThere, TestAnEditorWhoReadsEveryDocumentSeesTheLedger | |
 | known-40 | A | open | TestBugStoreThatWasSetAsideKeepsErasedText (as before) | Not attempted: erasing in time risks the last copy. |
 | groups-3 | C | fixed | TestANameIsTakenOnlyIfItsDocumentStillExists | 404 if the document is gone. |
-| core-5 | C | no bug (docs corrected) | TestACutOffSiteGivesNoStaleLegalHold | Our fix caused stores-3 and is undone. api.md now says that a legal hold is always fresh. **core-5.py still exits 1**: it expects the old page. |
+| core-5 | C | open | TestBugACutOffSiteGivesNoLegalHoldEvenToWhoeverAcceptsAStaleOne | Our fix caused stores-3 and is undone. api.md now says that a legal hold is always fresh. That is only a weaker promise. |
 | again-1 | B | fixed | TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut | A void bar bars nobody. |
 | again-3 | A | fixed | TestAnotherReplaceUnderAUsedIDIsNoRetry | Body, cost and exact words are compared. |
 | again-11 | B | fixed | TestASlowSiteKeepsNoRevocationFromBeingConfirmed | Dropped replicas are not waited for. A very slow site still costs 503 until it is dropped. |
@@ -395,10 +404,10 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 
 **Changed tests**
 
-- given_up_ids_test.go: a planted build withholds IDs (and history), where a 150 ms link and a sleep raced them. No skip; assertions unchanged. Each of its 9 tests passed or showed once. They now each build a planted program.
+- given_up_ids_test.go: a planted build withholds IDs (and history), where a 150 ms link and a sleep raced them. No skip; assertions unchanged. Each of its 9 tests passed or showed once. They now each build a planted program. The first build takes about 80 s on two crowded cores; the time added to CI was not measured.
 - TestAFullBackupBesideABusyDocument...: a planted load unit of 25 for 500; fails if no shard moves. TestASiteWhoseLoopHangs...: planted store without cache; fails instead of skipping.
 - TestReadOutlivesAKill..., known-40's test, TestDiskSaveSucceeds..., TestAnExportKeepsACrossReference...: staged, or fail instead of skipping.
-- stalls-4's two racy marks: narrower symptom (under 10 s), and a wrong text is fatal. NOT RUN after that (5 minutes on quiet cores).
+- stalls-4's two racy marks: narrower symptom (under 10 s), and a wrong text is fatal. NOT RUN TO THE END after that: one try outlasted the three minutes of the quiet lock.
 - trip_test.go: margin back from 6 ms to 3. TestABusyReceiver...: only split into helpers.
 
 **Noticed and left**
@@ -407,6 +416,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 - The simulator's network has no bandwidth, and does not drop repeated answers as real links do. On a modelled line of 5 MB/s without that dropping, a refill asked for the same 17 MB every 1.4 s and never ended. So any repeat that the links miss could be issue 56's 347 MB. Not traced.
 - docs/node-groups.md's limits still state parts of K18 and K35. limits.md keeps K40's rule (the contract's), the IDs that never expire, and the advice on replaced nodes.
 - TestBugTwoOldDisksLose... is a known.Limit under a TestBug name.
+- The black-box check reads the default export again; one run of 20 s (mix, seed 7) held.
 
 ## Not worked on
 

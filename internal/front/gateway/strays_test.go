@@ -118,7 +118,9 @@ func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnce(t *testing.T) {
 	atDesk(t, func(t *testing.T, d *desk) {
 		pool := unsurePool{&farPool{}}
 		d.pool = pool
-		d.call(OpenAI, `{"model":"m"}`)
+		if answer := d.call(OpenAI, `{"model":"m"}`).Body.String(); answer != errNoAnswer.Error() {
+			t.Errorf("the caller got %q", answer)
+		}
 		time.Sleep(time.Millisecond)
 		if owed, _ := pool.owed(); owed != 0 || d.memory.Used() != 0 {
 			t.Errorf("%d tokens and %d bytes are kept", owed, d.memory.Used())

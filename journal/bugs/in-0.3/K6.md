@@ -11,3 +11,5 @@
 **Options that lost.** Stopping the work with the request would refuse such a file for ever.
 
 **Test.** `TestDecisionsOutlastFurtherFilesAndReverts` receives one file under two IDs. The large case was not run again.
+
+An independent check agreed. On three real nodes, 20,000 changes got 503 and then 200, and further tries under new IDs added none. It did not try a slow import.

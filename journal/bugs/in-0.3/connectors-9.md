@@ -15,4 +15,4 @@ The refusal is right, as it is for the stored context of Responses: promise 10 n
 None.
 
 ## Tests
-None. It is no bug in the gateway.
+None. It is no bug in the gateway, and an independent check agreed.
