@@ -6,3 +6,4 @@
 - **Fix:** The same. It is a notice in every language, and never a change to the text.
 - **Cost:** The same.
 - **Test:** `TestAnyNewDateOrFileNameIsOneNoticeWithBothValues`.
+- **Still open (reply-field-2):** the notice counts as their untracked change, though their editor only brought the date up to date. `TestBugADateThatWasComputedInItalianIsListed` shows it.
