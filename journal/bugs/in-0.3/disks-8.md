@@ -22,3 +22,4 @@ One new call, which an earlier build refuses.
 
 ## Test
 `TestAHostThatWakesGivesItsOwnClientsNothingOlderThanItsSiteHasShown`.
+`TestBugAHostThatWakesCutOffFromItsNeighbourGivesAnOlderText` shows what is left. After a short stall, that read still says `"stale":false`.

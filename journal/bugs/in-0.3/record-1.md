@@ -17,3 +17,4 @@ One round trip for each forwarded edit just after a stall, or half a second if i
 
 ## Tests
 `TestAHostThatWakesDropsAnEditThatItsNeighbourGaveUp`.
+`TestBugAnEditThatTheNetworkHeldBackIsAppliedAfterItsRetryWasRefused` shows what is left, for a copy that the network holds back.
