@@ -18,3 +18,4 @@ One more read for such a 409.
 
 ## Tests
 `TestARetryUnderAnotherRealNameIsKnownThoughItsHistoryHasExpired`.
+`TestBugARetryUnderAnotherRealNameIsRefusedIfItsBaseOutlivesItsHistory` shows the 409 that is left while the base is usable.
