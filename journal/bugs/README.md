@@ -53,7 +53,7 @@ The new waits and refusals are the changelog's [upgrade steps](../../CHANGELOG.m
 | disks-10 (K20) | A | partly fixed | TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced, TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced | Two relocated or blank sites wait for an override; one process a name is listened to; the other is fenced on first contact. Left (= copies-4; TestBugCopiesAtTheirOldAddressesFormASecondCluster; the independent check agrees only that an exact clone is unpreventable, so it is a Bug and no Limit): a copy that starts with its old address cannot be told from a reboot (journal/bugs/in-0.3/disks-10.md, "What is left"). |
 | failover-race-1 | B | fixed | TestANodeThatReturnsKeepsWhatOnlyOneOtherSiteHas (neighbour restarts) | The old copy takes the shard back, whatever its host remembers. |
 | groups-2 | A | fixed | TestANeighboursBarrierCoversEveryDocumentOfTheShard | A neighbour's barrier covers the whole shard. The script exits 0, and 1 on 0.3 (it is racy). |
-| disks-8 (K23) | A | fixed | TestAHostThatWakesGivesItsOwnClientsNothingOlderThanItsSiteHasShown | A host that has stalled asks its neighbours before it reads. A host that cannot reach the neighbour is still excepted (protocol.md); that has no marked test. |
+| disks-8 (K23) | A | partly fixed | TestAHostThatWakesGivesItsOwnClientsNothingOlderThanItsSiteHasShown | A host that has stalled asks its neighbours before it reads. A host that cannot reach the neighbour is still excepted (protocol.md); that has a marked test. |
 | wal-damage | A | fixed | TestOneBadByteInTheWALLosesNoCommitUnnoticedButTheLast | Each commit names one that was synced, so only damage to the very last sync reads as a torn end. |
 | core-2 | B | fixed | TestAReplicaOnAFullDiskWritesNothingAndServesReads | Replicas write nothing while the disk is all but full. |
 | upkeep-2 | A | fixed | TestAnOldCopyFromAnotherTimelineIsSetAside | An old copy from another timeline is set aside. |
@@ -139,9 +139,9 @@ Each script of these and its control exit 0. The tests are in internal/formats/d
 | name | rank | state | tests | what holds, or is left |
 | --- | --- | --- | --- | --- |
 | operator-1 | A | fixed | TestWhatWasHiddenOrSuggestedHereStaysOursThroughEveryWayIn | Hidden words in the text go out only if the imported file has them. |
-| operator-4 | A | fixed | the same; TestTheHiddenWordsOfAnUnmarkedCopy... | The firm's copy says what it holds. A copy that 0.3 made without internal comments has no sign (a limit, in word.md). |
-| disks-2 | A | fixed | the same; TestOurExportIsNoReplyEvenOnceItsSuggestionsAreRejected | The firm's copy, our export and our draft get 422. A default export that Word has resaved, and whose suggestions are all decided, still passes. |
-| disks-3 | A | fixed | TestWhatOurDraftDoesNotShowLeavesByNoWay | One filter reads all that a turn or a default export writes of our draft. Embedded files and chart workbooks still go out (word.md). |
+| operator-4 | A | fixed, but for `firm-copy-1` (marked) | the same; TestTheHiddenWordsOfAnUnmarkedCopy... | The firm's copy says what it holds. A copy that 0.3 made without internal comments has no sign (a limit, in word.md). |
+| disks-2 | A | fixed, but for `own-export-1` (marked) | the same; TestOurExportIsNoReplyEvenOnceItsSuggestionsAreRejected | The firm's copy, our export and our draft get 422. A default export that Word has resaved, and whose suggestions are all decided, still passes. |
+| disks-3 | A | fixed, but for `embedded-1` (marked) | TestWhatOurDraftDoesNotShowLeavesByNoWay | One filter reads all that a turn or a default export writes of our draft. Embedded files and chart workbooks still go out (word.md). |
 | screens-8 | A | fixed | api: TestReviewAcrossRealSites/own-import | `import` after `none` is 400, the comments become internal, and the page no longer asks (no browser test of that). |
 | K5 | A | partly fixed | TestAFileOfAnotherDealIsNoReply; TestBugAnotherDealsFileThatHasNoPropertiesIsRefused | Refused by its date of creation, Word's ID or comments on other words. A file with none of those is taken, as CONTRACT.md needs. |
 | disks-4 | A | fixed | TestAChangeThatLeavesTheWordsIsListedWhereverItLies, TestAChangeOutsideTheParagraphsIsListed, TestARandomChangeToAnyPropertyIsListed | Every property counts unless survey/saving.go excuses it. |
@@ -153,13 +153,13 @@ Each script of these and its control exit 0. The tests are in internal/formats/d
 | deal-11 | A | fixed | TestAnUndecidedInsertionThatComesBackOtherwiseIsANewSuggestion | A new suggestion takes its place. |
 | deal-12 | A | fixed | the same | The old ID is closed. |
 | reply-field-1 | A | fixed | TestAnyNewDateOrFileNameIsOneNoticeWithBothValues, TestASumInAPageAndALockedDateAreSuggested | Only one number of up to five figures in a page field passes. |
-| reply-field-2 | C | fixed as CAUSES.md proposed, not as its old test wanted | the first of those | A recomputed date is one notice in every language, never a change to the text. It still counts as untracked. The independent check calls that weaker. |
+| reply-field-2 | C | open | TestBugADateThatWasComputedInItalianIsListed | A recomputed date is one notice in every language, never a change to the text. It still counts as untracked. The independent check calls that weaker. |
 | K1 | A | partly fixed | as disks-4; TestBugAnotherEditorsChangeToTheFillOfAShapeIsListed | Styles, new shapes, page colour and embedded files are listed. A sent shape's fill is not, if their file names another editor. |
 | K2 | A | partly fixed | TestARandomChangeToAnyPropertyIsListed; TestBugOurChangeOfFontGoesOutTracked | Theirs are listed, but not taken over; ours go out untracked. |
 | outside-1 | A | fixed | TestEveryReaderShowsWhatWordDoesWhereverItLies, TestParagraphsAndRowsInSeveralFormsAreInTheTextOnce, TestAnEarlierImportWithWordsInSeveralForms... | Requires, prefixes, `on`, symbol fonts by style. Earlier imports keep their objects, and are not listed To check. UTF-16 is still 400. |
 | outside-2 | C | fixed | TestAPictureGoesOutForSigningWithoutItsOwnNotes; formats/picture | PNG, JPEG, GIF, TIFF, SVG. Not EMF or WMF. |
 | outside-3 | C | open | TestBugAClauseThatAFieldNumbersHasALabel | Not attempted: Word's rules could not be checked, and labels drive references. |
-| K9 | C | partly fixed | TestLabelsAreInTheScriptThatWordUses | The usual scripts (10 agree with LibreOffice, the others are unchecked). Rare ones and notes by page stay a limit in structure.md; no marked test. |
+| K9 | C | partly fixed | TestLabelsAreInTheScriptThatWordUses | The usual scripts (10 agree with LibreOffice, the others are unchecked). Rare ones and notes by page stay a limit in structure.md; the first has a marked test. |
 | files-4 | A | fixed | TestOurExportIsNoReplyEvenOnceItsSuggestionsAreRejected | Known by names and by an export's IDs; what is left is under disks-2. Any unmarked default export with new suggestions now needs `force`, also the other side's. |
 | files-5 | A | fixed | TestWhatOurDraftDoesNotShowLeavesByNoWay, TestEveryReaderShows... | Hidden controls, smart tags and other forms lose their words. |
 | files-7 | C | fixed | TestAFileOfAnotherDealIsNoReply | Taken if it has only tracked changes. With a new date, no mark and untracked changes, it needs `force`. |
@@ -266,7 +266,7 @@ Seen to fail on 8f8b22d4: the tests of the leaks, disks-4, deal-3 to -7, the fie
 | access-1 | A | fixed | same | Turns and replies check the ID's owner; the test takes its routes from the table. |
 | operator-2 | A | fixed | TestAReplaceThatAnEarlierBuildMatchedOtherwiseKnowsItsRetry | The script's cases get 200. Left: a 0.2 request with a field in the wrong case still gets 400; `move_object` was not tried. |
 | core-4 | A | fixed | TestAReplaceAcrossALineEndIsKnownThoughItsBaseIsTooOld | An old replace is compared by its words, not its length. |
-| renamed-1 | C | partly fixed | TestARetryUnderAnotherRealNameIsKnownThoughItsHistoryHasExpired | `duplicate` once history and base are both gone. Left, with no marked test: 409 if the base is still usable (retention under 7 days) or the document is erased; 503s in a batch of many reused IDs. |
+| renamed-1 | C | partly fixed | TestARetryUnderAnotherRealNameIsKnownThoughItsHistoryHasExpired | `duplicate` once history and base are both gone. Left, with a marked test of the first: 409 if the base is still usable (retention under 7 days) or the document is erased; 503s in a batch of many reused IDs. |
 | disks-9 (K22) | A | open | TestBugTwoContentsUnderOneIDOutliveTwoReboots, TestNoRuleCanChooseOnceTwoSitesHaveRestarted | The model shows that no view-change rule can choose. A fix needs a new commit rule (a second sync per ack, or a pause per silent site); not built, so the independent check holds that step 6 is not met. CONTRACT.md allows both, charged once, so the checker's excuse stays. Listing the pair as a conflict needs a format. |
 | disks-7 (K47) | A | fixed | TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut, TestAShareThatOnlyItsWitnessHasIsVoidOnceItsMakerIsRevoked | What a maker had not got confirmed is void for ever once they are shut out. Checked by a seeded test on virtual time, not in check/model. |
 | disks-6 (K49) | A | fixed | TestNoDecisionChangesTheTextAfterItsAskerIsShutOut, TestOnlyTheEntriesOfALapsedCallerAreWaitedFor | A confirmation waits for entries and decisions under way. |
@@ -349,9 +349,15 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | again-5, again-6 | C, A | fixed | `TestAWriteWithNoVersionAsksNoMoreOfItsOwnNode` | From the fix of clients-4. |
 | again-7, again-8, again-9, again-10 | A | fixed | `TestEveryDialectPricesTheSameCallAlike`, `TestTheOrderOfAStreamsLastEventsChangesNoPrice` | Wrong prices that the fixes of disks-5 and clients-1 made or missed. |
 | upkeep-5 | A | fixed | `TestRestoringAZipAgainPutsBackNothingThatWasDeleted` | A document with a deletion is left alone. |
+| later-1 | A | fixed | `TestLabelsAreInTheScriptThatWordUses` | From the fix of K9. A typed reference is compared in figures. |
+| later-2 | C | fixed | `TestAReplyWithNoMarkMayCountOnFromTheIDsOfOurChanges` | From the fix of files-4. A turn's changes have other IDs than an export's. |
+| later-3 | A | fixed | `kept.test.ts` | From the fix of page-15. A length alone is no script. |
+| later-4 | A | open | `TestBugFiguresTypedAtABookmarksStartLeaveItsRepeatUnlisted` | Not attempted. |
+| later-5, later-6 | C | open | `suggested-moves.test.ts` | From the fix of page-5, which stays since its bug was worse. |
 
 **Changed tests**
 
+- api `TestASuggestionComesBackWithItsWords` demanded page-7's false conflict. It now demands none just where the words moved with both neighbours, and one everywhere else.
 - gateway `TestOnlyACallThatTheModelNeverBeganIsFree`, `TestAResponseIsChargedItsLastUsageOrElseInFull`: a refusal after only an opening event now costs 0; a new case demands the hold after reasoning.
 - gateway `TestReplayedThinking…`, `TestThinkingThatFills…`: their usages now have input.
 - gateway `TestAHoldWithAnUnknownOutcomeIsCancelledAtOnceAndAgainLater`: replaced by three tests in strays_test.go.
