@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { knownBug } from "../test/known";
 import { Doc, move } from "./pair";
 
 const text = "The Seller is liable for 30 days.\nNotices are in writing.\nThat is all.\n";
@@ -83,3 +84,32 @@ test("accepting a suggestion in a clause that has been moved lists no conflict",
   await doc.acceptAll();
   assert.deepEqual([(await doc.text()).split("\n")[1], await doc.wordings()], ["The Seller is liable for 60 days.", []]);
 });
+
+test(
+  "a move whose paste is undone can be pasted elsewhere",
+  knownBug("later-5", /the clause is there twice/, async (t) => {
+    const doc = await Doc.of(text);
+    const ada = await suggestIn(t, doc);
+    await move(ada, "The Seller is liable for 30 days.", "That");
+    await ada.press("Control+z", "Control+End", "Control+v", "Control+Home");
+    await ada.saved();
+    await doc.acceptAll();
+    assert.equal((await doc.text()).match(/Seller/g)?.length, 1, "the clause is there twice");
+  }),
+);
+
+test(
+  "words that are typed where a move was cut can be accepted with it",
+  knownBug("later-6", /one of the two is outdated/, async (t) => {
+    const doc = await Doc.of(text);
+    const ada = await suggestIn(t, doc);
+    await ada.select("for ", "30 days");
+    await ada.press("Control+x", "Control+End", "Control+v");
+    await ada.select("for 30 days");
+    await ada.type("nothing");
+    await ada.press("Control+Home");
+    await ada.saved();
+    await doc.acceptAll();
+    assert.equal(await doc.text(), `${text.replace("30 days", "nothing")}30 days`, "one of the two is outdated");
+  }),
+);

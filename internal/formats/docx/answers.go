@@ -41,7 +41,7 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 // hasOurSuggestions is for the files of ours that have no mark: a default export, the draft that was imported, or a copy that an earlier release made.
 func (r *Reading) hasOurSuggestions(sent *Reading, doc Document) bool {
 	for name := range r.exported { // That holds even if they have been decided since.
-		if !sent.exported[name] && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return isTheirs(s, doc.ImportIsOurs) && nameOf(s) == name }) {
+		if !sent.authors[name] && !slices.ContainsFunc(doc.Suggestions, func(s *review.Suggestion) bool { return isTheirs(s, doc.ImportIsOurs) && nameOf(s) == name }) {
 			return true
 		}
 	}

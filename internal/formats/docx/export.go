@@ -136,6 +136,7 @@ func newExporter(ctx context.Context, doc Document, f file, origin *origin, edit
 	}
 	if e.turn = doc.turn; e.turn != nil {
 		e.turn.exporter = e
+		e.revisions += mostRevisions // Their editor may count on from these, and must not reach the IDs by which we know our own exports.
 	}
 	if edition == Outgoing && e.secrets.has(ourHidden) {
 		e.pruner.discretion = newDiscretion(e, doc.Suggestions)

@@ -19,11 +19,14 @@ func TestLabelsAreInTheScriptThatWordUses(t *testing.T) {
 		for i := range 21 {
 			body += para(numbered, plain(fmt.Sprintf("[%d]", i+1)))
 		}
-		o := open(t, f.assembled(t, body))
+		o := open(t, f.assembled(t, body+para(plain("See clause 2."))))
 		o.want("the labels in "+format, []string{o.paragraph("[2]").Label, o.paragraph("[10]").Label, o.paragraph("[15]").Label, o.paragraph("[21]").Label}, strings.Fields(wanted))
 		if j := (judge{t, t.TempDir()}); *tools && !strings.HasPrefix(format, "decimal") { // LibreOffice has rules of its own for those.
 			j.wantLabels(format, o, j.libreOffice(j.save(format, o.export(false))))
 		}
+		o.want("the typed references that are listed at first in "+format, len(o.Open(0).CitationsToCheck()), 0)
+		o.replace("[1]\n", "")
+		o.want("and after a renumbering in "+format, len(o.Open(0).CitationsToCheck()), 1)
 	}
 }
 

@@ -69,3 +69,10 @@ func TestBugAParagraphThatIsSplitAsItBecomesACellTearsItsTable(t *testing.T) {
 	o.Sync()
 	o.want("the cells around its second half", len(o.paragraph("two").Cells), 1)
 }
+
+func TestBugFiguresTypedAtABookmarksStartLeaveItsRepeatUnlisted(t *testing.T) {
+	known.Bug(t, "later-4", "whether it is listed: got false")
+	o := open(t, bodyFile(para(plain("The price is "), bookmarked(1, plain("100 euros")))+para(plain("Pay "), field("REF _Ref1", plain("100 euros")))))
+	o.replace("is ", "is 1,")
+	o.want("whether it is listed", len(o.listed()) > 0, true)
+}

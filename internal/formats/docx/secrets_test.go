@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -178,6 +179,19 @@ func TestAFileOfAnotherDealIsNoReply(t *testing.T) {
 	n.want("of another document's turn", n.refusalOf(zipOf(marked)), error(errNoReply))
 	n.want("of a file that Word knows as another", n.refusalOf(anew("settings", `<w15:docId w15:val="{1}"/>`)), error(errNoReply))
 	n.want("of comments on other words", n.refusalOf(anew("comments", `<w:comment w:id="1">`+para(plain("Too low."))+"</w:comment>")), error(errNoReply))
+}
+
+func TestAReplyWithNoMarkMayCountOnFromTheIDsOfOurChanges(t *testing.T) {
+	n := theirDraft(t)
+	n.replace("Signed", "Sealed")
+	n.send()
+	c, last := counterpartyWith(t, withoutMark(t, n.sent), rand.New(rand.NewPCG(1, 1))), 0
+	for _, rest := range strings.Split(c.parts["word/document.xml"], ` w:id="`) {
+		id, _ := strconv.Atoi(strings.Split(rest, `"`)[0])
+		last = max(last, id)
+	}
+	c.swap(t, "word/document.xml", "</w:p>", `<w:ins w:id="`+strconv.Itoa(last+1)+`" w:author="Their Counsel">`+plainRun(" Always.")+"</w:ins></w:p>")
+	n.want("its refusal", n.refusalOf(zipOf(c.parts)), nil)
 }
 
 func TestOurExportIsNoReplyEvenOnceItsSuggestionsAreRejected(t *testing.T) {

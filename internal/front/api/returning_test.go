@@ -53,9 +53,10 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 				t.Fatalf("with [%d, %d) deleted, it is %s", from, to, state())
 			}
 			want := words[:at] + "123" + words[at+length:]
+			movesWithNeighbours := way == "paste" && from < at && to > at+length
 			switch way {
 			case "undo", "paste":
-				if way == "paste" && from < at && to > at+length {
+				if movesWithNeighbours {
 					end := to + 3 - length
 					want, from = want[from:end]+want[:from]+want[end:], 0
 				}
@@ -86,8 +87,8 @@ func TestASuggestionComesBackWithItsWords(t *testing.T) {
 			if got := decoded[struct{ Text string }](d.site().want("GET "+d.path+"?fresh=true", "", 200)).Text; got != want {
 				t.Errorf("the text is %q, and not %q", got, want)
 			}
-			// The suggestion meets the edit that took its words, as a merge on its base would.
-			for list, hasAny := range map[string]bool{"suggestions": false, "conflicts": true} {
+			// The suggestion meets the edit that took its words, as a merge on its base would, unless that only moved it.
+			for list, hasAny := range map[string]bool{"suggestions": false, "conflicts": !movesWithNeighbours} {
 				if a := d.site().want("GET "+d.path+"/"+list+"?fresh=true", "", 200); strings.Contains(a.body, `"id"`) != hasAny {
 					t.Errorf("it has left %s", a.body)
 				}

@@ -206,9 +206,9 @@ class Reader {
 function styleFormat(style: string): TextFormat {
   const value = (name: string) => new RegExp(`(?:^|[;\\s])${name}:\\s*([^;]+)`).exec(style)?.[1];
   const [weight, slant, lines] = [value("font-weight"), value("font-style"), value("text-decoration")];
-  // A length raises or lowers the words too.
-  const [, lowered, raised] =
-    /^(?:(sub|-[\d.]*[1-9])|(super|[\d.]*[1-9]))/.exec(value("vertical-align") ?? value("mso-text-raise") ?? "") ?? [];
+  // A length alone only nudges the words. Together with a size of their own, it is how a page draws a script.
+  const scripts = value("font-size") ? /^(?:(sub|-[\d.]*[1-9])|(super|[\d.]*[1-9]))/ : /^(?:(sub)|(super))/;
+  const [, lowered, raised] = scripts.exec(value("vertical-align") ?? "") ?? [];
   return {
     ...((lowered || raised) && { script: raised ? "super" : "sub" }),
     ...(weight && { bold: /bold|[6-9]00/.test(weight) }),

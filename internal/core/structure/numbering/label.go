@@ -15,6 +15,7 @@ type Label struct {
 	List    *List // nil if the paragraph has no label
 	Level   int
 	numbers [property.MaxLevels]int32
+	latin   bool // other scripts are written as figures
 }
 
 // A counter numbers the paragraphs of the lists that share it.
@@ -59,7 +60,7 @@ func (cs *Counters) Next(list *List, level int) Label {
 		c.begun[level], cs.used[list] = false, true
 	}
 	c.count(list, level)
-	return Label{list, level, c.numbers}
+	return Label{List: list, Level: level, numbers: c.numbers}
 }
 
 // Clone gives counters that go on from here by themselves.
@@ -89,7 +90,7 @@ func (l Label) String() string {
 		i++
 		level := int(own.Text[i] - '1')
 		format := l.List.Levels[level].Format
-		if own.AllArabic && format != "decimalZero" {
+		if own.AllArabic && format != "decimalZero" || l.latin && inScript(1, format) != "" {
 			format = "decimal"
 		}
 		if level <= l.Level && b.Len() < longestLabel {
@@ -137,6 +138,12 @@ func (l Label) InFull() string {
 	return strings.Join(strings.Fields(forms[len(forms)-1]), " ")
 }
 
+// AsTyped is InFull as a reference in English has it: in figures, where the label is in another script.
+func (l Label) AsTyped() string {
+	l.latin = true
+	return l.InFull()
+}
+
 // AtEveryLevel gives the forms of a label at each level of its list.
 func (l Label) AtEveryLevel() (all []string) {
 	for l.Level = 0; l.List != nil && l.Level < property.MaxLevels; l.Level++ {
@@ -174,7 +181,7 @@ func (list *List) FirstLabels() (labels []string) {
 	var c counter
 	for level := range list.Levels {
 		c.count(list, level)
-		labels = append(labels, Label{list, level, c.numbers}.String())
+		labels = append(labels, Label{List: list, Level: level, numbers: c.numbers}.String())
 	}
 	return labels
 }

@@ -64,7 +64,7 @@ func (d *Document) citing() *citing {
 	return c
 }
 
-func (c citing) numberOf(i int) string { return numbering.BareNumber(c.labels[i].InFull()) }
+func (c citing) numberOf(i int) string { return numbering.BareNumber(c.labels[i].AsTyped()) }
 
 // mostNamesakes bounds the clauses with one number that are followed, as where each schedule counts from 1.
 const mostNamesakes = 50
