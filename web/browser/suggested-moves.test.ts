@@ -91,6 +91,8 @@ test(
     const doc = await Doc.of(text);
     const ada = await suggestIn(t, doc);
     await move(ada, "The Seller is liable for 30 days.", "That");
+    await ada.press("Control+End");
+    await ada.saved();
     await ada.press("Control+z", "Control+End", "Control+v", "Control+Home");
     await ada.saved();
     await doc.acceptAll();
