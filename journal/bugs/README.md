@@ -100,7 +100,7 @@ The new waits and refusals are the changelog's [upgrade steps](../../CHANGELOG.m
 | page-6 | A | fixed | suggested-moves.test.ts | Cut and copy in Suggest mode carry one's own suggested words. |
 | page-11 | A | fixed | pending.test.ts | A key first takes in a finished composition. No real input method was tried. |
 | page-4 | A | fixed | kept.test.ts | In the page, Original comes back with its structure (a second edit), or the page asks first. The API's settle is still words only. |
-| page-15 | C | fixed | kept.test.ts | vertical-align and display are read; hidden rows and spans stay out. |
+| page-15 | C | partly fixed | kept.test.ts | A raise by a length is still pasted plain (marked). Otherwise vertical-align and display are read; hidden rows and spans stay out. |
 | screens-5 | A | fixed | rights.test.ts | Typing that may no longer be saved is set aside. |
 | page-5, page-14, page-17, page-7 | C | fixed | suggested-moves.test.ts | A suggested move is one suggestion with its structure; typing over cells is one; redo works; no false conflict in a moved clause. |
 | page-16 | C | fixed | kept.test.ts | A name that would lose a letter is refused. |
@@ -350,8 +350,8 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | again-7, again-8, again-9, again-10 | A | fixed | `TestEveryDialectPricesTheSameCallAlike`, `TestTheOrderOfAStreamsLastEventsChangesNoPrice` | Wrong prices that the fixes of disks-5 and clients-1 made or missed. |
 | upkeep-5 | A | fixed | `TestRestoringAZipAgainPutsBackNothingThatWasDeleted` | A document with a deletion is left alone. |
 | later-1 | A | fixed | `TestLabelsAreInTheScriptThatWordUses` | From the fix of K9. A typed reference is compared in figures. |
-| later-2 | C | fixed | `TestAReplyWithNoMarkMayCountOnFromTheIDsOfOurChanges` | From the fix of files-4. A turn's changes have other IDs than an export's. |
-| later-3 | A | fixed | `kept.test.ts` | From the fix of page-15. A length alone is no script. |
+| later-2 | C | fixed | `TestAReplyWithNoMarkMayCountOnFromTheIDsOfOurChanges` | From the fix of files-4. A turn's changes have other IDs than an export's. Such a reply to a turn of 0.3 still needs `force`. |
+| later-3 | A | fixed | `kept.test.ts` | From the fix of page-15. A length is no script. This second mend had no new tester. |
 | later-4 | A | open | `TestBugFiguresTypedAtABookmarksStartLeaveItsRepeatUnlisted` | Not attempted. |
 | later-5, later-6 | C | open | `suggested-moves.test.ts` | From the fix of page-5, which stays since its bug was worse. |
 

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `web/browser/kept.test.ts`.
+
+**Left.** A figure that a length raises is still pasted plain: see [later-3](later-3.md).

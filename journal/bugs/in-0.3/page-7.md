@@ -13,3 +13,5 @@
 **Cost.** None. Only the deciding site works this out, and it logs the result.
 
 **Tests.** `web/browser/suggested-moves.test.ts`: the last.
+
+`TestASuggestionComesBackWithItsWords` demanded that conflict, and now demands none in just that case. An independent check found it as strict, and noted that the contract, read literally, would list one.

@@ -206,11 +206,9 @@ class Reader {
 function styleFormat(style: string): TextFormat {
   const value = (name: string) => new RegExp(`(?:^|[;\\s])${name}:\\s*([^;]+)`).exec(style)?.[1];
   const [weight, slant, lines] = [value("font-weight"), value("font-style"), value("text-decoration")];
-  // A length alone only nudges the words. Together with a size of their own, it is how a page draws a script.
-  const scripts = value("font-size") ? /^(?:(sub|-[\d.]*[1-9])|(super|[\d.]*[1-9]))/ : /^(?:(sub)|(super))/;
-  const [, lowered, raised] = scripts.exec(value("vertical-align") ?? "") ?? [];
+  const script = (["sub", "super"] as const).find((name) => value("vertical-align")?.startsWith(name));
   return {
-    ...((lowered || raised) && { script: raised ? "super" : "sub" }),
+    ...(script && { script }),
     ...(weight && { bold: /bold|[6-9]00/.test(weight) }),
     ...(slant && { italic: slant.includes("italic") }),
     ...(lines?.includes("underline") && { underline: true }),
