@@ -81,6 +81,7 @@ type bar struct {
 	wall       string
 	docs       auth.Scopes
 	restore    string
+	shutsOut   []holder
 }
 
 // bar also gives those whom the record shuts out. The end of a share is no bar, since a share gives no right to make a record.
@@ -117,11 +118,25 @@ type cutoffs struct {
 	of   map[digest][]*cutoff // by their bar. Copies of a request at two sites may make one each.
 	void map[uint64]bool
 
+	decoded map[digest]*bar // A large wall takes too long to decode each time.
+
 	lastRestore string
 }
 
 func newCutoffs() cutoffs {
-	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}, ""}
+	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}, map[digest]*bar{}, ""}
+}
+
+// barOf is record.bar, worked out once.
+func (c *cutoffs) barOf(r record) (*bar, []holder) {
+	if b := c.decoded[r.digest]; b != nil {
+		return b, b.shutsOut
+	}
+	b, shutOut := r.bar()
+	if b != nil {
+		b.shutsOut, c.decoded[r.digest] = shutOut, b
+	}
+	return b, shutOut
 }
 
 func (c *cutoffs) keeps(b *bar, a *act) bool {
@@ -151,7 +166,7 @@ func (c *cutoffs) against(r record) (bars []*bar) {
 
 // endedBy gives the acts to which a record ends the right.
 func (c *cutoffs) endedBy(r record) (b *bar, acts []*act) {
-	b, shutOut := r.bar()
+	b, shutOut := c.barOf(r)
 	for _, h := range shutOut {
 		for _, a := range c.acts[h] {
 			if b.ends(a) {
@@ -185,7 +200,7 @@ func (l *List) noteCutoffs(r record) (voidsEarlier bool) {
 			c.judge(b, a)
 		}
 	}
-	b, shutOut := r.bar()
+	b, shutOut := c.barOf(r)
 	for _, h := range shutOut {
 		c.bars[h] = append(c.bars[h], b)
 	}
