@@ -26,4 +26,4 @@ One more round trip for a wall or a revocation, which it shares with [disks-6](d
 ## A bug in the fix
 A tester found that a void wall or revocation still gave its target 503 for every share. A void record now bars nobody, which the seeded test checks.
 
-**Afterwards.** `TestAFloodOfLargeWallsHoldsUpNoBystander` failed in one of three full runs, with a gap of 624 ms for 500. The cutoffs decoded each wall three or four more times under the lock, and now do so once. That this was the whole cause is not shown.
+**Afterwards.** `TestAFloodOfLargeWallsHoldsUpNoBystander` failed in one of three full runs, with a gap of 624 ms for 500. The cutoffs decoded each wall three or four more times under the lock, and now do so once. That is not the whole cause. In three runs each on three cores, the gap was 244 to 389 ms on 0.3, 806 to 1,025 before this, and 501 to 720 after it.
