@@ -26,8 +26,9 @@ import (
 
 // The node's own records. The replicas' keys begin with 's'.
 var (
-	keyIdentity = []byte("n/identity")
-	keyTable    = []byte("n/table")
+	keyIdentity   = []byte("n/identity")
+	keyTable      = []byte("n/table")
+	keyUpgradedAt = []byte("n/upgraded-at")
 )
 
 // settings must be the same at every node of a cluster. They are named for the flags that set them.
@@ -53,6 +54,8 @@ type disk struct {
 	*store.Store
 	unsaved chan struct{} // the table has changed
 	seal    *seal.Seal    // nil where none can be kept
+
+	location, upgradedAt view.Location // as for view.Config
 }
 
 // contents is what a node finds on its disk as it starts.

@@ -101,7 +101,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 		listener.Close()
 		return nil, err
 	}
-	if err := n.disk.takeSeal(config.Dir); err != nil {
+	if err := n.disk.takeSeal(config); err != nil {
 		return nil, errors.Join(err, listener.Close(), n.disk.Close())
 	}
 	n.directory = directory.New(directory.Config{

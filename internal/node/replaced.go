@@ -1,31 +1,30 @@
 package node
 
 import (
-	"cmp"
+	"encoding/json"
 	"fmt"
-	"hash/crc32"
-	"net"
-	"os"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/location"
 )
 
 // A node may be replaced while its old process still runs. This file is what each of the two can find out about that.
 
-// location names the node's peer address.
-func (c Config) location() uint32 {
-	machine, _ := os.Hostname()
-	return crc32.ChecksumIEEE([]byte(onMachine(cmp.Or(c.Self.Peer, c.Self.PeerListen), machine)))
-}
-
-// onMachine completes an address that would be the same on any machine.
-func onMachine(address, machine string) string {
-	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
-		return net.JoinHostPort(machine, port)
+// locate finds out where the node runs, and where its disk was when it was upgraded from release 0.3.
+// Only the first start can tell that: sealed says that the disk's last process ran in this directory.
+func (d *disk) locate(config Config, sealed bool) error {
+	d.location = location.Of(config.Dir, config.Self.Peer, config.Self.PeerListen)
+	record, err := d.Get(keyUpgradedAt)
+	if err != nil || json.Unmarshal(record, &d.upgradedAt) == nil {
+		return err
 	}
-	return address
+	if sealed {
+		d.upgradedAt = d.location
+	}
+	record, _ = json.Marshal(d.upgradedAt)
+	return d.save(keyUpgradedAt, record)
 }
 
 func (n *Node) hearDisplaced(from *directory.Peer, message []byte) {

@@ -13,10 +13,10 @@ import (
 )
 
 // takeSeal holds the disk against the seal that its last process left, and then keeps that seal. No replica may be open yet.
-func (d *disk) takeSeal(dir string) (err error) {
-	if d.seal, err = seal.Open(dir); err != nil {
+func (d *disk) takeSeal(config Config) (err error) {
+	if d.seal, err = seal.Open(config.Dir); err != nil {
 		slog.Warn("this node cannot keep a seal, so after a restart it will need both other sites", "error", err)
-		return nil
+		return d.locate(config, false)
 	}
 	run, commit := d.Found()
 	var marks kv.Batch
@@ -38,7 +38,10 @@ func (d *disk) takeSeal(dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	return d.seal.Follow(d.Store)
+	if err := d.seal.Follow(d.Store); err != nil {
+		return err
+	}
+	return d.locate(config, verdicts[0] != seal.Unknown)
 }
 
 func (n *Node) sealing(shard mesh.Shard) replica.Sealing {

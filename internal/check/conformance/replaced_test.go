@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"os"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,7 @@ import (
 )
 
 // replaceTwoThatStillRun cuts the third site off, and gives it two new partners: one on a copy of its site's disk, and one on an empty disk.
-func replaceTwoThatStillRun(t *testing.T, c *lab.Cluster) (renewed lab.Group) {
+func replaceTwoThatStillRun(t *testing.T, c *lab.Cluster, thirdMoves bool) (renewed lab.Group) {
 	third := c.Nodes[2]
 	c.Isolate(lab.Group{third}, lab.Reset)
 	third.Kill()
@@ -20,6 +21,10 @@ func replaceTwoThatStillRun(t *testing.T, c *lab.Cluster) (renewed lab.Group) {
 		must(t, err)
 		t.Cleanup(spare.Close)
 		renewed = append(renewed, spare.Find(old.Name)[0])
+		if thirdMoves {
+			must(t, third.PowerOff())
+			third.PeerListen = spare.Find(third.Name)[0].PeerListen
+		}
 	}
 	c.Nodes[0].Pause()
 	must(t, os.CopyFS(renewed[0].Data, os.DirFS(c.Nodes[0].Data)))
@@ -36,11 +41,22 @@ func replaceTwoThatStillRun(t *testing.T, c *lab.Cluster) (renewed lab.Group) {
 }
 
 func TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced(t *testing.T) {
+	checkTwoReplacedSites(t, false)
+}
+
+func TestTwoReplacedSitesWaitThoughTheThirdHasANewAddress(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only on Linux is a directory told from its copy")
+	}
+	checkTwoReplacedSites(t, true)
+}
+
+func checkTwoReplacedSites(t *testing.T, thirdMoves bool) {
 	t.Parallel()
 	c, v, k, n := startFallible(t, lab.Config{})
 	appendWords(t, v, "d", "Terms. ")
 	awaitWholeCluster(t, c)
-	renewed := replaceTwoThatStillRun(t, c)
+	renewed := replaceTwoThatStillRun(t, c, thirdMoves)
 	says := func(n *lab.Node, words string) bool {
 		return strings.Contains(strings.Join(statusOf(n).Waiting, " "), words)
 	}
@@ -54,6 +70,9 @@ func TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced(t *testi
 
 	run(t, n, "override", v.Site, "--url", n.URL, "--yes")
 	appendWords(t, renewed[0], "d", "NEW ")
+	if thirdMoves {
+		return // The old processes do not know where it is.
+	}
 	c.Heal()
 	for _, old := range []*lab.Node{v, k} {
 		eventually(t, "the old process is fenced", func() bool {

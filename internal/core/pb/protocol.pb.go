@@ -203,9 +203,8 @@ type HardState struct {
 	Rejoined      *Ballot                `protobuf:"bytes,10,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	Owed          *HardState_Owed        `protobuf:"bytes,11,opt,name=owed,proto3" json:"owed,omitempty"`
 	StandsIn      bool                   `protobuf:"varint,12,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
-	Relocated     bool                   `protobuf:"varint,13,opt,name=relocated,proto3" json:"relocated,omitempty"`
-	Location      uint32                 `protobuf:"fixed32,14,opt,name=location,proto3" json:"location,omitempty"`
 	Forgotten     *HardState_Owed        `protobuf:"bytes,15,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Sightings     []*HardState_Sighting  `protobuf:"bytes,16,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,23 +323,16 @@ func (x *HardState) GetStandsIn() bool {
 	return false
 }
 
-func (x *HardState) GetRelocated() bool {
-	if x != nil {
-		return x.Relocated
-	}
-	return false
-}
-
-func (x *HardState) GetLocation() uint32 {
-	if x != nil {
-		return x.Location
-	}
-	return 0
-}
-
 func (x *HardState) GetForgotten() *HardState_Owed {
 	if x != nil {
 		return x.Forgotten
+	}
+	return nil
+}
+
+func (x *HardState) GetSightings() []*HardState_Sighting {
+	if x != nil {
+		return x.Sightings
 	}
 	return nil
 }
@@ -360,6 +352,7 @@ type ViewState struct {
 	Restart             *ViewState_Restart     `protobuf:"bytes,10,opt,name=restart,proto3" json:"restart,omitempty"`
 	LastHeard           *ViewState_LastHeard   `protobuf:"bytes,11,opt,name=last_heard,json=lastHeard,proto3" json:"last_heard,omitempty"`
 	Resumed             uint64                 `protobuf:"fixed64,12,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Location            []uint32               `protobuf:"fixed32,13,rep,packed,name=location,proto3" json:"location,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -476,6 +469,13 @@ func (x *ViewState) GetResumed() uint64 {
 		return x.Resumed
 	}
 	return 0
+}
+
+func (x *ViewState) GetLocation() []uint32 {
+	if x != nil {
+		return x.Location
+	}
+	return nil
 }
 
 type View struct {
@@ -1257,6 +1257,58 @@ func (x *HardState_Owed) GetHeld() []uint64 {
 	return nil
 }
 
+type HardState_Sighting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Location      []uint32               `protobuf:"fixed32,1,rep,packed,name=location,proto3" json:"location,omitempty"`
+	View          *Ballot                `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HardState_Sighting) Reset() {
+	*x = HardState_Sighting{}
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HardState_Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HardState_Sighting) ProtoMessage() {}
+
+func (x *HardState_Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HardState_Sighting.ProtoReflect.Descriptor instead.
+func (*HardState_Sighting) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_protocol_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *HardState_Sighting) GetLocation() []uint32 {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *HardState_Sighting) GetView() *Ballot {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
 type ViewState_Restart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Found         []uint64               `protobuf:"varint,1,rep,packed,name=found,proto3" json:"found,omitempty"`
@@ -1266,7 +1318,7 @@ type ViewState_Restart struct {
 
 func (x *ViewState_Restart) Reset() {
 	*x = ViewState_Restart{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1330,7 @@ func (x *ViewState_Restart) String() string {
 func (*ViewState_Restart) ProtoMessage() {}
 
 func (x *ViewState_Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[16]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1363,7 @@ type ViewState_LastHeard struct {
 
 func (x *ViewState_LastHeard) Reset() {
 	*x = ViewState_LastHeard{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1375,7 @@ func (x *ViewState_LastHeard) String() string {
 func (*ViewState_LastHeard) ProtoMessage() {}
 
 func (x *ViewState_LastHeard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[17]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1414,7 @@ type ViewState_LastHeard_Vote struct {
 
 func (x *ViewState_LastHeard_Vote) Reset() {
 	*x = ViewState_LastHeard_Vote{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1426,7 @@ func (x *ViewState_LastHeard_Vote) String() string {
 func (*ViewState_LastHeard_Vote) ProtoMessage() {}
 
 func (x *ViewState_LastHeard_Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[18]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1459,7 @@ type View_NoOp struct {
 
 func (x *View_NoOp) Reset() {
 	*x = View_NoOp{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1471,7 @@ func (x *View_NoOp) String() string {
 func (*View_NoOp) ProtoMessage() {}
 
 func (x *View_NoOp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[19]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1512,7 @@ type View_Fork struct {
 
 func (x *View_Fork) Reset() {
 	*x = View_Fork{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1524,7 @@ func (x *View_Fork) String() string {
 func (*View_Fork) ProtoMessage() {}
 
 func (x *View_Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[20]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1575,7 @@ type Proposal_Fingerprint struct {
 
 func (x *Proposal_Fingerprint) Reset() {
 	*x = Proposal_Fingerprint{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1587,7 @@ func (x *Proposal_Fingerprint) String() string {
 func (*Proposal_Fingerprint) ProtoMessage() {}
 
 func (x *Proposal_Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[21]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1658,7 @@ type Promises_Promise struct {
 
 func (x *Promises_Promise) Reset() {
 	*x = Promises_Promise{}
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1670,7 @@ func (x *Promises_Promise) String() string {
 func (*Promises_Promise) ProtoMessage() {}
 
 func (x *Promises_Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_protocol_proto_msgTypes[22]
+	mi := &file_internal_core_pb_protocol_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1735,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x11.quillmesh.BallotR\x05since\"G\n" +
 	"\x06Voters\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\rR\x05sites\x12'\n" +
-	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\x9b\x05\n" +
+	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xf9\x05\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x128\n" +
@@ -1697,14 +1749,16 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\brejoined\x18\n" +
 	" \x01(\v2\x11.quillmesh.BallotR\brejoined\x12-\n" +
 	"\x04owed\x18\v \x01(\v2\x19.quillmesh.HardState.OwedR\x04owed\x12\x1b\n" +
-	"\tstands_in\x18\f \x01(\bR\bstandsIn\x12\x1c\n" +
-	"\trelocated\x18\r \x01(\bR\trelocated\x12\x1a\n" +
-	"\blocation\x18\x0e \x01(\aR\blocation\x127\n" +
-	"\tforgotten\x18\x0f \x01(\v2\x19.quillmesh.HardState.OwedR\tforgotten\x1a]\n" +
+	"\tstands_in\x18\f \x01(\bR\bstandsIn\x127\n" +
+	"\tforgotten\x18\x0f \x01(\v2\x19.quillmesh.HardState.OwedR\tforgotten\x12;\n" +
+	"\tsightings\x18\x10 \x03(\v2\x1d.quillmesh.HardState.SightingR\tsightings\x1a]\n" +
 	"\x04Owed\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\aR\btimeline\x12\x12\n" +
-	"\x04held\x18\x03 \x03(\x04R\x04held\"\x97\x05\n" +
+	"\x04held\x18\x03 \x03(\x04R\x04held\x1aM\n" +
+	"\bSighting\x12\x1a\n" +
+	"\blocation\x18\x01 \x03(\aR\blocation\x12%\n" +
+	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04viewJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0f\"\xb3\x05\n" +
 	"\tViewState\x123\n" +
 	"\n" +
 	"hard_state\x18\x01 \x01(\v2\x14.quillmesh.HardStateR\thardState\x12 \n" +
@@ -1720,7 +1774,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	" \x01(\v2\x1c.quillmesh.ViewState.RestartR\arestart\x12=\n" +
 	"\n" +
 	"last_heard\x18\v \x01(\v2\x1e.quillmesh.ViewState.LastHeardR\tlastHeard\x12\x18\n" +
-	"\aresumed\x18\f \x01(\x06R\aresumed\x1a%\n" +
+	"\aresumed\x18\f \x01(\x06R\aresumed\x12\x1a\n" +
+	"\blocation\x18\r \x03(\aR\blocation\x1a%\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05found\x18\x01 \x03(\x04R\x05foundJ\x04\b\x02\x10\x03\x1a\x82\x01\n" +
 	"\tLastHeard\x12\x18\n" +
@@ -1816,7 +1871,7 @@ func file_internal_core_pb_protocol_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_protocol_proto_rawDescData
 }
 
-var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_pb_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Ballot)(nil),                   // 0: quillmesh.Ballot
 	(*Registration)(nil),             // 1: quillmesh.Registration
@@ -1834,13 +1889,14 @@ var file_internal_core_pb_protocol_proto_goTypes = []any{
 	(*Speculative)(nil),              // 13: quillmesh.Speculative
 	(*Status)(nil),                   // 14: quillmesh.Status
 	(*HardState_Owed)(nil),           // 15: quillmesh.HardState.Owed
-	(*ViewState_Restart)(nil),        // 16: quillmesh.ViewState.Restart
-	(*ViewState_LastHeard)(nil),      // 17: quillmesh.ViewState.LastHeard
-	(*ViewState_LastHeard_Vote)(nil), // 18: quillmesh.ViewState.LastHeard.Vote
-	(*View_NoOp)(nil),                // 19: quillmesh.View.NoOp
-	(*View_Fork)(nil),                // 20: quillmesh.View.Fork
-	(*Proposal_Fingerprint)(nil),     // 21: quillmesh.Proposal.Fingerprint
-	(*Promises_Promise)(nil),         // 22: quillmesh.Promises.Promise
+	(*HardState_Sighting)(nil),       // 16: quillmesh.HardState.Sighting
+	(*ViewState_Restart)(nil),        // 17: quillmesh.ViewState.Restart
+	(*ViewState_LastHeard)(nil),      // 18: quillmesh.ViewState.LastHeard
+	(*ViewState_LastHeard_Vote)(nil), // 19: quillmesh.ViewState.LastHeard.Vote
+	(*View_NoOp)(nil),                // 20: quillmesh.View.NoOp
+	(*View_Fork)(nil),                // 21: quillmesh.View.Fork
+	(*Proposal_Fingerprint)(nil),     // 22: quillmesh.Proposal.Fingerprint
+	(*Promises_Promise)(nil),         // 23: quillmesh.Promises.Promise
 }
 var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 0: quillmesh.Registration.since:type_name -> quillmesh.Ballot
@@ -1852,46 +1908,48 @@ var file_internal_core_pb_protocol_proto_depIdxs = []int32{
 	0,  // 6: quillmesh.HardState.rejoined:type_name -> quillmesh.Ballot
 	15, // 7: quillmesh.HardState.owed:type_name -> quillmesh.HardState.Owed
 	15, // 8: quillmesh.HardState.forgotten:type_name -> quillmesh.HardState.Owed
-	3,  // 9: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
-	0,  // 10: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
-	0,  // 11: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
-	16, // 12: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
-	17, // 13: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
-	0,  // 14: quillmesh.View.ballot:type_name -> quillmesh.Ballot
-	0,  // 15: quillmesh.View.base:type_name -> quillmesh.Ballot
-	0,  // 16: quillmesh.View.override:type_name -> quillmesh.Ballot
-	19, // 17: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
-	20, // 18: quillmesh.View.forks:type_name -> quillmesh.View.Fork
-	0,  // 19: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
-	21, // 20: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
-	1,  // 21: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
-	2,  // 22: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
-	0,  // 23: quillmesh.Votes.view:type_name -> quillmesh.Ballot
-	0,  // 24: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
-	6,  // 25: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
-	22, // 26: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
-	0,  // 27: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
-	7,  // 28: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
-	4,  // 29: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
-	5,  // 30: quillmesh.Handoff.view:type_name -> quillmesh.View
-	0,  // 31: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
-	5,  // 32: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
-	0,  // 33: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
-	0,  // 34: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
-	4,  // 35: quillmesh.Status.state:type_name -> quillmesh.ViewState
-	0,  // 36: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
-	18, // 37: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
-	0,  // 38: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
-	0,  // 39: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
-	0,  // 40: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
-	0,  // 41: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
-	0,  // 42: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
-	7,  // 43: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	16, // 9: quillmesh.HardState.sightings:type_name -> quillmesh.HardState.Sighting
+	3,  // 10: quillmesh.ViewState.hard_state:type_name -> quillmesh.HardState
+	0,  // 11: quillmesh.ViewState.view:type_name -> quillmesh.Ballot
+	0,  // 12: quillmesh.ViewState.installed:type_name -> quillmesh.Ballot
+	17, // 13: quillmesh.ViewState.restart:type_name -> quillmesh.ViewState.Restart
+	18, // 14: quillmesh.ViewState.last_heard:type_name -> quillmesh.ViewState.LastHeard
+	0,  // 15: quillmesh.View.ballot:type_name -> quillmesh.Ballot
+	0,  // 16: quillmesh.View.base:type_name -> quillmesh.Ballot
+	0,  // 17: quillmesh.View.override:type_name -> quillmesh.Ballot
+	20, // 18: quillmesh.View.no_ops:type_name -> quillmesh.View.NoOp
+	21, // 19: quillmesh.View.forks:type_name -> quillmesh.View.Fork
+	0,  // 20: quillmesh.Proposal.ballot:type_name -> quillmesh.Ballot
+	22, // 21: quillmesh.Proposal.fingerprints:type_name -> quillmesh.Proposal.Fingerprint
+	1,  // 22: quillmesh.Proposal.registrations:type_name -> quillmesh.Registration
+	2,  // 23: quillmesh.Proposal.voters:type_name -> quillmesh.Voters
+	0,  // 24: quillmesh.Votes.view:type_name -> quillmesh.Ballot
+	0,  // 25: quillmesh.Votes.skipped:type_name -> quillmesh.Ballot
+	6,  // 26: quillmesh.Promises.proposal:type_name -> quillmesh.Proposal
+	23, // 27: quillmesh.Promises.promises:type_name -> quillmesh.Promises.Promise
+	0,  // 28: quillmesh.Refusal.ballot:type_name -> quillmesh.Ballot
+	7,  // 29: quillmesh.Handoff.votes:type_name -> quillmesh.Votes
+	4,  // 30: quillmesh.Handoff.state:type_name -> quillmesh.ViewState
+	5,  // 31: quillmesh.Handoff.view:type_name -> quillmesh.View
+	0,  // 32: quillmesh.Fetch.view:type_name -> quillmesh.Ballot
+	5,  // 33: quillmesh.UpdateExtension.view:type_name -> quillmesh.View
+	0,  // 34: quillmesh.Speculative.ballot:type_name -> quillmesh.Ballot
+	0,  // 35: quillmesh.Speculative.base:type_name -> quillmesh.Ballot
+	4,  // 36: quillmesh.Status.state:type_name -> quillmesh.ViewState
+	0,  // 37: quillmesh.HardState.Owed.view:type_name -> quillmesh.Ballot
+	0,  // 38: quillmesh.HardState.Sighting.view:type_name -> quillmesh.Ballot
+	19, // 39: quillmesh.ViewState.LastHeard.votes:type_name -> quillmesh.ViewState.LastHeard.Vote
+	0,  // 40: quillmesh.View.Fork.base:type_name -> quillmesh.Ballot
+	0,  // 41: quillmesh.Proposal.Fingerprint.promised:type_name -> quillmesh.Ballot
+	0,  // 42: quillmesh.Proposal.Fingerprint.installed:type_name -> quillmesh.Ballot
+	0,  // 43: quillmesh.Proposal.Fingerprint.voters:type_name -> quillmesh.Ballot
+	0,  // 44: quillmesh.Promises.Promise.view:type_name -> quillmesh.Ballot
+	7,  // 45: quillmesh.Promises.Promise.votes:type_name -> quillmesh.Votes
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_pb_protocol_proto_init() }
@@ -1905,7 +1963,7 @@ func file_internal_core_pb_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_protocol_proto_rawDesc), len(file_internal_core_pb_protocol_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

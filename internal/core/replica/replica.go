@@ -52,12 +52,13 @@ type Config struct {
 	Rand   rand.Source // unguessable: the process ID and the shard's secret come from it
 	// A Learner copies the shard and disturbs nobody until it is promoted.
 	// Probe the other sites for it, but do not tell them its Status.
-	Learner  bool
-	Arrival  view.Arrival
-	Location uint32 // as for view.Config
-	Secure   bool   // as for service.Config
-	Sealing  Sealing
-	Tuning   Tuning
+	Learner bool
+	Arrival view.Arrival
+
+	Location, UpgradedAt view.Location // as for view.Config
+	Secure               bool          // as for service.Config
+	Sealing              Sealing
+	Tuning               Tuning
 }
 
 // Replica is one incarnation, in the sense of package view.
@@ -172,7 +173,7 @@ func (r *Replica) assemble(hard view.HardState) {
 	r.health = health.New(tuning.Silence)
 	r.fresh = freshness.New(site)
 	r.view = view.NewMachine(view.Config{
-		Site: site, Learner: r.config.Learner, Arrival: r.config.Arrival, Location: r.config.Location,
+		Site: site, Learner: r.config.Learner, Arrival: r.config.Arrival, Location: r.config.Location, UpgradedAt: r.config.UpgradedAt,
 		Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant, Random: r.random,
 		WaitsFor: func(absent mesh.Site) bool { return r.service.WaitsFor(absent) }, WatchersWaitFor: r.watchersWaitFor,
 		SendPromises: func(to mesh.SiteSet, promises *view.Promises) { r.tell(to, &promise{*promises}) },

@@ -31,7 +31,7 @@ func (c *change) isFor(ballot Ballot) bool {
 
 // ShouldPromise reports whether to accept an invitation. If so the caller calls Promise. Either way it then calls Receive.
 func (m *Machine) ShouldPromise(from mesh.Site, p *Proposal) bool {
-	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) {
+	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) || m.wouldJoinSecondCluster(from, p) {
 		return false
 	}
 	return !m.leavesOutWelcomeMember(p) && m.state.mayPromise(m.config.Site, p)
@@ -201,7 +201,7 @@ func (m *Machine) Install() bool {
 		panic(fmt.Sprintf("view: a view that starts with %v is installed on logs that end at %v", m.current.Start, held))
 	}
 	m.state.install(m.change.promises.Proposal)
-	m.state.Location = m.config.Location
+	m.noteSightings(m.change.promises.Proposal)
 	m.change.skipped, m.retirement.overriding = nil, mesh.Moment{}
 	m.save(nil)
 	return true

@@ -39,6 +39,36 @@ func registrationsOf(list []*pb.Registration) (registrations [mesh.Sites]Registr
 	return registrations
 }
 
+func (l Location) proto() []uint32 {
+	if l == (Location{}) {
+		return nil
+	}
+	return []uint32{l.Machine, l.Address, l.Path, l.Inode}
+}
+
+func locationOf(numbers []uint32) Location {
+	var parts [4]uint32
+	copy(parts[:], numbers)
+	return Location{parts[0], parts[1], parts[2], parts[3]}
+}
+
+func sightingsProto(sightings [mesh.Sites]Sighting) (list []*pb.HardState_Sighting) {
+	if sightings == [mesh.Sites]Sighting{} {
+		return nil
+	}
+	for _, s := range sightings {
+		list = append(list, &pb.HardState_Sighting{Location: s.proto(), View: s.View.Proto()})
+	}
+	return list
+}
+
+func sightingsOf(list []*pb.HardState_Sighting) (sightings [mesh.Sites]Sighting) {
+	for s, m := range pb.BySite(list) {
+		sightings[s] = Sighting{locationOf(m.GetLocation()), ballotOf(m.GetView())}
+	}
+	return sightings
+}
+
 func (v Voters) proto() *pb.Voters { return &pb.Voters{Sites: uint32(v.Sites), Since: v.Since.Proto()} }
 
 func (d *decoder) voters(m *pb.Voters) Voters {
@@ -49,7 +79,7 @@ func (h *HardState) Proto() *pb.HardState {
 	return &pb.HardState{
 		Disk: h.Disk, Whole: h.Whole, Restored: h.Restored, DiskInstalled: h.DiskInstalled.Proto(), Promised: h.Promised.Proto(), Pledge: uint32(h.Pledge),
 		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(), Old: h.Old, Rejoined: h.Rejoined.Proto(), Owed: h.Owed.proto(),
-		StandsIn: h.StandsIn, Relocated: h.Relocated, Location: h.Location, Forgotten: h.Forgotten.proto(),
+		StandsIn: h.StandsIn, Sightings: sightingsProto(h.Sightings), Forgotten: h.Forgotten.proto(),
 	}
 }
 
@@ -68,8 +98,8 @@ func (d *decoder) hardState(m *pb.HardState) HardState {
 	return HardState{
 		Disk: m.GetDisk(), Whole: m.GetWhole(), Restored: m.GetRestored(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
 		Pledge: d.SiteSet(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
-		Old: m.GetOld(), Rejoined: ballotOf(m.GetRejoined()), Owed: owedOf(m.GetOwed()), StandsIn: m.GetStandsIn(), Relocated: m.GetRelocated(),
-		Location: m.GetLocation(), Forgotten: owedOf(m.GetForgotten()),
+		Old: m.GetOld(), Rejoined: ballotOf(m.GetRejoined()), Owed: owedOf(m.GetOwed()), StandsIn: m.GetStandsIn(),
+		Sightings: sightingsOf(m.GetSightings()), Forgotten: owedOf(m.GetForgotten()),
 	}
 }
 
@@ -83,7 +113,7 @@ func (s *State) Proto() *pb.ViewState {
 	return &pb.ViewState{
 		HardState: s.HardState.Proto(), Incarnation: s.Incarnation, StartedMilliseconds: s.StartedMS, View: s.View.Proto(), Disks: s.Disks[:],
 		Installed: s.Installed.Proto(), Successor: s.Successor, MayFound: s.MayFound, Timeline: uint32(s.Timeline),
-		Restart: restartProto(s.Found), LastHeard: s.LastHeard.proto(), Resumed: s.Resumed,
+		Restart: restartProto(s.Found), LastHeard: s.LastHeard.proto(), Resumed: s.Resumed, Location: s.Location.proto(),
 	}
 }
 
@@ -118,7 +148,7 @@ func (d *decoder) state(m *pb.ViewState) State {
 		HardState: d.hardState(m.GetHardState()), Incarnation: m.GetIncarnation(), StartedMS: m.GetStartedMilliseconds(), View: ballotOf(m.GetView()),
 		Disks: disksOf(m.GetDisks()), Installed: ballotOf(m.GetInstalled()), Successor: m.GetSuccessor(), MayFound: m.GetMayFound(),
 		Timeline: Timeline(m.GetTimeline()), LastHeard: d.lastHeard(m.GetLastHeard()),
-		Found: pb.Vector(m.GetRestart().GetFound()), Resumed: m.GetResumed(),
+		Found: pb.Vector(m.GetRestart().GetFound()), Resumed: m.GetResumed(), Location: locationOf(m.GetLocation()),
 	}
 }
 

@@ -68,7 +68,7 @@ func (m *Machine) Succeed() *Handoff {
 	}
 	// The state reaches the disk with the logs, and nobody is shown it before.
 	m.state.inherit(&h.State)
-	m.state.Location = m.config.Location
+	m.state.Sightings[m.config.Site] = Sighting{m.state.Location, m.state.DiskInstalled}
 	m.change.skipped = h.Votes.Skipped
 	m.save(nil)
 	return h

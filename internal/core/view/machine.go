@@ -24,13 +24,15 @@ type Logs interface {
 
 // Config connects a Machine to the rest of its replica. It only reads Logs, Health and Peers.
 type Config struct {
-	Site     mesh.Site
-	Learner  bool // it copies the shard, and takes no part until it is promoted
-	Arrival  Arrival
-	Location uint32 // names the node's address
-	Logs     Logs
-	Health   *health.Detector
-	Peers    *peers.Table
+	Site    mesh.Site
+	Learner bool // it copies the shard, and takes no part until it is promoted
+	Arrival Arrival
+	Logs    Logs
+	Health  *health.Detector
+	Peers   *peers.Table
+
+	Location   Location
+	UpgradedAt Location // where release 0.3 last ran on this disk, if that is known. It recorded no Sightings.
 
 	Now      func() mesh.Instant
 	Random   func() uint64               // unguessable, and never zero
@@ -109,7 +111,10 @@ type save struct {
 // NewMachine begins an incarnation, on a disk with the given hard state. The caller then has it Enter the disk's view.
 func NewMachine(config Config, hard HardState) *Machine {
 	m := &Machine{config: config, learner: config.Learner, state: State{HardState: hard, Incarnation: config.Random()}}
-	m.state.Relocated = hard.Location != 0 && hard.Location != config.Location
+	m.state.Location = config.Location
+	if own := &m.state.Sightings[config.Site]; own.View.IsZero() && config.UpgradedAt != (Location{}) {
+		*own = Sighting{config.UpgradedAt, hard.DiskInstalled}
+	}
 	m.synced = m.state
 	if hard.Disk == 0 {
 		m.state.Disk, m.state.StandsIn = config.Random(), config.Arrival == TakesOver

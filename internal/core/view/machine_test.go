@@ -25,11 +25,12 @@ const (
 // cluster is three Machines and nothing else: logs are vectors, and every probe and message takes one step.
 type cluster struct {
 	*testing.T
-	now      mesh.Instant
-	random   *rand.Rand
-	sites    [mesh.Sites]*testSite
-	inFlight []func()
-	answers  [mesh.Sites]answer // as they were at the end of the last step
+	now       mesh.Instant
+	random    *rand.Rand
+	sites     [mesh.Sites]*testSite
+	locations [mesh.Sites]Location // of the processes that start next
+	inFlight  []func()
+	answers   [mesh.Sites]answer // as they were at the end of the last step
 }
 
 // answer is what a probe brings back.
@@ -68,6 +69,7 @@ func (s *testSite) Open() bool                                     { return s.op
 func founded(t *testing.T) *cluster {
 	k := &cluster{T: t, now: mesh.Instant(time.Second), random: rand.New(rand.NewPCG(1, 1))}
 	for site := range mesh.Everyone.All() {
+		k.locations[site] = Location{1, 10 * uint32(site), 1, 1}
 		k.start(site, HardState{}, View{}, false).SetMayFound(true)
 	}
 	k.expectView(time.Second, mesh.Everyone)
@@ -87,7 +89,7 @@ func (k *cluster) start(site mesh.Site, disk HardState, view View, learner bool)
 		}
 	}
 	s.Machine = NewMachine(Config{
-		Site: site, Learner: learner, Logs: s, Health: s.health, Peers: &s.peers,
+		Site: site, Learner: learner, Logs: s, Health: s.health, Peers: &s.peers, Location: k.locations[site],
 		Now: func() mesh.Instant { return k.now }, Random: func() uint64 { return k.random.Uint64() | 1 }, WaitsFor: func(mesh.Site) bool { return false },
 		WatchersWaitFor: func(mesh.Site) bool { return false },
 		SendPromises: func(to mesh.SiteSet, promises *Promises) {

@@ -100,19 +100,6 @@ func (r *request) hasForgottenCommits() bool {
 	return !r.restoresEverySite() && slices.ContainsFunc(r.states[:], func(s State) bool { return !isFound(&s.Forgotten) })
 }
 
-// mayBeSecondCluster reports whether two sites have been replaced, whose old processes are a quorum if they still run.
-// Nobody can tell those from dead ones. If all three are new, this is a cluster of its own, which takes no site from the first.
-func (p *Proposal) mayBeSecondCluster(r *request) bool {
-	var replaced mesh.SiteSet
-	for s := range p.Members.All() {
-		state := &r.states[s]
-		if blank := !state.Whole && state.Owed.View.IsZero(); state.Installed.IsZero() && (state.Relocated || blank) {
-			replaced = replaced.With(s)
-		}
-	}
-	return replaced.Len() == 2 && !p.thirdVotedForAll(replaced) && !r.restoresEverySite()
-}
-
 // BadDisks is the sites that are known to be on blank or old disks, as far as their last answers show.
 func (m *Machine) BadDisks() mesh.SiteSet {
 	r := m.request(m.config.Health.Heard().With(m.config.Site))

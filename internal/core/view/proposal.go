@@ -256,7 +256,7 @@ func (p *Proposal) check(r *request) error {
 		return ErrFounded
 	case !p.Founding && (lost >= 2 || p.mayMissEdits(r)), r.hasForgottenCommits(), r.lacking:
 		return ErrLostDisks
-	case !p.Founding && p.mayBeSecondCluster(r):
+	case p.mayBeSecondCluster(r):
 		return ErrTwoReplaced
 	}
 	return nil

@@ -2,9 +2,7 @@ package view
 
 import (
 	"testing"
-	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -78,27 +76,5 @@ func TestThreeRestartedDisksWaitForWhatOneSealShowedToBeCommitted(t *testing.T) 
 		if _, err := plan(r); err != want {
 			t.Errorf("with %d of 5 entries at another site: %v", held, err)
 		}
-	}
-}
-
-func TestADiskIsRelocatedOnlyWhileItRunsAtAnotherAddress(t *testing.T) {
-	hard := HardState{Disk: 1, Location: 7}
-	for _, location := range []uint32{7, 8, 7} {
-		hard = NewMachine(Config{Location: location, Random: func() uint64 { return 1 }}, hard).state.HardState
-		if hard.Relocated != (location != 7) {
-			t.Errorf("at %d, relocated: %v", location, hard.Relocated)
-		}
-	}
-}
-
-// The old A and B still work together, out of C's hearing.
-func TestBugCopiesAtTheirOldAddressesFormASecondCluster(t *testing.T) {
-	known.Bug(t, "disks-10", "a second cluster")
-	k := founded(t)
-	oldA, oldB := k.sites[a], k.sites[b]
-	k.restart(a)
-	k.restart(b)
-	if k.run(5 * time.Second); k.sites[a].MayWrite() && oldA.MayWrite() && oldB.MayWrite() {
-		t.Error("a second cluster has formed")
 	}
 }

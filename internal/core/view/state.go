@@ -40,16 +40,15 @@ type HardState struct {
 	Restored      bool   // an operator has restored it from a backup, and it has installed no view since
 	Old           bool   // it is known to be an old copy, and has installed no view since
 	StandsIn      bool   // it was begun blank, to take over from another node's, and has installed no view
-	Location      uint32 // where its node ran when it last installed a view; zero if that is not known
-	Relocated     bool   // it now runs elsewhere, so the process that was there may still run, on the original of this disk
 	Rejoined      Ballot // the first that it has promised since it was found to be Old
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
 	Pledge        mesh.SiteSet // the only view of two that this replica may join; empty if it is free
 	Voters        Voters
 	Registrations [mesh.Sites]Registration
-	Owed          Owed // what damage took from this disk, until it is Whole again
-	Forgotten     Owed // of an old copy: what its seal showed to be committed
+	Sightings     [mesh.Sites]Sighting // from the last view with each site that was installed here
+	Owed          Owed                 // what damage took from this disk, until it is Whole again
+	Forgotten     Owed                 // of an old copy: what its seal showed to be committed
 }
 
 // Knows reports whether these voters and registrations are all at least as new as another's.
@@ -75,6 +74,7 @@ func (h *HardState) learn(other *HardState) bool {
 type State struct {
 	HardState
 	Incarnation uint64
+	Location    Location
 	StartedMS   uint64   // by its wall clock, which helps only progress
 	View        Ballot   // of the logs on its disk
 	Disks       Disks    // of that view
@@ -157,7 +157,7 @@ func (s *State) promise(p *Proposal) {
 func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
 	s.Whole, s.Restored, s.StandsIn, s.Successor = true, false, false, false
-	s.Old, s.Relocated, s.Rejoined, s.Owed = false, false, Ballot{}, Owed{}
+	s.Old, s.Rejoined, s.Owed = false, Ballot{}, Owed{}
 	s.Resumed, s.Forgotten = 0, Owed{}
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0

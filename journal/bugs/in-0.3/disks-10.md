@@ -16,18 +16,36 @@ At first a new directory counted too. But two processes on one machine cannot sh
 
 Having a fenced process exit was the other choice. Its supervisor would start it again, as the later process, and the two would take turns.
 
-## What is left
-Let both old processes run on, cut off from c. Start a and b again on copies of their disks, on machines that are the same in all that a process can read.
-All that c and the new processes can read or hear is then just what it would be if a and b had lost power and rebooted. In that case they must go on with no operator.
-All that the old pair can hear is just what it would be if c had been lost, and then they must go on too. So both go on. To prevent it, either every power cut at two sites needs an operator, or two sites cannot work without the third.
+## The second fix (copies-4)
+A tester found three ways round the address: the third site has a new one too, the copy is from 0.3 and records none, or the copy has its old one on another machine. One fact was too few, and it lay only on the disk that is in doubt.
 
-An independent check agreed that no build can prevent that, and that this one leaves more. It knows a machine only by its peer address, or by its host name if that address has no host.
-A machine's ID or the directory's inode would catch more copies, and call for more overrides. So what is left is any copy at its old address, beside an empty disk too, and an override that is given while the old pair runs.
-So is a copy that an earlier release wrote, which has no address, and a third site that has moved too: three new addresses are taken for a move of the whole cluster. The old pair is fenced as soon as either reaches c. Edits that only it acknowledged are then on its disks alone.
+- A location is now the machine (host name and machine ID), the peer addresses, and the directory's path, inode and time of birth.
+- Every member records every member's as it installs a view, and the latest record counts. So the third site knows where a copy's original ran.
+- A site with no record is taken for a copy, unless the seal of its 0.3 process lay beside it at the first start.
+- The law: **two sites that have both moved further than the third wait.** Moves are ordered: none, a new address, a new machine, other files.
+- A node holds a proposal of 0.3 to the same rule, if it has heard both other participants.
+
+That also ends a needless wait. If a whole cluster had moved and only one site installed the first view, the other two still looked relocated.
+
+## What is left
+Each case has a twin in which the sites must go on, and which is the same in all that a running process can read or hear. The old pair always sees just what it would if c had been lost, so it must go on.
+
+| the new cluster | its twin |
+| --- | --- |
+| A replacement has its original's machine name and ID, address and path, as a cloned machine in another network has. | That site lost power, and came back on a copy of its disk. By the contract the same command line then needs no operator. |
+| The third site is moved in the same way as one of the others: say all three are copied. | The cluster was stopped and moved, or copied for a rehearsal. |
+| An override is given while the old pair runs. | It was ended first, as the message says. |
+| The replacements run 0.3, which shows no location. | Two nodes of 0.3 rebooted during an upgrade. |
+
+To prevent the first, either every power cut at two sites needs an operator, or two sites cannot work without the third. An independent check agreed with that.
+More facts, such as a network card's address, would catch more clones, but none catches all, and those change in an ordinary restart of a container.
+The old pair is fenced as soon as either reaches c. Edits that only it acknowledged are then on its disks alone.
 
 ## Cost
-Moving two sites to new addresses at once now takes an override, which loses nothing if the disks are current. Two new fields in the hard state, and one topic. An earlier build ignores all three, and behaves as before.
+These take an override, which loses nothing if the disks are current: moving two sites at once, and upgrading two from 0.3 at once across reboots while the third keeps its seal.
+New fields in the hard state and in a probe's answer, one record of the node, and one topic. An earlier build ignores them all.
 
 ## Tests
-`TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced` and `TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced`.
-`TestBugCopiesAtTheirOldAddressesFormASecondCluster` shows what is left.
+`TestTwoSitesThatHaveMovedFurtherThanTheThirdWaitForAnOverride`, `TestAProposalOfTheLastReleaseMakesNoSecondCluster` and `TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced`.
+On real processes, `TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced` and `TestTwoReplacedSitesWaitThoughTheThirdHasANewAddress`.
+`TestBugExactClonesOfTwoMachinesFormASecondCluster` shows what is left.

@@ -1,0 +1,27 @@
+package location
+
+import (
+	"errors"
+	"os"
+	"testing"
+)
+
+func TestARenamedDirectoryIsToldFromACopy(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.Mkdir("data", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	first := Of("data", ":7501")
+	if err := os.WriteFile("data/log", nil, 0o600); err != nil || Of("data", ":7501") != first {
+		t.Fatalf("use has changed its location: %v", err)
+	}
+	if err := errors.Join(os.Rename("data", "renamed"), os.CopyFS("data", os.DirFS("renamed"))); err != nil {
+		t.Fatal(err)
+	}
+	if renamed := Of("renamed", ":7502"); renamed.Inode != first.Inode || renamed.Path == first.Path || renamed.Address == first.Address {
+		t.Errorf("%+v, renamed and at another address, is %+v", first, renamed)
+	}
+	if copied := Of("data", ":7501"); copied.Inode == first.Inode || copied.Path != first.Path {
+		t.Errorf("a copy in the place of %+v is %+v", first, copied)
+	}
+}

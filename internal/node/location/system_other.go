@@ -1,0 +1,7 @@
+//go:build !linux
+
+package location
+
+func machineID() string { return "" }
+
+func inodeOf(string) string { return "" }
