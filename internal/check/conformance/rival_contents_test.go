@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
@@ -40,16 +39,14 @@ func raceAcrossTwoReboots(t *testing.T, mode string) *lab.Node {
 	return k
 }
 
-func TestBugTwoContentsUnderOneIDOutliveTwoReboots(t *testing.T) {
-	known.Bug(t, "disks-9", "both contents")
+func TestOneContentUnderAnIDOutlivesTwoReboots(t *testing.T) {
 	n := raceAcrossTwoReboots(t, "merge")
-	if text := retryFor(n, "GET /v1/docs/lease?fresh=true", "", time.Minute).Text; strings.Count(text, "<") > 1 {
-		t.Errorf("the text has both contents: %q", text)
+	if text := retryFor(n, "GET /v1/docs/lease?fresh=true", "", time.Minute).Text; strings.Count(text, "<") != 1 {
+		t.Errorf("the text has both contents, or neither: %q", text)
 	}
 }
 
-func TestBugTwoSuggestionsUnderOneIDCannotBeAccepted(t *testing.T) {
-	known.Bug(t, "same-id-1", "outdated")
+func TestASuggestionThatRacedAcrossTwoRebootsCanBeAccepted(t *testing.T) {
 	n := raceAcrossTwoReboots(t, "suggest")
 	if a := retryFor(n, "POST /v1/docs/lease/suggestions/agent:1/accept", "", time.Minute); a.status != 200 {
 		t.Error(a.body)

@@ -54,7 +54,7 @@ func (w *World) audit(bothMayBeKept bool) {
 			key := charge{doc, e.request.ID}
 			tokens, rival := owed[key]
 			if owed[key] = max(tokens, e.request.Tokens); rival && !bothMayBeKept {
-				w.failf("two contents of %s were applied, though no site was lost", e.request.ID)
+				w.failf("two contents of %s were applied, with no override", e.request.ID)
 			}
 		}
 		if w.setup.Reviews && w.failure == nil {

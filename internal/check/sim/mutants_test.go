@@ -82,7 +82,10 @@ var mutants = []mutant{
 	one("bothrefund", "core/state/state.go", "\t\tm.Account.Refund(loser.Site, loser.Op)\n", "\t\tm.Account.Refund(loser.Site, loser.Op)\n\t\tm.Account.Refund(payer.Site, payer.Op)\n"),
 
 	// Disks.
-	one("vote-before-sync", "core/shardlog/votes.go", "max(l.votes.own[s], l.disk.durable[s])", "max(l.votes.own[s], l.Held()[s])"),
+	one("vote-before-sync", "core/shardlog/votes.go", "max(l.votes.own[s], seq)", "max(l.votes.own[s], seq, l.Held()[s])"),
+	one("count-unbacked", "core/shardlog/backing.go", "site == l.site && seq <= v.known[site]", "site == l.site"),
+	one("restart-forgets-backing", "core/shardlog/backing.go", "if row == nil {", "if true {"),
+	one("ignore-backing", "core/view/promises.go", "entries.Join(promise.Backed)", "entries"),
 	one("acknowledge-before-own-sync", "core/replica/apply.go", " || site == r.config.Site && seq > r.logs.Durable()[site]", ""),
 	one("promise-before-sync", "core/view/change.go", "m.save(func() {\n\t\tpromises.add(site, own)", "promises.add(site, own)\nm.save(func() {"),
 	one("install-before-sync", "core/view/rights.go", "m.synced.Installed == m.current.Ballot", "m.state.Installed == m.current.Ballot"),
@@ -199,7 +202,7 @@ var mutants = []mutant{
 	one("keep-the-lowest-sites-copy", "core/view/conflict.go", "return c.Stamps[arbiter]", "return 0"),
 	one("arbiters-copy-comes-first", "core/view/conflict.go", "if c.Dot.Site == arbiter {", "if false {").
 		because("an arbiter that has a copy shows no rival of it, so the copy's place only decides which client is refused"),
-	one("keep-a-rival-of-what-is-applied", "core/view/conflict.go", "rival.Applied || ", ""),
+	one("keep-a-rival-of-what-is-applied", "core/view/conflict.go", "return rival.Applied || ", "return "),
 	one("redaction-drops-the-stamps", "core/entry/entry.go", " Stamps: e.Stamps,", ""),
 	one("no-handoff-state", "core/view/handoff.go", "votes = m.succession.votes", ""),
 	one("handoff-state-of-any-view", "core/view/promises.go", "votes.View == view || slices.Contains(votes.Skipped, view)", "!votes.View.IsZero()"),

@@ -81,7 +81,7 @@ func (w *World) runPhases(seed uint64) {
 	if w.setup.Settings {
 		phases = append(phases, w.auditSettings, w.heal)
 	}
-	for _, phase := range append(phases, func() { w.audit(!calm) }) {
+	for _, phase := range append(phases, func() { w.audit(false) }) {
 		if w.failure == nil {
 			phase()
 		}

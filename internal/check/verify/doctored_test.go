@@ -196,8 +196,8 @@ func TestDoctoredRecords(t *testing.T) {
 		}
 	})
 
-	t.Run("only two lost sites excuse two contents under one ID", func(t *testing.T) {
-		for kind, convicted := range map[string]bool{"drain": true, "kill": true, "kill-all": false} {
+	t.Run("no fault excuses two contents under one ID", func(t *testing.T) {
+		for _, kind := range []string{"drain", "kill", "kill-all"} {
 			sites := lab.Sites
 			if kind == "kill" {
 				sites = sites[:1]
@@ -211,7 +211,7 @@ func TestDoctoredRecords(t *testing.T) {
 				}
 				return add(record.Event{Fault: &record.Fault{Kind: kind, Sites: sites, To: time.Hour, Over: time.Hour}})(e)
 			}))
-			if found := slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool { return f.Name == "applied-twice" }); found != convicted {
+			if !slices.ContainsFunc(verdict.Findings, func(f *judge.Finding) bool { return f.Name == "applied-twice" }) {
 				t.Errorf("during a %s:\n%s", kind, printed(verdict))
 			}
 		}

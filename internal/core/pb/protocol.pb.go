@@ -492,6 +492,7 @@ type View struct {
 	OverrideStart []uint64               `protobuf:"varint,10,rep,packed,name=override_start,json=overrideStart,proto3" json:"override_start,omitempty"`
 	NoOps         []*View_NoOp           `protobuf:"bytes,11,rep,name=no_ops,json=noOps,proto3" json:"no_ops,omitempty"`
 	Forks         []*View_Fork           `protobuf:"bytes,12,rep,name=forks,proto3" json:"forks,omitempty"`
+	AllBack       bool                   `protobuf:"varint,13,opt,name=all_back,json=allBack,proto3" json:"all_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +609,13 @@ func (x *View) GetForks() []*View_Fork {
 		return x.Forks
 	}
 	return nil
+}
+
+func (x *View) GetAllBack() bool {
+	if x != nil {
+		return x.AllBack
+	}
+	return false
 }
 
 // Proposal is passed on by the other participants, and an earlier build drops the fields that it does not know.
@@ -1652,6 +1660,9 @@ type Promises_Promise struct {
 	Held          []uint64               `protobuf:"varint,3,rep,packed,name=held,proto3" json:"held,omitempty"`
 	Votes         *Votes                 `protobuf:"bytes,5,opt,name=votes,proto3" json:"votes,omitempty"`
 	Known         []uint64               `protobuf:"varint,7,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Backs         bool                   `protobuf:"varint,8,opt,name=backs,proto3" json:"backs,omitempty"`
+	AllBacked     bool                   `protobuf:"varint,9,opt,name=all_backed,json=allBacked,proto3" json:"all_backed,omitempty"`
+	Backed        []uint64               `protobuf:"varint,10,rep,packed,name=backed,proto3" json:"backed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1721,6 +1732,27 @@ func (x *Promises_Promise) GetKnown() []uint64 {
 	return nil
 }
 
+func (x *Promises_Promise) GetBacks() bool {
+	if x != nil {
+		return x.Backs
+	}
+	return false
+}
+
+func (x *Promises_Promise) GetAllBacked() bool {
+	if x != nil {
+		return x.AllBacked
+	}
+	return false
+}
+
+func (x *Promises_Promise) GetBacked() []uint64 {
+	if x != nil {
+		return x.Backed
+	}
+	return nil
+}
+
 var File_internal_core_pb_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_core_pb_protocol_proto_rawDesc = "" +
@@ -1782,7 +1814,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x129\n" +
 	"\x05votes\x18\x02 \x03(\v2#.quillmesh.ViewState.LastHeard.VoteR\x05votes\x1a \n" +
 	"\x04Vote\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\x04R\aentries\"\x9e\x04\n" +
+	"\aentries\x18\x01 \x03(\x04R\aentries\"\xb9\x04\n" +
 	"\x04View\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1796,7 +1828,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x0eoverride_start\x18\n" +
 	" \x03(\x04R\roverrideStart\x12+\n" +
 	"\x06no_ops\x18\v \x03(\v2\x14.quillmesh.View.NoOpR\x05noOps\x12*\n" +
-	"\x05forks\x18\f \x03(\v2\x14.quillmesh.View.ForkR\x05forks\x1a,\n" +
+	"\x05forks\x18\f \x03(\v2\x14.quillmesh.View.ForkR\x05forks\x12\x19\n" +
+	"\ball_back\x18\r \x01(\bR\aallBack\x1a,\n" +
 	"\x04NoOp\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x1aU\n" +
@@ -1825,16 +1858,21 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05voted\x18\x02 \x03(\x04R\x05voted\x12\x1c\n" +
 	"\tcontinues\x18\x03 \x01(\rR\tcontinues\x12+\n" +
 	"\askipped\x18\x04 \x03(\v2\x11.quillmesh.BallotR\askipped\x12\x18\n" +
-	"\acounted\x18\x05 \x01(\x04R\acounted\"\x99\x02\n" +
+	"\acounted\x18\x05 \x01(\x04R\acounted\"\xe6\x02\n" +
 	"\bPromises\x12/\n" +
 	"\bproposal\x18\x01 \x01(\v2\x13.quillmesh.ProposalR\bproposal\x127\n" +
-	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xa2\x01\n" +
+	"\bpromises\x18\x02 \x03(\v2\x1b.quillmesh.Promises.PromiseR\bpromises\x1a\xef\x01\n" +
 	"\aPromise\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12%\n" +
 	"\x04view\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x12\n" +
 	"\x04held\x18\x03 \x03(\x04R\x04held\x12&\n" +
 	"\x05votes\x18\x05 \x01(\v2\x10.quillmesh.VotesR\x05votes\x12\x14\n" +
-	"\x05known\x18\a \x03(\x04R\x05knownJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
+	"\x05known\x18\a \x03(\x04R\x05known\x12\x14\n" +
+	"\x05backs\x18\b \x01(\bR\x05backs\x12\x1d\n" +
+	"\n" +
+	"all_backed\x18\t \x01(\bR\tallBacked\x12\x16\n" +
+	"\x06backed\x18\n" +
+	" \x03(\x04R\x06backedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"4\n" +
 	"\aRefusal\x12)\n" +
 	"\x06ballot\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x06ballot\"\xec\x01\n" +
 	"\aHandoff\x12&\n" +

@@ -102,6 +102,9 @@ func (r *Replica) succeed() {
 		return
 	}
 	r.logs.ResetVote(h.Votes.Voted)
+	if h.Votes.View == r.view.Current().Ballot {
+		r.logs.InheritBacking(h.Votes.Voted, h.Committed)
+	}
 	r.logs.Learn(h.Committed)  // It may have acknowledged entries on the other two sites' votes.
 	r.fresh.Decided(h.Decided) // Another site may acknowledge a decision that neither this one nor the prober knows to be committed.
 	r.latest.Serial = max(r.latest.Serial, h.Serial)

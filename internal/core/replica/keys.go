@@ -19,6 +19,7 @@ import (
 type tables struct {
 	checkpoint.Tables
 	hardState kv.Table // one row
+	backing   kv.Table // one row
 	payloads  kv.Table // the large edits that are not yet in any history
 	archive   dedup.Tables
 }
@@ -33,7 +34,7 @@ func tablesOf(disk kv.Disk, shard mesh.Shard) tables {
 				Listing: of('n'), Damage: new(chunk.Damage),
 			},
 		},
-		hardState: of('c'), payloads: of('p'),
+		hardState: of('c'), backing: of('b'), payloads: of('p'),
 		archive: dedup.Tables{Disk: disk, Archived: of('a'), Blocks: of('r'), Days: of('g'), IDs: of('i'), Sums: of('u')},
 	}
 	t.archive.Unusable = t.Docs.Unusable

@@ -89,6 +89,13 @@ func (r *Replica) loadLogs() error {
 	if malformed != nil {
 		return kv.Damaged("log", malformed)
 	}
+	backing, err := r.config.Disk.Get(r.tables.backing)
+	if err != nil {
+		return err
+	}
+	if err := r.logs.RestoreBacking(backing); err != nil {
+		return kv.Damaged("backing", err)
+	}
 	r.savedCommitted = r.logs.Committed()
 	r.logs.Learn(r.state.Docs.ListedThrough())
 	r.checkpoints.Loaded(r.state, bytes)

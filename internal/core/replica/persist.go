@@ -29,7 +29,8 @@ func encode(write func(*wire.Writer)) []byte {
 
 // persist writes whatever changed, in one atomic batch.
 func (r *Replica) persist() {
-	if !r.view.Unsaved() && !r.viewChanged && !r.sender.SyncIsDue() {
+	backs := r.logs.BackingIsDue() && !r.installing()
+	if !r.view.Unsaved() && !r.viewChanged && !backs && !r.sender.SyncIsDue() {
 		return
 	}
 	r.lastWrite++
@@ -41,6 +42,12 @@ func (r *Replica) persist() {
 		batch.Set(r.tables.Log.Key(r.lastWrite), data)
 		r.checkpoints.Logged(len(data))
 		w.then = append(w.then, func() { r.savedCommitted = rec.Committed })
+	}
+	if r.view.MayBack() {
+		r.logs.Back()
+	}
+	if r.logs.BackingIsDue() {
+		batch.Set(r.tables.backing, r.logs.WriteBacking(r.lastWrite))
 	}
 	if r.viewChanged {
 		batch.Set(r.tables.View, pb.Encode(r.view.Current().Proto()))

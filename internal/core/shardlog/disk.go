@@ -14,6 +14,7 @@ type disk struct {
 	durable  mesh.Vector
 	unsynced []recordEnd
 	records  []recordEnd // all that are on disk, or on their way
+	backings []recordEnd // of the current view, on their way
 }
 
 // recordEnd is where the logs end after write n.
@@ -72,6 +73,7 @@ func (l *Logs[E]) Write(n uint64) Record {
 
 // Synced says that the writes up to n are on disk.
 func (l *Logs[E]) Synced(n uint64) {
+	l.backingSynced(n)
 	d := &l.disk
 	for len(d.unsynced) > 0 && d.unsynced[0].n <= n {
 		d.durable = d.durable.Join(d.unsynced[0].held)

@@ -51,6 +51,8 @@ func letters(l *Logs[string], site mesh.Site) string {
 
 func sync(l *Logs[string], n uint64) Record {
 	rec := l.Write(n)
+	l.Back()
+	l.WriteBacking(n)
 	l.Synced(n)
 	return rec
 }
@@ -81,6 +83,9 @@ func TestAnEntryIsCommittedByTwoVotesInOneView(t *testing.T) {
 	l.Commit(false, 0)
 	expect(t, "before this site's install is durable", l.Committed(), mesh.Vector{})
 	l.Commit(true, bothOthers)
+	expect(t, "before the disk backs the count", l.Committed(), mesh.Vector{})
+	sync(l, 2)
+	l.Commit(true, bothOthers)
 	expect(t, "with two votes", l.Committed(), mesh.Vector{1})
 	expect(t, "open", l.Open(), true)
 }
@@ -97,6 +102,8 @@ func TestOnlyAnEntrysOwnSiteCountsItsOwnVoteInAViewOfThree(t *testing.T) {
 	expect(t, "voted for by two", l.VotedByTwo(), mesh.Vector{1, 3})
 
 	l.Count(2, Report{View: first, Installed: true, Voted: mesh.Vector{0, 1}})
+	l.Commit(true, bothOthers)
+	sync(l, 2)
 	l.Commit(true, bothOthers)
 	expect(t, "with a witness, and the third site's vote", l.Committed(), mesh.Vector{1, 1})
 	l.Count(1, Report{View: first, Committed: mesh.Vector{0, 2}})
@@ -122,6 +129,8 @@ func TestAVoteFromTheViewBeforeStillCountsWithThisSitesVoteThere(t *testing.T) {
 		l.Enter(View{Ballot: second, Base: first}, witnesses)
 		l.Count(1, Report{View: first, Installed: true, Voted: mesh.Vector{2}})
 		l.Commit(false, 0)
+		expect(t, "before the new view is on disk", l.Committed(), mesh.Vector{})
+		l.Commit(true, bothOthers)
 		expect(t, "the first entry alone is committed", l.Committed() == mesh.Vector{1}, witnesses.Has(1))
 	}
 }
@@ -136,6 +145,39 @@ func TestALateVoteFollowsOnlyTheThirdSitesVote(t *testing.T) {
 	expect(t, "following the log's own site", l.Voted(), mesh.Vector{})
 	l.VoteLate(mesh.SiteSetOf(2))
 	expect(t, "following the third", l.Voted(), mesh.Vector{0, 2})
+}
+
+func TestAVoteWaitsForItsBackingWhichOutlivesTheProcess(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 1, "ab")
+	l.Write(1)
+	l.Synced(1)
+	l.Count(2, Report{View: first, Installed: true, Voted: mesh.Vector{0, 1}})
+	l.VoteLate(bothOthers)
+	row := l.WriteBacking(2)
+	l.Vote(mesh.Everyone)
+	expect(t, "before the sync", l.Voted(), mesh.Vector{})
+	l.Synced(2)
+	l.Vote(mesh.Everyone)
+	expect(t, "after it", l.Voted(), mesh.Vector{0, 1})
+
+	for view, want := range map[Ballot]mesh.Vector{first: {0, 1}, second: {}} {
+		restarted := newLogs(nil)
+		restarted.Enter(View{Ballot: view, Members: mesh.Everyone}, 0)
+		expect(t, "reading it", restarted.RestoreBacking(row), nil)
+		expect(t, "after a restart", restarted.Backed(), want)
+	}
+}
+
+func TestACountNeedsNoBackingIfTheVoterHasCommittedTheEntry(t *testing.T) {
+	l := newLogs(nil)
+	add(l, 0, "a")
+	sync(l, 1)
+	l.Vote(mesh.Everyone)
+	l.Count(1, Report{View: first, Installed: true, Voted: mesh.Vector{1}, Committed: mesh.Vector{1}})
+	l.Commit(true, bothOthers)
+	expect(t, "committed", l.Committed(), mesh.Vector{1})
+	expect(t, "a write is due", l.BackingIsDue(), false)
 }
 
 func TestARunHasAFewEntriesHoweverLargeTheyAre(t *testing.T) {

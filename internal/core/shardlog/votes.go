@@ -12,6 +12,8 @@ type votes struct {
 	own             mesh.Vector  // in the last view that this incarnation installed, though it may since have entered a later one
 	ownInBase       uint64       // on its own log, if that was the base view
 	witnessesInBase mesh.SiteSet // the sites whose votes there may still be counted with that
+	secondedInBase  uint64       // of its own log, by those
+	backing         backing
 
 	others    [mesh.Sites]mesh.Vector
 	installed mesh.SiteSet // the other sites that have installed the view
@@ -60,10 +62,11 @@ type View struct {
 // Enter begins the count of a new view. Witnesses is as for Commit, in the view that this replica leaves.
 func (l *Logs[E]) Enter(next View, witnesses mesh.SiteSet) {
 	old := l.votes
-	l.inbox.dropped = false
+	l.inbox.dropped, l.disk.backings = false, nil
 	l.votes = votes{view: next.Ballot, base: next.Base, start: next.Start, ofThree: next.Members == mesh.Everyone, own: old.own, committed: old.committed}
 	if next.Base == old.view {
 		l.votes.ownInBase, l.votes.witnessesInBase = old.own[l.site], witnesses
+		l.votes.secondedInBase = old.secondedBy(witnesses, l.site)
 	}
 }
 
@@ -73,7 +76,11 @@ func (l *Logs[E]) ResetVote(voted mesh.Vector) { l.votes.own = voted }
 // Vote votes for all that is durable in the given sites' logs.
 func (l *Logs[E]) Vote(logs mesh.SiteSet) {
 	for s := range logs.All() {
-		l.votes.own[s] = max(l.votes.own[s], l.disk.durable[s])
+		seq := l.disk.durable[s]
+		if s != l.site {
+			seq = l.back(s, seq)
+		}
+		l.votes.own[s] = max(l.votes.own[s], seq)
 	}
 }
 
@@ -83,7 +90,7 @@ func (l *Logs[E]) VoteLate(voters mesh.SiteSet) {
 	v := &l.votes
 	for voter := range voters.All() {
 		s := mesh.Third(l.site, voter)
-		v.own[s] = max(v.own[s], min(l.disk.durable[s], v.others[voter][s]))
+		v.own[s] = max(v.own[s], l.back(s, min(l.disk.durable[s], v.others[voter][s])))
 	}
 }
 
@@ -92,7 +99,7 @@ func (l *Logs[E]) Count(site mesh.Site, report Report) {
 	v := &l.votes
 	if report.View == v.base && report.Installed && v.witnessesInBase.Has(site) {
 		// This site entered the view first, and votes from the view before are still on their way.
-		v.reported[l.site] = max(v.reported[l.site], min(report.Voted[l.site], v.ownInBase))
+		v.secondedInBase = max(v.secondedInBase, min(report.Voted[l.site], v.ownInBase))
 	}
 	if report.View != v.view {
 		return
@@ -117,6 +124,7 @@ func (l *Logs[E]) Commit(installed bool, witnesses mesh.SiteSet) {
 	if installed {
 		votes[l.site] = v.own
 		voters = voters.With(l.site)
+		v.reported[l.site] = max(v.reported[l.site], v.secondedInBase) // The view on its disk backs these.
 	}
 	v.open = v.open || voters.Len() >= 2
 
@@ -126,11 +134,19 @@ func (l *Logs[E]) Commit(installed bool, witnesses mesh.SiteSet) {
 	if v.ofThree {
 		byBothOthers := mesh.Vector{min(b[0], c[0]), min(a[1], c[1]), min(a[2], b[2])}
 		committed = v.byTwo.Meet(v.start).Join(byBothOthers)
-		for s := range witnesses.All() {
-			committed[l.site] = max(committed[l.site], min(votes[l.site][l.site], votes[s][l.site]))
-		}
+		v.known = v.known.Join(committed).Join(v.reported)
+		counted := l.back(l.site, min(votes[l.site][l.site], v.secondedBy(witnesses, l.site)))
+		committed[l.site] = max(committed[l.site], counted)
 	}
 	l.Learn(committed.Join(v.reported))
+}
+
+// secondedBy is how much of this site's own log has its vote, and that of one of its witnesses.
+func (v *votes) secondedBy(witnesses mesh.SiteSet, site mesh.Site) (seq uint64) {
+	for s := range witnesses.All() {
+		seq = max(seq, min(v.own[site], v.others[s][site]))
+	}
+	return seq
 }
 
 // Seconded is the other sites' entries that both their own site and this one have voted for. This site must have installed the view.

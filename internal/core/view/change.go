@@ -55,6 +55,7 @@ func (m *Machine) Promise(p *Proposal, working bool) {
 	}
 	logs := m.config.Logs
 	own := Promise{View: m.current.Ballot, Held: logs.Held(), Known: logs.VotedByTwo(), Votes: m.votes()}
+	own.Backs, own.AllBacked, own.Backed = true, m.current.AllBack, logs.Backed()
 	own.Votes.Continues = continues
 
 	promises, last := &Promises{Proposal: p}, m.change

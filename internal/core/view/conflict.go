@@ -32,6 +32,12 @@ func (c *Candidate) placeAt(arbiter mesh.Site) precedence.Stamp {
 	return c.Stamps[arbiter]
 }
 
+// precedes reports whether a copy comes before another site's, at their arbiter.
+func (c *Candidate) precedes(rival *Candidate) bool {
+	arbiter := mesh.Everyone.Without(c.Dot.Site).Without(rival.Dot.Site).First()
+	return cmp.Or(cmp.Compare(c.Stamps[arbiter], rival.Stamps[arbiter]), cmp.Compare(c.Dot.Site, rival.Dot.Site)) < 0
+}
+
 // NoOps picks the edits that the Decided view turns into no-ops, so that each ID keeps one content.
 // The candidates are in the order of their sites, and then of their numbers.
 //
@@ -53,6 +59,13 @@ func (m *Machine) NoOps(candidates []Candidate) []shardlog.Dot {
 	mayBeCommitted := func(c Copy, copies []Copy) bool {
 		return promises.mayBeCommitted(&m.current, c.Dot, rivalsOf(c, copies))
 	}
+	// If two sites have restarted, the votes may leave both of two rivals possible. Their disks then tell which one can have been shown.
+	backed, isAll := promises.backed(&m.current)
+	isBacked := func(c Copy) bool { return c.Dot.Seq <= backed[c.Dot.Site] }
+	isRuledOutBy := func(c Candidate, rival Copy) bool {
+		comesFirst := func(other Candidate) bool { return other.Dot == rival.Dot && other.precedes(&c) }
+		return isAll && !isBacked(c.Copy) && (isBacked(rival) || rival.Applied || slices.ContainsFunc(candidates, comesFirst))
+	}
 
 	if arbiter, found := promises.unaccountedFor(&m.current); found {
 		slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.placeAt(arbiter), b.placeAt(arbiter)) })
@@ -61,6 +74,10 @@ func (m *Machine) NoOps(candidates []Candidate) []shardlog.Dot {
 	kept := map[shardlog.Dot]bool{}
 	for _, c := range candidates {
 		if mayBeCommitted(c.Copy, c.Copies) {
+			beats := func(rival Copy) bool { return mayBeCommitted(rival, c.Copies) && isRuledOutBy(c, rival) }
+			if slices.ContainsFunc(rivalsOf(c.Copy, c.Copies), beats) {
+				noOps = append(noOps, c.Dot)
+			}
 			continue
 		}
 		loses := slices.ContainsFunc(rivalsOf(c.Copy, c.Copies), func(rival Copy) bool {

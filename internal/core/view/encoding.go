@@ -163,6 +163,7 @@ func (v View) Proto() *pb.View {
 	m := &pb.View{
 		Ballot: v.Ballot.Proto(), Number: v.Number, Members: uint32(v.Members), Base: v.Base.Proto(), Start: pb.Numbers(v.Start),
 		Secret: v.Secret[:], Timeline: uint32(v.Timeline), Disks: v.Disks[:], Override: v.Override.Proto(), OverrideStart: pb.Numbers(v.OverrideStart),
+		AllBack: v.AllBack,
 	}
 	for _, dot := range v.NoOps {
 		m.NoOps = append(m.NoOps, &pb.View_NoOp{Site: uint32(dot.Site), Seq: dot.Seq})
@@ -177,7 +178,7 @@ func (d *decoder) view(m *pb.View) View {
 	v := View{
 		Ballot: ballotOf(m.GetBallot()), Number: m.GetNumber(), Members: d.SiteSet(m.GetMembers()), Base: ballotOf(m.GetBase()),
 		Start: pb.Vector(m.GetStart()), Secret: secretOf(m.GetSecret()), Timeline: Timeline(m.GetTimeline()), Disks: disksOf(m.GetDisks()),
-		Override: ballotOf(m.GetOverride()), OverrideStart: pb.Vector(m.GetOverrideStart()),
+		Override: ballotOf(m.GetOverride()), OverrideStart: pb.Vector(m.GetOverrideStart()), AllBack: m.GetAllBack(),
 	}
 	for _, noOp := range m.GetNoOps() {
 		v.NoOps = append(v.NoOps, shardlog.Dot{Site: d.Site(noOp.GetSite()), Seq: noOp.GetSeq()})
@@ -248,6 +249,7 @@ func (p *Promises) Write(w *wire.Writer) {
 		m.Promises = append(m.Promises, &pb.Promises_Promise{
 			Site: uint32(s), View: promise.View.Proto(), Held: pb.Numbers(promise.Held),
 			Votes: promise.Votes.proto(), Known: pb.Numbers(promise.Known),
+			Backs: promise.Backs, AllBacked: promise.AllBacked, Backed: pb.Numbers(promise.Backed),
 		})
 	}
 	pb.Write(w, m)
@@ -262,6 +264,7 @@ func ReadPromises(r *wire.Reader) Promises {
 		p.add(d.Site(promise.GetSite()), Promise{
 			View: ballotOf(promise.GetView()), Held: pb.Vector(promise.GetHeld()),
 			Votes: d.votes(promise.GetVotes()), Known: pb.Vector(promise.GetKnown()),
+			Backs: promise.GetBacks(), AllBacked: promise.GetAllBacked(), Backed: pb.Vector(promise.GetBacked()),
 		})
 	}
 	if d.Err() != nil || p.From&^p.Proposal.Members != 0 {

@@ -18,6 +18,7 @@ type Logs interface {
 	VoteOf(mesh.Site) mesh.Vector
 	Committed() mesh.Vector
 	KnownCommitted() mesh.Vector
+	Backed() mesh.Vector
 	VotedByTwo() mesh.Vector
 	Open() bool
 }

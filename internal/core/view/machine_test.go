@@ -63,6 +63,7 @@ func (s *testSite) VoteOf(mesh.Site) mesh.Vector                   { return mesh
 func (s *testSite) Committed() mesh.Vector                         { return s.Current().Start }
 func (s *testSite) KnownCommitted() mesh.Vector                    { return s.Committed() }
 func (s *testSite) VotedByTwo() mesh.Vector                        { return s.Committed() }
+func (s *testSite) Backed() mesh.Vector                            { return s.Committed() }
 func (s *testSite) Open() bool                                     { return s.open }
 
 // founded returns a cluster whose three sites are working in one view.

@@ -20,6 +20,7 @@ type View struct {
 	Timeline Timeline
 	Forks    []Fork // the latest, oldest first
 	Disks    Disks
+	AllBack  bool // it has three members, and each Backs
 	// The last override may have cut committed entries. A disk from before it
 	// that holds more than OverrideStart belongs to a history that was given up.
 	Override      Ballot
@@ -32,6 +33,10 @@ type Promise struct {
 	Held  mesh.Vector
 	Known mesh.Vector // to have two votes, whether or not it holds them
 	Votes Votes       // its own or, if it has never installed a view, those that its predecessor handed over
+
+	Backs     bool        // its disk backs an entry before it votes for it or counts it, which release 0.3 does not
+	AllBacked bool        // View.AllBack, which that release drops
+	Backed    mesh.Vector // in View
 }
 
 // Votes is what a site has voted for, as far as one of its incarnations knows.
@@ -92,7 +97,7 @@ func (p *Promises) provesLoss(start mesh.Vector) bool {
 func (p *Promises) next(base *View, start mesh.Vector) View {
 	proposal, next := p.Proposal, *base
 	next.Ballot, next.Number, next.Members, next.NoOps = proposal.Ballot, base.Number+1, proposal.Members, nil
-	next.Base, next.Start = base.Ballot, start
+	next.Base, next.Start, next.AllBack = base.Ballot, start, p.allBack()
 	if base.Ballot.IsZero() {
 		next.Secret = proposal.Secret
 	}
@@ -106,6 +111,21 @@ func (p *Promises) next(base *View, start mesh.Vector) View {
 		next.Override, next.OverrideStart = proposal.Ballot, next.Start
 	}
 	return next
+}
+
+func (p *Promises) allBack() bool {
+	return !slices.ContainsFunc(p.Of[:], func(promise Promise) bool { return !promise.Backs })
+}
+
+// backed is the entries of base that any disk backs. IsAll says that no other can have been shown out of its turn among its rivals.
+func (p *Promises) backed(base *View) (entries mesh.Vector, isAll bool) {
+	entries = base.Start
+	for _, promise := range p.Of {
+		if promise.View == base.Ballot {
+			entries, isAll = entries.Join(promise.Backed), isAll || promise.AllBacked
+		}
+	}
+	return entries, isAll && p.allBack()
 }
 
 // mayBeCommitted reports whether any site can have taken an entry of base for committed.

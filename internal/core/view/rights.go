@@ -50,6 +50,9 @@ func (m *Machine) MayVote() mesh.SiteSet {
 	return m.change.continues
 }
 
+// MayBack reports whether this site may vote for all that its logs hold, once that is on disk with its state.
+func (m *Machine) MayBack() bool { return m.state.working() && !m.conflict }
+
 // Witnesses is the other sites whose votes this one may still act on, in a view that it has installed.
 //
 // A promise tells all that this site has learnt from the votes of a site that does not take part, so it must learn no more.

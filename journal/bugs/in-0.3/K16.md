@@ -1,13 +1,13 @@
-# K16: two suggestions under one ID cannot be accepted (open)
+# K16: two suggestions under one ID could not be accepted
 
 ## How it showed
-The documents gave it as a limit. Its test now shows it on real nodes, as `same-id-1`.
+The documents gave it as a limit. A test showed it on real nodes, as `same-id-1`.
 
 ## Cause
-It follows from [disks-9](disks-9.md). An acceptance names only the ID, so nothing says which of the two the person read.
+It followed from [disks-9](disks-9.md). An acceptance names only the ID, so nothing said which of the two the person had read.
 
-## Why it is open
-To accept either would be a guess. A fix needs a new field that tells them apart, or the end of disks-9.
+## Fix
+That of disks-9, at its cost: only one is kept. A pair that 0.3 or an override has kept can still only be rejected, since to accept either would be a guess.
 
-## Tests
-`TestBugTwoSuggestionsUnderOneIDCannotBeAccepted`.
+## Test
+`TestASuggestionThatRacedAcrossTwoRebootsCanBeAccepted`.

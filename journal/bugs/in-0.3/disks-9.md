@@ -1,4 +1,4 @@
-# disks-9: two contents under one ID are both kept after two reboots (open)
+# disks-9: two contents under one ID were both kept after two reboots
 
 ## How it showed
 The documents gave it as a limit. A tester showed it (K22). A and B each log another content as the links fail. A and the third site, C, reboot. Both are then applied, and the ID is charged once.
@@ -6,19 +6,31 @@ The documents gave it as a limit. A tester showed it (K22). A and B each log ano
 ## Cause
 Only C can have voted for either, and a site that has restarted without a seal does not trust its disk. A may have counted C's vote and acknowledged its copy. Or C may have shown B's copy on its own vote.
 
-## Why it is open
-No rule of the view change can fix it. The model has two histories that leave the same promises, stamps and disks, and that have shown different contents. In both, C is back on an old disk that nothing marks as old, which the contract says must be survived.
-So a fix must change what counts as committed. These were weighed by argument, and none was built:
+## Fix
+No rule of the view change alone could choose: the model had two histories that left the same promises and disks, and had shown different contents. So the commit rule changed. It was modelled first.
 
-| option | cost |
+The law: **a copy that is shown out of its turn is backed on two disks.** A site syncs a row with its votes and its count before it acts on them. At most one disk is bad, so a view change of all three keeps the copy that any disk backs, and otherwise the first by the stamps.
+No two rivals can both be backed: an arbiter backs only what it holds before it sees a conflict, and the others back only what the arbiter has voted for.
+
+`model/precedence` holds with all three sites restarting and any one on an empty or copied disk: 14 million states. Each of the four new weakenings breaks it.
+
+A view records whether all three members back. The rule is used only for such a view, and only if all three promises come from builds that know it. So mixed builds install the same view, and no format is needed.
+
+| rejected | why |
 | --- | --- |
-| Trust C's disk unless it is known to be old | With an old one, an edit that was shown or acknowledged vanishes. That is worse. |
-| An author saves its count before it acts on it, and votes beside a rival are saved too | A second sync before every acknowledgement, and a new rule that all three builds must agree on. |
+| Trust C's disk unless it is known to be old | With an old one, an edit that was acknowledged vanishes. |
 | Commit only the copy that comes first by its stamps | Whenever a site falls silent, the others acknowledge nothing until they have dropped it. |
-| List the pair as a conflict | The merge would change, so mixed builds would differ. It needs a new format. A pair that touches the same words is already listed, by the usual rules. |
-| Charge both | The contract says that the ID is charged once, at the larger cost. |
+| Save the count as the log record's commit point | After a downgrade, 0.3 would take a late vote that was never cast for a commit. |
 
-That is no proof that it cannot be fixed: the second option would, and is the next thing to try. The contract allows both contents if a site is lost in that very race. The checker therefore keeps its excuse.
+## What is left
+Both are still kept if an override leaves out a site while another has restarted, which the contract allows, and while any site runs 0.3.
+A node that is downgraded amid such a race may count without backing for a moment. If it then reboots into this build before any view change, and the arbiter returns on a bad disk, the wrong copy could be kept.
+
+## Cost
+One more small row in each write that holds another site's entries. An acknowledgement waits for a second sync if the voter has not yet had the mark that passes the entry: always while a member is silent, and otherwise when the mark is a moment late.
+The wait ends sooner if that word, or the third vote, comes first. A view of two pays nothing.
+Counted under Peak's mix, an edit takes 1.18 syncs for 1.05, and 518 synced bytes for 486.
 
 ## Tests
-`TestBugTwoContentsUnderOneIDOutliveTwoReboots`, and in the model `TestNoRuleCanChooseOnceTwoSitesHaveRestarted`.
+`TestOneContentUnderAnIDOutlivesTwoReboots`, the scenarios `conflict-across-restarts` and `counted-out-of-turn`, and in the model `TestOneContentIsKeptThoughAnAuthorAndTheArbiterRestart`.
+The simulator's random runs and `verify` no longer excuse two contents.

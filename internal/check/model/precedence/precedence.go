@@ -4,6 +4,9 @@
 // The arbiter shows one at once only if the other site's mark says that no rival can still come before it,
 // and a view change without the arbiter's word keeps the first, unless one was counted.
 //
+// A site backs a copy on its disk before it votes for it or counts it. So whatever was shown out of its turn is backed on two disks,
+// and a view change still knows it if every site has restarted, and one is on a bad disk.
+//
 // Any site may log either content at any time, move, resume on a seal, or be replaced. Stamps and marks rise in any way at all,
 // which covers every clock, every choice of a middle site, and every change of it. Continued votes are left to the simulator.
 //
@@ -29,9 +32,14 @@ const (
 	KeepLowestSite Weakening = "keep the lowest site's copy"
 	OnlyIfAbsent   Weakening = "go by the stamps only if the arbiter is absent, and not if it has restarted"
 	IgnoreCounts   Weakening = "keep the first copy though the other was counted"
+
+	CountUnbacked    Weakening = "count a copy before the disk backs it"
+	VoteUnbacked     Weakening = "vote for a copy before the disk backs it"
+	VoteLateUnbacked Weakening = "cast a late vote before the disk backs it"
+	BackBeside       Weakening = "back a copy though a rival is held"
 )
 
-// Weakenings lists them all.
+// Weakenings lists those that do harm though at most one site restarts.
 var Weakenings = []Weakening{IgnoreMarks, MarkMayEqual, MarkOvertakes, BreakMark, SuccessorMarks, ShowBeside, KeepLowestSite, OnlyIfAbsent, IgnoreCounts}
 
 // set is a set of sites, or of copies. Copy i is in the log of site i.
@@ -52,6 +60,7 @@ type replica struct {
 	stamp, mark uint8 // the highest mark that it has sent with an empty log. Once that has its copy, any mark is true.
 
 	held, voted set
+	backed      set  // on its disk, together with those copies
 	counted     bool // its own copy, as committed
 	inactive    bool // it has promised, moved or resumed, so it logs nothing, and casts only late votes
 	crashed     bool
@@ -60,8 +69,8 @@ type replica struct {
 
 // promises adds up those for the view change that is being checked.
 type promises struct {
-	from, held, counted set
-	voted               [sites]set
+	from, held, counted, backed set
+	voted                       [sites]set
 }
 
 type state struct {
@@ -76,9 +85,7 @@ type search struct {
 	authors      set
 	participants set
 	replaced     set // by a new incarnation, which cannot tell what its site has voted for
-	bad          set // the one of those whose disk is empty, and whose old process runs on
-
-	visit func(*state) // if set, is shown every state
+	bad          set // the one of those whose disk is empty or a copy, and whose old process runs on
 }
 
 // Check searches every state in which the first so many sites may log a copy, and so many be replaced. It counts the states.
@@ -110,9 +117,6 @@ func (m *search) run() (states int, err error) {
 	seen := map[state]bool{start: true}
 	for queue := []state{start}; len(queue) > 0; queue = queue[1:] {
 		s := queue[0]
-		if m.visit != nil {
-			m.visit(&s)
-		}
 		if err := m.check(&s); err != nil {
 			return len(seen), err
 		}
@@ -156,37 +160,49 @@ func (m *search) steps(s *state, site int, visit func(state)) {
 	for i := range sites {
 		voters := s.votersFor(i)
 		witnessed := voters&^only(i)&r.witnesses != 0
+		isFree := !r.inactive && !s.clash(r.held)
+		isBacked := func(unless Weakening) bool { return !m.readsBacking() || r.backed.has(i) || m.weakened == unless }
 		switch {
 		case s.replicas[i].content == 0:
 		case !r.held.has(i):
 			step(func(r *replica) { r.held |= only(i) })
-		case !r.voted.has(i) && (!r.inactive && !s.clash(r.held) || site != i && witnessed):
+		case !r.voted.has(i) && (isFree && (site == i || isBacked(VoteUnbacked)) || site != i && witnessed && isBacked(VoteLateUnbacked)):
 			step(func(r *replica) { r.voted |= only(i) })
-		case site == i && voters.has(i) && witnessed:
+		case site == i && voters.has(i) && witnessed && isBacked(CountUnbacked):
 			step(func(r *replica) { r.counted = true })
+		}
+		mayVote := site != i && (isFree || witnessed || m.weakened == BackBeside)
+		if m.readsBacking() && r.held.has(i) && (mayVote || voters.has(i) && witnessed) {
+			step(func(r *replica) { r.backed |= only(i) })
 		}
 	}
 	// It hands off, or promises another view change. If it resumes on a seal, it may also have lost a copy that it had not synced.
 	for lost := range sites {
-		step(func(r *replica) { r.inactive, r.held = true, r.held&^only(lost)|r.voted })
+		step(func(r *replica) { r.inactive, r.held = true, r.held&^only(lost)|r.voted|r.backed })
 	}
 	if m.participants.has(site) && !s.promises.from.has(site) {
-		step(func(*replica) { m.promise(next, site) })
+		step(func(*replica) { m.promise(next, site, r.voted, r.backed) })
+		if m.bad.has(site) {
+			step(func(*replica) { m.promise(next, site, 0, 0) })
+		}
 	}
 }
+
+// readsBacking is false if the promises tell enough. Backing then only delays steps, which may come at any time anyway.
+func (m *search) readsBacking() bool { return m.replaced&^only(arbiter) != 0 }
 
 func (m *search) mayLog(r *replica, site int) bool {
 	return m.authors.has(site) && r.held == 0 && !r.inactive
 }
 
-func (m *search) promise(s *state, site int) {
+// promise takes what is on the disk of the incarnation that makes it.
+func (m *search) promise(s *state, site int, voted, backed set) {
 	p, r := &s.promises, &s.replicas[site]
-	p.from |= only(site)
+	p.from, p.held, p.backed = p.from|only(site), p.held|voted|backed, p.backed|backed
 	switch {
 	case m.bad.has(site):
 	case m.replaced.has(site):
-		p.held |= r.voted
-		r.crashed, r.inactive, r.held = true, true, r.voted
+		r.crashed, r.inactive, r.held = true, true, voted|backed
 	default:
 		p.held, p.voted[site] = p.held|r.held, r.voted&^only(site)
 		if r.counted && m.weakened != IgnoreCounts {
@@ -266,10 +282,10 @@ func (m *search) check(s *state) error {
 	if s.promises.from != m.participants {
 		return nil
 	}
-	switch kept, twoRestarted := m.decide(s), m.replaced&^only(arbiter) != 0; {
+	switch kept := m.decide(s); {
 	case s.shown&^kept != 0:
 		return fmt.Errorf("the view change %+v keeps %03b, and %03b has been shown: %+v", *m, kept, s.shown, s.replicas)
-	case s.clash(kept) && !twoRestarted:
+	case s.clash(kept):
 		return fmt.Errorf("the view change %+v keeps two contents: %+v", *m, s.replicas)
 	}
 	return nil
@@ -282,6 +298,9 @@ func (m *search) decide(s *state) (kept set) {
 		if start.has(i) && s.mayBeCounted(i, tell) {
 			kept |= only(i)
 		}
+	}
+	if s.clash(kept) { // Two sites have restarted.
+		start, kept = kept, kept&s.promises.backed
 	}
 	order := []int{0, 1, arbiter}
 	byStamps := !tell.has(arbiter) && m.weakened != KeepLowestSite && (m.weakened != OnlyIfAbsent || !m.participants.has(arbiter))

@@ -30,25 +30,19 @@ func TestEveryPartOfTheRuleIsNeeded(t *testing.T) {
 	}
 }
 
-// One author has restarted, and the arbiter is on a disk that nothing marks as old. Two histories then leave the same facts
-// at all three sites, and have shown different contents. So no rule of the view change can keep just one.
-func TestNoRuleCanChooseOnceTwoSitesHaveRestarted(t *testing.T) {
-	type facts struct {
-		promises
-		onDisk  [3]uint8 // of the author that has restarted
-		running replica
+// With -replacements 3, the first test searches every other choice of sites too.
+func TestOneContentIsKeptThoughAnAuthorAndTheArbiterRestart(t *testing.T) {
+	check := func(bad set, weakened Weakening) error {
+		m := search{weakened: weakened, authors: only(0) | only(1), participants: allSites, replaced: only(0) | only(arbiter), bad: bad}
+		_, err := m.run()
+		return err
 	}
-	shown := map[facts]set{}
-	m := search{authors: only(0) | only(1), participants: allSites, replaced: only(0) | only(arbiter), bad: only(arbiter)}
-	isUndecidable := false
-	m.visit = func(s *state) {
-		if a := s.replicas[0]; s.promises.from == allSites {
-			f := facts{s.promises, [3]uint8{a.content, a.stamp, uint8(a.voted)}, s.replicas[1]}
-			shown[f] |= s.shown
-			isUndecidable = isUndecidable || s.clash(shown[f])
+	if err := check(only(arbiter), ""); err != nil {
+		t.Error(err)
+	}
+	for weakened, bad := range map[Weakening]set{CountUnbacked: only(arbiter), VoteLateUnbacked: only(arbiter), VoteUnbacked: only(0), BackBeside: 0} {
+		if check(bad, weakened) == nil {
+			t.Errorf("nothing breaks if we %s", weakened)
 		}
-	}
-	if _, err := m.run(); err != nil || !isUndecidable {
-		t.Error("the facts always tell which content was shown:", err)
 	}
 }

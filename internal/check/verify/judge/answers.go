@@ -112,8 +112,8 @@ func (t *trial) checkOnce(e *edit) {
 		if rival.number >= e.number || !e.applied() || !rival.applied() {
 			continue
 		}
-		if from, to := min(e.sent.at, rival.sent.at), max(e.lastAnswer(), rival.lastAnswer()); !t.mayKeepRivals(from, to) {
-			t.report(appliedTwice, from, "both were applied, with at most one site in trouble: %v and %v", e, rival)
+		if !t.mayKeepRivals() {
+			t.report(appliedTwice, min(e.sent.at, rival.sent.at), "both were applied: %v and %v", e, rival)
 		}
 		t.tally.bothKept.Add(1)
 	}

@@ -41,20 +41,8 @@ func (t *trial) mustAnswer(node string, from, to record.Time) bool {
 	return t.headers[0].Local && !slices.ContainsFunc(t.during(from, to), func(f *record.Fault) bool { return slices.Contains(f.Silent, node) })
 }
 
-// mayKeepRivals says that a site was lost in the span, and that a second may have lost the memory of its votes.
-// A drain loses nothing: its node runs on until the fault is undone.
-func (t *trial) mayKeepRivals(from, to record.Time) bool {
-	troubled, lost := map[string]bool{}, false
-	for _, f := range t.during(from, to) {
-		for _, site := range f.Sites {
-			if !draining(f, to) {
-				troubled[site] = true
-				lost = lost || losesSite(f) || f.Kind == "drain"
-			}
-		}
-	}
-	return !t.headers[0].Local || lost && len(troubled) >= 2
-}
+// mayKeepRivals says that the faults were made from outside, and so may have had an override among them.
+func (t *trial) mayKeepRivals() bool { return !t.headers[0].Local }
 
 // draining says that the fault is a drain whose node has not yet been restarted.
 func draining(f *record.Fault, at record.Time) bool { return f.Kind == "drain" && at < f.To }

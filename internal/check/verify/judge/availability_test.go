@@ -25,15 +25,3 @@ func TestAStallIsFoundWhereverItBegins(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyALostSiteExcusesTwoContentsUnderAnID(t *testing.T) {
-	for kinds, excused := range map[[2]string]bool{{"kill", "pause"}: true, {"slow-disk", "kill"}: true, {"slow-disk", "slow-link"}: false} {
-		trial := &trial{headers: []*record.Header{{Local: true}}}
-		for i, site := range []string{"a", "b"} {
-			trial.faults = append(trial.faults, &record.Fault{Kind: kinds[i], Sites: []string{site}, To: time.Hour, Over: time.Hour})
-		}
-		if got := trial.mayKeepRivals(time.Second, 2*time.Second); got != excused {
-			t.Errorf("%v excuse them: %v", kinds, got)
-		}
-	}
-}

@@ -69,7 +69,7 @@ func (t *trial) checkLedgers() days {
 // mayShareCharge says that a dearer rival was charged, and two sites may have been lost during their race, so that both were kept.
 func (t *trial) mayShareCharge(e *edit) bool {
 	dearer := func(rival *edit) bool { return rival.charged && rival.Request.Tokens > e.Request.Tokens }
-	return e.Rival && slices.ContainsFunc(e.doc.ids[e.Request.ID], dearer) && t.mayKeepRivals(e.sent.at, e.lastAnswer())
+	return e.Rival && slices.ContainsFunc(e.doc.ids[e.Request.ID], dearer) && t.mayKeepRivals()
 }
 
 func (t *trial) checkCharge(d *day, row record.Charge) {
