@@ -110,7 +110,7 @@ func (n *Node) keepErasingGivenUp(ctx context.Context) {
 func (n *Node) erasedSince(ctx context.Context, known [mesh.Shards]uint32) map[mesh.Shard]erasedNames {
 	news := map[mesh.Shard]erasedNames{}
 	for shard := range placement.All.Each() {
-		if erased, err := n.askErased(ctx, erasedSince{shard, known[shard]}); err == nil && erased.Checksum != known[shard] {
+		if erased, err := n.askErased(ctx, erasedSince{shard, known[shard]}); err == nil && !erased.MayBeGivenUp && erased.Checksum != known[shard] {
 			news[shard] = erased
 		}
 	}

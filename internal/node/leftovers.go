@@ -20,8 +20,9 @@ type erasedSince struct {
 }
 
 type erasedNames struct {
-	Checksum uint32 // never 0
-	Names    []string
+	Checksum     uint32 // never 0
+	Names        []string
+	MayBeGivenUp bool // the replica has been in no view since it started, so a restore may have undone these
 }
 
 func (n *Node) askErased(ctx context.Context, q erasedSince) (erasedNames, error) {
@@ -52,7 +53,7 @@ func (n *Node) erasedHere(_ context.Context, q erasedSince) (erasedNames, error)
 	if checksum == q.Known {
 		names = nil
 	}
-	return erasedNames{checksum, names}, err
+	return erasedNames{checksum, names, n.directory.OwnStatus(q.Shard).State.Installed.IsZero()}, err
 }
 
 // emptyLeftovers deletes the copies of stores that lie beside this node's own, if any document has been erased: nobody can tell what they hold.

@@ -21,7 +21,11 @@ func (n *Runtime) SetRetention(period time.Duration, asked mesh.Instant) {
 }
 
 // retention is zero, which is for ever, while the node is not sure of it.
+// After a restore, a longer period or a legal hold may be missing until an administrator has reopened the cluster.
 func (n *Runtime) retention() time.Duration {
+	if n.Secure() && (!n.policy.Complete() || len(n.policy.UnconfirmedRestores()) > 0) {
+		return 0
+	}
 	if last := n.lastRetention.Load(); last != nil && n.clock.Now().Sub(last.asked) < retentionGoodFor {
 		return last.period
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
@@ -96,6 +97,27 @@ func TestACopyThatMayBeOldIsUsedButWaitsForAnOverride(t *testing.T) {
 		g.run(10 * time.Second)
 		if m := host.node.replicas.Current(shard); m == nil || !m.Condition().LacksGoodDisks() || !m.status.Held.Includes(g.committed[shard]) {
 			g.failf("%v does not host the paste, and wait", host)
+		}
+	}
+	if err := g.play(1, g.settle, faults); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACopyThatMayBeOldIsMarkedBeforeItsShardIsClaimed(t *testing.T) {
+	t.Parallel()
+	g := newGroupsOfLargeEdits(1, nil)
+	faults := func() {
+		host, shard := g.failOverAfterAPaste(), mesh.ShardOf(g.setup.Docs[0])
+		g.loseDisks(append(g.at(1), g.hostAtA())...)
+		g.widen()
+		g.startTheStopped()
+		hosts := func() bool { return host.node.directory.Layout().Mine.Has(shard) }
+		if !g.runUntil(10*time.Second, func() bool { return !hosts() }) || !g.runUntil(10*time.Second, hosts) {
+			g.failf("stuck: %v does not take the shard back", host)
+		}
+		if state, _ := replica.StateOnDisk(host.disk, shard); !state.Old {
+			g.failf("%v has claimed the shard, and would forget in a crash that its copy may be old", host)
 		}
 	}
 	if err := g.play(1, g.settle, faults); err != nil {

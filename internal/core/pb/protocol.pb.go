@@ -205,6 +205,7 @@ type HardState struct {
 	StandsIn      bool                   `protobuf:"varint,12,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"`
 	Forgotten     *HardState_Owed        `protobuf:"bytes,15,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	Sightings     []*HardState_Sighting  `protobuf:"bytes,16,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	HeardErased   bool                   `protobuf:"varint,17,opt,name=heard_erased,json=heardErased,proto3" json:"heard_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +336,13 @@ func (x *HardState) GetSightings() []*HardState_Sighting {
 		return x.Sightings
 	}
 	return nil
+}
+
+func (x *HardState) GetHeardErased() bool {
+	if x != nil {
+		return x.HeardErased
+	}
+	return false
 }
 
 // ViewState is view.State.
@@ -1767,7 +1775,7 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x05since\x18\x03 \x01(\v2\x11.quillmesh.BallotR\x05since\"G\n" +
 	"\x06Voters\x12\x14\n" +
 	"\x05sites\x18\x01 \x01(\rR\x05sites\x12'\n" +
-	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\xf9\x05\n" +
+	"\x05since\x18\x02 \x01(\v2\x11.quillmesh.BallotR\x05since\"\x9c\x06\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x128\n" +
@@ -1783,7 +1791,8 @@ const file_internal_core_pb_protocol_proto_rawDesc = "" +
 	"\x04owed\x18\v \x01(\v2\x19.quillmesh.HardState.OwedR\x04owed\x12\x1b\n" +
 	"\tstands_in\x18\f \x01(\bR\bstandsIn\x127\n" +
 	"\tforgotten\x18\x0f \x01(\v2\x19.quillmesh.HardState.OwedR\tforgotten\x12;\n" +
-	"\tsightings\x18\x10 \x03(\v2\x1d.quillmesh.HardState.SightingR\tsightings\x1a]\n" +
+	"\tsightings\x18\x10 \x03(\v2\x1d.quillmesh.HardState.SightingR\tsightings\x12!\n" +
+	"\fheard_erased\x18\x11 \x01(\bR\vheardErased\x1a]\n" +
 	"\x04Owed\x12%\n" +
 	"\x04view\x18\x01 \x01(\v2\x11.quillmesh.BallotR\x04view\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\aR\btimeline\x12\x12\n" +

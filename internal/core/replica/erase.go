@@ -31,6 +31,7 @@ func (e erasures) Erased(doc string) bool { return e.r.state.Docs.Erased(doc) }
 
 func (e erasures) HeardErased(doc string) {
 	if !e.Erased(doc) {
+		e.r.view.NoteHeardErased()
 		e.r.state.Docs.Erase(doc, e.r.state)
 	}
 }

@@ -19,3 +19,9 @@ func (s *State) Supersedes(stopped *State) bool {
 	goesOnWithoutIt := s.active() && s.Timeline != stopped.Timeline && s.DiskInstalled != stopped.DiskInstalled
 	return stopped.DiskInstalled.Less(s.DiskInstalled) || goesOnWithoutIt
 }
+
+// ErasuresBind reports whether what this replica's disk has erased is also to be taken out of a stopped copy.
+// Until it has been in a view, that disk may be from a history that was given up, with an erasure that has been undone.
+func (s *State) ErasuresBind(stopped *State) bool {
+	return !s.Installed.IsZero() || s.Timeline == stopped.Timeline && !stopped.Restored
+}

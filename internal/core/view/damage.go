@@ -14,7 +14,7 @@ type Owed struct {
 // Like a blank one, it knows of no registrations or voters: without its view, nobody could tell which timeline those are from.
 func (h HardState) WithoutLogs(last *View, held mesh.Vector) HardState {
 	h.Whole, h.Owed = false, Owed{last.Ballot, last.Timeline, held.Join(last.Start)}
-	h.Registrations, h.Voters, h.Pledge = [mesh.Sites]Registration{}, Voters{}, 0
+	h.Registrations, h.Voters, h.Pledge, h.HeardErased = [mesh.Sites]Registration{}, Voters{}, 0, false
 	return h
 }
 

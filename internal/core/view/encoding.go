@@ -79,7 +79,7 @@ func (h *HardState) Proto() *pb.HardState {
 	return &pb.HardState{
 		Disk: h.Disk, Whole: h.Whole, Restored: h.Restored, DiskInstalled: h.DiskInstalled.Proto(), Promised: h.Promised.Proto(), Pledge: uint32(h.Pledge),
 		Registrations: registrationsProto(h.Registrations), Voters: h.Voters.proto(), Old: h.Old, Rejoined: h.Rejoined.Proto(), Owed: h.Owed.proto(),
-		StandsIn: h.StandsIn, Sightings: sightingsProto(h.Sightings), Forgotten: h.Forgotten.proto(),
+		StandsIn: h.StandsIn, Sightings: sightingsProto(h.Sightings), Forgotten: h.Forgotten.proto(), HeardErased: h.HeardErased,
 	}
 }
 
@@ -99,7 +99,7 @@ func (d *decoder) hardState(m *pb.HardState) HardState {
 		Disk: m.GetDisk(), Whole: m.GetWhole(), Restored: m.GetRestored(), DiskInstalled: ballotOf(m.GetDiskInstalled()), Promised: ballotOf(m.GetPromised()),
 		Pledge: d.SiteSet(m.GetPledge()), Registrations: registrationsOf(m.GetRegistrations()), Voters: d.voters(m.GetVoters()),
 		Old: m.GetOld(), Rejoined: ballotOf(m.GetRejoined()), Owed: owedOf(m.GetOwed()), StandsIn: m.GetStandsIn(),
-		Sightings: sightingsOf(m.GetSightings()), Forgotten: owedOf(m.GetForgotten()),
+		Sightings: sightingsOf(m.GetSightings()), Forgotten: owedOf(m.GetForgotten()), HeardErased: m.GetHeardErased(),
 	}
 }
 

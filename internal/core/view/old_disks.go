@@ -26,6 +26,9 @@ func (s *State) wentBack(site mesh.Site, other *State) bool {
 // MarkOld notes that the disk is an old copy, which may lack entries that its site has voted for.
 func (h *HardState) MarkOld() { h.Old, h.Rejoined = true, Ballot{} }
 
+// IsMarkedOld reports whether it has promised nothing since MarkOld.
+func (h *HardState) IsMarkedOld() bool { return h.Old && h.Rejoined.IsZero() }
+
 // MarkRestored is MarkOld on an operator's word, which gives up all that came later if every site is restored.
 // Finding out that a disk is old is no such word.
 func (h *HardState) MarkRestored() {
@@ -121,7 +124,7 @@ func (m *Machine) withWhatItKnows(state State) State {
 
 // noteOldDisk takes in what another site's answer shows of this replica's disk.
 func (m *Machine) noteOldDisk(theirs *State) {
-	if !m.state.Installed.IsZero() || !m.state.Whole || m.change.promises != nil || m.state.Old && m.state.Rejoined.IsZero() {
+	if !m.state.Installed.IsZero() || !m.state.Whole || m.change.promises != nil || m.state.IsMarkedOld() {
 		return
 	}
 	// Catching up hides that the disk went back, so that is written down for the next incarnation.

@@ -83,6 +83,9 @@ func (m *Machine) Resume(clockBehind bool) *Handoff {
 	// Nothing is saved: the hard state is the incarnation's own, and a learner's is on disk.
 	m.state.resume(s)
 	m.synced.resume(s)
+	for i := range m.saves {
+		m.saves[i].state.resume(s)
+	}
 	return h
 }
 

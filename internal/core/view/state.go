@@ -40,6 +40,7 @@ type HardState struct {
 	Restored      bool   // an operator has restored it from a backup, and it has installed no view since
 	Old           bool   // it is known to be an old copy, and has installed no view since
 	StandsIn      bool   // it was begun blank, to take over from another node's, and has installed no view
+	HeardErased   bool   // since it last installed a view, it has erased a document on another site's word, ahead of its logs
 	Rejoined      Ballot // the first that it has promised since it was found to be Old
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
@@ -102,10 +103,10 @@ func (s *State) working() bool { return s.active() && !s.Successor }
 
 // inherit continues an incarnation that has stopped for good. This disk must hold all that its logs held, or a later view.
 func (s *State) inherit(old *State) {
-	disk := s.Disk
+	disk, heardErased := s.Disk, s.HeardErased
 	s.HardState, s.Incarnation, s.Installed = old.HardState, old.Incarnation, old.Installed
 	s.Disk, s.Successor = disk, true
-	s.Resumed = old.Resumed
+	s.Resumed, s.HeardErased = old.Resumed, heardErased
 }
 
 // replaced reports whether another site's state shows that a later incarnation is registered for this one's site (rule 4).
@@ -158,7 +159,7 @@ func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
 	s.Whole, s.Restored, s.StandsIn, s.Successor = true, false, false, false
 	s.Old, s.Rejoined, s.Owed = false, Ballot{}, Owed{}
-	s.Resumed, s.Forgotten = 0, Owed{}
+	s.Resumed, s.Forgotten, s.HeardErased = 0, Owed{}, false
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0
 	} else if p.Voters.Sites == p.Members {

@@ -124,8 +124,20 @@ func (m *Machine) bothOthers() (first, second *otherSite) {
 // Abandons reports whether a later view has given up entries that are committed here.
 // Only an override, or two bad disks at once, can do that. The replica must never enter that view.
 func (m *Machine) Abandons(next *View) bool {
-	return !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
+	mayUndoErasure := m.state.HeardErased && next.Timeline != m.current.Timeline && !m.mayHaveBegunTimeline()
+	return mayUndoErasure || !m.current.sharedWith(next).Includes(m.mayBeCommitted(next))
 }
+
+// NoteHeardErased records that the disk is about to lose a document whose erasure its logs may lack.
+func (m *Machine) NoteHeardErased() {
+	if !m.state.HeardErased {
+		m.state.HeardErased = true
+		m.save(nil)
+	}
+}
+
+// mayHaveBegunTimeline goes by the voters, which every view change that begins one renews.
+func (m *Machine) mayHaveBegunTimeline() bool { return m.current.Ballot.Less(m.state.Voters.Since) }
 
 // mayBeCommitted is the entries here that a later view must keep. A disk does not record its last commits. So after a restart
 // any that it holds may have been acknowledged, unless a view change on their own timeline has judged them, or one that this disk took part in.
@@ -133,8 +145,7 @@ func (m *Machine) mayBeCommitted(next *View) mesh.Vector {
 	own := &m.current
 	fork, left := next.leaves(own.Timeline)
 	judged := own.Timeline == next.Timeline || left && own.Ballot.Less(fork.Base)
-	tookPart := own.Ballot.Less(m.state.Voters.Since) // Every view change that begins a timeline renews the voters.
-	if restarted := m.state.Installed.IsZero() && m.state.DiskInstalled == own.Ballot; restarted && !judged && !tookPart {
+	if restarted := m.state.Installed.IsZero() && m.state.DiskInstalled == own.Ballot; restarted && !judged && !m.mayHaveBegunTimeline() {
 		return m.config.Logs.Held()
 	}
 	return m.config.Logs.Committed()

@@ -2,6 +2,7 @@ package view
 
 import (
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -63,4 +64,22 @@ func TestARestartedDiskKeepsTheEndOfItsLogsFromARestoreThatItTookNoPartIn(t *tes
 	if next := restored(after(own, round+1, 5), round+2, 5); s.Abandons(&next) {
 		t.Error("it clings to an entry that its own timeline had cut")
 	}
+}
+
+func TestADiskThatErasedOnHearsayEntersNoTimelineThatBeganWithoutIt(t *testing.T) {
+	k := founded(t)
+	later, forked := *k.sites[c].Current(), *k.sites[c].Current()
+	forked.forkFrom(&later, later.Timeline+1)
+	later.Ballot.Round++
+	forked.Ballot.Round++
+	if k.sites[c].Abandons(&forked) {
+		t.Fatal("it has given up nothing, and is refused")
+	}
+	k.sites[c].NoteHeardErased()
+	k.run(time.Second)
+	if k.restart(c); !k.sites[c].Abandons(&forked) || k.sites[c].Abandons(&later) {
+		t.Error("it would bring its erasure to another timeline, or refuses its own")
+	}
+	k.restart(a)
+	k.expectView(5*time.Second, mesh.Everyone)
 }

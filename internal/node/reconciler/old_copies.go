@@ -68,7 +68,10 @@ func (r *Reconciler[R]) surveyOldCopies(fit placement.Set, now mesh.Instant) {
 		}
 		// A replica that has just started hears nobody yet.
 		if slot.strandedSince = cmp.Or(since, now); host.Asked.Sub(slot.strandedSince) >= replica.Standard.Silence {
-			inputs.Stranded, slot.mayBeOld = inputs.Stranded.With(shard), !standsInFor(&host.State, &slot.stored, r.site)
+			// A claim outlives this process, so a learner first puts the doubt on the disk.
+			if slot.mayBeOld = !standsInFor(&host.State, &slot.stored, r.site); !slot.mayBeOld || slot.stored.IsMarkedOld() {
+				inputs.Stranded = inputs.Stranded.With(shard)
+			}
 		}
 	}
 }

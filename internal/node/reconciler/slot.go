@@ -120,7 +120,7 @@ func (r *Reconciler[R]) learnersState(shard mesh.Shard) view.HardState {
 // reconcile takes one step towards what the table wants of a shard, and reports whether it opened a replica.
 func (r *Reconciler[R]) reconcile(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) (opened bool) {
 	slot, mine := &r.slots[shard], layout.Mine.Has(shard)
-	wanted := mine || r.planner.learning().Has(shard)
+	wanted := mine || r.planner.learning().Has(shard) || slot.mayBeOld
 	slot.fenced = slot.fenced && mine // A learner replaces nobody.
 	if wanted || slot.wantedAt == 0 {
 		slot.wantedAt = now
@@ -170,7 +170,7 @@ func (r *Reconciler[R]) retireOldCopy(shard mesh.Shard, layout *directory.Layout
 	case r.replaced(shard, layout, now, unusedFor):
 		r.discard(shard, layout, now)
 	case unusedFor > keepOldCopyFor && now.Sub(slot.purgedAt) >= purgeEvery:
-		if _, heard := layout.Neighbour(shard).Report(shard, now); heard {
+		if host, heard := layout.Neighbour(shard).Report(shard, now); heard && host.State.ErasuresBind(&slot.stored) {
 			slot.purged, slot.purgedAt = r.env.Purge(shard), now
 		}
 	}

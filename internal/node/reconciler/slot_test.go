@@ -116,6 +116,16 @@ func TestAnOldCopyFromAnotherTimelineIsSetAside(t *testing.T) {
 	}
 }
 
+// The host has been in no view since it started, so its disk may be the one that was given up.
+func TestAnOldCopyTakesNoErasuresFromAnotherHistory(t *testing.T) {
+	if retire([]string{"a"}, 7, time.Hour, false).purged.Has(0) {
+		t.Error("it takes those of another timeline")
+	}
+	if retire([]string{"a"}, 0, time.Hour, true).purged.Has(0) {
+		t.Error("a backup takes those that came after it")
+	}
+}
+
 func TestAnUnusedCopyFromABackupIsSimplyErased(t *testing.T) {
 	if env := retire([]string{"a", "b", "c"}, 7, 0, true); !env.erased.Has(0) {
 		t.Error("it is kept, though the backup has all that it has")

@@ -27,6 +27,9 @@ func (o *Ops) historyHere(ctx context.Context, q HistoryQuery) (HistoryPage, err
 	passed := q
 	passed.Fresh = true // The list must have all that this site has acknowledged.
 	if page, answered, err := askOtherSites(ctx, o.node, historyIfReady, q.Doc, passed); answered {
+		if err == nil {
+			_, err = o.docs.ShownAfter(ctx, q.Doc, page.Version) // No later read here may be older.
+		}
 		return page, err
 	}
 	return o.history(ctx, q, false)
