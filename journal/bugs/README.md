@@ -7,8 +7,6 @@ Rank **A** loses confirmed data, answers wrongly, overspends or leaks. **B** cra
 
 ## What to do next, worst first
 
-Before all else: since our fixes, [a flood of large walls](in-0.3/disks-7.md) delays bystanders twice as long as in 0.3, so its test can fail.
-
 1. **Two clusters, and two contents:** what is left of disks-10 (copies-4), and disks-9, for which a costly commit rule is untried. Then override-new-1.
 2. **Leaks:** what is left of disks-3, operator-4 and disks-2.
 3. **Tables through a negotiation:** turn-cells-2 and reply-again-1 are traced. Then deal-20, K8, deal-14, K1, K2, K5, K13 and K14, and the run of 30,000 negotiations.

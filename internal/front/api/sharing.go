@@ -24,8 +24,10 @@ const (
 const (
 	// Walls are kept for ever too. They have no bound in all, so that no administrator can keep another from raising one.
 	wallBytesPerName = 32 << 20
-	// wallBytesUnderWay is for those that have been let in, and may not yet count.
-	wallBytesUnderWay = 4 << 20
+	// wallBytesUnderWay is for those that have been let in, and may not yet count. The links carry no edit while a node takes one in.
+	wallBytesUnderWay = 1 << 20
+	// heaviestUnderWay is the most that one counts for there, so that the largest finds room beside another name's flood.
+	heaviestUnderWay = wallBytesUnderWay / 3
 )
 
 var errWallsUnderWay = problem.New(problem.Overloaded, "too many walls are being raised at once: send this one again in a moment")
@@ -103,10 +105,11 @@ func (s *server) raiseWall(c *call) error {
 		return err
 	}
 	rule := access.Rule{Docs: request.Docs, Names: request.Names, Groups: request.Groups, Reason: request.Reason}
-	if !s.wallsUnderWay.Take(c.who.name(), rule.Weight()) {
+	weight := min(rule.Weight(), heaviestUnderWay)
+	if !s.wallsUnderWay.Take(c.who.name(), weight) {
 		return errWallsUnderWay
 	}
-	defer s.wallsUnderWay.Give(c.who.name(), rule.Weight())
+	defer s.wallsUnderWay.Give(c.who.name(), weight)
 	outcome, err := s.makeRule(c, rule)
 	if err != nil {
 		return err

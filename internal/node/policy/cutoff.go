@@ -114,17 +114,18 @@ func (b *bar) ends(a *act) bool {
 // cutoffs finds the void records. They depend only on the set of records, and not on their order.
 type cutoffs struct {
 	acts map[holder][]*act
-	bars map[holder][]*bar
+	bars map[holder][]*bar    // A wall is only under those who have acted, since it may name a thousand who never do.
 	of   map[digest][]*cutoff // by their bar. Copies of a request at two sites may make one each.
 	void map[uint64]bool
 
+	walls   []*bar
 	decoded map[digest]*bar // A large wall takes too long to decode each time.
 
 	lastRestore string
 }
 
 func newCutoffs() cutoffs {
-	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}, map[digest]*bar{}, ""}
+	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}, nil, map[digest]*bar{}, ""}
 }
 
 // barOf is record.bar, worked out once.
@@ -187,22 +188,43 @@ func (c *cutoffs) judge(b *bar, a *act) bool {
 	return true
 }
 
+func (c *cutoffs) indexAct(a *act) {
+	for _, h := range a.holders() {
+		if c.acts[h] == nil && h.id == "" {
+			for _, wall := range c.walls {
+				if slices.Contains(wall.shutsOut, h) {
+					c.bars[h] = append(c.bars[h], wall)
+				}
+			}
+		}
+		c.acts[h] = append(c.acts[h], a)
+	}
+}
+
+func (c *cutoffs) indexBar(b *bar) {
+	if b.wall != "" {
+		c.walls = append(c.walls, b)
+	}
+	for _, h := range b.shutsOut {
+		if b.wall == "" || c.acts[h] != nil {
+			c.bars[h] = append(c.bars[h], b)
+		}
+	}
+}
+
 // noteCutoffs takes each record once, and reports whether it has made earlier ones void. The caller holds the lock.
 func (l *List) noteCutoffs(r record) (voidsEarlier bool) {
 	c := &l.cutoffs
 	c.lastRestore = max(c.lastRestore, r.restore)
 	if r.maker != nil {
 		a := r.act()
-		for _, h := range a.holders() {
-			c.acts[h] = append(c.acts[h], a)
-		}
+		c.indexAct(a)
 		for _, b := range c.against(r) {
 			c.judge(b, a)
 		}
 	}
-	b, shutOut := c.barOf(r)
-	for _, h := range shutOut {
-		c.bars[h] = append(c.bars[h], b)
+	if b, _ := c.barOf(r); b != nil {
+		c.indexBar(b)
 	}
 	if r.cutoff != nil {
 		c.of[r.cutoff.bar()] = append(c.of[r.cutoff.bar()], r.cutoff)

@@ -111,14 +111,17 @@ func encodeRecords(records []record) (encoded [][]byte) {
 
 // read decodes only a record that is new. Each comes many times, and the link's other messages wait meanwhile.
 func (l *List) read(encoded []byte) (record, error) {
-	d := sha256.Sum256(encoded)
-	l.mu.Lock()
-	r, known := l.records.find(d)
-	l.mu.Unlock()
-	if known {
+	if r, known := l.find(encoded); known {
 		return r, nil
 	}
 	return decodeRecord(encoded)
+}
+
+func (l *List) find(encoded []byte) (record, bool) {
+	d := sha256.Sum256(encoded)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.records.find(d)
 }
 
 func (l *List) readAll(encoded [][]byte) (records []record, err error) {

@@ -89,6 +89,10 @@ func (l *List) askWitnesses(proposed record) {
 }
 
 func (l *List) hearAsk(from string, proposed record) {
+	if r, known := l.find(proposed.proposal.Record); known { // A repeat must cost little, since slowness brings more of them.
+		l.config.Send(from, offerMessage(r)) // The news of it may have been lost.
+		return
+	}
 	p := newPending(proposed)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -96,6 +100,6 @@ func (l *List) hearAsk(from string, proposed record) {
 		l.add(p.record)
 	}
 	if l.records.has(p.record) {
-		l.config.Send(from, offerMessage(p.record)) // The news of it may have been lost.
+		l.config.Send(from, offerMessage(p.record))
 	}
 }

@@ -27,3 +27,8 @@ One more round trip for a wall or a revocation, which it shares with [disks-6](d
 A tester found that a void wall or revocation still gave its target 503 for every share. A void record now bars nobody, which the seeded test checks.
 
 **Afterwards.** `TestAFloodOfLargeWallsHoldsUpNoBystander` failed in one of three full runs, with a gap of 624 ms for 500. The cutoffs decoded each wall three or four more times under the lock, and now do so once. That is not the whole cause. In three runs each on three cores, the gap was 244 to 389 ms on 0.3, 806 to 1,025 before this, and 501 to 720 after it.
+
+It then failed CI, at 753 ms. A profile showed the rest. A node takes a wall in on the goroutine of a link, so edits wait behind all the walls that are under way.
+The cutoffs indexed each of a wall's thousand names a second time, and a witness decoded every repeat of a request, which slowness brings more of.
+A wall is now indexed only under those who have made a record, and a repeat is known by its digest: 336 to 484 ms, against 360 to 509 on 0.3 in the same three alternate runs.
+A quarter as many bytes of walls may now be under way at a node, which leaves room for some 400 small ones by one name: 139 to 185 ms. The test is unchanged.
