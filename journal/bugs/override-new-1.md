@@ -36,7 +36,7 @@ The document could go back to its earlier text, and take edits again. But its re
 That needs an entry which winds one document back at every site, with its window, history and index.
 
 ## Still open: the ledger rows and IDs
-`TestBugAnOverrideGivesUpALedgerRowThatTheLastSiteHadNotCopied` shows a day with 10 tokens spent, and an empty ledger. `spent` is right, so nothing is overspent.
+A day could have 10 tokens spent, and an empty ledger. It [now has their sum](in-0.3/override-new-1.md). `spent` is right, so nothing is overspent.
 
 An ID is now [looked for in the document's history](override-new-2.md#the-history-has-the-ids), so a retry or a repeated decision gets its first answer wherever the survivor had copied that.
 `TestBugARepeatedDecisionThatTheHistoryLacksTooIsRefused` shows what is left: the text was copied as an image, which has neither the ID nor the verdict.

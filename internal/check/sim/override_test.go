@@ -4,13 +4,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 // C installs a snapshot and copies the text, and both other disks are lost before it has copied the record of the paid edit.
-func TestBugAnOverrideGivesUpALedgerRowThatTheLastSiteHadNotCopied(t *testing.T) {
-	known.Bug(t, "override-new-1", "has 10 spent, 0 held and a ledger of 0")
+func TestALedgerAddsUpThoughAnOverrideGaveUpARow(t *testing.T) {
 	s := &scenario{edits: map[string]*edit{}}
 	s.play(t, &datadriven.TestData{Input: `begin forgetful images drop-after=2s
 		isolate C

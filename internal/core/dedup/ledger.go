@@ -23,6 +23,7 @@ type Ledger struct {
 	evicted  mesh.Vector // the archive never changes below this
 	archived mesh.Vector // the records are final up to here
 	recent   []recentCharge
+	spent    int64 // zero unless an override has given up records
 }
 
 // recentCharge is a charge, and its entry.
@@ -39,11 +40,15 @@ var ErrExpired = errors.New("the ledger has expired")
 func (a *Archive) Expired(day pool.Day) bool { return day.Date() < a.expiry.ledgerFrom }
 
 // Ledger returns a day's charges, or nil if the archive is still being backfilled.
-func (a *Archive) Ledger(day pool.Day) *Ledger {
+// Spent is the shard's total of that day. If records were given up, a last row with no ID has their tokens.
+func (a *Archive) Ledger(day pool.Day, spent int64) *Ledger {
 	if !a.Backfilled() {
 		return nil
 	}
 	l := &Ledger{tables: a.config.Tables, date: day.Date(), evicted: a.recent.evicted, archived: a.archived}
+	if a.hole != 0 {
+		l.spent = spent
+	}
 	for _, records := range a.recent.applied {
 		for _, r := range records {
 			if l.has(r) {
@@ -69,7 +74,23 @@ func (r *Record) row() Charge {
 
 // Each visits every row, and stops at the first error.
 func (l *Ledger) Each(visit func(Charge) error) error {
-	return l.eachAfter(l.tables.Disk, mesh.Vector{}, visit)
+	rows := func(visit func(Sum) error) error {
+		return l.eachAfter(l.tables.Disk, mesh.Vector{}, func(c Charge) error { return visit(Sum{c, 1}) })
+	}
+	return l.withGivenUp(rows, func(s Sum) error { return visit(s.Charge) })
+}
+
+// withGivenUp visits what each does, and then what was spent beyond that.
+func (l *Ledger) withGivenUp(each func(func(Sum) error) error, visit func(Sum) error) error {
+	left := l.spent
+	err := each(func(s Sum) error {
+		left -= s.Tokens
+		return visit(s)
+	})
+	if err != nil || left <= 0 {
+		return err
+	}
+	return visit(Sum{Charge{Tokens: left}, 1})
 }
 
 func (l *Ledger) eachAfter(disk kv.Reader, after mesh.Vector, visit func(Charge) error) error {

@@ -160,7 +160,9 @@ func readTotal(row []byte) (total, error) {
 var ErrOvertaken = errors.New("the sums are newer than this ledger")
 
 // Sums visits sums that add up to the ledger's rows. Several may be Alike. Its time follows the number of spenders, and not of charges.
-func (l *Ledger) Sums(visit func(Sum) error) error {
+func (l *Ledger) Sums(visit func(Sum) error) error { return l.withGivenUp(l.eachSum, visit) }
+
+func (l *Ledger) eachSum(visit func(Sum) error) error {
 	disk := l.tables.Disk.View()
 	defer disk.Close()
 	summed, err := l.tables.readSummed(disk)
