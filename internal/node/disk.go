@@ -64,6 +64,7 @@ type contents struct {
 	copies   placement.Set           // the shards that have data
 	states   [mesh.Shards]view.State // of those
 	hadDisk  bool                    // one that was set aside as damaged, so this is no founding
+	runs     []byte                  // for pool.Gate.RecallRuns
 	salvaged bool                    // at this very start
 }
 
@@ -93,6 +94,9 @@ func (d *disk) read(config Config) (found contents, err error) {
 	}
 	wire.TurnOn(format)
 	found.hadDisk = store.WasSetAside(config.Dir)
+	if found.runs, err = d.Get(keyPulse); err != nil {
+		return found, err
+	}
 	found.table, err = d.loadTable()
 	if err != nil {
 		return found, err

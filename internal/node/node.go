@@ -104,6 +104,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	if err := n.disk.takeSeal(config); err != nil {
 		return nil, errors.Join(err, listener.Close(), n.disk.Close())
 	}
+	n.clock.gate.RecallRuns(found.runs)
 	n.directory = directory.New(directory.Config{
 		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
 		Flags: config.flags(),

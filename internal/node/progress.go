@@ -18,6 +18,7 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
+// keyPulse holds the record of the node's runs.
 var keyPulse = []byte("n/pulse")
 
 // pulse tells whether one part of the node still gets work done.
@@ -40,7 +41,7 @@ func (n *Node) keepPulsing(ctx context.Context) {
 			return
 		}
 		// On a disk with no room at all, the write would end the process.
-		if !n.hasRoomToFollow() || n.disk.save(keyPulse, nil) == nil {
+		if !n.hasRoomToFollow() || n.disk.save(keyPulse, n.clock.gate.Runs(n.clock.Now())) == nil {
 			n.diskPulse.beat()
 		}
 	}

@@ -88,6 +88,6 @@ func (unguessable) Uint64() uint64 {
 
 func (n *Node) tuning() replica.Tuning {
 	tuning := replica.Standard
-	tuning.History.Keep = n.retention
+	tuning.History.Keep, tuning.Unmeasured = n.retention, n.unmeasured
 	return tuning
 }

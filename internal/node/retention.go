@@ -27,9 +27,13 @@ func (n *Runtime) retention() time.Duration {
 		return 0
 	}
 	if last := n.lastRetention.Load(); last != nil && n.clock.Now().Sub(last.asked) < retentionGoodFor {
-		return last.period
+		return max(last.period+n.unmeasured(last.period), 0) // A sum that overflows is for ever.
 	}
 	return 0
+}
+
+func (n *Runtime) unmeasured(period time.Duration) time.Duration {
+	return n.clock.gate.Unmeasured(n.clock.Now(), period)
 }
 
 // OwnHistoryFlag is this node's --history.

@@ -30,6 +30,7 @@ type Gate struct {
 	day      Day
 	toldAt   mesh.Instant // When it last learned of a newer day from elsewhere.
 	first    reading      // Of the middle clock, when all three had first been heard.
+	past     []pastRun    // Oldest first.
 }
 
 type reading struct {

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -37,13 +38,35 @@ func TestNothingExpiresEarlyWhenAllClocksJumpAhead(t *testing.T) {
 	}
 }
 
-func TestBugDataExpiresEarlyAtANodeThatStartsAmidFastClocks(t *testing.T) {
-	known.Bug(t, "clocks-1", "has moved by")
-	g, restarted := NewGate(0, longDay), NewGate(0, longDay)
-	before := g.Earliest(hearBoth(g, time.Hour, year))
-	restarted.Opened(g.Today(hearBoth(g, time.Hour, year)))
-	if passed := restarted.Earliest(hearBoth(restarted, time.Second, 3*year)).Sub(before); passed > year {
-		t.Errorf("across a restart, the time by which data expires has moved by %v", passed)
+// The law: however all the clocks jump between a node's runs, nothing expires before its period has truly passed.
+func TestNothingExpiresEarlyAtANodeThatStartsAmidFastClocks(t *testing.T) {
+	const period = 100 * time.Hour
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		hours := func(most int) time.Duration { return time.Duration(random.IntN(most)) * time.Hour }
+		truly, ahead, madeAt := year, time.Duration(0), map[time.Time]time.Duration{}
+		var record []byte
+		run := func(lasts time.Duration) (cutoff time.Time) {
+			g := NewGate(0, longDay)
+			g.RecallRuns(record)
+			madeAt[g.Earliest(hearBoth(g, time.Hour, truly+ahead))] = truly
+			truly += lasts
+			now, wall := hearBoth(g, time.Hour+lasts, truly+ahead)
+			madeAt[wall], record = truly, g.Runs(now)
+			return g.Earliest(now, wall).Add(-period - g.Unmeasured(now, period))
+		}
+		for range 60 {
+			truly, ahead = truly+hours(3), ahead+max(hours(600)-300*time.Hour, 0)
+			cutoff := run(hours(8))
+			for stamp, made := range madeAt {
+				if stamp.Before(cutoff) && truly-made < period {
+					t.Fatalf("seed %d: what is %v old has expired", seed, truly-made)
+				}
+			}
+		}
+		if cutoff := run(period); time.Unix(0, 0).Add(truly+ahead).Sub(cutoff) != period {
+			t.Fatalf("seed %d: after a whole period, the clocks are still not believed", seed)
+		}
 	}
 }
 

@@ -109,6 +109,9 @@ func (r *Replica) retention() dedup.Retention {
 		day := min(max(tuning.Day, keep.Period), longestDay)
 		keep.Ledger = max(history, time.Duration(tuning.LedgerDays)*day)
 	}
+	if tuning.Unmeasured != nil && !keep.Earliest.IsZero() {
+		keep.Earliest = keep.Earliest.Add(-tuning.Unmeasured(max(keep.IDs, keep.Ledger)))
+	}
 	return keep
 }
 

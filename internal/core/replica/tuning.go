@@ -30,6 +30,8 @@ type Tuning struct {
 	Day        time.Duration // for which every ID is remembered, however short a pool day is
 	LedgerDays int           // for which ledgers are kept: of those days or of the pool's, whichever are longer
 
+	Unmeasured func(period time.Duration) time.Duration // as for pool.Gate; nil if the node keeps no record of its runs
+
 	document.Tuning
 	History history.Tuning
 
