@@ -58,7 +58,7 @@ func (v Conditional) LiftLegalHold(ctx context.Context, doc string) error {
 	return v.changeSetting(ctx, request{method: http.MethodDelete, path: legalHoldPath(doc)})
 }
 
-// OnLegalHold reports whether a document is on legal hold.
+// OnLegalHold reports whether a document is on legal hold. The answer is never stale.
 func (c *Client) OnLegalHold(ctx context.Context, doc string) (bool, error) {
 	held, _, err := c.LegalHold(ctx, doc)
 	return held, err
@@ -69,7 +69,7 @@ func (c *Client) LegalHold(ctx context.Context, doc string) (held bool, etag ETa
 	var answer struct {
 		Held bool `json:"held"`
 	}
-	etag, err = c.get(ctx, legalHoldPath(doc), nil, &answer)
+	etag, err = c.get(ctx, legalHoldPath(doc), fresh(), &answer)
 	return answer.Held, etag, err
 }
 

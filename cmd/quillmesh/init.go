@@ -92,5 +92,6 @@ func explainDeployment(w io.Writer, dir string, enrolled []cluster.Node) {
 	}
 	fmt.Fprintf(w, "Then:\n  quillmesh status --url %s --ca %s --credential-file %s\n",
 		enrolled[0].URL, filepath.Join(dir, auth.CAFile), filepath.Join(dir, deploy.AdminFile))
+	fmt.Fprintf(w, "A client needs today's %s to reach a node at a new name or address.\n", filepath.Join(dir, auth.CAFile))
 	fmt.Fprintf(w, "Keep %s itself off the nodes: its keys make new nodes and credentials.\n", dir)
 }

@@ -6,6 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/ops/admin"
 	"quillmesh.dev/quillmesh/internal/ops/versions"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 func (s *server) erase(c *call) error {
@@ -41,13 +42,22 @@ type legalHoldAnswer struct {
 	Held bool `json:"held" jsonschema:"while it is, the document and its named versions cannot be erased, and its history does not expire"`
 }
 
-// onLegalHold is always fresh, since whoever is about to destroy a document's copies goes by it.
+type legalHoldState struct {
+	legalHoldAnswer
+	Stale bool `json:"stale,omitzero"`
+}
+
+// onLegalHold is fresh whenever the site can be, since whoever is about to erase a document goes by it.
 func (s *server) onLegalHold(c *call) error {
-	hold, err := c.readSetting(setting.LegalHold, true)
+	mayBeStale := c.freshAfter.IsZero()
+	hold, err := c.readSetting(setting.LegalHold, mayBeStale && !c.stale())
+	if mayBeStale && problem.Has(err, problem.Behind) {
+		hold, err = c.readSetting(setting.LegalHold, false)
+	}
 	if err != nil {
 		return err
 	}
-	return c.reply(legalHoldAnswer{hold.Value.On()})
+	return c.reply(legalHoldState{legalHoldAnswer{hold.Value.On()}, c.stale()})
 }
 
 func (s *server) setLegalHold(held bool) func(*call) error {

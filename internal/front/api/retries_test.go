@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/client"
 	"quillmesh.dev/quillmesh/internal/identity/auth"
 	"quillmesh.dev/quillmesh/internal/lab"
 )
@@ -203,28 +203,25 @@ func TestAnotherReplaceUnderAUsedIDIsNoRetry(t *testing.T) {
 	}
 }
 
-// Clients of release 0.3 take no notice of a mark there, and would say that a document is not held.
-func readALegalHoldAtACutOffSite(t *testing.T, query string) (status int) {
+func TestACutOffSiteGivesALegalHoldMarkedStaleAndOurClientAsksElsewhere(t *testing.T) {
+	t.Parallel()
 	f := startPlainFirm(t, lab.Config{Delays: &lab.Delays{}})
 	n, hold := f.Nodes[0], "/v1/docs/deal/legal-hold"
 	f.write(n, "deal", "Terms.")
-	f.definitely(n, f.admin, "PUT "+hold, "", 200)
 	f.Isolate(f.Nodes[:1], lab.Reset)
-	return f.once(n, f.admin, "GET "+hold+query, "").StatusCode
-}
-
-// Clients of 0.3 would take a stale hold for the present one.
-func TestACutOffSiteGivesNoStaleLegalHold(t *testing.T) {
-	t.Parallel()
-	if status := readALegalHoldAtACutOffSite(t, ""); status != 503 {
-		t.Errorf("a read gets %d", status)
+	f.definitely(f.Nodes[1], f.admin, "PUT "+hold, "", 200)
+	f.eventually("a stale hold", func() bool {
+		return strings.Contains(f.once(n, f.admin, "GET "+hold, "").body, `"held":false,"stale":true`)
+	})
+	if a := f.once(n, f.admin, "GET "+hold+"?fresh=true", ""); a.StatusCode != 503 {
+		t.Errorf("a fresh read gets %d", a.StatusCode)
 	}
-}
-
-func TestBugACutOffSiteGivesNoLegalHoldEvenToWhoeverAcceptsAStaleOne(t *testing.T) {
-	known.Bug(t, "core-5", "a read gets 503")
-	if status := readALegalHoldAtACutOffSite(t, "?fresh=false"); status != 200 {
-		t.Errorf("a read gets %d", status)
+	c, err := client.New(client.Config{URLs: f.Nodes.URLs(), CA: f.CA, Credential: strings.TrimPrefix(f.admin, "Bearer ")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if held, err := c.OnLegalHold(t.Context(), "deal"); !held {
+		t.Errorf("the client calls a held document not held: %v", err)
 	}
 }
 

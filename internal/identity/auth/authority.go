@@ -9,7 +9,6 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -40,6 +39,8 @@ const (
 	peerHost = "node.quillmesh.internal"
 )
 
+var nodeUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+
 // Authority signs a cluster's certificates and credentials.
 type Authority struct {
 	ca         *x509.Certificate
@@ -59,13 +60,8 @@ func NewAuthority() (*Authority, error) {
 		return nil, err
 	}
 	template := certificate("Quillmesh cluster "+rand.Text()[:8], 20*year)
-	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
-	der, err := x509.CreateCertificate(rand.Reader, template, template, a.caKey.Public(), a.caKey)
-	if err != nil {
-		return nil, err
-	}
-	a.ca, err = x509.ParseCertificate(der)
-	return a, err
+	permit(template, localHosts)
+	return a, a.signItself(template)
 }
 
 // certificate is valid from yesterday, for the sake of slow clocks.
@@ -112,21 +108,18 @@ func (a *Authority) Enrol(dir, name string, hosts ...string) error {
 	if time.Until(a.ca.NotAfter) < renewedFor {
 		return fmt.Errorf(`the cluster's authority ends on %s, and its certificates with it: "quillmesh init" a new directory, as after a theft`, a.ca.NotAfter.Format(time.DateOnly))
 	}
+	if a.ListsHosts() {
+		if err := a.AddHosts(hosts...); err != nil {
+			return err
+		}
+	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
 	}
 	template := certificate(name, 2*year) // Apple's systems refuse more than 825 days
-	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	template.DNSNames = []string{peerHost}
-	for _, host := range hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else if host != "" {
-			template.DNSNames = append(template.DNSNames, host)
-		}
-	}
+	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, nodeUsages
+	template.DNSNames, template.IPAddresses = splitHosts(append([]string{peerHost}, hosts...))
 	der, err := x509.CreateCertificate(rand.Reader, template, a.ca, key.Public(), a.caKey)
 	if err != nil {
 		return err

@@ -92,12 +92,13 @@ func forClients(dir string, own tls.Certificate) (*tls.Config, error) {
 	return &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: choose}, nil
 }
 
-// Trust is for a client of the cluster whose [CAFile] is in dir.
+// Trust is for a client of the cluster whose [CAFile] is in dir. It is used for no other server, so it also trusts the hosts that were added later.
 func Trust(dir string) (*tls.Config, error) {
 	ca, err := readCA(dir)
 	if err != nil {
 		return nil, err
 	}
+	ca.PermittedDNSDomains, ca.PermittedIPRanges = nil, nil
 	roots := x509.NewCertPool()
 	roots.AddCert(ca)
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil

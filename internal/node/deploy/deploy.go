@@ -81,6 +81,11 @@ func Complete(dir string, renew bool) (enrolled []cluster.Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if renew || authority.ListsHosts() { // A certificate that is kept may have hosts that the cluster file no longer has.
+		if err := authority.AddHosts(hosts(c.Nodes...)...); err != nil {
+			return nil, err
+		}
+	}
 	revoked, err := os.ReadFile(filepath.Join(dir, auth.RevokedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -158,14 +163,16 @@ func authorityIn(dir string) (*auth.Authority, error) {
 	return a, durable.WriteFile(filepath.Join(dir, AdminFile), []byte(token+"\n"), 0o600)
 }
 
-// hosts are the names under which a client may reach a node, from its own machine too.
-func hosts(n cluster.Node) []string {
+// hosts are the names under which a client may reach some nodes, from their own machines too.
+func hosts(nodes ...cluster.Node) []string {
 	all := []string{"localhost", "127.0.0.1", "::1"}
-	if u, err := url.Parse(n.URL); err == nil {
-		all = append(all, u.Hostname())
-	}
-	if host, _, err := net.SplitHostPort(n.Peer); err == nil {
-		all = append(all, host)
+	for _, n := range nodes {
+		if u, err := url.Parse(n.URL); err == nil {
+			all = append(all, u.Hostname())
+		}
+		if host, _, err := net.SplitHostPort(n.Peer); err == nil {
+			all = append(all, host)
+		}
 	}
 	slices.Sort(all)
 	return slices.Compact(all)

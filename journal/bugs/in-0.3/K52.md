@@ -1,15 +1,20 @@
-# K52: the cluster's authority can vouch for any site (open)
+# K52: the cluster's authority could vouch for any site
+
+The documents gave it as a limit.
 
 ## How it showed
-The documents gave it as a limit. Its name in the known issues is `authority-1`.
+A certificate for `bank.example`, signed with `ca.key`, was good to whoever trusted `ca.pem`.
 
 ## Cause
-Its certificate has no name constraints.
+The authority's certificate had no name constraints.
 
-## Why it is open
-Constraints are fixed when the authority is made, and a node may be added later under any name or address. Each such node would need a new `ca.pem` at every client. Browsers can be given a `public.pem` instead.
+## Fix
+It lists the cluster's hosts and addresses, and is only for TLS. When a node gets a new one, `init` signs it again with the same key and name. Nodes ignore the list, so none needs a new copy first. `init --renew` gives an older authority its list.
 
-The other part of this item was no bug: no log of ours has a request's URL, and so none has an `?access_token=`. An independent check agreed. A proxy's log can still have it, as the page on security says.
+The other part of this item was no bug: no log of ours has a request's URL, and so none has an `?access_token=`. An independent check agreed.
+
+## Cost
+A client needs the new `ca.pem` to reach a node at a new name or address.
 
 ## Tests
-`TestBugTheAuthorityCanVouchForAnySite`, `TestACredentialInAURLIsInNoLog`.
+`TestTheAuthorityVouchesOnlyForItsOwnHosts` and its neighbours, `TestACredentialInAURLIsInNoLog`.

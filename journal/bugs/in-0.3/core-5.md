@@ -1,17 +1,19 @@
-# core-5: a cut-off site answers 503 to a plain read of a legal hold (open)
+# core-5: a cut-off site answered 503 to a plain read of a legal hold
+
+Found by a tester of the core.
 
 ## How it showed
-Found by a tester of the core. The other settings are given, marked stale, and the API's page said the same of this one.
+The other settings were given, marked stale, and the API's page said the same of this one.
 
 ## Cause
-That read is always fresh, on purpose. The page left that out.
+That read was always fresh.
 
-## Why it is open
-The page now says so. An independent check found that to be only a weaker promise 6, and no fix.
+## Fix
+It is fresh whenever the site can be, and is otherwise marked stale. Our clients ask with `fresh=true`.
+A first fix left the clients as they were, so `quillmesh legal-hold` called a held document not held (stores-3).
 
-## What failed
-A first fix gave the hold marked stale. Another tester showed that `quillmesh legal-hold` then called a held document not held, where it had failed over and been right. Clients of release 0.3 would always do so. That is worse than a 503, so it was undone.
-The script that first showed this still gets its 503.
+## Cost
+The command of 0.3 takes no notice of the mark, so it must be upgraded with the nodes. Erasing is still refused whatever it says.
 
 ## Tests
-`TestACutOffSiteGivesNoStaleLegalHold`, `TestBugACutOffSiteGivesNoLegalHoldEvenToWhoeverAcceptsAStaleOne`.
+`TestACutOffSiteGivesALegalHoldMarkedStaleAndOurClientAsksElsewhere`.
