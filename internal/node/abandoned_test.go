@@ -7,6 +7,22 @@ import (
 	"time"
 )
 
+func TestAHostThatWakesDropsAReservationThatItsNeighbourGaveUp(t *testing.T) {
+	t.Parallel()
+	p := startPair(t)
+	other, path := p.Nodes[1], "/v1/docs/"+p.docs[0]
+	p.Want(http.StatusOK, p.Do(other, "", "PUT "+path+"/budget", `{"limit":150}`))
+	p.Want(http.StatusOK, p.Do(other, "", "POST "+path+"/reservations", `{"id":"other:1","tokens":100}`))
+	p.host.Pause()
+	p.Want(http.StatusTooManyRequests, p.Do(p.neighbour, "", "POST "+path+"/reservations", `{"id":"bot:1","tokens":60}`))
+	p.Want(http.StatusNoContent, p.Do(other, "", "DELETE "+path+"/reservations/other:1", ""))
+	p.host.Resume()
+	time.Sleep(3 * time.Second)
+	if budget := p.Do(other, "", "GET "+path+"/budget?fresh=true", ""); budget.Used != 0 {
+		t.Errorf("the reservation that got 429 holds its tokens: %v", budget)
+	}
+}
+
 func TestAHostThatWakesDropsAnEditThatItsNeighbourGaveUp(t *testing.T) {
 	t.Parallel()
 	p := startPair(t)

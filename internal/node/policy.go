@@ -1,7 +1,6 @@
 package node
 
 import (
-	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/policy"
@@ -45,25 +44,6 @@ func (n *Node) clusterForPolicy() (cluster policy.Cluster) {
 		}
 	}
 	return cluster
-}
-
-// silentMembers is the other sites in a shard's view whose hosts do not answer.
-func (n *Node) silentMembers(shard mesh.Shard) (silent mesh.SiteSet) {
-	layout, now := n.directory.Layout(), n.clock.Now()
-	for site := range n.directory.OwnStatus(shard).Members.Without(n.site).All() {
-		if host := layout.Hosts[site][shard]; host == nil || !host.Up(now) {
-			silent = silent.With(site)
-		}
-	}
-	return silent
-}
-
-func (n *Node) dropSilent() {
-	for shard := range n.directory.Layout().Mine.Each() {
-		if h := n.replicas.Current(shard); h != nil && n.silentMembers(shard) != 0 {
-			h.Do((*replica.Replica).DropSilent)
-		}
-	}
 }
 
 // partnersFor is the sites with which this node's replica of a shard may commit.

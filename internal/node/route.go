@@ -131,6 +131,9 @@ func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer
 	return answer, err
 }
 
+// Holding is the answer to a reservation.
+type Holding interface{ HoldsTokens() }
+
 func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
 	received := time.Now()
 	ctx = memory.WithOwner(ctx, r.Text())
@@ -144,8 +147,11 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 		return err
 	}
 	// Its client may since have been refused at another site, and been told that nothing was charged.
-	if _, isEdit := any((*A)(nil)).(Spoilable); isEdit && rpc.IsAbandoned(ctx) {
-		return ErrNotHosted
+	switch any((*A)(nil)).(type) {
+	case Spoilable, Holding:
+		if rpc.IsAbandoned(ctx) {
+			return ErrNotHosted
+		}
 	}
 	answer, err := m.under(ctx, n, nil, t, question, nil)
 	if err != nil {

@@ -60,8 +60,11 @@ type Work struct {
 // Undo follows some work, but for the edits that somebody else's restore has taken back.
 // Afford is told now and then how much memory that and its Plan will take. Its error ends the search.
 func (r *Reader) Undo(work Work, afford func(bytes int) error) (Undoing, error) {
-	f := follower{Reader: r, Work: work, afford: afford, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}, reverted: map[string]revertedWork{}}
+	f := follower{Reader: r, Work: work, afford: afford, trail: sheet.NewTrail(), needsWords: map[uint64]bool{}, reverted: map[string]revertedWork{}, laterCopies: map[sheet.Deed][]sheet.Deed{}}
 	first, err := f.survey()
+	if err == nil && (work.Within != r.Version() || len(f.restores) > 0) {
+		err = f.findCopies(first)
+	}
 	if err != nil {
 		return Undoing{}, err
 	}
@@ -90,10 +93,12 @@ type follower struct {
 	needsWords map[uint64]bool         // by position, the blocks that may have a revert, or the edits of the author or of one who was reverted
 	restores   []TakenBack             // by others
 	reverted   map[string]revertedWork // of others, by login
-	trail      *sheet.Trail
-	changes    []sheet.Change
-	bytes      int
-	old        oldText
+	// laterCopies has, for an edit that was retried at other sites, the rest of its copies. A version has the edit if it has any.
+	laterCopies map[sheet.Deed][]sheet.Deed
+	trail       *sheet.Trail
+	changes     []sheet.Change
+	bytes       int
+	old         oldText
 }
 
 // revertedWork has all of an author's edits that accepted reverts may have taken back.
@@ -141,7 +146,7 @@ func (f *follower) noteTakenBack(s span) error {
 	words, err := f.words(s)
 	for i := 0; err == nil && i < len(words.entries); i++ {
 		switch taken := words.undoable(i).takesBack; {
-		case f.isOwn(words.heading(i)):
+		case f.isOwn(words.heading(i)) || words.heading(i).flags&isCopy != 0:
 		case taken.isOfRestore():
 			f.restores = append(f.restores, taken)
 		case taken.Author != "" && text.LoginOf(taken.Author) != text.LoginOf(f.Author):
@@ -166,8 +171,40 @@ func (f *follower) isOwn(h heading) bool {
 	return h.unixMS >= f.SinceMS && f.isBy(h, f.Author) && h.flags&isCopy == 0
 }
 
-func (f *follower) isRestored(site mesh.Site, number uint64) bool {
-	return slices.ContainsFunc(f.restores, func(t TakenBack) bool { return t.Kept[site] < number && number <= t.Base[site] })
+// findCopies fills laterCopies, from the blocks that need their words.
+func (f *follower) findCopies(first uint64) error {
+	return f.rows.backwards(traceRows, first, f.Version().Sum(), func(s span, trace []byte) (bool, error) {
+		if !f.needsWords[s.position()] {
+			return true, nil
+		}
+		words, err := f.words(s)
+		if err != nil {
+			return false, err
+		}
+		f.steps.decode(trace)
+		reached := s.from
+		for _, edit := range f.steps.list {
+			if reached[edit.site]++; edit.entry == noEntry {
+				continue
+			}
+			for site, number := range words.heading(edit.entry).earlier {
+				if earlier := (sheet.Deed{Site: mesh.Site(site), Number: number}); number != 0 {
+					f.laterCopies[earlier] = append(f.laterCopies[earlier], sheet.Deed{Site: edit.site, Number: reached[edit.site]})
+				}
+			}
+		}
+		return true, nil
+	})
+}
+
+// isIn is for a deed that has no Author yet.
+func (f *follower) isIn(version mesh.Vector, deed sheet.Deed) bool {
+	has := func(d sheet.Deed) bool { return d.Number <= version[d.Site] }
+	return has(deed) || slices.ContainsFunc(f.laterCopies[deed], has)
+}
+
+func (f *follower) isRestored(deed sheet.Deed) bool {
+	return slices.ContainsFunc(f.restores, func(t TakenBack) bool { return !f.isIn(t.Kept, deed) && f.isIn(t.Base, deed) })
 }
 
 func (f *follower) visit(s span, trace []byte) (err error) {
@@ -212,7 +249,7 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 		switch {
 		case !needed || entry == noEntry:
 			f.trail.PassKnowing(f.changes, other)
-		case f.isOwn(words.heading(entry)) && deed.Number <= f.Within[deed.Site] && !f.isRestored(deed.Site, deed.Number):
+		case f.isOwn(words.heading(entry)) && f.isIn(f.Within, deed) && !f.isRestored(deed):
 			err = f.take(words.undoable(entry), deed, before)
 		default:
 			f.pass(words.undoable(entry), deed, before, other)
@@ -235,7 +272,7 @@ func (f *follower) pass(u undoable, deed sheet.Deed, before mesh.Vector, other s
 	case taken.Author != "":
 		f.trail.PassRevert(f.changes, text.LoginOf(taken.Author), taken.SinceMS)
 		return
-	case isReverted && u.UnixMS >= work.sinceMS && before.Sum() < work.until && !f.isRestored(deed.Site, deed.Number):
+	case isReverted && u.UnixMS >= work.sinceMS && before.Sum() < work.until && !f.isRestored(deed):
 		deed.Author = login
 		f.attribute(deed, u.UnixMS)
 	}

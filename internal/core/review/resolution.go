@@ -16,6 +16,7 @@ type Resolution struct {
 	Reopens bool
 
 	follows int
+	asker   string // whose Key it is. One that changed nothing has another's By.
 }
 
 type resolutions []Resolution
@@ -42,17 +43,20 @@ func ResolvedPin(comment string) text.Pin {
 func (t Thread) Changes(r Resolution) bool { return t.resolutions.last().Reopens != r.Reopens }
 
 // Needs reports whether a resolution must be recorded. One with a new key must be, even if it changes nothing, or its retry could.
+// A key names one person's request for one act.
 func (t Thread) Needs(r Resolution) bool {
 	if r.Key == "" {
 		return t.Changes(r)
 	}
-	return !slices.ContainsFunc(t.resolutions, func(made Resolution) bool { return made.Key == r.Key })
+	return !slices.ContainsFunc(t.resolutions, func(made Resolution) bool {
+		return made.Key == r.Key && made.Reopens == r.Reopens && text.LoginOf(made.asker) == text.LoginOf(r.By)
+	})
 }
 
 // Pin records one. It differs from an amendment in naming no remark.
 // One that changes nothing is a copy of the last under its own key, so it beats no rival that the last would not.
 func (t Thread) Pin(r Resolution) text.Pin {
-	r.follows = len(t.resolutions)
+	r.asker, r.follows = r.By, len(t.resolutions)
 	if last := t.resolutions.last(); !t.Changes(r) {
 		r.By, r.follows = last.By, last.follows
 	}
@@ -63,6 +67,7 @@ func (t Thread) Pin(r Resolution) text.Pin {
 	w.Text(r.By)
 	w.Bool(r.Reopens)
 	w.Count(r.follows)
+	w.Text(r.asker)
 	return text.Pin{Kind: commentMark, Data: string(w)}
 }
 
@@ -74,5 +79,9 @@ func resolutionOf(mark text.PlacedPin) Resolution {
 	}
 	_, rest = cutText(rest)
 	r := wire.NewReader([]byte(rest))
-	return Resolution{r.Text(), r.Text(), r.Bool(), int(r.Uint())}
+	made := Resolution{Key: r.Text(), By: r.Text(), Reopens: r.Bool(), follows: int(r.Uint())}
+	if made.asker = made.By; len(r.Rest()) > 0 {
+		made.asker = r.Text()
+	}
+	return made
 }

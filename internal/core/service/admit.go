@@ -90,9 +90,12 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	if free, why := s.checkNames(c, edit); !free {
 		return why
 	}
-	speculates := d.Admits(base.Vector) && log.MaySpeculate()
+	speculates := d.Admits(base.Vector) && log.MaySpeculate() && edit.Absent == 0 && edit.Closes == ""
 	if why, wait := log.Unwritable(); why != nil && !speculates {
 		return s.awaitWritable(c, why, wait)
+	}
+	if s.state.Members()&edit.Absent != 0 {
+		return s.refuse(c, ErrUnready)
 	}
 	if s.mayMissErasure(c) {
 		return s.awaitNews(c, errUnsure)
@@ -111,6 +114,9 @@ func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	}
 	if (strings.Contains(edit.Doc, mesh.VersionMark) || strings.HasPrefix(edit.ID, review.StepPrefix)) && !s.mayDecide() {
 		return s.awaitTerm(c) // A version's name is given once, and a step of a negotiation is taken once, as a document is imported once: see Import.
+	}
+	if edit.Closes != "" {
+		return s.logClosing(c, d, edit, base.Vector)
 	}
 	return s.logEdit(c, d, edit, base.Vector)
 }

@@ -37,6 +37,7 @@ type termState struct {
 	pipelines    map[string]*pipeline
 	due          []string // the documents whose requests may have changed
 	unlogged     []*unloggedDecision
+	closings     map[string]*closing // by document
 }
 
 // pipeline is the decisions about one document, with the times that pace the work on it.
@@ -57,7 +58,7 @@ type unloggedDecision struct {
 // beginTermIfDue forgets what this site knew in a term that has ended.
 func (s *Service) beginTermIfDue() {
 	if s.term.view != s.state.View() || s.term.number != s.state.Decider.Term() {
-		s.term = termState{view: s.state.View(), number: s.state.Decider.Term(), inherited: &barrier{entries: s.state.Applied()}}
+		s.term = termState{view: s.state.View(), number: s.state.Decider.Term(), inherited: &barrier{entries: s.state.Applied()}, closings: map[string]*closing{}}
 	}
 }
 
@@ -131,7 +132,7 @@ func (s *Service) decideFor(doc string) {
 	}
 	p := s.pipelineOf(doc, d)
 	t, _ := s.state.Docs.Text(d, p.Since())
-	if t == nil || !t.Version().Includes(p.Since()) {
+	if t == nil || !t.Version().Includes(p.Since()) || s.isClosing(d, t) {
 		s.noteRequests(doc)
 		return
 	}

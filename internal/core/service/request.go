@@ -58,6 +58,10 @@ type Edit struct {
 	Digest string
 	// Names is the IDs of the suggestions that a revert is about to make. It is refused if any is in use.
 	Names []string
+	// Absent is the sites that might give a copy of it other patches. It is logged only in a view without them.
+	Absent mesh.SiteSet
+	// Closes is the ID of the suggestion whose place a counter-proposal takes.
+	Closes string
 }
 
 // Unmade is the one patch of an edit whose body could not be made, and that is sent only to be recognised as a retry.

@@ -149,6 +149,7 @@ type call struct {
 	done     bool
 
 	awaitsTerm bool   // it has had to wait for this site to become the decider
+	term       uint64 // of atLeast, for an edit that Closes a suggestion
 	nonce      uint64 // in the ID of a change of a setting
 
 	key     uint64        // of an edit, once it has been worked out

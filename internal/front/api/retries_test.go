@@ -216,7 +216,7 @@ func TestACutOffSiteGivesALegalHoldMarkedStaleAndOurClientAsksElsewhere(t *testi
 	if a := f.once(n, f.admin, "GET "+hold+"?fresh=true", ""); a.StatusCode != 503 {
 		t.Errorf("a fresh read gets %d", a.StatusCode)
 	}
-	c, err := client.New(client.Config{URLs: f.Nodes.URLs(), CA: f.CA, Credential: strings.TrimPrefix(f.admin, "Bearer ")})
+	c, err := client.New(client.Config{URLs: f.Nodes.URLs(), CA: f.CA, Credential: f.Credential("admin", auth.Administrator)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -237,6 +237,7 @@ func TestTheRetryOfAResolutionThatChangedNothingUndoesNothing(t *testing.T) {
 	}{
 		{"reopen?key=a", false}, {"resolve?key=b", true}, {"reopen?key=a", true},
 		{"resolve?key=c", true}, {"reopen?key=d", false}, {"resolve?key=c", false},
+		{"resolve?key=d", true}, {"reopen?key=c", false},
 	} {
 		f.definitely(n, f.admin, comment+step.request, "", 200)
 		if listed := f.definitely(n, f.admin, "GET /v1/docs/deal/comments", "", 200).body; strings.Contains(listed, `"resolved":true`) != step.resolved {

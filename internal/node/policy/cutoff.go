@@ -18,7 +18,7 @@ import (
 // No confirmed record is void. A node confirms a record, or makes its cutoff, only once it has all that was confirmed before
 // that record was durable. So either the cutoff lists the change, or the node that took the change sees that its maker is shut out.
 
-// maker is on whose right a record was made. Those of earlier builds do not say, and are never void.
+// maker is on whose right a record was made. Those of earlier builds do not say, so only a restore makes them void.
 type maker struct {
 	ID      string    `json:"id"`
 	Name    string    `json:"name"`

@@ -95,14 +95,27 @@ func TestALiftedWallVoidsNothingThatComesAfter(t *testing.T) {
 }
 
 func TestADiskFromBeforeARestoreLetsNobodyIn(t *testing.T) {
+	bringBackWhatARestoreGaveUp(t, func(n *network, r Request) { n.offer("a1", r, nil) })
+}
+
+func TestADiskFromBeforeARestoreLetsNobodyInByRecordsWithNoMaker(t *testing.T) {
+	bringBackWhatARestoreGaveUp(t, func(n *network, r Request) {
+		r.Change.At = time.Now()
+		if _, err := n.lists["a1"].Offer(n.Context(), r); err != nil {
+			n.Fatal(err)
+		}
+	})
+}
+
+func bringBackWhatARestoreGaveUp(t *testing.T, letIn func(*network, Request)) {
 	for restores := 1; restores <= 2; restores++ {
 		run(t, three, func(n *network) {
 			share, lift, wall := attempts()[0], attempts()[1], attempts()[2]
 			n.offer("a1", Request{Change: new(wallAround("ann"))}, nil)
 			backup, givenUp := n.disks["a1"].backup(), (*disk)(nil)
 			for range restores {
-				n.offer("a1", share.Request, nil)
-				n.offer("a1", lift.Request, nil)
+				letIn(n, share.Request)
+				letIn(n, lift.Request)
 				n.shutOut("a1", Request{Revocation: auth.Revocation{ID: "root"}})
 				n.stop(three...)
 				givenUp = n.disks["c1"]

@@ -33,8 +33,11 @@ var keyOrigin = []byte("n/policy-origin")
 // MarkRestored adds to a batch the note that a disk, on which no List is open, comes from a backup.
 // The IDs of restores sort by their dates, and after those of release 0.3, which are in upper case.
 func MarkRestored(batch *kv.Batch) {
-	batch.Set(keyOrigin, fmt.Appendf(nil, "t%012x%.13s", time.Now().UnixMilli(), rand.Text()))
+	batch.Set(keyOrigin, fmt.Appendf(nil, "%s%.13s", amongRestores(time.Now()), rand.Text()))
 }
+
+// amongRestores sorts after the IDs of the restores before a time, and before the others.
+func amongRestores(t time.Time) string { return fmt.Sprintf("t%012x", t.UnixMilli()) }
 
 // MarkBlank notes that a disk, on which no List is open, has never been part of a cluster.
 func MarkBlank(disk kv.Disk) error {

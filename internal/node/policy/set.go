@@ -77,6 +77,9 @@ func decodeRecord(encoded []byte) (record, error) {
 	}
 	r.proposal, r.by, r.shutsOut, r.fence = c.Proposal, c.By, c.shutsOut(), c.Fence
 	r.restore, r.confirms, r.maker, r.cutoff = c.Restore, c.Confirms, c.Maker, c.Cutoff
+	if c.Maker == nil && c.Change != nil && !r.shutsOut { // Only its date says which restores it followed.
+		r.maker = &maker{Restore: amongRestores(c.Change.At)}
+	}
 	return r, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -35,11 +36,13 @@ type Edit struct {
 	Retypes      bool
 	Values       *text.Values
 	Before       string
-	IsPlanned    bool     // see service.Edit
-	IsComparison bool     // likewise
-	TakesBack    string   // likewise, and is not passed between nodes
-	Digest       string   // of a suggestion or a comment: see service.Edit
-	Names        []string // is not passed between nodes
+	IsPlanned    bool         // see service.Edit
+	IsComparison bool         // likewise
+	TakesBack    string       // likewise, and is not passed between nodes
+	Digest       string       // of a suggestion or a comment: see service.Edit
+	Names        []string     // is not passed between nodes
+	Absent       mesh.SiteSet // see service.Edit. It is not passed either.
+	Closes       string       // likewise
 }
 
 // Ack says that an edit is charged and on two sites' disks.

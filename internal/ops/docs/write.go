@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -13,6 +14,7 @@ import (
 // Write is the way to the log for every edit whose body is made at its host. The edit must have its Digest, and plan gives it the rest.
 func (o *Ops) Write(ctx context.Context, edit Edit, plan func(*Edit) error) (Ack, error) {
 	planned := edit
+	planned.Absent = node.AbsentBuilds(ctx)
 	if err := plan(&planned); err != nil {
 		return AckIfApplied(ctx, edit, err, o.EditHere)
 	}

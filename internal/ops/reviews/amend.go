@@ -33,6 +33,7 @@ var (
 
 func (o *Ops) amendHere(ctx context.Context, a Amendment) (docs.Ack, error) {
 	a.Key = cmp.Or(a.Key, strconv.FormatUint(rand.Uint64(), 36))
+	o.node.OutwaitSilent(ctx, a.Doc)
 	var remark review.Amendable
 	version, err := o.lookFor(ctx, replica.Read{Doc: a.Doc, Fresh: true}, errNoComment, func(t review.Text) (found bool) {
 		remark, found = t.Amendable(a.Remark)

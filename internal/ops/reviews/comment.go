@@ -104,6 +104,7 @@ func hasThread(id string, thread *review.Thread) func(review.Text) bool {
 func (o *Ops) resolveHere(ctx context.Context, r Resolution) (docs.Ack, error) {
 	var thread review.Thread
 	r.By = r.Author.Name
+	o.node.OutwaitSilent(ctx, r.Doc)
 	version, err := o.lookFor(ctx, replica.Read{Doc: r.Doc, Fresh: true}, errNoComment, hasThread(r.Comment, &thread))
 	if err != nil || !thread.Needs(r.Resolution) || thread.Deleted && !thread.Changes(r.Resolution) {
 		return docs.Ack{Version: version, Duplicate: true}, err

@@ -41,6 +41,9 @@ type Hold struct {
 	Model   string // if the hold is owed for a model call
 }
 
+// HoldsTokens is for node.Holding.
+func (*Hold) HoldsTokens() {}
+
 func (o *Ops) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 	key, err := HoldKey(r.Doc, HoldHandle(r.Owner, r.ID), r.Owner)
 	if err != nil {

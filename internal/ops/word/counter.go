@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
@@ -29,7 +30,7 @@ type Counter struct {
 
 func (o *Ops) counterHere(ctx context.Context, c Counter) (docs.Ack, error) {
 	edit := c.Edit
-	edit.Digest = docs.Digest(edit.Base, c.Suggestion, c.Old, c.New)
+	edit.Digest, edit.Closes = docs.Digest(edit.Base, c.Suggestion, c.Old, c.New), c.Suggestion
 	return o.docs.Write(ctx, edit, func(edit *docs.Edit) error { return o.planCounter(ctx, c, edit) })
 }
 
@@ -44,7 +45,7 @@ func (o *Ops) planCounter(ctx context.Context, c Counter, edit *docs.Edit) error
 		if err != nil {
 			return err
 		} else if review.FrozenTextOf(r.Text, r.Text.Version()).Find(c.Suggestion, review.Everywhere) == nil {
-			return problem.New(problem.AlreadyDecided, "this suggestion has been decided or closed since that version: list them again")
+			return service.ErrClosed
 		}
 		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
 			p := s.Plan(v.Sheet(), r.KeyOf((*replica.Edit)(edit)))

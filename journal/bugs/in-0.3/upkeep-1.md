@@ -10,7 +10,7 @@ Nodes take the union of their lists, and a record did not say which restores it 
 A record's maker now names the last restore, and a restore has a [cutoff](disks-7.md). A share or the lifting of a wall from before it is void unless the backup had it. Walls and revocations from that time still spread, which only shuts out. Their cutoffs void nothing that was made after the restore.
 
 ## Cost
-Restores are ordered by the clocks of the machines that made them. Records that release 0.3 made name no maker, so those are never void.
+Restores are ordered by the clocks of the machines that made them. Records that release 0.3 made name no maker, so they go by their dates: a later tester found that those still came back (rescue-3).
 
 ## Tests
 `TestADiskFromBeforeARestoreLetsNobodyIn`.

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/rpc"
+)
+
+// Each site that gets a copy of a request logs it, and the merge takes those copies to have the same patches.
+// Where the host works the patches out, two builds may differ. So of all the builds in one view, only the first by name does that.
+// A later view has either kept an earlier one's copy, and so knows the retry, or has cut it.
+
+// ByOneBuild is for a method whose host works out an edit's patches. Call it as the method is declared.
+func (m Method[Q, A]) ByOneBuild(docOf func(Q) string) Method[Q, A] {
+	here := m.run
+	m.run = func(n *Runtime, ctx context.Context, question Q) (answer A, err error) {
+		doc := docOf(question)
+		shard := mesh.ShardOf(doc)
+		for due := time.Now().Add(rpc.Within); Ended(ctx) == nil && time.Now().Before(due); time.Sleep(wayCheck) {
+			first, absent, known := n.firstBuild(shard)
+			if known && first == nil {
+				return here(n, context.WithValue(ctx, absentKey{}, absent), question)
+			}
+			if answer, err = m.passTo(ctx, n, first, about(shard, doc), question); Interrupted(err) {
+				return answer, rpc.ErrUnreachable // Its successor is not at this site.
+			} else if !Left(err) {
+				return answer, err
+			}
+			n.dropSilentFrom(shard)
+		}
+		return answer, ErrNotHosted
+	}
+	methods[m.number].serve = m.serve
+	return m
+}
+
+// firstBuild gives the host of the member with the first build, or nil if that is this node's. Absent is the other sites whose builds may come before ours.
+func (n *Runtime) firstBuild(shard mesh.Shard) (first *directory.Peer, absent mesh.SiteSet, known bool) {
+	members, least := n.directory.OwnStatus(shard).Members, n.config.Build
+	for site := range mesh.Everyone.Without(n.site).All() {
+		host, build := n.HostAt(site, shard), ""
+		if host != nil {
+			build = host.News().Build
+		} else if build = n.firstBuildAt(site); build < n.config.Build && members.Has(site) {
+			return nil, 0, false
+		}
+		if build < n.config.Build {
+			absent = absent.With(site)
+		}
+		if build < least && members.Has(site) {
+			first, least = host, build
+		}
+	}
+	return first, absent, true
+}
+
+// firstBuildAt is for a site whose shard is between hosts. It is "" if no node there has been heard.
+func (n *Runtime) firstBuildAt(site mesh.Site) (first string) {
+	for _, c := range n.directory.Peers() {
+		if build := c.News().Build; c.Site == site && build != "" && (first == "" || build < first) {
+			first = build
+		}
+	}
+	return first
+}
+
+type absentKey struct{}
+
+// AbsentBuilds gives the sites that must still be out of the view when the edit of a ByOneBuild method is logged.
+func AbsentBuilds(ctx context.Context) mesh.SiteSet {
+	absent, _ := ctx.Value(absentKey{}).(mesh.SiteSet)
+	return absent
+}

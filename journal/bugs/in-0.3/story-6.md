@@ -1,0 +1,18 @@
+# story-6: a reopening got 200 and did nothing
+
+Found by a tester of the core.
+
+## How it showed
+Somebody had used its key to resolve that comment.
+
+## Cause
+A retry was known by its key alone.
+
+## Fix
+A key names one person's request for one act.
+
+## Cost
+The pin has one more field, which 0.3 skips.
+
+## Tests
+`TestTheRetryOfAResolutionThatChangedNothingUndoesNothing`.
