@@ -308,6 +308,9 @@ const maxRelationships = 100_000
 
 // Copy is a new file in the making. Any part that it is not given is copied from the old one, still packed.
 type Copy struct {
+	// IsStamped gives the parts that are written another time of day, which changes none of their bytes: see IsUnstampedCopy.
+	IsStamped bool
+
 	from    *Archive
 	zip     *zip.Writer
 	handled map[string]bool
@@ -327,7 +330,11 @@ func (c *Copy) Write(name string, write func(*bufio.Writer) error) {
 		return
 	}
 	c.Drop(name)
-	w, err := c.zip.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, ModifiedDate: firstDay}) //lint:ignore SA1019 Modified adds a field that Word does not write.
+	stamp := uint16(0)
+	if c.IsStamped {
+		stamp = noon
+	}
+	w, err := c.zip.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, ModifiedDate: firstDay, ModifiedTime: stamp}) //lint:ignore SA1019 Modified adds a field that Word does not write.
 	if err != nil {
 		c.err = err
 		return
@@ -337,7 +344,15 @@ func (c *Copy) Write(name string, write func(*bufio.Writer) error) {
 }
 
 // firstDay is 1 January 1980. With one date, one version always exports as the same bytes.
-const firstDay = 1<<5 | 1
+const firstDay, noon = 1<<5 | 1, 12 << 11
+
+// IsUnstampedCopy reports whether a Copy without a stamp wrote a part. Word gives its parts that date too, but never puts their sizes behind them.
+func (a *Archive) IsUnstampedCopy(name string) bool {
+	const sizesFollow, zipVersion = 8, 20
+	f := a.byName[strings.ToLower(name)]
+	//lint:ignore SA1019 These are the fields that Write sets.
+	return f != nil && f.ModifiedDate == firstDay && f.ModifiedTime == 0 && f.Flags == sizesFollow && f.CreatorVersion == zipVersion && len(f.Extra) == 0
+}
 
 // Change rewrites a part. If there is none, it starts from the empty one that is given.
 func (c *Copy) Change(name, empty string, change Change) {

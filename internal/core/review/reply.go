@@ -21,18 +21,25 @@ func ReplyID(prefix string, step, number int) string {
 	return prefix + replyInfix + strconv.Itoa(step) + ":" + strconv.Itoa(number)
 }
 
-// IsFromReply is true of a difference between a turn and the other side's reply.
-func (s *Suggestion) IsFromReply() bool {
-	return s.Extra != "" && strings.HasPrefix(s.ID, ImportedChangePrefix+replyInfix)
-}
-
-// Step is that of the reply which brought it, or 0.
-func (s *Suggestion) Step() int {
-	digits, _, _ := strings.Cut(strings.TrimPrefix(s.ID, ImportedChangePrefix+replyInfix), ":")
-	if step, err := strconv.Atoi(digits); err == nil && s.IsFromReply() {
+// stepIn gives that of a ReplyID, or 0. A client could choose such an ID, but only what came in a file has an extra.
+func stepIn(id, prefix, extra string) int {
+	rest, isFromReply := strings.CutPrefix(id, prefix+replyInfix)
+	digits, _, _ := strings.Cut(rest, ":")
+	if step, err := strconv.Atoi(digits); err == nil && isFromReply && extra != "" {
 		return step
 	}
 	return 0
+}
+
+// Step is that of the reply which brought it, or 0.
+func (s *Suggestion) Step() int { return stepIn(s.ID, ImportedChangePrefix, s.Extra) }
+
+// Step is that of the reply which brought it, or 0.
+func (c *Comment) Step() int { return stepIn(c.ID, ImportedCommentPrefix, c.Extra) }
+
+// IsFromReply is true of a difference between a turn and the other side's reply.
+func (s *Suggestion) IsFromReply() bool {
+	return s.Extra != "" && strings.HasPrefix(s.ID, ImportedChangePrefix+replyInfix)
 }
 
 // UntrackedMark begins the Extra of one that the other side did not track.

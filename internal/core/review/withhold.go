@@ -6,8 +6,13 @@ import "quillmesh.dev/quillmesh/internal/core/text"
 func (t Text) WithholdImported() (pins []text.Pin) {
 	for _, c := range t.Comments(Whole()) {
 		if c.IsFromFile() && c.External {
-			pins = append(pins, Amendable{Remark: c.Remark, comment: c.ID}.Pin(Amendment{Key: "ours", External: new(false)}))
+			pins = append(pins, c.WithholdingPin())
 		}
 	}
 	return pins
+}
+
+// WithholdingPin makes internal one that came in a file.
+func (c *Comment) WithholdingPin() text.Pin {
+	return Amendable{Remark: c.Remark, comment: c.ID}.Pin(Amendment{Key: "ours", External: new(false)})
 }

@@ -30,7 +30,7 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 		return errOwnCopy
 	case slices.ContainsFunc(marks, mark.hasDocumentOf) || slices.ContainsFunc(marks, isTheirNextTurn):
 		return nil
-	case r.markedSecrets() != 0 || r.hasOurSuggestions(sent, doc) || r.hasOurHidden(sent, doc) || r.hasWithheldComments(sent, doc):
+	case r.markedSecrets() != 0 || r.lastOwnTie > sent.lastOwnTie || r.hasOurSuggestions(sent, doc) || r.hasOurHidden(sent, doc) || r.hasWithheldComments(sent, doc):
 		return errOwnCopy
 	case slices.ContainsFunc(marks, isGained) || r.beganElsewhere(sent):
 		return errNoReply

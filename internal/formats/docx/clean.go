@@ -176,6 +176,13 @@ func (f file) reachable(keeps func(part string, r ooxml.Relationship) bool) (rea
 	return reached, charts, err
 }
 
+func writeWithoutData(out *ooxml.Copy, charts []string) {
+	for _, chart := range charts {
+		out.Change(chart, "", ooxml.Change{Bare: true, Child: withoutData})
+		out.Change(ooxml.RelationshipsOf(chart), "", without(func(n *ooxml.Node) bool { return embeddedFiles[ooxml.RelationshipOf(chart, n).Type] }, ""))
+	}
+}
+
 // withoutData is for a child of a chart's root. The chart has its own copy of the figures that it shows.
 func withoutData(child *ooxml.Node) string {
 	xml := child.Raw
@@ -220,10 +227,7 @@ func (s *scrubber) finish(out *ooxml.Copy) (dropped map[string]bool) {
 	s.writeRelationships(out, "")
 	parts, charts, err := s.reachable(s.keeps)
 	s.err = cmp.Or(s.err, err)
-	for _, chart := range charts {
-		out.Change(chart, "", ooxml.Change{Bare: true, Child: withoutData})
-		s.writeRelationships(out, chart)
-	}
+	writeWithoutData(out, charts)
 	s.writePictures(out)
 	kept := map[string]bool{strings.ToLower(contentTypes): true}
 	for name := range parts {

@@ -21,6 +21,8 @@ type discretion struct {
 	styles  story.Styles
 	mayGo   map[revision]bool // the authors and the dates of the changes that are meant to go out
 	text    func() string     // the agreed one
+
+	encloses bool // see TurnPreview.Encloses
 }
 
 func newDiscretion(e *exporter, outgoing []*review.Suggestion) *discretion {
@@ -59,6 +61,9 @@ func (d *discretion) discreet(xml string, isInBody bool) string {
 	}
 	if d.isOurDraft() && (hasObjects || has("tooltip", ":tblCaption", ":tblDescription", ":ffData", ":printerSettings", ":sdt", ":smartTag", ":customXml")) {
 		rewrite(undescribed)
+	}
+	if d.isOurDraft() && has("OLEObject", "objectEmbed", "objectLink", "control ", "altChunk") {
+		rewrite(d.withoutEmbedded)
 	}
 	if d.isOurDraft() && has("AlternateContent") {
 		rewrite(d.withoutOtherWordings)
@@ -232,5 +237,14 @@ func (d *discretion) withoutOtherWordings(whole *ooxml.Node) string {
 			}
 		}
 		return n.Tag, endTagOf(n), !goes[n]
+	})
+}
+
+// withoutEmbedded leaves only the picture of an embedded file. But Word shows an embedded document as text, so that is part of the draft.
+func (d *discretion) withoutEmbedded(whole *ooxml.Node) string {
+	return replacing(whole, func(n *ooxml.Node) (string, bool) {
+		isDocument := n.Local() == "altChunk"
+		d.encloses = d.encloses || isDocument || strings.EqualFold(n.Attr("DrawAspect")+n.Attr("drawAspect"), "icon")
+		return "", embeddings[n.Local()] && !isDocument
 	})
 }

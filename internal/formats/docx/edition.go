@@ -27,7 +27,7 @@ func (doc Document) narrowedTo(edition Edition, f file) (Document, error) {
 	if edition == Clean {
 		return Document{Sheet: doc.Sheet}, nil
 	}
-	marked, err := f.secrets()
+	marked, err := f.secrets(doc.Sheet)
 	doc.imported = marked | (ourDraft | ourHidden).when(doc.ImportIsOurs && vocab.OpenCatalog(doc.Sheet).IsImported())
 	if edition == Outgoing && doc.imported.has(ourDraft) {
 		doc = doc.withoutImportedReview()

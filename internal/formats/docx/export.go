@@ -54,6 +54,7 @@ func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) err
 		if edition == Internal {
 			e.secrets = e.secretsOfCopy(doc)
 		}
+		e.needsOwnTie = edition == Outgoing && slices.ContainsFunc(doc.Suggestions, isOwn)
 		err = e.write(w)
 	}
 	if err != nil {
@@ -89,6 +90,8 @@ type exporter struct {
 	pruner   *pruner   // only if it is not
 	prefix   string    // of the main part's root
 	decided  bool      // the file had tracked changes, and none is still pending
+
+	needsOwnTie bool
 
 	weave       *weave
 	trackedRows map[uint64]tracking
@@ -212,6 +215,7 @@ func (e *exporter) write(w io.Writer) error {
 		e.usedStyles["Normal"] = true
 	}
 	out := e.file.CopyTo(w)
+	out.IsStamped = !e.clean && hasHiddenWords(e.doc)
 	out.Write(e.file.main, e.writeBody)
 	e.writeStyles(out)
 	e.writeLists(out)
@@ -368,7 +372,7 @@ func (e *exporter) writeLine(l *line) {
 	source := e.sourceOf(l)
 	isSame := e.render(l) && !(source.stillTracked && e.decided)
 	if e.err != nil || !isSame || source.offset < e.passed {
-		e.writeSifted(e.withFreshIDs(string(e.buffer)), (*sieve).blocks)
+		e.writeSifted(e.withFreshIDs(e.withOwnTie(string(e.buffer))), (*sieve).blocks)
 		return
 	}
 	e.buffer = slices.Grow(e.buffer[:0], source.length)[:source.length]

@@ -92,6 +92,7 @@ type importer struct {
 	kept          map[string]int
 	authors       map[string]bool // of the tracked changes
 	exported      map[string]bool // those of them with a change that an export has numbered
+	lastOwnTie    int             // its number, or 0: see ownTie
 
 	markNames       bool
 	formsAreObjects bool // see hasTextInForms

@@ -2,7 +2,9 @@ package docx
 
 import (
 	"fmt"
+	"io"
 	"regexp"
+	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
@@ -11,8 +13,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-func TestBugTheFilesEmbeddedInOurDraftGoOutInATurn(t *testing.T) {
-	known.Bug(t, "embedded-1", `the first turn has \[".*"\], and lacks \[\]`)
+func TestTheFilesEmbeddedInOurDraftStayBehind(t *testing.T) {
 	f := &markedFile{parts: map[string]string{}}
 	chart := f.relate("chart", "chart.xml", "<x:chartSpace"+markedNamespaces+"><x:v>"+f.word(&f.public)+`</x:v><x:externalData r:id="data"/></x:chartSpace>`)
 	f.parts["word/_rels/chart.xml.rels"], f.parts["word/costs.xlsx"] = relationships(relationship("data", "package", "costs.xlsx")), f.word(&f.private)
@@ -21,7 +22,62 @@ func TestBugTheFilesEmbeddedInOurDraftGoOutInATurn(t *testing.T) {
 		`<w:r><w:object><v:imagedata r:id="`+picture+`"/><x:OLEObject r:id="`+object+`"/></w:object></w:r>`)
 	n := &talks{opened: open(t, f.assembled(t, body)), importIsOurs: true}
 	n.wantWords("the firm's copy", n.edition(Internal), f.private, nil)
-	n.wantWords("the first turn", n.send(), f.public, f.private)
+	for _, file := range [][]byte{n.send(), n.edition(Outgoing)} {
+		n.wantWords("what goes out", file, f.public, f.private)
+		n.want("what names the missing files", regexp.MustCompile(`OLEObject|externalData|costs.xlsx|sheet.bin`).FindString(fmt.Sprint(partsOf(t, file))), "")
+	}
+	n.want("what is new if the turn comes back", n.receive(n.sent), ReplyCounts{})
+	n.wantWords("the next turn", n.sendLawfully(), f.public, f.private)
+	n.want("whether that tracks anything", strings.Contains(partsOf(t, n.sent)[mainPart], "author="), false)
+}
+
+func TestAFirstTurnSaysIfOurDraftEnclosesFilesThatNoPictureShows(t *testing.T) {
+	object := func(aspect string) string {
+		return para(`<w:r><w:object><x:OLEObject DrawAspect="` + aspect + `"/></w:object></w:r>`)
+	}
+	for xml, encloses := range map[string]bool{object("Content"): false, object("Icon"): true, `<w:altChunk r:id="a"/>`: true} {
+		o := open(t, (&markedFile{parts: map[string]string{}}).assembled(t, para(plain("Fees"))+xml+para(plain("Signed"))))
+		preview, err := Send(t.Context(), io.Discard, o.at(0), Turn{As: ourFirm, ImportIsOurs: true})
+		o.want("the error", err, nil)
+		o.want("whether it says so of "+xml, preview.Encloses(), encloses)
+	}
+}
+
+func TestTheCommentsOfAWrongFileStayBehindOnceTheRightOneHasCome(t *testing.T) {
+	n := theirDraft(t)
+	n.send()
+	n.want("the comments", n.receive(commentedFile(t, para(objectedTo(plain("Acme sells the mill.")))+para(plain("Signed.")), "", 1)).Comments, 1)
+	d := n.Docs[0]
+	reply := Reply{Step: 3, TurnStep: 1, OurNames: []string{ourFirm}, Mark: Mark{"D", "T1"}, Unmarked: []int{2}, Files: func() (*Reading, *Reading, error) {
+		sent, _ := n.read(n.sent)
+		returned, err := n.read(n.sent)
+		return sent, returned, err
+	}}
+	received, err := Receive(t.Context(), n.at(0), review.TextOf(d, d.Version()), n.version(0, d.Version()).Plan("reply", n.nextKey()), reply)
+	n.want("the error", err, nil)
+	n.Apply(0, text.Edit{Pins: received.Pins, Unpins: received.Unpins})
+	n.want("the comments here", len(n.at(0).Comments), 1)
+	n.want("those that go out", len(open(t, n.send()).at(0).Comments), 0)
+}
+
+// Release 0.3 wrote the file, as the firm's copy of a document in which "zq1qz" had been hidden.
+func TestTheHiddenWordsOfAFirmsCopyFromAnEarlierReleaseStayBehind(t *testing.T) {
+	own, floor := []byte(readFile(t, "testdata/firms-copy-0.3.zip")), []string{"zq1qz"}
+	for range 3 {
+		o := open(t, own)
+		o.wantWords("the default export", o.editionAt(0, Outgoing), nil, floor)
+		own = o.editionAt(0, Internal)
+		o.wantWords("the firm's next copy", own, floor, nil)
+	}
+}
+
+func TestTheirHiddenWordsOutlastAnyNumberOfExportsAndImports(t *testing.T) {
+	file := bodyFile(para(plain("The price is 100."), vanished("zq2qz")))
+	for _, edition := range []Edition{Outgoing, Internal, Outgoing, Outgoing} {
+		o := open(t, file)
+		file = o.editionAt(0, edition)
+		o.wantWords("the export", file, []string{"zq2qz"}, nil)
+	}
 }
 
 func TestBugTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported(t *testing.T) {
@@ -31,7 +87,7 @@ func TestBugTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported(t *testing.
 	n.replace("price", "price"+floor)
 	from, to := n.find(floor)
 	n.operate(operation.Operation{Op: "hide", From: from, To: to})
-	again := open(t, withoutMark(t, n.edition(Internal))) // Release 0.3 gave it no mark.
+	again := open(t, withoutMark(t, n.edition(Internal))) // Release 0.3 gave it no mark, and another program has saved it since.
 	again.wantWords("the firm's next copy", again.editionAt(0, Internal), []string{floor}, nil)
 	again.wantWords("the default export of the imported copy", again.editionAt(0, Outgoing), nil, []string{floor})
 }
@@ -50,16 +106,17 @@ func withChangesRenumbered(t *testing.T, file []byte) []byte {
 	return zipOf(parts)
 }
 
-func TestBugOurExportPassesForAReplyOnceWordHasSavedItAndAllIsDecided(t *testing.T) {
-	known.Bug(t, "own-export-1", "our own export is taken as a reply")
-	n := theirDraft(t)
-	n.suggest("editor", text.Patch{Insert: "At our floor of 80, "})
-	saved := withChangesRenumbered(t, n.edition(Outgoing))
-	n.decideAll(review.Rejected)
-	n.send()
-	refusal := n.refusalOf(saved)
-	if refusal == nil {
-		t.Fatal("our own export is taken as a reply")
+func TestOurExportIsNoReplyOnceWordHasSavedItAndAllIsDecided(t *testing.T) {
+	for _, author := range []string{"editor", ourFirm} {
+		n := theirDraft(t)
+		n.suggest(author, text.Patch{Insert: "At our floor of 80, "})
+		saved := withChangesRenumbered(t, n.edition(Outgoing))
+		n.decideAll(review.Rejected)
+		n.replace("Signed", "Sealed")
+		n.send()
+		n.want("its refusal", n.refusalOf(saved), error(errOwnCopy))
+		if *tools {
+			n.want("its refusal once LibreOffice has saved it", n.refusalOf(savedByLibreOffice(t, saved, "save")), error(errOwnCopy))
+		}
 	}
-	n.want("its refusal", refusal, error(errOwnCopy))
 }

@@ -19,8 +19,12 @@ type TurnPreview struct {
 		Comments    int `json:"comments"`
 	} `json:"withheld"`
 
-	bytes int
+	bytes    int
+	encloses bool
 }
+
+// Encloses reports whether our draft has an embedded document, which goes out unread, or a file that it shows as an icon, which stays behind.
+func (p *TurnPreview) Encloses() bool { return p.encloses }
 
 // SentChange is a tracked change.
 type SentChange struct {

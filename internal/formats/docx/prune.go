@@ -176,7 +176,9 @@ func (p *pruner) isNeeded(part string, r ooxml.Relationship) bool {
 	switch _, wasRead := p.named[part]; {
 	case part == "":
 		return r.Type == "officeDocument" || r.Type == customProperties
-	case !wasRead: // An object goes out with all that it is related to.
+	case embeddedFiles[r.Type]:
+		return false
+	case !wasRead: // An object goes out with all else that it is related to.
 		return true
 	}
 	return namedParts[r.Type] || unnamedParts[r.Type] || r.Type == "comments" || r.Type == "commentsExtended"
@@ -212,7 +214,10 @@ func (p *pruner) writeRelationships(out *ooxml.Copy) {
 
 func (p *pruner) dropUnreached(out *ooxml.Copy) (dropped map[string]bool) {
 	before, _, err := p.reachable(func(string, ooxml.Relationship) bool { return true })
-	after, _, _ := p.reachable(p.keeps) // It reads no part that the first did not.
+	after, charts, _ := p.reachable(p.keeps) // It reads no part that the first did not.
+	if p.isOurDraft() {
+		writeWithoutData(out, charts)
+	}
 	p.err, dropped = cmp.Or(p.err, err), map[string]bool{}
 	for name := range p.Names() {
 		if p.isOurDraft() && !strings.HasSuffix(name, ".rels") && !strings.EqualFold(name, contentTypes) {

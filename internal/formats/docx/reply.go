@@ -29,7 +29,9 @@ type Reply struct {
 	ImportIsOurs bool
 	MarkNames    bool // as for Import
 
-	TurnStep int // the Step of the turn that it answers
+	TurnStep int   // the Step of the turn that it answers
+	Mark     Mark  // of that turn
+	Unmarked []int // the Steps of the files without it that have answered that turn
 	// Previous gives the last file that they sent, if that answered the same turn. It is nil otherwise.
 	Previous func() (*Reading, error)
 }
@@ -39,7 +41,8 @@ type Received struct {
 	Pins   []text.Pin
 	Unpins []text.Unpin
 	ReplyCounts
-	Names []string // theirs
+	Names      []string // theirs
+	IsUnmarked bool
 	// Unanswered describes the undecided changes that it closes, though they may not have withdrawn them.
 	Unanswered []string
 }

@@ -169,6 +169,7 @@ func (r *receiver) addComments() error {
 			r.begin(c, added)
 		}
 	}
+	r.withholdStrays(known)
 	strayed := map[saying]int{}
 	for _, k := range known {
 		for reply, count := range k.replies {
@@ -181,6 +182,16 @@ func (r *receiver) addComments() error {
 		}
 	}
 	return nil
+}
+
+// withholdStrays makes the threads internal that came in a file without the mark, once one that has it lacks them. The first may have been another deal's.
+func (r *receiver) withholdStrays(known []*knownThread) {
+	r.IsUnmarked = !slices.ContainsFunc(r.theirFile.marks(), r.Mark.hasDocumentOf)
+	for _, k := range known {
+		if c := k.now; !r.IsUnmarked && !k.isFound && c != nil && c.External && slices.Contains(r.Unmarked, c.Step()) {
+			r.Pins = append(r.Pins, c.WithholdingPin())
+		}
+	}
 }
 
 // withoutKnown uses up those that it leaves out.

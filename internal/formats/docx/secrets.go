@@ -7,6 +7,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
@@ -53,8 +54,10 @@ func (f file) markedSecrets() (s secrets) {
 }
 
 // secrets knows a copy that has no mark by its internal comments. Nothing then says whose its hidden words are.
-func (f file) secrets() (s secrets, err error) {
+// Nor does anything in an export of 0.3, which marked no copy. A later export is stamped if it has hidden words, so that it cannot be taken for one.
+func (f file) secrets(of *sheet.Sheet) (s secrets, err error) {
 	if s = f.markedSecrets(); s == 0 {
+		s = ourHidden.when(f.IsUnstampedCopy(f.main) && hasHiddenWords(read.Open(of)))
 		err = f.Each(f.part("comments"), func(n *ooxml.Node) {
 			_, isExternal := cutInternalMark(wordsOfComment(n), n.Attr("initials"))
 			s |= (ourComments | ourHidden).when(!isExternal)
@@ -63,12 +66,18 @@ func (f file) secrets() (s secrets, err error) {
 	return s, err
 }
 
+func hasHiddenWords(doc *read.Document) bool {
+	isHidden := func(o sheet.Object) bool { return vocab.KindOf(doc.Sheet, o.ID) == vocab.Hidden }
+	return slices.ContainsFunc(doc.Sheet.AllObjects(), isHidden) || len(doc.HiddenWords()) > 0
+}
+
 // secretsOfCopy gives those that the firm's copy has, once its weave has been made.
 func (e *exporter) secretsOfCopy(doc Document) secrets {
-	isOwn := func(s *review.Suggestion) bool { return !isTheirs(s, false) }
 	return e.secrets | ourComments.when(slices.ContainsFunc(e.remarks, (*remark).isInternal)) |
 		ourSuggestions.when(slices.ContainsFunc(doc.Suggestions, isOwn)) | ourHidden.when(len(e.doc.HiddenWords()) > 0)
 }
+
+func isOwn(s *review.Suggestion) bool { return !isTheirs(s, false) }
 
 func hasInternalRemark(c *review.Comment) bool {
 	return !c.External || slices.ContainsFunc(c.Replies, func(m review.Remark) bool { return !m.External })

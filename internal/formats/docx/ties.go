@@ -41,6 +41,19 @@ func tieXML(t, before tracking) string {
 	return `<w:bookmarkStart w:id="` + freshID + `" w:name="` + tiePrefix + by.tie + "_" + sameID + `"/><w:bookmarkEnd w:id="` + sameID + `"/>`
 }
 
+// An export with suggestions of ours has one more such bookmark, which ties nothing. So it is known for ours, whatever has saved it since.
+const ownTie = "ours"
+
+// withOwnTie puts that at the end of the first paragraph that is written anew with a tracked change.
+func (e *exporter) withOwnTie(paragraph string) string {
+	content, isWhole := strings.CutSuffix(paragraph, "</w:p>")
+	if !e.needsOwnTie || !isWhole || !strings.Contains(content, " w:author=") {
+		return paragraph
+	}
+	e.needsOwnTie = false
+	return content + tieXML(tracking{inserted: &revision{tie: ownTie}}, tracking{}) + "</w:p>"
+}
+
 var tieName = regexp.MustCompile(`^` + tiePrefix + `([0-9a-z]{1,13})_(\d{1,9})$`)
 
 // readTie reports whether an element is either end of such a bookmark, which is then no part of the document.
@@ -51,7 +64,11 @@ func (b *bodyReader) readTie(n *ooxml.Node) bool {
 	name := tieName.FindStringSubmatch(n.Attr("name"))
 	if name != nil {
 		number, _ := strconv.Atoi(name[2])
-		b.tie, b.origin.lastRevision = strings.Clone(name[1]), max(b.origin.lastRevision, number)
+		if b.origin.lastRevision = max(b.origin.lastRevision, number); name[1] == ownTie {
+			b.lastOwnTie = max(b.lastOwnTie, number)
+		} else {
+			b.tie = strings.Clone(name[1])
+		}
 		b.tieIDs[strings.Clone(n.Attr("id"))] = b.afford(tokenBytes)
 	}
 	return name != nil

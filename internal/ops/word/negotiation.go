@@ -39,8 +39,9 @@ type step struct {
 	Mark                 docx.Mark `json:",omitzero"`
 
 	// For a reply:
-	Turn   string
-	Counts docx.ReplyCounts `json:",omitzero"`
+	Turn       string
+	Counts     docx.ReplyCounts `json:",omitzero"`
+	IsUnmarked bool             `json:",omitzero"`
 }
 
 func (s step) isReply() bool { return s.Turn != "" }

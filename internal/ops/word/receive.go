@@ -55,7 +55,12 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 		defer returned()
 		reply := docx.Reply{
 			UnixMS: s.UnixMS, Step: len(s.earlier) + 1, OurNames: s.earlier.ourNames(), MarkNames: q.MarkNames,
-			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone,
+			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone, Mark: turn.Mark,
+		}
+		for i, earlier := range s.earlier {
+			if earlier.Turn == q.Turn && earlier.IsUnmarked {
+				reply.Unmarked = append(reply.Unmarked, i+1)
+			}
 		}
 		doc := documentOf(s.Reading, s.version)
 		doc.ImportIsOurs = reply.ImportIsOurs
@@ -77,6 +82,7 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 			err = s.earlier.checkReplaces(wanted, received.Unanswered)
 		}
 		s.file, s.Counts, s.Names, s.body.Pins, s.body.Unpins = q.File, received.ReplyCounts, received.Names, received.Pins, received.Unpins
+		s.IsUnmarked = received.IsUnmarked
 		s.version.EmitAside(s.plan, &s.body)
 		return err
 	})

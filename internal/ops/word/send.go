@@ -113,7 +113,7 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 		s.preview, err = docx.Send(ctx, &out, documentOf(s.Reading, s.version), turn)
 	}
 	if err == nil && !q.Force {
-		err = displacedChange(s.preview)
+		err = cmp.Or(enclosure(s.preview, s.Against), displacedChange(s.preview))
 	}
 	if s.file = out.bytes; turn.Theirs != nil {
 		if theirs, _ := turn.Theirs(); theirs != nil && s.Against == AgainstImport {

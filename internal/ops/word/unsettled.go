@@ -59,3 +59,12 @@ func displacedChange(preview docx.TurnPreview) error {
 	}
 	return nil
 }
+
+// enclosure refuses a first draft of ours until a person knows what becomes of the files in it. Only they can say what was meant to go.
+func enclosure(preview docx.TurnPreview, against string) error {
+	if preview.Encloses() && against == AgainstNone {
+		return problem.New(problem.Unsettled, "our draft has other files within it. One that Word shows as an icon would stay behind, and one that it shows as text would go out whole, "+
+			"with any comments and hidden words: look at them in Word, and then add force=true")
+	}
+	return nil
+}

@@ -8,4 +8,4 @@
 - **Test:** `TestWhatWasHiddenOrSuggestedHereStaysOursThroughEveryWayIn`, `TestWhatOurDraftDoesNotShowLeavesByNoWay`.
 - **After a tester:** a default export still passed once its suggestion had been rejected, or if that only formatted. It is now also known by its authors' names, and by the IDs that an export gives its changes (`TestOurExportIsNoReplyEvenOnceItsSuggestionsAreRejected`). One that Word has saved again, and whose suggestions have all been decided, still passes.
 - **That fix caused a bug:** where both sides use this product, the drafter's next turn was refused as the other's own export. A new turn's mark now excuses it (`TestANegotiationOutlivesTheLossOfEverySite`).
-- **Still open (own-export-1):** a default export that Word has saved again, and whose suggestions have all been decided, is taken as a reply. `TestBugOurExportPassesForAReplyOnceWordHasSavedItAndAllIsDecided` shows it, by numbering the changes anew.
+- **What that left** is [own-export-1](own-export-1.md).

@@ -7,4 +7,4 @@
 - **Cost:** After `none`, the default export lacks the draft's hidden words and properties, and fields such as `IF` and `DOCPROPERTY` go out as their words.
 - **Test:** `TestWhatOurDraftDoesNotShowLeavesByNoWay` plants a word in each sort of place within each sort of part, and searches every byte of each way out, through three imports.
 - **After a tester:** the choices of a hidden control, a smart tag's values and a fallback with other words still went out. The same test now plants the first two, and that of outside-1 the third.
-- **Still open (embedded-1):** a chart's workbook and an embedded file go out whole, with words that the draft does not show. `TestBugTheFilesEmbeddedInOurDraftGoOutInATurn` shows it.
+- **What that left** is [embedded-1](embedded-1.md).

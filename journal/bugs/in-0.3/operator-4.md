@@ -7,4 +7,4 @@
 - **Not taken:** Marking every export, which would end "byte for byte" for an untouched file. Marking each run, which editors do not keep.
 - **Cost:** No format change. Hidden words of theirs in such a copy stay behind too. A copy that 0.3 made without internal comments has no sign at all, and is still taken for theirs until a turn says `none`.
 - **Test:** `TestWhatWasHiddenOrSuggestedHereStaysOursThroughEveryWayIn`, `TestTheHiddenWordsOfAnUnmarkedCopyWithInternalCommentsStayBehind`.
-- **Still open (firm-copy-1):** the hidden words of such a copy from 0.3 go out once it is imported. `TestBugTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported` shows it.
+- **What that left** is [firm-copy-1](firm-copy-1.md).

@@ -16,8 +16,9 @@ const unsettled =
   "Close this, and press Conflicts and To check.";
 
 function explainUnsettled(detail: string): string {
-  if (!detail.startsWith("we have moved")) return unsettled;
-  return `${sentence(detail.slice(0, detail.lastIndexOf(":")))} Close this, and decide them.`;
+  const why = sentence(detail.slice(0, detail.lastIndexOf(":")));
+  if (detail.startsWith("our draft")) return `${why} Look at them in Word first.`;
+  return detail.startsWith("we have moved") ? `${why} Close this, and decide them.` : unsettled;
 }
 
 /** Shows what the other side would see. `send` is given the terms of just that, whatever colleagues have done meanwhile. */
