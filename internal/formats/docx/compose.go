@@ -104,7 +104,7 @@ func (w *weave) events() (events []event) {
 		if f.IsRedirected {
 			addresses[f.ID] = f.Target
 		}
-		if f.IsRetyped || f.Tag.Words == "" && (f.Kind == vocab.Control || hasLostItsSource(f)) {
+		if f.IsRetyped || f.WouldBeOverwritten() || f.Tag.Words == "" && (f.Kind == vocab.Control || hasLostItsSource(f)) {
 			edited[first] = true
 		}
 	}

@@ -215,7 +215,7 @@ func (s *fieldStack) pass(p piece) {
 	isLocked := strings.Contains(p.item[keyXML], "fldLock") && ooxml.Scan(p.item[keyXML], "w:").Peek().Says("fldLock")
 	push := func(code string) {
 		name := fieldOf(code, s.top())
-		if isLocked && (name == pageField || name == dateField) {
+		if isLocked && isRecomputedField(name) {
 			name = otherField
 		}
 		*s = append(*s, stackedField{code, name, isLocked})

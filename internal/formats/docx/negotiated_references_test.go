@@ -55,7 +55,7 @@ var citedNumber = regexp.MustCompile(`Due under (?: ?REF _Ref1 \\r \\h ?)?([\d.]
 // wantCited checks that nothing is listed, and that every copy of the citation in every edition gives the number of a clause.
 func (o opened) wantCited(when, clause string) {
 	o.Helper()
-	o.want(when+": the list", fmt.Sprint(o.Open(0).ToCheck()), "[]")
+	o.want(when+": the list", fmt.Sprint(o.toCheck()), "[]")
 	for _, edition := range []Edition{Outgoing, Internal, Clean} {
 		var numbers []string
 		for _, xml := range partsOf(o, o.editionAt(0, edition)) {
@@ -250,6 +250,7 @@ func openUnrecorded(t *testing.T, place string) opened {
 		holder := o.Open(0).AllFields()[0].Note
 		p.SetContent(holder, p.Content(holder).With(vocab.SliceKey, "").With(sheet.NameKey, ""))
 		p.SetValue("header:"+string(holder), "")
+		p.SetValue(allRecordedKey, "")
 		return nil
 	})
 	return o

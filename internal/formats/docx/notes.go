@@ -20,7 +20,7 @@ const trackedInParts = "tracked change in a header, footer or note"
 // A part is a note, a header or a footer that has been read.
 type part struct {
 	pieces     []story.Piece
-	references []story.Field // those that give the number of a clause or of a note
+	references []story.Field // those that give the number of a clause or of a note, or the words of a bookmark
 	links      []story.Field
 	recomputed []story.Field // see recomputedFields
 	changes    []*story.Change
@@ -51,7 +51,7 @@ func (im *importer) readPart(holder *ooxml.Node) (_ *part, unread int) {
 			unread += oneIf(!silentFields[numbering.VerbOf(f.Code)])
 		} else if isRecomputed(f) && im.afford(pieceBytes+len(f.Code)) {
 			p.recomputed = append(p.recomputed, story.Field{Code: strings.Clone(f.Code), From: f.From, To: f.To})
-		} else if !f.IsFixed && vocab.GivesNumber(f.Code) && im.afford(pieceBytes+len(f.Code)) {
+		} else if (!f.IsFixed || f.IsOnlyLocked) && (vocab.GivesNumber(f.Code) || numbering.VerbOf(f.Code) == "REF") && im.afford(pieceBytes+len(f.Code)) {
 			f.Code = strings.Clone(f.Code)
 			p.references = append(p.references, f)
 		} else if numbering.VerbOf(f.Code) == "HYPERLINK" && im.afford(pieceBytes+len(f.Code)) {
@@ -204,7 +204,7 @@ func (p *part) slice(im *importer, references []story.Field, accepted string) sh
 		inserted, deleted := p.suggestions[piece.Inserted], p.suggestions[piece.Deleted]
 		strand := strandOf(inserted)
 		if len(references) > 0 && references[0].From == i {
-			strand.Item(vocab.Store(property.Props{vocab.KindKey: vocab.SimpleField, vocab.TargetKey: references[0].Code}))
+			strand.Item(vocab.Store(property.Props{vocab.KindKey: vocab.SimpleField, vocab.TargetKey: references[0].Code, vocab.LockedKey: trueIf(references[0].IsFixed)}))
 		}
 		canCome := piece.Inserted == nil || inserted != "" || piece.Inserted.Author == accepted
 		if hasGone := piece.Deleted != nil && piece.Deleted.Author == accepted; canCome && !hasGone {

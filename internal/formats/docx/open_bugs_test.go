@@ -7,6 +7,8 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 func TestBugAMovedNoteLosesItsPictures(t *testing.T) {
@@ -15,14 +17,6 @@ func TestBugAMovedNoteLosesItsPictures(t *testing.T) {
 	n := &talks{opened: open(t, first), theirs: first}
 	n.moveClause("Fees are due.\n")
 	n.want("the notes that have the picture", strings.Count(partsOf(t, n.send())[footnotesPart], "<w:pict"), 2)
-}
-
-func TestBugAReferenceThatWasTypedSinceTheLastTurnGoesOutOfDateUnlisted(t *testing.T) {
-	known.Bug(t, "K8", "whether it is listed: got false")
-	o := open(t, citingFile(t, "body", plain("Due."), termClause, capsClause))
-	o.replace("Due", "Due under clause 1.2")
-	o.replace("Term.\n", "Audit.\nTerm.\n")
-	o.want("whether it is listed", o.isListed("typed_reference"), true)
 }
 
 func TestBugATableAtTheEndOfACellLeavesAnEmptyParagraph(t *testing.T) {
@@ -35,13 +29,6 @@ func TestBugATableAtTheEndOfACellLeavesAnEmptyParagraph(t *testing.T) {
 	sent := open(t, n.send())
 	sent.decideAll(review.Rejected)
 	n.want("the text", sent.Text(0), "Rent\nTax\nSigned\n")
-}
-
-func TestBugAnUnrecordedReferenceIsNotListedOnceItsClauseHasGone(t *testing.T) {
-	known.Bug(t, "deal-20", "whether it is listed: got false")
-	o := openUnrecorded(t, "header")
-	o.replace("Caps.\n", "")
-	o.want("whether it is listed", o.isListed("reference"), true)
 }
 
 // The page says of a comment with an empty range that its words are gone.
@@ -70,9 +57,15 @@ func TestBugAParagraphThatIsSplitAsItBecomesACellTearsItsTable(t *testing.T) {
 	o.want("the cells around its second half", len(o.paragraph("two").Cells), 1)
 }
 
-func TestBugFiguresTypedAtABookmarksStartLeaveItsRepeatUnlisted(t *testing.T) {
-	known.Bug(t, "later-4", "whether it is listed: got false")
-	o := open(t, bodyFile(para(plain("The price is "), bookmarked(1, plain("100 euros")))+para(plain("Pay "), field("REF _Ref1", plain("100 euros")))))
-	o.replace("is ", "is 1,")
-	o.want("whether it is listed", len(o.listed()) > 0, true)
+func TestBugAReferenceThatAPlainEditTypedGoesOutOfDateUnlisted(t *testing.T) {
+	known.Bug(t, "K8", "whether it is listed: got false")
+	o := open(t, citingFile(t, "body", plain("Due."), termClause, capsClause))
+	e := text.Edit{Base: o.Docs[0].Version()}
+	v := o.version(0, e.Base)
+	p := v.Plan("typing", o.nextKey())
+	rewrite.Apply(p, []text.Patch{{Insert: "See clause 1.2. "}})
+	v.EmitPlain(p, text.Editing, &e)
+	o.log(0, e)
+	o.replace("Term.\n", "Audit.\nTerm.\n")
+	o.want("whether it is listed", o.isListed("typed_reference"), true)
 }

@@ -77,6 +77,13 @@ func (o *origin) pack(file []byte) []byte {
 	return append(all, file...)
 }
 
+// fileIn passes over the origin.
+func fileIn(kept []byte) []byte {
+	all := wire.NewReader(kept)
+	all.Bytes()
+	return all.Rest()
+}
+
 func unpack(kept []byte) (o *origin, file []byte, err error) {
 	all := wire.NewReader(kept)
 	fields, err := io.ReadAll(flate.NewReader(bytes.NewReader(all.Bytes())))

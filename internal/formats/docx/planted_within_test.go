@@ -1,10 +1,10 @@
 package docx
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 )
@@ -31,8 +31,8 @@ func draftWithAChart(t *testing.T) *talks {
 	return &talks{opened: open(t, c.file()), theirs: c.file()}
 }
 
-func TestWordsPlantedInAPageAreSuggested(t *testing.T) {
-	for old, part := range map[string]string{"77": mainPart, "88": "word/header9.xml"} {
+func TestWordsPlantedInADateOrAPageAreSuggested(t *testing.T) {
+	for old, part := range map[string]string{"March 2020": mainPart, "77": mainPart, "88": "word/header9.xml"} {
 		for _, verdict := range []review.Act{review.Accepted, review.Rejected, ""} {
 			t.Run(old+" "+string(verdict), func(t *testing.T) {
 				n := draftWithAChart(t)
@@ -53,6 +53,7 @@ func TestWordsPlantedInAPageAreSuggested(t *testing.T) {
 func TestWhatAnEditorComputesIsNoChange(t *testing.T) {
 	n := draftWithAChart(t)
 	other := n.other()
+	other.swap(t, mainPart, "March 2020", "Sept. 2027")
 	other.swap(t, mainPart, ">77<", ">xiv<")
 	other.swap(t, "word/header9.xml", ">88<", ">1<")
 	other.swap(t, chartPart, "4.4000000000000004", "4.4")
@@ -61,9 +62,16 @@ func TestWhatAnEditorComputesIsNoChange(t *testing.T) {
 	if *tools {
 		saved := savedByLibreOffice(t, n.sent, "save")
 		n.want("whether LibreOffice has kept the chart", strings.Contains(partsOf(t, saved)[chartPart], "Hosting"), true)
-		n.receive(saved)
-		n.want(fmt.Sprint("whether only the date is listed once it has saved the file: ", n.changes()), len(n.changes()) == 1 && strings.Contains(n.changes()[0], "from “March 2020”"), true)
+		n.receive(asOfTheTestsYear(t, saved))
+		n.want("the list once it has saved the file", len(n.changes()), 0)
 	}
+}
+
+// asOfTheTestsYear is for a file whose date has just been computed. These tests receive every reply in 2027.
+func asOfTheTestsYear(t *testing.T, file []byte) []byte {
+	parts := partsOf(t, file)
+	parts[mainPart] = strings.ReplaceAll(parts[mainPart], time.Now().Format(" 2006<"), " 2027<")
+	return zipOf(parts)
 }
 
 func TestAChangeWithinAChartIsListed(t *testing.T) {
@@ -88,9 +96,9 @@ func changesInField(t *testing.T, xml, sent, returned string) string {
 	return strings.Join(n.changes(), "\n")
 }
 
-func TestAnyNewDateOrFileNameIsOneNoticeWithBothValues(t *testing.T) {
-	for _, c := range [][3]string{{"FILENAME", "lease", "nothing is owed"}, {`DATE \@ "MMMM"`, "maggio", "giugno"}, {"DATE", "1 March 2020", "9 March 2031"}, {"DATE", "March 2020", "unsigned"}} {
-		wanted := "Counterparty (outdated): " + cannotTake("a field for a date or the file's name in the body, from “"+c[1]+"” to “"+c[2]+"”")
+func TestAFileNameOrADateOfAnotherDayIsOneNoticeWithBothValues(t *testing.T) {
+	for _, c := range [][3]string{{"FILENAME", "lease", "nothing is owed"}, {"FILENAME", "lease", "void"}, {"DATE", "1 March 2020", "9 March 2031"}, {"DATE", "1/3/2020", "14/14/2026"}} {
+		wanted := "Counterparty (outdated): " + cannotTake("a field for a date, a page or the file's name in the body, from “"+c[1]+"” to “"+c[2]+"”")
 		if got := changesInField(t, field(c[0], plain(c[1])), c[1], c[2]); got != wanted {
 			t.Errorf("%q lists %q", c, got)
 		}
@@ -102,6 +110,22 @@ func TestASumInAPageAndALockedDateAreSuggested(t *testing.T) {
 	for _, c := range [][3]string{{field("PAGE", plain("77")), "77", "1,000,000"}, {locked, "March", "June"}} {
 		if got := changesInField(t, c[0], c[1], c[2]); got != "Counterparty: "+c[1]+"→"+c[2] {
 			t.Errorf("%q lists %q", c, got)
+		}
+	}
+}
+
+func TestADateOfTheDayOfSavingIsNoChangeInAnyLanguage(t *testing.T) {
+	for _, c := range [][3]string{{`DATE \@ "MMMM"`, "maggio", "giugno"}, {"DATE", "3/1/2020", "14.01.27"}, {"DATE", "1 March 2020", "14 stycznia 2027"}, {"TIME", "9:30 AM", "11:59 PM"}} {
+		if listed := changesInField(t, field(c[0], plain(c[1])), c[1], c[2]); listed != "" {
+			t.Errorf("%q lists %q", c, listed)
+		}
+	}
+}
+
+func TestAPageThatTheFileCannotHaveIsListed(t *testing.T) {
+	for _, code := range []string{"PAGE", "NUMPAGES", "PAGEREF _Ref1"} {
+		if got := changesInField(t, field(code, plain("1")), "1", "99999"); !strings.Contains(got, "from “1” to “99999”") {
+			t.Errorf("%s lists %q", code, got)
 		}
 	}
 }

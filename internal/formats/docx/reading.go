@@ -17,16 +17,17 @@ import (
 // Reading is a file that one side of a negotiation has sent the other. It is for one goroutine.
 type Reading struct {
 	file
-	doc        *read.Document // has only its definitions, styles and lists
-	root       string         // the start of its main part, which declares the namespaces
-	lines      []line
-	notes      map[[2]string]*part
-	headers    []shownHeader
-	comments   []*review.Comment
-	authors    map[string]bool // of its tracked changes and its comments
-	exported   map[string]bool // as in an importer
-	lastOwnTie int             // likewise
-	surveyor   *surveyor
+	doc         *read.Document // has only its definitions, styles and lists
+	root        string         // the start of its main part, which declares the namespaces
+	lines       []line
+	lastSection string
+	notes       map[[2]string]*part
+	headers     []shownHeader
+	comments    []*review.Comment
+	authors     map[string]bool // of its tracked changes and its comments
+	exported    map[string]bool // as in an importer
+	lastOwnTie  int             // likewise
+	surveyor    *surveyor
 
 	withFormsAsObjects func() (*Reading, error) // see hasTextInForms
 }
@@ -49,7 +50,7 @@ func (im *importer) reading(bytes []byte) (*Reading, error) {
 		return again.reading(bytes)
 	}
 	r.surveyor, r.lastOwnTie = newSurveyor(im, bytes), im.lastOwnTie
-	r.doc = read.Open(im.plan.Sheet)
+	r.doc, r.lastSection = read.Open(im.plan.Sheet), body.lastSection
 	for _, c := range comments.all {
 		r.authors[c.Author.Name] = true
 	}

@@ -25,7 +25,8 @@ func recordRepeats(p *sheet.Plan, fields []read.Field) {
 		}
 		target, _ := doc.Target(f.Bookmark())
 		if end, found := ends[rangeNameOf(vocab.Load(p.Content(target.Bookmark.ID)))]; found && doc.WordsBetween(target.At, end.At) == f.Words() {
-			p.SetContent(f.ID, p.Content(f.ID).With(vocab.RepeatsKey, string(end.ID)))
+			_, adjoining := doc.Adjoining(target.At, end.At)
+			p.SetContent(f.ID, p.Content(f.ID).With(vocab.RepeatsKey, string(end.ID)).With(vocab.AdjoiningKey, adjoining))
 		}
 	}
 }

@@ -31,6 +31,7 @@ type Reply struct {
 
 	TurnStep int   // the Step of the turn that it answers
 	Mark     Mark  // of that turn
+	SentMS   int64 // when that was sent
 	Unmarked []int // the Steps of the files without it that have answered that turn
 	// Previous gives the last file that they sent, if that answered the same turn. It is nil otherwise.
 	Previous func() (*Reading, error)
@@ -117,7 +118,7 @@ func compareReply(ctx context.Context, doc Document, reviewed review.Text, plan 
 			return nil, err
 		}
 	}
-	r.noticeDates(r.comparison, "body", 0)
+	r.noticeComputed(r.comparison, "body", 0)
 	r.keepOutdated()
 	return r, nil
 }

@@ -111,7 +111,7 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 		return
 	}
 	c := r.compareFiles(p.sent.draft(), p.returned.draft())
-	r.noticeDates(c, p.kind, p.at)
+	r.noticeComputed(c, p.kind, p.at)
 	c.theirs = slices.DeleteFunc(r.wholeNumbers(c), func(h collate.Hunk) bool {
 		return h.Old.Of(c.sent.Words) == h.New.Of(c.wording.Words) || c.isNobodys(h)
 	})

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"quillmesh.dev/quillmesh/internal/formats/clause"
-	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/formats/survey"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -117,26 +116,4 @@ func (r *receiver) offsetOfLine(line string) int {
 		line = line[:end]
 	}
 	return r.offsetOf(max(0, strings.Index(r.agreed.Words, line)))
-}
-
-// noticeDates lists the new words of the fields for a date or a file's name. Nothing tells whether an editor has worked them out, or a person has typed them.
-func (r *receiver) noticeDates(c comparison, where string, at int) {
-	whole := func(v *view, s collate.Span) string {
-		for isIn := func(at int) bool { return v.atomAt(at) != nil && v.atomAt(at).field == dateField }; isIn(s.From-1) || isIn(s.To); {
-			s = collate.Span{From: s.From - oneIf(isIn(s.From-1)), To: s.To + oneIf(isIn(s.To))}
-		}
-		return v.wordsIn(s)
-	}
-	changes := ""
-	for _, h := range c.theirs {
-		if !c.isNobodys(h) || h.Old.Len() == 0 || c.sent.atomAt(h.Old.From).field != dateField || len(changes) > longestReason {
-			continue
-		}
-		if change := fromTo(whole(c.sent, h.Old), whole(c.wording, h.New)); !strings.Contains(changes, change) {
-			changes += change
-		}
-	}
-	if changes != "" {
-		r.suggestOutdated(nil, at, "", "", cannotTake("a field for a date or the file's name in the "+where+changes))
-	}
 }

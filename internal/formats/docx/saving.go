@@ -15,12 +15,18 @@ import (
 // recomputedFields are those whose words depend on the layout, the day or the file's name.
 var recomputedFields = setOf("PAGE NUMPAGES SECTIONPAGES PAGEREF DATE TIME SAVEDATE PRINTDATE FILENAME")
 
-// What fieldOf gives for those. A file's name counts as a date, since either may have any words: see noticeDates.
-const pageField, dateField = "~page", "~date"
+// What fieldOf gives for those.
+const pageField, dateField, nameField = "~page", "~date", "~name"
+
+func isRecomputedField(name string) bool {
+	return name == pageField || name == dateField || name == nameField
+}
 
 func recomputedAs(verb string) string {
 	if strings.Contains(verb, "PAGE") {
 		return pageField
+	} else if verb == "FILENAME" {
+		return nameField
 	}
 	return dateField
 }
@@ -50,13 +56,14 @@ func isFromSaving(sent, saved *view, h collate.Hunk) bool {
 	}
 	isRecomputed := func(v *view, s collate.Span) bool {
 		for a := range v.within(s) {
-			if a.field != dateField && (a.field != pageField || !pageNumber.MatchString(s.Of(v.Words))) {
+			if !isRecomputedField(a.field) || a.field == pageField && !pageNumber.MatchString(s.Of(v.Words)) {
 				return false
 			}
 		}
 		return true
 	}
-	return isRecomputed(sent, h.Old) && isRecomputed(saved, h.New)
+	return isRecomputed(sent, h.Old) && isRecomputed(saved, h.New) &&
+		(sent.atomAt(h.Old.From).field != dateField || haveOneForm(sent.fieldAround(h.Old), saved.fieldAround(h.New)))
 }
 
 // isNobodys reports whether one of their hunks is only from saving.

@@ -17,7 +17,14 @@ type Result struct {
 }
 
 // Results leaves out the fields that are fixed, and those that have no words or several lines.
-func (s *Story) Results() (results []Result) {
+func (s *Story) Results() []Result { return s.resultsOf(func(f Field) bool { return !f.IsFixed }) }
+
+// LockedResults are those of the fields that only a lock fixes.
+func (s *Story) LockedResults() []Result {
+	return s.resultsOf(func(f Field) bool { return f.IsOnlyLocked })
+}
+
+func (s *Story) resultsOf(counts func(Field) bool) (results []Result) {
 	starts, isBlank := make([]int, len(s.Pieces)+1), true
 	for i, p := range s.Pieces {
 		if p.Inserted != nil {
@@ -29,7 +36,7 @@ func (s *Story) Results() (results []Result) {
 		starts[i+1], isBlank = starts[i]+len(p.Words), isBlank && p.Words == ""
 	}
 	for _, f := range s.Fields {
-		if f.IsFixed {
+		if !counts(f) {
 			continue
 		}
 		r := Result{Code: f.Code, At: starts[f.From]}

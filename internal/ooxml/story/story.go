@@ -58,6 +58,8 @@ type Field struct {
 	From, To int
 	// IsFixed means that it is locked, or holds another.
 	IsFixed bool
+	// IsOnlyLocked means that it holds none.
+	IsOnlyLocked bool
 
 	hasResult bool
 	markers   []*ooxml.Node
@@ -317,10 +319,11 @@ func (r *reader) fieldPart(n *ooxml.Node, c context) {
 
 func (r *reader) beginField(n *ooxml.Node, c context) {
 	if len(r.open) > 0 {
-		r.open[len(r.open)-1].IsFixed = true
+		outer := &r.open[len(r.open)-1]
+		outer.IsFixed, outer.IsOnlyLocked = true, false
 	}
 	r.open = append(r.open, Field{
-		Code: n.Attr("instr"), From: len(r.Pieces), IsFixed: n.Says("fldLock"),
+		Code: n.Attr("instr"), From: len(r.Pieces), IsFixed: n.Says("fldLock"), IsOnlyLocked: n.Says("fldLock"),
 		hasResult: n.Name == "fldSimple", markers: []*ooxml.Node{n}, change: cmp.Or(c.Deleted, c.Inserted),
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
+	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -114,8 +115,11 @@ type ToCheck struct {
 }
 
 func (o *Ops) toCheckHere(ctx context.Context, q Query) (Answer[ToCheck], error) {
-	return answer(ctx, o, q, func(v *stored.Version) (page ToCheck, bytes int) {
-		items := slices.DeleteFunc(read.Open(v.Sheet()).ToCheck(), func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
+	var failure error
+	a, err := answer(ctx, o, q, func(v *stored.Version) (page ToCheck, bytes int) {
+		var items []read.Item
+		items, failure = docx.ToCheck(ctx, v.Sheet())
+		items = slices.DeleteFunc(items, func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
 		items = items[min(q.Skip, len(items)):]
 		page.Items, page.More = append([]read.Item{}, items[:min(q.Limit, len(items))]...), len(items) > q.Limit
 		for _, it := range page.Items {
@@ -123,4 +127,5 @@ func (o *Ops) toCheckHere(ctx context.Context, q Query) (Answer[ToCheck], error)
 		}
 		return page, bytes
 	})
+	return a, cmp.Or(err, failure)
 }

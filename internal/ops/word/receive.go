@@ -55,7 +55,7 @@ func (o *Ops) receiveHere(ctx context.Context, q Receiving) (Received, error) {
 		defer returned()
 		reply := docx.Reply{
 			UnixMS: s.UnixMS, Step: len(s.earlier) + 1, OurNames: s.earlier.ourNames(), MarkNames: q.MarkNames,
-			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone, Mark: turn.Mark,
+			ImportIsOurs: cmp.Or(s.earlier.origin(), turn.Against) == AgainstNone, Mark: turn.Mark, SentMS: turn.UnixMS,
 		}
 		for i, earlier := range s.earlier {
 			if earlier.Turn == q.Turn && earlier.IsUnmarked {

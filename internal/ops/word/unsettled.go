@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
-	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -14,8 +13,8 @@ import (
 )
 
 // unsettled refuses a version that has anything on which a person must still decide before it is final. The caller has the memory for that.
-func unsettled(r *replica.Reading, v *stored.Version) error {
-	return cmp.Or(openConflict(r), itemsToCheck(v))
+func unsettled(ctx context.Context, r *replica.Reading, v *stored.Version) error {
+	return cmp.Or(openConflict(r), itemsToCheck(ctx, v))
 }
 
 // checkSettled is unsettled for a caller that does not.
@@ -25,8 +24,8 @@ func (o *Ops) checkSettled(ctx context.Context, r *replica.Reading) (refusal err
 	if err != nil || refusal != nil || v.IsPlain() {
 		return cmp.Or(err, refusal)
 	}
-	err = o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
-		refusal = itemsToCheck(v)
+	err = o.work.WithStructure(ctx, heavy.SheetBytes(r, v)+v.PackageBytes(), func() []memory.Piece {
+		refusal = itemsToCheck(ctx, v)
 		return nil
 	})
 	return cmp.Or(err, refusal)
@@ -40,15 +39,16 @@ func openConflict(r *replica.Reading) error {
 	return nil
 }
 
-func itemsToCheck(v *stored.Version) error {
+func itemsToCheck(ctx context.Context, v *stored.Version) error {
 	if v.IsPlain() {
 		return nil
 	}
-	if items := read.Open(v.Sheet()).ToCheck(); len(items) > 0 {
+	items, err := docx.ToCheck(ctx, v.Sheet())
+	if len(items) > 0 {
 		return problem.New(problem.Unsettled, "this document's list To check is not empty, so a note or a reference may be missing or misplaced in the file: "+
 			"confirm, place or remove its items (%d), or add force=true", len(items))
 	}
-	return nil
+	return err
 }
 
 // displacedChange refuses a turn that would reject a change of theirs only because we have moved its clause.

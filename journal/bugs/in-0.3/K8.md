@@ -6,10 +6,10 @@
 
 **Cause.** Only an import and a confirmation recorded which clause such words mean.
 
-**Fix.** Each turn now records ours, and each reply records theirs, as their wording numbers the clauses. **Still open:** one of ours whose clause is renumbered before the next turn, and one that was already wrong in its file.
+**Fix.** Each turn now records ours, and each reply records theirs, as their wording numbers the clauses. An edit of the structure records those that it makes. **Still open:** one that a plain edit makes, and whose clause is renumbered before the next turn, and one that was already wrong in its file.
 
-**Options that lost.** Recording in each edit would count every paragraph, about 7 ms in 3 MB, and would make a plain edit a change of structure for every watcher. Listing each unrecorded reference would refuse every turn after somebody has typed a right one.
+**Options that lost.** Recording in plain edits too was built, and worked: it is the same call, in `EmitPlain`. But each site plans its own copy of a retried plain edit, and beside 0.3 those copies would differ. It needs a new format, and a register in the edit's base that says so. Listing each unrecorded reference would refuse every turn after somebody has typed a right one.
 
-**Cost.** A turn reads the text once more. A reply whose new words have a number accepts its changes once in memory.
+**Cost.** An edit of the structure that makes a new such reference counts every paragraph, about 7 ms in 3 MB. A turn reads the text once more. A reply whose new words have a number accepts its changes once in memory.
 
-**Test.** `TestAReferenceThatTheyTypedIsListedIfItsClauseGetsAnotherNumber`, `TestDecisionsOutlastFurtherFilesAndReverts`. `TestBugAReferenceThatWasTypedSinceTheLastTurnGoesOutOfDateUnlisted` shows what is left.
+**Test.** `TestAReferenceThatTheyTypedIsListedIfItsClauseGetsAnotherNumber`, `TestDecisionsOutlastFurtherFilesAndReverts`, `TestATypedReferenceIsListedOnceItsClauseHasAnotherNumber`. `TestBugAReferenceThatAPlainEditTypedGoesOutOfDateUnlisted` shows what is left.

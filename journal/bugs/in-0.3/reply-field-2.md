@@ -1,9 +1,9 @@
-# reply-field-2: a date that was computed in Italian was suggested as their change
+# reply-field-2: a date that their editor computed was listed as their change
 
 - **Found by:** an independent check of turns.
-- **How it showed:** "maggio" to "giugno" was an untracked suggestion, and could be accepted into the text.
-- **Cause:** That of [reply-field-1](reply-field-1.md).
-- **Fix:** The same. It is a notice in every language, and never a change to the text.
-- **Cost:** The same.
-- **Test:** `TestAnyNewDateOrFileNameIsOneNoticeWithBothValues`.
-- **Still open (reply-field-2):** the notice counts as their untracked change, though their editor only brought the date up to date. `TestBugADateThatWasComputedInItalianIsListed` shows it.
+- **How it showed:** "maggio" to "giugno" was an untracked suggestion. The fix for [reply-field-1](reply-field-1.md) made every new date a notice, so even "unsigned" could no longer be accepted.
+- **Cause:** Nothing in a file says who gave a field its words.
+- **Fix:** An editor keeps a date's form, and gives it the day of saving. So new words with another count of words or numbers are a suggestion. Those whose numbers fit no day between the turn and the reply are a notice. The rest are no change.
+- **Not taken:** Names of months, which are never complete.
+- **Cost:** Any one word passes for a month, so "March 2020" to "Void 2027" is not listed in 2027. Our text keeps its own words, and an editor works that field out anew.
+- **Test:** `TestADateOfTheDayOfSavingIsNoChangeInAnyLanguage`, `TestWordsPlantedInADateOrAPageAreSuggested`, `TestWhatAnEditorComputesIsNoChange`, `TestAFileNameOrADateOfAnotherDayIsOneNoticeWithBothValues`.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
@@ -236,6 +237,9 @@ func (p *planner) check(op Operation) error {
 func (p *planner) apply(op Operation) error {
 	if p.request.IsExact && slices.Contains(exactOperations, op.Op) {
 		return nil
+	}
+	if strings.HasPrefix(op.ID, read.UnrecordedPrefix) {
+		return p.checkUnrecorded(op)
 	}
 	if isAboutCitation(op) {
 		return p.checkCitation(op)

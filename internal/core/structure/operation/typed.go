@@ -31,3 +31,11 @@ func (p *planner) checkCitation(op Operation) error {
 	}
 	return problem.New(problem.OutOfRange, "%.40q is some words: confirm or place it, or change them", op.ID)
 }
+
+func (p *planner) checkUnrecorded(op Operation) error {
+	if op.Op != "confirm" {
+		return problem.New(problem.OutOfRange, "%.40q lies where it cannot be changed here: confirm it, bring its clause back, or change it in Word", op.ID)
+	}
+	read.ConfirmUnrecorded(p.Plan, op.ID)
+	return nil
+}

@@ -39,7 +39,7 @@ const (
 	InDoubt    Reason = "doubt"       // an edit had to choose which line a reference's clause became
 	Reworded   Reason = "reworded"    // a reference is out of date, in a paragraph whose other words have changed
 	Renumbered Reason = "renumbered"  // the clause that a typed reference means has another number, or has gone
-	Uncomputed Reason = "uncomputed"  // a reference's target has another number, which we cannot write as it does
+	Uncomputed Reason = "uncomputed"  // a reference's target has another number, which we cannot write as it does, or may not since it is locked
 	OutOfDate  Reason = "out_of_date" // the headings of a table of contents have changed, or the words that a reference repeats
 	Rivals     Reason = "rivals"      // concurrent edits gave an object different contents, or some words two links
 	InText     Reason = "in_text"     // hidden words are in the text, where plain reads show them
@@ -59,8 +59,8 @@ const longestText = 1000
 
 // ToCheck goes through the whole document. It gives the items in the text's order, and then those that are loose.
 // It does not quote the words of a hidden object, since agents read the list.
-func (d *Document) ToCheck() []Item {
-	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck())
+func (d *Document) ToCheck(unrecorded ...Unrecorded) []Item {
+	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck())
 	for _, words := range d.HiddenWords() {
 		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}

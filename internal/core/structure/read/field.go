@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"unicode"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
@@ -42,6 +43,7 @@ type Field struct {
 	proposal string              // what it would read, were it not for the Reason
 
 	isMiscounted bool
+	isRepeat     bool // it is known to have just the words of its bookmark
 }
 
 // Reference is the Kind of a field that names a bookmark.
@@ -259,22 +261,34 @@ func (d *Document) compareRepeated(f *Field) {
 		end = min(end, place.At)
 	}
 	words := d.WordsBetween(f.target.At, end)
-	if f.label += words; words != f.words && !f.isAsChecked() {
+	if whole, adjoining := d.Adjoining(f.target.At, end); adjoining != f.content.Get(vocab.AdjoiningKey) {
+		words = whole
+	}
+	if f.label, f.isRepeat = f.label+words, words == f.words; !f.isRepeat && !f.isAsChecked() {
 		f.Reason, f.proposal = OutOfDate, words
 	}
+}
+
+// Adjoining gives some words with all that runs on from them without a space, and the letters and figures of that. So "1," before "100" counts, and a bracket does not.
+// Scripts that have no capitals are left out, since some have no spaces either.
+func (d *Document) Adjoining(from, to int) (whole, adjoining string) {
+	counts := func(r rune) bool { return unicode.IsNumber(r) || unicode.IsLower(r) || unicode.IsUpper(r) }
+	runsOn := func(r rune) bool { return counts(r) || !unicode.IsSpace(r) && !unicode.IsLetter(r) }
+	isIdle := func(r rune) bool { return !counts(r) }
+	before, after := d.WordsBetween(max(0, from-vocab.LongestQuote), from), d.WordsBetween(to, min(d.Sheet.Len(), to+vocab.LongestQuote))
+	before = strings.TrimLeftFunc(before[len(strings.TrimRightFunc(before, runsOn)):], isIdle)
+	after = strings.TrimRightFunc(after[:len(after)-len(strings.TrimLeftFunc(after, runsOn))], isIdle)
+	return before + d.WordsBetween(from, to) + after, before + after
+}
+
+// WouldBeOverwritten reports whether it is a reference to a bookmark's words that has been given others, which that does not have.
+func (f *Field) WouldBeOverwritten() bool {
+	return f.Kind == Reference && !vocab.GivesNumber(f.code()) && f.HasOtherWords() && !f.isRepeat
 }
 
 // WordsBetween gives no more than a field's words are compared in.
 func (d *Document) WordsBetween(from, to int) string {
 	return d.Sheet.Text(from, max(from, min(to, from+vocab.LongestFingerprinted+1)))
-}
-
-// Renumbered gives what a reference of which nothing is recorded should read at an offset, or "" if it is right or that cannot be told.
-func (d *Document) Renumbered(code, words string, at int) string {
-	f := describe(vocab.Range{To: len([]rune(words))}, sheet.Props("").With(vocab.KindKey, vocab.Field).With(vocab.TargetKey, code))
-	f.words = words
-	d.resolve(&f, at)
-	return f.Value
 }
 
 // isAsChecked reports whether what its words depend on is as it was when they were imported, confirmed or brought up to date.
@@ -294,6 +308,10 @@ func (f *Field) follow(isAsImported bool) {
 	}
 	switch {
 	case f.IsRetyped:
+	case f.content.Get(vocab.LockedKey) != "":
+		if (!canCompute || f.proposal != "") && !f.isAsChecked() {
+			f.Reason = Uncomputed
+		}
 	case !canCompute && !f.isAsChecked(), f.number.CannotBeLengthened() && f.Tag.Checked != vocab.Fingerprint(f.label):
 		f.Reason = Uncomputed
 	case f.proposal != "" && !f.IsInItsSetting():

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
@@ -12,7 +13,7 @@ import (
 )
 
 // A typed reference is plain words, so nothing in the text says which clause it means. Its caption does, if it has one. So does a register,
-// written at the import or a turn, or when a person confirms it, with the number that it gave and the IDs of the clauses which had that.
+// written by the import, the edit or the turn that first has it, or when a person confirms it, with the number that it gave and the IDs of the clauses which had that.
 
 // TypedReference is the Kind of its item.
 const TypedReference = "typed_reference"
@@ -37,31 +38,48 @@ func (d *Document) citing() *citing {
 	if d.typed != nil {
 		return d.typed
 	}
-	c := &citing{Document: d, byNumber: map[string][]int{}, byCaption: map[string][]int{}}
+	c := &citing{Document: d, byCaption: map[string][]int{}}
 	d.typed = c
 	if !slices.ContainsFunc(d.allLabels(), numbering.Label.IsNumber) {
 		return c
 	}
 	whole := d.Sheet.Text(0, d.Sheet.Len())
-	c.citations = slices.DeleteFunc(numbering.Citations(whole), func(cited numbering.Citation) bool {
-		for id := range vocab.RangesIn(d.Sheet.LookAt(cited.From)) {
-			if content := d.Sheet.Content(id); vocab.CodeOf(content) != "" && !vocab.IsLink(content) {
-				return true
-			}
-		}
-		return false
-	})
-	for i := 0; i < len(d.labels) && len(c.citations) > 0; i++ {
+	c.citations = slices.DeleteFunc(numbering.Citations(whole), func(cited numbering.Citation) bool { return isInField(d.Sheet, cited) })
+	if len(c.citations) == 0 {
+		return c
+	}
+	for i, number := range c.indexNumbers() {
 		var line string
 		line, whole, _ = strings.Cut(whole, "\n")
-		if number := c.numberOf(i); number != "" {
+		if number != "" {
 			start, _ := sheet.CutRunes(line, longestCaption)
 			caption := numbering.CaptionOf(start)
-			c.byNumber[number], c.byCaption[caption] = append(c.byNumber[number], i), append(c.byCaption[caption], i)
+			c.byCaption[caption] = append(c.byCaption[caption], i)
 		}
 	}
 	delete(c.byCaption, "")
 	return c
+}
+
+// indexNumbers fills byNumber, and returns each paragraph's.
+func (c *citing) indexNumbers() []string {
+	numbers := make([]string, len(c.allLabels()))
+	c.byNumber = map[string][]int{}
+	for i := range numbers {
+		if numbers[i] = c.numberOf(i); numbers[i] != "" {
+			c.byNumber[numbers[i]] = append(c.byNumber[numbers[i]], i)
+		}
+	}
+	return numbers
+}
+
+func isInField(s *sheet.Sheet, cited numbering.Citation) bool {
+	for id := range vocab.RangesIn(s.LookAt(cited.From)) {
+		if content := s.Content(id); vocab.CodeOf(content) != "" && !vocab.IsLink(content) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c citing) numberOf(i int) string { return numbering.BareNumber(c.labels[i].AsTyped()) }
@@ -106,7 +124,7 @@ func (d *Document) recordCitations(p *sheet.Plan) {
 }
 
 // RecordNewCitations takes those that nothing has recorded, and that have no caption, to be right as they are.
-// An edit cannot do so, since it would have to count every paragraph.
+// That is for those which an earlier build took, or which named no clause when they were typed.
 func RecordNewCitations(p *sheet.Plan) {
 	c := Open(p.Base()).citing()
 	for _, cited := range c.citations {
@@ -114,6 +132,48 @@ func RecordNewCitations(p *sheet.Plan) {
 			p.SetValue(importedKey(cited), meaning)
 		}
 	}
+}
+
+// RecordTypedCitations does so for those that a plan's patches make. Only a new one has it count the paragraphs.
+func RecordTypedCitations(p *sheet.Plan) {
+	var c *citing
+	for _, cited := range typedBy(p) {
+		if p.Value(importedKey(cited)) != "" || witnessOf(p.Sheet, cited) != "" {
+			continue
+		}
+		if c == nil {
+			c = &citing{Document: Open(p.Sheet)}
+			c.indexNumbers()
+		}
+		if _, clauses, _ := c.named(cited); len(clauses) > 0 {
+			c.record(p, importedKey(cited), cited)
+		}
+	}
+}
+
+// typedBy gives the typed references without a caption that the words around each patch have gained.
+func typedBy(p *sheet.Plan) (typed []numbering.Citation) {
+	around := func(s *sheet.Sheet, from, to int) []numbering.Citation {
+		from = max(0, from-longestCaption)
+		all := numbering.Citations(s.Text(from, min(s.Len(), to+longestCaption)))
+		for i := range all {
+			all[i].From += from
+		}
+		return slices.DeleteFunc(all, func(cited numbering.Citation) bool { return cited.Caption != "" || isInField(s, cited) })
+	}
+	growth := 0
+	for _, patch := range p.Patches() {
+		from, length := patch.At+growth, utf8.RuneCountInString(patch.Insert)
+		growth += length - patch.Delete
+		if now := around(p.Sheet, from, from+length); len(now) > 0 {
+			had := map[string]bool{}
+			for _, cited := range around(p.Base(), patch.At, patch.At+patch.Delete) {
+				had[cited.Number] = true
+			}
+			typed = append(typed, slices.DeleteFunc(now, func(cited numbering.Citation) bool { return had[cited.Number] })...)
+		}
+	}
+	return typed
 }
 
 // presentMeaning is what a record of it would now say, or "" if it needs none or cannot have one.
@@ -154,13 +214,16 @@ func (d *Document) Witnesses() (all []Witness) {
 
 // recordOf prefers a confirmation to a Witness, and that to the record of all that read alike.
 func (c citing) recordOf(cited numbering.Citation) string {
-	line, record := c.ParagraphAt(cited.From), c.Sheet.Value(importedKey(cited))
-	for _, o := range c.Sheet.Objects(cited.From, cited.From+len(cited.Number)) {
-		if content := c.Sheet.Content(o.ID); content.Get(sheet.NameKey) == importedKey(cited) {
+	return cmp.Or(c.Sheet.Value(confirmedKey(cited, c.ParagraphAt(cited.From).ID())), witnessOf(c.Sheet, cited), c.Sheet.Value(importedKey(cited)))
+}
+
+func witnessOf(s *sheet.Sheet, cited numbering.Citation) (record string) {
+	for _, o := range s.Objects(cited.From, cited.From+len(cited.Number)) {
+		if content := s.Content(o.ID); content.Get(sheet.NameKey) == importedKey(cited) {
 			record = content.Get(vocab.TargetKey)
 		}
 	}
-	return cmp.Or(c.Sheet.Value(confirmedKey(cited, line.ID())), record)
+	return record
 }
 
 // ConfirmCitation does so for the one at an offset.

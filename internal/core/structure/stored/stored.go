@@ -180,6 +180,9 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 
 // Emit gives an edit the patches, the values and the Before of a plan on this version. Its pins and unpins follow the edit's own.
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	if v.old == nil && !v.IsPlain() && strength == text.Editing {
+		read.RecordTypedCitations(p)
+	}
 	noteStructure(p)
 	v.EmitPlain(p, strength, e)
 }

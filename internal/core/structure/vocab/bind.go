@@ -104,7 +104,7 @@ func (s *Story) pair() []*binding {
 }
 
 func wrapperContent(marker sheet.Props) (content sheet.Props) {
-	for _, key := range []string{KindKey, PlaceholderKey, OwnLookKey} {
+	for _, key := range []string{KindKey, PlaceholderKey, OwnLookKey, LockedKey} {
 		content = content.With(key, marker.Get(key))
 	}
 	return content.With(TargetKey, JoinCode("", marker.Get(TargetKey)))

@@ -70,6 +70,10 @@ const (
 
 	// RepeatsKey is on a reference that was imported with just the words of its bookmark. It has the ID of the object that ends those.
 	RepeatsKey = "repeats"
+	// AdjoiningKey has the letters and figures that then ran on from either end of those words.
+	AdjoiningKey = "adjoining"
+	// LockedKey is "true" on a reference in a note, a header or a text box that no editor may bring up to date.
+	LockedKey = "locked"
 
 	// EmptiedKey is on a field whose words were all deleted in an older format, which left its markers.
 	EmptiedKey = "emptied"

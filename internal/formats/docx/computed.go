@@ -1,0 +1,100 @@
+package docx
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+	"quillmesh.dev/quillmesh/internal/ooxml"
+)
+
+// Nothing in a file says whether an editor has worked out the words of a field, or a person has typed them. But an editor can only have
+// given a date the day of saving, in the form that it had, and a page one of the file's own. We know no names of months, so any word passes for one.
+
+var (
+	figuresInField = regexp.MustCompile(`\p{Nd}+`)
+	wordsInField   = regexp.MustCompile(`[\pL\pM]+`)
+	timeOfDay      = regexp.MustCompile(`\b[012]?\d(:[0-5]\d){1,2}\b`)
+)
+
+// haveOneForm reports whether two dates have as many numbers, and as many words. Languages differ in their order.
+func haveOneForm(a, b string) bool {
+	count := func(date string) [2]int {
+		return [2]int{len(figuresInField.FindAllString(date, -1)), len(wordsInField.FindAllString(date, -1))}
+	}
+	return count(a) == count(b)
+}
+
+// fieldAround gives all the words of the field in which a span begins.
+func (v *view) fieldAround(s collate.Span) string {
+	field := v.atomAt(s.From).field
+	for isIn := func(at int) bool { return v.atomAt(at) != nil && v.atomAt(at).field == field }; isIn(s.From-1) || isIn(s.To); {
+		s = collate.Span{From: s.From - oneIf(isIn(s.From-1)), To: s.To + oneIf(isIn(s.To))}
+	}
+	return v.wordsIn(s)
+}
+
+// isOfADayOfSaving reports whether a date's numbers are those of a day between the turn and the reply, in any time zone.
+func (r *receiver) isOfADayOfSaving(date string) bool {
+	numbers := figuresInField.FindAllString(timeOfDay.ReplaceAllString(date, ""), 4)
+	first, last := time.UnixMilli(r.SentMS).UTC().AddDate(0, 0, -2), time.UnixMilli(r.UnixMS).UTC().AddDate(0, 0, 1)
+	for day := last; day.After(first) && day.After(last.AddDate(-1, 0, 0)); day = day.AddDate(0, 0, -1) {
+		unused := map[int]int{day.Year(): 1, day.Year() % 100: 1}
+		unused[day.Day()]++
+		unused[int(day.Month())]++
+		if !slices.ContainsFunc(numbers, func(figures string) bool {
+			number, _ := strconv.Atoi(figures)
+			unused[number]--
+			return unused[number] < 0
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// lastPage is at least the number of a file's last. An editor that counts the pages states that count. Otherwise each has a character.
+func (r *receiver) lastPage() int {
+	f, pages := r.theirFile, len(r.wording.Words)
+	top, _ := f.Relationships("")                                                    // Opening the file has read them.
+	_ = f.Each(file{related: top}.part("extended-properties"), func(n *ooxml.Node) { // Properties that cannot be read say nothing.
+		if stated, err := strconv.Atoi(n.Text()); n.Local() == "Pages" && err == nil && stated > 0 {
+			pages = min(pages, stated)
+		}
+	})
+	start := 0
+	for _, l := range append(slices.Clip(f.lines), line{section: f.lastSection}) {
+		if l.section != "" {
+			first, _ := ooxml.Parse(l.section).Child("sectPr").Child("pgNumType").Int("start")
+			start = max(start, first)
+		}
+	}
+	return start + pages
+}
+
+// noticeComputed lists the new words of such fields that are no change to the text, but that saving may not account for.
+// A header's page is left out: it has another on each page, so no reader sees the one in the file.
+func (r *receiver) noticeComputed(c comparison, where string, at int) {
+	changes, lastPage := "", sync.OnceValue(r.lastPage)
+	for _, h := range c.theirs {
+		if h.Old.Len() == 0 || h.New.Len() == 0 || !c.isNobodys(h) || len(changes) > longestReason {
+			continue
+		}
+		field, words := c.wording.atomAt(h.New.From).field, c.wording.fieldAround(h.New)
+		page, _ := strconv.Atoi(strings.TrimSpace(words))
+		if field == dateField && r.isOfADayOfSaving(words) || field == pageField && (where == vocab.Header || where == vocab.Footer || page <= lastPage()) {
+			continue
+		}
+		if change := fromTo(c.sent.fieldAround(h.Old), words); !strings.Contains(changes, change) {
+			changes += change
+		}
+	}
+	if changes != "" {
+		r.suggestOutdated(nil, at, "", "", cannotTake("a field for a date, a page or the file's name in the "+where+changes))
+	}
+}
