@@ -3,7 +3,6 @@ package docx
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -240,7 +239,7 @@ func (c *catalogReader) levelsOf(list *concreteList) (abstract string, levels ma
 
 func (c *catalogReader) resolveList(list *concreteList) *numbering.List {
 	abstract, levels := c.levelsOf(list)
-	resolved := &numbering.List{Counter: "#" + shorten(abstract)}
+	resolved := &numbering.List{Counter: counterOf(abstract)}
 	for index := range resolved.Levels {
 		l := levels[index].Level
 		if start, ok := list.starts[index]; ok {
@@ -311,14 +310,4 @@ func styleXML(id string, doc *catalog.Catalog) string {
 	}
 	return `<w:style` + declareW + ` w:type="paragraph"` + attrs + ` w:styleId="` + id + `">` + valued("name", s.Name) + basedOn + "<w:qFormat/>" +
 		wrapped("pPr", pPr.String()) + runProperties(nil, s.Text) + "</w:style>"
-}
-
-// listXML defines a list that the file lacks, under a number that serves for both its halves.
-func listXML(list *numbering.List, number int) (abstract, concrete string) {
-	abstract = fmt.Sprintf(`<w:abstractNum%s w:abstractNumId="%d"><w:multiLevelType w:val="multilevel"/>`, declareW, number)
-	for index, l := range list.Levels {
-		abstract += fmt.Sprintf(`<w:lvl w:ilvl="%d">`, index) + valued("start", strconv.Itoa(l.Start)) + valued("numFmt", l.Format) + valued("lvlText", l.Text) + valued("lvlJc", "left") +
-			wrapped("pPr", paragraphProperties(nil, l.Paragraph, nil).String()) + "</w:lvl>"
-	}
-	return abstract + "</w:abstractNum>", fmt.Sprintf(`<w:num%s w:numId="%d"><w:abstractNumId w:val="%d"/></w:num>`, declareW, number, number)
 }

@@ -455,18 +455,12 @@ func (e *exporter) writeStyles(out *ooxml.Copy) {
 	})
 }
 
-// writeLists adds the built-in lists that are used. All abstract lists must come before the concrete ones.
+// writeLists adds those that are used, between the abstract lists of the file and its concrete ones.
 func (e *exporter) writeLists(out *ooxml.Copy) {
 	if len(e.usedLists) == 0 || e.err != nil {
 		return
 	}
-	var all, concretes strings.Builder
-	for i, id := range e.usedLists {
-		abstract, concrete := listXML(e.doc.Catalog.List(id), e.firstList+i)
-		all.WriteString(abstract)
-		concretes.WriteString(concrete)
-	}
-	pending := all.String() + concretes.String()
+	pending := e.addedListsXML()
 	take := func() (xml string) {
 		xml, pending = pending, ""
 		return xml

@@ -2,7 +2,6 @@ package docx
 
 import (
 	"cmp"
-	"iter"
 	"path"
 	"regexp"
 	"slices"
@@ -19,6 +18,7 @@ type shownHeader struct {
 	target  string // its part, if there is one
 	isSpare bool   // the section names it, but may have no pages for it
 	*part
+	lines []line // of the section
 }
 
 // shownHeaders has perSection for each section. The last section is the one that no line ends.
@@ -29,7 +29,7 @@ func (f file) shownHeaders(lines []line, lastSection string) (shown []shownHeade
 	hasEven := false
 	_ = f.Each(f.part("settings"), func(n *ooxml.Node) { hasEven = hasEven || isOn(ooxml.Parse(n.Raw), "evenAndOddHeaders") }) // Reading the file has checked it.
 	targets := map[[2]string]string{}                                                                                          // A section has those of the one before, unless it names others.
-	add := func(xml string) {
+	add := func(xml string, lines []line) {
 		sectPr := ooxml.Parse(xml).Child("sectPr")
 		for n := range sectPr.Children() {
 			if i := slices.IndexFunc(f.related, func(r ooxml.Relationship) bool { return n.Name == r.Type+"Reference" && r.ID == n.Attr("id") }); i >= 0 && f.Has(f.related[i].Target) {
@@ -42,16 +42,18 @@ func (f file) shownHeaders(lines []line, lastSection string) (shown []shownHeade
 				if pages == "first" && !isOn(sectPr, "titlePg") || pages == "even" && !hasEven {
 					used = "default"
 				}
-				shown = append(shown, shownHeader{kind, targets[[2]string{kind, used}], false, &part{}}, shownHeader{kind, targets[[2]string{kind, pages}], true, &part{}})
+				shown = append(shown, shownHeader{kind, targets[[2]string{kind, used}], false, &part{}, lines}, shownHeader{kind, targets[[2]string{kind, pages}], true, &part{}, lines})
 			}
 		}
 	}
-	for _, l := range lines {
+	first := 0
+	for i, l := range lines {
 		if l.section != "" && len(shown) < perSection*mostSections {
-			add(l.section)
+			add(l.section, lines[first:i+1])
+			first = i + 1
 		}
 	}
-	add(lastSection)
+	add(lastSection, lines[first:])
 	return shown
 }
 
@@ -70,26 +72,6 @@ func (im *importer) readHeaders(lines []line, lastSection string) ([]shownHeader
 		shown[i].part = parts[h.target]
 	}
 	return shown, nil
-}
-
-// pairHeaders goes by the order of the sections. Those that one file has more are taken for the other's last.
-func pairHeaders(ours, theirs []shownHeader) iter.Seq2[shownHeader, shownHeader] {
-	at := func(all []shownHeader, i int) shownHeader { return all[min(i, len(all)-perSection+i%perSection)] }
-	isShown := map[string]bool{"": true}
-	for i, h := range theirs {
-		if !at(ours, i).isSpare {
-			isShown[h.wordsWith("")] = true
-		}
-	}
-	return func(yield func(ours, theirs shownHeader) bool) {
-		for i := range max(len(ours), len(theirs)) {
-			// LibreOffice keeps none that no page shows. It writes none there, or else one that is shown.
-			isDropped := at(ours, i).isSpare && (at(ours, i).target == "" || len(at(theirs, i).changes) == 0 && isShown[at(theirs, i).wordsWith("")])
-			if !isDropped && !yield(at(ours, i), at(theirs, i)) {
-				return
-			}
-		}
-	}
 }
 
 var sectionStart = regexp.MustCompile(`<(\w+:)?sectPr[\s/>]`)

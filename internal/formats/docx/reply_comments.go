@@ -24,12 +24,13 @@ func sayingOf(m review.Remark) saying {
 
 // A knownThread is one that the document has, or that the sent file had.
 type knownThread struct {
-	now     *review.Comment // nil if it has been deleted
-	replies map[saying]int  // that the returned file has yet to show
-	isFound bool
-	unixMS  int64
-	places  []review.Range // where it is, and where what it was sent on now is
-	sentOn  string         // the words of the paragraph in which it was sent
+	now         *review.Comment // nil if it has been deleted
+	replies     map[saying]int  // that the returned file has yet to show
+	isFound     bool
+	wasResolved bool // in the sent file
+	unixMS      int64
+	places      []review.Range // where it is, and where what it was sent on now is
+	sentOn      string         // the words of the paragraph in which it was sent
 }
 
 // isAnother is true of a comment of theirs that says the same as a known thread, but was written at another time and on other paragraphs.
@@ -113,7 +114,7 @@ func (r *receiver) knownThreads() (bySaying map[saying][]*knownThread, all []*kn
 			all = append(all, k)
 		}
 		place, _, paragraph := placeOf(c)
-		k.places, k.sentOn = append(k.places, place), paragraph
+		k.places, k.sentOn, k.wasResolved = append(k.places, place), paragraph, c.Resolved
 		if add(k, c); isAnonymous {
 			add(k, underName(c, r.theirFile.comments[0].Author.Name))
 		}
@@ -138,7 +139,7 @@ func underName(thread *review.Comment, name string) *review.Comment {
 	return &c
 }
 
-// addComments records the remarks of the returned file that are not known, and resolves the threads that they have resolved.
+// addComments records the remarks of the returned file that are not known, and resolves or reopens the threads that they have.
 func (r *receiver) addComments() error {
 	bySaying, known := r.knownThreads()
 	placeOf := r.placesOf(r.theirFile, r.wording, r.between)
@@ -164,7 +165,7 @@ func (r *receiver) addComments() error {
 		}
 		nearest.isFound = true
 		if added := withoutKnown(c.Replies, nearest.replies); nearest.now != nil {
-			r.goOn(nearest.now, added, c.Resolved)
+			r.goOn(nearest, added, c.Resolved)
 		} else if len(added) > 0 {
 			r.begin(c, added)
 		}
@@ -214,12 +215,15 @@ func (r *receiver) newRemark(theirs review.Remark, follows int) review.Remark {
 	}
 }
 
-func (r *receiver) goOn(thread *review.Comment, replies []review.Remark, isResolved bool) {
+// goOn takes a thread's state from their file if they have changed that, or have answered in it. An editor that knows no such state reopens nothing.
+func (r *receiver) goOn(k *knownThread, replies []review.Remark, isResolved bool) {
 	for i, reply := range replies {
-		r.Pins = append(r.Pins, review.ReplyPin(thread.ID, r.newRemark(reply, len(thread.Replies)+i)))
+		r.Pins = append(r.Pins, review.ReplyPin(k.now.ID, r.newRemark(reply, len(k.now.Replies)+i)))
 	}
-	if isResolved && !thread.Resolved {
-		r.Pins = append(r.Pins, review.ResolvedPin(thread.ID))
+	isMeant := len(replies) > 0 || isResolved != k.wasResolved && r.theirFile.part("commentsExtended") != ""
+	if isResolved != k.now.Resolved && isMeant {
+		thread, _ := r.reviewed.Thread(k.now.ID) // It is one of that text's.
+		r.Pins = append(r.Pins, thread.Pin(review.Resolution{Reopens: !isResolved}))
 	}
 }
 

@@ -2,20 +2,14 @@ package docx
 
 import (
 	"cmp"
-	"encoding/json"
 	"iter"
-	"maps"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
-	"quillmesh.dev/quillmesh/internal/core/structure/catalog"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
-	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -32,7 +26,7 @@ type translator struct {
 
 	looks, paragraphs map[text.Look]text.Look
 	styles            map[string]string // the document's, by their names
-	lists             map[string]string
+	lists, counters   map[string]string
 	containers        map[uint64][]grid.Container // each with the path to it
 	columns           map[[2]uint64]uint64        // the lines, by their table and their line there
 
@@ -62,7 +56,7 @@ func newTranslator(from, into *draft, plan *sheet.Plan, common iter.Seq[match]) 
 			t.learn(t.looks, p.format.look, q.format.look)
 		}
 	}
-	t.lists = t.pairLists(uses)
+	t.pairLists(uses)
 	return t
 }
 
@@ -92,57 +86,6 @@ func (t *translator) learnPath(theirs, ours []grid.Container) {
 		}
 		next++
 	}
-}
-
-// pairLists takes each of their lists for the one of ours that has most of its paragraphs, unless that would give any of them another label.
-func (t *translator) pairLists(uses map[[2]sheet.Props]int) map[string]string {
-	votes, lists := map[[2]string]int{}, map[string]string{"none": "none"}
-	for props, count := range uses {
-		if theirs, ours := t.from.shapeOf(props[0]), t.into.shapeOf(props[1]); ours.list != "none" {
-			votes[[2]string{theirs.list, ours.list}] += count
-		}
-	}
-	for _, pair := range slices.SortedFunc(maps.Keys(votes), func(a, b [2]string) int { return cmp.Or(votes[b]-votes[a], slices.Compare(a[:], b[:])) }) {
-		lists[pair[0]] = cmp.Or(lists[pair[0]], pair[1])
-	}
-	theirCounts, ourCounts := numbering.Counters{}, numbering.Counters{}
-	for _, l := range t.from.lines {
-		s := t.from.shapeOf(l.props)
-		if s.list == "none" || !isProposed(l.mark) {
-			continue
-		}
-		level, _ := strconv.Atoi(s.level)
-		theirs := theirCounts.Next(t.from.doc.Catalog.List(s.list), level).String()
-		if lists[s.list] == "" {
-			continue
-		}
-		isTelling := func(r rune) bool { return unicode.IsDigit(r) || unicode.IsLetter(r) || story.IsTick(string(r)) }
-		if ours := ourCounts.Next(t.into.doc.Catalog.List(lists[s.list]), level).String(); ours != theirs && strings.ContainsFunc(ours+theirs, isTelling) {
-			delete(lists, s.list)
-		}
-	}
-	return lists
-}
-
-// theirListPrefix begins the ID of a list that a reply has brought. An export defines it, as it does one that is built in.
-const theirListPrefix = "theirs:"
-
-// listFor names one of their lists. If the document lacks it, define gives it that.
-func (t *translator) listFor(theirs string) string {
-	if t.lists[theirs] == "" {
-		record, _ := json.Marshal(t.from.doc.Catalog.List(theirs)) // Our own plain type.
-		t.lists[theirs] = theirListPrefix + vocab.Fingerprint(theirs+string(record))
-	}
-	return t.lists[theirs]
-}
-
-func (t *translator) defineList(theirs string) string {
-	id := t.listFor(theirs)
-	if strings.HasPrefix(id, theirListPrefix) && t.plan.Value(catalog.ListPrefix+id) == "" {
-		record, _ := json.Marshal(numbering.List{Counter: id, Levels: t.from.doc.Catalog.List(theirs).Levels})
-		t.plan.SetValue(catalog.ListPrefix+id, string(record))
-	}
-	return id
 }
 
 // shapeFor is that of one of their paragraphs. A style that the document lacks is taken for the one that ours has.

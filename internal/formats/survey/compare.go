@@ -58,6 +58,7 @@ func Compare(old, new *Text, earlier ...*Difference) []*Difference {
 	for _, h := range hunks {
 		c.compareUnread(h)
 	}
+	c.compareAdded()
 	c.compareSections()
 	return c.found
 }

@@ -190,6 +190,9 @@ func (r *reader) endField(p place) {
 	r.beginResult()
 	f := r.fields[len(r.fields)-1]
 	if f.facts != nil && f.facts.from == len(r.words) {
+		if isCounting(f.code) {
+			r.write(object, p)
+		}
 		p.isUnread = p.isUnread || p.where != "body"
 		r.write(story.Implied(numbering.VerbOf(f.code), f.code, f.form), p)
 	}
