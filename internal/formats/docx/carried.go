@@ -48,16 +48,22 @@ func (f file) contentType(part string) (kind string) {
 
 // addCarried gives the file those of a sheet that it lacks.
 func (f file) addCarried(s *sheet.Sheet) error {
-	var parts []addedPart
+	return f.add(f.main, carriedParts(s, func(string) bool { return true })...)
+}
+
+func carriedParts(s *sheet.Sheet, isWanted func(id string) bool) (parts []addedPart) {
 	for key, value := range s.Values(carriedPrefix) {
 		id, record := key[len(carriedPrefix):], sheet.Props(value)
+		if !isWanted(id) {
+			continue
+		}
 		part := addedPart{id: id, relation: officeRelationship + record.Get(vocab.KindKey), target: record.Get(vocab.TargetKey)}
 		if record.Get(vocab.KindKey) == "image" {
 			part.target, part.kind, part.content = "media/"+id+part.target, record.Get(vocab.FormatKey), string(vocab.Package(s, vocab.File(id)))
 		}
 		parts = append(parts, part)
 	}
-	return f.add(f.main, parts...)
+	return parts
 }
 
 // An addedPart without content lies outside the file.

@@ -219,7 +219,6 @@ func (e *exporter) write(w io.Writer) error {
 	out.Write(e.file.main, e.writeBody)
 	e.writeStyles(out)
 	e.writeLists(out)
-	e.writeMadeNotes(out)
 	var dropped map[string]bool
 	if e.clean {
 		dropped = e.scrubber.finish(out)

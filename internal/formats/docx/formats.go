@@ -2,13 +2,17 @@ package docx
 
 import (
 	"cmp"
+	"math"
+	"strconv"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/formats/survey"
 	"quillmesh.dev/quillmesh/internal/ooxml"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // Editors move properties between a run and its style as they please, so drafts are compared by what they show.
@@ -97,4 +101,48 @@ func (d *draft) formatter(stored text.Look) *revision {
 		}
 	}
 	return nil
+}
+
+// A font, an indent or a spacing of theirs is only listed, but a turn tracks ours. Editors write out what a theme or a table's style gives,
+// which we cannot work out. So these count only where our own text says what they are.
+
+// fontOf is "" where a theme decides.
+func (d *draft) fontOf(look text.Look, paragraph sheet.Props) string {
+	font, _, _ := strings.Cut(cmp.Or(look.Get("font"), stylesOf(d.doc.Catalog).Font(look.Get("style"), d.styleOf(paragraph))), ";") // LibreOffice adds its other names.
+	return font
+}
+
+// withTheirFont gives a look of ours the font that its words have in their wording.
+func (t *translator) withTheirFont(ours, theirs text.Look, ourLine, theirLine *line) text.Look {
+	if ours.Get("font") == theirs.Get("font") || ours.Get("font") == "" && len(ourLine.path) > 0 {
+		return ours
+	}
+	is, was := t.into.fontOf(ours, ourLine.props), t.from.fontOf(theirs, theirLine.props)
+	if is == "" || strings.EqualFold(is, was) || story.IsSymbolFont(is) || story.IsSymbolFont(was) {
+		return ours
+	}
+	return ours.With("font", theirs.Get("font"))
+}
+
+// lengthOf is a paragraph's indent or spacing, in points.
+func (d *draft) lengthOf(paragraph sheet.Props, name string) float64 {
+	own, s := paragraph.Get(name), d.shapeOf(paragraph)
+	if level, _ := strconv.Atoi(s.level); own == "" && s.list != "none" {
+		own = d.doc.Catalog.List(s.list).Levels[min(max(level, 0), property.MaxLevels-1)].Paragraph[name]
+	}
+	length, _ := strconv.ParseFloat(cmp.Or(own, d.doc.Effective(paragraph, name)), 64) // None is 0.
+	return length
+}
+
+// withTheirLengths is withTheirFont for a paragraph's indents and spacing.
+func (t *translator) withTheirLengths(ours, theirs sheet.Props) sheet.Props {
+	for _, name := range []string{"indent", "first_line", "before", "after"} {
+		if ours.Get(name) == theirs.Get(name) || ours.Get(name) == "" && ours.Get(vocab.PathKey) != "" {
+			continue
+		}
+		if was := t.from.lengthOf(theirs, name); math.Abs(was-t.into.lengthOf(ours, name)) > survey.Rounding {
+			ours = ours.With(name, theirs.Get(name))
+		}
+	}
+	return ours
 }

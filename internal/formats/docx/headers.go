@@ -60,14 +60,22 @@ func (f file) shownHeaders(lines []line, lastSection string) (shown []shownHeade
 const perSection, mostSections = 12, 10_000
 
 func (im *importer) readHeaders(lines []line, lastSection string) ([]shownHeader, error) {
-	shown, parts := im.shownHeaders(lines, lastSection), map[string]*part{"": {}}
+	return im.withWords(im.shownHeaders(lines, lastSection), func(root *ooxml.Node) *part {
+		p, _ := im.readPart(root)
+		return p
+	})
+}
+
+// withWords reads each part once.
+func (f file) withWords(shown []shownHeader, read func(root *ooxml.Node) *part) ([]shownHeader, error) {
+	parts := map[string]*part{"": {}}
 	for i, h := range shown {
 		if parts[h.target] == nil {
-			root, err := im.Whole(h.target)
+			root, err := f.Whole(h.target)
 			if err != nil {
 				return nil, err
 			}
-			parts[h.target], _ = im.readPart(root)
+			parts[h.target] = read(root)
 		}
 		shown[i].part = parts[h.target]
 	}

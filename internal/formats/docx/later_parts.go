@@ -103,8 +103,14 @@ func (s *sending) trackHeaders() error {
 	if s.theirs == nil {
 		return nil
 	}
+	shown, err := s.file.withWords(s.file.shownHeaders(s.lines, s.origin.lastSection()), func(root *ooxml.Node) *part {
+		return &part{pieces: story.Read(root, stylesOf(s.doc.Catalog)).Pieces}
+	})
+	if err != nil {
+		return err
+	}
 	isDone := map[string]bool{"": true}
-	for ours, theirs := range pairHeaders(s.file.shownHeaders(s.lines, s.origin.lastSection()), s.theirs.headers) {
+	for ours, theirs := range pairHeaders(shown, s.theirs.headers) {
 		if isDone[ours.target] {
 			continue
 		}

@@ -2,6 +2,7 @@ package docx
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -47,8 +48,14 @@ func withXML(item property.Props) property.Props {
 
 const superscript = `<w:vertAlign w:val="superscript"/>`
 
-// madeNoteXML writes a note in the file's style for those, or else in the size that Word gives them.
+// madeNoteXML writes a note as it came in a reply, or in the file's style for those, or else in the size that Word gives them.
 func (e *exporter) madeNoteXML(content sheet.Props, id string, known catalog.Styles) string {
+	if theirs := content.Get(keyNoteXML); theirs != "" {
+		if !strings.Contains(ooxml.Scan(theirs, "w:").Peek().Tag, "xmlns:w=") {
+			theirs = strings.Replace(theirs, " ", declareW+" ", 1)
+		}
+		return withID(ooxml.Scan(e.reworded(ooxml.Scan(theirs, "w:").Next(), content), "w:").Next(), id)
+	}
 	kind, pPr, rPr := content.Get(vocab.KindKey), "", `<w:sz w:val="20"/>`
 	for _, style := range known.Styles {
 		if strings.EqualFold(style.Name, kind+" text") && style.Text["hidden"] != true {
@@ -87,29 +94,40 @@ func (e *exporter) madeNoteXML(content sheet.Props, id string, known catalog.Sty
 	return strings.Join(xml, "") + "</w:p></w:" + kind + ">"
 }
 
-// addMadeNotes is for the kinds of note that the file has a part for.
+// addMadeNotes also relates their part to the pictures and the links that they brought.
 func (e *exporter) addMadeNotes() (err error) {
 	for _, kind := range noteKinds {
-		if part := e.file.part(kind + "s"); len(e.madeNotes[kind]) > 0 && e.file.Has(part) {
-			err = cmp.Or(err, e.file.Append(part, strings.Join(e.madeNotes[kind], "")))
-			delete(e.madeNotes, kind)
+		xml := strings.Join(e.madeNotes[kind], "")
+		if xml == "" {
+			continue
 		}
+		err = cmp.Or(err, e.needNotesPart(kind))
+		part, carried := e.file.part(kind+"s"), carriedParts(e.doc.Sheet, func(id string) bool { return strings.Contains(xml, id) })
+		err = cmp.Or(err, e.file.Append(part, xml), e.file.add(part, carried...))
 	}
 	return err
 }
 
-// writeMadeNotes is for the others. Word expects such a part to begin with the lines that it draws above the notes.
-func (e *exporter) writeMadeNotes(out *ooxml.Copy) {
-	for _, kind := range noteKinds {
-		if len(e.madeNotes[kind]) == 0 {
-			continue
-		}
-		xml := xmlHeader + "<w:" + kind + "s" + declareW + ">"
-		for i, line := range []string{"separator", "continuationSeparator"} {
-			xml += "<w:" + kind + ` w:type="` + line + `" w:id="` + strconv.Itoa(i-1) + `"><w:p><w:r><w:` + line + "/></w:r></w:p></w:" + kind + ">"
-		}
-		out.Change(e.partFor(kind+"s"), xml+"</w:"+kind+"s>", ooxml.Change{End: func() string { return strings.Join(e.madeNotes[kind], "") }})
+// needNotesPart makes one if the file has none. Word expects it to begin with the lines that it draws above the notes.
+func (e *exporter) needNotesPart(kind string) error {
+	name, xml := e.file.part(kind+"s"), xmlHeader+"<w:"+kind+"s"+declareW+">"
+	if e.file.Has(name) {
+		return nil
 	}
+	for i, line := range []string{"separator", "continuationSeparator"} {
+		xml += "<w:" + kind + ` w:type="` + line + `" w:id="` + strconv.Itoa(i-1) + `"><w:p><w:r><w:` + line + "/></w:r></w:p></w:" + kind + ">"
+	}
+	if xml += "</w:" + kind + "s>"; name != "" {
+		return e.file.Put(name, xml)
+	}
+	part := addedPart{"rIdAdded" + kind + "s", officeRelationship + kind + "s", kind + "s.xml", wordType + kind + "s+xml", xml}
+	e.file.related = append(slices.Clip(e.file.related), ooxml.Relationship{ID: part.id, Type: kind + "s", Target: e.newPart(kind + "s")})
+	if e.clean {
+		e.scrubber.file = e.file
+	} else {
+		e.pruner.file = e.file
+	}
+	return e.file.add(e.file.main, part)
 }
 
 var noteKinds = []string{vocab.Footnote, vocab.Endnote}

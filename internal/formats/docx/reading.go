@@ -22,6 +22,7 @@ type Reading struct {
 	lines       []line
 	lastSection string
 	notes       map[[2]string]*part
+	notesParts  map[string]*writtenNotes // see notesOf
 	headers     []shownHeader
 	comments    []*review.Comment
 	authors     map[string]bool // of its tracked changes and its comments
@@ -43,7 +44,7 @@ func (im *importer) reading(bytes []byte) (*Reading, error) {
 		return nil, err
 	}
 	vocab.AddCatalog(im.plan, "", im.catalog.catalog)
-	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, comments: comments.threads(), authors: im.authors, exported: im.exported}
+	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, notesParts: map[string]*writtenNotes{}, comments: comments.threads(), authors: im.authors, exported: im.exported}
 	r.withFormsAsObjects = func() (*Reading, error) {
 		again := newImporter(im.ctx, false, im.reserve)
 		again.formsAreObjects = true

@@ -96,13 +96,13 @@ func (t *tracker) compareKept() {
 			t.theirNotes[p.note] = t.theirs.noteOf(theirs)
 		case m.new.inserted != nil:
 		case p == nil && l.restyle == nil:
-			if former := t.translator.reshaped(l.props, theirLine.props); former != l.props {
+			if former := t.translator.withTheirLengths(t.translator.reshaped(l.props, theirLine.props), theirLine.props); former != l.props {
 				defer func() { l.props, l.restyle = former, &restyle{props: l.props, by: t.as} }()
 			}
 		case p != nil && p.text != "" && theirs.text != "" && p.format.by == nil:
 			paragraph := t.translator.reshaped(l.props, theirLine.props)
 			former := reformatted(p.format.look, t.ours.shownLook(p.format.look, paragraph), t.theirWording.shownLook(theirs.format.look, theirLine.props))
-			if former != p.format.look {
+			if former = t.translator.withTheirFont(former, theirs.format.look, l, theirLine); former != p.format.look {
 				t.formerly = append(t.formerly, formerLook{m.New, former})
 			}
 		}

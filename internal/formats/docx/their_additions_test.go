@@ -2,11 +2,14 @@ package docx
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
@@ -69,4 +72,84 @@ func TestAThreadThatTheyReopenIsOpen(t *testing.T) {
 	n.want("whether it is resolved while they leave it", n.at(0).Comments[0].Resolved, true)
 	n.receive(other.file())
 	n.want("and once they have reopened it", n.at(0).Comments[0].Resolved, false)
+}
+
+func TestANoteThatIsAddedOrMovedKeepsAllItShows(t *testing.T) {
+	note := styledRun(`<w:rFonts w:ascii="Garamond"/><w:color w:val="C00000"/>`, "See ") + vanished("zq1qz") + field("PAGEREF _Ref1", plain("4")) +
+		inRun(`<w:pict xmlns:v="urn:schemas-microsoft-com:vml"><v:imagedata`+declareR+` r:id="seal"/></w:pict>`) + `<w:hyperlink` + declareR + ` r:id="site">` + plain("terms") + "</w:hyperlink>"
+	file := func(runs string) []byte {
+		parts := partsOf(t, notedFile(t, runs, note))
+		parts["word/_rels/footnotes.xml.rels"] = relationships(relationship("seal", "image", "seal.png") + relationship("site", "hyperlink", "https://example.com/terms"))
+		parts["word/seal.png"] = "a seal"
+		return zipOf(parts)
+	}
+	wantNotes := func(n *talks, file []byte, copies int) {
+		n.Helper()
+		parts := partsOf(t, file)
+		for _, kept := range []string{"Garamond", "C00000", "PAGEREF _Ref1", "<w:pict", "<w:hyperlink"} {
+			n.want("the notes that have "+kept, strings.Count(parts[footnotesPart], kept), copies)
+		}
+		for _, id := range regexp.MustCompile(`r:id=("\w+")`).FindAllStringSubmatch(parts[footnotesPart], -1) {
+			target := regexp.MustCompile(`Id=` + id[1] + `[^>]*Target="([^"]*)"|$`).FindStringSubmatch(parts["word/_rels/footnotes.xml.rels"])[1]
+			n.want("whether "+id[1]+" leads anywhere", parts["word/"+target] == "a seal" || target == "https://example.com/terms", true)
+		}
+	}
+	first := file(noted("Fees", 1) + plain(" are due."))
+	n := &talks{opened: open(t, first), theirs: first}
+	n.moveClause("Fees are due.\n")
+	wantNotes(n, n.sendLawfully(), 2)
+
+	withoutNotes := &talks{opened: openText(t, open(t, first).Text(0))}
+	for _, n := range []*talks{{opened: open(t, first), theirs: first}, withoutNotes} {
+		n.send()
+		n.receive(file(noted("Fees are due.", 1)))
+		for _, s := range n.at(0).Suggestions {
+			n.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[s.Outdated])
+		}
+		for _, file := range [][]byte{n.export(true), n.sendLawfully()} {
+			wantNotes(n, file, 1)
+			n.wantWords("the file", file, nil, []string{"zq1qz"})
+		}
+	}
+}
+
+func TestOurChangesOfFontIndentAndSpacingGoOutTracked(t *testing.T) {
+	for name, value := range (property.Look{"font": "Arial", "indent": 90.0, "first_line": 12.0, "before": 30.0, "after": 30.0}) {
+		n, op := theirDraft(t), operation.Operation{Op: "format", To: len("Work"), Set: property.Look{name: value}}
+		if name != "font" {
+			op.Op = "paragraph"
+		}
+		n.operate(op)
+		changes := regexp.MustCompile(`<w:[rp]PrChange.*?PrChange>`).FindAllString(partsOf(t, n.sendLawfully())[mainPart], -1)
+		n.want("the tracked changes of "+name, len(changes), 1)
+		n.want("whether rejecting it would leave the new value", regexp.MustCompile(`Arial|"(1800|240|600)"`).MatchString(fmt.Sprint(changes)), false)
+		n.want("what is new if it comes back", n.receive(n.sent), ReplyCounts{})
+		n.want("whether the next turn tracks it again", strings.Contains(partsOf(t, n.send())[mainPart], "PrChange"), false)
+	}
+}
+
+// savedBy gives a file that names an editor.
+func savedBy(t *testing.T, editor, body string) []byte {
+	parts := partsOf(t, new(markedFile).assembled(t, body))
+	parts["_rels/.rels"] = relationships(relationship("a", "officeDocument", mainPart) + relationship("b", "extended-properties", "app.xml"))
+	parts["app.xml"] = "<Properties><Application>" + editor + "</Application></Properties>"
+	return zipOf(parts)
+}
+
+func TestAnotherEditorsChangeToTheFillOfAShapeIsListed(t *testing.T) {
+	rect := func(attributes string) string { return "<w:pict><v:rect " + attributes + "/></w:pict>" }
+	shape := func(behind, fill string) string {
+		return `<w:drawing><x:anchor behindDoc="` + behind + `"><x:wsp><x:spPr>` + fill + "</x:spPr></x:wsp></x:anchor></w:drawing>"
+	}
+	solid := func(colour string) string { return `<x:solidFill><x:srgbClr val="` + colour + `"/></x:solidFill>` }
+	for _, c := range [][2]string{
+		{rect(`filled="f"`), rect(`filled="t"`)}, {rect(`style="z-index:-5"`), rect(`style="z-index:5"`)}, {rect(`fillcolor="#eeeeee"`), rect(`fillcolor="#000000"`)},
+		{shape("0", "<x:noFill/>"), shape("0", solid("FFFFFF"))}, {shape("1", solid("FFFFFF")), shape("0", solid("FFFFFF"))}, {shape("1", solid("FFFFFF")), shape("1", solid("000000"))},
+		{rect(`filled="f"`), shape("0", solid("FFFFFF"))},
+	} {
+		for listed, returned := range c {
+			n := answered(t, savedBy(t, "One", para(plain("Not due"), inRun(c[0]))), savedBy(t, "Another", para(plain("Not due"), inRun(returned))))
+			n.want("what is listed for "+returned, len(n.changes()), listed)
+		}
+	}
 }

@@ -104,7 +104,7 @@ func (t *translator) object(r *Reading, p *piece) property.Props {
 			}
 		}
 		words := note.draft().view(isProposed)
-		return vocab.Load(vocab.WithSlice(vocab.NewNote(t.plan.Base(), p.kind, ""), t.wordsOfPart(words, words.trimmed())))
+		return vocab.Load(vocab.WithSlice(vocab.NewNote(t.plan.Base(), p.kind, "").With(keyNoteXML, t.noteXML(r, p)), t.wordsOfPart(words, words.trimmed())))
 	}
 	object := ooxml.Scan(p.item[keyXML], "w:").Next()
 	xml := story.Decide(object, func(int, *ooxml.Node) story.Verdict { return story.Accepted })

@@ -249,7 +249,7 @@ var quoted = setOf("link field reference stored content fallback equation letter
 var spoken = func() map[string]string {
 	names := map[string]string{}
 	for what, elements := range map[string]string{
-		"font": "rFonts", "colour": "color", "theme colour": "themeColor", "size": "sz szCs size", "shading": "shd", "fill": "textFill", "width": "w tblW tcW gridCol fitText tblLayout wBefore wAfter",
+		"font": "rFonts", "colour": "color", "theme colour": "themeColor", "size": "sz szCs size", "shading": "shd", "fill": "textFill covering fillColours", "width": "w tblW tcW gridCol fitText tblLayout wBefore wAfter",
 		"striking": "strike", "double striking": "dstrike", "highlight": "highlight", "emphasis": "b bCs i iCs u caps smallCaps em outline shadow emboss imprint effect",
 		"position": "position vertAlign framePr tblpPr", "spacing": "spacing contextualSpacing kern snapToGrid docGrid", "indent": "ind tblInd mirrorIndents", "tabs": "tabs",
 		"alignment": "jc vAlign textAlignment", "borders": "bdr pBdr tblBorders tcBorders pgBorders", "direction": "direction rtl bidi bidiVisual textDirection",

@@ -50,6 +50,9 @@ func (r *reader) object(whole *ooxml.Node, p place) {
 	}
 	made.basis += strings.Clone(whole.Name) // An editor may turn one kind of drawing into the other.
 	made.own["picture"], made.values["details"] = strings.Join(sorted, " "), strconv.FormatUint(details.sum(), 36)
+	covering, colours := fillsOf(whole)
+	made.own.put("covering", strconv.Itoa(covering))
+	made.own["fillColours"] = colours
 	maps.Copy(made.values, made.own)
 	r.Afford(factBytes * (len(made.values) + 4))
 

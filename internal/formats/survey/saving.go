@@ -116,6 +116,9 @@ var lengths = setOf("gridCol ind spacing pgSz pgMar tblW tcW tblInd trHeight siz
 
 const rounding, refitting = 4, 40
 
+// Rounding is the most points by which saving changes a length.
+const Rounding = rounding / 20.0
+
 // isFromSaving is for a fact that differs.
 func (c *comparer) isFromSaving(subject int, key string, old, new *facts) bool {
 	first, _, _ := strings.Cut(key, " ")
@@ -130,7 +133,8 @@ func (c *comparer) isFromSaving(subject int, key string, old, new *facts) bool {
 	}
 	isFitted := key == "tblW w" && was == "" || first == "gridCol" && math.Abs(a-b) <= refitting                  // It has worked out a table's widths anew.
 	isSupplied := (first == "pgSz" || first == "pgMar") && old.values[first+" w"]+old.values[first+" left"] == "" // The sent file left it to the editor.
-	return isFitted || isSupplied || rewritten.MatchString(key) || old.may[[2]string{key, is}]
+	isSpelledOut := key == "fillColours" && len(was) != len(is)                                                   // It has written out the colours that had names.
+	return isSpelledOut || key == "covering" && b < a || isFitted || isSupplied || rewritten.MatchString(key) || old.may[[2]string{key, is}]
 }
 
 // appliesTo is false of a run's property for other scripts than its words have.

@@ -3,7 +3,7 @@
 - **Found by:** the limits of 0.3.
 - **How it showed:** Such a reply gave no suggestion.
 - **Cause:** They were not among the properties that are compared.
-- **Fix:** The survey of [disks-4](disks-4.md) lists them. **Left:** they are not taken over, ours of those kinds go out untracked, and their new words come without controls.
+- **Fix:** The survey of [disks-4](disks-4.md) lists them. A turn tracks our changes of font, indent and spacing, which are all of those kinds that can be made here. Theirs stay notices that cannot be accepted, and their new words come without controls: negotiation.md has both limits.
 - **Cost:** None of its own.
 - **Test:** `TestARandomChangeToAnyPropertyIsListed`.
-- **What is left** is shown by `TestBugOurChangeOfFontGoesOutTracked`.
+- **Also:** `TestOurChangesOfFontIndentAndSpacingGoOutTracked`.

@@ -6,10 +6,10 @@
 
 **Cause.** A note of their file was made anew from its words alone.
 
-**Fix.** It keeps its references, the links that are fields, and its bold, italics, underlining, capitals and scripts. **Still lost:** its other formatting, its pictures, its other fields, a link that is an element, and the mark of another note within it.
+**Fix.** It keeps its own XML, with its changes accepted, the document's styles, and its pictures and links carried over. What it does not show is taken out, as from a draft of ours. It still loses the numbers of a list and the mark of another note. One with a chart comes as its words, and the chart is a notice.
 
-**Options that lost.** Keeping the note's XML would lose nothing, but would bring their hidden words, their styles' IDs and their relationships in unseen.
+**Options that lost.** The first fix kept a list of properties, and lost all others.
 
-**Cost.** None. An earlier build writes such a note as plain words.
+**Cost.** Such a note is stored with its XML. An earlier build passes that over, and writes plain words.
 
-**Test.** `TestAMovedNoteKeepsItsScriptsReferencesAndLinks`. `TestBugAMovedNoteLosesItsPictures` shows what is left.
+**Test.** `TestAMovedNoteKeepsItsScriptsReferencesAndLinks`, `TestANoteThatIsAddedOrMovedKeepsAllItShows`.
