@@ -54,6 +54,7 @@ func Export(ctx context.Context, w io.Writer, doc Document, edition Edition) err
 		if edition == Internal {
 			e.secrets = e.secretsOfCopy(doc)
 		}
+		e.needsOwnTie = edition == Outgoing && slices.ContainsFunc(doc.Suggestions, isOwn)
 		err = e.write(w)
 	}
 	if err != nil {
@@ -89,6 +90,8 @@ type exporter struct {
 	pruner   *pruner   // only if it is not
 	prefix   string    // of the main part's root
 	decided  bool      // the file had tracked changes, and none is still pending
+
+	needsOwnTie bool
 
 	weave       *weave
 	trackedRows map[uint64]tracking
@@ -212,10 +215,10 @@ func (e *exporter) write(w io.Writer) error {
 		e.usedStyles["Normal"] = true
 	}
 	out := e.file.CopyTo(w)
+	out.IsStamped = !e.clean && hasHiddenWords(e.doc)
 	out.Write(e.file.main, e.writeBody)
 	e.writeStyles(out)
 	e.writeLists(out)
-	e.writeMadeNotes(out)
 	var dropped map[string]bool
 	if e.clean {
 		dropped = e.scrubber.finish(out)
@@ -368,7 +371,7 @@ func (e *exporter) writeLine(l *line) {
 	source := e.sourceOf(l)
 	isSame := e.render(l) && !(source.stillTracked && e.decided)
 	if e.err != nil || !isSame || source.offset < e.passed {
-		e.writeSifted(e.withFreshIDs(string(e.buffer)), (*sieve).blocks)
+		e.writeSifted(e.withFreshIDs(e.withOwnTie(string(e.buffer))), (*sieve).blocks)
 		return
 	}
 	e.buffer = slices.Grow(e.buffer[:0], source.length)[:source.length]
@@ -451,18 +454,12 @@ func (e *exporter) writeStyles(out *ooxml.Copy) {
 	})
 }
 
-// writeLists adds the built-in lists that are used. All abstract lists must come before the concrete ones.
+// writeLists adds those that are used, between the abstract lists of the file and its concrete ones.
 func (e *exporter) writeLists(out *ooxml.Copy) {
 	if len(e.usedLists) == 0 || e.err != nil {
 		return
 	}
-	var all, concretes strings.Builder
-	for i, id := range e.usedLists {
-		abstract, concrete := listXML(e.doc.Catalog.List(id), e.firstList+i)
-		all.WriteString(abstract)
-		concretes.WriteString(concrete)
-	}
-	pending := all.String() + concretes.String()
+	pending := e.addedListsXML()
 	take := func() (xml string) {
 		xml, pending = pending, ""
 		return xml

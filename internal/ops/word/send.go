@@ -106,14 +106,14 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 	}
 	var err error
 	if !q.Force {
-		err = unsettled(s.Reading, s.version)
+		err = unsettled(ctx, s.Reading, s.version)
 	}
 	out := boundedFile{room: s.memory.largest}
 	if err == nil {
 		s.preview, err = docx.Send(ctx, &out, documentOf(s.Reading, s.version), turn)
 	}
 	if err == nil && !q.Force {
-		err = displacedChange(s.preview)
+		err = cmp.Or(enclosure(s.preview, s.Against), displacedChange(s.preview))
 	}
 	if s.file = out.bytes; turn.Theirs != nil {
 		if theirs, _ := turn.Theirs(); theirs != nil && s.Against == AgainstImport {
