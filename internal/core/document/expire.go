@@ -19,6 +19,7 @@ import (
 type Cutoff struct {
 	UnixMS int64
 	Logged map[chunk.ID]bool // the payloads that must stay, since another site may fetch their entries
+	Parse  VersionParser     // for the labels of named versions, which must stay too
 }
 
 func (c Cutoff) allows(doc string, s Segment) bool {
@@ -34,7 +35,7 @@ func expirable(doc string, segments []Segment, record *pb.Document, cutoff Cutof
 	for n < len(segments) && cutoff.allows(doc, segments[n]) && image.Includes(segments[n].To) {
 		n++
 	}
-	if record.GetGap() != nil || !slices.ContainsFunc(segments[:n], func(s Segment) bool { return !s.Origin }) {
+	if record.GetGap() != nil || !slices.ContainsFunc(segments[:n], Segment.hasEdits) {
 		return nil
 	}
 	return segments[:n]
@@ -44,13 +45,45 @@ func expirable(doc string, segments []Segment, record *pb.Document, cutoff Cutof
 func (t Tables) WithOldHistory(cutoff Cutoff) (names []string, err error) {
 	scanErr := t.eachRecord("", func(name string, record *pb.Document) bool {
 		var oldest []Segment
-		oldest, err = t.oldestSegments(name, mesh.Sites+1) // Each site may have sent an origin.
+		oldest, err = t.throughOldestEdits(name)
 		if ownerOf(name) == name && expirable(name, oldest, record, cutoff) != nil {
 			names = append(names, name)
 		}
 		return err == nil
 	})
 	return names, errors.Join(err, scanErr)
+}
+
+func (s Segment) hasEdits() bool { return !s.Origin }
+
+// throughOldestEdits lists a document's first segments, up to at least one that is no origin.
+func (t Tables) throughOldestEdits(doc string) ([]Segment, error) {
+	for limit := mesh.Sites + 1; ; limit *= 2 {
+		oldest, err := t.oldestSegments(doc, limit)
+		if len(oldest) < limit || slices.ContainsFunc(oldest, Segment.hasEdits) {
+			return oldest, err
+		}
+	}
+}
+
+// ErrExpireAgain says that the batch only keeps a named version, since all of them together might not fit in memory.
+var ErrExpireAgain = errors.New("more is to be done once this batch is written")
+
+// keepNamed adds an origin for the first named version that lacks one, and to which a history that begins at start would not lead.
+func (p *Past) keepNamed(batch *kv.Batch, named []mesh.Vector, start mesh.Vector, segments []Segment, images []Image) error {
+	for _, version := range named {
+		isItsOrigin := func(s Segment) bool { return s.Origin && s.To == version }
+		if version == (mesh.Vector{}) || version.Includes(start) || slices.ContainsFunc(segments, isItsOrigin) {
+			continue
+		}
+		if t, err := p.TextAt(version, images); err == nil {
+			p.Tables.PutOrigin(batch, p.Name, t)
+			return ErrExpireAgain
+		} else if !errors.Is(err, ErrNotHeld) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Expire adds to a batch the deletion of the history from before the cutoff, and returns the version with which the rest begins.
@@ -65,17 +98,25 @@ func (p *Past) Expire(batch *kv.Batch, cutoff Cutoff, images []Image) (start mes
 	for _, s := range old {
 		start = start.Join(s.To)
 	}
+	named, err := p.Tables.namedVersions(p.Name, cutoff.Parse)
+	if err == nil {
+		err = p.keepNamed(batch, named, start, segments, images)
+	}
+	if err != nil {
+		return start, err
+	}
 	t, err := p.TextAt(start, images)
 	if err != nil {
 		return start, err
 	}
 	needed := map[chunk.Ref]bool{}
-	for _, s := range segments[len(old):] {
+	isNamed := func(s Segment) bool { return s.Origin && slices.Contains(named, s.To) }
+	for i, s := range segments {
 		for _, ref := range s.Chunks() {
-			needed[ref] = true
+			needed[ref] = needed[ref] || i >= len(old) || isNamed(s)
 		}
 	}
-	for _, s := range old {
+	for _, s := range slices.DeleteFunc(old, isNamed) {
 		batch.Delete(p.Tables.historyKey(p.Name, s))
 		for _, ref := range s.Chunks() {
 			if !needed[ref] {

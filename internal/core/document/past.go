@@ -166,7 +166,7 @@ func (p *Past) AfterHole(version mesh.Vector) (*text.Doc, error) {
 		return nil, err
 	}
 	for _, image := range p.images() {
-		if version.Includes(image.Version) {
+		if version.Includes(image.Version) || p.isDeadEnd(image.Version) {
 			continue
 		}
 		t, err := p.TextAt(version.Join(image.Version), nil)
@@ -175,6 +175,13 @@ func (p *Past) AfterHole(version mesh.Vector) (*text.Doc, error) {
 		}
 	}
 	return nil, ErrNotHeld
+}
+
+// isDeadEnd reports whether the history goes on only from a later origin, as it does after that of a named version.
+func (p *Past) isDeadEnd(version mesh.Vector) bool {
+	goesOn := func(s openSegment) bool { return !s.Origin && version.Includes(s.From) && !version.Includes(s.To) }
+	isLater := func(s openSegment) bool { return s.Origin && s.To != version && s.To.Includes(version) }
+	return !slices.ContainsFunc(p.segments, goesOn) && slices.ContainsFunc(p.segments, isLater)
 }
 
 // PurgeIfDue is for a text that is being replayed, and that weighed so much after its last purge. It returns that weight anew.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -24,6 +25,7 @@ type expiry struct {
 type deletion struct {
 	doc   *kept
 	batch kv.Batch
+	again bool // the document has more to expire after it
 }
 
 // searchesPerKeep makes it once a day, for the 400 days of the default.
@@ -60,7 +62,7 @@ func (k *Keeper) expire(docs *document.Set) {
 		k.prepareDeletion(docs)
 	case k.clock.Now >= e.next && k.clock.WallConfirmed:
 		e.next = k.clock.Now.Add(max(keep/searchesPerKeep, time.Second))
-		e.cutoff = document.Cutoff{UnixMS: k.clock.Wall.Add(-keep).UnixMilli(), Logged: k.config.LoggedPayloads()}
+		e.cutoff = document.Cutoff{UnixMS: k.clock.Wall.Add(-keep).UnixMilli(), Logged: k.config.LoggedPayloads(), Parse: k.config.NewParser()}
 		tables, cutoff := docs.Tables(), e.cutoff
 		k.startExpiry(job.Heavy, func() func() {
 			names, _ := tables.WithOldHistory(cutoff) // What it cannot read, it keeps.
@@ -99,16 +101,18 @@ func (k *Keeper) prepareDeletion(docs *document.Set) {
 	d.replay = replay{}
 	k.startExpiry(job.Heavy, func() func() {
 		var batch kv.Batch
-		if document.Contain(func() error { return addExpiry(&batch, past, cutoff) }) != nil {
+		err := document.Contain(func() error { return addExpiry(&batch, past, cutoff) })
+		again := errors.Is(err, document.ErrExpireAgain)
+		if err != nil && !again {
 			batch = nil
 		}
-		return func() { e.prepared = &deletion{d, batch} }
+		return func() { e.prepared = &deletion{d, batch, again} }
 	})
 }
 
 // delete looks again for a legal hold, an erasure or a snapshot, since the batch may have taken long to make.
 func (k *Keeper) delete(docs *document.Set) {
-	d, batch, disk := k.expiry.prepared.doc, k.expiry.prepared.batch, docs.Tables().Disk
+	d, batch, again, disk := k.expiry.prepared.doc, k.expiry.prepared.batch, k.expiry.prepared.again, docs.Tables().Disk
 	k.expiry.prepared = nil
 	doc := docs.Get(d.name)
 	if batch == nil || doc == nil || docs.Past(doc) == nil || docs.OnLegalHold(d.name) {
@@ -116,8 +120,11 @@ func (k *Keeper) delete(docs *document.Set) {
 		return
 	}
 	k.startExpiry(job.Disk, func() func() {
-		_ = disk.Commit(batch) // If it fails, the next search finds the same history.
+		err := disk.Commit(batch) // If it fails, the next search finds the same history.
 		return func() {
+			if again && err == nil {
+				k.expiry.due = append(k.expiry.due, d.name)
+			}
 			d.indexed = nil
 			k.end(d, replay{})
 		}

@@ -110,7 +110,7 @@ func (r *rig) restartKeeper() {
 		r.keeper.Close()
 	}
 	tuning := Tuning{Keep: KeepFor(keep), BlockEdits: 7, JobEdits: 30, JobTime: time.Second, FarBehind: 100, ImageAfter: time.Millisecond, IdleAfter: time.Minute}
-	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}, LoggedPayloads: func() map[chunk.ID]bool { return nil }})
+	r.keeper = NewKeeper(Config{Tuning: tuning, Node: r.node, Start: r.start, Indexed: func() {}, LoggedPayloads: func() map[chunk.ID]bool { return nil }, NewParser: r.newParser})
 }
 
 // refill leaves the site with only the segments.

@@ -34,6 +34,7 @@ type Config struct {
 	Indexed func() // is told when an index that was asked for in vain is worth asking for again
 	// LoggedPayloads names those whose entries are still in the log. An idle shard may keep these for longer than its history.
 	LoggedPayloads func() map[chunk.ID]bool
+	NewParser      func() document.VersionParser
 }
 
 // Clock is one reading of the clocks.

@@ -180,6 +180,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, converting: map[string]bool{}}
 	s.history = history.NewKeeper(history.Config{
 		Tuning: config.History, Node: config.Resources, Start: config.Start, Indexed: s.Wake, LoggedPayloads: config.LoggedPayloads,
+		NewParser: func() document.VersionParser { return (&signer{secret: s.signer.secret}).parse },
 	})
 	return s
 }

@@ -1,0 +1,56 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/document"
+	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// newParser spells a version as its place among the rig's.
+func (r *rig) newParser() document.VersionParser {
+	return func(_, spelt string) (document.Version, bool) {
+		place, err := strconv.Atoi(spelt)
+		return document.Version{Vector: r.versions[place]}, err == nil
+	}
+}
+
+func (r *rig) name(version mesh.Vector) {
+	var e document.Edit
+	place := slices.Index(r.versions, version)
+	e.Patches = []text.Patch{{Insert: fmt.Sprintf("{\"version\":\"%d\"}\n%s", place, r.textAt(version))}}
+	r.docs.Apply(r.docs.Create(fmt.Sprint(r.doc.Name(), mesh.VersionMark, place), r), &e, nil, r)
+	r.checkpoint()
+}
+
+func TestNamedVersionsOutliveTheHistoryAroundThem(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		var named []mesh.Vector
+		for range 2 {
+			old := r.age()
+			for _, before := range []int{1, 20, 50, 90, 140, 190} {
+				named = append(named, r.made[old-before].Version)
+				r.name(r.made[old-before].Version)
+			}
+			r.clock.WallConfirmed = true
+			r.pass(0)
+			for range 2 {
+				reader := r.reader()
+				r.wantEntries(r.list(reader, Query{}), r.made[old:])
+				for _, version := range named {
+					r.wantVersions(reader, []mesh.Vector{version})
+				}
+				if _, err := reader.TextAt(r.made[old-70].Version); !errors.Is(err, document.ErrNotHeld) {
+					r.Fatalf("an expired version gives %v", err)
+				}
+				r.refill()
+			}
+			r.restart()
+		}
+	})
+}
