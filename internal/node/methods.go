@@ -15,3 +15,6 @@ var (
 	methodPayload     = Declare(145, (*Node).payloadHere)
 	methodMarkedSince = Declare(146, (*Runtime).markedSinceHere)
 )
+
+// IsUnknownCall reports whether a node of an earlier build has refused a call that it lacks.
+func IsUnknownCall(err error) bool { return isCopyOf(err, ErrGarbled) }

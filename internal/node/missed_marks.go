@@ -69,7 +69,7 @@ func (n *Runtime) fetchMarks(ctx context.Context, from *directory.Peer, since me
 		for shard := range shards.Each() {
 			n.marks[shard].raiseAll(n.clock.Now())
 		}
-		if err == nil || isCopyOf(err, ErrGarbled) { // That is from an earlier build.
+		if err == nil || IsUnknownCall(err) {
 			return
 		}
 	}

@@ -2,7 +2,9 @@ package dedup
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -23,7 +25,8 @@ type Ledger struct {
 	evicted  mesh.Vector // the archive never changes below this
 	archived mesh.Vector // the records are final up to here
 	recent   []recentCharge
-	spent    int64 // zero unless an override has given up records
+	dates    []pool.Date // of the recent charges of any day
+	spent    int64       // zero unless an override has given up records
 }
 
 // recentCharge is a charge, and its entry.
@@ -51,6 +54,9 @@ func (a *Archive) Ledger(day pool.Day, spent int64) *Ledger {
 	}
 	for _, records := range a.recent.applied {
 		for _, r := range records {
+			if r.IsCharged() && !slices.Contains(l.dates, r.Op.Day.Date()) {
+				l.dates = append(l.dates, r.Op.Day.Date())
+			}
 			if l.has(r) {
 				l.recent = append(l.recent, recentCharge{r.row(), r.Site, r.Seq})
 			}
@@ -111,6 +117,22 @@ func (l *Ledger) eachAfter(disk kv.Reader, after mesh.Vector, visit func(Charge)
 		}
 	}
 	return nil
+}
+
+// Dates lists all the dates on which the shard has charges, some perhaps twice. The ledgers before keptFrom have expired.
+func (l *Ledger) Dates() (dates []pool.Date, keptFrom pool.Date, err error) {
+	days, disk := l.tables.Days, l.tables.Disk
+	for from := []byte(days); from != nil && err == nil; {
+		var next []byte
+		err = disk.Keys(from, days.End(), func(key []byte) bool {
+			date := binary.BigEndian.Uint64(key[len(days):])
+			dates, next = append(dates, pool.Date(date)), days.Key(date+1)
+			return false
+		})
+		from = next
+	}
+	expired, expiryErr := l.tables.readExpiry(disk)
+	return append(dates, l.dates...), expired.ledgerFrom, errors.Join(err, expiryErr)
 }
 
 // checkKept speaks for all that has been read from the disk before it.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -17,6 +18,7 @@ import (
 )
 
 const (
+	// ledgerDays are looked at though no shard lists them, as one of release 0.3 cannot.
 	ledgerDays = 400
 	// copyBytes is what a backup or a copy of the disk counts as, for its pages and its compressor. It lets a credential take two at once.
 	copyBytes = 32 << 20
@@ -129,10 +131,19 @@ func (b *backupWriter) addDoc(doc string) error {
 
 // addLedgers sends something now and then, if only an empty day, so that the client goes on waiting.
 func (b *backupWriter) addLedgers(today time.Time) error {
-	heard := b.call.freshAfter
-	for age := range time.Duration(ledgerDays) {
+	charged, err := tokens.ChargedDaysOp.Do(&b.call.req, struct{}{})
+	if err != nil {
+		return err
+	}
+	days, heard := slices.Clone(charged), b.call.freshAfter
+	for day, age := today, 0; age < ledgerDays && day.Unix() >= 0; age++ {
+		days, day = append(days, day), day.Add(-b.node.Period())
+	}
+	slices.SortFunc(days, time.Time.Compare)
+	for _, day := range slices.Backward(slices.CompactFunc(days, time.Time.Equal)) {
+		_, isCharged := slices.BinarySearchFunc(charged, day, time.Time.Compare)
 		silent := time.Since(heard) > longestSilence
-		if err := b.addLedger(today.Add(-age*b.node.Period()), silent); err != nil {
+		if err := b.addLedger(day, silent || isCharged); err != nil {
 			return err
 		}
 		if silent {

@@ -117,6 +117,7 @@ func newServer(ctx context.Context, n fake, options Options) *server {
 		return sheets.Edited{Proposed: reviews.Proposed{Ack: docs.Ack{Version: "v1"}, State: reviews.Applied}}, nil
 	})
 	tokens.PoolOp.Substitute(t, n.Pool)
+	tokens.ChargedDaysOp.Substitute(t, func(context.Context, struct{}) ([]time.Time, error) { return nil, nil })
 	tokens.HoldsOp.Substitute(t, n.Holds)
 	word.ExportOp.Substitute(t, n.ExportWord)
 	tokens.ReserveOp.Substitute(t, n.Reserve)

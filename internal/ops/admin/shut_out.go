@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -86,7 +85,7 @@ func (o *Ops) awaitLapsed(ctx context.Context) (undecided placement.Set, _ error
 				if host == nil || host.Up(o.node.Now()) {
 					a, err = methodLapsed.At(ctx, o.node, host, shards)
 				}
-				if err == nil || isUnknownCall(err) {
+				if err == nil || node.IsUnknownCall(err) {
 					note(site, shards, a)
 				}
 				return a, err
@@ -97,11 +96,6 @@ func (o *Ops) awaitLapsed(ctx context.Context) (undecided placement.Set, _ error
 		return 0, errUnderWay
 	}
 	return undecided, nil
-}
-
-func isUnknownCall(err error) bool {
-	p, ok := errors.AsType[*problem.Error](err)
-	return ok && *p == *node.ErrGarbled
 }
 
 func (o *Ops) lapsedHere(ctx context.Context, shards placement.Set) (all lapsedAnswer, _ error) {

@@ -7,9 +7,10 @@ import (
 
 // What clients can ask for.
 var (
-	PoolOp    = dispatch.Declare(dispatch.Reads, (*Ops).Pool)
-	ChargesOp = dispatch.Declare(dispatch.Reads, dispatch.NoAnswer((*Ops).Charges)).InOwnTime()
-	SpendOp   = dispatch.Declare(dispatch.Reads, (*Ops).Spend)
+	PoolOp        = dispatch.Declare(dispatch.Reads, (*Ops).Pool)
+	ChargesOp     = dispatch.Declare(dispatch.Reads, dispatch.NoAnswer((*Ops).Charges)).InOwnTime()
+	SpendOp       = dispatch.Declare(dispatch.Reads, (*Ops).Spend)
+	ChargedDaysOp = dispatch.Declare(dispatch.Reads, (*Ops).ChargedDays)
 
 	// ReserveOp holds tokens, as durably as an edit. It counts the holder's other holds and then has its full wait, and a client that hangs up stays counted meanwhile.
 	ReserveOp = dispatch.AtHost(20, dispatch.Changes, func(q Reservation) string { return q.Doc }, (*Ops).reserveHere).Outlasting()
@@ -19,12 +20,13 @@ var (
 
 // What the nodes of a site ask of each other for this package.
 var (
-	methodPool     = node.Declare(8, (*Ops).poolHere)
-	methodTotals   = node.Declare(9, (*Ops).totalsHere)
-	methodLedger   = node.Declare(10, (*Ops).ledgerHere)
-	methodCharges  = node.Declare(11, (*Ops).chargesHere)
-	methodUsage    = node.Declare(21, (*Ops).usageHere)
-	methodHolds    = node.Declare(22, (*Ops).holdsHere)
-	methodCallStep = node.Declare(60, (*Ops).callStepHere)
-	methodSpend    = node.Declare(67, (*Ops).spendHere)
+	methodPool         = node.Declare(8, (*Ops).poolHere)
+	methodTotals       = node.Declare(9, (*Ops).totalsHere)
+	methodLedger       = node.Declare(10, (*Ops).ledgerHere)
+	methodCharges      = node.Declare(11, (*Ops).chargesHere)
+	methodUsage        = node.Declare(21, (*Ops).usageHere)
+	methodHolds        = node.Declare(22, (*Ops).holdsHere)
+	methodCallStep     = node.Declare(60, (*Ops).callStepHere)
+	methodSpend        = node.Declare(67, (*Ops).spendHere)
+	methodChargedDates = node.Declare(181, (*Ops).chargedDatesHere)
 )
