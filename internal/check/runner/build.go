@@ -146,6 +146,8 @@ func makeTools(packages []*pkg, others []*job) error {
 		}
 		if p.dir == "internal/check/python" {
 			targets = append(targets, "python-tools")
+		} else if p.dir == "internal/check/clients" {
+			targets = append(targets, "python-tools", modules)
 		}
 	}
 	for _, j := range others {

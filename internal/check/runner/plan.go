@@ -76,12 +76,13 @@ func goJobs(packages []*pkg, chosen selection, recorded durations) (jobs []*job)
 	return jobs
 }
 
+const modules = "web/node_modules/.package-lock.json"
+
 // otherJobs lists the web's test files, and the checks that are targets of the Makefile.
 func otherJobs(chosen selection, recorded durations) (jobs []*job) {
 	if !chosen.short || chosen.run.String() != "" {
 		return nil
 	}
-	const modules = "web/node_modules/.package-lock.json"
 	for target, tools := range map[string][]string{
 		"lint": nil, "test-perf": nil, "lint-web": {modules}, "test-package": {modules}, "test-alerts": {"promtool"}, "lint-python": {"python-tools"},
 	} {

@@ -58,11 +58,13 @@ func (s *server) serveAudited(as action, c *call, serve func(*call) error) error
 	if as == unaudited {
 		return serve(c)
 	}
-	save := s.audit.Save
-	if c.reads = c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || as == opens; c.reads {
-		save = s.audit.SaveAnywhere
+	c.reads = c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || as == opens
+	c.announce = func(patience time.Duration) error {
+		if c.reads || c.isEssential {
+			return s.audit.SaveAnywhere(c.record(as), patience)
+		}
+		return s.audit.Save(c.record(as), patience)
 	}
-	c.announce = func(patience time.Duration) error { return save(c.record(as), patience) }
 	err := serve(c)
 	switch recorded := c.announce == nil; {
 	case err == nil && !(c.reads && c.out.lapse != nil):
@@ -70,7 +72,7 @@ func (s *server) serveAudited(as action, c *call, serve func(*call) error) error
 	case c.reads || c.needs.open():
 	case recorded:
 		c.detail = strings.TrimSpace(string(as)+" "+c.detail) + ": " + outcomeOf(err)
-		_ = s.audit.Save(c.record(outcomeAction), essentialWait)
+		_ = s.audit.SaveAnywhere(c.record(outcomeAction), essentialWait)
 	case answerFor(err).Status >= 500:
 		c.detail = strings.TrimSpace(c.detail + " (outcome unknown)")
 		c.announceOnce()
@@ -98,8 +100,11 @@ func (c *call) BeforeChange(effect dispatch.Effect) error {
 	return c.announceWithin(actWait)
 }
 
-// announceOnce is for a call that goes on whether or not the disk takes its record in time.
-func (c *call) announceOnce() { _ = c.announceWithin(essentialWait) }
+// announceOnce is for a call that goes on whether or not any disk takes its record in time.
+func (c *call) announceOnce() {
+	c.isEssential = true
+	_ = c.announceWithin(essentialWait)
+}
 
 func (c *call) announceWithin(patience time.Duration) error {
 	announce := c.announce
@@ -146,7 +151,7 @@ func (s *server) recordRefusal(c *call, errs ...error) {
 		if i < len(records)-1 {
 			s.audit.Add(r)
 		} else {
-			_ = s.audit.Save(r, essentialWait)
+			_ = s.audit.SaveAnywhere(r, essentialWait)
 		}
 	}
 }

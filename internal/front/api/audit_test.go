@@ -24,6 +24,8 @@ type fakeAudit struct {
 	lines []audit.Line
 	fault error         // of its disk
 	delay time.Duration // of a read's record
+
+	offered []string // the actions of the records that other nodes were asked to save
 }
 
 func (n *fakeNode) Audit() AuditLog { return &n.audit }
@@ -48,6 +50,9 @@ func (l *fakeAudit) Save(r audit.Record, _ time.Duration) error {
 
 func (l *fakeAudit) SaveAnywhere(r audit.Record, patience time.Duration) error {
 	time.Sleep(l.delay)
+	l.mu.Lock()
+	l.offered = append(l.offered, r.Action)
+	l.mu.Unlock()
 	return l.Save(r, patience)
 }
 
@@ -173,6 +178,16 @@ func TestActThatCannotBeRecordedIsNotDoneUnlessItShutsSomeoneOut(t *testing.T) {
 }
 
 // An act that was recorded only with its answer would be missing if the node died, or the client left, in between.
+func TestAnActThatGoesOnWithoutItsDiskIsRecordedAtOtherNodes(t *testing.T) {
+	r := newSecureRig(t)
+	r.node.audit.fault = problem.New(problem.Overloaded, "the disk is full")
+	r.wantAs(r.admin, "POST /v1/admin/revocations", `{"name":"mallory"}`, 200)
+	r.wantAs(r.admin, "PUT /v1/admin/walls/w", `{"docs":["contract"],"names":["ann"]}`, 200)
+	if offered := r.node.audit.offered; !slices.Contains(offered, "revoke") || !slices.Contains(offered, "raise_wall") {
+		t.Errorf("other nodes were asked to save only %q", offered)
+	}
+}
+
 func TestNoActIsDoneBeforeItsRecordIsOnDisk(t *testing.T) {
 	r := newSecureRig(t)
 	r.wantAs(r.admin, "PUT /v1/admin/walls/contract", `{"docs":["contract"],"names":["nobody"]}`, 200)

@@ -35,7 +35,8 @@ type call struct {
 	// detail is what a handler adds to the audit record of its call, such as a new limit. It is never text of a document.
 	detail string
 	// announce saves that record. It is nil once it has, and for a route that has none.
-	announce func(patience time.Duration) error
+	announce    func(patience time.Duration) error
+	isEssential bool // it goes on though this node's disk fails, so another's must take its record
 	// reads says that the record is of a read, so that the answer must not go without it.
 	reads bool
 	// issued is the credential that the call has made, for the same record.

@@ -15,7 +15,7 @@ const (
 	maxDeposits = 1024
 )
 
-// SaveAnywhere is Save for a read, which a node serves even while its disk fails. After patience it also asks the other nodes to save the record,
+// SaveAnywhere is Save for what a node does even while its disk fails. After patience it also asks the other nodes to save the record,
 // and fails only if no disk takes it. The log may then have the record more than once. One that is only counted is no failure.
 func (l *Log) SaveAnywhere(r Record, patience time.Duration) error {
 	number, err := l.saveWithin(r, patience)

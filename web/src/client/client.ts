@@ -320,7 +320,7 @@ export class Client {
     const path = `${docPath(doc)}${route && "/"}${route}`;
     const attempt = async (link: Link) => {
       const answer = await link.json<T & { version?: string }>(path, { method: "POST", ...call });
-      this.noteWritten(doc, answer.version);
+      this.noteWritten(doc, call.namesEarlierVersion ? undefined : answer.version);
       return answer;
     };
     return this.persistWrite(attempt, idOf(call), signal);

@@ -11,6 +11,8 @@ export interface Call {
   /** How long the node may stay silent. */
   patienceMs?: number;
   keepalive?: boolean;
+  /** The `version` in the answer to this write is from before it. */
+  namesEarlierVersion?: boolean;
   /** Is called if the answer's header says that the site is stale. */
   onStale?: () => void;
   headers?: Record<string, string>;

@@ -82,7 +82,8 @@ export class Negotiation {
 
   /** Records that a version goes to the other side: that of a preview, or else the present one. */
   send(terms: TurnTerms & { version?: string }, signal?: AbortSignal): Promise<{ id: string; version: string }> {
-    return this.client.write(this.doc, "turns", { body: { ...terms, id: this.client.nextID(), author: this.author } }, signal);
+    const body = { ...terms, id: this.client.nextID(), author: this.author };
+    return this.client.write(this.doc, "turns", { body, namesEarlierVersion: true }, signal);
   }
 
   file(turn: string, signal?: AbortSignal): Promise<Blob> {

@@ -1,0 +1,39 @@
+"""Has one client do the operations that are named, for internal/check/clients. With none, it lists them."""
+
+import json
+import os
+import sys
+from collections.abc import Callable
+
+from quillmesh import Client
+
+SCENE = json.loads(os.environ.get("SCENE", "{}"))
+DOC, BASE = SCENE.get("doc"), SCENE.get("base")
+
+OPERATIONS: dict[str, Callable[[Client], object]] = {
+    "createDocument": lambda c: c.create_document(f"{DOC}-new"),
+    "edit": lambda c: c.edit(DOC, base=BASE, patches=[{"at": 4, "insert": "now "}]),
+    "replace": lambda c: c.replace(DOC, base=BASE, old="30", new="60"),
+    "accept": lambda c: c.accept(DOC, SCENE["listed"]),
+    "reject": lambda c: c.reject(DOC, SCENE["listed"]),
+    "comment": lambda c: c.comment(DOC, base=BASE, from_=0, to=3, text="Why?"),
+    "resolve": lambda c: c.resolve(DOC, "root:1"),
+    "reserve": lambda c: c.reserve(DOC, tokens=7, ttl_ms=600_000),
+    "release": lambda c: c.release(DOC, SCENE["reservation"]),
+    "read": lambda c: c.read(DOC),
+    "outline": lambda c: c.outline(DOC),
+    "search": lambda c: c.search(DOC, q="Pay"),
+    "readClause": lambda c: c.read_clause(DOC, from_=0, to=3),
+    "listSuggestions": lambda c: c.list_suggestions(DOC),
+    "listConflicts": lambda c: c.list_conflicts(DOC),
+    "listComments": lambda c: c.list_comments(DOC),
+    "listToCheck": lambda c: c.list_to_check(DOC),
+    "listHistory": lambda c: c.list_history(DOC),
+}
+
+if names := sys.argv[1:]:
+    with Client(SCENE["urls"], SCENE["credential"]) as client:
+        for name in names:
+            OPERATIONS[name](client)
+else:
+    print(*OPERATIONS)
