@@ -30,6 +30,7 @@ type alteration struct {
 
 	// For one that was imported:
 	isImported bool
+	rank       int // of its suggestion
 	twins      []sheet.ID
 
 	// For any other:
@@ -112,7 +113,9 @@ func alterationsOf(ctx context.Context, doc *read.Document, fields []read.Field,
 	}
 	shown = append(shown, updates...)
 	keepOutOfNewRows(doc, shown)
-	slices.SortStableFunc(shown, func(a, b *alteration) int { return cmp.Or(a.at()-b.at(), a.from-b.from, cmp.Compare(a.Order, b.Order)) })
+	slices.SortStableFunc(shown, func(a, b *alteration) int {
+		return cmp.Or(a.at()-b.at(), a.from-b.from, cmp.Compare(a.Order, b.Order), cmp.Compare(cmp.Or(a.rank, math.MaxInt), cmp.Or(b.rank, math.MaxInt)))
+	})
 	return shown, comments
 }
 
@@ -182,7 +185,7 @@ func ownAlterations(doc *read.Document, s *review.Suggestion) (reach, parts []*a
 		return proposalOf(doc, s).alterations()
 	}
 	for _, g := range s.Guards {
-		a := &alteration{from: g.From + g.Offset, to: g.From + g.Offset, by: revisionOf(s), isImported: true}
+		a := &alteration{from: g.From + g.Offset, to: g.From + g.Offset, by: revisionOf(s), isImported: true, rank: s.Rank}
 		for _, p := range g.Patches {
 			a.from, a.to = a.from+p.At, a.from+p.At+p.Delete
 		}

@@ -206,7 +206,13 @@ func (e *exporter) laterTracking(b *grid.Block) tracking {
 			return t.inserted != nil && !accepts(t.inserted) || t.deleted != nil && accepts(t.deleted)
 		}) && isLater
 	}
-	switch t := e.lines[b.Last].mark; {
+	last := b.Last // If some of it stays once all is accepted, so must the whole.
+	for i := b.First; i <= b.Last; i++ {
+		if isProposed(e.lines[i].mark) {
+			last = i
+		}
+	}
+	switch t := e.lines[last].mark; {
 	case !goesIf(isOurs) && !goesIf(func(by *revision) bool { return !isOurs(by) }):
 		return tracking{}
 	case t.deleted != nil:

@@ -42,6 +42,8 @@ type change struct {
 	twins    []sheet.ID
 	reason   string
 
+	objectsBefore int // for a reply: see receiver.objectsBefore
+
 	// on is the change from whose insertion it deletes, if it is not from the agreed text. Its Range is then within that.
 	on *change
 

@@ -267,14 +267,18 @@ func (w *weave) lines(events []event) (lines []line) {
 		}
 		if p.To < length || w.needsLastLine(l, lines) {
 			lines = sheet.Append(lines, l)
+		} else if len(l.pieces) > 0 {
+			lines[len(lines)-1].pieces = append(lines[len(lines)-1].pieces, l.pieces...)
 		}
 	}
 	return lines
 }
 
 // needsLastLine is for the one that has no \n. Word needs a paragraph in an empty file, behind a table, and behind a tracked end.
+// Markers that a deletion has left there join the paragraph above.
 func (w *weave) needsLastLine(last line, others []line) bool {
-	if len(last.pieces) > 0 || last.props != "" {
+	followsParagraph := len(others) > 0 && len(others[len(others)-1].path) == 0
+	if last.props != "" || len(last.pieces) > 0 && (!followsParagraph || slices.ContainsFunc(last.pieces, piece.isShown)) {
 		return true
 	}
 	return !w.agreed.Catalog.IsImported() && (len(others) == 0 || len(others[len(others)-1].path) > 0 || others[len(others)-1].mark != tracking{})

@@ -35,7 +35,7 @@ func (c *counterparty) file() []byte {
 	var file bytes.Buffer
 	z := zip.NewWriter(&file)
 	for _, name := range slices.Sorted(maps.Keys(c.parts)) {
-		w, _ := z.Create(name)
+		w, _ := z.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
 		io.WriteString(w, c.parts[name])
 	}
 	z.Close()

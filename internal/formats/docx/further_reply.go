@@ -40,12 +40,15 @@ func (r *receiver) dropRepeats() error {
 	for _, s := range again.going() {
 		goesAnyway[s] = true
 	}
-	isReplaced := map[string]bool{}
+	isReplaced, tracked := map[string]bool{}, map[string][]*review.Suggestion{}
 	for _, s := range r.going() {
 		if s.Part() != nil { // Its words now belong to the suggestion that takes its place.
 			isReplaced[effectOf(s, r.doc.Sheet)] = true
 		} else {
 			r.stays[s] = goesAnyway[s]
+		}
+		if effect := effectOf(s, r.doc.Sheet); r.stays[s] && s.Rank > 0 && !s.Outdated {
+			tracked[effect] = append(tracked[effect], s)
 		}
 	}
 	r.made = slices.DeleteFunc(r.made, func(s *review.Suggestion) bool {
@@ -55,6 +58,11 @@ func (r *receiver) dropRepeats() error {
 			return false
 		}
 		repeats[effect], r.repeated = repeats[effect]-1, append(r.repeated, s)
+		if same := tracked[words]; len(same) > 0 && s.Rank > 0 { // It must have a rank among those that are recorded beside it.
+			r.stays[same[0]], tracked[words] = false, same[1:]
+			r.recordAgain(same[0], s)
+			return false
+		}
 		return true
 	})
 	return nil

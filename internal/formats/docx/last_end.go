@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 )
 
@@ -100,7 +103,7 @@ func (r *receiver) beforeLastEnd(hunks []collate.Hunk) []collate.Hunk {
 		return hunks
 	}
 	writesEnd := hunks[last].Old.To == length && r.eitherEndsInCell() || strings.HasSuffix(r.wording.wordsIn(collate.Span{To: len(r.wording.Words)}), "\n\n") &&
-		!r.weave.needsLastLine(line{props: r.weave.agreed.ParagraphAt(r.doc.Sheet.Len()).Props()}, []line{{path: r.wording.cellAt(len(r.wording.Words) - 2)}})
+		!r.endsWithHiddenWords() && !r.weave.needsLastLine(line{props: r.weave.agreed.ParagraphAt(r.doc.Sheet.Len()).Props()}, []line{{path: r.wording.cellAt(len(r.wording.Words) - 2)}})
 	if hunks[last].Old.To < length {
 		if writesEnd && hunks[last].Old.To == length-1 {
 			hunks[last] = shifted(hunks[last], 0, 1)
@@ -122,4 +125,10 @@ func (r *receiver) beforeLastEnd(hunks []collate.Hunk) []collate.Hunk {
 		hunks[last] = shifted(h, -1, -1)
 	}
 	return hunks[:last+1]
+}
+
+// endsWithHiddenWords is true if the last line is written even without any others.
+func (r *receiver) endsWithHiddenWords() bool {
+	s := r.doc.Sheet
+	return slices.ContainsFunc(s.Objects(s.Len(), s.Len()), func(o sheet.Object) bool { return o.Side == text.Right && vocab.KindOf(s, o.ID) == vocab.Hidden })
 }

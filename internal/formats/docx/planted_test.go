@@ -246,7 +246,7 @@ func TestTheirChangeToWordsThatWeJoinedToACellCanBeAccepted(t *testing.T) {
 	cell, _ := n.find("1,000")
 	n.Patch(0, cell-1, 1, "")
 	other := n.other()
-	other.swap(t, mainPart, "Fees", "Charges")
+	other.swap(t, mainPart, `<w:t xml:space="preserve">Fees`, "<w:t xml:space=\"preserve\">Charges")
 	n.receive(other.file())
 	n.want("their change", n.changes()[0], "Counterparty: Fees→Charges")
 	n.want("whether any is outdated", strings.Contains(strings.Join(n.changes(), ""), "outdated"), false)

@@ -332,7 +332,7 @@ func (e *exporter) unmarked(b *grid.Block, isCopy bool) string {
 }
 
 func (e *exporter) holdsOnly(b *grid.Block, fits func(tracking) bool) bool {
-	isOther := func(p piece) bool { return p.text != "" && !fits(p.tracking) }
+	isOther := func(p piece) bool { return p.text != "" && !(p.isUnseen && e.turn != nil) && !fits(p.tracking) }
 	return !slices.ContainsFunc(e.lines[b.First:b.Last+1], func(l line) bool { return !fits(l.mark) || slices.ContainsFunc(l.pieces, isOther) })
 }
 

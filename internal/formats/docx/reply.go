@@ -65,6 +65,7 @@ type receiver struct {
 	comparison // of the bodies
 	agreed     *view
 	ours       []collate.Hunk // from what was sent to that
+	widened    []collate.Span // of their wording: see withRightCells
 	ourReaches []collate.Span
 	between    []collate.Hunk // from their wording to the agreed text
 	translator *translator
@@ -78,6 +79,8 @@ type receiver struct {
 	groups  []review.Range // of those
 	numbers int            // given to suggestions
 	Received
+
+	isRecordedAgain map[*review.Suggestion]bool // see keepIdentities
 
 	repeated []*review.Suggestion          // see dropRepeats
 	looks    map[*review.Suggestion]string // see lookOf: for those that were made of their words
@@ -103,7 +106,7 @@ func compareReply(ctx context.Context, doc Document, reviewed review.Text, plan 
 	doc.Sheet = doc.Sheet.Loaded()
 	r := &receiver{Reply: reply, ctx: ctx, doc: doc, reviewed: reviewed, plan: plan, stays: map[*review.Suggestion]bool{}, looks: map[*review.Suggestion]string{}}
 	r.earlier = slices.DeleteFunc(slices.Clone(doc.Suggestions), func(s *review.Suggestion) bool { return !isTheirs(s, reply.ImportIsOurs) })
-	r.inParts = pendingInParts(r.earlier)
+	r.inParts, r.isRecordedAgain = pendingInParts(r.earlier), map[*review.Suggestion]bool{}
 	defer func() {
 		if r.surveyed != nil {
 			r.surveyed() // It must not outlast the memory that it was given.
@@ -186,7 +189,7 @@ func (r *receiver) compare() error {
 	r.comparison, r.agreed = r.compareFiles(sent, returned), now.view(isAgreed)
 	r.findOurs()
 	r.dropEndsOfTheFile()
-	r.theirs = r.tidy(r.theirs)
+	r.theirs = r.withRightCells(r.tidy(r.theirs))
 	common := matches(r.wording, r.agreed, collate.Compose(collate.Invert(r.theirs), r.ours))
 	r.theirs = r.beforeLastEnd(r.theirs)
 	r.between = collate.Compose(collate.Invert(r.theirs), r.ours)
@@ -255,7 +258,7 @@ func (r *receiver) tidy(hunks []collate.Hunk) []collate.Hunk {
 			v, s = r.wording, h.New
 		}
 		isWhole := (s.From == 0 || v.Words[s.From-1] == '\n') && v.Words[s.To-1] == '\n'
-		if (i+1 == len(hunks) || hunks[i+1].Old.From > h.Old.To) && !isWhole && v.Words[s.From] == '\n' && v.hasParagraphAfter(s.To) {
+		if (i+1 == len(hunks) || hunks[i+1].Old.From > h.Old.To) && !isWhole && v.Words[s.From] == '\n' && v.hasParagraphAfter(s.To) && slices.Equal(v.cellAt(s.From), v.cellAt(s.To)) {
 			hunks[i] = shifted(h, 1, 1)
 		} else if (i == 0 || hunks[i-1].Old.To < h.Old.From) && v.isLastOfCell(s) { // But Word keeps a cell's last end.
 			hunks[i] = shifted(h, -1, -1)

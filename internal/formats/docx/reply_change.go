@@ -2,7 +2,6 @@ package docx
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -17,7 +16,7 @@ func (c *change) withWords(inserted string) *change {
 }
 
 // changeFor says what accepting a hunk does to the sheet, as if an imported file had tracked it. It also gives the kinds of the objects that it cannot bring.
-func (r *receiver) changeFor(h collate.Hunk, clusterEnd int) (_ *change, lost []string) {
+func (r *receiver) changeFor(h collate.Hunk) (_ *change, lost []string) {
 	agreed := r.doc.Sheet
 	c := &change{Range: r.rangeOf(h.Old), reason: r.objectsAdded(h.New)}
 	c.words = agreed.Text(c.From, c.To)
@@ -54,7 +53,10 @@ func (r *receiver) changeFor(h collate.Hunk, clusterEnd int) (_ *change, lost []
 	if c.tracked.DropsLastEnd && c.words+c.tracked.Inserted.Text+c.reason == "" {
 		c.reason = "Removes the empty cell or paragraph at the end."
 	}
-	c.tracked.Order = r.orderFor(h, c, agreed.Objects(c.From, max(c.To, clusterEnd)))
+	if h.New.Len() > 0 && collate.Meets(r.widened, h.New) {
+		c.reason = strings.TrimSpace(c.reason + "\n" + coarse)
+	}
+	c.objectsBefore = r.objectsBefore(h, c)
 	return c, p.lost
 }
 
@@ -133,29 +135,4 @@ func (r *receiver) sliceOf(p passage, ranges text.Look) sheet.Slice {
 		}
 	}
 	return s.Finish()
-}
-
-// orderFor ranks a hunk's new words among the objects from there to the end of the changes that touch it, which are in the text's order.
-func (r *receiver) orderFor(h collate.Hunk, c *change, objects []sheet.Object) int {
-	var shownBefore sheet.ID
-	if a := r.agreed.atomAt(h.Old.From - 1); a != nil && r.agreed.pieceOf(a) != nil {
-		shownBefore = r.agreed.pieceOf(a).id
-	}
-	isAbove := c.words == "" && strings.HasSuffix(c.tracked.Inserted.Text, "\n")
-	beginsLine := h.Old.From == 0 || r.agreed.Words[h.Old.From-1] == '\n'
-	before := slices.IndexFunc(objects, func(o sheet.Object) bool { return o.ID == shownBefore }) + 1
-	for ; before < len(objects); before++ {
-		o := objects[before]
-		if o.At > c.From || vocab.IsShown(vocab.KindOf(r.doc.Sheet, o.ID)) || o.Side == text.Right && (isAbove || c.words == "" && !beginsLine) {
-			break
-		}
-	}
-	switch {
-	case before > 0 && (c.From == c.To || !vocab.HasFallingOrders(r.doc.Sheet.Objects(c.From, c.To))):
-		return objects[before-1].Order + 1
-	case len(objects) > 0:
-		const room = 1000 // for the objects of this change, and of those that touch it
-		return slices.MinFunc(objects, func(a, b sheet.Object) int { return a.Order - b.Order }).Order - room
-	}
-	return 0
 }

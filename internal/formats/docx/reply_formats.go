@@ -127,6 +127,9 @@ func (r *receiver) keepFormats(back []collate.Hunk, asSent *translator) map[int]
 	for m := range matches(r.wording, r.agreed, r.between) {
 		from := collate.Follow(back, m.Old.From)
 		for a, s := range r.sent.within(collate.Span{From: from, To: from + m.Old.Len()}) {
+			if p := r.sent.pieceOf(a); p != nil && p.text == "" && m.Old.From <= passed { // An object parts no words.
+				passed = m.Old.To
+			}
 			if !r.hasFormatAsSent(m, a, asSent) {
 				continue
 			}

@@ -125,6 +125,9 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 	reaches := collate.Reaches(c.sent.Words, agreed.Words, ours)
 	var wanted []collate.Hunk
 	for _, h := range c.theirs {
+		if len(ours) > 0 && ours[0].New.To == 0 && ours[0].Old.Of(c.sent.Words) == " " && h.Old.From == 0 && h.Old.To > 1 { // A file has a space behind a note's number.
+			h.Old.From++
+		}
 		if from := collate.Follow(ours, h.Old.From); holder != "" && !collate.Meets(reaches, h.Old) {
 			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
 		} else {

@@ -19,15 +19,18 @@ type cluster struct {
 	review.Range
 	pending, wanted []collate.Hunk
 	earlier         []*review.Suggestion
+	isShifted       bool // see joinAroundEnds
 	isAsItWas       bool
 	revised         map[collate.Hunk]*revision // see revisionIn
+	goesOn          map[collate.Hunk]bool      // those that are one change with the deletion before them, from which an object of ours parts them
 }
 
 // suggestWords leaves a cluster alone if its pending changes already give their wording. Otherwise it closes those, and records what is wanted.
 func (r *receiver) suggestWords() error {
 	proposed := r.agreed.view(isProposed)
-	pending := hunksOf(r.agreed.changes(isAgreed, isProposed))
-	clusters := r.clusters(pending, r.follow(proposed, pending))
+	tracked := r.agreed.changes(isAgreed, isProposed)
+	pending := hunksOf(tracked)
+	clusters := r.clusters(pending, r.follow(proposed, pending, hunksOf(pendingParts(pending, tracked, proposed.atoms))))
 	landmarks := sync.OnceValue(proposed.landmarks)
 	for _, c := range clusters {
 		c.revised = map[collate.Hunk]*revision{}
@@ -36,12 +39,30 @@ func (r *receiver) suggestWords() error {
 				c.revised[h] = by
 			}
 		}
-		c.isAsItWas = len(c.revised) == 0 && r.hasSameResult(c, proposed) && !r.gainsBookmark(c, landmarks)
+		c.isAsItWas = len(c.revised) == 0 && r.hasSameResult(c, proposed) && r.hasSameCells(c, proposed) && !r.gainsBookmark(c, landmarks)
 	}
+	clusters = r.joinAroundEnds(clusters, proposed, landmarks)
 	r.keepUntouched(clusters)
-	for _, c := range clusters {
-		if !c.isAsItWas && r.ctx.Err() == nil {
-			r.record(c)
+	for i, c := range clusters {
+		if c.isAsItWas || len(c.wanted) == 0 || r.ctx.Err() != nil {
+			continue
+		}
+		isRecut := c.isShifted || slices.ContainsFunc(c.pending, proposed.addsRehoused)
+		if len(c.revised) == 0 && r.hasSameResult(c, proposed) {
+			isRecut = !r.cutAsPending(c, pendingParts(c.pending, tracked, proposed.atoms))
+		}
+		near := slices.Clip(c.earlier)
+		for _, other := range clusters[max(0, i-1):min(len(clusters), i+2)] {
+			if other.To+1 == c.From || other.From-1 == c.To {
+				near, isRecut = append(near, other.earlier...), isRecut || slices.ContainsFunc(other.pending, proposed.addsRehoused)
+			}
+		}
+		first := len(r.changes)
+		r.record(c, near)
+		for _, made := range r.changes[first:] {
+			if s := made.suggestion; isRecut && s.Step() == r.Step {
+				s.Reason = strings.TrimSpace(s.Reason + "\n" + recut)
+			}
 		}
 	}
 	return nil
@@ -76,7 +97,8 @@ func (r *receiver) keepUntouched(clusters []*cluster) {
 		r.stays[s] = true
 	}
 	for _, c := range clusters {
-		if len(c.earlier) > 1 && slices.ContainsFunc(c.earlier, func(s *review.Suggestion) bool { return r.reviewed.HasOtherBounds(s, c.Range) }) {
+		hasOtherBounds := func(s *review.Suggestion) bool { return r.reviewed.HasOtherBounds(s, c.Range) }
+		if len(c.earlier) > 1 && (slices.ContainsFunc(c.earlier, hasOtherBounds) || r.isOutOfOrder(c)) {
 			c.isAsItWas = false
 		}
 	}
@@ -94,7 +116,7 @@ func (r *receiver) keepUntouched(clusters []*cluster) {
 }
 
 // follow moves their hunks to the agreed text. It records as outdated each whose words we have changed since, unless it is pending there all the same.
-func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []collate.Hunk) {
+func (r *receiver) follow(proposed *view, pending, parts []collate.Hunk) (wanted []collate.Hunk) {
 	undoesRewording := r.undoesRewording()
 	for _, h := range r.wholeReferences(r.wholeNumbers(r.comparison)) {
 		if r.isNobodys(h) {
@@ -111,16 +133,20 @@ func (r *receiver) follow(proposed *view, pending []collate.Hunk) (wanted []coll
 		if len(wanted) > 0 {
 			from = max(from, wanted[len(wanted)-1].Old.To)
 		}
-		pending = pending[sort.Search(len(pending), func(i int) bool { return pending[i].Old.From >= from }):]
-		near := pending[:sort.Search(len(pending), func(i int) bool { return pending[i].Old.To > to })]
 		isSame := func(p collate.Hunk) bool {
 			pending, wanted := p.New.Of(proposed.Words), h.New.Of(r.wording.Words)
 			isPart := p.Old.Len() > 0 && strings.Contains(pending, wanted) // A deletion reads as one with an insertion that it touches.
 			return p.Old.Of(r.agreed.Words) == h.Old.Of(r.sent.Words) && (pending == wanted || isPart)
 		}
-		if i := slices.IndexFunc(near, isSame); i >= 0 {
-			wanted, pending = append(wanted, collate.Hunk{Old: near[i].Old, New: h.New, By: h.By}), pending[i+1:]
-		} else if !r.isAgreedAlready(h) {
+		isAmong := func(all *[]collate.Hunk) bool {
+			rest := (*all)[sort.Search(len(*all), func(i int) bool { return (*all)[i].Old.From >= from }):]
+			i := slices.IndexFunc(rest[:sort.Search(len(rest), func(i int) bool { return rest[i].Old.To > to })], isSame)
+			if i >= 0 {
+				wanted, *all = append(wanted, collate.Hunk{Old: rest[i].Old, New: h.New, By: h.By}), rest[i+1:]
+			}
+			return i >= 0
+		}
+		if !isAmong(&pending) && !isAmong(&parts) && !r.isAgreedAlready(h) {
 			s := r.suggestOutdated(r.trackerOf(h), r.offsetOf(from), r.sent.wordsIn(h.Old), r.wording.wordsIn(h.New), r.objectsAdded(h.New))
 			r.looks[s] = r.wording.lookOf(h.New)
 		}
@@ -203,14 +229,24 @@ func (r *receiver) clusters(pending, wanted []collate.Hunk) (all []*cluster) {
 	return all
 }
 
-func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
-	if len(c.pending) == 0 || slices.ContainsFunc(c.pending, proposed.addsRehoused) || r.endsInCells(c.pending) < r.endsInCells(c.wanted) {
-		return false
-	}
+// within is the span of the agreed view that a cluster with pending changes has.
+func (c *cluster) within() collate.Span {
 	within := c.pending[0].Old
 	for _, h := range slices.Concat(c.pending, c.wanted) {
 		within = collate.Span{From: min(within.From, h.Old.From), To: max(within.To, h.Old.To)}
 	}
+	return within
+}
+
+func (r *receiver) hasSameCells(c *cluster, proposed *view) bool {
+	return !slices.ContainsFunc(c.pending, proposed.addsRehoused) && r.endsInCells(c.pending) >= r.endsInCells(c.wanted)
+}
+
+func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
+	if len(c.pending) == 0 {
+		return false
+	}
+	within := c.within()
 	ourNote := func(p *piece) string { return r.proposedWords(p.note) }
 	theirNote := func(p *piece) string { return r.theirFile.noteOf(p).draft().proposedWords() }
 	return collate.Apply(r.agreed.Words, proposed.Words, within, c.pending) == collate.Apply(r.agreed.Words, r.wording.Words, within, c.wanted) &&
@@ -251,15 +287,12 @@ func unseenIn(v *view, hunks []collate.Hunk, note func(*piece) string) (unseen [
 	return slices.Compact(unseen)
 }
 
-// record makes a suggestion of each hunk that is wanted. One that was pending by itself keeps its ID, its author and its date.
-func (r *receiver) record(c *cluster) {
-	if vocab.HasFallingOrders(r.doc.Sheet.Objects(c.From, c.To)) { // No ranks would keep several changes in their places among those.
-		c.wanted = collate.Join(c.wanted, func(a, b collate.Hunk) bool { return a.Old.To == b.Old.From && a.New.To == b.New.From })
-	}
+// record makes a suggestion of each hunk that is wanted. It is given the pending changes that those may be.
+func (r *receiver) record(c *cluster, near []*review.Suggestion) {
 	var changes []*change
 	isNew := map[*change]bool{}
 	for _, h := range c.wanted {
-		made, lost := r.changeFor(h, c.To)
+		made, lost := r.changeFor(h)
 		for _, kind := range lost {
 			r.suggestOutdated(r.trackerOf(h), made.From, "", "", cannotTake(spoken(kind)))
 		}
@@ -267,11 +300,12 @@ func (r *receiver) record(c *cluster) {
 		if (isRenumbering || made.words+made.tracked.Inserted.Text == "") && len(made.tracked.Inserted.Objects)+len(made.tracked.Removed) == 0 && !made.tracked.DropsLastEnd {
 			continue
 		}
-		if last := len(changes) - 1; last >= 0 && changes[last].To == made.From {
-			made.tracked.Order = max(made.tracked.Order, changes[last].tracked.Order+len(changes[last].tracked.Inserted.Objects)+1)
-		}
-		for i := range made.tracked.Inserted.Objects {
-			made.tracked.Inserted.Objects[i].Order = made.tracked.Order + i
+		if last := len(changes) - 1; c.goesOn[h] && last >= 0 && changes[last].To == made.From {
+			first := changes[last]
+			made.From, made.words, made.suggestion = first.From, first.words+made.words, first.suggestion
+			made.reason, made.tracked.Removed = strings.TrimSpace(made.reason+"\n"+first.reason), append(first.tracked.Removed, made.tracked.Removed...)
+			changes[last], r.looks[made.suggestion] = made, r.wording.lookOf(h.New)
+			continue
 		}
 		by, isRevised := c.revised[h]
 		if isNew[made] = isRevised; !isRevised {
@@ -280,21 +314,11 @@ func (r *receiver) record(c *cluster) {
 		made.suggestion, changes = r.newSuggestion(by, ""), append(changes, made)
 		r.looks[made.suggestion] = r.wording.lookOf(h.New)
 	}
-	earlier := map[review.Change]*review.Suggestion{}
-	for _, s := range c.earlier {
-		if own := s.Changes(); len(own) == 1 && s.On == "" {
-			earlier[own[0]] = s
-		}
-	}
+	r.order(c, changes)
+	r.keepIdentities(slices.DeleteFunc(slices.Clone(changes), func(made *change) bool { return isNew[made] }), near)
 	groups := groupsOf(changes)
 	for _, made := range changes {
-		s, same := made.suggestion, review.Change{At: made.From, Old: made.words, New: made.tracked.Inserted.Text}
-		if was := earlier[same]; was != nil && !isNew[made] && (was.IsFromReply() || !strings.Contains(same.Old+same.New, "\n")) { // See revision.isLater.
-			s.ID, s.Author, s.UnixMS, s.Extra = was.ID, was.Author, was.UnixMS, extra{}.encode()
-			if delete(earlier, same); was.IsUntracked() {
-				s.Extra = review.UntrackedMark
-			}
-		}
+		s := made.suggestion
 		s.Reason, s.Guards, s.Base = made.reason, []review.Guard{made.guard()}, r.reviewed.Version()
 		rank(s, groups[made], r.Step*ranksPerStep+len(r.groups))
 		r.changes, r.groups = append(r.changes, made), append(r.groups, groups[made].Range)

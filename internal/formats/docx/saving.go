@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
@@ -72,14 +73,36 @@ func isFiller(sent, saved *view, h collate.Hunk) bool {
 	}
 	cellAt := func(v *view, at int) (cell grid.Container, stopsShort bool) {
 		if path := v.cellAt(at); len(path) > 0 {
-			return path[len(path)-1], v.doc.Definition(path[len(path)-2].Def)[grid.RowEnd] != ""
+			return path[len(path)-1], v.stopsShort(path)
 		}
 		return cell, false
 	}
 	_, stoppedShort := cellAt(sent, h.Old.From-1)
 	before, _ := cellAt(saved, h.New.From-1)
 	added, stopsShort := cellAt(saved, h.New.From)
-	return stoppedShort && !stopsShort && added.Line > before.Line || saved.closesCell(h.New.From)
+	return stoppedShort && !stopsShort && added.Line > before.Line && saved.fillsRow(h.New.From) || saved.closesCell(h.New.From)
+}
+
+// fillsRow reports whether a byte is the last of a row that says of no room behind it.
+func (v *view) fillsRow(at int) bool {
+	cell := v.cellAt(at)
+	return sharedDepth(cell, v.cellAt(at+1)) < len(cell)-1 && !strings.Contains(v.doc.Definition(cell[len(cell)-2].Def)[keyXML], "gridAfter")
+}
+
+// stopsShort reports whether the row of a cell ends before its table does. The file may have said so of columns that have gone since.
+func (d *draft) stopsShort(cell []grid.Container) bool {
+	depth := len(cell) - containersPerTable
+	row := d.doc.Definition(cell[depth+1].Def)
+	if row[grid.RowEnd] == "" {
+		return false
+	}
+	end := max(grid.LineOf(row.Number(grid.RowEnd)), cell[depth+2].Line+1)
+	isBeyond := func(l line) bool {
+		path := withoutWrappers(l.path)
+		return len(path) >= len(cell) && path[depth] == cell[depth] && path[depth+2].Line >= end
+	}
+	unused := property.Numbers(d.doc.Definition(cell[depth].Def)[grid.TableLines])
+	return slices.ContainsFunc(unused, func(column int) bool { return grid.LineOf(column) >= end }) || slices.ContainsFunc(d.lines, isBeyond)
 }
 
 // closesCell reports whether a byte is the empty paragraph that Word needs behind a table which ends a cell, or the file.

@@ -31,6 +31,7 @@ type sending struct {
 	plan *sheet.Plan // whose sheet the exporter reads. It gets what their deleted words need
 	as   *revision
 
+	unlawful    []review.Range // see tracker.fitted
 	isPreviewed map[string]bool
 	theirs      *Reading
 	theirNotes  map[sheet.ID]*part // by our notes, those that theirs have been found to be
@@ -73,11 +74,29 @@ func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPrevie
 		s.addComments(doc.Comments)
 		s.plan = sheet.NewPlan(doc.Sheet.Loaded(), "", unloggedKey+1)
 		doc.Sheet = s.plan.Sheet
-		err = newExporter(ctx, doc, f, origin, Outgoing).write(w)
+		err = s.lawfulExporter(ctx, doc, f, origin).write(w)
 	}
 	if err != nil {
 		return TurnPreview{}, cmp.Or(ctx.Err(), err)
 	}
 	s.overruleOutdated(theirs)
 	return s.TurnPreview, nil
+}
+
+// lawfulExporter leaves out each change of theirs that no lawful file can show, since we have changed the table around it. That one goes out as rejected.
+func (s *sending) lawfulExporter(ctx context.Context, doc Document, f file, origin *origin) *exporter {
+	s.unlawful = nil
+	e, all := newExporter(ctx, doc, f, origin, Outgoing), doc.Suggestions
+	unfit := slices.DeleteFunc(slices.Clone(all), func(change *review.Suggestion) bool { return !s.isUnlawful(change) })
+	if len(unfit) == 0 || ctx.Err() != nil {
+		return e
+	}
+	doc.Suggestions = slices.DeleteFunc(slices.Clone(all), func(change *review.Suggestion) bool {
+		return slices.ContainsFunc(unfit, func(u *review.Suggestion) bool { return u == change || u.ID == change.On })
+	})
+	e = s.lawfulExporter(ctx, doc, f, origin)
+	for _, change := range unfit {
+		s.overrule(nameOf(change), quote(change, doc.Sheet), false)
+	}
+	return e
 }

@@ -40,9 +40,7 @@ func (s *sending) track(lines []line) []line {
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
 	t.overruleMoved()
-	lines = t.rewrite()
-	s.keepOutOfCells(lines, s.isOurs, tracking{inserted: s.as})
-	s.keepOutOfCells(lines, func(author string) bool { return !s.isOurs(author) }, tracking{deleted: s.as})
+	lines = t.fitted(t.rewrite(), letters)
 	s.trackFields(lines)
 	s.previewBody(lines)
 	s.err = cmp.Or(s.err, s.file.addCarried(s.plan.Sheet))
@@ -73,6 +71,7 @@ type tracker struct {
 	theirWording, ours *view
 	hunks              []collate.Hunk // that have not been passed
 	formerly           []formerLook   // likewise
+	fillers            []collate.Span // of their wording, which are left out
 
 	out        []line
 	pieces     []piece // of the line that is being written
@@ -126,7 +125,7 @@ func (t *tracker) rewrite() []line {
 			case j == len(l.pieces):
 				t.endLine(*l)
 			default:
-				if next != nil && l.pieces[j].item[vocab.OpensKey] != "" && l.pieces[j].kind != vocab.Bookmark && !continuesRange(l.pieces[j].kind) && t.onlyDeletes() {
+				if next != nil && l.pieces[j].beginsField() && t.isOutsideFields() {
 					t.writeDeleted(l, false)
 				}
 				t.pieces = append(t.pieces, l.pieces[j])
@@ -137,8 +136,18 @@ func (t *tracker) rewrite() []line {
 	return t.out
 }
 
-// onlyDeletes is true unless the next hunk has new words, before which its old ones are to stand.
-func (t *tracker) onlyDeletes() bool { return len(t.hunks) > 0 && t.hunks[0].New.Len() == 0 }
+// beginsField is true of the start of a link or a control too.
+func (p piece) beginsField() bool {
+	return p.kind == vocab.FieldStart || p.item[vocab.OpensKey] != "" && p.kind != vocab.Bookmark && !continuesRange(p.kind)
+}
+
+// isOutsideFields is true of the next hunk's old words, unless they lay in a field and have new words, before which they are to stand.
+// Within a field of ours they would be its result once that was rejected.
+func (t *tracker) isOutsideFields() bool { return len(t.hunks) > 0 && !t.replacesResult(t.hunks[0]) }
+
+func (t *tracker) replacesResult(h collate.Hunk) bool {
+	return h.New.Len() > 0 && (h.Old.Len() == 0 || t.theirWording.atomAt(h.Old.From).field != "")
+}
 
 func (t *tracker) endLine(l line) {
 	l.pieces, t.pieces = slices.Clone(t.pieces), t.pieces[:0]
@@ -150,7 +159,9 @@ func (t *tracker) writeDeleted(l *line, onlyWhole bool) {
 	for ; len(t.hunks) > 0 && t.hunks[0].New.From <= t.at; t.hunks, t.hasDeleted = t.hunks[1:], false {
 		h := t.hunks[0]
 		switch {
-		case t.hasDeleted || h.Old.Len() == 0 || isFiller(t.ours, t.theirWording, collate.Hunk{Old: h.New, New: h.Old}):
+		case t.hasDeleted || h.Old.Len() == 0:
+		case isFiller(t.ours, t.theirWording, collate.Hunk{Old: h.New, New: h.Old}):
+			t.fillers = append(t.fillers, h.Old)
 		case !onlyWhole || t.fitsBefore(h, l):
 			t.writeOld(h, l)
 		default:
@@ -170,17 +181,11 @@ func (t *tracker) fitsBefore(h collate.Hunk, l *line) bool {
 	pathAt := func(at int) []grid.Container {
 		return t.translator.path(t.theirWording.cellAt(at))
 	}
-	shared := func(a, b []grid.Container) (depth int) {
-		for a, b = withoutWrappers(a), withoutWrappers(b); depth < min(len(a), len(b)) && a[depth] == b[depth]; {
-			depth++
-		}
-		return depth
-	}
-	if last := len(t.out) - 1; last >= 0 && shared(pathAt(h.Old.From), t.out[last].path) < shared(l.path, t.out[last].path) {
+	if last := len(t.out) - 1; last >= 0 && sharedDepth(pathAt(h.Old.From), t.out[last].path) < sharedDepth(l.path, t.out[last].path) {
 		return false
 	}
 	next, end := t.ours.atomAt(t.at), pathAt(h.Old.To-1)
-	return next == nil || shared(end, l.path) >= shared(end, t.ours.lineOf(next).path)
+	return next == nil || sharedDepth(end, l.path) >= sharedDepth(end, t.ours.lineOf(next).path)
 }
 
 func (t *tracker) writeOld(h collate.Hunk, into *line) {
@@ -199,7 +204,7 @@ func (t *tracker) writeOld(h collate.Hunk, into *line) {
 // fieldAround is the one within which a hunk's old words are written.
 func (t *tracker) fieldAround(h collate.Hunk) string {
 	before, after := t.ours.atomAt(h.New.From-1), t.ours.atomAt(h.New.From)
-	if after != nil && (h.New.Len() > 0 || before != nil && before.field == after.field) {
+	if after != nil && (t.replacesResult(h) || before != nil && before.field == after.field) {
 		return after.field
 	}
 	return ""
@@ -242,38 +247,6 @@ func (t *tracker) writeShown(l *line, a *atom) {
 }
 
 func (s *sending) isOurs(author string) bool { return author == s.As }
-
-// keepOutOfCells is for the cells that go if some authors' changes are accepted, and all others rejected. Word then drops all that they hold.
-// Nor does it join the last words of a cell to the next, if their end goes.
-// So what is to stay moves to the next line that does, by a change of ours if it had none.
-func (s *sending) keepOutOfCells(lines []line, accepts func(string) bool, moved tracking) {
-	stays, ends := accepting(accepts), map[uint64]int{} // behind the last line of each container that stays
-	for i, l := range lines {
-		for _, c := range l.path {
-			ends[c.ID] = max(ends[c.ID], (i+1)*oneIf(stays(l.mark)))
-		}
-	}
-	var carried []piece
-	for i, l := range lines {
-		if path := withoutWrappers(l.path); len(path) == 0 || i < ends[path[len(path)-1].ID] {
-			if len(carried) > 0 {
-				lines[i].pieces, carried = append(carried, l.pieces...), nil
-			}
-			continue
-		}
-		for j, p := range l.pieces {
-			if !p.isShown() || !stays(p.tracking) {
-				continue
-			}
-			if l.pieces[j].tracking = (tracking{moved.deleted, moved.inserted}); p.tracking == (tracking{}) {
-				p.tracking = moved
-			} else {
-				l.pieces[j] = piece{}
-			}
-			carried = append(carried, p)
-		}
-	}
-}
 
 // trackFields has a field whose words are all ours come and go with those, or Word would fill it again once they were rejected.
 func (s *sending) trackFields(lines []line) {

@@ -207,6 +207,11 @@ func (t *translator) paragraph(theirs, beside *line) sheet.Props {
 	return t.reshaped(props, theirs.props).With(vocab.DoubtKey, "").With(vocab.PathKey, vocab.EncodePath(path))
 }
 
+// isSameCell is also true of two paths that have none.
+func (t *translator) isSameCell(theirs, ours []grid.Container) bool {
+	return len(theirs) == len(ours) && (len(ours) == 0 || slices.Equal(withoutWrappers(t.containers[theirs[len(theirs)-1].ID]), ours))
+}
+
 // path makes the tables, rows and cells that the document lacks.
 func (t *translator) path(theirs []grid.Container) []grid.Container {
 	if len(theirs) == 0 {
@@ -223,6 +228,9 @@ func (t *translator) path(theirs []grid.Container) []grid.Container {
 	def := t.from.doc.Definition(c.Def)
 	properties := elementsOf(ooxml.Parse(untracked(ooxml.Parse(def[keyXML]))), nil)
 	properties.nodes = slices.DeleteFunc(properties.nodes, func(n *ooxml.Node) bool { return !strings.HasSuffix(n.Name, "Pr") || !isPlainWord(n) })
+	if properties.get("tcPr").Child("vMerge") != nil {
+		def = def.With(property.Props{grid.CellID: strconv.FormatUint(made.ID, 10)})
+	}
 	made.Def = t.builder.Define(def.With(property.Props{keyXML: properties.String(), keyOpen: "", keyClose: "", keyTracked: ""}))
 	t.builder.Mark(0, 0, []grid.Container{made}) // That records the definition's use.
 	t.containers[c.ID] = append(slices.Clip(t.path(theirs[:len(theirs)-1])), made)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
+	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 )
 
@@ -44,25 +44,25 @@ func playOnATable(t *testing.T, seed uint64) {
 // Nearly every edit falls in the table, and the text often comes to end in it.
 func TestTheLawsOfANegotiationHoldInATable(t *testing.T) {
 	for kind, seeds := range map[string][]uint64{
-		"any":                              {0, 1, 2, 3, 4, 5, 6, 7},
-		"a note behind changes that touch": {70, 223},
-		"a row of empty cells goes":        {72, 117},
-		"the text ends in a cell":          {123, 126, 147, 150, 245, 333, 354, 376, 444, 740, 780, 927},
-		"their wording ends in a cell":     {420, 693},
-		"cells come where rows go":         {422},
-		"a note with a change goes":        {209},
-		"a cell loses its last ends":       {2949},
-		"a reply comes twice":              {407},
+		"any":                                {0, 1, 2, 3, 4, 5, 6, 7},
+		"a note behind changes that touch":   {70, 223},
+		"a row of empty cells goes":          {72, 117},
+		"the text ends in a cell":            {123, 126, 147, 150, 245, 333, 354, 376, 444, 740, 780, 927},
+		"their wording ends in a cell":       {420, 693},
+		"cells come where rows go":           {422},
+		"a note with a change goes":          {209},
+		"a cell loses its last ends":         {1417, 2372, 2949},
+		"a reply comes twice":                {407, 1002},
+		"we delete an empty last cell":       {100},
+		"an end is tracked at a cell's edge": {1216, 2236, 2791},
+		"we write in what they delete":       {163, 1233, 1351, 1659, 2574},
+		"their hidden words are in our cell": {542},
+		"changes that touch come back":       {107, 710, 834, 1363, 1511},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) { playOnATable(t, seed) })
 		}
 	}
-}
-
-func TestBugAFileThatComesAgainCanChangeTheList(t *testing.T) {
-	known.Bug(t, "reply-again-1", "the list after the same file came back")
-	playOnATable(t, 542)
 }
 
 func TestWordsBetweenTwoNewNotesStayBetweenThem(t *testing.T) {
@@ -86,5 +86,41 @@ func TestWordsBetweenTwoNewNotesStayBetweenThem(t *testing.T) {
 func TestTheirNewNoteStaysPendingIfWeReshapeWhatIsAroundIt(t *testing.T) {
 	for _, seed := range []uint64{1323, 1602, 1957, 2562} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playOnATable(t, seed) })
+	}
+}
+
+func TestATurnNamesTheirDeletionOfARowThatWeHaveWrittenIn(t *testing.T) {
+	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten"))
+	at, _ := n.find("Tax")
+	n.Patch(0, at, 0, "Sales ")
+	n.sendLawfully()
+	n.want("what cannot be shown", n.previewed.Displaced(), []Overruled{{SentRemark{Counterparty, "delete “Tax\ntwo”"}, false}})
+}
+
+func TestOurNoteWithinTheirReplacementEndsWhereTheFileShowsIt(t *testing.T) {
+	n := exchange(t, bodyFile(paragraphsOfLines("Pay within thirty working days\n")), bodyFile(paragraphsOfLines("Pay within two weeks\n")))
+	_, at := n.find("thirty")
+	n.operate(operation.Operation{Op: "add_note", At: at, Text: "Net"})
+	shown := resolved(t, n.sendLawfully(), everyone)
+	n.decideAll(review.Accepted)
+	n.want("the text", n.agreed(), shown)
+}
+
+func TestTheirNewRowsKeepTheCellsThatSpanThem(t *testing.T) {
+	row := func(merge, left, right string) string {
+		return "<w:tr><w:tc><w:tcPr><w:vMerge" + merge + "/></w:tcPr>" + para(left) + "</w:tc><w:tc>" + para(plain(right)) + "</w:tc></w:tr>"
+	}
+	file := func(rows string) []byte {
+		return bodyFile(para(plain("Fees")) + wrapped("tbl", rows) + para(plain("Signed")))
+	}
+	tax, freight, duty := row(` w:val="restart"`, plain("Buyer pays"), "Tax"), row("", "", "Freight"), row("", "", "Duty")
+	for _, first := range []string{tax + duty, ""} {
+		n := exchange(t, file(first), file(tax+freight+duty))
+		n.decideAll(review.Accepted)
+		n.want("the span", n.paragraph("Buyer pays").Cells[0].RowSpan, 3)
+		n.want("the merged cells of the file", strings.Count(partsOf(t, n.export(true))[mainPart], "<w:vMerge"), 3)
+		at, _ := n.find("Duty")
+		n.operate(operation.Operation{Op: "insert_row", At: at, After: true})
+		n.want("the span above a row of ours", n.paragraph("Buyer pays").Cells[0].RowSpan, 3)
 	}
 }

@@ -31,6 +31,10 @@ type talks struct {
 	theirs, sent []byte // the last files
 	importIsOurs bool
 	steps        int
+	said         transcript
+	previewed    TurnPreview // of the last turn
+	turnStep     int         // that sent it
+	previous     []byte      // as a Reply has it, if the test keeps track of that
 }
 
 func (n *talks) read(file []byte) (*Reading, error) {
@@ -45,10 +49,12 @@ func (n *talks) send() []byte {
 		turn.Theirs = func() (*Reading, error) { return n.read(n.theirs) }
 	}
 	var file bytes.Buffer
-	if _, err := Send(context.Background(), &file, n.at(0), turn); err != nil {
+	var err error
+	if n.previewed, err = Send(context.Background(), &file, n.at(0), turn); err != nil {
 		n.Fatal(err)
 	}
 	n.sent = file.Bytes()
+	n.said.addFile(n, fmt.Sprint("sent ", n.steps), n.sent)
 	return n.sent
 }
 
@@ -60,6 +66,9 @@ func (n *talks) compare(file []byte) (text.Edit, ReplyCounts) {
 		returned, failure := n.read(file)
 		return sent, returned, cmp.Or(err, failure)
 	}}
+	if n.previous != nil {
+		reply.TurnStep, reply.Previous = n.turnStep, func() (*Reading, error) { return n.read(n.previous) }
+	}
 	d := n.Docs[0]
 	v := n.version(0, d.Version())
 	p := v.Plan("reply", n.nextKey())
@@ -75,6 +84,7 @@ func (n *talks) compare(file []byte) (text.Edit, ReplyCounts) {
 func (n *talks) receive(file []byte) ReplyCounts {
 	n.Helper()
 	before := n.Text(0)
+	n.said.addFile(n, fmt.Sprint("reply ", n.steps+1), file)
 	edit, counts := n.compare(file)
 	n.log(0, edit)
 	n.theirs = file
@@ -101,6 +111,7 @@ func (n *talks) agreed() string {
 	if err := Export(context.Background(), &file, Document{Sheet: n.at(0).Sheet}, Outgoing); err != nil {
 		n.Fatal(err)
 	}
+	n.said.addFile(n, "agreed", file.Bytes())
 	return resolved(n, file.Bytes(), nobody)
 }
 
@@ -149,22 +160,9 @@ func (n *talks) changes() (listed []string) {
 		}
 		listed = append(listed, s.Author.Name+strings.Repeat(" (outdated)", oneIf(s.Outdated))+": "+cmp.Or(n.inPart(s), words))
 	}
+	quoted := fmt.Sprintf("listed: %q", listed)
+	n.said = append(n.said, func() string { return quoted })
 	return listed
-}
-
-// hasMovedTheirs is true if we have moved words with an insertion of theirs among them. No file that keeps both laws can show that.
-func (n *talks) hasMovedTheirs() bool {
-	sent, _ := n.read(n.sent)
-	missing := 0
-	for _, s := range review.OutgoingSuggestions(n.at(0).Suggestions) {
-		for _, c := range s.Changes() {
-			missing += len(c.New)
-		}
-	}
-	for _, a := range sent.draft(alphabet{}, func(string, tracking) bool { return false }).atoms {
-		missing -= len(a.key) * oneIf(a.inserted != nil && them(a.inserted.author) && []rune(a.key)[0] < firstLetter)
-	}
-	return missing > 0
 }
 
 // edit makes some random edits of ours, but puts no table within another: Word needs a paragraph behind that, whatever is decided.
@@ -193,6 +191,7 @@ func TestTheLawsOfANegotiationHoldOverFiveRounds(t *testing.T) {
 
 func playFiveRounds(t *testing.T, file []byte, r *rand.Rand) {
 	n := &talks{opened: open(t, file), theirs: file}
+	defer n.said.logIfFailed(t)
 	if r.IntN(3) == 0 {
 		n.theirs, n.importIsOurs = nil, true
 		n.decideAll(review.Rejected)
@@ -200,7 +199,7 @@ func playFiveRounds(t *testing.T, file []byte, r *rand.Rand) {
 	for range 5 {
 		n.edit(r, r.IntN(8))
 		other := counterpartyWith(t, n.sendLawfully(), r)
-		if r.IntN(3) == 0 && !n.hasMovedTheirs() {
+		if r.IntN(3) == 0 && len(n.previewed.Displaced()) == 0 { // Such a turn is refused, unless it is forced.
 			pending := slices.DeleteFunc(n.changes(), func(s string) bool { return strings.Contains(s, "(outdated)") })
 			counts := n.receive(n.sent)
 			n.wantSame("the list after the same file came back", strings.Join(n.changes(), "\n"), strings.Join(pending, "\n"))

@@ -5,6 +5,7 @@ package grid
 import (
 	"math"
 	"slices"
+	"strconv"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
 )
@@ -29,6 +30,7 @@ const (
 	RowEnd       = "end"     // the column after the last, if it leaves some empty after
 	CellShade    = "shade"
 	CellMerged   = "merged" // "true" if it continues the cell above
+	CellID       = "cell"   // that of the new cell which another file had just so. Any other new one is only modelled on that
 )
 
 // Container is one step of a paragraph's path.
@@ -151,7 +153,7 @@ func (defs definitions) layOut(table *Block) {
 		for _, cell := range row.Parts() {
 			top := above[cell.Column]
 			cell.shade = defs(cell.Def)[CellShade]
-			cell.Covered = !cell.Unmerged && top != nil && top.Span == cell.Span && !top.IsNew() && !cell.IsNew() && defs(cell.Def)[CellMerged] != ""
+			cell.Covered = !cell.Unmerged && top != nil && top.Span == cell.Span && defs.isFromFile(top) && defs.isFromFile(cell) && defs(cell.Def)[CellMerged] != ""
 			if !cell.Covered {
 				top = cell
 			}
@@ -160,6 +162,10 @@ func (defs definitions) layOut(table *Block) {
 		}
 		above = reaching
 	}
+}
+
+func (defs definitions) isFromFile(cell *Block) bool {
+	return !cell.IsNew() || defs(cell.Def)[CellID] == strconv.FormatUint(cell.ID, 10)
 }
 
 // linesOf gives a row's cells lines that rise, even if concurrent edits have left them in another order.

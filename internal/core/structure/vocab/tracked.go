@@ -79,18 +79,14 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	for _, id := range t.Removed {
 		gone[id] = true
 	}
-	objects := p.Objects(from, to)
-	isDisordered := HasFallingOrders(objects)
-	objects = slices.DeleteFunc(objects, func(o sheet.Object) bool {
+	objects := slices.DeleteFunc(p.Objects(from, to), func(o sheet.Object) bool {
 		if content := p.Content(o.ID); content.Get(KindKey) == Bookmark && from <= o.Char() && o.Char() < lastEnd {
 			// One at the very start may be that of a paragraph whose insertion is still pending.
 			gone[o.ID] = gone[o.ID] || o.At > from || p.ParagraphAt(from).Has(sheet.ID(content.Get(ParagraphKey)))
 		}
 		return gone[o.ID]
 	})
-	if isDisordered {
-		keepAhead(objects, from, t.Order)
-	}
+	keepAhead(objects, to, t.Order)
 	reworded := rewordedReferences(p.Sheet, p.Sheet, from, to)
 	p.Replace(from, to, sheet.Slice{})
 	insertAmong(p, from, objects, t)
@@ -114,21 +110,10 @@ func (t Tracked) Accept(p *sheet.Plan, from, to int) {
 	}
 }
 
-// HasFallingOrders reports whether some objects, which are in the text's order, could change places if they came to one offset.
-// Those of one file never do.
-func HasFallingOrders(objects []sheet.Object) bool {
-	for i := 1; i < len(objects); i++ {
-		if objects[i-1].At < objects[i].At && objects[i-1].Order >= objects[i].Order {
-			return true
-		}
-	}
-	return false
-}
-
-// keepAhead ranks the objects that lie at an offset below an Order, and below all the others.
+// keepAhead ranks the objects that lie before an offset below an Order, and below all that follow them. A file shows them before the new words.
 func keepAhead(objects []sheet.Object, at, order int) {
 	for i, o := range slices.Backward(objects) {
-		if o.At == at {
+		if o.At < at {
 			objects[i].Order = min(o.Order, order-1)
 		}
 		order = min(order, objects[i].Order)

@@ -1,0 +1,164 @@
+package docx
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+// A pending change is recorded again if what it leans on has changed, such as its neighbours or its cell. It is still the same change,
+// so it keeps its extent, its ID, its author and its date.
+
+// pendingParts cuts some pending hunks wherever another suggestion begins. A file shows no such cut between two of one author and date.
+func pendingParts(hunks []collate.Hunk, all []trackedChange, atoms []atom) (parts []trackedChange) {
+	for _, p := range hunks {
+		at, whole := collate.Hunk{Old: collate.Span{To: p.Old.From}, New: collate.Span{To: p.New.From}}, all[p.By-1]
+		for _, a := range atoms[whole.first:whole.end] {
+			if isAgreed(a.tracking) == isProposed(a.tracking) {
+				continue
+			}
+			by, side := a.deleted, &at.Old
+			if at.Old.From, at.New.From = at.Old.To, at.New.To; by == nil {
+				by, side = a.inserted, &at.New
+			}
+			side.To += len(a.key)
+			if last := len(parts) - 1; last >= 0 && parts[last].by == by && parts[last].Old.To == at.Old.From {
+				parts[last].Old.To, parts[last].New.To = at.Old.To, at.New.To
+			} else {
+				parts = append(parts, trackedChange{Hunk: at, by: by})
+			}
+		}
+	}
+	return parts
+}
+
+// cutAsPending is for a cluster whose pending changes give the words of their wording. It has those wanted, unless they keep an end that lies in another cell there.
+func (r *receiver) cutAsPending(c *cluster, parts []trackedChange) (isCut bool) {
+	within, first := c.within(), c.wanted[0]
+	shift := first.New.From - first.Old.From // from the agreed view to their wording
+	result := collate.Apply(r.agreed.Words, r.wording.Words, within, c.wanted)
+	if within.From+shift < 0 || !strings.HasPrefix(r.wording.Words[within.From+shift:], result) {
+		return false
+	}
+	keepsCells := func(kept collate.Span) bool {
+		for a, s := range r.agreed.within(kept) {
+			if a.key == "\n" && !r.translator.isSameCell(r.wording.cellAt(s.From+shift), r.agreed.cellAt(s.From)) {
+				return false
+			}
+		}
+		return true
+	}
+	var cut []collate.Hunk
+	goesOn := map[collate.Hunk]bool{}
+	for i, p := range parts {
+		if !keepsCells(collate.Span{From: within.From, To: p.Old.From}) {
+			return false
+		}
+		h := collate.Hunk{Old: p.Old, New: collate.Span{From: p.Old.From + shift, To: p.Old.From + shift + p.New.Len()}}
+		if k := slices.IndexFunc(c.wanted, func(w collate.Hunk) bool { return w.Old.To >= h.Old.To && w.New.To >= h.New.To }); k >= 0 {
+			h.By = c.wanted[k].By
+		}
+		cut, goesOn[h] = append(cut, h), i > 0 && parts[i-1].by == p.by && parts[i-1].New.Len() == 0
+		within.From, shift = p.Old.To, h.New.To-p.Old.To
+	}
+	if isCut = keepsCells(within); isCut {
+		c.wanted, c.goesOn = cut, goesOn
+	}
+	return isCut
+}
+
+// joinAroundEnds is for pending paragraphs that went out tracked by the end before them, since Word keeps a cell's last.
+// They lie on one side of that end, and what is wanted on the other.
+func (r *receiver) joinAroundEnds(all []*cluster, proposed *view, landmarks func() map[string]*landmark) (joined []*cluster) {
+	for _, c := range all {
+		last := len(joined) - 1
+		if last >= 0 && joined[last].To+1 == c.From && !c.isAsItWas && !joined[last].isAsItWas && r.doc.Sheet.Text(c.From-1, c.From) == "\n" {
+			above := joined[last]
+			both := &cluster{Range: review.Range{From: above.From, To: c.To}, pending: slices.Concat(above.pending, c.pending), wanted: slices.Concat(above.wanted, c.wanted)}
+			if len(both.wanted) > 0 && len(above.revised)+len(c.revised) == 0 && r.hasSameResult(both, proposed) && !r.hasSameResult(c, proposed) {
+				both.isAsItWas = r.hasSameCells(both, proposed) && r.liesAlike(both, proposed) && !r.gainsBookmark(both, landmarks)
+				if above.isShifted, c.isShifted = true, true; both.isAsItWas {
+					joined[last] = both
+					continue
+				}
+			}
+		}
+		joined = append(joined, c)
+	}
+	return joined
+}
+
+// liesAlike is for a cluster that has the same words either way. It reports whether they look alike, and lie in the same cells.
+func (r *receiver) liesAlike(c *cluster, proposed *view) bool {
+	within := c.within()
+	result := collate.Apply(r.agreed.Words, proposed.Words, within, c.pending)
+	was, is := c.pending[0].New.From-(c.pending[0].Old.From-within.From), c.wanted[0].New.From-(c.wanted[0].Old.From-within.From)
+	if is < 0 || !strings.HasPrefix(r.wording.Words[is:], result) {
+		return false
+	}
+	var ourAbove, theirAbove []grid.Container
+	for i, char := range result {
+		if char != '\n' {
+			continue
+		}
+		ours, theirs := proposed.cellAt(was+i), r.wording.cellAt(is+i)
+		if len(ours) != len(theirs) || sharedDepth(ourAbove, ours) != sharedDepth(theirAbove, theirs) {
+			return false
+		}
+		ourAbove, theirAbove = ours, theirs
+	}
+	_, isRevised := r.revisionOfWords(proposed, collate.Span{From: was, To: was + len(result)}, collate.Span{From: is, To: is + len(result)})
+	return !isRevised
+}
+
+// A likeness is what a person knows a change by. A paragraph may come by its own end, or by that of the one before.
+type likeness struct {
+	old, new, objects string
+	ends              int
+}
+
+func likenessOf(old, new, reason string) likeness {
+	if old+new == "" {
+		return likeness{objects: strings.TrimSuffix(reason, "\n"+recut)}
+	}
+	return likeness{old: strings.Trim(old, "\n"), new: strings.Trim(new, "\n"), ends: strings.Count(new, "\n") - strings.Count(old, "\n")}
+}
+
+// keepIdentities gives each change that of a like one which is going, and lay in the same place, or else was by the same author and lay beside it.
+func (r *receiver) keepIdentities(changes []*change, near []*review.Suggestion) {
+	going := map[likeness][]*review.Suggestion{}
+	for _, s := range near {
+		if len(s.Guards) == 1 && s.On == "" && !r.stays[s] && !r.isRecordedAgain[s] {
+			own := append(s.Changes(), review.Change{})[0]
+			if like := likenessOf(own.Old, own.New, s.Reason); s.IsFromReply() || own.Old+own.New != "" && !strings.Contains(own.Old+own.New, "\n") { // See revision.isLater.
+				going[like] = append(going[like], s)
+			}
+		}
+	}
+	for _, isExact := range []bool{true, false} {
+		changes = slices.DeleteFunc(changes, func(made *change) bool {
+			s, alike := made.suggestion, going[likenessOf(made.words, made.tracked.Inserted.Text, made.reason)]
+			i := slices.IndexFunc(alike, func(was *review.Suggestion) bool {
+				return !r.isRecordedAgain[was] && (was.Guards[0].From+was.Guards[0].Offset == made.From || !isExact && was.Author.Name == s.Author.Name)
+			})
+			if i < 0 {
+				return false
+			}
+			r.recordAgain(alike[i], s)
+			return true
+		})
+	}
+}
+
+func (r *receiver) recordAgain(was, as *review.Suggestion) {
+	as.ID, as.Author, as.UnixMS, as.Extra, r.isRecordedAgain[was] = was.ID, was.Author, was.UnixMS, extra{}.encode(), true
+	if was.IsUntracked() {
+		as.Extra = review.UntrackedMark
+	}
+}
+
+// recut is the reason of a change that could keep no identity.
+const recut = "Takes the place of their earlier changes here, since we have changed the table around them."

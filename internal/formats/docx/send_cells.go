@@ -1,0 +1,162 @@
+package docx
+
+import (
+	"slices"
+	"strings"
+
+	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/formats/collate"
+)
+
+// Here a paragraph's end says which cell it is in, so words go wherever the next end is. Word keeps the last end of a cell, and joins no words
+// across the edge of a cell or a table. So a turn's lines are fitted to those rules, and then checked against the laws.
+
+func (s *sending) ourWay(t tracking) bool { return accepting(s.isOurs)(t) }
+
+func (s *sending) theirWay(t tracking) bool {
+	return accepting(func(author string) bool { return !s.isOurs(author) })(t)
+}
+
+func isSameCell(a, b *line) bool {
+	return slices.Equal(withoutWrappers(a.path), withoutWrappers(b.path))
+}
+
+// fitToWord changes nothing of what either side's way reads.
+func (s *sending) fitToWord(lines []line) []line {
+	lines = s.shareLastEnds(lines)
+	keepOutOfCells(lines, s.ourWay, tracking{inserted: s.as})
+	keepOutOfCells(lines, s.theirWay, tracking{deleted: s.as})
+	return lines
+}
+
+// shareLastEnds gives each cell that both ways have one untracked last end, in the place of the last that each way had.
+func (s *sending) shareLastEnds(lines []line) []line {
+	isJoined := map[int]bool{}
+	for i, ours, theirs := 0, -1, -1; i < len(lines); i++ {
+		l := &lines[i]
+		if s.ourWay(l.mark) {
+			ours = i
+		}
+		if s.theirWay(l.mark) {
+			theirs = i
+		}
+		if i+1 < len(lines) && isSameCell(l, &lines[i+1]) {
+			continue
+		}
+		depth := len(withoutWrappers(l.path))
+		endsCell := depth > 0 && (i+1 == len(lines) || sharedDepth(l.path, lines[i+1].path) < depth)
+		if other := min(ours, theirs); endsCell && 0 <= other && other < i {
+			isJoined[other] = lines[other].mark != tracking{}
+			lines[other].mark, l.mark = l.mark, tracking{}
+		}
+		ours, theirs = -1, -1
+	}
+	left := lines[:0]
+	for i, l := range lines {
+		if isJoined[i] {
+			lines[i+1].pieces = append(l.pieces, lines[i+1].pieces...)
+		} else {
+			left = append(left, l)
+		}
+	}
+	return left
+}
+
+// keepOutOfCells is for the words that stay one way, while all the ends behind them go as far as the edge of a cell or a table.
+// They move to the next line that stays, by a change of ours if they had none.
+func keepOutOfCells(lines []line, stays func(tracking) bool, moved tracking) {
+	hasEnd, isLast := make([]bool, len(lines)), true
+	for i, l := range slices.Backward(lines) {
+		hasEnd[i] = stays(l.mark) || isLast || hasEnd[i+1] && isSameCell(&l, &lines[i+1])
+		isLast = isLast && !stays(l.mark)
+	}
+	var carried []piece
+	for i, l := range lines {
+		if hasEnd[i] {
+			if len(carried) > 0 {
+				lines[i].pieces, carried = append(carried, l.pieces...), nil
+			}
+			continue
+		}
+		for j, p := range l.pieces {
+			if !p.isShown() || p.isUnseen || !stays(p.tracking) {
+				continue
+			}
+			if l.pieces[j].tracking = (tracking{moved.deleted, moved.inserted}); p.tracking == (tracking{}) {
+				p.tracking = moved
+			} else {
+				l.pieces[j] = piece{}
+			}
+			carried = append(carried, p)
+		}
+	}
+}
+
+// fitted also finds the places where the file would break a law: our way must give the agreed text, their way their wording,
+// and accepting everything what accepting their pending changes gives here.
+func (t *tracker) fitted(lines []line, letters alphabet) []line {
+	isPendingEnd := func(l line) bool { return l.mark != tracking{} }
+	if !slices.ContainsFunc(t.ours.lines, isPendingEnd) || !slices.ContainsFunc(lines, func(l line) bool { return len(l.path) > 0 }) {
+		return t.fitToWord(lines)
+	}
+	draftOf := func(lines []line) *draft {
+		return newDraft(t.doc, t.file, lines, letters, inOurObjects(t.ImportIsOurs), func(string, tracking) bool { return false })
+	}
+	none := func(collate.Span) bool { return false }
+	accepted := draftOf(lines).view(isProposed).outline(none)
+	lines = t.fitToWord(lines)
+	written := draftOf(inWrittenCells(lines))
+	check := func(way func(tracking) bool, wanted outline) {
+		v := written.view(way)
+		for _, s := range append(v.outline(none).differences(wanted), v.crossings()...) {
+			t.unlawful = append(t.unlawful, t.agreedAround(v, s))
+		}
+	}
+	check(t.ourWay, t.ours.view(isAgreed).outline(none))
+	check(t.theirWay, t.theirWording.outline(func(s collate.Span) bool { return slices.Contains(t.fillers, s) }))
+	check(isProposed, accepted)
+	return lines
+}
+
+// crossings are the places where a paragraph goes on beyond the edge of a cell or a table.
+func (v *view) crossings() (places []collate.Span) {
+	for i := 1; i < len(v.shown); i++ {
+		before, a := v.atoms[v.shown[i-1]], v.atoms[v.shown[i]]
+		if before.key != "\n" && slices.ContainsFunc(v.lines[before.line:a.line], func(l line) bool { return !isSameCell(&l, v.lineOf(&a)) }) {
+			places = append(places, collate.Span{From: v.starts[i], To: v.starts[i]})
+		}
+	}
+	return places
+}
+
+// agreedAround gives the agreed text between the atoms on either side of a span.
+func (t *tracker) agreedAround(v *view, s collate.Span) review.Range {
+	around := review.Range{To: t.doc.Sheet.Len()}
+	offset := func(a atom) int { // It is 0 for their deleted words.
+		if p := v.pieceOf(&a); p != nil {
+			return p.at
+		}
+		return v.lineOf(&a).end
+	}
+	if s.From > 0 {
+		for i := v.shown[v.indexAt(s.From-1)]; i >= 0 && around.From == 0; i-- {
+			around.From = t.weave.agreedOffset(offset(v.atoms[i]))
+		}
+	}
+	if s.To < len(v.Words) {
+		rest := v.atoms[v.shown[v.indexAt(s.To)]:]
+		if i := slices.IndexFunc(rest, func(a atom) bool { return offset(a) > 0 }); i >= 0 {
+			around.To = t.weave.agreedOffset(offset(rest[i]))
+		}
+	}
+	return around
+}
+
+// isUnlawful is true of a change that adds or removes paragraphs in such a place.
+func (s *sending) isUnlawful(change *review.Suggestion) bool {
+	return change.Part() == nil && slices.ContainsFunc(change.Changes(), func(c review.Change) bool {
+		end := c.At + len([]rune(c.Old))
+		return (strings.Contains(c.Old+c.New, "\n") || end == s.doc.Sheet.Len()) &&
+			slices.ContainsFunc(s.unlawful, func(r review.Range) bool { return c.At <= r.To && r.From <= end })
+	})
+}
