@@ -181,7 +181,7 @@ The *testers*, *reviewers* and *independent checks* in these entries were models
 - [A 16 MiB paste](speed-paste.md): its patches go ahead of its entry, a long copy stops the collector, and 500,000 patches rebuild the tree once.
   **Partly replaced:** stubs in the log, by [payloads that are chunks](chunks.md).
 - [Overload](speed-overload.md): shed on the backlog of unapplied entries, and ration heavy edits.
-- [Admission](admission.md): windows that follow the measured wait replace those counts, and the lightest writer goes first. **Taken back.**
+- [Admission](admission.md): windows that follow the measured wait, and the lightest writer goes first. **Taken back,** for [windows that follow the rate](bugs/in-0.3/K27.md).
   **Partly replaced:** the ration of heavy edits, by [merging in jobs](documents-apart.md).
 - [Taking the figures again](figures.md): what neighbours and short windows had hidden, and two collapses at Hot. *Record.*
 - [The collapse at Hot](hot-collapse.md): a client port that filled up, a sweep that tipped the balance, and retries that made each edit dearer.

@@ -154,10 +154,21 @@ func (s *Set) IsCatchingUp(d *Document) bool { return d.inJob && d.text == nil |
 // Shown is the least version that a read may give, so that a client sees what it has been told is there.
 func (d *Document) Shown() mesh.Vector { return d.shown }
 
-// Backlogged reports whether edits come faster than they can be merged, so that this site should admit none.
+// Backlogged reports whether edits come faster than they can be merged.
 func (s *Set) Backlogged(d *Document) bool {
-	return d.IsResident() && (len(d.queue) > s.tuning.MaxBacklog || time.Duration(len(d.queue))*d.pace > time.Second)
+	return d.IsResident() && len(d.queue) > s.tuning.MaxBacklog || d.MergeBacklog() > time.Second
 }
+
+// MergeBacklog is how long its queued edits should take to merge, if its text is resident.
+func (d *Document) MergeBacklog() time.Duration {
+	if !d.IsResident() {
+		return 0
+	}
+	return time.Duration(len(d.queue)) * d.pace
+}
+
+// CanMergeNow reports whether its text is in memory, and no job has it.
+func (d *Document) CanMergeNow() bool { return d.text != nil }
 
 // FreshAt is when the merged text was last known to hold every acknowledged edit, given that of the applied entries.
 func (d *Document) FreshAt(applied mesh.Instant) mesh.Instant {

@@ -36,7 +36,7 @@ type Tuning struct {
 	GrowthEdits uint64        // between two reports by TakeGrown
 	ShortEdits  uint64        // a history of fewer small edits is not reported, since it is quick to replay whole
 	PageRecords int           // in one page of a listing. A shard with fewer has no partial snapshots.
-	MaxBacklog  int           // of edits waiting to be merged, before the document takes no more from this site
+	MaxBacklog  int           // of edits waiting to be merged, from which the document is catching up
 }
 
 // Config is what a Set is opened with.

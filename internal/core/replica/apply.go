@@ -30,6 +30,7 @@ func (r *Replica) apply() {
 			}
 		}
 	}
+	r.out.Applied += r.config.Tuning.ApplyBatch - budget
 	if budget == 0 {
 		r.out.Wake = 0
 	}
@@ -63,12 +64,6 @@ func (r *Replica) applyNext(site mesh.Site) bool {
 	}
 	r.service.Applied(e)
 	return true
-}
-
-// overloaded reports whether committed entries arrive faster than they can be applied. Every site
-// applies all of them, so each can tell from its own backlog that all must admit fewer.
-func (r *Replica) overloaded() bool {
-	return r.backlog() > r.config.Tuning.MaxBacklog && r.writable()
 }
 
 // backlog counts the entries that are committed and not yet applied.

@@ -64,8 +64,8 @@ type Ready struct {
 	Lagging []Lag
 	Answers []Answer
 	Asks    []pool.Ask
-	// Overloaded means that any Edit would be refused as overloaded, so the caller may spare the replica the trouble.
-	Overloaded bool
+	// Applied counts the entries, of any site, that this step applied.
+	Applied int
 	// Probe asks for the other sites to be probed now, ahead of the usual beat.
 	Probe bool
 	// Asleep means that the replica has nothing to do, and takes most answers to probes without a step: see Reassure.

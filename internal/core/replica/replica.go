@@ -352,7 +352,6 @@ func (r *Replica) report() {
 	r.state.Docs.Lagging(func(d *document.Document) {
 		r.out.Lagging = append(r.out.Lagging, Lag{d.Name(), d.FreshAt(r.out.FreshAt)})
 	})
-	r.out.Overloaded = r.overloaded()
 	if until, deferred := r.sender.Deferred(); deferred {
 		r.out.Wake = min(r.out.Wake, until.Sub(r.clock.Now))
 	}

@@ -67,7 +67,6 @@ func (l serviceLog) SpeculationCovers(op pool.Op) bool {
 	return l.r.speculation.covers(l.r.state.Account, op)
 }
 func (l serviceLog) Append(e *entry.Entry)          { l.r.append(e) }
-func (l serviceLog) Overloaded() bool               { return l.r.overloaded() }
 func (l serviceLog) Crowded() bool                  { return l.r.crowded() }
 func (l serviceLog) Slow() mesh.SiteSet             { return l.Heard() &^ l.r.health.UpAnywhere() }
 func (l serviceLog) Heard() mesh.SiteSet            { return l.r.health.Heard() }

@@ -58,7 +58,7 @@ var (
 // try admits an edit. The order matters: a retry is recognised before anything can refuse it for good.
 func (edit *Edit) try(s *Service, c *call) *problem.Error {
 	log := s.config.Log
-	if log.Overloaded() {
+	if c.isAbandoned() {
 		return s.refuse(c, ErrOverloaded)
 	}
 	if s.travelling(c) {
@@ -229,7 +229,7 @@ func (s *Service) checkFit(c *call, d *document.Document, edit *Edit, base docum
 		return false, s.refuseOnceFresh(c, errUnmade) // Another site may have been able to make it.
 	case !c.large.pushed() && !c.planning.long && s.config.Resources.Overdrawn(edit.payer(), s.now()):
 		return false, s.refuse(c, errOverdrawn)
-	case s.state.Docs.Backlogged(d):
+	case d.MergeBacklog() > s.config.Patience:
 		return false, s.refuse(c, errBacklogged)
 	}
 	if why := s.checkDisk(c, edit.payer()); why != nil {

@@ -36,8 +36,6 @@ func (im *Import) try(s *Service, c *call) *problem.Error {
 	}
 	exists := s.state.Docs.Get(im.Doc) != nil
 	switch {
-	case log.Overloaded():
-		return s.refuse(c, ErrOverloaded)
 	case s.travelling(c):
 		return errTravelling
 	case s.state.Docs.Erased(im.Doc):

@@ -47,6 +47,9 @@ func (s *Service) Applied(e *entry.Entry) {
 		if s.appliedEdit(e); e.Edit.Asks {
 			s.noteArrival(e)
 		}
+		if c != nil && !s.state.Docs.Get(e.Doc).CanMergeNow() {
+			c.noteAwaited(Document)
+		}
 	case e.Kind == entry.Nominate:
 		s.term.nominee = e.Members.Without(s.config.Site)
 	case e.Kind == entry.Appoint:

@@ -58,6 +58,8 @@ type Edit struct {
 	Digest string
 	// Names is the IDs of the suggestions that a revert is about to make. It is refused if any is in use.
 	Names []string
+	// Connection is a hash of the one that it came by. Under overload it tells apart the senders of IDs that name no writer.
+	Connection uint32
 }
 
 // Unmade is the one patch of an edit whose body could not be made, and that is sent only to be recognised as a retry.

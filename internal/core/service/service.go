@@ -43,8 +43,6 @@ type Log interface {
 	Awaits(such func(*entry.Entry) bool) bool
 	// AppendDecision is Append for the decider's answer to a request. Other sites may acknowledge it as soon as they have applied it.
 	AppendDecision(*entry.Entry)
-	// Overloaded reports whether committed entries arrive faster than they can be applied.
-	Overloaded() bool
 	// Crowded reports whether the node's logs have used up their memory, and this one is among the causes.
 	Crowded() bool
 
@@ -147,6 +145,7 @@ type call struct {
 	unpaid   bool // it has had to wait for tokens
 	admitted bool // its document's rate limit has counted it
 	done     bool
+	awaited  Awaited // as its Caller was last told
 
 	awaitsTerm bool   // it has had to wait for this site to become the decider
 	nonce      uint64 // in the ID of a change of a setting
@@ -320,6 +319,7 @@ func (s *Service) try(c *call) {
 	} else if why != nil {
 		s.waiting = append(s.waiting, c)
 	}
+	c.noteAwaited(awaitedFor(why))
 }
 
 // refuseForNow answers for a replica that does not serve yet. The client will be back, so its text need not wait until then to be hurried.

@@ -51,7 +51,6 @@ func (r *rig) Append(e *entry.Entry)                 { r.appended = append(r.app
 func (r *rig) AppendDecision(e *entry.Entry)         { r.Append(e) }
 func (r *rig) MuchNearer(_, _ mesh.Site) bool        { return false }
 func (r *rig) MayAcknowledgeDecisions() bool         { return !r.replaced }
-func (r *rig) Overloaded() bool                      { return false }
 func (r *rig) Crowded() bool                         { return false }
 func (r *rig) HasRecentNews() bool                   { return true }
 func (r *rig) SureAfter(mesh.Instant) bool           { return true }

@@ -122,7 +122,7 @@ func (who caller) newEdit(doc string, t editTerms) (docs.Edit, error) {
 	if err != nil {
 		return docs.Edit{}, err
 	}
-	return docs.Edit{Doc: doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author, Reason: t.Reason}, nil
+	return docs.Edit{Doc: doc, ID: t.ID, Base: t.Base, Tokens: t.Tokens, Hold: t.Reservation, Author: author, Reason: t.Reason, Connection: who.connection}, nil
 }
 
 var ackBuffers = sync.Pool{New: func() any { return new([512]byte) }}

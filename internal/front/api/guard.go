@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"net/http"
 	"slices"
 	"strings"
@@ -80,6 +81,13 @@ var errNotNew = problem.New(problem.Forbidden, "this node cannot tell which cred
 type caller struct {
 	credential *auth.Credential
 	access     *access.Table
+	connection uint32 // a hash of its address and port
+}
+
+var connectionSeed = maphash.MakeSeed()
+
+func connectionOf(r *http.Request) uint32 {
+	return uint32(maphash.String(connectionSeed, r.RemoteAddr))
 }
 
 // enter finds the caller and counts the request against its bounds. Unless it fails, call leave.
@@ -107,7 +115,7 @@ func (s *server) enter(r *http.Request, needs right) (caller, error) {
 	if credential.FirstUse() {
 		s.audit.Add((&call{r: r, issued: credential}).record("first_use"))
 	}
-	return caller{credential, s.policy.Access()}, credential.Enter()
+	return caller{credential: credential, access: s.policy.Access()}, credential.Enter()
 }
 
 // verify wants a fresh list before it says that there was no such revocation as a credential claims to follow.

@@ -54,6 +54,7 @@ func (s *server) handler(route route) http.HandlerFunc {
 			return err
 		}
 		defer c.leave()
+		c.who.connection = connectionOf(c.r)
 		if hasDoc {
 			c.doc = c.r.PathValue("doc")
 			if err := checkName("document", c.doc); err != nil {

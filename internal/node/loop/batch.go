@@ -23,14 +23,12 @@ func (h *Host) CallAll(requests []replica.Request) []Answer {
 	for i, request := range requests {
 		c := &all[i]
 		c.request, c.batch = request, b
-		if why := h.admit(request); why != nil {
-			c.refuse(why)
-		} else {
+		if h.admit(c) {
 			admitted = append(admitted, c)
 		}
 	}
-	if len(admitted) > 0 {
-		h.putAll(admitted)
+	h.putAll(admitted)
+	if b.unanswered.Load() > 0 {
 		select {
 		case <-b.done:
 		case <-time.After(patience):
@@ -42,6 +40,7 @@ func (h *Host) CallAll(requests []replica.Request) []Answer {
 		if all[i].answered.Load() {
 			answers[i] = all[i].answer
 		} else {
+			all[i].gone.Store(true)
 			answers[i].Err = errStuck
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/node/admission"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
@@ -32,6 +33,9 @@ type call struct {
 	answer       Answer
 	done         chan struct{}
 	timer        *time.Timer
+	host         *Host
+	ticket       admission.Ticket // of an edit
+	gone         atomic.Bool      // its caller has stopped waiting
 
 	// A call of a batch has these in place of done and timer.
 	batch    *batch
@@ -44,36 +48,25 @@ var calls = sync.Pool{New: func() any {
 
 // Call submits a request, and waits for its answer.
 func (h *Host) Call(ctx context.Context, request replica.Request) (Answer, error) {
-	if why := h.admit(request); why != nil {
-		return Answer{}, why
-	}
 	return h.call(ctx, request, nil)
-}
-
-// admit refuses a request that should not reach the loop.
-func (h *Host) admit(request replica.Request) *problem.Error {
-	if guarded, ok := request.(*replica.Guarded); ok {
-		request = guarded.Request
-	}
-	if _, edit := request.(*replica.Edit); edit && h.overloaded.Load() {
-		return errBusy // Clients that retry at once must not take the time that would end the backlog.
-	}
-	return nil
 }
 
 func (h *Host) call(ctx context.Context, request replica.Request, subscription *Subscription) (Answer, error) {
 	c := calls.Get().(*call)
 	c.request, c.subscription = request, subscription
-	if err := h.put(input{call: c}); err != nil {
-		c.recycle()
-		return Answer{}, err
+	if h.admit(c) {
+		if why := c.Admitted(); why != nil {
+			c.refuse(why)
+		}
 	}
 	c.timer.Reset(patience)
 	select {
 	case <-c.done:
 	case <-c.timer.C:
+		c.gone.Store(true)
 		return Answer{}, errStuck // The replica still has the call, so it is not reused.
 	case <-ctx.Done():
+		c.gone.Store(true)
 		return Answer{}, ctx.Err()
 	}
 	answer := c.answer
@@ -87,12 +80,13 @@ func (h *Host) call(ctx context.Context, request replica.Request, subscription *
 func (c *call) recycle() {
 	c.timer.Stop()
 	c.request, c.subscription, c.answer = nil, nil, Answer{}
+	c.host, c.ticket = nil, admission.Ticket{}
 	calls.Put(c)
 }
 
 func (c *call) refuse(why *problem.Error) {
-	c.answer.Err = why
-	c.finish()
+	c.host.runner.gates.Leave(&c.ticket, false)
+	c.Refused(why)
 }
 
 // manyAnswers are worth another goroutine: waking a caller costs a tenth of merging its edit.
@@ -104,6 +98,7 @@ func (o *owner) answer(answers []replica.Answer) {
 		a := &answers[i]
 		c := a.Tag.(*call)
 		o.forget(c)
+		o.host.runner.gates.Leave(&c.ticket, a.Err == nil && a.Logged)
 		if c.subscription != nil && a.Err == nil {
 			o.attach(c.subscription, a)
 		}

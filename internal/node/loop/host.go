@@ -10,6 +10,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Surroundings is a replica's way to the other replicas. The loop calls its functions, so they must not block.
@@ -42,14 +43,13 @@ type input struct {
 
 // Host is how other goroutines reach one run of one replica in a Runner. It is safe for concurrent use.
 type Host struct {
-	runner     *Runner
-	owner      *owner
-	wake       func()        // the event that tells the loop of input
-	left       chan struct{} // closed once the replica has stopped
-	done       chan struct{}
-	freshAt    atomic.Int64
-	condition  atomic.Pointer[replica.Condition]
-	overloaded atomic.Bool
+	runner    *Runner
+	owner     *owner
+	wake      func()        // the event that tells the loop of input
+	left      chan struct{} // closed once the replica has stopped
+	done      chan struct{}
+	freshAt   atomic.Int64
+	condition atomic.Pointer[replica.Condition]
 
 	mu                  sync.Mutex
 	inbox               []input
@@ -145,7 +145,7 @@ func (h *Host) close(why error) {
 	}
 }
 
-func (h *Host) put(in input) error {
+func (h *Host) put(in input) *problem.Error {
 	h.mu.Lock()
 	// Votes and small entries are not dropped for the sake of a large message ahead of them.
 	noRoom := h.runner.messages.Full() && (len(in.message) > smallMessage || len(h.inbox) >= maxQueued)
@@ -257,7 +257,7 @@ func (o *owner) Publish(ready *replica.Ready) {
 	o.notify(ready.Jumped, ready.Changes)
 	o.noteLags(ready.Lagging)
 	h.freshAt.Store(int64(ready.FreshAt))
-	h.overloaded.Store(ready.Overloaded)
+	o.reportWork(ready)
 	o.answer(ready.Answers)
 	for _, ask := range ready.Asks {
 		o.around.Ask(ask)
@@ -277,7 +277,6 @@ func (o *owner) Freshen(at mesh.Instant) { o.host.freshAt.Store(int64(at)) }
 func (o *owner) Stopped(why error) {
 	h := o.host
 	h.close(why)
-	h.overloaded.Store(false)
 	if o.replica != nil {
 		_ = catch(o.replica.Close) // If it has panicked once, it may again.
 	}

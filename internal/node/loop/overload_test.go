@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -18,10 +17,11 @@ import (
 // ceiling is how many edits a second a trio can carry.
 const ceiling = int(time.Second / entryTime)
 
-// offer sends so many edits a second to some sites, for twelve seconds.
-// It returns how many of those that it sent in the last four were acknowledged, as a percentage of the ceiling.
+// offer sends so many edits a second to some sites, for 24 seconds.
+// It returns how many of those that it sent in the last 16 were acknowledged, as a percentage of the ceiling.
+// Answers come in lumps of up to a second, so a shorter time would give anything from 70 to 130.
 func offer(t *testing.T, sites []*trioSite, rate int) (percent int) {
-	const settling, measured, burstsASecond = 8, 4, 100
+	const settling, measured, burstsASecond = 8, 16, 100
 	var docs, bases [trioShards]string
 	for shard := range mesh.Shard(trioShards) {
 		for i := 0; docs[shard] == "" || mesh.ShardOf(docs[shard]) != shard; i++ {
@@ -62,23 +62,25 @@ func TestALoadBelowTheCeilingIsAcknowledgedWithOrWithoutTheThirdSite(t *testing.
 	}
 }
 
-// Promise 15. The inboxes hold more than a caller's patience of work, so the loop comes to work only for callers who have gone.
-func TestBugAnOverloadedNodeAcknowledgesAlmostNothing(t *testing.T) {
-	known.Bug(t, "K27", "it acknowledged [0-9]+% of it")
-	withTrio(t, func(t *testing.T, c *trio) {
-		if percent := offer(t, c[:1], 3*ceiling); percent < 80 {
-			t.Errorf("offered three times its ceiling, it acknowledged %d%% of it", percent)
-		}
-	})
+// Promise 15. The inboxes hold more than a caller's patience of work, so without admission the loop comes to work only for callers who have gone.
+func TestAnOverloadedNodeAcknowledgesAboutWhatItCan(t *testing.T) {
+	for _, times := range []int{3, 5} {
+		withTrio(t, func(t *testing.T, c *trio) {
+			if percent := offer(t, c[:1], times*ceiling); percent < 80 {
+				t.Errorf("offered %d times its ceiling, it acknowledged %d%% of it", times, percent)
+			}
+		})
+	}
 }
 
 // Promises 6 and 15.
-func TestBugTwoOverloadedSitesAcknowledgeAlmostNothingWhileTheThirdIsAway(t *testing.T) {
-	known.Bug(t, "K29", "they acknowledged [0-9]+% of it")
-	withTrio(t, func(t *testing.T, c *trio) {
-		c[2].cutOff.Store(true)
-		if percent := offer(t, c[:2], 2*ceiling); percent < 80 {
-			t.Errorf("offered twice their ceiling, they acknowledged %d%% of it", percent)
-		}
-	})
+func TestTwoOverloadedSitesAcknowledgeAboutWhatTheyCanWhileTheThirdIsAway(t *testing.T) {
+	for _, times := range []int{2, 5} {
+		withTrio(t, func(t *testing.T, c *trio) {
+			c[2].cutOff.Store(true)
+			if percent := offer(t, c[:2], times*ceiling); percent < 80 {
+				t.Errorf("offered %d times their ceiling, they acknowledged %d%% of it", times, percent)
+			}
+		})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/admission"
 )
 
 var (
@@ -39,6 +40,7 @@ type Clock interface {
 // Runner gives a Loop a goroutine, a clock and a disk. It is safe for concurrent use.
 type Runner struct {
 	loop     *Loop
+	gates    *admission.Gates
 	messages *capacity.Share
 	wake     chan struct{}
 	closing  chan struct{}
@@ -50,7 +52,7 @@ type Runner struct {
 
 // NewRunner starts a loop with no replicas. The messages that wait for them are counted in a share.
 func NewRunner(disk kv.Disk, clock Clock, messages *capacity.Share) *Runner {
-	r := &Runner{messages: messages, wake: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
+	r := &Runner{gates: admission.New(), messages: messages, wake: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
 	r.loop = New(&environment{clock, r, disk, make(chan func()), coresForJobs()})
 	go r.run()
 	return r

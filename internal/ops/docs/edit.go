@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -40,6 +41,7 @@ type Edit struct {
 	TakesBack    string   // likewise, and is not passed between nodes
 	Digest       string   // of a suggestion or a comment: see service.Edit
 	Names        []string // is not passed between nodes
+	Connection   uint32   // likewise: see service.Edit
 }
 
 // Ack says that an edit is charged and on two sites' disks.
@@ -116,6 +118,18 @@ func (o *Ops) EditHere(ctx context.Context, edit Edit) (Ack, error) {
 		return o.seekInHistory(ctx, edit, err)
 	}
 	return o.ackOf(&a), err
+}
+
+// Shed refuses an edit at once if this node hosts its document, and is too busy for it.
+func (o *Ops) Shed(edit *Edit) error {
+	h, err := o.node.Host(mesh.ShardOf(edit.Doc))
+	if err != nil {
+		return nil
+	}
+	if why := h.Sheds((*replica.Edit)(edit)); why != nil {
+		return why
+	}
+	return nil
 }
 
 // mayBeRetry reports whether the history may show that an edit which was refused is the retry of one that is applied.

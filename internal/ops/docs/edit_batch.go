@@ -28,6 +28,9 @@ func (o *Ops) Edits(ctx context.Context, edits []Edit) ([]Outcome, error) {
 	for i := range edits {
 		outcomes[i].Err = edits[i].ResolveHold()
 		if outcomes[i].Err == nil {
+			outcomes[i].Err = o.Shed(&edits[i])
+		}
+		if outcomes[i].Err == nil {
 			shard := mesh.ShardOf(edits[i].Doc)
 			byShard[shard] = append(byShard[shard], i)
 		}

@@ -131,6 +131,9 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 
 // record makes an edit with no patches, which build completes from the text at its base. The edit must have its Digest.
 func (o *Ops) record(ctx context.Context, edit docs.Edit, build func(*replica.Reading, *docs.Edit) error) (docs.Ack, error) {
+	if err := o.docs.Shed(&edit); err != nil {
+		return docs.Ack{}, err
+	}
 	return o.docs.Write(ctx, edit, func(edit *docs.Edit) error {
 		a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, ForEdit: true})
 		if err != nil {

@@ -1,0 +1,46 @@
+package service
+
+import "quillmesh.dev/quillmesh/internal/problem"
+
+// Caller may be the tag of a request. Its methods must be quick.
+type Caller interface {
+	// Gone reports whether it has stopped waiting. Its edit is then not logged.
+	Gone() bool
+	// Awaits is told whenever the request comes to wait for something else.
+	Awaits(Awaited)
+}
+
+// Awaited is what a request waits for.
+type Awaited uint8
+
+const (
+	Loop      Awaited = iota // its turn, or the commit of its entry
+	Document                 // work on its own document, such as a load or a merge
+	Elsewhere                // what no work here would hasten, such as tokens or news from another site
+)
+
+// awaitedFor takes what a Request's try returned.
+func awaitedFor(why *problem.Error) Awaited {
+	switch why {
+	case nil:
+		return Loop
+	case errLoading, errLookingUp, errTravelling:
+		return Document
+	}
+	return Elsewhere
+}
+
+func (c *call) noteAwaited(awaited Awaited) {
+	if awaited == c.awaited || c.done {
+		return
+	}
+	c.awaited = awaited
+	if caller, ok := c.tag.(Caller); ok {
+		caller.Awaits(awaited)
+	}
+}
+
+func (c *call) isAbandoned() bool {
+	caller, ok := c.tag.(Caller)
+	return ok && caller.Gone()
+}

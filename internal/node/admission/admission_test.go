@@ -1,0 +1,260 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const capacity = 2000
+
+var (
+	named   = Writer{Author: "firm", Name: "heavy", Agent: true}
+	unnamed = Writer{Author: "firm", Agent: true}
+	typist  = writer{Writer: Writer{Author: "firm", Name: "light", Agent: true}, doc: "lease", rate: 30}
+)
+
+// overloads each offer three times the capacity, under the light writer's credential unless they say otherwise.
+var overloads = map[string]struct {
+	merging      string
+	heavy, light writer
+}{
+	"one document":                {"lease", writer{Writer: named, doc: "lease"}, typist},
+	"one document, with retries":  {"lease", writer{Writer: named, doc: "lease", retries: 2}, typist},
+	"many documents":              {"", writer{Writer: named, documents: 15_000}, typist},
+	"many documents, in batches":  {"", writer{Writer: named, documents: 15_000, batch: 49, retries: 2}, typist},
+	"UUIDs in batches":            {"", writer{Writer: unnamed, documents: 15_000, batch: 99}, writer{Writer: unnamed, doc: "lease", rate: 6}},
+	"UUIDs on many connections":   {"", writer{Writer: unnamed, doc: "deed", sockets: 50}, writer{Writer: unnamed, doc: "lease", rate: 30}},
+	"UUIDs of agents, and people": {"lease", writer{Writer: unnamed, doc: "lease", sockets: 50}, writer{Writer: Writer{Author: "firm"}, doc: "lease", rate: 30}},
+	"an author who hides":         {"", writer{Writer: Writer{Author: "mallory"}, documents: 15_000, sockets: 1000}, typist},
+}
+
+// Promise 15.
+func TestOverloadCostsOnlyTheExcess(t *testing.T) {
+	for name, o := range overloads {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newModel(1, capacity)
+				m.merging, o.heavy.rate = o.merging, 3*capacity/float64(1+o.heavy.batch)
+				light := m.crowd(3, o.light)
+				m.run(2 * time.Second)
+				heavy := m.crowd(12, o.heavy)
+				m.run(8 * time.Second)
+				if got := sum(light); got.refused > got.sent/100 {
+					t.Errorf("as it began, the light writers got %+v", got)
+				}
+				m.resetCounts()
+				m.run(10 * time.Second)
+				for _, w := range heavy {
+					w.rate /= 6
+				}
+				taken := sum(m.writers).acknowledged
+				t.Logf("%d%% of the capacity; heavy %+v, light %+v", taken*10/capacity, sum(heavy), sum(light))
+				if taken < 9*capacity {
+					t.Errorf("%d edits were acknowledged in 10 s, of the %d that can be", taken, 10*capacity)
+				}
+				if got := sum(light); got.refused > got.sent/100 || got.longestMS > 500 {
+					t.Errorf("the light writers got %+v", got)
+				}
+				m.run(4 * time.Second)
+				m.resetCounts()
+				m.run(2 * time.Second)
+				m.finish()
+				if got := sum(m.writers); got.acknowledged != got.sent || got.longestMS > 20+3*o.heavy.batch {
+					t.Errorf("four seconds after it, the writers got %+v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestTheModelCollapsesWithoutAdmission(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(1, capacity)
+		for _, s := range m.sites {
+			s.fifo = true
+		}
+		m.crowd(12, writer{Writer: named, doc: "lease", rate: 3 * capacity})
+		m.run(3 * time.Second)
+		m.resetCounts()
+		m.run(8 * time.Second)
+		if got := sum(m.writers); got.acknowledged > 0 {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestNothingIsRefusedUnderTheCeiling(t *testing.T) {
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(seed, capacity)
+			m.merging = []string{"", "lease"}[seed%2]
+			writers := m.crowd(12, writer{Writer: named, doc: "lease", rate: capacity * 0.7})
+			for range 6 {
+				m.run(3 * time.Second)
+				switch s := m.sites[m.IntN(3)]; m.IntN(3) {
+				case 0: // a stall
+					s.capacity = 0
+					m.run(time.Duration(200+m.IntN(700)) * time.Millisecond)
+					s.capacity = capacity
+				case 1: // a burst
+					m.send(writers[m.IntN(len(writers))], capacity*3/4)
+				case 2: // The nearest site fails, or returns.
+					s.roundTripMS = 320 - s.roundTripMS
+				}
+			}
+			m.run(2 * time.Second)
+			m.finish()
+			if got := sum(writers); got.acknowledged != got.sent {
+				t.Errorf("seed %d: %+v", seed, got)
+			}
+		})
+	}
+}
+
+func TestASlowSiteThrottlesOnlyItsOwnWriters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(1, capacity)
+		m.sites[2].capacity /= 4
+		writers := m.crowd(3, writer{Writer: named, doc: "lease", rate: capacity * 0.9})
+		m.run(10 * time.Second)
+		m.finish()
+		if got := sum(writers[:2]); got.acknowledged != got.sent || got.longestMS > 100 || writers[2].refused == 0 {
+			t.Errorf("the others' writers got %+v, and its own %+v", got, writers[2].tally)
+		}
+	})
+}
+
+func TestASlowDocumentHoldsBackNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(1, 50)
+		m.merging = "slow"
+		slow := m.crowd(30, writer{Writer: named, doc: "slow", rate: 150})
+		heavier := m.crowd(3, writer{Writer: typist.Writer, doc: "quick", rate: 600})
+		m.run(10 * time.Second)
+		m.resetCounts()
+		m.run(10 * time.Second)
+		m.finish()
+		if got := sum(heavier); got.acknowledged != got.sent || got.longestMS > 1 || sum(slow).acknowledged < 450 {
+			t.Errorf("its writers got %+v, and the other's %+v", sum(slow), got)
+		}
+	})
+}
+
+func TestAWaitThatEditsDoNotCauseCostsNone(t *testing.T) {
+	for wait, rate := range map[time.Duration]float64{200 * time.Millisecond: 1.5 * capacity, time.Second: capacity / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(1, 2*capacity)
+			for _, s := range m.sites {
+				s.roundTripMS += int(wait.Milliseconds())
+			}
+			writers := m.crowd(12, writer{Writer: named, documents: 40, rate: rate})
+			m.run(15 * time.Second)
+			m.finish()
+			if got := sum(writers); got.acknowledged != got.sent {
+				t.Errorf("with a wait of %v, the writers got %+v", wait, got)
+			}
+		})
+	}
+}
+
+func TestABulkWriterWhoWaitsForItsAnswersGetsTheWholeCapacityAndNoRefusal(t *testing.T) {
+	for _, merging := range []string{"", "lease"} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(1, capacity)
+			m.merging, m.sites[0].roundTripMS = merging, 240 // The nearest site is down.
+			bulk := m.crowd(1, writer{Writer: named, doc: "lease", bulk: true})[0]
+			m.send(bulk, capacity*7/4)
+			m.run(10 * time.Second)
+			if bulk.refused > 0 || bulk.acknowledged < 9.5*capacity {
+				t.Errorf("merging %q: it got %+v", merging, bulk.tally)
+			}
+			bulk.bulk = false
+			m.finish()
+		})
+	}
+}
+
+// waiter is a ticket that notes when it is admitted from a queue.
+type waiter struct {
+	Ticket
+	told bool
+}
+
+func (w *waiter) Admitted() *problem.Error { w.told = true; return nil }
+func (*waiter) Refused(*problem.Error)     {}
+
+func TestWhatWaitsForItsOwnDocumentHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New()
+		enter := func(doc string) (w *waiter, atOnce bool) {
+			w = &waiter{Ticket: Ticket{Doc: doc, Writer: named}}
+			w.Holder = w
+			return w, g.Enter(&w.Ticket)
+		}
+		loading := make([]*waiter, burst)
+		for i := range loading {
+			loading[i], _ = enter("cold")
+		}
+		queued, atOnce := enter("warm")
+		if atOnce {
+			t.Fatal("the window is not full")
+		}
+		for _, w := range loading {
+			g.SetAside(&w.Ticket, service.Document)
+		}
+		later, atOnce := enter("warm")
+		if !queued.told || !atOnce {
+			t.Errorf("another document's queued edit went on: %v, and its new one: %v", queued.told, atOnce)
+		}
+		extra, atOnce := enter("cold")
+		if atOnce {
+			t.Error("nothing bounds the edits that wait for one document")
+		}
+
+		for _, w := range loading[1:] {
+			g.SetAside(&w.Ticket, service.Loop)
+		}
+		last, atOnce := enter("warm")
+		if atOnce {
+			t.Error("the edits took no places once their text had come")
+		}
+		for _, w := range append(loading, queued, later, extra, last) {
+			g.Leave(&w.Ticket, true)
+		}
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		if g.loop.open != 0 || len(g.documents) != 0 {
+			t.Errorf("%d places are still taken, and %d documents have gates", g.loop.open, len(g.documents))
+		}
+	})
+}
+
+// stopped is the holder of an edit whose replica has gone.
+type stopped struct{}
+
+func (stopped) Admitted() *problem.Error { return ofLoop.busy }
+func (stopped) Refused(*problem.Error)   {}
+
+func TestGatesKeepNothingOnceTheirEditsHaveGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, tickets := New(), make([]Ticket, 3*burst)
+		for i := range tickets {
+			tickets[i] = Ticket{Doc: string(rune('a' + i%3)), Holder: stopped{}}
+			g.Enter(&tickets[i])
+		}
+		time.Sleep(time.Second + interval/2)
+		synctest.Wait()
+		for i := range tickets[:burst] {
+			g.Leave(&tickets[i], true)
+		}
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		if g.loop.open != 0 || len(g.loop.queue)+len(g.documents) != 0 || g.ticking {
+			t.Errorf("left: %+v", g)
+		}
+	})
+}

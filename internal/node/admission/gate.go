@@ -1,0 +1,150 @@
+package admission
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/problem"
+)
+
+const (
+	// Patience is how long an edit may take, in the queue and behind the gate together. It is a little less than its caller waits.
+	Patience = 2500 * time.Millisecond
+	// overtakenFor is how long lighter edits may go ahead of one, while there is room for all.
+	overtakenFor = 500 * time.Millisecond
+	// prompt is how long an edit may queue at a gate that sheds.
+	prompt = 300 * time.Millisecond
+	// shedFor is how long after its last refusal a gate keeps its queue short. It outlasts a client's pause.
+	shedFor = 3 * time.Second
+)
+
+// kind is what differs between a loop's gate and a document's.
+type kind struct {
+	narrowest, widest int // of the window
+	busy              *problem.Error
+}
+
+// gate is a window, and the edits that queue for it.
+type gate struct {
+	window
+	queue     queue
+	shedUntil time.Time
+	heavy     float32 // the median weight in the queue as this interval began, or zero if the gate is not shedding
+
+	// A document's gate has these too.
+	tickets int // that refer to it
+	merged  uint64
+}
+
+type refusal struct {
+	ticket *Ticket
+	why    *problem.Error
+}
+
+func newGate(k *kind) gate { return gate{window: newWindow(k)} }
+
+func (g *gate) placeOf(t *Ticket) *place {
+	if g == t.document {
+		return &t.ofDoc
+	}
+	return &t.ofLoop
+}
+
+// pass gives an edit a place, or else has it queue.
+func (g *gate) pass(t *Ticket) bool {
+	if g.take(g.placeOf(t), t.weight) {
+		return true
+	}
+	t.rank = t.weight
+	heap.Push(&g.queue, t)
+	return false
+}
+
+// next lets the first in the queue pass, or returns nil.
+func (g *gate) next() *Ticket {
+	if len(g.queue) == 0 || !g.take(g.placeOf(g.queue[0]), g.queue[0].weight) {
+		return nil
+	}
+	return heap.Pop(&g.queue).(*Ticket)
+}
+
+func (g *gate) isShedding(now time.Time) bool { return now.Before(g.shedUntil) }
+
+// tick ends an interval, and appends those that have lost their places in the queue.
+func (g *gate) tick(now time.Time, elapsed time.Duration, weights *weights, refused []refusal) []refusal {
+	if g.isOverloaded(now) {
+		g.shedUntil = now.Add(shedFor)
+	}
+	shedding := g.isShedding(now)
+	g.resize(elapsed, shedding)
+	room, patience := len(g.queue), Patience
+	if shedding {
+		room, patience = g.shortQueue(), prompt
+	}
+	for _, t := range g.queue {
+		// A heavy writer who has just come from another site was light at first.
+		t.weight = weights.of(t.names)
+		t.rank = t.weight
+		if waited := now.Sub(t.enteredAt); !shedding && waited >= overtakenFor {
+			t.rank = -float32(waited)
+		}
+	}
+	slices.SortFunc(g.queue, byRank) // That makes a heap, and so does any part of it.
+	if g.shedWeight = 0; shedding && len(g.queue) > 0 {
+		g.shedWeight = g.queue[len(g.queue)-1].weight
+	}
+	kept := g.queue[:0]
+	for _, t := range g.queue {
+		if len(kept) < room && now.Sub(t.enteredAt) <= patience {
+			kept = append(kept, t)
+		} else {
+			refused = append(refused, refusal{t, g.busy})
+		}
+	}
+	if shedding && len(kept) < len(g.queue) {
+		g.shedUntil = now.Add(shedFor)
+	}
+	clear(g.queue[len(kept):])
+	if g.queue, g.heavy = kept, 0; shedding && len(kept) > 0 {
+		g.heavy = kept[len(kept)/2].weight
+	}
+	return refused
+}
+
+// isOverloaded reports whether edits are being done, and yet those in the queue would be answered too late. A stall is no overload.
+func (g *gate) isOverloaded(now time.Time) bool {
+	return g.latest.done > 0 && slices.ContainsFunc(g.queue, func(t *Ticket) bool {
+		return now.Sub(t.enteredAt) > max(prompt, Patience-g.standing())
+	})
+}
+
+// shortQueue is enough to keep the window full, and has room for more than the first edits of heavy writers who are new here.
+func (g *gate) shortQueue() int { return max(g.size/4, 64) }
+
+// sheds refuses an edit that finds the queue full, unless it is far lighter than those in it. To swap like for like would only cost time. The gate may be nil.
+func (g *gate) sheds(weight float32, now time.Time) *problem.Error {
+	if g == nil || g.heavy == 0 || weight < g.heavy/2 || len(g.queue) < g.shortQueue() {
+		return nil
+	}
+	g.shedUntil = now.Add(shedFor)
+	return g.busy
+}
+
+func byRank(a, b *Ticket) int { return cmp.Compare(a.rank, b.rank) }
+
+// queue is a heap with the lowest rank on top.
+type queue []*Ticket
+
+func (q queue) Len() int           { return len(q) }
+func (q queue) Less(i, j int) bool { return q[i].rank < q[j].rank }
+func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *queue) Push(t any)        { *q = append(*q, t.(*Ticket)) }
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	t := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return t
+}
