@@ -5,12 +5,17 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
+	"time"
 )
 
 // maxHello is four times a browser's. A hello stays in memory, parsed, while it waits for a slot.
 const maxHello = 8 << 10
+
+// helloPatience is how long a hello waits for a slot. Its connection is then closed, so that its client dials again.
+const helloPatience = 10 * time.Second
 
 var errLongHello = errors.New("the TLS hello is too long")
 
@@ -28,12 +33,12 @@ func LimitHandshakes(listener net.Listener, config *tls.Config) (net.Listener, *
 		}
 		return nil, nil
 	}
-	return &handshakeLimiter{listener, make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))}, config
+	return &handshakeLimiter{listener, &hellos{slots: max(1, runtime.GOMAXPROCS(0)/4), sources: map[netip.Prefix]*source{}}}, config
 }
 
 type handshakeLimiter struct {
 	net.Listener
-	slots chan struct{}
+	queue *hellos
 }
 
 func (l *handshakeLimiter) Accept() (net.Conn, error) {
@@ -41,7 +46,7 @@ func (l *handshakeLimiter) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &handshakeConn{Conn: conn, slots: l.slots}
+	c := &handshakeConn{Conn: conn, queue: l.queue}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -49,8 +54,8 @@ func (l *handshakeLimiter) Accept() (net.Conn, error) {
 // handshakeConn gives up its slot at anything that could block, and when it is closed.
 type handshakeConn struct {
 	net.Conn
-	slots   chan struct{}
-	hasSlot atomic.Bool
+	queue   *hellos
+	slot    atomic.Pointer[hello]
 	hello   int // the bytes read until greeted
 	greeted bool
 	life    context.Context
@@ -64,21 +69,23 @@ func (c *handshakeConn) await() error {
 		tracked.account.awaitNode()
 		defer tracked.account.awaitClient()
 	}
+	h := c.queue.join(sourceOf(c.RemoteAddr()))
 	select {
-	case c.slots <- struct{}{}:
-		c.hasSlot.Store(true)
+	case <-h.given:
 	case <-c.life.Done():
+	case <-time.After(helloPatience):
+		c.end()
 	}
-	if c.life.Err() != nil {
-		c.yield()
+	if c.slot.Store(h); c.life.Err() != nil {
+		c.Close() // A client would take an alert for a fault in its settings, and not try again.
 		return net.ErrClosed
 	}
 	return nil
 }
 
 func (c *handshakeConn) yield() {
-	if c.hasSlot.Load() && c.hasSlot.Swap(false) {
-		<-c.slots
+	if h := c.slot.Load(); h != nil && c.slot.CompareAndSwap(h, nil) {
+		c.queue.leave(h)
 	}
 }
 

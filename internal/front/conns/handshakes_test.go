@@ -31,7 +31,7 @@ func serveHandshakes(t *testing.T, during func() error) (address string, slots i
 			go func() { io.Copy(io.Discard, tls.Server(conn, config)); conn.Close() }()
 		}
 	}()
-	return plain.Addr().String(), cap(listener.(*handshakeLimiter).slots)
+	return plain.Addr().String(), listener.(*handshakeLimiter).queue.slots
 }
 
 func shakeHands(address string) error {
@@ -72,9 +72,8 @@ func TestAClosedConnectionLeavesTheQueue(t *testing.T) {
 	}
 	defer plain.Close()
 	listener, config := LimitHandshakes(plain, &tls.Config{})
-	for slots := listener.(*handshakeLimiter).slots; len(slots) < cap(slots); {
-		slots <- struct{}{}
-	}
+	queue := listener.(*handshakeLimiter).queue
+	queue.taken = queue.slots
 	go shakeHands(plain.Addr().String())
 	conn, err := listener.Accept()
 	if err != nil {
