@@ -98,7 +98,7 @@ func (o *overloader) offer(rate float64) (kept float64, keysTaken int64) {
 func TestOverloadedNodesGoOnAcknowledgingAndSpareATypist(t *testing.T) {
 	for name, nodes := range map[string]int{"three sites": 3, "one away": 2} {
 		t.Run(name, func(t *testing.T) {
-			c := labtest.Start(t, lab.Config{Memory: 4 << 30, PoolLimit: 1e15, Env: []string{"GOMAXPROCS=1"}})
+			c := labtest.Start(t, lab.Config{Memory: 4 << 30, PoolLimit: 1e15, Env: []string{"GOMAXPROCS=1"}, Carrier: []string{labtest.Checker(t), "verify", "links"}})
 			o := &overloader{cluster: c, nodes: nodes, docs: createOthers(t, c, 300)}
 			for _, away := range c.Nodes[nodes:] {
 				away.Kill()

@@ -58,6 +58,10 @@ type Edit struct {
 	Digest string
 	// Names is the IDs of the suggestions that a revert is about to make. It is refused if any is in use.
 	Names []string
+	// Absent is the sites that might give a copy of it other patches. It is logged only in a view without them.
+	Absent mesh.SiteSet
+	// Closes is the ID of the suggestion whose place a counter-proposal takes.
+	Closes string
 	// Connection is a hash of the one that it came by. Under overload it tells apart the senders of IDs that name no writer.
 	Connection uint32
 }

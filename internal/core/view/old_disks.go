@@ -26,6 +26,9 @@ func (s *State) wentBack(site mesh.Site, other *State) bool {
 // MarkOld notes that the disk is an old copy, which may lack entries that its site has voted for.
 func (h *HardState) MarkOld() { h.Old, h.Rejoined = true, Ballot{} }
 
+// IsMarkedOld reports whether it has promised nothing since MarkOld.
+func (h *HardState) IsMarkedOld() bool { return h.Old && h.Rejoined.IsZero() }
+
 // MarkRestored is MarkOld on an operator's word, which gives up all that came later if every site is restored.
 // Finding out that a disk is old is no such word.
 func (h *HardState) MarkRestored() {
@@ -100,19 +103,6 @@ func (r *request) hasForgottenCommits() bool {
 	return !r.restoresEverySite() && slices.ContainsFunc(r.states[:], func(s State) bool { return !isFound(&s.Forgotten) })
 }
 
-// mayBeSecondCluster reports whether two sites have been replaced, whose old processes are a quorum if they still run.
-// Nobody can tell those from dead ones. If all three are new, this is a cluster of its own, which takes no site from the first.
-func (p *Proposal) mayBeSecondCluster(r *request) bool {
-	var replaced mesh.SiteSet
-	for s := range p.Members.All() {
-		state := &r.states[s]
-		if blank := !state.Whole && state.Owed.View.IsZero(); state.Installed.IsZero() && (state.Relocated || blank) {
-			replaced = replaced.With(s)
-		}
-	}
-	return replaced.Len() == 2 && !p.thirdVotedForAll(replaced) && !r.restoresEverySite()
-}
-
 // BadDisks is the sites that are known to be on blank or old disks, as far as their last answers show.
 func (m *Machine) BadDisks() mesh.SiteSet {
 	r := m.request(m.config.Health.Heard().With(m.config.Site))
@@ -134,7 +124,7 @@ func (m *Machine) withWhatItKnows(state State) State {
 
 // noteOldDisk takes in what another site's answer shows of this replica's disk.
 func (m *Machine) noteOldDisk(theirs *State) {
-	if !m.state.Installed.IsZero() || !m.state.Whole || m.change.promises != nil || m.state.Old && m.state.Rejoined.IsZero() {
+	if !m.state.Installed.IsZero() || !m.state.Whole || m.change.promises != nil || m.state.IsMarkedOld() {
 		return
 	}
 	// Catching up hides that the disk went back, so that is written down for the next incarnation.

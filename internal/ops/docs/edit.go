@@ -36,12 +36,14 @@ type Edit struct {
 	Retypes      bool
 	Values       *text.Values
 	Before       string
-	IsPlanned    bool     // see service.Edit
-	IsComparison bool     // likewise
-	TakesBack    string   // likewise, and is not passed between nodes
-	Digest       string   // of a suggestion or a comment: see service.Edit
-	Names        []string // is not passed between nodes
-	Connection   uint32   // likewise: see service.Edit
+	IsPlanned    bool         // see service.Edit
+	IsComparison bool         // likewise
+	TakesBack    string       // likewise, and is not passed between nodes
+	Digest       string       // of a suggestion or a comment: see service.Edit
+	Names        []string     // is not passed between nodes
+	Absent       mesh.SiteSet // see service.Edit. It is not passed either.
+	Closes       string       // likewise
+	Connection   uint32       // likewise
 }
 
 // Ack says that an edit is charged and on two sites' disks.
