@@ -26,6 +26,9 @@ func (n *Node) openOwnRecords(disk kv.Disk) (err error) {
 	if err := n.loadLeastMemory(disk); err != nil {
 		return err
 	}
+	if err := n.budget.documents.Usage.Load(disk); err != nil {
+		return err
+	}
 	return n.openPolicy(disk)
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -97,6 +98,23 @@ func (b *budget) describeDisk() DiskStatus {
 		s.Warning = "this node's disk is nearly full, so it refuses edits: " + remedy
 	}
 	return s
+}
+
+// saveUsageEvery is how much of what each name has taken a crash can forget.
+const saveUsageEvery = 5 * time.Second
+
+func (n *Node) keepSavingUsage(ctx context.Context) {
+	save := func() {
+		if !n.hasRoomToFollow() {
+			return
+		}
+		if err := n.budget.documents.Usage.Save(n.disk); err != nil {
+			slog.Error("cannot save what each name has taken of the disk", "error", err)
+		}
+	}
+	if every(ctx, saveUsageEvery, save); errors.Is(context.Cause(ctx), context.Canceled) {
+		save()
+	}
 }
 
 const measureDiskEvery = 100 * time.Millisecond

@@ -1,5 +1,7 @@
 package document
 
+import "quillmesh.dev/quillmesh/internal/core/capacity"
+
 // Nobody can edit once a disk is down to its reserve, and a revocation frees nothing. So a writer must leave as much room
 // above the reserve as it has taken, up to the size of the reserve. A heavy one is then stopped while the others can go on.
 // A disk that something else has nearly filled still takes all who write little.
@@ -10,13 +12,13 @@ const diskBytesPerEdit = 256
 // CountWrite notes that an edit or a new document, with a body of so many bytes, stays on the disk.
 func (r *Resources) CountWrite(payer string, bytes int) {
 	taken := int64(diskBytesPerEdit + bytes)
-	r.written.Add(payer, taken)
+	r.Usage.Add(capacity.DiskBytes, payer, taken)
 	r.allWritten += taken
 }
 
 // LeavesDiskForOthers reports whether a payer may write so much more.
 func (r *Resources) LeavesDiskForOthers(payer string, bytes int) bool {
-	return r.Disk.HasRoomBeside(min(r.written.Of(payer)+int64(bytes), r.Disk.Reserve()), bytes)
+	return r.Disk.HasRoomBeside(min(r.Usage.Of(capacity.DiskBytes, payer)+int64(bytes), r.Disk.Reserve()), bytes)
 }
 
 // HasDiskForCopy reports whether an image or an index may be written, for a text of some weight.

@@ -20,6 +20,9 @@ type Resources struct {
 	// Disk may be nil.
 	Disk *capacity.Disk
 
+	// Usage has the bytes that each payer's edits through any site have put on the disk, and the documents that each has created through this node.
+	Usage capacity.Usage
+
 	Spare SpareTime
 
 	limit                int
@@ -37,9 +40,7 @@ type Resources struct {
 	paidUntil map[string]mesh.Instant // by payer: when the time charged so far will have been earned
 	prunedAt  mesh.Instant
 
-	// The bytes that edits through any site have put on the disk since the node started: by payer, and in all.
-	written    capacity.Tally
-	allWritten int64
+	allWritten int64 // the bytes that edits through any site have put on the disk since the node started
 }
 
 // NewResources allows the texts in memory to weigh limit bytes together.

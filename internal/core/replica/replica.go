@@ -158,7 +158,7 @@ func (r *Replica) assembleState() (err error) {
 	r.snapshots = checkpoint.NewReceiver(shared, r.checkpoints)
 	r.lister = checkpoint.NewLister(shared, r.checkpoints)
 	r.service = service.New(service.Config{
-		Site: config.Site, Secure: config.Secure, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
+		Site: config.Site, Shard: config.Shard, Secure: config.Secure, Log: serviceLog{r}, Board: config.Board, Resources: config.Shared.documents, Payloads: r.transfer.Payloads,
 		Start: r.startJob, Random: r.random, Fail: r.fail,
 		Patience: tuning.Patience, Retry: tuning.Retry, PayloadWait: tuning.PayloadWait, PayloadBytes: tuning.PayloadBytes, MaxWaiting: tuning.MaxUnapplied,
 		ErasureWait: tuning.ErasureWait, MaxOutdated: tuning.MaxOutdated, History: tuning.History, LoggedPayloads: r.loggedPayloads,

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -49,10 +50,11 @@ const keptPerCreated = 8
 // For each that it has created, it must leave some places to the others, up to a quarter of them all.
 func (s *Service) checkPlace(creator string) *problem.Error {
 	places := int64(s.config.Resources.MaxDocuments())
+	created := s.config.Resources.Usage.Of(capacity.PlacesIn(s.config.Shard), creator)
 	switch free := places - int64(s.state.PlacesTaken()); {
 	case free <= 0:
 		return errTooMany
-	case free <= min(keptPerCreated*s.created.Of(creator), places/4):
+	case free <= min(keptPerCreated*created, places/4):
 		return errCreatedTooMany
 	}
 	return nil
@@ -60,6 +62,6 @@ func (s *Service) checkPlace(creator string) *problem.Error {
 
 func (s *Service) countPlace(creator string) {
 	if creator != "" {
-		s.created.Add(creator, 1)
+		s.config.Resources.Usage.Add(capacity.PlacesIn(s.config.Shard), creator, 1)
 	}
 }

@@ -1,8 +1,12 @@
 package service
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/capacity"
+	"quillmesh.dev/quillmesh/internal/kv/kvtest"
 )
 
 // createAll creates documents until one is refused, and returns how many.
@@ -19,6 +23,25 @@ func TestOneCredentialLeavesAQuarterOfAShardsPlaces(t *testing.T) {
 	r := newRig(t, memoryFor100Places)
 	if mallory, ann := r.createAll("junk-", "mallory"), r.createAll("lease-", "ann"); mallory != 75 || ann == 0 {
 		t.Errorf("one created %d documents, and the next %d", mallory, ann)
+	}
+}
+
+// Promise 11.
+func TestOneCredentialLeavesAShardsLastPlacesAcrossRestarts(t *testing.T) {
+	r, disk, created := newRig(t, memoryFor100Places), kvtest.NewDisk(), 0
+	for life := range 30 {
+		created += r.createAll(fmt.Sprint("junk-", life, "-"), "mallory")
+		kept, usage := r.state, &r.config.Resources.Usage
+		saved := usage.Save(disk)
+		*usage = capacity.Usage{}
+		if err := errors.Join(saved, usage.Load(disk)); err != nil {
+			t.Fatal(err)
+		}
+		r.Service = New(r.config)
+		r.SetState(kept)
+	}
+	if others := r.createAll("lease-", "ann"); others == 0 || created != 75 {
+		t.Errorf("one credential took %d of 100 places, and the next %d", created, others)
 	}
 }
 

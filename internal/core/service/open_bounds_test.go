@@ -1,7 +1,6 @@
 package service
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,21 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/entry"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
-
-// Promise 11. Who has created what is counted only in a Service's memory.
-func TestBugOneCredentialTakesAShardsLastPlacesAcrossRestarts(t *testing.T) {
-	known.Bug(t, "K37", "and left none")
-	r, created := newRig(t, memoryFor100Places), 0
-	for life := range 30 {
-		created += r.createAll(fmt.Sprint("junk-", life, "-"), "mallory")
-		kept := r.state
-		r.Service = New(r.config)
-		r.SetState(kept)
-	}
-	if r.createAll("lease-", "ann") == 0 {
-		t.Errorf("one credential took %d of 100 places, and left none", created)
-	}
-}
 
 // Promise 16. The jobs have no core for five seconds, as when a large contract is converted on a busy machine.
 func TestBugEditsAreRefusedWhileAnUpgradeConvertsTheirDocument(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -73,6 +72,7 @@ type Log interface {
 // Config is what a Service is made with.
 type Config struct {
 	Site      mesh.Site
+	Shard     mesh.Shard
 	Secure    bool // authors are known by their credentials
 	Log       Log
 	Board     *pool.Board
@@ -130,7 +130,6 @@ type Service struct {
 	term        termState
 	history     *history.Keeper
 	nominatedAt mesh.Moment
-	created     capacity.Tally // documents, through this replica, by credential
 }
 
 // call is a request on its way to an answer.
