@@ -222,6 +222,9 @@ func (r *Receiver) hasChunksFor(in *Incoming) bool {
 	}
 
 	here := r.require(in, &in.payloads, in.tailPayloads)
+	if !textsMayWait && r.newsMayBeLate(third, in) {
+		return false
+	}
 	if !textsMayWait {
 		here = r.require(in, &in.texts, in.adoption.Chunks) && here
 	}
@@ -241,6 +244,15 @@ func (r *Receiver) awaitThird(in *Incoming, third mesh.Site) {
 		r.needsWhole = true
 		r.drop()
 	}
+}
+
+// newsMayBeLate reports whether the third site keeps up with the donor, so that its word of the snapshot's last entries is probably on its way.
+// Copies that begin before that go ahead of the texts that clients wait for, and cannot be taken back.
+func (r *Receiver) newsMayBeLate(third mesh.Site, in *Incoming) bool {
+	c := r.config
+	p := c.Peers.Of(third)
+	keepsUp := c.Health.Heard().Has(third) && p.CaughtUp && !p.HasGaps && !p.View.Less(in.View.Ballot)
+	return keepsUp && c.Now().Sub(in.arrivedAt) < c.Retry
 }
 
 // canRecover reports whether a site is heard, and has the effect of all the entries that a snapshot's log leaves out.

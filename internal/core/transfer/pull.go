@@ -41,6 +41,7 @@ type Fetch struct {
 	inFlight   flight
 	size       int // in bytes, of all that this disk lacked
 	done       func(ok bool)
+	failed     bool
 
 	unheardSince mesh.Moment // of its site, while that is not reachable
 }
@@ -120,6 +121,7 @@ func (f *Fetch) outranks(other *Fetch) bool {
 func (f *Fetch) end(ok bool) {
 	if done := f.done; done != nil {
 		f.Cancel()
+		f.failed = !ok
 		done(ok)
 	}
 }
@@ -187,7 +189,9 @@ func (p *Puller) Advance() {
 		switch {
 		case r.writing:
 		case !slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return !f.ended() }):
-			p.forget(r)
+			if !p.isStillComing(r) {
+				p.forget(r)
+			}
 		default:
 			p.repeatIfDue(r)
 		}
@@ -239,6 +243,7 @@ func (p *Puller) checkDisk() {
 	}
 	p.unchecked, p.checking = nil, p.checking+1
 	wanted := make([][]chunk.ID, len(fetches))
+	p.takeOver(fetches)
 	for i, f := range fetches {
 		wanted[i] = f.todo
 	}
@@ -257,10 +262,10 @@ func (p *Puller) checkDisk() {
 		return job.Result{Then: func() {
 			p.checking--
 			for i, f := range fetches {
-				if len(missing[i]) == 0 {
+				if len(missing[i]) == 0 && f.inFlight.total() == 0 {
 					f.end(true)
 				} else if !f.ended() {
-					f.todo, f.size, p.fetches = missing[i], sizeOf(missing[i]), append(p.fetches, f)
+					f.todo, f.size, p.fetches = missing[i], f.size+sizeOf(missing[i]), append(p.fetches, f)
 				}
 			}
 		}}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -310,4 +311,22 @@ func TestADonorsWordErasesADocumentWhosePayloadIsGone(t *testing.T) {
 		r.sites[0].Payloads.Require(chunk.ID{Doc: "contract", Ref: ref}, 1)
 		return heard["contract"]
 	})
+}
+
+// A snapshot's install cancels its fetches, and the refill then wants the same chunks.
+func TestNoChunkIsAskedForTwiceHoweverItsFetchesAreReplaced(t *testing.T) {
+	const chunks = 100
+	for seed := range uint64(50) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		r.snapshot("contract", chunks)
+		r.runUntil(func() bool {
+			if !r.hasContract() && random.IntN(4) == 0 {
+				r.sites[0].Refill(r, mesh.SiteSetOf(1), []string{"contract"})
+			}
+			return r.hasContract()
+		})
+		if r.finish(); len(r.asked) != chunks {
+			t.Fatalf("seed %d: it asked for %d chunks of %d", seed, len(r.asked), chunks)
+		}
+	}
 }
