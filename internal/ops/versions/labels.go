@@ -35,7 +35,11 @@ func addToIndex(r *dispatch.Request, doc string, line indexLine) error {
 	if err != nil {
 		return err
 	}
-	return prepend(r, doc+labelIndexMark, rand.Text(), line.Author, string(encoded)+"\n")
+	index, err := docs.CreateOp.Do(r, doc+labelIndexMark)
+	if err == nil {
+		_, err = prepend(r, doc+labelIndexMark, index.Version, rand.Text(), line.Author, string(encoded)+"\n")
+	}
+	return err
 }
 
 // indexedLabels gives the labels of which the index is sure, and the time of the first attempt at each. Without the index it gives none.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
 
 	"quillmesh.dev/quillmesh/internal/core/setting"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -108,33 +109,51 @@ func Read(r *dispatch.Request, doc, name string, whole bool) (Version, error) {
 
 // Name keeps a version of a document under the label's name, and returns the label that it is kept with.
 func (k *Keeper) Name(r *dispatch.Request, caller, doc string, wanted Label) (Label, error) {
-	return takeName(r, doc, wanted, func() error { return k.copyVersion(r, caller, doc, wanted) })
+	original := docs.Read{Doc: doc, At: wanted.Version}
+	return takeName(r, original, wanted, func(length int) (bool, error) { return k.copyVersion(r, caller, original, length, wanted) })
 }
 
 // Restore is Name for a text that comes from a backup.
 func Restore(r *dispatch.Request, doc, name, author string, text []byte) (Label, error) {
 	sum := sha256.Sum256(text)
 	wanted := Label{name, fmt.Sprintf("restored-%x", sum[:12]), author}
-	return takeName(r, doc, wanted, func() error {
-		if _, err := docs.ReadOp.Do(r, docs.Read{Doc: doc, Fresh: true, Range: &docs.Range{}}); err != nil {
-			return err
-		}
-		return write(r, doc, wanted, wire.String(text))
-	})
+	return takeName(r, docs.Read{Doc: doc, Fresh: true}, wanted, func(int) (bool, error) { return write(r, doc, wanted, wire.String(text)) })
 }
 
-// takeName calls write unless the name is taken, and fails unless it then names the wanted version.
-func takeName(r *dispatch.Request, doc string, wanted Label, write func() error) (Label, error) {
+// beside starts a step, and returns a function that waits for it.
+// Most steps of a naming wait for another site, or for a shard that moves, and all share one deadline. So only three are taken in turn.
+func beside(step func() error) (wait func() error) {
+	var running errgroup.Group
+	running.Go(func() error { return problem.Surviving(step) })
+	return running.Wait
+}
+
+// takeName calls write with the original's length, unless the name is taken. It fails unless that then names the wanted version.
+func takeName(r *dispatch.Request, original docs.Read, wanted Label, write func(length int) (won bool, _ error)) (Label, error) {
 	if err := r.Admit(dispatch.Changes); err != nil { // An attempt at a name that is taken is recorded too.
 		return Label{}, err
 	}
-	// Look first, so that a retry succeeds even when its version has grown too old to read.
-	named, err := Read(r, doc, wanted.Name, false)
-	if problem.Has(err, problem.NoSuchVersion) {
-		if err = write(); err == nil {
-			named, err = Read(r, doc, wanted.Name, false)
+	var measured docs.Text
+	doc := original.Doc
+	prepared := beside(func() (err error) {
+		original.Range = &docs.Range{}
+		if measured, err = docs.ReadOp.Do(r, original); err == nil {
+			_, err = docs.CreateOp.Do(r, doc+labelIndexMark)
 		}
-		if problem.Has(err, problem.NoSuchVersion) {
+		return err
+	})
+	// What is found counts first, so that a retry succeeds even when its version has grown too old to read.
+	named, err := Read(r, doc, wanted.Name, false)
+	if unprepared := prepared(); problem.Has(err, problem.NoSuchVersion) {
+		if unprepared != nil {
+			return Label{}, unprepared
+		}
+		if won, err := write(measured.Length); err != nil {
+			return Label{}, err
+		} else if won {
+			return wanted, nil
+		}
+		if named, err = Read(r, doc, wanted.Name, false); problem.Has(err, problem.NoSuchVersion) {
 			err = problem.New(problem.Behind, "someone else is taking this name: ask again")
 		}
 	}
@@ -155,25 +174,19 @@ func takeName(r *dispatch.Request, doc string, wanted Label, write func() error)
 }
 
 // copyVersion costs its author what a paste of the same text would.
-func (k *Keeper) copyVersion(r *dispatch.Request, caller, doc string, l Label) error {
-	// The empty read gives the length, so that a request for which there is no room copies nothing.
-	original, err := docs.ReadOp.Do(r, docs.Read{Doc: doc, At: l.Version, Range: &docs.Range{}})
-	if err != nil {
-		return err
-	}
-	length := original.Length
+func (k *Keeper) copyVersion(r *dispatch.Request, caller string, original docs.Read, length int, l Label) (won bool, _ error) {
 	if length > k.bodies.Largest() {
-		return k.TooLarge()
+		return false, k.TooLarge()
 	}
 	if !k.bodies.Take(caller, length) {
-		return heavy.ErrNoRoomForBody
+		return false, heavy.ErrNoRoomForBody
 	}
 	defer k.bodies.Give(caller, length)
-	original, err = docs.ReadOp.Do(r, docs.Read{Doc: doc, At: l.Version})
+	whole, err := docs.ReadOp.Do(r, original)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return write(r, doc, l, original.Text)
+	return write(r, original.Doc, l, whole.Text)
 }
 
 // TooLarge refuses a text that this node lacks the memory to copy.
@@ -181,40 +194,44 @@ func (k *Keeper) TooLarge() error {
 	return problem.New(problem.TooLarge, "this node has the memory to name a version of up to %d characters: have the operator raise --memory", k.bodies.Largest())
 }
 
-// write does not say whether a rival for the name won.
-func write(r *dispatch.Request, doc string, l Label, text string) error {
+// write reports whether it is sure to have taken the name. Otherwise a rival may have.
+func write(r *dispatch.Request, doc string, l Label, text string) (won bool, _ error) {
 	line, err := json.Marshal(storedLabel{l, len(text)})
 	if err != nil {
-		return err
+		return false, err
 	}
-	// The attempt comes first, so that any site that has this copy also knows that the name was tried.
-	if err := addToIndex(r, doc, indexLine{Label: l, Time: time.Now().UTC().Truncate(time.Millisecond)}); err != nil {
-		return err
+	// The attempt comes before the text, so that any site that has this copy also knows that the name was tried.
+	attempted := beside(func() error {
+		return addToIndex(r, doc, indexLine{Label: l, Time: time.Now().UTC().Truncate(time.Millisecond)})
+	})
+	hidden := doc + versionMark + l.Name
+	created, err := docs.CreateOp.Do(r, hidden)
+	if err := attempted(); err != nil {
+		return false, err
 	}
-	err = prepend(r, doc+versionMark+l.Name, versionEdit, l.Author, string(line)+"\n"+text)
-	if problem.Has(err, problem.IDReused) {
-		return nil
-	}
-	if problem.Has(err, problem.NoSuchDocument) { // The copy has been erased, by itself or with its document.
-		if err := checkExists(r, doc); err != nil {
-			return err
-		}
-		return problem.New(problem.NameTaken, "%s named a version that has been deleted, and cannot be used again: choose a new name", l.Name)
-	}
+	var ack docs.Ack
 	if err == nil {
-		// Without this line, a listing only has to load the copy.
-		_ = addToIndex(r, doc, indexLine{Label: l, Written: true})
+		ack, err = prepend(r, hidden, created.Version, versionEdit, l.Author, string(line)+"\n"+text)
 	}
-	return err
+	switch {
+	case problem.Has(err, problem.IDReused):
+		return false, nil
+	case problem.Has(err, problem.NoSuchDocument): // The copy has been erased, by itself or with its document.
+		if err := checkExists(r, doc); err != nil {
+			return false, err
+		}
+		return false, problem.New(problem.NameTaken, "%s named a version that has been deleted, and cannot be used again: choose a new name", l.Name)
+	case err != nil:
+		return false, err
+	}
+	// Without this line, a listing only has to load the copy. So it does not matter if the time runs out.
+	_ = addToIndex(r, doc, indexLine{Label: l, Written: true})
+	return !ack.Duplicate, nil
 }
 
-// prepend writes to one of the system's own documents, creating it if need be. The author is charged for the time.
-func prepend(r *dispatch.Request, doc, id, author, text string) error {
-	created, err := docs.CreateOp.Do(r, doc)
-	if err == nil {
-		_, err = docs.EditInTimeOp.Do(r, docs.Edit{Doc: doc, ID: id, Base: created.Version, Author: docs.Author{Name: author}, Patches: []docs.Patch{{Insert: text}}})
-	}
-	return err
+// prepend writes to one of the system's own documents. The author is charged for the time.
+func prepend(r *dispatch.Request, doc, base, id, author, text string) (docs.Ack, error) {
+	return docs.EditInTimeOp.Do(r, docs.Edit{Doc: doc, ID: id, Base: base, Author: docs.Author{Name: author}, Patches: []docs.Patch{{Insert: text}}})
 }
 
 // Labels has no pages, and a document may have tens of thousands. So each caller's lists are made one at a time.

@@ -26,7 +26,7 @@ func TestANameIsTakenOnlyIfItsDocumentStillExists(t *testing.T) {
 			}
 			return docs.Created{}, err
 		})
-		err := write(&dispatch.Request{Table: table, Context: t.Context(), Gate: openGate{}}, "deal", Label{Name: "draft"}, "Terms.")
+		_, err := write(&dispatch.Request{Table: table, Context: t.Context(), Gate: openGate{}}, "deal", Label{Name: "draft"}, "Terms.")
 		if !problem.Has(err, want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
