@@ -53,6 +53,9 @@ type Link struct {
 	peerStarted int64 // of the last process that was reached directly
 	roundTrip   time.Duration
 
+	laggingSince time.Duration // or zero
+	bypass       *Link
+
 	via       *Link
 	lastVia   *Link // outlasts via while there is no route
 	reachedAt time.Duration
@@ -163,6 +166,7 @@ func (l *Link) chooseConn(now time.Duration) {
 	}
 	hadFailed := l.directAt != 0 && !l.sound
 	l.sound = direct && (!l.best.lagging() || l.transport.Redundant(now))
+	l.noteLag(now)
 	if direct {
 		l.directAt, l.peerStarted, l.roundTrip = now, l.best.peerStarted, l.best.RoundTrip()
 		l.best.worked = true
@@ -221,6 +225,9 @@ func (l *Link) chooseRoute(now time.Duration) {
 	}
 	if via != nil || l.lastRelayMayRecover(now) {
 		route = l.lastVia.best
+	}
+	if l.bypass = l.chooseBypass(now); l.bypass != nil {
+		route = l.bypass.best
 	}
 	if via != l.via {
 		l.via = via

@@ -84,6 +84,9 @@ func (r *Router) advertise(now time.Duration) {
 		if l.direct {
 			r.advertised = append(r.advertised, l.name)
 		}
+		if l.lags() {
+			r.advertised = append(r.advertised, laggingMark+l.name)
+		}
 	}
 	r.edition++
 	r.advertisedAt, r.advertisedStale = now, false
