@@ -55,7 +55,7 @@ func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 			topic = topicFromLearner + peer.Topic(shard)
 		}
 		switch {
-		case e.Need != mesh.ForEdit:
+		case e.Need != mesh.ForEdit || e.Bulk && e.Answers != 0:
 			n.links.SendCopy(to, topic, peer.Copy{Need: e.Need, Answers: e.Answers}, e.Data)
 		case e.Bulk:
 			n.links.SendBulk(to, topic, e.Data)

@@ -95,13 +95,15 @@ func (x *PlacementTable) GetLoads() []*PlacementTable_Load {
 }
 
 type Ping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
-	Sent          int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
-	Want          uint64                 `protobuf:"varint,3,opt,name=want,proto3" json:"want,omitempty"`
-	Waiting       uint64                 `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	SinceRun      uint64                 `protobuf:"fixed64,5,opt,name=since_run,json=sinceRun,proto3" json:"since_run,omitempty"`
-	SinceChanges  uint64                 `protobuf:"varint,6,opt,name=since_changes,json=sinceChanges,proto3" json:"since_changes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Run          uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"`
+	Sent         int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
+	Want         uint64                 `protobuf:"varint,3,opt,name=want,proto3" json:"want,omitempty"`
+	Waiting      uint64                 `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	SinceRun     uint64                 `protobuf:"fixed64,5,opt,name=since_run,json=sinceRun,proto3" json:"since_run,omitempty"`
+	SinceChanges uint64                 `protobuf:"varint,6,opt,name=since_changes,json=sinceChanges,proto3" json:"since_changes,omitempty"`
+	// The asker understands same_state.
+	KeepsStates   bool `protobuf:"varint,7,opt,name=keeps_states,json=keepsStates,proto3" json:"keeps_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,14 +180,23 @@ func (x *Ping) GetSinceChanges() uint64 {
 	return 0
 }
 
+func (x *Ping) GetKeepsStates() bool {
+	if x != nil {
+		return x.KeepsStates
+	}
+	return false
+}
+
 type Pong struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ping          *Ping                  `protobuf:"bytes,1,opt,name=ping,proto3" json:"ping,omitempty"`
-	Run           uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
-	Changes       uint64                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`
-	Hosted        uint64                 `protobuf:"varint,4,opt,name=hosted,proto3" json:"hosted,omitempty"`
-	Changed       uint64                 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
-	Statuses      []*Status              `protobuf:"bytes,6,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Ping     *Ping                  `protobuf:"bytes,1,opt,name=ping,proto3" json:"ping,omitempty"`
+	Run      uint64                 `protobuf:"fixed64,2,opt,name=run,proto3" json:"run,omitempty"`
+	Changes  uint64                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`
+	Hosted   uint64                 `protobuf:"varint,4,opt,name=hosted,proto3" json:"hosted,omitempty"`
+	Changed  uint64                 `protobuf:"varint,5,opt,name=changed,proto3" json:"changed,omitempty"`
+	Statuses []*Status              `protobuf:"bytes,6,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// Those of the changed whose statuses lack their state, which has not changed.
+	SameState     uint64 `protobuf:"fixed64,7,opt,name=same_state,json=sameState,proto3" json:"same_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +271,13 @@ func (x *Pong) GetStatuses() []*Status {
 		return x.Statuses
 	}
 	return nil
+}
+
+func (x *Pong) GetSameState() uint64 {
+	if x != nil {
+		return x.SameState
+	}
+	return 0
 }
 
 type News struct {
@@ -1160,6 +1178,52 @@ func (*PolicyMessage_News_) isPolicyMessage_Kind() {}
 
 func (*PolicyMessage_Ask_) isPolicyMessage_Kind() {}
 
+// CallExtension ends a question that one node asks of another.
+type CallExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the asker knows of other sites' answers, as JSON, if it is cut off from them.
+	Marks         []byte `protobuf:"bytes,15,opt,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallExtension) Reset() {
+	*x = CallExtension{}
+	mi := &file_internal_core_pb_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallExtension) ProtoMessage() {}
+
+func (x *CallExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_pb_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallExtension.ProtoReflect.Descriptor instead.
+func (*CallExtension) Descriptor() ([]byte, []int) {
+	return file_internal_core_pb_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CallExtension) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 type PlacementTable_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1172,7 +1236,7 @@ type PlacementTable_Claim struct {
 
 func (x *PlacementTable_Claim) Reset() {
 	*x = PlacementTable_Claim{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[11]
+	mi := &file_internal_core_pb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1248,7 @@ func (x *PlacementTable_Claim) String() string {
 func (*PlacementTable_Claim) ProtoMessage() {}
 
 func (x *PlacementTable_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[11]
+	mi := &file_internal_core_pb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1303,7 @@ type PlacementTable_Load struct {
 
 func (x *PlacementTable_Load) Reset() {
 	*x = PlacementTable_Load{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[12]
+	mi := &file_internal_core_pb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1315,7 @@ func (x *PlacementTable_Load) String() string {
 func (*PlacementTable_Load) ProtoMessage() {}
 
 func (x *PlacementTable_Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[12]
+	mi := &file_internal_core_pb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1363,7 @@ type PoolReport_Counters struct {
 
 func (x *PoolReport_Counters) Reset() {
 	*x = PoolReport_Counters{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[13]
+	mi := &file_internal_core_pb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1375,7 @@ func (x *PoolReport_Counters) String() string {
 func (*PoolReport_Counters) ProtoMessage() {}
 
 func (x *PoolReport_Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[13]
+	mi := &file_internal_core_pb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1419,7 @@ type PolicyMessage_Compare struct {
 
 func (x *PolicyMessage_Compare) Reset() {
 	*x = PolicyMessage_Compare{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[14]
+	mi := &file_internal_core_pb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1431,7 @@ func (x *PolicyMessage_Compare) String() string {
 func (*PolicyMessage_Compare) ProtoMessage() {}
 
 func (x *PolicyMessage_Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[14]
+	mi := &file_internal_core_pb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1495,7 @@ type PolicyMessage_Difference struct {
 
 func (x *PolicyMessage_Difference) Reset() {
 	*x = PolicyMessage_Difference{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[15]
+	mi := &file_internal_core_pb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1507,7 @@ func (x *PolicyMessage_Difference) String() string {
 func (*PolicyMessage_Difference) ProtoMessage() {}
 
 func (x *PolicyMessage_Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[15]
+	mi := &file_internal_core_pb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1584,7 @@ type PolicyMessage_News struct {
 
 func (x *PolicyMessage_News) Reset() {
 	*x = PolicyMessage_News{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1596,7 @@ func (x *PolicyMessage_News) String() string {
 func (*PolicyMessage_News) ProtoMessage() {}
 
 func (x *PolicyMessage_News) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[16]
+	mi := &file_internal_core_pb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1642,7 @@ type PolicyMessage_Offer struct {
 
 func (x *PolicyMessage_Offer) Reset() {
 	*x = PolicyMessage_Offer{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1654,7 @@ func (x *PolicyMessage_Offer) String() string {
 func (*PolicyMessage_Offer) ProtoMessage() {}
 
 func (x *PolicyMessage_Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[17]
+	mi := &file_internal_core_pb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1696,7 @@ type PolicyMessage_Saved struct {
 
 func (x *PolicyMessage_Saved) Reset() {
 	*x = PolicyMessage_Saved{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[18]
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1708,7 @@ func (x *PolicyMessage_Saved) String() string {
 func (*PolicyMessage_Saved) ProtoMessage() {}
 
 func (x *PolicyMessage_Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[18]
+	mi := &file_internal_core_pb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1776,7 @@ type PolicyMessage_Ask struct {
 
 func (x *PolicyMessage_Ask) Reset() {
 	*x = PolicyMessage_Ask{}
-	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	mi := &file_internal_core_pb_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1788,7 @@ func (x *PolicyMessage_Ask) String() string {
 func (*PolicyMessage_Ask) ProtoMessage() {}
 
 func (x *PolicyMessage_Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_pb_node_proto_msgTypes[19]
+	mi := &file_internal_core_pb_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,21 +1830,24 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x04Load\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x12\x14\n" +
-	"\x05units\x18\x03 \x01(\x04R\x05units\"\x9c\x01\n" +
+	"\x05units\x18\x03 \x01(\x04R\x05units\"\xbf\x01\n" +
 	"\x04Ping\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04want\x18\x03 \x01(\x04R\x04want\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\x04R\awaiting\x12\x1b\n" +
 	"\tsince_run\x18\x05 \x01(\x06R\bsinceRun\x12#\n" +
-	"\rsince_changes\x18\x06 \x01(\x04R\fsinceChanges\"\xb8\x01\n" +
+	"\rsince_changes\x18\x06 \x01(\x04R\fsinceChanges\x12!\n" +
+	"\fkeeps_states\x18\a \x01(\bR\vkeepsStates\"\xd7\x01\n" +
 	"\x04Pong\x12#\n" +
 	"\x04ping\x18\x01 \x01(\v2\x0f.quillmesh.PingR\x04ping\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x18\n" +
 	"\achanges\x18\x03 \x01(\x04R\achanges\x12\x16\n" +
 	"\x06hosted\x18\x04 \x01(\x04R\x06hosted\x12\x18\n" +
 	"\achanged\x18\x05 \x01(\x04R\achanged\x12-\n" +
-	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\"\xf6\x02\n" +
+	"\bstatuses\x18\x06 \x03(\v2\x11.quillmesh.StatusR\bstatuses\x12\x1d\n" +
+	"\n" +
+	"same_state\x18\a \x01(\x06R\tsameState\"\xf6\x02\n" +
 	"\x04News\x12\x18\n" +
 	"\aleaving\x18\x01 \x01(\x04R\aleaving\x12\x18\n" +
 	"\alearned\x18\x02 \x01(\x04R\alearned\x12+\n" +
@@ -1900,7 +1967,9 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x1a!\n" +
 	"\x03Ask\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposalB\x06\n" +
-	"\x04kindB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
+	"\x04kind\"%\n" +
+	"\rCallExtension\x12\x14\n" +
+	"\x05marks\x18\x0f \x01(\fR\x05marksB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (
 	file_internal_core_pb_node_proto_rawDescOnce sync.Once
@@ -1914,7 +1983,7 @@ func file_internal_core_pb_node_proto_rawDescGZIP() []byte {
 	return file_internal_core_pb_node_proto_rawDescData
 }
 
-var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_core_pb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PlacementTable)(nil),           // 0: quillmesh.PlacementTable
 	(*Ping)(nil),                     // 1: quillmesh.Ping
@@ -1927,37 +1996,38 @@ var file_internal_core_pb_node_proto_goTypes = []any{
 	(*PoolAsk)(nil),                  // 8: quillmesh.PoolAsk
 	(*PoolReport)(nil),               // 9: quillmesh.PoolReport
 	(*PolicyMessage)(nil),            // 10: quillmesh.PolicyMessage
-	(*PlacementTable_Claim)(nil),     // 11: quillmesh.PlacementTable.Claim
-	(*PlacementTable_Load)(nil),      // 12: quillmesh.PlacementTable.Load
-	(*PoolReport_Counters)(nil),      // 13: quillmesh.PoolReport.Counters
-	(*PolicyMessage_Compare)(nil),    // 14: quillmesh.PolicyMessage.Compare
-	(*PolicyMessage_Difference)(nil), // 15: quillmesh.PolicyMessage.Difference
-	(*PolicyMessage_News)(nil),       // 16: quillmesh.PolicyMessage.News
-	(*PolicyMessage_Offer)(nil),      // 17: quillmesh.PolicyMessage.Offer
-	(*PolicyMessage_Saved)(nil),      // 18: quillmesh.PolicyMessage.Saved
-	(*PolicyMessage_Ask)(nil),        // 19: quillmesh.PolicyMessage.Ask
-	(*Status)(nil),                   // 20: quillmesh.Status
+	(*CallExtension)(nil),            // 11: quillmesh.CallExtension
+	(*PlacementTable_Claim)(nil),     // 12: quillmesh.PlacementTable.Claim
+	(*PlacementTable_Load)(nil),      // 13: quillmesh.PlacementTable.Load
+	(*PoolReport_Counters)(nil),      // 14: quillmesh.PoolReport.Counters
+	(*PolicyMessage_Compare)(nil),    // 15: quillmesh.PolicyMessage.Compare
+	(*PolicyMessage_Difference)(nil), // 16: quillmesh.PolicyMessage.Difference
+	(*PolicyMessage_News)(nil),       // 17: quillmesh.PolicyMessage.News
+	(*PolicyMessage_Offer)(nil),      // 18: quillmesh.PolicyMessage.Offer
+	(*PolicyMessage_Saved)(nil),      // 19: quillmesh.PolicyMessage.Saved
+	(*PolicyMessage_Ask)(nil),        // 20: quillmesh.PolicyMessage.Ask
+	(*Status)(nil),                   // 21: quillmesh.Status
 }
 var file_internal_core_pb_node_proto_depIdxs = []int32{
-	11, // 0: quillmesh.PlacementTable.claims:type_name -> quillmesh.PlacementTable.Claim
-	12, // 1: quillmesh.PlacementTable.loads:type_name -> quillmesh.PlacementTable.Load
+	12, // 0: quillmesh.PlacementTable.claims:type_name -> quillmesh.PlacementTable.Claim
+	13, // 1: quillmesh.PlacementTable.loads:type_name -> quillmesh.PlacementTable.Load
 	1,  // 2: quillmesh.Pong.ping:type_name -> quillmesh.Ping
-	20, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
+	21, // 3: quillmesh.Pong.statuses:type_name -> quillmesh.Status
 	1,  // 4: quillmesh.Probe.ping:type_name -> quillmesh.Ping
 	4,  // 5: quillmesh.Probe.gossip:type_name -> quillmesh.Gossip
 	2,  // 6: quillmesh.ProbeReply.pong:type_name -> quillmesh.Pong
 	3,  // 7: quillmesh.ProbeReply.news:type_name -> quillmesh.News
 	4,  // 8: quillmesh.ProbeReply.gossip:type_name -> quillmesh.Gossip
-	13, // 9: quillmesh.PoolReport.given_today:type_name -> quillmesh.PoolReport.Counters
-	13, // 10: quillmesh.PoolReport.given_later:type_name -> quillmesh.PoolReport.Counters
-	13, // 11: quillmesh.PoolReport.given_before:type_name -> quillmesh.PoolReport.Counters
-	13, // 12: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
-	14, // 13: quillmesh.PolicyMessage.compare:type_name -> quillmesh.PolicyMessage.Compare
-	15, // 14: quillmesh.PolicyMessage.difference:type_name -> quillmesh.PolicyMessage.Difference
-	17, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
-	18, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
-	16, // 17: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
-	19, // 18: quillmesh.PolicyMessage.ask:type_name -> quillmesh.PolicyMessage.Ask
+	14, // 9: quillmesh.PoolReport.given_today:type_name -> quillmesh.PoolReport.Counters
+	14, // 10: quillmesh.PoolReport.given_later:type_name -> quillmesh.PoolReport.Counters
+	14, // 11: quillmesh.PoolReport.given_before:type_name -> quillmesh.PoolReport.Counters
+	14, // 12: quillmesh.PoolReport.given_in_advance:type_name -> quillmesh.PoolReport.Counters
+	15, // 13: quillmesh.PolicyMessage.compare:type_name -> quillmesh.PolicyMessage.Compare
+	16, // 14: quillmesh.PolicyMessage.difference:type_name -> quillmesh.PolicyMessage.Difference
+	18, // 15: quillmesh.PolicyMessage.offer:type_name -> quillmesh.PolicyMessage.Offer
+	19, // 16: quillmesh.PolicyMessage.saved:type_name -> quillmesh.PolicyMessage.Saved
+	17, // 17: quillmesh.PolicyMessage.news:type_name -> quillmesh.PolicyMessage.News
+	20, // 18: quillmesh.PolicyMessage.ask:type_name -> quillmesh.PolicyMessage.Ask
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
@@ -1985,7 +2055,7 @@ func file_internal_core_pb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_pb_node_proto_rawDesc), len(file_internal_core_pb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
@@ -207,8 +208,12 @@ func (o otherSites) Send(to mesh.Site, m proto.Message) {
 
 func (o otherSites) Broadcast(m proto.Message) {
 	var to []Envelope
+	var answers uint64
+	if push, isPush := m.(*pb.PayloadPush); isPush { // On a narrow line its entry arrives first, and has it asked for.
+		answers = transfer.SubjectOf(chunk.IDFrom(push.Chunk))
+	}
 	for site := range o.Reachable().All() {
-		to = append(to, Envelope{To: Address{Site: site}})
+		to = append(to, Envelope{To: Address{Site: site}, Answers: answers})
 	}
 	o.r.sendControl(m, to...)
 }

@@ -122,7 +122,11 @@ func Subject(m *pb.ChunkRequest) uint64 {
 	if len(m.Chunks) != 1 || !m.Payload {
 		return m.Number
 	}
-	id := chunk.IDFrom(m.Chunks[0])
+	return SubjectOf(chunk.IDFrom(m.Chunks[0]))
+}
+
+// SubjectOf is the Subject of a request for a payload, and so of its push.
+func SubjectOf(id chunk.ID) uint64 {
 	return binary.BigEndian.Uint64(id.Hash[:]) ^ uint64(crc32.ChecksumIEEE([]byte(id.Doc)))
 }
 

@@ -61,7 +61,11 @@ type estimate struct {
 
 // New takes an estimate of the round trip.
 func New(roundTrip time.Duration) *Window {
-	return &Window{estimate: estimate{size: max(firstRate*min(roundTrip, longestRoundTrip).Seconds(), minSize)}, base: roundTrip}
+	return &Window{estimate: estimate{size: firstSize(roundTrip)}, base: roundTrip}
+}
+
+func firstSize(roundTrip time.Duration) float64 {
+	return max(firstRate*min(roundTrip, longestRoundTrip).Seconds(), minSize)
 }
 
 // Measured takes in a round trip that was timed in any other way.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/congestion"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -25,7 +26,8 @@ type bulk struct {
 	progressAt   time.Duration // when a chunk was last taken, or none was waiting
 	takenAt      time.Duration // when one was last taken
 	pacing       pacing
-	greetedStart int64 // when the latest process at the other end started
+	ceiling      *congestion.Ceiling // nil while the link is idle
+	greetedStart int64               // when the latest process at the other end started
 
 	bulkConns      []*conn
 	dialGeneration uint64 // counts the link's recoveries, and numbers its bulk connections
@@ -102,6 +104,9 @@ func (m *Mesh) Warm(to string, share float64) {
 // carrier is the link that takes this node's chunks for l. Bulk connections may come up before the control connection.
 // A copy waits for connections that were only reset: a relay would take it faster than it can pass it on, over the line that the other two sites rely on.
 func (l *link) carrier(k *chunk, now time.Duration) *link {
+	if bypass := l.policy.Bypass(); bypass != nil && k.Need <= mesh.ForVote {
+		return bypass.Transport().(*link)
+	}
 	if k.isCopy() && now-l.policy.DirectAt() < l.patience() {
 		return l
 	}
@@ -153,6 +158,9 @@ func (m *Mesh) relayChunk(from *link, k chunk) {
 func (l *link) maintainBulk(now time.Duration) {
 	l.maintainBulkConns(now)
 	l.maintainPacing(now)
+	if l.queue.bytes+l.inFlight() == 0 && now-l.takenAt > bulkIdleTime {
+		l.ceiling = nil
+	}
 	if l.queue.bytes == 0 {
 		l.queue = chunkQueue{}
 		if l.inFlight() == 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/node/congestion"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -38,6 +39,9 @@ func (c *conn) carry(k chunk, now time.Duration) {
 	if c.inFlight == 0 {
 		c.movedAt = now
 	}
+	if ceiling := c.link.ceiling; ceiling != nil {
+		k.ticket = ceiling.Sending(c.link.inFlight())
+	}
 	k.sentAt, c.crowded = now, false
 	c.chunks, c.inFlight = append(c.chunks, k), c.inFlight+len(k.data)
 	c.enqueue(k.head(), k.data)
@@ -50,6 +54,9 @@ func (c *conn) chunkTaken(now time.Duration) {
 	size := len(c.chunks[0].data)
 	if l := c.link; c.chunks[0].isCopy() && l.queue.bytes > 0 && l.pacing.window != nil {
 		l.pacing.window.Delivered(size, now-c.chunks[0].sentAt)
+	}
+	if ceiling := c.link.ceiling; ceiling != nil {
+		ceiling.Delivered(size, c.chunks[0].ticket, now-c.chunks[0].sentAt)
 	}
 	*c.chunks[0].taken = true
 	late := c.stalled
@@ -137,11 +144,14 @@ func (l *link) dispatch(now time.Duration) {
 
 // carryNext reports false if the next chunk must wait.
 func (l *link) carryNext(share int, now time.Duration) bool {
+	if l.ceiling == nil {
+		l.ceiling = congestion.NewCeiling(l.policy.RoundTrip())
+	}
 	if l.queue.chunks[0].isCopy() && !l.isLocal() || l.pacing.narrow {
 		return l.carryCopy(now)
 	}
 	c := l.emptiestBulkConn(nil)
-	if c == nil || c.inFlight >= share {
+	if c == nil || c.inFlight >= share || !l.isLocal() && !l.ceiling.HasRoom(l.inFlight()) {
 		return false
 	}
 	c.carry(l.queue.pop(), now)

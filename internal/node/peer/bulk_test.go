@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/node/congestion"
 	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
@@ -21,6 +22,11 @@ func TestLargeMessageIsSpreadOverBulkConnections(t *testing.T) {
 	eventually(t, "the receiver's bulk connections reach the sender", func() bool { _, bulkConns := a.count(b); return bulkConns == maxBulkConns })
 	w.between(a, b, func(p *proxy) { p.delay.Store(int64(200 * time.Millisecond)) })
 	payload := noise(7<<20 + 1)
+	wide := congestion.NewCeiling(0) // The line has shown that it can take so much.
+	wide.Delivered(len(payload), wide.Sending(0), time.Millisecond)
+	a.mu.Lock()
+	a.links[b.name].ceiling, a.links[b.name].takenAt = wide, a.now()
+	a.mu.Unlock()
 	a.SendBulk(b.name, 1, payload)
 	a.mu.Lock()
 	l := a.links[b.name]

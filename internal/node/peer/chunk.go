@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/congestion"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -36,6 +37,7 @@ type chunk struct {
 	Copy                           // A relay is told only the need.
 	taken            *bool         // by the next node, on any of the connections that were given it
 	queuedAt, sentAt time.Duration // at this node
+	ticket           congestion.Ticket
 }
 
 func (k chunk) head() []byte {

@@ -99,7 +99,7 @@ func (c *conn) sendProbe(kind byte, sentAt time.Duration) {
 
 // isAnswering reports whether a message like this chunk's is still on its way.
 func (m *Mesh) isAnswering(like chunk) bool {
-	same := func(k chunk) bool { return k.Copy == like.Copy && k.topic == like.topic && k.to == like.to }
+	same := func(k chunk) bool { return k.Answers == like.Answers && k.topic == like.topic && k.to == like.to }
 	for chunks := range m.unanswered {
 		if slices.ContainsFunc(chunks, same) {
 			return true

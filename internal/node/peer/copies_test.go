@@ -146,3 +146,15 @@ func TestCopiesThatMayWaitForAWholeRefillDoNotCountAsUndelivered(t *testing.T) {
 		}
 	}
 }
+
+func TestAPushThatIsOnItsWayAnswersARequestForIt(t *testing.T) {
+	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
+	for _, need := range []mesh.Need{mesh.ForEdit, mesh.ForVote} {
+		a.SendCopy("b/1", 1, Copy{Need: need, Answers: 9}, noise(50_000))
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if bytes := a.links["b/1"].queue.bytes; bytes != 50_000 {
+		t.Errorf("%d bytes are queued", bytes)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/node/congestion"
 )
 
@@ -31,8 +30,7 @@ func TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce(t *testing.T) {
 	}
 }
 
-func TestBugAPasteFloodsALineBeforeItIsKnownToBeNarrow(t *testing.T) {
-	known.Bug(t, "record-3", "at once")
+func TestAPasteDoesNotFloodALineOfUnknownWidth(t *testing.T) {
 	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
 	a.SendBulk("b/1", 1, noise(4<<20))
 	a.mu.Lock()

@@ -14,6 +14,8 @@ const (
 	cleanTime    = 10 * time.Second
 	// lossyFor is how long a link counts as lossy after a streak.
 	lossyFor = 20 * time.Second
+	// delayedAck is how long Linux may put off an acknowledgement. A longer delay is a queue's.
+	delayedAck = 40 * time.Millisecond
 )
 
 // packets counts what a connection has sent: in all, for a second time, and so needlessly that both copies came.
@@ -60,7 +62,7 @@ func (l *link) noteLosses(now time.Duration) {
 	}
 	for _, c := range conns {
 		if after, ok := l.mesh.config.countPackets(c.socket.tcp); ok {
-			if l.policy.Direct() { // or it is a cut
+			if l.policy.Direct() && queueDelay(c.socket.tcp) <= delayedAck { // or it is a cut, or a full line that repeating would only make fuller
 				l.losses.note(c.packets, after, l.policy.RoundTrip(), now)
 			}
 			c.packets = after

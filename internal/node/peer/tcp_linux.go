@@ -3,6 +3,7 @@ package peer
 import (
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,6 +35,16 @@ func countPackets(tcp net.Conn) (count packets, known bool) {
 		}
 	})
 	return count, known
+}
+
+// queueDelay is how much longer a connection's packets have lately taken than they can, by the kernel's timing.
+func queueDelay(tcp net.Conn) (delay time.Duration) {
+	withSocket(tcp, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > info.Min_rtt {
+			delay = time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
+		}
+	})
+	return delay
 }
 
 // withSocket does nothing if the connection has no socket, or is closed.

@@ -5,6 +5,7 @@ package peer
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 func useReno(syscall.RawConn) {}
@@ -12,3 +13,5 @@ func useReno(syscall.RawConn) {}
 func pace(net.Conn) {}
 
 func countPackets(net.Conn) (packets, bool) { return packets{}, false }
+
+func queueDelay(net.Conn) time.Duration { return 0 }

@@ -27,6 +27,8 @@ type Ping struct {
 	Want  placement.Set
 	For   placement.Set // the asker's replicas that wait for the answer
 	Since Place
+	// KeepsStates allows Pong.SameState, which release 0.3 does not know.
+	KeepsStates bool
 }
 
 // Pong answers a ping, which it repeats. Ping.Since is zeroed if the pong holds every status.
@@ -36,14 +38,17 @@ type Pong struct {
 	Hosted   placement.Set
 	Changed  placement.Set
 	Statuses []replica.Status // of Changed, in order
+	// SameState is those of Changed that have changed only in their Progress, and come without their State.
+	// A late pong changes the Progress of every shard, and pongs with every State would then keep a narrow line full.
+	SameState placement.Set
 }
 
 // Board holds the newest status of each replica that a node runs.
 type Board struct {
-	at       Place
-	hosted   placement.Set
-	statuses [mesh.Shards]replica.Status
-	changed  [mesh.Shards]uint64
+	at                    Place
+	hosted                placement.Set
+	statuses              [mesh.Shards]replica.Status
+	changed, stateChanged [mesh.Shards]uint64
 }
 
 // NewBoard returns an empty board. Run must be random, and not zero.
@@ -52,6 +57,9 @@ func NewBoard(run uint64) *Board { return &Board{at: Place{Run: run}} }
 // Post must come before anything else that the replica did in that state is seen.
 func (b *Board) Post(shard mesh.Shard, status replica.Status) {
 	b.at.Changes++
+	if !b.hosted.Has(shard) || status.State != b.statuses[shard].State {
+		b.stateChanged[shard] = b.at.Changes
+	}
 	b.hosted, b.statuses[shard], b.changed[shard] = b.hosted.With(shard), status, b.at.Changes
 }
 
@@ -77,7 +85,11 @@ func (b *Board) Answer(ping Ping) Pong {
 	}
 	pong.Statuses = slices.Grow(pong.Statuses, pong.Changed.Len())
 	for shard := range pong.Changed.Each() {
-		pong.Statuses = append(pong.Statuses, b.statuses[shard])
+		status := b.statuses[shard]
+		if ping.KeepsStates && b.stateChanged[shard] <= ping.Since.Changes {
+			status, pong.SameState = replica.Status{Progress: status.Progress}, pong.SameState.With(shard)
+		}
+		pong.Statuses = append(pong.Statuses, status)
 	}
 	return pong
 }
@@ -97,7 +109,7 @@ func NewTracker(run uint64) *Tracker { return &Tracker{run: run} }
 
 // Ping makes a ping. Now must be read before it is sent.
 func (t *Tracker) Ping(now mesh.Instant, want, waiting placement.Set) Ping {
-	ping := Ping{Run: t.run, Sent: now, Want: want, For: waiting}
+	ping := Ping{Run: t.run, Sent: now, Want: want, For: waiting, KeepsStates: true}
 	if want&^t.copied == 0 {
 		ping.Since = t.at
 	}
@@ -121,7 +133,12 @@ func (t *Tracker) Take(pong Pong) bool {
 	t.sent, t.at, t.hosted = ping.Sent, pong.At, pong.Hosted
 	next := pong.Statuses
 	for shard := range pong.Changed.Each() {
-		t.statuses[shard], next = new(next[0]), next[1:]
+		status := next[0]
+		if next = next[1:]; !pong.SameState.Has(shard) {
+			t.statuses[shard] = &status
+		} else if old := t.statuses[shard]; old != nil && t.copied.Has(shard) {
+			status.State, t.statuses[shard] = old.State, &status
+		}
 	}
 	return true
 }
@@ -150,22 +167,26 @@ func (t *Tracker) Statuses(shards placement.Set) iter.Seq2[mesh.Shard, *replica.
 func (p Ping) Proto() *pb.Ping {
 	return &pb.Ping{
 		Run: p.Run, Sent: int64(p.Sent), Want: uint64(p.Want), Waiting: uint64(p.For),
-		SinceRun: p.Since.Run, SinceChanges: p.Since.Changes,
+		SinceRun: p.Since.Run, SinceChanges: p.Since.Changes, KeepsStates: p.KeepsStates,
 	}
 }
 
 func PingFromProto(m *pb.Ping) Ping {
 	return Ping{
 		Run: m.GetRun(), Sent: mesh.Instant(m.GetSent()), Want: placement.Set(m.GetWant()), For: placement.Set(m.GetWaiting()),
-		Since: Place{m.GetSinceRun(), m.GetSinceChanges()},
+		Since: Place{m.GetSinceRun(), m.GetSinceChanges()}, KeepsStates: m.GetKeepsStates(),
 	}
 }
 
 func (p Pong) Proto() *pb.Pong {
 	m := &pb.Pong{Ping: p.Ping.Proto(), Run: p.At.Run, Changes: p.At.Changes, Hosted: uint64(p.Hosted), Changed: uint64(p.Changed)}
-	m.Statuses = make([]*pb.Status, len(p.Statuses))
-	for i := range p.Statuses {
-		m.Statuses[i] = p.Statuses[i].Proto()
+	m.SameState, m.Statuses = uint64(p.SameState), make([]*pb.Status, len(p.Statuses))
+	i := 0
+	for shard := range p.Changed.Each() {
+		if m.Statuses[i] = p.Statuses[i].Proto(); p.SameState.Has(shard) {
+			m.Statuses[i].State = nil
+		}
+		i++
 	}
 	return m
 }
@@ -173,7 +194,7 @@ func (p Pong) Proto() *pb.Pong {
 func PongFromProto(m *pb.Pong) (Pong, error) {
 	p := Pong{
 		Ping: PingFromProto(m.GetPing()), At: Place{m.GetRun(), m.GetChanges()},
-		Hosted: placement.Set(m.GetHosted()), Changed: placement.Set(m.GetChanged()),
+		Hosted: placement.Set(m.GetHosted()), Changed: placement.Set(m.GetChanged()), SameState: placement.Set(m.GetSameState()),
 	}
 	if len(m.GetStatuses()) != p.Changed.Len() {
 		return Pong{}, errors.New("a pong lacks the status of a shard that it names")

@@ -17,6 +17,7 @@ import (
 func TestStatusesAreNeverOlderThanThePing(t *testing.T) {
 	const shards = 3
 	reported := 0
+	stateOf := func(name uint64) uint64 { return 1 + name/40 } // It changes more seldom than the rest.
 	for seed := range uint64(3000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		recent := func(n int) int { return max(0, n-1-random.IntN(5)) }
@@ -30,7 +31,9 @@ func TestStatusesAreNeverOlderThanThePing(t *testing.T) {
 			switch n := random.IntN(100); {
 			case n < 20:
 				ended[current[shard]], current[shard] = now, uint64(now)
-				board.Post(shard, named(uint64(now)))
+				status := named(uint64(now))
+				status.State.Incarnation = stateOf(status.Incarnation)
+				board.Post(shard, status)
 			case n < 23:
 				ended[current[shard]], current[shard] = now, 0
 				board.Withdraw(shard)
@@ -49,7 +52,9 @@ func TestStatusesAreNeverOlderThanThePing(t *testing.T) {
 				tracker.Take(pongs[recent(len(pongs))])
 			}
 			if status, ok := tracker.Status(shard); ok {
-				reported++
+				if reported++; status.State.Incarnation != stateOf(status.Incarnation) {
+					t.Fatalf("seed %d: status %d has the state %d", seed, status.Incarnation, status.State.Incarnation)
+				}
 				if end, over := ended[status.Incarnation]; status.Incarnation == 0 || over && end < tracker.Sent() {
 					t.Fatalf("seed %d: status %d ended at %d, but answers a ping of %d", seed, status.Incarnation, end, tracker.Sent())
 				}
@@ -74,6 +79,29 @@ func TestIdleShardsAddNothingToAPong(t *testing.T) {
 	}
 	if status, ok := tracker.Status(63); !ok || status.Incarnation != 7 {
 		t.Errorf("an idle shard's status is %+v, %v", status, ok)
+	}
+}
+
+// A pong that is late has every shard grade its sender anew.
+func TestAPongDoesNotRepeatStatesThatHaveNotChanged(t *testing.T) {
+	board, tracker := NewBoard(1), NewTracker(2)
+	var sizes []int
+	for name := range uint64(2) {
+		status := named(1 + name)
+		status.State.Incarnation, status.State.Disks = 7, [mesh.Sites]uint64{1, 2, 3}
+		for shard := range placement.All.Each() {
+			board.Post(shard, status)
+		}
+		data := pb.Encode(board.Answer(tracker.Ping(mesh.Instant(name), placement.All, 0)).Proto())
+		pong, err := decodePong(data)
+		tracker.Take(pong)
+		if got, _ := tracker.Status(63); err != nil || *got != status {
+			t.Fatalf("the status came as %+v, %v", got, err)
+		}
+		sizes = append(sizes, len(data)-mesh.Shards*len(status.Proto().Progress))
+	}
+	if sizes[1] > sizes[0]/4 {
+		t.Errorf("besides the progress, the pongs took %v bytes", sizes)
 	}
 }
 
