@@ -94,8 +94,11 @@ func (m Method[Q, A]) atOwnHost(ctx context.Context, n *Runtime, c *directory.Pe
 	if t.versioned = m.versioned; !m.versioned {
 		t.after = n.markOf(t.subject)
 	}
+	if t.after != 0 && n.isCutOff(t.Shards) {
+		t.whole = n.wholeMarksOf(t.subject)
+	}
 	answer, err := m.under(ctx, n, c, t, question, late)
-	if err == nil && t.after != 0 && !staysAtSite(ctx) {
+	if err == nil && t.after != 0 && t.whole == nil && !staysAtSite(ctx) {
 		n.clearMarks(t.subject, t.after)
 	}
 	return answer, err

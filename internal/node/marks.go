@@ -15,28 +15,41 @@ import (
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// No read goes backwards, wherever it is answered, by three rules. internal/check/model/passing models them.
+// No read goes backwards, wherever it is answered, by four rules. internal/check/model/passing models them.
 //
 //  1. Another site answers only once it has applied all that was committed before the question left.
 //  2. The node marks the moment at which that answer came, and has the shard's host at its own site do so too.
 //  3. That host answers only once it has applied all that was committed by the asker's mark, and by its own. Those are then cleared.
+//  4. While its site is cut off, it is enough that the host has applied as much as the other site had. No mark is cleared by that.
 //
-// A request that names its version shows nothing else, so it waits for neither of these barriers.
+// A request that names its version shows nothing else, so it waits for none of these barriers.
 
-// mark is when another site last answered in the place of this one, or zero if this site's replica has since caught up with that.
-type mark struct{ at atomic.Int64 }
+// mark is what other sites have answered in the place of this one, or nil if this site's replica has since caught up with that.
+type mark struct{ shown atomic.Pointer[service.Shown] }
 
-func (m *mark) read() mesh.Instant { return mesh.Instant(m.at.Load()) }
+// read gives the moment of the last answer, or zero.
+func (m *mark) read() mesh.Instant {
+	if shown := m.shown.Load(); shown != nil {
+		return shown.Latest
+	}
+	return 0
+}
 
-func (m *mark) raise(to mesh.Instant) {
-	for at := m.at.Load(); at < int64(to) && !m.at.CompareAndSwap(at, int64(to)); {
-		at = m.at.Load()
+func (m *mark) raise(by service.Shown) {
+	for {
+		old, sum := m.shown.Load(), by
+		if old != nil {
+			sum = old.And(by)
+		}
+		if m.shown.CompareAndSwap(old, &sum) {
+			return
+		}
 	}
 }
 
 func (m *mark) clear(met mesh.Instant) {
-	if at := m.at.Load(); at != 0 && at <= int64(met) {
-		m.at.CompareAndSwap(at, 0)
+	if shown := m.shown.Load(); shown != nil && shown.Latest <= met {
+		m.shown.CompareAndSwap(shown, nil)
 	}
 }
 
@@ -56,9 +69,10 @@ func (s *shardMarks) of(doc string) *mark {
 }
 
 func (s *shardMarks) raiseAll(to mesh.Instant) {
-	s.ofAny.raise(to)
+	shown := service.ShownAt(to, nil)
+	s.ofAny.raise(shown)
 	for i := range s.ofDocs {
-		s.ofDocs[i].raise(to)
+		s.ofDocs[i].raise(shown)
 	}
 }
 
@@ -80,33 +94,50 @@ func about(shard mesh.Shard, docs ...string) subject {
 	return subject{placement.Set(0).With(shard), docs}
 }
 
-func (n *Runtime) eachMark(s subject, visit func(*mark)) {
+// names gives each document once, or else the empty name.
+func (s subject) names() []string {
+	if len(s.Docs) == 0 {
+		return []string{""}
+	} else if len(s.Docs) == 1 {
+		return s.Docs
+	}
+	return slices.Compact(slices.Sorted(slices.Values(s.Docs)))
+}
+
+func (n *Runtime) eachMark(s subject, visit func(shard mesh.Shard, name string, m *mark)) {
 	for shard := range s.Shards.Each() {
 		if len(s.Docs) == 0 {
-			visit(&n.marks[shard].ofAny)
+			visit(shard, "", &n.marks[shard].ofAny)
 		}
 		for _, doc := range s.Docs {
-			visit(n.marks[shard].of(doc))
+			visit(shard, doc, n.marks[shard].of(doc))
 		}
 	}
 }
 
 func (n *Runtime) markOf(s subject) (latest mesh.Instant) {
-	n.eachMark(s, func(m *mark) { latest = max(latest, m.read()) })
+	n.eachMark(s, func(_ mesh.Shard, _ string, m *mark) { latest = max(latest, m.read()) })
 	return latest
 }
 
 func (n *Runtime) clearMarks(s subject, met mesh.Instant) {
-	n.eachMark(s, func(m *mark) { m.clear(met) })
+	n.eachMark(s, func(_ mesh.Shard, _ string, m *mark) { m.clear(met) })
 }
 
-func (n *Runtime) markHere(_ context.Context, s subject) (struct{}, error) {
+// answered is a question that another site has answered.
+type answered struct {
+	subject
+	Reaches reaches `json:",omitempty"`
+}
+
+func (n *Runtime) markHere(_ context.Context, a answered) (struct{}, error) {
 	now := n.clock.Now()
-	n.eachMark(s, func(m *mark) { m.raise(now) })
-	for shard := range s.Shards.Each() {
-		n.marks[shard].ofAny.raise(now)
-		n.marks[shard].latest.raise(now)
-	}
+	n.eachMark(a.subject, func(shard mesh.Shard, name string, m *mark) {
+		shown := service.ShownAt(now, a.Reaches.of(shard, name))
+		m.raise(shown)
+		n.marks[shard].ofAny.raise(shown)
+		n.marks[shard].latest.raise(shown)
+	})
 	return struct{}{}, nil
 }
 
@@ -114,6 +145,8 @@ func (n *Runtime) markHere(_ context.Context, s subject) (struct{}, error) {
 type terms struct {
 	subject
 	after     mesh.Instant // the asker's barrier
+	whole     *wholeMarks  // in its place, from an asker that is cut off. It is sent in the question's extension
+	onlyText  bool         // as for Method.OfText. It is not sent
 	versioned bool         // the question names its version, and so needs no barrier
 	remote    bool         // the asker is another node. It is not sent
 	promptly  bool         // the asker can go elsewhere, so a replica that is not ready must refuse
@@ -184,6 +217,13 @@ func (n *Runtime) barrier(ctx context.Context, shard mesh.Shard, t terms) error 
 	here := about(shard, t.Docs...)
 	marked := n.markOf(here)
 	barrier := &service.Barrier{Docs: t.Docs, After: max(t.after, marked), Promptly: t.promptly, Bypassed: marked != 0, IfMet: t.versioned}
+	if t.whole != nil || marked != 0 && n.isCutOff(here.Shards) {
+		barrier.Shown, barrier.OnlyText, marked = n.wholeMarksOf(here).Shown[shard], t.onlyText, 0
+		if t.whole != nil {
+			barrier.Shown, t.after = append(barrier.Shown, t.whole.Shown[shard]...), 0
+		}
+		barrier.After = t.after
+	}
 	if clears := marked != 0 || t.after != 0 && !staysAtSite(ctx); clears && len(t.Docs) > 0 {
 		barrier.Covers = n.marks[shard].clearedWith(t)
 	}

@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -28,24 +31,42 @@ type Packed interface {
 }
 
 // Pack ends every question and answer with an extension, for the fields that a later build adds to one that is not JSON.
-func Pack(w *wire.Writer, v any, origin time.Time) {
+func Pack(w *wire.Writer, v any, origin time.Time) { packWithMarks(w, v, origin, nil) }
+
+// packWithMarks puts the asker's marks in the extension, unless they are nil.
+func packWithMarks(w *wire.Writer, v any, origin time.Time, whole *wholeMarks) {
 	if p, ok := v.(Packed); ok {
 		p.Pack(w, origin)
 	} else {
 		WriteJSON(w, v)
 	}
-	w.EmptyExtension()
+	if whole == nil {
+		w.EmptyExtension()
+		return
+	}
+	marks, _ := json.Marshal(whole)
+	pb.Write(w, &pb.CallExtension{Marks: marks})
 }
 
 func Unpack(r *wire.Reader, v any, origin time.Time) error {
+	_, err := unpackWithMarks(r, v, origin)
+	return err
+}
+
+func unpackWithMarks(r *wire.Reader, v any, origin time.Time) (whole *wholeMarks, _ error) {
 	if p, ok := v.(Packed); ok {
 		p.Unpack(r, origin)
 	} else {
 		ReadJSON(r, v)
 	}
-	r.SkipExtension()
-	if r.End() != nil {
-		return ErrGarbled
+	if data := r.Bytes(); len(data) > 0 {
+		var extension pb.CallExtension
+		if marks := new(wholeMarks); proto.Unmarshal(data, &extension) == nil && json.Unmarshal(extension.Marks, marks) == nil {
+			whole = marks
+		}
 	}
-	return nil
+	if r.End() != nil {
+		return nil, ErrGarbled
+	}
+	return whole, nil
 }

@@ -22,7 +22,7 @@ type Method[Q, A any] struct {
 	number byte // never reused, so that nodes can be upgraded one at a time
 	run    func(*Runtime, context.Context, Q) (A, error)
 
-	versioned, repeatable bool
+	versioned, repeatable, onlyText bool
 }
 
 // declared is a method as its number finds it.
@@ -78,6 +78,13 @@ func (m Method[Q, A]) Versioned() Method[Q, A] {
 	return m
 }
 
+// OfText says that the method's answer follows from one document's version alone. Call it where the method is declared.
+func (m Method[Q, A]) OfText() Method[Q, A] {
+	m.onlyText = true
+	methods[m.number].serve = m.serve
+	return m
+}
+
 // HereBy is the method, with another function for when its host is this very node.
 func (m Method[Q, A]) HereBy(run func(context.Context, Q) (A, error)) Method[Q, A] {
 	m.run = func(_ *Runtime, ctx context.Context, question Q) (A, error) { return run(ctx, question) }
@@ -93,9 +100,10 @@ func (m Method[Q, A]) At(ctx context.Context, n *Runtime, c *directory.Peer, que
 func (m Method[Q, A]) under(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q, late func()) (none A, err error) {
 	defer problem.Survive(&err) // Many callers ask several nodes or shards at once.
 	if c != nil {
-		return m.forward(ctx, n, c, t, question, late)
+		answer, _, err := m.forward(ctx, n, c, t, question, late)
+		return answer, err
 	}
-	if t.Shards != 0 {
+	if t.onlyText = m.onlyText; t.Shards != 0 {
 		if err := n.meet(ctx, t); err != nil {
 			return none, err
 		}
@@ -103,9 +111,11 @@ func (m Method[Q, A]) under(ctx context.Context, n *Runtime, c *directory.Peer, 
 	return m.run(n, ctx, question)
 }
 
-func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q, late func()) (answer A, err error) {
+// forward also returns how far the replicas of another site had come, if it says.
+func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer, t terms, question Q, late func()) (answer A, reached reaches, err error) {
+	defer problem.Survive(&err)
 	if !n.isUp(c) {
-		return answer, rpc.ErrUnreachable
+		return answer, nil, rpc.ErrUnreachable
 	}
 	abroad := c.Site != n.site
 	sent := time.Now()
@@ -116,19 +126,26 @@ func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer
 		w.Bool(abroad)
 		w.Bool(abroad || staysAtSite(ctx))
 		t.write(w, n.clock.Now())
-		Pack(w, &question, sent)
+		packWithMarks(w, &question, sent, t.whole)
 	})
 	if err != nil {
-		return answer, err
+		return answer, nil, err
 	}
 	if abroad {
-		r = decompressed(r)
+		plain := decompressed(r)
+		if len(r.Rest()) > 0 { // Release 0.3 neither writes this nor looks for it.
+			ReadJSON(r, &reached)
+		}
+		if r.Err() != nil {
+			return answer, nil, ErrGarbled
+		}
+		r = plain
 	}
 	err = Unpack(r, &answer, sent)
 	if large, ok := any(&answer).(InPieces); ok && err == nil {
 		err = n.KeepIfRoom(ctx, large.Pieces())
 	}
-	return answer, err
+	return answer, reached, err
 }
 
 func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
@@ -140,8 +157,12 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 	}
 	t := readTerms(r, n.clock.Now())
 	var question Q
-	if err := Unpack(r, &question, received); err != nil {
+	whole, err := unpackWithMarks(r, &question, received)
+	if err != nil {
 		return err
+	}
+	if t.whole = whole; whole != nil {
+		whole.arrive(n.clock.Now())
 	}
 	// Its client may since have been refused at another site, and been told that nothing was charged.
 	if _, isEdit := any((*A)(nil)).(Spoilable); isEdit && rpc.IsAbandoned(ctx) {
@@ -154,9 +175,11 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 	if !abroad {
 		return n.packWhenRoom(ctx, w, &answer, received)
 	}
+	reached := n.locate(ctx, t.subject)
 	var plain wire.Writer
 	err = n.packWhenRoom(ctx, &plain, &answer, received)
 	compress(w, plain)
+	WriteJSON(w, reached)
 	return err
 }
 

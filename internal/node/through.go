@@ -65,25 +65,25 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 		n.passingEarly.Add(1)
 		defer n.passingEarly.Add(-1)
 	}
-	answer, err = m.under(ctx, n, c, t, question, nil)
+	answer, reached, err := m.forward(ctx, n, c, t, question, nil)
 	// A mark for a question that was lost as this site was cut off would only end its stale reads.
 	if lost := err != nil && (err == rpc.ErrUnreachable || err == ctx.Err()); !lost && !Left(err) {
 		n.passed.Add(1)
-		n.markAtSite(ctx, s)
+		n.markAtSite(ctx, answered{s, reached})
 	}
 	return answer, err
 }
 
 // markAtSite does not wait for a host that is late. One that has stalled asks for the mark as it wakes: see missed_marks.go.
-func (n *Runtime) markAtSite(ctx context.Context, s subject) {
-	_, _ = n.markHere(ctx, s)
+func (n *Runtime) markAtSite(ctx context.Context, a answered) {
+	_, _ = n.markHere(ctx, a)
 	ctx, cancel := context.WithTimeout(ctx, directory.LateAfter)
 	defer cancel()
-	atHostsOf(n, n.site, s.Shards, func(c *directory.Peer, hosted placement.Set) (struct{}, error) {
+	atHostsOf(n, n.site, a.Shards, func(c *directory.Peer, hosted placement.Set) (struct{}, error) {
 		if c == nil || c.Late() || c.Ended() {
 			return struct{}{}, nil
 		}
-		return methodMark.At(ctx, n, c, subject{hosted, s.Docs})
+		return methodMark.At(ctx, n, c, answered{subject{hosted, a.Docs}, a.Reaches})
 	})
 }
 
@@ -94,3 +94,20 @@ func (n *Runtime) IsPassedOn(ctx context.Context, doc string) bool {
 	unready := h != nil && (!h.Condition().Serving || h.Condition().LacksTexts) || !n.isPrompt(n.Neighbour(shard))
 	return (unready || n.marks[shard].of(doc).read() != 0) && !staysAtSite(ctx)
 }
+
+// MayBorrow reports whether a request allows another site's words in the place of this site's own copy.
+func MayBorrow(ctx context.Context) bool { return !staysAtSite(ctx) }
+
+// Lenders lists a document's hosts at the other sites that are within reach, nearest first.
+func (n *Runtime) Lenders(ctx context.Context, doc string) (hosts []*directory.Peer) {
+	shard := mesh.ShardOf(doc)
+	for _, site := range n.otherSites(ctx, about(shard).Shards) {
+		if host := n.HostAt(site, shard); host != nil {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// RoomToBorrow is the bytes that borrowed texts may take together, out of the memory for answers.
+func (n *Runtime) RoomToBorrow() int { return n.budget.answers.Largest() / 2 }

@@ -12,6 +12,10 @@ import (
 type Barrier struct {
 	Docs  []string
 	After mesh.Instant
+	// Shown is what other sites have answered. The barrier waits for that too, but needs no other site to tell when it has come.
+	Shown []Shown
+	// OnlyText says that the request shows nothing but the versions of Docs, so that other entries of Shown may be lacking.
+	OnlyText bool
 	// Covers, if it is set, chooses more documents for which that must hold.
 	Covers func(doc string) bool
 	// Promptly refuses it while a text is being copied, because the caller can ask elsewhere.
@@ -31,7 +35,7 @@ func (b *Barrier) try(s *Service, c *call) *problem.Error {
 	if b.Promptly && b.wouldWait(s) {
 		return s.refuse(c, ErrUnready)
 	}
-	if !s.config.Log.SureAfter(b.After) {
+	if !s.config.Log.SureAfter(b.After) || !b.hasAllShown(s) {
 		if b.IfMet {
 			return s.refuse(c, ErrBarrierUnmet)
 		}
@@ -47,6 +51,13 @@ func (b *Barrier) try(s *Service, c *call) *problem.Error {
 		s.state.Docs.ShowEach(b.Covers)
 	}
 	return s.answer(c, Answer{})
+}
+
+func (b *Barrier) hasAllShown(s *Service) bool {
+	return !slices.ContainsFunc(b.Shown, func(shown Shown) bool {
+		onlyItsText := b.OnlyText && slices.Equal(b.Docs, []string{shown.Doc})
+		return !shown.isCoveredBy(s.reachOf(shown.Doc), s.config.Log.SureAfter, onlyItsText)
+	})
 }
 
 // documents gives none if the caller would rather ask elsewhere than wait for their records.

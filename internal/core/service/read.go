@@ -41,6 +41,9 @@ func (read *Read) try(s *Service, c *call) *problem.Error {
 	}
 	wanted := c.atLeast.Join(named)
 	t, err := s.state.Docs.Text(d, wanted)
+	if _, superseded := s.state.Docs.Superseded(d); superseded && read.OrBorrow {
+		return s.refuse(c, ErrSuperseded)
+	}
 	if t == nil && (s.config.Log.Heard() == 0 || s.outOfPatience(c) || d.TextGivenUp()) {
 		t = s.state.Docs.Earlier(d, wanted) // A stale text is better than none.
 	}

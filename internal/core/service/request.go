@@ -93,6 +93,8 @@ type Read struct {
 	// Other readers decode it apart, so that no edit waits for them.
 	ForEdit bool
 	Bare    bool // only the version is wanted, so the Reading has no Text
+	// OrBorrow gives ErrSuperseded in the place of a wait for a large text to be copied: see Borrow.
+	OrBorrow bool
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.

@@ -15,11 +15,12 @@ type Ops struct {
 	tokens *tokens.Ops
 
 	texts, passedTexts texts
+	loans              loans
 	searches           clause.Memo
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
-	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo()}
+	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), loans: loans{read: methodRead}}
 	n.Attach(o)
 	return o
 }

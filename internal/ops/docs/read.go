@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -64,7 +65,16 @@ func (o *Ops) ReadHere(ctx context.Context, read Read) (Text, error) {
 	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
 	defer cancel()
 	// A read that waits holds a client's connection, and makes it dial another; some other site can answer now.
-	a, err := o.node.Ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Brief: true})
+	ask := func(orBorrow bool) (loop.Answer, error) {
+		return o.node.Ask(ctx, mesh.ShardOf(read.Doc), &replica.Read{Doc: read.Doc, After: read.After, At: read.At, Fresh: read.Fresh, Brief: true, OrBorrow: orBorrow})
+	}
+	a, err := ask(read.At == "" && !read.Passages && node.MayBorrow(ctx))
+	if err == service.ErrSuperseded {
+		if t, err := o.readBorrowed(ctx, read); err != service.ErrNoLoan {
+			return t, node.InTime(err)
+		}
+		a, err = ask(false)
+	}
 	if err != nil {
 		return Text{}, node.InTime(err)
 	}

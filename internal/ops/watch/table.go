@@ -14,7 +14,7 @@ var (
 // What the nodes of a site ask of each other for this package.
 var (
 	methodPull    = node.DeclareOneStep(4, (*Ops).pullHere).Versioned()
-	methodNewest  = node.Declare(5, (*Ops).newestHere)
+	methodNewest  = node.Declare(5, (*Ops).newestHere).OfText()
 	methodBridge  = node.Declare(6, (*Ops).bridgeHere).Versioned()
 	methodExcerpt = node.Declare(31, (*Ops).excerptHere).Versioned()
 )

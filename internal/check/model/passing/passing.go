@@ -20,9 +20,10 @@ const (
 	HostIsNotTold   Weakening = "keep a mark from the host"
 	EditClearsMark  Weakening = "let an edit, which waits for no barrier, clear a mark"
 	ClearAnyMark    Weakening = "clear a mark that has risen since the read was sent"
+	LocateFirst     Weakening = "let another site say how far it had come before it answered"
 )
 
-var Weakenings = []Weakening{NoBarrierAbroad, NoMark, MarkWhenAsked, HostIsNotTold, EditClearsMark, ClearAnyMark}
+var Weakenings = []Weakening{NoBarrierAbroad, NoMark, MarkWhenAsked, HostIsNotTold, EditClearsMark, ClearAnyMark, LocateFirst}
 
 const (
 	sites   = 2 // The second stands for both others, so it may have applied any of the edits.
@@ -49,6 +50,9 @@ type request struct {
 	barrier    count
 	due        count // what had been shown when it was sent
 	answer     count
+	// reach is how far another site says that it had come. For a read at home, it is the asker's.
+	reach  count
+	cutOff bool // the read goes by reaches, and clears no mark
 }
 
 type state struct {
@@ -56,7 +60,10 @@ type state struct {
 	applied   count // at home
 	marks     [nodes]count
 	hostsMark count
-	shown     [nodes]count
+	// Each mark has a reach, and is cleared with it.
+	reaches    [nodes]count
+	hostsReach count
+	shown      [nodes]count
 	// shownAtSite leaves out what a node has shown while it could not reach the host.
 	shownAtSite count
 	requests    [clients]request
@@ -121,7 +128,7 @@ func (m *search) replicate(s state) {
 		m.reach(s, next, "the host applies edit %d", int(next.applied))
 	}
 	next := s
-	next.applied, next.hostsMark = s.committed, 0
+	next.applied, next.hostsMark, next.hostsReach = s.committed, 0, 0
 	m.reach(s, next, "a new host at site %d proves that it is fresh", home)
 }
 
@@ -139,6 +146,11 @@ func (m *search) send(s state, client int, node uint8) {
 		}
 		next.requests[client] = read
 		m.reach(s, next, "client %d reads", client)
+		if site == home {
+			read.barrier, read.reach, read.cutOff = 0, s.reaches[node], true
+			next.requests[client] = read
+			m.reach(s, next, "client %d reads, and its site is cut off", client)
+		}
 	}
 }
 
@@ -152,16 +164,21 @@ func (m *search) serve(s state, client int) {
 		return
 	case r.isEdit:
 		next.committed++
-		r.answer = next.committed
+		r.answer, r.reach = next.committed, next.committed
 	case r.site != home:
 		for r.stage, r.answer = answered, r.barrier; r.answer <= s.committed; r.answer++ {
+			if r.reach = r.answer; m.weakened == LocateFirst {
+				r.reach = r.barrier
+			}
 			m.reach(s, next, "another site answers client %d", client)
 		}
 		return
-	case s.applied < max(r.barrier, s.hostsMark):
+	case r.cutOff && s.applied >= max(r.reach, s.hostsReach):
+		r.answer = s.applied
+	case r.cutOff || s.applied < max(r.barrier, s.hostsMark):
 		return
 	default:
-		r.answer, next.hostsMark = s.applied, 0
+		r.answer, next.hostsMark, next.hostsReach = s.applied, 0, 0
 	}
 	if r.stage = answered; r.site == home {
 		next.applied = r.answer
@@ -174,16 +191,16 @@ func (m *search) deliver(s state, client int) {
 	next.requests[client], next.shown[node] = request{}, max(s.shown[node], r.answer)
 	if r.site == home {
 		if m.clears(r, s.marks[node]) {
-			next.marks[node] = 0
+			next.marks[node], next.reaches[node] = 0, 0
 		}
 	} else {
-		next.marks[node] = s.committed
+		next.marks[node], next.reaches[node] = s.committed, max(s.reaches[node], r.reach)
 		if m.weakened == MarkWhenAsked && !r.isEdit {
 			next.marks[node] = max(s.marks[node], r.barrier)
 		}
 		m.reach(s, next, "client %d has its answer, and the host is out of reach", client)
 		if m.weakened != HostIsNotTold {
-			next.hostsMark = max(s.hostsMark, next.marks[node])
+			next.hostsMark, next.hostsReach = max(s.hostsMark, next.marks[node]), max(s.hostsReach, r.reach)
 		}
 	}
 	next.shownAtSite = max(s.shownAtSite, r.answer)
@@ -194,5 +211,5 @@ func (m *search) clears(r request, mark count) bool {
 	if r.isEdit {
 		return m.weakened == EditClearsMark
 	}
-	return r.barrier == mark || m.weakened == ClearAnyMark
+	return !r.cutOff && (r.barrier == mark || m.weakened == ClearAnyMark)
 }

@@ -1,0 +1,73 @@
+//go:build long
+
+package node_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
+
+// Promises 2 and 6. The text is a few words, but its copy has all that was deleted, and needs over six seconds of the line.
+func TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain(t *testing.T) {
+	c := labtest.StartWithClient(t, lab.Config{Bandwidth: 2e6})
+	first, healed := c.Nodes[0], c.Nodes[2]
+	version, edits := c.Do(first, "", "PUT /v1/docs/deed", "").Version, 0
+	edit := func(deleted int, inserted string) {
+		edits++
+		body := fmt.Sprintf(`{"id":"ann:%d","base":%q,"patches":[{"at":0,"delete":%d,"insert":%q}]}`, edits, version, deleted, inserted)
+		version = c.Want(http.StatusOK, c.Do(first, "", "POST /v1/docs/deed/edits", body)).Version
+	}
+	want := func(query, text string, stale bool) {
+		t.Helper()
+		for due := time.Now().Add(3 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+			got := c.Once(healed, "", "GET /v1/docs/deed"+query, "")
+			if time.Now().After(due) {
+				t.Fatalf("after 3 s, a read%s got %v, and not %q", query, got, text)
+			} else if got.Version == version && got.Text == text && got.Stale == stale {
+				return
+			}
+		}
+	}
+	edit(0, "days")
+	want("", "days", false)
+
+	c.Isolate(lab.Group{healed}, lab.Reset)
+	for round := range 20 { // These edits are small enough to fill the log, so that a snapshot is needed.
+		var batch []string
+		length := 0
+		for i := range 100 {
+			var noise strings.Builder
+			for noise.Len() < 10_000 {
+				noise.WriteString(rand.Text())
+			}
+			batch = append(batch, fmt.Sprintf(`{"doc":"deed","id":"bob:%d","base":%q,"patches":[{"at":0,"insert":%q}]}`, 100*round+i, version, &noise))
+			length += noise.Len()
+		}
+		for body := `{"edits":[` + strings.Join(batch, ",") + `]}`; strings.Count(c.Do(first, "", "POST /v1/edits", body).Body, `"status":200`) < len(batch); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		version = c.Do(first, "", "GET /v1/docs/deed?to=0", "").Version
+		edit(length, "")
+	}
+	edit(0, "§30 ")
+
+	c.Heal()
+	want("", "§30 days", false)
+	edit(3, "§60")
+	want("?fresh=true", "§60 days", false)
+	c.Isolate(lab.Group{healed}, lab.Reset)
+	want("", "§60 days", true)
+	time.Sleep(3 * time.Second) // A text that was only passed on is let go by now.
+	want("?from=1&to=3", "60", true)
+	if !statusOf(t, healed).Shards[mesh.ShardOf("deed")].LacksTexts {
+		t.Error("it had its own copy, so this shows nothing")
+	}
+}
