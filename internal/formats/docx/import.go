@@ -92,6 +92,7 @@ type importer struct {
 	kept          map[string]int
 	authors       map[string]bool // of the tracked changes
 	exported      map[string]bool // those of them with a change that an export has numbered
+	lastOwnTie    int             // its number, or 0: see ownTie
 
 	markNames       bool
 	formsAreObjects bool // see hasTextInForms
@@ -217,6 +218,7 @@ func (im *importer) run(bytes []byte) (*Imported, error) {
 	}
 	vocab.AddCatalog(im.plan, "", defined)
 	recordRepeats(im.plan, read.RecordTargets(im.plan))
+	im.plan.SetValue(allRecordedKey, "1")
 	changes.judgeNumbers(body)
 
 	doc := Document{Sheet: im.plan.Sheet, Suggestions: changes.suggestions, Comments: comments.threads()}

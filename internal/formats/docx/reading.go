@@ -17,15 +17,18 @@ import (
 // Reading is a file that one side of a negotiation has sent the other. It is for one goroutine.
 type Reading struct {
 	file
-	doc      *read.Document // has only its definitions, styles and lists
-	root     string         // the start of its main part, which declares the namespaces
-	lines    []line
-	notes    map[[2]string]*part
-	headers  []shownHeader
-	comments []*review.Comment
-	authors  map[string]bool // of its tracked changes and its comments
-	exported map[string]bool // as in an importer
-	surveyor *surveyor
+	doc         *read.Document // has only its definitions, styles and lists
+	root        string         // the start of its main part, which declares the namespaces
+	lines       []line
+	lastSection string
+	notes       map[[2]string]*part
+	notesParts  map[string]*writtenNotes // see notesOf
+	headers     []shownHeader
+	comments    []*review.Comment
+	authors     map[string]bool // of its tracked changes and its comments
+	exported    map[string]bool // as in an importer
+	lastOwnTie  int             // likewise
+	surveyor    *surveyor
 
 	withFormsAsObjects func() (*Reading, error) // see hasTextInForms
 }
@@ -41,14 +44,14 @@ func (im *importer) reading(bytes []byte) (*Reading, error) {
 		return nil, err
 	}
 	vocab.AddCatalog(im.plan, "", im.catalog.catalog)
-	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, comments: comments.threads(), authors: im.authors, exported: im.exported}
+	r := &Reading{file: im.file, root: body.origin.prologue, lines: im.linesOf(body), notes: im.notes, notesParts: map[string]*writtenNotes{}, comments: comments.threads(), authors: im.authors, exported: im.exported}
 	r.withFormsAsObjects = func() (*Reading, error) {
 		again := newImporter(im.ctx, false, im.reserve)
 		again.formsAreObjects = true
 		return again.reading(bytes)
 	}
-	r.surveyor = newSurveyor(im, bytes)
-	r.doc = read.Open(im.plan.Sheet)
+	r.surveyor, r.lastOwnTie = newSurveyor(im, bytes), im.lastOwnTie
+	r.doc, r.lastSection = read.Open(im.plan.Sheet), body.lastSection
 	for _, c := range comments.all {
 		r.authors[c.Author.Name] = true
 	}
