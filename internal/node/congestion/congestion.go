@@ -143,11 +143,13 @@ func (w *Window) tolerated() time.Duration {
 }
 
 // isTooLittleForAFirstQueue judges a delay that has lasted. A window that doubles beyond what the line carries makes a queue that is long, or has grown fast.
+// Beside a busy processor, whose delays rise as fast as they fall, only its length tells.
 func (w *Window) isTooLittleForAFirstQueue(delay time.Duration) bool {
-	return w.full == 0 && delay < min(noiseSpread*(w.leastLate-w.base), w.mostNoise())
+	return w.full == 0 && delay < w.mostNoise() && (w.jitter > tolerance || delay < noiseSpread*(w.leastLate-w.base))
 }
 
-func (w *Window) mostNoise() time.Duration { return w.evidence() / 2 }
+// mostNoise is the queue of a window that has doubled once beyond what the line carries.
+func (w *Window) mostNoise() time.Duration { return w.evidence() }
 
 // inTime ends a run of late probes. If that passed before a cut could have helped, it was noise, or else a queue that another sender has emptied.
 func (w *Window) inTime(sentAt time.Duration) {

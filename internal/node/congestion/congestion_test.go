@@ -175,3 +175,12 @@ func TestABusyReceiverIsNotTakenForAFullLine(t *testing.T) {
 		}
 	}
 }
+
+// Promise 2, on a line with no limit. The receiver has one core, and answers three times as late as that of TestABusyReceiverIsNotTakenForAFullLine.
+func TestAReceiverOnOneCoreIsNotTakenForAFullLine(t *testing.T) {
+	for seed := range uint64(200) {
+		if took := timeToSendTheContract(busyReceiver(seed, 36)); took > 3*time.Second {
+			t.Errorf("seed %d: the contract's copy alone took %v", seed, took)
+		}
+	}
+}
