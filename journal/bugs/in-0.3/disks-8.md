@@ -15,6 +15,7 @@ Marking every shard after a stall needs no question. But a site that was cut off
 ## What is left
 A host that cannot reach its neighbour goes on after 0.7 s, or never stalled at all. It cannot tell a neighbour that is serving through another site from a dead one, and a site that is cut off must still serve reads.
 Its reads say how stale they are. A client that moves between nodes and names a version is not affected.
+In the marked test the neighbour's link is reset, so it passes the edit on at once, and the host has been silent for only about 100 ms. To rule that out, the neighbour would have to outwait a lease whenever a host dies, and a host that is cut off would have to refuse reads.
 
 ## Cost
 One round trip within the site after a stall. If a neighbour has just fallen silent too, reads wait up to 1.4 s. A site that is cut off just after such a stall refuses reads of the shards that were passed on, and not only of those documents.
