@@ -93,6 +93,7 @@ func (t *Trail) SpareWhatIsBack(s *Sheet) {
 	}
 	flush()
 	t.tree = tree
+	t.spareRetyped(s)
 }
 
 func spareIfBack(place []stretch, s *Sheet, start int) []stretch {

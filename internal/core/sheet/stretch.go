@@ -20,6 +20,7 @@ type stretch struct {
 	when    int64        // if they are gone or buried: that of the change which deleted them
 	isPlain bool         // that of the change which deleted them, or wrote them
 	isLater bool         // somebody else has written them beside words that were own or gone by then
+	isFlank bool         // they stood near words that an own edit only deleted: see spareRetyped
 	by      *Deed        // that of the change which deleted them, or else which wrote them
 	writer  string       // of words that were written in the place of absent ones
 	change  uint64       // It is the same for the words that a change wrote and all the absent ones in their place.
@@ -56,7 +57,7 @@ func (s *stretch) width() int {
 func (s *stretch) isAbsent() bool { return s.kind == gone || s.kind == buried }
 
 func (s *stretch) isBare() bool {
-	return s.kind == foreign && s.was == "" && s.wasMark == s.isMark && s.anchors == nil
+	return s.kind == foreign && !s.isFlank && s.was == "" && s.wasMark == s.isMark && s.anchors == nil
 }
 
 // isFollowed is false of nothing, and of foreign words that have nothing to do with an own change.

@@ -219,6 +219,7 @@ func (t *Trail) Take(changes []Change, r Replaced, since []Change) {
 	}
 	for i, made := range slices.Backward(replacementsOf(changes)) {
 		t.replace(changes[i], made)
+		t.noteFlanks(changes[i])
 	}
 }
 

@@ -218,6 +218,7 @@ func (im *importer) run(bytes []byte) (*Imported, error) {
 	}
 	vocab.AddCatalog(im.plan, "", defined)
 	recordRepeats(im.plan, read.RecordTargets(im.plan))
+	read.NameAutoNumbers(im.plan)
 	im.plan.SetValue(allRecordedKey, "1")
 	changes.judgeNumbers(body)
 

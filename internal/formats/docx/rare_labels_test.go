@@ -8,7 +8,7 @@ import (
 
 func TestBugALabelInARareScriptIsDecimal(t *testing.T) {
 	known.Bug(t, "K9", `the second label in \w+ is "2"`)
-	for format, wanted := range map[string]string{"thaiLetters": "ข", "arabicAbjad": "ب", "ideographLegalTraditional": "貳"} {
+	for format, wanted := range map[string]string{"thaiCounting": "สอง", "vietnameseCounting": "hai"} {
 		f := &markedFile{parts: map[string]string{}}
 		f.relate("numbering", "numbering.xml", "<w:numbering"+declareW+`><w:abstractNum w:abstractNumId="0"><w:lvl w:ilvl="0"><w:start w:val="1"/><w:numFmt w:val="`+format+
 			`"/><w:lvlText w:val="%1"/></w:lvl></w:abstractNum><w:num w:numId="1"><w:abstractNumId w:val="0"/></w:num></w:numbering>`)

@@ -1,11 +1,9 @@
-# K14: a revert doubles words that were retyped to one side (open)
+# K14: a revert doubled words that were retyped to one side
 
-**Found by** the project's own checks. The documents stated it as a limit.
-
-**How it showed.** An agent deletes " now" from "Pay now or else". A person types "now " one character further on. Reverting the agent proposes "Pay now now or else".
-
-**Cause.** A trail knows that words are back only if they lie at the very place of the deletion.
-
-**Fix.** None yet. The doubled words are only a suggestion, so a person sees them first. One way is to compare each place together with the kept words up to the next change, as far as the deleted words could slide.
-
-**Test.** `TestBugARevertDoublesWordsThatWereRetypedToOneSide`.
+- **Found by:** the project's own checks. The documents stated it as a limit.
+- **How it showed:** An agent deletes " now" from "Pay now or else". A person types "now " one character further on. Reverting the agent proposed "Pay now now or else".
+- **Cause:** A trail knew that words are back only if they lie at the very place of the deletion.
+- **Fix:** It also follows the 64 characters on each side of a deletion. So it knows which words there are newer, and leaves a deletion alone once that stretch reads as it did.
+- **Not taken:** Looking only at the present text. A revert would then never bring back the second "had" of "had had".
+- **Cost:** Two more stretches in memory for each deletion, and some for each edit beside one.
+- **Test:** `TestARevertLeavesWordsThatWereRetypedToOneSide`, `TestARevertBringsBackAWordThatWasThereTwice`.

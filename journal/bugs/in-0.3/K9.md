@@ -6,4 +6,5 @@
 - **Fix:** `numbering/scripts.go` has the usual others. Ten were compared with LibreOffice up to 21. **Left:** rarer formats, numbers past 99 or an alphabet's end, and notes that restart on each page. References in those scripts are still listed, and left to Word.
 - **Cost:** The labels of such a document change with the upgrade, so its table of contents may be listed to check once.
 - **Test:** `TestLabelsAreInTheScriptThatWordUses`.
-- **Still open:** `TestBugALabelInARareScriptIsDecimal` shows three of the rarer formats. It wants the labels that LibreOffice gives.
+- **Later:** ten more formats, of which Thai letters and the traditional legal ideographs were compared with LibreOffice.
+- **Still open:** Hindi letters, and numbers that are spelled out in Thai, Hindi, Vietnamese and legal Korean or Japanese. `TestBugALabelInARareScriptIsDecimal` shows two.

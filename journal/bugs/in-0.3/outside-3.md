@@ -1,9 +1,9 @@
-# outside-3: a clause that a field numbers has no label (open)
+# outside-3: a clause that a field numbers has no label (partly fixed)
 
 - **Found by:** a tester, with kinds of file that trouble other products.
 - **How it showed:** A paragraph that begins with `AUTONUM` or `LISTNUM` has no label here, though Word shows one.
 - **Cause:** Those fields store no result, and labels come only from lists.
-- **Fix:** None yet. The import counts them as computed fields, and every export keeps them live, so the file is right in Word.
-- **Not taken:** Counting them with the labels. Their levels depend on the headings and lists around them, by rules that could not be checked without Word, and labels decide how references are renumbered.
+- **Fix:** The three `AUTONUM` fields are counted by the headings, as ECMA-376 describes. Word itself was not tried. Their labels are only shown, and no reference follows them. An import names those fields, so a document that 0.3 imported is as before.
+- **Left:** `LISTNUM`. It counts with the list around it, and so would change the labels that references follow.
 - **Cost:** None.
-- **Test:** `TestBugAClauseThatAFieldNumbersHasALabel`.
+- **Test:** `TestAClauseThatAFieldNumbersByItsHeadingsHasALabel`. `TestBugAClauseThatAFieldNumbersByAListHasALabel` shows what is left.

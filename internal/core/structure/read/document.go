@@ -3,6 +3,7 @@
 package read
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strconv"
@@ -22,13 +23,14 @@ type Document struct {
 	Sheet   *sheet.Sheet
 	Catalog *catalog.Catalog
 
-	upTo       int
-	paragraphs []sheet.Paragraph // each of these is nil until it is needed
-	labels     []numbering.Label
-	byID       map[sheet.ID]int
-	defs       map[property.Def]property.Props
-	landmarks  *landmarks
-	typed      *citing
+	upTo        int
+	paragraphs  []sheet.Paragraph // each of these is nil until it is needed
+	labels      []numbering.Label
+	byID        map[sheet.ID]int
+	defs        map[property.Def]property.Props
+	landmarks   *landmarks
+	typed       *citing
+	autoNumbers map[int]string
 }
 
 // Open reads nothing yet.
@@ -142,7 +144,9 @@ func (d *Document) allLabels() []numbering.Label {
 }
 
 // Label is the computed number or bullet of the paragraph that holds an offset, or "".
-func (d *Document) Label(offset int) string { return d.PlaceInList(offset).String() }
+func (d *Document) Label(offset int) string {
+	return cmp.Or(d.PlaceInList(offset).String(), d.autoNumber(d.IndexAt(offset)))
+}
 
 // PlaceInList is that of the paragraph that holds an offset.
 func (d *Document) PlaceInList(offset int) numbering.Label { return d.allLabels()[d.IndexAt(offset)] }

@@ -93,7 +93,7 @@ func (d *Document) View(from, to, limit int) View {
 	rest, tree := d.Sheet.Text(from, to), d.TreeAround(first, last)
 	v.Paragraphs = make([]ParagraphView, 0, last+1-first)
 	for i := first; i <= last; i++ {
-		p := ParagraphView{ID: all[i].ID(), From: all[i].From, To: all[i].To, Label: d.allLabels()[i].String(), Format: d.formatOf(i)}
+		p := ParagraphView{ID: all[i].ID(), From: all[i].From, To: all[i].To, Label: d.Label(all[i].From), Format: d.formatOf(i)}
 		p.Number = d.allLabels()[i].InFull()
 		p.Text, rest, _ = strings.Cut(rest, "\n")
 		p.Cells = tree.Views(i, v.Tables, d.Extent)

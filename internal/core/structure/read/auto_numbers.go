@@ -1,0 +1,46 @@
+package read
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+)
+
+// A label that a field gives is only shown. No reference follows it, since Word's would not.
+
+const autoNumberName = "autonumber"
+
+// NameAutoNumbers is for an import, so that no read has to go through every object for them.
+func NameAutoNumbers(p *sheet.Plan) {
+	for _, o := range p.Objects(0, p.Len()) {
+		if content := p.Content(o.ID); numbering.IsAutoNumber(vocab.CodeOf(content)) {
+			p.SetContent(o.ID, content.With(sheet.NameKey, autoNumberName))
+		}
+	}
+}
+
+// autoNumber is that of the first such field in the paragraph with an index, or "".
+func (d *Document) autoNumber(index int) string {
+	if d.autoNumbers != nil {
+		return d.autoNumbers[index]
+	}
+	var fields []sheet.Object
+	for _, id := range d.Sheet.Named(autoNumberName) {
+		if place := d.Sheet.Place(id); place.State.IsPlaced() && place.At <= d.ParagraphAt(d.upTo).To {
+			fields = append(fields, sheet.Object{ID: id, Place: place})
+		}
+	}
+	slices.SortFunc(fields, func(a, b sheet.Object) int { return cmp.Or(a.At-b.At, a.Order-b.Order) })
+	var counts numbering.AutoNumbers
+	d.autoNumbers = map[int]string{}
+	for _, f := range fields {
+		i := d.IndexAt(f.At)
+		outline, _ := strconv.Atoi(d.Effective(d.paragraphs[i].Props(), "outline"))
+		d.autoNumbers[i] = cmp.Or(d.autoNumbers[i], counts.Next(vocab.CodeOf(d.Sheet.Content(f.ID)), outline))
+	}
+	return d.autoNumbers[index]
+}
