@@ -40,16 +40,16 @@ type HardState struct {
 	Restored      bool   // an operator has restored it from a backup, and it has installed no view since
 	Old           bool   // it is known to be an old copy, and has installed no view since
 	StandsIn      bool   // it was begun blank, to take over from another node's, and has installed no view
-	Location      uint32 // where its node ran when it last installed a view; zero if that is not known
-	Relocated     bool   // it now runs elsewhere, so the process that was there may still run, on the original of this disk
+	HeardErased   bool   // since it last installed a view, it has erased a document on another site's word, ahead of its logs
 	Rejoined      Ballot // the first that it has promised since it was found to be Old
 	DiskInstalled Ballot // the last view that was installed from this disk, by any incarnation
 	Promised      Ballot
 	Pledge        mesh.SiteSet // the only view of two that this replica may join; empty if it is free
 	Voters        Voters
 	Registrations [mesh.Sites]Registration
-	Owed          Owed // what damage took from this disk, until it is Whole again
-	Forgotten     Owed // of an old copy: what its seal showed to be committed
+	Sightings     [mesh.Sites]Sighting // from the last view with each site that was installed here
+	Owed          Owed                 // what damage took from this disk, until it is Whole again
+	Forgotten     Owed                 // of an old copy: what its seal showed to be committed
 }
 
 // Knows reports whether these voters and registrations are all at least as new as another's.
@@ -75,6 +75,7 @@ func (h *HardState) learn(other *HardState) bool {
 type State struct {
 	HardState
 	Incarnation uint64
+	Location    Location
 	StartedMS   uint64   // by its wall clock, which helps only progress
 	View        Ballot   // of the logs on its disk
 	Disks       Disks    // of that view
@@ -102,10 +103,10 @@ func (s *State) working() bool { return s.active() && !s.Successor }
 
 // inherit continues an incarnation that has stopped for good. This disk must hold all that its logs held, or a later view.
 func (s *State) inherit(old *State) {
-	disk := s.Disk
+	disk, heardErased := s.Disk, s.HeardErased
 	s.HardState, s.Incarnation, s.Installed = old.HardState, old.Incarnation, old.Installed
 	s.Disk, s.Successor = disk, true
-	s.Resumed = old.Resumed
+	s.Resumed, s.HeardErased = old.Resumed, heardErased
 }
 
 // replaced reports whether another site's state shows that a later incarnation is registered for this one's site (rule 4).
@@ -157,8 +158,8 @@ func (s *State) promise(p *Proposal) {
 func (s *State) install(p *Proposal) {
 	s.View, s.Installed, s.DiskInstalled = p.Ballot, p.Ballot, p.Ballot
 	s.Whole, s.Restored, s.StandsIn, s.Successor = true, false, false, false
-	s.Old, s.Relocated, s.Rejoined, s.Owed = false, false, Ballot{}, Owed{}
-	s.Resumed, s.Forgotten = 0, Owed{}
+	s.Old, s.Rejoined, s.Owed = false, Ballot{}, Owed{}
+	s.Resumed, s.Forgotten, s.HeardErased = 0, Owed{}, false
 	if p.Members == mesh.Everyone {
 		s.Pledge = 0
 	} else if p.Voters.Sites == p.Members {
