@@ -117,3 +117,18 @@ func TestARepeatThatTheyRetypedGoesOutAsPlainWords(t *testing.T) {
 		}
 	}
 }
+
+// acceptedUnjudged has them give a reference another number, of which release 0.3 recorded nothing.
+func acceptedUnjudged(t *testing.T, clauses ...string) *talks {
+	n := exchange(t, citingFile(t, "body", citation(plain("1.1")), capsClause, lawClause), citingFile(t, "body", citation(plain("1.2")), clauses...))
+	n.decideAll(review.Accepted)
+	f := n.Open(0).AllFields()[0]
+	f.Tag.Words, f.Tag.Checked = "", ""
+	_ = n.Plan(0, text.Edit{}, func(p *sheet.Plan) error { f.Retag(p, f.Tag.Encode()); return nil })
+	n.replace("Caps.\n", "Tax.\nAudit.\nCaps.\n")
+	return n
+}
+
+func TestANumberThatWordUpdatedForAnEarlierBuildGoesOnFollowingItsClause(t *testing.T) {
+	acceptedUnjudged(t, termClause, capsClause, lawClause).wantCited("after our own clauses", "Caps.")
+}

@@ -36,7 +36,8 @@ func withXML(item property.Props) property.Props {
 	}
 	more := property.Props{keyRun: "true"}
 	if vocab.IsNote(kind) {
-		more[keyRunXML], more[keyXML] = wrapped("rPr", superscript), "<w:"+kind+`Reference w:id="0"/>`
+		ownMark := strings.Repeat(` w:customMarkFollows="1"`, oneIf(item[vocab.LabelKey] != ""))
+		more[keyRunXML], more[keyXML] = wrapped("rPr", superscript), "<w:"+kind+"Reference"+ownMark+` w:id="0"/>`
 	}
 	for name, part := range fieldParts {
 		if part == kind {

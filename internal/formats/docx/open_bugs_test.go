@@ -60,3 +60,9 @@ func TestBugAReferenceThatAPlainEditTypedGoesOutOfDateUnlisted(t *testing.T) {
 	o.replace("Term.\n", "Audit.\nTerm.\n")
 	o.want("whether it is listed", o.isListed("typed_reference"), true)
 }
+
+func TestBugANumberThatTheyTypedForAnEarlierBuildIsOverwrittenOnceItsClauseMoves(t *testing.T) {
+	known.Bug(t, "deal-10", "whether it is listed: got false")
+	n := acceptedUnjudged(t, capsClause, lawClause)
+	n.want("whether it is listed", n.isListed("reference"), true)
+}

@@ -153,3 +153,21 @@ func TestAnotherEditorsChangeToTheFillOfAShapeIsListed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheirNoteWithAMarkOfItsOwnIsNotCounted(t *testing.T) {
+	starred := inRun(`<w:footnoteReference w:customMarkFollows="1" w:id="2"/><w:t>*</w:t>`)
+	n := exchange(t, bodyFile(para(plain("Price."))+para(noted("Law.", 1))), bodyFile(para(plain("Price."), starred)+para(noted("Law.", 1))))
+	n.decideAll(review.Accepted)
+	for _, o := range []opened{n.opened, open(t, n.export(true))} {
+		o.want("the other note's number", o.paragraph("Law.").Objects[0].Label, "1")
+	}
+}
+
+func TestAWordThatTheyAddStruckToANoteStaysStruckAndIsListed(t *testing.T) {
+	n := exchange(t, citingFile(t, "note", plain("Tax is due.")), citingFile(t, "note", plain("Tax is ")+styledRun("<w:strike/>", "not ")+plain("due.")))
+	n.want("whether it is listed", strings.Contains(n.notices(), "striking"), true)
+	for _, s := range n.at(0).Suggestions {
+		n.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[s.Outdated])
+	}
+	n.want("the struck runs", strings.Count(partsOf(t, n.export(true))[footnotesPart], "<w:strike"), 1)
+}

@@ -233,6 +233,11 @@ func judgeFile(t *testing.T, file []byte) {
 		noted.makeAtRandom(r, 0)
 	}
 	exports["noted"] = j.save("noted", noted.export(true))
+	for _, f := range slices.Backward(noted.Open(0).Fields(0, noted.Open(0).Sheet.Len())) {
+		if f.Value != "" { // The new notes have renumbered one that it refers to.
+			noted.Patch(0, f.From, f.To-f.From, f.Value)
+		}
+	}
 	if pandocErr == nil {
 		j.wantText("the export with new notes, links and references", noted, exports["noted"], "accept")
 		j.wantText("the original", agreed, original, "reject")

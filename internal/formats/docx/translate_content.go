@@ -104,7 +104,11 @@ func (t *translator) object(r *Reading, p *piece) property.Props {
 			}
 		}
 		words := note.draft().view(isProposed)
-		return vocab.Load(vocab.WithSlice(vocab.NewNote(t.plan.Base(), p.kind, "").With(keyNoteXML, t.noteXML(r, p)), t.wordsOfPart(words, words.trimmed())))
+		content := vocab.NewNote(t.plan.Base(), p.kind, "").With(keyNoteXML, t.noteXML(r, p))
+		if own := p.item[vocab.LabelKey]; own != "" {
+			content = content.With(vocab.LabelKey, own).With(sheet.NameKey, vocab.NoteName(p.kind, true))
+		}
+		return vocab.Load(vocab.WithSlice(content, t.wordsOfPart(words, words.trimmed())))
 	}
 	object := ooxml.Scan(p.item[keyXML], "w:").Next()
 	xml := story.Decide(object, func(int, *ooxml.Node) story.Verdict { return story.Accepted })
@@ -125,7 +129,7 @@ func (t *translator) object(r *Reading, p *piece) property.Props {
 }
 
 // keptInNotes is the formatting that says something. A colour or a size could make unreadable what a reviewer was shown as plain words.
-var keptInNotes = strings.Fields("bold italic underline caps small_caps script")
+var keptInNotes = strings.Fields("bold italic underline strike caps small_caps script")
 
 // wordsOfPart gives a span of one of their notes or headers, with its own formatting, and a range for each reference and link.
 func (t *translator) wordsOfPart(v *view, span collate.Span) sheet.Slice {

@@ -73,7 +73,8 @@ func TestTurnsByOutsideTools(t *testing.T) {
 		}
 		wordsOf := func(file []byte) string {
 			body, _, _ := strings.Cut(resolved(t, file, everyone), "§")
-			return squeezed(strings.NewReplacer("|", "", "‖", "").Replace(body))
+			// One file has a reference that is wrong on purpose, and LibreOffice corrects it whenever it decides a change.
+			return squeezed(strings.NewReplacer("|", "", "‖", "", "the stale 9.9", "the stale 1.1").Replace(body))
 		}
 		for round := range 2 {
 			ours := []string{fmt.Sprint("Alpha", round), fmt.Sprint("Beta", round)}

@@ -6,7 +6,7 @@
 
 **Cause.** A reference is left alone while its target has the label that it had at the import. That took its words for the imported ones, though a tracked change had replaced them.
 
-**Fix.** An import and a reply judge each new number against their own file (`docx/new_numbers.go`), and record the result in the tag of the new words. One that Word computed follows its clause from then on. A number that 0.3 accepted has no such record, so it is listed as retyped once it differs from its target's.
+**Fix.** An import and a reply judge each new number against their own file (`docx/new_numbers.go`), and record the result in the tag of the new words. One that Word computed follows its clause from then on. A number that 0.3 accepted has no such record, so it is listed as retyped while its target is back at its first number: see [rescue-7](rescue-7.md).
 
 **Options that lost.** Following every changed number would overwrite one that a person typed (deal-10). Listing every one would stop each turn after Word has updated its fields.
 

@@ -208,9 +208,11 @@ func (d *Document) resolve(f *Field, at int) {
 		d.findTarget(f, at)
 	}
 	if len(f.number.Forms) > 0 {
-		// Earlier builds did not record whether a person had typed the number that a tracked change gave it.
-		isUnjudged := f.Tag.Checked == "" && f.number.Imported != "" && f.HasOtherWords()
-		f.follow(f.Tag.Checked == "" && f.label == f.number.Imported && !isUnjudged)
+		// Earlier builds did not record whether a person had typed the number that a tracked change gave it. It goes on reading as it did for them:
+		// it follows a clause that has another number than at the import, and otherwise keeps its words, but is now listed.
+		isAsImported := f.Tag.Checked == "" && f.label == f.number.Imported
+		isUnjudged := isAsImported && f.HasOtherWords()
+		f.follow(isAsImported && !isUnjudged)
 		if isUnjudged && f.proposal != "" {
 			f.IsRetyped, f.Value = true, ""
 		}

@@ -1,0 +1,8 @@
+# office-12: their note with the mark * was numbered too
+
+- **Found by:** a tester of ordinary office work.
+- **How it showed:** "Price.1*" and "Law.2", for "Price.*" and "Law.1".
+- **Cause:** A note of theirs was always made as one that is counted.
+- **Fix:** It keeps its own mark, and is not counted.
+- **Cost:** None.
+- **Test:** `TestTheirNoteWithAMarkOfItsOwnIsNotCounted`.
