@@ -350,7 +350,6 @@ const firstDay, noon = 1<<5 | 1, 12 << 11
 func (a *Archive) IsUnstampedCopy(name string) bool {
 	const sizesFollow, zipVersion = 8, 20
 	f := a.byName[strings.ToLower(name)]
-	//lint:ignore SA1019 These are the fields that Write sets.
 	return f != nil && f.ModifiedDate == firstDay && f.ModifiedTime == 0 && f.Flags == sizesFollow && f.CreatorVersion == zipVersion && len(f.Extra) == 0
 }
 

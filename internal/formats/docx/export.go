@@ -371,7 +371,7 @@ func (e *exporter) writeLine(l *line) {
 	source := e.sourceOf(l)
 	isSame := e.render(l) && !(source.stillTracked && e.decided)
 	if e.err != nil || !isSame || source.offset < e.passed {
-		e.writeSifted(e.withFreshIDs(e.withOwnTie(string(e.buffer))), (*sieve).blocks)
+		e.writeSifted(e.withFreshIDs(e.withOwnTie(withOwnMarks(string(e.buffer)))), (*sieve).blocks)
 		return
 	}
 	e.buffer = slices.Grow(e.buffer[:0], source.length)[:source.length]

@@ -2,6 +2,7 @@ package docx
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -156,5 +157,23 @@ func (e *exporter) reworded(note *ooxml.Node, content sheet.Props) string {
 			return story.Accepted
 		}
 		return story.Pending
+	})
+}
+
+var ownMarkApart = regexp.MustCompile(`(customMarkFollows="(?:1|true|on)"[^>]*/>)</w:r>(<w:r>(?:<w:rPr>(?:<[^>]*/>)*</w:rPr>)?)(<w:t(?: [^>]*)?>)([^<&\s])([^<]*)`)
+
+// withOwnMarks moves a note's own mark into the run of its reference, since LibreOffice looks for it only there.
+// The mark is the whole next run if that has a style or a script, and otherwise its first character.
+func withOwnMarks(paragraph string) string {
+	return ownMarkApart.ReplaceAllStringFunc(paragraph, func(apart string) string {
+		m := ownMarkApart.FindStringSubmatch(apart)
+		reference, run, text, mark, rest := m[1], m[2], m[3], m[4], m[5]
+		if strings.Contains(run, "vertAlign") || strings.Contains(run, "rStyle") {
+			mark, rest = mark+rest, ""
+		}
+		if rest == "" {
+			return reference + text + mark
+		}
+		return reference + text + mark + "</w:t></w:r>" + run + `<w:t xml:space="preserve">` + rest
 	})
 }

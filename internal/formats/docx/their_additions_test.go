@@ -158,6 +158,7 @@ func TestTheirNoteWithAMarkOfItsOwnIsNotCounted(t *testing.T) {
 	starred := inRun(`<w:footnoteReference w:customMarkFollows="1" w:id="2"/><w:t>*</w:t>`)
 	n := exchange(t, bodyFile(para(plain("Price."))+para(noted("Law.", 1))), bodyFile(para(plain("Price."), starred)+para(noted("Law.", 1))))
 	n.decideAll(review.Accepted)
+	n.want("whether the mark is in its reference's run", regexp.MustCompile(`customMarkFollows[^>]*><w:t[^>]*>\*<`).MatchString(partsOf(t, n.export(true))[mainPart]), true)
 	for _, o := range []opened{n.opened, open(t, n.export(true))} {
 		o.want("the other note's number", o.paragraph("Law.").Objects[0].Label, "1")
 	}

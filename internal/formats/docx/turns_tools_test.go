@@ -92,6 +92,9 @@ func TestTurnsByOutsideTools(t *testing.T) {
 			n.wantSame("rejected by LibreOffice", wordsOf(savedByLibreOffice(t, sent, ".uno:RejectAllTrackedChanges")), wordsOf(savedByLibreOffice(t, n.theirs, "save")))
 
 			counts := n.receive(savedByLibreOffice(t, sent, "edit", ours[0], "Gamma", ours[1], "Delta"))
+			if strings.HasSuffix(t.Name(), "/nasty") && round == 0 {
+				n.settleWhatLibreOfficeMends()
+			}
 			listed := slices.DeleteFunc(n.changes(), func(change string) bool { return strings.Contains(change, "Changes the formatting") })
 			slices.Sort(listed)
 			n.want("their changes of words", listed, []string{"Counterparty: " + ours[1] + "→Delta", "Unknown Author: " + ours[0] + "→Gamma"})
@@ -100,4 +103,16 @@ func TestTurnsByOutsideTools(t *testing.T) {
 			n.decideAll(review.Accepted)
 		}
 	})
+}
+
+// settleWhatLibreOfficeMends is for the file that is odd on purpose. LibreOffice really changes four things in it, and each must be listed.
+func (n *talks) settleWhatLibreOfficeMends() {
+	for _, change := range []string{"the indent of “Not numbered.”", "the width of “inner”", "Counterparty: 9.9→1.1", "Counterparty: →\n"} {
+		i := slices.IndexFunc(n.changes(), func(listed string) bool { return strings.Contains(listed, change) })
+		if i < 0 {
+			n.Fatalf("%q is not listed", change)
+		}
+		s := n.at(0).Suggestions[i]
+		n.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[s.Outdated])
+	}
 }
