@@ -68,7 +68,7 @@ func TestTurnsByOutsideTools(t *testing.T) {
 		n.decideAll(review.Accepted)
 		n.theirs = n.export(false)
 		byPandoc := func(file []byte, changes string) string {
-			words, _ := j.pandoc(j.save("read", file), changes)
+			words, _ := j.pandoc(j.withoutSimpleFields(j.save("read", file)), changes)
 			return squeezed(words)
 		}
 		wordsOf := func(file []byte) string {
