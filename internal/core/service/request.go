@@ -62,6 +62,8 @@ type Edit struct {
 	Absent mesh.SiteSet
 	// Closes is the ID of the suggestion whose place a counter-proposal takes.
 	Closes string
+	// Connection is a hash of the one that it came by. Under overload it tells apart the senders of IDs that name no writer.
+	Connection uint32
 }
 
 // Unmade is the one patch of an edit whose body could not be made, and that is sent only to be recognised as a retry.
@@ -97,6 +99,8 @@ type Read struct {
 	// Other readers decode it apart, so that no edit waits for them.
 	ForEdit bool
 	Bare    bool // only the version is wanted, so the Reading has no Text
+	// OrBorrow gives ErrSuperseded in the place of a wait for a large text to be copied: see Borrow.
+	OrBorrow bool
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/core/chunk"
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/entry"
@@ -43,8 +42,6 @@ type Log interface {
 	Awaits(such func(*entry.Entry) bool) bool
 	// AppendDecision is Append for the decider's answer to a request. Other sites may acknowledge it as soon as they have applied it.
 	AppendDecision(*entry.Entry)
-	// Overloaded reports whether committed entries arrive faster than they can be applied.
-	Overloaded() bool
 	// Crowded reports whether the node's logs have used up their memory, and this one is among the causes.
 	Crowded() bool
 
@@ -75,6 +72,7 @@ type Log interface {
 // Config is what a Service is made with.
 type Config struct {
 	Site      mesh.Site
+	Shard     mesh.Shard
 	Secure    bool // authors are known by their credentials
 	Log       Log
 	Board     *pool.Board
@@ -132,7 +130,6 @@ type Service struct {
 	term        termState
 	history     *history.Keeper
 	nominatedAt mesh.Moment
-	created     capacity.Tally // documents, through this replica, by credential
 }
 
 // call is a request on its way to an answer.
@@ -147,6 +144,7 @@ type call struct {
 	unpaid   bool // it has had to wait for tokens
 	admitted bool // its document's rate limit has counted it
 	done     bool
+	awaited  Awaited // as its Caller was last told
 
 	awaitsTerm bool   // it has had to wait for this site to become the decider
 	term       uint64 // of atLeast, for an edit that Closes a suggestion
@@ -321,6 +319,7 @@ func (s *Service) try(c *call) {
 	} else if why != nil {
 		s.waiting = append(s.waiting, c)
 	}
+	c.noteAwaited(awaitedFor(why))
 }
 
 // refuseForNow answers for a replica that does not serve yet. The client will be back, so its text need not wait until then to be hurried.
