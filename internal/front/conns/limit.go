@@ -2,6 +2,7 @@
 package conns
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -33,7 +34,7 @@ func Limit(server *http.Server, listener net.Listener, share *Share, secure bool
 	l := NewLimiter(listener, files-own, idleAfter)
 	l.share = share
 	if secure {
-		l.slots, l.connBytes = l.slots-own, connBytes+tlsBytes
+		l.secure, l.slots, l.connBytes = true, l.slots-own, connBytes+tlsBytes
 	}
 	l.Attach(server)
 	return l
@@ -45,6 +46,7 @@ type Limiter struct {
 	slots     int
 	share     *Share
 	connBytes int
+	secure    bool
 	idleAfter time.Duration
 	opened    time.Time
 	closed    atomic.Bool
@@ -102,9 +104,11 @@ func (l *Limiter) Attach(server *http.Server) {
 	// and that keeps all of its buffers in memory until it fires. So the timers are ours.
 	idleTimeout := server.IdleTimeout
 	server.IdleTimeout = 0
+	server.ReadHeaderTimeout = cmp.Or(server.ReadHeaderTimeout, idleTimeout) // See trackedConn.SetReadDeadline.
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if c := trackedUnder(conn); c != nil {
 			c.waiting.Store(state == http.StateActive)
+			c.expectHead(state)
 			c.inHead.Store(state == http.StateNew || state == http.StateIdle)
 			if state == http.StateIdle && idleTimeout > 0 {
 				c.idle.Reset(idleTimeout)
@@ -225,8 +229,11 @@ type trackedConn struct {
 	accepted  time.Time
 	short     bool // it took one of the last slots
 	account   *account
-	idle      *time.Timer // closes it
-	inHead    atomic.Bool // what is read is for net/http to parse as a header
+	idle      *time.Timer  // closes it
+	inHead    atomic.Bool  // what is read is for net/http to parse as a header
+	headBegun atomic.Bool  // net/http has some of that header
+	readAhead atomic.Int64 // the most that can have come with earlier requests, and is not counted
+	read      atomic.Int64 // bytes in all
 	firstRead sync.Once
 	counted   *countedConn // at a secure node
 	closed    atomic.Bool
@@ -257,8 +264,12 @@ func (c *trackedConn) touch() { c.used.Store(int64(time.Since(c.limiter.opened))
 
 func (c *trackedConn) Read(b []byte) (int, error) {
 	c.firstRead.Do(c.account.awaitClient)
+	if err := c.countReadAhead(); err != nil {
+		return 0, err
+	}
 	n, err := c.Conn.Read(b)
 	c.touch()
+	c.read.Add(int64(n))
 	if n > 0 && c.inHead.Load() {
 		if err := c.account.awaitHead(n); err != nil {
 			return 0, err
