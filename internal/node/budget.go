@@ -30,7 +30,7 @@ type budget struct {
 func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 	shares := total.Shares()
 	documents := document.NewResources(shares.Documents, stopwatch)
-	documents.ProcessorTime = processorTime
+	documents.ProcessorTime, documents.Connections = processorTime, capacity.NewShare(shares.Connections)
 	return &budget{
 		total:  total,
 		bodies: memory.NewPool(shares.Bodies), answers: memory.NewPool(shares.Answers), feeds: memory.NewPool(shares.Feeds),
@@ -40,7 +40,7 @@ func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes),
 			Pulls: capacity.NewShare(shares.Pulls), Pushes: capacity.NewShare(shares.Pushes), Disk: new(capacity.Disk),
 		},
-		messages: capacity.NewShare(shares.Messages), connections: capacity.NewShare(shares.Connections),
+		messages: capacity.NewShare(shares.Messages), connections: documents.Connections,
 	}
 }
 

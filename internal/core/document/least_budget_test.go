@@ -3,22 +3,38 @@ package document
 import (
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
-// Promise 11. A starved node answers late, so its clients open more connections. A replay takes no notice of those.
+// Promise 11. A starved node answers late, so its clients open more connections.
 // This adds up what each part is allowed meanwhile, with nothing for logs, answers or garbage.
-func TestBugTheContractItsReplayAndWaitingClientsPassTheLeastBudget(t *testing.T) {
-	known.Bug(t, "stalls-6", "of a heap of")
+func TestTheContractItsReplayAndWaitingClientsFitTheLeastBudget(t *testing.T) {
+	const contract, peaksConnections = 69_000_000, 550 * 44 << 10 // as Peak leaves it, and with TLS
 	shares := memory.Least.Shares()
-	node, contract := NewResources(shares.Documents, nil), Blank("contract")
-	contract.weight = 69_000_000 // as Peak leaves it
-	replay := node.maxReplay(contract)
-	if !node.RoomToReplay(0, replay, true) {
-		t.Fatal("the contract's history cannot be replayed")
+	node := NewResources(shares.Documents, nil)
+	alone := node.maxReplay(contract)
+	for _, connections := range []int{0, peaksConnections, shares.Connections * 3 / 4, shares.Connections} {
+		node.Connections.Add(connections - node.Connections.Used())
+		replay := node.maxReplay(contract)
+		if !node.RoomToReplay(0, replay, true) || connections <= peaksConnections && replay < alone {
+			t.Errorf("beside %d bytes of connections, the contract's history cannot be replayed", connections)
+		}
+		if sum := contract + replay + connections; sum > memory.Least.Heap() {
+			t.Errorf("they may take %d bytes of a heap of %d", sum, memory.Least.Heap())
+		}
 	}
-	if sum := contract.weight + replay + shares.Connections; sum > memory.Least.Heap() {
-		t.Errorf("they may take %d bytes of a heap of %d", sum, memory.Least.Heap())
+}
+
+func TestAReplayGivesWayToConnectionsThatComeLater(t *testing.T) {
+	r := crowd{rig: newRig(t, crowdBudget)}
+	r.add("contract", 1, crowdBudget*7/8)
+	past := r.Past(r.Get("contract0"))
+	past.manifest = Manifest{} // It must start from the first edit.
+	const wholeShare = crowdBudget * 4 / 3
+	r.node.Connections.Add(wholeShare)
+	_, crowded := past.TextAt(past.Version, nil)
+	r.node.Connections.Add(-wholeShare)
+	if _, err := past.TextAt(past.Version, nil); crowded != ErrTooHeavy || err != nil {
+		t.Errorf("beside the connections it ended with %v, and after them with %v", crowded, err)
 	}
 }

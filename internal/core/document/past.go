@@ -22,7 +22,7 @@ type Past struct {
 	// Stopped, if it is set, ends a replay with the error that it gives. See text.Doc.Unless.
 	Stopped func() error
 
-	maxWeight int // of a replayed text
+	node      *Resources
 	watermark mesh.Vector
 	forks     forks
 	manifest  Manifest
@@ -42,7 +42,7 @@ type Image struct {
 var ErrNotHeld = errors.New("the history does not reach that version")
 
 // ErrTooHeavy means that a text of the history does not fit in this node's memory.
-var ErrTooHeavy = errors.New("replaying it takes more memory than this node has: raise --memory")
+var ErrTooHeavy = errors.New("replaying it takes more memory than this node has beside its texts and connections: raise --memory")
 
 // Past returns nil while some of the document's history has yet to be copied from another site.
 func (s *Set) Past(d *Document) *Past {
@@ -54,7 +54,7 @@ func (s *Set) Past(d *Document) *Past {
 
 func (s *Set) pastOf(d *Document) *Past {
 	return &Past{
-		Tables: s.tables, Name: d.name, Version: d.version, Weight: d.weight, maxWeight: s.node.maxReplay(d),
+		Tables: s.tables, Name: d.name, Version: d.version, Weight: d.weight, node: s.node,
 		watermark: d.Watermark(), forks: slices.Clone(d.forks), manifest: d.manifest, segments: slices.Concat(onDisk(d.manifest.Tail), d.unsaved),
 	}
 }
@@ -180,10 +180,11 @@ func (p *Past) AfterHole(version mesh.Vector) (*text.Doc, error) {
 // PurgeIfDue is for a text that is being replayed, and that weighed so much after its last purge. It returns that weight anew.
 // Purging would take longer than the merging, so it waits until the text has doubled, or has no more room.
 func (p *Past) PurgeIfDue(t *text.Doc, tidyWeight int) (int, error) {
-	if t.Weight() <= min(2*tidyWeight, p.maxWeight) {
+	maxWeight := p.node.maxReplay(p.Weight)
+	if t.Weight() <= min(2*tidyWeight, maxWeight) {
 		return tidyWeight, nil
 	}
-	if Tidy(t); t.Weight() > p.maxWeight {
+	if Tidy(t); t.Weight() > maxWeight {
 		return 0, ErrTooHeavy
 	}
 	return t.Weight(), nil

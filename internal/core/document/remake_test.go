@@ -85,7 +85,7 @@ func TestAHistoryThatALostImageNeedsIsAskedFor(t *testing.T) {
 
 // One site applied x and then y, and the other y and then x. Each has lost its first segment.
 func TestAReplayGoesThroughSegmentsThatEachBeginAfterTheOthersEdit(t *testing.T) {
-	past := &Past{listed: true, maxWeight: 1 << 30}
+	past := &Past{listed: true, node: NewResources(1<<30, nil)}
 	for site, from := range []mesh.Vector{{0, 1}, {1, 0}} {
 		s := openSegment{Segment: Segment{From: from, To: from}}
 		s.add(&Edit{Edit: text.Edit{ID: "w:1", Site: mesh.Site(site), Key: uint64(1 + site), Patches: []text.Patch{{Insert: "xy"[site : site+1]}}}}, time.Time{})

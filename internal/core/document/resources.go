@@ -19,6 +19,8 @@ type Resources struct {
 
 	// Disk may be nil.
 	Disk *capacity.Disk
+	// Connections is the memory of clients' connections.
+	Connections *capacity.Share
 
 	// Usage has the bytes that each payer's edits through any site have put on the disk, and the documents that each has created through this node.
 	Usage capacity.Usage
@@ -48,7 +50,7 @@ type Resources struct {
 func NewResources(limit int, stopwatch func() time.Duration) *Resources {
 	r := &Resources{
 		Stopwatch: stopwatch, limit: limit, texts: capacity.NewShare(limit), records: capacity.NewShare(limit / 8), jobs: capacity.NewShare(limit / 2),
-		residents: map[*Document]resident{}, paidUntil: map[string]mesh.Instant{},
+		Connections: capacity.NewShare(0), residents: map[*Document]resident{}, paidUntil: map[string]mesh.Instant{},
 	}
 	r.AcceptOnlyWhatFits(limit)
 	return r
@@ -183,9 +185,14 @@ func (r *Resources) AwaitReplayRoom(now mesh.Instant) { r.replayAwaitedUntil = n
 // ReplayRoomIsAwaited reports whether the replayed texts that nobody waits for should leave memory.
 func (r *Resources) ReplayRoomIsAwaited(now mesh.Instant) bool { return now < r.replayAwaitedUntil }
 
-// maxReplay is what a text that is made from a document's history may weigh. The node's heap, of which the share is three tenths,
+// maxReplay is what a text that is made from the history of a document of some weight may weigh. The node's heap, of which the share is three tenths,
 // must hold the loaded texts and two of these: one for the index, and one for an old version.
-func (r *Resources) maxReplay(d *Document) int { return (r.limit/3*10 - max(r.limit, d.weight)) / 2 }
+// A replay also gives way to connections, which crowd in just when the node is slow, and leaves a tenth to the collector. Jobs may call this.
+func (r *Resources) maxReplay(weight int) int {
+	heap := r.limit / 3 * 10
+	free := heap - max(r.limit, weight)
+	return min(free/2, free-heap/10-r.Connections.Used())
+}
 
 // CountReplay adds to the weight of those texts, or takes from it.
 func (r *Resources) CountReplay(weight int, now mesh.Instant) {
