@@ -38,7 +38,7 @@ func TestDocumentWithAColdHistoryIsSmallAndReadsTheSame(t *testing.T) {
 	}
 	newest, want := d.Version(), plain.Freeze()
 	for name, d := range map[string]*Doc{"running": d, "restarted": must(Decode(checkpoint(d)))} {
-		if 3*d.Weight() > 2*plain.Weight() || d.Watermark() != (mesh.Vector{}) {
+		if 2*d.Weight() > plain.Weight() || d.Watermark() != (mesh.Vector{}) {
 			t.Errorf("%s: it weighs %d with watermark %v, and %d without a cold history", name, d.Weight(), d.Watermark(), plain.Weight())
 		}
 		f := d.FreezeFor(old)
