@@ -136,13 +136,60 @@ test(
   }),
 );
 
-test(
-  "a pasted figure that a length lowers is a subscript",
-  knownBug("page-15", /it was pasted plain/, async (t) => {
-    const doc = await Doc.of("\nEnd.", { op: "format", from: 1, to: 4, set: { bold: true } });
-    const ada = await doc.openFor(t, "Ada");
-    await ada.paste({ "text/html": `<p>H<span style="vertical-align:-0.2em">2</span>O</p>`, "text/plain": "H2O" });
-    await ada.saved();
-    assert.deepEqual(await doc.formatted("script"), ["2"], "it was pasted plain");
-  }),
-);
+test("a pasted figure that a length lowers is a subscript", async (t) => {
+  const doc = await Doc.of("\nEnd.", { op: "format", from: 1, to: 4, set: { bold: true } });
+  const ada = await doc.openFor(t, "Ada");
+  await ada.paste({ "text/html": `<p>H<span style="vertical-align:-0.2em">2</span>O</p>`, "text/plain": "H2O" });
+  await ada.saved();
+  assert.deepEqual(await doc.formatted("script"), ["2"], "it was pasted plain");
+});
+
+test("a fraction or a sign in a symbol font is not pasted as other characters", async (t) => {
+  const doc = await Doc.of("\nEnd.");
+  const ada = await doc.openFor(t, "Ada");
+  const html = `<p>Fee <math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> if <span style="font-family:Symbol"><b>£</b></span> <math><mn>5</mn></math></p>`;
+  await ada.paste({ "text/html": html, "text/plain": "" });
+  await ada.page.getByText("but not 1 equation, 1 symbol").waitFor();
+  await ada.saved();
+  assert.equal(await doc.text(), "Fee if 5\nEnd.");
+});
+
+/** Selects as text, from the start of the paragraph with some words to the end of that with others. */
+const selectFrom = (lawyer: Lawyer, ...ends: [first: string, last: string]) =>
+  lawyer.page.evaluate((ends) => {
+    const [first, last] = ends.map((words) =>
+      [...document.querySelectorAll(".ProseMirror p")].find((p) => p.textContent!.includes(words))!,
+    );
+    getSelection()!.setBaseAndExtent(first, 0, last, last.childNodes.length);
+    document.dispatchEvent(new Event("selectionchange"));
+  }, ends);
+
+test("a table that is copied up to its last word is pasted with its last cell", async (t) => {
+  const doc = await Doc.table();
+  const [ada, rows] = [await doc.openFor(t, "Ada"), await doc.rows()];
+  await ada.page.getByRole("cell", { name: "900" }).click();
+  await selectFrom(ada, "The fees", "900");
+  await ada.press("Control+c", "Control+End", "Control+v");
+  await ada.saved();
+  assert.deepEqual(await doc.rows(), [...rows, ...rows]);
+});
+
+test("undoing a paste over its own table gives that back", async (t) => {
+  const doc = await Doc.table();
+  const [ada, rows] = [await doc.openFor(t, "Ada"), await doc.rows()];
+  const cell = (name: string) => ada.page.getByRole("cell", { name });
+  await cell("Item").dragTo(cell("Setup"));
+  await ada.press("Control+c");
+  await selectFrom(ada, "The fees", "They are");
+  await ada.page.evaluate(() => {
+    const { anchorNode, focusNode, focusOffset } = getSelection()!;
+    getSelection()!.setBaseAndExtent(anchorNode!, anchorNode!.childNodes.length || 3, focusNode!, focusOffset);
+    document.dispatchEvent(new Event("selectionchange"));
+  });
+  await ada.press("Control+v");
+  await ada.saved();
+  assert.deepEqual(await doc.rows(), ["Item", "Setup"]);
+  await ada.press("Control+z");
+  await ada.saved();
+  assert.deepEqual(await doc.rows(), rows);
+});

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { knownBug } from "../test/known";
 import { Doc, move } from "./pair";
 
 const text = "The Seller is liable for 30 days.\nNotices are in writing.\nThat is all.\n";
@@ -15,7 +14,8 @@ async function suggestIn(t: TestContext, doc: Doc) {
 
 for (const [keys, wanted] of [
   [[], "Notices are in writing.\nThe Seller is not liable for 60 days.\nThat is all.\n"],
-  [["Control+z"], "The Seller is not liable for 60 days.\nNotices are in writing.\nThat is all.\n"],
+  [["Control+z"], "Notices are in writing.\nThat is all.\n"],
+  [["Control+z", "Control+z"], "The Seller is not liable for 60 days.\nNotices are in writing.\nThat is all.\n"],
   [["Control+z", "Control+y"], "Notices are in writing.\nThe Seller is not liable for 60 days.\nThat is all.\n"],
 ] as const) {
   test(`a moved clause keeps what she has suggested in it (${["paste", ...keys].join(", ")})`, async (t) => {
@@ -85,33 +85,71 @@ test("accepting a suggestion in a clause that has been moved lists no conflict",
   assert.deepEqual([(await doc.text()).split("\n")[1], await doc.wordings()], ["The Seller is liable for 60 days.", []]);
 });
 
-test(
-  "a move whose paste is undone can be pasted elsewhere",
-  knownBug("later-5", /the clause is there twice/, async (t) => {
-    const doc = await Doc.of(text);
-    const ada = await suggestIn(t, doc);
-    await move(ada, "The Seller is liable for 30 days.", "That");
-    await ada.press("Control+End");
-    await ada.saved();
-    await ada.press("Control+z", "Control+End", "Control+v", "Control+Home");
-    await ada.saved();
-    await doc.acceptAll();
-    assert.equal((await doc.text()).match(/Seller/g)?.length, 1, "the clause is there twice");
-  }),
-);
+test("a move whose paste is undone can be pasted elsewhere", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await suggestIn(t, doc);
+  await move(ada, "The Seller is liable for 30 days.", "That");
+  await ada.press("Control+End");
+  await ada.saved();
+  await ada.press("Control+z", "Control+End", "Control+v", "Control+Home");
+  await ada.saved();
+  await doc.acceptAll();
+  assert.equal((await doc.text()).match(/Seller/g)?.length, 1, "the clause is there twice");
+});
 
-test(
-  "words that are typed where a move was cut can be accepted with it",
-  knownBug("later-6", /one of the two is outdated/, async (t) => {
-    const doc = await Doc.of(text);
+test("words that are typed where a move was cut can be accepted with it", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await suggestIn(t, doc);
+  await ada.select("for ", "30 days");
+  await ada.press("Control+x", "Control+End", "Control+v");
+  await ada.select("for 30 days");
+  await ada.type("nothing");
+  await ada.press("Control+Home");
+  await ada.saved();
+  await doc.acceptAll();
+  assert.equal(await doc.text(), `${text.replace("30 days", "nothing")}30 days`, "one of the two is outdated");
+});
+
+for (const reloads of [false, true]) {
+  test(`a pasted script stays one as she types on${reloads ? " after a reload" : ""}`, async (t) => {
+    const doc = await Doc.of("The cap is 106 euros.\nThe deposit is .\n", { op: "format", from: 13, to: 14, set: { script: "super" } });
     const ada = await suggestIn(t, doc);
-    await ada.select("for ", "30 days");
-    await ada.press("Control+x", "Control+End", "Control+v");
-    await ada.select("for 30 days");
-    await ada.type("nothing");
+    await ada.select("The cap is ", "106 euros");
+    await ada.press("Control+c");
+    await ada.select("The deposit is ");
+    await ada.press("Control+v");
+    if (reloads) {
+      await ada.press("Control+Home");
+      await ada.saved();
+      await ada.reload();
+      await ada.sees("deposit is 106 euros");
+      if ((await ada.page.locator(".mode").textContent()) === "Suggest") await ada.click("Suggest");
+      await ada.select("The deposit is 106 euros");
+    }
+    await ada.press("Backspace");
+    await ada.type(" net");
     await ada.press("Control+Home");
     await ada.saved();
     await doc.acceptAll();
-    assert.equal(await doc.text(), `${text.replace("30 days", "nothing")}30 days`, "one of the two is outdated");
-  }),
-);
+    assert.deepEqual(
+      [await doc.text(), await doc.formatted("script")],
+      ["The cap is 106 euros.\nThe deposit is 106 euro net.\n", ["6", "6"]],
+    );
+  });
+}
+
+test("typing over a sentence takes the place of all that she has suggested in it", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await suggestIn(t, doc);
+  await ada.select("for ", "30");
+  await ada.type("60");
+  await ada.select("Seller is");
+  await ada.type(" not");
+  await ada.select("", "The Seller is not liable for 3060 days.");
+  await ada.type("Nothing is due.");
+  await ada.press("Control+End");
+  await ada.saved();
+  assert.equal((await doc.suggestions()).length, 1);
+  await doc.acceptAll();
+  assert.match(await doc.text(), /^Nothing is due.\nNotices/);
+});

@@ -102,8 +102,9 @@ func (l *Log) noteDrained(peers []Peer) {
 	}
 }
 
-// MayLack is for a log that has caught up. It reports whether damage may have left some records only at a site that it has not heard.
-func (l *Log) MayLack() bool { return l.mayLack.Load() }
+// MayLack is for a log that has caught up. It reports whether damage may have left some records only at a site that it has not heard,
+// or its disk has refused some.
+func (l *Log) MayLack() bool { return l.mayLack.Load() || l.hasRefused.Load() }
 
 // Current reports whether this process has caught up, and has fetched what each node that it now hears did while they were apart.
 func (l *Log) Current() bool {
@@ -141,7 +142,11 @@ func (l *Log) take(peer string, records *Message_Records) error {
 	}
 	before := l.store.count()
 	if err := l.store.append(records.Runs...); err != nil {
+		l.hasRefused.Store(true)
 		return err
+	}
+	if records.Asker == l.stream && !records.More && l.store.count() > before {
+		l.hasRefused.Store(false)
 	}
 	switch {
 	case records.Asker != l.stream:

@@ -94,13 +94,14 @@ type Peer struct {
 
 // Log is one node's copy. It is safe for concurrent use.
 type Log struct {
-	config   Config
-	stream   uint64
-	added    chan struct{}
-	flushes  chan chan struct{}
-	inbox    chan received
-	caughtUp chan struct{} // closed once another site, and every node that answers, has sent all that it has
-	mayLack  atomic.Bool
+	config     Config
+	stream     uint64
+	added      chan struct{}
+	flushes    chan chan struct{}
+	inbox      chan received
+	caughtUp   chan struct{} // closed once another site, and every node that answers, has sent all that it has
+	mayLack    atomic.Bool
+	hasRefused atomic.Bool // the disk has, some records of other nodes, and none has been asked for all that it has since
 
 	deposits   sync.Map       // that this node waits for: each ID's channel
 	depositing errgroup.Group // other nodes' records

@@ -363,6 +363,18 @@ func TestRecordsOutlastAFullDisk(t *testing.T) {
 	})
 }
 
+func TestALogThatCannotSaveOtherSitesRecordsSaysThatItMayLackSome(t *testing.T) {
+	run(t, func(n *network) {
+		for _, isBroken := range []bool{true, false} {
+			n.disks["a"].setBroken(isBroken)
+			n.act("b", 1)
+			if time.Sleep(10 * time.Second); n.logs["a"].MayLack() != isBroken {
+				n.Errorf("with %d of the records, it may lack some: %v", len(n.lines("a")), !isBroken)
+			}
+		}
+	})
+}
+
 func TestFloodOfRefusalsIsCountedAndHidesNothingElse(t *testing.T) {
 	run(t, func(n *network) {
 		const perMinute, minutes = 20_000, 60

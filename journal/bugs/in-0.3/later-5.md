@@ -1,4 +1,4 @@
-# later-5: undoing a suggested move's paste also withdraws its cut (open)
+# later-5: undoing a suggested move's paste also withdrew its cut
 
 Found by an independent check of the later fixes.
 
@@ -6,13 +6,13 @@ Found by an independent check of the later fixes.
 After cut, paste, undo and paste, accepting gave the clause twice.
 
 ## Cause
-Since the fix of page-5 a move is one suggestion, and undo takes back a whole one.
+Since the fix of page-5 a move is one suggestion, and undo took back a whole one.
 
 ## Fix
-None was tried. That fix stays, since half of a move could be accepted before it.
+Undo leaves the cut, which a second undo takes back.
 
 ## Cost
 None.
 
 ## Tests
-`web/browser/suggested-moves.test.ts`, marked.
+`web/browser/suggested-moves.test.ts`.

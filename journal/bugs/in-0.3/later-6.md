@@ -1,4 +1,4 @@
-# later-6: words typed where a move was cut go out of date (open)
+# later-6: words typed where a move was cut went out of date
 
 Found by an independent check of the later fixes.
 
@@ -6,13 +6,13 @@ Found by an independent check of the later fixes.
 Once the move was accepted, they were listed as outdated.
 
 ## Cause
-Since the fix of page-5 they are a suggestion of their own, whose neighbour the move deletes.
+They were a suggestion of their own, whose neighbour the move deletes.
 
 ## Fix
-None was tried. That fix stays, as for later-5.
+Words typed at either end of a move belong to it, in the page that made it.
 
 ## Cost
 None.
 
 ## Tests
-`web/browser/suggested-moves.test.ts`, marked.
+`web/browser/suggested-moves.test.ts`.

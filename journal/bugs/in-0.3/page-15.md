@@ -12,4 +12,4 @@
 
 **Tests.** `web/browser/kept.test.ts`.
 
-**Left.** A figure that a length raises is still pasted plain: see [later-3](later-3.md).
+**Later.** A shift by a length makes a script if it begins within a word. Any other lines whole words up: see [later-3](later-3.md).

@@ -20,7 +20,7 @@ import { Margin, type Note } from "./margin";
 import { byPlace, type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
 import { contentOf } from "./nearby";
 import { type Decision, Outbox } from "./outbox";
-import { Suggesting } from "./suggesting";
+import { type Listed, Suggesting } from "./suggesting";
 import { Threads } from "./threads";
 import { UnsentPanel } from "./unsent";
 import { Untracked } from "./untracked";
@@ -127,14 +127,13 @@ export class ReviewTools {
   }
 
   /** Those that were typed in this editor. Others may carry a reason or formatting, which a copy would lack. */
-  private ownSuggestions(): { id: string; changes: Change[] }[] {
+  private ownSuggestions(): Listed[] {
     const { me } = this.visit;
-    const isTyped = ({ item }: SuggestionMark) =>
-      item.id.startsWith(`${me.secure ? me.name : "editor"}/`) && item.reason === "" && !item.patches.some(({ slice }) => slice);
+    const isTyped = ({ item }: SuggestionMark) => item.id.startsWith(`${me.secure ? me.name : "editor"}/`) && item.reason === "";
     return this.board.marks
       .filter((mark) => mark.kind === "suggestions")
       .filter((mark) => this.isOwn(mark) && mark.item.state === "pending" && isTyped(mark))
-      .map(({ item, changes }) => ({ id: item.id, changes }));
+      .map(({ item, changes }) => ({ id: item.id, changes, slices: item.patches.flatMap(({ slice }) => slice ?? []) }));
   }
 
   private fillBar(): void {

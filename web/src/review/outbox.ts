@@ -2,6 +2,7 @@ import { type Ack, type Held, isFinal, type Me, type Patch, type Session, type S
 import { pause } from "../client/client";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import type { Change } from "../sync/change";
+import { type Pasted, withPasted } from "./pasted";
 import { isEmpty } from "./proposal";
 
 const afterSignOutMs = 2000;
@@ -29,6 +30,8 @@ export interface Outgoing {
   earlier?: Change[];
   /** The words that it moves, which its new words have in this order. Their positions count from its start. */
   moved?: Change[];
+  /** The formatted words among its new ones, in order. */
+  pasted?: Pasted[];
   /** It has been sent, so its ID stands for this body for good, and any page may repeat it. */
   isFixed?: boolean;
   /** For showing to the person: the words that it is about, and those that they typed. */
@@ -107,7 +110,7 @@ export class Outbox {
   isPending(item: Outgoing): Promise<boolean> {
     const { client, doc } = this.session;
     const answer = this.queue
-      .then(() => client.write<Ack>(doc, "edits", { body: { ...item.body, id: item.id } }))
+      .then(() => client.write<Ack>(doc, routeFor(item), { body: { ...item.body, id: item.id } }))
       .then(({ state }) => state === "pending")
       .catch((error) => {
         if (!this.items.includes(item)) item.refusal = error.message; // The page that has it lists it.
@@ -224,7 +227,8 @@ export class Outbox {
     }
   }
 
-  private async post({ route, path, method, id, body, withdraws }: Outgoing): Promise<void> {
+  private async post(item: Outgoing): Promise<void> {
+    const { path, method, id, body, withdraws } = item;
     const { client, doc, author } = this.session;
     if (path)
       return void (await client.write(doc, path, {
@@ -238,7 +242,7 @@ export class Outbox {
     };
     // A 409 means that an earlier wording got through.
     const call = { body: { ...body, id }, keepalive: JSON.stringify(body ?? {}).length < keepaliveUnits };
-    if (body) await client.write(doc, route, call).catch(ignoring([409]));
+    if (body) await client.write(doc, routeFor(item), call).catch(ignoring([409]));
     // The earlier suggestion may have been decided meanwhile, or never have been taken.
     if (withdraws)
       await client
@@ -247,6 +251,9 @@ export class Outbox {
         .catch(ignoring([403, 404, 409, 410]));
   }
 }
+
+const routeFor = ({ route, body }: Outgoing) =>
+  (body as { patches?: Patch[] } | undefined)?.patches?.some(({ slice }) => slice) ? "structure" : route;
 
 /** A suggestion and its withdrawal have one ID. */
 const nameOf = ({ id, withdraws }: Outgoing) => `${id} ${withdraws}`;
@@ -273,7 +280,11 @@ function isObsolete({ body, operations }: Outgoing): boolean {
   return all.some(({ op, set }) => ["enter_cell", "leave_table", "move_object"].includes(op) || (set as { hidden?: boolean })?.hidden);
 }
 
-function bodyOf({ route, typed, external, moved = [] }: Outgoing, changes: Change[], { sync, author }: Session): object | undefined {
+function bodyOf(
+  { route, typed, external, moved = [], pasted = [] }: Outgoing,
+  changes: Change[],
+  { sync, author }: Session,
+): object | undefined {
   const inOffsets = changes.map(({ from, to, insert }) => ({ from: sync.toOffset(from), to: sync.toOffset(to), insert }));
   if (route === "comments") return { base: sync.version, from: inOffsets[0].from, to: inOffsets[0].to, text: typed, external, author };
   const sources = moved.map(({ from, to, insert }) => ({
@@ -281,7 +292,10 @@ function bodyOf({ route, typed, external, moved = [] }: Outgoing, changes: Chang
     to: sync.toOffset(changes[0].from + to),
     insert,
   }));
-  const patches = inOffsets.filter((change) => !isEmpty(change)).flatMap((change) => patchesOf(change, sources, sync.version));
+  const patches = inOffsets
+    .filter((change) => !isEmpty(change))
+    .flatMap((change) => patchesOf(change, sources, sync.version))
+    .flatMap((patch) => withPasted(patch, pasted));
   return patches.length > 0 ? { base: sync.version, mode: "suggest", author, patches } : undefined;
 }
 

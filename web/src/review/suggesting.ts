@@ -1,13 +1,15 @@
-import type { Session } from "../client";
+import type { Session, Slice } from "../client";
 import { pause } from "../client/client";
 import type { CatchUp, Edit } from "../client/protocol";
 import type { EditorContext } from "../editor/context";
 import { tell } from "../pages/frame";
+import { clipOfSlice } from "../structure/clip";
 import { type Change, countPoints } from "../sync/change";
 import { mostSteps } from "../view/history";
 import { moveRange, type Range, touches } from "../view/positions";
 import type { Intent } from "../view/text-view";
 import type { Outbox, Outgoing } from "./outbox";
+import { hasOnlyFormatting, type Pasted, pastedOf, shortenPasted } from "./pasted";
 import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
@@ -20,6 +22,12 @@ export interface Own {
   id: string;
   /** Typing goes on from the first. */
   changes: Change[];
+  pasted?: Pasted[];
+}
+
+export interface Listed extends Own {
+  /** Of its new words, if they have any structure. */
+  slices: Slice[];
 }
 
 interface Proposal extends Own {
@@ -34,11 +42,13 @@ interface Proposal extends Own {
   moved: Change[];
   /** The person's suggestions that were cut with those. Undo suggests them again. */
   replaced: Change[];
+  /** If it is a move, the words that went on the clipboard. */
+  cutWords?: string;
 }
 
 export interface SuggestingHost {
   /** The person's pending suggestions near the screen, as the cluster lists them. */
-  listed(): Own[];
+  listed(): Listed[];
   /** Is told of each key that has been taken. */
   typed(changes: Change[]): void;
   redraw(): void;
@@ -132,7 +142,7 @@ export class Suggesting {
     if (changes) {
       const [{ from: start }] = changes;
       const earlier = (outgoing.earlier ?? []).map((shorter) => shifted(shorter, start));
-      const inherited = { id, changes, outgoing, earlier, moved: [], replaced: [] };
+      const inherited = { id, changes, outgoing, earlier, moved: [], replaced: [], pasted: outgoing.pasted };
       const beside = changes.length === 1 && !this.hides(id) && this.ownAt(changes[0]);
       const typed = this.proposals.find((proposal) => proposal === beside && proposal.outgoing.reword && !begunBefore.has(proposal));
       this.sent.push(inherited);
@@ -186,12 +196,17 @@ export class Suggesting {
     const backspace = from === to && change.to === from && change.insert === "";
     this.host.typed(changes);
     if (changes.length > 1) {
-      this.update(this.begin(changes), change, change.to);
+      this.update(Object.assign(this.begin(changes), { pasted: intent.clips?.flatMap(pastedOf) }), change, change.to);
       if (!canGrow(this.open!)) this.close();
     } else if (intent.cut) {
       this.takeCut(change);
     } else if (!backspace || !this.takeBack("character")) {
-      const proposal = this.beginMove(change) ?? this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
+      const move = this.beginMove(change);
+      const proposal = move ?? this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
+      if (!move && intent.clips) proposal.pasted = [...(proposal.pasted ?? []), ...pastedOf(intent.clips[0])];
+      const isTypedOver = (own: Own) =>
+        own !== proposal && own.changes.every((other) => covers(change, other) && change.from <= other.from && other.to <= change.to);
+      if (from < to) for (const { id } of this.allOwn.filter(isTypedOver)) this.withdraw(id);
       const [suggested] = proposal.changes;
       if (precedes(change, suggested)) {
         const earlier = this.frontOf(suggested);
@@ -204,8 +219,16 @@ export class Suggesting {
     return true;
   }
 
+  /** The listed ones that this page could suggest again with nothing lost. */
+  private get resumable(): Own[] {
+    return this.host.listed().flatMap(({ slices, ...own }) => {
+      if (this.made.some(({ id }) => id === own.id)) return [own];
+      return slices.every(hasOnlyFormatting) ? [{ ...own, pasted: slices.map(clipOfSlice).flatMap(pastedOf) }] : [];
+    });
+  }
+
   private get allOwn(): Own[] {
-    const all = [...(this.open ? [this.open] : []), ...this.sent.filter((proposal) => !proposal.disturbed), ...this.host.listed()];
+    const all = [...(this.open ? [this.open] : []), ...this.sent.filter((proposal) => !proposal.disturbed), ...this.resumable];
     return all.filter(({ id }, i) => !this.hides(id) && all.findIndex((other) => other.id === id) === i);
   }
 
@@ -245,7 +268,13 @@ export class Suggesting {
     if (this.ownAt(paste) || cut.changes.some(({ insert }) => insert !== "")) return undefined;
     this.cut = undefined;
     const { changes, moved, replaced } = cut;
-    return Object.assign(this.resume(cut)!, { changes: [{ ...paste, insert: "" }, ...changes], moved, replaced, earlier: [] });
+    return Object.assign(this.resume(cut)!, {
+      changes: [{ ...paste, insert: "" }, ...changes],
+      moved,
+      replaced,
+      earlier: [],
+      cutWords: words,
+    });
   }
 
   private frontOf(suggested: Change): string {
@@ -269,7 +298,9 @@ export class Suggesting {
       return true;
     }
     if (!own || own.changes[0].to !== selection.to || own.changes[0].insert === "") return false;
-    this.update(this.resume(own)!, shorten(own.changes[0], unit), selection.to);
+    const [proposal, shorter] = [this.resume(own)!, shorten(own.changes[0], unit)];
+    proposal.pasted &&= shortenPasted(proposal.pasted, own.changes[0].insert, shorter.insert);
+    this.update(proposal, shorter, selection.to);
     return true;
   }
 
@@ -277,7 +308,13 @@ export class Suggesting {
     const known = this.allOwn.map(
       (own) => this.made.find(({ id, disturbed }) => id === own.id && !disturbed && own.changes.length > 1) ?? own,
     );
-    return known.find((own) => canGrow(own) && own.changes.findLastIndex((change) => touches(change, range)) === 0);
+    const placeIn = (own: Own) => own.changes.findLastIndex((change) => touches(change, range));
+    const move = known.find((own): own is Proposal => !!(own as Proposal).cutWords && placeIn(own) >= 0);
+    if (move && placeIn(move) > 0) {
+      // Words that are typed at either end of a move belong to it, since accepting it would outdate any others there.
+      [move.changes, move.earlier] = [[move.changes[placeIn(move)], ...move.changes.toSpliced(placeIn(move), 1)], []];
+    }
+    return move ?? known.find((own) => canGrow(own) && placeIn(own) === 0);
   }
 
   /** A suggestion that has been sent cannot change, so a copy is made to take its place. */
@@ -286,8 +323,11 @@ export class Suggesting {
     this.withdrawn.add(own.id);
     const proposal = this.begin(own.changes, own.id);
     proposal.earlier = [own.changes[0], ...(this.sent.find(({ id }) => id === own.id)?.earlier ?? [])];
-    const { moved, replaced } = this.made.find(({ id }) => id === own.id) ?? proposal;
-    return Object.assign(proposal, { moved, replaced });
+    const { moved, replaced, cutWords, pasted } = [...this.made, ...this.sent].find(({ id }) => id === own.id) ?? {
+      ...proposal,
+      pasted: own.pasted,
+    };
+    return Object.assign(proposal, { moved, replaced, cutWords, pasted });
   }
 
   private begin(changes: Change[], withdraws?: string): Proposal {
@@ -309,10 +349,11 @@ export class Suggesting {
     this.timer = setTimeout(() => this.close(), pauseMs);
   }
 
-  private word({ changes: all, outgoing, disturbed, earlier, moved }: Proposal): boolean {
+  private word({ changes: all, outgoing, disturbed, earlier, moved, pasted }: Proposal): boolean {
     if (disturbed) return false;
     const changes = inOrder(all);
     outgoing.moved = moved.map((source) => shifted(source, -changes[0].from));
+    outgoing.pasted = pasted;
     outgoing.about = this.editor.view.text.slice(changes[0].from, Math.min(changes[0].to, changes[0].from + 400));
     outgoing.typed = changes.map(({ insert }) => insert).join("");
     outgoing.earlier = earlier.map((shorter) => shifted(shorter, -changes[0].from));
@@ -320,7 +361,7 @@ export class Suggesting {
     return true;
   }
 
-  /** Takes back the person's latest suggestion, whole. */
+  /** Takes back the person's latest suggestion, whole, but leaves the cut of a move. */
   private undo(): void {
     const { open } = this;
     const latest = open ?? this.made.findLast(({ id }) => !this.hides(id));
@@ -328,9 +369,13 @@ export class Suggesting {
     const shorter = open?.outgoing.withdraws;
     if (open) this.discardOpen();
     else this.withdraw(latest.id);
-    if (shorter && latest.replaced.length > 0) this.withdraw(shorter);
+    if (shorter && (latest.replaced.length > 0 || latest.cutWords)) this.withdraw(shorter);
     else if (shorter) this.withdrawn.delete(shorter);
-    for (const change of latest.disturbed ? [] : latest.replaced) this.word(this.begin([change]));
+    const { moved, replaced, cutWords, disturbed } = latest;
+    if (cutWords && !disturbed && moved.length > 0) {
+      this.cut = { proposal: Object.assign(this.begin(cutOf(latest)), { moved, replaced }), words: cutWords };
+      this.word(this.cut.proposal);
+    } else for (const change of disturbed ? [] : replaced) this.word(this.begin([change]));
     this.close();
     this.undone.push(latest);
     this.host.redraw();
@@ -339,13 +384,15 @@ export class Suggesting {
   private redo(): void {
     const latest = this.undone.pop();
     if (!latest) return;
-    const { changes, moved, replaced, disturbed } = latest;
+    const { changes, moved, replaced, cutWords, pasted, disturbed } = latest;
     if (disturbed) return tell("That suggestion was not made again, because its words have been changed since.");
     const isSame = (a: Change, b: Change) => a.from === b.from && a.to === b.to && a.insert === b.insert;
     const [first, ...others] = this.allOwn.filter(
-      (own) => own.id === latest.outgoing.withdraws || [...replaced, ...latest.earlier].some((change) => isSame(change, own.changes[0])),
+      (own) =>
+        own.id === latest.outgoing.withdraws ||
+        [...replaced, ...latest.earlier, ...cutOf(latest)].some((change) => isSame(change, own.changes[0])),
     );
-    this.word(Object.assign(this.resume(first) ?? this.begin(changes), { changes, moved, replaced }));
+    this.word(Object.assign(this.resume(first) ?? this.begin(changes), { changes, moved, replaced, cutWords, pasted }));
     this.close();
     for (const { id } of others) this.withdraw(id);
     this.host.redraw();
@@ -386,7 +433,7 @@ export class Suggesting {
 
 /** Where a suggestion's patches are in the view, unless its words have changed since its base, or the cluster cannot say. */
 async function locate({ base, patches }: Edit, { client, doc, sync }: Session): Promise<Change[] | undefined> {
-  if (patches.some(({ copy }) => copy)) return undefined;
+  if (patches.some(({ copy, slice }) => copy || slice)) return undefined;
   const at = sync.version;
   const since = await client.call<CatchUp>(`/v1/docs/${doc}/catch-up`, { body: { since: base, at } }).catch(() => undefined);
   const later = sync.patchesSince(at);
@@ -403,6 +450,10 @@ async function locate({ base, patches }: Edit, { client, doc, sync }: Session): 
 
 /** Typing can go on from a suggestion whose other changes only delete. */
 const canGrow = ({ changes }: Own) => changes.slice(1).every(({ insert }) => insert === "");
+
+/** A move without its paste. */
+const cutOf = ({ changes, moved }: Proposal): Change[] =>
+  changes.filter((change) => moved.some((source) => covers(change, source))).map((change) => ({ ...change, insert: "" }));
 
 const shifted = ({ from, to, insert }: Change, by: number): Change => ({ from: from + by, to: to + by, insert });
 

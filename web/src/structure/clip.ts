@@ -105,8 +105,15 @@ const escape = (text: string) => text.replace(/[&<>"=]/g, (character) => `&#${ch
 export function toHTML(range: Range, text: FlatText, excerpt: StructureExcerpt, looks: Looks): string {
   const paragraphs = excerpt.paragraphsIn(range).map(({ start, end, label, format }) => {
     const runs = excerpt.runsIn({ from: Math.max(start, range.from), to: Math.min(end, range.to) }).map((run) => {
-      const { bold, italic, underline, strike, hidden } = looks.textFormat(run.format, format);
-      const tags = [bold && "b", italic && "i", underline && "u", strike && "s"].filter((tag) => !!tag);
+      const { bold, italic, underline, strike, script, hidden } = looks.textFormat(run.format, format);
+      const tags = [
+        bold && "b",
+        italic && "i",
+        underline && "u",
+        strike && "s",
+        script === "super" && "sup",
+        script === "sub" && "sub",
+      ].filter((tag) => !!tag);
       const words = escape(text.slice(run.from, run.to));
       const content = hidden ? "" : words.replaceAll("\v", "<br>");
       return tags.reduce((html, tag) => `<${tag}>${html}</${tag}>`, content);

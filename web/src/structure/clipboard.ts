@@ -10,7 +10,7 @@ import { type Carried, type Clip, clipOfMarked, clipOfSlice, fill, gridOf, paths
 import type { StructureExcerpt } from "./excerpt";
 import { areOwnRows } from "./fitting";
 import { parseHTML, withEdgeSpaces } from "./paste";
-import { sharedDepth } from "./path";
+import { holds, innermost, pathOf, sharedDepth } from "./path";
 import type { Structured } from "./structured";
 import { TableGrid } from "./tables";
 
@@ -40,7 +40,7 @@ export class Clipboard {
     const { feed, looks } = this.structured;
     const endOf = (i: number) => ({ from: view.selectedRanges[i].to, to: view.selectedRanges[i].to + 1 });
     const last = looks.styles.word ? view.text.length - 1 : view.text.length;
-    const ranges = selected.flatMap((parts, i) => (selected.length > 1 ? [...parts, endOf(i)] : parts));
+    const ranges = selected.flatMap((parts, i) => [...parts, ...(selected.length > 1 ? [endOf(i)] : this.endOfLastCell(parts))]);
     const whole = { from: ranges[0].from, to: Math.min(ranges.at(-1)!.to, last) };
     const clip: Clip = { text: ranges.map(({ from, to }) => view.text.slice(from, to)).join("") };
     this.copied = { plain: data.getData("text/plain"), clip };
@@ -50,10 +50,19 @@ export class Clipboard {
     const place: Carried = { document, at: session.sync.version, ...this.editor.offsets(ranges[0]) };
     const carried = clip.characters ? { document, slice: sliceOf(clip.text, clip.characters, feed.kinds) } : place;
     data.setData(sliceType, JSON.stringify(carried));
-    if (!clip.characters || ranges.length > 1) return;
+    if (!clip.characters || selected.flat().length > 1) return;
     // Firefox keeps no type of ours. Other programs read the HTML, so that says only where the slice is.
     const source = `<span data-source="${encodeURIComponent(JSON.stringify(place))}"></span>`;
     data.setData("text/html", toHTML(ranges[0], view.text, feed.excerpt, looks) + (session.sync.hasOffsets(ranges[0]) ? source : ""));
+  }
+
+  /** Words that run on into a cell need the LF of their last line, which alone says that they lie there. */
+  private endOfLastCell(parts: Range[]): Range[] {
+    const { excerpt } = this.structured;
+    const { to } = parts.at(-1)!;
+    const [first, last] = [excerpt.paragraphAt(parts[0].from), excerpt.paragraphAt(to)];
+    const cell = last && !excerpt.isLineStart(to) && innermost(pathOf(last.props), "cell");
+    return cell && !holds(pathOf(first?.props ?? {}), cell) ? [{ from: last.end, to: last.end + 1 }] : [];
   }
 
   /** Plain words have been copied. */

@@ -153,7 +153,7 @@ export class Fitting {
 }
 
 /** Whatever has been set under a mark's ID holds, so its new place is set there too. */
-function moved(mark: Mark, path: Path): Mark {
+export function moved(mark: Mark, path: Path): Mark {
   const [was, set] = [mark.props.in ?? "", encodePath(path)];
   return was === set ? mark : withSetting(mark, { set: { in: set }, was: { in: was } });
 }

@@ -18,7 +18,10 @@ const unreadable = {
   footnote: "[data-style*='mso-element:footnote']:not([data-style*='footnote-list'])",
   endnote: "[data-style*='mso-element:endnote']:not([data-style*='endnote-list'])",
   picture: "img",
+  equation: "math:has(:not(mi, mn, mo, mtext, mrow, mspace))",
 };
+/** These draw other signs than their characters, as "≤" for "£". */
+const symbolFont = /^["']?(symbol|wingdings|webdings|marlett|mt extra|zapfdingbats|monotype sorts)\b/i;
 const tagFormats: Record<string, TextFormat> = {
   B: { bold: true },
   STRONG: { bold: true },
@@ -42,6 +45,7 @@ const styleOf = (element: Element) => element.getAttribute("data-style") ?? "";
 const isSkipped = (element: Element) =>
   skippedTags.test(element.tagName) ||
   element.hasAttribute("hidden") ||
+  element.matches(unreadable.equation) ||
   skippedStyles.test(styleOf(element)) ||
   /^mso(Del|CommentRef)/i.test(element.className);
 
@@ -60,6 +64,7 @@ export function parseHTML(html: string, chooseList: ListChooser): Marked {
   const { body } = new DOMParser().parseFromString(inertHTML(html), "text/html");
   reader.children(body, {});
   const counts = Object.entries(unreadable).map(([kind, selector]) => [kind, body.querySelectorAll(selector).length] as const);
+  counts.push(["symbol", reader.symbols]);
   return { ...reader.finish(), dropped: Object.fromEntries(counts.filter(([, count]) => count > 0)) };
 }
 
@@ -74,6 +79,10 @@ export function withEdgeSpaces(clip: Marked, plain: string): Marked {
 }
 
 class Reader {
+  /** Counts the characters that were left out for their font. */
+  symbols = 0;
+
+  private font = "";
   private text = "";
   private operations: Operation[] = [];
   /** Where the paragraph that is being read starts. */
@@ -106,12 +115,23 @@ class Reader {
     const { tagName } = element;
     const style = styleOf(element);
     if (isSkipped(element) || isLabel(element)) return;
-    const format = { ...inherited, ...tagFormats[tagName], ...styleFormat(style) };
+    const format = { ...inherited, ...tagFormats[tagName], ...this.scriptWithinWord(style), ...styleFormat(style) };
+    const outerFont = this.font;
+    this.font = valueIn(style, "font-family") ?? element.getAttribute("face") ?? outerFont;
     if (tagName === "BR") this.add("\v", format);
     else if (/mso-tab-count/.test(style)) this.add("\t", format);
     else if (tagName === "TABLE" && !this.inCell) this.table(element as HTMLTableElement, format);
     else if (isBlock(element)) this.block(element, format);
     else this.children(element, format);
+    this.font = outerFont;
+  }
+
+  /** A page shifts whole words to line them up. A shift that begins within a word makes a script of the rest. */
+  private scriptWithinWord(style: string): TextFormat {
+    const length = (name: string) => parseFloat(valueIn(style, name) ?? "") || 0;
+    const offset = valueIn(style, "position") === "relative" ? length("bottom") - length("top") : 0;
+    const raise = length("vertical-align") || length("mso-text-raise") || offset;
+    return raise && !this.space && /[\p{L}\p{N}]/u.test(this.text.slice(-1)) ? { script: raise > 0 ? "super" : "sub" } : {};
   }
 
   private block(element: Element, format: TextFormat): void {
@@ -158,6 +178,7 @@ class Reader {
   }
 
   private words(node: Text, format: TextFormat): void {
+    if (symbolFont.test(this.font)) return void (this.symbols += node.data.replace(/\s/g, "").length);
     const keepsSpaces = node.parentElement?.closest("pre, [data-style*='white-space: pre'], [data-style*='white-space:pre']");
     if (keepsSpaces) return this.add(node.data.replace(/\r?\n/g, "\v"), format);
     const collapsed = node.data.replace(/[ \t\r\n]+/g, " ");
@@ -203,8 +224,10 @@ class Reader {
   }
 }
 
+const valueIn = (style: string, name: string) => new RegExp(`(?:^|[;\\s])${name}:\\s*([^;]+)`).exec(style)?.[1];
+
 function styleFormat(style: string): TextFormat {
-  const value = (name: string) => new RegExp(`(?:^|[;\\s])${name}:\\s*([^;]+)`).exec(style)?.[1];
+  const value = (name: string) => valueIn(style, name);
   const [weight, slant, lines] = [value("font-weight"), value("font-style"), value("text-decoration")];
   const script = (["sub", "super"] as const).find((name) => value("vertical-align")?.startsWith(name));
   return {

@@ -9,8 +9,9 @@ import type { Intent } from "../view/text-view";
 import { copyOf, hasOneLook, isSameParagraph, markOf, newID, positionsOfLF, withSetting } from "./characters";
 import type { Clip } from "./clip";
 import { isShown, type PlacedObject, type StructureExcerpt } from "./excerpt";
-import type { Fitting } from "./fitting";
+import { type Fitting, moved } from "./fitting";
 import { asRead } from "./objects";
+import { pathOf } from "./path";
 
 /** An LF that stayed, and got another mark. */
 interface Handover {
@@ -227,16 +228,19 @@ export class Planner {
     return { returning, beside };
   }
 
-  private shownAgain(excerpt: StructureExcerpt, { shown }: Replacement, returning: Map<string, Memory>): Character[] {
+  private shownAgain(excerpt: StructureExcerpt, change: Replacement, returning: Map<string, Memory>): Character[] {
     const present = new Map(excerpt.paragraphs.map((paragraph) => [paragraph.ids[0], paragraph.end]));
-    return shown.flatMap(({ memory, from, to }) =>
+    return change.shown.flatMap(({ memory, from, to }) =>
       this.slices
         .get(memory)!
         .slice(from, to)
         .map((character) => {
           const { mark, objects } = character;
           if (!mark && !objects) return character;
-          const now = mark && present.has(mark.ids[0]) ? excerpt.at(present.get(mark.ids[0])!)!.mark : mark;
+          const end = mark && present.get(mark.ids[0]);
+          const found = end === undefined ? mark : excerpt.at(end)!.mark;
+          // A paste over its own source has moved that paragraph, so it goes back to its cell.
+          const now = end !== undefined && change.from <= end && end < change.to ? moved(found!, pathOf(mark!.props)) : found;
           const kept = objects?.filter(({ id }) => returning.get(id) === memory);
           return { ...character, mark: now, objects: kept?.length ? kept : undefined };
         }),

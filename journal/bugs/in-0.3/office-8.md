@@ -1,0 +1,18 @@
+# office-8: in Suggest mode a paste turned 10⁶ into 106
+
+Found by a tester of the clients.
+
+## How it showed
+She copied it from the same contract, and the suggestion was accepted.
+
+## Cause
+A suggestion sent only its words, unless it was a move.
+
+## Fix
+Pasted words that have formatting go as slices, also after more typing or a reload. She is told of notes and pictures that stay behind. Our HTML for other programs has scripts too.
+
+## Cost
+None. A copied link or cross-reference is still suggested as plain words, and a copy from far off the screen in another tab comes plain.
+
+## Tests
+`web/browser/suggested-moves.test.ts`.
