@@ -98,7 +98,7 @@ func (p *Past) Expire(batch *kv.Batch, cutoff Cutoff, images []Image) (start mes
 	for _, s := range old {
 		start = start.Join(s.To)
 	}
-	named, err := p.Tables.namedVersions(p.Name, cutoff.Parse)
+	named, err := p.namedVersions(cutoff.Parse)
 	if err == nil {
 		err = p.keepNamed(batch, named, start, segments, images)
 	}

@@ -18,7 +18,8 @@ type VersionParser func(doc, spelt string) (Version, bool)
 var errCopyMissing = errors.New("a named version has yet to be copied")
 
 // namedVersions reads the label with which each saved copy begins. It is for a job.
-func (t Tables) namedVersions(doc string, parse VersionParser) (versions []mesh.Vector, err error) {
+func (p *Past) namedVersions(parse VersionParser) (versions []mesh.Vector, err error) {
+	t, doc := p.Tables, p.Name
 	var copies []string
 	err = t.eachRecord(doc+mesh.VersionMark, func(name string, _ *pb.Document) bool {
 		isCopy := strings.HasPrefix(name, doc+mesh.VersionMark)
@@ -28,7 +29,7 @@ func (t Tables) namedVersions(doc string, parse VersionParser) (versions []mesh.
 		return isCopy
 	})
 	for _, name := range copies {
-		words, err := t.savedWords(name)
+		words, err := p.savedWords(name)
 		if err != nil {
 			return nil, err
 		}
@@ -43,12 +44,12 @@ func (t Tables) namedVersions(doc string, parse VersionParser) (versions []mesh.
 	return versions, err
 }
 
-func (t Tables) savedWords(name string) (string, error) {
-	record, err := t.Record(name)
+func (p *Past) savedWords(name string) (string, error) {
+	record, err := p.Tables.Record(name)
 	if err != nil || record.GetGap() != nil {
 		return "", errors.Join(err, errCopyMissing)
 	}
-	past := Past{Tables: t, Name: name, Version: pb.Vector(record.GetVersion()), maxWeight: math.MaxInt, manifest: ManifestFrom(record.GetManifest())}
+	past := Past{Tables: p.Tables, Name: name, Version: pb.Vector(record.GetVersion()), Weight: int(record.GetWeight()), node: p.node, manifest: ManifestFrom(record.GetManifest())}
 	saved, err := past.TextAt(past.Version, nil)
 	if err != nil {
 		return "", err
