@@ -588,7 +588,7 @@ func TestExpiredHistoryVouchesForNobody(t *testing.T) {
 	r.pass(0)
 	for since, want := range map[mesh.Vector]bool{r.made[old].Version: true, r.made[old/2].Version: false} {
 		beyond := review.Range{From: 1 << 20, To: 1<<20 + 1} // Nobody has ever written there.
-		if _, sure, err := r.reader().meeting(review.Place{Range: beyond}, &review.Suggestion{Base: since}, since); sure != want || err != nil {
+		if _, sure, _, err := r.reader().meeting(review.Place{Range: beyond}, &review.Suggestion{Base: since}, since); sure != want || err != nil {
 			t.Errorf("since %v it is sure: %v, %v", since, sure, err)
 		}
 	}

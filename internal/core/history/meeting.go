@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -18,8 +19,13 @@ func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.
 	if err != nil && !hasHole {
 		return nil, err
 	}
-	for _, place := range t.Places(s) {
-		switch met, isWhole, err := r.meeting(place, s, common); {
+	places, replayed := t.Places(s), sync.OnceValue(func() []text.Meeting { return r.replayedMeetings(t, s) })
+	for i, place := range places {
+		met, isWhole, suspects, err := r.meeting(place, s, common)
+		if err == nil && isWhole && !hasHole && len(suspects) > 0 && len(replayed()) == len(places) {
+			met.Rivals = withoutInnocent(met.Rivals, replayed()[i].Rivals, suspects)
+		}
+		switch {
 		case err != nil:
 			return nil, err
 		case len(met.Rivals) > 0:
@@ -38,19 +44,19 @@ func (r *Reader) Meetings(t review.Text, s *review.Suggestion) (meetings []text.
 //
 // It goes back to where the patch lay at its base, and then follows its span forwards, since only then is it known which were its neighbours.
 // It looks only at the edits within some range, and begins again with a wider one if the span outgrows that, or a rival could lie beyond.
-func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.Vector) (met text.Meeting, isWhole bool, err error) {
+func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.Vector) (met text.Meeting, isWhole bool, suspects map[string]bool, err error) {
 	for within := (review.Range{From: patch.From - 1, To: patch.To + 1}); ; {
 		if err := r.stopped(); err != nil {
-			return met, false, err
+			return met, false, nil, err
 		}
 		way := wayBack{Reader: r, base: s.Base, common: common, reached: r.Version(), within: within, patch: patch}
 		if err := r.rows.backwards(placesRows, r.head.first, way.reached.Sum(), way.pass); err != nil {
-			return met, false, err
+			return met, false, nil, err
 		}
 		needed := within
 		if way.isWalledIn(patch.Range, within) {
 			if met, err = way.follow(patch, s); err != nil || within.From <= met.From && met.To <= within.To {
-				return met, way.hasArrived() && !way.lacksBases && !way.endsAtPaste(s) && s.Base.Join(way.reached).Includes(r.head.expired), err
+				return met, way.hasArrived() && !way.lacksBases && !way.endsAtPaste(s) && s.Base.Join(way.reached).Includes(r.head.expired), way.suspects, err
 			}
 			needed = review.Range{From: met.From, To: met.To}
 		}
@@ -63,8 +69,9 @@ func (r *Reader) meeting(patch review.Place, s *review.Suggestion, common mesh.V
 type wayBack struct {
 	*Reader
 	base, reached mesh.Vector
-	common        mesh.Vector // see commonBase
-	lacksBases    bool        // The log has lost an edit that it has passed.
+	common        mesh.Vector     // see commonBase
+	suspects      map[string]bool // the IDs of other authors' edits that are named only since a race may have let them reach it
+	lacksBases    bool            // The log has lost an edit that it has passed.
 	within        review.Range
 	patch         review.Place
 	passed        []passedEdit // that touch the range, newest first
@@ -158,6 +165,7 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 	if w.lacksBases = errors.Is(err, document.ErrNotHeld); err != nil && !w.lacksBases {
 		return met, err
 	}
+	w.suspects = map[string]bool{}
 	patch, hasLostWords := w.patch.Range, false
 	own, all := reach{Range: patch}, reach{Range: patch} // its span, and that together with those of its rivals
 	for index, edit := range slices.Backward(w.passed) {
@@ -186,6 +194,7 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 		if edit.addsNothing || e != nil && s.CameWith(e.ID) {
 			own, all = ownBefore.movedWith(edit), allBefore.movedWith(edit)
 		}
+		isSuspect := len(touching) == 0
 		if isRival && len(touching) == 0 && isRaced && !edit.addsNothing {
 			if err := w.stopped(); err != nil {
 				return met, err
@@ -197,6 +206,9 @@ func (w *wayBack) follow(now review.Place, s *review.Suggestion) (met text.Meeti
 		}
 		if len(touching) > 0 && !slices.ContainsFunc(met.Rivals, func(r text.Rival) bool { return r.ID == e.ID }) {
 			met.Rivals = append(met.Rivals, edit.asRival(touching))
+			if isSuspect && text.LoginOf(e.Author.Name) != text.LoginOf(s.Author.Name) {
+				w.suspects[e.ID] = true
+			}
 		}
 	}
 	all.Range = shifted(all.Range, now.From-patch.From)

@@ -142,7 +142,9 @@ func (r *rig) meetingOf(now review.Text, s *review.Suggestion) text.Meeting {
 }
 
 // race has three sites write, each of which hears of the others late. In their midst Ann suggests something, with a lookout.
-func (r *rig) race() (lookout text.PinID) {
+func (r *rig) race() (lookout text.PinID) { return r.raceIn(false) }
+
+func (r *rig) raceIn(format11 bool) (lookout text.PinID) {
 	r.apply(document.Edit{Edit: text.Edit{ID: "first", Key: 1, Patches: []text.Patch{{Insert: "abcdefghijklmn"}}}})
 	seen := [mesh.Sites]mesh.Vector{r.text.Version(), r.text.Version(), r.text.Version()}
 	suggestAt := r.rand.IntN(8)
@@ -151,7 +153,7 @@ func (r *rig) race() (lookout text.PinID) {
 		if r.rand.IntN(2) == 0 {
 			seen[site] = seen[site].Join(seen[r.rand.IntN(mesh.Sites)])
 		}
-		e := text.Edit{Site: site, ID: fmt.Sprint("edit:", i), Key: r.rand.Uint64(), Base: seen[site], Seen: seen[site]}
+		e := text.Edit{Site: site, ID: fmt.Sprint("edit:", i), Key: r.rand.Uint64(), Base: seen[site], Seen: seen[site], OfFormat11: format11}
 		e.Author.Name = []string{"ann", "bob", "cat"}[r.rand.IntN(3)]
 		for at, length := 0, r.text.Len(e.Base); len(e.Patches) == 0 || at <= length && r.rand.IntN(4) == 0; {
 			p := text.Patch{At: at + r.rand.IntN(length-at+1)}
@@ -202,4 +204,35 @@ func missesAny(got, want text.Meeting) bool {
 	return slices.ContainsFunc(want.Rivals, func(r text.Rival) bool {
 		return !slices.ContainsFunc(got.Rivals, func(named text.Rival) bool { return named.ID == r.ID })
 	})
+}
+
+func TestAnEditThatLandedElsewhereInARaceIsNamedJustIfAMergeWould(t *testing.T) {
+	names := func(m text.Meeting, id string) bool {
+		return !missesAny(m, text.Meeting{Rivals: []text.Rival{{ID: id}}})
+	}
+	cleared := 0
+	for seed := range *meetings / 2 {
+		r := newRig(t, seed)
+		lookout := r.raceIn(seed%2 == 0)
+		now, reader := review.TextOf(r.text, r.text.Version()), r.reader()
+		s := now.Find("s", review.Everywhere)
+		if s.Outdated || !now.ConflictsOnBase(s) {
+			continue
+		}
+		common, err := reader.commonBase(s)
+		r.must(err)
+		_, _, suspects, err := reader.meeting(now.Places(s)[0], s, common)
+		r.must(err)
+		got, want := r.meetingOf(now, s), r.text.Meetings(lookout, 1, 0, now.Len())[0]
+		for id := range suspects {
+			if names(got, id) != names(want, id) {
+				t.Errorf("seed %d: the history has %+v, and a merge %+v", seed, got, want)
+			} else if !names(got, id) {
+				cleared++
+			}
+		}
+	}
+	if t.Logf("%d suspects were cleared", cleared); cleared == 0 {
+		t.Error("no race had an innocent suspect")
+	}
 }

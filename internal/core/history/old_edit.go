@@ -16,6 +16,7 @@ type oldText struct {
 	text       *text.Doc // nil until it is needed
 	order      *document.Order
 	tidyWeight int
+	amend      func(text.Edit) text.Edit // if it is not nil, gives what to apply in the place of each
 }
 
 // hiddenAmong finds the hidden words that some changes to a version deleted. Each call is for a later version than the last.
@@ -46,10 +47,7 @@ func (f *follower) replayTo(version mesh.Vector) (err error) {
 			err = f.rows.afford(f.Weight(version))
 		}
 		if err == nil {
-			old.text, err = f.TextAt(version)
-		}
-		if err == nil {
-			old.order, old.tidyWeight = f.past.InOrder(version, f.Version()), old.text.Weight()
+			*old, err = f.replayFrom(version)
 		}
 		return err
 	}
@@ -63,13 +61,25 @@ func (f *follower) replayTo(version mesh.Vector) (err error) {
 	return err
 }
 
+func (r *Reader) replayFrom(version mesh.Vector) (oldText, error) {
+	t, err := r.TextAt(version)
+	if err != nil {
+		return oldText{}, err
+	}
+	return oldText{text: t, order: r.past.InOrder(version, r.Version()), tidyWeight: t.Weight()}, nil
+}
+
 func (o *oldText) applyNext(past *document.Past) error {
 	e, err := o.order.Next()
 	if err != nil {
 		return err
 	}
+	edit := e.Edit
+	if o.amend != nil {
+		edit = o.amend(edit)
+	}
 	o.text.Settle(o.order.Watermark())
-	if err = o.text.Unless(past.Stopped, func() { o.text.Apply(&e.Edit) }); err == nil {
+	if err = o.text.Unless(past.Stopped, func() { o.text.Apply(&edit) }); err == nil {
 		o.tidyWeight, err = past.PurgeIfDue(o.text, o.tidyWeight)
 	}
 	return err

@@ -132,3 +132,11 @@ func (t Text) countEdges(places []Place) (n int) {
 	}
 	return n
 }
+
+// LookoutsOnBase gives the pins that it would have had, if its base tells what it meets.
+func (t Text) LookoutsOnBase(s *Suggestion) []text.Pin {
+	if !t.ConflictsOnBase(s) {
+		return nil
+	}
+	return s.atBase().lookoutPins()
+}

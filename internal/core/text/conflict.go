@@ -167,7 +167,7 @@ func (f *Frozen) ListingWeight() int {
 	if long > 0 {
 		long += min(f.Len(f.version), maxReadBack) // for the inserts that are read back
 	}
-	wordings := min(long*(maxRivals+1), 4*maxListedDeletions)
+	wordings := min(long*(MaxRivals+1), 4*maxListedDeletions)
 	return min(3*len(f.patches.excerpts.full)*f.limits.excerptPageBytes, keptBytes+2*readerBytes) + copies*long + wordings
 }
 
@@ -482,4 +482,11 @@ func (d *Doc) IgnoreConflicts() {
 	d.marks = markList{}
 	d.patches.forgetBefore(d.patches.end(), &d.generations)
 	d.weigh()
+}
+
+// HeedConflicts ends IgnoreConflicts for the edits that follow. Those before are in none, as if they had been Converted.
+func (d *Doc) HeedConflicts() {
+	own := *d.limits
+	own.ignoresConflicts = false
+	d.limits = &own
 }

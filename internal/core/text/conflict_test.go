@@ -124,7 +124,7 @@ func TestAConflictStopsGrowingHoweverManyRivalsItHas(t *testing.T) {
 		words := r.Slice(base, 0, 500)
 		r.purgeAndRestart()
 		c := r.conflicts()
-		if len(c) != 1 || len(c[0].Rivals) != maxRivals || len(sizes) < maxBases && !strings.Contains(c[0].Original, words) {
+		if len(c) != 1 || len(c[0].Rivals) != MaxRivals || len(sizes) < maxBases && !strings.Contains(c[0].Original, words) {
 			t.Fatalf("after %d rounds the conflicts are %+v", len(sizes), c)
 		}
 		sizes = append(sizes, r.Weight())
@@ -235,7 +235,7 @@ func allocatedBy(work func()) uint64 {
 
 func TestPurgingAConflictOfManyPatchesTakesLinearWork(t *testing.T) {
 	const patches, width = 20_000, 60
-	for _, laterRivals := range []int{0, maxRivals + 1} {
+	for _, laterRivals := range []int{0, MaxRivals + 1} {
 		r := newRivalry(strings.Repeat("Buyer pays. ", patches*width/12))
 		many := make([]Patch, patches)
 		for i := range many {

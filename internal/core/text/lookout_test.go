@@ -156,7 +156,7 @@ func compareLookoutsWithMerges(t *testing.T, authors int) {
 				slices.Sort(ids)
 				from, to, want := p.byMerge(w.d, named)
 				isInnocent := func(id string) bool { return !slices.Contains(want, id) }
-				if from != got.From || to != got.To || len(slices.Compact(ids)) != min(len(want), maxRivals) || slices.ContainsFunc(ids, isInnocent) {
+				if from != got.From || to != got.To || len(slices.Compact(ids)) != min(len(want), MaxRivals) || slices.ContainsFunc(ids, isInnocent) {
 					t.Fatalf("seed %d, step %d: lookout %s has met %v in %d to %d, and a merge %v in %d to %d", seed, step, p.edit.ID, ids, got.From, got.To, want, from, to)
 				}
 				met += len(ids)
@@ -183,7 +183,7 @@ func TestALookoutKeepsFewRelicsAndTheyGoWithIt(t *testing.T) {
 		edit(Edit{ID: fmt.Sprint([]string{"bob:", "kin:"}[i/50], i), Patches: []Patch{{At: 6 + i, Insert: "z"}}})
 	}
 	first := PinIDOf(2, 0)
-	if met := meetingOf(d, first); countRelics(d) != 2*maxRivals || len(met.Rivals) != maxRivals || met.Rivals[maxRivals-1].ID != "bob:49" {
+	if met := meetingOf(d, first); countRelics(d) != 2*MaxRivals || len(met.Rivals) != MaxRivals || met.Rivals[MaxRivals-1].ID != "bob:49" {
 		t.Errorf("it has met %+v, and has %d relics", met, countRelics(d))
 	}
 	if edit(Edit{Unpins: []Unpin{{first, 4}, {first + 1, 106}}}); countRelics(d) > 0 {

@@ -72,7 +72,7 @@ const maxStatedBytes = 1 << 20
 // state gives as much of some rivals as an edit may state.
 func (left *allowance) state(rivals []Rival) (stated []Rival) {
 	quote := func(words string) string { return strings.Clone(left.take([]string{quoteShort(words)})[0]) }
-	for _, r := range rivals[max(0, len(rivals)-maxRivals):] {
+	for _, r := range rivals[max(0, len(rivals)-MaxRivals):] {
 		stated = append(stated, Rival{ID: r.ID, Author: r.Author, Text: quote(r.Text), Deleted: quote(r.Deleted)})
 	}
 	return stated

@@ -112,7 +112,7 @@ func compareRivals(a, b rival) int {
 // A conflict keeps the latest rivals whole. Of the others it keeps the IDs of the earliest,
 // and all that they deleted from the earliest bases.
 const (
-	maxRivals = 20
+	MaxRivals = 20
 	maxNames  = 32
 	maxBases  = 16
 )
@@ -230,7 +230,7 @@ func (s *rivalSet) trim() {
 	first := len(s.latest)
 	for edits := 0; first > 0; first-- {
 		edits += bit(first == len(s.latest) || s.latest[first].edit() != s.latest[first-1].edit())
-		if edits > maxRivals {
+		if edits > MaxRivals {
 			break
 		}
 	}

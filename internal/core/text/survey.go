@@ -179,11 +179,11 @@ func (s *survey) met(w *watch) (met []*sighted, reach interval) {
 	var first, last *sighted
 	reach = w.interval
 	for _, p := range *w.near {
-		addsNothing := len(met) == maxRivals && reach.from <= p.from && p.to <= reach.to
+		addsNothing := len(met) == MaxRivals && reach.from <= p.from && p.to <= reach.to
 		if p.to < w.from || w.to < p.from || addsNothing || !s.isRival(p, w) {
 			continue
 		}
-		if len(met) < maxRivals {
+		if len(met) < MaxRivals {
 			met = append(met, p)
 		}
 		if p.from < reach.from {

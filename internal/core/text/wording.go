@@ -49,7 +49,7 @@ func (lines script) describe(c *Conflict, listed, all []rival) {
 	rank := func(s side) int { return slices.IndexFunc(listed, func(r rival) bool { return s.has(r.edit()) }) }
 	slices.SortStableFunc(sides, func(a, b side) int { return cmp.Compare(rank(a), rank(b)) })
 	left := allowance(2 * maxListedDeletions)
-	for _, side := range sides[max(0, len(sides)-maxRivals):] {
+	for _, side := range sides[max(0, len(sides)-MaxRivals):] {
 		whole, isSure := lines.read(side)
 		text := left.take([]string{whole})[0]
 		c.Wordings, c.Cut = append(c.Wordings, Wording{side[0].author, text}), c.Cut || !isSure || text != whole

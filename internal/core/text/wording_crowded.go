@@ -32,7 +32,7 @@ func (s *rivalSet) describeCrowded(c *Conflict, living func() (string, map[strin
 		return
 	}
 	text, chars := living()
-	c.Cut = len(text)*len(inserts) > maxCompared*maxRivals || slices.ContainsFunc(inserts, func(words string) bool { return !strings.Contains(text, words) })
+	c.Cut = len(text)*len(inserts) > maxCompared*MaxRivals || slices.ContainsFunc(inserts, func(words string) bool { return !strings.Contains(text, words) })
 	for author, listed := range written {
 		c.Cut = c.Cut || chars[author] != listed
 	}
