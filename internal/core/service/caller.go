@@ -15,8 +15,8 @@ type Awaited uint8
 
 const (
 	Loop      Awaited = iota // its turn, or the commit of its entry
-	Document                 // work on its own document, such as a load or a merge
-	Elsewhere                // what no work here would hasten, such as tokens or news from another site
+	Document                 // work on its own document, such as a load, a merge or catching up
+	Elsewhere                // what no work here would hasten, such as tokens
 )
 
 // awaitedFor takes what a Request's try returned.
@@ -24,7 +24,7 @@ func awaitedFor(why *problem.Error) Awaited {
 	switch why {
 	case nil:
 		return Loop
-	case errLoading, errLookingUp, errTravelling:
+	case errLoading, errLookingUp, errTravelling, errBehind, ErrRejoining:
 		return Document
 	}
 	return Elsewhere

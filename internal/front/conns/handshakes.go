@@ -72,6 +72,7 @@ func (c *handshakeConn) await() error {
 	h := c.queue.join(sourceOf(c.RemoteAddr()))
 	select {
 	case <-h.given:
+		c.queue.letOthersRun()
 	case <-c.life.Done():
 	case <-time.After(helloPatience):
 		c.end()

@@ -4,7 +4,9 @@ import (
 	"container/list"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,7 +18,8 @@ const inTurnFor = time.Second
 // Sources take turns, so one that floods delays only itself. Within a source the oldest goes first, but once
 // a queue stands, the newest. The oldest may well have hung up, and serving those first would let nobody in at all.
 type hellos struct {
-	slots int
+	slots     int
+	yieldedAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	taken   int
@@ -58,6 +61,18 @@ func (q *hellos) join(from netip.Prefix) *hello {
 	h.place = s.waiting.PushBack(h)
 	q.fillSlot()
 	return h
+}
+
+// runFor is how long handshakes follow each other before all else that waits for a core has had one. It is what the runtime gives one goroutine.
+const runFor = 10 * time.Millisecond
+
+// letOthersRun is for a hello that has been given a slot. It costs nothing while a core is free. When none is, one slot may be the
+// whole machine, and since a goroutine that is woken runs next, the links and the loop would wait behind the crowd.
+func (q *hellos) letOthersRun() {
+	if last := q.yieldedAt.Load(); last == nil || time.Since(*last) > runFor {
+		runtime.Gosched()
+		q.yieldedAt.Store(new(time.Now()))
+	}
 }
 
 // leave gives up a hello's slot, or its place in the queue.

@@ -218,7 +218,7 @@ func (g *Gates) endInterval() (admitted []*Ticket, refused []refusal) {
 	for _, d := range g.documents {
 		d.beyond = g.loop.standing()
 		refused = d.tick(g.now, elapsed, &g.weights, refused)
-		g.loop.shedWeight = max(g.loop.shedWeight, d.heavy)
+		g.loop.heaviest = max(g.loop.heaviest, d.heaviest)
 	}
 	for _, r := range refused {
 		r.ticket.document.tickets--

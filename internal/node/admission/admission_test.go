@@ -233,6 +233,23 @@ func TestWhatWaitsForItsOwnDocumentHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// The edits wait for their document, but only because the whole node is far behind.
+func TestEditsThatAreSetAsideDoNotOpenANarrowedWindow(t *testing.T) {
+	w := newWindow(&ofLoop)
+	for range len(w.quickest) {
+		w.answered(&place{took: late}, true, time.Time{})
+		w.resize(interval, false)
+	}
+	places, taken := make([]place, burst), 0
+	for taken < burst && w.take(&places[taken], 1) {
+		w.setAside(&places[taken], true, time.Time{})
+		taken++
+	}
+	if taken != w.size || taken >= burst/10 {
+		t.Errorf("a window of %d let in %d", w.size, taken)
+	}
+}
+
 // stopped is the holder of an edit whose replica has gone.
 type stopped struct{}
 

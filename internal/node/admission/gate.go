@@ -83,18 +83,16 @@ func (g *gate) tick(now time.Time, elapsed time.Duration, weights *weights, refu
 	if shedding {
 		room, patience = g.shortQueue(), prompt
 	}
+	g.heaviest = 0
 	for _, t := range g.queue {
 		// A heavy writer who has just come from another site was light at first.
 		t.weight = weights.of(t.names)
-		t.rank = t.weight
+		t.rank, g.heaviest = t.weight, max(g.heaviest, t.weight)
 		if waited := now.Sub(t.enteredAt); !shedding && waited >= overtakenFor {
 			t.rank = -float32(waited)
 		}
 	}
 	slices.SortFunc(g.queue, byRank) // That makes a heap, and so does any part of it.
-	if g.shedWeight = 0; shedding && len(g.queue) > 0 {
-		g.shedWeight = g.queue[len(g.queue)-1].weight
-	}
 	kept := g.queue[:0]
 	for _, t := range g.queue {
 		if len(kept) < room && now.Sub(t.enteredAt) <= patience {

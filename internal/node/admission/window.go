@@ -32,7 +32,7 @@ type window struct {
 	size        int
 	open, extra int     // places that are taken: within the size, and by light writers beyond it
 	weights     float64 // of those who have the former
-	shedWeight  float32 // of the heaviest who is refused here or at the gate before. It is newer, and weights grow as an overload begins.
+	heaviest    float32 // of those who queue here or at the gate before. It is newer, and weights grow as an overload begins.
 	depth       time.Duration
 
 	latest        usage
@@ -71,8 +71,8 @@ func (w *window) take(p *place, weight float32) bool {
 	}
 	w.latest.full = true
 	// The more such places are taken, the lighter it must be. So the last are kept for the very lightest.
-	lighter := 2 + lightest*float64(w.extra)/lightPlaces
-	if w.extra >= lightPlaces || lighter*float64(weight) >= max(w.weights/float64(max(1, w.open)), float64(w.shedWeight)) {
+	lighter := 2 + lightest*math.Sqrt(float64(w.extra)/lightPlaces)
+	if w.extra >= lightPlaces || lighter*float64(weight) >= max(w.weights/float64(max(1, w.open)), float64(w.heaviest)) {
 		return false
 	}
 	p.held, p.extra = true, true
@@ -81,7 +81,7 @@ func (w *window) take(p *place, weight float32) bool {
 }
 
 // There are so many of those places, and a writer must be about so many times lighter for the last.
-const lightPlaces, lightest = burst, 64
+const lightPlaces, lightest = burst, 32
 
 func (w *window) enter(p *place) {
 	p.held, p.extra = true, false
@@ -104,7 +104,7 @@ func (w *window) release(p *place, now time.Time) {
 
 // setAside frees no place in a window that has narrowed. All the excess would get in meanwhile, and then be logged at once.
 func (w *window) setAside(p *place, aside bool, now time.Time) {
-	if aside && w.depth == mostDepth {
+	if aside && !w.isNarrowed() {
 		w.release(p, now)
 	} else if !aside && !p.held {
 		w.enter(p)
@@ -145,9 +145,13 @@ func (w *window) resize(elapsed time.Duration, shedding bool) {
 		w.adjustDepth(shedding && u.full && u.acknowledged > 0)
 	}
 	w.size = min(w.narrowest+int(w.ownRate*w.depth.Seconds()+w.rate*share.Seconds()), w.widest)
-	if isLate := w.standing() >= late && w.beyond < late/2; w.depth == mostDepth && !isLate {
+	if !w.isNarrowed() {
 		w.size = max(w.size, burst)
 	}
+}
+
+func (w *window) isNarrowed() bool {
+	return w.depth < mostDepth || w.standing() >= late && w.beyond < late/2
 }
 
 // adjustDepth finds out by trial how much of the wait is the edits' own doing. A node may also be collecting garbage, have a slow disk,

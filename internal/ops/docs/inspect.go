@@ -9,6 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/memory"
+	"quillmesh.dev/quillmesh/internal/problem"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -48,6 +49,9 @@ func (o *Ops) Inspect(ctx context.Context, q Inspection) (Inspected, error) {
 func (o *Ops) inspectHere(ctx context.Context, q Inspection) (Inspected, error) {
 	ctx, cancel := context.WithTimeout(ctx, node.ReadWithin)
 	defer cancel()
+	if err := o.awaitCores(ctx, q); err != nil {
+		return Inspected{}, err
+	}
 	read := &replica.Read{Doc: q.Doc, After: q.After, At: q.At, Fresh: q.Fresh, Brief: true, ForEdit: q.Question.Quotation != ""}
 	a, err := o.node.Ask(ctx, mesh.ShardOf(q.Doc), read)
 	if err != nil {
@@ -68,6 +72,25 @@ func (o *Ops) inspectHere(ctx context.Context, q Inspection) (Inspected, error) 
 		err = o.node.KeepIfRoom(ctx, result.Pieces())
 	}
 	return result, err
+}
+
+// coresWithin leaves a search the time to be answered in.
+const coresWithin = 2 * time.Second
+
+var errShortOfCores = problem.New(problem.Overloaded, "this node is short of cores, and uses them for edits first: wait, and ask again")
+
+// awaitCores puts searches and outlines behind all other work. They begin agents' tasks, so a node that is short of cores
+// lets only as many begin as it can finish. A quotation is part of an edit, and does not wait.
+func (o *Ops) awaitCores(ctx context.Context, q Inspection) error {
+	if q.Question.Quotation != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, coresWithin, errShortOfCores)
+	defer cancel()
+	if o.searchers.Pass(ctx, q.Caller) != nil {
+		return node.InTime(context.Cause(ctx))
+	}
+	return nil
 }
 
 func (i *Inspected) Pieces() []memory.Piece {

@@ -6,6 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
+	"quillmesh.dev/quillmesh/internal/turns"
 )
 
 // Ops carries out this package's operations at one node.
@@ -16,10 +17,11 @@ type Ops struct {
 
 	texts, passedTexts texts
 	searches           clause.Memo
+	searchers          turns.Turnstile
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
-	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo()}
+	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: turns.NewTurnstile()}
 	n.Attach(o)
 	return o
 }
