@@ -16,12 +16,13 @@ type Ops struct {
 	tokens *tokens.Ops
 
 	texts, passedTexts texts
+	loans              loans
 	searches           clause.Memo
 	searchers          turns.Turnstile
 }
 
 func New(n *node.Runtime, work *heavy.Work, t *tokens.Ops) *Ops {
-	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: turns.NewTurnstile()}
+	o := &Ops{node: n, work: work, tokens: t, searches: clause.NewMemo(), searchers: turns.NewTurnstile(), loans: loans{read: methodRead}}
 	n.Attach(o)
 	return o
 }
