@@ -16,7 +16,7 @@ type Resolution struct {
 	Reopens bool
 
 	follows int
-	asker   string // whose Key it is. One that changed nothing has another's By.
+	asker   *string // whose Key it is, which release 0.3 does not record
 }
 
 type resolutions []Resolution
@@ -49,14 +49,15 @@ func (t Thread) Needs(r Resolution) bool {
 		return t.Changes(r)
 	}
 	return !slices.ContainsFunc(t.resolutions, func(made Resolution) bool {
-		return made.Key == r.Key && made.Reopens == r.Reopens && text.LoginOf(made.asker) == text.LoginOf(r.By)
+		return made.Key == r.Key && made.Reopens == r.Reopens && (made.asker == nil || text.LoginOf(*made.asker) == text.LoginOf(r.By))
 	})
 }
 
 // Pin records one. It differs from an amendment in naming no remark.
 // One that changes nothing is a copy of the last under its own key, so it beats no rival that the last would not.
 func (t Thread) Pin(r Resolution) text.Pin {
-	r.asker, r.follows = r.By, len(t.resolutions)
+	asker := r.By
+	r.follows = len(t.resolutions)
 	if last := t.resolutions.last(); !t.Changes(r) {
 		r.By, r.follows = last.By, last.follows
 	}
@@ -67,7 +68,7 @@ func (t Thread) Pin(r Resolution) text.Pin {
 	w.Text(r.By)
 	w.Bool(r.Reopens)
 	w.Count(r.follows)
-	w.Text(r.asker)
+	w.Text(asker)
 	return text.Pin{Kind: commentMark, Data: string(w)}
 }
 
@@ -80,8 +81,8 @@ func resolutionOf(mark text.PlacedPin) Resolution {
 	_, rest = cutText(rest)
 	r := wire.NewReader([]byte(rest))
 	made := Resolution{Key: r.Text(), By: r.Text(), Reopens: r.Bool(), follows: int(r.Uint())}
-	if made.asker = made.By; len(r.Rest()) > 0 {
-		made.asker = r.Text()
+	if len(r.Rest()) > 0 {
+		made.asker = new(r.Text())
 	}
 	return made
 }

@@ -228,7 +228,7 @@ func (s *server) readAudit(c *call) error {
 	out := bufio.NewWriterSize(&patientWriter{w: c.w}, textPiece)
 	for len(lines) > 0 && limit > 0 && !c.lapsed() && c.r.Context().Err() == nil {
 		for _, line := range lines {
-			if limit > 0 && wanted("who", line.Who) && wanted("doc", line.Doc) && wanted("action", line.Action) {
+			if limit > 0 && (!q.Has("who") || strings.EqualFold(q.Get("who"), line.Who)) && wanted("doc", line.Doc) && wanted("action", line.Action) {
 				limit--
 				json.MarshalWrite(out, line)
 				out.WriteByte('\n')

@@ -576,3 +576,15 @@ func TestNodesThatAreShortOfRoomAreStillAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestATimeOfAnyYearHasItsPlaceInTheLog(t *testing.T) {
+	run(t, func(n *network) {
+		n.act("a", 1)
+		time.Sleep(10 * time.Second)
+		for year, want := range map[int]int{1: 1, 1000: 1, 1600: 1, 2400: 0, 9999: 0} {
+			if lines, err := n.logs["a"].Lines(PlaceAt(time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)), 10); len(lines) != want || err != nil {
+				n.Errorf("since the year %d it has %d records: %v", year, len(lines), err)
+			}
+		}
+	})
+}

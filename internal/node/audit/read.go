@@ -19,7 +19,9 @@ type Line struct {
 var places = base64.RawURLEncoding
 
 // PlaceAt is the after that gives the lines from a time on.
-func PlaceAt(t time.Time) string { return places.EncodeToString(number(uint64(max(t.UnixNano(), 1)))) }
+func PlaceAt(t time.Time) string {
+	return places.EncodeToString(number(uint64(max(t.Sub(time.Unix(0, 0)), 1)))) // Unlike UnixNano, that does not wrap round.
+}
 
 // AwaitCaughtUp waits until this process has fetched what the other nodes have, since its own disk may be old or empty.
 // It then saves what this node has just recorded, so that a reader finds it.
