@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/view"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/placement"
 )
@@ -121,6 +122,39 @@ func TestACopyThatMayBeOldIsMarkedBeforeItsShardIsClaimed(t *testing.T) {
 		}
 	}
 	if err := g.play(1, g.settle, faults); err != nil {
+		t.Error(err)
+	}
+}
+
+// A's stand-in promises a view, and stops before it has installed that. B and C go on without it, and B then loses its disk.
+func TestOneLostDiskBesideAStandInThatNeverInstalledStopsNothing(t *testing.T) {
+	t.Parallel()
+	g := newGroupsOfLargeEdits(1, nil)
+	faults := func() {
+		shard, host := mesh.ShardOf(g.setup.Docs[0]), g.hostAtA()
+		stateAt := func(site mesh.Site) (state view.State) {
+			for _, m := range g.at(site) {
+				if m.node != nil && m.node.replicas.Current(shard) != nil {
+					state = m.node.replicas.Current(shard).status.State
+				}
+			}
+			return state
+		}
+		g.stop(host)
+		if !g.runUntil(10*time.Second, func() bool { return !stateAt(0).Promised.IsZero() }) {
+			g.failf("stuck: the shard does not fail over")
+		}
+		standIn, disk := g.hostAtA(), stateAt(0).Disk
+		g.run(5 * time.Millisecond)
+		g.stop(standIn)
+		g.run(3 * time.Second)
+		if stored, _ := replica.StateOnDisk(standIn.disk, shard); stored.Whole || stateAt(2).Disks[0] != disk {
+			g.failf("the case is not staged")
+		}
+		g.loseDisks(g.at(1)...)
+		g.start(standIn)
+	}
+	if err := g.play(1, g.settle, faults, g.startTheStopped, g.settle, g.auditGroups); err != nil {
 		t.Error(err)
 	}
 }

@@ -55,11 +55,11 @@ func (r *request) lastSighting(site mesh.Site) Sighting {
 	return last
 }
 
-func (r *request) removeOf(site mesh.Site) remove {
+func (p *Proposal) removeOf(site mesh.Site, r *request) remove {
 	switch state := &r.states[site]; {
 	case !state.Installed.IsZero():
 		return inPlace
-	case !state.Whole && state.Owed.View.IsZero():
+	case !state.Whole && state.Owed.View.IsZero() && !p.hasTakenOver(site, r):
 		return onOtherFiles
 	case state.Location == Location{}:
 		return inPlace
@@ -76,7 +76,7 @@ func (p *Proposal) mayBeSecondCluster(r *request) bool {
 	}
 	for third := range p.Members.All() {
 		pair := p.Members.Without(third)
-		isAsNear := func(s mesh.Site) bool { return r.removeOf(s) <= r.removeOf(third) }
+		isAsNear := func(s mesh.Site) bool { return p.removeOf(s, r) <= p.removeOf(third, r) }
 		if !slices.ContainsFunc(slices.Collect(pair.All()), isAsNear) {
 			return !p.thirdVotedForAll(pair)
 		}

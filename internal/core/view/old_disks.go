@@ -42,11 +42,26 @@ func (h *HardState) mayLackVotes(view Ballot) bool {
 	return h.Old && (h.Rejoined.IsZero() || view.Less(h.Rejoined))
 }
 
+// hasTakenOver reports whether a site's stand-in was a member of a view that a voter has installed, though it never installed one itself.
+// That view began with all that the site had helped to commit, and the site has cast no vote since. So its blank disk stands for no loss.
+func (p *Proposal) hasTakenOver(site mesh.Site, r *request) bool {
+	standIn := &r.states[site]
+	if !standIn.StandsIn || p.Registrations[site].Disk != standIn.Disk {
+		return false
+	}
+	for s := range (p.Members & p.Voters.Sites).Without(site).All() {
+		if voter := &r.states[s]; voter.Disks[site] == standIn.Disk && !voter.Installed.IsZero() && voter.Installed == voter.View {
+			return true
+		}
+	}
+	return false
+}
+
 // lostDisks is the participants on blank disks, or on disks that others have taken the place of.
 func (p *Proposal) lostDisks(r *request) (lost mesh.SiteSet) {
 	for s := range p.Members.All() {
 		state := &r.states[s]
-		if !state.Whole || p.supplanted(s, state, r.newest()) && !r.restoresEverySite() {
+		if !state.Whole && !p.hasTakenOver(s, r) || p.supplanted(s, state, r.newest()) && !r.restoresEverySite() {
 			lost = lost.With(s)
 		}
 	}

@@ -78,3 +78,31 @@ func TestThreeRestartedDisksWaitForWhatOneSealShowedToBeCommitted(t *testing.T) 
 		}
 	}
 }
+
+// B's stand-in promised a view, and lacked a payload of its start. A and C went on, and A then lost its disk.
+func TestAStandInThatWasInAViewIsNoLostDisk(t *testing.T) {
+	joined := Ballot{Round: 2}
+	for name, test := range map[string]struct {
+		change func(standIn, third *State)
+		want   error
+	}{
+		"the third has kept running":       {func(_, _ *State) {}, nil},
+		"the view change came to nothing":  {func(_, third *State) { third.Disks[b] = 2 }, ErrLostDisks},
+		"the third only entered the view":  {func(_, third *State) { third.Installed.Round--; third.Registrations[c].Since.Round-- }, ErrLostDisks},
+		"the third has restarted":          {func(_, third *State) { third.Installed = Ballot{} }, ErrLostDisks},
+		"the third had been retired":       {func(standIn, _ *State) { standIn.Voters = Voters{mesh.SiteSetOf(a, b), Ballot{Round: 3}} }, ErrLostDisks},
+		"another disk has been registered": {func(_, third *State) { third.Registrations[b].Disk = 2 }, ErrLostDisks},
+	} {
+		r := &request{proposer: c, members: mesh.Everyone}
+		standIn, third := &r.states[b], &r.states[c]
+		r.states[a].Disk, standIn.Disk, standIn.StandsIn = 4, 5, true
+		*third = State{HardState: HardState{Disk: 3, Whole: true, DiskInstalled: joined, Voters: Voters{mesh.Everyone, joined}}, View: joined, Installed: joined, Disks: Disks{1, 5, 3}}
+		for site, disk := range third.Disks {
+			third.Registrations[site] = Registration{Disk: disk, Since: joined}
+		}
+		test.change(standIn, third)
+		if _, err := plan(r); err != test.want {
+			t.Errorf("%s: got %v, want %v", name, err, test.want)
+		}
+	}
+}
