@@ -44,10 +44,15 @@ func (n *Node) CopyDisk(ctx context.Context, w io.Writer) error {
 	if !n.CaughtUp() || !n.policy.Complete() {
 		return problem.New(problem.Recovering, "this node is starting or stopping, so a copy of its disk may not be a full one: ask again")
 	}
+	if !n.hasRoomToFollow() && n.Hosted() != placement.All {
+		return problem.New(problem.Overloaded, "this node's disk is full, so its audit log may be older than its site's documents: ask another node")
+	}
 	if err := n.awaitAuditLog(ctx); err != nil {
 		return err
 	}
 	parts := atOwnHosts(ctx, n.Runtime, methodOpenCopy, func(shards placement.Set) copyOf { return copyOf{Shards: shards} })
+	var last store.Page
+	n.policy.EachUnsaved(last.Add)
 	own, err := n.openCopyHere(ctx, copyOf{OwnRecords: true})
 	parts = append(parts, Part[uint64]{Answer: own, Err: err})
 	defer func() {
@@ -62,7 +67,7 @@ func (n *Node) CopyDisk(ctx context.Context, w io.Writer) error {
 			return p.Err
 		}
 	}
-	return n.archive(ctx, parts, w)
+	return n.archive(ctx, parts, last, w)
 }
 
 func (n *Node) awaitAuditLog(ctx context.Context) error {
@@ -71,8 +76,8 @@ func (n *Node) awaitAuditLog(ctx context.Context) error {
 	return n.audit.AwaitCaughtUp(ctx)
 }
 
-// archive has the nodes take turns, so that no copy is left unread for long.
-func (n *Node) archive(ctx context.Context, parts []Part[uint64], w io.Writer) error {
+// archive has the nodes take turns, so that no copy is left unread for long. It ends with the given page.
+func (n *Node) archive(ctx context.Context, parts []Part[uint64], page store.Page, w io.Writer) error {
 	archive, err := store.NewArchive(w)
 	for open := parts; len(open) > 0 && err == nil; open = open[1:] {
 		var last bool
@@ -87,7 +92,6 @@ func (n *Node) archive(ctx context.Context, parts []Part[uint64], w io.Writer) e
 	identity := n.config.identity() // without this node's name
 	delete(identity, nodeFlag)
 	record, _ := json.Marshal(identity)
-	var page store.Page
 	page.Add(keyIdentity, record)
 	if err := archive.Add(page); err != nil {
 		return err

@@ -348,6 +348,15 @@ func (l *List) keepSaving(ctx context.Context) {
 	}
 }
 
+// EachUnsaved visits the rows that are in force and not yet on the disk. With any later view of that, they are the whole list.
+func (l *List) EachUnsaved(visit func(key, value []byte)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range l.unsaved {
+		visit(r.key(), r.encoded)
+	}
+}
+
 // save holds no lock while it writes, so a slow disk delays neither enforcement nor answers to other nodes.
 func (l *List) save() error {
 	var batch kv.Batch

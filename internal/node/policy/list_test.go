@@ -410,3 +410,20 @@ func TestARevocationSinceTheUpgradeIsToldFromAnImportedOneAfterARestart(t *testi
 		}
 	})
 }
+
+func TestACopyOfAFullDiskWithItsUnsavedRowsHasTheWholeList(t *testing.T) {
+	run(t, []string{"a1", "b1", "c1"}, func(n *network) {
+		n.disks["c1"].setBroken(true)
+		n.mustRevoke("a1", "ann")
+		n.wantListed(1, "c1")
+		var rows kv.Batch
+		n.lists["c1"].EachUnsaved(rows.Set)
+		n.stop("a1", "b1", "c1")
+		n.disks["c1"].setBroken(false)
+		if err := n.disks["c1"].Commit(rows); err != nil {
+			n.Fatal(err)
+		}
+		n.start("c1")
+		n.wantListed(1, "c1")
+	})
+}
