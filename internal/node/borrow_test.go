@@ -15,6 +15,41 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
+// insertNoise has the first node acknowledge a megabyte in a hundred edits, and returns their length.
+func insertNoise(t *testing.T, c labtest.Client, base string, round int) (length int) {
+	var batch []string
+	for i := range 100 {
+		var noise strings.Builder
+		for noise.Len() < 10_000 {
+			noise.WriteString(rand.Text())
+		}
+		batch = append(batch, fmt.Sprintf(`{"doc":"deed","id":"bob:%d","base":%q,"patches":[{"at":0,"insert":%q}]}`, 100*round+i, base, &noise))
+		length += noise.Len()
+	}
+	for due := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		got := c.Do(c.Nodes[0], "", "POST /v1/edits", `{"edits":[`+strings.Join(batch, ",")+`]}`)
+		if strings.Count(got.Body, `"status":200`) == len(batch) {
+			return length
+		} else if time.Now().After(due) {
+			t.Fatalf("round %d got %v", round, got)
+		}
+	}
+}
+
+// Promise 6. With the third site away nothing is committed until it has arrived, and the receiver asks for it again and again.
+func TestEntriesThatAreOnANarrowLineAreNotSentForEachFetch(t *testing.T) {
+	c := labtest.StartWithClient(t, lab.Config{Bandwidth: 500e3})
+	base := c.Do(c.Nodes[0], "", "PUT /v1/docs/deed", "").Version
+	c.Nodes[2].Kill()
+	before := c.Carried(c.Nodes[:1], c.Nodes[1:2])
+	length := insertNoise(t, c, base, 0) + insertNoise(t, c, base, 1)
+	if sent := c.Carried(c.Nodes[:1], c.Nodes[1:2]) - before; sent > 3*int64(length) {
+		t.Errorf("%d bytes were sent for %d", sent, length)
+	} else {
+		t.Logf("%d bytes were sent for %d", sent, length)
+	}
+}
+
 // Promises 2 and 6. The text is a few words, but its copy has all that was deleted, and needs over six seconds of the line.
 func TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain(t *testing.T) {
 	c := labtest.StartWithClient(t, lab.Config{Bandwidth: 2e6})
@@ -41,19 +76,7 @@ func TestAHealedSiteHasTheTextBeforeItsCopyAndKeepsItIfItIsCutOffAgain(t *testin
 
 	c.Isolate(lab.Group{healed}, lab.Reset)
 	for round := range 20 { // These edits are small enough to fill the log, so that a snapshot is needed.
-		var batch []string
-		length := 0
-		for i := range 100 {
-			var noise strings.Builder
-			for noise.Len() < 10_000 {
-				noise.WriteString(rand.Text())
-			}
-			batch = append(batch, fmt.Sprintf(`{"doc":"deed","id":"bob:%d","base":%q,"patches":[{"at":0,"insert":%q}]}`, 100*round+i, version, &noise))
-			length += noise.Len()
-		}
-		for body := `{"edits":[` + strings.Join(batch, ",") + `]}`; strings.Count(c.Do(first, "", "POST /v1/edits", body).Body, `"status":200`) < len(batch); {
-			time.Sleep(100 * time.Millisecond)
-		}
+		length := insertNoise(t, c, version, round)
 		version = c.Do(first, "", "GET /v1/docs/deed?to=0", "").Version
 		edit(length, "")
 	}

@@ -68,7 +68,7 @@ func (f *fetch) deliver(r *Replica, from Address) {
 	if !ok {
 		return
 	}
-	answer := Envelope{To: from, Data: r.encodeUpdate(from.Site, &update{u}), Need: mesh.ForVote}
+	answer := Envelope{To: from, Data: r.encodeUpdate(from.Site, &update{u}), Need: mesh.ForVote, Answers: u.Subject()}
 	// What is known of the asker may be from before a wipe, so the fetch must bear it out.
 	if asker := r.peers.Of(from.Site); asker.Installed && asker.CaughtUp && f.Have.Includes(asker.Committed) {
 		answer.Need = mesh.ForEdit
