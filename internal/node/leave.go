@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/node/placement"
 	"quillmesh.dev/quillmesh/internal/node/reconciler"
+	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
 // Leave begins a clean stop. The node says that it is not ready, and goes on serving while it hands its shards to its neighbours.
@@ -21,6 +23,26 @@ func (n *Node) Leave(ctx context.Context) {
 	}
 	if given := hosted &^ n.Hosted(); given != 0 {
 		slog.Info("handed shards over, before stopping", "shards", reconciler.Describe(given), "kept", n.Hosted().Len(), "after", time.Since(began).Round(time.Millisecond))
+	}
+}
+
+// guests counts the requests of other nodes that could be answered elsewhere. One that a stop broke off could not be sent again, and would be refused.
+type guests struct {
+	present atomic.Int64
+	closing atomic.Bool
+}
+
+// admit counts the request either way.
+func (g *guests) admit() bool {
+	g.present.Add(1)
+	return !g.closing.Load()
+}
+
+// seeOut turns new requests away, and waits for those that are under way.
+func (g *guests) seeOut(ctx context.Context) {
+	g.closing.Store(true)
+	for due, waits := time.Now().Add(rpc.Within), true; waits; time.Sleep(handoffCheck) { // The last pause lets the answers leave.
+		waits = g.present.Load() > 0 && ctx.Err() == nil && time.Now().Before(due)
 	}
 }
 

@@ -148,6 +148,7 @@ func (n *Node) Failed() <-chan struct{} { return n.life.Done() }
 // Close stops the node. After store.ErrDamaged, starting it again salvages what can be read.
 func (n *Node) Close() error {
 	n.stopping.Store(true)
+	n.guests.seeOut(n.life)
 	n.retireAbsent()
 	n.end(nil)
 	n.workers.Wait()

@@ -174,6 +174,12 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 			return ErrNotHosted
 		}
 	}
+	if t.promptly {
+		defer n.guests.present.Add(-1)
+		if !n.guests.admit() {
+			return ErrNotHosted
+		}
+	}
 	answer, err := m.under(ctx, n, nil, t, question, nil)
 	if err != nil {
 		return err

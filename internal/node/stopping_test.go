@@ -6,7 +6,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 	"quillmesh.dev/quillmesh/internal/standin"
 )
@@ -103,5 +105,23 @@ func TestStopCutsAModelCallAtItsLimit(t *testing.T) {
 	must(t, c.Nodes[0].Stop())
 	if reply := finish(); reply.Status == http.StatusOK {
 		t.Errorf("the call got %v", reply)
+	}
+}
+
+// Promise 16. The node has no time to hand its shards over.
+func TestAStopThatRunsOutOfTimeFinishesWhatItsNeighbourAskedOfIt(t *testing.T) {
+	t.Parallel()
+	config := sized(t, 2, 1, 1)
+	config.Flags = []string{"--stop-within", "1ms"}
+	p := startPairWith(t, config)
+	doc := p.docs[0]
+	base := p.Do(p.host, "", "GET /v1/docs/"+doc, "").Version
+	p.Slow(lab.Group{p.host}, p.Except(p.Site(p.host.Site)), 200*time.Millisecond)
+	stopped := make(chan error)
+	go func() { stopped <- p.host.Stop() }()
+	time.Sleep(250 * time.Millisecond) // Its last probes are under way. If it has ended already, the comment must succeed all the same.
+	got := p.Once(p.neighbour, "", "POST /v1/docs/"+doc+"/comments", fmt.Sprintf(`{"id":"ann:1","base":%q,"from":0,"to":0,"text":"Too late?"}`, base))
+	if must(t, <-stopped); got.Status/100 != 2 {
+		t.Errorf("the comment got %v", got)
 	}
 }

@@ -38,8 +38,10 @@ type pair struct {
 	docs            []string
 }
 
-func startPair(t *testing.T) pair {
-	c := labtest.StartWithClient(t, sized(t, 2, 1, 1))
+func startPair(t *testing.T) pair { return startPairWith(t, sized(t, 2, 1, 1)) }
+
+func startPairWith(t *testing.T, config lab.Config) pair {
+	c := labtest.StartWithClient(t, config)
 	p := pair{Client: c, host: c.Nodes[0], neighbour: c.Nodes[3]}
 	placed := settle(t, p.host, p.neighbour)
 	for i := 0; len(p.docs) < 2; i++ {

@@ -50,7 +50,7 @@ var declared = []rule{
 	these(quiet(8), `LostSnapshot`, `ALostRequestForChunks`), // These must reset a link while a message is on it.
 	these(quiet(4), `^race internal/node/peer `, `ASlow(Import|Export)IsAnswered`, `AConflictOfManyPatchesIsListedInTime`, `AnEditCostsANodesHandlers`),
 	these(quiet(2), `PurgingOneConflict`, `ASiteWhoseLoopHangs`, `ASiteWithA(Full|Hung)Disk`,
-		`ANeighbourTakesTheShards`, `ANodeThatIsSlowToOpenItsDisk`, `WhileASiteIsSlow`, `ACutOffSiteServesReadsBeside`),
+		`ANeighbourTakesTheShards`, `ANodeThatIsSlowToOpenItsDisk`, `WhileASiteIsSlow`, `ACutOffSiteServesReadsBeside`, `AVersionIsNamedThough`, `AStopThatRunsOut`),
 	these(need{cores: 2, busy: 2, parallel: 1}, `^race internal/(node/feed|lab) `, `SalvageDoesNotLinger`, `TestReadOutlivesAKill`, `NoNodeAllowsChangesByAnOldList`,
 		`ALargeReadDoesNotWaitBehind`, `EditThatWaitsInItsReplica`, `ThePoolIsNotStaleWhileAShardMoves`, `EditsThatCrowdShareRequests`),
 
