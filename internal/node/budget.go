@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -29,7 +30,7 @@ type budget struct {
 func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 	shares := total.Shares()
 	documents := document.NewResources(shares.Documents, stopwatch)
-	documents.ProcessorTime = processorTime
+	documents.ProcessorTime, documents.Connections = processorTime, capacity.NewShare(shares.Connections)
 	return &budget{
 		total:  total,
 		bodies: memory.NewPool(shares.Bodies), answers: memory.NewPool(shares.Answers), feeds: memory.NewPool(shares.Feeds),
@@ -39,7 +40,7 @@ func newBudget(total memory.Size, stopwatch func() time.Duration) *budget {
 			Logs: capacity.NewShare(shares.Logs), Inboxes: capacity.NewShare(shares.Inboxes),
 			Pulls: capacity.NewShare(shares.Pulls), Pushes: capacity.NewShare(shares.Pushes), Disk: new(capacity.Disk),
 		},
-		messages: capacity.NewShare(shares.Messages), connections: capacity.NewShare(shares.Connections),
+		messages: capacity.NewShare(shares.Messages), connections: documents.Connections,
 	}
 }
 
@@ -97,6 +98,23 @@ func (b *budget) describeDisk() DiskStatus {
 		s.Warning = "this node's disk is nearly full, so it refuses edits: " + remedy
 	}
 	return s
+}
+
+// saveUsageEvery is how much of what each name has taken a crash can forget.
+const saveUsageEvery = 5 * time.Second
+
+func (n *Node) keepSavingUsage(ctx context.Context) {
+	save := func() {
+		if !n.hasRoomToFollow() {
+			return
+		}
+		if err := n.budget.documents.Usage.Save(n.disk); err != nil {
+			slog.Error("cannot save what each name has taken of the disk", "error", err)
+		}
+	}
+	if every(ctx, saveUsageEvery, save); errors.Is(context.Cause(ctx), context.Canceled) {
+		save()
+	}
 }
 
 const measureDiskEvery = 100 * time.Millisecond

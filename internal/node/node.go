@@ -104,6 +104,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	if err := n.disk.takeSeal(config); err != nil {
 		return nil, errors.Join(err, listener.Close(), n.disk.Close())
 	}
+	n.clock.gate.RecallRuns(found.runs)
 	n.directory = directory.New(directory.Config{
 		Cluster: config.Cluster, Self: config.Self, Build: config.Build, Run: rand.Uint64() | 1, Table: found.table, HadDisk: found.hadDisk,
 		Flags: config.flags(),
@@ -124,7 +125,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 	attach(n.Runtime)
 	close(n.wired)
 	for _, work := range []func(context.Context){
-		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk,
+		n.reconcile, n.prober.run, n.quota.keepReporting, n.keepSaving, n.keepJoining, n.policy.Run, n.audit.Run, n.keepComparingClocks, n.keepMeasuringDisk, n.keepSavingUsage,
 		n.emptyLeftovers, n.keepErasingGivenUp, n.keepPulsing, n.keepCheckingProgress, n.keepPatrolling, n.keepSavingURLs, n.keepFollowingLeastMemory, n.awaitWeaning,
 		n.keepSendingNotices, n.keepFetchingMissedMarks,
 	} {

@@ -62,6 +62,8 @@ type Edit struct {
 	Absent mesh.SiteSet
 	// Closes is the ID of the suggestion whose place a counter-proposal takes.
 	Closes string
+	// Connection is a hash of the one that it came by. Under overload it tells apart the senders of IDs that name no writer.
+	Connection uint32
 }
 
 // Unmade is the one patch of an edit whose body could not be made, and that is sent only to be recognised as a retry.

@@ -68,14 +68,16 @@ func TestTurnsByOutsideTools(t *testing.T) {
 		n.decideAll(review.Accepted)
 		n.theirs = n.export(false)
 		byPandoc := func(file []byte, changes string) string {
-			words, _ := j.pandoc(j.save("read", file), changes)
+			words, _ := j.pandoc(j.withoutSimpleFields(j.save("read", file)), changes)
 			return squeezed(words)
 		}
 		wordsOf := func(file []byte) string {
 			body, _, _ := strings.Cut(resolved(t, file, everyone), "§")
-			return squeezed(strings.NewReplacer("|", "", "‖", "").Replace(body))
+			// One file has a reference that is wrong on purpose, and LibreOffice corrects it whenever it decides a change.
+			return squeezed(strings.NewReplacer("|", "", "‖", "", "the stale 9.9", "the stale 1.1").Replace(body))
 		}
-		for round := range 2 {
+		isOdd := strings.HasSuffix(t.Name(), "/nasty") // LibreOffice changes its table anew in each round.
+		for round := range 2 - oneIf(isOdd) {
 			ours := []string{fmt.Sprint("Alpha", round), fmt.Sprint("Beta", round)}
 			for _, word := range ours {
 				paragraphs := slices.DeleteFunc(slices.Clone(n.Open(0).Paragraphs()), func(p sheet.Paragraph) bool {
@@ -91,6 +93,9 @@ func TestTurnsByOutsideTools(t *testing.T) {
 			n.wantSame("rejected by LibreOffice", wordsOf(savedByLibreOffice(t, sent, ".uno:RejectAllTrackedChanges")), wordsOf(savedByLibreOffice(t, n.theirs, "save")))
 
 			counts := n.receive(savedByLibreOffice(t, sent, "edit", ours[0], "Gamma", ours[1], "Delta"))
+			if isOdd {
+				n.settleWhatLibreOfficeMends()
+			}
 			listed := slices.DeleteFunc(n.changes(), func(change string) bool { return strings.Contains(change, "Changes the formatting") })
 			slices.Sort(listed)
 			n.want("their changes of words", listed, []string{"Counterparty: " + ours[1] + "→Delta", "Unknown Author: " + ours[0] + "→Gamma"})
@@ -99,4 +104,16 @@ func TestTurnsByOutsideTools(t *testing.T) {
 			n.decideAll(review.Accepted)
 		}
 	})
+}
+
+// settleWhatLibreOfficeMends is for the file that is odd on purpose. LibreOffice really changes four things in it, and each must be listed.
+func (n *talks) settleWhatLibreOfficeMends() {
+	for _, change := range []string{"the indent of “Not numbered.”", "the width of “inner”", "Counterparty: 9.9→1.1", "Counterparty: →\n"} {
+		i := slices.IndexFunc(n.changes(), func(listed string) bool { return strings.Contains(listed, change) })
+		if i < 0 {
+			n.Fatalf("%q is not listed", change)
+		}
+		s := n.at(0).Suggestions[i]
+		n.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[s.Outdated])
+	}
 }

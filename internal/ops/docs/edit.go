@@ -43,6 +43,7 @@ type Edit struct {
 	Names        []string     // is not passed between nodes
 	Absent       mesh.SiteSet // see service.Edit. It is not passed either.
 	Closes       string       // likewise
+	Connection   uint32       // likewise
 }
 
 // Ack says that an edit is charged and on two sites' disks.
@@ -119,6 +120,18 @@ func (o *Ops) EditHere(ctx context.Context, edit Edit) (Ack, error) {
 		return o.seekInHistory(ctx, edit, err)
 	}
 	return o.ackOf(&a), err
+}
+
+// Shed refuses an edit at once if this node hosts its document, and is too busy for it.
+func (o *Ops) Shed(edit *Edit) error {
+	h, err := o.node.Host(mesh.ShardOf(edit.Doc))
+	if err != nil {
+		return nil
+	}
+	if why := h.Sheds((*replica.Edit)(edit)); why != nil {
+		return why
+	}
+	return nil
 }
 
 // mayBeRetry reports whether the history may show that an edit which was refused is the retry of one that is applied.

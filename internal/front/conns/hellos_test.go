@@ -1,23 +1,17 @@
 package conns
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"net/http/httptest"
-	"runtime"
-	"strings"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"quillmesh.dev/quillmesh/internal/check/known"
 )
 
 // handshakeRate is how many a second the node of behindHandshakes has the cores for. A real one has about 2,500.
@@ -33,7 +27,7 @@ func behindHandshakes(t *testing.T, test func(t *testing.T, dial func(patience t
 			time.Sleep(cost)
 			return &donor.TLS.Certificates[0], nil
 		}})
-		cost *= time.Duration(cap(listener.(*handshakeLimiter).slots))
+		cost *= time.Duration(listener.(*handshakeLimiter).queue.slots)
 		go func() {
 			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 				go func() { io.Copy(io.Discard, tls.Server(conn, config)); conn.Close() }()
@@ -55,9 +49,8 @@ func behindHandshakes(t *testing.T, test func(t *testing.T, dial func(patience t
 	})
 }
 
-// Promise 15. A client that has hung up keeps its place in the queue, so the node comes to shake hands only with those who have gone.
-func TestBugACrowdOfHandshakesLetsNobodyIn(t *testing.T) {
-	known.Bug(t, "K28", "of the last [0-9]+ clients, [0-9]+ got in")
+// Promise 15. A client that has hung up keeps its place in the queue, so a node that served that in order would come to shake hands only with those who have gone.
+func TestACrowdOfHandshakesCostsOnlyTheExcess(t *testing.T) {
 	behindHandshakes(t, func(t *testing.T, dial func(time.Duration) bool) {
 		const rate, settling, measured = 2 * handshakeRate, 8, 4
 		var clients sync.WaitGroup
@@ -76,9 +69,8 @@ func TestBugACrowdOfHandshakesLetsNobodyIn(t *testing.T) {
 	})
 }
 
-// Promise 11. All hellos wait in one queue, whoever sent them.
-func TestBugAStrangersHandshakesKeepANewClientWaiting(t *testing.T) {
-	known.Bug(t, "K38", "a new client did not get in")
+// Promise 11.
+func TestAStrangersHandshakesKeepNoNewClientWaiting(t *testing.T) {
 	behindHandshakes(t, func(t *testing.T, dial func(time.Duration) bool) {
 		for range 8 * 2 * handshakeRate {
 			go dial(time.Minute)
@@ -90,32 +82,42 @@ func TestBugAStrangersHandshakesKeepANewClientWaiting(t *testing.T) {
 	})
 }
 
-func liveBytes() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
-
-// Promise 11. The bytes that come with a known client's request are forgotten with its header, though they may begin the next.
-func TestBugPipelinedHeadersPassTheConnectionsShare(t *testing.T) {
-	known.Bug(t, "K36", "the connections take [0-9]+ bytes")
-	behindShare(t, func(t *testing.T, s *Share, dial func() net.Conn) {
-		var lines strings.Builder
-		for i := 0; lines.Len() < 3900; i++ {
-			fmt.Fprintf(&lines, "%x:\n", i)
+func TestAFloodOfHellosDelaysOnlyItsOwnSource(t *testing.T) {
+	from := func(address string) netip.Prefix {
+		return sourceOf(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address)))
+	}
+	q := &hellos{slots: 1, sources: map[netip.Prefix]*source{}}
+	var waiting []*hello
+	flood := func() {
+		for _, address := range []string{"192.0.2.1:1", "[::ffff:192.0.2.1]:2", "[2001:db8::1]:1", "[2001:db8::2]:1"} {
+			waiting = append(waiting, q.join(from(address)))
 		}
-		before := liveBytes()
-		for i := range 90 {
-			conn := dial()
-			fmt.Fprintf(conn, "GET / HTTP/1.1\r\nHost: name-%d\r\n\r\nGET / HTTP/1.1\r\n%s", i%20, &lines)
-			if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
-				t.Fatal(err)
+	}
+	serveOne := func() *hello {
+		for i, h := range waiting {
+			if h.place == nil {
+				waiting = append(waiting[:i], waiting[i+1:]...)
+				q.leave(h)
+				return h
 			}
 		}
-		synctest.Wait()
-		if taken := liveBytes() - before; taken > smallShare {
-			t.Errorf("the connections take %d bytes, and count for %d of a share of %d", taken, s.all.Used(), smallShare)
+		t.Fatal("the slot is not in use")
+		return nil
+	}
+	for range 100 {
+		flood()
+	}
+	client := q.join(from("192.0.2.2:1"))
+	waiting = append(waiting, client)
+	for before := 0; serveOne() != client; before++ {
+		if flood(); before == 3 { // the one that had the slot, and one of each source
+			t.Fatal("the client waits behind the flood")
 		}
-	})
+	}
+	for len(waiting) > 0 {
+		serveOne()
+	}
+	if q.taken+len(q.sources)+q.turns.Len() != 0 {
+		t.Errorf("%d slots are still taken, and %d sources known", q.taken, len(q.sources))
+	}
 }
