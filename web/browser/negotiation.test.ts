@@ -152,3 +152,25 @@ test("a contract is negotiated through three rounds", async (t) => {
   await ada.reads(".turns h3", "turn 3", "turn 2", "turn 1");
   assert.equal(await newest(site, doc), `${agreed.join("\n")}\n`);
 });
+
+test("a comment on their new clause says that its words are proposed, until that is rejected", async (t) => {
+  const [browser, cluster] = await Promise.all([launch(), startCluster("--size=2000")]);
+  t.after(() => Promise.all([browser.close(), cluster.stop()]));
+  const [doc, [site], by] = ["audit", cluster.sites, `w:author="Sam Reed" w:date="2027-01-05T10:00:00Z"`];
+  await site.client.importWord(doc, new Blob([contract(["Term."], {})]));
+  const ada = await lawyerAt(t, browser, site, doc);
+  const press = (name: string) => ada.page.getByRole("button", { name, exact: true }).last().click();
+  await press("Negotiation");
+  await press("Send to the other side…");
+  await ada.page.getByLabel("Our changes carry the name").fill("Lind LLP");
+  await ada.page.getByLabel("our own first draft").check();
+  await ada.page.waitForSelector(".preview section");
+  await Promise.all([ada.page.waitForEvent("download"), press("Record and download")]);
+  const clause = `<w:commentRangeStart w:id="1"/>${run("Audit.")}<w:commentRangeEnd w:id="1"/><w:r><w:commentReference w:id="1"/></w:r>`;
+  const document = `<w:body><w:p>${clause}</w:p><w:p>${run("Term.")}</w:p></w:body>`;
+  await ada.drop("Reply.docx", wordFile({ document, comments: `<w:comment w:id="1" ${by}><w:p>${run("We need this.")}</w:p></w:comment>` }));
+  await press("It answers turn 1");
+  await ada.page.waitForSelector(".card >> text=On words that they propose: “Audit.”");
+  await ada.page.locator(".of-suggestions").getByRole("button", { name: "Reject", exact: true }).click();
+  await ada.page.waitForSelector(".card >> text=On words that are gone: “Audit.”");
+});

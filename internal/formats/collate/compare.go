@@ -6,7 +6,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 )
 
-// Text is a draft. Each of its paragraphs ends with \n.
+// Text is a draft. Each of its paragraphs ends with \n. Words may follow the last, if a decision has taken their end.
 type Text struct {
 	Words  string
 	Blocks []Block
@@ -33,7 +33,12 @@ type comparer struct {
 // Compare gives the hunks that turn one text into another. It keeps the fixed spans of the new one whole, if the old has their words there.
 func Compare(old, new Text, fixed ...Span) []Hunk {
 	c := comparer{old: old.Words, new: new.Words, fixed: fixed, steps: mostSteps}
-	c.blocks(run{old.Blocks, 0}, run{new.Blocks, 0})
+	oldBlocks, newBlocks := run{old.Blocks, 0}, run{new.Blocks, 0}
+	c.blocks(oldBlocks, newBlocks)
+	oldRest, newRest := Span{oldBlocks.span().To, len(old.Words)}, Span{newBlocks.span().To, len(new.Words)}
+	if oldRest.Of(old.Words) != newRest.Of(new.Words) {
+		c.replace(oldRest, newRest)
+	}
 	return c.hunks
 }
 

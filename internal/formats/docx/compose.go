@@ -250,7 +250,7 @@ func (w *weave) lines(events []event) (lines []line) {
 			switch last := len(l.pieces) - 1; {
 			case look.Get(replacedKey) != "":
 				joinable = 0
-			case joinable > 0 && l.pieces[last].format == next.format && l.pieces[last].same(next.tracking):
+			case joinable > 0 && l.pieces[last].format == next.format && l.pieces[last].same(next.tracking) && (!next.isLater() || l.pieces[last].tracking == next.tracking):
 				l.pieces[last].text, joinable = whole[passed-joinable:passed+len(words)], joinable+len(words)
 			default:
 				next.text, joinable = words, len(words)

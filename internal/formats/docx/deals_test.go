@@ -46,13 +46,20 @@ func TestRandomDealsBreakNoLaw(t *testing.T) {
 
 func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
 	for kind, seeds := range map[string][]uint64{
-		"a note lies among their changes":        {281, 380, 529, 718, 1116, 1954},
-		"their changes are recorded again":       {92, 263, 268, 936, 1002, 1635, 1781},
-		"our note parts a change of formatting":  {1624},
-		"our reference replaces their words":     {787, 1081},
-		"they delete all the words of our note":  {2241},
-		"hidden words end the text":              {598},
-		"they take back our rows, or add a cell": {2731, 2826, 3806},
+		"a note lies among their changes":             {281, 380, 529, 718, 1116, 1954},
+		"their changes are recorded again":            {92, 263, 268, 936, 1002, 1635, 1781},
+		"our note parts a change of formatting":       {1624},
+		"our reference replaces their words":          {787, 1081},
+		"they delete all the words of our note":       {2241},
+		"hidden words end the text":                   {598},
+		"a decision leaves words behind the last end": {5617},
+		"notes at one place keep their order":         {6332, 8213, 9179},
+		"a reply comes again beside outdated changes": {4956, 9653},
+		"a row is in two pieces":                      {9417},
+		"we delete a cell, and add a column":          {9830},
+		"a note begins with a space":                  {5939},
+		"changes of one date touch":                   {4753, 5864},
+		"they take back our rows, or add a cell":      {2731, 2826, 3806},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) {

@@ -65,7 +65,22 @@ func (r *receiver) dropRepeats() error {
 		}
 		return true
 	})
+	for _, all := range tracked {
+		for _, s := range all {
+			r.keepNeighbours(s)
+		}
+	}
 	return nil
+}
+
+// keepNeighbours leaves the changes as they are that touch one which stays. Recording those again would outdate it.
+func (r *receiver) keepNeighbours(staying *review.Suggestion) {
+	group := r.reviewed.Reach(staying)
+	for s := range r.isRecordedAgain {
+		if span := s.Span(); span.From <= group.To && group.From <= span.To {
+			r.stays[s], r.made = true, slices.DeleteFunc(r.made, func(made *review.Suggestion) bool { return made.ID == s.ID })
+		}
+	}
 }
 
 // going gives their undecided changes that this reply would take off the list.

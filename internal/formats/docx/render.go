@@ -374,6 +374,8 @@ func cellProperties(old *ooxml.Node, cell, table *grid.Block) string {
 		tcPr.setVal("vMerge", "restart")
 	case !cell.Covered:
 		tcPr.set("vMerge", "")
+	case cell.IsNew():
+		tcPr.set("vMerge", "<w:vMerge/>")
 	}
 	return wrapped("tcPr", tcPr.String())
 }

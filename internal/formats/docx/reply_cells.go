@@ -16,11 +16,15 @@ func (r *receiver) withRightCells(hunks []collate.Hunk) []collate.Hunk {
 	var last collate.Hunk
 	var sentAbove, theirsAbove []grid.Container
 	var widened []collate.Hunk
+	ours := r.sent
+	if len(r.ours) == 0 { // A file shows as two rows one that another has cut in two here.
+		ours = r.agreed
+	}
 	for m := range matches(r.sent, r.wording, hunks) {
 		if m.old.key != "\n" {
 			continue
 		}
-		sent, theirs := r.sent.cellAt(m.Old.From), r.wording.cellAt(m.New.From)
+		sent, theirs := ours.cellAt(m.Old.From), r.wording.cellAt(m.New.From)
 		if len(sent) == len(theirs) && sharedCells(sentAbove, sent) == sharedCells(theirsAbove, theirs) {
 			last, sentAbove, theirsAbove = m.Hunk, sent, theirs
 		} else {

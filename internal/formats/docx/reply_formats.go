@@ -48,7 +48,7 @@ func (r *receiver) suggestFormats() error {
 				}
 				continue
 			}
-			if theirs.text == "" || sent.text == "" || ours.text == "" {
+			if sent == nil || theirs.text == "" || sent.text == "" || ours.text == "" {
 				continue
 			}
 			wanted, was := r.wording.shownLook(theirs.format.look, theirLine.props), r.sent.shownLook(sent.format.look, sentLine.props)

@@ -52,9 +52,10 @@ func (r *receiver) cutAsPending(c *cluster, parts []trackedChange) (isCut bool) 
 		return true
 	}
 	var cut []collate.Hunk
-	goesOn := map[collate.Hunk]bool{}
+	goesOn, isPassed := map[collate.Hunk]bool{}, map[*revision]bool{}
 	for i, p := range parts {
-		if !keepsCells(collate.Span{From: within.From, To: p.Old.From}) {
+		isScattered := i > 0 && parts[i-1].by != p.by && isPassed[p.by]
+		if isPassed[p.by] = true; isScattered || !keepsCells(collate.Span{From: within.From, To: p.Old.From}) {
 			return false
 		}
 		h := collate.Hunk{Old: p.Old, New: collate.Span{From: p.Old.From + shift, To: p.Old.From + shift + p.New.Len()}}

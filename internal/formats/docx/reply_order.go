@@ -32,12 +32,6 @@ func (r *receiver) objectsBefore(h collate.Hunk, c *change) int {
 
 // order gives a cluster's changes their Orders. An object gets a higher one only if there is no other way.
 func (r *receiver) order(c *cluster, changes []*change) {
-	isRemoved := map[sheet.ID]bool{}
-	for _, made := range changes {
-		for _, id := range made.tracked.Removed {
-			isRemoved[id] = true
-		}
-	}
 	objects, next, passed := r.doc.Sheet.Objects(c.From, c.To), 0, map[int]int{}
 	if len(objects) > 0 {
 		const room = 1000 // for the objects that the changes bring
@@ -46,10 +40,7 @@ func (r *receiver) order(c *cluster, changes []*change) {
 	passWhile := func(isBefore func(sheet.Object) bool) {
 		for ; len(objects) > 0 && isBefore(objects[0]); objects = objects[1:] {
 			o := objects[0]
-			if passed[o.At]++; isRemoved[o.ID] {
-				continue
-			}
-			if o.Order < next {
+			if passed[o.At]++; o.Order < next {
 				o.Order = next
 				r.plan.SetPlace(o.ID, o.Place)
 			}

@@ -122,12 +122,14 @@ func (r *receiver) comparePart(p partPair, earlier []*review.Suggestion) {
 	content := r.plan.Content(holder)
 	agreed := draftOfHolder(r.doc.Sheet, content, r.inParts).view(isAgreed)
 	proposed, ours := agreed.view(isProposed), collate.Compare(c.sent.Text, agreed.Text)
-	reaches := collate.Reaches(c.sent.Words, agreed.Words, ours)
+	changed, lead := ours, 0
+	if len(ours) > 0 && strings.Trim(c.sent.Words[:ours[0].Old.To]+agreed.Words[:ours[0].New.To], " ") == "" { // A file has its own space behind a note's number.
+		changed, lead = ours[1:], ours[0].Old.To
+	}
+	reaches := collate.Reaches(c.sent.Words, agreed.Words, changed)
 	var wanted []collate.Hunk
 	for _, h := range c.theirs {
-		if len(ours) > 0 && ours[0].New.To == 0 && ours[0].Old.Of(c.sent.Words) == " " && h.Old.From == 0 && h.Old.To > 1 { // A file has a space behind a note's number.
-			h.Old.From++
-		}
+		h.Old.From = max(h.Old.From, min(lead, h.Old.To))
 		if from := collate.Follow(ours, h.Old.From); holder != "" && !collate.Meets(reaches, h.Old) {
 			wanted = append(wanted, collate.Hunk{Old: collate.Span{From: from, To: from + h.Old.Len()}, New: h.New, By: h.By})
 		} else {

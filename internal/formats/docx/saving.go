@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
-	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
@@ -80,7 +79,7 @@ func isFiller(sent, saved *view, h collate.Hunk) bool {
 	}
 	cellAt := func(v *view, at int) (cell grid.Container, stopsShort bool) {
 		if path := v.cellAt(at); len(path) > 0 {
-			return path[len(path)-1], v.stopsShort(path)
+			return path[len(path)-1], v.doc.Definition(path[len(path)-2].Def)[grid.RowEnd] != ""
 		}
 		return cell, false
 	}
@@ -96,20 +95,12 @@ func (v *view) fillsRow(at int) bool {
 	return sharedDepth(cell, v.cellAt(at+1)) < len(cell)-1 && !strings.Contains(v.doc.Definition(cell[len(cell)-2].Def)[keyXML], "gridAfter")
 }
 
-// stopsShort reports whether the row of a cell ends before its table does. The file may have said so of columns that have gone since.
-func (d *draft) stopsShort(cell []grid.Container) bool {
-	depth := len(cell) - containersPerTable
-	row := d.doc.Definition(cell[depth+1].Def)
-	if row[grid.RowEnd] == "" {
-		return false
-	}
-	end := max(grid.LineOf(row.Number(grid.RowEnd)), cell[depth+2].Line+1)
-	isBeyond := func(l line) bool {
-		path := withoutWrappers(l.path)
-		return len(path) >= len(cell) && path[depth] == cell[depth] && path[depth+2].Line >= end
-	}
-	unused := property.Numbers(d.doc.Definition(cell[depth].Def)[grid.TableLines])
-	return slices.ContainsFunc(unused, func(column int) bool { return grid.LineOf(column) >= end }) || slices.ContainsFunc(d.lines, isBeyond)
+// addsFillers is true of a file that says LibreOffice has saved it. In any other, an empty cell that we lack is one that we have deleted.
+func (f file) addsFillers() (adds bool) {
+	_ = f.Each("docProps/app.xml", func(n *ooxml.Node) { // Properties that cannot be read name no editor.
+		adds = adds || n.Local() == "Application" && strings.Contains(n.Text(), "LibreOffice")
+	})
+	return adds
 }
 
 // closesCell reports whether a byte is the empty paragraph that Word needs behind a table which ends a cell, or the file.

@@ -36,7 +36,7 @@ func (s *sending) track(lines []line) []line {
 
 	pending := ours.insertions()
 	hunks := withRedirections(theirs, ours, collate.Compare(theirs.Text, ours.Text, pending...), pending...)
-	t := tracker{sending: s, theirWording: theirs, ours: ours, hunks: hunks}
+	t := tracker{sending: s, theirWording: theirs, ours: ours, hunks: hunks, hasFillers: s.theirs.addsFillers()}
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
 	t.overruleMoved()
@@ -71,6 +71,7 @@ type tracker struct {
 	theirWording, ours *view
 	hunks              []collate.Hunk // that have not been passed
 	formerly           []formerLook   // likewise
+	hasFillers         bool           // their file may
 	fillers            []collate.Span // of their wording, which are left out
 
 	out        []line
@@ -160,7 +161,7 @@ func (t *tracker) writeDeleted(l *line, onlyWhole bool) {
 		h := t.hunks[0]
 		switch {
 		case t.hasDeleted || h.Old.Len() == 0:
-		case isFiller(t.ours, t.theirWording, collate.Hunk{Old: h.New, New: h.Old}):
+		case isFiller(t.ours, t.theirWording, collate.Hunk{Old: h.New, New: h.Old}) && (t.hasFillers || t.theirWording.closesCell(h.Old.From)):
 			t.fillers = append(t.fillers, h.Old)
 		case !onlyWhole || t.fitsBefore(h, l):
 			t.writeOld(h, l)

@@ -1,10 +1,12 @@
 package docx
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
+	"quillmesh.dev/quillmesh/internal/core/structure/grid"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 )
 
@@ -31,35 +33,58 @@ func (s *sending) fitToWord(lines []line) []line {
 
 // shareLastEnds gives each cell that both ways have one untracked last end, in the place of the last that each way had.
 func (s *sending) shareLastEnds(lines []line) []line {
-	isJoined := map[int]bool{}
-	for i, ours, theirs := 0, -1, -1; i < len(lines); i++ {
-		l := &lines[i]
-		if s.ourWay(l.mark) {
-			ours = i
-		}
-		if s.theirWay(l.mark) {
-			theirs = i
-		}
-		if i+1 < len(lines) && isSameCell(l, &lines[i+1]) {
-			continue
-		}
-		depth := len(withoutWrappers(l.path))
-		endsCell := depth > 0 && (i+1 == len(lines) || sharedDepth(l.path, lines[i+1].path) < depth)
-		if other := min(ours, theirs); endsCell && 0 <= other && other < i {
-			isJoined[other] = lines[other].mark != tracking{}
-			lines[other].mark, l.mark = l.mark, tracking{}
-		}
-		ours, theirs = -1, -1
-	}
-	left := lines[:0]
+	shared := make([]line, 0, len(lines))
 	for i, l := range lines {
-		if isJoined[i] {
-			lines[i+1].pieces = append(l.pieces, lines[i+1].pieces...)
-		} else {
-			left = append(left, l)
+		shared = append(shared, l)
+		for depth := len(l.path); depth > 0 && (i+1 == len(lines) || !isWithin(&lines[i+1], l.path[:depth])); depth-- {
+			if l.path[depth-1].Kind == grid.Cell {
+				shared = s.shareLastEnd(shared, l.path[:depth])
+			}
 		}
 	}
-	return left
+	return shared
+}
+
+func isWithin(l *line, cell []grid.Container) bool {
+	return len(l.path) >= len(cell) && slices.Equal(l.path[:len(cell)], cell)
+}
+
+// shareLastEnd is given the lines up to the end of a cell.
+func (s *sending) shareLastEnd(lines []line, cell []grid.Container) []line {
+	lastThatStays := func(way func(tracking) bool) int {
+		for i := len(lines) - 1; i >= 0 && isWithin(&lines[i], cell); i-- {
+			if way(lines[i].mark) {
+				return i
+			}
+		}
+		return -1
+	}
+	ours, theirs, closing := lastThatStays(s.ourWay), lastThatStays(s.theirWay), line{path: cell}
+	other, last := min(ours, theirs), len(lines)-1
+	if other < 0 || other == last {
+		return lines
+	}
+	by, isOwn := lines[last].mark, isSameCell(&lines[other], &closing)
+	isTheirTable := func(l line) bool { return !isSameCell(&l, &closing) && cmp.Or(l.mark.inserted, l.mark.deleted) != s.as }
+	switch {
+	case slices.ContainsFunc(lines[other+1:], isTheirTable): // The words above it could pass it only as a change that they never made.
+		return lines
+	case isSameCell(&lines[last], &closing):
+		lines[last].mark = tracking{}
+	case isOwn: // Word needs a paragraph behind a table, and that serves the way which lacks the table.
+		closing.props = lines[other].props
+		lines = append(lines, closing)
+	}
+	switch {
+	case !isOwn:
+	case lines[other].mark == tracking{}:
+		lines[other].mark = by
+	default:
+		next := other + 1 + slices.IndexFunc(lines[other+1:], func(l line) bool { return isSameCell(&l, &closing) })
+		lines[next].pieces = append(lines[other].pieces, lines[next].pieces...)
+		lines = slices.Delete(lines, other, other+1)
+	}
+	return lines
 }
 
 // keepOutOfCells is for the words that stay one way, while all the ends behind them go as far as the edge of a cell or a table.

@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // fileOfCells has a table, whose rows are parted by ‖ and whose cells by |.
@@ -106,16 +107,19 @@ func TestOurNoteWithinTheirReplacementEndsWhereTheFileShowsIt(t *testing.T) {
 	n.want("the text", n.agreed(), shown)
 }
 
+func mergedRow(merge, left, right string) string {
+	return "<w:tr><w:tc><w:tcPr><w:vMerge" + merge + "/></w:tcPr>" + para(left) + "</w:tc><w:tc>" + para(plain(right)) + "</w:tc></w:tr>"
+}
+
+func fileOfRows(rows string) []byte {
+	return bodyFile(para(plain("Fees")) + wrapped("tbl", rows) + para(plain("Signed")))
+}
+
+var taxRow, freightRow, dutyRow = mergedRow(` w:val="restart"`, plain("Buyer pays"), "Tax"), mergedRow("", "", "Freight"), mergedRow("", "", "Duty")
+
 func TestTheirNewRowsKeepTheCellsThatSpanThem(t *testing.T) {
-	row := func(merge, left, right string) string {
-		return "<w:tr><w:tc><w:tcPr><w:vMerge" + merge + "/></w:tcPr>" + para(left) + "</w:tc><w:tc>" + para(plain(right)) + "</w:tc></w:tr>"
-	}
-	file := func(rows string) []byte {
-		return bodyFile(para(plain("Fees")) + wrapped("tbl", rows) + para(plain("Signed")))
-	}
-	tax, freight, duty := row(` w:val="restart"`, plain("Buyer pays"), "Tax"), row("", "", "Freight"), row("", "", "Duty")
-	for _, first := range []string{tax + duty, ""} {
-		n := exchange(t, file(first), file(tax+freight+duty))
+	for _, first := range []string{taxRow + dutyRow, ""} {
+		n := exchange(t, fileOfRows(first), fileOfRows(taxRow+freightRow+dutyRow))
 		n.decideAll(review.Accepted)
 		n.want("the span", n.paragraph("Buyer pays").Cells[0].RowSpan, 3)
 		n.want("the merged cells of the file", strings.Count(partsOf(t, n.export(true))[mainPart], "<w:vMerge"), 3)
@@ -123,4 +127,69 @@ func TestTheirNewRowsKeepTheCellsThatSpanThem(t *testing.T) {
 		n.operate(operation.Operation{Op: "insert_row", At: at, After: true})
 		n.want("the span above a row of ours", n.paragraph("Buyer pays").Cells[0].RowSpan, 3)
 	}
+}
+
+func TestOurRowsComeAndGoWithinTheCellsThatSpanThem(t *testing.T) {
+	file := fileOfRows(mergedRow(` w:val="restart"`, plain("Seller pays"), "Packing") + taxRow + freightRow + dutyRow)
+	for _, c := range []struct {
+		op, at string
+		after  bool
+		spans  string
+	}{
+		{"insert_row", "Tax", true, "1 4"}, {"insert_row", "Duty", false, "1 4"}, {"insert_row", "Freight", true, "1 4"}, {"insert_row", "Tax", false, "1 1 3"},
+		{"delete_row", "Tax", false, "1 2"}, {"delete_row", "Freight", false, "1 2"},
+	} {
+		o := open(t, file)
+		at, _ := o.find(c.at)
+		o.operate(operation.Operation{Op: c.op, At: at, After: c.after})
+		for _, read := range []opened{o, open(t, o.export(true)), open(t, o.export(false))} {
+			var spans []string
+			for _, p := range read.Open(0).View(0, 1<<30, 100).Paragraphs {
+				if len(p.Cells) > 0 && p.Cells[0].Column == 0 && !p.Cells[0].Covered {
+					spans = append(spans, fmt.Sprint(p.Cells[0].RowSpan))
+				}
+			}
+			o.want(fmt.Sprint("the spans after ", c), strings.Join(spans, " "), c.spans)
+		}
+	}
+}
+
+func TestATableThatComesOrGoesAtTheEndOfACellLeavesNoEmptyParagraph(t *testing.T) {
+	table := func(cell string) string { return "<w:tbl><w:tr><w:tc>" + cell + "</w:tc></w:tr></w:tbl>" }
+	for _, c := range []struct{ cell, old, new, without string }{
+		{paragraphsOfLines("Rent\nTax\n"), "Tax", "Tax", "Rent\nTax\nSigned\n"},
+		{paragraphsOfLines("Rent\n"), "t\n", "t\nTax\n", "Rent\nSigned\n"},
+		{para(plain("Rent")) + table(para(plain("Tax"))) + para(), "Tax\n\n", "", "Rent\nSigned\n"},
+	} {
+		for _, theirs := range []story.Verdict{story.Pending, story.Accepted, story.Rejected} {
+			first, verdict := bodyFile(table(c.cell)+para(plain("Signed"))), review.Accepted
+			n := &talks{opened: open(t, first), theirs: first}
+			if n.replace(c.old, c.new); c.new != "" {
+				from, to := n.find("Tax")
+				n.operate(operation.Operation{Op: "make_table", From: from, To: to, Columns: 1})
+				verdict = review.Rejected
+			}
+			sent := open(t, n.sendLawfully())
+			sent.decideAll(verdict)
+			n.want("the text without the table", sent.Text(0), c.without)
+
+			other := counterpartyWith(t, n.sent, rand.New(rand.NewPCG(1, 1)))
+			other.decideAll(ourFirm, theirs)
+			if counts := n.receive(other.file()); theirs == story.Pending {
+				n.want("their changes", counts, ReplyCounts{})
+			}
+			n.acceptLawfully(other.Rand)
+		}
+	}
+}
+
+func TestAParagraphThatIsSplitAsItBecomesACellStaysInThat(t *testing.T) {
+	o := open(t, bodyFile(paragraphsOfLines("one two\nb\nend\n")))
+	o.Sync()
+	o.operate(operation.Operation{Op: "make_table", To: len("one two\nb"), Columns: 2})
+	o.Patch(1, len("one"), 1, "\n")
+	o.Sync()
+	o.want("the cells around its second half", len(o.paragraph("two").Cells), 1)
+	o.want("its cell", o.paragraph("two").Cells[0].Cell, o.paragraph("one").Cells[0].Cell)
+	o.want("what is listed", len(o.listed()), 0)
 }

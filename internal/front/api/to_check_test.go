@@ -82,6 +82,9 @@ func TestNothingVanishesOverTheAPI(t *testing.T) {
 		}
 		d.want("GET "+d.path+"/docx?clean=true", "", 200)
 	})
+	run("guarded", func(d noted) {
+		d.send("/edits", "bot:1", d.base, `"mode":"if_unchanged","patches":[`+d.deletion()+`]`, 200, `"to_check":`)
+	})
 	run("agent", func(d noted) {
 		d.send("/structure", "bot:1", d.base, `"tokens":5,"patches":[`+d.deletion()+`]`, 200, `"to_check":`)
 		d.want("GET "+d.path+"/to-check", "", 200, fmt.Sprintf(`{"id":%q,"kind":"footnote","state":"loose"`, d.note.ID))

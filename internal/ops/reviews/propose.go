@@ -8,8 +8,11 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
+	"quillmesh.dev/quillmesh/internal/node/memory"
 	"quillmesh.dev/quillmesh/internal/ops/docs"
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/problem"
@@ -68,6 +71,9 @@ const (
 	// fewGuarded characters of old words are not worth counting, even in a batch.
 	fewGuarded = 2000
 
+	// mostPlannedAtOnce characters may be read for a plan without waiting among the large reads.
+	mostPlannedAtOnce = 256 << 10
+
 	// verdictWithin leaves time to answer before a node that passed the request on gives up.
 	verdictWithin = 3 * time.Second
 )
@@ -96,6 +102,7 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	}
 	began, edit := o.node.Now(), p.Edit
 	var span *review.Range // at the base
+	toCheck := 0
 	borrowed := o.work.Loan(text.LoginOf(edit.Author.Name))
 	defer borrowed.Repay()
 	ack, err := o.record(ctx, edit, func(view *replica.Reading, edit *docs.Edit) error {
@@ -104,7 +111,10 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 			return err
 		}
 		span, edit.Pins = new(s.Span()), s.Pins()
-		return nil
+		if p.Mode == review.IfUnchanged {
+			toCheck, err = o.countListed(ctx, s, view)
+		}
+		return err
 	})
 	if err != nil {
 		return Proposed{}, err
@@ -121,12 +131,39 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 			return Proposed{}, err
 		}
 	}
+	if result.State == Applied {
+		result.Ack.ToCheck = toCheck
+	}
 	if span != nil && (result.State == Outdated || result.State == Pending && p.Mode == review.Suggest) {
 		o.compareWords(ctx, edit, *span, &result)
 	} else if result.State == Pending && p.Mode == review.Suggest {
 		return result, o.lookUpState(ctx, edit, &result)
 	}
 	return result, nil
+}
+
+// countListed says how many items a guarded edit will put on the list To check. The deciding site applies it to this very version, or not at all.
+// Only an edit that deletes some of an object's or a range's words needs a plan for that.
+func (o *Ops) countListed(ctx context.Context, s *review.Suggestion, view *replica.Reading) (listed int, err error) {
+	v := view.Open()
+	if v.IsPlain() {
+		return 0, nil
+	}
+	count := func(base *sheet.Sheet) {
+		if slices.ContainsFunc(s.Guards, func(g review.Guard) bool {
+			return len(base.Objects(g.From, g.To))+len(vocab.Ranges(base, g.From, g.To)) > 0
+		}) {
+			listed = read.CountListed(s.Plan(base, 1))
+		}
+	}
+	if !v.IsOfFormat11() && v.Sheet().Within(mostPlannedAtOnce, count) {
+		return listed, nil
+	}
+	err = o.work.WithStructure(ctx, heavy.SheetBytes(view, v), func() []memory.Piece {
+		count(v.Sheet())
+		return nil
+	})
+	return listed, err
 }
 
 // record makes an edit with no patches, which build completes from the text at its base. The edit must have its Digest.

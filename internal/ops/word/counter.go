@@ -3,12 +3,15 @@ package word
 import (
 	"bytes"
 	"context"
+	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/service"
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -49,7 +52,7 @@ func (o *Ops) planCounter(ctx context.Context, c Counter, edit *docs.Edit) error
 		}
 		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
 			p := s.Plan(v.Sheet(), r.KeyOf((*replica.Edit)(edit)))
-			rewrite.Apply(p, []text.Patch{patch})
+			rewrite.Apply(p, sparingLooks(p.Sheet, patch))
 			body := text.Edit{Unpins: reviewed.Close([]*review.Suggestion{s})}
 			v.Emit(p, text.Editing, &body)
 			edit.SetPlanned(&body)
@@ -82,6 +85,41 @@ func (c Counter) patchOn(s *review.Suggestion) (text.Patch, error) {
 	at, length := utf8.RuneCount(inserted[:place]), utf8.RuneCount(old)
 	found := string([]rune(change.New)[at : at+length])
 	return text.Patch{At: change.At + at, Delete: length, Insert: redline.KeepForms(found, c.Old, c.New, keepFormsSteps)}, nil
+}
+
+// sparingLooks narrows a patch to the characters that differ, if its old words do not all look alike. Otherwise 10⁸ would become 108.
+func sparingLooks(s *sheet.Sheet, whole text.Patch) (patches []text.Patch) {
+	looks := map[text.Look]bool{}
+	for span := range s.Spans(whole.At, whole.At+whole.Delete) {
+		looks[vocab.Formatting(span.Look)] = true
+	}
+	if len(looks) < 2 {
+		return []text.Patch{whole}
+	}
+	for _, c := range redline.CompareInSteps(s.Text(whole.At, whole.At+whole.Delete), whole.Insert, keepFormsSteps) {
+		at, old, new := whole.At+c.At, strings.SplitAfter(c.Deleted, " "), strings.SplitAfter(c.Inserted, " ")
+		for i, last := 0, min(len(old), len(new))-1; i <= last; i++ {
+			if i == last {
+				old[i], new[i] = strings.Join(old[i:], ""), strings.Join(new[i:], "")
+			}
+			if old[i] != new[i] {
+				patches = append(patches, narrowed(at, []rune(old[i]), []rune(new[i])))
+			}
+			at += utf8.RuneCountInString(old[i])
+		}
+	}
+	return patches
+}
+
+// narrowed leaves a character of each wording, so that the new ones have one to look like.
+func narrowed(at int, old, new []rune) text.Patch {
+	for len(old) > 1 && len(new) > 1 && old[len(old)-1] == new[len(new)-1] {
+		old, new = old[:len(old)-1], new[:len(new)-1]
+	}
+	for len(old) > 1 && len(new) > 1 && old[0] == new[0] {
+		at, old, new = at+1, old[1:], new[1:]
+	}
+	return text.Patch{At: at, Delete: len(old), Insert: string(new)}
 }
 
 // keepFormsSteps bounds the comparison of a counter-proposal's old and new words, to some tens of milliseconds.

@@ -17,7 +17,7 @@ import { askForCounter } from "./counter";
 import { HistoryPanel } from "./history";
 import { decorate, redline } from "./in-text";
 import { Margin, type Note } from "./margin";
-import { byPlace, type ConflictMark, hueOf, type Mark, type SuggestionMark } from "./marks";
+import { byPlace, type ConflictMark, hueOf, type Mark, type SuggestionMark, wordsOf } from "./marks";
 import { contentOf } from "./nearby";
 import { type Decision, Outbox } from "./outbox";
 import { type Listed, Suggesting } from "./suggesting";
@@ -70,6 +70,7 @@ export class ReviewTools {
       mayComment: mayEdit(me),
       mayDecide: this.mayDecide,
       isOwn: ({ item }: { item: Byline }) => this.isOwn({ item }),
+      marks: () => this.board.marks,
       decide: (decision: Decision) => this.outbox.decide(decision),
       done: (mark: Mark) => this.board.hide(mark),
       reply: this.commenting.reply.bind(this.commenting),
@@ -282,7 +283,7 @@ export class ReviewTools {
     this.placing = false;
     const { marks } = board;
     const notes = [...marks, ...this.threads.inUse(marks)].sort(byPlace).map((mark): Note => {
-      const content = () => `${mark.from === mark.to} ${contentOf(mark)}`;
+      const content = () => `${wordsOf(mark, marks)} ${contentOf(mark)}`;
       return { key: mark.key, position: mark.from, end: mark.to, content, draw: () => this.cards.draw(mark) };
     });
     const { note } = commenting;

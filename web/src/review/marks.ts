@@ -39,6 +39,17 @@ export function moveMark(mark: Mark, changes: readonly Change[]): void {
   mark.formatted = mark.formatted.map((range) => moveRange(range, changes));
 }
 
+/** What has become of a comment's words. One from the other side may be on words that are only in a pending change of theirs. */
+export function wordsOf(mark: Mark, all: readonly Mark[]): "there" | "proposed" | "gone" {
+  if (mark.from < mark.to) return "there";
+  const bringsThem = (other: Mark) =>
+    other.kind === "suggestions" &&
+    !!other.item.theirs &&
+    other.item.state === "pending" &&
+    other.changes.some(({ from, to, insert }) => from <= mark.from && mark.to <= to && insert !== "");
+  return mark.kind === "comments" && mark.item.from_file && all.some(bringsThem) ? "proposed" : "gone";
+}
+
 /** The order of the text. */
 export const byPlace = (a: Pick<Mark, "from" | "key">, b: Pick<Mark, "from" | "key">) =>
   a.from - b.from || Number(a.key > b.key) - Number(a.key < b.key);

@@ -4,7 +4,7 @@ import type { EditorContext } from "../editor/context";
 import { h } from "../pages/dom";
 import { tell } from "../pages/frame";
 import { authorName, sentence } from "../pages/words";
-import type { CommentMark, Mark } from "./marks";
+import { type CommentMark, type Mark, wordsOf } from "./marks";
 import type { Decision } from "./outbox";
 import { action, byline, card, clip } from "./parts";
 import { draftKey, RemarkForm } from "./remark-form";
@@ -13,6 +13,8 @@ import { draftKey, RemarkForm } from "./remark-form";
 interface Actions {
   mayComment: boolean;
   isOwn(mark: { item: Byline }): boolean;
+  /** All that are listed. */
+  marks(): Mark[];
   decide(decision: Decision): Promise<void>;
   /** Is told that the cluster has confirmed that a comment is resolved or deleted. */
   done(mark: Mark): void;
@@ -54,12 +56,14 @@ export class Threads {
     };
     const reopen = () =>
       actions.decide({ path: `comments/${idInPath(item.id)}/reopen`, about: clip(item.text, 400), typed: "to reopen it" });
+    const words = wordsOf(mark, actions.marks());
     const open = actions.mayComment && !item.resolved;
     return card(
       mark,
       `Comment by ${authorName(item.author)}`,
       this.remark(boxes, item),
-      mark.from === mark.to && item.quote !== "" && h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
+      words === "gone" && item.quote !== "" && h("p", { class: "warning" }, `On words that are gone: “${clip(item.quote, 200)}”`),
+      words === "proposed" && item.quote !== "" && h("p", { class: "reason" }, `On words that they propose: “${clip(item.quote, 200)}”`),
       ...(item.replies ?? []).map((reply) => this.remark(boxes, reply)),
       item.resolved && h("p", { class: "reason" }, item.resolved_by ? `Resolved by ${authorName(item.resolved_by)}` : "Resolved"),
       item.resolved && actions.mayComment && h("div", { class: "row" }, action("Reopen", "Saving…", reopen)),

@@ -30,7 +30,7 @@ const (
 	RowEnd       = "end"     // the column after the last, if it leaves some empty after
 	CellShade    = "shade"
 	CellMerged   = "merged" // "true" if it continues the cell above
-	CellID       = "cell"   // that of the new cell which another file had just so. Any other new one is only modelled on that
+	CellID       = "cell"   // that of the one new cell which is in a span of rows as this says. Any other is only modelled on it
 )
 
 // Container is one step of a paragraph's path.

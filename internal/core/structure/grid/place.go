@@ -83,3 +83,16 @@ func Neighbour(cells []*Block, column int, after bool) (found *Block, ends bool)
 	}
 	return found, ends
 }
+
+// CoveredBelow gives the cell of the next row that goes on with one of this row, or nil.
+func (at Place) CoveredBelow(cell *Block) *Block {
+	rows := at.Table.Parts()
+	if next := slices.Index(rows, at.Row) + 1; next < len(rows) {
+		for _, below := range rows[next].Parts() {
+			if below.Column == cell.Column && below.Covered {
+				return below
+			}
+		}
+	}
+	return nil
+}

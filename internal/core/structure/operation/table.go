@@ -2,11 +2,13 @@ package operation
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -41,12 +43,7 @@ func (p *planner) makeTable(op Operation) error {
 		}
 		cell := grid.Container{Kind: grid.Cell, ID: p.newContainerID(), Line: grid.LineOf(i % op.Columns)}
 		path := slices.Concat(outer, []grid.Container{table, row, cell})
-		// If another splits a paragraph meanwhile, its first part keeps any ID that it had. Stray parts are listed only if they lie within the table.
-		if i == len(lines)-1 || i == 0 && line.ID() == "" {
-			p.SpreadProperty(line.From, vocab.PathKey, vocab.EncodePath(path))
-		} else {
-			p.move(line, path)
-		}
+		p.SpreadProperty(line.From, vocab.PathKey, vocab.EncodePath(path)) // Another may split it meanwhile.
 	}
 	return nil
 }
@@ -68,6 +65,7 @@ func (p *planner) changeTable(op Operation) error {
 	case "merge_cells":
 		return p.mergeCells(at)
 	case "delete_row":
+		p.passSpansDown(at)
 		p.deleteBlocks(at.Row)
 	case "delete_column":
 		p.deleteBlocks(at.Column()...)
@@ -132,9 +130,38 @@ func (p *planner) insertRow(at grid.Place, after bool) error {
 	for _, model := range at.Row.Parts() {
 		cell := model.Container
 		cell.ID = p.newContainerID()
+		if after && at.CoveredBelow(model) != nil || !after && model.Covered {
+			cell = p.inSpan(cell, "true")
+		}
 		cells = append(cells, newCell{at.Row, after, model, slices.Concat(at.Outer, []grid.Container{row, cell})})
 	}
 	return p.insertCells(cells)
+}
+
+// inSpan has a new cell begin a span of rows, or else go on with one if isMerged is "true".
+func (p *planner) inSpan(cell grid.Container, isMerged string) grid.Container {
+	builder := vocab.NewBuilder(p.Plan, vocab.File(p.NewID()))
+	cell.Def = builder.Define(p.base.Definition(cell.Def).With(property.Props{grid.CellMerged: isMerged, grid.CellID: strconv.FormatUint(cell.ID, 10)}))
+	builder.Mark(0, 0, []grid.Container{cell}) // That records the definition's use.
+	return cell
+}
+
+// passSpansDown has the spans that begin in a row begin in the next. They would otherwise join the cells above once the row had gone.
+func (p *planner) passSpansDown(at grid.Place) {
+	for _, top := range at.Row.Parts() {
+		below := at.CoveredBelow(top)
+		if below == nil || top.Covered {
+			continue
+		}
+		cell := below.Container
+		cell.ID = p.newContainerID()
+		cell = p.inSpan(cell, "")
+		for _, line := range p.base.Paragraphs()[below.First : below.Last+1] {
+			path := vocab.PathOf(line.Props())
+			path[slices.Index(path, below.Container)] = cell
+			p.move(line, path)
+		}
+	}
 }
 
 // pathTo is that of a block's first paragraph, down to a container.

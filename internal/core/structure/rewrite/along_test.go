@@ -64,7 +64,7 @@ func wantSameCells(t *testing.T, old, new []string, width int) {
 
 func TestNewValuesStayInTheirCells(t *testing.T) {
 	values := []string{"", "10", "20", "10 net", "Yes"}
-	for seed := range uint64(2000) {
+	for seed := range uint64(5000) {
 		r, old := rand.New(rand.NewPCG(seed, 1)), make([]string, 9)
 		for i := range old {
 			old[i] = values[r.IntN(len(values))]

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 )
 
 // settle does an operation to the only item that is listed.
@@ -24,13 +26,15 @@ func (s story) settle(reason read.Reason, words string, o op) {
 	}
 }
 
-func TestAParagraphThatIsSplitAsItBecomesACellIsListed(t *testing.T) {
+func TestAParagraphBetweenTwoPartsOfATableIsListed(t *testing.T) {
 	torn := func() story {
 		s := begin(t, "one two\nb\nend\n")
 		s.do(0, "one two\nb", op{Op: "paragraph", Set: look{"align": "center"}})
 		s.Sync()
 		s.do(0, "one two\nb\n", op{Op: "make_table", Columns: 2})
 		s.replace(1, " ", "\n")
+		s.Sync()
+		s.Edit(0, func(p *sheet.Plan) { p.SetProperty(len("one\n"), vocab.PathKey, "") }) // as release 0.3 left it
 		return s
 	}
 	s := torn()
@@ -41,7 +45,7 @@ func TestAParagraphThatIsSplitAsItBecomesACellIsListed(t *testing.T) {
 	s.want("[0+1]one", "two", "[0+1]b", "end")
 }
 
-func TestEveryPartOfAParagraphThatBecomesACellIsInTheTableOrListed(t *testing.T) {
+func TestEveryPartOfAParagraphThatBecomesACellIsInTheTable(t *testing.T) {
 	const cells = "c1 c2 c3\nc4 c5 c6\nc7 c8 c9\n"
 	for seed := range uint64(400) {
 		r, s := rand.New(rand.NewPCG(seed, 10)), begin(t, "intro\n"+cells+"end\n")
@@ -59,7 +63,7 @@ func TestEveryPartOfAParagraphThatBecomesACellIsInTheTableOrListed(t *testing.T)
 		items, view := s.Open(0).ToCheck(), s.Open(0).View(0, 1<<30, 1000)
 		for _, p := range view.Paragraphs {
 			isListed := slices.ContainsFunc(items, func(it read.Item) bool { return *it.At <= p.From && p.To <= it.To })
-			if isWrong := strings.Contains(p.Text, "c") != (len(p.Cells) > 0); isWrong != isListed {
+			if isWrong := strings.Contains(p.Text, "c") != (len(p.Cells) > 0); isWrong || isListed {
 				t.Fatalf("seed %d: %q is listed: %v, in\n%s", seed, p.Text, isListed, sketch(view))
 			}
 		}

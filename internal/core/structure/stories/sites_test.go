@@ -3,12 +3,14 @@ package stories
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -87,4 +89,53 @@ func (s *sites) Storm(r *rand.Rand, edits int) {
 		s.Deliver(mesh.Site(r.IntN(mesh.Sites)), site)
 	}
 	s.Sync()
+}
+
+// TableStorm has most of its operations fall in tables, while edits join and split their cells, and sites purge and restart.
+func (s *sites) TableStorm(r *rand.Rand, edits int) {
+	site := func() mesh.Site { return mesh.Site(r.IntN(mesh.Sites)) }
+	for range edits {
+		s.editAmongTables(r, site())
+		s.Deliver(site(), site())
+		if r.IntN(40) == 0 {
+			s.Age(site())
+			s.Restart(site())
+		}
+	}
+	s.Sync()
+}
+
+func anyOf[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+// editAmongTables ignores refusals, since it does not look where it edits.
+func (s *sites) editAmongTables(r *rand.Rand, site mesh.Site) {
+	d := s.Open(site)
+	from := r.IntN(d.Sheet.Len() + 1)
+	to, words := min(d.Sheet.Len(), from+anyOf(r, 0, 1, 3, 10, 60)), anyOf(r, "", "x", "new words", "\n", "é😀\n<&>\tand\vmore")
+	switch r.IntN(10) {
+	case 0, 1:
+		s.Patch(site, from, to-from, words)
+	case 2:
+		if end := d.ParagraphAt(from).To; end < d.Sheet.Len() {
+			s.Patch(site, end, 1, "")
+		}
+	case 3:
+		_ = s.Request(site, []text.Patch{{At: from, Delete: to - from, Insert: words}})
+	case 4, 5:
+		set := anyOf(r, look{"bold": true}, look{"bold": nil}, look{"italic": false, "size": 9.5}, look{"font": "Arial", "color": "AA0000"})
+		_ = s.Request(site, nil, op{Op: "format", From: from, To: to, Set: set, Clear: r.IntN(8) == 0})
+	case 6:
+		set := anyOf(r, look{"list": "legal", "level": float64(r.IntN(3))}, look{"list": "none"}, look{"style": "Heading2"}, look{"align": "center", "indent": 18.0})
+		_ = s.Request(site, nil, op{Op: "paragraph", From: from, To: to, Set: set, Clear: r.IntN(8) == 0})
+	case 7:
+		if r.IntN(3) == 0 {
+			_ = s.Request(site, []text.Patch{{At: from, Insert: "\na\nb\nc\nd\n"}}, op{Op: "make_table", From: from + 1, To: from + 9, Columns: 2})
+		}
+	default:
+		cells := slices.DeleteFunc(slices.Clone(d.Paragraphs()), func(p sheet.Paragraph) bool { return p.Props().Get(vocab.PathKey) == "" })
+		if len(cells) > 0 {
+			name := anyOf(r, "insert_row", "insert_row", "insert_column", "insert_column", "delete_row", "delete_column", "merge_cells")
+			_ = s.Request(site, nil, op{Op: name, At: anyOf(r, cells...).From, After: r.IntN(2) == 0})
+		}
+	}
 }

@@ -231,9 +231,14 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestRandomEditsConvergeOnValidTables(t *testing.T) {
+	t.Run("anywhere", func(t *testing.T) { wantValidTablesAfter(t, (*sites).Storm) })
+	t.Run("in tables", func(t *testing.T) { wantValidTablesAfter(t, (*sites).TableStorm) })
+}
+
+func wantValidTablesAfter(t *testing.T, storm func(*sites, *rand.Rand, int)) {
 	for seed := range uint64(*seeds) {
 		s := start(strings.Repeat("The Buyer shall pay.\n", 8))
-		s.Storm(rand.New(rand.NewPCG(seed, 1)), 200)
+		storm(s, rand.New(rand.NewPCG(seed, 1)), 200)
 		view := s.Open(0).View(0, 1<<30, 5000)
 		if err := checkGrids(view); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

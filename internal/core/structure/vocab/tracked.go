@@ -146,9 +146,11 @@ func InsertAll(p *sheet.Plan, at int, changes ...Tracked) {
 	insertAmong(p, at, p.Objects(at, at), changes...)
 }
 
-// insertAmong gives some objects their places between the new words. It places each once, however many changes there are.
+// insertAmong gives some objects, which are in the text's order, their places between the new words. It places each once, however many changes there are.
 func insertAmong(p *sheet.Plan, at int, objects []sheet.Object, changes ...Tracked) {
-	slices.SortStableFunc(objects, inOrder)
+	for i := len(objects) - 2; i >= 0; i-- { // So far their sides may have ranked them.
+		objects[i].Order = min(objects[i].Order, objects[i+1].Order-1)
+	}
 	var gap []sheet.Object // those that lie at the offset
 	for _, t := range changes {
 		for ; len(objects) > 0 && objects[0].Order < t.Order; objects = objects[1:] {
