@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
@@ -20,4 +21,12 @@ func TestBugAnotherEditorsChangeToATabIsListed(t *testing.T) {
 	}
 	n := answered(t, savedBy(t, "One", tabbed("900")), savedBy(t, "Another", tabbed("9000")))
 	n.want("what is listed", len(n.changes()), 1)
+}
+
+func TestBugAMovedNoteLosesTheMarkOfAnotherNote(t *testing.T) {
+	known.Bug(t, "deal-14", "the notes that have the mark: got 1")
+	first := withNotes(partsOf(t, notedFile(t, noted("Fees are due.", 1), "")), noted("See", 2), plain("Net."))
+	n := &talks{opened: open(t, first), theirs: first}
+	n.moveClause("Fees are due.\n")
+	n.want("the notes that have the mark", strings.Count(partsOf(t, n.send())[footnotesPart], "<w:footnoteReference"), 2)
 }

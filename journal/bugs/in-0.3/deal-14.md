@@ -12,4 +12,4 @@
 
 **Cost.** Such a note is stored with its XML. An earlier build passes that over, and writes plain words.
 
-**Test.** `TestAMovedNoteKeepsItsScriptsReferencesAndLinks`, `TestANoteThatIsAddedOrMovedKeepsAllItShows`.
+**Test.** `TestAMovedNoteKeepsItsScriptsReferencesAndLinks`, `TestANoteThatIsAddedOrMovedKeepsAllItShows`. `TestBugAMovedNoteLosesTheMarkOfAnotherNote` shows what is left.
