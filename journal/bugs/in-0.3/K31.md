@@ -14,3 +14,4 @@ In part, a checkpoint is due by one shard's bytes of log, and nothing bounds wha
 ## Test
 `TestBugAStartReplaysMoreThanABusyCoreCanInTime` is marked as expected to fail.
 It counts the entries that one shard must replay, and prices 64 such shards at the measured 26 µs an entry: 8 s. It times no start, and does not show late answers.
+Its factor of 64 is too high, as is the cause above: `checkpoint.ReplayBudget` keeps all of a node's logs together to about twice one shard's 4 MB. So the test shows only that entries are not counted. A better one must time a start.

@@ -1,16 +1,23 @@
-# stalls-6: a starved node passes the least memory budget
+# stalls-6: a starved node passed the least memory budget
 
-**Open.** Known from the project's own documents and journal.
+**The cause that we inferred is fixed.** Known from the project's own documents and journal.
 
-## How it shows
+## How it showed
 A node [reached 276 MB of 256](../stalls-6.md#cost) on three cores, while the contract's history was indexed.
 
 ## Cause
-A replay may take half of what the texts leave of the heap, whatever the connections of waiting clients take. That this explains the run is inferred.
+A replay could take half of what the texts leave of the heap, whatever the connections of waiting clients took: 190 MB in all, of a heap of 173.
 
 ## Fix
-No fix was tried.
+The text, a replay and the connections must leave a tenth of the heap. That is checked all through a replay, so one ends if a crowd comes later.
 
-## Test
-`TestBugTheContractItsReplayAndWaitingClientsPassTheLeastBudget` is marked as expected to fail.
-It adds up what the three are allowed at once: 190 MB of a heap of 173. It measures no process, since a peak of resident memory is not certain.
+A fixed lower bound on replays would have refused the contract's history for good on that budget, and a smaller share for connections would have refused clients.
+
+## Cost
+At 256 MB, the contract's history may get 503 while there are more than about 800 TLS connections. Peak has 550.
+
+## What is left
+The run that showed it was not repeated, so it may have had other causes too. Two replays at once are each held against the connections alone.
+
+## Tests
+`TestTheContractItsReplayAndWaitingClientsFitTheLeastBudget` and `TestAReplayGivesWayToConnectionsThatComeLater`.
