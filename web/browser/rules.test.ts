@@ -8,7 +8,7 @@ import { after, before, describe, test } from "node:test";
 import type { Edit } from "../src/client/protocol";
 import { hasOneLook } from "../src/structure/characters";
 import { pathsIn } from "../src/structure/clip";
-import { sharedDepth } from "../src/structure/path";
+import { pathOf, sharedDepth } from "../src/structure/path";
 import type { Paragraph } from "../src/structure/protocol";
 import type { TableCommand } from "../src/structure/tables";
 import { general } from "../src/sync/statement";
@@ -66,6 +66,12 @@ function beginsWithCells({ structured }: BareEditor, source: Range): boolean {
   return paths[0]?.length > sharedDepth(paths);
 }
 
+/** The editor copies words that run on into a cell with the end of their last line. A program has to name that. */
+function withEndOfCell({ structured: { excerpt } }: BareEditor, { from, to }: Range): Range {
+  const [first, last] = [from, to].map((at) => pathOf(excerpt.paragraphAt(at)!.props));
+  return last.length > sharedDepth([first, last]) && !excerpt.isLineStart(to) ? { from, to: excerpt.lineEnd(to) + 1 } : { from, to };
+}
+
 /** Takes a random step in the editor, and gives the request that says the same of its twin at `version`. */
 async function step(ada: BareEditor, random: Random, version: string): Promise<Request | undefined> {
   const { view, structured } = ada;
@@ -94,7 +100,7 @@ async function step(ada: BareEditor, random: Random, version: string): Promise<R
     return view.replaceSelection(text) ? { patches: [{ ...place, slice: { text } }] } : undefined;
   }
   if (kind === "paste") {
-    const source = range(9);
+    const source = withEndOfCell(ada, range(9));
     if (source.from === source.to || overlaps(source, { from, to }) || beginsWithCells(ada, source)) return undefined;
     view.select(source.from, source.to);
     const paste = ada.copy();
@@ -103,7 +109,7 @@ async function step(ada: BareEditor, random: Random, version: string): Promise<R
     return { patches: [{ ...place, copy: { version, ...source } }] };
   }
   if (kind === "move") {
-    const source = range(9);
+    const source = withEndOfCell(ada, range(9));
     const lines = { from: view.text.lineAt(source.from).from, to: view.text.lineAt(source.to).to };
     if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source) || beginsWithCells(ada, source)) return undefined;
     // A clause whose words alone are cut in the editor gives up its ID, for an empty line that they may be pasted in.
