@@ -121,7 +121,11 @@ func init() {
 			resolved := map[bool]string{true: ", resolved"}[comment.Resolved]
 			fmt.Printf("%s, on %q at %d, %s%s\n  %q\n", byline(comment.Byline), comment.Quote, comment.From, audiences[comment.External], resolved, comment.Text)
 			for _, reply := range comment.Replies {
-				fmt.Printf("  %s, %s: %q\n", byline(reply.Byline), audiences[comment.External && reply.External], reply.Text)
+				audience := audiences[comment.External && reply.External]
+				if reply.External && !comment.External {
+					audience += " until its comment is shared"
+				}
+				fmt.Printf("  %s, %s: %q\n", byline(reply.Byline), audience, reply.Text)
 			}
 		})
 	}).Flags().BoolVar(&asJSON, "json", false, "print a line of JSON for each")

@@ -31,6 +31,8 @@ func TestReviewingFromTheCommandLine(test *testing.T) {
 	t.says("", "resolve", "sale", id)
 	t.says("on \"shall pay\" at 45, internal, resolved\n  \"When?\"", "comments", "sale")
 	t.says(`"text":"On delivery."`, "comments", "sale", "--json")
+	t.says("", "comment", "sale", "--reply-to", id, "--external", "Agreed.")
+	t.says(`internal until its comment is shared: "Agreed."`, "comments", "sale")
 	t.says("", "amend-comment", "sale", id, "--text", "By when?", "--external")
 	t.says("at 45, external, resolved\n  \"By when?\"", "comments", "sale")
 	t.says("", "amend-comment", "sale", id, "--internal")

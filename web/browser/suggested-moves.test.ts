@@ -153,3 +153,30 @@ test("typing over a sentence takes the place of all that she has suggested in it
   await doc.acceptAll();
   assert.match(await doc.text(), /^Nothing is due.\nNotices/);
 });
+
+test("a pasted script is the figure that she pasted, and no other like it", async (t) => {
+  const doc = await Doc.of("In m2: .\n", { op: "format", from: 4, to: 5, set: { script: "super" } });
+  const ada = await suggestIn(t, doc);
+  await ada.select("In m", "2");
+  await ada.press("Control+c");
+  await ada.select("m2: ");
+  await ada.type("125 m");
+  await ada.press("Control+v", "Control+Home");
+  await ada.saved();
+  await doc.acceptAll();
+  const [{ runs = [] }] = await doc.paragraphs();
+  assert.deepEqual([await doc.text(), runs.filter(({ format }) => format.script).map(({ from }) => from)], ["In m2: 125 m2.\n", [4, 12]]);
+});
+
+test("undoing what she typed in a move leaves the move", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await suggestIn(t, doc);
+  await ada.select("for ", "30 days");
+  await ada.press("Control+x", "Control+End", "Control+v");
+  await ada.select("for 30 days");
+  await ada.type("nothing");
+  await ada.press("Control+z", "Control+Home");
+  await ada.saved();
+  await doc.acceptAll();
+  assert.equal(await doc.text(), `${text.replace("30 days", "")}30 days`);
+});

@@ -16,3 +16,5 @@ None.
 
 ## Tests
 `web/browser/suggested-moves.test.ts`.
+
+A tester of the fix found that one undo after such typing took the paste too (deals-2). It now takes only the typing.

@@ -16,3 +16,5 @@ None.
 
 ## Tests
 `web/browser/kept.test.ts`.
+
+A tester of the fix found that the added end became a paragraph break in Suggest mode (deals-8). It is left out there. Pasted into a cell, the table is still followed by a new line.

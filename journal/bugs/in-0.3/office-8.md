@@ -16,3 +16,5 @@ None. A copied link or cross-reference is still suggested as plain words, and a 
 
 ## Tests
 `web/browser/suggested-moves.test.ts`.
+
+A tester of the fix found that pasted words were looked for by their text, so a pasted ² could raise an earlier 2 (deals-1). They now have offsets.

@@ -17,4 +17,4 @@ The pin has one more field, which 0.3 skips.
 ## Tests
 `TestTheRetryOfAResolutionThatChangedNothingUndoesNothing`.
 
-A tester of the fix found that a resolution which 0.3 had recorded under another's name was then not known (rivals-1). A pin with no asker now matches anyone's key.
+A tester of the fix found that a resolution which an unreleased build had recorded under another's name was then not known (rivals-1). A pin with no asker now matches anyone's key.

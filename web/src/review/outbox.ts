@@ -2,8 +2,7 @@ import { type Ack, type Held, isFinal, type Me, type Patch, type Session, type S
 import { pause } from "../client/client";
 import { claim, loadDraft, outboxKey, outboxKeys, storeDraft } from "../editor/drafts";
 import type { Change } from "../sync/change";
-import { type Pasted, withPasted } from "./pasted";
-import { isEmpty } from "./proposal";
+import { partsOf, type Pasted } from "./pasted";
 
 const afterSignOutMs = 2000;
 /** Browsers finish a request of up to 64 kB for a page that has closed. */
@@ -292,10 +291,13 @@ function bodyOf(
     to: sync.toOffset(changes[0].from + to),
     insert,
   }));
-  const patches = inOffsets
-    .filter((change) => !isEmpty(change))
-    .flatMap((change) => patchesOf(change, sources, sync.version))
-    .flatMap((patch) => withPasted(patch, pasted));
+  const patches = inOffsets.flatMap(({ from, to, insert }) =>
+    partsOf(insert, pasted).flatMap((part, i, { length }): Patch[] =>
+      typeof part === "string"
+        ? patchesOf({ from, to: i === length - 1 ? to : from, insert: part }, sources, sync.version)
+        : [{ at: from, slice: part }],
+    ),
+  );
   return patches.length > 0 ? { base: sync.version, mode: "suggest", author, patches } : undefined;
 }
 

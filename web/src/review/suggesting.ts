@@ -9,7 +9,7 @@ import { mostSteps } from "../view/history";
 import { moveRange, type Range, touches } from "../view/positions";
 import type { Intent } from "../view/text-view";
 import type { Outbox, Outgoing } from "./outbox";
-import { hasOnlyFormatting, type Pasted, pastedOf, shortenPasted } from "./pasted";
+import { hasOnlyFormatting, type Pasted, pastedOf, retyped } from "./pasted";
 import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
@@ -196,23 +196,26 @@ export class Suggesting {
     const backspace = from === to && change.to === from && change.insert === "";
     this.host.typed(changes);
     if (changes.length > 1) {
-      this.update(Object.assign(this.begin(changes), { pasted: intent.clips?.flatMap(pastedOf) }), change, change.to);
+      this.update(Object.assign(this.begin(changes), { pasted: intent.clips?.map(pastedOf) }), change, change.to);
       if (!canGrow(this.open!)) this.close();
     } else if (intent.cut) {
       this.takeCut(change);
     } else if (!backspace || !this.takeBack("character")) {
       const move = this.beginMove(change);
       const proposal = move ?? this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
-      if (!move && intent.clips) proposal.pasted = [...(proposal.pasted ?? []), ...pastedOf(intent.clips[0])];
+      const added = !move && intent.clips?.[0] ? pastedOf(intent.clips[0]).runs : [];
       const isTypedOver = (own: Own) =>
         own !== proposal && own.changes.every((other) => covers(change, other) && change.from <= other.from && other.to <= change.to);
       if (from < to) for (const { id } of this.allOwn.filter(isTypedOver)) this.withdraw(id);
       const [suggested] = proposal.changes;
       if (precedes(change, suggested)) {
         const earlier = this.frontOf(suggested);
+        proposal.pasted = retyped(proposal.pasted, suggested.insert, { ...change, from: earlier.length, to: earlier.length }, added);
         this.replaceFront(proposal, change.from, earlier + change.insert);
       } else {
         const longer = extend(suggested, change);
+        const kept = longer.insert.length - change.insert.length;
+        proposal.pasted = retyped(proposal.pasted, suggested.insert, { ...change, from: kept, to: suggested.insert.length }, added);
         this.update(proposal, longer, backspace ? change.from : longer.to);
       }
     }
@@ -223,7 +226,7 @@ export class Suggesting {
   private get resumable(): Own[] {
     return this.host.listed().flatMap(({ slices, ...own }) => {
       if (this.made.some(({ id }) => id === own.id)) return [own];
-      return slices.every(hasOnlyFormatting) ? [{ ...own, pasted: slices.map(clipOfSlice).flatMap(pastedOf) }] : [];
+      return slices.every(hasOnlyFormatting) ? [{ ...own, pasted: slices.map(clipOfSlice).map(pastedOf) }] : [];
     });
   }
 
@@ -294,12 +297,15 @@ export class Suggesting {
     const own = this.on && !this.editor.view.refuses() && selection.from === selection.to && this.ownAt(selection);
     const front = own && this.frontOf(own.changes[0]);
     if (front) {
-      this.replaceFront(this.resume(own)!, selection.from, shorten({ ...selection, insert: front }, unit).insert);
+      const [proposal, { insert: left }] = [this.resume(own)!, shorten({ ...selection, insert: front }, unit)];
+      proposal.pasted = retyped(proposal.pasted, own.changes[0].insert, { from: left.length, to: front.length, insert: "" });
+      this.replaceFront(proposal, selection.from, left);
       return true;
     }
     if (!own || own.changes[0].to !== selection.to || own.changes[0].insert === "") return false;
     const [proposal, shorter] = [this.resume(own)!, shorten(own.changes[0], unit)];
-    proposal.pasted &&= shortenPasted(proposal.pasted, own.changes[0].insert, shorter.insert);
+    const [{ insert: was }] = own.changes;
+    proposal.pasted = retyped(proposal.pasted, was, { from: shorter.insert.length, to: was.length, insert: "" });
     this.update(proposal, shorter, selection.to);
     return true;
   }
@@ -361,7 +367,7 @@ export class Suggesting {
     return true;
   }
 
-  /** Takes back the person's latest suggestion, whole, but leaves the cut of a move. */
+  /** Takes back the person's latest suggestion, whole. A move goes in steps: what was typed in it, its paste, and its cut. */
   private undo(): void {
     const { open } = this;
     const latest = open ?? this.made.findLast(({ id }) => !this.hides(id));
@@ -372,8 +378,14 @@ export class Suggesting {
     if (shorter && (latest.replaced.length > 0 || latest.cutWords)) this.withdraw(shorter);
     else if (shorter) this.withdrawn.delete(shorter);
     const { moved, replaced, cutWords, disturbed } = latest;
-    if (cutWords && !disturbed && moved.length > 0) {
-      this.cut = { proposal: Object.assign(this.begin(cutOf(latest)), { moved, replaced }), words: cutWords };
+    const isMove = cutWords && !disturbed && moved.length > 0;
+    if (isMove && latest.changes.map(({ insert }) => insert).join("") !== cutWords) {
+      this.word(Object.assign(this.begin(bareMove(latest)), { moved, replaced, cutWords }));
+    } else if (isMove) {
+      this.cut = {
+        proposal: Object.assign(this.begin(bareMove(latest).filter(({ insert }) => insert === "")), { moved, replaced }),
+        words: cutWords,
+      };
       this.word(this.cut.proposal);
     } else for (const change of disturbed ? [] : replaced) this.word(this.begin([change]));
     this.close();
@@ -390,7 +402,7 @@ export class Suggesting {
     const [first, ...others] = this.allOwn.filter(
       (own) =>
         own.id === latest.outgoing.withdraws ||
-        [...replaced, ...latest.earlier, ...cutOf(latest)].some((change) => isSame(change, own.changes[0])),
+        [...replaced, ...latest.earlier, ...(cutWords ? bareMove(latest) : [])].some((change) => isSame(change, own.changes[0])),
     );
     this.word(Object.assign(this.resume(first) ?? this.begin(changes), { changes, moved, replaced, cutWords, pasted }));
     this.close();
@@ -451,9 +463,9 @@ async function locate({ base, patches }: Edit, { client, doc, sync }: Session): 
 /** Typing can go on from a suggestion whose other changes only delete. */
 const canGrow = ({ changes }: Own) => changes.slice(1).every(({ insert }) => insert === "");
 
-/** A move without its paste. */
-const cutOf = ({ changes, moved }: Proposal): Change[] =>
-  changes.filter((change) => moved.some((source) => covers(change, source))).map((change) => ({ ...change, insert: "" }));
+/** A move without what has been typed in it. */
+const bareMove = ({ changes, moved, cutWords = "" }: Proposal): Change[] =>
+  changes.map((change) => ({ ...change, insert: moved.some((source) => covers(change, source)) ? "" : cutWords }));
 
 const shifted = ({ from, to, insert }: Change, by: number): Change => ({ from: from + by, to: to + by, insert });
 

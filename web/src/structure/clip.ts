@@ -20,6 +20,8 @@ export interface Clip {
   paragraph?: Mark;
   /** It has no formatting, and goes into a plain text. */
   isPlain?: boolean;
+  /** Its last LF was not selected, and only says which cell its last words lie in. */
+  hasAddedEnd?: boolean;
   /** It comes from another document. */
   isForeign?: boolean;
   /** None of its paragraphs and objects is in the text. */

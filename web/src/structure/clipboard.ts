@@ -43,6 +43,7 @@ export class Clipboard {
     const ranges = selected.flatMap((parts, i) => [...parts, ...(selected.length > 1 ? [endOf(i)] : this.endOfLastCell(parts))]);
     const whole = { from: ranges[0].from, to: Math.min(ranges.at(-1)!.to, last) };
     const clip: Clip = { text: ranges.map(({ from, to }) => view.text.slice(from, to)).join("") };
+    clip.hasAddedEnd = selected.length === 1 && ranges.length > selected[0].length;
     this.copied = { plain: data.getData("text/plain"), clip };
     feed.run({ changes: [], needs: whole, plan: (excerpt) => (fill(clip, ranges, excerpt), []) })();
 
@@ -74,7 +75,8 @@ export class Clipboard {
   paste(data: DataTransfer, intent: Intent): boolean {
     const clip = this.read(data);
     if (!clip || clip.text === "") return false;
-    this.insert(clip, intent);
+    const comesAsLines = clip.hasAddedEnd && this.editor.view.intercept;
+    this.insert(comesAsLines ? { ...clip, text: clip.text.slice(0, -1), characters: clip.characters?.slice(0, -1) } : clip, intent);
     return true;
   }
 
