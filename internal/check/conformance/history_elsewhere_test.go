@@ -1,34 +1,37 @@
 package conformance
 
 import (
-	"os"
-	"slices"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/lab"
 	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
 
-// In the planted build, a node applies no entry and has no history ready while the file that its variable LAG names exists.
-func TestAReadIsNoOlderThanAHistoryThatAnotherSiteGave(t *testing.T) {
-	const lags = `if _, err := os.Stat(os.Getenv("LAG")); err == nil `
+// In the planted build the first site never finishes copying a history, and the second never finishes replaying one.
+func TestASiteWhoseHistoryIsNotReadyAsksAnother(t *testing.T) {
+	const copied, indexed = "	past := s.state.Docs.Past(d)\n", "	s.history = history.NewKeeper("
 	build := labtest.PlantAll(t,
-		labtest.Change{File: "core/replica/apply.go", From: "import (", To: `import ("os"`},
-		labtest.Change{File: "core/replica/apply.go", From: "func (r *Replica) apply() {", To: "func (r *Replica) apply() {" + lags + "{ return }"},
-		labtest.Change{File: "ops/past/elsewhere.go", From: "import (", To: `import ("os"`},
-		labtest.Change{File: "ops/past/elsewhere.go", From: "page, err := o.history(ctx, q, true)", To: "page, err := o.history(ctx, q, true); outer := &err;" + lags + "{ *outer = service.ErrHistoryUnready }"})
-	_, v, _, n := startFallible(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}, Prepare: func(n *lab.Node) error {
-		n.Env = append(slices.Clone(n.Env), "LAG="+n.Data+".lag")
-		return nil
-	}})
-	appendWords(t, n, "d", "Terms. ")
-	must(t, os.WriteFile(n.Data+".lag", nil, 0o600))
-	appendWords(t, v, "d", "LATER ")
-	history := tryAsk(n, "GET /v1/docs/d/history", "")
-	if read := tryAsk(n, "GET /v1/docs/d", ""); strings.Contains(history.body, "LATER") && read.status == 200 && !strings.Contains(read.Text, "LATER") {
-		t.Errorf("after the history %s, a read gives %q", history.body, read.Text)
+		labtest.Change{File: "core/service/history.go", From: copied, To: copied + "if s.config.Site == 0 { past = nil }\n"},
+		labtest.Change{File: "core/service/service.go", From: indexed, To: "if config.Site == 1 { config.History.JobEdits = 0 }\n" + indexed},
+		labtest.Change{File: "core/history/keeper.go", From: "	return d.needsReplay() && d.lacking()", To: "return k.config.Tuning.JobEdits == 0 || d.needsReplay() && d.lacking()"},
+	)
+	c, _, _ := start(t, lab.Config{Binary: build(t), Delays: &lab.Delays{}})
+	for _, n := range c.Nodes {
+		d := plainDoc(t, n, "The fee is due.")
+		d.replace("rogue", "fee", "fine")
+		d.replace("ann", "due", "owed")
+		a := retryFor(n, "GET "+d.path+"/history?from=4&to=8", "", 10*time.Second)
+		if a.status != 200 || !strings.Contains(a.body, `"rogue"`) || strings.Contains(a.body, `"owed"`) || a.Version != d.version() {
+			t.Fatalf("%s gives %d %s", n.Site, a.status, a.body)
+		}
+		revert := `{"id":"eve:1","author":%q,"since":"2020-01-01T00:00:00Z"}`
+		want(t, n, "POST "+d.path+"/revert", fmt.Sprintf(revert, "rogue"), "200")
+		want(t, n, "POST "+d.path+"/revert", fmt.Sprintf(revert, "ann"), "409 id_reused")
+		if d.acceptAll(); d.text() != "The fee is owed." {
+			t.Errorf("after the revert, %s has %q", n.Site, d.text())
+		}
 	}
-	must(t, os.Remove(n.Data+".lag"))
-	eventually(t, "the whole history", func() bool { return strings.Contains(tryAsk(n, "GET /v1/docs/d/history", "").body, "LATER") })
 }
