@@ -55,6 +55,7 @@ type disk struct {
 	unsaved chan struct{} // the table has changed
 	seal    *seal.Seal    // nil where none can be kept
 
+	wasSealed            bool          // the seal knew this disk
 	location, upgradedAt view.Location // as for view.Config
 }
 

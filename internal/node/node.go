@@ -101,7 +101,7 @@ func Start(config Config, attach func(*Runtime)) (*Node, error) {
 		listener.Close()
 		return nil, err
 	}
-	if err := n.disk.takeSeal(config); err != nil {
+	if err := errors.Join(n.disk.takeSeal(config.Dir), n.disk.locate(config, &found)); err != nil {
 		return nil, errors.Join(err, listener.Close(), n.disk.Close())
 	}
 	n.clock.gate.RecallRuns(found.runs)

@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -13,14 +14,18 @@ import (
 // A node may be replaced while its old process still runs. This file is what each of the two can find out about that.
 
 // locate finds out where the node runs, and where its disk was when it was upgraded from release 0.3.
-// Only the first start can tell that: sealed says that the disk's last process ran in this directory.
-func (d *disk) locate(config Config, sealed bool) error {
+// That release left no record. It ran on these very files if its seal lay beside them, or if they are older than its last start.
+func (d *disk) locate(config Config, found *contents) error {
 	d.location = location.Of(config.Dir, config.Self.Peer, config.Self.PeerListen)
 	record, err := d.Get(keyUpgradedAt)
 	if err != nil || json.Unmarshal(record, &d.upgradedAt) == nil {
 		return err
 	}
-	if sealed {
+	var lastStartMS uint64
+	for shard := range found.states {
+		lastStartMS = max(lastStartMS, found.states[shard].LastStartMS())
+	}
+	if d.wasSealed || location.HasFileFrom(config.Dir, time.UnixMilli(int64(lastStartMS))) {
 		d.upgradedAt = d.location
 	}
 	record, _ = json.Marshal(d.upgradedAt)

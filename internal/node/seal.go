@@ -13,10 +13,10 @@ import (
 )
 
 // takeSeal holds the disk against the seal that its last process left, and then keeps that seal. No replica may be open yet.
-func (d *disk) takeSeal(config Config) (err error) {
-	if d.seal, err = seal.Open(config.Dir); err != nil {
+func (d *disk) takeSeal(dir string) (err error) {
+	if d.seal, err = seal.Open(dir); err != nil {
 		slog.Warn("this node cannot keep a seal, so after a restart it will need both other sites", "error", err)
-		return d.locate(config, false)
+		return nil
 	}
 	run, commit := d.Found()
 	var marks kv.Batch
@@ -38,10 +38,8 @@ func (d *disk) takeSeal(config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := d.seal.Follow(d.Store); err != nil {
-		return err
-	}
-	return d.locate(config, verdicts[0] != seal.Unknown)
+	d.wasSealed = verdicts[0] != seal.Unknown
+	return d.seal.Follow(d.Store)
 }
 
 func (n *Node) sealing(shard mesh.Shard) replica.Sealing {

@@ -178,6 +178,9 @@ func (m *Machine) forgetDivergedView() {
 	m.later = nil
 }
 
+// LastStartMS is no earlier than the start of the last process that promised anything on this disk, by its wall clock.
+func (h *HardState) LastStartMS() uint64 { return h.Promised.Round % era }
+
 // RestartedTogetherMS is when two of the registered incarnations began a timeline, by their wall clocks, or zero if they did not.
 func (h *HardState) RestartedTogetherMS() uint64 {
 	for s, registration := range h.Registrations {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"testing"
+	"time"
 )
 
 func TestARenamedDirectoryIsToldFromACopy(t *testing.T) {
@@ -23,5 +24,23 @@ func TestARenamedDirectoryIsToldFromACopy(t *testing.T) {
 	}
 	if copied := Of("data", ":7501"); copied.Inode == first.Inode || copied.Path != first.Path {
 		t.Errorf("a copy in the place of %+v is %+v", first, copied)
+	}
+}
+
+func TestACopyHasNoFileFromBeforeItWasTaken(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(os.MkdirAll("data/store", 0o700), os.WriteFile("data/store/log", nil, 0o600), os.Symlink("data", "link")); err != nil {
+		t.Fatal(err)
+	}
+	started := time.Now()
+	time.Sleep(50 * time.Millisecond) // The kernel dates files by a coarse clock.
+	if err := os.CopyFS("copy", os.DirFS("data")); err != nil {
+		t.Fatal(err)
+	}
+	if !HasFileFrom("data", started) || !HasFileFrom("link", started) {
+		t.Error("the original is taken for a copy")
+	}
+	if HasFileFrom("copy", started) != birthOf("copy").IsZero() {
+		t.Error("the copy is misjudged")
 	}
 }

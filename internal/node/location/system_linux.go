@@ -3,6 +3,7 @@ package location
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,4 +26,12 @@ func inodeOf(dir string) string {
 		return ""
 	}
 	return fmt.Sprint(stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)
+}
+
+func birthOf(path string) time.Time {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return time.Time{}
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
 }

@@ -21,7 +21,8 @@ A tester found three ways round the address: the third site has a new one too, t
 
 - A location is now the machine (host name and machine ID), the peer addresses, and the directory's path, inode and time of birth.
 - Every member records every member's as it installs a view, and the latest record counts. So the third site knows where a copy's original ran.
-- A site with no record is taken for a copy, unless the seal of its 0.3 process lay beside it at the first start.
+- A site with no record is taken for a copy, unless the seal of its 0.3 process lay beside it at the first start, or it has a file that was born before that process started. Its ballots give that time.
+  At first only the seal counted. A tester showed that a power cut during an upgrade then needed an override (`rivals-3`), and that a third site which had rebooted so passed for a copy, and joined two others (`rivals-6`).
 - The law: **two sites that have both moved further than the third wait.** Moves are ordered: none, a new address, a new machine, other files.
 - A node holds a proposal of 0.3 to the same rule, if it has heard both other participants.
 
@@ -35,6 +36,7 @@ Each case has a twin in which the sites must go on, and which is the same in all
 | A replacement has its original's machine name and ID, address and path, as a cloned machine in another network has. | That site lost power, and came back on a copy of its disk. By the contract the same command line then needs no operator. |
 | The third site is moved in the same way as one of the others: say all three are copied. | The cluster was stopped and moved, or copied for a rehearsal. |
 | An override is given while the old pair runs. | It was ended first, as the message says. |
+| A disk of 0.3, of which no site has a record, is an image of its whole volume, or its files have no true times of birth. | It was upgraded across a reboot. |
 | The replacements run 0.3, which shows no location. | Two nodes of 0.3 rebooted during an upgrade. |
 
 To prevent the first, either every power cut at two sites needs an operator, or two sites cannot work without the third. An independent check agreed with that.
@@ -42,10 +44,10 @@ More facts, such as a network card's address, would catch more clones, but none 
 The old pair is fenced as soon as either reaches c. Edits that only it acknowledged are then on its disks alone.
 
 ## Cost
-These take an override, which loses nothing if the disks are current: moving two sites at once, and upgrading two from 0.3 at once across reboots while the third keeps its seal.
+Moving two sites at once takes an override, which loses nothing if the disks are current.
 New fields in the hard state and in a probe's answer, one record of the node, and one topic. An earlier build ignores them all.
 
 ## Tests
-`TestTwoSitesThatHaveMovedFurtherThanTheThirdWaitForAnOverride`, `TestAProposalOfTheLastReleaseMakesNoSecondCluster` and `TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced`.
+`TestTwoSitesThatHaveMovedFurtherThanTheThirdWaitForAnOverride`, `TestACopyHasNoFileFromBeforeItWasTaken`, `TestAProposalOfTheLastReleaseMakesNoSecondCluster` and `TestADisplacedProcessIsNotListenedToAndNoSecondSiteIsDisplaced`.
 On real processes, `TestTwoReplacedSitesWaitForAnOverrideAndTheirOldProcessesAreFenced` and `TestTwoReplacedSitesWaitThoughTheThirdHasANewAddress`.
 `TestBugExactClonesOfTwoMachinesFormASecondCluster` shows what is left.
