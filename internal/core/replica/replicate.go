@@ -97,6 +97,9 @@ func (r *Replica) replicate() {
 			u.Mark = r.marks.Mark(r.clock.Now, s)
 		}
 		r.send(Address{Site: s}, r.encodeUpdate(s, &update{u}))
+		if sent := &r.out.Messages[len(r.out.Messages)-1]; sent.Bulk {
+			sent.Answers = u.Subject() // The receiver will fetch these entries if they take long.
+		}
 	}
 }
 

@@ -294,3 +294,16 @@ func TestARefilledSiteDoesNotPushItsOldEntriesBack(t *testing.T) {
 		t.Error("an entry is pushed to a site that has committed it")
 	}
 }
+
+// The links drop an answer while another with its subject is on its way.
+func TestRepeatedFetchesOfUncommittedEntriesHaveOneSubject(t *testing.T) {
+	r := newRig()
+	subject := func(number uint64, have mesh.Vector) uint64 {
+		r.append(0, 1000)
+		u, _ := r.sender.Answer(1, &Fetch{Number: number, Have: have}, r.progress(), &r.current)
+		return u.Subject()
+	}
+	if first, again, next := subject(1, mesh.Vector{}), subject(2, mesh.Vector{0, 5}), subject(3, mesh.Vector{1}); first == 0 || again != first || next == first {
+		t.Errorf("the subjects are %d, %d for its repeat, and %d for the next", first, again, next)
+	}
+}

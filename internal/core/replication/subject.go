@@ -9,7 +9,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/shardlog"
 )
 
-// Subject is the same for two answers to fetches whose largest runs begin at one place in one view, or zero for one without entries.
+// Subject is the same for two updates whose largest runs begin at one place in one view, or zero for one without entries.
 // A replica that keeps up asks again after each round trip. If each repeat were answered while the first is on a narrow line, that would never empty.
 func (u *Update) Subject() uint64 {
 	if len(u.Runs) == 0 {

@@ -9,7 +9,10 @@ Two running sites that reach each other acknowledge nothing for over 3 s.
 Unless the third site is whole, [history is copied before a snapshot is installed](../../whole-history.md), so that one more loss cannot lose it.
 
 ## Fix
-No fix was tried. It needs a change to the refill's rules, and to their model.
+None was built. We worked one through, and it loses history: let C copy first only the history of the entries that it gives up.
+A and B may have committed entries of which B never learned the commit. If A is then lost, B must take a snapshot from C, and gives up the only copy of those. It cannot turn them into history itself, since it does not know which were kept.
+
+So C must also copy first the history of all that lies beyond what B last said it could recover. Both ranges are short. That needs a field in the snapshot, two ranges for each document, and a change to the model of refills.
 
 ## Test
 `TestBugWritesWaitForHistoryIfASiteReturnsWhileTheThirdIsAway` is marked as expected to fail.

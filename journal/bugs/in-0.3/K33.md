@@ -1,16 +1,18 @@
-# K33: a slow link is not routed round
+# K33: a slow link was not routed round
 
-**Open.** Known from the project's own documents and journal.
-
-## How it shows
-Messages keep to a link that takes seconds, though the way by the third site is quick.
+**Fixed for a link whose round trip is a second or more.** Known from the project's own documents.
 
 ## Cause
-A relay is chosen only for a link that does not work at all. Nodes advertise whom they reach, and not how quickly.
+A relay was chosen only for a link that did not work at all. Nodes advertised whom they reached, and not how quickly.
 
 ## Fix
-No fix was tried.
+A link between sites that has lagged for a second goes by the third site, if neither of that one's links lags. Nodes advertise their lagging links under names that release 0.3 ignores. Copies of texts and history stay on the direct link.
+
+## Cost
+Such a link's edits cross the third site's line too.
+
+## What is left
+Staleness as packet loss begins was not worked on, and has no test: it needs the kernel's TCP.
 
 ## Test
-`TestBugASlowLinkIsNotRoutedRound` is marked as expected to fail.
-It asks the link policy for its route. Staleness as packet loss begins is not shown: that needs the kernel's TCP.
+`TestALinkThatLagsIsRoutedRoundWhileThatIsQuicker`.

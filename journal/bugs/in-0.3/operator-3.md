@@ -1,16 +1,16 @@
-# operator-3: a restart in a node group makes other nodes refuse to name versions
+# operator-3: a restart in a node group made other nodes refuse to name versions
 
-**Open.**
-
-## How it shows
-A tester of the operator's tools saw 503 "no answer in time" at nodes that were not restarting, against promise 16.
+**Fixed.** A tester of the operator's tools saw 503 "no answer in time" at nodes that were not restarting, against promise 16.
 
 ## Cause
-Naming a version is up to six writes in turn, and some reads, under one deadline of 4 s. Each can wait for a shard that moves.
+A naming was a fresh read and up to five writes in turn, under one deadline of 4 s. Each can wait for a shard that moves. A last read then failed if the time had run out, though the version had its name.
 
 ## Fix
-No fix was tried. A deadline for each write would break the 5 s in which every request is answered, so it needs fewer writes in turn.
+Three steps are in turn: the look at the name beside the making of the index, the note of the attempt beside the making of the copy, and the text. A write that is known to have won needs no read after it.
+The note of success may be cut short, as before.
+
+## Cost
+None. Three steps can still outlast 4 s, if each waits for over a second.
 
 ## Test
-`TestBugNamingAVersionFailsIfEachOfItsWritesWaitsALittle` is marked as expected to fail.
-Links of 400 ms each way stand in for the moves' waits, so that it is certain. An edit then succeeds, and naming a version gets the tester's very answer. No node restarts in it.
+`TestAVersionIsNamedThoughEachOfItsWritesWaitsALittle`.

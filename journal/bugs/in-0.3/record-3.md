@@ -15,13 +15,25 @@ Four things each answered lateness with more traffic.
 
 Neither the first two nor the pongs were enough alone. Holding back new chunks, and leaving the late connections to finish, did not help.
 
+## A second round
+That left 24 and 37 s with queues of 50 and 200 ms, and over 48 s with one of a second. The paste, as text, needs 5.3 s of the line. The kernel's counts for each connection showed four more causes.
+
+| | now |
+| --- | --- |
+| The whole paste went on the line at once. | A link has in flight only what it has shown that it delivers in three round trips, or in 100 ms (`congestion.Ceiling`). |
+| Its entry arrived first, and the receiver asked for a payload that was still being pushed. | The push counts as the answer. |
+| A late pong changes every shard's grade of its sender, so the next pongs had all 64 statuses, and were late in turn: 150 KB/s from each site. | A status comes without its view's state if that has not changed. |
+| The third site took the full queue's losses for a lossy link. | Losses do not count while the kernel times a queue of over 40 ms. |
+
+The ceiling alone gave 20 and 50 s, and three of the four little more: the pongs mattered most. With all, the site was whole after 8, 11 and 13 s, and another document was not seen stale. Each is one run, on crowded cores.
+
 ## What is left
-With queues of 50 and 200 ms the site was whole after 24 and 37 s, at 6 and 9 times the bytes, where 4 s would do. With a queue of a second it was not after 48 s. Each is one run, on crowded cores, and earlier runs varied by a factor of two.
-The third site, which sends little, never finds the jam, and probably still repeats its messages.
+After 4 s the receiver asks the third site too, so the line carries the paste twice. A long link's first flight, of up to 720 KB, can still fill a narrow line for seconds.
 
 ## Cost
-After a jam, large edits on that link are paced until it has been idle for 15 s. On a busy link whose round trip is over 0.7 s, fresh reads through it wait up to a second longer. One new field in a request for chunks.
+On an idle wide line a large edit now starts slowly, much as TCP does: by the simulated line, 16 MB take at most seven round trips more than the line needs. After a jam, large edits on that link are paced until it has been idle for 15 s.
+On a busy link whose round trip is over 0.7 s, fresh reads through it wait up to a second longer. A link that both queues and loses packets repeats nothing. There are new fields in a request for chunks, a ping and a pong, which release 0.3 ignores.
 
 ## Tests
-`TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce`, `TestAPayloadIsTakenFromAReplyThatWasGivenUp` and `TestLongPongsAreSpacedOutOnlyWhileTheyAreNotGettingThrough`.
-`TestBugAPasteFloodsALineBeforeItIsKnownToBeNarrow` shows how the jam still begins. To pace every paste would cost wide lines several round trips.
+`TestAJammedLineIsEmptiedAndEachChunkIsSentAgainAtMostOnce`, `TestAPayloadIsTakenFromAReplyThatWasGivenUp`, `TestLongPongsAreSpacedOutOnlyWhileTheyAreNotGettingThrough`, `TestAPasteDoesNotFloodALineOfUnknownWidth`,
+`TestAPasteFillsAnyLineAndFloodsNone`, `TestAPushThatIsOnItsWayAnswersARequestForIt` and `TestAPongDoesNotRepeatStatesThatHaveNotChanged`. The rule on losses needs the kernel's queue, and has none.
