@@ -23,6 +23,9 @@ func (r reaches) of(shard mesh.Shard, name string) *service.Reach {
 	return nil
 }
 
+// trailer follows an answer to another site. It is a struct so that a later build can add fields.
+type trailer struct{ Reaches reaches }
+
 // locate is called once this node's replicas have answered a question.
 func (n *Runtime) locate(ctx context.Context, s subject) reaches {
 	found := reaches{}

@@ -134,7 +134,9 @@ func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer
 	if abroad {
 		plain := decompressed(r)
 		if len(r.Rest()) > 0 { // Release 0.3 neither writes this nor looks for it.
-			ReadJSON(r, &reached)
+			var end trailer
+			ReadJSON(r, &end)
+			reached = end.Reaches
 		}
 		if r.Err() != nil {
 			return answer, nil, ErrGarbled
@@ -191,7 +193,7 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 	var plain wire.Writer
 	err = n.packWhenRoom(ctx, &plain, &answer, received)
 	compress(w, plain)
-	WriteJSON(w, reached)
+	WriteJSON(w, trailer{reached})
 	return err
 }
 
