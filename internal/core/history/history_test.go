@@ -514,6 +514,9 @@ func TestUndoingPutsBackOnlyWordsThatAreNotBackAlready(t *testing.T) {
 		bot     text.Patch
 		another []text.Patch // each is an edit
 	}{
+		"on the other side of a space": {"You shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 10, Insert: "not "}}},
+		"after words that recur":       {"The fee is due. The end.", text.Patch{Delete: 16}, []text.Patch{{At: 4, Insert: "fee is due. The "}}},
+		"in a number with a point":     {"See clause 1.1 now.", text.Patch{At: 11, Delete: 2}, []text.Patch{{At: 12, Insert: ".1"}}},
 		"in pieces, with a slip":       {"Zoë shall not pay.", text.Patch{At: 9, Delete: 4}, []text.Patch{{At: 9, Insert: " nop"}, {At: 12, Delete: 1}, {At: 12, Insert: "t"}}},
 		"beside their replacement":     {"In 30 days.", text.Patch{At: 3, Delete: 2, Insert: "45"}, []text.Patch{{At: 5, Insert: "30"}}},
 		"in a text without spaces":     {"甲方不支付。", text.Patch{At: 2, Delete: 1}, []text.Patch{{At: 2, Insert: "不"}}},

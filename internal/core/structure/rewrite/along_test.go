@@ -11,6 +11,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/sheet/sheettest"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
@@ -112,6 +113,37 @@ func TestAComparedClauseKeepsItsParagraphAndItsNote(t *testing.T) {
 		p := compared(base, new)
 		if got := sheettest.Marked(p.Sheet); !strings.Contains(got, want) || !slices.Equal(p.Emit(text.Editing).Patches, comparison(base.Text(0, base.Len()), new)) {
 			t.Errorf("%q is %s, by %+v", new, got, p.Emit(text.Editing).Patches)
+		}
+	}
+}
+
+func TestAComparedRowThatBecomesClausesIsOutsideTheTableOrListed(t *testing.T) {
+	base := tableOf(strings.Split("Parking,300,Rent,1000,Service,200", ","), 2)
+	for _, new := range []string{"Rent,1000,Service,200,Parking is free.,Sign in.", "Parking is free.,Sign in.,Parking,300,Rent,1000"} {
+		p := compared(base, strings.ReplaceAll("Top,"+new+",End,", ",", "\n"))
+		items := read.Open(p.Sheet).ToCheck()
+		for line := range p.Paragraphs(len("Top\n"), p.Len()-len("\nEnd\n")) {
+			words, isInCell := p.Text(line.From, line.To), len(vocab.PathOf(line.Props())) > 0
+			isListed := slices.ContainsFunc(items, func(it read.Item) bool { return *it.At <= line.From && line.To <= it.To })
+			if isInCell == strings.HasSuffix(words, ".") && !isListed {
+				t.Errorf("of %s, %q is in a cell: %v", new, words, isInCell)
+			}
+		}
+	}
+}
+
+func TestARewordedClauseKeepsItsNoteWhateverBecomesOfItsNeighbours(t *testing.T) {
+	const seller, buyer, records = "The Seller shall pay^ the duty.", "The Buyer shall pay the duty.", "Records must be kept."
+	for _, c := range [][2]string{
+		{"Duty. " + seller + "\n", "Duty.\n" + buyer + "\n"},
+		{"The Seller shall sign.\n" + seller + "\n", "The Seller shall pay the tax.\n"},
+		{"You shall pay^ the cost of packing; and\nthe cost of storage.\n", "You shall pay the cost of packing and storage.\n"},
+		{seller + "\n" + records + "\n", buyer + " " + records + "\n"},
+		{seller + "\n" + records, buyer},
+	} {
+		p := compared(sheettest.Start(sheettest.Build(c[0])).Sheet(0), c[1])
+		if p.Text(0, p.Len()) != c[1] || !strings.Contains(sheettest.Marked(p.Sheet), "shall pay[1") {
+			t.Errorf("%q became %s", c[0], sheettest.Marked(p.Sheet))
 		}
 	}
 }
