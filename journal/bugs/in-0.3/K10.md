@@ -6,6 +6,7 @@
 
 **Cause.** Flat text does not say which was meant.
 
-**Fix.** None yet. An operation says it exactly. Listing the lines would also list every paragraph that is added there.
+**Fix.** None was built. Two new clauses above the table and a new first row are the very same patch, so no rule can place both rightly. An operation says it exactly.
+Listing would hold up the clean export for every clause that is added above a table. It would also change the plan of a plain edit, which two builds must make alike while a retry can reach both.
 
 **Test.** `TestBugAPlainEditCannotAddAFirstRow`.

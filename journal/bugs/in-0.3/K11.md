@@ -1,11 +1,15 @@
-# K11: concurrent edits can tear a table or misplace a note (open)
+# K11: a paragraph that was split as it became a cell tore its table
 
 **Found by** the project's own checks. The documents stated it as a limit.
 
-**How it showed.** One person splits a paragraph while another makes a cell of it. Its second half lies between two parts of the table. That is listed to check.
+**How it showed.** One person split a paragraph while another made a cell of it. Its second half lay between two parts of the table, and was listed to check.
 
-**Cause.** Each edit states the structure of the lines that it saw, and no later step decides for the new line.
+**Cause.** The cell was set under the paragraph's ID, which only one half keeps. Only a table's first and last lines had it painted on all their characters.
 
-**Fix.** None yet. The same holds for the notes of [word-new-35](../word-new-35.md) and [word-new-44](../word-new-44.md), which are listed too.
+**Fix.** Every line has.
 
-**Test.** `TestBugAParagraphThatIsSplitAsItBecomesACellTearsItsTable`.
+**Cost.** One paint for each cell.
+
+**Left.** The notes of [word-new-35](../word-new-35.md) and [word-new-44](../word-new-44.md), and a whole paragraph that is added between two that become cells. Nothing says where those belong, so they are listed for a person.
+
+**Test.** `TestAParagraphThatIsSplitAsItBecomesACellStaysInThat`, `TestEveryPartOfAParagraphThatBecomesACellIsInTheTable`.

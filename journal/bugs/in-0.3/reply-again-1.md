@@ -1,13 +1,17 @@
-# reply-again-1: an unchanged file can change the list after we have edited a table (open)
+# reply-again-1: an unchanged file changed the list after we had edited a table
 
-**Found by** the project's random negotiations over a table. With turn-cells-2, 26 of 3,000 failed in release 0.3.
+**Found by** the project's random negotiations over a table.
 
-**How it showed.** The file that we sent comes back unchanged. A pending change of theirs is dropped, or its deletion grows over our words.
+**How it showed.** The file that we sent came back unchanged. A pending change of theirs was dropped, or its deletion grew over our words.
 
-**Cause.** The sent file has the change in another form, and the reply takes that over. In seeds 163, 1233, 1659 and 2574 we have written in a cell or a row that they would delete. Their guard has only their own words, so it is not outdated, and the file shows it as deleting ours too. The mend is to guard the whole cell. In seed 542 their hidden words go out in the next row, since their own cell goes out as our insertion.
+**Cause.** The sent file had the change in another form, and the reply took that over. Mostly we had written in a row that they would delete, or given it a cell.
+And a change that had to be recorded again was cut as the file showed it, where two by one author and date are one.
 
-**Fix.** None yet. A second file for the same turn no longer has this effect: see [deal-16](deal-16.md).
+**Fix.** A row is tracked as deleted only if all of it is. If Word would still give another result for their change than accepting it here, the turn names it and is refused: see [turn-cells-2](turn-cells-2.md).
+A change that is recorded again keeps its extent, ID, author and date (`reply_identity.go`). If the table no longer allows that extent, the new suggestions say that they take its place.
 
-**Options that lost.** Keeping the list whenever the sent file would have changed it would hide the symptom, but accepting those changes might then not give their wording.
+**Options that lost.** Keeping the list whenever the same bytes come back would leave the bug for a file that was saved again.
 
-**Test.** `TestBugAFileThatComesAgainCanChangeTheList`.
+**Cost.** Those refusals.
+
+**Test.** `TestTheLawsOfANegotiationHoldInATable`, `TestATurnNamesTheirDeletionOfARowThatWeHaveWrittenIn`. `TestRandomDealsBreakNoLaw` compares IDs too.

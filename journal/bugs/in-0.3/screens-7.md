@@ -6,8 +6,8 @@
 
 **Cause.** A comment's range has only agreed words, and an export anchored it by that. Only the body was searched for anchors.
 
-**Fix.** An export extends such a comment over the pending insertion that it was written on. One within a note or a text box lies on the word before that. **Still open:** while their clause is pending, the page's card says that its words are gone, since the list gives it an empty range.
+**Fix.** An export extends such a comment over the pending insertion that it was written on. One within a note or a text box lies on the word before that. While their clause is pending the list gives the comment an empty range, so the page looks for a pending insertion of theirs there, and then says that the words are proposed.
 
 **Cost.** The notes are read once more if a comment has no anchor in the body.
 
-**Test.** `TestTheirCommentGoesBackOnTheWordsThatItWasAbout`.
+**Test.** `TestTheirCommentGoesBackOnTheWordsThatItWasAbout`, and `web/browser/negotiation.test.ts`.
