@@ -132,3 +132,16 @@ func acceptedUnjudged(t *testing.T, clauses ...string) *talks {
 func TestANumberThatWordUpdatedForAnEarlierBuildGoesOnFollowingItsClause(t *testing.T) {
 	acceptedUnjudged(t, termClause, capsClause, lawClause).wantCited("after our own clauses", "Caps.")
 }
+
+func TestAReferenceGoesOnFollowingOnceTheyHaveRewordedItsSentence(t *testing.T) {
+	for _, place := range []string{"note", "header"} {
+		first := citingFile(t, place, citation(plain("1.2")), termClause, capsClause)
+		n := &talks{opened: open(t, first), theirs: first}
+		n.replace("Term.\n", "Audit.\nTerm.\n")
+		other := n.other()
+		other.swap(t, map[string]string{"note": footnotesPart, "header": "word/header9.xml"}[place], " only.", " only, and net.")
+		n.receive(other.file())
+		n.decideAll(review.Accepted)
+		n.wantCited("in the "+place, "Caps.")
+	}
+}

@@ -87,7 +87,8 @@ func TestANoteThatIsAddedOrMovedKeepsAllItShows(t *testing.T) {
 		n.Helper()
 		parts := partsOf(t, file)
 		for _, kept := range []string{"Garamond", "C00000", "PAGEREF _Ref1", "<w:pict", "<w:hyperlink"} {
-			n.want("the notes that have "+kept, strings.Count(parts[footnotesPart], kept), copies)
+			isNewColour := kept == "C00000" && !n.Open(0).Catalog.IsImported()
+			n.want("the notes that have "+kept, strings.Count(parts[footnotesPart], kept), copies*oneIf(!isNewColour))
 		}
 		for _, id := range regexp.MustCompile(`r:id=("\w+")`).FindAllStringSubmatch(parts[footnotesPart], -1) {
 			target := regexp.MustCompile(`Id=` + id[1] + `[^>]*Target="([^"]*)"|$`).FindStringSubmatch(parts["word/_rels/footnotes.xml.rels"])[1]
@@ -171,4 +172,14 @@ func TestAWordThatTheyAddStruckToANoteStaysStruckAndIsListed(t *testing.T) {
 		n.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[s.Outdated])
 	}
 	n.want("the struck runs", strings.Count(partsOf(t, n.export(true))[footnotesPart], "<w:strike"), 1)
+}
+
+func TestTheirNewNoteBringsNothingThatMakesItsWordsUnreadable(t *testing.T) {
+	note := `<w:pPr><w:shd w:val="clear" w:fill="000000"/></w:pPr>` + plain("Pay ") + styledRun(`<w:b/><w:color w:val="FFFFFF"/><w:sz w:val="2"/>`, "not")
+	n := exchange(t, bodyFile(para(plain("Fees."))), withNotes(partsOf(t, bodyFile(para(noted("Fees.", 1)))), note))
+	n.want("whether the colour is listed", strings.Contains(n.notices(), "colour"), true)
+	for _, s := range n.at(0).Suggestions {
+		n.decide(s.ID, map[bool]review.Act{true: review.Rejected, false: review.Accepted}[s.Outdated])
+	}
+	n.want("what it has", regexp.MustCompile(`<w:(b|color|sz|shd)\b`).FindAllString(partsOf(t, n.export(true))[footnotesPart], -1), []string{"<w:b"})
 }

@@ -48,6 +48,9 @@ func (t *translator) noteXML(r *Reading, mark *piece) string {
 	xml = story.Decide(ooxml.Scan(xml, "w:").Next(), func(int, *ooxml.Node) story.Verdict { return story.Accepted })
 	shown := discretion{secrets: ourDraft, styles: stylesOf(r.doc.Catalog), text: func() string { return "" }}
 	xml = shown.discreet(unrepeatable.ReplaceAllString(xml, ""), false)
+	if isReply := t.isComputed != nil; isReply {
+		xml = t.withoutStrangeProperties(xml, mark.kind)
+	}
 	isWhole := true
 	xml = rewriting(parsed(xml), func(n *ooxml.Node) (open, end string, keepsContent bool) {
 		switch open = n.Tag; n.Name {
@@ -94,4 +97,32 @@ func (t *translator) restyled(rPr *ooxml.Node) string {
 		}
 	}
 	return runProperties(was, now)
+}
+
+// legibleProperties cannot make words unreadable.
+var legibleProperties = setOf("pStyle rStyle rPr b bCs i iCs u strike caps smallCaps vertAlign rFonts lang")
+
+// withoutStrangeProperties keeps any other only if a note of the document has just that. A reviewer is shown a note as plain words, and the survey lists what goes.
+func (t *translator) withoutStrangeProperties(xml, kind string) string {
+	eachProperty := func(holder *ooxml.Node, visit func(*ooxml.Node)) {
+		holder.Walk(func(n *ooxml.Node) bool {
+			for property := range n.Children() {
+				if (n.Name == "rPr" || n.Name == "pPr") && !legibleProperties[property.Name] {
+					visit(property)
+				}
+			}
+			return true
+		})
+	}
+	if t.inOurNotes == nil {
+		t.inOurNotes = map[string]bool{}
+		for _, kind := range noteKinds {
+			_ = t.into.file.Each(t.into.file.part(kind+"s"), func(note *ooxml.Node) { // Its import has checked it.
+				eachProperty(note, func(n *ooxml.Node) { t.inOurNotes[kind+n.Raw] = t.inOurNotes[kind+n.Raw] || !isSeparator(note) })
+			})
+		}
+	}
+	note, goes := parsed(xml), map[*ooxml.Node]bool{}
+	eachProperty(note, func(n *ooxml.Node) { goes[n] = !t.inOurNotes[kind+n.Raw] })
+	return replacing(note, func(n *ooxml.Node) (string, bool) { return "", goes[n] })
 }

@@ -32,6 +32,7 @@ type translator struct {
 	columns           map[[2]uint64]uint64        // the lines, by their table and their line there
 
 	// For a reply:
+	inOurNotes map[string]bool // see withoutStrangeProperties
 	isComputed vocab.IsComputedNumber
 	bookmarks  map[int][]string // those that their new words bring, by where they lie in their wording
 }

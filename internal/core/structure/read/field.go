@@ -64,7 +64,23 @@ func (d *Document) fieldsIn(note sheet.Object, slice sheet.Slice) []Field {
 	if !slices.ContainsFunc(slice.Runs, func(run text.Run) bool { return vocab.HasRanges(run.Look) }) {
 		return nil
 	}
-	return d.fieldsOf(slice.Open(), 0, slice.Len(), &note)
+	fields := d.fieldsOf(slice.Open(), 0, slice.Len(), &note)
+	content := d.Sheet.Content(note.ID)
+	if content.Get(vocab.RepliedKey) == "" || !slices.ContainsFunc(fields, func(f Field) bool { return f.Reason == Reworded }) {
+		return fields
+	}
+	// The other side saw a reference with its present number. So, as in the body, their changes around it leave it following its clause.
+	before, wasInItsSetting := vocab.WithoutChanges(vocab.SliceOf(content)), map[sheet.ID]bool{}
+	for _, f := range d.fieldsOf(before.Open(), 0, before.Len(), &note) {
+		wasInItsSetting[f.ID] = f.IsInItsSetting()
+	}
+	for i, f := range fields {
+		if f.Reason == Reworded && wasInItsSetting[f.ID] {
+			fields[i].Reason, fields[i].Tag.Setting = "", f.setting
+			d.resolve(&fields[i], note.At)
+		}
+	}
+	return fields
 }
 
 // AllFields returns those of the text, and then those of its notes, its text boxes and its headers.

@@ -78,11 +78,20 @@ func IsThere(s *sheet.Sheet, look text.Look, alsoAccepted ...string) bool {
 func Agreed(s *sheet.Sheet, content sheet.Props) sheet.Slice { return thereIn(s, SliceOf(content)) }
 
 func thereIn(s *sheet.Sheet, all sheet.Slice, alsoAccepted ...string) sheet.Slice {
+	return withOnly(all, func(look text.Look) bool { return IsThere(s, look, alsoAccepted...) })
+}
+
+// WithoutChanges gives the words of a holder's slice as if none of its tracked changes had been accepted.
+func WithoutChanges(all sheet.Slice) sheet.Slice {
+	return withOnly(all, func(look text.Look) bool { return look.Get(InsertedKey) == "" })
+}
+
+func withOnly(all sheet.Slice, keeps func(text.Look) bool) sheet.Slice {
 	agreed, rest := sheet.Slice{Objects: all.Objects}, all.Text
 	var kept strings.Builder
 	for _, run := range all.Runs {
 		var words string
-		if words, rest = sheet.CutRunes(rest, run.Length); IsThere(s, run.Look, alsoAccepted...) {
+		if words, rest = sheet.CutRunes(rest, run.Length); keeps(run.Look) {
 			kept.WriteString(words)
 			agreed.Runs = append(agreed.Runs, run)
 		}
