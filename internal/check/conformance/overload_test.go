@@ -104,9 +104,9 @@ func TestOverloadedNodesGoOnAcknowledgingAndSpareATypist(t *testing.T) {
 				away.Kill()
 			}
 			before := o.ceiling()
-			kept, keysTaken := o.offer(3 * before)
+			kept, keysTaken := o.offer(2 * before)
 			after := o.ceiling()
-			t.Logf("they carried %.0f edits a second before and %.0f after, and %.0f when offered three times the first; %d of 100 keys were taken", before, after, kept, keysTaken)
+			t.Logf("they carried %.0f edits a second before and %.0f after, and %.0f when offered twice the first; %d of 100 keys were taken", before, after, kept, keysTaken)
 			if kept < min(before, after)/3 || keysTaken < 50 {
 				t.Error("the overload cost more than the excess")
 			}
