@@ -3,7 +3,7 @@
 **Fixed for a link whose round trip is a second or more.** Known from the project's own documents.
 
 ## Cause
-A relay was chosen only for a link that did not work at all. Nodes advertised whom they reached, and not how quickly.
+The third site relayed entries, but probes, fetches and requests kept to the slow link. A relay for those was chosen only for a link that did not work at all. Nodes advertised whom they reached, and not how quickly.
 
 ## Fix
 A link between sites that has lagged for a second goes by the third site, if neither of that one's links lags. Nodes advertise their lagging links under names that release 0.3 ignores. Copies of texts and history stay on the direct link.
