@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
+	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // Each site that gets a copy of a request logs it, and the merge takes those copies to have the same patches.
@@ -15,26 +16,42 @@ import (
 
 // ByOneBuild is for a method whose host works out an edit's patches. Call it as the method is declared.
 func (m Method[Q, A]) ByOneBuild(docOf func(Q) string) Method[Q, A] {
-	here := m.run
-	m.run = func(n *Runtime, ctx context.Context, question Q) (answer A, err error) {
-		doc := docOf(question)
-		shard := mesh.ShardOf(doc)
-		for due := time.Now().Add(rpc.Within); Ended(ctx) == nil && time.Now().Before(due); time.Sleep(wayCheck) {
-			first, absent, known := n.firstBuild(shard)
-			if known && first == nil {
-				return here(n, context.WithValue(ctx, absentKey{}, absent), question)
-			}
-			if answer, err = m.passTo(ctx, n, first, about(shard, doc), question); Interrupted(err) {
-				return answer, rpc.ErrUnreachable // Its successor is not at this site.
-			} else if !Left(err) {
-				return answer, err
-			}
-			n.dropSilentFrom(shard)
+	here := m
+	m.run = func(n *Runtime, ctx context.Context, question Q) (A, error) {
+		o, interrupted := here.atFirstBuild(ctx, n, docOf(question), question)
+		if interrupted {
+			o.err = n.AfterInterruption(&o.answer, o.err)
+		} else if o.twice && !o.isUnspoilt() {
+			o.err = rpc.ErrUnreachable
 		}
-		return answer, ErrNotHosted
+		return o.answer, o.err
 	}
 	methods[m.number].serve = m.serve
 	return m
+}
+
+// atFirstBuild goes on if that build's node stops, as each does in an upgrade. Interrupted says that one had logged the edit.
+func (m Method[Q, A]) atFirstBuild(ctx context.Context, n *Runtime, doc string, question Q) (o outcome[A], interrupted bool) {
+	shard := mesh.ShardOf(doc)
+	for due := time.Now().Add(rpc.Within); Ended(ctx) == nil && time.Now().Before(due); time.Sleep(wayCheck) {
+		first, absent, known := n.firstBuild(shard)
+		if known && first == nil {
+			o.answer, o.err = m.run(n, context.WithValue(ctx, absentKey{}, absent), question)
+			return o, interrupted
+		}
+		switch o.answer, o.err = m.passTo(ctx, n, first, about(shard, doc), question); {
+		case Left(o.err):
+		case Interrupted(o.err):
+			interrupted = true
+		case problem.Has(o.err, problem.Recovering):
+			o.twice = true
+		default:
+			return o, interrupted
+		}
+		n.dropSilentFrom(shard)
+	}
+	o.err = ErrNotHosted
+	return o, interrupted
 }
 
 // firstBuild gives the host of the member with the first build, or nil if that is this node's. Absent is the other sites whose builds may come before ours.

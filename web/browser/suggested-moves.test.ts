@@ -168,15 +168,27 @@ test("a pasted script is the figure that she pasted, and no other like it", asyn
   assert.deepEqual([await doc.text(), runs.filter(({ format }) => format.script).map(({ from }) => from)], ["In m2: 125 m2.\n", [4, 12]]);
 });
 
-test("undoing what she typed in a move leaves the move", async (t) => {
-  const doc = await Doc.of(text);
+for (const key of ["x", "Backspace"])
+  test(`undoing a key in a move leaves the move (${key})`, async (t) => {
+    const doc = await Doc.of(text);
+    const ada = await suggestIn(t, doc);
+    await ada.select("for ", "30 days");
+    await ada.press("Control+x", "Control+End", "Control+v");
+    await ada.select("for 30 days");
+    await ada.press(key, "Control+z", "Control+Home");
+    await ada.saved();
+    await doc.acceptAll();
+    assert.equal(await doc.text(), `${text.replace("30 days", "")}30 days`);
+  });
+
+test("a sentence with her own suggestion in it is copied with its scripts", async (t) => {
+  const doc = await Doc.of("The cap is 106 euros.\nEnd.", { op: "format", from: 13, to: 14, set: { script: "super" } });
   const ada = await suggestIn(t, doc);
-  await ada.select("for ", "30 days");
-  await ada.press("Control+x", "Control+End", "Control+v");
-  await ada.select("for 30 days");
-  await ada.type("nothing");
-  await ada.press("Control+z", "Control+Home");
+  await ada.select("The cap");
+  await ada.type(" now");
+  await ada.select("", "The cap now is 106 euros.");
+  await ada.press("Control+c", "Control+End", "Control+v", "Control+Home");
   await ada.saved();
   await doc.acceptAll();
-  assert.equal(await doc.text(), `${text.replace("30 days", "")}30 days`);
+  assert.deepEqual(await doc.formatted("script"), ["6", "6"]);
 });

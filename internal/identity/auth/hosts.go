@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"net"
 	"slices"
+	"strings"
 )
 
 // A browser that trusts an authority does so for the whole web, unless the authority's certificate lists its hosts.
@@ -54,7 +55,7 @@ func splitHosts(hosts []string) (names []string, addresses []net.IP) {
 		case ip != nil:
 			addresses = append(addresses, ip)
 		case host != "":
-			names = append(names, host)
+			names = append(names, strings.TrimSuffix(host, "."))
 		}
 	}
 	return names, addresses

@@ -19,7 +19,7 @@ func browserThatTrusts(a *Authority) *x509.CertPool {
 
 func TestTheAuthorityVouchesOnlyForItsOwnHosts(t *testing.T) {
 	a, own := must(NewAuthority()), t.TempDir()
-	must(0, a.Enrol(own, "a/1", "v1.firm.example", "192.0.2.1"))
+	must(0, a.Enrol(own, "a/1", "v1.firm.example.", "192.0.2.1"))
 	browser := browserThatTrusts(a)
 	if !passesFor(own, "v1.firm.example", browser) || !passesFor(own, "192.0.2.1", browser) {
 		t.Error("the node does not pass for itself")

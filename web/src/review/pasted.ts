@@ -23,23 +23,33 @@ export interface Pasted {
 export const hasOnlyFormatting = ({ text, runs = [], objects = [] }: Slice) =>
   !text.includes("\n") && objects.length === 0 && runs.every(({ look = {} }) => rangesOf(look).length === 0);
 
-/** It has no runs if the clip has no formatting. The person is told of its notes, pictures and tables, which cannot be suggested. */
-export function pastedOf({ text, characters = [], dropped, isForeign }: Clip): Pasted {
-  const runs: Run[] = [];
-  const lost = { ...dropped };
-  characters.forEach(({ look, mark, objects = [] }, i) => {
+/** Tells the person of the clip's notes, pictures and tables, which cannot be suggested. */
+export function pastedOf(clip: Clip): Pasted {
+  const lost = { ...clip.dropped };
+  for (const { mark, objects = [] } of clip.characters ?? []) {
     if (mark?.props.in) lost.table = 1;
     for (const { kind } of objects.filter(isShown)) lost[kind] = (lost[kind] ?? 0) + 1;
+  }
+  reportDropped(Object.entries(lost));
+  return looksOf(clip);
+}
+
+/** It has no runs if the clip has no formatting. */
+export function looksOf({ text, characters = [], isForeign }: Clip): Pasted {
+  const runs: Run[] = [];
+  characters.forEach(({ look }, i) => {
     if (text[i] === "\n") return;
     if (runs.at(-1)?.to === i && look === characters[i - 1].look) return void runs.at(-1)!.to++;
     const formatting = Object.keys(toProperties(look)).filter((key) => key !== "style" || !isForeign);
     runs.push({ from: i, to: i + 1, look: pick(look, formatting) });
   });
-  reportDropped(Object.entries(lost));
   return { words: text, runs: runs.some(({ look }) => Object.keys(look).length > 0) ? runs : [] };
 }
 
 const shifted = (runs: Run[], by: number) => runs.map(({ from, to, look }) => ({ from: from + by, to: to + by, look }));
+
+export const joined = (all: Pasted[]) =>
+  all.reduce((first, next) => ({ words: first.words + next.words, runs: [...first.runs, ...shifted(next.runs, first.words.length)] }));
 
 /** Follows a change within the new words `was`. If it is a paste, it brings `added`. */
 export function retyped(all: Pasted[] = [], was: string, { from, to, insert }: Change, added: Run[] = []): Pasted[] {

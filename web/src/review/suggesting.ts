@@ -9,7 +9,7 @@ import { mostSteps } from "../view/history";
 import { moveRange, type Range, touches } from "../view/positions";
 import type { Intent } from "../view/text-view";
 import type { Outbox, Outgoing } from "./outbox";
-import { hasOnlyFormatting, type Pasted, pastedOf, retyped } from "./pasted";
+import { hasOnlyFormatting, joined, looksOf, type Pasted, pastedOf, retyped } from "./pasted";
 import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
@@ -44,6 +44,8 @@ interface Proposal extends Own {
   replaced: Change[];
   /** If it is a move, the words that went on the clipboard. */
   cutWords?: string;
+  /** Its changes, just after that paste. */
+  bareMove?: Change[];
 }
 
 export interface SuggestingHost {
@@ -68,6 +70,8 @@ export class Suggesting {
   private undone: Proposal[] = [];
   /** What was last cut, with the words that went on the clipboard. */
   private cut?: { proposal: Proposal; words: string };
+  /** What was last copied with the person's own suggested words in it. A move brings the looks of the other words by itself. */
+  private copied?: { asCopy: Pasted; asMove: Pasted };
   /** The person's suggestion whose new words the cursor is just after. */
   private beforeCursor?: Change;
   private timer?: ReturnType<typeof setTimeout>;
@@ -203,7 +207,8 @@ export class Suggesting {
     } else if (!backspace || !this.takeBack("character")) {
       const move = this.beginMove(change);
       const proposal = move ?? this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
-      const added = !move && intent.clips?.[0] ? pastedOf(intent.clips[0]).runs : [];
+      const brought = move ? this.copied?.asMove : intent.clips?.[0] ? pastedOf(intent.clips[0]) : this.copied?.asCopy;
+      const added = brought?.words === change.insert ? brought.runs : [];
       const isTypedOver = (own: Own) =>
         own !== proposal && own.changes.every((other) => covers(change, other) && change.from <= other.from && other.to <= change.to);
       if (from < to) for (const { id } of this.allOwn.filter(isTypedOver)) this.withdraw(id);
@@ -241,7 +246,24 @@ export class Suggesting {
 
   private asDrawn(range: Range): string | undefined {
     const parts = partsBetween(range, this.changesIn(range));
-    return parts.length > 1 ? parts.map(({ from, to, insert }) => this.editor.view.text.slice(from, to) + insert).join("") : undefined;
+    if (parts.length === 1) return undefined;
+    const { text, layout } = this.editor.view;
+    const pasted = this.allOwn
+      .filter(({ changes }) => changes.some((change) => covers(range, change)))
+      .flatMap((own) => this.pastedIn(own));
+    const drawn = (hasAgreedLooks: boolean) =>
+      joined(
+        parts.flatMap((part) => [
+          looksOf({ text: text.slice(part.from, part.to), characters: hasAgreedLooks ? layout.charactersIn?.(part) : undefined }),
+          pasted.find(({ words }) => words === part.insert) ?? { words: part.insert, runs: [] },
+        ]),
+      );
+    this.copied = { asCopy: drawn(true), asMove: drawn(false) };
+    return this.copied.asCopy.words;
+  }
+
+  private pastedIn(own: Own): Pasted[] {
+    return (this.made.find(({ id }) => id === own.id) ?? own).pasted ?? [];
   }
 
   /** The person's suggestions within the words have gone on the clipboard with those, so the cut takes their place. */
@@ -258,6 +280,7 @@ export class Suggesting {
     const proposal = this.resume(taken[0]) ?? this.begin([cut]);
     for (const { id } of taken.slice(1)) this.withdraw(id);
     proposal.moved = parts.map(({ from, to }) => ({ from, to, insert: text.slice(from, to) }));
+    proposal.pasted = taken.flatMap((own) => this.pastedIn(own));
     proposal.replaced = taken.flatMap(({ changes }) => changes);
     proposal.earlier = [];
     this.cut = { proposal, words };
@@ -277,6 +300,7 @@ export class Suggesting {
       replaced,
       earlier: [],
       cutWords: words,
+      bareMove: [paste, ...changes],
     });
   }
 
@@ -329,11 +353,11 @@ export class Suggesting {
     this.withdrawn.add(own.id);
     const proposal = this.begin(own.changes, own.id);
     proposal.earlier = [own.changes[0], ...(this.sent.find(({ id }) => id === own.id)?.earlier ?? [])];
-    const { moved, replaced, cutWords, pasted } = [...this.made, ...this.sent].find(({ id }) => id === own.id) ?? {
+    const { moved, replaced, cutWords, bareMove, pasted } = [...this.made, ...this.sent].find(({ id }) => id === own.id) ?? {
       ...proposal,
       pasted: own.pasted,
     };
-    return Object.assign(proposal, { moved, replaced, cutWords, pasted });
+    return Object.assign(proposal, { moved, replaced, cutWords, bareMove, pasted });
   }
 
   private begin(changes: Change[], withdraws?: string): Proposal {
@@ -377,17 +401,17 @@ export class Suggesting {
     else this.withdraw(latest.id);
     if (shorter && (latest.replaced.length > 0 || latest.cutWords)) this.withdraw(shorter);
     else if (shorter) this.withdrawn.delete(shorter);
-    const { moved, replaced, cutWords, disturbed } = latest;
-    const isMove = cutWords && !disturbed && moved.length > 0;
-    if (isMove && latest.changes.map(({ insert }) => insert).join("") !== cutWords) {
-      this.word(Object.assign(this.begin(bareMove(latest)), { moved, replaced, cutWords }));
+    const { moved, replaced, cutWords, bareMove, disturbed } = latest;
+    const isMove = cutWords && bareMove && !disturbed;
+    if (isMove && !latest.changes.every((change) => bareMove.some((bare) => isSame(bare, change)))) {
+      this.word(Object.assign(this.begin(bareMove), { moved, replaced, cutWords, bareMove, pasted: latest.pasted }));
     } else if (isMove) {
       this.cut = {
-        proposal: Object.assign(this.begin(bareMove(latest).filter(({ insert }) => insert === "")), { moved, replaced }),
+        proposal: Object.assign(this.begin(bareMove.filter(({ insert }) => insert === "")), { moved, replaced, pasted: latest.pasted }),
         words: cutWords,
       };
       this.word(this.cut.proposal);
-    } else for (const change of disturbed ? [] : replaced) this.word(this.begin([change]));
+    } else for (const change of disturbed ? [] : replaced) this.word(Object.assign(this.begin([change]), { pasted: latest.pasted }));
     this.close();
     this.undone.push(latest);
     this.host.redraw();
@@ -396,15 +420,14 @@ export class Suggesting {
   private redo(): void {
     const latest = this.undone.pop();
     if (!latest) return;
-    const { changes, moved, replaced, cutWords, pasted, disturbed } = latest;
+    const { changes, moved, replaced, cutWords, bareMove, pasted, disturbed } = latest;
     if (disturbed) return tell("That suggestion was not made again, because its words have been changed since.");
-    const isSame = (a: Change, b: Change) => a.from === b.from && a.to === b.to && a.insert === b.insert;
     const [first, ...others] = this.allOwn.filter(
       (own) =>
         own.id === latest.outgoing.withdraws ||
-        [...replaced, ...latest.earlier, ...(cutWords ? bareMove(latest) : [])].some((change) => isSame(change, own.changes[0])),
+        [...replaced, ...latest.earlier, ...(bareMove ?? [])].some((change) => isSame(change, own.changes[0])),
     );
-    this.word(Object.assign(this.resume(first) ?? this.begin(changes), { changes, moved, replaced, cutWords, pasted }));
+    this.word(Object.assign(this.resume(first) ?? this.begin(changes), { changes, moved, replaced, cutWords, bareMove, pasted }));
     this.close();
     for (const { id } of others) this.withdraw(id);
     this.host.redraw();
@@ -463,9 +486,7 @@ async function locate({ base, patches }: Edit, { client, doc, sync }: Session): 
 /** Typing can go on from a suggestion whose other changes only delete. */
 const canGrow = ({ changes }: Own) => changes.slice(1).every(({ insert }) => insert === "");
 
-/** A move without what has been typed in it. */
-const bareMove = ({ changes, moved, cutWords = "" }: Proposal): Change[] =>
-  changes.map((change) => ({ ...change, insert: moved.some((source) => covers(change, source)) ? "" : cutWords }));
+const isSame = (a: Change, b: Change) => a.from === b.from && a.to === b.to && a.insert === b.insert;
 
 const shifted = ({ from, to, insert }: Change, by: number): Change => ({ from: from + by, to: to + by, insert });
 
@@ -476,5 +497,6 @@ function moveProposal(proposal: Proposal, changes: readonly Change[]): void {
     proposal.disturbed ||= proposal.changes.some((suggested) => disturbs(change, suggested));
     proposal.changes = proposal.changes.map((suggested) => move(suggested, [change]));
   }
+  proposal.bareMove &&= proposal.bareMove.map((suggested) => move(suggested, changes));
   for (const key of ["earlier", "moved", "replaced"] as const) proposal[key] = proposal[key].map((suggested) => move(suggested, changes));
 }

@@ -2,7 +2,7 @@ import type { SliceParagraph } from "../client";
 import type { EditorContext, Placed } from "../editor/context";
 import { tell } from "../pages/frame";
 import type { Change } from "../sync/change";
-import { rangesOf } from "../sync/statement";
+import { type Character, rangesOf } from "../sync/statement";
 import type { FlatText, Line } from "../view/flat-text";
 import type { Move } from "../view/history";
 import type { Range } from "../view/positions";
@@ -112,6 +112,10 @@ export class Structured implements Layout {
     const last = this.looks.styles.word && this.editor.view.text.slice(length - 1, length) === "\n" ? length - 1 : length;
     const inside = changes.map((change) => ({ ...change, from: Math.min(change.from, last), to: Math.min(change.to, last) }));
     return inside.flatMap((change) => this.sparingUnknownCells(change)).flatMap((change) => sparingCells(change, this.excerpt));
+  }
+
+  charactersIn(range: Range): Character[] | undefined {
+    return this.excerpt.covers(range) ? this.excerpt.slice(range.from, range.to) : undefined;
   }
 
   prepare(move: Move, intent: Intent): () => void {

@@ -31,6 +31,8 @@ export interface Layout {
   widen?(range: Range): Range;
   /** Leaves out of the person's changes what must not be deleted, such as the end of a cell. */
   restrict?(changes: Change[]): Change[];
+  /** Gives nothing for a range that is far from the screen. */
+  charactersIn?(range: Range): Clip["characters"];
   /** Is told of the person's move before the text has it. Its result is called once the session has it too. */
   prepare?(move: Move, intent: Intent): () => void;
   /** Adds to the plain text of the ranges that are being copied: for each of `selectedRanges`, its parts. */
