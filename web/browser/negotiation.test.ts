@@ -168,7 +168,10 @@ test("a comment on their new clause says that its words are proposed, until that
   await Promise.all([ada.page.waitForEvent("download"), press("Record and download")]);
   const clause = `<w:commentRangeStart w:id="1"/>${run("Audit.")}<w:commentRangeEnd w:id="1"/><w:r><w:commentReference w:id="1"/></w:r>`;
   const document = `<w:body><w:p>${clause}</w:p><w:p>${run("Term.")}</w:p></w:body>`;
-  await ada.drop("Reply.docx", wordFile({ document, comments: `<w:comment w:id="1" ${by}><w:p>${run("We need this.")}</w:p></w:comment>` }));
+  await ada.drop(
+    "Reply.docx",
+    wordFile({ document, comments: `<w:comment w:id="1" ${by}><w:p>${run("We need this.")}</w:p></w:comment>` }),
+  );
   await press("It answers turn 1");
   await ada.page.waitForSelector(".card >> text=On words that they propose: “Audit.”");
   await ada.page.locator(".of-suggestions").getByRole("button", { name: "Reject", exact: true }).click();

@@ -35,7 +35,14 @@ func (t *tally) add(what string, n int) {
 
 func TestRandomDealsBreakNoLaw(t *testing.T) {
 	counted := &tally{counts: map[string]int{}}
-	t.Cleanup(func() { t.Log(counted.counts) })
+	t.Cleanup(func() {
+		t.Log(counted.counts)
+		for _, kind := range []string{ordinaryDeal, wildDeal, tableDeal} {
+			if refused, turns := counted.counts[kind+" turns refused"], counted.counts[kind+" turns"]; refused > 1+turns/20 {
+				t.Errorf("%d of %d %s turns were refused", refused, turns, kind)
+			}
+		}
+	})
 	for seed := *firstDeal; seed < *firstDeal+*deals; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -49,7 +56,7 @@ func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
 		"a note lies among their changes":             {281, 380, 529, 718, 1116, 1954},
 		"their changes are recorded again":            {92, 263, 268, 936, 1002, 1635, 1781},
 		"our note parts a change of formatting":       {1624},
-		"our reference replaces their words":          {787, 1081},
+		"our reference replaces their words":          {787, 1081, 100278},
 		"they delete all the words of our note":       {2241},
 		"hidden words end the text":                   {598},
 		"a decision leaves words behind the last end": {5617},

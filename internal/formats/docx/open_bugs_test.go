@@ -46,3 +46,11 @@ func TestBugAMoveDropsFormattingThatItHadNotSeen(t *testing.T) {
 	at, _ := n.find("Fees")
 	n.want("whether it is bold, or listed", n.Open(0).Sheet.LookAt(at).Get("bold") != "" || len(n.listed()) > 0, true)
 }
+
+func TestBugTheirNewRowKeepsAColumnThatWeHaveDeleted(t *testing.T) {
+	known.Bug(t, "deals-7", "whether it is outdated: got false")
+	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten‖Tax|two‖Duty|six"))
+	at, _ := n.find("Rent")
+	n.operate(operation.Operation{Op: "delete_column", At: at})
+	n.want("whether it is outdated", n.at(0).Suggestions[0].Outdated, true)
+}

@@ -142,12 +142,17 @@ func (p piece) beginsField() bool {
 	return p.kind == vocab.FieldStart || p.item[vocab.OpensKey] != "" && p.kind != vocab.Bookmark && !continuesRange(p.kind)
 }
 
-// isOutsideFields is true of the next hunk's old words, unless they lay in a field and have new words, before which they are to stand.
+// isOutsideFields is true of the next hunk's old words, unless they all lay in a field and have new words, before which they are to stand.
 // Within a field of ours they would be its result once that was rejected.
 func (t *tracker) isOutsideFields() bool { return len(t.hunks) > 0 && !t.replacesResult(t.hunks[0]) }
 
 func (t *tracker) replacesResult(h collate.Hunk) bool {
-	return h.New.Len() > 0 && (h.Old.Len() == 0 || t.theirWording.atomAt(h.Old.From).field != "")
+	for a := range t.theirWording.within(h.Old) {
+		if a.field == "" {
+			return false
+		}
+	}
+	return h.New.Len() > 0
 }
 
 func (t *tracker) endLine(l line) {
