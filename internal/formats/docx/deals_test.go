@@ -56,6 +56,7 @@ func TestTheDealsThatOnceBrokeALawKeepThemAll(t *testing.T) {
 		"a note lies among their changes":             {281, 380, 529, 718, 1116, 1954},
 		"their changes are recorded again":            {92, 263, 268, 936, 1002, 1635, 1781},
 		"our note parts a change of formatting":       {1624},
+		"they accept a change that reads as the text": {101941},
 		"our reference replaces their words":          {787, 1081, 100278},
 		"they delete all the words of our note":       {2241},
 		"hidden words end the text":                   {598},

@@ -39,7 +39,9 @@ func (r *receiver) suggestWords() error {
 				c.revised[h] = by
 			}
 		}
-		c.isAsItWas = len(c.revised) == 0 && r.hasSameResult(c, proposed) && r.hasSameCells(c, proposed) && !r.gainsBookmark(c, landmarks)
+		replacesEnd := func(h collate.Hunk) bool { return strings.Contains(h.Old.Of(r.agreed.Words), "\n") }
+		isWithdrawn := len(c.wanted) == 0 && slices.ContainsFunc(c.pending, replacesEnd) // It reads as the text does, and would outdate their changes of formatting.
+		c.isAsItWas = !isWithdrawn && len(c.revised) == 0 && r.hasSameResult(c, proposed) && r.hasSameCells(c, proposed) && !r.gainsBookmark(c, landmarks)
 	}
 	clusters = r.joinAroundEnds(clusters, proposed, landmarks)
 	r.keepUntouched(clusters)

@@ -2,8 +2,8 @@ package word
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"strings"
 	"unicode/utf8"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
@@ -11,7 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
-	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/redline"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -50,14 +49,20 @@ func (o *Ops) planCounter(ctx context.Context, c Counter, edit *docs.Edit) error
 		} else if review.FrozenTextOf(r.Text, r.Text.Version()).Find(c.Suggestion, review.Everywhere) == nil {
 			return service.ErrClosed
 		}
-		return o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
+		var refusal error
+		err = o.work.WithStructure(ctx, heavy.SheetBytes(r, v), func() []memory.Piece {
 			p := s.Plan(v.Sheet(), r.KeyOf((*replica.Edit)(edit)))
-			rewrite.Apply(p, sparingLooks(p.Sheet, patch))
+			var patches []text.Patch
+			if patches, refusal = sparingScripts(p.Sheet, patch); refusal != nil {
+				return nil
+			}
+			rewrite.Apply(p, patches)
 			body := text.Edit{Unpins: reviewed.Close([]*review.Suggestion{s})}
 			v.Emit(p, text.Editing, &body)
 			edit.SetPlanned(&body)
 			return heavy.BodyPieces(&body)
 		})
+		return cmp.Or(err, refusal)
 	})
 	return err
 }
@@ -87,39 +92,28 @@ func (c Counter) patchOn(s *review.Suggestion) (text.Patch, error) {
 	return text.Patch{At: change.At + at, Delete: length, Insert: redline.KeepForms(found, c.Old, c.New, keepFormsSteps)}, nil
 }
 
-// sparingLooks narrows a patch to the characters that differ, if its old words do not all look alike. Otherwise 10⁸ would become 108.
-func sparingLooks(s *sheet.Sheet, whole text.Patch) (patches []text.Patch) {
-	looks := map[text.Look]bool{}
-	for span := range s.Spans(whole.At, whole.At+whole.Delete) {
-		looks[vocab.Formatting(span.Look)] = true
+// sparingScripts narrows a patch to the words that differ, if some of its old characters are raised or lowered.
+// It refuses to replace a word that is partly so, since plain words cannot say whether 108 for 10⁷ means 10⁸.
+func sparingScripts(s *sheet.Sheet, whole text.Patch) (patches []text.Patch, _ error) {
+	isMixed := func(p text.Patch) bool {
+		scripts := map[string]bool{}
+		for span := range s.Spans(p.At, p.At+p.Delete) {
+			scripts[cmp.Or(span.Look.Get("script"), "none")] = true
+		}
+		return len(scripts) > 1
 	}
-	if len(looks) < 2 {
-		return []text.Patch{whole}
+	if !isMixed(whole) {
+		return []text.Patch{whole}, nil
 	}
 	for _, c := range redline.CompareInSteps(s.Text(whole.At, whole.At+whole.Delete), whole.Insert, keepFormsSteps) {
-		at, old, new := whole.At+c.At, strings.SplitAfter(c.Deleted, " "), strings.SplitAfter(c.Inserted, " ")
-		for i, last := 0, min(len(old), len(new))-1; i <= last; i++ {
-			if i == last {
-				old[i], new[i] = strings.Join(old[i:], ""), strings.Join(new[i:], "")
-			}
-			if old[i] != new[i] {
-				patches = append(patches, narrowed(at, []rune(old[i]), []rune(new[i])))
-			}
-			at += utf8.RuneCountInString(old[i])
+		patch := text.Patch{At: whole.At + c.At, Delete: utf8.RuneCountInString(c.Deleted), Insert: c.Inserted}
+		if isMixed(patch) || patch.Delete == 0 && cmp.Or(s.LookAt(max(whole.At, patch.At-1)).Get("script"), "none") != "none" {
+			return nil, problem.New(problem.OutOfRange, "their words have raised or lowered characters, and plain words cannot say which of ours are: "+
+				"accept their change and edit the text, or give just those characters as old")
 		}
+		patches = append(patches, patch)
 	}
-	return patches
-}
-
-// narrowed leaves a character of each wording, so that the new ones have one to look like.
-func narrowed(at int, old, new []rune) text.Patch {
-	for len(old) > 1 && len(new) > 1 && old[len(old)-1] == new[len(new)-1] {
-		old, new = old[:len(old)-1], new[:len(new)-1]
-	}
-	for len(old) > 1 && len(new) > 1 && old[0] == new[0] {
-		at, old, new = at+1, old[1:], new[1:]
-	}
-	return text.Patch{At: at, Delete: len(old), Insert: string(new)}
+	return patches, nil
 }
 
 // keepFormsSteps bounds the comparison of a counter-proposal's old and new words, to some tens of milliseconds.

@@ -8,13 +8,24 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-func TestACounterKeepsTheLooksOfWhatItDoesNotChange(t *testing.T) {
-	for counter, raised := range map[string]string{"108 euros": "8", "1012 pounds": "12", "207 euros": "7", "about 107 euros": "7", "107 euros": "7"} {
+func TestACounterKeepsWhatIsRaisedOrIsRefused(t *testing.T) {
+	const refused = ""
+	for counter, raised := range map[string]string{
+		"107 pounds": "7", "about 107 euros": "7", "107 euros": "7",
+		"108 euros": refused, "100 euros": refused, "10 million euros": refused, "about 108": refused,
+	} {
 		p := sheet.NewPlan(sheet.Empty(), "counter", 1)
 		p.Append(sheet.Words("10", ""))
 		p.Append(sheet.Words("7", text.Look("").With("script", "super")))
 		p.Append(sheet.Words(" euros", ""))
-		rewrite.Apply(p, sparingLooks(p.Sheet, text.Patch{Delete: p.Len(), Insert: counter}))
+		patches, err := sparingScripts(p.Sheet, text.Patch{Delete: p.Len(), Insert: counter})
+		if (err != nil) != (raised == refused) {
+			t.Errorf("%q gives the error %v", counter, err)
+		}
+		if err != nil {
+			continue
+		}
+		rewrite.Apply(p, patches)
 		got := ""
 		for span := range p.Spans(0, p.Len()) {
 			if span.Look.Get("script") != "" {
