@@ -53,3 +53,15 @@ func TestARevertBringsBackAWordThatWasThereTwice(t *testing.T) {
 		t.Errorf("the revert leaves %q", after)
 	}
 }
+
+func TestARevertLeavesRetypedWordsBesideALaterDeletion(t *testing.T) {
+	const first = "Pay now or we surely sue."
+	r := newRig(t, 0)
+	r.write("ann", r.text.Version(), text.Patch{Insert: first})
+	r.write("bot", r.text.Version(), text.Patch{At: 3, Delete: len(" now")})
+	r.write("ann", r.text.Version(), text.Patch{At: 4, Insert: "now "})
+	r.write("bot", r.text.Version(), text.Patch{At: 14, Delete: len("surely ")})
+	if got := r.undone("bot", 0); got != first {
+		t.Errorf("the revert leaves %q", got)
+	}
+}

@@ -46,7 +46,8 @@ func (t *Trail) spareRetyped(s *Sheet) {
 func isRetyped(s *Sheet, words string, at int, all []*stretch, first, step int) bool {
 	was, is, missing := words, "", utf8.RuneCountInString(words)
 	for i := first; 0 <= i && i < len(all) && all[i].kind == foreign && missing > 0; i += step {
-		if !all[i].isFlank {
+		isOld := all[i].isFlank && all[i].change <= all[first-step].change // A later deletion makes flanks of newer words too.
+		if !isOld {
 			missing -= all[i].length
 		}
 		next := at + step*all[i].length
@@ -54,7 +55,7 @@ func isRetyped(s *Sheet, words string, at int, all []*stretch, first, step int) 
 			return false
 		}
 		passed, old := s.Text(min(at, next), max(at, next)), ""
-		if all[i].isFlank {
+		if isOld {
 			old = passed
 		}
 		if at = next; step > 0 {

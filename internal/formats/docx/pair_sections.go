@@ -37,6 +37,9 @@ func pairSections(ours, theirs []shownHeader) (pairs [][2]int) {
 			partners[pair[0]] = pair[1]
 		}
 	}
+	if !slices.IsSorted(slices.DeleteFunc(slices.Clone(partners), func(partner int) bool { return partner < 0 })) {
+		partners = slices.Repeat([]int{-1}, len(partners)) // Their words can change places here, but the breaks cannot.
+	}
 	owners, next := map[int]int{}, 0
 	for i, partner := range partners {
 		owners[partner] = i
@@ -44,6 +47,8 @@ func pairSections(ours, theirs []shownHeader) (pairs [][2]int) {
 	for i, partner := range partners {
 		if _, isTaken := owners[next]; partner < 0 && !isTaken && next < len(theirs)/perSection {
 			partner, owners[next] = next, i
+		} else if partner < 0 && next == len(theirs)/perSection { // Our last section never goes, and their last words may come to lie in it.
+			partner = next - 1
 		}
 		if partner >= 0 {
 			pairs, next = append(pairs, [2]int{i, partner}), partner+1

@@ -183,3 +183,12 @@ func TestTheirNewNoteBringsNothingThatMakesItsWordsUnreadable(t *testing.T) {
 	}
 	n.want("what it has", regexp.MustCompile(`<w:(b|color|sz|shd)\b`).FindAllString(partsOf(t, n.export(true))[footnotesPart], -1), []string{"<w:b"})
 }
+
+func TestTheTermsKeepTheirFooterWhenTheLastSectionGoesOrMoves(t *testing.T) {
+	for theirs, wanted := range map[string][][2]int{"cover terms": {{0, 0}, {1, 1}, {2, 1}}, "cover forecast terms": {{0, 0}, {1, 1}, {2, 2}}} {
+		n := exchange(t, fileOfSections(t, "cover", "terms", "forecast"), fileOfSections(t, strings.Fields(theirs)...))
+		sent, _ := n.read(n.sent)
+		returned, _ := n.read(n.theirs)
+		n.want("the pairs with "+theirs, pairSections(sent.headers, returned.headers), wanted)
+	}
+}
