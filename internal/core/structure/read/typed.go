@@ -134,8 +134,8 @@ func RecordNewCitations(p *sheet.Plan) {
 	}
 }
 
-// RecordTypedCitations does so for those that a plan's patches make. Only a new one has it count the paragraphs.
-func RecordTypedCitations(p *sheet.Plan) {
+// RecordTypedCitations does so for those that a plan's patches make, and reports whether any is new. Only a new one has it count the paragraphs.
+func RecordTypedCitations(p *sheet.Plan) bool {
 	var c *citing
 	for _, cited := range typedBy(p) {
 		if p.Value(importedKey(cited)) != "" || witnessOf(p.Sheet, cited) != "" {
@@ -149,6 +149,7 @@ func RecordTypedCitations(p *sheet.Plan) {
 			c.record(p, importedKey(cited), cited)
 		}
 	}
+	return c != nil
 }
 
 // typedBy gives the typed references without a caption that the words around each patch have gained.

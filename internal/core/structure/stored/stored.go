@@ -180,11 +180,13 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 
 // Emit gives an edit the patches, the values and the Before of a plan on this version. Its pins and unpins follow the edit's own.
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
-	if v.old == nil && !v.IsPlain() && strength == text.Editing {
-		read.RecordTypedCitations(p)
-	}
 	noteStructure(p)
 	v.EmitPlain(p, strength, e)
+	// This comes last, so that no revert takes back a record which all that read alike share.
+	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p) {
+		e.Values = p.Emit(strength).Values
+		vocab.SpareComments(p.Sheet, e.Values)
+	}
 }
 
 // EmitPlain is Emit for a plan that only the rule for plain edits has changed. That gives plain text no structure.
