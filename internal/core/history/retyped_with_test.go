@@ -3,12 +3,10 @@ package history
 import (
 	"testing"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
-func TestBugARevertDoublesWordsThatWereRetypedWithTheirNeighbours(t *testing.T) {
-	known.Bug(t, "K14", "undoing gives")
+func TestARevertLeavesWordsThatWereRetypedWithTheirNeighbours(t *testing.T) {
 	for was, edits := range map[string][2]text.Patch{
 		"It is unpaid.": {{At: 6, Delete: 2}, {At: 6, Delete: 4, Insert: "unpaid"}},
 		"甲方不支付。":        {{At: 2, Delete: 1}, {Delete: 2, Insert: "甲方不"}},

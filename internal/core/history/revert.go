@@ -232,6 +232,12 @@ func (f *follower) visit(s span, trace []byte) (err error) {
 		HasWritten: func(inserted string) bool {
 			return hasEntry() && slices.ContainsFunc(words.entry(entry).Patches, func(p Patch) bool { return p.Inserted == inserted })
 		},
+		HasAdded: func(added string, at int) bool {
+			return hasEntry() && slices.ContainsFunc(words.entry(entry).Patches, func(p Patch) bool {
+				before, after := sheet.CutRunes(p.Deleted, at)
+				return p.Inserted == before+added+after
+			})
+		},
 		HasMissed: func(e *sheet.Deed) bool {
 			if baseOf != entry && hasEntry() {
 				base, baseOf = words.undoable(entry).base, entry

@@ -50,22 +50,28 @@ func (t *Trail) passPutBack(c Change, author string, since int64) {
 	t.tree = concat(left, right)
 }
 
-// isPutBackBy reports whether somebody else's change writes just the words that own edits deleted at its place.
-func (t *Trail) isPutBackBy(c Change, hasWritten func(words string) bool) bool {
-	if c.Inserted == 0 || hasWritten == nil {
+// isPutBackBy reports whether somebody else's change writes just the words that own edits deleted at its place, alone or with the neighbours that it replaces.
+func (t *Trail) isPutBackBy(c Change, other Other) bool {
+	if c.Inserted == 0 || other.HasWritten == nil {
 		return false
 	}
 	left, rest := t.cut(t.tree, c.At, text.Right)
 	place, right := t.cut(rest, c.Deleted, text.Left)
 	var words []string
-	length := 0
+	length, ahead := 0, 0
 	for s := range place.all() {
+		if length == 0 {
+			ahead += s.width()
+		}
 		if s.kind == gone && !s.isOverruled() && (c.Deleted > 0 || !s.isWrittenAnew()) {
 			words, length = append(words, s.words), length+s.length
 		}
 	}
 	t.tree = concat(concat(left, place), right)
-	return length == c.Inserted && hasWritten(strings.Join(words, ""))
+	if length > 0 && c.Deleted > 0 && length+c.Deleted == c.Inserted && other.HasAdded != nil {
+		return other.HasAdded(strings.Join(words, ""), ahead)
+	}
+	return length == c.Inserted && other.HasWritten(strings.Join(words, ""))
 }
 
 // SpareWhatIsBack is for the end of a trail, whose text a sheet has. It leaves alone each place where others have written since,

@@ -76,8 +76,9 @@ func (d *Deed) author() string {
 // Other answers questions about somebody else's edit. Any function may be nil.
 type Other struct {
 	Author     func() string
-	HasWritten func(words string) bool // just those, in one patch
-	HasMissed  func(*Deed) bool        // Its base lacks that edit.
+	HasWritten func(words string) bool         // just those, in one patch
+	HasAdded   func(words string, at int) bool // A patch writes again all that it deletes, with just those at an offset.
+	HasMissed  func(*Deed) bool                // Its base lacks that edit.
 }
 
 // NewTrail returns one that has followed nothing.
@@ -100,7 +101,7 @@ func (t *Trail) PassKnowing(changes []Change, other Other) {
 		if c.By == nil && t.tree.resize(c.At, c.At+c.Deleted, c.Inserted-c.Deleted) {
 			continue
 		}
-		if t.isPutBackBy(c, other.HasWritten) {
+		if t.isPutBackBy(c, other) {
 			t.passPutBack(c, "", anyTime)
 			continue
 		}

@@ -11,5 +11,5 @@
 | L5: revert-dropped-1 | One remainder is [revert-restored-1](../revert-restored-1.md). The other, typing between old words and their footnote, was never a known issue and was not tried again. |
 
 Of the cases that the switch to sheets dropped (W9), these are back: 5,000 seeds of `TestNewValuesStayInTheirCells`, two rows that become clauses, five reworded clauses, the old storm of tables, and five reverts.
-The rows and clauses are judged by their results, since the comparison whose patches they asserted is gone. Two of the reverts fail, and are marked as what is left of [K14](K14.md).
+The rows and clauses are judged by their results, since the comparison whose patches they asserted is gone. Two of the reverts failed, and were mended with [K14](K14.md).
 The two tests of what a deletion reads have no successor yet, and "right, or listed" still accepts any item of the kind.
