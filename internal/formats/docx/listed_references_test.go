@@ -95,7 +95,10 @@ func priceClause(price string) string {
 
 func TestARepeatIsListedOnceItsWordsHaveChangedOrGrown(t *testing.T) {
 	eachPlace(t, func(t *testing.T, place string) {
-		for _, c := range [][3]string{{"is ", "is 1,", "1,100 or 200"}, {" net", ",000 net", "100 or 200,000"}, {"or 200 net", "to 200 net", "100 to 200"}} {
+		for _, c := range [][3]string{
+			{"is ", "is -", "-100 or 200"}, {"is ", "is −", "−100 or 200"}, {"is ", "is .", ".100 or 200"}, {"is ", "is 1\u00a0", "1\u00a0100 or 200"}, {" net", "% net", "100 or 200%"},
+			{"is ", "is 1,", "1,100 or 200"}, {" net", ",000 net", "100 or 200,000"}, {"or 200 net", "to 200 net", "100 to 200"},
+		} {
 			o := open(t, citingFile(t, place, plain("Pay ")+field("REF _Ref1", plain("100 or 200")), priceClause("100 or 200")))
 			o.replace("The price", "Our price")
 			o.want("the items after a change beside them", len(o.toCheck()), 0)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/sheet"
@@ -93,6 +94,9 @@ type receiver struct {
 // Receive makes a suggestion of each difference between what was sent and their wording, and a comment of each of theirs that is new.
 // The document is the text's, and the plan is on that. It gets no words.
 func Receive(ctx context.Context, doc Document, reviewed review.Text, plan *sheet.Plan, reply Reply) (Received, error) {
+	if reply.Previous != nil {
+		reply.Previous = sync.OnceValues(reply.Previous)
+	}
 	r, err := compareReply(ctx, doc, reviewed, plan, reply)
 	if err == nil {
 		err = r.dropRepeats()

@@ -215,16 +215,27 @@ func (r *receiver) newRemark(theirs review.Remark, follows int) review.Remark {
 	}
 }
 
-// goOn takes a thread's state from their file if they have changed that, or have answered in it. An editor that knows no such state reopens nothing.
+// goOn takes a thread's state from their file if they have changed that, or have answered and left it open. An editor that knows no such state reopens nothing.
 func (r *receiver) goOn(k *knownThread, replies []review.Remark, isResolved bool) {
 	for i, reply := range replies {
 		r.Pins = append(r.Pins, review.ReplyPin(k.now.ID, r.newRemark(reply, len(k.now.Replies)+i)))
 	}
-	isMeant := len(replies) > 0 || isResolved != k.wasResolved && r.theirFile.part("commentsExtended") != ""
-	if isResolved != k.now.Resolved && isMeant {
+	hasChanged := isResolved != k.wasResolved && r.theirFile.part("commentsExtended") != ""
+	if isResolved != k.now.Resolved && (len(replies) > 0 && !isResolved || hasChanged && !r.hadState(k.now, isResolved)) {
 		thread, _ := r.reviewed.Thread(k.now.ID) // It is one of that text's.
 		r.Pins = append(r.Pins, thread.Pin(review.Resolution{Reopens: !isResolved}))
 	}
+}
+
+// hadState reports whether their last file for this turn gave a thread that already.
+func (r *receiver) hadState(thread *review.Comment, isResolved bool) bool {
+	if r.Previous == nil {
+		return false
+	}
+	previous, err := r.Previous()
+	return err == nil && slices.ContainsFunc(previous.comments, func(c *review.Comment) bool {
+		return c.Resolved == isResolved && sayingOf(c.Remark) == sayingOf(thread.Remark)
+	})
 }
 
 // begin records some remarks as a thread, where one of theirs lies.

@@ -192,3 +192,21 @@ func TestTheTermsKeepTheirFooterWhenTheLastSectionGoesOrMoves(t *testing.T) {
 		n.want("the pairs with "+theirs, pairSections(sent.headers, returned.headers), wanted)
 	}
 }
+
+func TestTheirFurtherFileDoesNotReopenAThreadAgain(t *testing.T) {
+	file := commentedFile(t, para(objectedTo(plain("Fees."))), "", 1)
+	n := &talks{opened: open(t, file), theirs: file}
+	n.Apply(0, text.Edit{Pins: []text.Pin{review.ResolvedPin(n.at(0).Comments[0].ID)}})
+	other := n.other()
+	other.swap(t, "word/commentsExtended.xml", `done="1`, `done="0`)
+	theirs := func() (*Reading, error) { return n.read(other.file()) }
+	d := n.Docs[0]
+	reply := Reply{Step: 3, TurnStep: 1, OurNames: []string{ourFirm}, Previous: theirs, Files: func() (*Reading, *Reading, error) {
+		sent, _ := n.read(n.sent)
+		returned, err := theirs()
+		return sent, returned, err
+	}}
+	received, err := Receive(t.Context(), n.at(0), review.TextOf(d, d.Version()), n.version(0, d.Version()).Plan("reply", n.nextKey()), reply)
+	n.want("the error", err, nil)
+	n.want("the pins", len(received.Pins), 0)
+}

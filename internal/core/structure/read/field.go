@@ -287,17 +287,23 @@ func (d *Document) compareRepeated(f *Field) {
 	}
 }
 
-// Adjoining gives some words with all that runs on from them without a space, and the letters and figures of that. So "1," before "100" counts, and a bracket does not.
+// Adjoining gives some words with all that runs on from them without a space, and the letters, figures and signs of that. So "1," or "-" before "100" counts, and a bracket does not.
 // Scripts that have no capitals are left out, since some have no spaces either.
 func (d *Document) Adjoining(from, to int) (whole, adjoining string) {
-	counts := func(r rune) bool { return unicode.IsNumber(r) || unicode.IsLower(r) || unicode.IsUpper(r) }
-	runsOn := func(r rune) bool { return counts(r) || !unicode.IsSpace(r) && !unicode.IsLetter(r) }
+	counts := func(r rune) bool {
+		return unicode.In(r, unicode.Number, unicode.Lower, unicode.Upper, unicode.Symbol, unicode.Dash) || r == '%'
+	}
+	runsOn := func(r rune) bool {
+		return counts(r) || strings.ContainsRune(noBreakSpaces, r) || !unicode.IsSpace(r) && !unicode.IsLetter(r)
+	}
 	isIdle := func(r rune) bool { return !counts(r) }
 	before, after := d.WordsBetween(max(0, from-vocab.LongestQuote), from), d.WordsBetween(to, min(d.Sheet.Len(), to+vocab.LongestQuote))
-	before = strings.TrimLeftFunc(before[len(strings.TrimRightFunc(before, runsOn)):], isIdle)
+	before = strings.TrimLeftFunc(before[len(strings.TrimRightFunc(before, runsOn)):], func(r rune) bool { return isIdle(r) && r != '.' && r != ',' })
 	after = strings.TrimRightFunc(after[:len(after)-len(strings.TrimLeftFunc(after, runsOn))], isIdle)
 	return before + d.WordsBetween(from, to) + after, before + after
 }
+
+const noBreakSpaces = "\u00a0\u2007\u202f"
 
 // WouldBeOverwritten reports whether it is a reference to a bookmark's words that has been given others, which that does not have.
 func (f *Field) WouldBeOverwritten() bool {
