@@ -183,3 +183,30 @@ func TestTheirNewNoteBringsNothingThatMakesItsWordsUnreadable(t *testing.T) {
 	}
 	n.want("what it has", regexp.MustCompile(`<w:(b|color|sz|shd)\b`).FindAllString(partsOf(t, n.export(true))[footnotesPart], -1), []string{"<w:b"})
 }
+
+func TestTheTermsKeepTheirFooterWhenTheLastSectionGoesOrMoves(t *testing.T) {
+	for theirs, wanted := range map[string][][2]int{"cover terms": {{0, 0}, {1, 1}, {2, 1}}, "cover forecast terms": {{0, 0}, {1, 1}, {2, 2}}} {
+		n := exchange(t, fileOfSections(t, "cover", "terms", "forecast"), fileOfSections(t, strings.Fields(theirs)...))
+		sent, _ := n.read(n.sent)
+		returned, _ := n.read(n.theirs)
+		n.want("the pairs with "+theirs, pairSections(sent.headers, returned.headers), wanted)
+	}
+}
+
+func TestTheirFurtherFileDoesNotReopenAThreadAgain(t *testing.T) {
+	file := commentedFile(t, para(objectedTo(plain("Fees."))), "", 1)
+	n := &talks{opened: open(t, file), theirs: file}
+	n.Apply(0, text.Edit{Pins: []text.Pin{review.ResolvedPin(n.at(0).Comments[0].ID)}})
+	other := n.other()
+	other.swap(t, "word/commentsExtended.xml", `done="1`, `done="0`)
+	theirs := func() (*Reading, error) { return n.read(other.file()) }
+	d := n.Docs[0]
+	reply := Reply{Step: 3, TurnStep: 1, OurNames: []string{ourFirm}, Previous: theirs, Files: func() (*Reading, *Reading, error) {
+		sent, _ := n.read(n.sent)
+		returned, err := theirs()
+		return sent, returned, err
+	}}
+	received, err := Receive(t.Context(), n.at(0), review.TextOf(d, d.Version()), n.version(0, d.Version()).Plan("reply", n.nextKey()), reply)
+	n.want("the error", err, nil)
+	n.want("the pins", len(received.Pins), 0)
+}
