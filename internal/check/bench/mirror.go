@@ -80,7 +80,7 @@ func (m *mirror) take(event client.Event, now time.Duration) {
 	if m.version != event.Version {
 		m.version, m.cameAt = event.Version, now
 	}
-	m.publish(now, event.Kind != client.Change)
+	m.publish(m.cameAt, event.Kind != client.Change)
 	if !m.stale { // Only now, or a site that has just returned would seem to vouch for its old views.
 		m.heard.Store(int64(now))
 	}
@@ -107,7 +107,7 @@ func (m *mirror) publish(now time.Duration, force bool) {
 	} else if last.version == m.version || now-last.at < newestEvery && !force {
 		return
 	}
-	v := &view{m.version, m.cameAt, m.text.length, m.text.clauses(len(last.clauses))}
+	v := &view{m.version, now, m.text.length, m.text.clauses(len(last.clauses))}
 	if len(v.clauses) == 0 {
 		return // This site does not have the first draft yet.
 	}
