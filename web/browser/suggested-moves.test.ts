@@ -174,7 +174,7 @@ for (const key of ["x", "Backspace"])
     const ada = await suggestIn(t, doc);
     await ada.select("for ", "30 days");
     await ada.press("Control+x", "Control+End", "Control+v");
-    await ada.select("for 30 days");
+    await ada.select(key === "x" ? "for 30 days" : "liable for ");
     await ada.press(key, "Control+z", "Control+Home");
     await ada.saved();
     await doc.acceptAll();

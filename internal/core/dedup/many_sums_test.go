@@ -20,7 +20,7 @@ func TestBugADaysSpendIsAddedUpFromEverySpendersSum(t *testing.T) {
 		s.recent.Apply(r)
 	}
 	s.settle()
-	if n := checkSums(t, s.Ledger(0)); n > documents+agents {
+	if n := checkSums(t, s.Ledger(0, 0)); n > documents+agents {
 		t.Errorf("the day's total is read from %d sums", n)
 	}
 }

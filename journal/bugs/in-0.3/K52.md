@@ -18,3 +18,5 @@ A client needs the new `ca.pem` to reach a node at a new name or address.
 
 ## Tests
 `TestTheAuthorityVouchesOnlyForItsOwnHosts` and its neighbours, `TestACredentialInAURLIsInNoLog`.
+
+A tester of the fix found that a host name with a final dot made `init` fail (rivals-5). The dot is now left out of certificates.

@@ -18,3 +18,5 @@ None.
 `web/browser/suggested-moves.test.ts`.
 
 A tester of the fix found that one undo after such typing took the paste too (deals-2). It now takes only the typing.
+
+An undo after a Backspace beside the cut took back the paste, and left the Backspace (papers-3). A move now remembers its changes as they were just after the paste.

@@ -18,3 +18,5 @@ None. A copied link or cross-reference is still suggested as plain words, and a 
 `web/browser/suggested-moves.test.ts`.
 
 A tester of the fix found that pasted words were looked for by their text, so a pasted ² could raise an earlier 2 (deals-1). They now have offsets.
+
+A further tester found that a sentence with one of her own suggestions in it was still copied as plain words (papers-2). The page now remembers the looks of what it last copied so.
