@@ -54,7 +54,7 @@ With all three nodes and the load on one core, Peak is about the ceiling. Two ru
 - **Freeing the places of waiting edits in a late window.** With 8% of a core for each node, the whole excess got in.
 
 ## Cost
-A lock and a few look-ups for each edit. Under overload an acknowledgement takes 0.5 to 2 s, and up to 3 s in the first seconds, when a typist's key can still time out. A batch's refusals wait for its acknowledgements.
+A lock and a few look-ups for each edit, and one of three new fields that together make its request 64 bytes larger. Under overload an acknowledgement takes 0.5 to 2 s, and up to 3 s in the first seconds, when a typist's key can still time out. A batch's refusals wait for its acknowledgements.
 The farthest site gets the smallest part, and may be stale meanwhile. A refusal still has to be read, which takes a quarter of a node's time at five times its ceiling.
 
 ## Tests
