@@ -147,11 +147,11 @@ test("a pasted figure that a length lowers is a subscript", async (t) => {
 test("a fraction or a sign in a symbol font is not pasted as other characters", async (t) => {
   const doc = await Doc.of("\nEnd.");
   const ada = await doc.openFor(t, "Ada");
-  const html = `<p>Fee <math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> if <span style="font-family:Symbol"><b>£</b></span> <math><mn>5</mn></math></p>`;
+  const html = `<p>Fee <math><mfrac><mn>1</mn><mn>2</mn></mfrac></math> if <span style="font-family:Symbol"><b>£</b></span> <math><mn>5</mn></math><span style="font-family:Symbol"> </span>50</p>`;
   await ada.paste({ "text/html": html, "text/plain": "" });
   await ada.page.getByText("but not 1 equation, 1 symbol").waitFor();
   await ada.saved();
-  assert.equal(await doc.text(), "Fee if 5\nEnd.");
+  assert.equal(await doc.text(), "Fee if 5 50\nEnd.");
 });
 
 /** Selects as text, from the start of the paragraph with some words to the end of that with others. */

@@ -100,9 +100,10 @@ async function step(ada: BareEditor, random: Random, version: string): Promise<R
     return view.replaceSelection(text) ? { patches: [{ ...place, slice: { text } }] } : undefined;
   }
   if (kind === "paste") {
-    const source = withEndOfCell(ada, range(9));
+    const chosen = range(9);
+    const source = withEndOfCell(ada, chosen);
     if (source.from === source.to || overlaps(source, { from, to }) || beginsWithCells(ada, source)) return undefined;
-    view.select(source.from, source.to);
+    view.select(source.from, Math.max(chosen.to, source.to - 1));
     const paste = ada.copy();
     view.select(from, to);
     paste();

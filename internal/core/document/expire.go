@@ -28,14 +28,13 @@ func (c Cutoff) allows(doc string, s Segment) bool {
 }
 
 // expirable is the first few segments, so long as the cutoff allows them and the saved record can be loaded without them.
-// It is none if that would be only origins.
 func expirable(doc string, segments []Segment, record *pb.Document, cutoff Cutoff) []Segment {
 	image := pb.Vector(record.GetManifest().GetImageVersion())
 	n := 0
 	for n < len(segments) && cutoff.allows(doc, segments[n]) && image.Includes(segments[n].To) {
 		n++
 	}
-	if record.GetGap() != nil || !slices.ContainsFunc(segments[:n], Segment.hasEdits) {
+	if record.GetGap() != nil {
 		return nil
 	}
 	return segments[:n]
@@ -46,7 +45,12 @@ func (t Tables) WithOldHistory(cutoff Cutoff) (names []string, err error) {
 	scanErr := t.eachRecord("", func(name string, record *pb.Document) bool {
 		var oldest []Segment
 		oldest, err = t.throughOldestEdits(name)
-		if ownerOf(name) == name && expirable(name, oldest, record, cutoff) != nil {
+		old := expirable(name, oldest, record, cutoff)
+		isDue := slices.ContainsFunc(old, Segment.hasEdits)
+		if !isDue && len(old) > 1 && err == nil {
+			isDue, err = t.hasErasedName(name) // Its origin may be one of those.
+		}
+		if ownerOf(name) == name && isDue {
 			names = append(names, name)
 		}
 		return err == nil
@@ -92,13 +96,17 @@ func (p *Past) Expire(batch *kv.Batch, cutoff Cutoff, images []Image) (start mes
 	record, err := p.Tables.Record(p.Name)
 	segments, listErr := p.Tables.oldestSegments(p.Name, math.MaxInt)
 	old := expirable(p.Name, segments, record, cutoff)
-	if err != nil || listErr != nil || old == nil {
+	if err != nil || listErr != nil || len(old) == 0 {
 		return start, errors.Join(err, listErr)
 	}
 	for _, s := range old {
 		start = start.Join(s.To)
 	}
 	named, err := p.namedVersions(cutoff.Parse)
+	isNamed := func(s Segment) bool { return s.Origin && slices.Contains(named, s.To) }
+	if !slices.ContainsFunc(old, func(s Segment) bool { return s.hasEdits() || s.To != start && !isNamed(s) }) {
+		return mesh.Vector{}, err
+	}
 	if err == nil {
 		err = p.keepNamed(batch, named, start, segments, images)
 	}
@@ -110,7 +118,6 @@ func (p *Past) Expire(batch *kv.Batch, cutoff Cutoff, images []Image) (start mes
 		return start, err
 	}
 	needed := map[chunk.Ref]bool{}
-	isNamed := func(s Segment) bool { return s.Origin && slices.Contains(named, s.To) }
 	for i, s := range segments {
 		for _, ref := range s.Chunks() {
 			needed[ref] = needed[ref] || i >= len(old) || isNamed(s)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -55,4 +56,14 @@ func (p *Past) savedWords(name string) (string, error) {
 		return "", err
 	}
 	return saved.Slice(past.Version, 0, math.MaxInt32), nil
+}
+
+// hasErasedName reports whether any of a document's named versions has been erased.
+func (t Tables) hasErasedName(doc string) (found bool, err error) {
+	names := t.Tombstones.Named(doc + mesh.VersionMark)
+	err = t.Disk.Keys(names, kv.After(names), func([]byte) bool {
+		found = true
+		return false
+	})
+	return found, err
 }

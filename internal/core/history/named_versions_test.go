@@ -9,6 +9,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/core/document"
 	"quillmesh.dev/quillmesh/internal/core/text"
+	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -51,6 +52,32 @@ func TestNamedVersionsOutliveTheHistoryAroundThem(t *testing.T) {
 				r.refill()
 			}
 			r.restart()
+		}
+	})
+}
+
+func TestAVersionWhoseNameIsErasedExpiresThoughNobodyEdits(t *testing.T) {
+	eachSeed(t, func(r *rig) {
+		old := r.age()
+		kept, erased := r.made[old-20].Version, r.made[old-90].Version
+		r.name(kept)
+		r.name(erased)
+		r.clock.WallConfirmed = true
+		r.pass(0)
+		r.wantVersions(r.reader(), []mesh.Vector{erased})
+
+		var batch kv.Batch
+		tables := r.docs.Tables()
+		tables.AddErasure(&batch, fmt.Sprint(r.doc.Name(), mesh.VersionMark, slices.Index(r.versions, erased)), mesh.Vector{}, true)
+		if err := tables.Disk.Commit(batch); err != nil {
+			r.Fatal(err)
+		}
+		r.pass(keep / searchesPerKeep)
+		reader := r.reader()
+		r.wantEntries(r.list(reader, Query{}), r.made[old:])
+		r.wantVersions(reader, []mesh.Vector{kept})
+		if _, err := reader.TextAt(erased); !errors.Is(err, document.ErrNotHeld) {
+			r.Fatalf("the version whose name was erased gives %v", err)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package service
 import (
 	"math"
 	"slices"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/dedup"
 	"quillmesh.dev/quillmesh/internal/core/document"
@@ -101,6 +102,7 @@ type Read struct {
 	Bare    bool // only the version is wanted, so the Reading has no Text
 	// OrBorrow gives ErrSuperseded in the place of a wait for a large text to be copied: see Borrow.
 	OrBorrow bool
+	Waited   time.Duration // for the text, before this request
 }
 
 // Staleness asks only for the FreshAt that every Answer has. With Fresh, it waits as a Brief and Fresh Read does.

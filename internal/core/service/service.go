@@ -348,6 +348,8 @@ func (s *Service) outOfPatience(c *call) bool {
 			patience /= 3
 		} else if request.Brief && c.atLeast == nil {
 			patience /= 2
+		} else {
+			patience -= request.Waited
 		}
 	case *Staleness, *Barrier:
 		patience /= 2

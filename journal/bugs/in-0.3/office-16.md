@@ -16,3 +16,5 @@ They have to be typed.
 
 ## Tests
 `web/browser/kept.test.ts`.
+
+The fix also dropped spaces in such a font, so "2 50" became "250" (papers-7). They now stay.

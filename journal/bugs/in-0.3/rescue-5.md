@@ -7,7 +7,7 @@ A tester named a version of a Word contract, and edited on until it was older th
 A named version's copy has only its words. The rest was replayed from the history, whose expiry took no notice of names.
 
 ## Fix
-Before any history is deleted, each named version in it gets an origin: an image of the whole text, with its structure. Origins are already copied between sites, and replays start from them. One whose name has been deleted goes at the next expiry.
+Before any history is deleted, each named version in it gets an origin: an image of the whole text, with its structure. Origins are already copied between sites, and replays start from them. One whose name has been deleted goes at the next search: see papers-10.
 Keeping the history from the oldest name on would have been simpler, but it would keep every later deletion beyond the retention.
 
 ## What is left

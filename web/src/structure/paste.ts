@@ -178,10 +178,11 @@ class Reader {
   }
 
   private words(node: Text, format: TextFormat): void {
-    if (symbolFont.test(this.font)) return void (this.symbols += node.data.replace(/\s/g, "").length);
+    const data = symbolFont.test(this.font) ? node.data.replace(/\S/g, "") : node.data;
+    this.symbols += node.data.length - data.length;
     const keepsSpaces = node.parentElement?.closest("pre, [data-style*='white-space: pre'], [data-style*='white-space:pre']");
-    if (keepsSpaces) return this.add(node.data.replace(/\r?\n/g, "\v"), format);
-    const collapsed = node.data.replace(/[ \t\r\n]+/g, " ");
+    if (keepsSpaces) return this.add(data.replace(/\r?\n/g, "\v"), format);
+    const collapsed = data.replace(/[ \t\r\n]+/g, " ");
     if (collapsed.startsWith(" ")) this.space ??= format;
     const trimmed = collapsed.replace(/^ | $/g, "");
     // Word fills an empty paragraph, and pads a run of spaces, with no-break spaces.

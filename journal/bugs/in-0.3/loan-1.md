@@ -1,0 +1,18 @@
+# loan-1: reads got 503 at a site that borrowed a text
+
+Found by a tester of stalls-4's fix, which caused it, with loan-2.
+
+## How it showed
+A healed site gave a borrowed text, and was cut off again before it had its own copy. That document's watches, searches and lists then got 503 (loan-1). On a line too narrow for the loan, a plain read got 503 and not the stale text (loan-2).
+
+## Cause
+Only a plain read can use the loan, and the site's own text would be a step back. In loan-2, the read's patience began anew after the wait for the loan.
+
+## Fix
+loan-1 is open. For loan-2, that wait now counts.
+
+## Cost
+None.
+
+## Tests
+None of ours. The tester's script shows each.
