@@ -1,6 +1,8 @@
 package docx
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/check/known"
@@ -53,4 +55,21 @@ func TestBugTheirNewRowKeepsAColumnThatWeHaveDeleted(t *testing.T) {
 	at, _ := n.find("Rent")
 	n.operate(operation.Operation{Op: "delete_column", At: at})
 	n.want("whether it is outdated", n.at(0).Suggestions[0].Outdated, true)
+}
+
+func TestBugOurDeletedRowNoLongerBeginsItsSpanInATurn(t *testing.T) {
+	known.Bug(t, "papers-4", "whether the struck cell begins a span: got false")
+	first := fileOfRows(taxRow + freightRow + dutyRow)
+	n := &talks{opened: open(t, first), theirs: first}
+	at, _ := n.find("Tax")
+	n.operate(operation.Operation{Op: "delete_row", At: at})
+	before, _, _ := strings.Cut(partsOf(t, n.send())[mainPart], "Buyer pays")
+	n.want("whether the struck cell begins a span", strings.Contains(before, `"restart"`), true)
+}
+
+func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
+	known.Bug(t, "turn-edges-1", "outdated|the list after the same file came back|accepting all their suggestions has")
+	for _, seed := range []uint64{21140, 102851, 102859, 103264, 106971, 106972, 107677} {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playDeal(t, seed, &tally{counts: map[string]int{}}) })
+	}
 }
