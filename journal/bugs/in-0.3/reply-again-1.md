@@ -1,4 +1,4 @@
-# reply-again-1: an unchanged file changed the list after we had edited a table
+# reply-again-1: an unchanged file changed the list after we had edited a table (partly fixed)
 
 **Found by** the project's random negotiations over a table.
 
@@ -13,5 +13,7 @@ A change that is recorded again keeps its extent, ID, author and date (`reply_id
 **Options that lost.** Keeping the list whenever the same bytes come back would leave the bug for a file that was saved again.
 
 **Cost.** Those refusals.
+
+**Left.** [turn-edges-1](turn-edges-1.md).
 
 **Test.** `TestTheLawsOfANegotiationHoldInATable`, `TestATurnNamesTheirDeletionOfARowThatWeHaveWrittenIn`. `TestRandomDealsBreakNoLaw` compares IDs too.

@@ -1,4 +1,4 @@
-# turn-cells-2: a table that both sides changed over several rounds came out wrong
+# turn-cells-2: a table that both sides changed over several rounds came out wrong (partly fixed)
 
 **Found by** the project's random negotiations over a table. With reply-again-1, 26 of 3,000 failed in release 0.3.
 
@@ -29,6 +29,8 @@ Random deals then found these too:
 Storing each cell's ID with the turn would have mended none of the traced seeds. Guarding a deletion's whole cell would have let their own neighbouring changes outdate it.
 
 **Cost.** A turn with a table and a pending paragraph of theirs builds two more drafts; that was not timed. Some turns are refused that went out wrong before. A reply may state an object's place again. No format changes.
+
+**Left.** [turn-edges-1](turn-edges-1.md), which has the counts.
 
 **Test.** `TestTheLawsOfANegotiationHoldInATable` has the old seeds, and `TestTheDealsThatOnceBrokeALawKeepThemAll` the new ones.
 `TestRandomDealsBreakNoLaw` plays five rounds over tables, notes, fields, references and moves, and judges each file with a reader that shares no code with the product. `-deals` and `-first-deal` play more.
