@@ -444,11 +444,8 @@ async function pasteIntoWhatBecomesACell(t: TestContext, doc: string, hearsFirst
   if (hearsFirst) await heard();
   release();
   await settle();
-  if (!hearsFirst) {
-    const { items } = await cluster.sites[0].client.call<{ items: ItemToCheck[] }>(`/v1/docs/${doc}/to-check`);
-    assert.equal(items.map(({ kind, text }) => `${kind} ${text}`).join(), "table 34\nefg");
-    await colleague(doc, [{ op: "place", id: items[0].id, at: items[0].at }]);
-  }
+  const { items } = await cluster.sites[0].client.call<{ items: ItemToCheck[] }>(`/v1/docs/${doc}/to-check`);
+  assert.deepEqual(items, []);
   const cells = (await saved(doc)).slice(1, 5).map(({ text, cells }) => `${cells} ${text}`);
   assert.deepEqual(cells, ["0+1 D12", "0+1 34", "0+1 efg", "1+1 Hij"]);
 }
@@ -456,7 +453,7 @@ async function pasteIntoWhatBecomesACell(t: TestContext, doc: string, hearsFirst
 test("paragraphs that were pasted offline into what has become a table's first cell stay in that cell", (t) =>
   pasteIntoWhatBecomesACell(t, "first-cell", true));
 
-test("paragraphs that the page sends before it hears of the table are listed, and can be put in their cell", (t) =>
+test("paragraphs that the page sends before it hears of the table stay in their cell", (t) =>
   pasteIntoWhatBecomesACell(t, "first-cell-unheard", false));
 
 test("undo keeps a colleague's formatting that the page has not shown yet", async (t) => {
