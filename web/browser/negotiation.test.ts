@@ -172,7 +172,7 @@ test("a comment on their new clause says that its words are proposed, until that
     "Reply.docx",
     wordFile({ document, comments: `<w:comment w:id="1" ${by}><w:p>${run("We need this.")}</w:p></w:comment>` }),
   );
-  await press("It answers turn 1");
+  await ada.page.getByRole("button", { name: "It answers turn 1" }).click();
   await ada.page.waitForSelector(".card >> text=On words that they propose: “Audit.”");
   await ada.page.locator(".of-suggestions").getByRole("button", { name: "Reject", exact: true }).click();
   await ada.page.waitForSelector(".card >> text=On words that are gone: “Audit.”");
