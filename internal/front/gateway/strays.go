@@ -95,7 +95,8 @@ func (r *register) priceStray(hold tokens.Hold) (cost int64, isStray bool) {
 	number, _ := strconv.ParseUint(parts[3], 10, 64) // This run wrote it.
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return 0, r.withdrawn[number/64]&(1<<(number%64)) != 0
+	isCancelled := hold.Tokens == 0
+	return 0, !isCancelled && r.withdrawn[number/64]&(1<<(number%64)) != 0
 }
 
 // KeepSweeping reports this node's strays, after its start and after each withdrawal, until the gateway's life ends.

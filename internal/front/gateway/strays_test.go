@@ -4,7 +4,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/ops/tokens"
@@ -19,6 +21,7 @@ type farPool struct {
 	mu       sync.Mutex
 	debt     tokens.Hold
 	reported bool
+	reports  atomic.Int32 // all that were sent
 }
 
 var errNoAnswer = problem.New(problem.CutOff, "no answer")
@@ -58,6 +61,7 @@ func (p *farPool) RenewCall(_ context.Context, _ tokens.ModelCall, lasting time.
 }
 
 func (p *farPool) ReportCall(_ context.Context, call tokens.ModelCall, cost int64, lasting time.Duration) error {
+	p.reports.Add(1)
 	return p.ifReached(func() {
 		if p.isOpen() && !p.reported && call.ID == p.debt.ID {
 			p.reported, p.debt.Tokens, p.debt.Expires = true, cost, time.Now().Add(lasting)
@@ -118,14 +122,39 @@ func TestAHoldWithAnUnknownOutcomeIsCancelledAtOnce(t *testing.T) {
 	atDesk(t, func(t *testing.T, d *desk) {
 		pool := unsurePool{&farPool{}}
 		d.pool = pool
+		go d.KeepSweeping()
 		if answer := d.call(OpenAI, `{"model":"m"}`).Body.String(); answer != errNoAnswer.Error() {
 			t.Errorf("the caller got %q", answer)
 		}
-		time.Sleep(time.Millisecond)
-		if owed, _ := pool.owed(); owed != 0 || d.memory.Used() != 0 {
-			t.Errorf("%d tokens and %d bytes are kept", owed, d.memory.Used())
-		}
+		synctest.Wait()
+		wantCancelled(t, d, pool.farPool, 1)
+		time.Sleep(2 * lease)
+		wantCancelled(t, d, pool.farPool, 1)
 	})
+}
+
+func TestAHoldThatIsMadeAfterItsCancellationIsCancelledOnceMore(t *testing.T) {
+	for _, late := range []time.Duration{time.Millisecond, 5 * time.Second, 30 * time.Second, 9 * time.Minute} {
+		atDesk(t, func(t *testing.T, d *desk) {
+			pool := &farPool{paused: late}
+			d.pool = pool
+			go d.KeepSweeping()
+			d.call(OpenAI, `{"model":"m"}`)
+			synctest.Wait()
+			wantCancelled(t, d, pool, 1)
+			time.Sleep(late + min(late+2*firstSweepGap, longestSweepGap))
+			wantCancelled(t, d, pool, 2)
+			time.Sleep(2 * lease)
+			wantCancelled(t, d, pool, 2)
+		})
+	}
+}
+
+func wantCancelled(t *testing.T, d *desk, pool *farPool, times int32) {
+	t.Helper()
+	if owed, _ := pool.owed(); owed != 0 || d.memory.Used() != 0 || pool.reports.Load() != times {
+		t.Errorf("%d tokens and %d bytes are kept after %d cancellations, want %d", owed, d.memory.Used(), pool.reports.Load(), times)
+	}
 }
 
 func TestANodeThatStopsCancelsALateHoldFirst(t *testing.T) {
