@@ -61,19 +61,34 @@ async function paragraphsOf(doc: string) {
 type Request = Pick<Edit, "patches" | "operations">;
 
 /** The editor pastes such a range into cells, or ends the paragraph before it. A program's copy has just the characters that it names. */
-function beginsWithCells({ structured }: BareEditor, source: Range): boolean {
-  const paths = pathsIn({ text: "", characters: structured.excerpt.slice(source.from, source.to) });
+function beginsWithCells(ada: BareEditor, source: Range, at: number): boolean {
+  if (ada.structured.excerpt.isLineStart(at) && !ada.formatter.paragraph.inTable) return false;
+  const paths = pathsIn({ text: "", characters: ada.structured.excerpt.slice(source.from, endOfCopy(ada, source)) });
   return paths[0]?.length > sharedDepth(paths);
 }
 
-/** The editor copies words that run on into a cell with the end of their last line. A program has to name that. */
-function withEndOfCell({ structured: { excerpt } }: BareEditor, { from, to }: Range): Range {
+/** The editor copies words that run on into a cell with the LF of their last line. */
+function endOfCopy({ structured: { excerpt } }: BareEditor, { from, to }: Range): number {
   const [first, last] = [from, to].map((at) => pathOf(excerpt.paragraphAt(at)!.props));
-  return last.length > sharedDepth([first, last]) && !excerpt.isLineStart(to) ? { from, to: excerpt.lineEnd(to) + 1 } : { from, to };
+  return last.length > sharedDepth([first, last]) && !excerpt.isLineStart(to) ? excerpt.lineEnd(to) + 1 : to;
+}
+
+/** A program has to put such a slice together, without the rest of that line. */
+async function copyOf(ada: BareEditor, { from, to }: Range, twin: string, version: string) {
+  const end = endOfCopy(ada, { from, to });
+  if (end === to) return { copy: { version, from, to } };
+  const whole = await cluster.sites[0].client.slice(twin, { at: version, from, to: end });
+  const chosen = await cluster.sites[0].client.slice(twin, { at: version, from, to });
+  const looks = (whole.runs ?? []).flatMap(({ length, look }) => Array.from({ length }, () => ({ length: 1, look })));
+  const runs = looks.filter((_, i) => i < chosen.text.length || i === whole.text.length - 1);
+  // That LF is never cut, so it is a copy of the line that a cut would leave.
+  const { ids } = whole.paragraphs!.at(ada.structured.excerpt.isLineStart(from) ? -1 : 0)!;
+  const paragraphs = whole.paragraphs!.with(-1, { ...whole.paragraphs!.at(-1), ids });
+  return { slice: { ...whole, text: `${chosen.text}\n`, runs, paragraphs, objects: chosen.objects } };
 }
 
 /** Takes a random step in the editor, and gives the request that says the same of its twin at `version`. */
-async function step(ada: BareEditor, random: Random, version: string): Promise<Request | undefined> {
+async function step(ada: BareEditor, random: Random, twin: string, version: string): Promise<Request | undefined> {
   const { view, structured } = ada;
   const pick = <T>(...all: T[]) => all[random.below(all.length)];
   const range = (most: number) => {
@@ -100,28 +115,29 @@ async function step(ada: BareEditor, random: Random, version: string): Promise<R
     return view.replaceSelection(text) ? { patches: [{ ...place, slice: { text } }] } : undefined;
   }
   if (kind === "paste") {
-    const chosen = range(9);
-    const source = withEndOfCell(ada, chosen);
-    if (source.from === source.to || overlaps(source, { from, to }) || beginsWithCells(ada, source)) return undefined;
-    view.select(source.from, Math.max(chosen.to, source.to - 1));
+    const source = range(9);
+    if (source.from === source.to || overlaps(source, { from, to }) || beginsWithCells(ada, source, from)) return undefined;
+    const patches = [{ ...place, ...(await copyOf(ada, source, twin, version)) }];
+    view.select(source.from, source.to);
     const paste = ada.copy();
     view.select(from, to);
     paste();
-    return { patches: [{ ...place, copy: { version, ...source } }] };
+    return { patches };
   }
   if (kind === "move") {
-    const source = withEndOfCell(ada, range(9));
+    const source = range(9);
     const lines = { from: view.text.lineAt(source.from).from, to: view.text.lineAt(source.to).to };
-    if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source) || beginsWithCells(ada, source)) return undefined;
+    if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source) || beginsWithCells(ada, source, from)) return undefined;
     // A clause whose words alone are cut in the editor gives up its ID, for an empty line that they may be pasted in.
     if (source.from === lines.from && source.to === lines.to) return undefined;
+    const copy = await copyOf(ada, source, twin, version);
     const shift = source.from < from ? source.to - source.from : 0;
     view.select(source.from, source.to);
     const paste = ada.copy(true);
     view.select(from - shift, to - shift);
     paste();
     const cut = { at: source.from, delete: source.to - source.from, slice: { text: "" }, cut: true };
-    return { patches: [cut, { ...place, copy: { version, ...source } }].sort((a, b) => a.at - b.at) };
+    return { patches: [cut, { ...place, ...copy }].sort((a, b) => a.at - b.at) };
   }
   if (!ada.formatter.paragraph.inTable) return undefined;
   const op = pick<TableCommand>(
@@ -148,7 +164,7 @@ describe("the editor and the cluster", { concurrency: 8 }, () => {
       t.after(ada.close);
       for (let taken = 0; taken < stepsPerSeed;) {
         const { version: base, text } = await client.read(twin);
-        const request = await step(ada, random, base);
+        const request = await step(ada, random, twin, base);
         if (!request) continue;
         taken++;
         await Promise.all([ada.settle(), client.write(twin, "structure", { body: { id: client.nextID(), base, ...request } })]);

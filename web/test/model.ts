@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import type { CatchUp, CatchUpRequest, ChangeEvent, Edit, Patch, Snapshot } from "../src/client/protocol";
-import { touches } from "../src/view/positions";
+import { type Range, touches } from "../src/view/positions";
 
 export class Random {
   constructor(private state: number) {}
@@ -107,15 +107,23 @@ export class Cluster {
 
   /** The characters, deleted ones too, that lie in a conflict by the rule of docs/review.md. */
   contested(authorOf: (id: string) => unknown): Set<string> {
-    const index = new Map<Item | undefined, number>(this.items.map((item, i) => [item, i]));
-    const spans = this.spans.map((span) => ({
-      ...span,
-      author: authorOf(span.id),
-      from: (index.get(span.left) ?? -1) + 1,
-      to: index.get(span.right) ?? Infinity,
-    }));
+    const spans = this.placed(this.spans, authorOf);
     const rivals = spans.filter((a) => spans.some((b) => a.author !== b.author && a.base < b.born && b.base < a.born && touches(a, b)));
     return new Set(rivals.flatMap(({ from, to }) => this.items.slice(from, to).map((item) => item.character)));
+  }
+
+  /**
+   * Whether another's edit, after this one's base and up to `version`, touches the run of its author's changes that it is part of.
+   * A stray copy of it counts, since a catch-up does not say who deleted a character.
+   */
+  wouldMeet({ id, base, patches }: Edit, version: number, authorOf: (id: string) => unknown, deleted: Set<string>): boolean {
+    const seen = this.at(Number(base));
+    const own = patches.map(({ at, delete: count = 0 }) => ({ id, base: 0, born: 0, left: seen[at - 1], right: seen[at + count] }));
+    const unseen = this.placed(this.spans, authorOf).filter(({ born }) => Number(base) < born && born <= version);
+    const gaps = this.items.flatMap(({ character, died }, from) => (died <= Number(base) || deleted.has(character) ? [{ from, to: from + 1 }] : []));
+    const reached = new Set<Range>(this.placed(own, authorOf));
+    for (const a of reached) for (const b of [...unseen, ...gaps]) if (touches(a, b)) reached.add(b);
+    return unseen.some((span) => reached.has(span) && (span.author !== authorOf(id) || span.id === id));
   }
 
   /** The characters, deleted ones too, that lie between two. */
@@ -149,6 +157,16 @@ export class Cluster {
       own: this.patches(withoutOwn, withAllOwn),
       own_deleted: this.patches(withAllOwn, inText(to)),
     };
+  }
+
+  private placed(spans: Span[], authorOf: (id: string) => unknown) {
+    const index = new Map<Item | undefined, number>(this.items.map((item, i) => [item, i]));
+    return spans.map((span) => ({
+      ...span,
+      author: authorOf(span.id),
+      from: (index.get(span.left) ?? -1) + 1,
+      to: index.get(span.right) ?? Infinity,
+    }));
   }
 
   private ack(version: number): Answer {

@@ -2,6 +2,7 @@
 // The oracle follows each character's identity: an edit may delete only what its own author saw and deleted, and each keystroke
 // takes effect exactly once or is set aside in front of its author. The editors also run on an alphabet of four letters: see twin.ts.
 // Wherever one person deletes a character that another deletes or types beside, each unseen by the other, the cluster has a conflict.
+// Only such a meeting, as the model judges it, may set aside an edit that was refused, or cost a rival edit on a sound network.
 // SEEDS=100000 runs longer; SEED=n repeats one run.
 
 import assert from "node:assert/strict";
@@ -27,6 +28,8 @@ class World {
   readonly keys: { by: Person; view: string; deleted: string[]; beside: string[]; inserted: string }[] = [];
   /** The stand-ins of rivals, with their authors. */
   readonly standIns = new Map<string, Person>();
+  /** For each edit's ID, the page that sent it. One that has started over is a new page, and does not know its old edits. */
+  readonly pages = new Map<string, object>();
   /** Requests that were given up on, and may yet be applied. */
   readonly strays: Edit[] = [];
 
@@ -83,7 +86,8 @@ class Person {
   /** Some of its changes could not be sent, since their version was forgotten. */
   hasStartedOver = false;
   private own = "";
-  private wasRefused = false;
+  private refused?: Edit;
+  private page = {};
   /** The characters that were selected, and where that began. */
   private selected?: { characters: string[]; at: number };
 
@@ -138,14 +142,16 @@ class Person {
     if (this.answer) {
       const [edit, answer] = this.answer;
       this.answer = undefined;
-      this.wasRefused = "code" in answer;
+      this.refused = "code" in answer ? edit : undefined;
       if ("version" in answer) return this.sync.acknowledged(edit, answer.version);
       this.world.count(answer.code);
       return this.sync.refused(edit, answer.code);
     }
     const edit = this.sync.outgoing(!faults || !this.world.gated || random.oneIn(4));
     if (!edit) return;
+    this.world.pages.set(edit.id, this.page);
     if (edit.exact) this.world.count("rivals");
+    if (edit.exact && !this.world.faults) assert.ok(this.wouldMeet(edit, cluster.newest), "a rival was sent where nothing had met");
     if (faults && random.oneIn(3)) return void (Number(edit.base) >= cluster.promised && strays.push(edit));
     const answer = cluster.post(edit);
     if (!faults || !random.oneIn(4)) this.answer = [edit, answer];
@@ -163,8 +169,10 @@ class Person {
       this.world.count(catchUp.own_deleted.length > 0 ? "own text deleted" : "caught up");
       if (catchUp.own.length > 0 && !missing.after) this.world.count("refused but applied");
       const merge = this.sync.caughtUp(catchUp);
-      const hasMetUntold = this.wasRefused && catchUp.own.length === 0 && this.sync.lost;
-      return hasMetUntold ? this.startOver(to) : this.show(merge);
+      if (!this.sync.lost) return this.show(merge);
+      const hasMetUntold = this.refused && catchUp.own.length === 0 && this.wouldMeet(this.refused, to);
+      assert.ok(hasMetUntold, "changes were set aside, although they could have been sent again");
+      return this.startOver(to);
     }
     if (faults && random.oneIn(30)) return this.sync.interrupted();
     const version = Number(this.sync.version);
@@ -190,14 +198,20 @@ class Person {
       this.sync = this.open();
     }
     if (exact) assert.equal(this.sync.view(), this.view);
+    else this.page = {};
     assert.deepEqual(this.sync.setAside.slice(0, setAside.length), setAside, "a reload lost what was set aside");
     this.answer = undefined;
     this.redraw();
   }
 
+  private wouldMeet(edit: Edit, version: number): boolean {
+    return this.world.cluster.wouldMeet(edit, version, (id) => this.world.pages.get(id), this.deleted);
+  }
+
   private startOver(version: number): void {
     this.world.count("started over");
     this.hasStartedOver = true;
+    this.page = {};
     this.sync.startOver(this.world.cluster.read(version), true);
     this.redraw();
   }

@@ -18,6 +18,7 @@ export interface TableCell {
   from: number;
   to: number;
   path: Path;
+  /** Where it starts. A row's first cell reaches to the table's edge, whatever its path says. */
   line: bigint;
 }
 
@@ -46,6 +47,9 @@ export class TableGrid {
       if (isIn("row") && isIn("cell")) last!.to = paragraphs[i].end + 1;
       else this.rows.at(-1)!.push({ from: paragraphs[i].start, to: paragraphs[i].end + 1, path, line: path.at(-1)!.line });
     }
+    const firsts = this.rows.map(([first]) => first);
+    const edge = firsts.reduce((least, { line }) => (line < least ? line : least), firsts[0]?.line);
+    for (const first of firsts) first.line = edge;
   }
 
   static at(excerpt: StructureExcerpt, position: number): TableGrid | undefined {
@@ -86,7 +90,7 @@ export class TableGrid {
 
   /** The new column ends at a line, or at the table's edge. A cell that spans that place grows. */
   private insertColumn(end: bigint | undefined, after: boolean): Reshaping {
-    const lines = [...new Set(this.rows.flat().map(({ line }) => line))];
+    const lines = [...new Set(this.rows.flat().map(({ path }) => path.at(-1)!.line))];
     const earlier = lines.filter((line) => end === undefined || line < end).reduce((a, b) => (a > b ? a : b), 0n);
     const high = end ?? earlier + lineStep;
     // A file may have a column in which no cell starts.
