@@ -19,7 +19,10 @@ const (
 // Liveness is one seed of promise 6, with the timeouts of a real node: one site or one link is in
 // trouble, again and again, and the healthy sites must go on acknowledging and never be stale.
 func Liveness(seed uint64, trace io.Writer) error {
-	w := beginLiveness(seed, trace)
+	return beginLiveness(seed, trace).troubleRepeatedly(seed)
+}
+
+func (w *World) troubleRepeatedly(seed uint64) error {
 	w.conflicts = pick(w, 0, 0.005, 0.05)
 
 	victim, healthy := w.anySite(), mesh.Everyone

@@ -56,6 +56,8 @@ type scenario struct {
 	edits    map[string]*edit
 	versions map[string]*reading
 	waits    map[string]time.Duration // the longest of each stream
+
+	quickJobs time.Duration // as in Setup
 }
 
 // A scenario's one document is in the one shard that runs.
@@ -172,7 +174,7 @@ func scenarioSetup(c command) Setup {
 
 func (s *scenario) begin(c command) {
 	s.World = NewWorld(1, scenarioSetup(c), nil)
-	s.intercept = s.applyRules
+	s.intercept, s.setup.QuickJobs = s.applyRules, s.quickJobs
 	s.onStop = func(p *process, err error) { s.say("%s stops: %s", p.name(), reason(err)) }
 	if !slices.Contains(c.words, "unfounded") {
 		s.found()
