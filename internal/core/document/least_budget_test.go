@@ -3,25 +3,39 @@ package document
 import (
 	"testing"
 
+	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/node/memory"
 )
 
-// Promise 11. A starved node answers late, so its clients open more connections.
-// This adds up what each part is allowed meanwhile, with nothing for logs, answers or garbage.
-func TestTheContractItsReplayAndWaitingClientsFitTheLeastBudget(t *testing.T) {
-	const contract, peaksConnections = 69_000_000, 550 * 44 << 10 // as Peak leaves it, and with TLS
-	shares := memory.Least.Shares()
-	node := NewResources(shares.Documents, nil)
+// checkLeastBudget adds up what each part is allowed beside some connections, with nothing for logs, answers or garbage.
+// It reports whether the contract's replay still has all the room that it has alone.
+func checkLeastBudget(t *testing.T, connections int) (canReplay bool) {
+	const contract = 69_000_000 // as Peak leaves it
+	node := NewResources(memory.Least.Shares().Documents, nil)
 	alone := node.maxReplay(contract)
-	for _, connections := range []int{0, peaksConnections, shares.Connections * 3 / 4, shares.Connections} {
-		node.Connections.Add(connections - node.Connections.Used())
-		replay := node.maxReplay(contract)
-		if !node.RoomToReplay(0, replay, true) || connections <= peaksConnections && replay < alone {
+	node.Connections.Add(connections)
+	replay := node.maxReplay(contract)
+	if sum := contract + replay + connections; sum > memory.Least.Heap() || !node.RoomToReplay(0, replay, true) {
+		t.Fatalf("they may take %d bytes of a heap of %d, or the replay waits for ever", sum, memory.Least.Heap())
+	}
+	return replay == alone
+}
+
+// Promise 11. A starved node answers late, so its clients open more connections.
+func TestTheContractItsReplayAndWaitingClientsFitTheLeastBudget(t *testing.T) {
+	const peaksConnections = 550 * 44 << 10 // with TLS
+	most := memory.Least.Shares().Connections
+	for _, connections := range []int{0, peaksConnections, most * 3 / 4, most} {
+		if !checkLeastBudget(t, connections) && connections <= peaksConnections {
 			t.Errorf("beside %d bytes of connections, the contract's history cannot be replayed", connections)
 		}
-		if sum := contract + replay + connections; sum > memory.Least.Heap() {
-			t.Errorf("they may take %d bytes of a heap of %d", sum, memory.Least.Heap())
-		}
+	}
+}
+
+func TestBugACrowdOfConnectionsLeavesNoRoomForTheContractsReplayOnTheLeastBudget(t *testing.T) {
+	known.Bug(t, "stalls-6", "history cannot be replayed")
+	if !checkLeastBudget(t, memory.Least.Shares().Connections) {
+		t.Error("the contract's history cannot be replayed")
 	}
 }
 
