@@ -100,6 +100,8 @@ func (g *Gates) Enter(t *Ticket) bool {
 	g.weights.add(t.names, t.Bytes)
 	t.weight, t.enteredAt, t.document = g.weights.of(t.names), g.now, g.gateOf(t.Doc)
 	t.document.tickets++
+	t.document.offered[0]++
+	g.loop.offered[0]++
 	t.admitted = t.document.pass(t) && g.loop.pass(t)
 	t.ofDoc.since, t.ofLoop.since = g.now, g.now
 	return t.admitted

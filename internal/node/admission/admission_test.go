@@ -115,6 +115,29 @@ func TestNothingIsRefusedUnderTheCeiling(t *testing.T) {
 	}
 }
 
+// The first round trips of a burst are spent on finding out what the node can carry, so it must leave time for two more.
+func TestABurstThatCanBeAnsweredInTimeIsTakenWhole(t *testing.T) {
+	for seed := range uint64(24) {
+		synctest.Test(t, func(t *testing.T) {
+			speed := []float64{2000, 5000, 16_000, 30_000}[seed%4]
+			m := newModel(seed, speed)
+			s, bursting := m.sites[0], writer{Writer: named, documents: 48}
+			if m.IntN(2) == 0 {
+				m.merging, bursting = "lease", writer{Writer: named, doc: "lease"}
+			}
+			s.roundTripMS = 80 * (1 + m.IntN(3))
+			m.crowd(m.IntN(2), typist)
+			m.run(time.Duration(m.IntN(1500)) * time.Millisecond)
+			m.send(m.crowd(1, bursting)[0], int(speed)*(giveUpMS-3*s.roundTripMS-150)/1000)
+			m.run(3 * time.Second)
+			m.finish()
+			if got := sum(m.writers); got.acknowledged != got.sent {
+				t.Errorf("seed %d: at %v a second and %d ms, the writers got %+v", seed, speed, s.roundTripMS, got)
+			}
+		})
+	}
+}
+
 func TestASlowSiteThrottlesOnlyItsOwnWriters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(1, capacity)

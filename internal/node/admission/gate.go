@@ -12,6 +12,8 @@ import (
 const (
 	// Patience is how long an edit may take, in the queue and behind the gate together. It is a little less than its caller waits.
 	Patience = 2500 * time.Millisecond
+	// longestQueued is how long an edit may stay in a queue that moves, if no other wants its turn. Its caller waits for one round trip more.
+	longestQueued = 3 * time.Second
 	// overtakenFor is how long lighter edits may go ahead of one, while there is room for all.
 	overtakenFor = 500 * time.Millisecond
 	// prompt is how long an edit may queue at a gate that sheds.
@@ -32,6 +34,8 @@ type gate struct {
 	queue     queue
 	shedUntil time.Time
 	heavy     float32 // the median weight in the queue as this interval began, or zero if the gate is not shedding
+	// offered has the edits that came in this interval and those before, whichever gate they are at.
+	offered [prompt / interval]int
 
 	// A document's gate has these too.
 	tickets int // that refer to it
@@ -77,11 +81,15 @@ func (g *gate) tick(now time.Time, elapsed time.Duration, weights *weights, refu
 	if g.isOverloaded(now) {
 		g.shedUntil = now.Add(shedFor)
 	}
+	copy(g.offered[1:], g.offered[:])
+	g.offered[0] = 0
 	shedding := g.isShedding(now)
 	g.resize(elapsed, shedding)
 	room, patience := len(g.queue), Patience
 	if shedding {
 		room, patience = g.shortQueue(), prompt
+	} else if !g.isStalled() {
+		patience = longestQueued
 	}
 	g.heaviest = 0
 	for _, t := range g.queue {
@@ -112,8 +120,13 @@ func (g *gate) tick(now time.Time, elapsed time.Duration, weights *weights, refu
 }
 
 // isOverloaded reports whether edits are being done, and yet those in the queue would be answered too late. A stall is no overload.
+// Nor is a burst that has ended: to refuse the old edits gains nothing, unless new ones come quickly enough to take their turns.
 func (g *gate) isOverloaded(now time.Time) bool {
-	return g.latest.done > 0 && slices.ContainsFunc(g.queue, func(t *Ticket) bool {
+	offered := 0
+	for _, edits := range g.offered {
+		offered += edits
+	}
+	return g.latest.done > 0 && float64(offered) > g.ownRate*prompt.Seconds() && slices.ContainsFunc(g.queue, func(t *Ticket) bool {
 		return now.Sub(t.enteredAt) > max(prompt, Patience-g.standing())
 	})
 }

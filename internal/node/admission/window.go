@@ -39,6 +39,7 @@ type window struct {
 	uncounted     time.Duration // since the rates were updated
 	ownRate, rate float64       // edits a second, lately: this site's, and those of all sites
 	bestRate      float64       // since the depth began to fall
+	opening       opening
 	// quickest has the time of the quickest edit in each of the last intervals that had any.
 	quickest [5]time.Duration
 	beyond   time.Duration // the standing time at the next gate, for which this one is not to blame
@@ -48,8 +49,14 @@ type window struct {
 type usage struct {
 	acknowledged, done int // this site's edits, and those of all sites
 	timed              bool
-	quickest           time.Duration
+	quickest, slowest  time.Duration
 	full               bool // an edit found no room
+}
+
+// opening is what a window has done since edits began to queue for it. The smoothed rate still counts the idle time before that.
+type opening struct {
+	acknowledged int
+	lasted       time.Duration // since the first of those was admitted
 }
 
 // place is a ticket's in one window.
@@ -117,7 +124,7 @@ func (w *window) answered(p *place, applied bool, now time.Time) {
 	w.release(p, now)
 	u := &w.latest
 	if applied {
-		u.acknowledged++
+		u.acknowledged, u.slowest = u.acknowledged+1, max(u.slowest, p.took)
 	}
 	if (applied || p.took >= late) && (!u.timed || p.took < u.quickest) {
 		u.timed, u.quickest = true, p.took
@@ -134,6 +141,7 @@ func (w *window) resize(elapsed time.Duration, shedding bool) {
 	if !shedding {
 		w.depth = mostDepth
 	}
+	shown := w.opening.rate(u, elapsed)
 	// Work comes in lumps, so the time between them counts. A long stall says little of how much it can carry.
 	if w.uncounted = min(w.uncounted+elapsed, rateMemory); u.done > 0 {
 		elapsed, w.uncounted = w.uncounted, 0
@@ -144,11 +152,27 @@ func (w *window) resize(elapsed time.Duration, shedding bool) {
 		w.ownRate, w.rate = smoothed(w.ownRate, u.acknowledged, elapsed), smoothed(w.rate, u.done, elapsed)
 		w.adjustDepth(shedding && u.full && u.acknowledged > 0)
 	}
+	w.ownRate = max(w.ownRate, shown)
 	w.size = min(w.narrowest+int(w.ownRate*w.depth.Seconds()+w.rate*share.Seconds()), w.widest)
 	if !w.isNarrowed() {
 		w.size = max(w.size, burst)
 	}
 }
+
+// rate takes in an interval. It is zero once the smoothed rate has had time to follow.
+func (o *opening) rate(u usage, elapsed time.Duration) float64 {
+	if !u.full {
+		*o = opening{}
+		return 0
+	}
+	o.acknowledged, o.lasted = o.acknowledged+u.acknowledged, max(o.lasted, u.slowest)+elapsed
+	if o.lasted > rateMemory {
+		return 0
+	}
+	return float64(o.acknowledged) / o.lasted.Seconds()
+}
+
+func (w *window) isStalled() bool { return w.uncounted == rateMemory }
 
 func (w *window) isNarrowed() bool {
 	return w.depth < mostDepth || w.standing() >= late && w.beyond < late/2
