@@ -47,6 +47,7 @@ func these(n need, patterns ...string) rule {
 var declared = []rule{
 	// These judge a time limit, or keep up a rate. So may any long test that is not named here, which gets four quiet cores.
 	these(quiet(8), `^plain internal/check/bench .*(`+loaded+`)`),
+	these(quiet(8), `OverloadedNodesGoOn`),                   // The load must not take the nodes' cores.
 	these(quiet(8), `LostSnapshot`, `ALostRequestForChunks`), // These must reset a link while a message is on it.
 	these(quiet(4), `^race internal/node/peer `, `ASlow(Import|Export)IsAnswered`, `AConflictOfManyPatchesIsListedInTime`, `AnEditCostsANodesHandlers`),
 	these(quiet(2), `PurgingOneConflict`, `ASiteWhoseLoopHangs`, `ASiteWithA(Full|Hung)Disk`,
