@@ -105,6 +105,7 @@ const saveUsageEvery = 5 * time.Second
 
 func (n *Node) keepSavingUsage(ctx context.Context) {
 	save := func() {
+		n.budget.documents.FadeWrites(n.Now())
 		if !n.hasRoomToFollow() {
 			return
 		}

@@ -1,7 +1,9 @@
 package capacity
 
 import (
+	"cmp"
 	"sync"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
@@ -15,11 +17,12 @@ const DiskBytes = Stock(mesh.Shards)
 
 func PlacesIn(shard mesh.Shard) Stock { return Stock(shard) }
 
-// Usage is what each name has taken of each Stock at one node. It is safe for concurrent use, and its zero value is ready.
+// Usage is what each name has lately taken of each Stock at one node. It is safe for concurrent use, and its zero value is ready.
 type Usage struct {
 	mu      sync.Mutex
 	tallies [DiskBytes + 1]Tally
 	unsaved [DiskBytes + 1]bool
+	fadedAt [DiskBytes + 1]mesh.Instant
 }
 
 func (u *Usage) Add(stock Stock, name string, amount int64) {
@@ -33,6 +36,27 @@ func (u *Usage) Of(stock Stock, name string) int64 {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	return u.tallies[stock].Of(name)
+}
+
+const halfLife = time.Hour
+
+// Fade halves a stock's counts for each halfLife that has passed, so that a name is not heavy for having lived long.
+// Gone is how much has been taken of the last room, which is kept for light names. No count fades below that, so waiting gains a name only a part of it.
+func (u *Usage) Fade(stock Stock, gone int64, now mesh.Instant) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	since := cmp.Or(u.fadedAt[stock], now)
+	halvings := now.Sub(since) / halfLife
+	u.fadedAt[stock] = since.Add(halvings * halfLife)
+	if halvings <= 0 {
+		return
+	}
+	for name, used := range u.tallies[stock].used {
+		if *used = max(*used>>halvings, min(*used, gone)); *used == 0 {
+			delete(u.tallies[stock].used, name)
+		}
+		u.unsaved[stock] = true
+	}
 }
 
 // keyOf is among the node's own records.

@@ -1,9 +1,12 @@
 package document
 
-import "quillmesh.dev/quillmesh/internal/core/capacity"
+import (
+	"quillmesh.dev/quillmesh/internal/core/capacity"
+	"quillmesh.dev/quillmesh/internal/mesh"
+)
 
 // Nobody can edit once a disk is down to its reserve, and a revocation frees nothing. So a writer must leave as much room
-// above the reserve as it has taken, up to the size of the reserve. A heavy one is then stopped while the others can go on.
+// above the reserve as it has lately taken, up to the size of the reserve. A heavy one is then stopped while the others can go on.
 // A disk that something else has nearly filled still takes all who write little.
 
 // diskBytesPerEdit is about what an edit takes on the disk beside its body: its place in the history and the index, and its ID.
@@ -14,6 +17,11 @@ func (r *Resources) CountWrite(payer string, bytes int) {
 	taken := int64(diskBytesPerEdit + bytes)
 	r.Usage.Add(capacity.DiskBytes, payer, taken)
 	r.allWritten += taken
+}
+
+// FadeWrites is to be called now and then, on any goroutine.
+func (r *Resources) FadeWrites(now mesh.Instant) {
+	r.Usage.Fade(capacity.DiskBytes, 2*r.Disk.Reserve()-r.Disk.Free(), now)
 }
 
 // LeavesDiskForOthers reports whether a payer may write so much more.

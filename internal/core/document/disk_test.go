@@ -3,8 +3,10 @@ package document
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/capacity"
+	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
 const gib = 1 << 30
@@ -64,6 +66,32 @@ func TestADiskThatOthersHaveNearlyFilledTakesAnOrdinaryLoad(t *testing.T) {
 		}
 		if !d.HasDiskForCopy(80 << 20) {
 			t.Errorf("after %d agents' edits there is no room for an image", agents)
+		}
+	}
+}
+
+func TestAWriterIsNotHeavyForItsAgeAndAHeavyOneGainsLittleByWaiting(t *testing.T) {
+	for _, free := range []int64{10 * gib, 2*gib - gib/10} {
+		d, now := newLargeDisk(free), mesh.Instant(1)
+		hourlyForAYear := func(do func()) {
+			for range 365 * 24 {
+				now = now.Add(time.Hour)
+				d.FadeWrites(now)
+				do()
+			}
+		}
+		hourlyForAYear(func() {
+			if !d.write("ann", 1<<20) {
+				t.Fatalf("the light writer is stopped with %d bytes free", d.free)
+			}
+			d.take(-1<<20 - diskBytesPerEdit) // As much expires.
+		})
+		hourlyForAYear(func() {
+			for d.write("mallory", 1<<20) {
+			}
+		})
+		if d.free < (gib+min(free, 2*gib))/2 || !d.write("ann", 16<<20) {
+			t.Errorf("the heavy writer has left %d bytes free, which is too little for the light one", d.free)
 		}
 	}
 }

@@ -47,11 +47,12 @@ func (create *Create) try(s *Service, c *call) *problem.Error {
 const keptPerCreated = 8
 
 // checkPlace says why a name may not add a document to the shard, if it may not.
-// For each that it has created, it must leave some places to the others, up to a quarter of them all.
+// For each that it has lately created, it must leave some places to the others, up to a quarter of them all.
 func (s *Service) checkPlace(creator string) *problem.Error {
 	places := int64(s.config.Resources.MaxDocuments())
-	created := s.config.Resources.Usage.Of(capacity.PlacesIn(s.config.Shard), creator)
-	switch free := places - int64(s.state.PlacesTaken()); {
+	usage, stock, free := &s.config.Resources.Usage, capacity.PlacesIn(s.config.Shard), places-int64(s.state.PlacesTaken())
+	usage.Fade(stock, places/4-free, s.now())
+	switch created := usage.Of(stock, creator); {
 	case free <= 0:
 		return errTooMany
 	case free <= min(keptPerCreated*created, places/4):

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/capacity"
 	"quillmesh.dev/quillmesh/internal/kv/kvtest"
@@ -42,6 +43,20 @@ func TestOneCredentialLeavesAShardsLastPlacesAcrossRestarts(t *testing.T) {
 	}
 	if others := r.createAll("lease-", "ann"); others == 0 || created != 75 {
 		t.Errorf("one credential took %d of 100 places, and the next %d", created, others)
+	}
+}
+
+func TestOldCreationsCountNoMoreAndWaitingGainsFewOfTheLastPlaces(t *testing.T) {
+	r := newRig(t, memoryFor100Places)
+	for i := range 10 {
+		r.ask(&Create{Doc: fmt.Sprint("deed-", i), By: "ann"})
+	}
+	for day := range 100 {
+		r.clock = r.clock.Add(24 * time.Hour)
+		r.createAll(fmt.Sprint("junk-", day, "-"), "mallory")
+	}
+	if taken, ann := r.state.PlacesTaken(), r.createAll("lease-", "ann"); taken > 78 || ann == 0 {
+		t.Errorf("one credential brought it to %d of 100 places, and an old one could then take %d", taken, ann)
 	}
 }
 
