@@ -264,7 +264,8 @@ func (e *exporter) tagsOf(b, table *grid.Block) (tag, before, end string) {
 // shapedTagsOf may lose or repeat the markers that came before the container's blocks.
 func (e *exporter) shapedTagsOf(b, table *grid.Block, isCopy bool) (tag, before, end string) {
 	props := e.doc.Definition(b.Def)
-	if b.Kind == grid.BlockWrapper || !isCopy && !table.Reshaped && !b.Unmerged && (b.Kind != grid.Cell || b.Span == props.Number(keySpan)) {
+	hasFilledRoom := b.Kind == grid.Row && (b.Column < props.Number(grid.RowStart) || props[grid.RowEnd] != "" && b.Column+b.Span > props.Number(grid.RowEnd))
+	if b.Kind == grid.BlockWrapper || !isCopy && !table.Reshaped && !hasFilledRoom && !b.Unmerged && (b.Kind != grid.Cell || b.Span == props.Number(keySpan)) {
 		head := props[keyXML]
 		if isCopy || props[keyTracked] != "" && !e.keepsItsMarks(b) {
 			head = e.unmarked(b, isCopy)

@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -71,22 +72,37 @@ func (c comparison) isNobodys(h collate.Hunk) bool {
 	return h.By == 0 && isFromSaving(c.sent, c.wording, h)
 }
 
-// isFiller is true of the empty cell with which LibreOffice fills a row that stopped short of its table's edge,
+// isFiller is true of the empty cells with which LibreOffice fills a row that stopped short of either edge of its table,
 // and of the empty paragraph that closes a cell.
 func isFiller(sent, saved *view, h collate.Hunk) bool {
-	if h.Old.From == 0 || h.New.From == 0 || h.Old.Len() > 0 || h.New.Of(saved.Words) != "\n" {
+	words := h.New.Of(saved.Words)
+	if h.Old.Len() > 0 || words != "\n" && words != "\n\n" {
 		return false
 	}
-	cellAt := func(v *view, at int) (cell grid.Container, stopsShort bool) {
-		if path := v.cellAt(at); len(path) > 0 {
-			return path[len(path)-1], v.doc.Definition(path[len(path)-2].Def)[grid.RowEnd] != ""
+	cellAt := func(v *view, at int, edge string) (cell grid.Container, stopsShort bool) {
+		if path := v.cellAt(max(0, at)); at >= 0 && len(path) > 0 {
+			return path[len(path)-1], v.doc.Definition(path[len(path)-2].Def)[edge] != ""
 		}
 		return cell, false
 	}
-	_, stoppedShort := cellAt(sent, h.Old.From-1)
-	before, _ := cellAt(saved, h.New.From-1)
-	added, stopsShort := cellAt(saved, h.New.From)
-	return stoppedShort && !stopsShort && added.Line > before.Line && saved.fillsRow(h.New.From) || saved.closesCell(h.New.From)
+	fills := func(edge string, was, added, beside int) bool {
+		_, stoppedShort := cellAt(sent, was, edge)
+		filler, stopsShort := cellAt(saved, added, edge)
+		neighbour, _ := cellAt(saved, beside, edge)
+		return stoppedShort && !stopsShort && cmp.Compare(filler.Line, neighbour.Line) == added-beside
+	}
+	ends := fills(grid.RowEnd, h.Old.From-1, h.New.From, h.New.From-1) && saved.fillsRow(h.New.From)
+	begins := fills(grid.RowStart, h.Old.From, h.New.To-1, h.New.To) && sent.beginsRow(h.Old.From) && saved.beginsRow(h.New.To-1)
+	if words == "\n\n" {
+		return ends && begins
+	}
+	return ends || begins || h.Old.From > 0 && saved.closesCell(h.New.From)
+}
+
+// beginsRow reports whether a byte is the first of one.
+func (v *view) beginsRow(at int) bool {
+	cell := v.cellAt(at)
+	return len(cell) > 0 && (at == 0 || sharedDepth(v.cellAt(at-1), cell) < len(cell)-1)
 }
 
 // fillsRow reports whether a byte is the last of a row that says of no room behind it.

@@ -138,7 +138,7 @@ func (t *tracker) fitted(lines []line, letters alphabet) []line {
 		}
 	}
 	check(t.ourWay, t.ours.view(isAgreed).outline(none))
-	check(t.theirWay, t.theirWording.outline(func(s collate.Span) bool { return slices.Contains(t.fillers, s) }))
+	check(t.theirWay, t.theirWording.outline(func(s collate.Span) bool { return collate.Meets(t.fillers, s) }))
 	check(isProposed, accepted)
 	return lines
 }

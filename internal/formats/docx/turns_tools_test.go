@@ -76,8 +76,7 @@ func TestTurnsByOutsideTools(t *testing.T) {
 			// One file has a reference that is wrong on purpose, and LibreOffice corrects it whenever it decides a change.
 			return squeezed(strings.NewReplacer("|", "", "‖", "", "the stale 9.9", "the stale 1.1").Replace(body))
 		}
-		isOdd := strings.HasSuffix(t.Name(), "/nasty") // LibreOffice changes its table anew in each round.
-		for round := range 2 - oneIf(isOdd) {
+		for round := range 2 {
 			ours := []string{fmt.Sprint("Alpha", round), fmt.Sprint("Beta", round)}
 			for _, word := range ours {
 				paragraphs := slices.DeleteFunc(slices.Clone(n.Open(0).Paragraphs()), func(p sheet.Paragraph) bool {
@@ -93,8 +92,8 @@ func TestTurnsByOutsideTools(t *testing.T) {
 			n.wantSame("rejected by LibreOffice", wordsOf(savedByLibreOffice(t, sent, ".uno:RejectAllTrackedChanges")), wordsOf(savedByLibreOffice(t, n.theirs, "save")))
 
 			counts := n.receive(savedByLibreOffice(t, sent, "edit", ours[0], "Gamma", ours[1], "Delta"))
-			if isOdd {
-				n.settleWhatLibreOfficeMends()
+			if strings.HasSuffix(t.Name(), "/nasty") {
+				n.settleWhatLibreOfficeMends(round)
 			}
 			listed := slices.DeleteFunc(n.changes(), func(change string) bool { return strings.Contains(change, "Changes the formatting") })
 			slices.Sort(listed)
@@ -106,9 +105,10 @@ func TestTurnsByOutsideTools(t *testing.T) {
 	})
 }
 
-// settleWhatLibreOfficeMends is for the file that is odd on purpose. LibreOffice really changes four things in it, and each must be listed.
-func (n *talks) settleWhatLibreOfficeMends() {
-	for _, change := range []string{"the indent of “Not numbered.”", "the width of “inner”", "Counterparty: 9.9→1.1", "Counterparty: →\n"} {
+// settleWhatLibreOfficeMends is for the file that is odd on purpose. LibreOffice really changes three things in each round, and each must be listed.
+// It corrects the stale number in the first. In the second it splits a paragraph, since we have written behind its page break.
+func (n *talks) settleWhatLibreOfficeMends(round int) {
+	for _, change := range []string{"the indent of “Not numbered.”", "the width of “inner”", []string{"Counterparty: 9.9→1.1", "Counterparty: →\n"}[round]} {
 		i := slices.IndexFunc(n.changes(), func(listed string) bool { return strings.Contains(listed, change) })
 		if i < 0 {
 			n.Fatalf("%q is not listed", change)
