@@ -76,3 +76,10 @@ func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playDeal(t, seed, &tally{counts: map[string]int{}}) })
 	}
 }
+
+func TestBugATurnCannotShowSomeUndecidedChanges(t *testing.T) {
+	known.Bug(t, "displaced-1", "the list after the same file came back")
+	for _, seed := range []uint64{834, 1233, 2574} {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playOnATable(t, seed) })
+	}
+}

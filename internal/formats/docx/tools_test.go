@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"unicode"
@@ -211,6 +212,15 @@ func TestByOutsideTools(t *testing.T) {
 	})
 }
 
+// footnoteNumber counts a file's marks up to the one that a bookmark names.
+func footnoteNumber(t *testing.T, path, bookmark string) string {
+	before, _, found := strings.Cut(partsOf(t, []byte(readFile(t, path)))[mainPart], `w:name="`+bookmark+`"`)
+	if !found {
+		t.Fatalf("%s has no bookmark %s", path, bookmark)
+	}
+	return strconv.Itoa(1 + strings.Count(before, "<w:footnoteReference "))
+}
+
 func judgeFile(t *testing.T, file []byte) {
 	j := judge{t, t.TempDir()}
 	original := j.save("original", file)
@@ -234,8 +244,8 @@ func judgeFile(t *testing.T, file []byte) {
 	}
 	exports["noted"] = j.save("noted", noted.export(true))
 	for _, f := range slices.Backward(noted.Open(0).Fields(0, noted.Open(0).Sheet.Len())) {
-		if f.Value != "" { // The new notes have renumbered one that it refers to.
-			noted.Patch(0, f.From, f.To-f.From, f.Value)
+		if f.Target != "" && strings.Contains(partsOf(t, file)[mainPart], "NOTEREF "+f.Target+" ") { // The new notes renumber the old.
+			noted.Patch(0, f.From, f.To-f.From, footnoteNumber(t, exports["noted"], f.Target))
 		}
 	}
 	if pandocErr == nil {

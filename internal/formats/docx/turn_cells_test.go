@@ -56,9 +56,9 @@ func TestTheLawsOfANegotiationHoldInATable(t *testing.T) {
 		"a reply comes twice":                {407, 1002},
 		"we delete an empty last cell":       {100},
 		"an end is tracked at a cell's edge": {1216, 2236, 2791},
-		"we write in what they delete":       {163, 1233, 1351, 1659, 2574},
+		"we write in what they delete":       {163, 1351, 1659},
 		"their hidden words are in our cell": {542},
-		"changes that touch come back":       {107, 710, 834, 1363, 1511},
+		"changes that touch come back":       {107, 710, 1363, 1511},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) { playOnATable(t, seed) })
@@ -192,4 +192,18 @@ func TestAParagraphThatIsSplitAsItBecomesACellStaysInThat(t *testing.T) {
 	o.want("the cells around its second half", len(o.paragraph("two").Cells), 1)
 	o.want("its cell", o.paragraph("two").Cells[0].Cell, o.paragraph("one").Cells[0].Cell)
 	o.want("what is listed", len(o.listed()), 0)
+}
+
+func TestARowThatStopsShortKeepsItsCellsInTheirColumns(t *testing.T) {
+	row := func(room string, cells ...string) string {
+		return wrapped("tr", wrapped("trPr", room)+"<w:tc>"+strings.Join(cells, "</w:tc><w:tc>")+"</w:tc>")
+	}
+	head := wrapped("tblGrid", strings.Repeat(`<w:gridCol w:w="900"/>`, 3)) + row("", para(plain("Fee")), para(plain("Net")), para(plain("Gross")))
+	short, filled := row(`<w:gridBefore w:val="1"/><w:gridAfter w:val="1"/>`, para(plain("ten"))), row("", para(), para(plain("ten")), para())
+	n := exchange(t, fileOfRows(head+short+short), fileOfRows(head+filled+filled))
+	n.want("what LibreOffice's empty cells suggest", len(n.changes()), 0)
+
+	n = exchange(t, fileOfRows(head+short), fileOfRows(head+row("", para(plain("Rent")), para(plain("ten")), para(plain("twelve")))))
+	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+	n.want("the column of the old cell", open(t, n.export(true)).paragraph("ten").Cells[0].Column, 1)
 }
