@@ -89,9 +89,11 @@ func (c *comparer) replace(old, new Span) {
 
 // unequal gives the ranges of blocks that differ. Blank paragraphs are too alike to part two of those.
 func (c *comparer) unequal(old, new run) (gaps []Hunk) {
-	for a, b := range redline.Unequal(old.keys(c.old), new.keys(c.new), mostSteps) {
+	keys := new.keys(c.new)
+	for a, b := range redline.Unequal(old.keys(c.old), keys, mostSteps) {
 		gaps = append(gaps, Hunk{Old: Span{a[0], a[1]}, New: Span{b[0], b[1]}})
 	}
+	c.slideOffFixed(gaps, new, keys)
 	return Join(gaps, func(a, b Hunk) bool { return old.cut(a.Old.To, b.Old.From).span().Len() == b.Old.From-a.Old.To })
 }
 

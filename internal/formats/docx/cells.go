@@ -203,12 +203,12 @@ func (e *exporter) laterTracking(b *grid.Block) tracking {
 	goesIf := func(accepts func(*revision) bool) bool {
 		return (b.Kind == grid.Row || b.Kind == grid.Cell) && e.holdsOnly(b, func(t tracking) bool {
 			isLater = isLater || t.isLater()
-			return t.inserted != nil && !accepts(t.inserted) || t.deleted != nil && accepts(t.deleted)
+			return t.inserted != nil && !accepts(t.inserted) || t.movedBy() != nil && !accepts(t.movedBy()) || t.deleted != nil && accepts(t.deleted)
 		}) && isLater
 	}
 	last := b.Last // If some of it stays once all is accepted, so must the whole.
 	for i := b.First; i <= b.Last; i++ {
-		if isProposed(e.lines[i].mark) {
+		if mark := e.lines[i].mark; isProposed(mark) && mark.movedBy() == nil {
 			last = i
 		}
 	}

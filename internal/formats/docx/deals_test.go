@@ -38,7 +38,7 @@ func TestRandomDealsBreakNoLaw(t *testing.T) {
 	t.Cleanup(func() {
 		t.Log(counted.counts)
 		for _, kind := range []string{ordinaryDeal, wildDeal, tableDeal} {
-			if refused, turns := counted.counts[kind+" turns refused"], counted.counts[kind+" turns"]; refused > 1+turns/20 {
+			if refused, turns := counted.counts[kind+" turns refused"], counted.counts[kind+" turns"]; refused > turns/1000 {
 				t.Errorf("%d of %d %s turns were refused", refused, turns, kind)
 			}
 		}

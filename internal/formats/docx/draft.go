@@ -288,6 +288,9 @@ func isProposed(t tracking) bool { return t.deleted == nil }
 // accepting shows what is left if some authors' changes are accepted, and all others rejected.
 func accepting(accepts func(author string) bool) func(tracking) bool {
 	return func(t tracking) bool {
+		if move := t.movedBy(); move != nil && !accepts(move.author) {
+			return false
+		}
 		return (t.inserted == nil || accepts(t.inserted.author)) && (t.deleted == nil || !accepts(t.deleted.author))
 	}
 }

@@ -20,14 +20,11 @@ import (
 // negotiatedNote is given a note as it is otherwise to go out. Its words come and go with its mark, as in Word.
 func (e *exporter) negotiatedNote(xml string, mark noteMark) string {
 	xml = e.withTheirChanges(xml, mark.content)
-	if e.turn != nil && mark.inserted == e.turn.as { // We have moved it, so all its words go out as ours. Their undecided ones must not.
-		xml = story.Decide(ooxml.Scan(xml, "w:").Next(), func(int, *ooxml.Node) story.Verdict { return story.Rejected })
-	}
 	if mark.theirs != nil {
 		xml = e.trackedAgainst(xml, mark.theirs, e.turn.as)
 	}
 	if mark.inserted != nil && mark.inserted.isLater {
-		xml = e.trackedAgainst(xml, &part{}, mark.inserted)
+		xml = e.trackedAgainst(xml, noPart, mark.inserted)
 	}
 	if mark.deleted != nil && mark.deleted.isLater {
 		s := e.storyOf(xml)
@@ -78,8 +75,18 @@ func (e *exporter) trackedAgainst(xml string, theirs *part, by *revision) string
 	s := e.storyOf(xml)
 	old, new := theirs.draft().view(isProposed), draftOfStory(s.Pieces, s.Fields).view(isProposed)
 	var patches []story.Patch
-	for _, h := range collate.Compare(old.Text, new.Text, new.insertions()...) {
-		isLead := h.Old.From == 0 && strings.Trim(h.Old.Of(old.Words)+h.New.Of(new.Words), " \t") == "" // Word tracks the space behind a new note's mark.
+	hunks := collate.Compare(old.Text, new.Text, new.insertions()...)
+	if theirs == noPart && e.turn != nil && by == e.turn.as { // We have moved the note. Their undecided words stay theirs, and go with its mark.
+		hunks = nil
+		for a, words := range new.within(collate.Span{To: len(new.Words) - 1}) {
+			if a.inserted == nil {
+				hunks = append(hunks, collate.Hunk{New: words})
+			}
+		}
+		hunks = collate.Join(hunks, func(a, b collate.Hunk) bool { return a.New.To == b.New.From })
+	}
+	for _, h := range hunks {
+		isLead := h.New.From == 0 && strings.Trim(h.Old.Of(old.Words)+h.New.Of(new.Words), " \t") == "" // Word tracks the space behind a new note's mark.
 		if at, attributes := new.runesBefore(h.New.From), by.withAnyID()+backwards; !isLead && !isFromSaving(old, new, h) {
 			patches = append(patches, story.Patch{At: at, Insert: h.Old.Of(old.Words), By: attributes}, story.Patch{At: at, Delete: utf8.RuneCountInString(h.New.Of(new.Words)), By: attributes})
 		}
@@ -94,6 +101,9 @@ func (e *exporter) trackedAgainst(xml string, theirs *part, by *revision) string
 		return story.Reversed(n, strings.Replace(n.Tag, backwards, "", 1)), true
 	}))
 }
+
+// noPart is what the other side has of a new note.
+var noPart = &part{}
 
 // backwards is an attribute that no file's own change has.
 const backwards = ` backwards="1"`

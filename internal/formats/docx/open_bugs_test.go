@@ -77,9 +77,7 @@ func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
 	}
 }
 
-func TestBugATurnCannotShowSomeUndecidedChanges(t *testing.T) {
-	known.Bug(t, "displaced-1", "the list after the same file came back")
-	for _, seed := range []uint64{834, 1233, 2574} {
-		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playOnATable(t, seed) })
-	}
+func TestBugATurnCannotShowTheirNewRowInATableThatWeMoved(t *testing.T) {
+	known.Bug(t, "displaced-1", "what goes out as rejected: got 1")
+	movedTableWithTheirRow(t).wantUndecidedThroughARound()
 }

@@ -20,13 +20,33 @@ type revision struct {
 	unixMS  int64  // 0 if the file does not say
 	tie     string // see ties.go
 	isLater bool   // it was made in a turn, so the imported file does not have it
+
+	// movedBy is for an insertion among words that another has moved. It is in that place only if both are accepted.
+	movedBy *revision
+}
+
+// within gives an insertion that lies in another, if there is one.
+func (r *revision) within(move *revision) *revision {
+	if r == nil || move == nil {
+		return cmp.Or(r, move)
+	}
+	moved := *r
+	moved.movedBy = move
+	return &moved
 }
 
 // tracking says whether something is a pending insertion or deletion. It is both if one author has deleted what another inserted.
 type tracking struct{ inserted, deleted *revision }
 
 func (t tracking) within(outer tracking) tracking {
-	return tracking{cmp.Or(t.inserted, outer.inserted), cmp.Or(t.deleted, outer.deleted)}
+	return tracking{t.inserted.within(outer.inserted), cmp.Or(t.deleted, outer.deleted)}
+}
+
+func (t tracking) movedBy() *revision {
+	if t.inserted == nil {
+		return nil
+	}
+	return t.inserted.movedBy
 }
 
 func (t tracking) isLater() bool {
@@ -58,7 +78,7 @@ func (b *bodyReader) revision(n *ooxml.Node) *revision {
 func (b *bodyReader) trackingOf(properties *ooxml.Node) (t tracking) {
 	for n := range properties.Children() {
 		if story.IsInsertion(n.Name) {
-			t.inserted = b.revision(n)
+			t.inserted = t.inserted.within(b.revision(n))
 		} else if story.IsDeletion(n.Name) {
 			t.deleted = b.revision(n)
 		}

@@ -248,8 +248,8 @@ func TestTheirChangeToWordsThatWeJoinedToACellCanBeAccepted(t *testing.T) {
 	other := n.other()
 	other.swap(t, mainPart, `<w:t xml:space="preserve">Fees`, "<w:t xml:space=\"preserve\">Charges")
 	n.receive(other.file())
-	n.want("their change", n.changes()[0], "Counterparty: Fees→Charges")
-	n.want("whether any is outdated", strings.Contains(strings.Join(n.changes(), ""), "outdated"), false)
+	n.want("their change", n.changes()[0], "Counterparty: Fees due1,000\n→Charges due") // Their deletion of the cell is still undecided.
+	n.acceptLawfully(other.Rand)
 }
 
 func TestAnOutdatedChangeMayBeLongerThanTheTextThatIsLeft(t *testing.T) {
@@ -303,7 +303,7 @@ func TestTouchingChangesBesideAnEditOfOursAreAcceptedInAnyOrder(t *testing.T) {
 	}
 }
 
-func TestANoteThatGoesOutAsOursHasNoUndecidedWordsOfTheirs(t *testing.T) {
+func TestTheirUndecidedWordsStayTheirsInANoteThatGoesOutAsOurs(t *testing.T) {
 	n := theirDraft(t)
 	other := n.other()
 	other.swap(t, notesPart, "Net of", "With")
@@ -311,8 +311,8 @@ func TestANoteThatGoesOutAsOursHasNoUndecidedWordsOfTheirs(t *testing.T) {
 	_, mark := n.find("workmanlike")
 	cell, _ := n.find("1,000")
 	n.Patch(0, mark+1, cell-mark-1, "")
-	sent, _ := n.read(n.sendLawfully())
-	n.want("who has changes", sent.Authors(), []string{ourFirm})
+	n.wantUndecidedThroughARound()
+	n.want("whether accepting only ours gives their word", strings.Contains(resolved(t, n.sent, us), "With"), false)
 }
 
 func TestAWhiteDefaultIsFlaggedWithOrWithoutADefaultStyle(t *testing.T) {

@@ -29,7 +29,7 @@ func (e *exporter) appendLine(b []byte, l *line) []byte {
 	var open tracking
 	var wrappers []string
 	retrack := func(t tracking) {
-		if !t.same(open) {
+		if !t.same(open) || t.movedBy() != open.movedBy() {
 			b = append(b, revisionEnds(open)+tieXML(t, open)+revisionTags(t, ">")...)
 			open = t
 		}
@@ -102,6 +102,11 @@ func revisionTags(t tracking, end string) (xml string) {
 	if t.inserted != nil {
 		xml = "<w:ins" + t.inserted.withID() + end
 	}
+	if move := t.movedBy(); move != nil && end == ">" {
+		xml = "<w:moveTo" + move.withID() + end + xml
+	} else if move != nil {
+		xml += "<w:moveTo" + move.withID() + end
+	}
 	if t.deleted != nil {
 		xml += "<w:del" + t.deleted.withID() + end
 	}
@@ -119,6 +124,9 @@ func revisionEnds(t tracking) (xml string) {
 	}
 	if t.inserted != nil {
 		xml += "</w:ins>"
+	}
+	if t.movedBy() != nil {
+		xml += "</w:moveTo>"
 	}
 	return xml
 }
@@ -254,7 +262,7 @@ func (e *exporter) tagsOf(b, table *grid.Block) (tag, before, end string) {
 	case t == tracking{}:
 	case b.Kind == grid.Row:
 		before = e.asTracked(before, t)
-	case (t.deleted == nil) != (e.trackedCells[b].deleted == nil) || (t.inserted == nil) != (e.trackedCells[b].inserted == nil):
+	case (t.deleted == nil) != (e.trackedCells[b].deleted == nil) || (t.inserted == nil) != (e.trackedCells[b].inserted == nil) || t.movedBy() != nil:
 		before = e.asTrackedCell(before, t)
 	}
 	delete(e.trackedCells, b)

@@ -251,8 +251,16 @@ func (r *receiver) hasSameResult(c *cluster, proposed *view) bool {
 	within := c.within()
 	ourNote := func(p *piece) string { return r.proposedWords(p.note) }
 	theirNote := func(p *piece) string { return r.theirFile.noteOf(p).draft().proposedWords() }
+	unseenAfter := func(v *view, hunks []collate.Hunk, note func(*piece) string) (unseen []string) {
+		rest := within
+		for _, h := range hunks {
+			unseen = slices.Concat(unseen, unseenIn(r.agreed, collate.Span{From: rest.From, To: h.Old.From}, ourNote), unseenIn(v, h.New, note))
+			rest.From = h.Old.To
+		}
+		return slices.Compact(append(unseen, unseenIn(r.agreed, rest, ourNote)...))
+	}
 	return collate.Apply(r.agreed.Words, proposed.Words, within, c.pending) == collate.Apply(r.agreed.Words, r.wording.Words, within, c.wanted) &&
-		slices.Equal(unseenIn(proposed, c.pending, ourNote), unseenIn(r.wording, c.wanted, theirNote))
+		slices.Equal(unseenAfter(proposed, c.pending, ourNote), unseenAfter(r.wording, c.wanted, theirNote))
 }
 
 // endsInCells counts the written ones that some hunks delete. The same words may lie in other cells if one is kept, and not replaced.
@@ -275,18 +283,16 @@ func (v *view) addsRehoused(h collate.Hunk) bool {
 	return false
 }
 
-// unseenIn lists what some insertions bring that their words do not show: the words of notes, and where links lead.
-func unseenIn(v *view, hunks []collate.Hunk, note func(*piece) string) (unseen []string) {
-	for _, h := range hunks {
-		for a := range v.within(h.New) {
-			if p := v.pieceOf(a); p != nil && vocab.IsNote(p.kind) {
-				unseen = append(unseen, note(p))
-			} else if address := addressOf(a.field); address != "" {
-				unseen = append(unseen, address)
-			}
+// unseenIn lists what a span has that its words do not show: the words of notes, and where links lead.
+func unseenIn(v *view, s collate.Span, note func(*piece) string) (unseen []string) {
+	for a := range v.within(s) {
+		if p := v.pieceOf(a); p != nil && vocab.IsNote(p.kind) {
+			unseen = append(unseen, note(p))
+		} else if address := addressOf(a.field); address != "" {
+			unseen = append(unseen, address)
 		}
 	}
-	return slices.Compact(unseen)
+	return unseen
 }
 
 // record makes a suggestion of each hunk that is wanted. It is given the pending changes that those may be.

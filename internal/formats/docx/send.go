@@ -88,7 +88,11 @@ func Send(ctx context.Context, w io.Writer, all Document, turn Turn) (TurnPrevie
 func (s *sending) lawfulExporter(ctx context.Context, doc Document, f file, origin *origin) *exporter {
 	s.unlawful = nil
 	e, all := newExporter(ctx, doc, f, origin, Outgoing), doc.Suggestions
-	unfit := slices.DeleteFunc(slices.Clone(all), func(change *review.Suggestion) bool { return !s.isUnlawful(change) })
+	isLawful := func(change *review.Suggestion) bool { return !s.isUnlawful(change) }
+	if len(s.unlawful) > 0 && !slices.ContainsFunc(all, s.isUnlawful) { // None lies at the place, so any may be to blame.
+		s.unlawful = []review.Range{{To: doc.Sheet.Len()}}
+	}
+	unfit := slices.DeleteFunc(slices.Clone(all), isLawful)
 	if len(unfit) == 0 || ctx.Err() != nil {
 		return e
 	}

@@ -32,6 +32,7 @@ func (s *sending) track(lines []line) []line {
 	dropHidden(lines, s.theirs.hiddenStretches())
 	keepRowsWhole(lines)
 	keepEndsOfCells(lines)
+	s.keepOutOfCells(lines)
 	ours := newDraft(s.doc, s.file, lines, letters, inOurObjects(s.ImportIsOurs), func(string, tracking) bool { return false }).view(isProposed)
 
 	pending := ours.insertions()
@@ -39,7 +40,6 @@ func (s *sending) track(lines []line) []line {
 	t := tracker{sending: s, theirWording: theirs, ours: ours, hunks: hunks, hasFillers: s.theirs.addsFillers()}
 	t.translator = newTranslator(theirs.draft, ours.draft, s.plan, matches(theirs, ours, hunks))
 	t.compareKept()
-	t.overruleMoved()
 	lines = t.fitted(t.rewrite(), letters)
 	s.trackFields(lines)
 	s.previewBody(lines)
@@ -240,13 +240,12 @@ func (t *tracker) writeShown(l *line, a *atom) {
 		}
 		ended := *l
 		if t.at = to; isOurs {
-			p.inserted, ended.mark.inserted = t.as, t.as
+			p.inserted = a.inserted.within(t.as)
+			ended.mark.inserted = p.inserted
 		}
-		switch {
-		case isOurs && a.inserted != nil: // We have moved the place of their insertion, so neither the agreed text nor their wording has it here.
-		case a.key == "\n":
+		if a.key == "\n" {
 			t.endLine(ended)
-		default:
+		} else {
 			t.pieces = append(t.pieces, p)
 		}
 	}
@@ -272,13 +271,14 @@ func (s *sending) trackFields(lines []line) {
 			case p.kind == vocab.FieldEnd:
 				for _, marker := range append(open[top].markers, p) {
 					if open[top].hasOurs && !open[top].hasOther {
-						marker.inserted = s.as
+						marker.inserted = marker.inserted.within(s.as)
 					}
 				}
 				open = open[:top]
 			case p.isShown():
+				isOurs := p.inserted == s.as || p.movedBy() == s.as
 				for k := max(0, len(open)-vocab.MostNested); k < len(open); k++ {
-					open[k].hasOurs, open[k].hasOther = open[k].hasOurs || p.inserted == s.as, open[k].hasOther || p.inserted != s.as
+					open[k].hasOurs, open[k].hasOther = open[k].hasOurs || isOurs, open[k].hasOther || !isOurs
 				}
 			}
 		}

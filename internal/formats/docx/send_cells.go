@@ -2,11 +2,14 @@ package docx
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/grid"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 )
 
@@ -23,15 +26,14 @@ func isSameCell(a, b *line) bool {
 	return slices.Equal(withoutWrappers(a.path), withoutWrappers(b.path))
 }
 
-// fitToWord changes nothing of what either side's way reads.
+// fitToWord changes nothing of what any of the ways reads.
 func (s *sending) fitToWord(lines []line) []line {
 	lines = s.shareLastEnds(lines)
-	keepOutOfCells(lines, s.ourWay, tracking{inserted: s.as})
-	keepOutOfCells(lines, s.theirWay, tracking{deleted: s.as})
+	s.keepOutOfCells(lines)
 	return lines
 }
 
-// shareLastEnds gives each cell that both ways have one untracked last end, in the place of the last that each way had.
+// shareLastEnds gives each cell one last end for all the ways that have that cell, in the place of the last that each way had.
 func (s *sending) shareLastEnds(lines []line) []line {
 	shared := make([]line, 0, len(lines))
 	for i, l := range lines {
@@ -51,70 +53,134 @@ func isWithin(l *line, cell []grid.Container) bool {
 
 // shareLastEnd is given the lines up to the end of a cell.
 func (s *sending) shareLastEnd(lines []line, cell []grid.Container) []line {
-	lastThatStays := func(way func(tracking) bool) int {
-		for i := len(lines) - 1; i >= 0 && isWithin(&lines[i], cell); i-- {
-			if way(lines[i].mark) {
-				return i
-			}
+	first, closing, ended := len(lines)-1, line{path: cell}, map[int]ways{}
+	var passed ways
+	for i := first; i >= 0 && isWithin(&lines[i], cell) && passed != inAllWays; i-- {
+		if ended[i] = s.waysOf(lines[i].mark) &^ passed; ended[i] != 0 {
+			first, passed = i, passed|ended[i]
 		}
-		return -1
 	}
-	ours, theirs, closing := lastThatStays(s.ourWay), lastThatStays(s.theirWay), line{path: cell}
-	other, last := min(ours, theirs), len(lines)-1
-	if other < 0 || other == last {
-		return lines
-	}
-	by, isOwn := lines[last].mark, isSameCell(&lines[other], &closing)
 	isTheirTable := func(l line) bool { return !isSameCell(&l, &closing) && cmp.Or(l.mark.inserted, l.mark.deleted) != s.as }
-	switch {
-	case slices.ContainsFunc(lines[other+1:], isTheirTable): // The words above it could pass it only as a change that they never made.
+	if first == len(lines)-1 || slices.ContainsFunc(lines[first+1:], isTheirTable) { // That goes out as their own file had it.
 		return lines
-	case isSameCell(&lines[last], &closing):
-		lines[last].mark = tracking{}
-	case isOwn: // Word needs a paragraph behind a table, and that serves the way which lacks the table.
-		closing.props = lines[other].props
-		lines = append(lines, closing)
 	}
-	switch {
-	case !isOwn:
-	case lines[other].mark == tracking{}:
-		lines[other].mark = by
-	default:
-		next := other + 1 + slices.IndexFunc(lines[other+1:], func(l line) bool { return isSameCell(&l, &closing) })
-		lines[next].pieces = append(lines[other].pieces, lines[next].pieces...)
-		lines = slices.Delete(lines, other, other+1)
+	theirs, rest := s.firstTheirs(lines[first:]), slices.Clone(lines[first:])
+	if !isSameCell(&rest[len(rest)-1], &closing) { // Word needs a paragraph behind a table, and that serves the way which lacks the table.
+		if !isSameCell(&rest[0], &closing) {
+			return lines
+		}
+		closing.props, closing.mark = rest[0].props, tracking{s.as, s.as}
+		rest = append(rest, closing)
 	}
-	return lines
-}
-
-// keepOutOfCells is for the words that stay one way, while all the ends behind them go as far as the edge of a cell or a table.
-// They move to the next line that stays, by a change of ours if they had none.
-func keepOutOfCells(lines []line, stays func(tracking) bool, moved tracking) {
-	hasEnd, isLast := make([]bool, len(lines)), true
-	for i, l := range slices.Backward(lines) {
-		hasEnd[i] = stays(l.mark) || isLast || hasEnd[i+1] && isSameCell(&l, &lines[i+1])
-		isLast = isLast && !stays(l.mark)
-	}
-	var carried []piece
-	for i, l := range lines {
-		if hasEnd[i] {
-			if len(carried) > 0 {
-				lines[i].pieces, carried = append(carried, l.pieces...), nil
-			}
+	lines = lines[:first]
+	for i := range rest[:len(rest)-1] {
+		l := rest[i]
+		if ended[first+i] == 0 || !isSameCell(&l, &closing) {
+			lines = append(lines, l)
 			continue
 		}
-		for j, p := range l.pieces {
-			if !p.isShown() || p.isUnseen || !stays(p.tracking) {
+		for _, l.mark = range s.trackedFor(s.waysOf(l.mark)&^ended[first+i], l.mark, theirs) {
+			lines = append(lines, l)
+			l = line{props: l.props, path: l.path, end: l.end}
+		}
+		next := i + 1 + slices.IndexFunc(rest[i+1:], func(l line) bool { return isSameCell(&l, &closing) })
+		rest[next].pieces = slices.Concat(l.pieces, rest[next].pieces)
+	}
+	if closing = rest[len(rest)-1]; passed == inOurWay|inTheirWay { // No cell can be marked so.
+		passed = inAllWays
+	}
+	closing.mark = s.trackedFor(passed, closing.mark, theirs)[0]
+	return append(lines, closing)
+}
+
+// ways is a set of those in which a file can be decided.
+type ways uint8
+
+const (
+	inOurWay ways = 1 << iota
+	inTheirWay
+	onceAccepted
+	inAllWays = inOurWay | inTheirWay | onceAccepted
+)
+
+func (s *sending) waysOf(t tracking) ways {
+	return inOurWay*ways(oneIf(s.ourWay(t))) | inTheirWay*ways(oneIf(s.theirWay(t))) | onceAccepted*ways(oneIf(isProposed(t)))
+}
+
+// trackedFor gives the copies that some words or an end need, to be there in just some ways. What was an insertion of ours still says so.
+func (s *sending) trackedFor(in ways, was tracking, theirs *revision) []tracking {
+	if was.inserted != s.as {
+		was.inserted = nil
+	}
+	return [][]tracking{
+		inAllWays:                 {{}},
+		inOurWay:                  {{was.inserted, theirs}},
+		inTheirWay:                {{deleted: s.as}},
+		onceAccepted:              {{inserted: theirs.within(s.as)}},
+		inOurWay | inTheirWay:     {{deleted: s.as}, {deleted: theirs}},
+		inOurWay | onceAccepted:   {{inserted: s.as}},
+		inTheirWay | onceAccepted: {{inserted: theirs}},
+	}[in]
+}
+
+// homesOf gives the line in which each one's words must be written, if some ends go. That is a later one if all go as far as the edge of a cell or a table.
+func homesOf(lines []line, stays func(tracking) bool) []int {
+	homes, isLast := make([]int, len(lines)), true
+	for i, l := range slices.Backward(lines) {
+		if homes[i] = i; !stays(l.mark) && !isLast && (homes[i+1] > i+1 || !isSameCell(&l, &lines[i+1])) {
+			homes[i] = homes[i+1]
+		}
+		isLast = isLast && !stays(l.mark)
+	}
+	return homes
+}
+
+// keepOutOfCells writes words wherever each way needs them. So the change that takes away the ends behind them becomes coarser, and replaces them too.
+func (s *sending) keepOutOfCells(lines []line) {
+	all := []func(tracking) bool{s.ourWay, s.theirWay, isProposed}
+	homes := [][]int{homesOf(lines, all[0]), homesOf(lines, all[1]), homesOf(lines, all[2])}
+	carried := map[int][]piece{}
+	for i, l := range lines {
+		furthest := max(homes[0][i], homes[1][i], homes[2][i])
+		if furthest == i && carried[i] == nil {
+			continue
+		}
+		theirs := s.firstTheirs(lines[i:])
+		for _, p := range l.pieces {
+			needed := map[int]ways{}
+			for k, stays := range all {
+				if stays(p.tracking) && p.isShown() && !p.isUnseen {
+					needed[homes[k][i]] |= 1 << k
+				}
+			}
+			if len(needed) < 2 {
+				home := slices.Max(append(slices.Collect(maps.Keys(needed)), i))
+				carried[home] = append(carried[home], p)
 				continue
 			}
-			if l.pieces[j].tracking = (tracking{moved.deleted, moved.inserted}); p.tracking == (tracking{}) {
-				p.tracking = moved
-			} else {
-				l.pieces[j] = piece{}
+			was := p.tracking
+			for _, home := range slices.Sorted(maps.Keys(needed)) {
+				for _, p.tracking = range s.trackedFor(needed[home], was, theirs) {
+					if carried[home] = append(carried[home], p); p.note != "" {
+						p.item = p.item.With(property.Props{vocab.CopyKey: string(p.note)})
+					}
+				}
 			}
-			carried = append(carried, p)
+		}
+		lines[i].pieces = carried[i]
+	}
+}
+
+// firstTheirs is the first change of theirs to the end of a line.
+func (s *sending) firstTheirs(lines []line) *revision {
+	for _, l := range lines {
+		for _, by := range []*revision{l.mark.deleted, l.mark.inserted} {
+			if by != nil && by != s.as {
+				return &revision{author: by.author, unixMS: by.unixMS, isLater: true}
+			}
 		}
 	}
+	return nil
 }
 
 // fitted also finds the places where the file would break a law: our way must give the agreed text, their way their wording,
@@ -140,7 +206,26 @@ func (t *tracker) fitted(lines []line, letters alphabet) []line {
 	check(t.ourWay, t.ours.view(isAgreed).outline(none))
 	check(t.theirWay, t.theirWording.outline(func(s collate.Span) bool { return collate.Meets(t.fillers, s) }))
 	check(isProposed, accepted)
+	for _, l := range t.unmarkable(lines) {
+		at := t.weave.agreedOffset(l.end)
+		t.unlawful = append(t.unlawful, review.Range{From: at, To: at})
+	}
 	return lines
+}
+
+// unmarkable gives the lines of their new rows and cells that we have moved. A row or a cell has room for one insertion,
+// so it can depend on both sides only as a cell of theirs in a row of ours.
+func (s *sending) unmarkable(lines []line) []line {
+	in := map[grid.Container]ways{}
+	for _, l := range lines {
+		for _, c := range l.path {
+			in[c] |= s.waysOf(l.mark)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(lines), func(l line) bool {
+		path := withoutWrappers(l.path)
+		return len(path) == 0 || in[path[len(path)-1]] != onceAccepted || in[path[len(path)-2]] == inOurWay|onceAccepted
+	})
 }
 
 // crossings are the places where a paragraph goes on beyond the edge of a cell or a table.

@@ -56,9 +56,9 @@ func TestTheLawsOfANegotiationHoldInATable(t *testing.T) {
 		"a reply comes twice":                {407, 1002},
 		"we delete an empty last cell":       {100},
 		"an end is tracked at a cell's edge": {1216, 2236, 2791},
-		"we write in what they delete":       {163, 1351, 1659},
+		"we write in what they delete":       {163, 1233, 1351, 1659, 2574},
 		"their hidden words are in our cell": {542},
-		"changes that touch come back":       {107, 710, 1363, 1511},
+		"changes that touch come back":       {107, 710, 834, 1363, 1511},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(kind, " ", seed), func(t *testing.T) { playOnATable(t, seed) })
@@ -88,14 +88,6 @@ func TestTheirNewNoteStaysPendingIfWeReshapeWhatIsAroundIt(t *testing.T) {
 	for _, seed := range []uint64{1323, 1602, 1957, 2562} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playOnATable(t, seed) })
 	}
-}
-
-func TestATurnNamesTheirDeletionOfARowThatWeHaveWrittenIn(t *testing.T) {
-	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten"))
-	at, _ := n.find("Tax")
-	n.Patch(0, at, 0, "Sales ")
-	n.sendLawfully()
-	n.want("what cannot be shown", n.previewed.Displaced(), []Overruled{{SentRemark{Counterparty, "delete “Tax\ntwo”"}, false}})
 }
 
 func TestOurNoteWithinTheirReplacementEndsWhereTheFileShowsIt(t *testing.T) {
@@ -206,4 +198,21 @@ func TestARowThatStopsShortKeepsItsCellsInTheirColumns(t *testing.T) {
 	n = exchange(t, fileOfRows(head+short), fileOfRows(head+row("", para(plain("Rent")), para(plain("ten")), para(plain("twelve")))))
 	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
 	n.want("the column of the old cell", open(t, n.export(true)).paragraph("ten").Cells[0].Column, 1)
+}
+
+func TestTheirDeletionOfARowThatWeHaveWrittenInGoesOutUndecided(t *testing.T) {
+	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten"))
+	at, _ := n.find("Tax")
+	n.Patch(0, at, 0, "Sales ")
+	n.wantUndecidedThroughARound()
+}
+
+func TestTheirEmptyCellIsNotTakenForOurs(t *testing.T) {
+	for _, beside := range []string{"Rent", "ten"} {
+		n := exchange(t, fileOfCells("Rent|||ten"), fileOfCells("Rent||||ten"))
+		at, _ := n.find(beside)
+		n.operate(operation.Operation{Op: "insert_column", At: at, After: beside == "Rent"})
+		n.sendLawfully()
+		n.want("what cannot be shown", len(n.previewed.Displaced()), 0)
+	}
 }

@@ -165,21 +165,6 @@ func (n *talks) changes() (listed []string) {
 	return listed
 }
 
-// hasMovedTheirs is true if we have moved words with an insertion of theirs among them. No file that keeps both laws can show that.
-func (n *talks) hasMovedTheirs() bool {
-	sent, _ := n.read(n.sent)
-	missing := 0
-	for _, s := range review.OutgoingSuggestions(n.at(0).Suggestions) {
-		for _, c := range s.Changes() {
-			missing += len(c.New)
-		}
-	}
-	for _, a := range sent.draft(alphabet{}, func(string, tracking) bool { return false }).atoms {
-		missing -= len(a.key) * oneIf(a.inserted != nil && them(a.inserted.author) && []rune(a.key)[0] < firstLetter)
-	}
-	return missing > 0
-}
-
 // edit makes some random edits of ours, but puts no table within another: Word needs a paragraph behind that, whatever is decided.
 func (n *talks) edit(r *rand.Rand, edits int) {
 	for range edits {
@@ -214,7 +199,7 @@ func playFiveRounds(t *testing.T, file []byte, r *rand.Rand) {
 	for range 5 {
 		n.edit(r, r.IntN(8))
 		other := counterpartyWith(t, n.sendLawfully(), r)
-		if r.IntN(3) == 0 && !n.hasMovedTheirs() {
+		if r.IntN(3) == 0 {
 			pending := slices.DeleteFunc(n.changes(), func(s string) bool { return strings.Contains(s, "(outdated)") })
 			counts := n.receive(n.sent)
 			n.wantSame("the list after the same file came back", strings.Join(n.changes(), "\n"), strings.Join(pending, "\n"))

@@ -3,12 +3,14 @@ package docx
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
 
 // moveClause takes it to the end, with the suggestions in it.
@@ -32,23 +34,64 @@ func notedFile(t *testing.T, first, note string) []byte {
 	return withNotes(listParts(t, "decimal %1.", para(first)+atLevel(0, bookmarked(1, plain("Caps.")))+laterClauses), note)
 }
 
+// wantUndecidedThroughARound demands that the file has their changes as theirs, that those keep their IDs when it comes back, and that accepting them here gives what it shows.
+func (n *talks) wantUndecidedThroughARound() {
+	n.Helper()
+	listed, sent := n.changes(), n.sendLawfully()
+	n.want("what goes out as rejected", len(n.previewed.Overruled), 0)
+	n.want("whether the file has a change of theirs", resolved(n, sent, everyone) != resolved(n, sent, us), true)
+	n.want("what is new when it comes back", n.receive(sent), ReplyCounts{})
+	n.want("the list", n.changes(), listed)
+	n.acceptLawfully(rand.New(rand.NewPCG(1, 1)))
+}
+
+func TestTheirChangesGoOutUndecidedInAClauseThatWeMoved(t *testing.T) {
+	first := notedFile(t, noted("Fees are due.", 1), plain("In euros."))
+	for _, reply := range [][]byte{
+		notedFile(t, noted("Fees are not due.", 1), plain("In euros.")),
+		notedFile(t, noted("Fees were due.", 1), plain("In euros.")),
+		notedFile(t, noted("Fees are due.", 1), plain("In pounds.")),
+		notedFile(t, plain("Fees are ")+citation(plain("1"))+noted(" due.", 1), plain("In euros.")),
+		notedFile(t, plain("Fees are low.")+"</w:p><w:p>"+noted("Tax is due.", 1), plain("In euros.")),
+	} {
+		moved := func() *talks {
+			n := exchange(t, first, reply)
+			n.moveClause("Fees are due.\n")
+			return n
+		}
+		moved().wantUndecidedThroughARound()
+		for _, verdict := range []story.Verdict{story.Accepted, story.Rejected} {
+			n := moved()
+			other := counterpartyWith(t, n.send(), rand.New(rand.NewPCG(1, 1)))
+			other.decideAll(ourFirm, verdict)
+			if counts := n.receive(other.file()); verdict == story.Accepted {
+				n.want("what is new once they accept the move", counts, ReplyCounts{})
+			}
+			n.acceptLawfully(other.Rand)
+		}
+	}
+}
+
 func TestATurnSaysWhichUndecidedChangesItWouldReject(t *testing.T) {
 	first := notedFile(t, noted("Fees are due.", 1), plain("In euros."))
-	for _, c := range []struct {
-		reply []byte
-		quote string
-	}{
-		{notedFile(t, noted("Fees are not due.", 1), plain("In euros.")), "add “not”"},
-		{notedFile(t, noted("Fees are due.", 1), plain("In pounds.")), "replace “euros” with “pounds”"},
-	} {
-		n := exchange(t, first, c.reply)
-		n.want("what is rejected as it stands", len(n.preview().Overruled), 0)
-		n.moveClause("Fees are due.\n")
-		n.want("what is rejected once it has moved", n.preview().Displaced(), []Overruled{{SentRemark{Counterparty, c.quote}, false}})
-	}
 	n := exchange(t, first, notedFile(t, noted("Costs are due.", 1), plain("In euros.")))
 	n.replace("Fees", "Dues")
 	n.want("what is rejected once it is outdated", n.preview().Overruled, []Overruled{{SentRemark{Counterparty, "replace “Fees” with “Costs”"}, true}})
+
+	n = movedTableWithTheirRow(t)
+	n.sendLawfully()
+	n.want("what no file can show", n.previewed.Displaced(), []Overruled{{SentRemark{Counterparty, "add “Duty\nsix”"}, false}})
+}
+
+func movedTableWithTheirRow(t *testing.T) *talks {
+	file := func(cells string) []byte {
+		parts := partsOf(t, fileOfCells(cells))
+		parts[mainPart] = strings.Replace(parts[mainPart], "</w:tbl>", "</w:tbl>"+laterClauses, 1)
+		return zipOf(parts)
+	}
+	n := exchange(t, file("Rent|ten‖Tax|two"), file("Rent|ten‖Duty|six‖Tax|two"))
+	n.moveClause("Fees\nRent\nten\nTax\ntwo\n")
+	return n
 }
 
 func TestAMovedNoteKeepsItsScriptsReferencesAndLinks(t *testing.T) {

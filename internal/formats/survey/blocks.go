@@ -30,7 +30,7 @@ type place struct {
 }
 
 func (p *place) track(mark *ooxml.Node) {
-	if story.IsInsertion(mark.Name) {
+	if story.IsInsertion(mark.Name) && (mark.Name != "moveTo" || p.insertedBy == "") { // Words that are moved keep their author.
 		p.insertedBy = story.RevisionOf(mark).Author
 	}
 }

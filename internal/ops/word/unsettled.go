@@ -51,10 +51,10 @@ func itemsToCheck(ctx context.Context, v *stored.Version) error {
 	return err
 }
 
-// displacedChange refuses a turn that would reject a change of theirs only because we have moved its clause, or changed the table around it.
+// displacedChange refuses a turn that would reject a change of theirs only because we have moved or reshaped the table around it.
 func displacedChange(preview docx.TurnPreview) error {
 	if all := preview.Displaced(); len(all) > 0 {
-		return problem.New(problem.Unsettled, "we have moved words, or changed cells, that have undecided changes of theirs (%d), which would go out as rejected. The first is by %s (%s): "+
+		return problem.New(problem.Unsettled, "we have moved or reshaped a table that has undecided changes of theirs (%d), which would go out as rejected. The first is by %s (%s): "+
 			"decide them, or add force=true", len(all), all[0].Author, all[0].Text)
 	}
 	return nil
