@@ -77,6 +77,7 @@ func (all amendments) applyTo(m Remark) Remark {
 		m.External = m.External || a.effect == shares && a.internalSeen >= internal
 	}
 	m.Revision = all.count(func(recorded) bool { return true })
+	m.InDoubt = m.IsFromFile() && slices.ContainsFunc(all, func(a recorded) bool { return a.key == heldKey })
 	return m
 }
 

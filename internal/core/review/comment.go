@@ -23,6 +23,8 @@ type Remark struct {
 	External bool
 	// Revision is how often its author has changed it. It is set when a remark is listed.
 	Revision int
+	// InDoubt is true of one that has been held back, so that any person may say whether it goes out. It is set likewise.
+	InDoubt bool
 }
 
 // IsFromFile is true of one that was imported. Its author is only a name in that file, and is nobody who writes here.

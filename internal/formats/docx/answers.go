@@ -24,11 +24,10 @@ var (
 func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 	marks, earlier := r.marks(), sent.marks()
 	isGained := func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }
-	isTheirNextTurn := func(m Mark) bool { return !isGained(m) && !slices.Contains(earlier, m) } // They use this product too, and the first draft was theirs.
 	switch {
 	case slices.ContainsFunc(r.comments, hasInternalRemark):
 		return errOwnCopy
-	case slices.ContainsFunc(marks, mark.hasDocumentOf) || slices.ContainsFunc(marks, isTheirNextTurn):
+	case r.hasMarkOf(sent, mark):
 		return nil
 	case r.markedSecrets() != 0 || r.lastOwnTie > sent.lastOwnTie || r.hasOurSuggestions(sent, doc) || r.hasOurHidden(sent, doc) || r.hasWithheldComments(sent, doc):
 		return errOwnCopy
@@ -36,6 +35,59 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 		return errNoReply
 	}
 	return nil
+}
+
+func (r *Reading) hasMarkOf(sent *Reading, mark Mark) bool {
+	earlier := sent.marks()
+	return slices.ContainsFunc(r.marks(), func(m Mark) bool {
+		isTheirNextTurn := slices.ContainsFunc(earlier, m.hasDocumentOf) && !slices.Contains(earlier, m) // They use this product too, and the first draft was theirs.
+		return mark.hasDocumentOf(m) || isTheirNextTurn
+	})
+}
+
+// hasWhatWasSent is for a file that has lost the mark. Some of our paragraphs prove nothing, since a precedent gives those to many deals.
+// It needs them all beneath its tracked changes, or else a change or a comment that was made here, with its date.
+func (r *receiver) hasWhatWasSent() bool {
+	madeHere := map[datedSaying]bool{}
+	for _, c := range r.doc.Comments {
+		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
+			madeHere[dated(m)] = !m.IsFromFile()
+		}
+	}
+	theirs := r.theirFile.datedSayings()
+	for s := range r.sentFile.datedSayings() {
+		if theirs[s] && (madeHere[s] || r.isOurs(s.author)) {
+			return true
+		}
+	}
+	return slices.Contains(r.sentFile.wordings(), r.theirFile.wordings()[0])
+}
+
+type datedSaying struct {
+	saying
+	minute int64 // Word keeps no seconds
+}
+
+func dated(m review.Remark) datedSaying { return datedSaying{sayingOf(m), m.UnixMS / 60_000} }
+
+// datedSayings has its remarks, and the words of its tracked changes.
+func (r *Reading) datedSayings() map[datedSaying]bool {
+	all := map[datedSaying]bool{}
+	for _, c := range r.comments {
+		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
+			all[dated(m)] = true
+		}
+	}
+	for _, l := range r.lines {
+		for _, p := range l.pieces {
+			for _, by := range []*revision{p.inserted, p.deleted} {
+				if by != nil && strings.TrimSpace(p.text) != "" {
+					all[dated(review.Remark{Author: authorOf(by.author, false), Text: p.text, UnixMS: by.unixMS})] = true
+				}
+			}
+		}
+	}
+	return all
 }
 
 // hasOurSuggestions is for the files of ours that have no mark: a default export, the draft that was imported, or a copy that an earlier release made.

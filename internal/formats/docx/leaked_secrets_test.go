@@ -120,3 +120,26 @@ func TestOurExportIsNoReplyOnceWordHasSavedItAndAllIsDecided(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheCommentsOfAFileThatHasWhatWasSentGoOut(t *testing.T) {
+	law := para(objectedTo(plain("English law governs.")))
+	ourChange := func(words, minute string) string {
+		return `<w:ins w:id="9" w:author="` + ourFirm + `" w:date="2027-01-15T08:` + minute + `:00Z">` + plain(words) + "</w:ins>"
+	}
+	for first, goOut := range map[string]int{
+		plain("Acme owes 40. Net."):                       1,
+		plain("Acme owes 30.") + ourChange(" Net.", "01"): 1,
+		plain("Zed owes 30.") + ourChange(" Net.", "20"):  0,
+		plain("Zed owes 30.") + ourChange(" Soon.", "01"): 0,
+		plain("Zed owes 30."):                             0,
+	} {
+		draft := bodyFile(paragraphsOfLines("Acme owes 40.\nEnglish law governs.\n"))
+		n := &talks{opened: open(t, draft), theirs: draft}
+		n.Patch(0, len("Acme owes 40."), 0, " Net.")
+		n.send()
+		n.want("the comments", n.receive(commentedFile(t, para(first)+law, "", 1)).Comments, 1)
+		n.want("those that go out with "+first, len(open(t, n.edition(Outgoing)).at(0).Comments), goOut)
+		n.want("those of the right file that are new", n.receive(commentedFile(t, para(plain("Acme owes 40. Net."))+law, "", 1)).Comments, 0)
+		n.want("those that then go out", len(open(t, n.send()).at(0).Comments), 1)
+	}
+}

@@ -85,6 +85,8 @@ type receiver struct {
 	numbers int            // given to suggestions
 	Received
 
+	isInDoubt bool // their file may be another deal's, so its comments are held back
+
 	isRecordedAgain map[*review.Suggestion]bool // see keepIdentities
 
 	repeated []*review.Suggestion          // see dropRepeats

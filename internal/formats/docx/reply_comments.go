@@ -141,6 +141,8 @@ func underName(thread *review.Comment, name string) *review.Comment {
 
 // addComments records the remarks of the returned file that are not known, and resolves or reopens the threads that they have.
 func (r *receiver) addComments() error {
+	r.IsUnmarked = !r.theirFile.hasMarkOf(r.sentFile, r.Mark)
+	r.isInDoubt = r.IsUnmarked && len(r.theirFile.comments) > 0 && !r.hasWhatWasSent()
 	bySaying, known := r.knownThreads()
 	placeOf := r.placesOf(r.theirFile, r.wording, r.between)
 	var strangers []*review.Comment
@@ -165,6 +167,7 @@ func (r *receiver) addComments() error {
 		}
 		nearest.isFound = true
 		if added := withoutKnown(c.Replies, nearest.replies); nearest.now != nil {
+			r.release(nearest.now, c)
 			r.goOn(nearest, added, c.Resolved)
 		} else if len(added) > 0 {
 			r.begin(c, added)
@@ -187,10 +190,27 @@ func (r *receiver) addComments() error {
 
 // withholdStrays makes the threads internal that came in a file without the mark, once one that has it lacks them. The first may have been another deal's.
 func (r *receiver) withholdStrays(known []*knownThread) {
-	r.IsUnmarked = !slices.ContainsFunc(r.theirFile.marks(), r.Mark.hasDocumentOf)
 	for _, k := range known {
-		if c := k.now; !r.IsUnmarked && !k.isFound && c != nil && c.External && slices.Contains(r.Unmarked, c.Step()) {
-			r.Pins = append(r.Pins, c.WithholdingPin())
+		if c := k.now; !r.IsUnmarked && !k.isFound && c != nil && c.External && !c.InDoubt && slices.Contains(r.Unmarked, c.Step()) {
+			r.Pins = append(r.Pins, review.HoldBack(c.ID, c.Remark))
+		}
+	}
+}
+
+// release shares the remarks of a thread that were held back, if a file that is not in doubt has them too.
+func (r *receiver) release(thread, theirs *review.Comment) {
+	for i, m := range append([]review.Remark{thread.Remark}, thread.Replies...) {
+		isSaid := func(reply review.Remark) bool { return reply.External && sayingOf(reply) == sayingOf(m) }
+		if !r.isInDoubt && m.InDoubt && !m.External && (i == 0 && theirs.External || slices.ContainsFunc(theirs.Replies, isSaid)) {
+			r.Pins = append(r.Pins, review.Release(thread.ID, m)...)
+		}
+	}
+}
+
+func (r *receiver) holdBackIfInDoubt(thread string, remarks ...review.Remark) {
+	for _, m := range remarks {
+		if r.isInDoubt && m.External {
+			r.Pins = append(r.Pins, review.HoldBack(thread, m))
 		}
 	}
 }
@@ -218,7 +238,9 @@ func (r *receiver) newRemark(theirs review.Remark, follows int) review.Remark {
 // goOn takes a thread's state from their file if they have changed that, or have answered and left it open. An editor that knows no such state reopens nothing.
 func (r *receiver) goOn(k *knownThread, replies []review.Remark, isResolved bool) {
 	for i, reply := range replies {
-		r.Pins = append(r.Pins, review.ReplyPin(k.now.ID, r.newRemark(reply, len(k.now.Replies)+i)))
+		reply = r.newRemark(reply, len(k.now.Replies)+i)
+		r.Pins = append(r.Pins, review.ReplyPin(k.now.ID, reply))
+		r.holdBackIfInDoubt(k.now.ID, reply)
 	}
 	hasChanged := isResolved != k.wasResolved && r.theirFile.part("commentsExtended") != ""
 	if isResolved != k.now.Resolved && (len(replies) > 0 && !isResolved || hasChanged && !r.hadState(k.now, isResolved)) {
@@ -244,6 +266,7 @@ func (r *receiver) begin(theirs *review.Comment, remarks []review.Remark) {
 	for i, reply := range remarks[1:] {
 		c.Replies = append(c.Replies, r.newRemark(reply, i))
 	}
+	defer r.holdBackIfInDoubt(c.ID, append(slices.Clip(c.Replies), c.Remark)...)
 	if r.isCrowded(c.Range) {
 		r.Pins = append(r.Pins, c.Pins()...)
 		return

@@ -157,7 +157,7 @@ func TestReviewAcrossRealSites(t *testing.T) {
 	for name, check := range map[string]func(*testing.T, reviewed){
 		"rivals": checkRivals, "decisions": checkDecisions, "outdated": checkOutdated, "comments": checkComments, "pages": checkPages, "large": checkLargeSuggestion,
 		"settling": checkSettling, "amendments": checkAmendments, "editions": checkEditions,
-		"turns": checkTurns, "racing-replies": checkRacingReplies, "own-import": checkOwnImportIsInternal,
+		"turns": checkTurns, "racing-replies": checkRacingReplies, "own-import": checkOwnImportIsInternal, "in-doubt": checkCommentsInDoubt,
 		"conflicts": checkConflicts, "history": checkHistory, "revert": checkRevert, "withdrawn": checkWithdrawn,
 	} {
 		t.Run(name, func(t *testing.T) {

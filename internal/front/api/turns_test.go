@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -134,4 +135,34 @@ func checkOwnImportIsInternal(t *testing.T, d reviewed) {
 	r.want("GET "+draft+"/comments?fresh=true", "", 200, `"external":false`)
 	r.want("POST "+draft+"/turns", `{"id":"u","against":"import"}`, 400, "imported file was ours")
 	r.want("GET "+draft+"/next-turn/docx?against=import", "", 400)
+}
+
+// checkCommentsInDoubt receives the export of another document, which has one paragraph in common with ours.
+func checkCommentsInDoubt(t *testing.T, d reviewed) {
+	r, other, comments := d.sites[0], d.path+"-other", d.path+"/comments"
+	var listed struct {
+		Version, Text string
+		Comments      []struct{ ID string }
+	}
+	ask := func(request, body string, status int) {
+		json.Unmarshal([]byte(r.want(request, body, status).body), &listed)
+	}
+	ask("GET "+d.path+"?fresh=true", "", 200)
+	ask("PUT "+other, "", 201)
+	ask("POST "+other+"/edits", fmt.Sprintf(`{"id":"zed:1","base":%q,"patches":[{"at":0,"insert":%q}]}`, listed.Version, "Zed sells.\n"+listed.Text), 200)
+	for i, words := range []string{"SHARED", "ANSWERED", "STRAY"} {
+		ask("POST "+other+"/comments", fmt.Sprintf(`{"id":%q,"base":%q,"from":%d,"to":9,"text":%[1]q,"external":true,"author":"zed"}`, words, listed.Version, i), 200)
+	}
+	r.want("POST "+d.path+"/turns", `{"id":"t","as":"Us","against":"none"}`, 201)
+	r.want("POST "+d.path+"/turns/t/reply?id=r", r.want("GET "+other+"/docx", "", 200).body, 201, `"comments":3`)
+	d.wantComments(`"text":"STRAY","external":false,"from_file":true,"revision":1,"in_doubt":true`)
+	ask("GET "+comments, "", 200)
+	shared, answered, stray := listed.Comments[0].ID, listed.Comments[1].ID, listed.Comments[2].ID
+
+	r.want("PATCH "+comments+"/"+url.PathEscape(shared), `{"author":"ann","external":true}`, 200)
+	r.want("PATCH "+comments+"/"+url.PathEscape(stray), `{"author":"ann","external":true,"text":"Ours"}`, 403)
+	r.want("DELETE "+comments+"/"+url.PathEscape(stray), "", 403)
+	r.want("POST "+comments, fmt.Sprintf(`{"id":"ann:8","reply_to":%q,"text":"No.","external":true}`, answered), 200)
+	r.want("POST "+comments, fmt.Sprintf(`{"id":"ann:9","reply_to":%q,"text":"Whose?"}`, stray), 200)
+	wantInFile(t, r.want("GET "+d.path+"/next-turn/docx", "", 200).body, map[string]bool{"SHARED": true, "ANSWERED": true, "STRAY": false})
 }

@@ -41,12 +41,13 @@ func (o *Ops) amendHere(ctx context.Context, a Amendment) (docs.Ack, error) {
 	})
 	// Keeping words from the other side is never refused for what else has happened to them.
 	onlyWithholds := a.Delete || a.Text == "" && a.External != nil && !*a.External
+	settlesDoubt := remark.InDoubt && !a.Delete && a.Text == "" && !a.Author.Agent
 	switch {
 	case err != nil:
 		return docs.Ack{}, err
-	case remark.IsFromFile():
+	case remark.IsFromFile() && !settlesDoubt:
 		return docs.Ack{}, errFromFile
-	case a.Author.Name != "" && !docs.IsSamePerson(a.Author, remark.Author):
+	case a.Author.Name != "" && !docs.IsSamePerson(a.Author, remark.Author) && !settlesDoubt:
 		return docs.Ack{}, errNotAuthor
 	case a.Delete && remark.Deleted:
 		return docs.Ack{Version: version, Duplicate: true}, nil

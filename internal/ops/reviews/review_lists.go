@@ -99,6 +99,7 @@ type Reply struct {
 	External bool   `json:"external" jsonschema:"it goes to the other side in a Word file; a reply only if its comment does"`
 	FromFile bool   `json:"from_file" jsonschema:"it came in a Word file, so nobody can change it"`
 	Revision int    `json:"revision" jsonschema:"how often its author has changed it"`
+	InDoubt  bool   `json:"in_doubt,omitzero" jsonschema:"its file may have been another deal's, so any person may say whether it is external"`
 }
 
 type Thread struct {
@@ -178,7 +179,7 @@ func (o *Ops) suggestionsHere(ctx context.Context, q ReviewListing) (result Sugg
 
 func (o *Ops) commentsHere(ctx context.Context, q ReviewListing) (result Comments, err error) {
 	replyOf := func(m review.Remark) Reply {
-		return Reply{BylineOf(m.ID, m.Author, m.UnixMS), m.Text, m.External, m.IsFromFile(), m.Revision}
+		return Reply{BylineOf(m.ID, m.Author, m.UnixMS), m.Text, m.External, m.IsFromFile(), m.Revision, m.InDoubt}
 	}
 	result.ReviewPage, err = o.ReadReview(ctx, q, func(t review.Text, page *review.Page) {
 		for _, c := range t.Comments(page) {

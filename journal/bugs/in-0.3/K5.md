@@ -10,3 +10,4 @@
 - **After a tester:** the sent file itself was refused once its properties had been rewritten. Its date now counts only if it has untracked changes too.
 - **The wrong file's comments** outlasted the right one, and went out. A reply now records that it had no mark. Its comments become internal once a file with the mark answers the same turn and lacks them (`TestTheCommentsOfAWrongFileStayBehindOnceTheRightOneHasCome`).
 - **What is left** is shown by `TestBugAnotherDealsFileThatHasNoPropertiesIsRefused`. Such a file has other words and no properties. So has a draft that they wrote anew, which must be taken. Only a share of common words could part the two, and that would be a guess.
+- Since [papers-11](papers-11.md), its comments stay behind from the start.

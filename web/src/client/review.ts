@@ -53,6 +53,8 @@ export interface Reply extends Byline {
   from_file: boolean;
   /** How often its author has changed it. */
   revision: number;
+  /** Its file may have been another deal's, so any person may say whether it is external. */
+  in_doubt?: boolean;
 }
 
 export interface Comment extends Reply {

@@ -86,7 +86,8 @@ export class Threads {
 
   private remark(boxes: Boxes, remark: Reply): HTMLElement {
     const goesOut = remark.external && boxes.mark.item.external;
-    const audience = goesOut ? "The other side sees this" : remark.external ? "Internal, as long as its comment is" : "Internal";
+    const internal = remark.in_doubt ? "Internal until shared: its file may be another deal’s" : "Internal";
+    const audience = goesOut ? "The other side sees this" : remark.external ? "Internal, as long as its comment is" : internal;
     const isOwn = !remark.from_file && this.actions.isOwn({ item: remark });
     const rewording = boxes.rewording.get(remark.id);
     return h(
@@ -96,13 +97,18 @@ export class Threads {
       h("div", { class: goesOut ? "audience external" : "audience" }, audience),
       rewording?.dom ?? h("p", {}, remark.text),
       isOwn && !rewording && this.ownButtons(boxes, remark),
+      !!remark.in_doubt && this.actions.mayComment && h("div", { class: "row own" }, this.shareButton(remark)),
     );
+  }
+
+  private shareButton(remark: Reply): HTMLElement {
+    const share = () => this.amend(remark, { external: !remark.external }, remark.external ? "to make it internal" : "to share it");
+    return action(remark.external ? "Make internal" : "Share", "Saving…", share);
   }
 
   private ownButtons(boxes: Boxes, remark: Reply): HTMLElement {
     const { mark } = boxes;
     const isComment = remark.id === mark.item.id;
-    const share = () => this.amend(remark, { external: !remark.external }, remark.external ? "to make it internal" : "to share it");
     const remove = async () => {
       const withReplies = isComment && !!mark.item.replies?.length;
       if (!confirm(`Delete this ${isComment ? "comment" : "reply"}${withReplies ? ", and all replies to it" : ""}?`)) return;
@@ -113,7 +119,7 @@ export class Threads {
       "div",
       { class: "row own" },
       h("button", { onclick: () => this.reword(boxes, remark) }, "Edit"),
-      (mark.item.external || isComment || remark.external) && action(remark.external ? "Make internal" : "Share", "Saving…", share),
+      (mark.item.external || isComment || remark.external) && this.shareButton(remark),
       action("Delete", "Saving…", remove),
     );
   }
