@@ -81,8 +81,11 @@ func (s *Suggestion) encode() string {
 		outerPins |= 1
 	}
 	w.Count(outerPins)
-	if s.HasStructure() || s.TakesBack != "" {
+	if s.HasStructure() || s.TakesBack != "" || s.Meanings != "" {
 		s.writeStructure(&w)
+	}
+	if s.Meanings != "" { // Release 0.3 does not read this far.
+		w.Text(s.Meanings)
 	}
 	return string(w)
 }
@@ -140,6 +143,9 @@ func decodeSuggestion(head text.PlacedPin) *Suggestion {
 	}
 	if len(r.Rest()) > 0 {
 		s.readStructure(r)
+	}
+	if len(r.Rest()) > 0 {
+		s.Meanings = r.Text()
 	}
 	return s
 }

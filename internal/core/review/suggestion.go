@@ -39,6 +39,8 @@ type Suggestion struct {
 	Within int
 	// TakesBack is set by a revert, and means nothing here. It says which edits an acceptance takes back, and is logged with that.
 	TakesBack string
+	// Meanings says which clauses the references that it types named at Base. It means nothing here.
+	Meanings string
 
 	// Outdated means that its words have changed, so that it cannot be accepted. It is set when a suggestion is read.
 	Outdated bool

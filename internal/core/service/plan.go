@@ -130,12 +130,12 @@ func (s *Service) planInJob(c *call, frozen *text.Frozen, edit *Edit, base mesh.
 
 // planOn is given a version's sheet. The result depends only on that and the edit, so every copy of the edit gets the same.
 func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint64) planned {
-	p, strength := planOf(base, edit, accepts, key)
+	p := planOf(base, edit, accepts, key)
 	var added text.Edit
-	if accepts != nil && accepts.HasStructure() {
-		v.Emit(p, strength, &added)
+	if accepts != nil {
+		v.EmitAccepted(p, accepts, &added)
 	} else {
-		v.EmitPlain(p, strength, &added)
+		v.EmitPlain(p, text.Editing, &added)
 	}
 	if !document.HasPins(&added) {
 		return planned{}
@@ -151,16 +151,16 @@ func planOn(v *stored.Version, base *sheet.Sheet, edit *Edit, accepts *review.Su
 	return planned{body, read.CountListed(p)}
 }
 
-func planOf(base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint64) (*sheet.Plan, text.Strength) {
+func planOf(base *sheet.Sheet, edit *Edit, accepts *review.Suggestion, key uint64) *sheet.Plan {
 	if accepts != nil {
-		return accepts.Plan(base, key), accepts.Strength()
+		return accepts.Plan(base, key)
 	}
 	p := sheet.NewPlan(base, edit.ID, key)
 	if edit.IsComparison {
-		return rewrite.ApplyCompared(p, edit.Patches), text.Editing
+		return rewrite.ApplyCompared(p, edit.Patches)
 	}
 	rewrite.Apply(p, edit.Patches)
-	return p, text.Editing
+	return p
 }
 
 // packPlanned packs an edit that is large with its structure, though it may not have been without. Its key stays that of what the client sent.

@@ -16,6 +16,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/formats/clause"
@@ -96,6 +97,21 @@ func BenchmarkPlan(b *testing.B) {
 	for b.Loop() {
 		bold := operation.Operation{Op: "format", From: 1000, To: 1010, Set: property.Look{"bold": true}}
 		operation.Apply(sheet.NewPlan(o.Open(0).Sheet, "bench", 1), operation.Request{Operations: []operation.Operation{bold}})
+	}
+}
+
+// BenchmarkPlainEdit plans one that types a reference to a new number, and one that does not.
+func BenchmarkPlainEdit(b *testing.B) {
+	d := open(b, contract()).Docs[0]
+	for _, words := range []string{" at once ", " under clause 77.7(z) "} {
+		b.Run(words, func(b *testing.B) {
+			for b.ReportAllocs(); b.Loop(); {
+				v := stored.Live(d, d.Version())
+				p := v.Plan("bench", 1)
+				rewrite.Apply(p, []text.Patch{{At: 1_500_000, Insert: words}})
+				v.EmitPlain(p, text.Editing, &text.Edit{})
+			}
+		})
 	}
 }
 

@@ -8,8 +8,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
-	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
-	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
@@ -18,19 +16,6 @@ func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
 	o.Patch(0, len("Fees\n"), 0, "Fee\nsix\n")
 	cells := o.paragraph("six").Cells
 	o.want("whether it is in the second column, or listed", len(cells) == 1 && cells[0].Column == 1 || o.isListed("table"), true)
-}
-
-func TestBugAReferenceThatAPlainEditTypedGoesOutOfDateUnlisted(t *testing.T) {
-	known.Bug(t, "K8", "whether it is listed: got false")
-	o := open(t, citingFile(t, "body", plain("Due."), termClause, capsClause))
-	e := text.Edit{Base: o.Docs[0].Version()}
-	v := o.version(0, e.Base)
-	p := v.Plan("typing", o.nextKey())
-	rewrite.Apply(p, []text.Patch{{Insert: "See clause 1.2. "}})
-	v.EmitPlain(p, text.Editing, &e)
-	o.log(0, e)
-	o.replace("Term.\n", "Audit.\nTerm.\n")
-	o.want("whether it is listed", o.isListed("typed_reference"), true)
 }
 
 func TestBugANumberThatTheyTypedForAnEarlierBuildIsOverwrittenOnceItsClauseMoves(t *testing.T) {

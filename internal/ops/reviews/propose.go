@@ -110,10 +110,8 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 		if err != nil {
 			return err
 		}
+		toCheck, err = o.foresee(ctx, s, view)
 		span, edit.Pins = new(s.Span()), s.Pins()
-		if p.Mode == review.IfUnchanged {
-			toCheck, err = o.countListed(ctx, s, view)
-		}
 		return err
 	})
 	if err != nil {
@@ -142,25 +140,27 @@ func (o *Ops) ProposeHere(ctx context.Context, p Proposal) (Proposed, error) {
 	return result, nil
 }
 
-// countListed says how many items a guarded edit will put on the list To check. The deciding site applies it to this very version, or not at all.
-// Only an edit that deletes some of an object's or a range's words needs a plan for that.
-func (o *Ops) countListed(ctx context.Context, s *review.Suggestion, view *replica.Reading) (listed int, err error) {
+// foresee plans a suggestion on its base. One that is to wait gets its Meanings. For a guarded edit, it says how many items that will put on the list To check,
+// since the deciding site applies it to this very version, or not at all. Only one that deletes some of an object's or a range's words needs a plan for that.
+func (o *Ops) foresee(ctx context.Context, s *review.Suggestion, view *replica.Reading) (listed int, err error) {
 	v := view.Open()
-	if v.IsPlain() {
+	if v.IsPlain() || s.Mode == review.Suggest && v.IsOfFormat11() {
 		return 0, nil
 	}
-	count := func(base *sheet.Sheet) {
-		if slices.ContainsFunc(s.Guards, func(g review.Guard) bool {
+	plan := func(base *sheet.Sheet) {
+		if s.Mode == review.Suggest {
+			s.Meanings = read.Meanings(s.Plan(base, 1))
+		} else if slices.ContainsFunc(s.Guards, func(g review.Guard) bool {
 			return len(base.Objects(g.From, g.To))+len(vocab.Ranges(base, g.From, g.To)) > 0
 		}) {
 			listed = read.CountListed(s.Plan(base, 1))
 		}
 	}
-	if !v.IsOfFormat11() && v.Sheet().Within(mostPlannedAtOnce, count) {
+	if !v.IsOfFormat11() && v.Sheet().Within(mostPlannedAtOnce, plan) {
 		return listed, nil
 	}
 	err = o.work.WithStructure(ctx, heavy.SheetBytes(view, v), func() []memory.Piece {
-		count(v.Sheet())
+		plan(v.Sheet())
 		return nil
 	})
 	return listed, err

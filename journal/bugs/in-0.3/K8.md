@@ -1,4 +1,4 @@
-# K8: a typed reference without a caption goes out of date unlisted (partly fixed)
+# K8: a typed reference without a caption went out of date unlisted
 
 **Found by** the project's own checks. The documents stated it as a limit.
 
@@ -6,10 +6,17 @@
 
 **Cause.** Only an import and a confirmation recorded which clause such words mean.
 
-**Fix.** Each turn now records ours, and each reply records theirs, as their wording numbers the clauses. An edit of the structure records those that it makes. **Still open:** one that a plain edit makes, and whose clause is renumbered before the next turn, and one that was already wrong in its file.
+**Fix.** Every edit records the references that it makes, as its base numbers the clauses. A suggestion carries that from its own base until it is accepted, since it may wait through a renumbering. A reply records theirs, and a turn records any that 0.3 took.
+One that was already wrong in its file has no fact to go by.
 
-**Options that lost.** Recording in plain edits too was built, and worked: it is the same call, in `EmitPlain`. Two copies of one edit converged in both orders, though only one had the record. But in a generated contract of 3 MB, a plain edit took 30 to 90 ms if it made a new reference, against 18 µs if it did not. One random insert in 90 did, and agents write references all the time. It needs labels that are kept from one version to the next. Listing each unrecorded reference would refuse every turn after somebody has typed a right one.
+**Options that lost.**
 
-**Cost.** An edit of the structure that makes a new such reference counts every paragraph, about 50 ms in 3 MB. A turn reads the text once more. A reply whose new words have a number accepts its changes once in memory.
+- Working the meaning out later, from the version at which it was typed. That version expires, after two minutes at Peak, and sites differ in how much history they have. One version would have two lists.
+- A second edit that records it after the acknowledgement. A crash, or a quick export, would miss it.
+- Listing each unrecorded reference. Every turn would be refused once somebody had typed a right one.
+- Registers in the edit that records a suggestion. Both builds' histories would show that as a change of formatting.
 
-**Test.** `TestAReferenceThatTheyTypedIsListedIfItsClauseGetsAnotherNumber`, `TestDecisionsOutlastFurtherFilesAndReverts`, `TestATypedReferenceIsListedOnceItsClauseHasAnotherNumber`. `TestBugAReferenceThatAPlainEditTypedGoesOutOfDateUnlisted` shows what is left.
+**Cost.** In a generated Word contract of 3 MB, on shared cores, planning a plain edit takes about 31 µs, for 18. The first edit that cites a number counts the paragraphs, off the loop. So does each that cites a number which no clause has.
+That took 55 ms, for which it was once withdrawn. It now writes out only the labels that could match, and takes 26. Plain text pays nothing. A suggestion in a document with structure is planned once more. An edit that records a reference counts as a change of structure, in a watch and in the history.
+
+**Test.** `TestATypedReferenceIsListedHoweverItWasWritten`, `TestAReferenceThatTheyTypedIsListedIfItsClauseGetsAnotherNumber`, `TestATypedReferenceIsListedOnceItsClauseHasAnotherNumber`.

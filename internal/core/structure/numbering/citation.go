@@ -1,6 +1,7 @@
 package numbering
 
 import (
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -50,6 +51,22 @@ func Citations(text string) (all []Citation) {
 		all[i].From = chars
 	}
 	return all
+}
+
+// MayBeAmong gives a test that is true of each label which one of some citations' numbers names, and of few others. It is much quicker than AsTyped.
+func MayBeAmong(numbers iter.Seq[string]) func(Label) bool {
+	all, has := strings.Join(slices.Collect(numbers), " "), map[string]bool{}
+	return func(l Label) bool {
+		if l.List == nil {
+			return false
+		}
+		l.latin = true
+		numeral := l.numeral(l.Level)
+		if _, isKnown := has[numeral]; !isKnown {
+			has[numeral] = strings.Contains(all, numeral)
+		}
+		return has[numeral] || !strings.Contains(l.List.Levels[l.Level].Text, "%"+string(rune('1'+l.Level)))
+	}
 }
 
 // CaptionOf is the words with which a clause begins, up to a full stop or a colon, in a form that can be compared.

@@ -89,15 +89,20 @@ func (l Label) String() string {
 		}
 		i++
 		level := int(own.Text[i] - '1')
-		format := l.List.Levels[level].Format
-		if own.AllArabic && format != "decimalZero" || l.latin && inScript(1, format) != "" {
-			format = "decimal"
-		}
 		if level <= l.Level && b.Len() < longestLabel {
-			b.WriteString(Numeral(int(l.numbers[level]), format))
+			b.WriteString(l.numeral(level))
 		}
 	}
 	return strings.TrimSpace(b.String())
+}
+
+// numeral writes the label's number at a level.
+func (l Label) numeral(level int) string {
+	format := l.List.Levels[level].Format
+	if l.List.Levels[l.Level].AllArabic && format != "decimalZero" || l.latin && inScript(1, format) != "" {
+		format = "decimal"
+	}
+	return Numeral(int(l.numbers[level]), format)
 }
 
 // longestLabel is the bytes after which a label takes no more numbers. A few bytes of a list could ask for tens of thousands.

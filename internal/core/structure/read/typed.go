@@ -2,6 +2,7 @@ package read
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,7 +49,7 @@ func (d *Document) citing() *citing {
 	if len(c.citations) == 0 {
 		return c
 	}
-	for i, number := range c.indexNumbers() {
+	for i, number := range c.indexNumbers(func(numbering.Label) bool { return true }) {
 		var line string
 		line, whole, _ = strings.Cut(whole, "\n")
 		if number != "" {
@@ -61,11 +62,14 @@ func (d *Document) citing() *citing {
 	return c
 }
 
-// indexNumbers fills byNumber, and returns each paragraph's.
-func (c *citing) indexNumbers() []string {
+// indexNumbers fills byNumber with the wanted labels, and returns each paragraph's.
+func (c *citing) indexNumbers(isWanted func(numbering.Label) bool) []string {
 	numbers := make([]string, len(c.allLabels()))
 	c.byNumber = map[string][]int{}
-	for i := range numbers {
+	for i, label := range c.labels {
+		if !isWanted(label) {
+			continue
+		}
 		if numbers[i] = c.numberOf(i); numbers[i] != "" {
 			c.byNumber[numbers[i]] = append(c.byNumber[numbers[i]], i)
 		}
@@ -134,22 +138,59 @@ func RecordNewCitations(p *sheet.Plan) {
 	}
 }
 
-// RecordTypedCitations does so for those that a plan's patches make, and reports whether any is new. Only a new one has it count the paragraphs.
-func RecordTypedCitations(p *sheet.Plan) bool {
-	var c *citing
-	for _, cited := range typedBy(p) {
-		if p.Value(importedKey(cited)) != "" || witnessOf(p.Sheet, cited) != "" {
-			continue
-		}
-		if c == nil {
-			c = &citing{Document: Open(p.Sheet)}
-			c.indexNumbers()
-		}
-		if _, clauses, _ := c.named(cited); len(clauses) > 0 {
-			c.record(p, importedKey(cited), cited)
+// RecordTypedCitations does so for those that a plan's patches make, and reports whether it has changed the plan.
+// If that accepts a suggestion, they mean what Meanings gave when it was made.
+func RecordTypedCitations(p *sheet.Plan, meanings string) (hasRecorded bool) {
+	typed, meant := typedBy(p), map[string]string{}
+	for line := range strings.Lines(meanings) {
+		number, meaning, _ := strings.Cut(strings.TrimSpace(line), " ")
+		meant[number] = meaning
+	}
+	for _, cited := range typed {
+		if meaning, shared := meant[cited.Number], p.Value(importedKey(cited)); meaning != "" && meaning != shared {
+			key := importedKey(cited)
+			if hasRecorded = true; shared != "" { // Somebody has typed that number since, for another clause.
+				key = confirmedKey(cited, vocab.NameParagraph(p, cited.From))
+			}
+			p.SetValue(key, meaning)
 		}
 	}
-	return c != nil
+	c := unrecordedAmong(p.Sheet, typed)
+	for _, cited := range c.citations {
+		if _, clauses, _ := c.named(cited); len(clauses) > 0 {
+			c.record(p, importedKey(cited), cited)
+			hasRecorded = true
+		}
+	}
+	return hasRecorded
+}
+
+// Meanings is for the plan of a suggestion, whose clauses may be renumbered while it waits. It has a line for each reference that has no record.
+func Meanings(p *sheet.Plan) string {
+	var lines strings.Builder
+	c, base := unrecordedAmong(p.Sheet, typedBy(p)), sheet.NewPlan(p.Base(), "", 0)
+	isNew := func(id string) bool { return base.Uses(sheet.ID(id)) == 0 } // Its acceptance gives such a clause another ID.
+	for _, cited := range c.citations {
+		if meaning := c.presentMeaning(cited); meaning != "" && !slices.ContainsFunc(strings.Fields(meaning)[1:], isNew) {
+			lines.WriteString(cited.Number + " " + meaning + "\n")
+		}
+	}
+	return lines.String()
+}
+
+// unrecordedAmong keeps one for each such number. An edit waits for this, so it counts the paragraphs only if there are any, and indexes only those that they can name.
+func unrecordedAmong(s *sheet.Sheet, typed []numbering.Citation) (c citing) {
+	numbers := map[string]bool{}
+	for _, cited := range typed {
+		if !numbers[cited.Number] && s.Value(importedKey(cited)) == "" && witnessOf(s, cited) == "" {
+			c.citations, numbers[cited.Number] = append(c.citations, cited), true
+		}
+	}
+	if len(numbers) > 0 {
+		c.Document = Open(s)
+		c.indexNumbers(numbering.MayBeAmong(maps.Keys(numbers)))
+	}
+	return c
 }
 
 // typedBy gives the typed references without a caption that the words around each patch have gained.
@@ -162,16 +203,23 @@ func typedBy(p *sheet.Plan) (typed []numbering.Citation) {
 		}
 		return slices.DeleteFunc(all, func(cited numbering.Citation) bool { return cited.Caption != "" || isInField(s, cited) })
 	}
+	type placed struct {
+		number            string
+		isBefore, isAfter bool
+	}
+	place := func(cited numbering.Citation, at, length int) placed {
+		return placed{cited.Number, cited.From+len(cited.Number) <= at, cited.From >= at+length}
+	}
 	growth := 0
 	for _, patch := range p.Patches() {
 		from, length := patch.At+growth, utf8.RuneCountInString(patch.Insert)
 		growth += length - patch.Delete
 		if now := around(p.Sheet, from, from+length); len(now) > 0 {
-			had := map[string]bool{}
+			had := map[placed]bool{}
 			for _, cited := range around(p.Base(), patch.At, patch.At+patch.Delete) {
-				had[cited.Number] = true
+				had[place(cited, patch.At, patch.Delete)] = true
 			}
-			typed = append(typed, slices.DeleteFunc(now, func(cited numbering.Citation) bool { return had[cited.Number] })...)
+			typed = append(typed, slices.DeleteFunc(now, func(cited numbering.Citation) bool { return had[place(cited, from, length)] })...)
 		}
 	}
 	return typed

@@ -182,15 +182,22 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 	noteStructure(p)
 	v.EmitPlain(p, strength, e)
-	// This comes last, so that no revert takes back a record which all that read alike share.
-	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p) {
-		e.Values = p.Emit(strength).Values
-		vocab.SpareComments(p.Sheet, e.Values)
-	}
 }
 
 // EmitPlain is Emit for a plan that only the rule for plain edits has changed. That gives plain text no structure.
 func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	v.emit(p, strength, "", e)
+}
+
+// EmitAccepted is Emit for the Plan of a suggestion.
+func (v *Version) EmitAccepted(p *sheet.Plan, s *review.Suggestion, e *text.Edit) {
+	if s.HasStructure() {
+		noteStructure(p)
+	}
+	v.emit(p, s.Strength(), s.Meanings, e)
+}
+
+func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, e *text.Edit) {
 	if v.suggested != nil {
 		pins, unpins := v.suggested.StandIns(p, strength)
 		e.Pins, e.Unpins = append(e.Pins, pins...), append(e.Unpins, unpins...)
@@ -204,6 +211,11 @@ func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit)
 	}
 	vocab.SpareComments(p.Sheet, e.Values)
 	e.Before = p.ReplacedIn(v.withPinKeys(p.Base())).Encode()
+	// This comes last, so that no revert takes back a record which all that read alike share.
+	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p, meanings) {
+		e.Values = p.Emit(strength).Values
+		vocab.SpareComments(p.Sheet, e.Values)
+	}
 }
 
 // Conversion converts a document's newest version, which is of format 11. It must be the next edit that a site logs, and follow no other.
