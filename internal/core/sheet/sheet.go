@@ -109,6 +109,29 @@ func (s *Sheet) Values(prefix string) iter.Seq2[string, string] {
 	}
 }
 
+// RivalValues gives all that concurrent edits have left in one of the document's own registers, but for the empty.
+func (s *Sheet) RivalValues(key string) []string { return valuesOf(s.source.Heads(valuePrefix + key)) }
+
+// AllRivalValues is Values with those.
+func (s *Sheet) AllRivalValues(prefix string) iter.Seq2[string, []string] {
+	return func(yield func(string, []string) bool) {
+		for key, heads := range s.source.Registers(valuePrefix + prefix) {
+			if !yield(key[len(valuePrefix):], valuesOf(heads)) {
+				return
+			}
+		}
+	}
+}
+
+func valuesOf(heads []text.Head) (values []string) {
+	for _, head := range heads {
+		if head.Value != "" {
+			values = append(values, head.Value)
+		}
+	}
+	return values
+}
+
 // The keys of the text's registers. They are part of the stored format.
 const (
 	endKey         = "end" // the mark of the last paragraph, which has no \n

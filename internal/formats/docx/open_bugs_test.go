@@ -7,7 +7,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
-	"quillmesh.dev/quillmesh/internal/core/structure/property"
 )
 
 func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
@@ -22,16 +21,6 @@ func TestBugANumberThatTheyTypedForAnEarlierBuildIsOverwrittenOnceItsClauseMoves
 	known.Bug(t, "deal-10", "whether it is listed: got false")
 	n := acceptedUnjudged(t, capsClause, lawClause)
 	n.want("whether it is listed", n.isListed("reference"), true)
-}
-
-func TestBugAMoveDropsFormattingThatItHadNotSeen(t *testing.T) {
-	known.Bug(t, "moved-format-1", "whether it is bold, or listed: got false")
-	n := &talks{opened: open(t, bodyFile(paragraphsOfLines("Fees are due.\nSigned.\n")))}
-	n.want("the error", n.Request(1, nil, operation.Operation{Op: "format", To: len("Fees"), Set: property.Look{"bold": true}}), nil)
-	n.moveClause("Fees are due.\n")
-	n.Sync()
-	at, _ := n.find("Fees")
-	n.want("whether it is bold, or listed", n.Open(0).Sheet.LookAt(at).Get("bold") != "" || len(n.listed()) > 0, true)
 }
 
 func TestBugTheirNewRowKeepsAColumnThatWeHaveDeleted(t *testing.T) {

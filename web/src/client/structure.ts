@@ -67,7 +67,8 @@ export interface ItemToCheck {
     | "in_text"
     | "torn"
     | "in_cell"
-    | "new_clause";
+    | "new_clause"
+    | "unseen";
   /** What a reference would read if it followed its target. */
   value?: string;
   /** Where the clause that a typed reference means begins. Placing it there makes it a live one. */

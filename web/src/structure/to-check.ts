@@ -42,10 +42,12 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   torn: "These lines cut a table in two. Put the cursor before or behind them, and place them on that side.",
   in_cell: "A rewrite put these lines in a table. If they belong outside, put the cursor there, and place them.",
   new_clause: "These lines came as plain text. Give each the style of a heading or of body text, as it should be, and confirm them.",
+  unseen: "These words were moved while somebody else formatted them, so that may be lost. Format them again if need be.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
 
 const canBePlaced = ({ reason }: Item) => ["moved", "lost", "broken", "renumbered", "torn", "in_cell"].includes(reason);
+const canBeRemoved = ({ kind, place }: Item) => !place || !["table", "clause", "typed_reference", "formatting"].includes(kind);
 
 /** The list To check, grouped by the edit that caused each item, and a mark on each that is in the text. */
 export class ToCheck {
@@ -137,7 +139,7 @@ export class ToCheck {
       item.target_at !== undefined && this.action("Make it live", [item], (now) => this.review.makeLive(now, signal())),
       item.place && this.action("Confirm", [item], (now) => this.review.confirm(now, signal())),
       canBePlaced(item) && this.action("Place here", [item], place),
-      !["table", "clause", "typed_reference"].includes(item.kind) && this.action("Remove", [item], ([now]) => this.remove(now)),
+      canBeRemoved(item) && this.action("Remove", [item], ([now]) => this.remove(now)),
     ];
     const kind = kinds[item.kind] ?? item.kind.replace("_", " ");
     const words = item.text && h("p", { class: "footnote" }, item.value ? `${item.text} → ${item.value}` : item.text);

@@ -241,6 +241,10 @@ func (p *planner) apply(op Operation) error {
 	if strings.HasPrefix(op.ID, read.UnrecordedPrefix) {
 		return p.checkUnrecorded(op)
 	}
+	if strings.HasPrefix(op.ID, read.FormattingPrefix) && (op.Op == "confirm" || op.Op == "remove_object") {
+		p.SetValue(op.ID, "")
+		return nil
+	}
 	if isAboutCitation(op) {
 		return p.checkCitation(op)
 	}

@@ -46,6 +46,7 @@ const (
 	Torn       Reason = "torn"        // paragraphs lie between two parts of one table
 	InCell     Reason = "in_cell"     // a plain edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
 	NewClause  Reason = "new_clause"  // a plain edit has put several lines before a heading, and had to choose which of them are headings
+	Unseen     Reason = "unseen"      // an edit moved some words while another formatted their paragraph
 )
 
 // Contents is the Kind of a table of those.
@@ -60,7 +61,7 @@ const longestText = 1000
 // ToCheck goes through the whole document. It gives the items in the text's order, and then those that are loose.
 // It does not quote the words of a hidden object, since agents read the list.
 func (d *Document) ToCheck(unrecorded ...Unrecorded) []Item {
-	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck())
+	items := slices.Concat([]Item{}, d.fieldsToCheck(), d.unrecordedToCheck(unrecorded), d.objectsToCheck(), d.LinesToCheck(), d.CitationsToCheck(), d.formattingToCheck())
 	for _, words := range d.HiddenWords() {
 		items = append(items, d.itemOn(words.From, words.To, Item{ID: HiddenID(words), Kind: vocab.Hidden, Reason: InText}))
 	}

@@ -2,6 +2,7 @@
 package stored
 
 import (
+	"cmp"
 	"maps"
 
 	"quillmesh.dev/quillmesh/internal/core/review"
@@ -182,6 +183,30 @@ func (v *Version) Plan(edit string, key uint64) *sheet.Plan {
 func (v *Version) Emit(p *sheet.Plan, strength text.Strength, e *text.Edit) {
 	noteStructure(p)
 	v.EmitPlain(p, strength, e)
+	v.noteMovesAndFormatting(p, strength, e)
+}
+
+// noteMovesAndFormatting follows the edit's Before, since there is nothing in it to take back.
+func (v *Version) noteMovesAndFormatting(p *sheet.Plan, strength text.Strength, e *text.Edit) {
+	if v.old != nil || strength != text.Editing {
+		return
+	}
+	values := read.MovesAndFormatting(p, cmp.Or(e.Values, &text.Values{}).Paints)
+	if len(values) == 0 {
+		return
+	}
+	if v.IsPlain() {
+		p.SetValue(commentedKey, "1") // A move leaves plain text plain.
+	}
+	for key, value := range values {
+		p.SetValue(key, value)
+	}
+	emitValuesAgain(p, e)
+}
+
+func emitValuesAgain(p *sheet.Plan, e *text.Edit) {
+	e.Values = p.Emit(text.Editing).Values
+	vocab.SpareComments(p.Sheet, e.Values)
 }
 
 // EmitPlain is Emit for a plan that only the rule for plain edits has changed. That gives plain text no structure.
@@ -193,6 +218,7 @@ func (v *Version) EmitPlain(p *sheet.Plan, strength text.Strength, e *text.Edit)
 func (v *Version) EmitAccepted(p *sheet.Plan, s *review.Suggestion, e *text.Edit) {
 	if s.HasStructure() {
 		noteStructure(p)
+		defer v.noteMovesAndFormatting(p, s.Strength(), e)
 	}
 	v.emit(p, s.Strength(), s.Meanings, e)
 }
@@ -213,8 +239,7 @@ func (v *Version) emit(p *sheet.Plan, strength text.Strength, meanings string, e
 	e.Before = p.ReplacedIn(v.withPinKeys(p.Base())).Encode()
 	// This comes last, so that no revert takes back a record which all that read alike share.
 	if v.old == nil && !v.IsPlain() && strength == text.Editing && read.RecordTypedCitations(p, meanings) {
-		e.Values = p.Emit(strength).Values
-		vocab.SpareComments(p.Sheet, e.Values)
+		emitValuesAgain(p, e)
 	}
 }
 

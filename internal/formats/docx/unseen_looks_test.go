@@ -1,0 +1,53 @@
+package docx
+
+import (
+	"fmt"
+	"testing"
+
+	"quillmesh.dev/quillmesh/internal/core/structure/operation"
+	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/text"
+)
+
+func TestFormattingThatAMoveHadNotSeenIsKeptOrListed(t *testing.T) {
+	const clause, words = "Fees are due. Net.\n", "Fees are due. Net.\nSigned.\n"
+	moves := map[string]func(*talks){
+		"clause":   func(n *talks) { n.moveClause(clause) },
+		"sentence": func(n *talks) { n.moveClause("Fees are due. ") },
+		"cut and paste": func(n *talks) {
+			source := n.version(0, n.Docs[0].Version()).ForSlices()
+			n.paste(source, operation.Patch{Delete: len(clause)})
+			n.paste(source, operation.Patch{At: len("Signed.\n"), Copy: &operation.Copy{To: len(clause)}})
+		},
+	}
+	for name, move := range moves {
+		for variant := range 8 - 4*oneIf(name == "cut and paste") {
+			wasSeen, isElsewhere, isPlain := variant&1 != 0, variant&2 != 0, variant&4 != 0
+			t.Run(fmt.Sprint(name, variant), func(t *testing.T) {
+				n := &talks{opened: open(t, bodyFile(paragraphsOfLines(words)))}
+				if isPlain {
+					n.sites = start(text.Edit{Patches: []text.Patch{{Insert: words}}})
+				}
+				from := len(clause) * oneIf(isElsewhere)
+				n.want("the error", n.Request(1, nil, operation.Operation{Op: "format", From: from, To: from + 4, Set: property.Look{"bold": true}}), nil)
+				if wasSeen {
+					n.Sync()
+				}
+				move(n)
+				n.want("whether the move leaves plain text", n.version(0, n.Docs[0].Version()).IsPlain(), isPlain && !wasSeen)
+				n.Age(0, 1)
+				at, _ := n.find(words[from : from+4])
+				isLost := n.Open(0).Sheet.LookAt(at).Get("bold") == ""
+				n.want("whether it is lost", isLost, !wasSeen && !isElsewhere)
+				n.want("the items", len(n.listed()), oneIf(isLost))
+
+				n.operate(operation.Operation{Op: "format", To: len(words) - 1, Set: property.Look{"italic": true}})
+				n.want("the items after further formatting", len(n.listed()), oneIf(isLost))
+				for _, it := range n.Open(0).ToCheck() {
+					n.operate(operation.Operation{Op: "confirm", ID: it.ID})
+				}
+				n.want("the items once it is confirmed", len(n.listed()), 0)
+			})
+		}
+	}
+}
