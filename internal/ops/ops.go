@@ -57,8 +57,8 @@ func (s *Service) attach(n *node.Runtime) {
 	s.Watch = watch.New(n, work)
 	s.Reviews = reviews.New(n, work, s.Docs)
 	s.Past = past.New(n, work, s.Docs, s.Reviews)
-	s.Sheets = sheets.New(n, work, s.Docs, s.Reviews, s.Past)
 	s.Word = word.New(n, work, s.Docs, s.Past)
+	s.Sheets = sheets.New(n, work, s.Docs, s.Reviews, s.Past, s.Word)
 	s.Admin = admin.New(n, s.Tokens)
 }
 

@@ -2,6 +2,7 @@ package docx
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -133,7 +134,23 @@ func acceptedUnjudged(t *testing.T, clauses ...string) *talks {
 }
 
 func TestANumberThatWordUpdatedForAnEarlierBuildGoesOnFollowingItsClause(t *testing.T) {
-	acceptedUnjudged(t, termClause, capsClause, lawClause).wantCited("after our own clauses", "Caps.")
+	n := acceptedUnjudged(t, termClause, capsClause, lawClause)
+	n.want("the items", len(n.judgedByTheirFile()), 0)
+	n.wantNumberInEachEdition("after our own clauses", "Caps.")
+}
+
+func TestANumberThatTheyTypedForAnEarlierBuildIsListedOnceItsClauseMoves(t *testing.T) {
+	n := acceptedUnjudged(t, capsClause, lawClause)
+	n.want("the items", len(n.judgedByTheirFile()), 1)
+	n.operate(operation.Operation{Op: "confirm", ID: string(n.Open(0).AllFields()[0].ID)})
+	n.wantCited("once it is confirmed", "Caps.")
+}
+
+// judgedByTheirFile is the list To check as a node gives it.
+func (n *talks) judgedByTheirFile() []read.Item {
+	theirs, err := n.read(n.theirs)
+	n.want("the error", err, nil)
+	return slices.DeleteFunc(n.toCheck(), theirs.ComputedNumbers([]string{ourFirm}).Clears)
 }
 
 func TestAReferenceGoesOnFollowingOnceTheyHaveRewordedItsSentence(t *testing.T) {

@@ -56,6 +56,11 @@ var citedNumber = regexp.MustCompile(`Due under (?: ?REF _Ref1 \\r \\h ?)?([\d.]
 func (o opened) wantCited(when, clause string) {
 	o.Helper()
 	o.want(when+": the list", fmt.Sprint(o.toCheck()), "[]")
+	o.wantNumberInEachEdition(when, clause)
+}
+
+func (o opened) wantNumberInEachEdition(when, clause string) {
+	o.Helper()
 	for _, edition := range []Edition{Outgoing, Internal, Clean} {
 		var numbers []string
 		for _, xml := range partsOf(o, o.editionAt(0, edition)) {

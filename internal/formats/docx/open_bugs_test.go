@@ -17,12 +17,6 @@ func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
 	o.want("whether it is in the second column, or listed", len(cells) == 1 && cells[0].Column == 1 || o.isListed("table"), true)
 }
 
-func TestBugANumberThatTheyTypedForAnEarlierBuildIsOverwrittenOnceItsClauseMoves(t *testing.T) {
-	known.Bug(t, "deal-10", "whether it is listed: got false")
-	n := acceptedUnjudged(t, capsClause, lawClause)
-	n.want("whether it is listed", n.isListed("reference"), true)
-}
-
 func TestBugTheirNewRowKeepsAColumnThatWeHaveDeleted(t *testing.T) {
 	known.Bug(t, "deals-7", "whether it is outdated: got false")
 	n := exchange(t, fileOfCells("Rent|ten‖Tax|two"), fileOfCells("Rent|ten‖Tax|two‖Duty|six"))

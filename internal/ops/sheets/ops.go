@@ -7,6 +7,7 @@ import (
 	"quillmesh.dev/quillmesh/internal/ops/heavy"
 	"quillmesh.dev/quillmesh/internal/ops/past"
 	"quillmesh.dev/quillmesh/internal/ops/reviews"
+	"quillmesh.dev/quillmesh/internal/ops/word"
 )
 
 // Ops carries out this package's operations at one node.
@@ -16,10 +17,11 @@ type Ops struct {
 	docs    *docs.Ops
 	reviews *reviews.Ops
 	past    *past.Ops
+	word    *word.Ops
 }
 
-func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, r *reviews.Ops, p *past.Ops) *Ops {
-	o := &Ops{node: n, work: work, docs: d, reviews: r, past: p}
+func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, r *reviews.Ops, p *past.Ops, w *word.Ops) *Ops {
+	o := &Ops{node: n, work: work, docs: d, reviews: r, past: p, word: w}
 	n.Attach(o)
 	return o
 }

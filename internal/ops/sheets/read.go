@@ -11,7 +11,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
 	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
-	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/node"
 	"quillmesh.dev/quillmesh/internal/node/feed"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -114,18 +113,17 @@ type ToCheck struct {
 	More  bool
 }
 
-func (o *Ops) toCheckHere(ctx context.Context, q Query) (Answer[ToCheck], error) {
-	var failure error
-	a, err := answer(ctx, o, q, func(v *stored.Version) (page ToCheck, bytes int) {
-		var items []read.Item
-		items, failure = docx.ToCheck(ctx, v.Sheet())
-		items = slices.DeleteFunc(items, func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
-		items = items[min(q.Skip, len(items)):]
-		page.Items, page.More = append([]read.Item{}, items[:min(q.Limit, len(items))]...), len(items) > q.Limit
-		for _, it := range page.Items {
-			bytes += itemBytes + feed.EscapedLength(it.Text)
-		}
-		return page, bytes
+func (o *Ops) toCheckHere(ctx context.Context, q Query) (a Answer[ToCheck], err error) {
+	var items []read.Item
+	a.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) (err error) {
+		items, err = o.word.ToCheck(ctx, q.Doc, q.Caller, r)
+		return err
 	})
-	return a, cmp.Or(err, failure)
+	items = slices.DeleteFunc(items, func(it read.Item) bool { return it.At != nil && (*it.At < q.From || *it.At > q.To) })
+	items = items[min(q.Skip, len(items)):]
+	a.Found = ToCheck{append([]read.Item{}, items[:min(q.Limit, len(items))]...), len(items) > q.Limit}
+	for _, it := range a.Found.Items {
+		a.Bytes += itemBytes + feed.EscapedLength(it.Text)
+	}
+	return a, cmp.Or(err, o.work.CheckEscaped(a.Bytes))
 }

@@ -2,6 +2,7 @@
 package word
 
 import (
+	lru "github.com/hashicorp/golang-lru"
 	"golang.org/x/sync/singleflight"
 
 	"quillmesh.dev/quillmesh/internal/node"
@@ -18,10 +19,12 @@ type Ops struct {
 	past *past.Ops
 
 	stepping singleflight.Group
+	numbers  *lru.Cache // see computedNumbers
 }
 
 func New(n *node.Runtime, work *heavy.Work, d *docs.Ops, p *past.Ops) *Ops {
 	o := &Ops{node: n, work: work, docs: d, past: p}
+	o.numbers, _ = lru.New(rememberedFiles) // It fails only for a size of 0.
 	n.Attach(o)
 	return o
 }

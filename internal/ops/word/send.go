@@ -106,7 +106,7 @@ func (o *Ops) writeTurn(ctx context.Context, q Sending, s *stepping) error {
 	}
 	var err error
 	if !q.Force {
-		err = unsettled(ctx, s.Reading, s.version)
+		err = o.unsettled(ctx, q.Terms, s.Reading, s.version)
 	}
 	out := boundedFile{room: s.memory.largest}
 	if err == nil {

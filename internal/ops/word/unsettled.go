@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"quillmesh.dev/quillmesh/internal/core/replica"
+	"quillmesh.dev/quillmesh/internal/core/structure/read"
 	"quillmesh.dev/quillmesh/internal/core/structure/stored"
 	"quillmesh.dev/quillmesh/internal/formats/docx"
 	"quillmesh.dev/quillmesh/internal/node/memory"
@@ -13,22 +14,37 @@ import (
 )
 
 // unsettled refuses a version that has anything on which a person must still decide before it is final. The caller has the memory for that.
-func unsettled(ctx context.Context, r *replica.Reading, v *stored.Version) error {
-	return cmp.Or(openConflict(r), itemsToCheck(ctx, v))
+func (o *Ops) unsettled(ctx context.Context, q Terms, r *replica.Reading, v *stored.Version) error {
+	if err := openConflict(r); err != nil || v.IsPlain() {
+		return err
+	}
+	items, err := docx.ToCheck(ctx, v.Sheet())
+	if err != nil {
+		return err
+	}
+	return refusalOf(o.withoutComputed(ctx, q.Doc, q.Caller, r, items))
 }
 
 // checkSettled is unsettled for a caller that does not.
-func (o *Ops) checkSettled(ctx context.Context, r *replica.Reading) (refusal error) {
+func (o *Ops) checkSettled(ctx context.Context, doc, caller string, r *replica.Reading) (refusal error) {
 	err := o.work.WithConflicts(ctx, r.Text, func() { refusal = openConflict(r) })
-	v := r.Open()
-	if err != nil || refusal != nil || v.IsPlain() {
+	if err != nil || refusal != nil || r.Open().IsPlain() {
 		return cmp.Or(err, refusal)
 	}
-	err = o.work.WithStructure(ctx, heavy.SheetBytes(r, v)+v.PackageBytes(), func() []memory.Piece {
-		refusal = itemsToCheck(ctx, v)
+	return refusalOf(o.ToCheck(ctx, doc, caller, r))
+}
+
+// ToCheck gives that list of a version.
+func (o *Ops) ToCheck(ctx context.Context, doc, caller string, r *replica.Reading) (items []read.Item, failure error) {
+	v := r.Open()
+	err := o.work.WithStructure(ctx, heavy.SheetBytes(r, v)+v.PackageBytes(), func() []memory.Piece {
+		items, failure = docx.ToCheck(ctx, v.Sheet())
 		return nil
 	})
-	return cmp.Or(err, refusal)
+	if err = cmp.Or(err, failure); err != nil {
+		return nil, err
+	}
+	return o.withoutComputed(ctx, doc, caller, r, items)
 }
 
 func openConflict(r *replica.Reading) error {
@@ -39,11 +55,7 @@ func openConflict(r *replica.Reading) error {
 	return nil
 }
 
-func itemsToCheck(ctx context.Context, v *stored.Version) error {
-	if v.IsPlain() {
-		return nil
-	}
-	items, err := docx.ToCheck(ctx, v.Sheet())
+func refusalOf(items []read.Item, err error) error {
 	if len(items) > 0 {
 		return problem.New(problem.Unsettled, "this document's list To check is not empty, so a note or a reference may be missing or misplaced in the file: "+
 			"confirm, place or remove its items (%d), or add force=true", len(items))

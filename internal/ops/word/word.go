@@ -150,7 +150,7 @@ func (o *Ops) exportHere(ctx context.Context, q WordExport) (file WordFile, err 
 	var failure error
 	file.Of, err = o.past.WithReading(ctx, q.Choice, func(ctx context.Context, r *replica.Reading) error {
 		if q.Edition == docx.Clean && !q.Force {
-			if err := o.checkSettled(ctx, r); err != nil {
+			if err := o.checkSettled(ctx, q.Doc, q.Caller, r); err != nil {
 				return err
 			}
 		}

@@ -11,3 +11,6 @@
 **Cost.** A number that Word computed halfway through their work, and that they did not update again, is listed too.
 
 **Test.** `TestANumberThatTheyTypedIsListedAndNeverOverwritten`.
+
+**Numbers that 0.3 accepted** have no such record, and since [rescue-7](rescue-7.md) they follow their clause. But the imported file and every reply are stored for as long as the document is. So the list To check has such a reference as `unjudged`, unless one of those files shows that Word wrote its number.
+Only a document that has such a reference reads its files, and a node remembers the result. `TestANumberThatTheyTypedForAnEarlierBuildIsListedOnceItsClauseMoves` shows it. Both cases were also run on three real nodes that were upgraded from 0.3.

@@ -68,7 +68,8 @@ export interface ItemToCheck {
     | "torn"
     | "in_cell"
     | "new_clause"
-    | "unseen";
+    | "unseen"
+    | "unjudged";
   /** What a reference would read if it followed its target. */
   value?: string;
   /** Where the clause that a typed reference means begins. Placing it there makes it a live one. */

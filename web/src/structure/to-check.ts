@@ -43,6 +43,7 @@ const reasons: Record<ItemToCheck["reason"], string> = {
   in_cell: "A rewrite put these lines in a table. If they belong outside, put the cursor there, and place them.",
   new_clause: "These lines came as plain text. Give each the style of a heading or of body text, as it should be, and confirm them.",
   unseen: "These words were moved while somebody else formatted them, so that may be lost. Format them again if need be.",
+  unjudged: "The other side typed this number. Confirm it to let it follow its former clause, or remove it to keep their words.",
   in_text: "Word hides these words, but agents can read them. Confirm to take them out of the text.",
 };
 

@@ -26,6 +26,8 @@ type Item struct {
 	TargetAt *int   `json:"target_at,omitzero" jsonschema:"where the clause that a typed reference means begins"`
 	// Rivals are the other wordings that a note was given at the same time as Text.
 	Rivals []string `json:"rivals,omitempty" jsonschema:"the other wordings that concurrent edits gave a note"`
+	// Bookmark is that of a reference.
+	Bookmark string `json:"-"`
 }
 
 // Reason says why something is on the list.
@@ -47,6 +49,7 @@ const (
 	InCell     Reason = "in_cell"     // a plain edit has put new lines in a table's first or last cells, and may have meant them to stand outside it
 	NewClause  Reason = "new_clause"  // a plain edit has put several lines before a heading, and had to choose which of them are headings
 	Unseen     Reason = "unseen"      // an edit moved some words while another formatted their paragraph
+	Unjudged   Reason = "unjudged"    // a reference is out of date, but 0.3 accepted its number from the other side, who may have typed it
 )
 
 // Contents is the Kind of a table of those.
@@ -88,6 +91,9 @@ func (d *Document) fieldsToCheck() (items []Item) {
 	compared := 0
 	for _, f := range d.AllFields() {
 		it := Item{ID: string(f.ID), Kind: f.Kind, Reason: f.Reason, Value: f.proposal}
+		if f.Reason == Unjudged {
+			it.Bookmark = f.bookmark
+		}
 		if f.Reason == Rivals {
 			it.Value = f.Target
 		}

@@ -225,7 +225,7 @@ func (d *Document) resolve(f *Field, at int) {
 	}
 	if len(f.number.Forms) > 0 {
 		// Earlier builds did not record whether a person had typed the number that a tracked change gave it. It goes on reading as it did for them:
-		// it follows a clause that has another number than at the import, and otherwise keeps its words, but is now listed.
+		// it follows a clause that has another number than at the import, and otherwise keeps its words. Either way it is now listed.
 		isAsImported := f.Tag.Checked == "" && f.label == f.number.Imported
 		isUnjudged := isAsImported && f.HasOtherWords()
 		f.follow(isAsImported && !isUnjudged)
@@ -240,6 +240,8 @@ func (d *Document) resolve(f *Field, at int) {
 		f.Reason = Broken
 	case f.Reason == "" && f.label != "" && f.target.IsUnsure:
 		f.Reason = InDoubt
+	case f.Reason == "" && f.Value != "" && f.Tag.Checked == "" && f.HasOtherWords():
+		f.Reason = Unjudged
 	}
 }
 
