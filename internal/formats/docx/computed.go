@@ -1,6 +1,7 @@
 package docx
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -8,18 +9,19 @@ import (
 	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/structure/numbering"
 	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
 	"quillmesh.dev/quillmesh/internal/formats/collate"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 )
 
 // Nothing in a file says whether an editor has worked out the words of a field, or a person has typed them. But an editor can only have
-// given a date the day of saving, in the form that it had, and a page one of the file's own. We know no names of months, so any word passes for one.
+// given a date the day of saving, in the form that it had, and a page one of the file's own. We know the names of months only in English, so in a date that was sent in another language any word passes for one.
 
 var (
 	figuresInField = regexp.MustCompile(`\p{Nd}+`)
 	wordsInField   = regexp.MustCompile(`[\pL\pM]+`)
-	timeOfDay      = regexp.MustCompile(`\b[012]?\d(:[0-5]\d){1,2}\b`)
+	timeOfDay      = regexp.MustCompile(`\b[012]?\d(:[0-5]\d){1,2}\b(\pZ*[AaPp][Mm]\b)?`)
 )
 
 // haveOneForm reports whether two dates have as many numbers, and as many words. Languages differ in their order.
@@ -39,23 +41,61 @@ func (v *view) fieldAround(s collate.Span) string {
 	return v.wordsIn(s)
 }
 
-// isOfADayOfSaving reports whether a date's numbers are those of a day between the turn and the reply, in any time zone.
-func (r *receiver) isOfADayOfSaving(date string) bool {
-	numbers := figuresInField.FindAllString(timeOfDay.ReplaceAllString(date, ""), 4)
+// isOfADayOfSaving reports whether the date that was sent has become that of a day between the turn and the reply, in any time zone.
+func (r *receiver) isOfADayOfSaving(sent, date string) bool {
 	first, last := time.UnixMilli(r.SentMS).UTC().AddDate(0, 0, -2), time.UnixMilli(r.UnixMS).UTC().AddDate(0, 0, 1)
+	isEnglish := slices.ContainsFunc(wordsInField.FindAllString(sent+" "+date, -1), isEnglishName)
+	date = wordsInField.ReplaceAllStringFunc(date, func(word string) string {
+		if !isEnglishName(word) && slices.Contains(wordsInField.FindAllString(sent, -1), word) { // It belongs to the form, as "day of" does.
+			return " "
+		}
+		return word
+	})
 	for day := last; day.After(first) && day.After(last.AddDate(-1, 0, 0)); day = day.AddDate(0, 0, -1) {
-		unused := map[int]int{day.Year(): 1, day.Year() % 100: 1}
-		unused[day.Day()]++
-		unused[int(day.Month())]++
-		if !slices.ContainsFunc(numbers, func(figures string) bool {
-			number, _ := strconv.Atoi(figures)
-			unused[number]--
-			return unused[number] < 0
-		}) {
+		if isDateOf(day, date, isEnglish) {
 			return true
 		}
 	}
 	return false
+}
+
+// isNameOf is true of a short form too.
+func isNameOf(word string, monthOrDay fmt.Stringer) bool {
+	return len(word) >= len("Jan") && strings.HasPrefix(strings.ToLower(monthOrDay.String()), strings.ToLower(word))
+}
+
+func isEnglishName(word string) bool {
+	for i := range 12 {
+		if isNameOf(word, time.Month(i+1)) || isNameOf(word, time.Weekday(i%7)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isDateOf lets each of a day, its month and its year account for only one number or name.
+func isDateOf(day time.Time, date string, isEnglish bool) bool {
+	date = timeOfDay.ReplaceAllString(date, "")
+	unused := []int{day.Day(), day.Year() % 100, int(day.Month())}
+	for _, word := range wordsInField.FindAllString(date, -1) {
+		if isNameOf(word, day.Month()) {
+			unused = unused[:2]
+		} else if isEnglish && !isNameOf(word, day.Weekday()) && !strings.HasSuffix(numbering.Numeral(day.Day(), "ordinal"), word) {
+			return false
+		}
+	}
+	for _, figures := range figuresInField.FindAllString(date, 4) {
+		number, _ := strconv.Atoi(figures)
+		if number == day.Year() {
+			number %= 100
+		}
+		i := slices.Index(unused, number)
+		if i < 0 {
+			return false
+		}
+		unused = slices.Delete(unused, i, i+1)
+	}
+	return true
 }
 
 // lastPage is at least the number of a file's last. An editor that counts the pages states that count. Otherwise each has a character.
@@ -87,7 +127,7 @@ func (r *receiver) noticeComputed(c comparison, where string, at int) {
 		}
 		field, words := c.wording.atomAt(h.New.From).field, c.wording.fieldAround(h.New)
 		page, _ := strconv.Atoi(strings.TrimSpace(words))
-		if field == dateField && r.isOfADayOfSaving(words) || field == pageField && (where == vocab.Header || where == vocab.Footer || page <= lastPage()) {
+		if field == dateField && r.isOfADayOfSaving(c.sent.fieldAround(h.Old), words) || field == pageField && (where == vocab.Header || where == vocab.Footer || page <= lastPage()) {
 			continue
 		}
 		if change := fromTo(c.sent.fieldAround(h.Old), words); !strings.Contains(changes, change) {

@@ -53,7 +53,7 @@ func TestWordsPlantedInADateOrAPageAreSuggested(t *testing.T) {
 func TestWhatAnEditorComputesIsNoChange(t *testing.T) {
 	n := draftWithAChart(t)
 	other := n.other()
-	other.swap(t, mainPart, "March 2020", "Sept. 2027")
+	other.swap(t, mainPart, "March 2020", "Jan. 2027")
 	other.swap(t, mainPart, ">77<", ">xiv<")
 	other.swap(t, "word/header9.xml", ">88<", ">1<")
 	other.swap(t, chartPart, "4.4000000000000004", "4.4")
@@ -97,7 +97,8 @@ func changesInField(t *testing.T, xml, sent, returned string) string {
 }
 
 func TestAFileNameOrADateOfAnotherDayIsOneNoticeWithBothValues(t *testing.T) {
-	for _, c := range [][3]string{{"FILENAME", "lease", "nothing is owed"}, {"FILENAME", "lease", "void"}, {"DATE", "1 March 2020", "9 March 2031"}, {"DATE", "1/3/2020", "14/14/2026"}} {
+	for _, c := range [][3]string{{"FILENAME", "lease", "nothing is owed"}, {"FILENAME", "lease", "void"}, {"DATE", "1 March 2020", "9 March 2031"}, {"DATE", "1/3/2020", "14/14/2026"},
+		{"DATE", "1 March 2020", "27 January 2027"}, {"DATE", "March 2020", "Void 2027"}, {"DATE", "1 March 2020", "1 December 2027"}} {
 		wanted := "Counterparty (outdated): " + cannotTake("a field for a date, a page or the file's name in the body, from “"+c[1]+"” to “"+c[2]+"”")
 		if got := changesInField(t, field(c[0], plain(c[1])), c[1], c[2]); got != wanted {
 			t.Errorf("%q lists %q", c, got)
@@ -115,7 +116,8 @@ func TestASumInAPageAndALockedDateAreSuggested(t *testing.T) {
 }
 
 func TestADateOfTheDayOfSavingIsNoChangeInAnyLanguage(t *testing.T) {
-	for _, c := range [][3]string{{`DATE \@ "MMMM"`, "maggio", "giugno"}, {"DATE", "3/1/2020", "14.01.27"}, {"DATE", "1 March 2020", "14 stycznia 2027"}, {"TIME", "9:30 AM", "11:59 PM"}} {
+	for _, c := range [][3]string{{`DATE \@ "MMMM"`, "maggio", "giugno"}, {"DATE", "3/1/2020", "14.01.27"}, {"DATE", "1 marca 2020", "14 stycznia 2027"},
+		{"DATE", "Sunday, 1 day of March 2020, 9:30 AM", "Thursday, 14 day of January 2027, 1:05 PM"}, {"TIME", "9:30 AM", "11:59 PM"}} {
 		if listed := changesInField(t, field(c[0], plain(c[1])), c[1], c[2]); listed != "" {
 			t.Errorf("%q lists %q", c, listed)
 		}

@@ -277,3 +277,32 @@ func TestNearlyAllThatLibreOfficeShowsOtherwiseIsListed(t *testing.T) {
 		}
 	})
 }
+
+func TestAnotherEditorsChangeToATabOrABorderIsListed(t *testing.T) {
+	tabbed := func(at, tab string) string {
+		return para(`<w:pPr><w:tabs><w:tab w:val="left" w:pos="`+at+`"/></w:tabs></w:pPr>`, plain("Due"), inRun(tab), plain("never"))
+	}
+	line := func(side, width string) string { return "<w:" + side + ` w:val="single" w:sz="` + width + `"/>` }
+	table := func(own, upper, lower string) string {
+		row := func(borders, words string) string {
+			return "<w:tr><w:tc><w:tcPr><w:tcBorders>" + borders + "</w:tcBorders></w:tcPr>" + para(plain(words)) + "</w:tc></w:tr>"
+		}
+		return "<w:tbl><w:tblPr><w:tblBorders>" + own + "</w:tblBorders></w:tblPr>" + row(upper, "Rent") + row(lower, "Tax") + "</w:tbl>" + para(plain("Signed."))
+	}
+	ruled := table(line("insideH", "4"), "", "")
+	for name, c := range map[string]struct {
+		sent, returned string
+		listed         int
+	}{
+		"a tab that moves":            {tabbed("900", "<w:tab/>"), tabbed("9000", "<w:tab/>"), 1},
+		"a stop that no tab uses":     {tabbed("900", ""), tabbed("9000", ""), 0},
+		"a line that goes":            {ruled, table("", "", ""), 1},
+		"a line that comes":           {table("", "", ""), table("", line("left", "4"), ""), 1},
+		"a line that a cell cancels":  {ruled, table(line("insideH", "4"), `<w:bottom w:val="nil"/>`, ""), 1},
+		"a line that grows":           {ruled, table(line("insideH", "96"), "", ""), 1},
+		"a line that the cells state": {ruled, table("", line("bottom", "4"), line("top", "4")), 0},
+	} {
+		n := answered(t, savedBy(t, "One", c.sent), savedBy(t, "Another", c.returned))
+		n.want("what is listed for "+name, len(n.changes()), c.listed)
+	}
+}

@@ -25,7 +25,8 @@ type place struct {
 	part, prefix               string
 	paragraphStyle, tableStyle string
 	cell, row, table           *facts
-	isInner                    bool // in a note or an object
+	grid                       *grid // of that table
+	isInner                    bool  // in a note or an object
 	isInNote                   bool
 }
 
@@ -108,6 +109,9 @@ func (r *reader) blocks(s *ooxml.Stream, p place) (all []collate.Block) {
 			if parts := endWords(within(inner), inner); len(parts) > 0 {
 				all = append(all, collate.Block{Span: collate.Span{From: parts[0].From, To: parts[len(parts)-1].To}, Parts: parts})
 			}
+			if name == "tbl" {
+				inner.grid.addEdges(inner.table)
+			}
 		case name == "body" || name == "sdtContent" || name == "customXml":
 			all = append(all, within(p)...)
 		case name == "sdt":
@@ -143,14 +147,20 @@ func (r *reader) enter(name string, p place) place {
 	made := &facts{values: values{}}
 	switch r.Afford(8 * factBytes); name {
 	case "tbl":
-		p.table, p.tableStyle = made, " table"
+		p.table, p.tableStyle, p.grid = made, " table", &grid{}
 		made.own, made.values["gridCol"] = values{"gridCol": "absent"}, "absent"
 	case "tr":
-		p.row = made
+		if p.row = made; p.grid != nil {
+			*p.grid = append(*p.grid, gridRow{facts: made})
+		}
 	default:
 		if p.cell = made; p.row != nil {
 			p.row.words++
 			p.row.basis = strconv.Itoa(p.row.words)
+		}
+		if p.grid != nil && len(*p.grid) > 0 {
+			row := &(*p.grid)[len(*p.grid)-1]
+			row.cells = append(row.cells, made)
 		}
 	}
 	return p

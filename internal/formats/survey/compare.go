@@ -109,7 +109,7 @@ func (c *comparer) compareKept(was, is *setting, same collate.Span, kept collate
 		isSuggested := func(key string) bool { return is.where == "body" && isTakenOver(subject, key, old, new) }
 		for _, key := range keys {
 			isCleared := subject == ofRun && old.own[key] != "" && new.own[key] == "" && slices.ContainsFunc(keys, isSuggested) // with a change that is suggested
-			if !isSuggested(key) && !isCleared && (subject != ofRun || appliesTo(key, same.Of(c.new.Words), new)) {
+			if !isSuggested(key) && !isCleared && !c.movesNothing(key, same.From) && (subject != ofRun || appliesTo(key, same.Of(c.new.Words), new)) {
 				c.note(key, old, new, is.where, same, subject >= ofObject)
 			}
 		}
@@ -252,7 +252,7 @@ var spoken = func() map[string]string {
 		"font": "rFonts", "colour": "color", "theme colour": "themeColor", "size": "sz szCs size", "shading": "shd", "fill": "textFill covering fillColours", "width": "w tblW tcW gridCol fitText tblLayout wBefore wAfter",
 		"striking": "strike", "double striking": "dstrike", "highlight": "highlight", "emphasis": "b bCs i iCs u caps smallCaps em outline shadow emboss imprint effect",
 		"position": "position vertAlign framePr tblpPr", "spacing": "spacing contextualSpacing kern snapToGrid docGrid", "indent": "ind tblInd mirrorIndents", "tabs": "tabs",
-		"alignment": "jc vAlign textAlignment", "borders": "bdr pBdr tblBorders tcBorders pgBorders", "direction": "direction rtl bidi bidiVisual textDirection",
+		"alignment": "jc vAlign textAlignment", "borders": "bdr pBdr tblBorders tcBorders pgBorders edge", "direction": "direction rtl bidi bidiVisual textDirection",
 		"page breaking": "keepNext keepLines pageBreakBefore widowControl cantSplit tblHeader type", "outline level": "outlineLvl", "look of the number": "label",
 		"merged cells": "gridSpan vMerge hMerge gridBefore gridAfter", "height": "trHeight", "margins": "pgMar tcMar tblCellMar", "table style": "tblStylePr tblLook",
 		"paper": "pgSz", "columns": "cols", "numbering of pages or lines": "pgNumType lnNumType", "numbering of notes": "footnotePr endnotePr", "first page": "titlePg",

@@ -128,13 +128,21 @@ func (c *comparer) isFromSaving(subject int, key string, old, new *facts) bool {
 	if subject != ofRun && lengths[first] && errA == nil && errB == nil && math.Abs(a-b) <= rounding {
 		return true
 	}
-	if c.old.editor == c.new.editor {
+	if first == edge { // One editor's files are compared by what they state.
+		return c.old.editor == c.new.editor || isSameEdge(key, old, new)
+	}
+	if c.old.editor == c.new.editor || first == "tabs" { // But see movesNothing.
 		return false
 	}
 	isFitted := key == "tblW w" && was == "" || first == "gridCol" && math.Abs(a-b) <= refitting                  // It has worked out a table's widths anew.
 	isSupplied := (first == "pgSz" || first == "pgMar") && old.values[first+" w"]+old.values[first+" left"] == "" // The sent file left it to the editor.
 	isSpelledOut := key == "fillColours" && len(was) != len(is)                                                   // It has written out the colours that had names.
 	return isSpelledOut || key == "covering" && b < a || isFitted || isSupplied || rewritten.MatchString(key) || old.may[[2]string{key, is}]
+}
+
+// movesNothing is true of the tab stops of a paragraph without a tab, and of one at the margin. Another editor writes those in its own way.
+func (c *comparer) movesNothing(key string, end int) bool {
+	return c.old.editor != c.new.editor && strings.HasPrefix(key, "tabs ") && (key == "tabs tab 0" || !strings.Contains(c.new.around(end, "\n"), "\t"))
 }
 
 // appliesTo is false of a run's property for other scripts than its words have.
