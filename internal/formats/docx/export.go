@@ -202,15 +202,15 @@ func (e *exporter) hashSources() {
 }
 
 func (e *exporter) write(w io.Writer) error {
-	if err := cmp.Or(e.ctx.Err(), e.markEdition(), e.completeRanges(), e.updateParts()); err != nil || e.err != nil {
-		return cmp.Or(err, e.err)
-	}
 	err := e.file.Each(e.file.part("numbering"), func(n *ooxml.Node) {
 		abstract, _ := n.Int("abstractNumId")
 		concrete, _ := n.Int("numId")
 		e.firstList = max(e.firstList, abstract, concrete)
 	})
 	e.firstList++
+	if err := cmp.Or(e.ctx.Err(), e.markEdition(), e.completeRanges(), e.updateParts()); err != nil || e.err != nil {
+		return cmp.Or(err, e.err)
+	}
 	if !e.doc.Catalog.IsImported() {
 		e.usedStyles["Normal"] = true
 	}

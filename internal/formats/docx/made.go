@@ -50,12 +50,17 @@ func withXML(item property.Props) property.Props {
 
 const superscript = `<w:vertAlign w:val="superscript"/>`
 
+var listOfParagraph = regexp.MustCompile(`<w:numId w:val="[^"]*"/>`)
+
 // madeNoteXML writes a note as it came in a reply, or in the file's style for those, or else in the size that Word gives them.
 func (e *exporter) madeNoteXML(content sheet.Props, id string, known catalog.Styles) string {
 	if theirs := content.Get(keyNoteXML); theirs != "" {
 		if !strings.Contains(ooxml.Scan(theirs, "w:").Peek().Tag, "xmlns:w=") {
 			theirs = strings.Replace(theirs, " ", declareW+" ", 1)
 		}
+		theirs = listOfParagraph.ReplaceAllStringFunc(theirs, func(named string) string {
+			return valued("numId", e.numberOf(ooxml.Parse(named).Val("numId")))
+		})
 		return withID(ooxml.Scan(e.reworded(ooxml.Scan(theirs, "w:").Next(), content), "w:").Next(), id)
 	}
 	kind, pPr, rPr := content.Get(vocab.KindKey), "", `<w:sz w:val="20"/>`

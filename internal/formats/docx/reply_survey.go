@@ -80,6 +80,9 @@ func (r *receiver) noticeTheRest() error {
 		}
 		r.suggestOutdated(by, r.offsetOfLine(d.Line), "", "", cannotTake(describeDifference(d)))
 	}
+	if r.translator.hasLostMark {
+		r.suggestOutdated(nil, 0, "", "", cannotTake("the mark of a note, within another that they have added or moved"))
+	}
 	return err
 }
 

@@ -3,9 +3,15 @@ package docx
 import (
 	"cmp"
 	"maps"
+	"reflect"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
+	"quillmesh.dev/quillmesh/internal/core/sheet"
 	"quillmesh.dev/quillmesh/internal/core/structure/property"
+	"quillmesh.dev/quillmesh/internal/core/structure/vocab"
+	"quillmesh.dev/quillmesh/internal/core/text"
 	"quillmesh.dev/quillmesh/internal/ooxml"
 	"quillmesh.dev/quillmesh/internal/ooxml/story"
 )
@@ -54,8 +60,13 @@ func (t *translator) noteXML(r *Reading, mark *piece) string {
 	isWhole := true
 	xml = rewriting(parsed(xml), func(n *ooxml.Node) (open, end string, keepsContent bool) {
 		switch open = n.Tag; n.Name {
-		case "footnoteReference", "endnoteReference", "numPr":
+		case "footnoteReference", "endnoteReference":
+			if ours := t.ourMarkOf(r, [2]string{strings.TrimSuffix(n.Name, "Reference"), n.Attr("id")}); ours != nil {
+				return withID(n, ours.noteName()[1]), "", false
+			}
 			return "", "", false
+		case "numId":
+			return valued(n.Name, t.listInNote(n.Attr("val"))), "", false
 		case "pStyle", "tblStyle":
 			return valued(n.Name, t.visibleStyle(n.Attr("val"))), "", false
 		case "rPr":
@@ -73,6 +84,91 @@ func (t *translator) noteXML(r *Reading, mark *piece) string {
 		return ""
 	}
 	return withNamespaces(xml, notes.root)
+}
+
+// listInNote names a list as the Catalog does. One that the imported file has too keeps its look.
+func (t *translator) listInNote(theirs string) string {
+	list := t.from.doc.Catalog.List(theirs)
+	if list == nil {
+		return "none"
+	} else if reflect.DeepEqual(list, t.into.doc.Catalog.List(theirs)) {
+		return theirs
+	}
+	return t.defineList(theirs)
+}
+
+// ourMarkOf finds the mark of the imported note that has the words of one of theirs, if just one has. Editors renumber their IDs.
+func (t *translator) ourMarkOf(r *Reading, theirs [2]string) *piece {
+	if t.marksByWords == nil {
+		t.findMarks()
+	}
+	words := cmp.Or(r.notes[theirs], &part{}).draft().view(isProposed).Words
+	if marks := t.marksByWords[[2]string{theirs[0], strings.TrimSpace(words)}]; len(marks) == 1 {
+		return marks[0]
+	}
+	t.hasLostMark = true
+	return nil
+}
+
+// findMarks has those of the text, and then those that stand only within notes.
+func (t *translator) findMarks() {
+	t.marksByWords = map[[2]string][]*piece{}
+	isFound, wordsOf := map[[2]string]bool{}, map[[2]string]string{}
+	add := func(mark *piece, words string) {
+		if key := [2]string{mark.kind, strings.TrimSpace(words)}; !isFound[mark.noteName()] {
+			t.marksByWords[key], isFound[mark.noteName()] = append(t.marksByWords[key], mark), true
+		}
+	}
+	for _, l := range t.into.lines {
+		for _, p := range l.pieces {
+			if p.note != "" && p.item[vocab.MadeKey]+p.item[vocab.CopyKey] == "" {
+				add(new(p), vocab.Agreed(t.plan.Sheet, t.plan.Content(p.note)).Text)
+			}
+		}
+	}
+	var within []*piece
+	for _, kind := range noteKinds {
+		_ = t.into.file.Each(t.into.file.part(kind+"s"), func(note *ooxml.Node) { // Its import has checked it.
+			s := story.Read(note, stylesOf(t.into.doc.Catalog))
+			wordsOf[[2]string{kind, strings.Clone(note.Attr("id"))}] = strings.Clone(s.Agreed())
+			for _, p := range s.Pieces {
+				if p.Note[0] != "" {
+					within = append(within, &piece{kind: p.Note[0], item: property.Props{keyXML: "<w:" + p.Note[0] + `Reference w:id="` + ooxml.Escape(p.Note[1]) + `"/>`}})
+				}
+			}
+		})
+	}
+	for _, mark := range within {
+		add(mark, wordsOf[mark.noteName()])
+	}
+}
+
+// wordsOfNote gives one of theirs, in which a character stands for each mark of another note.
+func (t *translator) wordsOfNote(r *Reading, note part) sheet.Slice {
+	const standIn = "\uffff" // No XML has it.
+	var marks []sheet.Slice
+	note.pieces = slices.Clone(note.pieces)
+	for i, piece := range note.pieces {
+		if piece.Note[0] == "" || piece.Deleted != nil {
+			continue
+		}
+		note.pieces[i].Words = ""
+		if ours := t.ourMarkOf(r, piece.Note); ours != nil {
+			note.pieces[i].Words, marks = standIn, append(marks, sheet.Words(piece.Words, text.Look("").With(vocab.MarkOfKey, string(ours.note))))
+		}
+	}
+	v := note.draft().view(isProposed)
+	words := t.wordsOfPart(v, v.trimmed())
+	if len(marks) == 0 {
+		return words
+	}
+	p, at := sheet.NewPlan(words.Open(), "", 0), 0
+	for i, before := range strings.Split(words.Text, standIn)[:min(len(marks), strings.Count(words.Text, standIn))] {
+		at += utf8.RuneCountInString(before)
+		p.Replace(at, at+1, marks[i])
+		at += marks[i].Len()
+	}
+	return p.Slice(0, p.Len())
 }
 
 // visibleStyle gives the document's style with the name of one of theirs, unless that would hide words.
@@ -100,7 +196,7 @@ func (t *translator) restyled(rPr *ooxml.Node) string {
 }
 
 // legibleProperties cannot make words unreadable.
-var legibleProperties = setOf("pStyle rStyle rPr b bCs i iCs u strike caps smallCaps vertAlign rFonts lang")
+var legibleProperties = setOf("pStyle rStyle rPr b bCs i iCs u strike caps smallCaps vertAlign rFonts lang numPr")
 
 // withoutStrangeProperties keeps any other only if a note of the document has just that. A reviewer is shown a note as plain words, and the survey lists what goes.
 func (t *translator) withoutStrangeProperties(xml, kind string) string {

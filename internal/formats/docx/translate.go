@@ -31,6 +31,9 @@ type translator struct {
 	containers        map[uint64][]grid.Container // each with the path to it
 	columns           map[[2]uint64]uint64        // the lines, by their table and their line there
 
+	marksByWords map[[2]string][]*piece // see ourMarkOf
+	hasLostMark  bool
+
 	// For a reply:
 	inOurNotes map[string]bool // see withoutStrangeProperties
 	isComputed vocab.IsComputedNumber

@@ -96,19 +96,11 @@ func fieldMarkers(ends bool, code string) (markers []piece) {
 // object is nil for one that needs more of their file than its pictures, as a chart does.
 func (t *translator) object(r *Reading, p *piece) property.Props {
 	if vocab.IsNote(p.kind) {
-		note := *r.noteOf(p)
-		note.pieces = slices.Clone(note.pieces)
-		for i, piece := range note.pieces {
-			if piece.Note[0] != "" { // The marks of other notes only stand in.
-				note.pieces[i].Words = ""
-			}
-		}
-		words := note.draft().view(isProposed)
 		content := vocab.NewNote(t.plan.Base(), p.kind, "").With(keyNoteXML, t.noteXML(r, p))
 		if own := p.item[vocab.LabelKey]; own != "" {
 			content = content.With(vocab.LabelKey, own).With(sheet.NameKey, vocab.NoteName(p.kind, true))
 		}
-		return vocab.Load(vocab.WithSlice(content, t.wordsOfPart(words, words.trimmed())))
+		return vocab.Load(vocab.WithSlice(content, t.wordsOfNote(r, *r.noteOf(p))))
 	}
 	object := ooxml.Scan(p.item[keyXML], "w:").Next()
 	xml := story.Decide(object, func(int, *ooxml.Node) story.Verdict { return story.Accepted })
