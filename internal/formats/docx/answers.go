@@ -46,43 +46,53 @@ func (r *Reading) hasMarkOf(sent *Reading, mark Mark) bool {
 }
 
 // hasWhatWasSent is for a file that has lost the mark. Some of our paragraphs prove nothing, since a precedent gives those to many deals.
-// It needs them all beneath its tracked changes, or else a change or a comment that was made here, with its date.
+// It needs them all, or else a remark that was written here, or a change of ours with its date.
 func (r *receiver) hasWhatWasSent() bool {
-	madeHere := map[datedSaying]bool{}
-	for _, c := range r.doc.Comments {
-		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
-			madeHere[dated(m)] = !m.IsFromFile()
-		}
-	}
-	theirs := r.theirFile.datedSayings()
-	for s := range r.sentFile.datedSayings() {
-		if theirs[s] && (madeHere[s] || r.isOurs(s.author)) {
+	madeHere, sent, theirs := sayingsOf(r.doc.Comments, false), sayingsOf(r.sentFile.comments, true), sayingsOf(r.theirFile.comments, true)
+	for s := range madeHere {
+		if sent[s] && theirs[s] {
 			return true
 		}
 	}
-	return slices.Contains(r.sentFile.wordings(), r.theirFile.wordings()[0])
-}
-
-type datedSaying struct {
-	saying
-	minute int64 // Word keeps no seconds
-}
-
-func dated(m review.Remark) datedSaying { return datedSaying{sayingOf(m), m.UnixMS / 60_000} }
-
-// datedSayings has its remarks, and the words of its tracked changes.
-func (r *Reading) datedSayings() map[datedSaying]bool {
-	all := map[datedSaying]bool{}
-	for _, c := range r.comments {
-		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
-			all[dated(m)] = true
+	theirChanges := r.theirFile.trackedWords()
+	for change := range r.sentFile.trackedWords() {
+		if theirChanges[change] && r.isOurs(change.author) {
+			return true
 		}
 	}
+	has := map[string]bool{}
+	for line := range strings.Lines(r.theirFile.wordings()[0]) {
+		has[line] = true
+	}
+	return slices.ContainsFunc(r.sentFile.wordings(), func(wording string) bool {
+		return !slices.ContainsFunc(slices.Collect(strings.Lines(wording)), func(line string) bool { return !has[line] })
+	})
+}
+
+func sayingsOf(threads []*review.Comment, fromFiles bool) map[saying]bool {
+	all := map[saying]bool{}
+	for _, c := range threads {
+		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
+			if fromFiles || !m.IsFromFile() {
+				all[sayingOf(m)] = true
+			}
+		}
+	}
+	return all
+}
+
+type trackedRun struct {
+	author, words string
+	minute        int64 // Word keeps no seconds
+}
+
+func (r *Reading) trackedWords() map[trackedRun]bool {
+	all := map[trackedRun]bool{}
 	for _, l := range r.lines {
 		for _, p := range l.pieces {
 			for _, by := range []*revision{p.inserted, p.deleted} {
-				if by != nil && strings.TrimSpace(p.text) != "" {
-					all[dated(review.Remark{Author: authorOf(by.author, false), Text: p.text, UnixMS: by.unixMS})] = true
+				if words := strings.TrimSpace(p.text); by != nil && words != "" {
+					all[trackedRun{by.author, words, by.unixMS / 60_000}] = true
 				}
 			}
 		}
