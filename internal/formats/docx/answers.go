@@ -24,11 +24,10 @@ var (
 func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 	marks, earlier := r.marks(), sent.marks()
 	isGained := func(m Mark) bool { return !slices.ContainsFunc(earlier, m.hasDocumentOf) }
-	isTheirNextTurn := func(m Mark) bool { return !isGained(m) && !slices.Contains(earlier, m) } // They use this product too, and the first draft was theirs.
 	switch {
 	case slices.ContainsFunc(r.comments, hasInternalRemark):
 		return errOwnCopy
-	case slices.ContainsFunc(marks, mark.hasDocumentOf) || slices.ContainsFunc(marks, isTheirNextTurn):
+	case r.hasMarkOf(sent, mark):
 		return nil
 	case r.markedSecrets() != 0 || r.lastOwnTie > sent.lastOwnTie || r.hasOurSuggestions(sent, doc) || r.hasOurHidden(sent, doc) || r.hasWithheldComments(sent, doc):
 		return errOwnCopy
@@ -36,6 +35,69 @@ func (r *Reading) CheckAnswers(sent *Reading, mark Mark, doc Document) error {
 		return errNoReply
 	}
 	return nil
+}
+
+func (r *Reading) hasMarkOf(sent *Reading, mark Mark) bool {
+	earlier := sent.marks()
+	return slices.ContainsFunc(r.marks(), func(m Mark) bool {
+		isTheirNextTurn := slices.ContainsFunc(earlier, m.hasDocumentOf) && !slices.Contains(earlier, m) // They use this product too, and the first draft was theirs.
+		return mark.hasDocumentOf(m) || isTheirNextTurn
+	})
+}
+
+// hasWhatWasSent is for a file that has lost the mark. Some of our paragraphs prove nothing, since a precedent gives those to many deals.
+// It needs them all, or else a remark that was written here, or a change of ours with its date.
+func (r *receiver) hasWhatWasSent() bool {
+	madeHere, sent, theirs := sayingsOf(r.doc.Comments, false), sayingsOf(r.sentFile.comments, true), sayingsOf(r.theirFile.comments, true)
+	for s := range madeHere {
+		if sent[s] && theirs[s] {
+			return true
+		}
+	}
+	theirChanges := r.theirFile.trackedWords()
+	for change := range r.sentFile.trackedWords() {
+		if theirChanges[change] && r.isOurs(change.author) {
+			return true
+		}
+	}
+	has := map[string]bool{}
+	for line := range strings.Lines(r.theirFile.wordings()[0]) {
+		has[line] = true
+	}
+	return slices.ContainsFunc(r.sentFile.wordings(), func(wording string) bool {
+		return !slices.ContainsFunc(slices.Collect(strings.Lines(wording)), func(line string) bool { return !has[line] })
+	})
+}
+
+func sayingsOf(threads []*review.Comment, fromFiles bool) map[saying]bool {
+	all := map[saying]bool{}
+	for _, c := range threads {
+		for _, m := range append(slices.Clip(c.Replies), c.Remark) {
+			if fromFiles || !m.IsFromFile() {
+				all[sayingOf(m)] = true
+			}
+		}
+	}
+	return all
+}
+
+type trackedRun struct {
+	author, words string
+	minute        int64 // Word keeps no seconds
+}
+
+func (r *Reading) trackedWords() map[trackedRun]bool {
+	all := map[trackedRun]bool{}
+	for _, l := range r.lines {
+		for _, p := range l.pieces {
+			for _, by := range []*revision{p.inserted, p.deleted} {
+				if words := strings.TrimSpace(p.text); by != nil && words != "" {
+					all[trackedRun{by.author, words, by.unixMS / 60_000}] = true
+				}
+			}
+		}
+	}
+	return all
 }
 
 // hasOurSuggestions is for the files of ours that have no mark: a default export, the draft that was imported, or a copy that an earlier release made.

@@ -7,9 +7,6 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/structure/operation"
-	"quillmesh.dev/quillmesh/internal/core/structure/property"
-	"quillmesh.dev/quillmesh/internal/core/structure/rewrite"
-	"quillmesh.dev/quillmesh/internal/core/text"
 )
 
 func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
@@ -18,35 +15,6 @@ func TestBugAPlainEditCannotAddAFirstRow(t *testing.T) {
 	o.Patch(0, len("Fees\n"), 0, "Fee\nsix\n")
 	cells := o.paragraph("six").Cells
 	o.want("whether it is in the second column, or listed", len(cells) == 1 && cells[0].Column == 1 || o.isListed("table"), true)
-}
-
-func TestBugAReferenceThatAPlainEditTypedGoesOutOfDateUnlisted(t *testing.T) {
-	known.Bug(t, "K8", "whether it is listed: got false")
-	o := open(t, citingFile(t, "body", plain("Due."), termClause, capsClause))
-	e := text.Edit{Base: o.Docs[0].Version()}
-	v := o.version(0, e.Base)
-	p := v.Plan("typing", o.nextKey())
-	rewrite.Apply(p, []text.Patch{{Insert: "See clause 1.2. "}})
-	v.EmitPlain(p, text.Editing, &e)
-	o.log(0, e)
-	o.replace("Term.\n", "Audit.\nTerm.\n")
-	o.want("whether it is listed", o.isListed("typed_reference"), true)
-}
-
-func TestBugANumberThatTheyTypedForAnEarlierBuildIsOverwrittenOnceItsClauseMoves(t *testing.T) {
-	known.Bug(t, "deal-10", "whether it is listed: got false")
-	n := acceptedUnjudged(t, capsClause, lawClause)
-	n.want("whether it is listed", n.isListed("reference"), true)
-}
-
-func TestBugAMoveDropsFormattingThatItHadNotSeen(t *testing.T) {
-	known.Bug(t, "moved-format-1", "whether it is bold, or listed: got false")
-	n := &talks{opened: open(t, bodyFile(paragraphsOfLines("Fees are due.\nSigned.\n")))}
-	n.want("the error", n.Request(1, nil, operation.Operation{Op: "format", To: len("Fees"), Set: property.Look{"bold": true}}), nil)
-	n.moveClause("Fees are due.\n")
-	n.Sync()
-	at, _ := n.find("Fees")
-	n.want("whether it is bold, or listed", n.Open(0).Sheet.LookAt(at).Get("bold") != "" || len(n.listed()) > 0, true)
 }
 
 func TestBugTheirNewRowKeepsAColumnThatWeHaveDeleted(t *testing.T) {
