@@ -245,7 +245,7 @@ Seen to fail on 8f8b22d4: the tests of the leaks, disks-4, deal-3 to -7, the fie
 | disks-7 (K47) | A | fixed | TestAChangeIsConfirmedOrVoidOnceItsMakerIsShutOut, TestAShareThatOnlyItsWitnessHasIsVoidOnceItsMakerIsRevoked | What a maker had not got confirmed is void for ever once they are shut out. Checked by a seeded test on virtual time, not in check/model. |
 | disks-6 (K49) | A | fixed | TestNoDecisionChangesTheTextAfterItsAskerIsShutOut, TestOnlyTheEntriesOfALapsedCallerAreWaitedFor | A confirmation waits for entries and decisions under way. |
 | K50 | A | no bug (writes) | TestANodeThatMissedARevocationTakesNoRepairFromItsHolder | retire/override were already refused; docs corrected. The status is still shown, like a stale read. |
-| K48 (writes) | A | partly fixed | TestBugACutOffSiteTakesAWallFromARevokedAdministrator | Nothing of it outlasts the heal. Until then the cut-off site enforces it. |
+| K48 (writes) | A | partly fixed | TestUnfixableACutOffSiteTakesAWallFromARevokedAdministrator | Nothing of it outlasts the heal. Until then the cut-off site enforces it. |
 | late-attempt-1 | A | open | TestBugAnAttemptThatArrivesWithoutItsHangUpUndoesALaterChange | Needs a required If-Match, against CONTRACT.md. W7's case is back. |
 | late-revocation-1 | A | open | TestBugALateRevocationThatNamesNoVersionEndsANewCredential | The same. |
 | K46 | A | fixed | TestAReadsRecordIsOnSomeDiskOrTheReadFails, TestNoWordsAreShownWithoutARecord | A read needs its record on some disk. Refusals wait for theirs (no test of its own). Counting beyond a rate stays as a bound. |
@@ -257,7 +257,7 @@ Seen to fail on 8f8b22d4: the tests of the leaks, disks-4, deal-3 to -7, the fie
 | again-3 | A | fixed | TestAnotherReplaceUnderAUsedIDIsNoRetry | Body, cost and exact words are compared. |
 | again-11 | B | fixed | TestASlowSiteKeepsNoRevocationFromBeingConfirmed | Dropped replicas are not waited for. A very slow site still costs 503 until it is dropped. |
 | stores-2 | A | fixed | TestNodesThatAreShortOfRoomAreStillAsked | A failing peer is asked, and only not waited for. |
-| K51 | C | open | TestBugARevocationIsNotConfirmedWhileOneShardCannotBeWritten | To confirm would be false. |
+| K51 | C | open | TestUnfixableARevocationIsNotConfirmedWhileOneShardCannotBeWritten | To confirm would be false. |
 | record-2 = connectors-6 | A | fixed | TestTheRetryOfAResolutionThatChangedNothingUndoesNothing | A key is recorded even if nothing changes. |
 | upkeep-1 | A | fixed | TestADiskFromBeforeARestoreLetsNobodyIn | Shares and lifts that a restore gave up are void. Not for records that 0.3 made. |
 | record-1 | A | partly fixed | TestAHostThatWakesDropsAnEditThatItsNeighbourGaveUp | The paused host's case is fixed. A copy held back by the network, or already in the host's hands, can still follow a 429. |
@@ -446,7 +446,7 @@ Scripts and controls exit 0: operator-2, core-1, -4, -6, access-1 to -6, -8, -9,
 | name | rank | state | tests | what holds, or is left |
 | --- | --- | --- | --- | --- |
 | embedded-1 | A | fixed | TestTheFilesEmbeddedInOurDraftStayBehind, TestAFirstTurnSaysIfOurDraftEnclosesFilesThatNoPictureShows | Embedded files and workbooks of our draft stay behind. An embedded document or an icon makes a first turn 409 until forced. |
-| firm-copy-1 | A | partly fixed | TestTheHiddenWordsOfAFirmsCopyFromAnEarlierReleaseStayBehind; TestBugTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported | A file that 0.3 wrote is known by its archive. Left: one that another program has saved since (an independent check agrees that no fix is possible). |
+| firm-copy-1 | A | partly fixed | TestTheHiddenWordsOfAFirmsCopyFromAnEarlierReleaseStayBehind; TestUnfixableTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported | A file that 0.3 wrote is known by its archive. Left: one that another program has saved since (an independent check agrees that no fix is possible). |
 | own-export-1 | A | fixed | TestOurExportIsNoReplyOnceWordHasSavedItAndAllIsDecided | An export with our suggestions has a hidden bookmark. Exports that 0.3 wrote have none, and are known only as before. |
 | K5 | A | partly fixed | TestTheCommentsOfAWrongFileStayBehindOnceTheRightOneHasCome; TestBugAnotherDealsFileThatHasNoPropertiesIsRefused | The wrong file's comments become internal once the marked file comes. Left: it is still taken, since a draft written anew must be (an independent check agrees, but see papers-11). |
 | deal-20 | A | fixed | TestAnUnrecordedReferenceIsListedOnceItsClauseHasGone | Listed also in documents that 0.3 imported; such an item can only be confirmed. |

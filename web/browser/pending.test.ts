@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { knownBug } from "../test/known";
 import { Doc, type Lawyer } from "./pair";
 
 const text = "It is permitted by law.\nIt is signed by both Parties.\n";
@@ -105,16 +104,15 @@ test("beside pending words, and after leaving them, typing goes on as usual", as
   assert.equal(await doc.text(), "AIt is permitted by law!\nIt is signed by both Parties?\n");
 });
 
-test(
-  "before pending words, Delete is refused, and Backspace takes the agreed letter",
-  knownBug("typing-6", /the cursor went behind them/, async (t) => {
-    const { doc, ada } = await open(t, false);
-    await clickBehind(ada, "both Parties");
-    await ada.press("Delete", "Backspace");
-    await ada.saved();
-    assert.equal(await doc.text(), text.replace("Parties", "Partie"), "the cursor went behind them");
-  }),
-);
+test("before pending words, Delete is refused, and Backspace takes the agreed letter", async (t) => {
+  const { doc, ada } = await open(t, false);
+  await clickBehind(ada, "both Parties");
+  const isBefore = (words: Element) => getSelection()!.getRangeAt(0).comparePoint(words, 0) > 0;
+  assert.ok(await ada.page.locator(".sheet ins").last().evaluate(isBefore), "the cursor is drawn behind them");
+  await ada.press("Delete", "Backspace", "Backspace");
+  await ada.saved();
+  assert.equal(await doc.text(), text.replace("Parties", "Parti"), "the cursor went behind them");
+});
 
 test("once the pending words that she has pressed are accepted, nothing is refused any more", async (t) => {
   const { doc, ada } = await open(t, false);

@@ -127,7 +127,8 @@ async function step(ada: BareEditor, random: Random, twin: string, version: stri
   if (kind === "move") {
     const source = range(9);
     const lines = { from: view.text.lineAt(source.from).from, to: view.text.lineAt(source.to).to };
-    if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source) || beginsWithCells(ada, source, from)) return undefined;
+    if (source.from === source.to || touches(lines, { from, to }) || joinsCells(source) || beginsWithCells(ada, source, from))
+      return undefined;
     // A clause whose words alone are cut in the editor gives up its ID, for an empty line that they may be pasted in.
     if (source.from === lines.from && source.to === lines.to) return undefined;
     const copy = await copyOf(ada, source, twin, version);

@@ -192,3 +192,52 @@ test("a sentence with her own suggestion in it is copied with its scripts", asyn
   await doc.acceptAll();
   assert.deepEqual(await doc.formatted("script"), ["6", "6"]);
 });
+
+for (const waits of [false, true]) {
+  test(`undoing a stray key gives back the suggestions that it was typed over${waits ? ", once it is saved too" : ""}`, async (t) => {
+    const doc = await Doc.of(text);
+    const ada = await suggestIn(t, doc);
+    for (const [after, words] of [
+      ["Seller is", " not"],
+      ["for 30", " working"],
+      ["Notices are", " only"],
+    ]) {
+      await ada.select(after);
+      await ada.type(words);
+    }
+    await ada.press("Control+End");
+    await ada.saved();
+    await ada.press("Control+a", "c");
+    if (waits) await ada.saved();
+    await ada.press("Control+z", "Control+End");
+    await ada.saved();
+    await doc.acceptAll();
+    assert.equal(await doc.text(), "The Seller is not liable for 30 working days.\nNotices are only in writing.\nThat is all.\n");
+  });
+}
+
+test("suggestions of hers that come to touch are accepted together", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await suggestIn(t, doc);
+  await ada.select("for 30");
+  await ada.type(" working");
+  await ada.select("liable for ");
+  await ada.press("Delete", "Delete", "4", "5", "Control+End");
+  await ada.saved();
+  await doc.acceptAll();
+  assert.deepEqual([await doc.text(), await doc.suggestions()], [text.replace("30", "45 working"), []]);
+});
+
+test("she can retype a sentence in which she has suggested a move", async (t) => {
+  const doc = await Doc.of(text);
+  const ada = await suggestIn(t, doc);
+  await ada.select("Notices", " are");
+  await ada.press("Control+x");
+  await ada.select("in writing");
+  await ada.press("Control+v", "Home", "Shift+End");
+  await ada.type("Write.");
+  await ada.press("Control+End");
+  await ada.saved();
+  await doc.acceptAll();
+  assert.deepEqual([await doc.text(), await doc.suggestions()], [text.replace("Notices are in writing", "Write"), []]);
+});

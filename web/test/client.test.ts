@@ -289,3 +289,14 @@ test("a change of a setting keeps its version and its key at the next site, and 
     assert.deepEqual(sent, [sent[0], sent[0]]);
   }
 });
+
+test("a file is fetched elsewhere if its node has frozen, and its signal ends the wait at once", async (t) => {
+  const frozen = createServer(() => {});
+  await once(frozen.listen(0, "127.0.0.1"), "listening");
+  t.after(() => (frozen.closeAllConnections(), frozen.close()));
+  const urls = [`http://127.0.0.1:${(frozen.address() as AddressInfo).port}`, (await node(t, [200, "the file"])).url];
+  const began = Date.now();
+  await assert.rejects(new Client({ urls }).exportWord("d", {}, AbortSignal.timeout(50)), { name: "TimeoutError" });
+  assert.ok(Date.now() - began < 5000);
+  assert.equal(await (await new Client({ urls }).exportWord("d", {}, AbortSignal.timeout(30_000))).text(), "the file");
+});

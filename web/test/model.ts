@@ -120,7 +120,9 @@ export class Cluster {
     const seen = this.at(Number(base));
     const own = patches.map(({ at, delete: count = 0 }) => ({ id, base: 0, born: 0, left: seen[at - 1], right: seen[at + count] }));
     const unseen = this.placed(this.spans, authorOf).filter(({ born }) => Number(base) < born && born <= version);
-    const gaps = this.items.flatMap(({ character, died }, from) => (died <= Number(base) || deleted.has(character) ? [{ from, to: from + 1 }] : []));
+    const gaps = this.items.flatMap(({ character, died }, from) =>
+      died <= Number(base) || deleted.has(character) ? [{ from, to: from + 1 }] : [],
+    );
     const reached = new Set<Range>(this.placed(own, authorOf));
     for (const a of reached) for (const b of [...unseen, ...gaps]) if (touches(a, b)) reached.add(b);
     return unseen.some((span) => reached.has(span) && (span.author !== authorOf(id) || span.id === id));

@@ -80,8 +80,8 @@ func TestTheirHiddenWordsOutlastAnyNumberOfExportsAndImports(t *testing.T) {
 	}
 }
 
-func TestBugTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported(t *testing.T) {
-	known.Bug(t, "firm-copy-1", `the default export of the imported copy has \["zq1qz"\]`)
+func TestUnfixableTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported(t *testing.T) {
+	known.Limit(t, "firm-copy-1", `the default export of the imported copy has \["zq1qz"\]`)
 	const floor = "zq1qz"
 	n := &talks{opened: open(t, bodyFile(para(plain("The price is 100."))))}
 	n.replace("price", "price"+floor)

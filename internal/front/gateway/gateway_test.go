@@ -112,3 +112,25 @@ func TestNoCallIsSentIntoAConnectionThatHasBeenIdle(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeyThatIsAWordStaysInTheModelsWords(t *testing.T) {
+	for key, want := range map[string]string{"anything": "anything", "sk-12345678": "[the provider's key]"} {
+		for _, kind := range []string{"application/json", "text/event-stream"} {
+			model := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Content-Type", kind)
+				answer := `{"choices":[{"delta":{"content":"Notwithstanding ` + key + `."}}]}`
+				if kind == "text/event-stream" {
+					answer = "data: " + answer + "\n\ndata: [DONE]\n\n"
+				}
+				io.WriteString(w, answer)
+			}))
+			t.Cleanup(model.Close)
+			provider, _ := NewProvider(model.URL, key)
+			g, w := New(t.Context(), "east/e1", willingPool{}, memory.NewPool(8<<20), Providers{"openai": provider}), httptest.NewRecorder()
+			err := g.Serve(w, Request{Context: t.Context(), Dialect: OpenAI, Body: []byte(`{"model":"m"}`), BodyRead: func() {}, Lapsed: func() bool { return false }})
+			if got := w.Body.String(); err != nil || !strings.Contains(got, "Notwithstanding "+want+".") {
+				t.Errorf("with the key %s, as %s: %v, %q", key, kind, err, got)
+			}
+		}
+	}
+}

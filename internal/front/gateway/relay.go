@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -120,6 +121,14 @@ func (c *call) withoutKey(data []byte) []byte {
 	return bytes.ReplaceAll(data, key, []byte("[the provider's key]"))
 }
 
+// inAnswer is withoutKey for what the model wrote. It never sees the key, so one that is a word, as a local server's may be, is there as that word.
+func (c *call) inAnswer(data []byte) []byte {
+	if strings.TrimFunc(c.provider.key(), unicode.IsLetter) == "" {
+		return data
+	}
+	return c.withoutKey(data)
+}
+
 // relay passes a provider's answer on, and ends the call. giveUp breaks the provider's connection.
 func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 	switch {
@@ -139,7 +148,7 @@ func (c *call) relay(a *agent, response *http.Response, giveUp func()) error {
 		return c.errOnlyReasoning()
 	}
 	c.thoughts.remember(c.model, read)
-	body = c.withoutKey(body)
+	body = c.inAnswer(body)
 	lastByte := max(len(body)-1, 0)
 	c.begin(a, response)
 	a.send(body[:lastByte])

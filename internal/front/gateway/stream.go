@@ -55,7 +55,7 @@ func (s *stream) Read(p []byte) (int, error) {
 
 func (s *stream) flush() {
 	if len(s.queued) > 0 {
-		s.agent.send(s.withoutKey(s.queued))
+		s.agent.send(s.inAnswer(s.queued))
 		s.queued = s.queued[:0]
 	}
 }
@@ -97,7 +97,7 @@ func (c *call) relayStream(a *agent, response *http.Response, giveUp func()) err
 		lastEvent = c.errorEvent(c.errOnlyReasoning())
 	}
 	c.end(read)
-	a.send(c.withoutKey(lastEvent))
+	a.send(c.inAnswer(lastEvent))
 	s.silence.Reset(lastWords)
 	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBody) // So that the connection can be used again.
 	return a.finish()

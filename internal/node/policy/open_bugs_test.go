@@ -20,8 +20,8 @@ func TestBugALateRevocationThatNamesNoVersionEndsANewCredential(t *testing.T) {
 	})
 }
 
-func TestBugACutOffSiteTakesAWallFromARevokedAdministrator(t *testing.T) {
-	known.Bug(t, "cut-off-wall-1", "enforces her wall")
+func TestUnfixableACutOffSiteTakesAWallFromARevokedAdministrator(t *testing.T) {
+	known.Limit(t, "cut-off-wall-1", "enforces her wall")
 	run(t, three, func(n *network) {
 		n.with(func() { n.cut["c1"] = true })
 		n.mustRevoke("a1", "mallory")
@@ -31,8 +31,8 @@ func TestBugACutOffSiteTakesAWallFromARevokedAdministrator(t *testing.T) {
 	})
 }
 
-func TestBugARevocationIsNotConfirmedWhileOneShardCannotBeWritten(t *testing.T) {
-	known.Bug(t, "unconfirmed-1", "not yet on disk at two sites")
+func TestUnfixableARevocationIsNotConfirmedWhileOneShardCannotBeWritten(t *testing.T) {
+	known.Limit(t, "unconfirmed-1", "not yet on disk at two sites")
 	run(t, six, func(n *network) {
 		n.stop("a1", "b1")
 		n.mustRevoke("c1", "mallory")

@@ -10,4 +10,4 @@ The site cannot know of the revocation, and must take the same request from an a
 Since [disks-7](disks-7.md), no such change outlasts the heal, even if a node had accepted it. Until then it shuts people out at that site alone. The only fix is to give up `--here`, and then nobody could be shut out at a site that is cut off.
 
 ## Tests
-`TestBugACutOffSiteTakesAWallFromARevokedAdministrator`.
+`TestUnfixableACutOffSiteTakesAWallFromARevokedAdministrator`.

@@ -10,4 +10,4 @@ A confirmation promises that no shard commits anything more for that person.
 Two hosts of one shard that this node does not hear may hear each other. To confirm would then be false. The change is enforced at every node that has heard of it, and the answer says so.
 
 ## Tests
-`TestBugARevocationIsNotConfirmedWhileOneShardCannotBeWritten`.
+`TestUnfixableARevocationIsNotConfirmedWhileOneShardCannotBeWritten`.

@@ -6,4 +6,4 @@
 - **Fix:** The archive says who wrote its main part: only our writer gives it the first day of 1980 and puts its sizes behind it. The hidden words of such a file are of unknown origin, and stay behind. This build stamps each export that has hidden words with another time of day, so their hidden words still outlast its exports and imports.
 - **What is left:** a copy that another program has saved since. It is then the same file as a draft of theirs with those hidden words, and a default export must keep those. No rule can give one input both results. The import counts the hidden words, and a turn with `against: none` keeps them back.
 - **Cost:** Their hidden words stay behind too, if they came in a default export of 0.3. An export with hidden words differs from that of 0.3 in a few bytes of its archive, and in none of its parts.
-- **Test:** `TestTheHiddenWordsOfAFirmsCopyFromAnEarlierReleaseStayBehind`, on a file that 0.3 wrote, and `TestTheirHiddenWordsOutlastAnyNumberOfExportsAndImports`. `TestBugTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported` shows what is left.
+- **Test:** `TestTheHiddenWordsOfAFirmsCopyFromAnEarlierReleaseStayBehind`, on a file that 0.3 wrote, and `TestTheirHiddenWordsOutlastAnyNumberOfExportsAndImports`. `TestUnfixableTheHiddenWordsOfAnUnmarkedFirmsCopyGoOutOnceItIsImported` shows what is left.

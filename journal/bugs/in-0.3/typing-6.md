@@ -1,11 +1,18 @@
-# typing-6: the cursor cannot stand just before suggested words (open)
+# typing-6: the cursor could not stand just before suggested words
 
-**Found by** a second tester, after [screens-1](screens-1.md) was fixed.
+Found by a second tester, after [screens-1](screens-1.md) was fixed.
 
-**How it shows.** A click behind the last agreed letter before someone's suggested words puts the cursor behind those words. Backspace there is refused, so that letter has to be selected to be deleted.
+## How it showed
+A click before them put the cursor behind them, where Backspace is refused.
 
-**Cause.** Both sides of the suggested words are one position, and the cursor is always drawn behind them.
+## Cause
+Both sides of the suggested words are one position.
 
-**What was tried.** ProseMirror's `relaxedSide`, with the side read from the browser's selection. The cursor still ended behind the words.
+## Fix
+A click before them draws them behind the cursor, for as long as it stays there. ProseMirror's `relaxedSide` was tried first, and did not help.
 
-**Test.** `web/browser/pending.test.ts`, marked.
+## Cost
+The arrow keys still pass them in one step.
+
+## Tests
+`web/browser/pending.test.ts`.

@@ -262,7 +262,7 @@ export class Client {
 
   /** Is like `call`, for an answer that is a file. */
   file(path: string, query: Query, signal?: AbortSignal): Promise<Blob> {
-    return this.persist((link) => link.file(path, { query }), signal);
+    return this.persist((link) => link.file(path, { query }, signal), signal);
   }
 
   /** Begins later IDs with another name, as after signing in. */

@@ -109,10 +109,18 @@ export class Link {
     }
   }
 
-  async file(path: string, call: Call = {}): Promise<Blob> {
-    const ended = this.orLeaving(AbortSignal.timeout(fileMs));
-    const response = await unlessAborted(this.request(path, call, encode(call.body), ended), ended);
-    return unlessAborted(response.blob(), ended);
+  /** A node is rightly silent while it writes a file, so it is asked meanwhile whether it lives. */
+  async file(path: string, call: Call = {}, signal?: AbortSignal): Promise<Blob> {
+    const stop = new AbortController();
+    const ended = this.orLeaving(AbortSignal.timeout(fileMs), stop.signal, signal);
+    const ask = () => this.stream("/healthz", { method: "HEAD" }, ended).next();
+    const timer = setInterval(() => ask().catch((error) => error instanceof Problem || stop.abort(error)), answerMs / 3);
+    try {
+      const response = await unlessAborted(this.request(path, call, encode(call.body), ended), ended).finally(() => clearInterval(timer));
+      return await unlessAborted(response.blob(), ended);
+    } finally {
+      stop.abort();
+    }
   }
 
   private orLeaving(...signals: (AbortSignal | undefined)[]): AbortSignal {

@@ -15,6 +15,7 @@ export class Commenting {
   /** The words that a comment is being written on. */
   range?: Range;
 
+  private hadWords = false;
   private dom: HTMLElement;
   private form: RemarkForm<Range & { words: string }>;
   /** The places of comments that are not yet confirmed. They move with the text. */
@@ -28,6 +29,7 @@ export class Commenting {
   ) {
     this.form = new RemarkForm("Comment", draftKey(editor, newCommentKey), {
       send: (text, external) => this.send(text, external),
+      declines: () => this.hasLostItsWords(),
       cancel: () => this.end(),
       mayShare: true,
       about: () => this.range && { ...this.range, words: this.wordsOf(this.range) },
@@ -63,6 +65,7 @@ export class Commenting {
 
   private open(range: Range): void {
     this.range = range;
+    this.hadWords = range.from < range.to;
     this.dom.firstChild!.replaceWith(byline({ author: this.editor.session.author ?? "" }));
   }
 
@@ -80,10 +83,17 @@ export class Commenting {
     void this.outbox.send({ route: "comments", id: client.nextID(), body, about: clip(item.text, 400), typed: text });
   }
 
+  private hasLostItsWords(): boolean {
+    if (!this.hadWords || this.range!.from < this.range!.to) return false;
+    tell("Its words have been changed or moved, so the comment was not sent. Select them, and press Comment to go on with it.");
+    this.end();
+    return true;
+  }
+
   private send(text: string, external: boolean): void {
     const { session } = this.editor;
     const range = this.range!;
-    const hadWords = range.from < range.to;
+    const { hadWords } = this;
     const reword = () => {
       if (hadWords && range.from === range.to) return false;
       this.outbox.place(outgoing, [{ ...range, insert: "" }]);

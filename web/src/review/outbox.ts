@@ -64,6 +64,8 @@ export class Outbox {
 
   private items: Outgoing[] = [];
   private queue = Promise.resolve();
+  /** For each comment, suggestion or conflict, the end of the latest decision on it. */
+  private decided = new Map<string, Promise<unknown>>();
   /** The items that this page has made or been told of. */
   private known = new Set<string>();
 
@@ -102,7 +104,9 @@ export class Outbox {
     item.isFixed = true;
     this.known.add(nameOf(item));
     this.keep(item);
-    return (this.queue = this.queue.then(() => this.deliver(item)));
+    this.queue = this.queue.then(() => this.deliver(item));
+    if (item.path) this.decided.set(subjectOf(item.path), this.queue);
+    return this.queue;
   }
 
   /** Asks what has become of a suggestion, by sending it again under its ID. Later items wait for the answer. */
@@ -119,12 +123,17 @@ export class Outbox {
     return answer;
   }
 
-  /** Sends a decision at once, and throws its refusal. If the page goes first, the next one sends it, and lists any refusal. */
+  /**
+   * Sends a decision, which waits only for earlier ones on the same thing, and throws its refusal.
+   * If the page goes first, the next one sends it, and lists any refusal.
+   */
   async decide(decision: Decision): Promise<void> {
     const item: Outgoing = { ...decision, route: "decision", id: this.session.client.nextID() };
     this.keep(item);
+    const posted = Promise.allSettled([this.decided.get(subjectOf(decision.path))]).then(() => this.post(item));
+    this.decided.set(subjectOf(decision.path), posted);
     try {
-      await this.post(item);
+      await posted;
     } finally {
       this.discard(item);
     }
@@ -253,6 +262,8 @@ export class Outbox {
 
 const routeFor = ({ route, body }: Outgoing) =>
   (body as { patches?: Patch[] } | undefined)?.patches?.some(({ slice }) => slice) ? "structure" : route;
+
+const subjectOf = (path: string) => path.split("/", 2).join("/");
 
 /** A suggestion and its withdrawal have one ID. */
 const nameOf = ({ id, withdraws }: Outgoing) => `${id} ${withdraws}`;

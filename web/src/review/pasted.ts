@@ -48,6 +48,8 @@ export function looksOf({ text, characters = [], isForeign }: Clip): Pasted {
 
 const shifted = (runs: Run[], by: number) => runs.map(({ from, to, look }) => ({ from: from + by, to: to + by, look }));
 
+export const pastedAs = (words: string, all: Pasted[]) => all.find((pasted) => pasted.words === words) ?? { words, runs: [] };
+
 export const joined = (all: Pasted[]) =>
   all.reduce((first, next) => ({ words: first.words + next.words, runs: [...first.runs, ...shifted(next.runs, first.words.length)] }));
 
@@ -65,7 +67,7 @@ export function retyped(all: Pasted[] = [], was: string, { from, to, insert }: C
 
 /** Divides some new words into slices of those that were pasted, with the plain words before, between and behind them. */
 export function partsOf(insert: string, all: Pasted[]): (string | Slice)[] {
-  const runs = all.find(({ words }) => words === insert)?.runs ?? [];
+  const { runs } = pastedAs(insert, all);
   const parts = runs.flatMap(({ from, to, look }, i) => {
     const text = insert.slice(from, to);
     return [insert.slice(runs[i - 1]?.to ?? 0, from), { text, runs: [{ length: countPoints(text), look }] }];

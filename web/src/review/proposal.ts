@@ -30,6 +30,14 @@ export function extend(suggested: Change, typed: Change): Change {
   };
 }
 
+/** A suggestion's changes, once the first has grown. It takes in those that it has come to overlap. */
+export function withFirst(first: Change, others: Change[]): Change[] {
+  const met = others.filter((other) => first.from < other.to && other.from < first.to);
+  const [from, to] = [Math.min(first.from, ...met.map(({ from }) => from)), Math.max(first.to, ...met.map(({ to }) => to))];
+  const behind = met.find((other) => other.to > first.to)?.insert ?? "";
+  return [{ from, to, insert: first.insert + behind }, ...others.filter((other) => !met.includes(other))];
+}
+
 /** What Backspace leaves of the new words. */
 export function shorten(suggested: Change, unit: "character" | "word"): Change {
   const { insert } = suggested;

@@ -6,6 +6,8 @@ const mostCommentUnits = 5000;
 
 interface Options<About> {
   send(text: string, external: boolean): void;
+  /** If it returns true, nothing is sent, and the words stay as a draft. */
+  declines?(): boolean;
   /** Gives the form a button for that. */
   cancel?(): void;
   /** Lets the person choose that the other side sees it. */
@@ -33,13 +35,14 @@ export class RemarkForm<About = never> {
   constructor(
     label: string,
     private key: string,
-    { send, cancel, mayShare, about, action = label, longest = mostCommentUnits }: Options<About>,
+    { send, declines, cancel, mayShare, about, action = label, longest = mostCommentUnits }: Options<About>,
   ) {
     const box = h("textarea", { "aria-label": label, placeholder: `${label}…`, rows: 2, required: true, maxlength: longest });
     const draft = JSON.parse(sessionStorage.getItem(key) ?? "{}");
     [this.box, box.value, this.draftedAbout] = [box, draft.text ?? "", draft.about];
     const onsubmit = (event: Event) => {
       event.preventDefault();
+      if (declines?.()) return;
       const [text, external] = [box.value.trim().toWellFormed(), this.shared.checked];
       this.clear();
       if (text !== "") send(text, external);

@@ -9,8 +9,8 @@ import { mostSteps } from "../view/history";
 import { moveRange, type Range, touches } from "../view/positions";
 import type { Intent } from "../view/text-view";
 import type { Outbox, Outgoing } from "./outbox";
-import { hasOnlyFormatting, joined, looksOf, type Pasted, pastedOf, retyped } from "./pasted";
-import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten } from "./proposal";
+import { hasOnlyFormatting, joined, looksOf, type Pasted, pastedAs, pastedOf, retyped } from "./pasted";
+import { acceptedAt, covers, disturbs, extend, inOrder, isEmpty, partsBetween, precedes, remainder, shorten, withFirst } from "./proposal";
 
 /** A pause after which the suggestion is sent. If the person then types on, a longer one takes its place. */
 const pauseMs = 2500;
@@ -30,6 +30,9 @@ export interface Listed extends Own {
   slices: Slice[];
 }
 
+/** All that it takes to make a suggestion again. */
+type Wording = Pick<Proposal, "changes" | "pasted" | "moved">;
+
 interface Proposal extends Own {
   outgoing: Outgoing;
   /** Someone else has changed its words, so it keeps the offsets of the text that the person saw. */
@@ -40,8 +43,8 @@ interface Proposal extends Own {
   earlier: Change[];
   /** The ranges that it cuts, each with its words. */
   moved: Change[];
-  /** The person's suggestions that were cut with those. Undo suggests them again. */
-  replaced: Change[];
+  /** The person's suggestions that it has cut, typed over or taken in. Undo suggests them again. */
+  replaced: Wording[];
   /** If it is a move, the words that went on the clipboard. */
   cutWords?: string;
   /** Its changes, just after that paste. */
@@ -122,11 +125,29 @@ export class Suggesting {
     const proposal = this.open;
     if (!proposal) return;
     const { outgoing } = proposal;
+    this.takeInNeighbours(proposal);
     this.open = undefined;
     if (proposal.blank && !outgoing.withdraws) return this.outbox.discard(outgoing);
     if (!proposal.blank) this.made = [...this.made, proposal].slice(-mostSteps);
     this.sent.push(proposal);
     void this.outbox.send(outgoing).then(() => setTimeout(() => this.forget(outgoing), outgoing.refusal ? 0 : handoverMs));
+  }
+
+  /** Suggestions that touch become one, since accepting either would outdate the other. A cut stays apart for its paste. */
+  private takeInNeighbours(proposal: Proposal): void {
+    const isSimple = (own: Own) => own.changes.length === 1 && !isEmpty(own.changes[0]) && this.wordingOf(own).moved.length === 0;
+    if (proposal.disturbed || !isSimple(proposal)) return;
+    const others = this.allOwn.filter((own) => own !== proposal && isSimple(own) && touches(own.changes[0], proposal.changes[0]));
+    if (others.length === 0) return;
+    const wordings = others.map((own) => this.wordingOf(own));
+    const parts = inOrder([proposal, ...wordings].map(({ changes }) => changes[0]));
+    const pasted = [proposal, ...wordings].flatMap(({ pasted = [] }) => pasted);
+    const whole = joined(parts.map(({ insert }) => pastedAs(insert, pasted)));
+    proposal.changes = [{ from: parts[0].from, to: Math.max(...parts.map(({ to }) => to)), insert: whole.words }];
+    Object.assign(proposal, { pasted: [whole], earlier: [], replaced: [...proposal.replaced, ...wordings] });
+    this.word(proposal);
+    for (const { id } of others) this.withdraw(id);
+    this.host.redraw();
   }
 
   private forget(outgoing: Outgoing): void {
@@ -205,13 +226,17 @@ export class Suggesting {
     } else if (intent.cut) {
       this.takeCut(change);
     } else if (!backspace || !this.takeBack("character")) {
+      const isWithin = (other: Change) => from < to && covers(change, other) && change.from <= other.from && other.to <= change.to;
       const move = this.beginMove(change);
-      const proposal = move ?? this.resume(this.ownAt(change)) ?? this.begin([{ ...change, insert: "" }]);
+      const [own, typedOver] = [this.ownAt(change), this.allOwn.filter((other) => other !== move && other.changes.every(isWithin))];
+      const isResumed = ({ id }: Own) => id === own?.id;
+      const replaced = [...typedOver, ...(own && !move && !typedOver.some(isResumed) ? [own] : [])].map((other) => this.wordingOf(other));
+      const proposal = move ?? this.resume(own) ?? this.begin([{ ...change, insert: "" }]);
       const brought = move ? this.copied?.asMove : intent.clips?.[0] ? pastedOf(intent.clips[0]) : this.copied?.asCopy;
       const added = brought?.words === change.insert ? brought.runs : [];
-      const isTypedOver = (own: Own) =>
-        own !== proposal && own.changes.every((other) => covers(change, other) && change.from <= other.from && other.to <= change.to);
-      if (from < to) for (const { id } of this.allOwn.filter(isTypedOver)) this.withdraw(id);
+      for (const other of typedOver) if (move || !isResumed(other)) this.withdraw(other.id);
+      if (move) move.replaced = [...move.replaced, ...replaced];
+      else if (typedOver.length > 0) Object.assign(proposal, { replaced, bareMove: undefined });
       const [suggested] = proposal.changes;
       if (precedes(change, suggested)) {
         const earlier = this.frontOf(suggested);
@@ -250,20 +275,21 @@ export class Suggesting {
     const { text, layout } = this.editor.view;
     const pasted = this.allOwn
       .filter(({ changes }) => changes.some((change) => covers(range, change)))
-      .flatMap((own) => this.pastedIn(own));
+      .flatMap((own) => this.wordingOf(own).pasted ?? []);
     const drawn = (hasAgreedLooks: boolean) =>
       joined(
         parts.flatMap((part) => [
           looksOf({ text: text.slice(part.from, part.to), characters: hasAgreedLooks ? layout.charactersIn?.(part) : undefined }),
-          pasted.find(({ words }) => words === part.insert) ?? { words: part.insert, runs: [] },
+          pastedAs(part.insert, pasted),
         ]),
       );
     this.copied = { asCopy: drawn(true), asMove: drawn(false) };
     return this.copied.asCopy.words;
   }
 
-  private pastedIn(own: Own): Pasted[] {
-    return (this.made.find(({ id }) => id === own.id) ?? own).pasted ?? [];
+  private wordingOf(own: Own): Wording {
+    const made = [...this.proposals, ...this.made].find(({ id }) => id === own.id);
+    return { changes: own.changes, pasted: (made ?? own).pasted, moved: made?.moved ?? [] };
   }
 
   /** The person's suggestions within the words have gone on the clipboard with those, so the cut takes their place. */
@@ -277,11 +303,12 @@ export class Suggesting {
       cut.from = Math.min(cut.from, from);
       if (to > cut.to) Object.assign(cut, { to, insert });
     }
+    const replaced = taken.map((own) => this.wordingOf(own));
     const proposal = this.resume(taken[0]) ?? this.begin([cut]);
     for (const { id } of taken.slice(1)) this.withdraw(id);
     proposal.moved = parts.map(({ from, to }) => ({ from, to, insert: text.slice(from, to) }));
-    proposal.pasted = taken.flatMap((own) => this.pastedIn(own));
-    proposal.replaced = taken.flatMap(({ changes }) => changes);
+    proposal.pasted = replaced.flatMap(({ pasted = [] }) => pasted);
+    proposal.replaced = replaced;
     proposal.earlier = [];
     this.cut = { proposal, words };
     this.update(proposal, cut, cut.to);
@@ -369,7 +396,7 @@ export class Suggesting {
   }
 
   private update(proposal: Proposal, first: Change, cursor: number): void {
-    proposal.changes = proposal.changes.with(0, first);
+    proposal.changes = withFirst(first, proposal.changes.slice(1));
     proposal.blank = proposal.changes.every(isEmpty);
     this.undone = [];
     this.word(proposal);
@@ -411,7 +438,7 @@ export class Suggesting {
         words: cutWords,
       };
       this.word(this.cut.proposal);
-    } else for (const change of disturbed ? [] : replaced) this.word(Object.assign(this.begin([change]), { pasted: latest.pasted }));
+    } else for (const wording of disturbed ? [] : replaced) this.word(Object.assign(this.begin(wording.changes), wording));
     this.close();
     this.undone.push(latest);
     this.host.redraw();
@@ -425,7 +452,9 @@ export class Suggesting {
     const [first, ...others] = this.allOwn.filter(
       (own) =>
         own.id === latest.outgoing.withdraws ||
-        [...replaced, ...latest.earlier, ...(bareMove ?? [])].some((change) => isSame(change, own.changes[0])),
+        [...replaced.flatMap(({ changes }) => changes), ...latest.earlier, ...(bareMove ?? [])].some((change) =>
+          isSame(change, own.changes[0]),
+        ),
     );
     this.word(Object.assign(this.resume(first) ?? this.begin(changes), { changes, moved, replaced, cutWords, bareMove, pasted }));
     this.close();
@@ -497,6 +526,8 @@ function moveProposal(proposal: Proposal, changes: readonly Change[]): void {
     proposal.disturbed ||= proposal.changes.some((suggested) => disturbs(change, suggested));
     proposal.changes = proposal.changes.map((suggested) => move(suggested, [change]));
   }
-  proposal.bareMove &&= proposal.bareMove.map((suggested) => move(suggested, changes));
-  for (const key of ["earlier", "moved", "replaced"] as const) proposal[key] = proposal[key].map((suggested) => move(suggested, changes));
+  const moveAll = (all: Change[]) => all.map((suggested) => move(suggested, changes));
+  proposal.bareMove &&= moveAll(proposal.bareMove);
+  for (const key of ["earlier", "moved"] as const) proposal[key] = moveAll(proposal[key]);
+  proposal.replaced = proposal.replaced.map((was) => ({ ...was, changes: moveAll(was.changes), moved: moveAll(was.moved) }));
 }

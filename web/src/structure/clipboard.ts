@@ -9,7 +9,7 @@ import { charactersOf, markOf, sliceOf } from "./characters";
 import { type Carried, type Clip, clipOfMarked, clipOfSlice, fill, gridOf, pathsIn, sliceType, toHTML } from "./clip";
 import type { StructureExcerpt } from "./excerpt";
 import { areOwnRows } from "./fitting";
-import { parseHTML, withEdgeSpaces } from "./paste";
+import { parseHTML, withEdgeSpaces, withLostBreaks } from "./paste";
 import { holds, innermost, pathOf, sharedDepth } from "./path";
 import type { Structured } from "./structured";
 import { TableGrid } from "./tables";
@@ -168,7 +168,7 @@ export class Clipboard {
       if (!lists.has(source)) lists.set(source, joined ?? newList("legal"));
       return bulleted ? "bullet" : lists.get(source)!;
     });
-    const marked = withEdgeSpaces(parsed, plain);
+    const marked = withEdgeSpaces(withLostBreaks(parsed, plain), plain);
     for (const operation of marked.operations)
       if (operation.op === "paragraph" && operation.set.style)
         operation.set = { ...operation.set, style: looks.localStyle(operation.set.style) };

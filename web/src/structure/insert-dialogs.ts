@@ -3,7 +3,7 @@ import { type Child, h } from "../pages/dom";
 import { smallDialog, tell } from "../pages/frame";
 import { clip } from "../review/parts";
 import { draftKey, RemarkForm } from "../review/remark-form";
-import { moveSorted, type Range } from "../view/positions";
+import { moveRange, moveSorted, overlaps, type Range } from "../view/positions";
 import type { Formatter } from "./formatter";
 import { Inserting } from "./inserting";
 import { longestNote, toAddress, toNoteWords } from "./objects";
@@ -17,6 +17,8 @@ export class InsertDialogs {
   readonly inserting: Inserting;
   /** Where the clauses that are on offer begin. */
   private starts = new Int32Array();
+  /** The characters at which the open dialog is aimed, until any of them is deleted. */
+  private aim?: Range;
 
   constructor(
     private editor: EditorContext,
@@ -24,7 +26,11 @@ export class InsertDialogs {
     private formatter: Formatter,
   ) {
     this.inserting = new Inserting(editor, structured);
-    editor.view.follow((changes) => moveSorted(this.starts, changes, 1));
+    editor.view.follow((changes) => {
+      moveSorted(this.starts, changes, 1);
+      for (const change of changes)
+        this.aim &&= change.from < change.to && overlaps(change, this.aim) ? undefined : moveRange(this.aim, [change]);
+    });
     if (editor.view.editable) editor.view.addKeys({ "Alt-Mod-f": () => this.addNote("footnote"), "Mod-k": () => void this.link() });
   }
 
@@ -46,7 +52,7 @@ export class InsertDialogs {
   }
 
   private addNote(kind: string): void {
-    if (!this.editor.view.refuses()) this.askForNote(`New ${kind}`, kind, "", (text) => this.inserting.note(kind, text));
+    if (!this.editor.view.refuses()) this.askForNote(`New ${kind}`, kind, undefined, (text) => this.inserting.note(kind, text));
   }
 
   private get mayChange(): boolean {
@@ -54,16 +60,24 @@ export class InsertDialogs {
     return this.formatter.enabled;
   }
 
-  /** `use` is also given the words from which the person began, perhaps before a reload. */
-  private askForNote(title: string, box: string, words: string, use: (text: string, old: string) => void): void {
+  /** A new note has no `words`. `use` is also given the words from which the person began, perhaps before a reload. */
+  private askForNote(title: string, box: string, words: string | undefined, use: (text: string, old: string) => void): void {
     if (!this.mayChange) return;
-    const old = (): string => form.draftedAbout ?? words;
+    const old = (): string => form.draftedAbout ?? words ?? "";
     const send = (typed: string) => {
       const text = toNoteWords(typed);
       if (text !== "" && text !== old()) use(text, old());
       close();
     };
-    const options = { send, cancel: () => close(), about: old, action: "Save", longest: longestNote };
+    const declines = () => {
+      if (words !== undefined || this.aim) return false;
+      close();
+      tell(
+        "Someone else has changed the text there, so the note was not added. Put the cursor in its place, and add it again: its words are kept.",
+      );
+      return true;
+    };
+    const options = { send, declines, cancel: () => close(), about: old, action: "Save", longest: longestNote };
     const form = new RemarkForm<string>("The note", draftKey(this.editor, `note ${box}`), options);
     const close = this.open(title, form.dom);
     form.focus(words);
@@ -148,13 +162,16 @@ export class InsertDialogs {
     const { view } = this.editor;
     const range = this.inserting.selected(kind) ?? view.selection;
     if (range.to > view.text.lineAt(range.from).to) return tell("Select words within one paragraph.");
-    if (view.hasUnseen(range) || !this.structured.excerpt.covers(range))
+    if (!this.aim || view.hasUnseen(range) || !this.structured.excerpt.covers(range))
       return tell("Someone else has just changed the text there, so nothing was done. Look at it, and try again.");
     return range;
   }
 
   /** Gives what closes the dialog. The next key then goes to the text. */
   private open(title: string, content: Child): () => void {
+    const { selection, text } = this.editor.view;
+    const beside = text.lineAt(selection.to).from === selection.to ? selection.to : selection.to - 1;
+    this.aim = selection.from < selection.to ? selection : { from: beside, to: beside + 1 };
     const dialog = smallDialog(title, content);
     dialog.addEventListener("close", () => document.querySelector("dialog[open]") ?? this.editor.view.focus());
     return () => (dialog.close(), dialog.remove(), this.editor.view.focus());

@@ -2,6 +2,7 @@
 // kept. Fonts, sizes and colours are not: pasted words should look like the contract that they go into.
 
 import { trusted } from "../pages/dom";
+import { lastIndex } from "../view/positions";
 import { type Marked, shift } from "./clip";
 import type { Operation, ParagraphFormat, Settings, TextFormat } from "./protocol";
 
@@ -78,6 +79,22 @@ export function withEdgeSpaces(clip: Marked, plain: string): Marked {
   return { ...clip, text: lead + text + (/^ +$/.test(tail) ? tail : ""), operations: shift(clip.operations, lead.length) };
 }
 
+/** A copy may lack the box that kept its words apart, as a flexible row does. The clipboard's plain text then has a line end there. */
+export function withLostBreaks(clip: Marked, plain: string): Marked {
+  const lines = plain.split("\n").map((line) => line.replace(/\s/g, ""));
+  if (lines.join("") !== clip.text.replace(/\s/g, "")) return clip;
+  let [theirs, ours] = [0, 0];
+  const ends = new Set(lines.map(({ length }) => (theirs += length)));
+  const places: number[] = [];
+  for (const { 0: word, index } of clip.text.matchAll(/\S+/g)) {
+    for (let i = 1; i < word.length; i++) if (ends.has(ours + i)) places.push(index + i);
+    ours += word.length;
+  }
+  const moved = (at: number) => at + lastIndex(places, (place) => place < at) + 1;
+  const text = [0, ...places].map((from, i) => clip.text.slice(from, places[i])).join("\v");
+  return { ...clip, text, operations: clip.operations.map((o) => ({ ...o, from: moved(o.from), to: moved(o.to) })) };
+}
+
 class Reader {
   /** Counts the characters that were left out for their font. */
   symbols = 0;
@@ -115,7 +132,7 @@ class Reader {
     const { tagName } = element;
     const style = styleOf(element);
     if (isSkipped(element) || isLabel(element)) return;
-    const format = { ...inherited, ...tagFormats[tagName], ...this.scriptWithinWord(style), ...styleFormat(style) };
+    const format = { ...inherited, ...tagFormats[tagName], ...(!isBlock(element) && this.scriptWithinWord(style)), ...styleFormat(style) };
     const outerFont = this.font;
     this.font = valueIn(style, "font-family") ?? element.getAttribute("face") ?? outerFont;
     if (tagName === "BR") this.add("\v", format);
@@ -130,8 +147,9 @@ class Reader {
   private scriptWithinWord(style: string): TextFormat {
     const length = (name: string) => parseFloat(valueIn(style, name) ?? "") || 0;
     const offset = valueIn(style, "position") === "relative" ? length("bottom") - length("top") : 0;
-    const raise = length("vertical-align") || length("mso-text-raise") || offset;
-    return raise && !this.space && /[\p{L}\p{N}]/u.test(this.text.slice(-1)) ? { script: raise > 0 ? "super" : "sub" } : {};
+    const edge = /top|bottom/.exec(valueIn(style, "vertical-align") ?? "")?.[0];
+    const raise = (edge && (edge === "top" ? 1 : -1)) || length("vertical-align") || length("mso-text-raise") || offset;
+    return raise && !this.space && /[\p{L}\p{N}\p{Pe}]/u.test(this.text.slice(-1)) ? { script: raise > 0 ? "super" : "sub" } : {};
   }
 
   private block(element: Element, format: TextFormat): void {

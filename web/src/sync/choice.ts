@@ -35,8 +35,8 @@ export class Choice {
   }
 
   /** Takes in a change to the view. */
-  move(change: Change): void {
-    this.isDisturbed ||= overlaps(change, this.selection);
+  move(change: Change, isOwn: boolean): void {
+    this.isDisturbed ||= !isOwn && overlaps(change, this.selection);
     this.selection = moveRange(this.selection, [change]);
     this.place = takingIn(this.place, change);
   }

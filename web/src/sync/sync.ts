@@ -455,7 +455,7 @@ export class Sync {
     const [{ id }] = this.sent!.copies;
     const hasWords = this.layer.pieces.some((piece) => piece.added === "sent");
     for (const change of this.toChanges(patches).toReversed())
-      this.extend(merge, this.layer.receive(hasWords ? { ...change, insert: "" } : change, id, true));
+      this.extend(merge, this.layer.receive(hasWords ? { ...change, insert: "" } : change, id, true), true);
     if (hasWords) this.takeOwn(merge, insertsAfterDeletions(patches));
     if (this.lost) return;
     if (this.reserved === id) {
@@ -486,17 +486,17 @@ export class Sync {
       this.sent!.outdated = this.lost = this.adrift = true;
       return;
     }
-    this.extend(merge, layer.align(changes));
+    this.extend(merge, layer.align(changes), true);
     layer.commit();
     this.sent = undefined;
   }
 
   /** Adds changes to the view, which also move what is held and the overlaps found so far. */
-  private extend(merge: Merge, changes: readonly Change[]): void {
+  private extend(merge: Merge, changes: readonly Change[], areOwn = false): void {
     for (const held of this.held) moveHeld(held, changes);
     for (const change of changes) {
       merge.changes.push(change);
-      this.choice?.move(change);
+      this.choice?.move(change, areOwn);
       merge.overlaps = merge.overlaps.map((overlap) => ({ ...overlap, ...takingIn(overlap, change) }));
     }
   }

@@ -40,6 +40,9 @@ export type Decorator = (range: Range) => Decoration[];
 
 /** Named sets of decorations. A list moves with the text until it is replaced. */
 export class Decorations {
+  /** Where the cursor stands before every widget, whatever its side. */
+  cursorBefore?: number;
+
   private sets = new Map<string, Decoration[] | Decorator>();
 
   /** Reports whether anything may have to be drawn again. */
@@ -51,6 +54,7 @@ export class Decorations {
   }
 
   follow(changes: readonly Change[]): void {
+    this.cursorBefore &&= movePosition(this.cursorBefore, changes, -1);
     for (const [name, set] of this.sets) {
       if (!Array.isArray(set)) continue;
       const moved = set.map((decoration) => move(decoration, changes));
@@ -62,7 +66,7 @@ export class Decorations {
   draw(doc: Node, ranges: readonly Range[]): DecorationSet {
     const places = Places.of(doc);
     const all = [...this.sets.values()].flatMap((set) => (Array.isArray(set) ? set : ranges.flatMap(set)));
-    const drawn = all.flatMap((decoration) => place(decoration, doc, places));
+    const drawn = all.flatMap((decoration) => place(decoration, doc, places, this.cursorBefore));
     return DecorationSet.create(doc, drawn);
   }
 }
@@ -74,14 +78,15 @@ function move(decoration: Decoration, changes: readonly Change[]): Decoration {
   return { ...decoration, paragraph: movePosition(decoration.paragraph, changes, -1) };
 }
 
-function place(decoration: Decoration, doc: Node, places: Places): Drawn[] {
+function place(decoration: Decoration, doc: Node, places: Places, cursorBefore?: number): Drawn[] {
   if ("from" in decoration) {
     const [from, to] = [places.toDoc(decoration.from), places.toDoc(decoration.to)];
     return from < to ? [Drawn.inline(from, to, decoration.attributes)] : [];
   }
   if ("at" in decoration) {
-    const { at, key, draw, side = 1 } = decoration;
-    return places.isDrawn(at) ? [Drawn.widget(places.toDoc(at), draw, { key, side })] : [];
+    const { at, key, draw } = decoration;
+    const side = at === cursorBefore ? 1 : (decoration.side ?? 1);
+    return places.isDrawn(at) ? [Drawn.widget(places.toDoc(at), draw, { key: `${key} ${side}`, side })] : [];
   }
   if ("above" in decoration) return placeBlock(decoration, doc, places);
   const { pos, node } = places.paragraphAt(decoration.paragraph);

@@ -25,17 +25,28 @@ export function overlayAt({ target, clientX, clientY, detail }: MouseEvent): Ove
   const caret = words === widget && detail <= 1 ? document.caretPositionFromPoint?.(clientX, clientY) : null;
   if (!caret) return words.dataset;
   if (!words.contains(caret.offsetNode)) return undefined;
-  const lead = document.createRange();
-  lead.setStart(words, 0);
-  lead.setEnd(caret.offsetNode, caret.offset);
-  return ["", words.textContent].includes(lead.toString()) ? undefined : words.dataset;
+  return ["", words.textContent].includes(wordsUpTo(caret, words)) ? undefined : words.dataset;
+}
+
+function wordsUpTo({ offsetNode, offset }: CaretPosition, words: Element): string {
+  const range = document.createRange();
+  range.setStart(words, 0);
+  range.setEnd(offsetNode, offset);
+  return range.toString();
+}
+
+/** Whether the mouse has put the cursor just before such words, which have only one position for both their ends. */
+export function isBeforeOverlay(view: EditorView, { clientX, clientY }: MouseEvent): boolean {
+  const { empty, head } = view.state.selection;
+  const words = [...view.dom.querySelectorAll(`.ProseMirror-widget${selector}`)].find((words) => view.posAtDOM(words, 0) === head);
+  const caret = empty && words && document.caretPositionFromPoint?.(clientX, clientY);
+  return !!caret && wordsUpTo(caret, words) === "";
 }
 
 /** Why a key at the cursor cannot delete a range: it would have to reach across such words. */
-export function refusalAcross(view: EditorView, { from, to }: Range, cursor: number): string | undefined {
+export function refusalAcross(view: EditorView, { from, to }: Range, cursor: number, isBefore: boolean): string | undefined {
   const places = Places.of(view.state.doc);
   const [start, end, caret] = [from, to, cursor].map((position) => places.toDoc(position));
-  // They stand before a cursor at their own position.
-  const isCrossed = (at: number) => start < at && (at < end || at === caret);
+  const isCrossed = (at: number) => (at === caret ? (isBefore ? at < end : start < at) : start < at && at < end);
   return [...view.dom.querySelectorAll<HTMLElement>(selector)].find((words) => isCrossed(view.posAtDOM(words, 0)))?.dataset.overlay;
 }

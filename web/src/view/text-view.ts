@@ -13,7 +13,8 @@ import { Drag } from "./drag";
 import { FlatText, type Line } from "./flat-text";
 import { type Action, History, type Move, type Travel } from "./history";
 import { inputHandlers, keyHandler, type Keys, standardKeys, tableKeys } from "./input";
-import { isDrawn, type Overlay, overlayAt, refusalAcross } from "./overlay";
+import { isBeforeOverlay, isDrawn, type Overlay, overlayAt, refusalAcross } from "./overlay";
+import { keysPastWidgets } from "./past-widgets";
 import { Places } from "./places";
 import { joinRanges, movePosition, moveRange, type Range, takingIn } from "./positions";
 import { type Attributes, contentEnd } from "./schema";
@@ -89,7 +90,7 @@ export class TextView {
   private decorations = new Decorations();
   private followers: Follower[] = [];
   private selectionListeners: (() => void)[] = [];
-  private keyHandlers = [tableKeys, keyHandler(standardKeys(this))];
+  private keyHandlers = [tableKeys, keyHandler(standardKeys(this)), keyHandler(keysPastWidgets(() => this.canvas.view))];
   private selected: Selection = { anchor: 0, head: 0 };
   private isTripleClicked = false;
   private window = new TextWindow();
@@ -136,8 +137,9 @@ export class TextView {
           this.isTripleClicked ||= this.clicks >= 3; // Two clicks may have selected all of it already.
         },
         mousemove: (_, event) => void (event.buttons === 1 && (this.draggedOver ??= overlayAt(event))),
-        mouseup: () => {
+        mouseup: (view, event) => {
           this.readSelection();
+          this.standBefore(isBeforeOverlay(view, event));
           if (this.draggedOver && this.selected.anchor === this.selected.head) this.aim(this.draggedOver);
         },
         compositionstart: () => this.startComposition(),
@@ -354,9 +356,19 @@ export class TextView {
     this.dom.classList.toggle("without-cursor", !!refusal);
   }
 
+  private standBefore(isBefore: boolean): void {
+    const [was, now] = [this.decorations.cursorBefore, isBefore ? this.selected.head : undefined];
+    this.decorations.cursorBefore = now;
+    if (was !== now) this.draw();
+  }
+
   private reachesAcross(range: Range): boolean {
     const { from, to, cells } = this.selection;
-    const refusal = from === to && !cells && range.from < range.to && refusalAcross(this.canvas.view, range, from);
+    const refusal =
+      from === to &&
+      !cells &&
+      range.from < range.to &&
+      refusalAcross(this.canvas.view, range, from, from === this.decorations.cursorBefore);
     if (refusal) tell(refusal);
     return !!refusal;
   }
@@ -426,6 +438,7 @@ export class TextView {
     const hasMoved = was.anchor !== anchor || was.head !== head;
     if (hasMoved) this.arrivals.reselect(anchor === head ? undefined : this.selectedSpan());
     if (hasMoved) this.isTripleClicked = !!tr.getMeta("pointer") && this.clicks >= 3;
+    if (hasMoved) this.standBefore(false);
     const corrected = anchor !== reported.anchor || head !== reported.head;
     const isThere = ({ from, to }: Range) => this.canvas.ranges.some((drawn) => drawn.from <= from && to <= drawn.to);
     if (corrected || !this.ranges().every(isThere)) this.keepingPlace(() => this.draw());
@@ -544,6 +557,7 @@ export class TextView {
     this.drawTimer = undefined;
     if (this.composing) return;
     const blocks = ({ from, to }: Range) => this.layout.blocks(this.text.lines(from, to), this.text);
+    if (this.selected.head !== this.decorations.cursorBefore) this.decorations.cursorBefore = undefined;
     this.canvas.draw(this.ranges(), blocks, this.selected, base);
     // A key acts on the selection that the person sees, which cannot be everywhere: inside a CR LF, for one.
     this.selected = toFlatSelection(this.canvas.view.state);
