@@ -65,11 +65,10 @@ func (s *server) spend(c *call) error {
 	if err != nil {
 		return err
 	}
-	for back := days - 1; back >= 0; back-- {
-		if day := pool.Day.Add(-time.Duration(back) * s.node.Period()); day.Unix() >= 0 && !day.After(pool.Day) {
-			query.Days = append(query.Days, day.UTC())
-		}
+	for day := pool.Day; len(query.Days) < days && day.Unix() >= 0; day = day.Add(-s.node.Period()) {
+		query.Days = append(query.Days, day.UTC())
 	}
+	slices.Reverse(query.Days)
 	query.Within = cmp.Or(time.Until(c.req.Due())-answerWithin/2, time.Nanosecond)
 	if format == "csv" {
 		return c.writeSpendCSV(query)
