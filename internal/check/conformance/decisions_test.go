@@ -8,60 +8,131 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/lab"
+	"quillmesh.dev/quillmesh/internal/lab/labtest"
 )
+
+// rivalRequest changes racedText under the ID bot:1.
+type rivalRequest struct{ mode, patch, result string }
+
+const racedText = "Pay 100 within 30 days."
+
+func raisesTheSum(mode string) rivalRequest {
+	return rivalRequest{mode, patchJSON(4, 3, "200"), "Pay 200 within 30 days."}
+}
+
+func extendsTheTerm(mode string) rivalRequest {
+	return rivalRequest{mode, patchJSON(15, 2, "60"), "Pay 100 within 60 days."}
+}
+
+// raceAcrossRestart has two sites log a request each, and reboots them before the conflict is resolved. It returns the answers to their retries.
+// The third site reboots too, or else is left out by an override. Then nobody can tell which it may have shown, and both are kept.
+func raceAcrossRestart(t *testing.T, losesThird bool, rivals ...rivalRequest) (a *lab.Node, answers [2]answer) {
+	const roundTrip = 700 * time.Millisecond
+	c, a, _ := start(t, lab.Config{})
+	base := createWithText(t, a, racedText)
+	awaitWholeCluster(t, c)
+	want(t, c.Nodes[1], "GET /v1/docs/d?after="+base, "", "200")
+	c.Nodes[2].Pause()
+	c.Slow(c.Nodes[:1], c.Nodes[1:2], roundTrip/2-40*time.Millisecond)
+	var sending sync.WaitGroup
+	for i, r := range rivals {
+		sending.Go(func() { tryAsk(c.Nodes[i], edits, proposalJSON("bot:1", base, r.mode, r.patch)) })
+	}
+	time.Sleep(roundTrip / 2)
+	must(t, c.Nodes.PowerOff())
+	sending.Wait()
+	c.Heal()
+	if !losesThird {
+		must(t, c.Nodes[2].Start())
+	}
+	must(t, c.Nodes[:2].Start())
+	eventually(t, "both sites be ready", func() bool {
+		if losesThird {
+			tryAsk(a, "POST /v1/admin/override", fmt.Sprintf(`{"site":%q}`, c.Nodes[2].Site))
+		}
+		return a.Ready(t.Context()) && c.Nodes[1].Ready(t.Context())
+	})
+	for i, r := range rivals {
+		eventually(t, "an answer", func() bool {
+			answers[i] = ask(t, c.Nodes[i], edits, proposalJSON("bot:1", base, r.mode, r.patch))
+			return answers[i].status != 503 && (stateOf(answers[i]) != "pending" || r.mode == "suggest")
+		})
+	}
+	return a, answers
+}
+
+func keepBoth(t *testing.T, rivals ...rivalRequest) (a *lab.Node, answers [2]answer) {
+	labtest.Stage(t, "both requests were logged, and kept", func() bool {
+		a, answers = raceAcrossRestart(t, true, rivals...)
+		return answers[0].status != 409 && answers[1].status != 409
+	})
+	return a, answers
+}
+
+func TestOfTwoProposalsUnderOneIDJustOneOutlivesARebootOfAllSites(t *testing.T) {
+	for _, modes := range [][2]string{{"if_unchanged", "if_unchanged"}, {"suggest", "suggest"}, {"if_unchanged", "suggest"}} {
+		t.Run(modes[0]+" and "+modes[1], func(t *testing.T) {
+			rivals := []rivalRequest{raisesTheSum(modes[0]), extendsTheTerm(modes[1])}
+			a, answers := raceAcrossRestart(t, false, rivals...)
+			kept := 0
+			if answers[0].status == 409 {
+				kept = 1
+			}
+			state := map[string]string{"if_unchanged": "applied", "suggest": "pending"}[modes[kept]]
+			if stateOf(answers[kept]) != state || answers[1-kept].outcome() != "409 id_reused" {
+				t.Fatalf("the retries got %s and %s", answers[0].body, answers[1].body)
+			}
+			if modes[kept] == "suggest" {
+				want(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "", "200")
+			}
+			wantNothingListedIn(t, a, rivals[kept].result)
+		})
+	}
+}
+
+func wantNothingListedIn(t *testing.T, n *lab.Node, wanted string) {
+	t.Helper()
+	if text, left := textAt(t, n), listAt(t, n, "suggestions").Suggestions; text != wanted || len(left) > 0 {
+		t.Errorf("the text is %q, and should be %q. Still listed: %+v", text, wanted, left)
+	}
+}
 
 // "Only `applied` is a 200, and an acknowledged edit in the sense of promise 1."
 func TestOfTwoRewritesUnderOneIDOnlyTheOneThatIsAppliedIsAcknowledged(t *testing.T) {
-	c, a, _ := start(t, lab.Config{})
-	base := createWithText(t, a, "Pay within 30 days.")
-	words := []string{"45", "60"}
-	answers := raceAcrossRestart(t, c,
-		proposalJSON("bot:1", base, "if_unchanged", patchJSON(11, 2, words[0])),
-		proposalJSON("bot:1", base, "if_unchanged", patchJSON(11, 2, words[1])))
-	text := textAt(t, c.Nodes[1])
+	rivals := []rivalRequest{extendsTheTerm("if_unchanged"), {"if_unchanged", patchJSON(15, 2, "45"), "Pay 100 within 45 days."}}
+	a, answers := keepBoth(t, rivals...)
+	text := textAt(t, a)
+	if text != rivals[0].result && text != rivals[1].result {
+		t.Errorf("the text is %q", text)
+	}
 	for i, got := range answers {
-		t.Logf("%q: %d %s", words[i], got.status, got.body)
-		if got.status == 200 && !strings.Contains(text, words[i]) {
-			t.Errorf("the rewrite to %q got 200 %q, but the text is %q", words[i], stateOf(got), text)
+		if got.status == 200 != (text == rivals[i].result) {
+			t.Errorf("the rewrite to %q got %d %s, and the text is %q", rivals[i].result, got.status, got.body, text)
 		}
 	}
 }
 
 // An accept names only the ID, so it could apply the one that the reviewer has not read.
 func TestTwoSuggestionsUnderOneIDCanOnlyBeRejected(t *testing.T) {
-	c, a, _ := start(t, lab.Config{})
-	base := createWithText(t, a, "Pay 100 within 30 days.")
-	answers := raceAcrossRestart(t, c,
-		proposalJSON("bot:1", base, "suggest", patchJSON(4, 3, "200")),
-		proposalJSON("bot:1", base, "suggest", patchJSON(15, 2, "60")))
+	a, answers := keepBoth(t, raisesTheSum("suggest"), extendsTheTerm("suggest"))
 	if answers[0].status != 202 || answers[1].status != 202 {
-		t.Logf("only one was kept: %s, %s", answers[0].body, answers[1].body)
-		return
+		t.Fatalf("the retries got %s and %s", answers[0].body, answers[1].body)
 	}
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "", "409 outdated")
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
-	if text, left := textAt(t, a), listAt(t, a, "suggestions").Suggestions; text != "Pay 100 within 30 days." || len(left) > 0 {
-		t.Errorf("the text is %q, and %+v is still listed", text, left)
-	}
+	wantNothingListedIn(t, a, racedText)
 }
 
 // A rewrite is decided by itself. The suggestion that was kept beside it must not take its verdict, nor stay listed for ever.
 func TestASuggestionWhoseIDHasBeenDecidedCanOnlyBeRejected(t *testing.T) {
-	c, a, _ := start(t, lab.Config{})
-	base := createWithText(t, a, "Pay 100 within 30 days.")
-	suggestion := proposalJSON("bot:1", base, "suggest", patchJSON(15, 2, "60"))
-	answers := raceAcrossRestart(t, c, proposalJSON("bot:1", base, "if_unchanged", patchJSON(4, 3, "200")), suggestion)
-	if answers[0].status != 200 || answers[1].status == 409 {
-		t.Logf("only one was kept: %s, %s", answers[0].body, answers[1].body)
-		return
+	rewrite := raisesTheSum("if_unchanged")
+	a, answers := keepBoth(t, rewrite, extendsTheTerm("suggest"))
+	if answers[0].status != 200 || answers[1].status != 202 {
+		t.Fatalf("the retries got %s and %s", answers[0].body, answers[1].body)
 	}
-	textAt(t, a)
-	want(t, a, edits, suggestion, "202")
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/accept", "", "409 outdated")
 	want(t, a, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
-	if text, left := textAt(t, a), listAt(t, a, "suggestions").Suggestions; text != "Pay 200 within 30 days." || len(left) > 0 {
-		t.Errorf("the text is %q, and %+v is still listed", text, left)
-	}
+	wantNothingListedIn(t, a, rewrite.result)
 }
 
 // A revert names its suggestions ID~1, ID~2 and so on.
@@ -187,6 +258,25 @@ func TestRetryOfAnAcceptedSuggestionIsNeverPending(t *testing.T) {
 	}
 	c.Heal()
 	want(t, n, edits, suggestion, "200")
+}
+
+// Outdated is not final either: a person may have rejected it since.
+func TestRetryOfARejectedRewriteIsNeverOutdated(t *testing.T) {
+	t.Parallel()
+	c, v, _, n := startFallible(t, lab.Config{})
+	base := createWithText(t, v, "Pay within 30 days.")
+	want(t, v, edits, edit("cat:1", base, 0, patchJSON(11, 2, "45")), "200")
+	rewrite := proposalJSON("bot:1", base, "if_unchanged", patchJSON(11, 2, "60"))
+	eventually(t, "the verdict", func() bool { return stateOf(ask(t, n, edits, rewrite)) == "outdated" })
+	c.Isolate(lab.Group{n}, lab.Reset)
+	want(t, v, "POST /v1/docs/d/suggestions/bot:1/reject", "", "200")
+	if got := ask(t, n, edits, rewrite); got.status != 503 {
+		t.Errorf("the site that missed the rejection answers %d %s", got.status, got.body)
+	}
+	c.Heal()
+	if got := want(t, n, edits, rewrite, "202"); stateOf(got) != "rejected" {
+		t.Errorf("after the heal it answers %s", got.body)
+	}
 }
 
 // A site that is coming back, and has yet to hear of a suggestion at all, takes its retry for a first attempt.

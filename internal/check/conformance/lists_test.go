@@ -86,27 +86,3 @@ func restartAllAfter(t *testing.T, c *lab.Cluster, wait time.Duration) {
 	must(t, c.Nodes.Start())
 	labtest.WaitReady(t, c.Nodes)
 }
-
-// raceAcrossRestart sends two requests to two sites, and restarts all three before the conflict is resolved, so that both may be kept under their one ID.
-func raceAcrossRestart(t *testing.T, c *lab.Cluster, first, second string) (answers [2]answer) {
-	const roundTrip = 700 * time.Millisecond // A rewrite is logged only after one.
-	time.Sleep(time.Second)
-	c.Nodes[2].Pause()
-	c.Slow(c.Nodes[:1], c.Nodes[1:2], roundTrip/2-40*time.Millisecond)
-	for i, body := range []string{first, second} {
-		go func() {
-			if !strings.Contains(body, `"if_unchanged"`) {
-				time.Sleep(roundTrip)
-			}
-			tryAsk(c.Nodes[i], edits, body)
-		}()
-	}
-	restartAllAfter(t, c, 3*roundTrip/2)
-	for i, body := range []string{first, second} {
-		eventually(t, "an answer", func() bool {
-			answers[i] = ask(t, c.Nodes[i], edits, body)
-			return answers[i].status != 503 && (stateOf(answers[i]) != "pending" || strings.Contains(body, `"suggest"`))
-		})
-	}
-	return answers
-}

@@ -248,9 +248,9 @@ func makeRoom(guards, guarded, added int, view *replica.Reading, borrowed *heavy
 }
 
 // recallState is for what may be a retry, as it may even if this site has only now heard of it. Another may have given the verdict already.
-// So only a site that has all that was acknowledged before the request began may say that there is none.
+// So only a site that has all that was acknowledged before the request began may say that there is none, or only that it is outdated.
 func (o *Ops) recallState(ctx context.Context, edit docs.Edit, result *Proposed, began mesh.Instant) error {
-	if result.Ack.Duplicate && o.awaitState(ctx, edit, result, 0) == nil && result.State != Pending {
+	if result.Ack.Duplicate && o.awaitState(ctx, edit, result, 0) == nil && result.isFinal() {
 		return nil
 	}
 	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
@@ -293,9 +293,9 @@ func (o *Ops) confirmPending(ctx context.Context, edit docs.Edit, result *Propos
 }
 
 // awaitDecision is for a suggestion whose decision follows by itself. Its site may have taken a retry for a first attempt,
-// so it leaves that pending only if it has all that was acknowledged before the request began.
+// so it leaves that undecided only if it has all that was acknowledged before the request began.
 func (o *Ops) awaitDecision(ctx context.Context, edit docs.Edit, result *Proposed, began mesh.Instant) error {
-	if _ = o.awaitState(ctx, edit, result, verdictWithin-o.node.Now().Sub(began)); result.State != Pending {
+	if _ = o.awaitState(ctx, edit, result, verdictWithin-o.node.Now().Sub(began)); result.isFinal() {
 		return nil
 	}
 	if _, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Staleness{Fresh: true, Since: began}); err != nil {
@@ -316,6 +316,8 @@ func (o *Ops) awaitState(ctx context.Context, edit docs.Edit, result *Proposed, 
 	}
 	return err
 }
+
+func (p *Proposed) isFinal() bool { return p.State == Applied || p.State == Rejected }
 
 // note takes at least one verdict, and a version that has them.
 func (p *Proposed) note(verdicts []review.Act, version string) {
