@@ -30,12 +30,13 @@ func Ended(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// Guarded has the replica refuse a request once the context's caller is shut out of a document or, for "", of any.
+// Guarded has the replica refuse a request once the context's caller is shut out of a document or, for "", of any, or its lease has ended.
 func (n *Runtime) Guarded(ctx context.Context, doc string, request replica.Request) replica.Request {
-	if access.CallerIn(ctx) == nil {
+	lease := leaseIn(ctx)
+	if access.CallerIn(ctx) == nil && lease == nil {
 		return request
 	}
-	return &replica.Guarded{Request: request, Lapsed: func() bool { return n.bars(ctx, doc) }}
+	return &replica.Guarded{Request: request, Lapsed: func() bool { return n.bars(ctx, doc) }, Lease: lease}
 }
 
 func (n *Runtime) bars(ctx context.Context, doc string) bool {

@@ -61,12 +61,14 @@ func (m Method[Q, A]) onDoc(ctx context.Context, n *Runtime, doc string, questio
 	if o.answer, o.err = m.At(ctx, n, nil, question); !m.mayGoOn(o.err) {
 		return o
 	}
-	return m.detour(ctx, n, shard, []string{doc}, question, began, o)
+	m.unanswered = new(unanswered)
+	return m.conclude(ctx, m.detour(ctx, n, shard, []string{doc}, question, began, o))
 }
 
 func (m Method[Q, A]) route(ctx context.Context, n *Runtime, shard mesh.Shard, docs []string, question Q) outcome[A] {
 	began, c := n.clock.Now(), n.Neighbour(shard)
 	o, t := outcome[A]{err: ErrNotHosted}, terms{subject: about(shard, docs...), promptly: true}
+	m.unanswered = new(unanswered)
 	switch {
 	case !n.isPrompt(c):
 	case c != nil && m.repeatable:
@@ -74,10 +76,10 @@ func (m Method[Q, A]) route(ctx context.Context, n *Runtime, shard mesh.Shard, d
 	default:
 		o.answer, o.err = m.atOwnHost(ctx, n, c, t, question, nil)
 	}
-	if !m.mayGoOn(o.err) {
-		return o
+	if m.mayGoOn(o.err) {
+		o = m.detour(ctx, n, shard, docs, question, began, o)
 	}
-	return m.detour(ctx, n, shard, docs, question, began, o)
+	return m.conclude(ctx, o)
 }
 
 // isPrompt reports whether a host at this site is worth asking first. This node is given as nil.

@@ -158,8 +158,6 @@ func (n *Node) dispatch(c *directory.Peer, topic peer.Topic, payload []byte) {
 		n.hearProcessEnded(c, payload)
 	case topic == topicDisplaced:
 		n.hearDisplaced(c, payload)
-	case topic == topicCall && n.mayHearOldCalls(n.clock.Now()):
-		n.calls.ReceiveLate(c.ID, payload)
 	case topic == topicCall:
 		n.calls.Receive(c.ID, payload)
 	case topic == topicGroup && c.Site == n.site:

@@ -33,11 +33,6 @@ func (n *Runtime) mayHaveMissedMarks(now mesh.Instant) bool {
 	return at != 0 && now.Sub(at) > mayBeLateAfter
 }
 
-// mayHearOldCalls lasts longer after a stall that broke the links, since calls may have waited at their senders, or at a relay.
-func (n *Runtime) mayHearOldCalls(now mesh.Instant) bool {
-	return n.mayHaveMissedMarks(now) || now < mesh.Instant(n.relinkedBy.Load())
-}
-
 // awaitMissedMarks waits for those that were set before now.
 func (n *Runtime) awaitMissedMarks() {
 	for now := n.clock.Now(); n.mayHaveMissedMarks(now) && n.life.Err() == nil; {
@@ -52,9 +47,6 @@ func (n *Runtime) keepFetchingMissedMarks(ctx context.Context) {
 			return
 		}
 		since, now := mesh.Instant(n.awakeAt.Load()), n.clock.Now()
-		if since != 0 && now.Sub(since) >= liveness.SlowAfter {
-			n.relinkedBy.Store(int64(now.Add(liveness.DownAfter)))
-		}
 		if n.mayHaveMissedMarks(now) {
 			var asking sync.WaitGroup
 			for _, c := range n.directory.Peers() {

@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"quillmesh.dev/quillmesh/internal/core/service"
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
+	"quillmesh.dev/quillmesh/internal/node/loop"
 	"quillmesh.dev/quillmesh/internal/node/rpc"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
@@ -15,43 +18,50 @@ import (
 // A later view has either kept an earlier one's copy, and so knows the retry, or has cut it.
 
 // ByOneBuild is for a method whose host works out an edit's patches. Call it as the method is declared.
-func (m Method[Q, A]) ByOneBuild(docOf func(Q) string) Method[Q, A] {
+func (m Method[Q, A]) ByOneBuild(editOf func(Q) (doc, id string)) Method[Q, A] {
 	here := m
 	m.run = func(n *Runtime, ctx context.Context, question Q) (A, error) {
-		o, interrupted := here.atFirstBuild(ctx, n, docOf(question), question)
-		if interrupted {
-			o.err = n.AfterInterruption(&o.answer, o.err)
-		} else if o.twice && !o.isUnspoilt() {
-			o.err = rpc.ErrUnreachable
-		}
+		doc, id := editOf(question)
+		o := here.atFirstBuild(ctx, n, doc, id, question)
 		return o.answer, o.err
 	}
 	methods[m.number].serve = m.serve
 	return m
 }
 
-// atFirstBuild goes on if that build's node stops, as each does in an upgrade. Interrupted says that one had logged the edit.
-func (m Method[Q, A]) atFirstBuild(ctx context.Context, n *Runtime, doc string, question Q) (o outcome[A], interrupted bool) {
-	shard := mesh.ShardOf(doc)
-	for due := time.Now().Add(rpc.Within); Ended(ctx) == nil && time.Now().Before(due); time.Sleep(wayCheck) {
+// atFirstBuild goes on if that build's node stops, as each does in an upgrade. That node may have applied the edit, and its answer been lost.
+// The next answer is then a duplicate to the client only if this site knew the ID before, as it would be had the edit been logged here.
+func (m Method[Q, A]) atFirstBuild(ctx context.Context, n *Runtime, doc, id string, question Q) (o outcome[A]) {
+	m.unanswered = new(unanswered)
+	shard, isSettled := mesh.ShardOf(doc), false
+	knewID := sync.OnceValues(func() (loop.Answer, error) { return n.Ask(ctx, shard, &service.KnowsID{Doc: doc, ID: id}) })
+	for due := time.Now().Add(rpc.Within); !isSettled && Ended(ctx) == nil && time.Now().Before(due); {
 		first, absent, known := n.firstBuild(shard)
-		if known && first == nil {
+		if isSettled = known && first == nil; isSettled {
 			o.answer, o.err = m.run(n, context.WithValue(ctx, absentKey{}, absent), question)
-			return o, interrupted
+			break
 		}
-		switch o.answer, o.err = m.passTo(ctx, n, first, about(shard, doc), question); {
-		case Left(o.err):
-		case Interrupted(o.err):
-			interrupted = true
-		case problem.Has(o.err, problem.Recovering):
-			o.twice = true
-		default:
-			return o, interrupted
+		_, _ = knewID()
+		o.answer, o.err = m.passTo(ctx, n, first, about(shard, doc), question)
+		if isSettled = !Left(o.err) && !Interrupted(o.err) && !problem.Has(o.err, problem.Recovering); !isSettled {
+			o.twice = o.twice || !Left(o.err)
+			n.dropSilentFrom(shard)
+			time.Sleep(wayCheck)
 		}
-		n.dropSilentFrom(shard)
 	}
-	o.err = ErrNotHosted
-	return o, interrupted
+	switch {
+	case o.twice && o.err != nil:
+		o.err = rpc.ErrUnreachable // No refusal can promise that nothing was done.
+	case !isSettled:
+		o.err = ErrNotHosted
+	case o.twice && !o.isUnspoilt():
+		if before, err := knewID(); err != nil {
+			o.err = rpc.ErrUnreachable
+		} else if !before.Duplicate {
+			o.err = n.AfterInterruption(&o.answer, nil)
+		}
+	}
+	return m.conclude(ctx, o)
 }
 
 // firstBuild gives the host of the member with the first build, or nil if that is this node's. Absent is the other sites whose builds may come before ours.

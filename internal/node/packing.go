@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillmesh.dev/quillmesh/internal/core/pb"
+	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
@@ -31,42 +32,52 @@ type Packed interface {
 }
 
 // Pack ends every question and answer with an extension, for the fields that a later build adds to one that is not JSON.
-func Pack(w *wire.Writer, v any, origin time.Time) { packWithMarks(w, v, origin, nil) }
+func Pack(w *wire.Writer, v any, origin time.Time) { packExtended(w, v, origin, extension{}) }
 
-// packWithMarks puts the asker's marks in the extension, unless they are nil.
-func packWithMarks(w *wire.Writer, v any, origin time.Time, whole *wholeMarks) {
+// extension is a pb.CallExtension.
+type extension struct {
+	marks     *wholeMarks
+	leaseFrom directory.PingID
+}
+
+func packExtended(w *wire.Writer, v any, origin time.Time, more extension) {
 	if p, ok := v.(Packed); ok {
 		p.Pack(w, origin)
 	} else {
 		WriteJSON(w, v)
 	}
-	if whole == nil {
+	if more == (extension{}) {
 		w.EmptyExtension()
 		return
 	}
-	marks, _ := json.Marshal(whole)
-	pb.Write(w, &pb.CallExtension{Marks: marks})
+	m := &pb.CallExtension{LeaseFrom: uint64(more.leaseFrom)}
+	if more.marks != nil {
+		m.Marks, _ = json.Marshal(more.marks)
+	}
+	pb.Write(w, m)
 }
 
 func Unpack(r *wire.Reader, v any, origin time.Time) error {
-	_, err := unpackWithMarks(r, v, origin)
+	_, err := unpackExtended(r, v, origin)
 	return err
 }
 
-func unpackWithMarks(r *wire.Reader, v any, origin time.Time) (whole *wholeMarks, _ error) {
+func unpackExtended(r *wire.Reader, v any, origin time.Time) (more extension, _ error) {
 	if p, ok := v.(Packed); ok {
 		p.Unpack(r, origin)
 	} else {
 		ReadJSON(r, v)
 	}
 	if data := r.Bytes(); len(data) > 0 {
-		var extension pb.CallExtension
-		if marks := new(wholeMarks); proto.Unmarshal(data, &extension) == nil && json.Unmarshal(extension.Marks, marks) == nil {
-			whole = marks
+		if m := new(pb.CallExtension); proto.Unmarshal(data, m) == nil {
+			more.leaseFrom = directory.PingID(m.LeaseFrom)
+			if len(m.Marks) > 0 && json.Unmarshal(m.Marks, &more.marks) != nil {
+				more.marks = nil
+			}
 		}
 	}
 	if r.End() != nil {
-		return nil, ErrGarbled
+		return extension{}, ErrGarbled
 	}
-	return whole, nil
+	return more, nil
 }

@@ -23,6 +23,7 @@ type Method[Q, A any] struct {
 	run    func(*Runtime, context.Context, Q) (A, error)
 
 	versioned, repeatable, onlyText bool
+	unanswered                      *unanswered // of the request that this copy of the method is sending, if that may have a lease
 }
 
 // declared is a method as its number finds it.
@@ -119,15 +120,23 @@ func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer
 	}
 	abroad := c.Site != n.site
 	sent := time.Now()
-	r, err := n.calls.CallOrElse(ctx, c.ID, late, func(w *wire.Writer) {
+	options, more := rpc.Options{Late: late}, extension{marks: t.whole}
+	if m.unanswered != nil && needsLease[Q, A](&question) {
+		ping, heardAt := c.LastPing()
+		more.leaseFrom, options.LeasedUntil = ping, new(n.clock.timeOf(heardAt).Add(leaseFor))
+	}
+	r, err := n.calls.CallWith(ctx, c.ID, options, func(w *wire.Writer) {
 		w.Byte(m.number)
 		writeCaller(ctx, w)
 		w.Text(memory.Owner(ctx))
 		w.Bool(abroad)
 		w.Bool(abroad || staysAtSite(ctx))
 		t.write(w, n.clock.Now())
-		packWithMarks(w, &question, sent, t.whole)
+		packExtended(w, &question, sent, more)
 	})
+	if options.LeasedUntil != nil && isLost(ctx, err) {
+		m.unanswered.add(granted{c, *options.LeasedUntil})
+	}
 	if err != nil {
 		return answer, nil, err
 	}
@@ -150,8 +159,10 @@ func (m Method[Q, A]) forward(ctx context.Context, n *Runtime, c *directory.Peer
 	return answer, reached, err
 }
 
-// Holding is the answer to a reservation.
-type Holding interface{ HoldsTokens() }
+// isLost reports whether a call has ended without the other node's answer.
+func isLost(ctx context.Context, err error) bool {
+	return err != nil && (err == rpc.ErrUnreachable || err == ctx.Err())
+}
 
 func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *wire.Writer) error {
 	received := time.Now()
@@ -162,19 +173,15 @@ func (m Method[Q, A]) serve(n *Runtime, ctx context.Context, r *wire.Reader, w *
 	}
 	t := readTerms(r, n.clock.Now())
 	var question Q
-	whole, err := unpackWithMarks(r, &question, received)
+	more, err := unpackExtended(r, &question, received)
 	if err != nil {
 		return err
 	}
-	if t.whole = whole; whole != nil {
-		whole.arrive(n.clock.Now())
+	if t.whole = more.marks; t.whole != nil {
+		t.whole.arrive(n.clock.Now())
 	}
-	// Its client may since have been refused at another site, and been told that nothing was charged.
-	switch any((*A)(nil)).(type) {
-	case Spoilable, Holding:
-		if rpc.IsAbandoned(ctx) {
-			return ErrNotHosted
-		}
+	if more.leaseFrom != 0 {
+		ctx = n.underLease(ctx, more.leaseFrom)
 	}
 	if t.promptly {
 		defer n.guests.present.Add(-1)

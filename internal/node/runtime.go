@@ -42,7 +42,6 @@ type Runtime struct {
 
 	marks        [mesh.Shards]shardMarks
 	awakeAt      atomic.Int64 // when it last knew that it had missed no mark, or zero if it has no neighbour
-	relinkedBy   atomic.Int64 // after its last long stall
 	passingEarly atomic.Int64 // the requests that left for other sites before this node had caught up, and are still there
 	guests       guests
 	passed       atomic.Uint64 // all that other sites have taken

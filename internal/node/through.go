@@ -9,7 +9,6 @@ import (
 	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/node/directory"
 	"quillmesh.dev/quillmesh/internal/node/placement"
-	"quillmesh.dev/quillmesh/internal/node/rpc"
 )
 
 // While a shard has no host at this site that can answer, its requests are passed to the nearest site that can. marks.go keeps the answers in order.
@@ -67,7 +66,7 @@ func (m Method[Q, A]) passTo(ctx context.Context, n *Runtime, c *directory.Peer,
 	}
 	answer, reached, err := m.forward(ctx, n, c, t, question, nil)
 	// A mark for a question that was lost as this site was cut off would only end its stale reads.
-	if lost := err != nil && (err == rpc.ErrUnreachable || err == ctx.Err()); !lost && !Left(err) {
+	if !isLost(ctx, err) && !Left(err) {
 		n.passed.Add(1)
 		n.markAtSite(ctx, answered{s, reached})
 	}

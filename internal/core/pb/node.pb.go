@@ -1182,7 +1182,9 @@ func (*PolicyMessage_Ask_) isPolicyMessage_Kind() {}
 type CallExtension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the asker knows of other sites' answers, as JSON, if it is cut off from them.
-	Marks         []byte `protobuf:"bytes,15,opt,name=marks,proto3" json:"marks,omitempty"`
+	Marks []byte `protobuf:"bytes,15,opt,name=marks,proto3" json:"marks,omitempty"`
+	// The receiver's ping from which the request's lease counts, or zero if it has none.
+	LeaseFrom     uint64 `protobuf:"fixed64,14,opt,name=lease_from,json=leaseFrom,proto3" json:"lease_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1224,13 @@ func (x *CallExtension) GetMarks() []byte {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *CallExtension) GetLeaseFrom() uint64 {
+	if x != nil {
+		return x.LeaseFrom
+	}
+	return 0
 }
 
 type PlacementTable_Claim struct {
@@ -1967,9 +1976,11 @@ const file_internal_core_pb_node_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\x1a!\n" +
 	"\x03Ask\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposalB\x06\n" +
-	"\x04kind\"%\n" +
+	"\x04kind\"D\n" +
 	"\rCallExtension\x12\x14\n" +
-	"\x05marks\x18\x0f \x01(\fR\x05marksB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
+	"\x05marks\x18\x0f \x01(\fR\x05marks\x12\x1d\n" +
+	"\n" +
+	"lease_from\x18\x0e \x01(\x06R\tleaseFromB*Z(quillmesh.dev/quillmesh/internal/core/pbb\x06proto3"
 
 var (
 	file_internal_core_pb_node_proto_rawDescOnce sync.Once

@@ -10,7 +10,7 @@ func TestOnlyTheEntriesOfALapsedCallerAreWaitedFor(t *testing.T) {
 	for _, lapses := range []bool{false, true} {
 		r, hasLapsed := newRig(t, 1<<30), false
 		edit := &Edit{Doc: "lease", ID: "ann:1", Base: r.insert("bob:1", "Rent").Version, Patches: []text.Patch{{Insert: "No "}}}
-		r.Submit(&Guarded{edit, func() bool { return hasLapsed }}, "edit")
+		r.Submit(&Guarded{Request: edit, Lapsed: func() bool { return hasLapsed }}, "edit")
 		for len(r.appended) == 0 {
 			r.turn(true)
 		}

@@ -30,6 +30,13 @@ type Request interface {
 type Guarded struct {
 	Request
 	Lapsed func() bool
+	Lease  Lease // may be nil
+}
+
+// Lease is the time in which a request that another node has forwarded may be logged.
+type Lease interface {
+	// Holds must be quick.
+	Holds() (holds, mayBeRenewed bool)
 }
 
 // Edit changes a document. The caller has checked its form: ID, UTF-8, and the order of its patches.

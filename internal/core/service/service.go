@@ -137,6 +137,7 @@ type call struct {
 	request  Request
 	tag      any
 	lapsed   func() bool // if it was Guarded
+	lease    Lease       // likewise
 	arrived  mesh.Instant
 	probed   bool // a probe was sent for its sake
 	logged   bool // an entry stands for it
@@ -169,8 +170,9 @@ var (
 
 	errUncommitted = problem.New(problem.CutOff, "no second site has confirmed this yet, and it may still be applied: "+
 		"send the same request again, to any site")
-	errBehind = problem.New(problem.Behind, "this site does not have that version yet: try again, or at another site")
-	errUnsure = problem.New(problem.Behind, "this site cannot be sure that it is up to date: try again, or at another site")
+	errLeaseEnded = problem.New(problem.Behind, "this request took too long between two nodes: send it again, to any site")
+	errBehind     = problem.New(problem.Behind, "this site does not have that version yet: try again, or at another site")
+	errUnsure     = problem.New(problem.Behind, "this site cannot be sure that it is up to date: try again, or at another site")
 )
 
 // New returns a Service that must be given its state and its secret before its first turn.
@@ -203,7 +205,7 @@ func (s *Service) Watch(watched func(doc string) bool) { s.watched = watched }
 func (s *Service) Submit(request Request, tag any) {
 	c := &call{request: request, tag: tag}
 	if guarded, ok := request.(*Guarded); ok {
-		c.request, c.lapsed = guarded.Request, guarded.Lapsed
+		c.request, c.lapsed, c.lease = guarded.Request, guarded.Lapsed, guarded.Lease
 	}
 	s.submitted = append(s.submitted, c)
 }
@@ -310,9 +312,14 @@ func (s *Service) try(c *call) {
 		return
 	}
 	var why *problem.Error
-	if s.state.Docs.Listing() && !s.areCurrent(c.request.documents()) {
+	switch holds, mayBeRenewed := c.leaseHolds(); {
+	case !holds && mayBeRenewed:
+		why = errLeaseEnded
+	case !holds:
+		s.refuse(c, errLeaseEnded)
+	case s.state.Docs.Listing() && !s.areCurrent(c.request.documents()):
 		why = s.awaitNews(c, errListing)
-	} else {
+	default:
 		why = c.request.try(s, c)
 	}
 	if why != nil && s.outOfPatience(c) {
@@ -321,6 +328,13 @@ func (s *Service) try(c *call) {
 		s.waiting = append(s.waiting, c)
 	}
 	c.noteAwaited(awaitedFor(why))
+}
+
+func (c *call) leaseHolds() (holds, mayBeRenewed bool) {
+	if c.lease == nil {
+		return true, false
+	}
+	return c.lease.Holds()
 }
 
 // refuseForNow answers for a replica that does not serve yet. The client will be back, so its text need not wait until then to be hurried.

@@ -447,12 +447,34 @@ func TestNothingIsLoggedForARequestWhoseRightEndsWhileItWaits(t *testing.T) {
 	base, lapsed := r.insert("w:1", "a").Version, false
 	r.lag = 2 * time.Second
 	edit := &Edit{Doc: "lease", ID: "mallory:1", Base: base, Patches: []text.Patch{{Delete: 1}}}
-	r.Submit(&Guarded{edit, func() bool { return lapsed }}, "edit")
+	r.Submit(&Guarded{Request: edit, Lapsed: func() bool { return lapsed }}, "edit")
 	r.turn(true)
 	r.lag, lapsed = 0, true
 	r.turn(true)
 	if len(r.appended) > 0 || r.answers["edit"].Err != ErrLapsed {
 		t.Errorf("%d entries were logged, and the answer is %+v", len(r.appended), r.answers["edit"])
+	}
+}
+
+type fixedLease struct{ holds, mayBeRenewed bool }
+
+func (l *fixedLease) Holds() (holds, mayBeRenewed bool) { return l.holds, l.mayBeRenewed }
+
+func TestARequestThatOutwaitsItsLeaseIsLoggedOnlyIfThatIsRenewed(t *testing.T) {
+	for _, isRenewed := range []bool{false, true} {
+		r, lease := newRig(t, 1<<30), &fixedLease{true, true}
+		edit := &Edit{Doc: "lease", ID: "w:2", Base: r.insert("w:1", "a").Version, Patches: []text.Patch{{Delete: 1}}}
+		r.lag = 2 * time.Second
+		r.Submit(&Guarded{Request: edit, Lease: lease}, "edit")
+		r.turn(true)
+		r.lag, lease.holds = 0, false
+		if r.turn(true); len(r.appended) > 0 || r.answers["edit"].Err != nil {
+			t.Fatalf("before its renewal, %d entries were logged, and the answer is %+v", len(r.appended), r.answers["edit"])
+		}
+		*lease = fixedLease{holds: isRenewed}
+		if r.turn(true); len(r.appended) > 0 != isRenewed || r.answers["edit"].Err == nil != isRenewed {
+			t.Errorf("renewed: %v, but %d entries were logged, and the answer is %+v", isRenewed, len(r.appended), r.answers["edit"])
+		}
 	}
 }
 

@@ -173,6 +173,19 @@ func (s *Service) hasVerdict(doc, id string) (logged, sure bool) {
 	return logged, sure
 }
 
+// KnowsID asks whether an edit with an ID is applied here. Its Answer is a Duplicate if so.
+type KnowsID struct{ Doc, ID string }
+
+func (q *KnowsID) try(s *Service, c *call) *problem.Error {
+	_, applied, sure := s.lookUp(q.Doc, q.ID)
+	if !sure {
+		return errLookingUp
+	}
+	return s.answer(c, Answer{Duplicate: applied})
+}
+
+func (*KnowsID) documents() []string { return nil }
+
 // lookUp says whether an edit with an ID has been logged, and whether applied. It may have to read the disk first.
 func (s *Service) lookUp(doc, id string) (logged, applied, sure bool) {
 	key := dedup.Key{Doc: doc, ID: id}

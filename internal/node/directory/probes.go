@@ -131,6 +131,7 @@ const coolsIn, warmsIn = time.Second, 5 * time.Second
 // pongs is what a node remembers of its answers to another.
 type pongs struct {
 	run            uint64
+	lastPing       PingID
 	pingedAt, upAt mesh.Instant
 	long           probe.Ping // the last that was answered with many statuses
 	longAt         mesh.Instant
@@ -167,7 +168,7 @@ func (p *Peer) repeats(pong probe.Pong, now mesh.Instant) bool {
 	if ping.Run != sent.run || now.Sub(sent.pingedAt) > coolsIn {
 		*sent = pongs{run: ping.Run, upAt: now}
 	}
-	sent.pingedAt = now
+	sent.lastPing, sent.pingedAt = PingID(ping.Run+uint64(ping.Sent)), now
 	if len(pong.Statuses) < mesh.Shards/4 {
 		return false
 	}
@@ -234,4 +235,25 @@ func (d *Directory) hearForeigner(p *Peer, clusterID uint64) {
 	if outvoted := agreeing == mesh.Everyone; outvoted || !known {
 		d.env.Foreign(p, outvoted)
 	}
+}
+
+// PingID names a ping to its sender. It is the sum of that process's run and clock, so it means nothing to another process.
+type PingID uint64
+
+// noPing is not zero, which a message leaves out.
+const noPing PingID = 1
+
+// LastPing names the last ping that came from a node, and says when it did, or zero.
+func (p *Peer) LastPing() (PingID, mesh.Instant) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.pongs.lastPing, noPing), p.pongs.pingedAt
+}
+
+// SentAt says when this process sent a ping, or zero if it did not.
+func (d *Directory) SentAt(ping PingID) mesh.Instant {
+	if sent := uint64(ping) - d.config.Run; sent <= uint64(d.env.Now()) {
+		return mesh.Instant(sent)
+	}
+	return 0
 }

@@ -2,43 +2,74 @@ package rpc
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/wire"
 )
 
-// queryWithin is how long a request is held up for a sender that does not say whether it waits.
-const queryWithin = 500 * time.Millisecond
-
-type lateKey struct{}
-
-type lateCall struct {
+// Lease is the time for which the sender of a request has promised not to tell anybody that the request has failed.
+// The sender grants the first part with the request. While it still waits, it renews that for the rest of its call.
+type Lease struct {
 	exchange *Exchange
-	from     string
-	id       uint64
+	call     incoming
+
+	mu           sync.Mutex
+	until        time.Time
+	asked, final bool // for the renewal; it has come, or will not
 }
 
-// IsAbandoned reports whether the sender of a handler's request is known to have given up on it. It asks only if the request came by ReceiveLate.
-func IsAbandoned(ctx context.Context) bool {
-	call, isLate := ctx.Value(lateKey{}).(lateCall)
-	if !isLate {
-		return false
+type incomingKey struct{}
+
+// incoming names a request that is being served.
+type incoming struct {
+	from string
+	id   uint64
+}
+
+// LeaseOf gives the lease of a handler's request, whose first part ends at some time.
+func (x *Exchange) LeaseOf(ctx context.Context, until time.Time) *Lease {
+	return &Lease{exchange: x, call: ctx.Value(incomingKey{}).(incoming), until: until}
+}
+
+// Holds reports whether the lease runs now and, if not, whether it may again. It does not block.
+func (l *Lease) Holds() (holds, mayBeRenewed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if holds = time.Now().Before(l.until); !holds && !l.asked {
+		l.asked = true
+		go l.renew()
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryWithin)
+	return holds, !l.final
+}
+
+// renew counts the time that is left from before it asked, so the lease ends here no later than at the sender.
+func (l *Lease) renew() {
+	ctx, cancel := context.WithTimeout(l.exchange.ctx, Within)
 	defer cancel()
-	for {
-		answer, err := call.exchange.call(ctx, kindQuery, call.from, nil, func(w *wire.Writer) { w.Fixed64(call.id) })
-		if err != ErrUnreachable { // A process that has just woken may take its own silence for the other's.
-			return err == nil && !answer.Bool()
+	var until time.Time
+	for err := error(ErrUnreachable); err == ErrUnreachable && ctx.Err() == nil; { // A process that has just woken may take its own silence for the other's.
+		var answer *wire.Reader
+		asked := time.Now()
+		if answer, err = l.exchange.call(ctx, kindQuery, l.call.from, Options{}, func(w *wire.Writer) { w.Fixed64(l.call.id) }); err == nil {
+			until = asked.Add(time.Duration(answer.Int()))
 		}
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.until, l.final = until, true
 }
 
 func (x *Exchange) answerQuery(from string, id, request uint64) {
+	var left time.Duration
 	x.mu.Lock()
-	_, waits := x.waiting[request]
+	if w := x.waiting[request]; w.to == from && w.LeasedUntil != nil {
+		if left = time.Until(w.due); w.due.After(*w.LeasedUntil) {
+			*w.LeasedUntil = w.due
+		}
+	}
 	x.mu.Unlock()
 	answer := begin(kindAnswer, id)
-	answer.Bool(waits)
+	answer.Int(int64(left))
 	x.send(from, answer)
 }

@@ -28,7 +28,7 @@ const (
 	kindRequest byte = iota
 	kindAnswer
 	kindRefusal
-	kindQuery // asks whether a request is still waited for. An earlier build ignores it.
+	kindQuery // asks to renew a Lease
 )
 
 // Handler reads a request and writes its answer.
@@ -47,9 +47,18 @@ type Exchange struct {
 }
 
 type waiter struct {
+	Options
 	to     string
+	due    time.Time
 	result chan result
-	late   func()
+}
+
+// Options are those of one call. Either may be nil.
+type Options struct {
+	// Late is started, once, if NoteLate names the node meanwhile.
+	Late func()
+	// LeasedUntil is the end of the request's Lease, which the call moves if it renews that.
+	LeasedUntil *time.Time
 }
 
 type result struct {
@@ -65,16 +74,19 @@ func New(ctx context.Context, send func(to string, message []byte), handle Handl
 
 // Call sends what write writes, and waits for the answer.
 func (x *Exchange) Call(ctx context.Context, to string, write func(*wire.Writer)) (*wire.Reader, error) {
-	return x.CallOrElse(ctx, to, nil, write)
+	return x.CallWith(ctx, to, Options{}, write)
 }
 
-// CallOrElse is Call, and also starts late, once, if NoteLate names the node meanwhile.
-func (x *Exchange) CallOrElse(ctx context.Context, to string, late func(), write func(*wire.Writer)) (*wire.Reader, error) {
-	return x.call(ctx, kindRequest, to, late, write)
+// CallWith is Call, with options.
+func (x *Exchange) CallWith(ctx context.Context, to string, options Options, write func(*wire.Writer)) (*wire.Reader, error) {
+	return x.call(ctx, kindRequest, to, options, write)
 }
 
-func (x *Exchange) call(ctx context.Context, kind byte, to string, late func(), write func(*wire.Writer)) (*wire.Reader, error) {
-	w := waiter{to: to, result: make(chan result, 1), late: late}
+func (x *Exchange) call(ctx context.Context, kind byte, to string, options Options, write func(*wire.Writer)) (*wire.Reader, error) {
+	w := waiter{Options: options, to: to, due: time.Now().Add(Within), result: make(chan result, 1)}
+	if due, ok := ctx.Deadline(); ok && due.Before(w.due) {
+		w.due = due
+	}
 	id, ok := x.await(w)
 	if !ok {
 		return nil, errBusy
@@ -101,9 +113,9 @@ func (x *Exchange) NoteLate(node string) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for id, w := range x.waiting {
-		if w.to == node && w.late != nil {
-			go w.late()
-			w.late = nil
+		if w.to == node && w.Late != nil {
+			go w.Late()
+			w.Late = nil
 			x.waiting[id] = w
 		}
 	}
@@ -122,12 +134,7 @@ func (x *Exchange) Abandon(node string) {
 }
 
 // Receive takes a message from another exchange, and keeps it.
-func (x *Exchange) Receive(from string, message []byte) { x.receive(from, message, false) }
-
-// ReceiveLate is Receive for a message that may have lain in a socket while this process was stalled: see IsAbandoned.
-func (x *Exchange) ReceiveLate(from string, message []byte) { x.receive(from, message, true) }
-
-func (x *Exchange) receive(from string, message []byte, late bool) {
+func (x *Exchange) Receive(from string, message []byte) {
 	r := wire.NewReader(message)
 	kind, id := r.Byte(), r.Fixed64()
 	switch {
@@ -139,21 +146,18 @@ func (x *Exchange) receive(from string, message []byte, late bool) {
 	case kind == kindQuery:
 		x.answerQuery(from, id, r.Fixed64())
 	case kind == kindRequest:
-		ctx := x.ctx
-		if late {
-			ctx = context.WithValue(ctx, lateKey{}, lateCall{x, from, id})
-		}
 		select {
 		case x.serving <- struct{}{}:
-			go x.serve(ctx, from, id, r)
+			go x.serve(from, id, r)
 		default:
 			x.refuse(from, id, errBusy)
 		}
 	}
 }
 
-func (x *Exchange) serve(ctx context.Context, from string, id uint64, request *wire.Reader) {
+func (x *Exchange) serve(from string, id uint64, request *wire.Reader) {
 	defer func() { <-x.serving }()
+	ctx := context.WithValue(x.ctx, incomingKey{}, incoming{from, id})
 	answer := begin(kindAnswer, id)
 	if err := problem.Surviving(func() error { return x.handle(ctx, request, &answer) }); err != nil {
 		x.refuse(from, id, err)

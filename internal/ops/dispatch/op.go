@@ -53,8 +53,11 @@ func AtHost[P, Q, A any](number byte, effect Effect, docOf func(Q) string, run f
 }
 
 // ByOneBuild is AtHost for a change whose host works out its patches: see [node.Method.ByOneBuild].
-func ByOneBuild[P, Q, A any](number byte, docOf func(Q) string, run func(P, context.Context, Q) (A, error)) Op[Q, A] {
-	return atHost[P](node.Declare(number, run).ByOneBuild(docOf), Changes, docOf)
+func ByOneBuild[P, Q, A any](number byte, editOf func(Q) (doc, id string), run func(P, context.Context, Q) (A, error)) Op[Q, A] {
+	return atHost[P](node.Declare(number, run).ByOneBuild(editOf), Changes, func(q Q) string {
+		doc, _ := editOf(q)
+		return doc
+	})
 }
 
 func atHost[P, Q, A any](method node.Method[Q, A], effect Effect, docOf func(Q) string) Op[Q, A] {

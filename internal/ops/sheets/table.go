@@ -16,4 +16,4 @@ var (
 )
 
 // What the nodes of a site ask of each other for this package.
-var methodEdit = node.Declare(93, (*Ops).editHere).ByOneBuild(func(q Edit) string { return q.Terms.Doc })
+var methodEdit = node.Declare(93, (*Ops).editHere).ByOneBuild(func(q Edit) (doc, id string) { return q.Terms.Doc, q.Terms.ID })

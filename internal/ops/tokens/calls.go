@@ -30,6 +30,9 @@ type callStep struct {
 	For    time.Duration
 }
 
+// HoldsTokens is for node.Holding. The report of a call is welcome however late it comes.
+func (s *callStep) HoldsTokens() bool { return s.Kind == pool.Owe }
+
 // OweCall holds the most that a call can cost, as durably as an edit, and returns the reservation that an edit may name.
 // Unless the call is renewed or reported in time, it is charged in full.
 func (o *Ops) OweCall(ctx context.Context, call ModelCall, tokens int64, lasting time.Duration) (reservation string, err error) {

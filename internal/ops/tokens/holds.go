@@ -29,6 +29,9 @@ type Reservation struct {
 	For    time.Duration // after which an abandoned hold lapses
 }
 
+// HoldsTokens is for node.Holding.
+func (*Reservation) HoldsTokens() bool { return true }
+
 // Hold is an open reservation.
 type Hold struct {
 	Doc     string
@@ -40,9 +43,6 @@ type Hold struct {
 	Expires time.Time
 	Model   string // if the hold is owed for a model call
 }
-
-// HoldsTokens is for node.Holding.
-func (*Hold) HoldsTokens() {}
 
 func (o *Ops) reserveHere(ctx context.Context, r Reservation) (Hold, error) {
 	key, err := HoldKey(r.Doc, HoldHandle(r.Owner, r.ID), r.Owner)

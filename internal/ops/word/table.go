@@ -16,7 +16,7 @@ var (
 	NextTurnOp  = dispatch.AtHost(162, dispatch.Reads, func(q Sending) string { return q.Doc }, (*Ops).nextFileHere).InOwnTime()
 	TurnFileOp  = dispatch.AtHost(163, dispatch.Reads, func(q TurnFile) string { return q.Doc }, (*Ops).turnFileHere)
 	TurnsOp     = dispatch.AtHost(164, dispatch.Reads, func(q docs.Choice) string { return q.Doc }, (*Ops).turnsHere)
-	CounterOp   = dispatch.ByOneBuild(165, func(q Counter) string { return q.Edit.Doc }, (*Ops).counterHere)
+	CounterOp   = dispatch.ByOneBuild(165, func(q Counter) (doc, id string) { return q.Edit.Doc, q.Edit.ID }, (*Ops).counterHere)
 	RecogniseOp = dispatch.Declare(dispatch.Reads, (*Ops).recognise)
 )
 
