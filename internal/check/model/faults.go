@@ -39,7 +39,7 @@ func (m *Model) mayLeaveZombie(s *state, site uint8) bool {
 // That is the cluster's own choice and not a fault, so no assumption keeps the other disks good at that moment:
 // replicas that have kept running must prove that they hold every committed entry.
 func (m *Model) mayFailOver(s *state, site uint8) bool {
-	if s.used.Failovers >= m.Failovers || !only(site).includes(s.badZombies) {
+	if s.used.Failovers >= m.Failovers || !only(site).includes(s.badZombies) || m.StandIns && site == goodSite {
 		return false
 	}
 	a, b := &s.slots[(site+1)%numSites], &s.slots[(site+2)%numSites]
@@ -77,6 +77,9 @@ func (m *Model) covers(p *incarnation, site uint8, third *incarnation) bool {
 func (m *Model) failOver(s *state, site uint8, zombie bool) {
 	m.replace(s, site, emptyDisk, zombie)
 	s.used.Failovers++
+	if m.StandIns {
+		s.slots[site].disk = s.used.Failovers
+	}
 	a, b := &s.slots[(site+1)%numSites], &s.slots[(site+2)%numSites]
 	if a.keptRunning() && b.keptRunning() || m.Weakened == FailoverForgetsVoters {
 		return

@@ -53,7 +53,7 @@ func (m *Model) catchUp(s *state, p, donor *incarnation) {
 		p.log = 0
 	}
 	p.log |= donor.log & (s.committed | s.mayBeLost)
-	p.view, p.viewSites, p.viewOpen, p.known = donor.view, donor.viewSites, true, 0
+	p.view, p.viewSites, p.viewDisks, p.viewOpen, p.known = donor.view, donor.viewSites, donor.viewDisks, true, 0
 	s.used.CatchUps++
 }
 

@@ -44,6 +44,7 @@ var longSearches = []search{
 	{"backups and a zombie", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1, Zombies: 1}, Symmetric: true}},
 	{"two zombies", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Zombies: 2}, Symmetric: true}},
 	{"marked copies beside a retired site", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 3, BadDisks: 2}, Start: OneRetired, OneGoodDisk: true, MarkedCopies: true, Clocked: true, SafetyOnly: true}},
+	{"a stand-in beside a bad disk", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1, Failovers: 1}, OneGoodDisk: true, MarkedCopies: true, StandIns: true, Clocked: true, SafetyOnly: true}},
 	{"seals that were left behind", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Resumptions: 2}, Symmetric: true}},
 	{"retired, and seals that were left behind", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Resumptions: 1}, Start: OneRetired}},
 	{"founding", Model{Bounds: Bounds{Writes: 1, ViewChanges: 2, Restarts: 2, BadDisks: 2, Backups: 1}, Start: BlankDisks, Symmetric: true}},
@@ -131,6 +132,13 @@ func TestRandomWalksWithMarkedCopies(t *testing.T) {
 	}
 }
 
+func TestRandomWalksWithStandIns(t *testing.T) {
+	const first = MarkedCopySeeds + StandInSeeds
+	if err := firstViolation(first, first+*walks/4, ""); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRandomWalksWithSeals(t *testing.T) {
 	for _, first := range []uint64{SealSeeds, OneGoodDiskSeeds + SealSeeds} {
 		if err := firstViolation(first, first+*walks/4, ""); err != nil {
@@ -144,7 +152,7 @@ var headStart = map[Weakening]uint64{
 	CachedAnswers: 283_000, RestartedVotersPair: OneGoodDiskSeeds, IgnoreKnownCommits: OneGoodDiskSeeds, RestoreFromOneCopy: FullRestoreSeeds,
 	SealFitsAnyDisk: SealSeeds, SealWithoutLock: SealSeeds, TrustCopiedSeal: SealSeeds, SealVouchesForPartner: OneGoodDiskSeeds + SealSeeds,
 	UnnoticedSnapshot: SealSeeds, TwoLeftSeals: SealSeeds,
-	IgnoreOldMarks: MarkedCopySeeds, PromiseEndsOldMark: MarkedCopySeeds,
+	IgnoreOldMarks: MarkedCopySeeds, PromiseEndsOldMark: MarkedCopySeeds, PromiseExcusesStandIn: MarkedCopySeeds + StandInSeeds,
 }
 
 // With -v this prints a counterexample for each rule, which is the best explanation of why the rule is there.

@@ -138,6 +138,9 @@ func Walk(seed uint64, weakened Weakening) error {
 	} else if seed >= FullRestoreSeeds {
 		m.FullRestores = 2
 	}
+	if seed&StandInSeeds != 0 {
+		m.StandIns, m.Restarts, m.Failovers = true, 8, 4
+	}
 	w.drawWeights()
 
 	s := m.initial()
@@ -158,6 +161,9 @@ func Walk(seed uint64, weakened Weakening) error {
 	}
 	return nil
 }
+
+// StandInSeeds is a bit that gives one of the MarkedCopySeeds failovers too.
+const StandInSeeds = SealSeeds >> 1
 
 // walk gives each walk its own mix of actions, which reaches further than one mix for all.
 type walk struct {

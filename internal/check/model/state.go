@@ -46,6 +46,7 @@ func (b ballot) tieBreak() uint8              { return uint8(b & 15) }
 type member struct {
 	incarnation uint8
 	since       ballot
+	disk        uint8
 }
 
 // voters are the sites that may form a view whatever the membership says: all three, or the two that retired the third.
@@ -55,9 +56,11 @@ type voters struct {
 }
 
 type hardState struct {
-	used       bool   // this disk has founded the shard or installed a view; otherwise it is blank, whatever it has copied
-	old        bool   // only with MarkedCopies: it was put back from a backup, and has installed no view since
-	rejoined   ballot // the first that an old disk has promised
+	used       bool            // this disk has founded the shard or installed a view; otherwise it is blank, whatever it has copied
+	old        bool            // only with MarkedCopies: it was put back from a backup, and has installed no view since
+	rejoined   ballot          // the first that an old disk has promised
+	disk       uint8           // only with StandIns: the name of a disk that a failover began
+	viewDisks  [numSites]uint8 // those on which the sites last were members
 	promised   ballot
 	view       ballot // that the log belongs to
 	viewSites  set
@@ -105,8 +108,9 @@ type viewChange struct {
 
 	promised, installed set    // the sites that have done so
 	baseView            ballot // the highest view among those that have promised
-	log                 set    // that the new view starts with
-	known               set    // to be committed in the base view, as its participants have heard
+	baseDisks           [numSites]uint8
+	log                 set // that the new view starts with
+	known               set // to be committed in the base view, as its participants have heard
 }
 
 type entryKind uint8
@@ -207,7 +211,9 @@ type Model struct {
 	OneGoodDisk bool
 	// MarkedCopies adds to OneGoodDisk that every old disk is known to be one, and that C is out of touch. Every committed entry must then last.
 	MarkedCopies bool
-	Weakened     Weakening
+	// StandIns adds to MarkedCopies that the blank disk of a failover may come to count as no bad one.
+	StandIns bool
+	Weakened Weakening
 
 	tieBreaks  uint8 // permutes the order of the coordinators' tie-breaks
 	skipsRound set   // the incarnations, by id, that leave a gap in the rounds
@@ -225,7 +231,7 @@ func (m *Model) initial() state {
 		p.installed, p.viewOpen, s.highestOpen = first, true, first
 		p.hardState = hardState{
 			used: true, promised: first, view: first, viewSites: allSites, voters: voters{allSites, first},
-			membership: [numSites]member{{1, first}, {2, first}, {3, first}},
+			membership: [numSites]member{{1, first, 0}, {2, first, 0}, {3, first, 0}},
 		}
 		if m.Weakened == VoteForFellowsAfterPromise {
 			p.partners = allSites

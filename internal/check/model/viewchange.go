@@ -13,8 +13,7 @@ const (
 // plan reads a group's hard states, and decides whether it may form a view (rules 3 to 5, and 10).
 // It also returns the highest ballot that any of them knows.
 func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why obstacle) {
-	var blank, full int
-	var anyRetirement set
+	var blank, full, anyRetirement set
 	var highestView ballot
 	for _, slot := range g {
 		if slot == noSlot {
@@ -27,13 +26,13 @@ func (m *Model) plan(s *state, g group) (change viewChange, highest ballot, why 
 			anyRetirement = p.voters.sites
 		}
 		if !p.used {
-			blank++
+			blank |= only(p.site)
 		} else if p.view != 0 {
-			full++
+			full |= only(p.site)
 		}
 	}
 	change.founding = highestView == 0
-	if blank == 2 && full == 1 && m.Weakened != TwoBadDisks && m.Weakened != RestoreFromOneCopy {
+	if (blank&^m.haveTakenOver(s, g, &change)).size() == 2 && full.size() == 1 && m.Weakened != TwoBadDisks && m.Weakened != RestoreFromOneCopy {
 		return change, highest, twoBlankDisks
 	}
 
@@ -74,12 +73,32 @@ func (m *Model) mayMissEntries(s *state, g group, c *viewChange, highestView bal
 		}
 		p := &s.slots[slot]
 		madeUp := p.rejoined != 0 && (highestView >= p.rejoined || m.Weakened == PromiseEndsOldMark)
-		if !p.used || p.old && !madeUp {
+		if !p.used && !m.haveTakenOver(s, g, c).has(p.site) || p.old && !madeUp {
 			bad |= only(p.site)
 		}
 	}
 	thirdVotedForAll := c.sites == allSites && c.voters.sites.size() == 2 && c.voters.sites&^bad != 0
 	return bad.size() >= 2 && !thirdVotedForAll
+}
+
+// haveTakenOver is the participants whose stand-ins are still registered, and are in a view that a running voter has installed (rule 10).
+func (m *Model) haveTakenOver(s *state, g group, c *viewChange) (sites set) {
+	for site, slot := range g {
+		if slot == noSlot || s.slots[slot].disk == 0 || c.membership[site].disk != s.slots[slot].disk {
+			continue
+		}
+		for _, other := range g {
+			if other == noSlot || other == slot {
+				continue
+			}
+			voter := &s.slots[other]
+			lists := voter.viewDisks[site] == s.slots[slot].disk || m.Weakened == PromiseExcusesStandIn
+			if lists && c.voters.sites.has(voter.site) && voter.installed != 0 && voter.installed == voter.view {
+				sites |= only(uint8(site))
+			}
+		}
+	}
+	return sites
 }
 
 // add names a participant, and merges its membership and voters by highest ballot (rule 3).
@@ -140,7 +159,7 @@ func (m *Model) coordinate(s *state, p *incarnation, g group) {
 	}
 	for site, id := range change.incarnations {
 		if id != 0 && change.membership[site].incarnation != id {
-			change.membership[site] = member{id, change.ballot}
+			change.membership[site] = member{id, change.ballot, s.slots[g[site]].disk}
 		}
 	}
 	if change.sites == allSites {
@@ -196,7 +215,7 @@ func (m *Model) mergeLog(s *state, c *viewChange, p *incarnation) {
 	if p.view == c.baseView || m.Weakened == MergeAllViews {
 		c.log, c.known = c.log|log, c.known|p.known
 	} else if p.view > c.baseView {
-		c.baseView, c.log, c.known = p.view, log, p.known
+		c.baseView, c.baseDisks, c.log, c.known = p.view, p.viewDisks, log, p.known
 	}
 }
 
@@ -218,7 +237,12 @@ func (m *Model) install(s *state, c *viewChange, slot uint8) violation {
 	}
 	p.view, p.installed, p.viewOpen, p.used = c.ballot, c.ballot, false, true
 	p.viewSites, p.log, p.voters, p.known = c.sites, c.log, c.voters, 0
-	p.old, p.rejoined, p.resumedAt = false, 0, 0
+	p.old, p.rejoined, p.resumedAt, p.viewDisks = false, 0, 0, c.baseDisks
+	for site, registered := range c.membership {
+		if c.sites.has(uint8(site)) {
+			p.viewDisks[site] = registered.disk
+		}
+	}
 	if c.sites == allSites {
 		p.pledge = 0
 	} else if c.soleVoters && m.Weakened != NoPledgeRenewal {

@@ -39,9 +39,10 @@ const (
 	FailoverForgetsMembership Weakening = "fail over on one partner's word, writing down the voters but not the membership"
 
 	// Two bad disks.
-	IgnoreKnownCommits Weakening = "start a view without an entry that a running participant knows to be committed"
-	IgnoreOldMarks     Weakening = "carry on from a site that was out of touch, beside two disks that are known to be bad"
-	PromiseEndsOldMark Weakening = "trust an old disk once it has promised a view change"
+	IgnoreKnownCommits    Weakening = "start a view without an entry that a running participant knows to be committed"
+	IgnoreOldMarks        Weakening = "carry on from a site that was out of touch, beside two disks that are known to be bad"
+	PromiseEndsOldMark    Weakening = "trust an old disk once it has promised a view change"
+	PromiseExcusesStandIn Weakening = "count a stand-in as no bad disk once it is registered"
 
 	// Full restores.
 	RestoreFromOneCopy Weakening = "carry on from one site's backup beside two empty disks"
@@ -80,7 +81,7 @@ var Weakenings = []Weakening{
 	TrustDisk, RestartedMayPair, NoMembership, NoFencing, MemberByPromise,
 	IgnorePledge, RetireInOneStep, EndRetirementLate, AnyRetirement, NoPledgeRenewal, RestartedVotersPair,
 	FailoverBesideRestart, FailoverOnceDropped, FailoverForgetsVoters, FailoverForgetsMembership,
-	IgnoreKnownCommits, IgnoreOldMarks, PromiseEndsOldMark, RestoreFromOneCopy,
+	IgnoreKnownCommits, IgnoreOldMarks, PromiseEndsOldMark, PromiseExcusesStandIn, RestoreFromOneCopy,
 	SealFitsAnyDisk, SealWithoutLock, TrustCopiedSeal, SealVouchesForPartner, UnnoticedSnapshot, TwoLeftSeals,
 	ProbeAnyone, ProbeSkipsOwnTail, ProbeSkipsPeerTail,
 	SplitTodayOnly, OldTransfer, OldRefund, RefundBoth,
