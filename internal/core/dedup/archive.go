@@ -233,6 +233,9 @@ func (t Tables) addBlock(batch *kv.Batch, b block) {
 	var dates []pool.Date
 	places := map[rowKey]int{} // where in the batch each row of IDs is
 	for _, r := range b.records {
+		if r.Op.Overrun() > 0 {
+			batch.Set(t.overrunsOn(r.Op.Day.Date(), b.site).Key(b.last), []byte{1})
+		}
 		if r.IsCharged() && !slices.Contains(dates, r.Op.Day.Date()) {
 			dates = append(dates, r.Op.Day.Date())
 			batch.Set(t.Days.Key(uint64(r.Op.Day.Date()), uint64(b.site), b.last), []byte{1})

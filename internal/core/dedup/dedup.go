@@ -46,6 +46,9 @@ func (r *Record) IsCharged() bool {
 	return (r.pays || r.Op.PaysDebt()) && r.Op.IsCharge() && r.Op.Tokens > 0
 }
 
+// lastsAsLedger reports whether the record is kept for as long as its day's ledger.
+func (r *Record) lastsAsLedger() bool { return r.IsCharged() || r.Op.Overrun() > 0 }
+
 // holdsID is false for a record that is only a row of the ledger, such as that of a debt that was paid in an entry of its own.
 func (r *Record) holdsID() bool { return r.ID != "" && !r.forgotten }
 
@@ -70,7 +73,7 @@ func (rs *Recent) Add(r *Record) {
 	}
 }
 
-// AddPayment takes in an applied entry that pays a debt and holds no edit.
+// AddPayment takes in an applied entry that holds no edit, and pays a debt or records an overrun.
 func (rs *Recent) AddPayment(site mesh.Site, seq uint64, op pool.Op) {
 	rs.applied[site] = append(rs.applied[site], &Record{Site: site, Seq: seq, Op: op, applied: true})
 }

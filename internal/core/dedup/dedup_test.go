@@ -142,7 +142,7 @@ func TestASiteWithoutTheArchiveAsksOnlyForTheRowsThatItNeeds(t *testing.T) {
 	}
 	blank := full.afterSnapshot()
 	got := fmt.Sprint(blank.lookup("w:7", 7), " ", blank.lookup("w:100", 7), " ", blank.lookup("uuid-3", 8))
-	if want := "retry new reused"; got != want || blank.asked != 2 || blank.Ledger(0, 0) != nil {
+	if want := "retry new reused"; got != want || blank.asked != 2 || blank.Ledger(0, pool.Totals{}) != nil {
 		t.Errorf("got %s from %d rows, want %s from 2, and no ledger", got, blank.asked, want)
 	}
 
@@ -151,7 +151,7 @@ func TestASiteWithoutTheArchiveAsksOnlyForTheRowsThatItNeeds(t *testing.T) {
 		blank.jobs.Run(t)
 	}
 	charges := 0
-	blank.Ledger(0, 0).Each(func(Charge) error {
+	blank.Ledger(0, pool.Totals{}).Each(func(Charge) error {
 		charges++
 		return nil
 	})

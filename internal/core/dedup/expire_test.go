@@ -218,7 +218,7 @@ func (f *firm) checkAll(s *site) (contents, ledgers float64) {
 		}
 	}
 	for d := range f.ledgers {
-		expired := f.checkLedger(s.Ledger(d, 0), d)
+		expired := f.checkLedger(s.Ledger(d, pool.Totals{}), d)
 		if expired != s.Expired(d) {
 			f.Fatalf("the disk says that a ledger's expiry is %v, and the archive does not", expired)
 		}
@@ -238,7 +238,7 @@ func TestNothingExpiresEarlyInAYearOfRestartsRefillsAndWrongClocks(t *testing.T)
 			var oldDisks [mesh.Sites]*kvtest.Disk
 			for f.age < 365*day {
 				d := pool.DayAt(f.now().Add(-time.Duration(f.random.Int64N(int64(ledgerKept+3*day)))), poolDay) - 1
-				begunEarlier := f.anySite().Ledger(d, 0)
+				begunEarlier := f.anySite().Ledger(d, pool.Totals{})
 				f.work(1+f.random.IntN(4), time.Duration(2+f.random.IntN(24))*time.Hour)
 				f.checkLedger(begunEarlier, d)
 				for _, e := range f.edits[max(len(f.edits)-15, 0):] {

@@ -27,6 +27,9 @@ type Ledger struct {
 	recent   []recentCharge
 	dates    []pool.Date // of the recent charges of any day
 	spent    int64       // zero unless an override has given up records
+
+	overrun        int64
+	recentOverruns []Charge
 }
 
 // recentCharge is a charge, and its entry.
@@ -43,20 +46,21 @@ var ErrExpired = errors.New("the ledger has expired")
 func (a *Archive) Expired(day pool.Day) bool { return day.Date() < a.expiry.ledgerFrom }
 
 // Ledger returns a day's charges, or nil if the archive is still being backfilled.
-// Spent is the shard's total of that day. If records were given up, a last row with no ID has their tokens.
-func (a *Archive) Ledger(day pool.Day, spent int64) *Ledger {
+// The totals are the shard's for that day. If records were given up, a last row with no ID has their tokens.
+func (a *Archive) Ledger(day pool.Day, totals pool.Totals) *Ledger {
 	if !a.Backfilled() {
 		return nil
 	}
-	l := &Ledger{tables: a.config.Tables, date: day.Date(), evicted: a.recent.evicted, archived: a.archived}
+	l := &Ledger{tables: a.config.Tables, date: day.Date(), evicted: a.recent.evicted, archived: a.archived, overrun: totals.Overrun}
 	if a.hole != 0 {
-		l.spent = spent
+		l.spent = totals.Spent
 	}
 	for _, records := range a.recent.applied {
 		for _, r := range records {
 			if r.IsCharged() && !slices.Contains(l.dates, r.Op.Day.Date()) {
 				l.dates = append(l.dates, r.Op.Day.Date())
 			}
+			l.recentOverruns = l.appendOverrun(l.recentOverruns, r)
 			if l.has(r) {
 				l.recent = append(l.recent, recentCharge{r.row(), r.Site, r.Seq})
 			}
@@ -146,12 +150,7 @@ func (l *Ledger) checkKept(disk kv.Reader) error {
 
 // eachArchived must be given the end of a block, or 0.
 func (l *Ledger) eachArchived(disk kv.Reader, site mesh.Site, after uint64, visit func(Charge) error) error {
-	var blocks []uint64
-	day := kv.Table(l.tables.Days.Key(uint64(l.date), uint64(site)))
-	err := disk.Keys(day.Key(after+1), day.End(), func(key []byte) bool {
-		blocks = append(blocks, kv.LastNumber(key))
-		return true
-	})
+	blocks, err := indexedBlocks(disk, l.tables.Days.Key(uint64(l.date), uint64(site)), after)
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		var records []*Record
 		records, err = l.tables.readBlock(disk, site, blocks[i])
@@ -164,10 +163,20 @@ func (l *Ledger) eachArchived(disk kv.Reader, site mesh.Site, after uint64, visi
 	return err
 }
 
+func indexedBlocks(disk kv.Reader, index kv.Table, after uint64) (blocks []uint64, _ error) {
+	err := disk.Keys(index.Key(after+1), index.End(), func(key []byte) bool {
+		blocks = append(blocks, kv.LastNumber(key))
+		return true
+	})
+	return blocks, err
+}
+
+var errMissingBlock = kv.Damaged("ledger", errors.New("a block of records is missing"))
+
 func (t Tables) readBlock(disk kv.Reader, site mesh.Site, last uint64) ([]*Record, error) {
 	block, err := disk.Get(t.Blocks.Key(uint64(site), last))
 	if block == nil {
-		return nil, errors.Join(err, kv.Damaged("ledger", errors.New("a block of records is missing")))
+		return nil, cmp.Or(err, errMissingBlock)
 	}
 	b, err := decodeBlock(site, last, block)
 	if err != nil {

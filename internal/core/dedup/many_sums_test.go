@@ -6,6 +6,7 @@ import (
 
 	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 )
 
 // The report has four seconds, however many documents and agents a day has. It takes millions to pass that, so this counts what it must read.
@@ -20,7 +21,7 @@ func TestBugADaysSpendIsAddedUpFromEverySpendersSum(t *testing.T) {
 		s.recent.Apply(r)
 	}
 	s.settle()
-	if n := checkSums(t, s.Ledger(0, 0)); n > documents+agents {
+	if n := checkSums(t, s.Ledger(0, pool.Totals{})); n > documents+agents {
 		t.Errorf("the day's total is read from %d sums", n)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quillmesh.dev/quillmesh/internal/core/job/jobtest"
+	"quillmesh.dev/quillmesh/internal/core/pool"
 	"quillmesh.dev/quillmesh/internal/kv"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
@@ -49,7 +50,7 @@ func TestTheSumsAreThoseOfTheRowsAndDoNotGrowWithThem(t *testing.T) {
 				key := Key{fmt.Sprint("d", random.IntN(2)), fmt.Sprintf([]string{"ann:%d", "bot/%d:1", "uuid-%d"}[random.IntN(3)], i)}
 				var midRace *Ledger
 				for _, site := range random.Perm(mesh.Sites)[:1+random.IntN(mesh.Sites)] {
-					midRace = s.Ledger(0, 0)
+					midRace = s.Ledger(0, pool.Totals{})
 					s.applied[site]++
 					r := &Record{Key: key, Site: mesh.Site(site), Seq: s.applied[site], Op: chargeOf(random.Int64N(9))}
 					s.recent.Add(r)
@@ -69,7 +70,7 @@ func TestTheSumsAreThoseOfTheRowsAndDoNotGrowWithThem(t *testing.T) {
 			}
 			wantFew := func(where string, s *site) {
 				s.settle()
-				if n := checkSums(t, s.Ledger(0, 0)); n < 6 || n > 6+mesh.Sites*blocksPerSum {
+				if n := checkSums(t, s.Ledger(0, pool.Totals{})); n < 6 || n > 6+mesh.Sites*blocksPerSum {
 					t.Errorf("%s, 6 spenders took %d sums", where, n)
 				}
 			}
@@ -82,7 +83,7 @@ func TestTheSumsAreThoseOfTheRowsAndDoNotGrowWithThem(t *testing.T) {
 			older.Delete(tables.summedKey())
 			tables.Disk.Commit(older)
 			s.Archive, _ = OpenArchive(s.config, &s.recent)
-			if n := checkSums(t, s.Ledger(0, 0)); n < 200 {
+			if n := checkSums(t, s.Ledger(0, pool.Totals{})); n < 200 {
 				t.Errorf("a store without sums took %d", n)
 			}
 			wantFew("after an upgrade", s)

@@ -88,7 +88,7 @@ func (th *thinning) write(blocks []*storedBlock) {
 
 // mayJoin is false of a block with charges, since the index of days has its key.
 func (th *thinning) mayJoin(b block) bool {
-	return b.size() < th.blockSize && !slices.ContainsFunc(b.records, (*Record).IsCharged)
+	return b.size() < th.blockSize && !slices.ContainsFunc(b.records, (*Record).lastsAsLedger)
 }
 
 // read gives the first blocks that end in [from, through], until it has enough records.
@@ -106,16 +106,16 @@ func (th *thinning) read(from, through uint64, enough int) (blocks []*storedBloc
 
 func (th *thinning) thin(b *storedBlock) error {
 	for _, r := range b.records {
-		if date := r.Op.Day.Date(); r.IsCharged() && date < th.keptFrom {
+		if date := r.Op.Day.Date(); r.lastsAsLedger() && date < th.keptFrom {
 			r.Op, b.changed, th.ledgerFrom = pool.Op{}, true, max(th.ledgerFrom, date+1)
-		} else if r.IsCharged() {
+		} else if r.lastsAsLedger() {
 			th.hasCharge, th.lastCharged = true, max(th.lastCharged, date)
 		}
 		if err := th.forgetIfUnusable(b, r); err != nil {
 			return err
 		}
 	}
-	b.records = slices.DeleteFunc(b.records, func(r *Record) bool { return !r.holdsID() && !r.IsCharged() })
+	b.records = slices.DeleteFunc(b.records, func(r *Record) bool { return !r.holdsID() && !r.lastsAsLedger() })
 	return nil
 }
 

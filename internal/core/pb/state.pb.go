@@ -545,7 +545,9 @@ type Checkpoint struct {
 	// Counts the erasures that have been taken off documents. In format 8 none were.
 	Erased uint64 `protobuf:"varint,13,opt,name=erased,proto3" json:"erased,omitempty"`
 	// Of the cluster.
-	Settings      []*Setting `protobuf:"bytes,20,rep,name=settings,proto3" json:"settings,omitempty"`
+	Settings []*Setting `protobuf:"bytes,20,rep,name=settings,proto3" json:"settings,omitempty"`
+	// The account's counters for dates that were opened early.
+	EarlyDays     []byte `protobuf:"bytes,21,opt,name=early_days,json=earlyDays,proto3" json:"early_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *Checkpoint) GetErased() uint64 {
 func (x *Checkpoint) GetSettings() []*Setting {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetEarlyDays() []byte {
+	if x != nil {
+		return x.EarlyDays
 	}
 	return nil
 }
@@ -2511,7 +2520,7 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x12R\x05first\x12\x16\n" +
 	"\x06second\x18\x04 \x01(\x12R\x06second\"%\n" +
 	"\tTombstone\x12\x18\n" +
-	"\atouched\x18\x01 \x03(\x04R\atouched\"\xab\x03\n" +
+	"\atouched\x18\x01 \x03(\x04R\atouched\"\xca\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x04R\aapplied\x12\x14\n" +
@@ -2525,7 +2534,9 @@ const file_internal_core_pb_state_proto_rawDesc = "" +
 	"\rdedup_records\x18\t \x01(\fR\fdedupRecords\x12,\n" +
 	"\adecider\x18\f \x01(\v2\x12.quillmesh.DeciderR\adecider\x12\x16\n" +
 	"\x06erased\x18\r \x01(\x04R\x06erased\x12.\n" +
-	"\bsettings\x18\x14 \x03(\v2\x12.quillmesh.SettingR\bsettings\x1a \n" +
+	"\bsettings\x18\x14 \x03(\v2\x12.quillmesh.SettingR\bsettings\x12\x1d\n" +
+	"\n" +
+	"early_days\x18\x15 \x01(\fR\tearlyDays\x1a \n" +
 	"\x04Seen\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\x04R\aentries\"\xb4\x01\n" +
 	"\aDecider\x12\x12\n" +

@@ -21,6 +21,7 @@ type book struct {
 	calendar   calendar
 	moved      [spans]moved
 	ended      endedDays
+	early      endedDays // see early_days.go
 	holds      holds
 	lapsed     lapsedHolds
 	debts      debts
@@ -57,7 +58,7 @@ func newBook(shard mesh.Shard, limit int64) *book {
 func (b *book) clone() *book {
 	c := *b
 	c.calendar = b.calendar.clone()
-	c.ended = slices.Clone(b.ended)
+	c.ended, c.early = slices.Clone(b.ended), slices.Clone(b.early)
 	c.holds, c.debts, c.budgets = b.holds.clone(), b.debts.clone(), b.budgets.clone()
 	c.lapsed, c.draws = b.lapsed.clone(), b.draws.clone()
 	c.history.days = slices.Clone(b.history.days)
@@ -173,7 +174,7 @@ func (b *book) open(day Day) {
 			b.holds = newHolds() // The IDs of closed holds are remembered by a clock that has now gone back.
 		}
 		if b.moved[today].used {
-			*b.ended.counters(b.day) = b.moved[today]
+			*b.endedCounters(b.day) = b.moved[today]
 		}
 		b.day = day
 		b.moved[today] = moved{}
@@ -202,7 +203,7 @@ func (b *book) closeHold(op Op) {
 func (b *book) counters(op Op) *moved {
 	m := &b.moved[op.span]
 	if op.span == today && op.Day < b.day {
-		m = b.ended.counters(op.Day)
+		m = b.endedCounters(op.Day)
 	}
 	m.used = true
 	return m

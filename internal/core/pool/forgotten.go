@@ -16,7 +16,8 @@ func (b *book) remembersTakes(date Date) bool {
 		return false
 	}
 	first := b.calendar.runs[i].firstTake
-	return first == 0 || first >= b.ended.forgottenBefore()
+	_, isEarly := b.early.find(first)
+	return first == 0 || isEarly || first >= b.ended.forgottenBefore()
 }
 
 // noteTake needs the day's date to have been opened.

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -71,8 +72,8 @@ type hostile struct {
 
 // A backup is a shard whose sites have applied all its entries.
 type backup struct {
-	book []byte
-	logs logs
+	book, earlyDays []byte
+	logs            logs
 }
 
 func newHostile(t *testing.T, seed uint64, weaken weakening) *hostile {
@@ -203,13 +204,13 @@ func (h *hostile) saveOrRestore(shard mesh.Shard) {
 	s, saved := &h.shards[shard], h.backups[shard]
 	h.beginView(shard, mesh.Everyone)
 	if saved == nil {
-		h.backups[shard] = &backup{bytesOf(s.accounts[0]), s.logs}
+		h.backups[shard] = &backup{bytesOf(s.accounts[0]), s.accounts[0].EarlyDays(), s.logs}
 		return
 	}
 	h.backups[shard], h.views = nil, h.views+1
 	for site := range mesh.Everyone.All() {
 		a := NewAccount(shard, site, modelLimit)
-		if err := a.Decode(wire.NewReader(saved.book)); err != nil {
+		if err := errors.Join(a.Decode(wire.NewReader(saved.book)), a.RecallEarlyDays(saved.earlyDays)); err != nil {
 			h.t.Fatal(err)
 		}
 		a.Begin(h.views, mesh.Everyone)

@@ -79,6 +79,9 @@ func (op Op) IsCharge() bool { return op.kind == opCharge || op.kind == opPay }
 // PaysDebt reports whether the op is the charge for a model call. That stands whatever becomes of the edit in its entry.
 func (op Op) PaysDebt() bool { return op.kind == opPay }
 
+// Overrun is what the op says that a model call cost beyond all that the pool could cover.
+func (op Op) Overrun() int64 { return op.overrun }
+
 // Debt returns the ID of the debt that the op pays, and the model that was called.
 func (op Op) Debt() (id, model string) { return op.hold, op.model.name() }
 

@@ -167,6 +167,7 @@ func (h *hostile) moveTokensForDays(shard mesh.Shard, from Date) {
 func TestADateWhoseTakesAreForgottenIsRefusedAfterARestore(t *testing.T) {
 	h := spendEarlyAfterABackup(t, 30)
 	h.moveTokensForDays(2, 2)
+	forgetEarlyDays(h.shards[2].accounts[:]...)
 	h.saveOrRestore(1)
 	h.settle()
 	for rewinds := range int64(2) {
@@ -234,6 +235,7 @@ func TestABookWithoutFirstTakesVouchesOnlyForWhatItStillHas(t *testing.T) {
 func TestAnOldBookDoesNotVouchForAnOpenDateThatItCannotExplain(t *testing.T) {
 	h := spendEarlyAfterABackup(t, 30)
 	h.moveTokensForDays(2, 2)
+	forgetEarlyDays(h.shards[2].accounts[:]...)
 	h.openDay(dayOf(1, 30))
 	h.mustPay(2, charge(0))
 	h.settle()
@@ -264,6 +266,29 @@ func TestRestoresAmidWrongClocksOverspendNoDate(t *testing.T) {
 func TestRestoresAfterMoreDaysThanABookRemembersOverspendNoDate(t *testing.T) {
 	t.Parallel()
 	restoreAmidWrongClocks(t, *seeds, 3*keptEndedDays, 2*keptEndedDays)
+}
+
+// forgetEarlyDays does as a site that runs release 0.3, or takes a snapshot from one.
+func forgetEarlyDays(accounts ...*Account) {
+	for _, a := range accounts {
+		a.applied.early, a.ahead.early = nil, nil
+	}
+}
+
+func TestSitesThatDifferInTheirEarlyDaysOverspendNoDate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*seeds) {
+		h := newHostile(t, 2*seed, nil)
+		for range 3 * keptEndedDays {
+			h.passADay(2 * keptEndedDays)
+			forgetEarlyDays(h.anyAccount())
+		}
+		h.settle()
+		h.spendQuotas()
+		if err := h.check(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
 }
 
 func restoreAmidWrongClocks(t *testing.T, seeds, days, dates int) {

@@ -31,16 +31,23 @@ func (e endedDays) find(day Day) (int, bool) {
 	return len(e), false
 }
 
-// counters returns a day's counters, to be added to. If the day is too old to keep, what is added is lost.
-func (e *endedDays) counters(day Day) *moved {
-	i, found := e.find(day)
-	if found {
-		return &(*e)[i].moved
+// endedCounters returns a day's counters, to be added to. If the day is too old to keep, what is added is lost.
+func (b *book) endedCounters(day Day) *moved {
+	if i, found := b.early.find(day); found {
+		return &b.early[i].moved
 	}
-	*e = slices.Insert(*e, i, endedDay{day: day})
-	counters := &(*e)[i].moved
-	if len(*e) > keptEndedDays {
-		*e = (*e)[1:]
+	if day < b.ended.forgottenBefore() {
+		b.early = b.early.withoutDate(day.Date())
+		return new(moved)
+	}
+	i, found := b.ended.find(day)
+	if !found {
+		b.ended = slices.Insert(b.ended, i, endedDay{day: day})
+	}
+	counters := &b.ended[i].moved
+	if len(b.ended) > keptEndedDays {
+		b.keepIfEarly(b.ended[0])
+		b.ended = b.ended[1:]
 	}
 	return counters
 }
@@ -70,7 +77,9 @@ func (e endedDays) forgottenBefore() Day {
 
 // takenOn is how much of a counter was taken on any day. It is false if the book may have forgotten that.
 func (b *book) takenOn(day Day, counter Address) (int64, bool) {
-	if day < b.day {
+	if i, found := b.early.find(day); found {
+		return b.early[i].taken[counter.index()], true
+	} else if day < b.day {
 		return b.ended.taken(day, counter)
 	}
 	return b.taken(counter, today, day), true
@@ -82,9 +91,11 @@ func (b *book) openingsBefore(day Day) iter.Seq2[Day, *moved] {
 		visit := func(earlier Day, m *moved) bool {
 			return earlier >= day || earlier.Date() != day.Date() || yield(earlier, m)
 		}
-		for i := range b.ended {
-			if !visit(b.ended[i].day, &b.ended[i].moved) {
-				return
+		for _, days := range [...]endedDays{b.early, b.ended} {
+			for i := range days {
+				if !visit(days[i].day, &days[i].moved) {
+					return
+				}
 			}
 		}
 		visit(b.day, &b.moved[today])

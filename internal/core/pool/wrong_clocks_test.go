@@ -81,30 +81,26 @@ func TestBugTwoWrongClocksOpenASecondDaysPool(t *testing.T) {
 	}
 }
 
-func TestBugADateThatTheClocksReturnToLosesTokens(t *testing.T) {
+func TestADateThatWasOpenedEarlyHasTheRestOfItsTokensWhenItComes(t *testing.T) {
+	returnToADate(t, 2)
+}
+
+func TestBugADateThatTheClocksGoFarBackToLosesTokens(t *testing.T) {
 	known.Bug(t, "clocks-3", "charged")
+	returnToADate(t, 31)
+}
+
+// returnToADate spends on date 30, then on many from another on, and after a restore on date 30 again.
+func returnToADate(t *testing.T, others Date) {
 	h := spendEarlyAfterABackup(t, 30)
-	h.moveTokensForDays(2, 2)
+	h.moveTokensForDays(2, others)
 	h.saveOrRestore(1)
 	h.settle()
-	h.openDay(dayOf(1, 30))
+	h.saveOrRestore(2)
+	h.saveOrRestore(2)
+	h.settle()
+	h.openDay(dayOf(2, 30))
 	h.settle()
 	h.spendQuotas()
 	h.wantCharged(30, modelPool)
-}
-
-// The provider refused the call, so it cost nothing. Only the restore has brought its debt back.
-func TestBugACallWhoseReportWasLostBecomesAnOverrun(t *testing.T) {
-	known.Bug(t, "overrun-1", "in no ledger")
-	h := newRestoring(t)
-	h.mustPay(1, Request{Kind: Owe, Hold: "call", Tokens: 10, TTL: 30 * time.Second})
-	h.saveOrRestore(1)
-	h.mustPay(1, Request{Kind: ReportUsage, Hold: "call", TTL: time.Second})
-	h.mustPay(2, charge(modelPool-4))
-	h.saveOrRestore(1)
-	h.settle()
-	h.settle()
-	if overrun := h.account(1, 0).Totals(1).Overrun; overrun != 0 {
-		t.Errorf("%d tokens are in no ledger", overrun)
-	}
 }

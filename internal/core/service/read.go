@@ -120,7 +120,7 @@ func (l *Ledger) try(s *Service, c *call) *problem.Error {
 	if s.state.Archive.Expired(l.Day) {
 		return s.refuse(c, errLedgerExpired)
 	}
-	charges := s.state.Archive.Ledger(l.Day, s.state.Account.Totals(l.Day).Spent)
+	charges := s.state.Archive.Ledger(l.Day, s.state.Account.Totals(l.Day))
 	if charges == nil {
 		return errBackfilling
 	}

@@ -144,7 +144,7 @@ func (m *Machine) Apply(site mesh.Site, e *entry.Entry) error {
 	}
 	switch e.Kind {
 	case entry.Note:
-		if e.Op.PaysDebt() {
+		if e.Op.PaysDebt() || e.Op.Overrun() > 0 {
 			m.Records.AddPayment(site, m.applied[site], e.Op)
 		}
 	case entry.Create:
@@ -301,6 +301,7 @@ func (m *Machine) Freeze(floor mesh.Vector) (encode func() []byte) {
 	checkpoint := &pb.Checkpoint{
 		Applied: pb.Numbers(m.applied), Floor: pb.Numbers(floor), View: m.view, Members: uint32(m.members), Timeline: uint32(m.timeline),
 		Documents: m.documents, Erased: m.erased, DedupRecords: records, Decider: m.Decider.Proto(), Settings: m.Settings.Proto(),
+		EarlyDays: m.Account.EarlyDays(),
 	}
 	for _, seen := range m.seen {
 		checkpoint.Seen = append(checkpoint.Seen, &pb.Checkpoint_Seen{Entries: pb.Numbers(seen)})
@@ -329,5 +330,5 @@ func (m *Machine) decode(data []byte) error {
 	}
 	account, records := wire.NewReader(checkpoint.Account), wire.NewReader(checkpoint.DedupRecords)
 	m.Records.Read(records)
-	return errors.Join(m.Account.Decode(account), account.End(), records.End())
+	return errors.Join(m.Account.Decode(account), account.End(), m.Account.RecallEarlyDays(checkpoint.EarlyDays), records.End())
 }

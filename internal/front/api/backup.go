@@ -165,7 +165,7 @@ func (b *backupWriter) addLedger(day time.Time, evenIfEmpty bool) error {
 	if err != nil {
 		return err
 	}
-	return b.call.writeLedger(day, file)
+	return b.call.writeLedger(tokens.LedgerQuery{At: day}, file)
 }
 
 func (b *backupWriter) add(name, text string) error {

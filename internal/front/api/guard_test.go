@@ -135,6 +135,7 @@ var endpoints = []endpoint{
 	{"GET /v1/pool/spend", "", "", "ream"},
 	{"GET /v1/pool", "", "", "ream"},
 	{"GET /v1/pool/charges", "", "", "ream"},
+	{"GET /v1/pool/overruns", "", "", "ream"},
 	{"GET /v1/pool/holds", "", "", "ream"},
 	{"GET /v1/pool/usage", "", "", "ream"},
 	{"GET /v1/pool/limit", "", "", "ream"},

@@ -69,7 +69,11 @@ type chargeAnswer struct {
 
 var ledgerParameters = append(slices.Clone(dayParameters), freshParameter)
 
-func (s *server) charges(c *call) error {
+func (s *server) charges(c *call) error { return c.streamLedger(false) }
+
+func (s *server) overruns(c *call) error { return c.streamLedger(true) }
+
+func (c *call) streamLedger(overruns bool) error {
 	day, err := c.day()
 	if err != nil {
 		return err
@@ -79,16 +83,16 @@ func (s *server) charges(c *call) error {
 	}
 	c.beginFile(string(ledgerMedia))
 	out := &patientWriter{w: c.w}
-	if err = c.writeLedger(day, out); err != nil && !out.extended.IsZero() {
+	if err = c.writeLedger(tokens.LedgerQuery{At: day, Overruns: overruns}, out); err != nil && !out.extended.IsZero() {
 		breakOff("the ledger", err)
 	}
 	return err
 }
 
 // writeLedger writes a chargeAnswer a line.
-func (c *call) writeLedger(day time.Time, to io.Writer) error {
+func (c *call) writeLedger(q tokens.LedgerQuery, to io.Writer) error {
 	w := bufio.NewWriterSize(to, textPiece)
-	_, err := tokens.ChargesOp.Do(&c.req, tokens.LedgerQuery{At: day, Visit: func(charge tokens.Charge) error {
+	q.Visit = func(charge tokens.Charge) error {
 		b := appendQuoted(append(w.AvailableBuffer(), `{"doc":`...), charge.Doc)
 		b = appendQuoted(append(b, `,"id":`...), charge.ID)
 		b = strconv.AppendInt(append(b, `,"tokens":`...), charge.Tokens, 10)
@@ -98,8 +102,8 @@ func (c *call) writeLedger(day time.Time, to io.Writer) error {
 		}
 		_, err := w.Write(append(b, "}\n"...))
 		return err
-	}})
-	if err != nil {
+	}
+	if _, err := tokens.ChargesOp.Do(&c.req, q); err != nil {
 		return err
 	}
 	return w.Flush()

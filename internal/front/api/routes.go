@@ -111,6 +111,7 @@ func (s *server) routes() []route {
 
 		{"GET /v1/pool", toRead, unaudited, byAnswer, s.pool, "pool", "Show one day of the pool", dayParameters, nil, poolAnswer{}},
 		{"GET /v1/pool/charges", toReadAll, "export_ledger", bySite, s.charges, "charges", "Stream one day's ledger", ledgerParameters, nil, ledgerMedia},
+		{"GET /v1/pool/overruns", toReadAll, "export_ledger", bySite, s.overruns, "overruns", "Stream what one day's model calls cost beyond its ledger", ledgerParameters, nil, ledgerMedia},
 		{"GET /v1/pool/holds", toRead, unaudited, byAnswer, s.holds, "holds", "List open holds, in pages", holdsParameters, nil, holdsAnswer{}},
 		{"GET /v1/pool/usage", toReadAll, unaudited, byAnswer, s.usage, "usage", "Show one day's spending by site and by agent", dayParameters, nil, usageAnswer{}},
 		{"GET /v1/pool/limit", toRead, unaudited, bySite, s.limit, "limit", "Show the pool's limit, as it was last set", []parameter{freshParameter}, nil, limitAnswer{}},

@@ -354,6 +354,10 @@ func testOverrun(f firm) {
 	if charged := f.charged(0, "overrun"); charged+pool.Overrun != bill || pool.Spent+pool.Held != poolLimit || pool.Unrecovered != pool.Overrun {
 		f.Errorf("billed %d and charged %d: %s", bill, charged, pool.Body)
 	}
+	if row := f.do(1, f.Admin, "GET /v1/pool/overruns?fresh=true", ""); strings.Count(row.Body, "\n") != 1 ||
+		!strings.Contains(row.Body, `"doc":"overrun"`) || !strings.Contains(row.Body, fmt.Sprintf(`"tokens":%d,"call":`, pool.Overrun)) {
+		f.Errorf("an overrun of %d is listed as %v", pool.Overrun, row)
+	}
 
 	// Of a raise, only what is beyond the overrun can be spent.
 	f.Want(200, f.do(0, f.Admin, "PUT /v1/pool/limit", fmt.Sprintf(`{"limit":%d}`, poolLimit+pool.Overrun+50)))

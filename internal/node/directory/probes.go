@@ -95,9 +95,32 @@ func (d *Directory) ping(p *Peer, layout *Layout, want, waiting placement.Set) {
 }
 
 func (d *Directory) hearGossip(g gossip) {
-	if g.table != nil {
-		d.Amend(func(t *placement.Table) { t.Merge(g.table) })
+	if g.table == nil {
+		return
 	}
+	working := d.working()
+	d.Amend(func(t *placement.Table) {
+		before, mine := t.Claims[d.site], t.Hosted(d.site, d.Name())
+		t.Merge(g.table)
+		for shard := range (working & mine).Each() {
+			t.Defend(d.site, shard, before[shard])
+		}
+	})
+}
+
+// working is the shards whose replicas here are active in a view in which another site has just been heard to be.
+func (d *Directory) working() (shards placement.Set) {
+	layout, now := d.Layout(), d.env.Now()
+	for shard := range layout.Mine.Each() {
+		own := d.OwnStatus(shard)
+		for site := range own.Members.Without(d.site).All() {
+			theirs, isCurrent := layout.Hosts[site][shard].Report(shard, now)
+			if isCurrent && own.Active && theirs.Active && theirs.View == own.View {
+				shards = shards.With(shard)
+			}
+		}
+	}
+	return shards
 }
 
 // HearPing answers another node's probe.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/check/known"
 	"quillmesh.dev/quillmesh/internal/mesh"
 )
 
@@ -335,14 +334,24 @@ func FuzzDecode(f *testing.F) {
 }
 
 // Claims are renewed by the wall clock after each restore, and it was an hour slow at the second.
-func TestBugAnOldTableBringsBackMovesAfterARestoreUnderSlowClocks(t *testing.T) {
-	known.Bug(t, "upkeep-6", "has moved back")
+func TestAWorkingHostOutbidsTheTablesOfATimeThatWasGivenUpButNoFailover(t *testing.T) {
 	var givenUp, current Table
-	givenUp.Give(0, 0, "then")
 	givenUp.Renew(0, 0, 2*3_600_000)
 	current.Give(0, 0, "now")
 	current.Renew(0, 0, 3_600_000)
-	if current.Merge(&givenUp); current.Host(0, 0) != "now" {
-		t.Error("the shard has moved back")
+	hostAfter := func(other *Table) string {
+		working := current.Claims[0][0]
+		current.Merge(other)
+		current.Defend(0, 0, working)
+		return current.Host(0, 0)
+	}
+	for range 5 {
+		if givenUp.Give(0, 0, "then"); hostAfter(&givenUp) != "now" {
+			t.Fatal("the shard has moved back")
+		}
+	}
+	neighbours := current
+	if neighbours.Give(0, 0, "next"); hostAfter(&neighbours) != "next" {
+		t.Error("a neighbour cannot take the shard")
 	}
 }

@@ -77,6 +77,18 @@ func (t *Table) Renew(site mesh.Site, shard mesh.Shard, turn uint64) {
 	t.Claims[site][shard].Turn = max(t.Claims[site][shard].Turn, turn)
 }
 
+// mostUnseenMoves is far more than a shard can make while its host goes on working. Renewals are further apart, since they count milliseconds.
+const mostUnseenMoves = 1000
+
+// Defend outbids a claim that has been merged in, if a renewal has raised it above that of a host which still works.
+// That renewal is from a time that a restore has given up, under clocks that were further on.
+func (t *Table) Defend(site mesh.Site, shard mesh.Shard, working Claim) {
+	if t.Claims[site][shard].Turn > working.Turn+mostUnseenMoves {
+		t.Give(site, shard, working.Node)
+		t.Claims[site][shard].Turn += mostUnseenMoves // Another disk of that time may know of later moves.
+	}
+}
+
 // Foreign reports whether a cluster ID is another cluster's.
 func (t *Table) Foreign(clusterID uint64) bool {
 	return clusterID != 0 && t.ClusterID != 0 && clusterID != t.ClusterID

@@ -41,8 +41,9 @@ var (
 
 // LedgerQuery asks for the charges of one day.
 type LedgerQuery struct {
-	At    time.Time // in that day; zero for today
-	Visit func(Charge) error
+	At       time.Time // in that day; zero for today
+	Overruns bool      // in their place, what model calls cost beyond them
+	Visit    func(Charge) error
 }
 
 // Charges stops at Visit's first error, and takes as long as the ledger needs. It checks first that
@@ -52,7 +53,11 @@ func (o *Ops) Charges(ctx context.Context, q LedgerQuery) error {
 	if err != nil {
 		return err
 	}
-	parts := node.Everywhere(ctx, o.node, methodLedger, func(shards placement.Set) dayOf { return dayOf{shards, day} })
+	method := methodLedger
+	if q.Overruns {
+		method = methodOverruns
+	}
+	parts := node.Everywhere(ctx, o.node, method, func(shards placement.Set) dayOf { return dayOf{shards, day} })
 	defer func() {
 		for _, p := range parts {
 			if p.Err == nil {
@@ -125,6 +130,16 @@ func (o *Ops) ledgersOf(ctx context.Context, q dayOf) ([]shardLedger, error) {
 }
 
 func (o *Ops) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
+	return o.openLedger(ctx, q, (*dedup.Ledger).Each)
+}
+
+func (o *Ops) overrunsHere(ctx context.Context, q dayOf) (uint64, error) {
+	return o.openLedger(ctx, q, (*dedup.Ledger).EachOverrun)
+}
+
+type eachRow func(*dedup.Ledger, func(replica.Charge) error) error
+
+func (o *Ops) openLedger(ctx context.Context, q dayOf, each eachRow) (uint64, error) {
 	shards, err := o.ledgersOf(ctx, q)
 	if err != nil {
 		return 0, err
@@ -142,7 +157,7 @@ func (o *Ops) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
 		o.node.KeepCopy(ctx, shard)
 	}
 	go func() {
-		l.err = l.read(ctx, shards)
+		l.err = l.read(ctx, shards, each)
 		close(l.pages)
 		l.cancel()
 		ls.mu.Lock()
@@ -152,11 +167,11 @@ func (o *Ops) ledgerHere(ctx context.Context, q dayOf) (uint64, error) {
 	return id, nil
 }
 
-func (l *ledger) read(ctx context.Context, shards []shardLedger) (err error) {
+func (l *ledger) read(ctx context.Context, shards []shardLedger, each eachRow) (err error) {
 	defer problem.Survive(&err)
 	var rows page
 	for _, shard := range shards {
-		err := shard.Each(func(row replica.Charge) (err error) {
+		err := each(shard.Ledger, func(row replica.Charge) (err error) {
 			rows = append(rows, chargeOf(row))
 			if len(rows) == pageRows {
 				rows, err = nil, l.hand(ctx, rows)

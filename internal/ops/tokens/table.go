@@ -28,5 +28,6 @@ var (
 	methodHolds        = node.Declare(22, (*Ops).holdsHere)
 	methodCallStep     = node.Declare(60, (*Ops).callStepHere)
 	methodSpend        = node.Declare(67, (*Ops).spendHere)
+	methodOverruns     = node.Declare(147, (*Ops).overrunsHere)
 	methodChargedDates = node.Declare(181, (*Ops).chargedDatesHere)
 )
