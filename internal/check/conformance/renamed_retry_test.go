@@ -12,13 +12,33 @@ import (
 	"quillmesh.dev/quillmesh/internal/lab"
 )
 
-func TestBugARetryUnderAnotherRealNameIsRefusedIfItsBaseOutlivesItsHistory(t *testing.T) {
+func TestARetryUnderAnotherRealNameIsKnownThoughItsBaseOutlivesItsHistory(t *testing.T) {
+	retryRenamedOnceExpired(t, object{"at": 0, "insert": "Do "})
+}
+
+func TestBugARenamedRetryIsRefusedIfNeitherTheHistoryNorTheTextHasTheFormerName(t *testing.T) {
 	known.Bug(t, "renamed-1", "the retry got 409.*id_reused")
+	retryRenamedOnceExpired(t, object{"at": 0, "delete": 1})
+}
+
+func TestARetryUnderAnotherRealNameIsKnownThoughItsDocumentIsErased(t *testing.T) {
+	_, n, _ := start(t, lab.Config{Delays: &lab.Delays{}})
+	d := plainDoc(t, n, "pay.")
+	edit := object{"id": "ann:1", "author": "Ann Lee (ann)", "base": d.version(), "patches": []object{{"at": 0, "insert": "Do "}}}
+	want(t, n, "POST "+d.path+"/edits", toJSON(edit), "200")
+	want(t, n, "DELETE "+d.path, "", "204")
+	edit["author"] = "Ann Berg (ann)"
+	want(t, n, "POST "+d.path+"/edits", toJSON(edit), "200")
+	edit["id"] = "ann:2"
+	want(t, n, "POST "+d.path+"/edits", toJSON(edit), "404 no_such_document")
+}
+
+func retryRenamedOnceExpired(t *testing.T, patch object) {
 	_, n, _ := start(t, lab.Config{Delays: &lab.Delays{}, Flags: []string{"--history", "1s"}})
 	d := plainDoc(t, n, "pay.")
 	base := d.version()
 	editBy := func(author string) string {
-		return toJSON(object{"id": "ann:1", "author": author, "base": base, "patches": []object{{"at": 0, "insert": "Do "}}})
+		return toJSON(object{"id": "ann:1", "author": author, "base": base, "patches": []object{patch}})
 	}
 	want(t, n, "POST "+d.path+"/edits", editBy("Ann Lee (ann)"), "200")
 	isInHistory := func() bool {
@@ -35,4 +55,6 @@ func TestBugARetryUnderAnotherRealNameIsRefusedIfItsBaseOutlivesItsHistory(t *te
 	if retry := ask(t, n, "POST "+d.path+"/edits", editBy("Ann Berg (ann)")); retry.status != 200 {
 		t.Errorf("the retry got %d %s", retry.status, retry.body)
 	}
+	patch["at"] = 1
+	want(t, n, "POST "+d.path+"/edits", editBy("Ann Berg (ann)"), "409 id_reused")
 }

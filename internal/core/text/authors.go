@@ -1,6 +1,9 @@
 package text
 
-import "strings"
+import (
+	"iter"
+	"strings"
+)
 
 // authorID is an interned Author. The first is 1.
 type authorID uint32
@@ -87,6 +90,17 @@ func (d *Doc) restoreAuthors(chars []int) {
 		a.nameBytes += len(author.Name)
 		if len(a.recent) < d.limits.recentAuthors {
 			a.index(author, id, d.limits.recentAuthors)
+		}
+	}
+}
+
+// Authors yields those who have stored text, deleted or not. One may come twice.
+func (f *Frozen) Authors() iter.Seq[Author] {
+	return func(yield func(Author) bool) {
+		for id := range uint32(f.names.count) {
+			if a := f.names.get(id + 1); a != (Author{}) && !yield(a) {
+				return
+			}
 		}
 	}
 }

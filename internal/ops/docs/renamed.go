@@ -47,24 +47,42 @@ func (o *Ops) retryUnderFormerName(ctx context.Context, edit Edit, refusal error
 		hasExpired = !past.After.Includes(heldSince)
 		return err
 	})
-	if err != nil && !problem.IsRefusal(err) {
+	switch {
+	case problem.Has(err, problem.NoSuchDocument): // It has been erased, and all its names with it.
+		return Ack{Version: edit.Base, Duplicate: true}, nil
+	case err != nil && !problem.IsRefusal(err):
 		return Ack{}, err
-	} else if hasExpired {
+	case hasExpired:
 		return o.retryOfExpired(ctx, edit, refusal)
 	}
 	i := slices.IndexFunc(named, func(e *document.Edit) bool { return e.Author != edit.Author && IsSamePerson(e.Author, edit.Author) })
 	if i < 0 {
 		return Ack{}, refusal
 	}
-	edit.Author = named[i].Author
+	return o.retryAs(ctx, edit, named[i].Author)
+}
+
+func (o *Ops) retryAs(ctx context.Context, edit Edit, former Author) (Ack, error) {
+	edit.Author = former
 	a, err := o.node.AskToChange(ctx, edit.Doc, (*replica.Edit)(&edit))
 	return o.ackOf(&a), err
 }
 
-// retryOfExpired is for an edit whose first copy may have left the history, and taken the former name with it.
-// Its content cannot be compared then. If its base is too old as well, it is a duplicate, like any whose content is forgotten.
+// retryOfExpired is for an edit whose first copy may have left the history. While its base is usable, the text has the name of whoever inserted anything since.
+// After that its content cannot be compared, so it is a duplicate, like any whose content is forgotten.
 func (o *Ops) retryOfExpired(ctx context.Context, edit Edit, refusal error) (Ack, error) {
-	_, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, At: edit.Base, Brief: true, Bare: true})
+	a, err := o.node.Ask(ctx, mesh.ShardOf(edit.Doc), &replica.Read{Doc: edit.Doc, Since: edit.Base, Fresh: true, Brief: true})
+	if err == nil {
+		defer a.Reading.Text.Release()
+		for former := range a.Reading.Text.Authors() {
+			if former == edit.Author || !IsSamePerson(former, edit.Author) {
+				continue
+			}
+			if ack, err := o.retryAs(ctx, edit, former); !problem.Has(err, problem.IDReused) {
+				return ack, err
+			}
+		}
+	}
 	if !problem.Has(err, problem.VersionTooOld) {
 		return Ack{}, cmp.Or(node.InTime(err), refusal)
 	}
