@@ -56,16 +56,23 @@ func (n *Node) erasedHere(_ context.Context, q erasedSince) (erasedNames, error)
 	return erasedNames{checksum, names, n.directory.OwnStatus(q.Shard).State.Installed.IsZero()}, err
 }
 
+// leftoversWait is within the five minutes for which erased text may stay.
+const leftoversWait = 4 * time.Minute
+
 // emptyLeftovers deletes the copies of stores that lie beside this node's own, if any document has been erased: nobody can tell what they hold.
-// It waits for as long as they may hold the last copy of something.
+// It waits for both other sites to have full copies while there is time, and then for one. With none, they may be all that is left.
 func (n *Node) emptyLeftovers(ctx context.Context) {
+	began := time.Now()
+	heldElsewhere := func(shard mesh.Shard) bool {
+		return n.othersSupersedeLeftovers(shard) || time.Since(began) > leftoversWait && n.anotherSiteIsFull(shard)
+	}
 	for ticks := time.Tick(2 * time.Second); len(store.Leftovers(n.config.Dir)) > 0; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		if !leftoversMustGo(n.Status(ctx).Shards, n.othersSupersedeLeftovers) {
+		if !leftoversMustGo(n.Status(ctx).Shards, heldElsewhere) {
 			continue
 		}
 		slog.Warn("deleting the stores that were set aside, because they may hold an erased document")
@@ -90,4 +97,8 @@ func (n *Node) othersSupersedeLeftovers(shard mesh.Shard) bool {
 		return theirs.Active && (!theirs.Members.Has(n.site) || theirs.State.Registrations[n.site].Incarnation == own)
 	})
 	return holders.With(n.site) == mesh.Everyone
+}
+
+func (n *Node) anotherSiteIsFull(shard mesh.Shard) bool {
+	return n.directory.Layout().FullCopies(shard, n.clock.Now(), func(*replica.Status) bool { return true }).Without(n.site) != 0
 }
