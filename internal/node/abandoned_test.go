@@ -10,6 +10,14 @@ import (
 )
 
 func TestAHostThatWakesDropsAReservationThatItsNeighbourGaveUp(t *testing.T) {
+	wantReservationDropped(t, func(pair) {})
+}
+
+func TestAHostThatWakesDropsAReservationWhoseSenderIsSlowToSayThatItGaveUp(t *testing.T) {
+	wantReservationDropped(t, func(p pair) { p.neighbour.Pause() })
+}
+
+func wantReservationDropped(t *testing.T, beforeWaking func(pair)) {
 	t.Parallel()
 	p := startPair(t)
 	other, path := p.Nodes[1], "/v1/docs/"+p.docs[0]
@@ -18,6 +26,7 @@ func TestAHostThatWakesDropsAReservationThatItsNeighbourGaveUp(t *testing.T) {
 	p.host.Pause()
 	p.Want(http.StatusTooManyRequests, p.Do(p.neighbour, "", "POST "+path+"/reservations", `{"id":"bot:1","tokens":60}`))
 	p.Want(http.StatusNoContent, p.Do(other, "", "DELETE "+path+"/reservations/other:1", ""))
+	beforeWaking(p)
 	p.host.Resume()
 	time.Sleep(3 * time.Second)
 	if budget := p.Do(other, "", "GET "+path+"/budget?fresh=true", ""); budget.Used != 0 {

@@ -174,10 +174,12 @@ func (n *Node) keepSaving(ctx context.Context) {
 	for {
 		select {
 		case <-n.disk.unsaved:
-			if !n.hasRoomToFollow() {
+			if layout := n.directory.Layout(); !n.hasRoomToFollow() {
 				time.AfterFunc(time.Second, n.disk.tableChanged)
-			} else if err := n.disk.saveTable(n.directory.Layout()); err != nil {
+			} else if err := n.disk.saveTable(layout); err != nil {
 				slog.Error("cannot save the table of shards", "error", err)
+			} else {
+				n.directory.NoteSaved(layout)
 			}
 		case <-n.disk.Damaged():
 			n.end(store.ErrDamaged)

@@ -49,6 +49,9 @@ func (r reconcilerIO) Open(shard mesh.Shard, role *reconciler.Role) *loop.Host {
 		Shard: shard, Site: n.site, Rand: unguessable{}, Learner: role.Learner(), Arrival: role.Arrival(), Secure: n.Secure(), Sealing: n.sealing(shard),
 		Limit: n.config.Cluster.PoolLimit, Disk: n.disk.Store, Board: n.board, Shared: n.shared, Tuning: n.tuning(),
 		Location: n.disk.location, UpgradedAt: n.disk.upgradedAt,
+		IsWitnessed: func(partner mesh.Site, incarnation uint64) bool {
+			return n.directory.IsWitnessed(shard, partner, incarnation)
+		},
 	}
 	send := func(e replica.Envelope) {
 		to, topic := n.directory.Layout().Receiver(shard, e.To), topicFromHost+peer.Topic(shard)

@@ -166,7 +166,10 @@ func (n *node) Probed(site mesh.Site, asked mesh.Instant, statuses iter.Seq2[mes
 }
 
 func (n *node) TableChanged() {
-	n.after(n.w.upTo(10*time.Millisecond), func() { n.machine.table = n.directory.Layout().Table })
+	n.after(n.w.upTo(10*time.Millisecond), func() {
+		n.machine.table = n.directory.Layout().Table
+		n.directory.NoteSaved(n.directory.Layout())
+	})
 }
 
 func (n *node) Foreign(p *directory.Peer, _ bool) {
@@ -207,6 +210,9 @@ func (n *node) Open(shard mesh.Shard, role *reconciler.Role) *member {
 	r, err := replica.Open(replica.Config{
 		Site: n.machine.site, Shard: shard, Disk: n.disk, Board: n.board, Shared: n.shared, Limit: w.setup.Limit,
 		Rand: rand.NewPCG(w.rand.Uint64(), 0), Tuning: w.setup.Tuning, Learner: role.Learner(), Arrival: role.Arrival(), Sealing: n.sealing(shard),
+		IsWitnessed: func(partner mesh.Site, incarnation uint64) bool {
+			return n.directory.IsWitnessed(shard, partner, incarnation)
+		},
 	})
 	if err != nil {
 		panic(fmt.Sprintf("%v cannot open shard %d: %v", n.machine, shard, err))

@@ -54,6 +54,8 @@ type Config struct {
 	// Probe the other sites for it, but do not tell them its Status.
 	Learner bool
 	Arrival view.Arrival
+	// IsWitnessed is as in a view.Config.
+	IsWitnessed func(partner mesh.Site, incarnation uint64) bool
 
 	Location, UpgradedAt view.Location // as for view.Config
 	Secure               bool          // as for service.Config
@@ -173,7 +175,7 @@ func (r *Replica) assemble(hard view.HardState) {
 	r.health = health.New(tuning.Silence)
 	r.fresh = freshness.New(site)
 	r.view = view.NewMachine(view.Config{
-		Site: site, Learner: r.config.Learner, Arrival: r.config.Arrival, Location: r.config.Location, UpgradedAt: r.config.UpgradedAt,
+		Site: site, Learner: r.config.Learner, Arrival: r.config.Arrival, Location: r.config.Location, UpgradedAt: r.config.UpgradedAt, IsWitnessed: r.config.IsWitnessed,
 		Logs: r.logs, Health: r.health, Peers: &r.peers, Now: r.instant, Random: r.random,
 		WaitsFor: func(absent mesh.Site) bool { return r.service.WaitsFor(absent) }, WatchersWaitFor: r.watchersWaitFor,
 		SendPromises: func(to mesh.SiteSet, promises *view.Promises) { r.tell(to, &promise{*promises}) },

@@ -31,7 +31,7 @@ func (c *change) isFor(ballot Ballot) bool {
 
 // ShouldPromise reports whether to accept an invitation. If so the caller calls Promise. Either way it then calls Receive.
 func (m *Machine) ShouldPromise(from mesh.Site, p *Proposal) bool {
-	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) || m.wouldJoinSecondCluster(from, p) {
+	if m.learner || !p.Members.Has(from) || m.change.isFor(p.Ballot) || m.wouldJoinSecondCluster(from, p) || m.mayLackWitnesses(p) {
 		return false
 	}
 	return !m.leavesOutWelcomeMember(p) && m.state.mayPromise(m.config.Site, p)

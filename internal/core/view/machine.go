@@ -39,6 +39,9 @@ type Config struct {
 	Random   func() uint64               // unguessable, and never zero
 	WaitsFor func(absent mesh.Site) bool // whether requests wait for tokens that it holds, or for its decisions
 
+	// IsWitnessed reports whether no other node of another site can have taken an incarnation's place unknown to this one. It may be nil if sites have one node each.
+	IsWitnessed func(partner mesh.Site, incarnation uint64) bool
+
 	WatchersWaitFor func(absent mesh.Site) bool // whether edits are shown late for want of its marks
 
 	SendPromises func(to mesh.SiteSet, promises *Promises)

@@ -70,6 +70,8 @@ type request struct {
 	secret   Secret            // used if the shard is being founded
 	override bool
 	lacking  bool // they are known to lack committed entries
+	// unwitnessed says that the proposer may have a rival.
+	unwitnessed bool
 	// outsider is the registrations last shown by a site that is not invited.
 	outsider [mesh.Sites]Registration
 }
@@ -258,6 +260,8 @@ func (p *Proposal) check(r *request) error {
 		return ErrLostDisks
 	case p.mayBeSecondCluster(r):
 		return ErrTwoReplaced
+	case r.unwitnessed && !r.restoresEverySite():
+		return ErrUnwitnessed
 	}
 	return nil
 }

@@ -288,6 +288,9 @@ func (m *Machine) plan(sites mesh.SiteSet) (*Proposal, error) {
 		r.secret = Secret{m.config.Random(), m.config.Random()}
 	}
 	r.lacking = m.wouldLoseAgain(r)
+	for s := range sites.Without(r.proposer).All() {
+		r.unwitnessed = r.unwitnessed || m.lacksWitnesses(s)
+	}
 	proposal, err := plan(r)
 	if partner, ok := m.soundSolePartner(); ok && errors.Is(err, ErrLostDisks) {
 		// The retired site's disk does not matter. The two voters form a view first, and take it back afterwards.

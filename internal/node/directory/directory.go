@@ -67,6 +67,7 @@ type Directory struct {
 
 	amending sync.Mutex
 	layout   atomic.Pointer[Layout]
+	saved    atomic.Uint64 // the digest of the table on the disk
 
 	mu           sync.Mutex // so that a pong's statuses and announcement are of one moment
 	statuses     *probe.Board
@@ -93,6 +94,7 @@ func New(config Config, env Environment) *Directory {
 		}
 	}
 	d.layout.Store(d.newLayout(config.Table))
+	d.NoteSaved(d.Layout())
 	return d
 }
 

@@ -32,7 +32,8 @@ type News struct {
 	HadDisk     bool // one that it set aside as damaged
 	URL         string
 	Build       string
-	ReadsFormat int // the newest
+	ReadsFormat int    // the newest
+	SavedTable  uint64 // the digest of the one on its disk
 	Flags
 }
 
@@ -46,7 +47,7 @@ func (n *News) proto() *pb.News {
 	return &pb.News{
 		Leaving: uint64(n.Leaving), Learned: uint64(n.Learned), Draining: n.Draining, Failing: n.Failing,
 		UnixMicroseconds: n.Wall.UnixMicro(), ClusterId: n.ClusterID, HadDisk: n.HadDisk, Url: []byte(n.URL), Build: []byte(n.Build),
-		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat),
+		MemoryBytes: n.MemoryBytes, HistoryNanoseconds: int64(n.History), ReadsFormat: uint32(n.ReadsFormat), SavedTable: n.SavedTable,
 	}
 }
 
@@ -57,6 +58,7 @@ func newsFromProto(m *pb.News) News {
 		},
 		Wall: time.UnixMicro(m.GetUnixMicroseconds()), ClusterID: m.GetClusterId(), HadDisk: m.GetHadDisk(), ReadsFormat: int(m.GetReadsFormat()),
 		URL: string(m.GetUrl()), Build: string(m.GetBuild()), Flags: Flags{m.GetMemoryBytes(), time.Duration(m.GetHistoryNanoseconds())},
+		SavedTable: m.GetSavedTable(),
 	}
 }
 

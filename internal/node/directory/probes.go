@@ -132,7 +132,7 @@ func (d *Directory) HearPing(p *Peer, message []byte) {
 	d.hearGossip(gossip)
 	layout := d.Layout()
 	news := News{
-		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk,
+		Wall: d.env.Wall(), ClusterID: layout.Table.ClusterID, HadDisk: d.config.HadDisk, SavedTable: d.saved.Load(),
 		URL: d.config.Self.URL, Build: d.config.Build, ReadsFormat: wire.NewestFormat, Flags: d.config.Flags,
 	}
 	d.mu.Lock()
