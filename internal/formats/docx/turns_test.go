@@ -199,7 +199,7 @@ func playFiveRounds(t *testing.T, file []byte, r *rand.Rand) {
 	for range 5 {
 		n.edit(r, r.IntN(8))
 		other := counterpartyWith(t, n.sendLawfully(), r)
-		if r.IntN(3) == 0 && len(n.previewed.Displaced()) == 0 { // Such a turn is refused, unless it is forced.
+		if r.IntN(3) == 0 {
 			pending := slices.DeleteFunc(n.changes(), func(s string) bool { return strings.Contains(s, "(outdated)") })
 			counts := n.receive(n.sent)
 			n.wantSame("the list after the same file came back", strings.Join(n.changes(), "\n"), strings.Join(pending, "\n"))
