@@ -17,6 +17,9 @@ import (
 //
 // No confirmed record is void. A node confirms a record, or makes its cutoff, only once it has all that was confirmed before
 // that record was durable. So either the cutoff lists the change, or the node that took the change sees that its maker is shut out.
+//
+// A restore gives up the cutoffs that its backup lacks, though an old disk may bring them back. So none from before
+// the last restore voids what that restore found in force.
 
 // maker is on whose right a record was made. Those of earlier builds do not say, so only a restore makes them void.
 type maker struct {
@@ -38,6 +41,11 @@ type cutoff struct {
 func (c *cutoff) bar() (d digest) {
 	copy(d[:], c.Of)
 	return d
+}
+
+func (c *cutoff) lists(a *act) bool {
+	_, found := slices.BinarySearch(c.Keeps, a.checksum)
+	return found
 }
 
 func (l *List) makerOf(by *access.Caller, doc string) *maker {
@@ -122,10 +130,12 @@ type cutoffs struct {
 	decoded map[digest]*bar // A large wall takes too long to decode each time.
 
 	lastRestore string
+	restored    []*cutoff // those of the last restore that has any
+	restoredBy  string
 }
 
 func newCutoffs() cutoffs {
-	return cutoffs{map[holder][]*act{}, map[holder][]*bar{}, map[digest][]*cutoff{}, map[uint64]bool{}, nil, map[digest]*bar{}, ""}
+	return cutoffs{acts: map[holder][]*act{}, bars: map[holder][]*bar{}, of: map[digest][]*cutoff{}, void: map[uint64]bool{}, decoded: map[digest]*bar{}}
 }
 
 // barOf is record.bar, worked out once.
@@ -142,7 +152,8 @@ func (c *cutoffs) barOf(r record) (*bar, []holder) {
 
 func (c *cutoffs) keeps(b *bar, a *act) bool {
 	for _, made := range c.of[b.digest] {
-		if _, found := slices.BinarySearch(made.Keeps, a.checksum); !found && a.Restore <= made.Restore {
+		overrules := func(later *cutoff) bool { return made.Restore < later.Restore && later.lists(a) }
+		if !made.lists(a) && a.Restore <= made.Restore && !slices.ContainsFunc(c.restored, overrules) {
 			return false
 		}
 	}
@@ -212,8 +223,8 @@ func (c *cutoffs) indexBar(b *bar) {
 	}
 }
 
-// noteCutoffs takes each record once, and reports whether it has made earlier ones void. The caller holds the lock.
-func (l *List) noteCutoffs(r record) (voidsEarlier bool) {
+// noteCutoffs takes each record once, and reports whether that changes which earlier ones are void. The caller holds the lock.
+func (l *List) noteCutoffs(r record) (changesEarlier bool) {
 	c := &l.cutoffs
 	c.lastRestore = max(c.lastRestore, r.restore)
 	if r.maker != nil {
@@ -231,10 +242,28 @@ func (l *List) noteCutoffs(r record) (voidsEarlier bool) {
 		r, _ = l.records.find(r.cutoff.bar())
 	}
 	b, acts := c.endedBy(r)
-	for _, a := range acts {
-		voidsEarlier = c.judge(b, a) || voidsEarlier
+	if of := c.of[r.digest]; r.restore != "" && of != nil && r.restore >= c.restoredBy {
+		c.restored, c.restoredBy = of, r.restore
+		changesEarlier = l.reinstate()
 	}
-	return voidsEarlier
+	for _, a := range acts {
+		changesEarlier = c.judge(b, a) || changesEarlier
+	}
+	return changesEarlier
+}
+
+// reinstate judges the void records again, and reports whether any is void no more.
+func (l *List) reinstate() (found bool) {
+	c := &l.cutoffs
+	for r := range l.records.all {
+		voids := func(b *bar) bool { return !c.keeps(b, r.act()) }
+		if c.void[r.checksum()] && !slices.ContainsFunc(c.against(r), voids) {
+			delete(c.void, r.checksum())
+			l.apply(r)
+			found = true
+		}
+	}
+	return found
 }
 
 // inForce yields the records that are not void. The caller holds the lock.
@@ -295,11 +324,14 @@ func (l *List) cutoffFor(d digest) *cutoff {
 	return l.cutoffs.following(r)
 }
 
-// following gives a cutoff that keeps all that the list has, or nil for a record that is no bar.
+// following gives a cutoff that keeps all that the list has, or nil for a record that is no bar. A restore's lists all that is in force.
 func (c *cutoffs) following(r record) *cutoff {
 	b, acts := c.endedBy(r)
 	if b == nil {
 		return nil
+	}
+	if b.restore != "" {
+		acts = slices.DeleteFunc(slices.Clone(c.acts[everyone]), func(a *act) bool { return c.void[a.checksum] })
 	}
 	var keeps []uint64
 	for _, a := range acts {

@@ -138,3 +138,65 @@ func bringBackWhatARestoreGaveUp(t *testing.T, letIn func(*network, Request)) {
 		})
 	}
 }
+
+// The wrong backup is restored first, and then the right one. Mallory is revoked again after each.
+func TestADiskFromAGivenUpRestoreVoidsNothingThatTheLastRestoreHadInForce(t *testing.T) {
+	for range 8 { // A list reads its disk in the order of the records' digests.
+		run(t, three, func(n *network) {
+			n.offer("a1", Request{Change: new(wallAround("ann"))}, nil)
+			monday, hers := n.disks["a1"].backup(), attempts()
+			for _, a := range hers {
+				if _, err := n.lists["a1"].Offer(n.as("mallory"), a.Request); err != nil {
+					n.Fatal(err)
+				}
+			}
+			time.Sleep(time.Second)
+			var givenUp *disk
+			for _, backup := range []map[string][]byte{monday, n.disks["a1"].backup()} {
+				n.stop(three...)
+				givenUp = n.disks["c1"]
+				for _, name := range three {
+					n.putBack(name, backup)
+				}
+				n.start(three...)
+				n.wantComplete(true, three...)
+				n.shutOut("a1", Request{Revocation: auth.Revocation{Name: "Mallory", At: time.Now()}})
+				time.Sleep(time.Second)
+			}
+			n.stop("c1")
+			n.with(func() { n.disks["c1"] = givenUp })
+			n.start("c1")
+			for range 2 {
+				time.Sleep(2 * time.Second)
+				for name, l := range n.lists {
+					for i, a := range hers {
+						if !a.isInForce(l) {
+							n.Fatalf("at %s, her change %d is void", name, i)
+						}
+					}
+				}
+				n.stop(three...)
+				n.start(three...)
+			}
+		})
+	}
+}
+
+func TestWhatWasVoidInABackupStaysVoidAfterItsRestore(t *testing.T) {
+	run(t, three, func(n *network) {
+		n.shutOut("a1", Request{Revocation: auth.Revocation{ID: "mallory"}})
+		share := attempts()[0]
+		late, _ := encodeRecord(content{Change: share.Change, Maker: &maker{ID: "mallory"}})
+		time.Sleep(time.Second)
+		backup := n.disks["a1"].backup()
+		backup[string(late.key())] = late.encoded
+		n.stop(three...)
+		for _, name := range three {
+			n.putBack(name, backup)
+		}
+		n.start(three...)
+		if n.wantComplete(true, three...); share.isInForce(n.lists["a1"]) {
+			n.Error("her share is in force")
+		}
+	})
+}

@@ -227,7 +227,7 @@ func (l *List) enforce() {
 // add enforces records at once, and has them saved. The caller holds the lock.
 func (l *List) add(records ...record) {
 	var added []record
-	revoked, voided := false, len(l.cutoffs.void)
+	revoked, before := false, l.revoked.Load()
 	for _, r := range records {
 		if !r.spent() && l.take(r) {
 			l.unsaved[r.digest], added = r, append(added, r)
@@ -238,7 +238,7 @@ func (l *List) add(records ...record) {
 	if len(added) == 0 {
 		return
 	}
-	if revoked || len(l.undecided) > 0 || len(l.cutoffs.void) > voided {
+	if revoked || len(l.undecided) > 0 || l.revoked.Load() != before {
 		l.enforce()
 	}
 	l.announce(added)
@@ -260,9 +260,13 @@ func (l *List) take(r record) bool {
 	if l.noteCutoffs(r) {
 		defer l.applyAfresh()
 	}
-	if l.cutoffs.void[r.checksum()] {
-		return true
+	if !l.cutoffs.void[r.checksum()] {
+		l.apply(r)
 	}
+	return true
+}
+
+func (l *List) apply(r record) {
 	l.noteVersion(r)
 	l.restores.note(r)
 	if change := r.change(); change != nil {
@@ -282,7 +286,6 @@ func (l *List) take(r record) bool {
 			l.revokedBy[p.by.Name]++
 		}
 	}
-	return true
 }
 
 // applyAfresh takes back the records that have become void. That is rare, and nothing else is ever taken back.

@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/kv"
+	"quillmesh.dev/quillmesh/internal/mesh"
 	"quillmesh.dev/quillmesh/internal/problem"
 )
 
 // A restore of the whole cluster loses the revocations and walls that came after the backup, and nothing that is left can tell which.
-// So a list becomes complete only from a list that has stayed in use, or else together with a record of the restore.
+// So a list becomes complete only from lists that have stayed in use, or else together with a record of the restore.
 // That record spreads like any other, and stands until an administrator's confirmation names it.
 // Its cutoff voids the shares, and the lifting of walls, that the restore gave up, should a disk from that time bring them back.
 
@@ -104,19 +105,36 @@ func (l *List) loadOrigin() error {
 	return err
 }
 
+// restoredDisks gives the restores of the disks that have answered, unless the lists that are in use must have every confirmed record.
+// They must if only one site has lost any. Otherwise a list counts only if its shards have gone on, since its node may have long been dead.
+func (l *List) restoredDisks() (restored []origin) {
+	cluster, lost, wentOn := l.cluster(), mesh.SiteSet(0), false
+	hear := func(site mesh.Site, a answer) {
+		if a.origin == inUse {
+			wentOn = wentOn || a.standing != Standing{}
+		} else if lost = lost.With(site); a.origin != blank {
+			restored = append(restored, a.origin)
+		}
+	}
+	hear(l.config.Site, answer{standing: cluster.Standing, origin: l.origin})
+	for _, peer := range cluster.Peers {
+		hear(peer.Site, l.answers[peer.Name])
+	}
+	if wentOn || lost.Len() < 2 {
+		return nil
+	}
+	return restored
+}
+
 // settleOrigin is called just before the list becomes complete. The caller holds the lock.
 func (l *List) settleOrigin() {
-	if l.origin == inUse {
+	if l.Complete() {
 		return
 	}
-	origins := []origin{l.origin}
-	for _, a := range l.answers {
-		origins = append(origins, a.origin)
-	}
+	restored := l.restoredDisks()
 	l.origin = inUse
 	signal(l.toSave)
-	restored := slices.DeleteFunc(origins, func(o origin) bool { return o == blank })
-	if len(restored) == 0 || slices.Contains(restored, inUse) {
+	if len(restored) == 0 {
 		return
 	}
 	r, _ := encodeRecord(content{Restore: string(slices.Min(restored))}) // Nodes that hear the same disks make the same record.

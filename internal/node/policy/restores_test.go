@@ -91,3 +91,22 @@ func TestOnlyARestoreOfEverySiteClosesTheCluster(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatWasDeadAtTheBackupDoesNotOpenARestoredCluster(t *testing.T) {
+	names := []string{"a1", "a2", "b1", "c1"}
+	for seed := range uint64(24) {
+		run(t, names, func(n *network) {
+			random, backup := rand.New(rand.NewPCG(seed, 0)), n.disks["a1"].backup()
+			n.stop(names...)
+			n.putBack("a1", backup)
+			n.putBack("b1", backup)
+			n.putBack("c1", []map[string][]byte{backup, nil}[seed%2])
+			n.with(func() { n.drained = map[string]bool{"a2": true} })
+			for _, i := range random.Perm(len(names)) {
+				n.start(names[i])
+				time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
+			}
+			n.wantClosed(true, names)
+		})
+	}
+}

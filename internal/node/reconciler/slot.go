@@ -209,13 +209,14 @@ func (r *Reconciler[R]) othersHoldIt(shard mesh.Shard, layout *directory.Layout,
 }
 
 // othersWorkWithoutIt reports whether both other sites are active in one view, or share a timeline on which one has kept running. Two that have only restarted
-// may be the ones whose disks were given up, and they must not find this site blank.
+// may be the ones whose disks were given up, and they must not find this site blank. In a full restore they may: the operator has chosen their copies.
 func (r *Reconciler[R]) othersWorkWithoutIt(shard mesh.Shard, layout *directory.Layout, now mesh.Instant) bool {
 	one := mesh.Everyone.Without(r.site).First()
 	a, heardA := layout.Hosts[one][shard].Report(shard, now)
 	b, heardB := layout.Hosts[mesh.Third(r.site, one)][shard].Report(shard, now)
 	together := a.Active && b.Active && a.View == b.View
-	awaitThisSite := a.State.Timeline == b.State.Timeline && (a.State.KeptRunning() || b.State.KeptRunning())
+	isFullRestore := a.State.Restored && b.State.Restored && r.slots[shard].stored.Restored
+	awaitThisSite := a.State.Timeline == b.State.Timeline && (a.State.KeptRunning() || b.State.KeptRunning() || isFullRestore)
 	return heardA && heardB && (together || awaitThisSite && a.State.Whole && b.State.Whole) && r.othersHoldIt(shard, layout, now)
 }
 

@@ -206,30 +206,50 @@ func TestADamagedShardIsRefilledAsSoonAsTheOthersHoldIt(t *testing.T) {
 	}
 }
 
-// A site that has rebooted needs this one's promise, which only a blank replica can give.
-func TestAShardThatWasGivenUpIsSetAsideIfEitherOtherSiteHasKeptRunning(t *testing.T) {
+// isSetAside reports what becomes of a copy whose history was given up, beside two other sites' whole replicas.
+func isSetAside(own, b, c view.State) bool {
 	nodes := []cluster.Node{{Site: "a", Name: "old"}, {Site: "b", Name: "1"}, {Site: "c", Name: "1"}}
 	var table placement.Table
 	for i, n := range nodes {
 		table.Give(mesh.Site(i), 0, n.Name)
 	}
-	for installed, want := range []bool{false, true} {
-		board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
-		open := func(self cluster.Node) *directory.Directory {
-			return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
-		}
-		board.asker, board.others["b/1"], board.others["c/1"] = open(nodes[0]), open(nodes[1]), open(nodes[2])
+	board := &switchboard{now: mesh.Instant(time.Hour), others: map[string]*directory.Directory{}}
+	open := func(self cluster.Node) *directory.Directory {
+		return directory.New(directory.Config{Cluster: cluster.Cluster{Nodes: nodes}, Self: self, Run: 1, Table: &table}, board)
+	}
+	board.asker, board.others["b/1"], board.others["c/1"] = open(nodes[0]), open(nodes[1]), open(nodes[2])
+	for name, state := range map[string]view.State{"b/1": b, "c/1": c} {
 		var status replica.Status
-		status.State.Whole, status.Members = true, mesh.Everyone
-		board.others["b/1"].Post(0, &status)
-		status.State.Installed.Round = uint64(installed)
-		board.others["c/1"].Post(0, &status)
-		env := new(eraser)
-		r := New[Replica](Config{Directory: board.asker, Copies: placement.All}, env)
-		r.slots[0].givenUp, r.slots[0].failures, r.slots[0].failedAt = true, 1, board.now
-		board.asker.ProbeAll()
-		if r.reconcile(0, board.asker.Layout(), board.now); env.setAside.Has(0) != want {
+		status.State, status.Members = state, mesh.Everyone
+		status.State.Whole = true
+		board.others[name].Post(0, &status)
+	}
+	env := new(eraser)
+	r := New[Replica](Config{Directory: board.asker, Copies: placement.All}, env)
+	r.slots[0].givenUp, r.slots[0].failures, r.slots[0].failedAt, r.slots[0].stored = true, 1, board.now, own
+	board.asker.ProbeAll()
+	r.reconcile(0, board.asker.Layout(), board.now)
+	return env.setAside.Has(0)
+}
+
+// A site that has rebooted needs this one's promise, which only a blank replica can give.
+func TestAShardThatWasGivenUpIsSetAsideIfEitherOtherSiteHasKeptRunning(t *testing.T) {
+	for installed, want := range []bool{false, true} {
+		var rebooted, other view.State
+		if other.Installed.Round = uint64(installed); isSetAside(rebooted, rebooted, other) != want {
 			t.Errorf("a site has kept running: %v, and it is set aside: %v", want, !want)
+		}
+	}
+}
+
+func TestACopyFromBeforeAnEarlierRestoreIsSetAsideOnlyInAFullRestore(t *testing.T) {
+	for restored := range mesh.Everyone + 1 {
+		var states [mesh.Sites]view.State
+		for site := range restored.All() {
+			states[site].Restored = true
+		}
+		if got := isSetAside(states[0], states[1], states[2]); got != (restored == mesh.Everyone) {
+			t.Errorf("with the sites %03b restored, it is set aside: %v", restored, got)
 		}
 	}
 }
