@@ -76,3 +76,8 @@ func TestBugAFewRandomDealsBreakALaw(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) { playDeal(t, seed, &tally{counts: map[string]int{}}) })
 	}
 }
+
+func TestBugATurnCannotShowTheirNewRowInATableThatWeMoved(t *testing.T) {
+	known.Bug(t, "displaced-1", "what goes out as rejected: got 1")
+	movedTableWithTheirRow(t).wantUndecidedThroughARound()
+}
