@@ -46,6 +46,19 @@ With single edits in the contract and no TLS, 45,000 a second were offered and 9
 At Peak on two cores, a site's pause brought 1,208 refusals as `overloaded` before, and none now. Nor did a cut, a kill or an empty pool.
 With all three nodes and the load on one core, Peak is about the ceiling. Two runs of four then refused some as `overloaded`. The build before had 503s in one run of three.
 
+## On quiet cores
+`BenchmarkOverload` repeats that method, and keeps the offer at a multiple of the second cluster's rate. These are all its runs, after the fix of [burst-1](burst-1.md). No key was lost.
+
+| sites | twice | five times |
+| --- | --- | --- |
+| three | 116, 112, 110% | 95, 97, 105% |
+| two | 106, 117, 122% | 93, 84, 94% |
+
+Over 100% means that the 30 waiting clients did not quite keep their nodes busy. Against the best rate at twice, the worst run at five times kept 69%, and the median 80%.
+A draft of the benchmark gave 79 and 91% at five times before that fix, in one run each, and 97% during it.
+A ceiling that was measured on the same cluster, in 6 s before and after, gave 55% once. So short a run leaves its images and compactions for later.
+In that run the requests' handlers, refusals included, took about a sixth of a node's time.
+
 ## What we tried that failed
 - **Leaving out the intervals with no answers,** so that a stall would not lower the rate. Work comes in lumps, so the rate came out doubled.
 - **Letting a document's window blame itself for the loop's wait.** The typist's own document then shed the typist.
