@@ -14,14 +14,16 @@ const (
 // Ceiling bounds what is in flight of the messages that someone waits for. Unlike a Window, it does not yield to a short queue.
 // It only keeps a line from being given more than it has shown that it can deliver in time.
 type Ceiling struct {
-	size, delivered int
-	base            time.Duration // what a piece takes with no queue of our making
+	size, first int
+	delivered   int
+	base        time.Duration // what a piece takes with no queue of our making
 }
 
 // NewCeiling takes an estimate of the round trip, or zero.
 func NewCeiling(roundTrip time.Duration) *Ceiling {
 	roundTrip = cmp.Or(roundTrip, longestRoundTrip)
-	return &Ceiling{size: int(firstSize(roundTrip)), base: roundTrip}
+	first := int(firstSize(roundTrip))
+	return &Ceiling{size: first, first: first, base: roundTrip}
 }
 
 // HasRoom reports whether more may be sent beside so many bytes.
@@ -45,5 +47,9 @@ func (c *Ceiling) Delivered(bytes int, sent Ticket, took time.Duration) {
 		c.size = max(c.size, min(inTime, c.size+patientTrips*bytes))
 	} else { // One late piece may only have lost a packet, so it takes a round trip of them to halve the size.
 		c.size = min(c.size, max(inTime, c.size-bytes/2, 1))
+	}
+	// The first flight left at once, so its last piece has waited for all of it. That shows the line's rate, which growing would take round trips to find.
+	if sent.delivered == 0 && c.delivered >= c.first {
+		c.size = max(c.size, int(min(float64(c.first)*float64(patience)/float64(max(took-c.base, leastEvidence)), maxSize)))
 	}
 }

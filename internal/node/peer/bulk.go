@@ -53,7 +53,11 @@ func (m *Mesh) SendBulk(to string, topic Topic, payload []byte) {
 func (m *Mesh) sendLarge(to string, topic Topic, about Copy, payload []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l, now := m.links[to], m.now()
+	m.queueLarge(to, topic, about, payload, m.now())
+}
+
+func (m *Mesh) queueLarge(to string, topic Topic, about Copy, payload []byte, now time.Duration) {
+	l := m.links[to]
 	k := chunk{largeMessage: largeMessage{m.config.Self, to, rand.Uint64(), topic, len(payload)}, Copy: about, queuedAt: now}
 	if l == nil || about.Answers != 0 && m.isAnswering(k) {
 		return

@@ -9,27 +9,36 @@ import (
 	"testing"
 	"time"
 
-	"quillmesh.dev/quillmesh/internal/node/congestion"
 	"quillmesh.dev/quillmesh/internal/node/routes"
 )
 
+// Only an answer can tell a wide line from a narrow one. So all of a first message leaves within one round trip, on the longest link.
 func TestLargeMessageIsSpreadOverBulkConnections(t *testing.T) {
 	t.Parallel()
-	w := newNetwork(t, 20*time.Millisecond, "a/1", "b/1")
+	const roundTrip = 240 * time.Millisecond
+	w := newNetwork(t, roundTrip/2, "a/1", "b/1")
 	a, b := w.nodes[0], w.nodes[1]
 	w.settle(t)
 	b.Warm(a.name, 1)
 	eventually(t, "the receiver's bulk connections reach the sender", func() bool { _, bulkConns := a.count(b); return bulkConns == maxBulkConns })
-	w.between(a, b, func(p *proxy) { p.delay.Store(int64(200 * time.Millisecond)) })
+	eventually(t, "the sender has timed the link", func() bool { return a.status(b).RoundTrip >= roundTrip })
 	payload := noise(7<<20 + 1)
-	wide := congestion.NewCeiling(0) // The line has shown that it can take so much.
-	wide.Delivered(len(payload), wide.Sending(0), time.Millisecond)
-	a.mu.Lock()
-	a.links[b.name].ceiling, a.links[b.name].takenAt = wide, a.now()
-	a.mu.Unlock()
-	a.SendBulk(b.name, 1, payload)
-	a.mu.Lock()
-	l := a.links[b.name]
+	a.mu.Lock() // The real answers wait meanwhile, so a busy machine cannot pass for a narrow line.
+	l, sentAt := a.links[b.name], a.now()
+	a.queueLarge(b.name, 1, Copy{}, payload, sentAt)
+	var firstFlight []*conn
+	for _, c := range l.bulkConns {
+		if len(c.chunks) == 0 {
+			t.Error("a bulk connection has no part in the first flight")
+		}
+		firstFlight = append(firstFlight, slices.Repeat([]*conn{c}, len(c.chunks))...)
+	}
+	for _, c := range firstFlight {
+		c.chunkTaken(sentAt + roundTrip)
+	}
+	if l.queue.bytes > 0 {
+		t.Errorf("%d bytes wait for a second round trip", l.queue.bytes)
+	}
 	for _, c := range l.bulkConns {
 		// A window begins at firstWindow and grows by what has been taken.
 		if given := c.window - firstWindow + c.inFlight; given < len(payload)/maxBulkConns/2 {
