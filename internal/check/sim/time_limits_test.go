@@ -20,7 +20,8 @@ const promised = 3 * time.Second
 
 // limitLineTo has the large messages to a site share a line of so many bytes a second.
 // As on a real link, small ones do not wait for them, and a repeat is dropped while the first is on its way.
-func (w *World) limitLineTo(site mesh.Site, rate int) {
+func (w *World) limitLineTo(site mesh.Site, rate int) (sent *int) {
+	sent = new(int)
 	var sending []byte
 	var freeAt time.Duration
 	arrivals := map[uint32]time.Duration{}
@@ -31,12 +32,14 @@ func (w *World) limitLineTo(site mesh.Site, rate int) {
 			return false
 		}
 		if sum := crc32.ChecksumIEEE(data); arrivals[sum] < w.now {
+			*sent += len(data)
 			freeAt = max(freeAt, w.now) + time.Duration(len(data))*time.Second/time.Duration(rate)
 			arrivals[sum] = freeAt + standardDelay[m.from.site.id][site]
 			w.after(arrivals[sum]-w.now, func() { w.deliver(m) })
 		}
 		return true
 	}
+	return sent
 }
 
 // bulky is a document that is too large for the oracle, in the shard that a liveness check runs.

@@ -25,7 +25,10 @@ func (u *update) deliver(r *Replica, from Address) {
 		return
 	}
 	if u.View != nil {
-		r.view.HeardOf(u.View)
+		if !u.View.Ballot.Less(r.peers.Of(from.Site).View) { // A large answer can arrive after the news that its sender has moved on.
+			r.view.HeardOf(u.View)
+		}
+		r.logs.NoteDescent(shardlog.View{Ballot: u.View.Ballot, Base: u.View.Base, Start: u.View.Start}, u.View.NoOps)
 	}
 	for _, run := range u.Runs {
 		r.receive(u.Progress.View, run)

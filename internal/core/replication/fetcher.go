@@ -103,7 +103,8 @@ func (f *Fetcher) Plan(s *Situation) Plan {
 	}
 	f.donor, f.askedAt, f.donorWasUp = mesh.SiteSetOf(donor), now, health.Up().Has(donor)
 	f.fetches++
-	plan := Plan{Fetch: Fetch{f.fetches, supply.view, supply.have, f.config.Logs.Committed()}, FetchFrom: f.donor}
+	have := f.config.Logs.Expected(supply.view, supply.have) // The answer brings the view's definition.
+	plan := Plan{Fetch: Fetch{f.fetches, supply.view, have, f.config.Logs.Committed()}, FetchFrom: f.donor}
 	if f.caughtUp && s.Serving && !inNewestView {
 		plan.FetchFrom = supply.withTail // It lacks little, and its writes wait for that.
 	}

@@ -33,6 +33,7 @@ type Logs interface {
 	Voted() mesh.Vector
 	VoteOf(mesh.Site) mesh.Vector
 	Received(ballot shardlog.Ballot, from mesh.Vector) mesh.Vector
+	Expected(ballot shardlog.Ballot, from mesh.Vector) mesh.Vector
 	LaterViewOverflowed() bool
 	Bytes(mesh.Site) int
 	Run(site mesh.Site, after, through uint64, limit int) shardlog.Run

@@ -16,6 +16,8 @@ const inboxBytes = 96 << 20
 type inbox struct {
 	runs  []bufferedRun
 	bytes int
+	// descents lets entries outlive a change of view, which on a narrow line can come before all of them have.
+	descents []descent
 	// dropped says that entries of a later view were forgotten, since this replica entered its own.
 	dropped bool
 }
@@ -25,6 +27,31 @@ type bufferedRun struct {
 	view Ballot
 	Run
 	bytes int
+}
+
+// descent says that a view's logs begin with so many entries of its base's.
+type descent struct {
+	view, base Ballot
+	unchanged  mesh.Vector
+}
+
+// NoteDescent takes in the definition of a view that another site is in. NoOps are the entries of its base that it has replaced.
+func (l *Logs[E]) NoteDescent(v View, noOps []Dot) {
+	if _, known := l.inbox.descentOf(v.Ballot); known || !l.votes.view.Less(v.Ballot) || !v.Base.Less(v.Ballot) {
+		return
+	}
+	for _, dot := range noOps {
+		v.Start[dot.Site] = min(v.Start[dot.Site], dot.Seq-1)
+	}
+	entered := func(d descent) bool { return !l.votes.view.Less(d.view) }
+	l.inbox.descents = append(slices.DeleteFunc(l.inbox.descents, entered), descent{v.Ballot, v.Base, v.Start})
+}
+
+func (in *inbox) descentOf(view Ballot) (descent, bool) {
+	if i := slices.IndexFunc(in.descents, func(d descent) bool { return d.view == view }); i >= 0 {
+		return in.descents[i], true
+	}
+	return descent{}, false
 }
 
 // Receive puts entries of the given view in the inbox. They may repeat or skip those already received.
@@ -115,6 +142,16 @@ func (l *Logs[E]) Received(view Ballot, from mesh.Vector) mesh.Vector {
 	return reach(view, from, l.inbox.following)
 }
 
+// Expected is what Received will probably be, once the view's definition is known: most views carry on all of the one before.
+func (l *Logs[E]) Expected(view Ballot, from mesh.Vector) mesh.Vector {
+	if _, known := l.inbox.descentOf(view); !known && l.votes.view.Less(view) {
+		for _, d := range l.inbox.descents {
+			from = l.Received(d.view, from)
+		}
+	}
+	return l.Received(view, from)
+}
+
 // Joinable is how far Drain would carry logs of the given view that end at from.
 // It is less than Received only while admit holds an entry back.
 func (l *Logs[E]) Joinable(view Ballot, from mesh.Vector) mesh.Vector {
@@ -152,6 +189,10 @@ func (in *inbox) following(view Ballot, site mesh.Site, seq uint64) [][]byte {
 		if b.view == view && b.Site == site && b.After <= seq && seq < b.End() {
 			return b.Entries[seq-b.After:]
 		}
+	}
+	if d, known := in.descentOf(view); known && seq < d.unchanged[site] {
+		entries := in.following(d.base, site, seq)
+		return entries[:min(uint64(len(entries)), d.unchanged[site]-seq)]
 	}
 	return nil
 }

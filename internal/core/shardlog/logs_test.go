@@ -201,6 +201,35 @@ func TestTheInboxOrdersEntriesAndKeepsThoseOfALaterView(t *testing.T) {
 	expect(t, "in the later view", letters(l, 1), "abcdE")
 }
 
+func TestTheInboxKeepsForEachViewJustWhatItCarriesOn(t *testing.T) {
+	third, fourth := Ballot{Round: 3}, Ballot{Round: 4}
+	for name, k := range map[string]struct {
+		base  Ballot
+		start uint64
+		noOps []Dot
+		want  string
+	}{
+		"all":          {second, 9, nil, "abcd"},
+		"a cut log":    {second, 3, nil, "abc"},
+		"a no-op":      {second, 4, []Dot{{2, 1}, {1, 3}}, "ab"},
+		"another base": {first, 4, nil, ""},
+	} {
+		l, none := newLogs(nil), mesh.Vector{}
+		l.NoteDescent(View{Ballot: second, Base: first, Start: mesh.Vector{1: 2}}, nil)
+		l.Receive(second, run(1, 0, "ab"))
+		expect(t, name+", received before the definition", l.Received(third, none), none)
+		expect(t, name+", expected before it", l.Expected(third, none), mesh.Vector{1: 2})
+		l.NoteDescent(View{Ballot: third, Base: k.base, Start: mesh.Vector{1: k.start}}, k.noOps)
+		l.Receive(second, run(1, 2, "cd")) // It was on its way.
+		l.NoteDescent(View{Ballot: fourth, Base: third, Start: mesh.Vector{1: 9}}, nil)
+		drain(l)
+		expect(t, name+", expected", l.Expected(fourth, none), mesh.Vector{1: uint64(len(k.want))})
+		l.Enter(View{Ballot: fourth, Base: third}, 0)
+		drain(l)
+		expect(t, name, letters(l, 1), k.want)
+	}
+}
+
 func TestAnEntryWaitsInTheInboxUntilItMayJoin(t *testing.T) {
 	waiting := "b"
 	l := newLogs(func(_ mesh.Site, data []byte) bool { return string(data) != waiting })
