@@ -20,7 +20,7 @@ type clock struct {
 	offset  time.Duration // of the wall clock, for tests of skew
 	gate    *pool.Gate
 
-	replacedAt, arrivingAt, sendingSince [mesh.Sites]atomic.Int64 // as in a health.Link
+	replacedAt, arrivingAt, arrivingBytes, sendingSince [mesh.Sites]atomic.Int64 // as in a health.Link
 }
 
 func (c *clock) Now() mesh.Instant { return instantsStart.Add(time.Since(c.started)) }
@@ -36,7 +36,7 @@ func (c *clock) Clock() replica.Clock {
 	for site := range links {
 		links[site] = health.Link{
 			ReplacedAt: mesh.Instant(c.replacedAt[site].Load()), ArrivingAt: mesh.Instant(c.arrivingAt[site].Load()),
-			SendingSince: mesh.Instant(c.sendingSince[site].Load()),
+			ArrivingBytes: int(c.arrivingBytes[site].Load()), SendingSince: mesh.Instant(c.sendingSince[site].Load()),
 		}
 	}
 	t := time.Now()
@@ -44,6 +44,14 @@ func (c *clock) Clock() replica.Clock {
 	reading := replica.ReadClock(c.gate, now, wall)
 	reading.Links = links
 	return reading
+}
+
+// noteArriving takes a piece of a large message of so many bytes.
+func (n *Node) noteArriving(from string, bytes int) {
+	if c := n.directory.Find(from); c != nil {
+		n.clock.arrivingBytes[c.Site].Store(int64(bytes))
+		n.clock.arrivingAt[c.Site].Store(int64(n.clock.Now()))
+	}
 }
 
 // HeardClock takes another node's wall clock, as it was at some time between asked and now.

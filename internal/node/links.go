@@ -55,7 +55,7 @@ func (n *Node) connect(listener net.Listener) (err error) {
 		Receive:     n.receive,
 		Changed:     n.linkChanged,
 		Rerouted:    func(name string) { n.stamp(&n.clock.replacedAt, name) },
-		Arriving:    func(name string) { n.stamp(&n.clock.arrivingAt, name) },
+		Arriving:    n.noteArriving,
 		Displaced:   func() (peer.Topic, []byte) { return topicDisplaced, n.directory.ForDisplaced() },
 		Undelivered: n.noteUndelivered,
 		// This bounds what a slow link pins. A site that keeps up never has so much on its way.

@@ -7,6 +7,8 @@ import "quillmesh.dev/quillmesh/internal/mesh"
 type Link struct {
 	ReplacedAt mesh.Instant // when small messages last began to take another connection
 	ArrivingAt mesh.Instant // when a piece of a large message last came
+	// ArrivingBytes is the size of that whole message.
+	ArrivingBytes int
 	// SendingSince is when the oldest large message that is still on its way to the site was sent, or 0 if there is none.
 	// Only those for edits and votes count.
 	SendingSince mesh.Instant

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillmesh.dev/quillmesh/internal/core/chunk"
+	"quillmesh.dev/quillmesh/internal/core/health"
 	"quillmesh.dev/quillmesh/internal/core/job"
 	"quillmesh.dev/quillmesh/internal/core/pb"
 	"quillmesh.dev/quillmesh/internal/kv"
@@ -60,6 +61,7 @@ type request struct {
 	strikes    int // against its site
 	answers    int // that the node had had from that site by the last attempt
 	travelTime time.Duration
+	arrivingAt mesh.Instant // when a piece last came of what is probably its payload
 	writing    bool
 }
 
@@ -328,6 +330,7 @@ func (p *Puller) send(r *request) {
 func (p *Puller) repeatIfDue(r *request) {
 	c := &p.config
 	r.travelTime = max(r.travelTime, c.Window.travelTime())
+	r.noteArriving(c.Peers.Link(r.site))
 	awaited := slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return f.Urgent })
 	switch r.wait.Judge(c.Peers.Link(r.site), c.Now(), c.Retry, r.travelTime, awaited) {
 	case Patience:
@@ -345,12 +348,22 @@ func (p *Puller) repeatIfDue(r *request) {
 	}
 }
 
+// maxEnvelope is the most that a message adds to its one chunk.
+const maxEnvelope = 512
+
+// noteArriving knows a payload by its size. A site that is sending it has not failed, and another would only put a second copy on the same line.
+func (r *request) noteArriving(link health.Link) {
+	if extra := link.ArrivingBytes - r.bytes; r.fetches[0].holdsUpLog && extra > 0 && extra <= maxEnvelope && link.ArrivingAt > r.arrivingAt && link.ArrivingAt >= r.wait.askedAt {
+		r.arrivingAt, r.strikes = link.ArrivingAt, 0
+	}
+}
+
 // tryAgain makes a new attempt, or else fails the request's fetches, so that they go to the other site.
 // A site whose disk is full or hung answers probes, and nothing else.
 func (p *Puller) tryAgain(r *request, strikes int) {
 	r.attempt, r.strikes = r.attempt+1, r.strikes+strikes
 	most := maxStrikes
-	if slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return f.holdsUpLog }) {
+	if r.arrivingAt == 0 && slices.ContainsFunc(r.fetches, func(f *Fetch) bool { return f.holdsUpLog }) {
 		most = maxStrikesForLog
 	}
 	if r.strikes < most<<min(p.givenUp[r.site], 8) {

@@ -269,6 +269,33 @@ func TestAPayloadIsTakenFromAReplyThatWasGivenUp(t *testing.T) {
 	r.runUntil(func() bool { return r.sites[0].Payloads.Require(id, 1) })
 }
 
+func TestOnlyAPayloadThatIsNotArrivingIsAskedOfTheThirdSite(t *testing.T) {
+	ref, _ := chunk.Compress([]byte("a long paste"))
+	for name, k := range map[string]struct {
+		bytes         int
+		until         time.Duration
+		asksThirdSite bool
+	}{
+		"it trickles in":         {ref.Size + 80, time.Minute, false},
+		"it stops":               {ref.Size + 80, 5 * time.Second, true},
+		"something else arrives": {1 << 20, time.Minute, true},
+	} {
+		r, asked := newRig(t), false
+		for r.lose = loseAll; r.now.Sub(0) < 30*time.Second; r.step() {
+			r.sites[0].Payloads.Require(chunk.ID{Doc: "contract", Ref: ref}, 1)
+			if r.now.Sub(0) < k.until && r.now.Sub(r.links[1].ArrivingAt) >= time.Second {
+				r.links[1] = health.Link{ArrivingAt: r.now, ArrivingBytes: k.bytes}
+			}
+			for _, request := range r.sites[0].Puller.requests {
+				asked = asked || request.site == 2
+			}
+		}
+		if asked != k.asksThirdSite {
+			t.Errorf("%s: the third site was asked: %v", name, asked)
+		}
+	}
+}
+
 func TestOnlyAPayloadThatNothingRefersToIsDeleted(t *testing.T) {
 	r := newRig(t)
 	r.reachable = 0

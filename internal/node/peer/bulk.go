@@ -138,7 +138,7 @@ func (c *conn) handleChunk(r *wire.Reader) {
 	if k.to != m.config.Self {
 		m.relayChunk(c.link, k)
 	} else if m.knows(k.from) {
-		m.config.Arriving(k.from)
+		m.config.Arriving(k.from, k.size)
 		if k.isCopy() {
 			m.inflow.add(len(k.data), m.now())
 		}

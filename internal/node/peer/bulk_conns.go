@@ -58,6 +58,7 @@ func (c *conn) chunkTaken(now time.Duration) {
 	if ceiling := c.link.ceiling; ceiling != nil {
 		ceiling.Delivered(size, c.chunks[0].ticket, now-c.chunks[0].sentAt)
 	}
+	c.link.noteSpacing(&c.chunks[0], now)
 	*c.chunks[0].taken = true
 	late := c.stalled
 	c.chunks[0], c.chunks = chunk{}, c.chunks[1:]
@@ -126,7 +127,7 @@ func (l *link) dispatch(now time.Duration) {
 	load := l.queue.bytes + l.inFlight()
 	justReset := len(l.bulkConns) == 0 && now-l.policy.DirectAt() < l.patience() // Their handshakes need not wait for the control connection's.
 	if justReset || l.controlConn() != nil && l.controlConn().Hearing(now) {
-		l.provide(1+(load+chunkSize-1)/chunkSize, now)
+		l.provide(min(1+(load+chunkSize-1)/chunkSize, l.usefulConns()), now)
 	}
 	// A socket's buffer would swallow far more than its share before the other bulk connections connect.
 	share := load
@@ -147,7 +148,7 @@ func (l *link) carryNext(share int, now time.Duration) bool {
 	if l.ceiling == nil {
 		l.ceiling = congestion.NewCeiling(l.policy.RoundTrip())
 	}
-	if l.queue.chunks[0].isCopy() && !l.isLocal() || l.pacing.narrow {
+	if l.queue.chunks[0].isCopy() && !l.isLocal() || l.pacing.pacesAll() {
 		return l.carryCopy(now)
 	}
 	c := l.emptiestBulkConn(nil)
@@ -238,7 +239,7 @@ func (l *link) renewBulkConns(now time.Duration) {
 	}
 	l.dialGeneration++
 	l.dialling, l.dialsFail, l.nextBulkDialAt, l.nextAskAt = 0, false, 0, 0
-	l.openBulkConns(min(wanted, maxBulkConns), now)
+	l.openBulkConns(min(wanted, l.usefulConns()), now)
 	l.dispatch(now)
 }
 

@@ -27,8 +27,14 @@ type pacing struct {
 	window *congestion.Window // nil until the link has worked
 	since  time.Duration      // when that was made, or last used
 	timer  *time.Timer
-	narrow bool // the line has jammed, so all chunks are paced
+	narrow bool // the line has jammed
+	// It trickles from when a number of chunks have come far apart, until as many have come close together.
+	trickles bool
+	farApart int
 }
+
+// pacesAll reports whether the chunks of edits are paced too.
+func (p *pacing) pacesAll() bool { return p.narrow || p.trickles }
 
 func (k *chunk) isCopy() bool { return k.Need != mesh.ForEdit }
 
@@ -38,7 +44,7 @@ func (l *link) maintainPacing(now time.Duration) {
 	switch {
 	case roundTrip == 0:
 	case p.window == nil || now-p.since > bulkIdleTime:
-		p.window, p.since, p.narrow = congestion.New(roundTrip), now, false
+		*p = pacing{window: congestion.New(roundTrip), since: now, timer: p.timer}
 	default:
 		p.window.Measured(roundTrip)
 	}

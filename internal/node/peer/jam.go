@@ -26,6 +26,31 @@ func (l *link) tookLate(late *conn, now time.Duration) {
 	}
 }
 
+// noteSpacing follows the delivery of a chunk. A line trickles if it cannot bring each bulk connection one chunk in time.
+// The few chunks that a ceiling allows can overflow its queue, and what is lost then makes every link to that site look broken.
+func (l *link) noteSpacing(k *chunk, now time.Duration) {
+	p := &l.pacing
+	if l.queue.bytes == 0 || now-l.takenAt <= l.patience()/maxBulkConns {
+		p.farApart = max(p.farApart-1, 0)
+	} else if !k.isCopy() && !l.isLocal() {
+		p.farApart = min(p.farApart+1, maxBulkConns)
+	}
+	if p.farApart == 0 {
+		p.trickles = false
+	} else if p.farApart >= jammedFrom && !p.trickles && p.window != nil {
+		p.window.Restart()
+		p.trickles, p.since = true, now
+	}
+}
+
+// usefulConns is few on a line that trickles, where the handshakes of more would take the place of chunks.
+func (l *link) usefulConns() int {
+	if l.pacing.trickles {
+		return maxBulkConns / 8
+	}
+	return maxBulkConns
+}
+
 // clearJam empties the line, and sends what was on it again, from a slow start.
 func (l *link) clearJam(now time.Duration) {
 	for _, c := range slices.Clone(l.bulkConns) {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,6 +40,32 @@ func TestAPasteDoesNotFloodALineOfUnknownWidth(t *testing.T) {
 	if l.openIdleConns(a.now()); l.queue.bytes == 0 {
 		t.Error("all of it is on the line at once")
 	}
+}
+
+func TestAPasteIsPacedOnlyWhileItsLineTrickles(t *testing.T) {
+	a := startNode(t, Config{Self: "a/1", Peers: map[string]string{"b/1": ""}})
+	a.SendBulk("b/1", 1, noise(64<<20))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l, now := a.links["b/1"], a.now()
+	l.pacing.window = congestion.New(time.Second)
+	l.openIdleConns(now)
+	take := func(chunks int, apart time.Duration, paced bool) {
+		t.Helper()
+		for range chunks {
+			now += apart
+			l.bulkConns[slices.IndexFunc(l.bulkConns, func(c *conn) bool { return c.inFlight > 0 })].chunkTaken(now)
+		}
+		if l.pacing.pacesAll() != paced || (l.usefulConns() < maxBulkConns) != paced {
+			t.Errorf("after %d chunks that were %v apart: %+v", chunks, apart, l.pacing)
+		}
+	}
+	for range 10 { // So a long line delivers them, or a busy receiver.
+		take(1, 300*time.Millisecond, false)
+		take(1, time.Millisecond, false)
+	}
+	take(10, 100*time.Millisecond, true)
+	take(10, time.Millisecond, false)
 }
 
 // openIdleConns gives a link bulk connections that lead nowhere.

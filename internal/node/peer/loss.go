@@ -14,6 +14,8 @@ const (
 	cleanTime    = 10 * time.Second
 	// lossyFor is how long a link counts as lossy after a streak.
 	lossyFor = 20 * time.Second
+	// quickestFor is how long a round trip is remembered, as by Linux, since the route may have grown longer.
+	quickestFor = 5 * time.Minute
 	// delayedAck is how long Linux may put off an acknowledgement. A longer delay is a queue's.
 	delayedAck = 40 * time.Millisecond
 )
@@ -27,6 +29,8 @@ type losses struct {
 	clean      uint32 // packets since lostAt
 	lostAt     time.Duration
 	lossyUntil time.Duration
+
+	quickest, quickestAt time.Duration // of the round trips on the link's connections
 }
 
 func (s *losses) lossy(now time.Duration) bool { return now < s.lossyUntil }
@@ -51,6 +55,14 @@ func (s *losses) note(before, after packets, roundTrip, now time.Duration) {
 	}
 }
 
+// isQueued judges a connection's round trips. One that was opened behind a queue has never seen the line without it, so the link remembers that.
+func (s *losses) isQueued(lately, least, now time.Duration) bool {
+	if least <= s.quickest || s.quickestAt == 0 || now-s.quickestAt > quickestFor {
+		s.quickest, s.quickestAt = least, now
+	}
+	return lately-s.quickest > delayedAck
+}
+
 // noteLosses reads the control connection and one redundant connection. Within a site, a loss costs too little to matter.
 func (l *link) noteLosses(now time.Duration) {
 	if l.controlConn() == nil || l.isLocal() {
@@ -62,7 +74,8 @@ func (l *link) noteLosses(now time.Duration) {
 	}
 	for _, c := range conns {
 		if after, ok := l.mesh.config.countPackets(c.socket.tcp); ok {
-			if l.policy.Direct() && queueDelay(c.socket.tcp) <= delayedAck { // or it is a cut, or a full line that repeating would only make fuller
+			lately, least := roundTrips(c.socket.tcp)
+			if l.policy.Direct() && !l.losses.isQueued(lately, least, now) { // or it is a cut, or a full line that repeating would only make fuller
 				l.losses.note(c.packets, after, l.policy.RoundTrip(), now)
 			}
 			c.packets = after

@@ -33,3 +33,14 @@ func TestOnlySteadyLossMakesALinkLossy(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionThatIsOpenedBehindAQueueKnowsOfIt(t *testing.T) {
+	const empty, full = 20 * time.Millisecond, 300 * time.Millisecond
+	var s losses
+	if s.isQueued(empty, empty, time.Second) || !s.isQueued(full, full, time.Minute) {
+		t.Error("the queue was not told from the line")
+	}
+	if s.isQueued(full, full, time.Hour) {
+		t.Error("a longer route is taken for a queue for ever")
+	}
+}

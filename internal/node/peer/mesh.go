@@ -50,8 +50,9 @@ type Config struct {
 	// Changed, if set, hears of every change to a peer's Reachable, Via or Err, from one goroutine.
 	Changed func(Status)
 	// Rerouted, if set, hears that small messages to a node now take another connection, so that those on their way may be lost.
-	// Arriving, if set, hears of each piece of a large message from a node. Both must be quick, and must not call the Mesh.
-	Rerouted, Arriving func(name string)
+	Rerouted func(name string)
+	// Arriving, if set, hears of each piece of a large message from a node, with the whole message's size. Both must be quick, and must not call the Mesh.
+	Arriving func(name string, bytes int)
 	// Undelivered, if set, hears on each tick how long the oldest large message to each node, of those for edits and votes, has been on its way. It must be quick.
 	Undelivered func(ages map[string]time.Duration)
 	// Displaced, if set, makes a message for a process that is not listened to, because a later one has its name. It must be quick.
@@ -108,7 +109,7 @@ func New(config Config) (*Mesh, error) {
 		config.Rerouted = func(string) {}
 	}
 	if config.Arriving == nil {
-		config.Arriving = func(string) {}
+		config.Arriving = func(string, int) {}
 	}
 	if config.Undelivered == nil {
 		config.Undelivered = func(map[string]time.Duration) {}

@@ -89,8 +89,8 @@ func (l *link) maintainRedundantConns(now time.Duration) {
 			l.drop(c)
 		}
 	}
-	if l.noteLosses(now); l.pacing.narrow {
-		l.losses = losses{} // They are of our own making, and repeating would add to them.
+	if l.noteLosses(now); l.pacing.pacesAll() {
+		l.losses.streak, l.losses.lossyUntil = 0, 0 // They are of our own making, and repeating would add to them.
 	}
 	busy, working, quickest := 0, false, closeAfter
 	for _, c := range s.ours {

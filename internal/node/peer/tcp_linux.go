@@ -37,14 +37,14 @@ func countPackets(tcp net.Conn) (count packets, known bool) {
 	return count, known
 }
 
-// queueDelay is how much longer a connection's packets have lately taken than they can, by the kernel's timing.
-func queueDelay(tcp net.Conn) (delay time.Duration) {
+// roundTrips is how long a connection's packets have lately taken, and the least that they ever have, by the kernel's timing.
+func roundTrips(tcp net.Conn) (lately, least time.Duration) {
 	withSocket(tcp, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Rtt > info.Min_rtt {
-			delay = time.Duration(info.Rtt-info.Min_rtt) * time.Microsecond
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			lately, least = time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Min_rtt)*time.Microsecond
 		}
 	})
-	return delay
+	return lately, least
 }
 
 // withSocket does nothing if the connection has no socket, or is closed.

@@ -14,4 +14,4 @@ func pace(net.Conn) {}
 
 func countPackets(net.Conn) (packets, bool) { return packets{}, false }
 
-func queueDelay(net.Conn) time.Duration { return 0 }
+func roundTrips(net.Conn) (lately, least time.Duration) { return 0, 0 }
